@@ -1,0 +1,5 @@
+spanclock_part(base fmt::fmt-header-only tl::expected)
+target_include_directories(spanclock_base PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
+if(SPANCLOCK_PLANTED_BUGS)
+  target_compile_definitions(spanclock_base PUBLIC SPANCLOCK_PLANTED_BUGS)
+endif()

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <source_location>
+
+namespace sc {
+
+[[noreturn]] void check_failed(const char* what, const std::source_location& where);
+
+// Stops the process on a broken invariant of our own, in every build. Never use it on input.
+inline void check(bool holds, const char* what,
+                  const std::source_location& where = std::source_location::current()) {
+  if (!holds) [[unlikely]]
+    check_failed(what, where);
+}
+
+}  // namespace sc

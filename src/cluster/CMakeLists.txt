@@ -1,0 +1,1 @@
+spanclock_part(cluster spanclock_wire)

@@ -1,0 +1,103 @@
+#pragma once
+
+// Who the servers are, where they stand, and the settings that they share.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "time/units.h"
+#include "wire/address.h"
+
+namespace sc {
+
+using ServerId = uint64_t;
+using SiteId = uint64_t;
+using Epoch = uint64_t;
+
+inline constexpr size_t kMostServers = 256;
+inline constexpr size_t kMostSites = 32;
+inline constexpr size_t kMostAnchors = 10;  // a frame must fit one datagram
+inline constexpr size_t kLongestName = 63;
+
+// Servers and sites go by a hash of their name. It is never 0.
+uint64_t id_of(std::string_view name);
+
+struct Member {
+  std::string name;
+  std::string site;
+  Address address;      // for nodes of its own site
+  Address wan_address;  // for nodes of other sites; usually the same
+
+  ServerId id() const { return id_of(name); }
+  SiteId site_id() const { return id_of(site); }
+  const Address& address_from(SiteId asker) const {
+    return asker == site_id() ? address : wan_address;
+  }
+
+  bool operator==(const Member&) const = default;
+  void fields(auto& visit) { visit(name, site, address, wan_address); }
+};
+
+// Where a site stands, in millionths of a degree. All its machines lie within `radius_m` of that.
+struct Place {
+  std::string site;
+  int32_t latitude = 0;
+  int32_t longitude = 0;
+  uint32_t radius_m = 1000;
+
+  bool operator==(const Place&) const = default;
+  void fields(auto& visit) { visit(site, latitude, longitude, radius_m); }
+};
+
+// A least one-way delay that the operator declares. It overrides the one from coordinates.
+struct DeclaredFloor {
+  std::string site_a;
+  std::string site_b;
+  Duration floor{};
+
+  bool operator==(const DeclaredFloor&) const = default;
+  void fields(auto& visit) { visit(site_a, site_b, floor); }
+};
+
+struct Settings {
+  // These three are fixed when an era begins.
+  uint32_t oscillator_ppm = 100;
+  uint32_t slew_ppm = 150;
+  Duration refuse = 250ms;
+
+  Duration frame_period = 50ms;
+  Duration takeover_after = 250ms;        // silence of the steerer or an anchor that ends its turn
+  Duration host_poll = 200ms;             // between a host's rounds, unless it sets its own
+  std::vector<std::string> anchor_sites;  // empty: all
+  std::vector<Place> places;
+  std::vector<DeclaredFloor> floors;
+
+  // The least one-way delay between two sites; 0 within a site, or where nothing is declared.
+  Duration floor(SiteId a, SiteId b) const;
+
+  bool operator==(const Settings&) const = default;
+  void fields(auto& visit) {
+    visit(oscillator_ppm, slew_ppm, refuse, frame_period, takeover_after, host_poll, anchor_sites,
+          places, floors);
+  }
+};
+
+struct Roster {
+  uint64_t version = 0;  // differs whenever the members or settings do
+  Settings settings;
+  std::vector<Member> members;
+
+  const Member* find(ServerId id) const;
+
+  bool operator==(const Roster&) const = default;
+  void fields(auto& visit) { visit(version, settings, members); }
+};
+
+// Names the first thing that makes a roster impossible, with its remedy.
+Result<> validate(const Roster& roster);
+
+}  // namespace sc

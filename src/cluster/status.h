@@ -1,0 +1,93 @@
+#pragma once
+
+// What a server reports about itself, and what it logs.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/roster.h"
+#include "time/span.h"
+
+namespace sc {
+
+// Why a server can't go on.
+struct Wait {
+  std::string why;
+  std::string remedy;  // what the operator can do
+  Duration so_far{};
+  std::optional<Duration> left;  // if it ends by itself at a known time
+
+  void fields(auto& visit) { visit(why, remedy, so_far, left); }
+};
+
+// The parts of a server's half-width. They add up to it.
+struct WidthParts {
+  Duration geography{};  // the half-width of the site's pin, or the way to another site's
+  Duration frame_age{};  // growth at the anchor since the pin, in an ordinary frame period
+  Duration takeover{};   // growth at the anchor beyond that, while no frame came
+  Duration hop{};        // the exchange with the anchor
+  Duration poll_age{};   // growth since that exchange
+
+  Duration total() const { return geography + frame_age + takeover + hop + poll_age; }
+  void fields(auto& visit) { visit(geography, frame_age, takeover, hop, poll_age); }
+};
+
+enum class Standing : uint8_t { catching_up, following, candidate, steering, removed };
+
+struct SiteAnchor {
+  SiteId site = 0;
+  ServerId anchor = 0;
+
+  bool operator==(const SiteAnchor&) const = default;
+  void fields(auto& visit) { visit(site, anchor); }
+};
+
+struct SiteDistance {
+  SiteId site = 0;
+  Duration round_trip{};
+
+  void fields(auto& visit) { visit(site, round_trip); }
+};
+
+struct ServerStatus {
+  ServerId id = 0;
+  Standing standing = Standing::catching_up;
+  Epoch epoch = 0;
+  ServerId steerer = 0;  // 0: none in office
+  uint64_t roster_version = 0;
+  Era era;
+  std::optional<Span> span;  // absent while it answers no host
+  WidthParts parts;
+  std::vector<SiteAnchor> anchors;
+  std::vector<SiteDistance> distances;  // measured by anchors only
+  bool unmasked = false;                // too few servers run in its site to outvote a bad clock
+  std::optional<Wait> wait;
+  uint64_t frames_committed = 0;  // by this process, as are the next three
+  uint64_t clock_faults = 0;
+  uint64_t alarms = 0;
+  uint64_t rejected_packets = 0;
+
+  void fields(auto& visit) {
+    visit(id, standing, epoch, steerer, roster_version, era, span, parts, anchors, distances,
+          unmasked, wait, frames_committed, clock_faults, alarms, rejected_packets);
+  }
+};
+
+struct Event {
+  enum class Kind : uint8_t {
+    elected,          // this server steers in `epoch`
+    stepped_down,     //
+    frame_proposed,   // `epoch` and `sequence` name the frame
+    frame_committed,  //
+    notice,           // worth a line in the log
+    alarm,            // an assumption was proved wrong
+  };
+  Kind kind = Kind::notice;
+  Epoch epoch = 0;
+  uint64_t sequence = 0;
+  std::string text;
+};
+
+}  // namespace sc

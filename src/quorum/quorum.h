@@ -1,0 +1,108 @@
+#pragma once
+
+// Election, the replicated register, membership and recovery, as one pure state machine.
+// The register carries a payload that it never looks into: the newest frame.
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "cluster/roster.h"
+#include "cluster/status.h"
+#include "wire/datagram.h"
+#include "wire/keys.h"
+
+namespace sc {
+
+inline constexpr size_t kLargestPayload = 960;
+
+// A record to put on disk in place of the last one, with fsync, and then report by its serial.
+struct Save {
+  uint64_t serial = 0;
+  Bytes record;
+};
+
+// One batch of work. The note must be stored before any datagram leaves.
+struct Actions {
+  std::optional<Bytes> note;  // replaces the note in memory-backed storage, atomically
+  std::optional<Save> save;   // runs in the background; at most one is under way
+  std::vector<Outgoing> sends;
+  std::vector<Event> events;
+};
+
+struct ServerSetup {
+  Member self;
+  ServerKeys keys;
+  std::vector<Address> seeds;  // other servers' addresses, for a start with an empty disk
+  std::optional<Bytes> disk;   // as found: perhaps old, torn or corrupt
+  std::optional<Bytes> note;   // only if written since this boot
+  uint64_t random_seed = 0;    // never the same for two starts
+};
+
+// What `init` puts on each founding server's disk. Counters start at `first_counter`.
+Bytes founding_record(ClusterId cluster, const Roster& roster, uint64_t first_counter = 1);
+
+// A message of the layer above, carried between servers (relayed around cuts if need be).
+struct Delivery {
+  ServerId from = 0;
+  Bytes body;
+  bool relayed = false;
+};
+
+// A request for this server's status, to be answered through `send_status`.
+struct StatusQuery {
+  Address from;
+  uint64_t nonce = 0;
+  uint32_t generation = 0;
+};
+
+// What a packet held for the layer above.
+struct Upcall {
+  std::optional<Delivery> delivery;
+  std::optional<StatusQuery> status_query;
+};
+
+enum class Route : uint8_t { direct, any };
+
+// Every `now` is on a timeline that never goes back, and runs at about the rate of real time.
+class Quorum {
+ public:
+  Quorum(const ServerSetup& setup, LocalTime now);
+
+  Upcall on_packet(const Incoming& packet, LocalTime now, Actions& out);
+  void on_timer(LocalTime now, Actions& out);
+  void on_saved(uint64_t serial, bool succeeded, LocalTime now, Actions& out);
+  LocalTime next_timer() const;
+  void set_keys(const ServerKeys& keys);
+
+  // Sends a body of at most 1,100 bytes to a member.
+  void send(ServerId to, ByteView body, Route route, uint64_t tag, LocalTime now, Actions& out);
+  void send_status(const StatusQuery& query, const ServerStatus& status, Actions& out);
+
+  // Null until known. The pointer changes whenever the roster does.
+  const std::shared_ptr<const Roster>& roster() const;
+  Standing standing() const;
+  Epoch epoch() const;
+  ServerId steerer() const;
+  std::optional<Wait> wait(LocalTime now) const;
+  uint64_t rejected_packets() const;
+
+  // The newest payload that this server holds, committed or not. Empty in a new cluster.
+  const Bytes& payload() const;
+  // True from a recovery that may have lost committed payloads (those not proposed as durable, or
+  // any after `spanclock recover`) until the next proposal. It survives a change of steerer.
+  bool payload_incomplete() const;
+  // True once an operator has declared that no host survived, until the next durable proposal.
+  bool hosts_declared_gone() const;
+
+  // These are for the steerer alone.
+  // Whether `payload()` is committed in this epoch, so that the next may be proposed.
+  bool settled() const;
+  // Needs `settled()`. A durable payload commits only once a majority has it on disk.
+  void propose(Bytes payload, bool durable, LocalTime now, Actions& out);
+  // Whether a member is caught up, and was heard from within `within`. True of the steerer itself.
+  bool responsive(ServerId server, Duration within, LocalTime now) const;
+};
+
+}  // namespace sc

@@ -1,0 +1,46 @@
+#pragma once
+
+// A whole server but for its replies to hosts, as one pure state machine.
+// The daemon and the simulator both drive this.
+
+#include <memory>
+
+#include "quorum/quorum.h"
+#include "sync/service.h"
+
+namespace sc {
+
+// The node's clocks, read after the event arrived and before any of the resulting work is done.
+struct Now {
+  Instant instant;
+  Duration wall{};  // since the Unix epoch; nothing that safety needs depends on it
+};
+
+class Server {
+ public:
+  Server(const ServerSetup& setup, const Now& now);
+  Server(const Server&) = delete;
+  Server& operator=(const Server&) = delete;
+  ~Server();
+
+  void on_packet(const Incoming& packet, const Now& now, Actions& out);  // from the control port
+  void on_departure(const Departure& departure, const Now& now);
+  void on_timer(const Now& now, Actions& out);
+  void on_saved(uint64_t serial, bool succeeded, const Now& now, Actions& out);
+  void on_handback(const Handback& handback, const Now& now);
+  // Before the first event on the new oscillator. Without it, a new oscillator starts blank.
+  void on_parting(const Parting& parting);
+  void set_keys(const ServerKeys& keys);
+
+  // On the oscillator of the last event. If that changes, call `on_timer` at once.
+  LocalTime next_timer() const;
+  // As of the last event. Hand it to the responders after each batch, once the note is stored.
+  const Service& service() const;
+  ServerStatus status(const Now& now) const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace sc

@@ -1,0 +1,45 @@
+#pragma once
+
+// What passes between a server's control thread and the threads that answer hosts.
+
+#include <memory>
+#include <optional>
+
+#include "cluster/roster.h"
+#include "cluster/status.h"
+#include "time/span.h"
+
+namespace sc {
+
+// All that a reply to a host is made from.
+struct Service {
+  ServerId server = 0;
+  SiteId site = 0;
+  std::shared_ptr<const Roster> roster;  // null until known
+  bool member = false;                   // caught up and not removed
+  Era era;
+  OscillatorId oscillator = 0;
+  std::optional<Estimate> estimate;  // on `oscillator`; absent: no time to give
+  WidthParts parts;                  // as of the estimate
+  bool wants_handback = false;       // pass on the spans that hosts' requests carry
+};
+
+// A host's own span, which every request carries. It rebuilds time on servers that rebooted.
+struct Handback {
+  uint64_t host = 0;  // differs between hosts
+  SiteId site = 0;    // the host's
+  Era era;
+  // The host's span as it sent the request. Only the lower edge still holds on arrival.
+  Span span;
+  ClusterTime basis;
+  Instant received;
+  // The upper edge needs the opposite direction: the host echoes when an earlier reply of this
+  // server left, and gives its own upper edge as that reply arrived.
+  struct Echo {
+    Instant replied;
+    ClusterTime latest_at_receipt;
+  };
+  std::optional<Echo> echo;
+};
+
+}  // namespace sc

@@ -1,0 +1,1 @@
+spanclock_part(time spanclock_base)

@@ -1,0 +1,40 @@
+#include "time/exchange.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace sc {
+
+Estimate learn(const Answer& answer, LocalTime sent, LocalTime received, Duration floor,
+               const Rates& rates) {
+  const Duration flight = rates.cluster_per_real.least(floor);
+  return {received,
+          {answer.earliest_at_reply + flight,
+           answer.latest_at_receipt - flight + rates.cluster_per_tick.most(received - sent)},
+          answer.basis};
+}
+
+Estimate narrowed(const Estimate& held, const Estimate& news, const Rates& rates) {
+  const LocalTime ticks = std::max(held.as_of, news.as_of);
+  const Span before = held.at(ticks, rates);
+  const Span after = intersect(before, news.at(ticks, rates));
+  return {ticks, after, after == before ? held.basis : std::max(held.basis, news.basis)};
+}
+
+Estimate outvoted(std::span<const Estimate> sources, LocalTime ticks, const Rates& rates) {
+  check(sources.size() >= 2, "outvoting needs two sources");
+  Span best{ClusterTime::min(), ClusterTime::max()};
+  Estimate second{ticks, best, ClusterTime::min()};
+  for (const Estimate& source : sources) {
+    const Span span = source.at(ticks, rates);
+    second.span = intersect(
+        second.span, {std::min(best.earliest, span.earliest), std::max(best.latest, span.latest)});
+    second.basis = std::max(second.basis, source.basis);
+    best = intersect(best, span);
+  }
+  if (planted("no-outvoting")) second.span = best;
+  return second;
+}
+
+}  // namespace sc

@@ -1,0 +1,58 @@
+#pragma once
+
+// How ticks, real time and cluster time bound each other. Integers only, always rounded outward.
+
+#include <cstdint>
+
+#include "base/planted.h"
+#include "time/units.h"
+
+namespace sc {
+
+// Multiplies a duration by a factor near one, with no division.
+class Scale {
+ public:
+  constexpr Scale() = default;
+  // The factor numerator / denominator, which must lie between 0.9 and 1.1.
+  Scale(__int128_t numerator, __int128_t denominator);
+
+  // Never above the exact product, and at most 3 ns below it.
+  Duration down(Duration d) const {
+    const int64_t excess = d.count() < 0 ? excess_ + 1 : excess_;
+    return d + Duration{static_cast<int64_t>((__int128_t{d.count()} * excess) >> 64) +
+                        (planted("inward-rounding") ? 1 : 0)};
+  }
+  // Never below the exact product, and at most 3 ns above it.
+  Duration up(Duration d) const { return -down(-d); }
+
+ private:
+  int64_t excess_ = 0;  // floor((factor - 1) * 2^64)
+};
+
+// A quantity that advances at some rate between two limits, per unit of another.
+struct RateRange {
+  Scale slow;
+  Scale fast;
+
+  // Bounds on the signed advance over a signed `d`.
+  Duration least(Duration d) const { return d.count() >= 0 ? slow.down(d) : fast.down(d); }
+  Duration most(Duration d) const { return -least(-d); }
+};
+
+inline constexpr uint32_t kLargestPpm = 10'000;
+
+// With rho = oscillator_ppm and beta = slew_ppm.
+struct Rates {
+  Rates() = default;
+  // Both at most kLargestPpm.
+  Rates(uint32_t oscillator_ppm, uint32_t slew_ppm);
+
+  RateRange real_per_tick;     // 1/(1+rho) to 1/(1-rho)
+  RateRange cluster_per_real;  // SLOW = (1-rho)(1-beta) to FAST = (1+rho)(1+beta)
+  RateRange cluster_per_tick;  // the product of the two: spans widen by this
+};
+
+// How fast the half-width of a span grows per second of real time at most, in ppm, rounded up.
+double drift_bound_ppm(uint32_t oscillator_ppm, uint32_t slew_ppm);
+
+}  // namespace sc

@@ -1,0 +1,1 @@
+spanclock_part(wire spanclock_time sodium)

@@ -1,0 +1,173 @@
+#pragma once
+
+// The one encoding of packets and stored state: fields in order, little-endian, no padding.
+// A struct takes part through `void fields(auto& visit) { visit(a, b, c); }`, and may add
+// `bool valid() const`, which decoding enforces. Lists and strings have a 16-bit count, optionals
+// a flag byte, and variants an index byte.
+
+#include <array>
+#include <bit>
+#include <cstring>
+#include <limits>
+#include <optional>
+#include <string>
+#include <type_traits>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/check.h"
+#include "time/units.h"
+
+namespace sc {
+
+static_assert(std::endian::native == std::endian::little);
+
+template <class T>
+concept Number = (std::is_integral_v<T> || std::is_enum_v<T>) && !std::is_same_v<T, bool>;
+template <class T>
+concept List = requires(T list) { list.resize(1); };
+
+class Encoder {
+ public:
+  explicit Encoder(Bytes& out) : out_(&out) {}
+
+  template <class... T>
+  void operator()(const T&... values) {
+    (put(values), ...);
+  }
+
+ private:
+  template <Number T>
+  void put(const T& value) {
+    const auto raw = std::bit_cast<std::array<uint8_t, sizeof(T)>>(value);
+    for (const uint8_t byte : raw) out_->push_back(byte);
+  }
+  void put(bool value) { put(static_cast<uint8_t>(value)); }
+  void put(Duration value) { put(value.count()); }
+  template <class Timescale>
+  void put(const std::chrono::time_point<Timescale, Duration>& value) {
+    put(value.time_since_epoch());
+  }
+  template <class T, size_t N>
+  void put(const std::array<T, N>& values) {
+    for (const T& value : values) put(value);
+  }
+  template <List T>
+  void put(const T& values) {
+    check(values.size() <= std::numeric_limits<uint16_t>::max(), "a list fits its count");
+    put(static_cast<uint16_t>(values.size()));
+    for (const auto& value : values) put(value);
+  }
+  template <class T>
+  void put(const std::optional<T>& value) {
+    put(value.has_value());
+    if (value) put(*value);
+  }
+  template <class... T>
+  void put(const std::variant<T...>& value) {
+    put(static_cast<uint8_t>(value.index()));
+    std::visit([this](const auto& held) { this->put(held); }, value);
+  }
+  template <class T>
+    requires requires(T value, Encoder& self) { value.fields(self); }
+  void put(const T& value) {
+    const_cast<T&>(value).fields(*this);  // `fields` serves both directions; nothing is changed
+  }
+
+  Bytes* out_;
+};
+
+class Decoder {
+ public:
+  explicit Decoder(ByteView in) : in_(in) {}
+
+  template <class... T>
+  void operator()(T&... values) {
+    (get(values), ...);
+  }
+  bool ok() const { return ok_; }
+  ByteView rest() const { return in_; }
+
+ private:
+  void require(bool holds) { ok_ = ok_ && holds; }
+
+  template <Number T>
+  void get(T& value) {
+    require(in_.size() >= sizeof(T));
+    if (!ok_) return;
+    std::memcpy(&value, in_.data(), sizeof(T));
+    in_ = in_.subspan(sizeof(T));
+  }
+  void get(bool& value) {
+    const auto flag = take<uint8_t>();
+    require(flag <= 1);
+    value = flag == 1;
+  }
+  void get(Duration& value) {
+    value = Duration{take<int64_t>()};
+    require(value >= -kLargestDuration && value <= kLargestDuration);
+  }
+  template <class Timescale>
+  void get(std::chrono::time_point<Timescale, Duration>& value) {
+    value = std::chrono::time_point<Timescale, Duration>{take<Duration>()};
+  }
+  template <class T, size_t N>
+  void get(std::array<T, N>& values) {
+    for (T& value : values) get(value);
+  }
+  template <List T>
+  void get(T& values) {
+    const auto count = take<uint16_t>();
+    require(count <= in_.size());
+    values.resize(ok_ ? count : 0);
+    for (auto& value : values) get(value);
+  }
+  template <class T>
+  void get(std::optional<T>& value) {
+    value.reset();
+    if (take<bool>()) value = take<T>();
+  }
+  template <class... T>
+  void get(std::variant<T...>& value) {
+    const auto index = take<uint8_t>();
+    require(index < sizeof...(T));
+    size_t n = 0;
+    ((n++ == index ? get(value.template emplace<T>()) : void()), ...);
+  }
+  template <class T>
+    requires requires(T value, Decoder& self) { value.fields(self); }
+  void get(T& value) {
+    value.fields(*this);
+    if constexpr (requires { value.valid(); }) require(ok_ && value.valid());
+  }
+  template <class T>
+  T take() {
+    T value{};
+    get(value);
+    return value;
+  }
+
+  ByteView in_;
+  bool ok_ = true;
+};
+
+template <class T>
+Bytes encode(const T& value) {
+  Bytes out;
+  out.reserve(128);
+  Encoder{out}(value);
+  return out;
+}
+
+// Nothing, unless `in` is exactly one valid T.
+template <class T>
+std::optional<T> decode(ByteView in) {
+  T value{};
+  Decoder decoder(in);
+  decoder(value);
+  if (!decoder.ok() || !decoder.rest().empty()) return std::nullopt;
+  return value;
+}
+
+}  // namespace sc

@@ -1,0 +1,71 @@
+#include "wire/keys.h"
+
+#include <sodium.h>
+
+#include <algorithm>
+
+#include "wire/codec.h"
+
+namespace sc {
+namespace {
+
+using Mac = std::array<uint8_t, kMacSize>;
+static_assert(crypto_shorthash_siphashx24_BYTES == kMacSize);
+static_assert(crypto_shorthash_siphashx24_KEYBYTES <= sizeof(Secret));
+
+Mac mac_of(ByteView bytes, const Secret& secret) {
+  Mac mac;
+  crypto_shorthash_siphashx24(mac.data(), bytes.data(), bytes.size(), secret.data());
+  return mac;
+}
+
+}  // namespace
+
+Key derive_host_key(const Key& master, uint64_t id) {
+  Key key{master.generation};
+  crypto_kdf_derive_from_key(key.secret.data(), key.secret.size(), id, "spanhost",
+                             master.secret.data());
+  return key;
+}
+
+std::optional<Header> peek(ByteView packet) {
+  if (packet.size() < kHeaderSize + kMacSize) return std::nullopt;
+  return decode<Header>(packet.first(kHeaderSize));
+}
+
+void sign(Bytes& packet, const Secret& secret) {
+  const Mac mac = mac_of(packet, secret);
+  packet.insert(packet.end(), mac.begin(), mac.end());
+}
+
+std::optional<ByteView> verify(ByteView packet, const Secret& secret) {
+  if (packet.size() < kHeaderSize + kMacSize) return std::nullopt;
+  const ByteView covered = packet.first(packet.size() - kMacSize);
+  if (crypto_verify_16(mac_of(covered, secret).data(), packet.last(kMacSize).data()) != 0) {
+    return std::nullopt;
+  }
+  return covered.subspan(kHeaderSize);
+}
+
+Bytes seal(Channel channel, ClusterId cluster, const Key& key, ByteView body, uint64_t host_key) {
+  Bytes packet;
+  packet.reserve(kHeaderSize + body.size() + kMacSize);
+  Encoder{packet}(Header{
+      .channel = channel, .cluster = cluster, .generation = key.generation, .host_key = host_key});
+  packet.insert(packet.end(), body.begin(), body.end());
+  sign(packet, key.secret);
+  return packet;
+}
+
+std::optional<Opened> open_sealed(ByteView packet, Channel channel, ClusterId cluster,
+                                  const KeyRing& ring) {
+  const auto header = peek(packet);
+  if (!header || header->channel != channel || header->cluster != cluster) return std::nullopt;
+  const auto key = std::ranges::find(ring, header->generation, &Key::generation);
+  if (key == ring.end()) return std::nullopt;
+  const auto body = verify(packet, key->secret);
+  if (!body) return std::nullopt;
+  return Opened{*body, &*key};
+}
+
+}  // namespace sc

@@ -1,0 +1,81 @@
+#pragma once
+
+// The three kinds of key, and the authenticated frame around every packet.
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace sc {
+
+using ClusterId = uint64_t;
+using Secret = std::array<uint8_t, 32>;
+
+struct Key {
+  uint32_t generation = 0;  // counts rotations
+  Secret secret{};
+
+  bool operator==(const Key&) const = default;
+};
+
+// A node sends with the first key of a ring and accepts them all, so keys rotate with no outage.
+// A reply uses the key of its request.
+using KeyRing = std::vector<Key>;
+
+struct ServerKeys {
+  ClusterId cluster = 0;
+  KeyRing server;
+  KeyRing admin;
+  KeyRing host_master;  // host keys derive from these, so servers store none
+};
+
+struct HostKeys {
+  ClusterId cluster = 0;
+  uint64_t id = 0;
+  KeyRing ring;
+};
+
+struct AdminKeys {
+  ClusterId cluster = 0;
+  KeyRing ring;
+};
+
+Key derive_host_key(const Key& master, uint64_t id);
+
+enum class Channel : uint8_t { host_request = 1, host_reply, server, admin_request, admin_reply };
+
+struct Header {
+  uint8_t version = 1;
+  Channel channel{};
+  ClusterId cluster = 0;
+  uint32_t generation = 0;
+  uint64_t host_key = 0;  // HostKeys::id on the host channels, otherwise 0
+
+  void fields(auto& visit) { visit(version, channel, cluster, generation, host_key); }
+  bool valid() const { return version == 1; }
+};
+
+inline constexpr size_t kHeaderSize = 22;
+inline constexpr size_t kMacSize = 16;
+
+// The header as it claims to be, which says what key to try.
+std::optional<Header> peek(ByteView packet);
+// Appends the MAC to an encoded header and body.
+void sign(Bytes& packet, const Secret& secret);
+// The body, if the MAC is right.
+std::optional<ByteView> verify(ByteView packet, const Secret& secret);
+
+Bytes seal(Channel channel, ClusterId cluster, const Key& key, ByteView body,
+           uint64_t host_key = 0);
+
+struct Opened {
+  ByteView body;
+  const Key* key = nullptr;
+};
+std::optional<Opened> open_sealed(ByteView packet, Channel channel, ClusterId cluster,
+                                  const KeyRing& ring);
+
+}  // namespace sc
