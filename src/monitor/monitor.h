@@ -1,0 +1,50 @@
+#pragma once
+
+// A server's read-only HTTP side: /metrics, /healthz, /readyz, /status.json and the status page.
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "cluster/roster.h"
+#include "cluster/status.h"
+#include "wire/keys.h"
+
+namespace sc {
+
+// A count that only the daemon knows. It is exported as spanclock_server_NAME_total.
+struct DaemonCounter {
+  std::string name;
+  std::string help;
+  uint64_t value = 0;
+};
+
+struct ServerSnapshot {
+  Member self;
+  ServerStatus status;
+  std::shared_ptr<const Roster> roster;  // null until known
+  AdminKeys admin;                       // to ask the other members, while someone watches the page
+  std::vector<DaemonCounter> counters;
+};
+
+class Monitor {
+ public:
+  // Serves on threads of its own until destroyed. Block signals first.
+  static Result<std::unique_ptr<Monitor>> start(const Address& listen, ServerSnapshot first);
+
+  Monitor(const Monitor&) = delete;
+  Monitor& operator=(const Monitor&) = delete;
+  ~Monitor();
+
+  // Call it from the control thread about every 100 ms: /healthz fails once the calls stop.
+  // It never waits for an HTTP client.
+  void publish(ServerSnapshot snapshot);
+
+ private:
+  class Parts;
+  explicit Monitor(std::unique_ptr<Parts> parts);
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace sc
