@@ -1,0 +1,36 @@
+# shellcheck shell=bash
+# The Debian 12 packages that each kind of work needs, and how to get the missing ones.
+
+declare -A packages=(
+  [build]="g++ cmake ninja-build pkgconf libsodium-dev libfmt-dev libexpected-dev libcli11-dev
+           libtomlplusplus-dev nlohmann-json3-dev libcpp-httplib-dev libsimdjson-dev"
+  [test]="libgtest-dev libgmock-dev libbenchmark-dev librapidcheck-dev python3"
+  [lint]="git clang-format-19 clang-tidy-19 shellcheck flake8 mypy golang-go libpq-dev"
+  [package]="dpkg-dev file"
+  [ledger]="postgresql-15 libpq-dev"
+  [ci]="clang-19 libclang-rt-19-dev spin systemd chromium"
+)
+
+as_root() {
+  if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
+# need GROUP...: installs those packages of the groups that are missing.
+need() {
+  local group package missing=()
+  for group; do
+    for package in ${packages[$group]}; do
+      [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) == installed* ]] ||
+        missing+=("$package")
+    done
+  done
+  ((${#missing[@]} > 0)) || return 0
+  if ! command -v apt-get >/dev/null; then
+    echo "Without apt-get, install the equivalents of these yourself: ${missing[*]}" >&2
+    return 0
+  fi
+  echo "Installing ${missing[*]}"
+  as_root apt-get update -qq
+  as_root env DEBIAN_FRONTEND=noninteractive \
+    apt-get install -y -qq --no-install-recommends -o DPkg::Lock::Timeout=300 "${missing[@]}"
+}
