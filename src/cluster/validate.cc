@@ -1,0 +1,163 @@
+#include <algorithm>
+#include <cstdlib>
+#include <map>
+#include <set>
+
+#include "cluster/roster.h"
+#include "time/rates.h"
+
+namespace sc {
+namespace {
+
+// The names of one kind that a roster uses, by the id that each goes by.
+class Names {
+ public:
+  explicit Names(std::string_view kind) : kind_(kind) {}
+
+  Result<> add(const std::string& name) {
+    if (name.empty() || name.size() > kLongestName) {
+      return fail("a {} name has {} bytes; use 1 to {}", kind_, name.size(), kLongestName);
+    }
+    if (std::ranges::any_of(name, [](uint8_t byte) { return byte < ' ' || byte == 0x7f; })) {
+      return fail("a {} name holds a control character; remove it", kind_);
+    }
+    const std::string& holder = by_id_.emplace(id_of(name), name).first->second;
+    if (holder != name) {
+      return fail("the {} names '{}' and '{}' have the same hash; rename one", kind_, holder, name);
+    }
+    return {};
+  }
+  size_t size() const { return by_id_.size(); }
+
+ private:
+  std::string_view kind_;
+  std::map<uint64_t, std::string> by_id_;
+};
+
+Result<> claim_ports(const Member& member, const Address& address,
+                     std::map<Address, std::string>& taken) {
+  if (address.port == 0 || address.control().port == 0) {
+    return fail("server '{}' has port {}; use 1 to 65534, since it also takes the next one",
+                member.name, address.port);
+  }
+  if (address.ip == Address{}.ip || address.ip == Address::v4(0, 0).ip) {
+    return fail("server '{}' has the wildcard address {}; give one that others can reach",
+                member.name, address.text());
+  }
+  for (const Address& port : {address, address.control()}) {
+    const std::string& holder = taken.emplace(port, member.name).first->second;
+    if (holder != member.name) {
+      return fail("servers '{}' and '{}' both use {}; each takes its port and the next one", holder,
+                  member.name, port.text());
+    }
+  }
+  return {};
+}
+
+Result<> validate_members(const std::vector<Member>& members, Names& sites) {
+  if (members.empty()) return fail("a cluster needs at least one server; add another first");
+  if (members.size() > kMostServers) {
+    return fail("{} servers are too many; the limit is {}", members.size(), kMostServers);
+  }
+  Names servers("server");
+  std::map<SiteId, std::map<Address, std::string>> local;  // sites may reuse private addresses
+  std::map<Address, std::string> wide;
+  for (const Member& member : members) {
+    const size_t before = servers.size();
+    auto sound = servers.add(member.name);
+    if (sound && servers.size() == before) {
+      return fail("two servers are named '{}'; give each its own name", member.name);
+    }
+    if (sound) sound = sites.add(member.site);
+    if (sound) sound = claim_ports(member, member.address, local[member.site_id()]);
+    if (sound) sound = claim_ports(member, member.wan_address, wide);
+    if (!sound) return sound;
+  }
+  return {};
+}
+
+Result<> within(std::string_view name, Duration value, Duration least, Duration most) {
+  if (value >= least && value <= most) return {};
+  const auto ms = [](Duration d) { return std::chrono::duration<double, std::milli>(d).count(); };
+  return fail("{} is {} ms; use {} to {} ms", name, ms(value), ms(least), ms(most));
+}
+
+Result<> validate_rates(const Settings& settings) {
+  if (settings.oscillator_ppm < 1 || settings.oscillator_ppm > kLargestPpm) {
+    return fail("oscillator_ppm is {}; use 1 to {}", settings.oscillator_ppm, kLargestPpm);
+  }
+  if (settings.slew_ppm <= settings.oscillator_ppm || settings.slew_ppm > kLargestPpm) {
+    return fail("slew_ppm is {}; use more than oscillator_ppm ({}), and at most {}",
+                settings.slew_ppm, settings.oscillator_ppm, kLargestPpm);
+  }
+  auto sound = within("the refusal limit", settings.refuse, 1ms, 250ms);
+  if (sound) sound = within("the frame period", settings.frame_period, 1ms, 10s);
+  if (sound) sound = within("the takeover time", settings.takeover_after, 20ms, 60s);
+  if (sound) sound = within("the hosts' poll period", settings.host_poll, 1ms, 60s);
+  return sound;
+}
+
+Result<> validate_places(const std::vector<Place>& places, Names& sites) {
+  std::set<std::string> placed;
+  for (const Place& place : places) {
+    if (auto named = sites.add(place.site); !named) return named;
+    if (!placed.insert(place.site).second) {
+      return fail("site '{}' has coordinates twice; keep one pair", place.site);
+    }
+    if (std::llabs(place.latitude) > 90'000'000 || std::llabs(place.longitude) > 180'000'000) {
+      return fail("site '{}' is off the globe; latitude is -90 to 90, and longitude -180 to 180",
+                  place.site);
+    }
+  }
+  return {};
+}
+
+Result<> validate_floors(const std::vector<DeclaredFloor>& floors, Names& sites) {
+  std::set<std::pair<std::string, std::string>> pairs;
+  for (const auto& [a, b, floor] : floors) {
+    auto sound = sites.add(a);
+    if (sound) sound = sites.add(b);
+    if (sound) sound = within(fmt::format("the floor between '{}' and '{}'", a, b), floor, 0s, 1s);
+    if (!sound) return sound;
+    if (a == b) return fail("a floor joins site '{}' to itself; name two sites", a);
+    if (!pairs.insert(std::minmax(a, b)).second) {
+      return fail("the floor between '{}' and '{}' is given twice; keep one", a, b);
+    }
+  }
+  return {};
+}
+
+Result<> validate_anchor_sites(const Roster& roster, Names& sites) {
+  const auto& chosen = roster.settings.anchor_sites;
+  if (chosen.size() > kMostAnchors) {
+    return fail("anchor_sites names {} sites; the limit is {}", chosen.size(), kMostAnchors);
+  }
+  for (const std::string& site : chosen) {
+    if (auto named = sites.add(site); !named) return named;
+    if (std::ranges::count(chosen, site) > 1) {
+      return fail("anchor_sites names '{}' twice; keep one", site);
+    }
+    if (std::ranges::count(roster.members, site, &Member::site) == 0) {
+      return fail("anchor_sites names '{}', which would have no server; take it off that list",
+                  site);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> validate(const Roster& roster) {
+  Names sites("site");
+  auto sound = validate_members(roster.members, sites);
+  if (sound) sound = validate_rates(roster.settings);
+  if (sound) sound = validate_places(roster.settings.places, sites);
+  if (sound) sound = validate_floors(roster.settings.floors, sites);
+  if (sound) sound = validate_anchor_sites(roster, sites);
+  if (sound && sites.size() > kMostSites) {
+    return fail("{} sites are too many; the limit is {}", sites.size(), kMostSites);
+  }
+  return sound;
+}
+
+}  // namespace sc

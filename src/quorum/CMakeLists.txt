@@ -1,0 +1,1 @@
+spanclock_part(quorum spanclock_cluster)

@@ -1,0 +1,125 @@
+#pragma once
+
+// Administration. A client sends `seal(Channel::admin_request, ..., encode(AdminRequest))` to any
+// server's control port, and gets at most one `AdminReply` on Channel::admin_reply from there.
+// What only the steerer can do is forwarded to it. Nothing is sent twice: the client asks again,
+// every 50 to 100 ms, until the answer is final. Every request is safe to repeat and to replay.
+
+#include <cstdint>
+#include <string>
+#include <variant>
+
+#include "cluster/roster.h"
+#include "cluster/status.h"
+#include "quorum/pieces.h"
+
+namespace sc {
+
+// Answered with that server's own `ServerStatus`.
+struct AskStatus {
+  void fields(auto& /*visit*/) {}
+};
+
+// Answered with a `RosterPage`, or with an `Outcome` by a server that knows no roster yet.
+// The roster is that server's own, which may lag; the steerer's is the newest.
+struct AskRoster {
+  uint32_t index = 0;
+
+  void fields(auto& visit) { visit(index); }
+};
+
+// The pieces of `encode(Roster)`. If the version changes, start again. An index past the end gets
+// the first piece.
+struct RosterPage {
+  uint64_t version = 0;
+  Piece piece;
+
+  void fields(auto& visit) { visit(version, piece); }
+};
+
+struct AddMember {
+  Member member;
+
+  void fields(auto& visit) { visit(member); }
+};
+
+// Removing one that is no member succeeds, as a retry must; look for a misspelt name first.
+struct RemoveMember {
+  std::string name;
+
+  void fields(auto& visit) { visit(name); }
+};
+
+using Change = std::variant<AddMember, RemoveMember, Settings>;
+
+// One of `cut_into_pieces(encode(Change))`. Only large settings take more than one; send them all,
+// each time. Answered with an `Outcome`, which is `done` once the roster is as asked and a majority
+// of the old and of the new members have that on disk.
+struct AskChange {
+  uint64_t id = 0;       // random, and the same for all pieces of one change
+  uint64_t against = 0;  // the roster version that the client looked at
+  Piece piece;
+
+  void fields(auto& visit) { visit(id, against, piece); }
+};
+
+// Answered with an `Outcome`, which is `done` once the new steerer is in office.
+struct AskTransfer {
+  ServerId to = 0;    // 0: the next in the order of succession
+  Epoch against = 0;  // the epoch that the client saw
+
+  void fields(auto& visit) { visit(to, against); }
+};
+
+// Goes on with the servers that answer, on the operator's word that the others are down. If they
+// are no majority, the others are removed from the roster. A cluster with a steerer is left as it
+// is, apart from `no_host_survived`.
+// Ask first with no ticket, to get a `RecoveryOffer`; then keep asking the same server with its
+// ticket, for an `Outcome`.
+struct AskRecover {
+  uint64_t ticket = 0;
+  bool no_host_survived = false;
+
+  void fields(auto& visit) { visit(ticket, no_host_survived); }
+};
+
+struct RecoveryOffer {
+  uint64_t ticket = 0;     // good for a minute, and for one recovery
+  bool needed = false;     // false: a steerer is in office
+  uint32_t answering = 0;  // members that this server hears, itself included
+  uint32_t members = 0;
+
+  void fields(auto& visit) { visit(ticket, needed, answering, members); }
+};
+
+struct Outcome {
+  enum class Kind : uint8_t {
+    done,
+    pending,  // ask again; `text` says what it waits for
+    stale,    // `against` or the ticket is out of date, and nothing was done: look, then ask anew
+    refused,  // final; `text` has the cause and the remedy
+  };
+  Kind kind = Kind::pending;
+  std::string text;
+  uint64_t roster_version = 0;
+  Epoch epoch = 0;
+
+  void fields(auto& visit) { visit(kind, text, roster_version, epoch); }
+  bool valid() const { return kind <= Kind::refused; }
+};
+
+struct AdminRequest {
+  uint64_t nonce = 0;  // random; the reply repeats it
+  std::variant<AskStatus, AskRoster, AskChange, AskTransfer, AskRecover> ask;
+
+  void fields(auto& visit) { visit(nonce, ask); }
+};
+
+struct AdminReply {
+  uint64_t nonce = 0;
+  std::variant<Outcome, ServerStatus, RosterPage, RecoveryOffer> answer;
+
+  void fields(auto& visit) { visit(nonce, answer); }
+};
+
+}  // namespace sc
