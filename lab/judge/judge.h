@@ -1,0 +1,91 @@
+#pragma once
+
+// Judges a run from what applications read and what servers announce, by the true clock.
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "cluster/status.h"
+#include "judge/read.h"
+#include "judge/report.h"
+#include "scenario/director.h"
+
+namespace sc::lab {
+
+class Judge;
+
+// One thread's reads, each beginning no sooner than the last one ended. A feed that says nothing
+// holds the others' reads in memory, and in the end makes them wait; so call `idle` at least ten
+// times a second when there is nothing to record. Destroying a feed hands in what is left.
+class Feed {
+ public:
+  Feed(const Feed&) = delete;
+  Feed& operator=(const Feed&) = delete;
+  ~Feed();
+
+  // Call it right after the read. All of a host's `record`s go to the same feed.
+  void record(const Read& read);
+  // Checks order alone, so any feed may take any host.
+  void record_order(const Read& read);
+  void record_commit_wait(NodeId host, Duration took);
+  // No later read of this feed begins before `now`.
+  void idle(RunTime now);
+
+ private:
+  friend class Judge;
+  struct State;
+  explicit Feed(std::unique_ptr<State> state);
+  std::unique_ptr<State> state_;
+};
+
+// What only the runner knows.
+struct RunFacts {
+  std::string runner;  // "run" or "sim"
+  uint64_t processes = 0;
+  std::optional<double> stamps_per_s;          // if not the reads recorded over the duration
+  std::optional<std::vector<NodeId>> members;  // at the end; absent if no steerer could say
+  std::optional<Duration> utc_offset;          // cluster time less true time, at the end
+  std::vector<Figure> costs;                   // such as {"server_cpu_percent", 3.1}
+  std::vector<std::string> notes;              // for people, such as how hosts shared processes
+};
+
+// Any thread may call any method. Reads before time 0 are checked for safety only.
+class Judge : public Audience {
+ public:
+  // Both must outlive it.
+  Judge(const Scenario& scenario, const std::vector<Node>& nodes);
+  ~Judge() override;
+
+  // Open every feed before the first one records.
+  std::unique_ptr<Feed> open_feed();
+
+  void on_situation(RunTime now, const Situation& situation) override;
+  void on_strike(size_t number, const Strike& strike) override;
+
+  // Each server's events in their order; servers may interleave in any way. `at` lies before the
+  // datagrams of a `frame_proposed` left, and after a `frame_committed` was known.
+  void on_event(NodeId server, RunTime at, const Event& event);
+  void on_change_asked(NodeId server);
+  void on_change_acknowledged(NodeId server, bool member);
+  // The host's agent reported a window of doubtful reads.
+  void on_doubt_reported(NodeId host);
+  // Hosts' requests, without those of storms.
+  void count_requests(RunTime at, uint64_t requests);
+  // A sample of a running server's status, about once a second.
+  void on_width_parts(SiteIndex site, const WidthParts& parts);
+  // A failure that only the runner can see, such as a daemon that crashed. It fails the run.
+  void on_failure(std::string what);
+
+  // One line on the run so far.
+  std::string progress(RunTime now) const;
+  // Once all feeds are destroyed.
+  Report finish(const RunFacts& facts);
+
+ private:
+  friend class Feed;
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace sc::lab

@@ -1,0 +1,171 @@
+#pragma once
+
+// A scenario file as data. docs/scenarios.md describes each key.
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "cluster/roster.h"
+
+namespace sc::lab {
+
+// The true clock, which no fault bends: time since the measured part of the run began.
+using RunTime = Duration;
+inline constexpr RunTime kEndOfTime = kLargestDuration;
+
+using SiteIndex = uint32_t;  // into Scenario::sites
+
+inline double to_seconds(Duration d) { return static_cast<double>(d.count()) / 1e9; }
+inline double to_ms(Duration d) { return static_cast<double>(d.count()) / 1e6; }
+
+// What a packet meets on its way in one direction.
+struct Path {
+  Duration delay{};
+  Duration jitter{};  // mean of an exponential extra delay
+  double loss = 0;    // this and the next two are shares, from 0 to 1
+  double duplicate = 0;
+  double replay = 0;  // delivered again, seconds later (`sim` only)
+
+  bool operator==(const Path&) const = default;
+};
+
+struct Site {
+  std::string name;
+  uint32_t servers = 0;
+  uint32_t hosts = 0;
+  Path lan{50us, 10us};
+};
+
+struct Link {
+  std::array<SiteIndex, 2> between{};
+  std::array<Path, 2> paths;  // first to second, then back
+};
+
+enum class DriftPattern : uint8_t { uniform, extremes, flip };
+
+struct Clocks {
+  double drift_ppm = 0;
+  DriftPattern pattern = DriftPattern::uniform;
+  Duration wall_error{};
+};
+
+struct Load {
+  double stamps_per_s = 0;
+  double zipf = 0;
+  double commit_wait = 0;  // a share
+};
+
+// What the simulator assumes of the machines. `run` has the real ones instead.
+struct Machines {
+  uint32_t server_cores = 2;    // that answer hosts
+  Duration reply_cost = 4us;    // of one core, for one reply to a host
+  Duration control_cost = 5us;  // of the control thread, for one packet
+  uint32_t queue_packets = 4096;
+  Duration fsync = 2ms;
+  Duration start_spread = 100ms;        // nodes start at random within this
+  double sampled_stamps_per_s = 20000;  // at most this many of the load's stamps are simulated
+};
+
+struct Target {
+  enum class Kind : uint8_t {
+    none,
+    steerer,
+    steerer_site,
+    anchor,
+    site,
+    servers,
+    hosts,
+    all_servers
+  };
+  Kind kind = Kind::none;
+  double count = 0;
+  bool percent = false;
+  std::optional<SiteIndex> site;
+};
+
+enum class Action : uint8_t {
+  kill,
+  pause,
+  isolate,
+  cut,
+  link,
+  jump,
+  drift,
+  storm,
+  slow_disk,
+  add_server,
+  remove_server,
+  // These go to Stage::apply_extra.
+  suspend,      // the machine sleeps: its counters stand still
+  bad_disk,     // every save fails, as on a full or broken disk
+  transfer,     // `spanclock steer transfer` to the target
+  rotate_keys,  // all three kinds, in steps
+  recover,      // `spanclock recover`
+};
+
+enum class DiskFate : uint8_t { kept, empty, old, torn, corrupt };
+enum class Direction : uint8_t { both, in, out };
+enum class WhichClock : uint8_t { wall, counter, witness, all };
+
+struct Fault {
+  RunTime at{};
+  Action action{};
+  Target target;
+  std::optional<Duration> lasts;
+  std::optional<Duration> every;
+  RunTime until = kEndOfTime;
+
+  DiskFate disk = DiskFate::kept;  // kill
+  bool reboot = false;             // kill
+  Direction direction = Direction::both;
+  std::array<SiteIndex, 2> between{};            // cut, link
+  bool one_way = false;                          // cut: only from the first site to the second
+  std::optional<std::array<Duration, 2>> delay;  // link, as are the next two
+  std::optional<Duration> jitter;
+  std::optional<double> loss;
+  WhichClock clock = WhichClock::all;  // jump
+  Duration by{};                       // jump
+  double ppm = 0;                      // drift
+  double requests_per_s = 0;           // storm
+  Duration fsync{};                    // slow-disk
+  SiteIndex site = 0;                  // add-server
+};
+
+struct Expect {
+  std::optional<Duration> max_half_width;
+  std::optional<Duration> headline_half_width;
+  std::optional<Duration> median_half_width;
+  std::optional<Duration> max_recovery;
+  std::optional<uint64_t> max_takeovers;
+  Duration recovered = 5ms;                  // the half-width under which a host has recovered
+  std::optional<Duration> final_half_width;  // every running host, in the last second
+  std::optional<Duration> max_utc_offset;    // of cluster time from true time, at the end (`sim`)
+};
+
+struct Scenario {
+  std::string name;
+  Duration duration{};
+  uint64_t seed = 1;
+  Settings settings;  // with the links' floors
+  uint64_t first_counter = 1;
+  std::vector<Site> sites;
+  std::vector<Link> links;  // one for each pair of sites
+  Clocks clocks;
+  Load load;
+  Machines machines;
+  std::vector<Fault> faults;
+  Expect expect;
+};
+
+// Errors name the file, the line and the remedy.
+Result<Scenario> load_scenario(const std::string& path);
+Result<Scenario> parse_scenario(std::string_view text, const std::string& file_name);
+
+std::string_view name_of(Action action);  // as `do` spells it
+
+}  // namespace sc::lab

@@ -1,0 +1,44 @@
+#pragma once
+
+// What the faults in force do to nodes and the network. A value: a runner may copy it.
+
+#include <vector>
+
+#include "scenario/nodes.h"
+
+namespace sc::lab {
+
+struct NodeSituation {
+  SiteIndex site = 0;
+  bool host = false;
+  bool member = false;    // or asked to be one
+  bool up = true;         // its process exists
+  bool frozen = false;    // paused or suspended
+  bool targeted = false;  // by a fault that makes a host unhealthy
+  bool bent = false;      // a counter of its own misbehaves, so its width may leap
+  bool wild = false;      // both do, so that it can't notice
+  // One bit for each `isolate` in force.
+  uint64_t isolated = 0;
+  uint64_t deaf = 0;
+  uint64_t mute = 0;
+
+  bool running() const { return up && !frozen; }
+};
+
+struct Situation {
+  size_t sites = 0;
+  std::vector<NodeSituation> nodes;
+  std::vector<Path> paths;  // by pairs of sites; a cut loses everything
+
+  const Path& path(SiteIndex from, SiteIndex to) const { return paths[from * sites + to]; }
+  // Whether an `isolate` drops this packet. The nodes of one target still reach each other.
+  bool blocked(NodeId from, NodeId to) const {
+    const NodeSituation& a = nodes[from];
+    const NodeSituation& b = nodes[to];
+    return ((a.mute & ~b.isolated) | (b.deaf & ~a.isolated)) != 0;
+  }
+};
+
+Situation calm_situation(const Scenario& scenario, const std::vector<Node>& nodes);
+
+}  // namespace sc::lab
