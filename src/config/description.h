@@ -1,0 +1,25 @@
+#pragma once
+
+// The cluster description that `spanclock init` takes. docs/configuration.md has the format.
+
+#include <string>
+#include <vector>
+
+#include "cluster/roster.h"
+#include "config/table.h"
+
+namespace sc {
+
+// Reads a [settings] table, and leaves keys that it doesn't know for the caller to read.
+// `sites` are those that `anchor_sites` may name. Errors come out of `Table::finish`.
+Settings read_settings(const Table& table, const std::vector<std::string>& sites);
+
+struct Description {
+  Roster roster;
+  std::vector<std::string> sites;  // all that have hosts, with or without servers
+};
+
+// Resolves the servers' host names, and validates the roster.
+Result<Description> load_description(const Path& file);
+
+}  // namespace sc

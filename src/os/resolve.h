@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "wire/address.h"
+
+namespace sc {
+
+inline constexpr uint16_t kDefaultPort = 7340;
+
+struct HostAndPort {
+  std::string host;
+  uint16_t port = kDefaultPort;
+};
+
+// Takes "host", "host:port", "192.0.2.1:7340", "2001:db8::1" or "[2001:db8::1]:7340".
+Result<HostAndPort> split_host(std::string_view text);
+
+// Every address of such a text, best first; never none. A name may block for seconds, a number
+// never does.
+Result<std::vector<Address>> resolve(std::string_view text);
+
+// Limits `resolve` to /etc/hosts and DNS. A statically linked program calls it once at its start,
+// because glibc would load its other name services as shared libraries.
+void resolve_without_plugins();
+
+}  // namespace sc
