@@ -1,0 +1,77 @@
+#pragma once
+
+// Keeps one host's span narrow, as a pure state machine. The daemon and the simulator drive it.
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "agent/report.h"
+#include "time/span.h"
+#include "wire/datagram.h"
+#include "wire/keys.h"
+
+namespace sc {
+
+// Many agents may share one.
+struct AgentSetup {
+  HostKeys keys;
+  SiteId site = 0;
+  std::vector<Address> seeds;  // of servers in any site
+  Duration poll{};             // between rounds; 0: the cluster's Settings::host_poll
+};
+
+// What belongs on the page.
+struct Published {
+  Era era;
+  OscillatorId oscillator = 0;
+  std::optional<Estimate> estimate;  // includes kReadMargin; absent: reads must fail
+
+  bool operator==(const Published&) const = default;
+};
+
+// Events append to it. Send in order.
+using Outbox = std::vector<Outgoing>;
+
+// Each `now` is read after its event arrived, and before anything in `out` is sent.
+class Agent {
+ public:
+  // `entropy` must differ between hosts and between starts. The first timer is due at once.
+  Agent(std::shared_ptr<const AgentSetup> setup, uint64_t entropy, const Instant& now);
+  Agent(Agent&& other) noexcept;
+  Agent& operator=(Agent&& other) noexcept;
+  ~Agent();
+
+  // Before the first event: what an earlier agent of this cluster left on the page. It is taken up
+  // only if the oscillator is the same.
+  void resume(const Published& left);
+  // New keys, seeds or poll. The cluster and the site stay the same.
+  void set_setup(std::shared_ptr<const AgentSetup> setup);
+
+  void on_packet(const Incoming& packet, const Instant& now, Outbox& out);
+  // Of use only before the reply's `on_packet`.
+  void on_departure(const Departure& departure, const Instant& now);
+  // Harmless when early. Hand over waiting packets first.
+  void on_timer(const Instant& now, Outbox& out);
+  // Before the first event on the new oscillator. Without it, a new oscillator starts blank.
+  void on_parting(const Parting& parting);
+
+  // On the oscillator of the last event. If that changes, call `on_timer` at once.
+  LocalTime next_timer() const;
+  // How long after a round's requests their replies are usually all in; 0 if none is awaited.
+  // A driver may sleep this long without watching its socket.
+  Duration usual_wait() const;
+  // No server has answered for a while, so the seeds' names are worth resolving again.
+  bool lost() const;
+
+  // These three are as of the last event.
+  Published published() const;
+  const AgentCounts& counts() const;
+  AgentReport report() const;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace sc

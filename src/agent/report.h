@@ -1,0 +1,127 @@
+#pragma once
+
+// What an agent says about itself: why it is as wide as it is, and what it makes of each server.
+// Plain data of a fixed size, so that it can lie on the page.
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+#include <type_traits>
+
+#include "cluster/status.h"
+#include "wire/address.h"
+
+namespace sc {
+
+// What came of the last request to a server.
+enum class Verdict : uint8_t {
+  unasked,
+  used,
+  spare,
+  silent,
+  no_time,
+  not_member,
+  old_era,
+  wide,
+  busy,
+  disagrees,
+  impossible,
+};
+
+enum class AgentState : uint8_t { searching, waiting, synced, unmasked, coasting, no_majority };
+
+// A word for logs, labels and JSON, and a sentence for people.
+struct Wording {
+  std::string_view name;
+  std::string_view meaning;
+};
+
+inline constexpr std::array<Wording, 11> kVerdicts{{
+    {"unasked", "not asked yet"},
+    {"used", "its time went into the present span"},
+    {"spare", "answered well when last asked"},
+    {"silent", "did not answer: it is down or cut off, or doesn't accept this host's key"},
+    {"no_time", "runs, but has no time to give"},
+    {"not_member", "is catching up, or was removed"},
+    {"old_era", "serves an era that has ended"},
+    {"wide", "gave a much wider span than the others"},
+    {"busy", "asked this host to move to another server"},
+    {"disagrees", "was outvoted: its clock is wrong"},
+    {"impossible", "answered sooner than the link's floor allows: the floor or a clock is wrong"},
+}};
+
+inline constexpr std::array<Wording, 6> kAgentStates{{
+    {"searching", "no seed has answered: check the seeds, the network and the host key"},
+    {"waiting", "has found servers, but too few of them give time"},
+    {"synced", "servers agree, and a wrong one would be outvoted"},
+    {"unmasked", "only one server gives time, so nothing would outvote its clock"},
+    {"coasting", "too few servers give time, so the span widens at the drift bound"},
+    {"no_majority", "servers contradict each other or this host, so reads are refused"},
+}};
+
+// Both take any value, since a page is input.
+inline Wording wording(Verdict verdict) {
+  const auto index = static_cast<size_t>(verdict);
+  return index < kVerdicts.size() ? kVerdicts[index] : Wording{"unknown", "unknown"};
+}
+inline Wording wording(AgentState state) {
+  const auto index = static_cast<size_t>(state);
+  return index < kAgentStates.size() ? kAgentStates[index] : Wording{"unknown", "unknown"};
+}
+
+struct SourceReport {
+  ServerId id = 0;  // 0: an empty slot
+  Address address;
+  Verdict verdict = Verdict::unasked;
+  uint8_t other_site = 0;  // 1 if it is not in the host's site
+  Duration round_trip{};   // without the time that the server held the request
+  Duration half_width{};   // of its last answer, as that arrived
+  LocalTime heard;         // when it did; 0: never
+};
+
+// The parts of the published half-width at `as_of`. The rest of a later read's is poll age too.
+struct HostWidth {
+  LocalTime as_of;
+  WidthParts server;
+  Duration hop{};       // the exchange between host and server
+  Duration poll_age{};  // growth since that exchange
+  Duration margin{};
+
+  Duration total() const { return server.total() + hop + poll_age + margin; }
+};
+
+// This host's clocks jumped at some time in this window, so reads within it may be wrong.
+struct Doubt {
+  ClusterTime from;
+  ClusterTime until;
+  Duration jump{};  // roughly how far; positive: forward
+};
+
+// All since the agent started.
+struct AgentCounts {
+  uint64_t requests = 0;
+  uint64_t follow_ups = 0;  // requests beyond a round's first two
+  uint64_t replies = 0;
+  uint64_t rounds = 0;
+  uint64_t syncs = 0;     // rounds that gave time
+  uint64_t rejected = 0;  // packets that were not authentic
+  uint64_t stale = 0;     // replies that were late, duplicated or replayed
+  uint64_t outvoted = 0;  // answers of a server whose clock is wrong
+  uint64_t alarms = 0;    // contradictions that no majority settled
+  uint64_t jumps = 0;     // of this host's clocks, found by servers; each has a Doubt
+  uint64_t oscillator_changes = 0;
+};
+
+struct AgentReport {
+  AgentState state = AgentState::searching;
+  uint8_t other_site = 0;  // 1 while its time comes from another site's servers
+  Duration poll{};         // between rounds, at present
+  HostWidth width;         // zero while there is no span
+  Doubt doubt;             // the latest, if counts.jumps > 0
+  AgentCounts counts;
+  std::array<SourceReport, 12> sources{};
+};
+
+static_assert(std::is_trivially_copyable_v<AgentReport>);
+
+}  // namespace sc

@@ -1,0 +1,42 @@
+#pragma once
+
+// A roster arranged by site, from which directories are drawn.
+
+#include <memory>
+#include <vector>
+
+#include "sync/messages.h"
+
+namespace sc {
+
+class Atlas {
+ public:
+  Atlas() = default;
+  explicit Atlas(std::shared_ptr<const Roster> roster);
+
+  // Null in an empty atlas.
+  const std::shared_ptr<const Roster>& roster() const { return roster_; }
+
+  // Some servers of `listed`, for a host in `hosts_site`. Each `host` value gets its own even
+  // draw, which changes as little as it can when members come and go.
+  Directory directory(SiteId listed, SiteId hosts_site, uint64_t host);
+
+ private:
+  struct Entry {
+    ServerId id = 0;
+    const Member* member = nullptr;
+  };
+  struct Site {
+    SiteId id = 0;
+    std::vector<Entry> servers;
+    Duration floor{};  // from `floors_from_`
+  };
+
+  void sort_sites_by_floor(SiteId from);
+
+  std::shared_ptr<const Roster> roster_;
+  std::vector<Site> sites_;
+  SiteId floors_from_ = 0;
+};
+
+}  // namespace sc

@@ -1,0 +1,63 @@
+#pragma once
+
+// Turns a host's request into its reply. It keeps nothing per host, and allocates only for a
+// directory. Each thread that answers hosts has its own.
+
+#include <array>
+#include <optional>
+
+#include "sync/atlas.h"
+#include "sync/messages.h"
+#include "sync/service.h"
+
+namespace sc {
+
+using ReplyBuffer = std::array<uint8_t, kDirectoryPacket>;
+
+struct Response {
+  ByteView reply;                    // in the caller's buffer; empty: send nothing
+  std::optional<Handback> handback;  // for Server::on_handback
+};
+
+struct ResponderCounts {
+  uint64_t answered = 0;     // with time
+  uint64_t timeless = 0;     // without
+  uint64_t directories = 0;  // among those two
+  uint64_t rejected = 0;     // not an authentic request
+};
+
+class Responder {
+ public:
+  // How often to call `on_load`.
+  static constexpr Duration kLoadPeriod = 100ms;
+
+  explicit Responder(ServerKeys keys);
+  void set_keys(ServerKeys keys);
+
+  // `now` is read after the request came and before the reply leaves, and `received` is on its
+  // oscillator. Any time between `now` and the reply's departure widens the host's span.
+  Response respond(ByteView request, LocalTime received, const Instant& now, const Service& service,
+                   ReplyBuffer& buffer);
+
+  // This thread worked for the share `busy` (0 to 1) of the last `over`. While that is high,
+  // replies tell hosts to move to another server, or else to slow down.
+  void on_load(double busy, Duration over);
+  // What replies ask for between a host's rounds; 0 while there is room.
+  Duration pace() const { return pace_; }
+
+  const ResponderCounts& counts() const { return counts_; }
+
+ private:
+  std::optional<Secret> secret_for(const Header& header) const;
+  void follow(const Service& service);
+  void tell_time(const Service& service, LocalTime received, const Instant& now, HostReply& reply);
+
+  ServerKeys keys_;
+  Atlas atlas_;
+  Era era_;
+  Rates rates_;
+  Duration pace_{};
+  ResponderCounts counts_;
+};
+
+}  // namespace sc
