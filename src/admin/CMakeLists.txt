@@ -1,0 +1,1 @@
+spanclock_part(admin spanclock_quorum spanclock_config nlohmann_json::nlohmann_json)

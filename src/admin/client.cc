@@ -1,0 +1,59 @@
+#include "admin/client.h"
+
+#include "config/key_files.h"
+#include "config/node_config.h"
+#include "os/entropy.h"
+#include "os/resolve.h"
+#include "os/udp.h"
+
+namespace sc {
+namespace {
+
+constexpr int kQueueBytes = 1 << 20;  // every member answers at once
+
+LocalTime steady_now() { return LocalTime{std::chrono::steady_clock::now().time_since_epoch()}; }
+
+}  // namespace
+
+Result<AdminTarget> load_admin_target(const Path& config_file) {
+  const auto config = load_admin_config(config_file);
+  if (!config) return tl::unexpected(config.error());
+  auto keys = load_admin_keys(config->keys);
+  if (!keys) return tl::unexpected(keys.error());
+  AdminTarget target{std::move(*keys)};
+  std::string problem;
+  for (const std::string& seed : config->seeds) {
+    if (const auto addresses = resolve(seed)) {
+      target.seeds.insert(target.seeds.end(), addresses->begin(), addresses->end());
+    } else {
+      problem = addresses.error();
+    }
+  }
+  if (target.seeds.empty()) return fail("{}: no seed resolves: {}", config_file.string(), problem);
+  return target;
+}
+
+AdminResult AdminClient::run(Goal goal, Duration timeout) {
+  auto socket = UdpSocket::open(kAnyAddress, {.receive_bytes = kQueueBytes});
+  if (!socket) return tl::unexpected(AdminError{AdminError::Kind::no_answer, socket.error()});
+  ReceiveBuffer buffer(64);
+  Errand errand(target_, std::move(goal), random_u64(), steady_now(), timeout);
+  std::vector<Outgoing> sends;
+  while (true) {
+    // The queue is emptied first, so that a pause of this process makes no server look silent.
+    for (auto batch = socket->receive(buffer); !batch.empty(); batch = socket->receive(buffer)) {
+      for (const Received& packet : batch) errand.on_packet(packet.bytes, steady_now(), sends);
+      if (batch.size() < buffer.capacity() || steady_now() > errand.deadline()) break;
+    }
+    errand.on_timer(steady_now(), sends);
+    if (const auto& result = errand.result()) {
+      if (*result) target_.known = (*result)->roster;
+      return *result;
+    }
+    for (const Outgoing& outgoing : sends) socket->send(outgoing.to, outgoing.bytes);
+    sends.clear();
+    wait_readable(socket->fd(), std::max(errand.next_timer() - steady_now(), 0ns));
+  }
+}
+
+}  // namespace sc

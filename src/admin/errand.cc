@@ -1,0 +1,196 @@
+#include "admin/errand.h"
+
+#include <algorithm>
+
+#include "wire/codec.h"
+
+namespace sc {
+namespace {
+
+// A server that is cut off says "pending" for ever, so even one that answers gets only this long.
+constexpr Duration kTurn = 500ms;
+// A recovery is tied to one server's ticket, so it stays with that server until it falls silent.
+constexpr Duration kRecoverySilence = 2s;
+
+Survey::Scope scope_of(const Goal& goal) {
+  const auto* look = std::get_if<Look>(&goal);
+  return look != nullptr ? look->scope : Survey::Scope::steerer;
+}
+
+}  // namespace
+
+Errand::Errand(AdminTarget target, Goal goal, uint64_t random_seed, LocalTime now, Duration timeout)
+    : target_(std::move(target)),
+      goal_(std::move(goal)),
+      random_(random_seed),
+      deadline_(now + timeout),
+      survey_(target_.seeds, target_.known, scope_of(goal_), random_(), now) {}
+
+void Errand::look_again(LocalTime now) {
+  asking_.reset();
+  survey_ = Survey(target_.seeds, target_.known, scope_of(goal_), random_(), now);
+}
+
+void Errand::on_packet(ByteView packet, LocalTime now, std::vector<Outgoing>& out) {
+  if (result_) return;
+  const auto opened =
+      open_sealed(packet, Channel::admin_reply, target_.keys.cluster, target_.keys.ring);
+  const auto reply = opened ? decode<AdminReply>(opened->body) : std::nullopt;
+  if (!reply) return;
+  if (asking_) {
+    if (reply->nonce == asking_->nonce) on_answer(*reply, now);
+  } else {
+    std::vector<AddressedRequest> requests;
+    survey_.on_reply(*reply, now, requests);
+    for (const auto& request : requests) send(request, out);
+    // Patience runs out only in `on_timer`, once the caller has handed over all that has arrived.
+    if (!survey_.complete()) return;
+  }
+  advance(now, out);
+}
+
+void Errand::on_timer(LocalTime now, std::vector<Outgoing>& out) {
+  advance(now, out);
+  if (result_ || now < deadline_) return;
+  if (std::holds_alternative<Look>(goal_) && survey_.finished(kNever)) {
+    result_ = survey_.view();
+  } else {
+    result_ = tl::unexpected(expiry());
+  }
+}
+
+LocalTime Errand::next_timer() const {
+  if (result_) return kNever;
+  return std::min(deadline_, asking_ ? asking_->next_repeat : survey_.next_timer());
+}
+
+void Errand::advance(LocalTime now, std::vector<Outgoing>& out) {
+  if (result_) return;
+  if (asking_ && now >= asking_->give_up) look_again(now);
+  if (!asking_ && survey_.finished(now)) on_surveyed(now);
+  if (result_) return;
+  std::vector<AddressedRequest> requests;
+  if (!asking_) {
+    survey_.on_timer(now, requests);
+  } else if (now >= asking_->next_repeat) {
+    asking_->next_repeat = now + kAskAgainAfter;
+    for (const auto& request : asking_->requests) requests.push_back({asking_->server, request});
+  }
+  for (const auto& request : requests) send(request, out);
+}
+
+void Errand::on_surveyed(LocalTime now) {
+  const ClusterView& view = survey_.view();
+  target_.known = view.roster;
+  const std::vector<Ask> asks = asks_for(view);
+  if (result_) return;
+  if (const auto waits = summarize_waits(view); view.steerer() == nullptr && !waits.empty()) {
+    waiting_for_ = waits.front().wait.why;
+  }
+  if (asks.empty() || view.freshest() == nullptr) {
+    // An empty turn, as a pause before the next look.
+    begin_asking({}, {}, now);
+  } else {
+    asked_ = true;
+    begin_asking(survey_.address_of(view.freshest()->id), asks, now);
+  }
+}
+
+void Errand::begin_asking(const Address& server, const std::vector<Ask>& asks, LocalTime now) {
+  Asking asking{server, random_(), {}, now, now + (asks.empty() ? kAskAgainAfter : kTurn)};
+  for (const Ask& ask : asks) asking.requests.push_back({asking.nonce, ask});
+  asking_ = std::move(asking);
+}
+
+std::vector<Errand::Ask> Errand::asks_for(const ClusterView& view) {
+  if (const auto* add = std::get_if<AddMember>(&goal_)) return change_asks(*add, view);
+  if (const auto* remove = std::get_if<RemoveMember>(&goal_)) return change_asks(*remove, view);
+  if (const auto* transfer = std::get_if<Transfer>(&goal_)) return transfer_asks(*transfer, view);
+  if (const auto* recover = std::get_if<Recover>(&goal_)) {
+    return {AskRecover{0, recover->no_host_survived}};
+  }
+  if (const auto* settings = std::get_if<EditSettings>(&goal_)) {
+    Settings edited = view.roster.settings;
+    settings->edit(edited);
+    return change_asks(edited, view);
+  }
+  result_ = view;
+  return {};
+}
+
+std::vector<Errand::Ask> Errand::change_asks(const Change& change, const ClusterView& view) {
+  const uint64_t id = random_();
+  std::vector<Ask> asks;
+  for (Piece& piece : cut_into_pieces(encode(change))) {
+    asks.emplace_back(AskChange{id, view.roster.version, std::move(piece)});
+  }
+  return asks;
+}
+
+std::vector<Errand::Ask> Errand::transfer_asks(const Transfer& transfer, const ClusterView& view) {
+  const Member* steerer = view.steerer();
+  if (steerer == nullptr) return {};
+  if (first_steerer_ == 0) first_steerer_ = steerer->id();
+  // Without this test, a lost reply would move the office a second time.
+  if (transfer.to != 0 ? steerer->id() == transfer.to : steerer->id() != first_steerer_) {
+    result_ = view;
+    return {};
+  }
+  return {AskTransfer{transfer.to, view.epoch()}};
+}
+
+void Errand::on_answer(const AdminReply& reply, LocalTime now) {
+  if (!asking_) return;
+  if (const auto* recover = std::get_if<Recover>(&goal_)) {
+    const auto* offer = std::get_if<RecoveryOffer>(&reply.answer);
+    if (offer != nullptr && offer->needed && offer->answering < recover->least_answering) {
+      waiting_for_ = fmt::format("the servers that answer don't all hear each other ({} of {})",
+                                 offer->answering, recover->least_answering);
+      return;
+    }
+    if (offer != nullptr) {
+      begin_asking(asking_->server, {AskRecover{offer->ticket, recover->no_host_survived}}, now);
+    }
+    asking_->give_up = now + kRecoverySilence;
+  }
+  const auto* outcome = std::get_if<Outcome>(&reply.answer);
+  if (outcome == nullptr) return;
+  switch (outcome->kind) {
+    case Outcome::Kind::done:
+      result_ = survey_.view();
+      break;
+    case Outcome::Kind::refused:
+      result_ = tl::unexpected(AdminError{AdminError::Kind::refused, outcome->text});
+      break;
+    case Outcome::Kind::stale:
+      asking_->give_up = asking_->next_repeat;
+      break;
+    case Outcome::Kind::pending:
+      waiting_for_ = outcome->text;
+      break;
+  }
+}
+
+AdminError Errand::expiry() const {
+  if (asked_ || !waiting_for_.empty()) {
+    return {
+        AdminError::Kind::timed_out,
+        fmt::format("not confirmed in time{}{}. It may still take effect, and is safe to repeat",
+                    waiting_for_.empty() ? "" : ": ", waiting_for_)};
+  }
+  if (survey_.heard_any()) {
+    return {AdminError::Kind::no_answer,
+            "the servers that answer know no roster; start one that has kept its disk"};
+  }
+  return {AdminError::Kind::no_answer,
+          "no server answers. They may be down or unreachable, or this key may not be theirs: "
+          "servers ignore a wrong key"};
+}
+
+void Errand::send(const AddressedRequest& request, std::vector<Outgoing>& out) const {
+  out.push_back(
+      {request.server.control(), seal(Channel::admin_request, target_.keys.cluster,
+                                      target_.keys.ring.front(), encode(request.request))});
+}
+
+}  // namespace sc

@@ -1,0 +1,105 @@
+#pragma once
+
+// One administrative errand from start to end, as a pure state machine: look at the cluster, ask
+// the best server, and look again whenever that one falls silent or the request goes out of date.
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "admin/survey.h"
+#include "base/random.h"
+#include "wire/datagram.h"
+#include "wire/keys.h"
+
+namespace sc {
+
+struct Look {
+  Survey::Scope scope = Survey::Scope::everyone;
+};
+
+struct EditSettings {
+  // Applied to the newest settings, and again after each retry, so it must be idempotent.
+  std::function<void(Settings&)> edit;
+};
+
+struct Transfer {
+  ServerId to = 0;  // 0: any other server
+};
+
+struct Recover {
+  bool no_host_survived = false;
+  size_t least_answering = 0;  // don't begin while the server that we ask hears fewer members
+};
+
+using Goal = std::variant<Look, AddMember, RemoveMember, EditSettings, Transfer, Recover>;
+
+struct AdminError {
+  enum class Kind : uint8_t {
+    refused,    // final, and nothing was done
+    no_answer,  // no server could be asked, and nothing was done
+    timed_out,  // a change may still take effect; it is safe to repeat
+  };
+  Kind kind = Kind::refused;
+  std::string text;
+};
+
+// The cluster as last seen: for a change, before it took effect.
+using AdminResult = tl::expected<ClusterView, AdminError>;
+
+struct AdminTarget {
+  AdminKeys keys;
+  std::vector<Address> seeds;  // servers' addresses, not their control ports; one live one will do
+  Roster known;                // may be empty or old; its members are asked too
+};
+
+// Call `on_timer` first. Every `now` is on one timeline that never goes back.
+class Errand {
+ public:
+  Errand(AdminTarget target, Goal goal, uint64_t random_seed, LocalTime now, Duration timeout);
+
+  void on_packet(ByteView packet, LocalTime now, std::vector<Outgoing>& out);
+  void on_timer(LocalTime now, std::vector<Outgoing>& out);
+  LocalTime next_timer() const;
+  LocalTime deadline() const { return deadline_; }
+
+  // Set once the errand has ended.
+  const std::optional<AdminResult>& result() const { return result_; }
+
+ private:
+  // A request that is repeated to one server.
+  struct Asking {
+    Address server;
+    uint64_t nonce = 0;
+    std::vector<AdminRequest> requests;
+    LocalTime next_repeat;
+    LocalTime give_up;
+  };
+  using Ask = decltype(AdminRequest::ask);
+
+  void look_again(LocalTime now);
+  void advance(LocalTime now, std::vector<Outgoing>& out);
+  void on_surveyed(LocalTime now);
+  void on_answer(const AdminReply& reply, LocalTime now);
+  void begin_asking(const Address& server, const std::vector<Ask>& asks, LocalTime now);
+  std::vector<Ask> asks_for(const ClusterView& view);
+  std::vector<Ask> change_asks(const Change& change, const ClusterView& view);
+  std::vector<Ask> transfer_asks(const Transfer& transfer, const ClusterView& view);
+  AdminError expiry() const;
+  void send(const AddressedRequest& request, std::vector<Outgoing>& out) const;
+
+  AdminTarget target_;
+  Goal goal_;
+  Random random_;
+  LocalTime deadline_;
+  Survey survey_;
+  std::optional<Asking> asking_;
+  ServerId first_steerer_ = 0;
+  bool asked_ = false;
+  std::string waiting_for_;
+  std::optional<AdminResult> result_;
+};
+
+}  // namespace sc

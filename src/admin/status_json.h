@@ -1,0 +1,22 @@
+#pragma once
+
+// A cluster's status as `spanclock status --json` prints it and /status.json serves it.
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+#include "admin/view.h"
+
+namespace sc {
+
+using Json = nlohmann::ordered_json;
+
+Json status_json(const ClusterView& view);
+Json member_json(const Member& member);
+Json parts_json(const WidthParts& parts);
+Json settings_json(const Settings& settings);
+
+// One line. Bytes that are not UTF-8 are replaced.
+std::string json_text(const Json& value);
+
+}  // namespace sc

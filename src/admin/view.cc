@@ -1,0 +1,179 @@
+#include "admin/view.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <tuple>
+
+namespace sc {
+namespace {
+
+void add_server(SiteSummary& site, const ServerStatus& status) {
+  site.unmasked = site.unmasked || status.unmasked;
+  if (!status.span) return;
+  ++site.serving;
+  if (!site.half_width || status.span->half_width() > *site.half_width) {
+    site.half_width = status.span->half_width();
+    site.parts = status.parts;
+  }
+}
+
+const Member* any_member_of(const Roster& roster, SiteId site) {
+  const auto found = std::ranges::find(roster.members, site, &Member::site_id);
+  return found == roster.members.end() ? nullptr : &*found;
+}
+
+// For when no server gives a reason of its own.
+Wait inferred_wait(const ClusterView& view) {
+  if (view.statuses.size() >= view.majority()) {
+    return {"no steerer has a majority yet", "nothing: an election takes under a second"};
+  }
+  return {fmt::format("only {} of {} servers answer, and a majority is {}", view.statuses.size(),
+                      view.roster.members.size(), view.majority()),
+          "start or reconnect the others; if they are gone for good, run `spanclock recover`"};
+}
+
+}  // namespace
+
+const ServerStatus* ClusterView::status_of(ServerId server) const {
+  const auto found = statuses.find(server);
+  return found == statuses.end() ? nullptr : &found->second;
+}
+
+const Member* ClusterView::steerer() const {
+  for (const auto& [id, status] : statuses) {
+    if (status.standing != Standing::steering) continue;
+    const auto agreeing = std::ranges::count_if(statuses, [&claim = status](const auto& other) {
+      return other.second.steerer == claim.id && other.second.epoch == claim.epoch;
+    });
+    if (static_cast<size_t>(agreeing) >= majority()) return roster.find(id);
+  }
+  return nullptr;
+}
+
+Epoch ClusterView::epoch() const {
+  const ServerStatus* status = freshest();
+  return status != nullptr ? status->epoch : 0;
+}
+
+const ServerStatus* ClusterView::freshest() const {
+  if (const Member* leader = steerer()) return status_of(leader->id());
+  const auto best = std::ranges::max_element(statuses, {}, [](const auto& entry) {
+    return std::tuple{entry.second.epoch, entry.second.era.id};
+  });
+  return best == statuses.end() ? nullptr : &best->second;
+}
+
+const Member* ClusterView::anchor_of(SiteId site) const {
+  const ServerStatus* status = freshest();
+  if (status == nullptr) return nullptr;
+  const auto found = std::ranges::find(status->anchors, site, &SiteAnchor::site);
+  return found == status->anchors.end() ? nullptr : roster.find(found->anchor);
+}
+
+std::vector<SiteSummary> summarize_sites(const ClusterView& view) {
+  std::map<std::string, SiteSummary> by_name;
+  for (const Member& member : view.roster.members) {
+    SiteSummary& site = by_name[member.site];
+    if (site.servers++ == 0) {
+      site.name = member.site;
+      site.anchor = view.anchor_of(member.site_id());
+    }
+    if (const ServerStatus* status = view.status_of(member.id())) add_server(site, *status);
+  }
+  std::vector<SiteSummary> sites;
+  sites.reserve(by_name.size());
+  for (auto& [name, site] : by_name) sites.push_back(std::move(site));
+  return sites;
+}
+
+std::vector<SitePair> measured_pairs(const ClusterView& view) {
+  std::map<std::pair<std::string, std::string>, Duration> best;
+  for (const auto& [id, status] : view.statuses) {
+    const Member* near = view.roster.find(id);
+    for (const SiteDistance& distance : status.distances) {
+      const Member* far = any_member_of(view.roster, distance.site);
+      if (near == nullptr || far == nullptr || near->site == far->site) continue;
+      Duration& least =
+          best.try_emplace(std::minmax(near->site, far->site), distance.round_trip).first->second;
+      least = std::min(least, distance.round_trip);
+    }
+  }
+  std::vector<SitePair> pairs;
+  pairs.reserve(best.size());
+  for (const auto& [sites, round_trip] : best) {
+    pairs.push_back({sites.first, sites.second, round_trip,
+                     view.roster.settings.floor(id_of(sites.first), id_of(sites.second))});
+  }
+  std::ranges::stable_sort(pairs, std::greater{}, &SitePair::least_half_width);
+  return pairs;
+}
+
+std::vector<SharedWait> summarize_waits(const ClusterView& view) {
+  std::vector<SharedWait> waits;
+  for (const Member& member : view.roster.members) {
+    const ServerStatus* status = view.status_of(member.id());
+    if (status == nullptr || !status->wait) continue;
+    const Wait& wait = *status->wait;
+    auto shared = std::ranges::find(waits, wait.why, [](const auto& w) { return w.wait.why; });
+    if (shared == waits.end()) shared = waits.insert(waits.end(), {wait});
+    shared->wait.so_far = std::max(shared->wait.so_far, wait.so_far);
+    shared->servers.push_back(member.name);
+  }
+  if (waits.empty() && view.steerer() == nullptr) waits.push_back({inferred_wait(view)});
+  return waits;
+}
+
+std::vector<std::string> summarize_warnings(const ClusterView& view) {
+  std::vector<std::string> warnings;
+  std::vector<std::string> silent;
+  for (const Member& member : view.roster.members) {
+    const ServerStatus* status = view.status_of(member.id());
+    if (status == nullptr) {
+      silent.push_back(member.name);
+    } else if (status->alarms > 0) {
+      warnings.push_back(fmt::format("{} has raised {} alarm(s) since it started: see its log",
+                                     member.name, status->alarms));
+    }
+  }
+  if (!silent.empty())
+    warnings.push_back(fmt::format("no answer from {}", fmt::join(silent, ", ")));
+  for (const SiteSummary& site : summarize_sites(view)) {
+    if (site.half_width >= kPromisedHalfWidth) {
+      warnings.push_back(fmt::format("site {} is wider than the promised 5 ms", site.name));
+    }
+    if (site.unmasked) {
+      warnings.push_back(fmt::format(
+          "site {} is unmasked: it takes three running servers to outvote a bad clock", site.name));
+    }
+  }
+  return warnings;
+}
+
+std::vector<std::string> indispensable_sites(const Roster& roster) {
+  std::map<std::string, size_t> counts;
+  for (const Member& member : roster.members) ++counts[member.site];
+  std::vector<std::string> sites;
+  for (const auto& [site, count] : counts) {
+    if (counts.size() > 1 && 2 * count >= roster.members.size()) sites.push_back(site);
+  }
+  return sites;
+}
+
+const char* name_of(Standing standing) {
+  switch (standing) {
+    case Standing::catching_up:
+      return "catching_up";
+    case Standing::following:
+      return "following";
+    case Standing::candidate:
+      return "candidate";
+    case Standing::steering:
+      return "steering";
+    case Standing::removed:
+      return "removed";
+  }
+  return "unknown";
+}
+
+}  // namespace sc
