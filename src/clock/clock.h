@@ -1,0 +1,84 @@
+#pragma once
+
+// A node's clocks, as its daemon sees them: real or software, guarded, and with packet stamps.
+
+#include <memory>
+#include <optional>
+
+#include "base/result.h"
+#include "clock/options.h"
+#include "clock/wall_history.h"
+#include "time/oscillator.h"
+
+namespace sc {
+
+class ClockSource;
+
+// One thread's view of the clocks. It follows a baseline from `Clock`, and changes nothing shared.
+class ThreadClock {
+ public:
+  explicit ThreadClock(std::shared_ptr<const ClockSource> source);
+
+  // The present instant, or nothing if the clocks have left the baseline's oscillator.
+  std::optional<Instant> now(const Baseline& baseline) const;
+  // The same, and it lets stamps be converted. Call it after every batch taken from a socket.
+  std::optional<Instant> now_after_packets(const Baseline& baseline);
+
+  // Stamps are the kernel's, on the machine's CLOCK_REALTIME, and were taken from the socket before
+  // the last `now_after_packets`. Results are on that instant's oscillator, and not after it.
+
+  // Never before the packet arrived.
+  LocalTime received(Duration stamp) const;
+  // Never after the packet left. `before_send` was read on the same oscillator before sending.
+  LocalTime sent(Duration stamp, LocalTime before_send) const;
+
+ private:
+  friend class Clock;
+  void note(const Instant& instant);
+
+  std::shared_ptr<const ClockSource> source_;
+  Instant noted_;
+  WallHistory history_;
+};
+
+// For one thread: an agent's only one, or a server's control thread.
+class Clock {
+ public:
+  struct Reading {
+    Instant instant;
+    std::optional<Parting> parting;  // see OscillatorGuard::Observation
+    Duration wall{};                 // the node's wall clock, since the Unix epoch
+  };
+
+  // With `saved`, the last process's `baseline()`, the oscillator keeps its id if it is unbroken.
+  // Without, real clocks take 4 ms to measure the witness's scale.
+  static Result<Clock> open(const ClockOptions& options,
+                            const std::optional<Baseline>& saved = std::nullopt);
+
+  // Call it for every event, after taking packets and stamps from the socket.
+  Reading read();
+  const Baseline& baseline() const { return guard_.baseline(); }
+
+  // As in ThreadClock, as of the last `read`.
+  LocalTime received(Duration stamp) const { return own_.received(stamp); }
+  LocalTime sent(Duration stamp, LocalTime before_send) const {
+    return own_.sent(stamp, before_send);
+  }
+
+  ThreadClock for_thread() const { return ThreadClock(own_.source_); }
+  // The node's boot id; a software clock has its own.
+  uint64_t boot() const;
+  // How long to sleep, by the machine's timers, from now until the counter reads `deadline`.
+  // At least zero and at most an hour.
+  Duration until(LocalTime deadline) const;
+  // The options with defaults settled and paths made absolute, as they go on the page.
+  const ClockOptions& options() const;
+
+ private:
+  Clock(std::shared_ptr<const ClockSource> source, const OscillatorGuard& guard);
+
+  ThreadClock own_;
+  OscillatorGuard guard_;
+};
+
+}  // namespace sc

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+
+namespace sc {
+
+// Which clocks a node reads. An agent puts this on its page, so that readers use the same.
+struct ClockOptions {
+  std::string software_clock;  // see software_clocks.h; empty: the machine's clocks
+  // A VMClock device, or a file laid out like one. Empty: /dev/vmclock0 if everyone may read it
+  // and the clocks are the machine's. "none": no device.
+  std::string vmclock;
+
+  bool operator==(const ClockOptions&) const = default;
+  void fields(auto& visit) { visit(software_clock, vmclock); }
+};
+
+}  // namespace sc

@@ -1,0 +1,45 @@
+#pragma once
+
+// Software clocks for tests: a shared file of BentClocks, one per node. Nodes and their readers
+// name one as "PATH#INDEX", or the first as "PATH". They are told nothing when it is bent.
+
+#include <memory>
+#include <string>
+
+#include "base/result.h"
+#include "clock/bent_clock.h"
+
+namespace sc {
+
+class Mapping;
+
+// Holds one mapping and no file descriptor. Each clock may be bent by one thread at a time.
+class SoftwareClocks {
+ public:
+  // Keeps the clocks that the file already has, if they were made in this boot of the machine and
+  // are as many. Otherwise makes `count` new ones, just booted and running true.
+  static Result<SoftwareClocks> open_or_create(const std::string& path, size_t count = 1);
+
+  // For ClockOptions::software_clock.
+  std::string name(size_t index) const;
+  BentClock state(size_t index) const;
+
+  // Takes effect 2 ms later, so that no reader sees a step. A second call for the same clock
+  // within that time waits for the first.
+  void set_rate(size_t index, double ppm);
+  void jump(size_t index, Hand hand, Duration by);
+  // Counters from zero, under a new boot id.
+  void reboot(size_t index);
+  // Call it after the node's processes have been stopped for `length`, before they continue.
+  void suspend(size_t index, Duration length);
+
+ private:
+  SoftwareClocks(std::string path, std::shared_ptr<Mapping> file, size_t count);
+  void store(size_t index, const BentClock& clock);
+
+  std::string path_;
+  std::shared_ptr<Mapping> file_;
+  size_t count_;
+};
+
+}  // namespace sc

@@ -1,0 +1,57 @@
+#pragma once
+
+// Turns the kernel's packet stamps, which are wall-clock time, into bounds on the counter. Pure.
+//
+// The wall clock is stepped and slewed, so it is sampled against the counter, and a stamp is placed
+// between the two samples around it. Steps are seen exactly and end the history. For slews, the
+// tighter of two bounds is used:
+// - no slew passes kFastestSlew, which the kernel ensures;
+// - between two samples, the clock isn't slewed past kGentleSlew in *both* directions. A slew of
+//   any speed in one direction shows in full in the later sample, and costs only its own size.
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+#include "time/units.h"
+
+namespace sc {
+
+struct WallSample {
+  Duration wall{};    // CLOCK_REALTIME
+  Duration before{};  // the machine's counter, read just before it
+  Duration after{};   // and just after
+  int64_t steps = 0;  // changes whenever the wall clock is stepped
+};
+
+class WallHistory {
+ public:
+  static constexpr int64_t kFastestSlew = 4;  // one part in; 10% of tick and 12.5% of PLL
+  static constexpr int64_t kGentleSlew =
+      1000;  // one part in; 500 ppm each of frequency and adjtime
+
+  void add(const WallSample& sample);
+  void clear() { count_ = 0; }
+
+  // Both need a sample taken after the stamp.
+
+  // The machine's counter at the stamp was at most this.
+  Duration no_earlier(Duration stamp) const;
+  // It was at least this, given that it was at least `known`.
+  Duration no_later(Duration stamp, Duration known) const;
+
+ private:
+  static constexpr size_t kKept = 128;
+  static constexpr Duration kSpacing = 500us;  // closer samples are thinned out
+
+  // `age` 0 is the newest.
+  const WallSample& sample(size_t age) const { return ring_[(newest_ + kKept - age) % kKept]; }
+  // The age of the newest sample before `stamp`, or `count_`.
+  size_t age_before(Duration stamp) const;
+
+  std::array<WallSample, kKept> ring_{};
+  size_t newest_ = 0;
+  size_t count_ = 0;
+};
+
+}  // namespace sc

@@ -1,0 +1,60 @@
+#pragma once
+
+// The shared-memory page from an agent to its readers. docs/formats/page.md has the layout.
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "clock/options.h"
+#include "time/slot.h"
+
+namespace sc {
+
+inline constexpr const char* kDefaultPage = "/run/spanclock/page";
+// The agent's notes: its diagnostics and whatever it needs after a restart, in its own encoding.
+inline constexpr size_t kLargestNotes = 1200;
+
+// `path`, or if that is empty $SPANCLOCK_PAGE, or else the default.
+std::string page_path(const std::string& path);
+
+struct PageContents {
+  Slot slot;
+  ClockOptions clock;
+  Bytes notes;
+};
+
+// One consistent copy of each part, for tools. It is an error if no agent has written the page.
+Result<PageContents> read_page(const std::string& path);
+
+class Mapping;
+
+// Holds the page's lock through its one mapping, and no file descriptor.
+class PageWriter {
+ public:
+  // Creates the page, or takes over the one that is there, in place. Fails if another writer holds
+  // it, or if the file is something else. Readers see no change until the first `publish`.
+  static Result<PageWriter> open(const std::string& path);
+
+  // What the last agent left, if anything. Give `slot.baseline` to Clock::open: `slot.estimate`
+  // still holds if the first reading is on that baseline's oscillator.
+  const std::optional<PageContents>& found() const { return found_; }
+
+  // Names the clocks (Clock::options()). Call it once, before `publish`.
+  Result<> name_clock(const ClockOptions& clock);
+  // A few stores, and no system call. Publish again whenever the oscillator changes.
+  void publish(const Slot& slot);
+  // At most kLargestNotes bytes.
+  void write_notes(ByteView notes);
+
+ private:
+  explicit PageWriter(std::unique_ptr<Mapping> file);
+
+  std::shared_ptr<Mapping> file_;
+  std::optional<PageContents> found_;
+  ClockOptions clock_;
+};
+
+}  // namespace sc
