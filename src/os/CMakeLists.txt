@@ -1,0 +1,1 @@
+spanclock_part(os spanclock_wire)

@@ -1,0 +1,43 @@
+#include "os/fd.h"
+
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <system_error>
+
+#include "base/check.h"
+
+namespace sc {
+
+Fd::~Fd() {
+  if (fd_ >= 0) close(fd_);
+}
+
+std::string last_error() { return std::generic_category().message(errno); }
+
+bool wait_for(std::span<pollfd> fds, std::optional<Duration> timeout) {
+  const Duration limit = std::max(timeout.value_or(0ns), 0ns);
+  const timespec parts{.tv_sec = limit / 1s, .tv_nsec = (limit % 1s).count()};
+  for (pollfd& entry : fds) entry.revents = 0;
+  return ppoll(fds.data(), fds.size(), timeout ? &parts : nullptr, nullptr) > 0;
+}
+
+bool wait_readable(int fd, std::optional<Duration> timeout) {
+  pollfd entry{.fd = fd, .events = POLLIN};
+  return wait_for({&entry, 1}, timeout);
+}
+
+Waker::Waker() : fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  check(static_cast<bool>(fd_), "the kernel gives an eventfd");
+}
+
+void Waker::wake() const { eventfd_write(fd(), 1); }
+
+void Waker::clear() const {
+  eventfd_t count = 0;
+  eventfd_read(fd(), &count);
+}
+
+}  // namespace sc
