@@ -22,11 +22,11 @@ class Layout {
   Path cluster_keys() const { return folder_ / "cluster.keys"; }  // all others come from these
   Path admin_config() const { return folder_ / "admin.toml"; }
   Path admin_keys() const { return folder_ / "admin.keys"; }
-  Path server_folder(std::string_view name) const { return folder_ / "servers" / name; }
+  Path server_folder(std::string_view name) const { return folder_ / "servers" / file_name(name); }
   Path server_config(std::string_view name) const { return server_folder(name) / "server.toml"; }
   Path server_keys(std::string_view name) const { return server_folder(name) / "server.keys"; }
   Path data_dir(std::string_view name) const { return server_folder(name) / "data"; }
-  Path site_folder(std::string_view site) const { return folder_ / "hosts" / site; }
+  Path site_folder(std::string_view site) const { return folder_ / "hosts" / file_name(site); }
   Path agent_config(std::string_view site) const { return site_folder(site) / "agent.toml"; }
   Path host_keys(std::string_view site) const { return site_folder(site) / "host.keys"; }
 

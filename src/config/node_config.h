@@ -42,7 +42,6 @@ struct AgentConfig {
   Path page = "/run/spanclock/page";
   std::optional<Duration> poll;   // instead of the cluster's `poll_ms`
   std::optional<Address> listen;  // what to bind, if not any address and port
-  Path metrics_file;              // Prometheus text, for a textfile collector
   // [testing]
   Path software_clock;
 

@@ -47,6 +47,11 @@ class Table {
   // Records "FILE:LINE: `key` PROBLEM". With an empty key, the problem is the whole table's.
   void reject(std::string_view key, std::string_view problem) const;
 
+  // `value`, unless the file has an error.
+  template <class T>
+  Result<T> finish(T value) const {
+    return finish().map([&] { return std::move(value); });
+  }
   // For the whole file, whichever of its tables it is called on.
   Result<> finish() const;
 

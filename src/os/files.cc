@@ -64,6 +64,15 @@ std::string_view as_text(ByteView bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
+std::string file_name(std::string_view text) {
+  std::string name;
+  for (const char letter : text) {
+    const bool special = letter == '/' || letter == '%' || (letter == '.' && name.empty());
+    name += special ? fmt::format("%{:02X}", static_cast<int>(letter)) : std::string{letter};
+  }
+  return name;
+}
+
 Result<std::string> read_file(const Path& path) {
   const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return cannot("read", path);

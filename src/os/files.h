@@ -18,6 +18,9 @@ using Path = std::filesystem::path;
 ByteView as_bytes(std::string_view text);
 std::string_view as_text(ByteView bytes);
 
+// Any text as one component of a path. Different texts give different names.
+std::string file_name(std::string_view text);
+
 inline constexpr size_t kLargestFile = size_t{16} << 20;
 
 // Files of at most kLargestFile bytes.

@@ -1,0 +1,1 @@
+spanclock_part(config spanclock_os spanclock_quorum)

@@ -1,0 +1,111 @@
+#include "config/description.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "config/fields.h"
+#include "config/suggest.h"
+#include "time/rates.h"
+
+namespace sc {
+namespace {
+
+void check_sites(const Table& table, std::string_view key, const std::vector<std::string>& named,
+                 const std::vector<std::string>& sites) {
+  for (const std::string& site : named) {
+    if (std::ranges::count(sites, site) != 0) continue;
+    table.reject(
+        key, fmt::format("names the unknown site {}; {}", toml_string(site), suggest(site, sites)));
+  }
+}
+
+// Called after each entry, so that an error points at the entry that brought it.
+void check_so_far(const Table& entry, const Roster& roster) {
+  if (const auto sound = validate(roster); !sound) entry.reject("", sound.error());
+}
+
+void note_site(Description& description, const std::string& site) {
+  if (std::ranges::count(description.sites, site) == 0) description.sites.push_back(site);
+}
+
+void read_site(const Table& entry, Description& description) {
+  entry.require({"name"});
+  Place place{.site = read_name(entry, "name")};
+  note_site(description, place.site);
+  const auto latitude = entry.number("latitude", -90, 90);
+  const auto longitude = entry.number("longitude", -180, 180);
+  const auto radius = entry.integer("radius_m", 0, 1'000'000);
+  if (!latitude && !longitude && !radius) return;
+  entry.require({"latitude", "longitude"});
+  place.latitude = static_cast<int32_t>(std::lround(latitude.value_or(0) * 1e6));
+  place.longitude = static_cast<int32_t>(std::lround(longitude.value_or(0) * 1e6));
+  place.radius_m = radius.value_or(place.radius_m);
+  description.roster.settings.places.push_back(place);
+}
+
+void read_floor(const Table& entry, Description& description) {
+  entry.require({"between", "floor_ms"});
+  const auto between = entry.texts("between");
+  const auto floor = entry.duration("floor_ms", 1ms, 0, 1000);
+  if (!between || !floor) return;
+  if (between->size() != 2) {
+    entry.reject("between", "must name two sites");
+    return;
+  }
+  check_sites(entry, "between", *between, description.sites);
+  description.roster.settings.floors.push_back({between->front(), between->back(), *floor});
+}
+
+}  // namespace
+
+Settings read_settings(const Table& table, const std::vector<std::string>& sites) {
+  Settings settings;
+  settings.oscillator_ppm =
+      table.integer("oscillator_ppm", 1, kLargestPpm * 2 / 3).value_or(settings.oscillator_ppm);
+  // The default keeps its ratio, so that setting the oscillators' bound alone is enough.
+  settings.slew_ppm =
+      table.integer("slew_ppm", 1, kLargestPpm).value_or((settings.oscillator_ppm * 3 + 1) / 2);
+  if (settings.slew_ppm <= settings.oscillator_ppm) {
+    table.reject("slew_ppm", fmt::format("must be more than oscillator_ppm ({}); raise it",
+                                         settings.oscillator_ppm));
+  }
+  settings.refuse = table.duration("refuse_ms", 1ms, 1, 250).value_or(settings.refuse);
+  settings.frame_period =
+      table.duration("frame_ms", 1ms, 1, 10'000).value_or(settings.frame_period);
+  settings.takeover_after =
+      table.duration("takeover_ms", 1ms, 20, 60'000).value_or(settings.takeover_after);
+  settings.host_poll = table.duration("poll_ms", 1ms, 1, 60'000).value_or(settings.host_poll);
+  settings.anchor_sites = table.texts("anchor_sites").value_or(settings.anchor_sites);
+  check_sites(table, "anchor_sites", settings.anchor_sites, sites);
+  return settings;
+}
+
+Result<Description> load_description(const Path& file) {
+  const auto top = Table::load(file);
+  if (!top) return tl::unexpected(top.error());
+  Description description;
+  Roster& roster = description.roster;
+  top->require({"server"});
+  for (const Table& entry : top->tables("server")) {
+    roster.members.push_back(read_member(entry));
+    note_site(description, roster.members.back().site);
+    if (roster.members.size() <= kMostServers + 1) check_so_far(entry, roster);
+  }
+  for (const Table& entry : top->tables("site")) {
+    read_site(entry, description);
+    check_so_far(entry, roster);
+  }
+  for (const Table& entry : top->tables("floor")) {
+    read_floor(entry, description);
+    check_so_far(entry, roster);
+  }
+  const Table table = top->table("settings");
+  Settings settings = read_settings(table, description.sites);
+  settings.places = std::move(roster.settings.places);
+  settings.floors = std::move(roster.settings.floors);
+  roster.settings = std::move(settings);
+  check_so_far(table, roster);
+  return top->finish(std::move(description));
+}
+
+}  // namespace sc

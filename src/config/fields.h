@@ -1,0 +1,19 @@
+#pragma once
+
+// Values that several kinds of configuration file share. Errors come out of `Table::finish`.
+
+#include "cluster/roster.h"
+#include "config/table.h"
+
+namespace sc {
+
+// A server's or a site's.
+std::string read_name(const Table& table, std::string_view key);
+
+// Resolves a host name.
+std::optional<Address> read_address(const Table& table, std::string_view key);
+
+// The keys `name`, `site`, `address` and `wan_address`.
+Member read_member(const Table& table);
+
+}  // namespace sc

@@ -1,0 +1,147 @@
+#include "config/layout.h"
+
+#include <algorithm>
+#include <map>
+
+#include "os/entropy.h"
+#include "quorum/quorum.h"
+
+namespace sc {
+namespace {
+
+constexpr size_t kSeedsAtHome = 5;
+constexpr size_t kSeedsElsewhere = 2;  // of each other site
+
+// A few servers of every site, those of `site` first.
+Seeds seeds_for(const std::string& site, const std::vector<Member>& members,
+                std::string_view except = {}) {
+  Seeds home;
+  Seeds elsewhere;
+  std::map<std::string, size_t> taken;
+  for (const Member& member : members) {
+    const bool near = member.site == site;
+    if (member.name == except || ++taken[member.site] > (near ? kSeedsAtHome : kSeedsElsewhere)) {
+      continue;
+    }
+    (near ? home : elsewhere).push_back(member.address_from(id_of(site)).text());
+  }
+  home.insert(home.end(), elsewhere.begin(), elsewhere.end());
+  return home;
+}
+
+bool present(const Path& path) {
+  std::error_code ignored;
+  return exists(path, ignored);
+}
+
+Result<> write_server(const Layout& layout, const ServerKeys& keys, const Member& self,
+                      const std::vector<Member>& members, const std::optional<Bytes>& record,
+                      const LayoutOptions& options) {
+  ServerConfig config{.self = self,
+                      .seeds = seeds_for(self.site, members, self.name),
+                      .keys = layout.server_keys(self.name),
+                      .data_dir = layout.data_dir(self.name),
+                      .http = Address::v4(0x7f000001, self.address.control().control().port)};
+  if (options.adjust_server) options.adjust_server(config);
+  auto done = make_folder(layout.server_folder(self.name), options.sync);
+  if (done) done = make_folder(config.data_dir, options.sync);
+  if (done) done = write_keys(config.keys, keys, options.sync);
+  if (done && record) done = replace_file(state_file(config.data_dir), *record, options.sync);
+  if (done) done = write_config(layout.server_config(self.name), config, options.sync);
+  return done;
+}
+
+Result<> write_site(const Layout& layout, const ServerKeys& keys, const std::string& site,
+                    const std::vector<Member>& members, const LayoutOptions& options) {
+  AgentConfig config{
+      .site = site, .seeds = seeds_for(site, members), .keys = layout.host_keys(site)};
+  if (options.adjust_agent) options.adjust_agent(config);
+  auto done = make_folder(layout.site_folder(site), options.sync);
+  if (done) done = write_keys(config.keys, host_keys_of(keys, random_u64()), options.sync);
+  if (done) done = write_config(layout.agent_config(site), config, options.sync);
+  return done;
+}
+
+Result<> write_admin(const Layout& layout, const ServerKeys& keys,
+                     const std::vector<Member>& members, Sync sync) {
+  AdminConfig config{.keys = layout.admin_keys()};
+  for (const Member& member : members) config.seeds.push_back(member.address.text());
+  return write_keys(config.keys, admin_keys_of(keys), sync).and_then([&] {
+    return write_config(layout.admin_config(), config, sync);
+  });
+}
+
+// Every FOLDER/*/NAME.
+std::vector<Path> files_below(const Path& folder, const Path& name) {
+  std::vector<Path> files;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator(folder, ignored)) {
+    if (present(entry.path() / name)) files.push_back(entry.path() / name);
+  }
+  return files;
+}
+
+Result<> spread_keys(const Layout& layout, const ServerKeys& keys) {
+  // First, so that a second try goes on with the same new secrets.
+  auto done = write_keys(layout.cluster_keys(), keys);
+  if (done) done = write_keys(layout.admin_keys(), admin_keys_of(keys));
+  for (const Path& file : files_below(layout.folder() / "servers", "server.keys")) {
+    if (done) done = write_keys(file, keys);
+  }
+  for (const Path& file : files_below(layout.folder() / "hosts", "host.keys")) {
+    if (!done) break;
+    done = load_host_keys(file).and_then(
+        [&](const HostKeys& old) { return write_keys(file, host_keys_of(keys, old.id)); });
+  }
+  return done;
+}
+
+}  // namespace
+
+Result<> lay_out_cluster(const Layout& layout, const Description& description,
+                         const LayoutOptions& options) {
+  const auto& members = description.roster.members;
+  if (auto sound = validate(description.roster); !sound) return sound;
+  const auto laid_out = [&](const Member& member) {
+    return present(layout.server_config(member.name));
+  };
+  if (present(layout.cluster_keys()) || present(layout.admin_keys()) ||
+      std::ranges::any_of(members, laid_out)) {
+    return fail("{} holds a cluster already; choose an empty folder", layout.folder().native());
+  }
+  const ServerKeys keys = generate_keys();
+  const Bytes record = founding_record(keys.cluster, description.roster, options.first_counter);
+  auto done = make_folder(layout.folder(), options.sync);
+  if (done) done = write_keys(layout.cluster_keys(), keys, options.sync);
+  for (const Member& member : members) {
+    if (done) done = write_server(layout, keys, member, members, record, options);
+  }
+  for (const std::string& site : description.sites) {
+    if (done) done = write_site(layout, keys, site, members, options);
+  }
+  if (done) done = write_admin(layout, keys, members, options.sync);
+  return done;
+}
+
+Result<> lay_out_joiner(const Layout& layout, const Member& joiner,
+                        const std::vector<Member>& members, const LayoutOptions& options) {
+  if (auto sound = validate(Roster{.members = {joiner}}); !sound) return sound;
+  return load_server_keys(layout.cluster_keys()).and_then([&](const ServerKeys& keys) {
+    return write_server(layout, keys, joiner, members, std::nullopt, options);
+  });
+}
+
+Result<> lay_out_site(const Layout& layout, const std::string& site,
+                      const std::vector<Member>& members, const LayoutOptions& options) {
+  return load_server_keys(layout.cluster_keys()).and_then([&](const ServerKeys& keys) {
+    return write_site(layout, keys, site, members, options);
+  });
+}
+
+Result<> rotate_keys(const Layout& layout, RotationStep step) {
+  return load_server_keys(layout.cluster_keys())
+      .and_then([&](const ServerKeys& keys) { return rotated(keys, step); })
+      .and_then([&](const ServerKeys& keys) { return spread_keys(layout, keys); });
+}
+
+}  // namespace sc

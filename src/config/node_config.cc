@@ -1,0 +1,152 @@
+#include "config/node_config.h"
+
+#include "config/fields.h"
+#include "os/resolve.h"
+
+namespace sc {
+namespace {
+
+constexpr int64_t kMostReplyThreads = 256;
+
+Seeds read_seeds(const Table& top, bool required) {
+  if (required) top.require({"seeds"});
+  Seeds seeds = top.texts("seeds").value_or(Seeds{});
+  if (required && seeds.empty()) top.reject("seeds", "must name at least one server");
+  for (const std::string& seed : seeds) {
+    if (const auto parts = split_host(seed); !parts) {
+      top.reject("seeds", fmt::format("is unusable: {}", parts.error()));
+    }
+  }
+  return seeds;
+}
+
+Path read_keys_path(const Table& top) {
+  top.require({"keys"});
+  return top.path("keys").value_or(Path{});
+}
+
+Result<ServerConfig> read_server(const Table& top) {
+  ServerConfig config{.self = read_member(top),
+                      .listen = read_address(top, "listen"),
+                      .seeds = read_seeds(top, false),
+                      .keys = read_keys_path(top)};
+  if (const auto sound = validate(Roster{.members = {config.self}}); !sound) {
+    top.reject("address", fmt::format("is unusable: {}", sound.error()));
+  }
+  if (config.listen && (config.listen->port == 0 || config.listen->control().port == 0)) {
+    top.reject("listen", "must have a port from 1 to 65534");
+  }
+  config.data_dir = top.path("data_dir").value_or(config.data_dir);
+  config.note_dir = top.path("note_dir").value_or(config.note_dir);
+  config.reply_threads = top.integer("reply_threads", 0, kMostReplyThreads).value_or(0);
+  config.http = read_address(top, "http");
+  const Table testing = top.table("testing");
+  config.software_clock = testing.path("software_clock").value_or(Path{});
+  config.events = testing.path("events").value_or(Path{});
+  return top.finish(std::move(config));
+}
+
+Result<AgentConfig> read_agent(const Table& top) {
+  top.require({"site"});
+  AgentConfig config{
+      .site = read_name(top, "site"), .seeds = read_seeds(top, true), .keys = read_keys_path(top)};
+  config.page = top.path("page").value_or(config.page);
+  config.poll = top.duration("poll_ms", 1ms, 1, 60'000);
+  config.listen = read_address(top, "listen");
+  config.software_clock = top.table("testing").path("software_clock").value_or(Path{});
+  return top.finish(std::move(config));
+}
+
+Result<AdminConfig> read_admin(const Table& top) {
+  return top.finish(AdminConfig{read_seeds(top, true), read_keys_path(top)});
+}
+
+// Builds the text of one file. A value that is absent or empty is left out.
+class Writer {
+ public:
+  explicit Writer(const Path& file) : file_(absolute(file).lexically_normal()) {}
+
+  void raw(std::string_view key, std::string_view value) {
+    text_ += fmt::format("{}{} = {}\n", std::exchange(section_, ""), key, value);
+  }
+  void text(std::string_view key, std::string_view value) { raw(key, toml_string(value)); }
+  void address(std::string_view key, const std::optional<Address>& value) {
+    if (value) text(key, value->text());
+  }
+  void path(std::string_view key, const Path& value) {
+    if (value.empty()) return;
+    const Path full = absolute(value).lexically_normal();
+    const Path relative = full.lexically_relative(file_.parent_path());
+    text(key, (*relative.begin() == ".." ? full : relative).native());
+  }
+  void seeds(const Seeds& seeds) {
+    std::string list = "[";
+    for (const std::string& seed : seeds) list += fmt::format("\n  {},", toml_string(seed));
+    raw("seeds", list + (seeds.empty() ? "]" : "\n]"));
+  }
+  void section(std::string_view name) { section_ = fmt::format("\n[{}]\n", name); }
+
+  Result<> write(Sync sync) const { return replace_file(file_, as_bytes(text_), sync); }
+
+ private:
+  Path file_;
+  std::string text_;
+  std::string section_;  // written with its first key
+};
+
+}  // namespace
+
+Result<ServerConfig> load_server_config(const Path& file) {
+  return Table::load(file).and_then(read_server);
+}
+
+Result<AgentConfig> load_agent_config(const Path& file) {
+  return Table::load(file).and_then(read_agent);
+}
+
+Result<AdminConfig> load_admin_config(const Path& file) {
+  return Table::load(file).and_then(read_admin);
+}
+
+Result<> write_config(const Path& file, const ServerConfig& config, Sync sync) {
+  Writer out(file);
+  out.text("name", config.self.name);
+  out.text("site", config.self.site);
+  out.address("address", config.self.address);
+  if (config.self.wan_address != config.self.address) {
+    out.address("wan_address", config.self.wan_address);
+  }
+  out.address("listen", config.listen);
+  out.seeds(config.seeds);
+  out.path("keys", config.keys);
+  out.path("data_dir", config.data_dir);
+  out.path("note_dir", config.note_dir);
+  if (config.reply_threads != 0) out.raw("reply_threads", std::to_string(config.reply_threads));
+  out.address("http", config.http);
+  out.section("testing");
+  out.path("software_clock", config.software_clock);
+  out.path("events", config.events);
+  return out.write(sync);
+}
+
+Result<> write_config(const Path& file, const AgentConfig& config, Sync sync) {
+  Writer out(file);
+  out.text("site", config.site);
+  out.seeds(config.seeds);
+  out.path("keys", config.keys);
+  out.path("page", config.page);
+  if (config.poll) out.raw("poll_ms", fmt::format("{}", *config.poll / 1.0ms));
+  out.address("listen", config.listen);
+  out.section("testing");
+  out.path("software_clock", config.software_clock);
+  return out.write(sync);
+}
+
+Result<> write_config(const Path& file, const AdminConfig& config, Sync sync) {
+  Writer out(file);
+  out.seeds(config.seeds);
+  out.path("keys", config.keys);
+  return out.write(sync);
+}
+
+}  // namespace sc
