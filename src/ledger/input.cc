@@ -1,0 +1,190 @@
+#include "ledger/input.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <condition_variable>
+#include <filesystem>
+#include <fstream>
+#include <mutex>
+#include <system_error>
+#include <thread>
+
+namespace sc::ledger {
+namespace {
+
+// A pipe can't be read again, so this much is kept for looking ahead and for naming events.
+constexpr uint64_t kKeptBytes = 8 * kBlockSize;
+
+std::string last_error() { return std::generic_category().message(errno); }
+
+// Counts in bytes, which compilers vectorize; std::count widens each byte to 64 bits.
+uint64_t count_lines(std::string_view text) {
+  uint64_t lines = 0;
+  while (!text.empty()) {
+    const std::string_view piece = text.substr(0, 240);
+    uint8_t found = 0;
+    for (const char c : piece) found += static_cast<uint8_t>(c == '\n');
+    lines += found;
+    text.remove_prefix(piece.size());
+  }
+  return lines;
+}
+
+}  // namespace
+
+void Input::Closer::operator()(std::FILE* file) const {
+  if (file != stdin) std::fclose(file);
+}
+
+Input::Input(const std::vector<std::string>& paths, FieldNames names) : names_(std::move(names)) {
+  for (const std::string& path : paths) sources_.push_back({path});
+}
+
+void Input::pass(std::string_view text) {
+  line_ += count_lines(text);
+  offset_ += text.size();
+}
+
+// The next whole records of the open file, or else of the next one.
+Result<std::string_view> Input::read(char* buffer) {
+  const bool fresh = !file_;
+  Source& source = sources_[fresh ? opened_++ : opened_ - 1];
+  if (fresh) {
+    file_.reset(source.path == "-" ? stdin : std::fopen(source.path.c_str(), "rbe"));
+    if (!file_) return fail("{}: {}", source.name(), last_error());
+    line_ = 1;
+    offset_ = 0;
+  }
+  size_t size = unfinished_.copy(buffer, unfinished_.size());
+  size += std::fread(buffer + size, 1, kBlockSize - size, file_.get());
+  if (std::ferror(file_.get()) != 0) return fail("{}: {}", source.name(), last_error());
+  if (size < kBlockSize) file_.reset();
+
+  std::string_view text(buffer, size);
+  if (fresh) {
+    if (auto found = source.find_format(text, names_); !found)
+      return fail("{}: {}", source.name(), found.error());
+    pass({buffer, text.data()});
+  }
+  const size_t whole = file_ ? source.whole_records(text) : text.size();
+  if (whole == 0 && text.size() == kBlockSize)
+    return fail("{}:{}: this record is longer than the limit of 1 MiB{}", source.name(), line_,
+                source.csv ? ". Is a quote left open?" : "");
+  unfinished_ = text.substr(whole);
+  return text.substr(0, whole);
+}
+
+Result<std::optional<Block>> Input::next(char* buffer) {
+  std::string_view text;
+  if (next_block_ < extents_.size()) {
+    const Extent& seen = extents_[next_block_];
+    text = std::string_view(seen.kept).substr(0, seen.size);
+  }
+  while (text.empty()) {
+    if (!file_ && opened_ == sources_.size()) return std::nullopt;
+    const auto records = read(buffer);
+    if (!records) return tl::unexpected(records.error());
+    if (records->empty()) continue;
+    text = *records;
+    extents_.push_back({&sources_[opened_ - 1], line_, offset_, text.size()});
+    if (bytes_in_blocks_ < kKeptBytes) extents_.back().kept.assign(text).append(kPadding, ' ');
+    bytes_in_blocks_ += text.size();
+    pass(text);
+  }
+  const Extent& extent = extents_[next_block_];
+  return Block{extent.source, next_block_++, extent.first_line, text};
+}
+
+Result<> Input::look_ahead(const std::function<void(const Event&)>& look) {
+  std::vector<char> buffer(kBlockSize + kPadding);
+  BlockParser parser(names_);
+  while (bytes_in_blocks_ < kBlockSize / 2) {
+    const auto block = next(buffer.data());
+    if (!block) return tl::unexpected(block.error());
+    if (!*block) break;
+    auto parsed = parser.parse(**block, [&](const Event& event) {
+      look(event);
+      return Result<>{};
+    });
+    if (!parsed) return parsed;
+  }
+  next_block_ = 0;
+  return {};
+}
+
+Result<uint64_t> Input::scan(unsigned workers, const Take& take, const InTurn& in_turn) {
+  std::mutex reading;
+  std::mutex finishing;  // guards all that follows
+  std::condition_variable turn_passed;
+  uint32_t turn = 0;
+  uint64_t events = 0;
+  std::optional<std::pair<uint32_t, std::string>> error;  // and its block
+
+  const auto note_error = [&](uint32_t block, const std::string& message) {
+    const std::scoped_lock lock(finishing);
+    if (!error || block < error->first) error = {block, message};
+    turn_passed.notify_all();
+  };
+  const auto next_block = [&](char* buffer) -> std::optional<Block> {
+    const std::scoped_lock lock(reading);
+    if (const std::scoped_lock peek(finishing); error) return std::nullopt;
+    const auto block = next(buffer);
+    if (!block) note_error(next_block_, block.error());
+    return block.value_or(std::nullopt);
+  };
+  const auto work = [&](unsigned worker) {
+    const auto buffer = std::make_unique_for_overwrite<std::array<char, kBlockSize + kPadding>>();
+    BlockParser parser(names_);
+    while (const auto block = next_block(buffer->data())) {
+      uint64_t taken = 0;
+      const auto parsed = parser.parse(*block, [&](const Event& event) {
+        ++taken;
+        return take(worker, event);
+      });
+      if (!parsed) note_error(block->index, parsed.error());
+      std::unique_lock lock(finishing);
+      events += taken;
+      if (!in_turn) continue;
+      turn_passed.wait(lock, [&] { return error || turn == block->index; });
+      if (!error) in_turn(worker, *block->source);
+      ++turn;
+      turn_passed.notify_all();
+    }
+  };
+
+  std::vector<std::jthread> threads;
+  threads.reserve(workers);
+  for (unsigned worker = 0; worker < workers; ++worker) threads.emplace_back(work, worker);
+  threads.clear();
+  if (error) return tl::unexpected(error->second);
+  return events;
+}
+
+Mention Input::mention(const Stamp& stamp) const {
+  const Extent& extent = extents_[stamp.place.block];
+  const Source& source = *extent.source;
+  Mention mention{.file = std::string(source.name()),
+                  .line = extent.first_line + stamp.place.line,
+                  .earliest = stamp.earliest,
+                  .latest = stamp.latest};
+
+  std::string text = extent.kept;
+  text.resize(extent.size + kPadding);
+  std::error_code ignored;
+  if (extent.kept.empty() && source.path != "-" &&
+      std::filesystem::is_regular_file(source.path, ignored))
+    std::ifstream(source.path)
+        .seekg(static_cast<std::streamoff>(extent.offset))
+        .read(text.data(), static_cast<std::streamsize>(extent.size));
+  BlockParser parser(names_);
+  const Event* event =
+      parser.event_at({.source = &source, .text = {text.data(), extent.size}}, stamp.place.line);
+  if (event != nullptr && event->stamp.same_span(stamp)) {
+    mention.id = event->id;
+    mention.host = event->host;
+    mention.seq = event->seq;
+  }
+  return mention;
+}
+
+}  // namespace sc::ledger

@@ -1,0 +1,83 @@
+#include "ledger/json_line.h"
+
+#include <fmt/format.h>
+#include <simdjson.h>
+
+#include <bitset>
+#include <deque>
+
+namespace sc::ledger {
+
+static_assert(kPadding >= simdjson::SIMDJSON_PADDING);
+
+struct JsonLine::Parser {
+  simdjson::dom::parser dom;
+  std::deque<std::string> numbers;  // the text of ids that are written as numbers
+
+  Result<> set(Field field, simdjson::dom::element value, EventBuilder& builder) {
+    using Type = simdjson::dom::element_type;
+    const std::string& name = builder.names()[field];
+    switch (value.type()) {
+      case Type::NULL_VALUE:
+        return {};
+      case Type::STRING:
+        return builder.set(field, value.get_string().value_unsafe());
+      case Type::INT64:
+        if (!holds_integer(field)) return set_digits(field, value.get_int64(), builder);
+        builder.set_integer(field, value.get_int64().value_unsafe());
+        return {};
+      case Type::UINT64:
+        return set_digits(field, value.get_uint64(), builder);
+      case Type::DOUBLE:
+        return tl::unexpected(
+            rounded_number(name, fmt::format("{:#}", value.get_double().value_unsafe())));
+      default:
+        return fail("{} is {}, but must be a whole number or text", name,
+                    shown(simdjson::minify(value)));
+    }
+  }
+
+  template <class Integer>
+  Result<> set_digits(Field field, simdjson::simdjson_result<Integer> value,
+                      EventBuilder& builder) {
+    return builder.set(field, numbers.emplace_back(fmt::to_string(value.value_unsafe())));
+  }
+
+  Result<> set_each(Field field, simdjson::dom::element value, EventBuilder& builder) {
+    simdjson::dom::array list;
+    if (field != kAfter || value.get(list) != simdjson::SUCCESS) return set(field, value, builder);
+    for (const simdjson::dom::element item : list)
+      if (auto done = set(field, item, builder); !done) return done;
+    return {};
+  }
+};
+
+JsonLine::JsonLine() : parser_(std::make_unique<Parser>()) {}
+JsonLine::~JsonLine() = default;
+
+Result<const Event*> JsonLine::event(std::string_view line, EventBuilder& builder) {
+  line = trimmed(line);
+  if (line.empty()) return nullptr;
+  simdjson::dom::object object;
+  const auto error = parser_->dom.parse(line.data(), line.size(), false).get(object);
+  if (error == simdjson::NUMBER_ERROR)
+    return fail("{} has a number that is malformed or does not fit in 64 bits", shown(line));
+  if (error == simdjson::UTF8_ERROR) return fail("this line is not UTF-8. Save the file as UTF-8");
+  if (error != simdjson::SUCCESS)
+    return fail("{} is not one whole JSON object. Is it cut short, or spread over several lines?",
+                shown(line));
+
+  parser_->numbers.clear();
+  std::bitset<kOther> seen;
+  for (const auto [key, value] : object) {
+    const Field field = field_named(key, builder.names());
+    if (field == kOther) continue;
+    if (seen[field]) return fail("this event has two fields named {}", builder.names()[field]);
+    seen[field] = true;
+    if (auto set = parser_->set_each(field, value, builder); !set)
+      return tl::unexpected(set.error());
+  }
+  return builder.finish();
+}
+
+}  // namespace sc::ledger

@@ -1,0 +1,244 @@
+#include "ledger/order.h"
+
+#include <sodium.h>
+
+#include <bit>
+#include <map>
+#include <mutex>
+
+#include "base/planted.h"
+#include "ledger/sorter.h"
+
+namespace sc::ledger {
+namespace {
+
+Verdict judge(const Stamp& first, const Stamp& second) {
+  if (first.latest < second.earliest) return Verdict::proved;
+  if (planted("order-touching-spans-prove") && first.latest == second.earliest)
+    return Verdict::proved;
+  return second.latest < first.earliest ? Verdict::contradicted : Verdict::unproved;
+}
+
+Claim claim_of(const std::optional<Stamp>& first, const Stamp& second, const Input& input) {
+  if (!first) return {.second = input.mention(second)};
+  const int64_t start = std::max(first->earliest, second.earliest);
+  const int64_t end = std::min(first->latest, second.latest);
+  const uint64_t distance =
+      static_cast<uint64_t>(std::max(start, end)) - static_cast<uint64_t>(std::min(start, end));
+  return {judge(*first, second), distance, input.mention(*first), input.mention(second)};
+}
+
+tl::unexpected<std::string> fail_as_twins(const Input& input, const Stamp& a, const Stamp& b,
+                                          std::string_view field, std::string_view advice = "") {
+  const Mention first = input.mention(a);
+  const Mention second = input.mention(b);
+  return fail("{}:{}: this event has the same {} as the one at {}:{}, but another span{}",
+              second.file, second.line, field, first.file, first.line, advice);
+}
+
+// Counts claims by verdict, and keeps those that stand first in the input.
+class Tally {
+ public:
+  explicit Tally(size_t examples) : examples_(examples) {}
+
+  void add(const std::optional<Stamp>& first, const Stamp& second) {
+    const Verdict verdict = first ? judge(*first, second) : Verdict::unproved;
+    Kind& kind = kinds_[static_cast<size_t>(verdict)];
+    ++kind.count;
+    if (verdict == Verdict::proved || examples_ == 0) return;
+    if (kind.kept.size() == examples_) {
+      if (second.place >= kind.kept.rbegin()->first) return;
+      kind.kept.erase(std::prev(kind.kept.end()));
+    }
+    kind.kept.emplace(second.place, std::pair(first, second));
+  }
+
+  void report(const Input& input, Findings& findings) const {
+    const auto& [proved, unproved, contradicted] = kinds_;
+    findings.proved = proved.count;
+    findings.unproved = unproved.count;
+    findings.contradicted = contradicted.count;
+    for (const Kind* kind : {&contradicted, &unproved})
+      for (const auto& [place, pair] : kind->kept)
+        findings.examples.push_back(claim_of(pair.first, pair.second, input));
+  }
+
+ private:
+  struct Kind {
+    uint64_t count = 0;
+    std::multimap<Place, std::pair<std::optional<Stamp>, Stamp>> kept;
+  };
+
+  size_t examples_;
+  std::array<Kind, 3> kinds_;
+};
+
+// Judges each event of a sequence against all before it, not just its neighbour: a wide span in
+// between must not hide a contradiction. Two of the earlier events settle that.
+class Chain {
+ public:
+  void add(const Stamp& stamp, Tally& tally) {
+    if (!started_)
+      starts_last_ = ends_last_ = stamp;
+    else
+      tally.add(stamp.latest < starts_last_.earliest ? starts_last_ : ends_last_, stamp);
+    started_ = true;
+    if (stamp.earliest >= starts_last_.earliest || planted("order-only-neighbours"))
+      starts_last_ = stamp;
+    if (stamp.latest >= ends_last_.latest) ends_last_ = stamp;
+  }
+
+ private:
+  bool started_ = false;
+  Stamp starts_last_;
+  Stamp ends_last_;
+};
+
+Result<uint64_t> check_by_file(Input& input, const Options& options, Tally& tally) {
+  struct alignas(64) Pending {
+    std::vector<Stamp> stamps;
+  };
+  std::vector<Pending> pending(options.threads);
+  const Source* current = nullptr;
+  Chain chain;
+  return input.scan(
+      options.threads,
+      [&](unsigned worker, const Event& event) -> Result<> {
+        if (event.seq || !event.after.empty())
+          return fail("this event has {}, but the ledger's first events don't. Choose with --by",
+                      options.names[event.seq ? kSeq : kAfter]);
+        pending[worker].stamps.push_back(event.stamp);
+        return {};
+      },
+      [&](unsigned worker, const Source& source) {
+        if (std::exchange(current, &source) != &source) chain = {};
+        for (const Stamp& stamp : pending[worker].stamps) chain.add(stamp, tally);
+        pending[worker].stamps.clear();
+      });
+}
+
+Result<uint64_t> check_by_seq(Input& input, const Options& options, Tally& tally) {
+  Sorter sorter(options.threads, options.memory_bytes);
+  const auto events = input.scan(options.threads, [&](unsigned worker, const Event& event) {
+    if (!event.seq) return Result<>(fail("this event has no {}", options.names[kSeq]));
+    return sorter.add(worker, {*event.seq, 0, event.stamp});
+  });
+  if (!events) return events;
+
+  Chain chain;
+  std::optional<Keyed> last;
+  const auto judged = sorter.drain([&](const Keyed& record) -> Result<> {
+    if (last && last->key == record.key) {
+      if (last->stamp.same_span(record.stamp)) return {};
+      return fail_as_twins(input, last->stamp, record.stamp, options.names[kSeq],
+                           ". If each host numbers its own events, use --by file");
+    }
+    chain.add(record.stamp, tally);
+    last = record;
+    return {};
+  });
+  return judged.and_then([&] { return events; });
+}
+
+// Events and references meet by sorting on 127 bits of the id's hash. The last bit puts an event
+// ahead of the references to it.
+Result<uint64_t> check_by_after(Input& input, const Options& options, Tally& tally) {
+  std::array<uint8_t, crypto_shorthash_siphashx24_KEYBYTES> hash_key{};
+  randombytes_buf(hash_key.data(), hash_key.size());
+  const auto keyed = [&](std::string_view id, uint64_t is_reference, const Stamp& stamp) {
+    std::array<uint8_t, crypto_shorthash_siphashx24_BYTES> hash{};
+    crypto_shorthash_siphashx24(hash.data(), reinterpret_cast<const uint8_t*>(id.data()), id.size(),
+                                hash_key.data());
+    const auto [high, low] = std::bit_cast<std::array<uint64_t, 2>>(hash);
+    return Keyed{static_cast<int64_t>(high), low << 1 | is_reference, stamp};
+  };
+
+  Sorter sorter(options.threads, options.memory_bytes);
+  const auto events = input.scan(options.threads, [&](unsigned worker, const Event& event) {
+    if (event.id.empty()) return Result<>(fail("this event has no {}", options.names[kId]));
+    for (const std::string_view id : event.after) {
+      if (id == event.id) return Result<>(fail("{} claims to come after itself", shown(id)));
+      if (auto added = sorter.add(worker, keyed(id, 1, event.stamp)); !added) return added;
+    }
+    return sorter.add(worker, keyed(event.id, 0, event.stamp));
+  });
+  if (!events) return events;
+
+  std::optional<Keyed> named;
+  const auto judged = sorter.drain([&](const Keyed& record) -> Result<> {
+    const bool same_id =
+        named && named->key == record.key && named->subkey / 2 == record.subkey / 2;
+    if (record.subkey % 2 == 1)
+      tally.add(same_id ? std::optional(named->stamp) : std::nullopt, record.stamp);
+    else if (!same_id)
+      named = record;
+    else if (!named->stamp.same_span(record.stamp))
+      return fail_as_twins(input, named->stamp, record.stamp, options.names[kId]);
+    return {};
+  });
+  return judged.and_then([&] { return events; });
+}
+
+Result<By> claimed_by(Input& input) {
+  By by = By::file;
+  const auto looked = input.look_ahead([&](const Event& event) {
+    if (event.seq) by = By::seq;
+    if (by == By::file && !event.after.empty()) by = By::after;
+  });
+  return looked.map([&] { return by; });
+}
+
+// A field that plays no part in the check can't be a reason to fail it.
+FieldNames names_for(std::optional<By> by, FieldNames names) {
+  if (by && by != By::seq) names[kSeq].clear();
+  if (by && by != By::after) names[kAfter].clear();
+  return names;
+}
+
+}  // namespace
+
+Result<Findings> check_order(const Options& options) {
+  Input input(options.paths, names_for(options.by, options.names));
+  const Result<By> by = options.by ? *options.by : claimed_by(input);
+  if (!by) return tl::unexpected(by.error());
+
+  constexpr std::array kChecks{check_by_seq, check_by_after, check_by_file};
+  Tally tally(options.examples);
+  const auto events = kChecks[static_cast<size_t>(*by)](input, options, tally);
+  if (!events) return tl::unexpected(events.error());
+
+  Findings findings{.by = *by, .events = *events, .files = options.paths.size()};
+  tally.report(input, findings);
+  if (findings.proved + findings.unproved + findings.contradicted > 0) return findings;
+  if (*events == 0) return fail("the ledger has no events");
+  if (by == By::after) return fail("nothing to check: no event has {}", options.names[kAfter]);
+  return fail("nothing to check: {} one event",
+              by == By::seq ? "the ledger has only" : "no file has more than");
+}
+
+Result<Claim> check_pair(const Options& options, std::string_view first, std::string_view second) {
+  if (first == second) return fail("{} is given twice; name two events", shown(first));
+  Input input(options.paths, names_for(By::file, options.names));
+  const std::array ids{first, second};
+  std::array<std::optional<Stamp>, 2> found;
+  std::optional<std::pair<Stamp, Stamp>> twins;
+  std::mutex mutex;
+  const auto events = input.scan(options.threads, [&](unsigned /*worker*/, const Event& event) {
+    if (event.id == first || event.id == second) {
+      const std::scoped_lock lock(mutex);
+      std::optional<Stamp>& known = found[event.id == first ? 0 : 1];
+      if (!known) known = event.stamp;
+      if (!known->same_span(event.stamp)) twins = {*known, event.stamp};
+    }
+    return Result<>{};
+  });
+  if (!events) return tl::unexpected(events.error());
+  if (twins) return fail_as_twins(input, twins->first, twins->second, options.names[kId]);
+  for (const size_t i : {0, 1})
+    if (!found[i])
+      return fail("none of the {} events has the {} {}", *events, options.names[kId],
+                  shown(ids[i]));
+  return claim_of(found[0], *found[1], input);
+}
+
+}  // namespace sc::ledger

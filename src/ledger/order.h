@@ -1,0 +1,60 @@
+#pragma once
+
+// What stamps prove about the order of a ledger's events. One event provably came before another
+// only if its latest edge is below the other's earliest.
+
+#include <algorithm>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "ledger/input.h"
+
+namespace sc::ledger {
+
+// Where the claimed order comes from.
+enum class By : uint8_t {
+  seq,    // rising sequence numbers, over all files
+  after,  // each event names those that it follows
+  file,   // each file's own line order
+};
+
+struct Options {
+  std::vector<std::string> paths;  // "-" is standard input
+  FieldNames names{"id", "host", "earliest_ns", "latest_ns", "seq", "after"};
+  std::optional<By> by;  // nothing: the first of the three that the ledger has
+  size_t examples = 5;   // of each kind
+  unsigned threads = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
+  size_t memory_bytes = size_t{512} << 20;  // for sorting
+};
+
+enum class Verdict : uint8_t { proved, unproved, contradicted };
+
+// A claim that `first` came before `second`.
+struct Claim {
+  Verdict verdict = Verdict::unproved;
+  uint64_t distance_ns = 0;      // the gap between the spans; if unproved, their overlap
+  std::optional<Mention> first;  // nothing: the ledger lacks the event that `second` names
+  Mention second;
+};
+
+struct Findings {
+  By by = By::file;
+  uint64_t events = 0;
+  uint64_t files = 0;
+  uint64_t proved = 0;  // these three count claims
+  uint64_t unproved = 0;
+  uint64_t contradicted = 0;
+  std::vector<Claim> examples;  // the first contradicted claims, then the first unproved ones
+
+  Verdict verdict() const {
+    if (contradicted > 0) return Verdict::contradicted;
+    return unproved > 0 ? Verdict::unproved : Verdict::proved;
+  }
+};
+
+Result<Findings> check_order(const Options& options);
+// Judges the claim that the event with id `first` came before the one with id `second`.
+Result<Claim> check_pair(const Options& options, std::string_view first, std::string_view second);
+
+}  // namespace sc::ledger

@@ -1,0 +1,1 @@
+spanclock_test(ledger spanclock_ledger)
