@@ -14,7 +14,8 @@ constexpr char folded(char c) {
 }
 
 Result<int64_t> parse_integer(std::string_view name, std::string_view text) {
-  const std::string_view digits = text.substr(text.starts_with('+') ? 1 : 0);
+  const std::string_view digits =
+      text.substr(text.starts_with('+') && !text.starts_with("+-") ? 1 : 0);
   int64_t value = 0;
   const auto [end, error] = std::from_chars(digits.begin(), digits.end(), value);
   if (error == std::errc{} && end == digits.end()) [[likely]]
