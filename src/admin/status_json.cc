@@ -23,7 +23,7 @@ Json server_json(const ClusterView& view, const Member& member) {
   if (status == nullptr) return json;
   json["epoch"] = status->epoch;
   json["half_width_ns"] = status->span ? Json(status->span->half_width().count()) : Json();
-  json["parts"] = status->span ? parts_json(status->parts) : Json();
+  json["parts"] = status->span ? parts_json(named_parts(status->parts)) : Json();
   json["frames_committed"] = status->frames_committed;
   json["clock_faults"] = status->clock_faults;
   json["alarms"] = status->alarms;
@@ -37,7 +37,7 @@ Json site_json(const SiteSummary& site) {
           {"servers", site.servers},
           {"serving", site.serving},
           {"half_width_ns", ns_or_null(site.half_width)},
-          {"parts", site.half_width ? parts_json(site.parts) : Json()},
+          {"parts", site.half_width ? parts_json(named_parts(site.parts)) : Json()},
           {"unmasked", site.unmasked}};
 }
 
@@ -77,12 +77,10 @@ Json member_json(const Member& member) {
           {"wan_address", member.wan_address.text()}};
 }
 
-Json parts_json(const WidthParts& parts) {
-  return {{"geography_ns", parts.geography.count()},
-          {"frame_age_ns", parts.frame_age.count()},
-          {"takeover_ns", parts.takeover.count()},
-          {"hop_ns", parts.hop.count()},
-          {"poll_age_ns", parts.poll_age.count()}};
+Json parts_json(const NamedParts& parts) {
+  Json json = Json::object();
+  for (const auto& [name, part] : parts) json[std::string(name) + "_ns"] = part.count();
+  return json;
 }
 
 Json settings_json(const Settings& settings) {

@@ -13,7 +13,7 @@ using Json = nlohmann::ordered_json;
 
 Json status_json(const ClusterView& view);
 Json member_json(const Member& member);
-Json parts_json(const WidthParts& parts);
+Json parts_json(const NamedParts& parts);
 Json settings_json(const Settings& settings);
 
 // One line. Bytes that are not UTF-8 are replaced.

@@ -160,6 +160,14 @@ std::vector<std::string> indispensable_sites(const Roster& roster) {
   return sites;
 }
 
+NamedParts named_parts(const WidthParts& parts) {
+  return {{"geography", parts.geography},
+          {"frame_age", parts.frame_age},
+          {"takeover", parts.takeover},
+          {"hop", parts.hop},
+          {"poll_age", parts.poll_age}};
+}
+
 const char* name_of(Standing standing) {
   switch (standing) {
     case Standing::catching_up:

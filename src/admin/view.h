@@ -71,4 +71,7 @@ std::vector<std::string> indispensable_sites(const Roster& roster);
 
 const char* name_of(Standing standing);
 
+using NamedParts = std::vector<std::pair<std::string_view, Duration>>;
+NamedParts named_parts(const WidthParts& parts);
+
 }  // namespace sc

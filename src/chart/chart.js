@@ -103,7 +103,7 @@ const drawChart = (() => {
     key.textContent = name;
   }
 
-  return (element, chart) => {
+  function draw(element, chart) {
     element.replaceChildren();
     const svg = add(element, "svg", {viewBox: `0 0 ${WIDTH} ${HEIGHT}`, width: "100%", role: "img",
                                      "aria-label": "Half-width per site over time",
@@ -117,5 +117,7 @@ const drawChart = (() => {
       drawLine(svg, line, COLORS[n % COLORS.length], scale);
       addKey(legend, line.name, COLORS[n % COLORS.length]);
     });
-  };
+  }
+
+  return Object.assign(draw, {widthText});
 })();

@@ -1,0 +1,56 @@
+#include "monitor/exposition.h"
+
+#include <fmt/format.h>
+
+#include "admin/text.h"
+
+namespace sc {
+namespace {
+
+// One byte that is not UTF-8 would make Prometheus drop the whole scrape.
+std::string label(std::string_view name, std::string_view value) {
+  std::string text = fmt::format("{}=\"", name);
+  for (const char letter : printable(value)) {
+    if (letter == '\\' || letter == '"') text += '\\';
+    text += letter;
+  }
+  return text + '"';
+}
+
+}  // namespace
+
+Exposition::Exposition(std::string prefix, const Labels& common) : prefix_(std::move(prefix)) {
+  for (const auto& [name, value] : common) common_.push_back(label(name, value));
+}
+
+void Exposition::begin(std::string_view name, std::string_view type, std::string_view help) {
+  name_ = prefix_ + std::string(name);
+  text_ += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name_, help, type);
+}
+
+void Exposition::counter(std::string_view name, std::string_view help, uint64_t value) {
+  begin(fmt::format("{}_total", name), "counter", help);
+  sample({}, static_cast<double>(value));
+}
+
+void Exposition::gauge(std::string_view name, std::string_view help, double value) {
+  begin_gauge(name, help);
+  sample({}, value);
+}
+
+void Exposition::begin_gauge(std::string_view name, std::string_view help) {
+  begin(name, "gauge", help);
+}
+
+void Exposition::sample(const Labels& labels, double value) {
+  std::vector<std::string> all = common_;
+  for (const auto& [name, text] : labels) all.push_back(label(name, text));
+  text_ += all.empty() ? fmt::format("{} {}\n", name_, value)
+                       : fmt::format("{}{{{}}} {}\n", name_, fmt::join(all, ","), value);
+}
+
+void Exposition::sample(const NamedParts& parts) {
+  for (const auto& [name, part] : parts) sample({{"part", name}}, in_seconds(part));
+}
+
+}  // namespace sc

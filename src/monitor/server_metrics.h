@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string>
+
+#include "monitor/monitor.h"
+
+namespace sc {
+
+// `age` is the time since the control thread took the snapshot.
+std::string server_metrics(const ServerSnapshot& snapshot, Duration age);
+
+}  // namespace sc
