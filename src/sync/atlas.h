@@ -17,9 +17,9 @@ class Atlas {
   // Null in an empty atlas.
   const std::shared_ptr<const Roster>& roster() const { return roster_; }
 
-  // Some servers of `listed`, for a host in `hosts_site`. Each `host` value gets its own even
-  // draw, which changes as little as it can when members come and go.
-  Directory directory(SiteId listed, SiteId hosts_site, uint64_t host);
+  // Some servers of `listed`, for a host in `hosts_site`. Each `draw` gives its own even
+  // choice, which changes as little as it can when members come and go.
+  Directory directory(SiteId listed, SiteId hosts_site, uint64_t draw);
 
  private:
   struct Entry {
@@ -32,11 +32,12 @@ class Atlas {
     Duration floor{};  // from `floors_from_`
   };
 
+  static std::vector<const Entry*> drawn(const Site& site, uint64_t draw, size_t most);
   void sort_sites_by_floor(SiteId from);
 
   std::shared_ptr<const Roster> roster_;
   std::vector<Site> sites_;
-  SiteId floors_from_ = 0;
+  std::optional<SiteId> floors_from_;
 };
 
 }  // namespace sc

@@ -14,7 +14,7 @@
 namespace sc {
 
 // Requests are padded to these sizes, and no reply is larger than its request.
-inline constexpr size_t kTimePacket = 160;
+inline constexpr size_t kTimePacket = 152;
 inline constexpr size_t kDirectoryPacket = 512;
 
 inline constexpr size_t kListedServers = 6;
@@ -28,10 +28,11 @@ enum class Listing : uint8_t { none, hosts_site, servers_site };
 
 struct HostRequest {
   uint64_t nonce = 0;
-  uint64_t host = 0;  // differs between hosts, and chooses the servers that a directory lists
+  uint64_t host = 0;  // differs between hosts
   SiteId site = 0;
   Listing listing = Listing::none;
-  Era era;  // id 0: the host holds no span
+  uint64_t draw = 0;  // chooses which servers a directory lists
+  Era era;            // id 0: the host holds no span
   Span span;
   ClusterTime basis;
   // An earlier reply of this server (oscillator 0: none), and the host's upper edge as it came.
@@ -39,9 +40,10 @@ struct HostRequest {
   ClusterTime echo_latest;
 
   void fields(auto& visit) {
-    visit(nonce, host, site, listing, era, span, basis, echo_replied, echo_latest);
+    visit(nonce, host, site, listing, draw, era, span, basis, echo_replied, echo_latest);
   }
   bool valid() const { return listing <= Listing::servers_site; }
+  size_t packet_size() const { return listing == Listing::none ? kTimePacket : kDirectoryPacket; }
 };
 
 struct ListedServer {
@@ -57,7 +59,7 @@ struct Directory {
   Duration floor{};           // between the host's site and this one
   Duration host_poll{};
   std::vector<ListedServer> servers;
-  std::vector<Address> contacts;  // one server in each other site, but for the host's
+  std::vector<Address> contacts;  // servers of every site but the host's, taking turns
 
   void fields(auto& visit) { visit(site, site_servers, floor, host_poll, servers, contacts); }
   bool valid() const {
@@ -93,7 +95,12 @@ struct HostReply {
   void fields(auto& visit) {
     visit(nonce, server, roster_version, offer, pace_us, replied, era, answer, parts, directory);
   }
-  bool valid() const { return offer <= Offer::not_member && (offer != Offer::time || era.id != 0); }
+  bool valid() const {
+    return offer <= Offer::not_member && (offer != Offer::time || era.id != 0) &&
+           plausible(answer.earliest_at_reply) && plausible(answer.latest_at_receipt);
+  }
+  // Sums and differences of such times can't overflow.
+  static bool plausible(ClusterTime time) { return time.time_since_epoch() >= -24h; }
 };
 
 // Signed with the ring's first key. A default request with any nonce is valid, as a load

@@ -41,11 +41,12 @@ class RemoteRead {
   struct Source {
     ListedServer server;
     uint64_t nonce = 0;  // 0: not asked in this read
+    bool answered = false;
     std::optional<Span> told;
   };
 
   void search(std::vector<Outgoing>& out);
-  void adopt(const HostReply& reply, std::vector<Outgoing>& out);
+  void adopt(const HostReply& reply, const Directory& directory, std::vector<Outgoing>& out);
   void ask(size_t most, std::vector<Outgoing>& out);
   void hear(Source& source, const HostReply& reply);
   void conclude(bool patience_over);
@@ -58,6 +59,7 @@ class RemoteRead {
   std::vector<Source> sources_;
   size_t site_servers_ = 0;
   uint64_t roster_version_ = 0;
+  bool stale_ = false;  // a server has a newer roster
   Random random_{0};
   uint64_t search_nonce_ = 0;
   uint32_t silences_ = 0;

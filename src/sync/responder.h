@@ -48,9 +48,16 @@ class Responder {
   const ResponderCounts& counts() const { return counts_; }
 
  private:
-  std::optional<Secret> secret_for(const Header& header) const;
+  struct Asked {
+    Header header;
+    Secret secret{};
+    HostRequest request;
+  };
+
+  bool open(ByteView packet, Asked& asked) const;
   void follow(const Service& service);
-  void tell_time(const Service& service, LocalTime received, const Instant& now, HostReply& reply);
+  void tell_time(const Service& service, LocalTime received, const Instant& now,
+                 HostReply& reply) const;
 
   ServerKeys keys_;
   Atlas atlas_;

@@ -28,9 +28,27 @@ concept Number = (std::is_integral_v<T> || std::is_enum_v<T>) && !std::is_same_v
 template <class T>
 concept List = requires(T list) { list.resize(1); };
 
-class Encoder {
+// Memory of a fixed size to encode into, where an allocation would cost too much.
+struct Room {
+  std::span<uint8_t> memory;
+  size_t used = 0;
+
+  std::span<uint8_t> filled() const { return memory.first(used); }
+};
+
+inline void append(Bytes& out, ByteView bytes) {
+  for (const uint8_t byte : bytes) out.push_back(byte);
+}
+inline void append(Room& out, ByteView bytes) {
+  check(bytes.size() <= out.memory.size() - out.used, "a message fits its room");
+  std::memcpy(out.memory.data() + out.used, bytes.data(), bytes.size());
+  out.used += bytes.size();
+}
+
+template <class Out>
+class EncoderTo {
  public:
-  explicit Encoder(Bytes& out) : out_(&out) {}
+  explicit EncoderTo(Out& out) : out_(&out) {}
 
   template <class... T>
   void operator()(const T&... values) {
@@ -40,8 +58,7 @@ class Encoder {
  private:
   template <Number T>
   void put(const T& value) {
-    const auto raw = std::bit_cast<std::array<uint8_t, sizeof(T)>>(value);
-    for (const uint8_t byte : raw) out_->push_back(byte);
+    append(*out_, std::bit_cast<std::array<uint8_t, sizeof(T)>>(value));
   }
   void put(bool value) { put(static_cast<uint8_t>(value)); }
   void put(Duration value) { put(value.count()); }
@@ -70,13 +87,15 @@ class Encoder {
     std::visit([this](const auto& held) { this->put(held); }, value);
   }
   template <class T>
-    requires requires(T value, Encoder& self) { value.fields(self); }
+    requires requires(T value, EncoderTo& self) { value.fields(self); }
   void put(const T& value) {
     const_cast<T&>(value).fields(*this);  // `fields` serves both directions; nothing is changed
   }
 
-  Bytes* out_;
+  Out* out_;
 };
+
+using Encoder = EncoderTo<Bytes>;
 
 class Decoder {
  public:

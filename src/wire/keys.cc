@@ -7,9 +7,7 @@
 #include "wire/codec.h"
 
 namespace sc {
-namespace {
 
-using Mac = std::array<uint8_t, kMacSize>;
 static_assert(crypto_shorthash_siphashx24_BYTES == kMacSize);
 static_assert(crypto_shorthash_siphashx24_KEYBYTES <= sizeof(Secret));
 
@@ -19,12 +17,13 @@ Mac mac_of(ByteView bytes, const Secret& secret) {
   return mac;
 }
 
-}  // namespace
-
+// A server derives a key for every request, so this is the MAC's own keyed function, which takes a
+// tenth of the time of libsodium's KDF. A master key signs nothing else. The MAC takes 128 bits of
+// a secret, so the rest stays zero.
 Key derive_host_key(const Key& master, uint64_t id) {
   Key key{master.generation};
-  crypto_kdf_derive_from_key(key.secret.data(), key.secret.size(), id, "spanhost",
-                             master.secret.data());
+  std::ranges::copy(mac_of(std::bit_cast<std::array<uint8_t, sizeof id>>(id), master.secret),
+                    key.secret.begin());
   return key;
 }
 

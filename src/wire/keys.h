@@ -61,6 +61,9 @@ struct Header {
 inline constexpr size_t kHeaderSize = 22;
 inline constexpr size_t kMacSize = 16;
 
+using Mac = std::array<uint8_t, kMacSize>;
+Mac mac_of(ByteView bytes, const Secret& secret);
+
 // The header as it claims to be, which says what key to try.
 std::optional<Header> peek(ByteView packet);
 // Appends the MAC to an encoded header and body.

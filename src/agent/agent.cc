@@ -1,0 +1,396 @@
+#include "agent/agent.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "agent/finder.h"
+#include "agent/keeper.h"
+
+namespace sc {
+namespace {
+
+// The worst age counts, so the period varies only enough to keep hosts from falling into step.
+constexpr double kJitter = 0.04;
+constexpr Duration kFirstRetry = 15ms;  // while a host has no span and nobody replies
+constexpr Duration kLongestRetry = 600ms;
+constexpr uint32_t kRoundsUntilLost = 8;
+
+// Requests beyond a round's two are paid from an allowance, so that no fault can add more than a
+// quarter to the traffic. Each round earns one unit.
+constexpr uint32_t kFollowUpCost = 2;
+constexpr uint32_t kFullAllowance = 3 * kFollowUpCost;
+// A delayed packet spoils an edge for a whole round. A third answer is worth asking for if the
+// loss is this large, and unusual for this host.
+constexpr Duration kLeastRegret = 15us;
+constexpr int kUnusualRegret = 3;
+
+}  // namespace
+
+class Agent::Parts {
+ public:
+  Parts(std::shared_ptr<const AgentSetup> setup, uint64_t entropy, const Instant& now)
+      : setup_(std::move(setup)),
+        random_(entropy),
+        host_(random_()),
+        finder_(setup_->site, random_()),
+        now_(now),
+        next_round_(now.ticks) {}
+
+ private:
+  friend class Agent;
+
+  void observe(const Instant& now, bool on_timer);
+  void restart_clock(bool on_timer);
+  void start_round(Outbox& out);
+  Duration poll() const;
+  Duration period();
+  void ask(Source& source, Listing listing, Outbox& out);
+  void send(const Address& to, HostRequest request, bool stamped, Outbox& out);
+  void receive(const HostReply& reply, LocalTime received, Outbox& out);
+  void hear(Pool& pool, Source& source, const HostReply& reply, LocalTime received);
+  void count_answers(Pool& pool, const Source& newest);
+  size_t answers_wanted() const;
+  void pursue(bool timed_out, Outbox& out);
+  void end_pursuit();
+  void mark(AgentState state);
+
+  std::shared_ptr<const AgentSetup> setup_;
+  Random random_;
+  uint64_t host_;
+  Finder finder_;
+  Keeper keeper_;
+  AgentCounts counts_;
+  Instant now_;  // of the last event
+  LocalTime next_round_;
+  LocalTime deadline_ = kNever;  // for the replies that the round still needs
+  Duration first_regret_{};      // after the round's first two answers
+  Duration usual_regret_{};
+  uint32_t allowance_ = kFullAllowance;
+  AgentState state_ = AgentState::searching;
+  Tally tally_ = Tally::too_few;
+  bool settled_ = false;    // this round has had its effect on the state
+  bool in_phase_ = false;   // rounds no longer start when those of hosts started alongside do
+  bool postponed_ = false;  // a new oscillator's first round waits, for want of allowance
+};
+
+void Agent::Parts::observe(const Instant& now, bool on_timer) {
+  const Instant before = std::exchange(now_, now);
+  if (now.oscillator != before.oscillator) {
+    keeper_.change_oscillator(nullptr);
+    ++counts_.oscillator_changes;
+  } else if (now.ticks < before.ticks - kReadMargin) {
+    keeper_.distrust_counter(now.ticks - before.ticks, counts_);
+  } else {
+    return;
+  }
+  restart_clock(on_timer);
+}
+
+void Agent::Parts::restart_clock(bool on_timer) {
+  finder_.home().forget();
+  finder_.away().forget();
+  finder_.drop_inquiries();
+  deadline_ = kNever;
+  // A clock that parts at every reading must not turn into a flood.
+  const bool affordable = allowance_ >= kFollowUpCost;
+  if (affordable) allowance_ -= kFollowUpCost;
+  const bool at_once = affordable || (postponed_ && on_timer);
+  postponed_ = !at_once;
+  next_round_ = now_.ticks + (at_once ? 0ns : poll() / 2);
+  if (state_ != AgentState::searching)
+    state_ = keeper_.held() ? AgentState::coasting : AgentState::waiting;
+}
+
+Duration Agent::Parts::poll() const {
+  if (setup_->poll > 0ns) return setup_->poll;
+  return finder_.host_poll() > 0ns ? finder_.host_poll() : Settings{}.host_poll;
+}
+
+Duration Agent::Parts::period() {
+  const Pool& pool = finder_.active();
+  const Duration usual = std::max({poll(), pool.pace(), pool.timeout()});
+  const uint32_t mute = pool.empty() ? finder_.fruitless_rounds() - 1 : pool.mute_rounds();
+  const bool cold = !keeper_.held() && (pool.empty() || mute > 0 || counts_.syncs == 0) &&
+                    pool.dry_rounds() == pool.mute_rounds();
+  if (cold || mute > 0) {
+    Duration wait = cold ? std::max(kFirstRetry, 2 * pool.timeout()) : usual;
+    for (uint32_t n = 0; n < mute && wait < kLongestRetry; ++n) wait += wait / 2;
+    in_phase_ = false;
+    return std::chrono::duration_cast<Duration>(std::min(wait, kLongestRetry) *
+                                                (1 - random_.fraction() / 4));
+  }
+  if (!std::exchange(in_phase_, true)) {
+    return pool.timeout() + std::chrono::duration_cast<Duration>(usual * random_.fraction());
+  }
+  return std::chrono::duration_cast<Duration>(usual * (1 + kJitter * (2 * random_.fraction() - 1)));
+}
+
+void Agent::Parts::start_round(Outbox& out) {
+  if (deadline_ != kNever) end_pursuit();
+  if (!settled_ && state_ != AgentState::no_majority && !finder_.active().empty()) {
+    state_ = keeper_.held() ? AgentState::coasting : AgentState::waiting;
+  }
+  if (tally_ == Tally::agreed) usual_regret_ += (first_regret_ - usual_regret_) / 16;
+  // Hosts that were frozen together would otherwise stay in step.
+  if (now_.ticks - next_round_ > poll()) in_phase_ = false;
+  ++counts_.rounds;
+  allowance_ = std::min(allowance_ + 1, kFullAllowance);
+  tally_ = Tally::too_few;
+  settled_ = postponed_ = false;
+  keeper_.begin_round();
+
+  for (const Inquiry& inquiry : finder_.turn_round(setup_->seeds, now_.ticks, random_)) {
+    send(inquiry.to, {.nonce = inquiry.nonce, .listing = inquiry.listing}, false, out);
+  }
+  Pool& pool = finder_.active();
+  next_round_ = now_.ticks + period();
+  pool.reshuffle(poll(), random_);
+  for (size_t nth = 0; nth < 2; ++nth) {
+    if (Source* source = pool.next(false)) ask(*source, finder_.listing_for(nth), out);
+  }
+  deadline_ = pool.empty() ? kNever : now_.ticks + pool.timeout();
+  if (finder_.is_away() && (finder_.home().mute_rounds() == 0 || counts_.rounds % 2 == 0)) {
+    if (Source* source = finder_.home().next(false)) ask(*source, Listing::none, out);
+  }
+}
+
+void Agent::Parts::ask(Source& source, Listing listing, Outbox& out) {
+  source.nonce = random_() | 1;
+  source.sent = now_.ticks;
+  source.asked = true;
+  HostRequest request{.nonce = source.nonce, .listing = listing};
+  if (const auto& held = keeper_.held(); held && source.replied.oscillator != 0) {
+    request.echo_replied = source.replied;
+    request.echo_latest = held->at(source.heard, keeper_.rates()).latest;
+  }
+  send(source.server.address, request, true, out);
+}
+
+void Agent::Parts::send(const Address& to, HostRequest request, bool stamped, Outbox& out) {
+  request.host = host_;
+  request.site = setup_->site;
+  request.draw = finder_.draw();
+  if (const auto& held = keeper_.held()) {
+    request.era = keeper_.era();
+    request.span = held->at(now_.ticks, keeper_.rates());
+    request.basis = held->basis;
+  }
+  out.push_back({to, seal_request(request, setup_->keys), stamped ? request.nonce : 0});
+  ++counts_.requests;
+}
+
+void Agent::Parts::receive(const HostReply& reply, LocalTime received, Outbox& out) {
+  Pool& pool = finder_.home().awaiting(reply.nonce) != nullptr ? finder_.home() : finder_.active();
+  Source* source = pool.awaiting(reply.nonce);
+  if (source == nullptr && planted("no-nonce-check")) {
+    for (Source& other : pool.sources()) source = other.server.id == reply.server ? &other : source;
+  }
+  if (source == nullptr && !finder_.inquired(reply.nonce)) {
+    ++counts_.stale;
+    return;
+  }
+  ++counts_.replies;
+  if (source != nullptr) hear(pool, *source, reply, received);
+  if (state_ == AgentState::searching) state_ = AgentState::waiting;
+  if (finder_.on_reply(reply, received)) {
+    start_round(out);
+  } else if (deadline_ != kNever) {
+    pursue(false, out);
+  }
+}
+
+void Agent::Parts::hear(Pool& pool, Source& source, const HostReply& reply, LocalTime received) {
+  source.nonce = 0;
+  // Another server may have taken over the address, and must not get a second vote.
+  if (reply.server != source.server.id) {
+    source.verdict = Verdict::not_member;
+    return;
+  }
+  source.slow = received - source.sent > pool.timeout();
+  pool.time_reply(received - source.sent);
+  source.rebooted = source.replied.oscillator != reply.replied.oscillator;
+  source.replied = reply.replied;
+  source.heard = received;
+  source.pace_us = reply.pace_us;
+  if (reply.offer != Offer::time) {
+    source.verdict = reply.offer == Offer::no_time ? Verdict::no_time : Verdict::not_member;
+    source.sample.reset();
+    return;
+  }
+  if (reply.era.id < keeper_.era().id && !planted("era-goes-back")) {
+    source.verdict = Verdict::old_era;
+    return;
+  }
+  if (reply.era.id != keeper_.era().id) {
+    keeper_.enter(reply.era);
+    finder_.home().drop_samples();
+    finder_.away().drop_samples();
+    tally_ = Tally::too_few;
+    state_ = AgentState::waiting;
+  }
+  keeper_.sample(source, reply, received, pool.floor());
+  if (&pool == &finder_.active() && source.fresh) count_answers(pool, source);
+}
+
+void Agent::Parts::count_answers(Pool& pool, const Source& newest) {
+  tally_ = keeper_.tally(pool.sources(), counts_);
+  if (tally_ == Tally::suspect || tally_ == Tally::agreed) {
+    if (pool.good() == 2) first_regret_ = keeper_.regret();
+    mark(AgentState::synced);
+  } else if (tally_ == Tally::too_few && pool.alone(newest)) {
+    mark(keeper_.take_unmasked(newest, counts_) ? AgentState::unmasked : AgentState::no_majority);
+  } else if (tally_ == Tally::split && deadline_ == kNever) {
+    end_pursuit();
+  }
+  if (keeper_.jumped()) pool.drop_samples(/*keep_fresh=*/true);
+}
+
+void Agent::Parts::mark(AgentState state) {
+  if (!settled_ && state != AgentState::no_majority) ++counts_.syncs;
+  // A host's first span ends its quick retries.
+  if (!settled_ && !in_phase_) next_round_ = now_.ticks + period();
+  settled_ = true;
+  state_ = state;
+}
+
+size_t Agent::Parts::answers_wanted() const {
+  const Pool& pool = finder_.active();
+  if (tally_ == Tally::split || tally_ == Tally::suspect) return 1;
+  if (tally_ == Tally::too_few) {
+    // Where the last round found nothing either, the rounds themselves go through the servers.
+    const bool hopeless = settled_ || (pool.dry_rounds() > 0 && pool.good() == 0);
+    return hopeless ? 0 : 2 - std::min<size_t>(pool.good(), 2);
+  }
+  const bool spoiled = keeper_.regret() > std::max(kLeastRegret, kUnusualRegret * usual_regret_);
+  const bool spare = allowance_ == kFullAllowance && pool.pace() == 0ns;
+  return spoiled && spare && pool.good() == 2 ? 1 : 0;
+}
+
+void Agent::Parts::pursue(bool timed_out, Outbox& out) {
+  Pool& pool = finder_.active();
+  const size_t wanted = answers_wanted();
+  size_t expected = timed_out ? 0 : pool.awaited();
+  for (; expected < wanted && allowance_ >= kFollowUpCost; ++expected) {
+    Source* source = pool.next(timed_out);
+    if (source == nullptr) break;
+    ask(*source, Listing::none, out);
+    allowance_ -= kFollowUpCost;
+    ++counts_.follow_ups;
+    deadline_ = now_.ticks + pool.timeout();
+  }
+  if (expected == 0) end_pursuit();
+}
+
+// Replies that come later in the round still count.
+void Agent::Parts::end_pursuit() {
+  deadline_ = kNever;
+  Pool& pool = finder_.active();
+  const auto impossible =
+      static_cast<size_t>(std::ranges::count_if(pool.sources(), [](const Source& source) {
+        return source.asked && source.nonce == 0 && source.verdict == Verdict::impossible;
+      }));
+  if (tally_ == Tally::split) {
+    tally_ = Tally::too_few;
+    if (!keeper_.break_tie(pool.sources(), counts_)) mark(AgentState::no_majority);
+  } else if (!settled_ && impossible > 0 &&
+             impossible >= std::min<size_t>(2, pool.sources().size())) {
+    keeper_.give_up(counts_);
+    mark(AgentState::no_majority);
+  }
+}
+
+Agent::Agent(std::shared_ptr<const AgentSetup> setup, uint64_t entropy, const Instant& now)
+    : parts_(std::make_unique<Parts>(std::move(setup), entropy, now)) {}
+Agent::Agent(Agent&&) noexcept = default;
+Agent& Agent::operator=(Agent&&) noexcept = default;
+Agent::~Agent() = default;
+
+void Agent::resume(const Published& left) {
+  if (left.oscillator != parts_->now_.oscillator || !left.estimate) return;
+  if (left.estimate->as_of > parts_->now_.ticks) return;
+  parts_->keeper_.resume(left.era, *left.estimate);
+}
+
+void Agent::set_setup(std::shared_ptr<const AgentSetup> setup) {
+  parts_->setup_ = std::move(setup);
+}
+
+void Agent::on_packet(const Incoming& packet, const Instant& now, Outbox& out) {
+  parts_->observe(now, false);
+  if (const auto reply = open_reply(packet.bytes, parts_->setup_->keys)) {
+    parts_->receive(*reply, packet.received, out);
+  } else {
+    ++parts_->counts_.rejected;
+  }
+}
+
+void Agent::on_departure(const Departure& departure, const Instant& now) {
+  parts_->observe(now, false);
+  for (Pool* pool : {&parts_->finder_.home(), &parts_->finder_.away()}) {
+    if (Source* source = pool->awaiting(departure.tag)) {
+      source->sent = std::max(source->sent, departure.sent);
+    }
+  }
+}
+
+void Agent::on_timer(const Instant& now, Outbox& out) {
+  parts_->observe(now, true);
+  if (now.ticks >= parts_->next_round_) {
+    parts_->start_round(out);
+  } else if (now.ticks >= parts_->deadline_) {
+    parts_->pursue(true, out);
+  }
+}
+
+void Agent::on_parting(const Parting& parting) {
+  if (parting.before.oscillator != parts_->now_.oscillator) return;
+  parts_->keeper_.change_oscillator(&parting);
+  parts_->now_ = parting.after;
+  ++parts_->counts_.oscillator_changes;
+  parts_->restart_clock(parts_->postponed_);
+}
+
+LocalTime Agent::next_timer() const { return std::min(parts_->next_round_, parts_->deadline_); }
+
+Duration Agent::usual_wait() const {
+  return parts_->deadline_ == kNever ? 0ns : parts_->finder_.active().usual_wait();
+}
+
+bool Agent::lost() const { return parts_->finder_.fruitless_rounds() >= kRoundsUntilLost; }
+
+Published Agent::published() const {
+  Published published{parts_->keeper_.era(), parts_->now_.oscillator, parts_->keeper_.held()};
+  if (published.estimate) published.estimate->span = published.estimate->span.padded(kReadMargin);
+  return published;
+}
+
+const AgentCounts& Agent::counts() const { return parts_->counts_; }
+
+AgentReport Agent::report() const {
+  const Finder& finder = parts_->finder_;
+  AgentReport report{.state = parts_->state_,
+                     .other_site = static_cast<uint8_t>(finder.is_away()),
+                     .poll = std::max(parts_->poll(), finder.active().pace()),
+                     .width = parts_->keeper_.width(),
+                     .doubt = parts_->keeper_.doubt(),
+                     .counts = parts_->counts_};
+  size_t slot = 0;
+  for (const Pool* pool : {&finder.home(), &finder.away()}) {
+    for (const Source& source : pool->sources()) {
+      const bool idle = source.verdict == Verdict::used && !source.asked;
+      const bool overdue =
+          source.nonce != 0 && parts_->deadline_ == kNever && pool == &finder.active();
+      report.sources.at(slot++) = {
+          source.server.id,
+          source.server.address,
+          overdue ? Verdict::silent : (idle ? Verdict::spare : source.verdict),
+          static_cast<uint8_t>(pool == &finder.away()),
+          source.round_trip(pool->floor()),
+          source.sample ? source.sample->span.half_width() : 0ns,
+          source.heard};
+    }
+  }
+  return report;
+}
+
+}  // namespace sc

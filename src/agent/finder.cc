@@ -1,0 +1,121 @@
+#include "agent/finder.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace sc {
+namespace {
+
+constexpr uint32_t kDryRoundsBeforeSearch = 3;
+constexpr uint32_t kRoundsPerSearch = 4;
+constexpr size_t kRacers = 4;
+// A lost packet may let a farther site win, so a host that stays away races again.
+constexpr uint32_t kFirstRematch = 4;
+constexpr uint32_t kRoundsPerRematch = 256;
+
+bool failing(const Pool& pool) {
+  return pool.empty() || pool.dry_rounds() >= kDryRoundsBeforeSearch;
+}
+
+// A server that gives no time may be a removed one, whose roster is old.
+bool supersedes(const HostReply& reply, const Pool& pool) {
+  return reply.roster_version >= pool.version() || (failing(pool) && reply.offer == Offer::time);
+}
+
+}  // namespace
+
+void Finder::choose_pool() {
+  if (!failing(home_) || (failing(away_) && !home_.empty())) away_ = Pool{};
+  is_away_ = !away_.empty();
+  away_rounds_ = is_away_ ? away_rounds_ + 1 : 0;
+  empty_rounds_ = active().empty() ? std::min(empty_rounds_ + 1, 1U << 30) : 0;
+}
+
+std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, LocalTime now,
+                                        Random& random) {
+  home_.close_round();
+  away_.close_round();
+  choose_pool();
+  newest_version_ = std::exchange(heard_version_, 0);
+  if (home_.wants_others() || away_.wants_others()) draw_ = random();
+
+  const bool search =
+      active().empty() || active().dry_rounds() % kRoundsPerSearch == kDryRoundsBeforeSearch;
+  const bool rematch = home_.empty() && away_rounds_ % kRoundsPerRematch == kFirstRematch;
+  std::vector<Inquiry> inquiries;
+  if (!search && !rematch) return inquiries;
+  inquired_at_ = now;
+  if (search && !seeds.empty()) {
+    // The nonce lasts until a seed answers, so that a far one isn't outrun by the retries.
+    if (seed_nonce_ == 0) seed_nonce_ = random() | 1;
+    if (empty_rounds_ > 1) draw_ = random();
+    inquiries.push_back({seeds[next_seed_++ % seeds.size()], seed_nonce_, Listing::hosts_site});
+  }
+  race_nonce_ = contacts_.empty() ? 0 : random() | 1;
+  raced_distance_ = search ? kLargestDuration : away_.distance();
+  for (size_t n = 0; n < (search ? std::min(kRacers, contacts_.size()) : contacts_.size()); ++n) {
+    inquiries.push_back(
+        {contacts_[next_contact_++ % contacts_.size()], race_nonce_, Listing::servers_site});
+  }
+  return inquiries;
+}
+
+Listing Finder::listing_for(size_t nth) const {
+  const auto stale = [this](const Pool& pool) {
+    return pool.version() < newest_version_ || pool.wants_others();
+  };
+  if (is_away_ && nth == 1) return stale(home_) ? Listing::hosts_site : Listing::none;
+  return stale(active()) ? Listing::servers_site : Listing::none;
+}
+
+bool Finder::inquired(uint64_t nonce) const {
+  return nonce != 0 && (nonce == seed_nonce_ || nonce == race_nonce_);
+}
+
+bool Finder::on_reply(const HostReply& reply, LocalTime received) {
+  heard_version_ = std::max(heard_version_, reply.roster_version);
+  if (!reply.directory) return false;
+  const Directory& directory = *reply.directory;
+  const bool from_seed = reply.nonce == seed_nonce_;
+  if (from_seed) seed_nonce_ = 0;
+  if (directory.site != site_) return adopt_away(reply, directory, received);
+  const bool news = adopt_home(reply, directory);
+  if (news && from_seed) home_.time_reply(received - inquired_at_);
+  return news;
+}
+
+bool Finder::adopt_home(const HostReply& reply, const Directory& directory) {
+  if (!supersedes(reply, home_)) return false;
+  const bool first =
+      home_.empty() && away_.empty() && (contacts_.empty() || !directory.servers.empty());
+  home_.adopt(directory, reply.roster_version);
+  contacts_ = directory.contacts;
+  host_poll_ = directory.host_poll;
+  if (first) next_contact_ = 0;
+  return first && (!home_.empty() || !contacts_.empty());
+}
+
+bool Finder::adopt_away(const HostReply& reply, const Directory& directory, LocalTime received) {
+  const bool racing = reply.nonce == race_nonce_;
+  const bool first = racing && raced_distance_ == kLargestDuration;
+  if (racing) {
+    if (reply.offer != Offer::time || directory.servers.empty() || !failing(home_)) return false;
+    // The round trip without the server's queue, which is long when many hosts race at once.
+    const Duration queued = reply.answer.earliest_at_reply - reply.answer.latest_at_receipt +
+                            2 * reply.parts.unpacked().total();
+    const Duration distance = received - inquired_at_ - std::clamp<Duration>(queued, 0ns, 1s);
+    if (distance >= raced_distance_ - raced_distance_ / 8) return false;
+    raced_distance_ = distance;
+    if (first || directory.site != away_.site()) away_ = Pool{};
+    away_.adopt(directory, reply.roster_version);
+    away_.time_reply(received - inquired_at_);
+  } else {
+    if (directory.site != away_.site() || !supersedes(reply, away_)) return false;
+    away_.adopt(directory, reply.roster_version);
+  }
+  contacts_ = directory.contacts;
+  host_poll_ = directory.host_poll;
+  return racing;
+}
+
+}  // namespace sc

@@ -1,0 +1,73 @@
+#pragma once
+
+// Finds a host's servers: those of its own site through the seeds, and those of the nearest other
+// site by a race, for when its own has none that work.
+
+#include <vector>
+
+#include "agent/pool.h"
+
+namespace sc {
+
+// A request for a directory, to a server that is in neither pool.
+struct Inquiry {
+  Address to;
+  uint64_t nonce = 0;
+  Listing listing = Listing::none;
+};
+
+class Finder {
+ public:
+  Finder(SiteId site, uint64_t draw) : site_(site), draw_(draw), next_seed_(draw >> 32) {}
+
+  Pool& home() { return home_; }
+  Pool& away() { return away_; }
+  const Pool& home() const { return home_; }
+  const Pool& away() const { return away_; }
+  // Rounds go to another site, and only probe the host's own.
+  bool is_away() const { return is_away_; }
+  Pool& active() { return is_away_ ? away_ : home_; }
+  const Pool& active() const { return is_away_ ? away_ : home_; }
+
+  uint64_t draw() const { return draw_; }
+  Duration host_poll() const { return host_poll_; }
+  // Rounds in a row with nobody to ask, or in which nobody gave time.
+  uint32_t fruitless_rounds() const {
+    return active().empty() ? empty_rounds_ : active().dry_rounds();
+  }
+
+  // Closes the last round, chooses the pool for the next, and returns whom else to ask.
+  std::vector<Inquiry> turn_round(std::span<const Address> seeds, LocalTime now, Random& random);
+  // The directory that the round's nth request should ask for. It costs no packet of its own.
+  Listing listing_for(size_t nth) const;
+
+  bool inquired(uint64_t nonce) const;
+  // Any accepted reply. True if there is news that a round should act on at once.
+  bool on_reply(const HostReply& reply, LocalTime received);
+  void drop_inquiries() { seed_nonce_ = race_nonce_ = 0; }
+
+ private:
+  void choose_pool();
+  bool adopt_home(const HostReply& reply, const Directory& directory);
+  bool adopt_away(const HostReply& reply, const Directory& directory, LocalTime received);
+
+  SiteId site_;
+  uint64_t draw_;
+  Pool home_;
+  Pool away_;
+  std::vector<Address> contacts_;
+  Duration host_poll_{};
+  uint64_t heard_version_ = 0;   // the newest roster that this round's replies named
+  uint64_t newest_version_ = 0;  // and the last round's
+  uint64_t seed_nonce_ = 0;
+  uint64_t race_nonce_ = 0;
+  LocalTime inquired_at_;
+  Duration raced_distance_{};  // of the site that is winning the race
+  uint32_t next_seed_;
+  uint32_t next_contact_ = 0;
+  uint32_t empty_rounds_ = 0;
+  uint32_t away_rounds_ = 0;
+  bool is_away_ = false;
+};
+
+}  // namespace sc

@@ -1,0 +1,70 @@
+#pragma once
+
+// Holds the host's span, and decides what a round's answers may do to it. All that the host's
+// safety rests on is here; whom to ask, and when, can affect only the width.
+
+#include <optional>
+#include <span>
+
+#include "agent/agent.h"
+#include "agent/source.h"
+
+namespace sc {
+
+// What a round's answers amount to so far.
+enum class Tally : uint8_t {
+  too_few,
+  split,    // they contradict each other, and one more could settle it
+  suspect,  // used, but a clock seems to have moved; one more could tell whose
+  agreed,
+};
+
+class Keeper {
+ public:
+  const Era& era() const { return era_; }
+  const Rates& rates() const { return rates_; }
+  const std::optional<Estimate>& held() const { return held_; }  // without the margin
+  const Doubt& doubt() const { return doubt_; }
+  HostWidth width() const;
+  bool jumped() const { return jumped_; }  // in this round
+  // How much narrower the last tally would have left the span, had it trusted the best edges.
+  Duration regret() const { return regret_; }
+
+  void resume(const Era& era, const Estimate& published);
+  // Drops the span, since eras are never intersected.
+  void enter(const Era& era);
+  // The counter was replaced. The span goes with it, unless `parting` bridges the two.
+  void change_oscillator(const Parting* parting);
+  // The counter ran backward, which the next answers can only confirm.
+  void distrust_counter(Duration by, AgentCounts& counts);
+  void begin_round();
+
+  // Takes a reply that gives time in this era as the source's sample.
+  void sample(Source& source, const HostReply& reply, LocalTime received, Duration floor) const;
+  // Uses the round's fresh samples if two or more agree, and marks any that is outvoted.
+  Tally tally(std::span<Source> sources, AgentCounts& counts);
+  // Uses one sample, with nothing to outvote it. False if it contradicts the span.
+  bool take_unmasked(const Source& source, AgentCounts& counts);
+  // No more answers will come to end a split. False if the span had to go.
+  bool break_tie(std::span<Source> sources, AgentCounts& counts);
+  // Some assumption is wrong, and nobody can tell which.
+  void give_up(AgentCounts& counts);
+
+ private:
+  void take(const Estimate& news, const Source& typical, bool afresh);
+  void report_jump(Duration jump, AgentCounts& counts);
+
+  Era era_;
+  Rates rates_;
+  std::optional<Estimate> held_;
+  PackedParts server_parts_;  // these two add up to the half-width when it last narrowed
+  Duration hop_{};
+  Duration regret_{};
+  ClusterTime confirmed_;  // before this, the host's clocks were sound as far as servers can tell
+  Doubt doubt_;
+  std::optional<Duration> replaced_;  // how far this round moved the span, if it started afresh
+  bool doubt_open_ = false;           // its end is known only once there is a span again
+  bool jumped_ = false;               // in this round
+};
+
+}  // namespace sc

@@ -1,0 +1,1 @@
+spanclock_part(sync spanclock_cluster)

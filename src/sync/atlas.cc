@@ -1,0 +1,67 @@
+#include "sync/atlas.h"
+
+#include <algorithm>
+
+#include "base/random.h"
+
+namespace sc {
+
+Atlas::Atlas(std::shared_ptr<const Roster> roster) : roster_(std::move(roster)) {
+  if (!roster_) return;
+  for (const Member& member : roster_->members) {
+    auto site = std::ranges::find(sites_, member.site_id(), &Site::id);
+    if (site == sites_.end()) site = sites_.insert(site, Site{member.site_id()});
+    site->servers.push_back({member.id(), &member});
+  }
+}
+
+// Rendezvous hashing: the servers that score lowest for this draw.
+std::vector<const Atlas::Entry*> Atlas::drawn(const Site& site, uint64_t draw, size_t most) {
+  std::vector<const Entry*> entries;
+  entries.reserve(site.servers.size());
+  for (const Entry& entry : site.servers) entries.push_back(&entry);
+  const auto end = entries.begin() + static_cast<ptrdiff_t>(std::min(most, entries.size()));
+  std::ranges::partial_sort(entries, end, {},
+                            [draw](const Entry* entry) { return Random{draw ^ entry->id}(); });
+  entries.erase(end, entries.end());
+  return entries;
+}
+
+// Floors take trigonometry, and nearly every host that asks a server is in the same site.
+void Atlas::sort_sites_by_floor(SiteId from) {
+  if (floors_from_ == from) return;
+  floors_from_ = from;
+  for (Site& site : sites_) site.floor = roster_->settings.floor(from, site.id);
+  std::ranges::sort(sites_, {}, [](const Site& site) { return std::pair{site.floor, site.id}; });
+}
+
+Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw) {
+  sort_sites_by_floor(hosts_site);
+  Directory directory{.site = listed, .host_poll = roster_->settings.host_poll};
+  std::vector<Address> reserves;
+  for (const Site& site : sites_) {
+    const auto entries = drawn(site, draw, site.id == listed ? kListedServers : 2);
+    const auto address = [&](const Entry* entry) {
+      return entry->member->address_from(hosts_site);
+    };
+    if (site.id == listed) {
+      directory.site_servers = static_cast<uint16_t>(site.servers.size());
+      directory.floor = site.floor;
+      for (const Entry* entry : entries) directory.servers.push_back({entry->id, address(entry)});
+    }
+    if (site.id == hosts_site) continue;
+    directory.contacts.push_back(address(entries[0]));
+    if (entries.size() > 1) reserves.push_back(address(entries[1]));
+  }
+  auto& contacts = directory.contacts;
+  // With more sites than fit and no floors to rank them, each draw offers different ones.
+  if (contacts.size() > kListedContacts && sites_.back().floor == 0ns) {
+    std::ranges::rotate(contacts,
+                        contacts.begin() + static_cast<ptrdiff_t>(draw % contacts.size()));
+  }
+  contacts.insert(contacts.end(), reserves.begin(), reserves.end());
+  contacts.resize(std::min(contacts.size(), kListedContacts));
+  return directory;
+}
+
+}  // namespace sc

@@ -1,0 +1,110 @@
+#include "sync/responder.h"
+
+#include <algorithm>
+
+#include "wire/codec.h"
+
+namespace sc {
+namespace {
+
+// The share of its time that a thread aims to work. The rest absorbs the hosts of a lost server.
+constexpr double kTargetLoad = 0.7;
+// How fast the pace follows the load, per second. Hosts hear of a new pace only a round later, so
+// a higher gain would oscillate.
+constexpr double kGain = 2.0;
+
+Handback handback_of(const HostRequest& request, const Instant& received) {
+  Handback handback{request.host, request.site, request.era, request.span, request.basis, received};
+  if (request.echo_replied.oscillator != 0) {
+    handback.echo = Handback::Echo{request.echo_replied, request.echo_latest};
+  }
+  return handback;
+}
+
+}  // namespace
+
+Responder::Responder(ServerKeys keys) : keys_(std::move(keys)) {}
+
+void Responder::set_keys(ServerKeys keys) { keys_ = std::move(keys); }
+
+bool Responder::open(ByteView packet, Asked& asked) const {
+  if (packet.size() != kTimePacket && packet.size() != kDirectoryPacket) return false;
+  Decoder decoder(packet);
+  decoder(asked.header);
+  const Header& header = asked.header;
+  if (!decoder.ok() || header.channel != Channel::host_request || header.cluster != keys_.cluster) {
+    return false;
+  }
+  const auto master = std::ranges::find(keys_.host_master, header.generation, &Key::generation);
+  if (master == keys_.host_master.end()) return false;
+  asked.secret = derive_host_key(*master, header.host_key).secret;
+  if (!verify(packet, asked.secret) && !planted("no-request-mac")) return false;
+  decoder(asked.request);
+  return decoder.ok() && packet.size() == asked.request.packet_size();
+}
+
+// Both take far longer to make than a reply does.
+void Responder::follow(const Service& service) {
+  if (service.roster != atlas_.roster()) atlas_ = Atlas(service.roster);
+  if (service.era != era_) {
+    era_ = service.era;
+    rates_ = era_.rates();
+  }
+}
+
+void Responder::tell_time(const Service& service, LocalTime received, const Instant& now,
+                          HostReply& reply) const {
+  reply.offer = service.member ? Offer::no_time : Offer::not_member;
+  const bool same_oscillator = service.oscillator == now.oscillator || planted("stale-oscillator");
+  if (!service.member || !service.estimate || service.era.id == 0 || !same_oscillator) return;
+  reply.offer = Offer::time;
+  reply.era = service.era;
+  reply.answer = answer(*service.estimate, received, now.ticks, rates_);
+  WidthParts parts = service.parts;
+  parts.poll_age += service.estimate->at(now.ticks, rates_).half_width() - parts.total();
+  reply.parts = PackedParts::of(parts);
+}
+
+Response Responder::respond(ByteView request, LocalTime received, const Instant& now,
+                            const Service& service, ReplyBuffer& buffer) {
+  Asked asked;
+  if (!open(request, asked)) {
+    ++counts_.rejected;
+    return {};
+  }
+  follow(service);
+  const HostRequest& host = asked.request;
+  HostReply reply{.nonce = host.nonce,
+                  .server = service.server,
+                  .roster_version = service.roster ? service.roster->version : 0,
+                  .pace_us = static_cast<uint32_t>(pace_ / 1us),
+                  .replied = now};
+  tell_time(service, received, now, reply);
+  ++(reply.offer == Offer::time ? counts_.answered : counts_.timeless);
+  if (host.listing != Listing::none && service.roster) {
+    const SiteId listed = host.listing == Listing::hosts_site ? host.site : service.site;
+    reply.directory = atlas_.directory(listed, host.site, host.draw);
+    ++counts_.directories;
+  }
+
+  Room room{std::span{buffer}.first(request.size())};
+  asked.header.channel = Channel::host_reply;
+  EncoderTo{room}(asked.header, reply);
+  append(room, mac_of(room.filled(), asked.secret));
+  Response response{room.filled()};
+  if (service.wants_handback && host.era.id != 0) {
+    response.handback = handback_of(host, {now.oscillator, received});
+  }
+  return response;
+}
+
+void Responder::on_load(double busy, Duration over) {
+  const Duration usual =
+      atlas_.roster() ? atlas_.roster()->settings.host_poll : Settings{}.host_poll;
+  const double seconds = std::min(std::chrono::duration<double>(over).count(), 0.25);
+  const double factor = 1 + kGain * seconds * (std::clamp(busy, 0.0, 1.0) / kTargetLoad - 1);
+  const auto pace = std::chrono::duration_cast<Duration>(std::max(pace_, usual) * factor);
+  pace_ = pace > usual && usual < kSlowestPace ? std::min(pace, kSlowestPace) : 0ns;
+}
+
+}  // namespace sc
