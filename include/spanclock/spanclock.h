@@ -49,7 +49,7 @@ const char* spanclock_strerror(int error);
 
 int spanclock_now(spanclock* clock, spanclock_span* out);
 /* As spanclock_now, but (earliest_ns + latest_ns) / 2 never goes back between such reads on this
- * handle. The span is the same or narrower where it can be, and otherwise has a later latest_ns. */
+ * handle. Where it would, latest_ns is raised by enough to prevent that. */
 int spanclock_now_monotonic(spanclock* clock, spanclock_span* out);
 
 /* Waits until a read succeeds. It rides out a missing page and refusals, but no other error. */

@@ -34,7 +34,7 @@ class ThreadClock {
 
  private:
   friend class Clock;
-  void note(const Instant& instant);
+  void note(const WallSample& sample, const Instant& instant);
 
   std::shared_ptr<const ClockSource> source_;
   Instant noted_;

@@ -8,6 +8,8 @@
 
 #include "base/result.h"
 #include "clock/bent_clock.h"
+#include "clock/machine.h"
+#include "clock/twin.h"
 
 namespace sc {
 
@@ -16,8 +18,8 @@ class Mapping;
 // Holds one mapping and no file descriptor. Each clock may be bent by one thread at a time.
 class SoftwareClocks {
  public:
-  // Keeps the clocks that the file already has, if they were made in this boot of the machine and
-  // are as many. Otherwise makes `count` new ones, just booted and running true.
+  // Keeps the clocks that the file has from this boot of the machine, and adds new ones up to
+  // `count`, just booted and running true.
   static Result<SoftwareClocks> open_or_create(const std::string& path, size_t count = 1);
 
   // For ClockOptions::software_clock.
@@ -34,12 +36,33 @@ class SoftwareClocks {
   void suspend(size_t index, Duration length);
 
  private:
-  SoftwareClocks(std::string path, std::shared_ptr<Mapping> file, size_t count);
-  void store(size_t index, const BentClock& clock);
+  SoftwareClocks() = default;
+  Twin<BentClock>& twin(size_t index) const;
 
   std::string path_;
   std::shared_ptr<Mapping> file_;
-  size_t count_;
+  size_t count_ = 0;
+  Machine machine_;
+};
+
+// One clock of such a file, for reading. A process maps each file once.
+class SoftwareClock {
+ public:
+  static Result<SoftwareClock> open(const std::string& name, uint64_t machine_boot);
+
+  struct Sample {
+    BentClock clock;
+    Duration real;  // the machine's counter, at a moment when `clock` was in force
+  };
+
+  // Both are lock-free.
+  BentClock state() const { return twin_->load().value; }
+  Sample sample(const Machine& machine) const;
+  const Mapping& file() const { return *file_; }
+
+ private:
+  std::shared_ptr<const Mapping> file_;
+  const Twin<BentClock>* twin_ = nullptr;
 };
 
 }  // namespace sc

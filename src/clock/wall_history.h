@@ -12,6 +12,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "time/units.h"
 
@@ -37,8 +38,9 @@ class WallHistory {
 
   // The machine's counter at the stamp was at most this.
   Duration no_earlier(Duration stamp) const;
-  // It was at least this, given that it was at least `known`.
-  Duration no_later(Duration stamp, Duration known) const;
+  // It was at least this, provided that the stamp is known to be from after `start()`.
+  std::optional<Duration> no_later(Duration stamp) const;
+  Duration start() const { return sample(count_ - 1).after; }
 
  private:
   static constexpr size_t kKept = 128;

@@ -15,7 +15,7 @@ namespace sc {
 
 inline constexpr const char* kDefaultPage = "/run/spanclock/page";
 // The agent's notes: its diagnostics and whatever it needs after a restart, in its own encoding.
-inline constexpr size_t kLargestNotes = 1200;
+inline constexpr size_t kLargestNotes = 1280;
 
 // `path`, or if that is empty $SPANCLOCK_PAGE, or else the default.
 std::string page_path(const std::string& path);
@@ -50,11 +50,12 @@ class PageWriter {
   void write_notes(ByteView notes);
 
  private:
-  explicit PageWriter(std::unique_ptr<Mapping> file);
+  explicit PageWriter(std::shared_ptr<Mapping> file);
 
   std::shared_ptr<Mapping> file_;
   std::optional<PageContents> found_;
   ClockOptions clock_;
+  uint64_t clock_key_ = 0;
 };
 
 }  // namespace sc

@@ -24,6 +24,9 @@ inline constexpr Duration kSuspendTolerance = 20us;
 // Elapsed times are cut off here (36 years), far past any refusal limit, so that no sum overflows.
 inline constexpr Duration kLongestElapsed{int64_t{1} << 60};
 
+// No counter reading or blur from outside the process may exceed this in size.
+inline constexpr Duration kLargestTicks{int64_t{1} << 61};
+
 // Signs of a break that counter and witness may both have missed.
 struct Markers {
   uint64_t boot = 0;
@@ -93,9 +96,16 @@ struct Baseline {
     return {WitnessScale::times(cycles, scale.per_cycle) - (now.counter - reading.counter),
             std::chrono::abs(WitnessScale::times(cycles, scale.error)) + reading.blur + now.blur};
   }
+  // Whether both clocks are in doubt: a marker changed, or both went back.
+  bool broken(const RawReading& now) const {
+    const Duration counted = now.counter - reading.counter;
+    return !now.markers.continues(reading.markers) ||
+           (counted < -kWitnessTolerance && counted + gap(now).most() < -kWitnessTolerance);
+  }
   // The present instant, or nothing if the clocks have left this oscillator.
+  // `now` must have been read after this baseline was.
   std::optional<Instant> instant(const RawReading& now) const {
-    if (!now.markers.continues(reading.markers) || gap(now).parted()) return std::nullopt;
+    if (broken(now) || gap(now).parted()) return std::nullopt;
     return Instant{oscillator, now.counter};
   }
 
@@ -124,12 +134,14 @@ class OscillatorGuard {
 
  private:
   void refine(const RawReading& now);
-  std::optional<Parting> part(const RawReading& now);
+  void reconsider_scale(const RawReading& now);
+  bool rival_explains(const RawReading& now) const;
+  void start_oscillator(const RawReading& now);
 
   Random ids_;
   Baseline baseline_;
   RawReading origin_;  // where the running measurement of the scale began
-  RawReading last_;
+  LocalTime last_;
   std::optional<WitnessScale> rival_;  // the scale that would explain the last parting
 };
 

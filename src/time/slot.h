@@ -56,6 +56,8 @@ struct SlotRead {
 // The part of `read_slot` that follows the check of the markers.
 inline SlotRead widen(const Slot& slot, LocalTime counter, const Gap& gap, Duration limit) {
   const Duration elapsed = counter - slot.estimate.as_of;
+  if (std::chrono::abs(elapsed) > kLongestElapsed || gap.most() - gap.least() >= kLongestElapsed)
+    return {Refusal::too_wide, {}};
   const Span span = Span{slot.estimate.span.earliest + slot.per_tick.least(elapsed + gap.least()),
                          slot.estimate.span.latest + slot.per_tick.most(elapsed + gap.most())}
                         .padded(kReadMargin);
@@ -67,9 +69,9 @@ inline SlotRead widen(const Slot& slot, LocalTime counter, const Gap& gap, Durat
 // The span at `now`. `limit` can lower the era's refusal limit, but not raise it.
 inline SlotRead read_slot(const Slot& slot, const RawReading& now,
                           Duration limit = kLargestDuration) {
-  const Markers& then = slot.baseline.reading.markers;
-  if (slot.era.id == 0 || now.markers.boot != then.boot) return {Refusal::not_synced, {}};
-  if (!now.markers.continues(then)) return {Refusal::clock_break, {}};
+  if (slot.era.id == 0 || now.markers.boot != slot.baseline.reading.markers.boot)
+    return {Refusal::not_synced, {}};
+  if (slot.baseline.broken(now)) return {Refusal::clock_break, {}};
   return widen(slot, now.counter, slot.baseline.gap(now), limit);
 }
 

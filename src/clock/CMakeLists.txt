@@ -1,0 +1,1 @@
+spanclock_part(clock spanclock_time spanclock_os)

@@ -1,0 +1,49 @@
+#pragma once
+
+// The machine's own clocks, as they read outside any time namespace.
+
+#include <ctime>
+
+#include "base/result.h"
+#include "clock/wall_history.h"
+#include "time/oscillator.h"
+
+namespace sc {
+
+inline Duration system_clock(clockid_t id) {
+  timespec now;
+  clock_gettime(id, &now);
+  return std::chrono::seconds{now.tv_sec} + Duration{now.tv_nsec};
+}
+
+// The CPU's cycle counter. The CPU may read it a little out of program order.
+inline uint64_t cycles() {
+#if defined(__x86_64__)
+  return __builtin_ia32_rdtsc();
+#elif defined(__aarch64__)
+  uint64_t value;
+  asm volatile("mrs %0, cntvct_el0" : "=r"(value));
+  return value;
+#else
+#error "Spanclock needs the cycle counter of x86-64 or arm64"
+#endif
+}
+
+// A process outlives these values only if it is checkpointed and restored, or forked into another
+// time namespace. Its counter then parts from the witness, and it asks again.
+struct Machine {
+  uint64_t boot = 0;
+  Duration monotonic_offset{};  // of this process's time namespace
+  Duration boottime_offset{};
+
+  static Result<Machine> identify();
+
+  Duration counter() const { return system_clock(CLOCK_MONOTONIC_RAW) - monotonic_offset; }
+  // With all markers but the hypervisor's.
+  RawReading read() const;
+  WallSample sample_wall() const;
+
+  bool operator==(const Machine&) const = default;
+};
+
+}  // namespace sc

@@ -1,0 +1,39 @@
+#include "clock/mapping.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <system_error>
+
+#include "os/fd.h"
+
+namespace sc {
+
+Mapping::OrError Mapping::of(int fd, bool writable) {
+  struct stat status{};
+  if (fstat(fd, &status) != 0) return tl::unexpected(errno);
+  size_t size = 0;
+  if (S_ISREG(status.st_mode)) size = status.st_size;
+  if (S_ISCHR(status.st_mode)) size = sysconf(_SC_PAGESIZE);
+  void* data = nullptr;
+  if (size > 0)
+    data = mmap(nullptr, size, PROT_READ | (writable ? PROT_WRITE : 0), MAP_SHARED, fd, 0);
+  if (data == MAP_FAILED) return tl::unexpected(errno);
+  return std::make_shared<Mapping>(data, size, FileId::of(status));
+}
+
+Mapping::OrError Mapping::read_only(const std::string& path) {
+  const Fd fd(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
+  if (!fd) return tl::unexpected(errno);
+  return of(fd.get(), false);
+}
+
+Mapping::~Mapping() {
+  if (data_ != nullptr) munmap(data_, size_);
+}
+
+std::string error_text(int error) { return std::generic_category().message(error); }
+
+}  // namespace sc

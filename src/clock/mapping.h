@@ -1,0 +1,50 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <memory>
+#include <string>
+#include <tl/expected.hpp>
+
+namespace sc {
+
+// Tells a file from another that later took its name.
+struct FileId {
+  dev_t device = 0;
+  ino_t inode = 0;
+
+  static FileId of(const struct stat& status) { return {status.st_dev, status.st_ino}; }
+  auto operator<=>(const FileId&) const = default;
+};
+
+// A whole file in shared memory. It keeps no descriptor.
+class Mapping {
+ public:
+  // Errors are errno values.
+  using OrError = tl::expected<std::shared_ptr<Mapping>, int>;
+
+  // A character device counts as one page long. An empty file, or anything else, has size 0.
+  static OrError of(int fd, bool writable);
+  static OrError read_only(const std::string& path);
+
+  Mapping(void* data, size_t size, FileId id) : data_(data), size_(size), id_(id) {}
+  Mapping(const Mapping&) = delete;
+  Mapping& operator=(const Mapping&) = delete;
+  ~Mapping();
+
+  size_t size() const { return size_; }
+  FileId id() const { return id_; }
+  template <class T>
+  T* at(size_t offset = 0) const {
+    return reinterpret_cast<T*>(static_cast<char*>(data_) + offset);
+  }
+
+ private:
+  void* data_;
+  size_t size_;
+  FileId id_;
+};
+
+std::string error_text(int error);
+
+}  // namespace sc

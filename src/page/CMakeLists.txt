@@ -1,0 +1,1 @@
+spanclock_part(page spanclock_clock)

@@ -1,0 +1,141 @@
+#include "page/page.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+
+#include "base/check.h"
+#include "os/fd.h"
+#include "page/layout.h"
+#include "wire/codec.h"
+
+namespace sc {
+namespace {
+
+const char* wording(PageFault fault) {
+  switch (fault) {
+    case PageFault::missing:
+      return "does not exist; is spanclock-agent running?";
+    case PageFault::forbidden:
+      return "may not be read by this user";
+    case PageFault::foreign:
+      return "is not a Spanclock page";
+    case PageFault::truncated:
+      return "is too short to be a Spanclock page";
+    case PageFault::damaged:
+      return "is damaged; restart spanclock-agent";
+    case PageFault::version:
+      return "was written by another version of Spanclock";
+    case PageFault::system:
+      break;
+  }
+  return "can't be mapped";
+}
+
+// Writing, unlike growing the file, makes a full disk an error now and not a SIGBUS later.
+bool write_blank_page(int fd) {
+  std::array<uint8_t, sizeof(PageLayout)> bytes{};
+  std::ranges::copy(std::bit_cast<std::array<uint8_t, sizeof(PageHeader)>>(PageHeader{}),
+                    bytes.begin());
+  return std::cmp_equal(pwrite(fd, bytes.data(), bytes.size(), 0), bytes.size());
+}
+
+// The page appears whole or not at all, and never replaces one that appeared meanwhile.
+Result<> create(const std::string& path) {
+  std::string draft = path + ".XXXXXX";
+  const Fd fd(mkostemp(draft.data(), O_CLOEXEC));
+  if (!fd) return fail("can't create the page {}: {}", path, last_error());
+  Result<> result;
+  if (fchmod(fd.get(), 0644) != 0 || !write_blank_page(fd.get()) ||
+      (link(draft.c_str(), path.c_str()) != 0 && errno != EEXIST))
+    result = fail("can't create the page {}: {}", path, last_error());
+  unlink(draft.c_str());
+  return result;
+}
+
+// Makes a blank page of one that is cut short or of another version, of an empty file, or of the
+// zeros that a power cut can leave. Anything else may be someone's data.
+Result<> make_usable(int fd, const std::string& path) {
+  struct stat status{};
+  std::array<uint64_t, sizeof(PageLayout) / 8> words{};
+  if (fstat(fd, &status) != 0 || !S_ISREG(status.st_mode) ||
+      pread(fd, words.data(), sizeof words, 0) < 0)
+    return fail("{} is not an ordinary file, so it can't be the page", path);
+  const bool whole = std::cmp_greater_equal(status.st_size, sizeof(PageLayout));
+  const bool ours = words[0] == kPageMagic;
+  if (ours && whole && static_cast<uint32_t>(words[1]) == kPageVersion) return {};
+  if (!ours && (words != decltype(words){} || std::cmp_greater(status.st_size, sizeof words)))
+    return fail("{} is not a Spanclock page; move it away or choose another path", path);
+  if (!write_blank_page(fd)) return fail("can't write the page {}: {}", path, last_error());
+  return {};
+}
+
+}  // namespace
+
+std::string page_path(const std::string& path) {
+  if (!path.empty()) return path;
+  const char* chosen = secure_getenv("SPANCLOCK_PAGE");
+  return chosen != nullptr && *chosen != '\0' ? chosen : kDefaultPage;
+}
+
+Result<PageContents> read_page(const std::string& path) {
+  auto contents = PageView::open(path).and_then(&PageView::contents);
+  if (!contents) return fail("{} {}", path, wording(contents.error()));
+  if (contents->clock == ClockOptions{} && contents->slot.baseline.oscillator == 0)
+    return fail("no agent has written to the page {} yet", path);
+  return std::move(*contents);
+}
+
+PageWriter::PageWriter(std::shared_ptr<Mapping> file) : file_(std::move(file)) {}
+
+Result<PageWriter> PageWriter::open(const std::string& path) {
+  if (access(path.c_str(), F_OK) != 0)
+    if (const auto created = create(path); !created) return tl::unexpected(created.error());
+  const Fd fd(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
+  if (!fd) return fail("can't open the page {}: {}", path, last_error());
+  // The lock belongs to the open file, which the mapping keeps open.
+  if (flock(fd.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno == EWOULDBLOCK) return fail("another agent is writing the page {}", path);
+    return fail("can't lock the page {}: {}", path, last_error());
+  }
+  if (const auto usable = make_usable(fd.get(), path); !usable)
+    return tl::unexpected(usable.error());
+  const auto file = Mapping::of(fd.get(), true);
+  if (!file) return fail("can't map the page {}: {}", path, error_text(file.error()));
+
+  PageWriter writer(*file);
+  auto found = PageView::of(*file).and_then(&PageView::contents);
+  if (found && found->slot.baseline.oscillator != 0) writer.found_ = std::move(*found);
+  return writer;
+}
+
+Result<> PageWriter::name_clock(const ClockOptions& clock) {
+  if (encode(Notes{clock, Bytes(kLargestNotes)}).size() > sizeof(NotesRecord::bytes))
+    return fail("the paths of the software clock and the VMClock may be 458 bytes long in all");
+  clock_ = clock;
+  clock_key_ = clock_key_of(clock);
+  write_notes(found_ ? found_->notes : Bytes{});
+  return {};
+}
+
+void PageWriter::publish(const Slot& slot) {
+  check(clock_key_ != 0, "the clock is named before a slot is published");
+  SlotRecord record{slot, clock_key_};
+  record.checksum = checksum_of(record);
+  file_->at<PageLayout>()->slot.store(record);
+}
+
+void PageWriter::write_notes(ByteView notes) {
+  check(clock_key_ != 0, "the clock is named before notes are written");
+  check(notes.size() <= kLargestNotes, "the notes fit the page");
+  const Bytes bytes = encode(Notes{clock_, Bytes(notes.begin(), notes.end())});
+  NotesRecord record{bytes.size()};
+  std::ranges::copy(bytes, record.bytes.begin());
+  record.checksum = checksum_of(record);
+  file_->at<PageLayout>()->notes.store(record);
+}
+
+}  // namespace sc

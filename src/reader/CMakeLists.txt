@@ -1,0 +1,18 @@
+# libspanclock, shared (`spanclock`) and static (`spanclock_static`), from one set of objects.
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+set(uses spanclock_page)
+add_library(spanclock_reader OBJECT ${sources})
+target_link_libraries(spanclock_reader PRIVATE ${uses})
+target_compile_options(spanclock_reader PRIVATE -fno-plt -fno-semantic-interposition)
+
+add_library(spanclock SHARED $<TARGET_OBJECTS:spanclock_reader>)
+add_library(spanclock_static STATIC $<TARGET_OBJECTS:spanclock_reader>)
+foreach(library spanclock spanclock_static)
+  target_link_libraries(${library} PRIVATE ${uses})
+  target_include_directories(${library} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+endforeach()
+
+set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+target_link_options(spanclock PRIVATE LINKER:--version-script=${exports},--gc-sections,--as-needed)
+set_target_properties(spanclock PROPERTIES
+  VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR} LINK_DEPENDS ${exports})

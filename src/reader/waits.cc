@@ -1,0 +1,48 @@
+#include "reader/waits.h"
+
+#include <sys/prctl.h>
+
+#include <thread>
+
+namespace sc {
+namespace {
+
+constexpr Duration kRetryEvery = 1ms;
+// A sync may bring the end of a wait forward, so no sleep is longer than this.
+constexpr Duration kLongestSleep = 10ms;
+// A sleep ends late by the time it takes to wake a CPU, so the last stretch is spun.
+constexpr Duration kSpin = 60us;
+
+bool may_pass(int error) {
+  return error == SPANCLOCK_ERR_NO_PAGE || error == SPANCLOCK_ERR_NOT_SYNCED ||
+         error == SPANCLOCK_ERR_TOO_WIDE || error == SPANCLOCK_ERR_CLOCK_BREAK;
+}
+
+// Without the thread's timer slack, which adds 50 µs by default.
+void sleep_sharply(Duration length) {
+  const int slack = prctl(PR_GET_TIMERSLACK);
+  if (slack > 1) prctl(PR_SET_TIMERSLACK, 1UL);
+  std::this_thread::sleep_for(length);
+  if (slack > 1) prctl(PR_SET_TIMERSLACK, static_cast<unsigned long>(slack));
+}
+
+}  // namespace
+
+int wait_past(Reader& reader, ClusterTime time, Duration timeout) {
+  const Deadline deadline(timeout);
+  for (;;) {
+    // Taken before the read, so that a thread that was held up gets one more look.
+    const Duration left = deadline.left();
+    Duration remaining{};
+    const int error = reader.until_past(time, remaining);
+    if (error == SPANCLOCK_OK && remaining == 0ns) return SPANCLOCK_OK;
+    if (error != SPANCLOCK_OK && !may_pass(error)) return error;
+    if (left <= 0ns) return SPANCLOCK_ERR_TIMEOUT;
+    if (error != SPANCLOCK_OK)
+      std::this_thread::sleep_for(std::min(kRetryEvery, left));
+    else if (remaining > kSpin)
+      sleep_sharply(std::min({remaining - kSpin, kLongestSleep, left}));
+  }
+}
+
+}  // namespace sc
