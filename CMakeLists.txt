@@ -3,6 +3,7 @@ project(spanclock VERSION 0.1.0 LANGUAGES C CXX)
 
 option(SPANCLOCK_TESTS "Build the tests and benchmarks" ${PROJECT_IS_TOP_LEVEL})
 option(SPANCLOCK_PLANTED_BUGS "Compile in the bugs that the test suite must catch" OFF)
+set(SPANCLOCK_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 
 include(cmake/parts.cmake)
 include(cmake/dependencies.cmake)

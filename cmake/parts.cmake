@@ -9,6 +9,12 @@ if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "" FORCE)
 endif()
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
+if(SPANCLOCK_SANITIZE)
+  add_compile_options(-fsanitize=${SPANCLOCK_SANITIZE} -fno-sanitize-recover=all
+                      -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${SPANCLOCK_SANITIZE})
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
+endif()
 
 # spanclock_part(NAME USES...): the static library spanclock_NAME, from this folder's sources.
 function(spanclock_part name)
@@ -25,4 +31,18 @@ function(spanclock_test name)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${name})
+endfunction()
+
+# spanclock_embed(TARGET FUNCTION FILE): defines `std::string_view sc::FUNCTION()` as FILE's text.
+function(spanclock_embed target function file)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${file})
+  file(READ ${file} text)
+  file(CONFIGURE OUTPUT ${function}.cc @ONLY CONTENT [[
+#include <string_view>
+namespace sc {
+std::string_view @function@();
+std::string_view @function@() { return R"embedded(@text@)embedded"; }
+}  // namespace sc
+]])
+  target_sources(${target} PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/${function}.cc)
 endfunction()

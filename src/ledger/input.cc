@@ -1,7 +1,6 @@
 #include "ledger/input.h"
 
 #include <algorithm>
-#include <cerrno>
 #include <condition_variable>
 #include <filesystem>
 #include <fstream>
@@ -9,13 +8,13 @@
 #include <system_error>
 #include <thread>
 
+#include "os/fd.h"
+
 namespace sc::ledger {
 namespace {
 
 // A pipe can't be read again, so this much is kept for looking ahead and for naming events.
 constexpr uint64_t kKeptBytes = 8 * kBlockSize;
-
-std::string last_error() { return std::generic_category().message(errno); }
 
 // Counts in bytes, which compilers vectorize; std::count widens each byte to 64 bits.
 uint64_t count_lines(std::string_view text) {

@@ -19,20 +19,20 @@ tl::unexpected<std::string> file_error(int number) {
       std::generic_category().message(number), sizeof(Keyed));
 }
 
-Result<int> open_unnamed_file() {
+Result<Fd> open_unnamed_file() {
   std::error_code error;
   std::string path = std::filesystem::temp_directory_path(error) / "spanclock-order-XXXXXX";
   if (error) return file_error(error.value());
-  const int file = mkostemp(path.data(), O_CLOEXEC);
-  if (file < 0 || unlink(path.c_str()) != 0) return file_error(errno);
+  Fd file(mkostemp(path.data(), O_CLOEXEC));
+  if (!file || unlink(path.c_str()) != 0) return file_error(errno);
   return file;
 }
 
 // Moves all of `records` with pread or pwrite.
-Result<> transfer(auto call, int file, std::span<Keyed> records, uint64_t first_record) {
+Result<> transfer(auto call, const Fd& file, std::span<Keyed> records, uint64_t first_record) {
   auto offset = static_cast<off_t>(first_record * sizeof(Keyed));
   for (auto bytes = std::as_writable_bytes(records); !bytes.empty();) {
-    const ssize_t moved = call(file, bytes.data(), bytes.size(), offset);
+    const ssize_t moved = call(file.get(), bytes.data(), bytes.size(), offset);
     if (moved <= 0) return file_error(moved < 0 ? errno : EIO);
     bytes = bytes.subspan(moved);
     offset += moved;
@@ -52,10 +52,6 @@ Sorter::Sorter(unsigned workers, size_t memory_bytes)
       run_records_(std::max<size_t>(memory_records_ * 3 / 4 / workers, 1)),
       filling_(workers) {}
 
-Sorter::~Sorter() {
-  if (file_ >= 0) close(file_);
-}
-
 Result<> Sorter::add(unsigned worker, const Keyed& record) {
   std::vector<Keyed>& records = filling_[worker].records;
   records.reserve(run_records_);
@@ -66,10 +62,10 @@ Result<> Sorter::add(unsigned worker, const Keyed& record) {
 Result<> Sorter::spill(std::vector<Keyed>& records) {
   sort(records);
   const std::scoped_lock lock(mutex_);
-  if (file_ < 0) {
-    const auto file = open_unnamed_file();
+  if (!file_) {
+    auto file = open_unnamed_file();
     if (!file) return tl::unexpected(file.error());
-    file_ = *file;
+    file_ = std::move(*file);
   }
   return transfer(pwrite, file_, records, file_records_).map([&] {
     spilled_.push_back({.stored_at = file_records_, .stored = records.size()});

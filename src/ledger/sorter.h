@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "ledger/event.h"
+#include "os/fd.h"
 
 namespace sc::ledger {
 
@@ -26,9 +27,6 @@ struct Keyed {
 class Sorter {
  public:
   Sorter(unsigned workers, size_t memory_bytes);
-  Sorter(const Sorter&) = delete;
-  Sorter& operator=(const Sorter&) = delete;
-  ~Sorter();
 
   // Workers may call this at the same time.
   Result<> add(unsigned worker, const Keyed& record);
@@ -52,7 +50,7 @@ class Sorter {
 
   std::mutex mutex_;  // guards all that follows
   std::vector<Run> spilled_;
-  int file_ = -1;
+  Fd file_;
   uint64_t file_records_ = 0;
 };
 

@@ -1,0 +1,70 @@
+# shellcheck shell=bash
+# The stages of CI. Each runs in a process of its own, from the repository's root.
+
+# shellcheck disable=SC2034  # .ci/run reads both lists
+untimed_stages=(lint build build_asan build_tsan build_planted fuzz model alerts)
+# shellcheck disable=SC2034
+timed_stages=(planted asan tsan install demo ledger_example)
+
+# variant NAME FLAGS CMAKE_OPTION...: configures build-ci/NAME. Clang serves as a second compiler.
+variant() {
+  cmake -S . -B "build-ci/$1" -G Ninja -DCMAKE_BUILD_TYPE=None -DCMAKE_C_COMPILER=clang-19 \
+    -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_FLAGS="$2" "${@:3}"
+}
+
+# sanitized NAME CTEST_OPTION...: a report from any process fails the stage, even from a daemon
+# whose death a test would take in its stride.
+sanitized() {
+  local reports=$PWD/build-ci/$1/reports status=0
+  rm -rf "$reports"
+  mkdir "$reports"
+  export {ASAN,UBSAN,TSAN}_OPTIONS="log_path=$reports/report:print_stacktrace=1"
+  ctest --test-dir "build-ci/$1" --output-on-failure --no-tests=error --timeout 900 \
+    --parallel $(((CMAKE_BUILD_PARALLEL_LEVEL + 3) / 4)) "${@:2}" || status=1
+  find "$reports" -type f -exec head -n 60 {} + | (! grep '') && return $status
+}
+
+stage_lint() { .ci/lint; }
+
+stage_build() { cmake --build build; }
+
+stage_build_asan() {
+  variant asan '-O1 -gline-tables-only' -DSPANCLOCK_SANITIZE=address,undefined
+  cmake --build build-ci/asan
+}
+
+stage_asan() { sanitized asan; }
+
+stage_build_tsan() {
+  variant tsan '-O1 -gline-tables-only' -DSPANCLOCK_SANITIZE=thread
+  cmake --build build-ci/tsan
+}
+
+stage_tsan() { sanitized tsan; }
+
+stage_build_planted() {
+  variant planted -O1 -DSPANCLOCK_PLANTED_BUGS=ON
+  cmake --build build-ci/planted
+}
+
+stage_planted() { tests/planted/run.py build-ci/planted --release build; }
+
+stage_fuzz() { tests/fuzz/run 10; }
+
+stage_model() { spec/check; }
+
+# promtool comes only with the Prometheus server, which installing would start.
+stage_alerts() {
+  local promtool=$PWD/build-ci/tools/usr/bin/promtool
+  if [[ ! -x $promtool ]]; then
+    mkdir -p build-ci/tools
+    (cd build-ci/tools && apt-get download prometheus && dpkg-deb -x prometheus_*.deb .)
+  fi
+  "$promtool" check rules packaging/prometheus/alerts.yml
+}
+
+stage_install() { tests/install/run; }
+
+stage_demo() { ./dev demo; }
+
+stage_ledger_example() { examples/ledger/run; }

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace sc::lab {
+
+// One page that needs no other file and no network, from the JSON report of a run.
+Result<std::string> html_report(std::string_view report_json);
+
+}  // namespace sc::lab
