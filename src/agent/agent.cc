@@ -359,9 +359,7 @@ Duration Agent::usual_wait() const {
 bool Agent::lost() const { return parts_->finder_.fruitless_rounds() >= kRoundsUntilLost; }
 
 Published Agent::published() const {
-  Published published{parts_->keeper_.era(), parts_->now_.oscillator, parts_->keeper_.held()};
-  if (published.estimate) published.estimate->span = published.estimate->span.padded(kReadMargin);
-  return published;
+  return {parts_->keeper_.era(), parts_->now_.oscillator, parts_->keeper_.held()};
 }
 
 const AgentCounts& Agent::counts() const { return parts_->counts_; }

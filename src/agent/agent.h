@@ -25,7 +25,7 @@ struct AgentSetup {
 struct Published {
   Era era;
   OscillatorId oscillator = 0;
-  std::optional<Estimate> estimate;  // includes kReadMargin; absent: reads must fail
+  std::optional<Estimate> estimate;  // without kReadMargin; absent: reads must fail
 
   bool operator==(const Published&) const = default;
 };

@@ -74,11 +74,10 @@ HostWidth Keeper::width() const {
   return width;
 }
 
-void Keeper::resume(const Era& era, const Estimate& published) {
-  const Span span = published.span.padded(-kReadMargin);
-  if (era.id == 0 || !era.valid() || span.crossed()) return;
+void Keeper::resume(const Era& era, const Estimate& left) {
+  if (era.id == 0 || !era.valid() || left.span.crossed()) return;
   enter(era);
-  held_ = Estimate{published.as_of, span, published.basis};
+  held_ = left;
 }
 
 void Keeper::enter(const Era& era) {

@@ -30,7 +30,7 @@ class Keeper {
   // How much narrower the last tally would have left the span, had it trusted the best edges.
   Duration regret() const { return regret_; }
 
-  void resume(const Era& era, const Estimate& published);
+  void resume(const Era& era, const Estimate& left);
   // Drops the span, since eras are never intersected.
   void enter(const Era& era);
   // The counter was replaced. The span goes with it, unless `parting` bridges the two.

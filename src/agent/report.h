@@ -1,15 +1,14 @@
 #pragma once
 
 // What an agent says about itself: why it is as wide as it is, and what it makes of each server.
-// Plain data of a fixed size, so that it can lie on the page.
 
 #include <array>
 #include <cstdint>
 #include <string_view>
-#include <type_traits>
 
 #include "cluster/status.h"
 #include "wire/address.h"
+#include "wire/keys.h"
 
 namespace sc {
 
@@ -77,6 +76,10 @@ struct SourceReport {
   Duration round_trip{};   // without the time that the server held the request
   Duration half_width{};   // of its last answer, as that arrived
   LocalTime heard;         // when it did; 0: never
+
+  void fields(auto& visit) {
+    visit(id, address, verdict, other_site, round_trip, half_width, heard);
+  }
 };
 
 // The parts of the published half-width at `as_of`. The rest of a later read's is poll age too.
@@ -88,6 +91,7 @@ struct HostWidth {
   Duration margin{};
 
   Duration total() const { return server.total() + hop + poll_age + margin; }
+  void fields(auto& visit) { visit(as_of, server, hop, poll_age, margin); }
 };
 
 // This host's clocks jumped at some time in this window, so reads within it may be wrong.
@@ -95,6 +99,8 @@ struct Doubt {
   ClusterTime from;
   ClusterTime until;
   Duration jump{};  // roughly how far; positive: forward
+
+  void fields(auto& visit) { visit(from, until, jump); }
 };
 
 // All since the agent started.
@@ -110,6 +116,11 @@ struct AgentCounts {
   uint64_t alarms = 0;    // contradictions that no majority settled
   uint64_t jumps = 0;     // of this host's clocks, found by servers; each has a Doubt
   uint64_t oscillator_changes = 0;
+
+  void fields(auto& visit) {
+    visit(requests, follow_ups, replies, rounds, syncs, rejected, stale, outvoted, alarms, jumps,
+          oscillator_changes);
+  }
 };
 
 struct AgentReport {
@@ -120,8 +131,18 @@ struct AgentReport {
   Doubt doubt;             // the latest, if counts.jumps > 0
   AgentCounts counts;
   std::array<SourceReport, 12> sources{};
+
+  void fields(auto& visit) { visit(state, other_site, poll, width, doubt, counts, sources); }
 };
 
-static_assert(std::is_trivially_copyable_v<AgentReport>);
+// The page's notes: `decode<AgentNotes>(read_page(path)->notes)`.
+struct AgentNotes {
+  uint8_t version = 1;
+  ClusterId cluster = 0;
+  AgentReport report;
+
+  void fields(auto& visit) { visit(version, cluster, report); }
+  bool valid() const { return version == 1; }
+};
 
 }  // namespace sc
