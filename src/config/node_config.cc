@@ -25,6 +25,10 @@ Path read_keys_path(const Table& top) {
   return top.path("keys").value_or(Path{});
 }
 
+std::string read_vmclock(const Table& top) {
+  return top.text("vmclock") == "none" ? "none" : top.path("vmclock").value_or(Path{}).native();
+}
+
 Result<ServerConfig> read_server(const Table& top) {
   ServerConfig config{.self = read_member(top),
                       .listen = read_address(top, "listen"),
@@ -40,6 +44,7 @@ Result<ServerConfig> read_server(const Table& top) {
   config.note_dir = top.path("note_dir").value_or(config.note_dir);
   config.reply_threads = top.integer("reply_threads", 0, kMostReplyThreads).value_or(0);
   config.http = read_address(top, "http");
+  config.vmclock = read_vmclock(top);
   const Table testing = top.table("testing");
   config.software_clock = testing.path("software_clock").value_or(Path{});
   config.events = testing.path("events").value_or(Path{});
@@ -53,6 +58,7 @@ Result<AgentConfig> read_agent(const Table& top) {
   config.page = top.path("page").value_or(config.page);
   config.poll = top.duration("poll_ms", 1ms, 1, 60'000);
   config.listen = read_address(top, "listen");
+  config.vmclock = read_vmclock(top);
   config.software_clock = top.table("testing").path("software_clock").value_or(Path{});
   return top.finish(std::move(config));
 }
@@ -123,6 +129,7 @@ Result<> write_config(const Path& file, const ServerConfig& config, Sync sync) {
   out.path("note_dir", config.note_dir);
   if (config.reply_threads != 0) out.raw("reply_threads", std::to_string(config.reply_threads));
   out.address("http", config.http);
+  if (!config.vmclock.empty()) out.text("vmclock", config.vmclock);
   out.section("testing");
   out.path("software_clock", config.software_clock);
   out.path("events", config.events);
@@ -137,6 +144,7 @@ Result<> write_config(const Path& file, const AgentConfig& config, Sync sync) {
   out.path("page", config.page);
   if (config.poll) out.raw("poll_ms", fmt::format("{}", *config.poll / 1.0ms));
   out.address("listen", config.listen);
+  if (!config.vmclock.empty()) out.text("vmclock", config.vmclock);
   out.section("testing");
   out.path("software_clock", config.software_clock);
   return out.write(sync);

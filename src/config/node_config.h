@@ -28,6 +28,7 @@ struct ServerConfig {
   Path note_dir = "/run/spanclock-server";  // memory-backed; servers may share it
   unsigned reply_threads = 0;               // 0: one for each core, up to 8
   std::optional<Address> http;              // metrics, health and the status page
+  std::string vmclock;                      // as in ClockOptions
   // [testing]
   Path software_clock;  // the file of a software clock to run on
   Path events;          // every event is appended to it, as JSON Lines
@@ -42,6 +43,7 @@ struct AgentConfig {
   Path page = "/run/spanclock/page";
   std::optional<Duration> poll;   // instead of the cluster's `poll_ms`
   std::optional<Address> listen;  // what to bind, if not any address and port
+  std::string vmclock;            // as in ClockOptions
   // [testing]
   Path software_clock;
 

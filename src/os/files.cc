@@ -9,6 +9,7 @@
 
 #include <array>
 #include <cerrno>
+#include <thread>
 
 namespace sc {
 namespace {
@@ -29,12 +30,6 @@ Result<std::string> read_all(const Fd& file, const Path& path) {
     content.append(block.data(), size);
   }
   return fail("can't read {}: it is larger than {} MiB", path.native(), kLargestFile >> 20);
-}
-
-Result<> sync_folder(const Path& path) {
-  const Fd folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!folder || fsync(folder.get()) != 0) return cannot("fsync", path);
-  return {};
 }
 
 Result<> write_new_file(const Path& path, ByteView content, Sync sync, mode_t mode) {
@@ -110,12 +105,23 @@ Result<> make_folder(const Path& path, Sync sync, mode_t mode) {
   return sync == Sync::durable ? sync_folder(folder_of(named)) : Result<>{};
 }
 
-Result<Fd> lock_file(const Path& path) {
-  Fd file(open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+Result<> sync_folder(const Path& path) {
+  const Fd folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!folder || fsync(folder.get()) != 0) return cannot("fsync", path);
+  return {};
+}
+
+Result<Fd> lock_file(const Path& path, Duration patience) {
+  std::error_code ignored;
+  const int mode = is_directory(path, ignored) ? O_RDONLY : O_RDWR | O_CREAT | O_NOFOLLOW;
+  Fd file(open(path.c_str(), mode | O_CLOEXEC, 0600));
   if (!file) return cannot("open", path);
-  if (flock(file.get(), LOCK_EX | LOCK_NB) == 0) return file;
-  if (errno == EWOULDBLOCK) return fail("{} is locked by another process", path.native());
-  return cannot("lock", path);
+  for (Duration waited{}; flock(file.get(), LOCK_EX | LOCK_NB) != 0; waited += 10ms) {
+    if (errno != EWOULDBLOCK) return cannot("lock", path);
+    if (waited >= patience) return fail("{} is in use by another process", path.native());
+    std::this_thread::sleep_for(10ms);
+  }
+  return file;
 }
 
 Result<bool> is_memory_backed(const Path& folder) {

@@ -40,8 +40,12 @@ Result<> replace_file(const Path& path, ByteView content, Sync sync, mode_t mode
 // With its parents. It is no error if it exists.
 Result<> make_folder(const Path& path, Sync sync = Sync::none, mode_t mode = 0755);
 
-// Creates the file if need be. The lock lasts until the descriptor closes or the process ends.
-Result<Fd> lock_file(const Path& path);
+// Makes the names in a folder durable.
+Result<> sync_folder(const Path& path);
+
+// Locks a folder, or a file, which it creates if need be and opens for reading and writing. The
+// lock lasts until the descriptor closes or the process ends. It waits up to `patience` for it.
+Result<Fd> lock_file(const Path& path, Duration patience = 0s);
 
 // Whether a reboot is sure to erase what is in this folder.
 Result<bool> is_memory_backed(const Path& folder);

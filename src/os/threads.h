@@ -1,0 +1,16 @@
+#pragma once
+
+// How the kernel treats the calling thread. None of these needs a privilege.
+
+namespace sc {
+
+void name_this_thread(const char* name);  // at most 15 bytes
+
+// Raises its nice value by `steps`.
+void lower_this_thread(int steps);
+
+// Asks for short time slices, with which Linux 6.12 and later run a thread sooner after it wakes.
+// Its share of the CPU stays the same.
+void hasten_this_thread();
+
+}  // namespace sc

@@ -1,0 +1,224 @@
+#include "server_daemon/control_loop.h"
+
+#include "config/key_files.h"
+#include "os/threads.h"
+
+namespace sc {
+namespace {
+
+// Also the longest sleep, so that the clocks are checked and sampled at least this often.
+constexpr Duration kSnapshotPeriod = 100ms;
+// Reply threads don't wake this one for a handback: under a flood it would never sleep.
+constexpr Duration kHandbackPeriod = 5ms;
+
+}  // namespace
+
+ControlLoop::ControlLoop(Holdings holdings, Reporter& reporter)
+    : held_(std::move(holdings)),
+      reporter_(&reporter),
+      memo_{.boot = held_.clock.boot(), .note = held_.setup.note},
+      server_(held_.setup, first_reading()),
+      briefing_{.baseline = held_.clock.baseline(),
+                .keys = std::make_shared<ServerKeys>(held_.setup.keys)},
+      disk_(held_.state_file, waker_) {
+  new_keys_.put(briefing_.keys);
+  for (UdpSocket& socket : held_.host_sockets) {
+    repliers_.emplace_back(std::move(socket), held_.clock.for_thread(), briefing_, waker_);
+  }
+}
+
+Result<> ControlLoop::serve_http(const Address& listen) {
+  auto monitor = Monitor::start(listen, snapshot(read_clock()));
+  if (!monitor) return tl::unexpected(monitor.error());
+  monitor_ = std::move(*monitor);
+  return {};
+}
+
+void ControlLoop::stop() {
+  stopping_ = true;
+  waker_.wake();
+}
+
+void ControlLoop::set_keys(const ServerKeys& keys) {
+  new_keys_.put(std::make_shared<ServerKeys>(keys));
+  waker_.wake();
+}
+
+Result<> ControlLoop::run() {
+  name_this_thread("control");
+  hasten_this_thread();
+  if (const auto sorted = held_.control_port.favour({}, 0); !sorted) {
+    reporter_->say(Level::warning, sorted.error());
+  }
+  while (!stopping_ && outcome_) {
+    take_keys();
+    // A timer runs only once all that arrived before it was due has been read. A thread that was
+    // starved or stopped would otherwise take its own delay for the others' silence.
+    const Instant before = read_clock().instant;
+    held_.control_port.receive(std::span{fds_}.first<kLanes>(),
+                               [this](auto batch) { take_packets(batch); });
+    take_saved();
+    take_handbacks();
+    if (before.oscillator == oscillator_ && server_.next_timer() <= before.ticks) {
+      run_timer(read_clock());
+    }
+    brief_reply_threads();
+    follow_roster();
+    if (const auto now = std::chrono::steady_clock::now(); monitor_ && now >= next_snapshot_) {
+      monitor_->publish(snapshot(read_clock()));
+      next_snapshot_ = now + kSnapshotPeriod;
+    }
+    sleep();
+  }
+  return outcome_;
+}
+
+void ControlLoop::sleep() {
+  const Duration longest = server_.service().wants_handback ? kHandbackPeriod : kSnapshotPeriod;
+  const auto rest = held_.control_port.watch(std::span{fds_}.first<kLanes>());
+  fds_.back() = {.fd = waker_.fd(), .events = POLLIN};
+  wait_for(fds_,
+           std::min({longest, rest.value_or(longest), held_.clock.until(server_.next_timer())}));
+  if (fds_.back().revents != 0) waker_.clear();
+}
+
+Now ControlLoop::first_reading() {
+  const Clock::Reading reading = held_.clock.read();
+  oscillator_ = reading.instant.oscillator;
+  return {reading.instant, reading.wall};
+}
+
+Now ControlLoop::read_clock() {
+  const Clock::Reading reading = held_.clock.read();
+  const Now now{reading.instant, reading.wall};
+  if (reading.parting) server_.on_parting(*reading.parting);
+  if (std::exchange(oscillator_, now.instant.oscillator) != now.instant.oscillator) run_timer(now);
+  return now;
+}
+
+void ControlLoop::run_timer(const Now& now) {
+  server_.on_timer(now, actions_);
+  act(now);
+}
+
+void ControlLoop::take_stamps() {
+  stamps_.clear();
+  while (const auto stamp = held_.control_port.next_stamp()) stamps_.push_back(*stamp);
+  if (stamps_.empty()) return;
+  const Now now = read_clock();
+  for (const auto& [tag, before, stamp] : stamps_) {
+    if (before.oscillator != now.instant.oscillator) continue;
+    server_.on_departure({tag, held_.clock.sent(stamp, before.ticks)}, now);
+    ++counts_.transmit_stamps;
+  }
+}
+
+void ControlLoop::take_packets(std::span<const Received> batch) {
+  take_stamps();  // first, since the batch may hold the answers to those datagrams
+  for (const Received& packet : batch) {
+    const Now now = read_clock();
+    const LocalTime received =
+        packet.stamp ? held_.clock.received(*packet.stamp) : now.instant.ticks;
+    server_.on_packet({packet.from, packet.bytes, received}, now, actions_);
+    act(now, &packet);
+  }
+  counts_.received += batch.size();
+}
+
+void ControlLoop::take_saved() {
+  const auto saved = disk_.finished();
+  if (!saved) return;
+  const std::string error = saved->outcome ? "" : saved->outcome.error();
+  if (error != save_error_) {
+    reporter_->say(saved->outcome ? Level::info : Level::error,
+                   saved->outcome ? "the disk takes writes again" : error);
+  }
+  save_error_ = error;
+  ++(saved->outcome ? counts_.saves : counts_.failed_saves);
+  const Now now = read_clock();
+  server_.on_saved(saved->serial, saved->outcome.has_value(), now, actions_);
+  act(now);
+}
+
+void ControlLoop::take_handbacks() {
+  for (ReplyThread& replier : repliers_) {
+    for (size_t taken = 0; taken < ReplyThread::kQueuedHandbacks; ++taken) {
+      const auto handback = replier.next_handback();
+      if (!handback) break;
+      server_.on_handback(*handback, read_clock());
+    }
+  }
+}
+
+void ControlLoop::take_keys() {
+  const auto& keys = new_keys_.get();
+  if (keys == briefing_.keys) return;
+  briefing_.keys = keys;
+  server_.set_keys(*keys);
+}
+
+// Once this fails, nothing more leaves: the next process would not know that it had.
+bool ControlLoop::store_note() {
+  if (outcome_ && (actions_.note || memo_.baseline != held_.clock.baseline())) {
+    memo_.baseline = held_.clock.baseline();
+    if (actions_.note) memo_.note = std::exchange(actions_.note, std::nullopt);
+    outcome_ = held_.note_file.store(memo_);
+  }
+  return outcome_.has_value();
+}
+
+void ControlLoop::act(const Now& now, const Received* cause) {
+  if (store_note()) {
+    reporter_->report(actions_.events);
+    for (const Outgoing& datagram : actions_.sends) {
+      const Ip from = cause && cause->from == datagram.to ? cause->to : Ip{};
+      ++(held_.control_port.send(datagram, now.instant, from) ? counts_.sent : counts_.unsent);
+    }
+    if (actions_.save) disk_.start(*actions_.save);
+  }
+  actions_.save.reset();
+  actions_.sends.clear();
+  actions_.events.clear();
+}
+
+void ControlLoop::brief_reply_threads() {
+  if (!store_note()) return;
+  briefing_.service = server_.service();
+  briefing_.baseline = memo_.baseline;
+  for (ReplyThread& replier : repliers_) replier.brief(briefing_);
+}
+
+void ControlLoop::follow_roster() {
+  const auto& roster = server_.service().roster;
+  if (!roster || roster == favoured_) return;
+  favoured_ = roster;
+  const auto sorted = held_.control_port.favour(roster->members, held_.setup.self.site_id());
+  if (!sorted) reporter_->say(Level::warning, sorted.error());
+}
+
+ServerSnapshot ControlLoop::snapshot(const Now& now) {
+  ReplyCounts sum;
+  for (ReplyThread& replier : repliers_) sum += replier.counts();
+  return {
+      held_.setup.self,
+      server_.status(now),
+      server_.service().roster,
+      admin_keys_of(*briefing_.keys),
+      {{"replies", "Replies to hosts that gave the time.", sum.responder.answered},
+       {"timeless_replies", "Replies to hosts that had no time to give.", sum.responder.timeless},
+       {"directories", "Replies to hosts that listed servers.", sum.responder.directories},
+       {"rejected_requests", "Datagrams on the hosts' port that were no authentic request.",
+        sum.responder.rejected},
+       {"unclocked_requests", "Requests dropped while the clocks were in doubt.", sum.unclocked},
+       {"unsent_replies", "Replies to hosts that the kernel refused.", sum.unsent},
+       {"reply_busy_seconds", "Time that the reply threads worked, all together.",
+        static_cast<uint64_t>(sum.busy / 1s)},
+       {"control_received", "Datagrams read from the control port.", counts_.received},
+       {"control_sent", "Datagrams sent from the control port.", counts_.sent},
+       {"control_unsent", "Control datagrams that the kernel refused.", counts_.unsent},
+       {"transmit_stamps", "Transmit stamps that the kernel gave.", counts_.transmit_stamps},
+       {"saves", "Records written to disk and fsynced.", counts_.saves},
+       {"failed_saves", "Records that could not be written or fsynced.", counts_.failed_saves}}};
+}
+
+}  // namespace sc

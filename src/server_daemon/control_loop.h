@@ -1,0 +1,82 @@
+#pragma once
+
+// Drives the pure Server: hands it packets, stamps, timers and finished saves, each with a fresh
+// reading of the clocks, and carries out its actions in the order that safety needs.
+
+#include <atomic>
+#include <deque>
+#include <memory>
+
+#include "monitor/monitor.h"
+#include "server/server.h"
+#include "server_daemon/disk_thread.h"
+#include "server_daemon/holdings.h"
+#include "server_daemon/reply_thread.h"
+#include "server_daemon/reporter.h"
+
+namespace sc {
+
+class ControlLoop {
+ public:
+  // Starts the disk and reply threads. `reporter` must outlive this.
+  ControlLoop(Holdings holdings, Reporter& reporter);
+
+  // Before `run`.
+  Result<> serve_http(const Address& listen);
+  // Until `stop`, or until the note can't be stored.
+  Result<> run();
+
+  // These two are for one other thread.
+  void stop();
+  void set_keys(const ServerKeys& keys);
+
+ private:
+  struct Counts {
+    uint64_t received = 0;
+    uint64_t sent = 0;
+    uint64_t unsent = 0;
+    uint64_t transmit_stamps = 0;
+    uint64_t saves = 0;
+    uint64_t failed_saves = 0;
+  };
+
+  Now first_reading();
+  Now read_clock();
+  void sleep();
+  void take_stamps();
+  void take_packets(std::span<const Received> batch);
+  void take_saved();
+  void take_handbacks();
+  void take_keys();
+  void run_timer(const Now& now);
+  bool store_note();
+  void act(const Now& now, const Received* cause = nullptr);
+  void brief_reply_threads();
+  void follow_roster();
+  ServerSnapshot snapshot(const Now& now);
+
+  Holdings held_;
+  Reporter* reporter_;
+  Waker waker_;
+  std::atomic<bool> stopping_ = false;
+  Latest<std::shared_ptr<const ServerKeys>> new_keys_;
+
+  Memo memo_;
+  OscillatorId oscillator_ = 0;  // of the last event
+  Server server_;
+  Actions actions_;
+  Briefing briefing_;
+  std::shared_ptr<const Roster> favoured_;
+  Result<> outcome_;
+  std::string save_error_;  // the last one, until a save succeeds
+  Counts counts_;
+  std::array<pollfd, kLanes + 1> fds_{};
+  std::vector<ControlPort::Stamped> stamps_;
+  std::chrono::steady_clock::time_point next_snapshot_;
+
+  DiskThread disk_;
+  std::deque<ReplyThread> repliers_;
+  std::unique_ptr<Monitor> monitor_;
+};
+
+}  // namespace sc

@@ -1,0 +1,65 @@
+#include "server_daemon/daemon.h"
+
+#include "config/key_files.h"
+#include "os/process.h"
+#include "os/signals.h"
+#include "server_daemon/control_loop.h"
+
+namespace sc {
+namespace {
+
+void reload_keys(const Path& file, ClusterId cluster, ControlLoop& loop) {
+  auto keys = load_server_keys(file);
+  if (keys && keys->cluster != cluster) keys = fail("{} is of another cluster", file.native());
+  if (!keys) {
+    log(Level::error, "keeping the old keys: {}", keys.error());
+    return;
+  }
+  loop.set_keys(*keys);
+  log(Level::info, "reloaded the keys: sending with generation {}, accepting {}",
+      keys->server.front().generation, keys->server.size() == 1 ? "no other" : "the others too");
+}
+
+}  // namespace
+
+Result<> run_server(const ServerConfig& config, const ServerKeys& keys) {
+  const Signals signals{SIGINT, SIGTERM, SIGHUP, SIGPIPE, SIGXFSZ};
+  Reporter reporter(config.self.name);
+  if (!config.events.empty()) {
+    if (auto opened = reporter.append_events_to(config.events); !opened) return opened;
+  }
+  auto holdings = take_holdings(config, keys);
+  if (!holdings) return tl::unexpected(holdings.error());
+  const std::string greeting = fmt::format(
+      "server {} of site {} listens on {} and the next port; cluster {:016x}, reply threads: {}",
+      config.self.name, config.self.site, holdings->host_sockets.front().local().text(),
+      keys.cluster, holdings->host_sockets.size());
+  ControlLoop loop(std::move(*holdings), reporter);
+  if (config.http) {
+    if (auto serving = loop.serve_http(*config.http); !serving) return serving;
+  }
+  write_log(Level::info, greeting);
+
+  Result<> outcome;
+  const Waker ended;
+  std::thread control([&] {
+    outcome = loop.run();
+    ended.wake();
+  });
+  notify_systemd("READY=1");
+  std::array<pollfd, 3> fds{
+      {{signals.fd(), POLLIN}, {reporter.fd(), POLLIN}, {ended.fd(), POLLIN}}};
+  while (fds.back().revents == 0) {
+    wait_for(fds, std::nullopt);
+    while (const auto signal = signals.next()) {
+      if (*signal == SIGHUP) reload_keys(config.keys, keys.cluster, loop);
+      if (*signal == SIGINT || *signal == SIGTERM) loop.stop();
+    }
+    reporter.write_log_lines();
+  }
+  notify_systemd("STOPPING=1");
+  control.join();
+  return outcome;
+}
+
+}  // namespace sc

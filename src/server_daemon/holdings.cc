@@ -1,0 +1,97 @@
+#include "server_daemon/holdings.h"
+
+#include "config/layout.h"
+#include "os/entropy.h"
+#include "os/log.h"
+#include "os/process.h"
+#include "os/resolve.h"
+
+namespace sc {
+namespace {
+
+constexpr unsigned kMostDefaultThreads = 8;
+// About ten milliseconds of one thread's work. A longer queue would only age what is in it.
+constexpr int kRequestQueueBytes = 1 << 20;
+
+std::vector<Address> resolve_seeds(const Seeds& seeds) {
+  std::vector<Address> addresses;
+  for (const std::string& seed : seeds) {
+    if (const auto found = resolve(seed)) {
+      addresses.insert(addresses.end(), found->begin(), found->end());
+    } else {
+      log(Level::warning, "going on without a seed: {}", found.error());
+    }
+  }
+  return addresses;
+}
+
+Result<Fd> lock_data(const Path& folder) {
+  if (const auto made = make_folder(folder, Sync::durable); !made) {
+    return fail("{}; set data_dir to a writable folder", made.error());
+  }
+  auto lock = lock_file(folder, kLockPatience);
+  if (!lock) return fail("{}; each server needs a data_dir of its own", lock.error());
+  return lock;
+}
+
+// Resumes the last process's oscillator. A memo of another boot is cleared.
+Result<Clock> open_clock(const ServerConfig& config, std::optional<Memo>& memo) {
+  const ClockOptions options{.software_clock = config.software_clock, .vmclock = config.vmclock};
+  if (memo) {
+    auto clock = Clock::open(options, memo->baseline);
+    if (!clock || clock->boot() == memo->boot) return clock;
+    memo.reset();
+  }
+  return Clock::open(options);
+}
+
+// The last process may have died between its rename and the folder's fsync. What is read now must
+// be what a loss of power would leave, or else nothing may vouch for it.
+bool settle_disk(const Path& data_dir) {
+  const auto synced = sync_folder(data_dir);
+  if (!synced) log(Level::warning, "{}; the stored state is not trusted", synced.error());
+  return synced.has_value();
+}
+
+Result<std::vector<UdpSocket>> open_host_port(const ServerConfig& config, const Address& local) {
+  const unsigned threads = config.reply_threads != 0
+                               ? config.reply_threads
+                               : std::min(usable_cores(), kMostDefaultThreads);
+  return open_shared_port(local, threads, kRequestQueueBytes);
+}
+
+tl::unexpected<std::string> port_error(const std::string& cause) {
+  return fail("{}; check `address`, or set `listen` if this machine is behind a NAT", cause);
+}
+
+}  // namespace
+
+Result<Holdings> take_holdings(const ServerConfig& config, const ServerKeys& keys) {
+  auto data_lock = lock_data(config.data_dir);
+  if (!data_lock) return tl::unexpected(data_lock.error());
+  auto note_file = NoteFile::open(config.note_dir, keys.cluster, config.self.name);
+  if (!note_file) return tl::unexpected(note_file.error());
+  auto memo = note_file->load();
+  auto clock = open_clock(config, memo);
+  if (!clock) return tl::unexpected(clock.error());
+  auto disk = read_file_if_present(state_file(config.data_dir));
+  if (!disk) return tl::unexpected(disk.error());
+  const bool vouched = memo && settle_disk(config.data_dir);
+  ServerSetup setup{.self = config.self,
+                    .keys = keys,
+                    .seeds = resolve_seeds(config.seeds),
+                    .disk = std::move(*disk),
+                    .note = vouched ? std::move(memo->note) : std::nullopt,
+                    .random_seed = random_u64()};
+
+  const Address local = config.listen.value_or(config.self.address);
+  auto control_port = ControlPort::open(local.control(), keys.cluster);
+  if (!control_port) return port_error(control_port.error());
+  auto host_sockets = open_host_port(config, local);
+  if (!host_sockets) return port_error(host_sockets.error());
+  return Holdings{std::move(setup),        std::move(*data_lock), state_file(config.data_dir),
+                  std::move(*note_file),   std::move(*clock),     std::move(*control_port),
+                  std::move(*host_sockets)};
+}
+
+}  // namespace sc

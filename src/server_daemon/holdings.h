@@ -1,0 +1,26 @@
+#pragma once
+
+// All that a server takes from its machine before it starts: files, locks, clocks and ports.
+
+#include "clock/clock.h"
+#include "config/node_config.h"
+#include "quorum/quorum.h"
+#include "server_daemon/control_port.h"
+#include "server_daemon/note_file.h"
+
+namespace sc {
+
+struct Holdings {
+  ServerSetup setup;
+  Fd data_lock;
+  Path state_file;
+  NoteFile note_file;
+  Clock clock;
+  ControlPort control_port;
+  std::vector<UdpSocket> host_sockets;  // one for each reply thread
+};
+
+// Changes no stored state, so a server that can't start loses nothing.
+Result<Holdings> take_holdings(const ServerConfig& config, const ServerKeys& keys);
+
+}  // namespace sc

@@ -1,0 +1,110 @@
+#include "server_daemon/reply_thread.h"
+
+#include "os/threads.h"
+
+namespace sc {
+namespace {
+
+using Stopwatch = std::chrono::steady_clock;
+
+// On a shared core the control thread then gets two and a half times a reply thread's share.
+constexpr int kNiceSteps = 4;
+
+}  // namespace
+
+ReplyCounts& ReplyCounts::operator+=(const ReplyCounts& other) {
+  responder.answered += other.responder.answered;
+  responder.timeless += other.responder.timeless;
+  responder.directories += other.responder.directories;
+  responder.rejected += other.responder.rejected;
+  unsent += other.unsent;
+  unclocked += other.unclocked;
+  busy += other.busy;
+  return *this;
+}
+
+ReplyThread::ReplyThread(UdpSocket socket, ThreadClock clock, const Briefing& first,
+                         const Waker& control)
+    : control_(&control),
+      socket_(std::move(socket)),
+      clock_(std::move(clock)),
+      keys_(first.keys),
+      responder_(*keys_) {
+  briefing_.put(first);
+  thread_ = std::thread([this] { run(); });
+}
+
+ReplyThread::~ReplyThread() {
+  stopping_ = true;
+  stop_.wake();
+  thread_.join();
+}
+
+void ReplyThread::run() {
+  name_this_thread("reply");
+  lower_this_thread(kNiceSteps);
+  std::array<pollfd, 2> fds{{{socket_.fd(), POLLIN}, {stop_.fd(), POLLIN}}};
+  auto period_start = Stopwatch::now();
+  Duration busy{};
+  while (!stopping_.load(std::memory_order_relaxed)) {
+    const auto start = Stopwatch::now();
+    const bool backlog = serve_batch() == kBatch;
+    const auto end = Stopwatch::now();
+    busy += end - start;
+    if (end - period_start >= Responder::kLoadPeriod) {
+      report_load(std::exchange(busy, 0ns), end - period_start);
+      period_start = end;
+    }
+    if (!backlog) wait_for(fds, Responder::kLoadPeriod);
+  }
+}
+
+size_t ReplyThread::serve_batch() {
+  const auto batch = socket_.receive(requests_);
+  const Briefing& briefing = briefing_.get();
+  if (briefing.keys != keys_) {
+    keys_ = briefing.keys;
+    responder_.set_keys(*keys_);
+  }
+  const auto arrived_by = clock_.now_after_packets(briefing.baseline);
+  if (!arrived_by) {
+    counts_.unclocked += batch.size();
+    control_->wake();
+    return batch.size();
+  }
+  // A reply's wait for those ahead of it in one system call is width for its host. So each goes
+  // alone, until a backlog makes the calls that it saves worth more.
+  const size_t group = batch.size() == kBatch ? kLargestGroup : 1;
+  for (size_t first = 0; first < batch.size(); first += group) {
+    answer(batch.subspan(first, group), *arrived_by, briefing);
+  }
+  return batch.size();
+}
+
+void ReplyThread::answer(std::span<const Received> group, const Instant& arrived_by,
+                         const Briefing& briefing) {
+  const auto now = clock_.now(briefing.baseline);
+  if (!now) {
+    counts_.unclocked += group.size();
+    return;
+  }
+  std::array<Sending, kLargestGroup> sendings;
+  size_t count = 0;
+  for (const Received& request : group) {
+    const LocalTime received = request.stamp ? clock_.received(*request.stamp) : arrived_by.ticks;
+    const Response response =
+        responder_.respond(request.bytes, received, *now, briefing.service, replies_[count]);
+    if (response.handback) handbacks_.push(*response.handback);
+    if (!response.reply.empty()) sendings[count++] = {request.from, response.reply, request.to};
+  }
+  counts_.unsent += count - socket_.send({sendings.data(), count});
+}
+
+void ReplyThread::report_load(Duration busy, Duration over) {
+  responder_.on_load(static_cast<double>(busy.count()) / static_cast<double>(over.count()), over);
+  counts_.responder = responder_.counts();
+  counts_.busy += busy;
+  published_counts_.put(counts_);
+}
+
+}  // namespace sc

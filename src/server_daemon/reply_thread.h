@@ -1,0 +1,76 @@
+#pragma once
+
+// One of the threads that answer hosts. It shares no lock with any other thread.
+
+#include <atomic>
+#include <memory>
+#include <thread>
+
+#include "clock/clock.h"
+#include "os/udp.h"
+#include "server_daemon/handoff.h"
+#include "sync/responder.h"
+
+namespace sc {
+
+// What the control thread tells reply threads.
+struct Briefing {
+  Service service;
+  Baseline baseline;
+  std::shared_ptr<const ServerKeys> keys;
+};
+
+struct ReplyCounts {
+  ResponderCounts responder;
+  uint64_t unsent = 0;     // replies that the kernel refused
+  uint64_t unclocked = 0;  // requests dropped while the clocks were in doubt
+  Duration busy{};
+
+  ReplyCounts& operator+=(const ReplyCounts& other);
+};
+
+class ReplyThread {
+ public:
+  static constexpr size_t kQueuedHandbacks = 64;
+
+  // `control` is woken when the clocks leave the baseline, and must outlive this.
+  ReplyThread(UdpSocket socket, ThreadClock clock, const Briefing& first, const Waker& control);
+  ReplyThread(const ReplyThread&) = delete;
+  ReplyThread& operator=(const ReplyThread&) = delete;
+  ~ReplyThread();
+
+  // These three are for the control thread.
+  void brief(const Briefing& briefing) { briefing_.put(briefing); }
+  std::optional<Handback> next_handback() { return handbacks_.pop(); }
+  const ReplyCounts& counts() { return published_counts_.get(); }
+
+ private:
+  static constexpr size_t kBatch = 32;
+  static constexpr size_t kLargestGroup = 8;
+
+  void run();
+  // Returns how many requests it took.
+  size_t serve_batch();
+  void answer(std::span<const Received> group, const Instant& arrived_by, const Briefing& briefing);
+  void report_load(Duration busy, Duration over);
+
+  Latest<Briefing> briefing_;
+  BoundedQueue<Handback, kQueuedHandbacks> handbacks_;
+  Latest<ReplyCounts> published_counts_;
+  const Waker* control_;
+  Waker stop_;
+  std::atomic<bool> stopping_ = false;
+
+  // The thread's own.
+  UdpSocket socket_;
+  ThreadClock clock_;
+  std::shared_ptr<const ServerKeys> keys_;
+  Responder responder_;
+  ReceiveBuffer requests_{kBatch};
+  std::array<ReplyBuffer, kLargestGroup> replies_{};
+  ReplyCounts counts_;
+
+  std::thread thread_;
+};
+
+}  // namespace sc

@@ -1,0 +1,97 @@
+#include "server_daemon/reporter.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <nlohmann/json.hpp>
+
+namespace sc {
+namespace {
+
+struct Wording {
+  const char* name;
+  std::optional<Level> level;  // none: too frequent for the log
+};
+
+Wording wording_of(Event::Kind kind) {
+  switch (kind) {
+    case Event::Kind::elected:
+      return {"elected", Level::info};
+    case Event::Kind::stepped_down:
+      return {"stepped_down", Level::warning};
+    case Event::Kind::frame_proposed:
+      return {"frame_proposed"};
+    case Event::Kind::frame_committed:
+      return {"frame_committed"};
+    case Event::Kind::alarm:
+      return {"alarm", Level::error};
+    case Event::Kind::notice:
+      break;
+  }
+  return {"notice", Level::info};
+}
+
+std::string sentence_of(const Event& event) {
+  const std::string detail = event.text.empty() ? "" : ": " + event.text;
+  if (event.kind == Event::Kind::elected) {
+    return fmt::format("steering in epoch {}{}", event.epoch, detail);
+  }
+  if (event.kind == Event::Kind::stepped_down) {
+    return fmt::format("stepped down from epoch {}{}", event.epoch, detail);
+  }
+  return event.text;
+}
+
+// The machine's own clocks, whatever the server runs on.
+int64_t machine_ns(clockid_t clock) {
+  timespec now{};
+  clock_gettime(clock, &now);
+  return now.tv_sec * 1'000'000'000 + now.tv_nsec;
+}
+
+std::string json_line(const std::string& server, const Event& event) {
+  const nlohmann::ordered_json object{{"raw_ns", machine_ns(CLOCK_MONOTONIC_RAW)},
+                                      {"monotonic_ns", machine_ns(CLOCK_MONOTONIC)},
+                                      {"server", server},
+                                      {"kind", wording_of(event.kind).name},
+                                      {"epoch", event.epoch},
+                                      {"sequence", event.sequence},
+                                      {"text", event.text}};
+  return object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
+}
+
+}  // namespace
+
+Result<> Reporter::append_events_to(const Path& file) {
+  events_ = Fd(open(file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  if (!events_) return fail("can't open {}: {}", file.native(), last_error());
+  return {};
+}
+
+void Reporter::report(std::span<const Event> events) {
+  std::string json;
+  for (const Event& event : events) {
+    if (const auto level = wording_of(event.kind).level) say(*level, sentence_of(event));
+    if (events_) json += json_line(server_, event);
+  }
+  if (!json.empty() && write(events_.get(), json.data(), json.size()) != std::ssize(json)) {
+    say(Level::error, "the events file took no more; events are no longer recorded");
+    events_ = Fd();
+  }
+}
+
+void Reporter::say(Level level, std::string_view text) {
+  if (!lines_.push(log_line(level, text))) ++dropped_;
+  pending_.wake();
+}
+
+void Reporter::write_log_lines() {
+  pending_.clear();
+  while (const auto line = lines_.pop()) std::fputs(line->c_str(), stderr);
+  if (const uint64_t dropped = dropped_.exchange(0); dropped != 0) {
+    log(Level::warning, "{} log lines were dropped, because the log didn't keep up", dropped);
+  }
+}
+
+}  // namespace sc
