@@ -1,6 +1,6 @@
 # libspanclock, shared (`spanclock`) and static (`spanclock_static`), from one set of objects.
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
-set(uses spanclock_page)
+set(uses spanclock_page spanclock_sync spanclock_config)
 add_library(spanclock_reader OBJECT ${sources})
 target_link_libraries(spanclock_reader PRIVATE ${uses})
 target_compile_options(spanclock_reader PRIVATE -fno-plt -fno-semantic-interposition)

@@ -1,0 +1,151 @@
+// Times libspanclock.so against clock_gettime in the same run, with a writer publishing ten times
+// a second. Usage: read_bench [reads|waits]
+
+#include <sched.h>
+
+#include <algorithm>
+#include <barrier>
+#include <functional>
+#include <spanclock/spanclock.hpp>
+#include <thread>
+#include <vector>
+
+#include "base/check.h"
+#include "clock/software_clocks.h"
+#include "reader/host.h"
+
+namespace sc {
+namespace {
+
+constexpr int kRounds = 41;
+constexpr int kCalls = 200'000;
+
+template <class T>
+T quantile(std::vector<T> values, double share) {
+  std::ranges::sort(values);
+  return values[static_cast<size_t>(share * static_cast<double>(values.size() - 1))];
+}
+
+double ns_per_call(int calls, const auto& call) {
+  const Duration start = system_clock(CLOCK_MONOTONIC);
+  for (int i = 0; i < calls; ++i) call();
+  return static_cast<double>((system_clock(CLOCK_MONOTONIC) - start).count()) / calls;
+}
+
+// Keeps a page fresh.
+class Publisher {
+ public:
+  Publisher(const std::string& page, Duration half_width, const ClockOptions& options = {})
+      : host_(page, options) {
+    host_.sync(half_width);
+    thread_ = std::jthread([this, half_width](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(100ms)) host_.sync(half_width);
+    });
+  }
+
+ private:
+  Host host_;
+  std::jthread thread_;
+};
+
+// All threads share the handle. Rounds of clock_gettime and of the read alternate.
+template <int (*Read)(spanclock*, spanclock_span*)>
+void time_reads(const char* what, const spanclk::Clock& clock, int threads) {
+  std::vector<double> plain(static_cast<size_t>(kRounds) * threads);
+  std::vector<double> ours(plain.size());
+  std::vector<double> ratios(plain.size());
+  std::barrier together(threads);
+  const auto work = [&](size_t first) {
+    timespec time{};
+    spanclock_span span{};
+    for (size_t i = first; i < first + kRounds; ++i) {
+      together.arrive_and_wait();
+      plain[i] = ns_per_call(kCalls, [&] { clock_gettime(CLOCK_MONOTONIC, &time); });
+      together.arrive_and_wait();
+      ours[i] = ns_per_call(kCalls, [&] { check(Read(clock.handle(), &span) == 0, "it reads"); });
+      ratios[i] = ours[i] / plain[i];
+    }
+  };
+  {
+    std::vector<std::jthread> workers;
+    workers.reserve(threads);
+    for (int i = 0; i < threads; ++i) workers.emplace_back(work, i * kRounds);
+  }
+  fmt::print(
+      "{:<15}{:>3} threads: {:6.1f} ns, clock_gettime {:5.1f} ns, ratio {:.2f} (p90 {:.2f})\n",
+      what, threads, quantile(ours, 0.5), quantile(plain, 0.5), quantile(ratios, 0.5),
+      quantile(ratios, 0.9));
+}
+
+// One read at a time, with a sleep between, as on a host that stamps little.
+void time_rare_reads(const spanclk::Clock& clock) {
+  std::vector<double> plain;
+  std::vector<double> ours;
+  for (int i = 0; i < 200; ++i) {
+    std::this_thread::sleep_for(5ms);
+    plain.push_back(ns_per_call(1, [] { system_clock(CLOCK_MONOTONIC); }));
+    std::this_thread::sleep_for(5ms);
+    ours.push_back(ns_per_call(1, [&] { clock.now(); }));
+  }
+  fmt::print(
+      "after 5 ms asleep:         {:6.1f} ns, clock_gettime {:5.1f} ns (with the timer's own)\n",
+      quantile(ours, 0.5), quantile(plain, 0.5));
+}
+
+void reads(const Scratch& folder) {
+  cpu_set_t allowed;
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  const int cores = CPU_COUNT(&allowed);
+  const auto clocks = must(SoftwareClocks::open_or_create(folder / "clock"));
+  const Publisher real(folder / "real", 100us);
+  const Publisher software(folder / "software", 100us, {clocks.name(0)});
+  const spanclk::Clock clock(folder / "real");
+
+  fmt::print("open and close: {:.1f} us\n",
+             ns_per_call(1000, [&] { const spanclk::Clock other(folder / "real"); }) / 1e3);
+  time_rare_reads(clock);
+  time_reads<spanclock_now>("software clock", spanclk::Clock(folder / "software"), 1);
+  for (const int threads : {1, cores})
+    time_reads<spanclock_now_monotonic>("now_monotonic", clock, threads);
+  for (const int threads : {cores, (cores + 1) / 2, 1})
+    time_reads<spanclock_now>("now", clock, threads);
+}
+
+// How much longer a commit wait takes than the stamp is wide.
+void time_waits(const Scratch& folder, Duration half_width, int count) {
+  const Publisher publisher(folder / "wait", half_width);
+  const spanclk::Clock clock(folder / "wait");
+  std::vector<double> excess;
+  const Duration cpu_before = system_clock(CLOCK_THREAD_CPUTIME_ID);
+  for (int i = 0; i < count; ++i) {
+    const ClusterTime start = true_time();
+    const spanclk::Span stamp = clock.now();
+    clock.wait_past(stamp.latest);
+    const ClusterTime end = true_time();
+    check(end.time_since_epoch() > stamp.latest.time_since_epoch(), "the stamp is past");
+    excess.push_back(static_cast<double>((end - start - (stamp.latest - stamp.earliest)).count()) /
+                     1e3);
+  }
+  fmt::print(
+      "half-width {:>4} us: excess p50 {:5.1f}, p99 {:5.1f}, p99.9 {:6.1f} us; CPU {} us a wait\n",
+      half_width / 1us, quantile(excess, 0.5), quantile(excess, 0.99), quantile(excess, 0.999),
+      (system_clock(CLOCK_THREAD_CPUTIME_ID) - cpu_before) / count / 1us);
+}
+
+}  // namespace
+}  // namespace sc
+
+int main(int argc, char** argv) try {
+  using namespace std::chrono_literals;
+  const std::string part = argc > 1 ? argv[1] : "";
+  const sc::Scratch folder;
+  if (part != "reads") {
+    sc::time_waits(folder, 100us, 5000);
+    sc::time_waits(folder, 1ms, 1500);
+    sc::time_waits(folder, 4ms, 1000);
+  }
+  if (part != "waits") sc::reads(folder);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 1;
+}

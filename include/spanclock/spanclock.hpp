@@ -1,0 +1,178 @@
+// Spanclock's C++17 interface: spanclock.h on std::chrono, with nothing to link but -lspanclock.
+//
+// The C handle has the global name `spanclock`, so the namespace is `spanclk`.
+// Calls throw std::system_error, whose code compares equal to a spanclock_error. `try_now` doesn't.
+
+#ifndef SPANCLOCK_SPANCLOCK_HPP
+#define SPANCLOCK_SPANCLOCK_HPP
+
+#include <array>
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <system_error>
+
+#include "spanclock.h"
+
+template <>
+struct std::is_error_code_enum<spanclock_error> : std::true_type {};
+
+inline std::error_code make_error_code(spanclock_error error) noexcept {
+  struct Category final : std::error_category {
+    const char* name() const noexcept override { return "spanclock"; }
+    std::string message(int code) const override { return spanclock_strerror(code); }
+  };
+  static const Category category;
+  return {error, category};
+}
+
+namespace spanclk {
+
+using Duration = std::chrono::nanoseconds;
+
+// Cluster time. It counts from the Unix epoch, but is not the system's clock.
+struct Timescale {};
+using Time = std::chrono::time_point<Timescale, Duration>;
+
+struct Span {
+  Time earliest;
+  Time latest;
+
+  Time center() const { return earliest + (latest - earliest) / 2; }
+  Duration half_width() const { return latest - center(); }
+};
+
+enum class Order : std::int8_t {
+  before = SPANCLOCK_BEFORE,
+  uncertain = SPANCLOCK_UNCERTAIN,
+  after = SPANCLOCK_AFTER,
+};
+
+struct Doubt {
+  std::uint64_t count;  // of such windows so far
+  Span window;          // the latest
+};
+
+namespace detail {
+
+inline std::int64_t to_c(Time time) { return time.time_since_epoch().count(); }
+inline spanclock_span to_c(const Span& span) { return {to_c(span.earliest), to_c(span.latest)}; }
+inline Span from_c(const spanclock_span& span) {
+  return {Time{Duration{span.earliest_ns}}, Time{Duration{span.latest_ns}}};
+}
+// As elsewhere in std::chrono, a negative timeout has already run out.
+inline std::int64_t timeout_ns(Duration timeout) {
+  return timeout.count() < 0 ? 0 : timeout.count();
+}
+
+inline void require(int error) {
+  if (error != SPANCLOCK_OK) throw std::system_error(static_cast<spanclock_error>(error));
+}
+inline bool in_time(int error) {
+  if (error != SPANCLOCK_ERR_TIMEOUT) require(error);
+  return error == SPANCLOCK_OK;
+}
+
+}  // namespace detail
+
+// Whether `a` was provably read before `b`, or after it.
+inline Order compare(const Span& a, const Span& b) {
+  return static_cast<Order>(spanclock_compare(detail::to_c(a), detail::to_c(b)));
+}
+
+// Safe to share between threads, and across fork.
+class Clock {
+ public:
+  // By default $SPANCLOCK_PAGE, or else /run/spanclock/page.
+  explicit Clock(const char* page = nullptr) {
+    spanclock* handle = nullptr;
+    detail::require(spanclock_open(page, &handle));
+    handle_.reset(handle);
+  }
+  explicit Clock(const std::string& page) : Clock(page.c_str()) {}
+
+  Span now() const {
+    spanclock_span span{};
+    detail::require(spanclock_now(handle(), &span));
+    return detail::from_c(span);
+  }
+  std::optional<Span> try_now(std::error_code* why = nullptr) const noexcept {
+    spanclock_span span{};
+    const int error = spanclock_now(handle(), &span);
+    if (why != nullptr) *why = static_cast<spanclock_error>(error);
+    return error == SPANCLOCK_OK ? std::optional(detail::from_c(span)) : std::nullopt;
+  }
+  // The center never goes back between such reads of this clock.
+  Span now_monotonic() const {
+    spanclock_span span{};
+    detail::require(spanclock_now_monotonic(handle(), &span));
+    return detail::from_c(span);
+  }
+
+  // Commit wait: returns once `time` is certainly past, on every host.
+  void wait_past(Time time) const {
+    detail::require(spanclock_wait_past(handle(), detail::to_c(time), -1));
+  }
+  // These two return false on a timeout.
+  [[nodiscard]] bool wait_past(Time time, Duration timeout) const {
+    return detail::in_time(
+        spanclock_wait_past(handle(), detail::to_c(time), detail::timeout_ns(timeout)));
+  }
+  [[nodiscard]] bool wait_ready(Duration timeout) const {
+    return detail::in_time(spanclock_wait_ready(handle(), detail::timeout_ns(timeout)));
+  }
+  // For event loops: zero if `time` is certainly past, or else how long to sleep and ask again.
+  Duration until_past(Time time) const {
+    std::int64_t left = 0;
+    detail::require(spanclock_until_past(handle(), detail::to_c(time), &left));
+    return Duration{left};
+  }
+
+  // Refuses past this half-width, as well as past the cluster's limit.
+  void set_limit(Duration half_width) const {
+    detail::require(spanclock_set_limit(handle(), half_width.count()));
+  }
+  // The latest window in which this host's reads may have been wrong, if there was one.
+  std::optional<Doubt> doubtful() const {
+    spanclock_doubt doubt{};
+    detail::require(spanclock_doubtful(handle(), &doubt));
+    if (doubt.count == 0) return std::nullopt;
+    return Doubt{doubt.count, detail::from_c(doubt.window)};
+  }
+
+  spanclock* handle() const noexcept { return handle_.get(); }
+
+ private:
+  std::unique_ptr<spanclock, void (*)(spanclock*)> handle_{nullptr, spanclock_close};
+};
+
+// Asks the servers at every read, and so needs no agent and trusts no local clock.
+class RemoteClock {
+ public:
+  // An agent's configuration file; by default /etc/spanclock/agent.toml.
+  explicit RemoteClock(const char* config = nullptr) {
+    spanclock_remote* handle = nullptr;
+    std::array<char, 512> reason{};
+    const int error = spanclock_remote_open(config, &handle, reason.data(), reason.size());
+    if (error == SPANCLOCK_ERR_CONFIG) throw std::system_error(SPANCLOCK_ERR_CONFIG, reason.data());
+    detail::require(error);
+    handle_.reset(handle);
+  }
+  explicit RemoteClock(const std::string& config) : RemoteClock(config.c_str()) {}
+
+  Span now(Duration timeout) const {
+    spanclock_span span{};
+    detail::require(spanclock_remote_now(handle_.get(), detail::timeout_ns(timeout), &span));
+    return detail::from_c(span);
+  }
+
+ private:
+  std::unique_ptr<spanclock_remote, void (*)(spanclock_remote*)> handle_{nullptr,
+                                                                         spanclock_remote_close};
+};
+
+}  // namespace spanclk
+
+#endif

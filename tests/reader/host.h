@@ -1,0 +1,82 @@
+#pragma once
+
+// A stand-in for an agent, whose cluster time is known: the machine's counter plus a constant.
+
+#include <unistd.h>
+
+#include <cstdlib>
+#include <filesystem>
+#include <optional>
+#include <stdexcept>
+#include <string>
+
+#include "clock/clock.h"
+#include "clock/machine.h"
+#include "page/page.h"
+
+namespace sc {
+
+template <class T>
+T must(Result<T> result) {
+  if (!result) throw std::runtime_error(result.error());
+  if constexpr (!std::is_void_v<T>) return std::move(*result);
+}
+
+class Scratch {
+ public:
+  Scratch() {
+    if (mkdtemp(folder_.data()) == nullptr) throw std::runtime_error("can't make a folder");
+  }
+  Scratch(const Scratch&) = delete;
+  Scratch& operator=(const Scratch&) = delete;
+  ~Scratch() {
+    std::error_code ignored;
+    std::filesystem::remove_all(folder_, ignored);
+  }
+
+  std::string operator/(const std::string& name) const { return folder_ + "/" + name; }
+
+ private:
+  std::string folder_ = std::filesystem::temp_directory_path() / "spanclock-XXXXXX";
+};
+
+inline constexpr Era kEra{1, 100, 150, 250ms};
+
+// The same in every process, but only for those in the first caller's time namespace.
+inline ClusterTime true_time() {
+  static const Machine machine = must(Machine::identify());
+  return ClusterTime{1'800'000'000s + machine.counter()};
+}
+
+class Host {
+ public:
+  explicit Host(const std::string& page, const ClockOptions& options = {})
+      : page_(must(PageWriter::open(page))),
+        clock_(must(Clock::open(
+            options, page_.found() ? std::optional(page_.found()->slot.baseline) : std::nullopt))) {
+    must(page_.name_clock(clock_.options()));
+  }
+
+  // A span that reaches `below` under the truth and `above` over it.
+  Slot sync(Duration below, Duration above, const Era& era = kEra) {
+    for (;;) {
+      const ClusterTime before = true_time();
+      const Instant now = clock_.read().instant;
+      const ClusterTime after = true_time();
+      if (after - before > 20us) continue;
+      const Slot slot(clock_.baseline(), era, Estimate{now.ticks, {before - below, after + above}});
+      page_.publish(slot);
+      return slot;
+    }
+  }
+  Slot sync(Duration half_width = 0ns) { return sync(half_width, half_width); }
+
+  PageWriter& page() { return page_; }
+  Clock& clock() { return clock_; }
+
+ private:
+  PageWriter page_;
+  Clock clock_;
+};
+
+}  // namespace sc
