@@ -46,11 +46,10 @@ class Tally {
     Kind& kind = kinds_[static_cast<size_t>(verdict)];
     ++kind.count;
     if (verdict == Verdict::proved || examples_ == 0) return;
-    if (kind.kept.size() == examples_) {
-      if (second.place >= kind.kept.rbegin()->first) return;
-      kind.kept.erase(std::prev(kind.kept.end()));
-    }
-    kind.kept.emplace(second.place, std::pair(first, second));
+    const Rank rank{second.place, first ? std::optional(first->place) : std::nullopt};
+    if (kind.kept.size() == examples_ && rank >= kind.kept.rbegin()->first) return;
+    kind.kept.emplace(rank, std::pair(first, second));
+    if (kind.kept.size() > examples_) kind.kept.erase(std::prev(kind.kept.end()));
   }
 
   void report(const Input& input, Findings& findings) const {
@@ -59,14 +58,15 @@ class Tally {
     findings.unproved = unproved.count;
     findings.contradicted = contradicted.count;
     for (const Kind* kind : {&contradicted, &unproved})
-      for (const auto& [place, pair] : kind->kept)
+      for (const auto& [rank, pair] : kind->kept)
         findings.examples.push_back(claim_of(pair.first, pair.second, input));
   }
 
  private:
+  using Rank = std::pair<Place, std::optional<Place>>;
   struct Kind {
     uint64_t count = 0;
-    std::multimap<Place, std::pair<std::optional<Stamp>, Stamp>> kept;
+    std::map<Rank, std::pair<std::optional<Stamp>, Stamp>> kept;
   };
 
   size_t examples_;
