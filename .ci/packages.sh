@@ -8,7 +8,7 @@ declare -A packages=(
   [lint]="git clang-format-19 clang-tidy-19 shellcheck flake8 mypy golang-go libpq-dev"
   [package]="dpkg-dev file"
   [ledger]="postgresql-15 libpq-dev"
-  [ci]="clang-19 libclang-rt-19-dev spin systemd chromium"
+  [ci]="clang-19 llvm-19 libclang-rt-19-dev spin systemd chromium"
 )
 
 as_root() {
