@@ -77,6 +77,7 @@ class Judge : public Audience {
   // A failure that only the runner can see, such as a daemon that crashed. It fails the run.
   void on_failure(std::string what);
 
+  std::vector<Moment> last_second() const;  // by site; empty until a second is complete
   // One line on the run so far.
   std::string progress(RunTime now) const;
   // Once all feeds are destroyed.

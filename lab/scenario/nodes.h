@@ -2,6 +2,7 @@
 
 // The machines of a scenario, with their clocks and their load, drawn from its seed.
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -34,5 +35,11 @@ std::vector<Node> draw_nodes(const Scenario& scenario);
 // Draws for one purpose, which don't shift when those for another do.
 Random random_for(uint64_t seed, std::string_view purpose);
 Duration exponential(Random& random, Duration mean);
+
+// Moves `count` random items to the front. Unlike std::shuffle, it is the same in every library.
+template <class T>
+void draw_to_front(Random& random, std::vector<T>& items, size_t count) {
+  for (size_t i = 0; i < count; ++i) std::swap(items[i], items[i + random.below(items.size() - i)]);
+}
 
 }  // namespace sc::lab

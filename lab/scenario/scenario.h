@@ -3,6 +3,7 @@
 // A scenario file as data. docs/scenarios.md describes each key.
 
 #include <array>
+#include <cmath>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -22,6 +23,9 @@ using SiteIndex = uint32_t;  // into Scenario::sites
 
 inline double to_seconds(Duration d) { return static_cast<double>(d.count()) / 1e9; }
 inline double to_ms(Duration d) { return static_cast<double>(d.count()) / 1e6; }
+inline Duration scaled(Duration d, double factor) {
+  return Duration{std::llround(static_cast<double>(d.count()) * factor)};
+}
 
 // What a packet meets on its way in one direction.
 struct Path {
@@ -167,5 +171,7 @@ Result<Scenario> load_scenario(const std::string& path);
 Result<Scenario> parse_scenario(std::string_view text, const std::string& file_name);
 
 std::string_view name_of(Action action);  // as `do` spells it
+// How many firings of a fault can be in force together.
+uint64_t most_at_once(const Fault& fault, Duration duration);
 
 }  // namespace sc::lab

@@ -31,6 +31,7 @@ struct Situation {
   std::vector<Path> paths;  // by pairs of sites; a cut loses everything
 
   const Path& path(SiteIndex from, SiteIndex to) const { return paths[from * sites + to]; }
+  Path& path(SiteIndex from, SiteIndex to) { return paths[from * sites + to]; }
   // Whether an `isolate` drops this packet. The nodes of one target still reach each other.
   bool blocked(NodeId from, NodeId to) const {
     const NodeSituation& a = nodes[from];

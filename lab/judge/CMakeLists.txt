@@ -1,0 +1,1 @@
+spanclock_part(judge spanclock_scenario spanclock_time nlohmann_json::nlohmann_json Threads::Threads)

@@ -1,0 +1,34 @@
+#include "judge/expectations.h"
+
+namespace sc::lab {
+
+void check_expectations(const Expect& expect, Report& report) {
+  const auto at_most = [&](std::string_view key, double limit, double reached) {
+    if (std::isnan(reached)) {
+      report.failures.push_back(fmt::format("{} can't be judged: no read counted for it", key));
+    } else if (reached > limit) {
+      report.failures.push_back(
+          fmt::format("{} = {:g}, but the run had {:g}", key, limit, reached));
+    }
+  };
+  const auto in_ms = [&](std::string_view key, std::optional<Duration> limit, double reached) {
+    if (limit) at_most(key, to_ms(*limit), reached);
+  };
+  in_ms("max_half_width_ms", expect.max_half_width, report.half_width.max);
+  in_ms("headline_half_width_ms", expect.headline_half_width, report.half_width.headline);
+  in_ms("median_half_width_ms", expect.median_half_width, report.half_width.median);
+  in_ms("final_half_width_ms", expect.final_half_width, report.final_half_width_ms);
+  if (report.utc_offset)
+    in_ms("max_utc_offset_ms", expect.max_utc_offset, std::abs(to_ms(*report.utc_offset)));
+  if (expect.max_recovery) {
+    at_most("max_recovery_s", to_seconds(*expect.max_recovery), to_seconds(report.recovery));
+  }
+  if (expect.max_takeovers) {
+    at_most("max_takeovers", static_cast<double>(*expect.max_takeovers),
+            static_cast<double>(report.takeovers.size()));
+  }
+  if (report.hosts > 0 && report.reads_checked == 0)
+    report.failures.emplace_back("no host was read, so nothing was checked");
+}
+
+}  // namespace sc::lab

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+#include <vector>
+
+#include "scenario/scenario.h"
+
+namespace sc::lab {
+
+// Counts durations in steps of 0.4% or finer. Quantiles round up, so they never flatter.
+class Histogram {
+ public:
+  void add(Duration value) {
+    const size_t index = index_of(static_cast<uint64_t>(std::max(value, 0ns).count()));
+    if (index - first_ >= counts_.size()) cover(index);
+    ++counts_[index - first_];
+    ++finite_;
+    sum_ms_ += to_ms(value);
+    max_ = std::max(max_, value);
+  }
+  void add_infinite() { ++infinite_; }
+  void merge(const Histogram& other);
+  void clear();
+
+  uint64_t count() const { return finite_ + infinite_; }
+  // The least value that `share` of the entries don't exceed. NaN if there are none.
+  double quantile_ms(double share) const;
+  double mean_ms() const { return sum_ms_ / static_cast<double>(finite_); }  // of finite entries
+
+ private:
+  static constexpr int kFineBits = 8;
+
+  static size_t index_of(uint64_t ns) {
+    const int shift = std::max(static_cast<int>(std::bit_width(ns)) - kFineBits - 1, 0);
+    return (static_cast<size_t>(shift) << kFineBits) + (ns >> shift);
+  }
+  static Duration top_of(size_t index);
+  void cover(size_t index);
+
+  size_t first_ = 0;  // the index that counts_ starts at
+  std::vector<uint64_t> counts_;
+  uint64_t finite_ = 0;
+  uint64_t infinite_ = 0;
+  double sum_ms_ = 0;
+  Duration max_{};
+};
+
+}  // namespace sc::lab

@@ -1,0 +1,109 @@
+#include "judge/hosts.h"
+
+#include <algorithm>
+
+#include "judge/health.h"
+
+namespace sc::lab {
+namespace {
+
+// A read covers both of its host's clocks, and they are not read in the same instant.
+constexpr Duration kGrowthSlack = 2us;
+
+// Holds `from` at the end of time while `cause` lasts, and lets it go a grace period later.
+void follow(std::atomic<RunTime>& from, bool cause, RunTime now) {
+  if (cause != (from.load() == kEndOfTime)) from.store(cause ? kEndOfTime : now + kGrace);
+}
+
+}  // namespace
+
+HostCheck::HostCheck(const Scenario& scenario, const std::vector<Node>& nodes)
+    : scenario_(&scenario),
+      nodes_(&nodes),
+      drift_bound_(drift_bound_ppm(scenario.settings.oscillator_ppm, scenario.settings.slew_ppm) /
+                   1e6),
+      hosts_(nodes.size()) {
+  for (NodeId id = 0; id < nodes.size(); ++id) hosts_[id].site = nodes[id].site;
+}
+
+void HostCheck::on_situation(RunTime now, const Situation& situation) {
+  const std::vector<bool> afflicted = afflicted_hosts(situation, *scenario_);
+  for (NodeId id = 0; id < hosts_.size(); ++id) {
+    const NodeSituation& node = situation.nodes[id];
+    if (!node.host) continue;
+    Host& host = hosts_[id];
+    if (node.wild && !exposed(id, now)) host.exposed_since.store(now);
+    // A host finds out about its clocks at a sync, which an affliction may put off.
+    follow(host.trusted_from, node.wild || (afflicted[id] && exposed(id, now)), now);
+    follow(host.steady_from, node.bent || (afflicted[id] && now < host.steady_from.load()), now);
+    follow(host.healthy_from, afflicted[id], now);
+  }
+}
+
+void HostCheck::on_read(const Read& read, Tally& tally) {
+  Host& host = hosts_[read.host];
+  const Duration half_width = read.span ? read.span->half_width() : Duration{};
+  if (read.span) check_growth(read, half_width, host, tally);
+  if (half_width > scenario_->settings.refuse) {
+    tally.overwide.add([&] {
+      return fmt::format("{} answered with {:.3f} ms at {:.6f} s", (*nodes_)[read.host].name,
+                         to_ms(half_width), to_seconds(read.ended));
+    });
+  }
+  if (read.began < 0s || read.ended > scenario_->duration) return;
+
+  ++tally.measured_reads;
+  const auto count_in = [&](Histogram& histogram) {
+    read.span ? histogram.add(half_width) : histogram.add_infinite();
+  };
+  const RunTime healthy_from = host.healthy_from.load();
+  SiteTally& site = tally.sites[host.site];
+  site.widest = std::max(site.widest, half_width);
+  if (read.began >= healthy_from) {
+    count_in(site.healthy);
+    tally.healthy_refusals += read.span ? 0 : 1;
+  }
+  if (healthy_from == kEndOfTime) return;
+  if (read.began >= scenario_->duration - 1s) count_in(tally.closing);
+  if (healthy_from != -kEndOfTime) follow_recovery(read, healthy_from, host, tally);
+}
+
+// The host's clock was read somewhere within each call, so the longest possible time counts.
+void HostCheck::check_growth(const Read& read, Duration half_width, Host& host,
+                             Tally& tally) const {
+  const auto allowed_at = [&](RunTime at) {
+    return host.base_half_width + scaled(at - host.base_at, drift_bound_);
+  };
+  const bool comparable = host.base_at > host.steady_from.load();
+  const bool too_fast = comparable && half_width > allowed_at(read.ended) + kGrowthSlack;
+  if (too_fast) {
+    tally.growth.add([&] {
+      return fmt::format("{} went from {:.4f} ms at {:.6f} s to {:.4f} ms at {:.6f} s",
+                         (*nodes_)[read.host].name, to_ms(host.base_half_width),
+                         to_seconds(host.base_at), to_ms(half_width), to_seconds(read.ended));
+    });
+  }
+  if (too_fast || !comparable || half_width < allowed_at(read.began)) {
+    host.base_at = read.began;
+    host.base_half_width = half_width;
+  }
+}
+
+// A host has recovered at its first narrow read, unless it turns wide again within the grace.
+void HostCheck::follow_recovery(const Read& read, RunTime healthy_from, Host& host,
+                                Tally& tally) const {
+  const RunTime fault_ended = healthy_from - kGrace;
+  const bool recovered = host.recovered_for == healthy_from;
+  if (read.began < fault_ended || (recovered && read.began >= healthy_from)) return;
+  host.wide = !read.span || read.span->half_width() >= scenario_->expect.recovered;
+  if (recovered && !host.wide) return;
+  tally.recovery = std::max(tally.recovery, read.ended - fault_ended);
+  host.recovered_for = host.wide ? -kEndOfTime : healthy_from;
+}
+
+uint64_t HostCheck::unrecovered() const {
+  return std::ranges::count_if(
+      hosts_, [](const Host& host) { return host.wide && host.healthy_from.load() != kEndOfTime; });
+}
+
+}  // namespace sc::lab

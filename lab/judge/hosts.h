@@ -1,0 +1,86 @@
+#pragma once
+
+// What can be judged from one host's reads alone: growth, the refusal limit, recovery and width.
+
+#include <atomic>
+#include <string>
+#include <vector>
+
+#include "judge/histogram.h"
+#include "judge/read.h"
+#include "scenario/situation.h"
+
+namespace sc::lab {
+
+// How often something went wrong, and the story of the first time.
+struct Violations {
+  uint64_t count = 0;
+  std::string first;
+
+  void add(const auto& describe) {
+    if (count++ == 0) first = describe();
+  }
+  void merge(const Violations& other) {
+    if (count == 0) first = other.first;
+    count += other.count;
+  }
+};
+
+struct SiteTally {
+  Histogram healthy;  // half-widths
+  Duration widest{};  // answered, by any host
+};
+
+// What one feed found since it last handed in.
+struct Tally {
+  std::vector<SiteTally> sites;
+  Histogram commit_waits;
+  Histogram closing;  // half-widths in the last second, of hosts that nothing afflicts
+  uint64_t reads = 0;
+  uint64_t measured_reads = 0;
+  uint64_t exposed_reads = 0;
+  uint64_t healthy_refusals = 0;
+  Violations growth;
+  Violations overwide;
+  Duration recovery{};
+};
+
+class HostCheck {
+ public:
+  HostCheck(const Scenario& scenario, const std::vector<Node>& nodes);
+
+  // From one thread at a time, alongside any reads.
+  void on_situation(RunTime now, const Situation& situation);
+  // From one thread for each host.
+  void on_read(const Read& read, Tally& tally);
+
+  bool healthy(NodeId host, RunTime at) const { return at >= hosts_[host].healthy_from.load(); }
+  bool exposed(NodeId host, RunTime at) const { return at < hosts_[host].trusted_from.load(); }
+  RunTime exposed_since(NodeId host) const { return hosts_[host].exposed_since.load(); }
+  uint64_t unrecovered() const;  // once all reads are in
+
+ private:
+  struct alignas(64) Host {
+    // Each is kEndOfTime while its cause lasts.
+    std::atomic<RunTime> healthy_from{-kEndOfTime};
+    std::atomic<RunTime> steady_from{-kEndOfTime};  // its growth is checked
+    std::atomic<RunTime> trusted_from{-kEndOfTime};
+    std::atomic<RunTime> exposed_since{-kEndOfTime};
+    // The read from which the drift bound allows the least width now.
+    RunTime base_at = -kEndOfTime;
+    Duration base_half_width{};
+    RunTime recovered_for = -kEndOfTime;  // the `healthy_from` that it has recovered for
+    SiteIndex site = 0;
+    bool wide = false;  // its last read, while it recovers
+  };
+
+  void check_growth(const Read& read, Duration half_width, Host& host, Tally& tally) const;
+  void follow_recovery(const Read& read, RunTime healthy_from, Host& host, Tally& tally) const;
+
+  const Scenario* scenario_;
+  const std::vector<Node>* nodes_;
+  double drift_bound_;
+  std::vector<Host> hosts_;
+};
+
+}  // namespace sc::lab

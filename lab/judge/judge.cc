@@ -1,0 +1,316 @@
+#include "judge/judge.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "judge/epochs.h"
+#include "judge/expectations.h"
+#include "judge/hosts.h"
+#include "judge/order.h"
+#include "judge/timeline.h"
+
+namespace sc::lab {
+namespace {
+
+constexpr size_t kBatch = 8192;
+constexpr size_t kLongestBacklog = 1U << 21U;  // reads of one feed, 40 bytes each
+constexpr Duration kIdleFlush = 20ms;
+constexpr size_t kMostFailures = 20;
+
+int64_t second_of(RunTime at) { return std::chrono::floor<std::chrono::seconds>(at).count(); }
+
+}  // namespace
+
+struct Judge::State {
+  State(const Scenario& scenario_to_judge, const std::vector<Node>& its_nodes)
+      : scenario(scenario_to_judge),
+        nodes(its_nodes),
+        hosts(scenario, nodes),
+        order([this](const Stamp& blamed, const Stamp& other) { on_disorder(blamed, other); }),
+        epochs(nodes),
+        timeline(scenario),
+        sample_hosts(scenario.sites.size()) {
+    for (NodeId id = 0; id < nodes.size(); ++id) {
+      if (nodes[id].is_host()) sample_hosts[nodes[id].site] = id;
+    }
+  }
+
+  void on_disorder(const Stamp& blamed, const Stamp& other) {
+    if (blamed.exposed) {
+      ++exposure.wrong_reads;
+      exposure.longest =
+          std::max(exposure.longest, blamed.ended - hosts.exposed_since(blamed.host));
+      wrong_hosts.insert(blamed.host);
+      return;
+    }
+    disorder.add([&] {
+      return fmt::format(
+          "{}'s upper bound at {:.6f} s was {} ns below {}'s lower bound at {:.6f} s",
+          nodes[blamed.host].name, to_seconds(blamed.began),
+          (other.span.earliest - blamed.span.latest).count(), nodes[other.host].name,
+          to_seconds(other.ended));
+    });
+  }
+
+  void take(int64_t second, const Tally& tally) {
+    timeline.add(second, tally.sites);
+    total.commit_waits.merge(tally.commit_waits);
+    total.closing.merge(tally.closing);
+    total.reads += tally.reads;
+    total.measured_reads += tally.measured_reads;
+    total.exposed_reads += tally.exposed_reads;
+    total.healthy_refusals += tally.healthy_refusals;
+    total.growth.merge(tally.growth);
+    total.overwide.merge(tally.overwide);
+    total.recovery = std::max(total.recovery, tally.recovery);
+  }
+
+  Violations lost_changes(const std::optional<std::vector<NodeId>>& members) const {
+    Violations lost;
+    for (const auto& [server, member] : settled_changes) {
+      if (!members || member == (std::ranges::find(*members, server) != members->end())) continue;
+      const std::string text = fmt::format("the {} of {} was acknowledged, but is gone",
+                                           member ? "addition" : "removal", nodes[server].name);
+      lost.add([&] { return text; });
+    }
+    return lost;
+  }
+
+  void fill_safety(Report& report, const RunFacts& facts) const {
+    const auto count = [&](const Violations& found, std::string_view key) {
+      if (found.count > 0)
+        report.failures.push_back(fmt::format("{} = {}; first: {}", key, found.count, found.first));
+      return found.count;
+    };
+    const std::vector<std::string> misrule = epochs.violations();
+    report.order_violations = count(disorder, "order_violations");
+    report.growth_violations = count(total.growth, "growth_violations");
+    report.overwide_reads = count(total.overwide, "overwide_reads");
+    report.epoch_violations =
+        count({misrule.size(), misrule.empty() ? "" : misrule.back()}, "epoch_violations");
+    report.lost_changes = count(lost_changes(facts.members), "lost_changes");
+    if (!facts.members && !settled_changes.empty())
+      report.notes.emplace_back("no steerer was in office at the end, so no change was looked for");
+    report.exposure = exposure;
+    report.exposure.reads = total.exposed_reads;
+    report.exposure.hosts = exposed_hosts.size();
+    report.exposure.hosts_wrong = wrong_hosts.size();
+    report.exposure.hosts_reported = std::ranges::count_if(
+        wrong_hosts, [this](NodeId host) { return doubting_hosts.contains(host); });
+  }
+
+  const Scenario& scenario;
+  const std::vector<Node>& nodes;
+  HostCheck hosts;
+
+  mutable std::mutex mutex;  // guards all below
+  std::condition_variable backlog_shrank;
+  OrderCheck order;
+  EpochCheck epochs;
+  Timeline timeline;
+  Tally total;
+  Violations disorder;
+  Exposure exposure;
+  std::set<NodeId> exposed_hosts;
+  std::set<NodeId> wrong_hosts;
+  std::set<NodeId> doubting_hosts;
+  std::vector<std::optional<NodeId>> sample_hosts;  // one of each site
+  std::map<NodeId, bool> settled_changes;           // acknowledged, with no later one asked for
+  uint64_t acknowledged_changes = 0;
+  uint64_t alarms = 0;
+  std::vector<FaultReport> faults;
+  std::vector<RunTime> steerer_crashes;
+  std::vector<std::string> failures;
+};
+
+struct Feed::State {
+  void note(const Read& read) {
+    advance(read.ended);
+    ++tally.reads;
+    if (!read.span) return;
+    const bool exposed = judge.hosts.exposed(read.host, read.began);
+    tally.exposed_reads += exposed ? 1 : 0;
+    stamps.push_back({read.began, read.ended, *read.span, read.host, exposed});
+  }
+
+  void advance(RunTime now) {
+    if (now >= second_ends || stamps.size() >= kBatch) {
+      flush();
+      second_ends = (second_of(now) + 1) * 1s;
+    }
+    watermark = std::max(watermark, now);
+  }
+
+  void flush() {
+    std::unique_lock lock(judge.mutex);
+    judge.take(second_ends / 1s - 1, tally);
+    judge.order.add(lane, stamps, watermark);
+    judge.timeline.close_before(judge.order.watermark());
+    judge.backlog_shrank.notify_all();
+    judge.backlog_shrank.wait(lock, [this] {
+      return judge.order.backlog(lane) < kLongestBacklog || judge.order.watermark() >= watermark;
+    });
+    lock.unlock();
+    flushed = watermark;
+    stamps.clear();
+    tally = {.sites = std::vector<SiteTally>(tally.sites.size())};
+  }
+
+  Judge::State& judge;
+  size_t lane;
+  Tally tally;
+  std::vector<Stamp> stamps;
+  RunTime watermark = -kEndOfTime;
+  RunTime flushed = -kEndOfTime;
+  RunTime second_ends = -kEndOfTime;  // the second that `tally` belongs to
+};
+
+Feed::Feed(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+Feed::~Feed() {
+  state_->watermark = kEndOfTime;
+  state_->flush();
+}
+
+void Feed::record(const Read& read) {
+  state_->note(read);
+  state_->judge.hosts.on_read(read, state_->tally);
+}
+
+void Feed::record_order(const Read& read) { state_->note(read); }
+
+void Feed::record_commit_wait(NodeId host, Duration took) {
+  const RunTime began = state_->watermark - took;
+  if (began >= 0s && state_->judge.hosts.healthy(host, began)) state_->tally.commit_waits.add(took);
+}
+
+void Feed::idle(RunTime now) {
+  state_->advance(now);
+  if (now - kIdleFlush >= state_->flushed) state_->flush();
+}
+
+Judge::Judge(const Scenario& scenario, const std::vector<Node>& nodes)
+    : state_(std::make_unique<State>(scenario, nodes)) {}
+Judge::~Judge() = default;
+
+std::unique_ptr<Feed> Judge::open_feed() {
+  const std::scoped_lock lock(state_->mutex);
+  Tally empty{.sites = std::vector<SiteTally>(state_->scenario.sites.size())};
+  return std::unique_ptr<Feed>(new Feed(
+      std::make_unique<Feed::State>(Feed::State{*state_, state_->order.open_lane(), empty})));
+}
+
+void Judge::on_situation(RunTime now, const Situation& situation) {
+  const std::scoped_lock lock(state_->mutex);
+  state_->hosts.on_situation(now, situation);
+  for (NodeId id = 0; id < situation.nodes.size(); ++id) {
+    if (situation.nodes[id].host && situation.nodes[id].wild) state_->exposed_hosts.insert(id);
+  }
+}
+
+void Judge::on_strike(size_t number, const Strike& strike) {
+  const std::scoped_lock lock(state_->mutex);
+  const Fault& fault = *strike.fault;
+  state_->faults.resize(std::max(state_->faults.size(), number + 1));
+  state_->faults[number] = {std::string(name_of(fault.action)), strike.text, strike.began,
+                            strike.ended};
+  if (!strike.ended && fault.action == Action::kill && fault.target.kind == Target::Kind::steerer)
+    state_->steerer_crashes.push_back(strike.began);
+}
+
+void Judge::on_event(NodeId server, RunTime at, const Event& event) {
+  const std::scoped_lock lock(state_->mutex);
+  state_->epochs.on_event(server, at, event);
+  if (event.kind == Event::Kind::alarm) ++state_->alarms;
+}
+
+void Judge::on_change_asked(NodeId server) {
+  const std::scoped_lock lock(state_->mutex);
+  state_->settled_changes.erase(server);
+}
+
+void Judge::on_change_acknowledged(NodeId server, bool member) {
+  const std::scoped_lock lock(state_->mutex);
+  state_->settled_changes[server] = member;
+  ++state_->acknowledged_changes;
+}
+
+void Judge::on_doubt_reported(NodeId host) {
+  const std::scoped_lock lock(state_->mutex);
+  state_->doubting_hosts.insert(host);
+}
+
+void Judge::count_requests(RunTime at, uint64_t requests) {
+  const std::scoped_lock lock(state_->mutex);
+  state_->timeline.add_requests(at, requests);
+}
+
+void Judge::on_width_parts(SiteIndex site, const WidthParts& parts) {
+  const std::scoped_lock lock(state_->mutex);
+  const std::optional<NodeId> host = state_->sample_hosts[site];
+  if (host && state_->hosts.healthy(*host, state_->order.watermark()))
+    state_->timeline.add_parts(site, parts);
+}
+
+void Judge::on_failure(std::string what) {
+  const std::scoped_lock lock(state_->mutex);
+  if (state_->failures.size() < kMostFailures) state_->failures.push_back(std::move(what));
+}
+
+std::vector<Moment> Judge::last_second() const {
+  const std::scoped_lock lock(state_->mutex);
+  return state_->timeline.last_second();
+}
+
+std::string Judge::progress(RunTime now) const {
+  std::string widths;
+  for (const Moment& site : last_second())
+    widths += std::isnan(site.p999) ? " -" : fmt::format(" {:.3f}", site.p999);
+  const std::scoped_lock lock(state_->mutex);
+  return fmt::format(
+      "{:.0f} of {:.0f} s: steerer {}, {} reads, {} out of order, p99.9 by site{} ms",
+      to_seconds(now), to_seconds(state_->scenario.duration), state_->epochs.steerer(),
+      state_->total.reads, state_->disorder.count, widths.empty() ? " -" : widths);
+}
+
+Report Judge::finish(const RunFacts& facts) {
+  const std::scoped_lock lock(state_->mutex);
+  State& state = *state_;
+  const Scenario& scenario = state.scenario;
+  const Tally& total = state.total;
+  Report report{scenario.name, facts.runner, scenario.seed, scenario.duration};
+  for (const Site& site : scenario.sites) {
+    report.hosts += site.hosts;
+    report.servers += site.servers;
+  }
+  report.processes = facts.processes;
+  report.costs = facts.costs;
+  report.notes = facts.notes;
+  report.utc_offset = facts.utc_offset;
+  report.failures = state.failures;
+  state.fill_safety(report, facts);
+  report.reads_checked = total.reads;
+  report.acknowledged_changes = state.acknowledged_changes;
+  report.healthy_refusals = total.healthy_refusals;
+  report.frames = state.epochs.frames();
+  report.alarms = state.alarms;
+  report.recovery = total.recovery;
+  report.unrecovered_hosts = state.hosts.unrecovered();
+  report.final_half_width_ms = total.closing.quantile_ms(1);
+  report.commit_wait_median_ms = total.commit_waits.quantile_ms(0.5);
+  report.commit_wait_p99_ms = total.commit_waits.quantile_ms(0.99);
+  report.commit_wait_p999_ms = total.commit_waits.quantile_ms(0.999);
+  report.stamps_per_s = facts.stamps_per_s.value_or(static_cast<double>(total.measured_reads) /
+                                                    to_seconds(scenario.duration));
+  report.faults = state.faults;
+  report.takeovers = state.epochs.takeovers();
+  state.timeline.close_before(kEndOfTime);
+  state.timeline.fill(report, state.steerer_crashes);
+  check_expectations(scenario.expect, report);
+  return report;
+}
+
+}  // namespace sc::lab

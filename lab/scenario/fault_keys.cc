@@ -1,0 +1,173 @@
+#include "scenario/fault_keys.h"
+
+#include <algorithm>
+
+#include "config/suggest.h"
+#include "scenario/targets.h"
+
+namespace sc::lab {
+namespace {
+
+constexpr std::array<std::string_view, 16> kActions{
+    "kill",     "pause",    "isolate",     "cut",        "link",          "jump",
+    "drift",    "storm",    "slow-disk",   "add-server", "remove-server", "suspend",
+    "bad-disk", "transfer", "rotate-keys", "recover"};
+
+template <class Enum>
+Enum read_choice(const Table& table, std::string_view key,
+                 const std::vector<std::string_view>& names, Enum usual) {
+  const auto index = table.choice(key, names);
+  return index ? static_cast<Enum>(*index) : usual;
+}
+
+SiteIndex site_named(const Table& table, std::string_view key, const std::string& name,
+                     const Scenario& scenario) {
+  const auto found = std::ranges::find(scenario.sites, name, &Site::name);
+  if (found != scenario.sites.end()) return found - scenario.sites.begin();
+  table.reject(key, fmt::format("names the unknown site {}; {}", toml_string(name),
+                                suggest(name, site_names(scenario))));
+  return 0;
+}
+
+Target read_target(const Table& table, Action action, const Scenario& scenario) {
+  table.require({"target"});
+  const auto text = table.text("target");
+  if (!text) return {};
+  const auto target = parse_target(*text, scenario);
+  if (!target) {
+    table.reject("target", fmt::format("can't be {}; use steerer, steerer-site, all-servers, "
+                                       "anchor@SITE, site:SITE, or servers: or hosts: with N, N% "
+                                       "or N@SITE, where SITE is the name of a [[site]]",
+                                       toml_string(*text)));
+    return {};
+  }
+  if (target->kind == Target::Kind::hosts && hits_only_servers(action))
+    table.reject("target", fmt::format("names hosts, but {} is for servers", name_of(action)));
+  const auto& anchored = scenario.settings.anchor_sites;
+  if (target->kind == Target::Kind::anchor && !anchored.empty() &&
+      std::ranges::count(anchored, scenario.sites[target->site.value_or(0)].name) == 0)
+    table.reject("target", "names a site that has no anchor; choose one of anchor_sites");
+  return *target;
+}
+
+void read_link_change(const Table& table, Fault& fault) {
+  fault.delay = read_delays(table);
+  fault.jitter = read_ms(table, "jitter_ms");
+  fault.loss = read_percent(table, "loss_percent");
+  if (!fault.delay && !fault.jitter && !fault.loss)
+    table.reject("do", "changes nothing; add delay_ms, jitter_ms or loss_percent");
+}
+
+void read_details(const Table& table, const Scenario& scenario, Fault& fault) {
+  switch (fault.action) {
+    case Action::kill:
+      fault.disk =
+          read_choice(table, "disk", {"kept", "empty", "old", "torn", "corrupt"}, fault.disk);
+      fault.reboot = table.flag("reboot").value_or(false);
+      break;
+    case Action::isolate:
+      fault.direction = read_choice(table, "direction", {"both", "in", "out"}, fault.direction);
+      break;
+    case Action::cut:
+      fault.between = read_between(table, scenario);
+      fault.one_way = table.flag("one_way").value_or(false);
+      break;
+    case Action::link:
+      fault.between = read_between(table, scenario);
+      read_link_change(table, fault);
+      break;
+    case Action::jump:
+      table.require({"clock", "by_ms"});
+      fault.clock = read_choice(table, "clock", {"wall", "counter", "witness", "all"}, fault.clock);
+      fault.by = table.duration("by_ms", 1ms, -1e12, 1e12).value_or(0s);
+      break;
+    case Action::drift:
+      table.require({"ppm"});
+      fault.ppm = table.number("ppm", -999'999, 1e7).value_or(0);
+      break;
+    case Action::storm:
+      table.require({"requests_per_s"});
+      fault.requests_per_s = table.number("requests_per_s", 0, 1e9).value_or(0);
+      break;
+    case Action::slow_disk:
+      table.require({"fsync_ms"});
+      fault.fsync = read_ms(table, "fsync_ms").value_or(0s);
+      break;
+    case Action::add_server:
+      table.require({"site"});
+      if (const auto site = table.text("site"))
+        fault.site = site_named(table, "site", *site, scenario);
+      break;
+    default:
+      break;
+  }
+}
+
+}  // namespace
+
+std::string_view name_of(Action action) { return kActions.at(static_cast<size_t>(action)); }
+
+uint64_t most_at_once(const Fault& fault, Duration duration) {
+  if (!fault.every) return 1;
+  const Duration repeating = std::max(std::min(fault.until, duration) - fault.at, 0ns);
+  return 1 + std::min(repeating, fault.lasts.value_or(repeating)) / *fault.every;
+}
+
+Fault read_fault(const Table& table, const Scenario& scenario) {
+  table.require({"at_s", "do"});
+  const auto seconds = [&](std::string_view key, double least) {
+    return table.duration(key, 1s, least, kLongestRunSeconds);
+  };
+  Fault fault;
+  fault.at = seconds("at_s", 0).value_or(0s);
+  fault.action = read_choice(table, "do", {kActions.begin(), kActions.end()}, Action::kill);
+  fault.lasts = seconds("for_s", 0);
+  fault.every = seconds("every_s", 0.001);
+  fault.until = seconds("until_s", 0).value_or(kEndOfTime);
+  if (fault.until < fault.at) table.reject("until_s", "is before at_s; raise it");
+  if (needs_target(fault.action)) {
+    fault.target = read_target(table, fault.action, scenario);
+  } else if (table.has("target")) {
+    table.reject("target", fmt::format("is not for {}; remove it", name_of(fault.action)));
+  }
+  read_details(table, scenario, fault);
+  return fault;
+}
+
+std::array<SiteIndex, 2> read_between(const Table& table, const Scenario& scenario) {
+  table.require({"between"});
+  const auto names = table.texts("between");
+  if (names && names->size() == 2 && names->front() != names->back()) {
+    return {site_named(table, "between", names->front(), scenario),
+            site_named(table, "between", names->back(), scenario)};
+  }
+  table.reject("between", R"(must name two different sites, such as ["east", "west"])");
+  return {};
+}
+
+std::optional<std::array<Duration, 2>> read_delays(const Table& table) {
+  const auto delays = table.numbers("delay_ms", 0, 60'000);
+  if (!delays) return std::nullopt;
+  if (delays->size() == 1 || delays->size() == 2)
+    return std::array{scaled(1ms, delays->front()), scaled(1ms, delays->back())};
+  table.reject("delay_ms", "must hold one delay for each direction, such as [8.0, 7.5]");
+  return std::nullopt;
+}
+
+std::optional<Duration> read_ms(const Table& table, std::string_view key) {
+  return table.duration(key, 1ms, 0, 1e7);
+}
+
+std::optional<double> read_percent(const Table& table, std::string_view key) {
+  const auto percent = table.number(key, 0, 100);
+  return percent ? std::optional(*percent / 100) : std::nullopt;
+}
+
+std::vector<std::string> site_names(const Scenario& scenario) {
+  std::vector<std::string> names;
+  names.reserve(scenario.sites.size());
+  for (const Site& site : scenario.sites) names.push_back(site.name);
+  return names;
+}
+
+}  // namespace sc::lab

@@ -1,0 +1,171 @@
+#include "scenario/scenario.h"
+
+#include <algorithm>
+
+#include "config/description.h"
+#include "config/fields.h"
+#include "scenario/fault_keys.h"
+
+namespace sc::lab {
+namespace {
+
+constexpr int64_t kMostHosts = 10'000'000;
+constexpr uint64_t kMostIsolations = 64;  // the bits of NodeSituation::isolated
+
+void read_odds(const Table& table, const std::string& prefix, Path& path) {
+  path.jitter = read_ms(table, prefix + "jitter_ms").value_or(path.jitter);
+  path.loss = read_percent(table, prefix + "loss_percent").value_or(0);
+  path.duplicate = read_percent(table, prefix + "duplicate_percent").value_or(0);
+  path.replay = read_percent(table, prefix + "replay_percent").value_or(0);
+}
+
+Site read_site(const Table& table, const Scenario& scenario) {
+  table.require({"name"});
+  Site site{read_name(table, "name")};
+  if (std::ranges::count(scenario.sites, site.name, &Site::name) != 0)
+    table.reject("name", "is that of an earlier site; give each its own");
+  site.servers = table.integer("servers", 0, kMostServers).value_or(0);
+  site.hosts = table.integer("hosts", 0, kMostHosts).value_or(0);
+  site.lan.delay = read_ms(table, "lan_delay_ms").value_or(site.lan.delay);
+  read_odds(table, "lan_", site.lan);
+  return site;
+}
+
+void read_sites(const Table& top, const std::vector<Table>& tables, Scenario& scenario) {
+  uint64_t servers = 0;
+  for (const Table& table : tables) {
+    scenario.sites.push_back(read_site(table, scenario));
+    servers += scenario.sites.back().servers;
+    if (servers > kMostServers)
+      table.reject("servers",
+                   fmt::format("makes {} in all; the limit is {}", servers, kMostServers));
+    if (scenario.sites.size() > kMostSites)
+      table.reject("", fmt::format("too many sites; the limit is {}", kMostSites));
+  }
+  if (servers == 0) top.reject("site", "has no servers; give at least one site some");
+}
+
+bool joined(const Scenario& scenario, SiteIndex a, SiteIndex b) {
+  return std::ranges::any_of(scenario.links, [&](const Link& link) {
+    return std::minmax(link.between[0], link.between[1]) == std::minmax(a, b);
+  });
+}
+
+void read_link(const Table& table, Scenario& scenario) {
+  table.require({"delay_ms"});
+  Link link{read_between(table, scenario)};
+  const auto [a, b] = link.between;
+  if (joined(scenario, a, b)) table.reject("between", "repeats an earlier link; keep one");
+  read_odds(table, "", link.paths[0]);
+  link.paths[1] = link.paths[0];
+  const auto delays = read_delays(table).value_or(std::array<Duration, 2>{});
+  link.paths[0].delay = delays[0];
+  link.paths[1].delay = delays[1];
+  const auto floor = table.duration("floor_ms", 1ms, 0, 1000);
+  if (floor && a != b)
+    scenario.settings.floors.push_back({scenario.sites[a].name, scenario.sites[b].name, *floor});
+  scenario.links.push_back(link);
+}
+
+void require_links(const std::vector<Table>& site_tables, const Scenario& scenario) {
+  for (SiteIndex b = 0; b < std::min(scenario.sites.size(), kMostSites); ++b) {
+    for (SiteIndex a = 0; a < b; ++a) {
+      if (joined(scenario, a, b)) continue;
+      site_tables[b].reject("", fmt::format("sites {} and {} have no link; add a [[link]] for them",
+                                            toml_string(scenario.sites[a].name),
+                                            toml_string(scenario.sites[b].name)));
+    }
+  }
+}
+
+void read_cluster_settings(const Table& table, Scenario& scenario) {
+  scenario.settings = read_settings(table, site_names(scenario));
+  scenario.first_counter = table.integer("first_counter", 1, kLargestDuration.count()).value_or(1);
+  for (const Site& site : scenario.sites) {
+    if (site.servers == 0 && std::ranges::count(scenario.settings.anchor_sites, site.name) != 0)
+      table.reject("anchor_sites", "names a site with no servers; take it off the list");
+  }
+}
+
+Clocks read_clocks(const Table& table) {
+  return {table.number("drift_ppm", 0, 100'000).value_or(0),
+          static_cast<DriftPattern>(
+              table.choice("pattern", {"uniform", "extremes", "flip"}).value_or(0)),
+          table.duration("wall_error_ms", 1ms, 0, 1e12).value_or(0s)};
+}
+
+Load read_load(const Table& table) {
+  return {table.number("stamps_per_s", 0, 1e10).value_or(0),
+          table.number("zipf", 0, 100).value_or(0),
+          read_percent(table, "commit_wait_percent").value_or(0)};
+}
+
+Machines read_machines(const Table& table) {
+  const Machines usual;
+  const auto cost = [&](std::string_view key) { return table.duration(key, 1us, 0, 1e6); };
+  return {static_cast<uint32_t>(table.integer("server_cores", 1, 256).value_or(usual.server_cores)),
+          cost("reply_us").value_or(usual.reply_cost),
+          cost("control_us").value_or(usual.control_cost),
+          static_cast<uint32_t>(
+              table.integer("queue_packets", 1, 1'000'000).value_or(usual.queue_packets)),
+          read_ms(table, "fsync_ms").value_or(usual.fsync),
+          table.duration("start_spread_ms", 1ms, 0, 30'000).value_or(usual.start_spread),
+          table.number("sampled_stamps_per_s", 0, 1e10).value_or(usual.sampled_stamps_per_s)};
+}
+
+Expect read_expect(const Table& table) {
+  return {read_ms(table, "max_half_width_ms"),
+          read_ms(table, "headline_half_width_ms"),
+          read_ms(table, "median_half_width_ms"),
+          table.duration("max_recovery_s", 1s, 0, kLongestRunSeconds),
+          table.integer("max_takeovers", 0, kLargestDuration.count()),
+          read_ms(table, "recovered_ms").value_or(Expect{}.recovered),
+          read_ms(table, "final_half_width_ms"),
+          read_ms(table, "max_utc_offset_ms")};
+}
+
+void read_faults(const Table& top, Scenario& scenario) {
+  uint64_t isolations = 0;  // of repeating faults; single ones seldom overlap
+  for (const Table& table : top.tables("fault")) {
+    const Fault& fault = scenario.faults.emplace_back(read_fault(table, scenario));
+    const uint64_t overlap = most_at_once(fault, scenario.duration);
+    if (fault.action == Action::isolate) isolations += overlap - 1;
+    if (isolations >= kMostIsolations ||
+        (fault.action == Action::add_server && overlap > kMostServers))
+      table.reject("every_s", "puts too many of these faults in force at once; raise it");
+  }
+}
+
+Result<Scenario> read_scenario(const Table& top, const std::string& file_name) {
+  top.require({"duration_s", "site"});
+  Scenario scenario;
+  scenario.name = top.text("name").value_or(std::filesystem::path(file_name).stem());
+  scenario.duration = top.duration("duration_s", 1s, 0.1, kLongestRunSeconds).value_or(1s);
+  scenario.seed = top.integer("seed", 0, std::numeric_limits<int64_t>::max()).value_or(1);
+  const std::vector<Table> site_tables = top.tables("site");
+  read_sites(top, site_tables, scenario);
+  read_cluster_settings(top.table("settings"), scenario);
+  for (const Table& table : top.tables("link")) read_link(table, scenario);
+  scenario.clocks = read_clocks(top.table("clocks"));
+  scenario.load = read_load(top.table("load"));
+  scenario.machines = read_machines(top.table("machines"));
+  scenario.expect = read_expect(top.table("expect"));
+  read_faults(top, scenario);
+  // A misspelt [[link]] is better reported as that.
+  if (top.finish()) require_links(site_tables, scenario);
+  return top.finish(std::move(scenario));
+}
+
+}  // namespace
+
+Result<Scenario> load_scenario(const std::string& path) {
+  return Table::load(path).and_then([&](const Table& top) { return read_scenario(top, path); });
+}
+
+Result<Scenario> parse_scenario(std::string_view text, const std::string& file_name) {
+  return Table::parse(text, file_name).and_then([&](const Table& top) {
+    return read_scenario(top, file_name);
+  });
+}
+
+}  // namespace sc::lab

@@ -1,0 +1,24 @@
+#include "scenario/situation.h"
+
+namespace sc::lab {
+
+Situation calm_situation(const Scenario& scenario, const std::vector<Node>& nodes) {
+  Situation situation{.sites = scenario.sites.size()};
+  situation.nodes.reserve(nodes.size());
+  for (const Node& node : nodes) {
+    situation.nodes.push_back({.site = node.site,
+                               .host = node.is_host(),
+                               .member = node.role == Node::Role::server,
+                               .up = node.role != Node::Role::spare});
+  }
+  situation.paths.resize(situation.sites * situation.sites);
+  for (SiteIndex site = 0; site < situation.sites; ++site)
+    situation.path(site, site) = scenario.sites[site].lan;
+  for (const Link& link : scenario.links) {
+    situation.path(link.between[0], link.between[1]) = link.paths[0];
+    situation.path(link.between[1], link.between[0]) = link.paths[1];
+  }
+  return situation;
+}
+
+}  // namespace sc::lab

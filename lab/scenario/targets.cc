@@ -1,0 +1,140 @@
+#include "scenario/targets.h"
+
+#include <algorithm>
+#include <charconv>
+
+namespace sc::lab {
+namespace {
+
+using Kind = Target::Kind;
+using Nodes = std::vector<NodeId>;
+
+Nodes nodes_where(const Situation& situation, const auto& wanted) {
+  Nodes found;
+  for (NodeId id = 0; id < situation.nodes.size(); ++id) {
+    if (wanted(situation.nodes[id])) found.push_back(id);
+  }
+  return found;
+}
+
+Nodes whole_site(const Situation& situation, SiteIndex site) {
+  return nodes_where(situation, [&](const NodeSituation& node) {
+    return node.site == site && (node.host || node.member || node.up);
+  });
+}
+
+Nodes counted(const Target& target, const Situation& situation, Random& random) {
+  Nodes pool = nodes_where(situation, [&](const NodeSituation& node) {
+    return node.running() && (target.kind == Kind::hosts ? node.host : node.member) &&
+           target.site.value_or(node.site) == node.site;
+  });
+  const double wanted = target.percent
+                            ? std::round(target.count * static_cast<double>(pool.size()) / 100)
+                            : target.count;
+  const size_t count = std::min(pool.size(), static_cast<size_t>(std::max(wanted, 1.0)));
+  draw_to_front(random, pool, count);
+  pool.resize(count);
+  std::ranges::sort(pool);
+  return pool;
+}
+
+std::optional<Nodes> choose(const Target& target, const Situation& situation, Stage& stage,
+                            Random& random) {
+  switch (target.kind) {
+    case Kind::none:
+      return Nodes{};
+    case Kind::site:
+      return whole_site(situation, target.site.value_or(0));
+    case Kind::servers:
+    case Kind::hosts:
+      return counted(target, situation, random);
+    case Kind::all_servers:
+      return nodes_where(situation, [](const NodeSituation& node) { return node.member; });
+    default:
+      break;
+  }
+  const auto holder =
+      target.kind == Kind::anchor ? stage.anchor(target.site.value_or(0)) : stage.steerer();
+  if (!holder || !situation.nodes[*holder].running()) return std::nullopt;
+  if (target.kind == Kind::steerer_site)
+    return whole_site(situation, situation.nodes[*holder].site);
+  return Nodes{*holder};
+}
+
+std::optional<Target> at_site(Target target, std::string_view name, const Scenario& scenario) {
+  const auto found = std::ranges::find(scenario.sites, name, &Site::name);
+  if (found == scenario.sites.end()) return std::nullopt;
+  target.site = static_cast<SiteIndex>(found - scenario.sites.begin());
+  return target;
+}
+
+// "N", "N%", and either followed by "@SITE".
+std::optional<Target> parse_count(Kind kind, std::string_view text, const Scenario& scenario) {
+  Target target{.kind = kind};
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), target.count);
+  if (error != std::errc{} || !(target.count > 0 && target.count <= 1e9)) return std::nullopt;
+  std::string_view rest(end, text.end());
+  target.percent = rest.starts_with('%');
+  if (target.percent) rest.remove_prefix(1);
+  if (target.percent ? target.count > 100 : target.count != std::floor(target.count))
+    return std::nullopt;
+  if (rest.empty()) return target;
+  return rest.starts_with('@') ? at_site(target, rest.substr(1), scenario) : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<Nodes> choose_targets(const Fault& fault, const Situation& situation, Stage& stage,
+                                    Random& random) {
+  auto chosen = choose(fault.target, situation, stage, random);
+  if (chosen && hits_only_servers(fault.action))
+    std::erase_if(*chosen, [&](NodeId id) { return situation.nodes[id].host; });
+  return chosen;
+}
+
+std::optional<Target> parse_target(std::string_view text, const Scenario& scenario) {
+  if (text == "steerer") return Target{.kind = Kind::steerer};
+  if (text == "steerer-site") return Target{.kind = Kind::steerer_site};
+  if (text == "all-servers") return Target{.kind = Kind::all_servers};
+  const size_t split = text.find_first_of("@:") + 1;  // 0 if there is neither
+  const std::string_view head = text.substr(0, split);
+  const std::string_view rest = text.substr(split);
+  if (head == "anchor@") return at_site({.kind = Kind::anchor}, rest, scenario);
+  if (head == "site:") return at_site({.kind = Kind::site}, rest, scenario);
+  if (head == "servers:") return parse_count(Kind::servers, rest, scenario);
+  if (head == "hosts:") return parse_count(Kind::hosts, rest, scenario);
+  return std::nullopt;
+}
+
+std::string to_text(const Target& target, const Scenario& scenario) {
+  const std::string site = target.site ? scenario.sites[*target.site].name : "";
+  switch (target.kind) {
+    case Kind::none:
+      return "";
+    case Kind::steerer:
+      return "steerer";
+    case Kind::steerer_site:
+      return "steerer-site";
+    case Kind::anchor:
+      return "anchor@" + site;
+    case Kind::site:
+      return "site:" + site;
+    case Kind::all_servers:
+      return "all-servers";
+    default:
+      return fmt::format("{}:{}{}{}{}", target.kind == Kind::hosts ? "hosts" : "servers",
+                         target.count, target.percent ? "%" : "", target.site ? "@" : "", site);
+  }
+}
+
+bool needs_target(Action action) {
+  return action != Action::cut && action != Action::link && action != Action::add_server &&
+         action != Action::rotate_keys && action != Action::recover;
+}
+
+bool hits_only_servers(Action action) {
+  return action == Action::storm || action == Action::slow_disk || action == Action::bad_disk ||
+         action == Action::remove_server || action == Action::transfer;
+}
+
+}  // namespace sc::lab

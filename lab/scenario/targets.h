@@ -1,0 +1,22 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "scenario/director.h"
+
+namespace sc::lab {
+
+// The nodes that a fault hits now. Nothing: it must wait for a steerer or an anchor.
+std::optional<std::vector<NodeId>> choose_targets(const Fault& fault, const Situation& situation,
+                                                  Stage& stage, Random& random);
+
+// "steerer", "servers:3@east" and so on, as in a scenario file.
+std::string to_text(const Target& target, const Scenario& scenario);
+std::optional<Target> parse_target(std::string_view text, const Scenario& scenario);
+
+bool needs_target(Action action);
+bool hits_only_servers(Action action);
+
+}  // namespace sc::lab
