@@ -40,18 +40,22 @@ void HostCheck::on_situation(RunTime now, const Situation& situation) {
   }
 }
 
-void HostCheck::on_read(const Read& read, Tally& tally) {
-  Host& host = hosts_[read.host];
-  const Duration half_width = read.span ? read.span->half_width() : Duration{};
-  if (read.span) check_growth(read, half_width, host, tally);
+void HostCheck::check(const Read& read, Tally& tally) {
+  if (!read.span) return;
+  const Duration half_width = read.span->half_width();
+  check_growth(read, half_width, hosts_[read.host], tally);
   if (half_width > scenario_->settings.refuse) {
     tally.overwide.add([&] {
       return fmt::format("{} answered with {:.3f} ms at {:.6f} s", (*nodes_)[read.host].name,
                          to_ms(half_width), to_seconds(read.ended));
     });
   }
-  if (read.began < 0s || read.ended > scenario_->duration) return;
+}
 
+void HostCheck::measure(const Read& read, Tally& tally) {
+  if (read.began < 0s || read.ended > scenario_->duration) return;
+  Host& host = hosts_[read.host];
+  const Duration half_width = read.span ? read.span->half_width() : Duration{};
   ++tally.measured_reads;
   const auto count_in = [&](Histogram& histogram) {
     read.span ? histogram.add(half_width) : histogram.add_infinite();

@@ -52,7 +52,8 @@ class HostCheck {
   // From one thread at a time, alongside any reads.
   void on_situation(RunTime now, const Situation& situation);
   // From one thread for each host.
-  void on_read(const Read& read, Tally& tally);
+  void check(const Read& read, Tally& tally);
+  void measure(const Read& read, Tally& tally);
 
   bool healthy(NodeId host, RunTime at) const { return at >= hosts_[host].healthy_from.load(); }
   bool exposed(NodeId host, RunTime at) const { return at < hosts_[host].trusted_from.load(); }

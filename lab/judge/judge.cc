@@ -122,6 +122,7 @@ struct Judge::State {
   uint64_t acknowledged_changes = 0;
   uint64_t alarms = 0;
   std::vector<FaultReport> faults;
+  std::set<const Fault*> fired;
   std::vector<RunTime> steerer_crashes;
   std::vector<std::string> failures;
 };
@@ -176,8 +177,13 @@ Feed::~Feed() {
 }
 
 void Feed::record(const Read& read) {
+  record_probe(read);
+  state_->judge.hosts.measure(read, state_->tally);
+}
+
+void Feed::record_probe(const Read& read) {
   state_->note(read);
-  state_->judge.hosts.on_read(read, state_->tally);
+  state_->judge.hosts.check(read, state_->tally);
 }
 
 void Feed::record_order(const Read& read) { state_->note(read); }
@@ -214,6 +220,7 @@ void Judge::on_situation(RunTime now, const Situation& situation) {
 void Judge::on_strike(size_t number, const Strike& strike) {
   const std::scoped_lock lock(state_->mutex);
   const Fault& fault = *strike.fault;
+  state_->fired.insert(&fault);
   state_->faults.resize(std::max(state_->faults.size(), number + 1));
   state_->faults[number] = {std::string(name_of(fault.action)), strike.text, strike.began,
                             strike.ended};
@@ -260,6 +267,8 @@ void Judge::on_failure(std::string what) {
   if (state_->failures.size() < kMostFailures) state_->failures.push_back(std::move(what));
 }
 
+bool Judge::exposed(NodeId host, RunTime at) const { return state_->hosts.exposed(host, at); }
+
 std::vector<Moment> Judge::last_second() const {
   const std::scoped_lock lock(state_->mutex);
   return state_->timeline.last_second();
@@ -289,6 +298,13 @@ Report Judge::finish(const RunFacts& facts) {
   report.processes = facts.processes;
   report.costs = facts.costs;
   report.notes = facts.notes;
+  for (const Fault& fault : scenario.faults) {
+    if (state.fired.contains(&fault)) continue;
+    report.notes.push_back(
+        fmt::format("the {} at {:g} s never happened: the run ended first, or "
+                    "its target never took office",
+                    name_of(fault.action), to_seconds(fault.at)));
+  }
   report.utc_offset = facts.utc_offset;
   report.failures = state.failures;
   state.fill_safety(report, facts);

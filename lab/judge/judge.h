@@ -26,6 +26,8 @@ class Feed {
 
   // Call it right after the read. All of a host's `record`s go to the same feed.
   void record(const Read& read);
+  // As `record`, for a read at a chosen instant, which would bias the widths.
+  void record_probe(const Read& read);
   // Checks order alone, so any feed may take any host.
   void record_order(const Read& read);
   void record_commit_wait(NodeId host, Duration took);
@@ -77,6 +79,8 @@ class Judge : public Audience {
   // A failure that only the runner can see, such as a daemon that crashed. It fails the run.
   void on_failure(std::string what);
 
+  // Whether all of the host's clocks went wrong, and it may not know yet.
+  bool exposed(NodeId host, RunTime at) const;
   std::vector<Moment> last_second() const;  // by site; empty until a second is complete
   // One line on the run so far.
   std::string progress(RunTime now) const;

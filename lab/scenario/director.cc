@@ -273,7 +273,7 @@ class Director::Play {
 
   std::string describe(const Fault& fault, const std::vector<NodeId>& targets) const {
     std::string text(name_of(fault.action));
-    if (needs_target(fault.action)) text += " " + to_text(fault.target, scenario_);
+    if (needs_target(fault.action)) text += fmt::format(" {}", to_text(fault.target, scenario_));
     if (fault.action == Action::cut || fault.action == Action::link) {
       text += fmt::format(" {} {} {}", scenario_.sites[fault.between[0]].name,
                           fault.one_way ? "to" : "and", scenario_.sites[fault.between[1]].name);

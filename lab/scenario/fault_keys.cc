@@ -93,6 +93,9 @@ void read_details(const Table& table, const Scenario& scenario, Fault& fault) {
       table.require({"fsync_ms"});
       fault.fsync = read_ms(table, "fsync_ms").value_or(0s);
       break;
+    case Action::recover:
+      fault.no_host_survived = table.flag("no_host_survived").value_or(false);
+      break;
     case Action::add_server:
       table.require({"site"});
       if (const auto site = table.text("site"))

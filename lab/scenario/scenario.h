@@ -138,6 +138,7 @@ struct Fault {
   double requests_per_s = 0;           // storm
   Duration fsync{};                    // slow-disk
   SiteIndex site = 0;                  // add-server
+  bool no_host_survived = false;       // recover
 };
 
 struct Expect {
