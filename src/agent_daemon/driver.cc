@@ -1,0 +1,176 @@
+#include "agent_daemon/driver.h"
+
+#include <algorithm>
+
+#include "config/key_files.h"
+#include "os/entropy.h"
+#include "wire/codec.h"
+
+namespace sc {
+namespace {
+
+constexpr size_t kBatch = 4;
+// A flood of the agent's port must not keep its rounds from starting.
+constexpr int kMostBatches = 16;
+constexpr Duration kShortestNap = 1ms;
+constexpr uint64_t kRoundsPerLookUp = 8;
+
+AgentSetup setup_of(const AgentConfig& config, HostKeys keys) {
+  return {std::move(keys), id_of(config.site), {}, config.poll.value_or(0ns)};
+}
+
+}  // namespace
+
+struct AgentDriver::Opened {
+  AgentSetup setup;
+  SeedList seeds;
+  UdpSocket socket;
+  PageWriter page;
+  Clock clock;
+};
+
+Result<std::unique_ptr<AgentDriver>> AgentDriver::open(const AgentConfig& config) {
+  auto keys = load_host_keys(config.keys);
+  if (!keys) return tl::unexpected(keys.error());
+  auto seeds = SeedList::of(config.seeds);
+  if (!seeds) return tl::unexpected(seeds.error());
+  auto page = PageWriter::open(config.page);
+  if (!page) return tl::unexpected(page.error());
+  auto socket = UdpSocket::open(config.listen.value_or(kAnyAddress), {.stamps = true});
+  if (!socket) return tl::unexpected(socket.error());
+  const auto& left = page->found();
+  auto clock = Clock::open({.software_clock = config.software_clock},
+                           left ? std::optional{left->slot.baseline} : std::nullopt);
+  if (!clock) return tl::unexpected(clock.error());
+  if (const auto named = page->name_clock(clock->options()); !named)
+    return tl::unexpected(named.error());
+  return std::unique_ptr<AgentDriver>(
+      new AgentDriver({setup_of(config, std::move(*keys)), std::move(*seeds), std::move(*socket),
+                       std::move(*page), std::move(*clock)}));
+}
+
+AgentDriver::AgentDriver(Opened&& opened)
+    : page_(std::move(opened.page)),
+      clock_(std::move(opened.clock)),
+      socket_(std::move(opened.socket)),
+      seeds_(std::move(opened.seeds)),
+      setup_(std::make_shared<AgentSetup>(std::move(opened.setup))),
+      now_(clock_.read().instant),
+      agent_(setup_, random_u64(), now_) {
+  if (const auto& left = page_.found()) resume(*left);
+  set_seeds();
+  publish();
+}
+
+void AgentDriver::resume(const PageContents& left) {
+  const auto notes = decode<AgentNotes>(left.notes);
+  if (!notes || notes->cluster != setup_->keys.cluster) return;
+  inherited_ = left.slot.doubtful;
+  if (left.slot.era.id != 0)
+    agent_.resume({left.slot.era, left.slot.baseline.oscillator, left.slot.estimate});
+  for (const SourceReport& source : notes->report.sources) {
+    if (source.id != 0) remembered_.push_back(source.address);
+  }
+}
+
+void AgentDriver::set_seeds() {
+  auto setup = std::make_shared<AgentSetup>(*setup_);
+  setup->seeds = seeds_.addresses();
+  for (const Address& address : remembered_) {
+    if (std::ranges::count(setup->seeds, address) == 0) setup->seeds.push_back(address);
+  }
+  setup_ = setup;
+  agent_.set_setup(setup_);
+}
+
+Result<> AgentDriver::reload(const AgentConfig& config) {
+  auto keys = load_host_keys(config.keys);
+  if (!keys) return tl::unexpected(keys.error());
+  if (keys->cluster != setup_->keys.cluster || id_of(config.site) != setup_->site) {
+    return fail("the cluster or the site has changed, which takes a restart");
+  }
+  auto seeds = SeedList::of(config.seeds);
+  if (!seeds) return tl::unexpected(seeds.error());
+  seeds_ = std::move(*seeds);
+  setup_ = std::make_shared<AgentSetup>(setup_of(config, std::move(*keys)));
+  set_seeds();
+  return {};
+}
+
+Instant AgentDriver::read_clock() {
+  const Clock::Reading reading = clock_.read();
+  if (reading.parting) agent_.on_parting(*reading.parting);
+  return reading.instant;
+}
+
+// Returns whether more may wait.
+bool AgentDriver::receive_batch(Outbox& out) {
+  thread_local ReceiveBuffer buffer(kBatch);
+  const auto packets = socket_.receive(buffer);
+  // A request's stamp is queued before its reply can be, so taken in this order none is missed.
+  std::array<std::pair<Sent, Duration>, std::tuple_size_v<decltype(sent_)>> stamps;
+  size_t stamped = 0;
+  const auto awaited = [](const Sent& sent) { return sent.tag != 0; };
+  while (packets.empty() || std::ranges::any_of(sent_, awaited)) {
+    const auto stamp = socket_.next_transmit_stamp();
+    if (!stamp) break;
+    auto* const sent = std::ranges::find(sent_, stamp->tag, &Sent::tag);
+    if (sent != sent_.end()) stamps.at(stamped++) = {std::exchange(*sent, {}), stamp->stamp};
+  }
+  now_ = read_clock();
+  for (const auto& [sent, stamp] : std::span{stamps}.first(stamped)) {
+    if (sent.before.oscillator != now_.oscillator) continue;
+    agent_.on_departure({sent.tag, clock_.sent(stamp, sent.before.ticks)}, now_);
+  }
+  for (const Received& packet : packets) {
+    const LocalTime received = packet.stamp ? clock_.received(*packet.stamp) : now_.ticks;
+    agent_.on_packet({packet.from, packet.bytes, received}, now_, out);
+  }
+  return packets.size() == kBatch;
+}
+
+void AgentDriver::step(bool receive) {
+  thread_local Outbox out;
+  out.clear();
+  if (seeds_.collect()) set_seeds();
+  if (receive) {
+    for (int batches = 1; receive_batch(out) && batches < kMostBatches;) ++batches;
+  } else {
+    now_ = read_clock();
+  }
+  agent_.on_timer(now_, out);
+  for (const Outgoing& packet : out) {
+    const bool sent = socket_.send(packet.to, packet.bytes, packet.tag);
+    if (sent && packet.tag != 0) sent_.at(sends_++ % sent_.size()) = {packet.tag, now_};
+  }
+  const Duration wait = out.empty() ? 0ns : agent_.usual_wait();
+  nap_ = wait > 0ns ? std::max(wait, kShortestNap) : 0ns;
+  publish();
+  if (agent_.lost() && agent_.counts().rounds >= next_look_up_) {
+    next_look_up_ = agent_.counts().rounds + kRoundsPerLookUp;
+    seeds_.look_up();
+  }
+}
+
+void AgentDriver::publish() {
+  const Published fresh = agent_.published();
+  const bool changed = fresh != published_ || clock_.baseline() != published_baseline_;
+  if (!changed && nap_ > 0ns) return;
+  const AgentNotes notes{.cluster = setup_->keys.cluster, .report = agent_.report()};
+  if (changed) {
+    published_ = fresh;
+    published_baseline_ = clock_.baseline();
+    const AgentReport& report = notes.report;
+    const DoubtfulWindow own{inherited_.count + report.counts.jumps, report.doubt.from,
+                             report.doubt.until};
+    page_.publish(Slot(published_baseline_, fresh.era, fresh.estimate,
+                       report.counts.jumps > 0 ? own : inherited_));
+  }
+  // After the slot, so that a page never pairs this cluster's id with another cluster's span.
+  std::array<uint8_t, kLargestNotes> memory;
+  Room room{memory};
+  EncoderTo{room}(notes);
+  page_.write_notes(room.filled());
+}
+
+}  // namespace sc

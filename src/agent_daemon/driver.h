@@ -1,0 +1,68 @@
+#pragma once
+
+// One agent with its socket, clocks and page. No call blocks, so a process can run thousands.
+
+#include <array>
+#include <memory>
+
+#include "agent/agent.h"
+#include "agent_daemon/seeds.h"
+#include "clock/clock.h"
+#include "config/node_config.h"
+#include "os/udp.h"
+#include "page/page.h"
+
+namespace sc {
+
+class AgentDriver {
+ public:
+  // The first timer is due at once.
+  static Result<std::unique_ptr<AgentDriver>> open(const AgentConfig& config);
+
+  // Takes up new keys, seeds and poll. After an error the old ones stay.
+  Result<> reload(const AgentConfig& config);
+
+  // Both POLLIN and POLLERR call for `on_readable`, which also does what `on_timer` would.
+  int fd() const { return socket_.fd(); }
+  void on_readable() { step(true); }
+  void on_timer() { step(agent_.usual_wait() > 0ns); }
+  Duration until_timer() const { return clock_.until(agent_.next_timer()); }
+  // If not zero, requests have just left. Sleep this long without watching the socket, then call
+  // `on_readable`: one wake-up takes all replies, and their kernel stamps make up for the wait.
+  Duration nap() const { return nap_; }
+
+  AgentReport report() const { return agent_.report(); }
+
+ private:
+  struct Sent {
+    uint64_t tag = 0;  // 0: its stamp is not awaited
+    Instant before;
+  };
+  struct Opened;
+
+  explicit AgentDriver(Opened&& opened);
+  void resume(const PageContents& left);
+  void set_seeds();
+  void step(bool receive);
+  Instant read_clock();
+  bool receive_batch(Outbox& out);
+  void publish();
+
+  PageWriter page_;
+  Clock clock_;
+  UdpSocket socket_;
+  SeedList seeds_;
+  std::vector<Address> remembered_;  // the last agent's servers, in case the seeds are gone
+  std::shared_ptr<const AgentSetup> setup_;
+  Instant now_;
+  Agent agent_;
+  Published published_;
+  Baseline published_baseline_;
+  DoubtfulWindow inherited_;
+  std::array<Sent, 16> sent_{};
+  size_t sends_ = 0;
+  uint64_t next_look_up_ = 0;  // in rounds
+  Duration nap_{};
+};
+
+}  // namespace sc

@@ -1,0 +1,164 @@
+#include <fmt/core.h>
+#include <getopt.h>
+
+#include <array>
+#include <thread>
+
+#include "agent_daemon/driver.h"
+#include "agent_daemon/narrator.h"
+#include "os/process.h"
+#include "os/resolve.h"
+#include "os/signals.h"
+
+namespace sc {
+namespace {
+
+constexpr int kFailed = 1;
+constexpr int kBadInput = 2;
+
+constexpr const char* kHelp = R"(Keeps this host's Spanclock page up to date.
+
+Usage: spanclock-agent [OPTIONS]
+
+  --config FILE           default: /etc/spanclock/agent.toml
+  --site NAME             these four override the file, so that agents can share one
+  --page FILE
+  --listen ADDRESS:PORT   what to bind; port 0 takes any
+  --software-clock FILE   for tests: run on this software clock
+  --version
+  --help
+
+SIGHUP reloads the keys, the seeds and poll_ms. SIGINT and SIGTERM stop the agent; readers then go
+on from the page, widening, until the refusal limit.
+Exit status: 0 stopped by a signal, 1 could not start, 2 bad usage or configuration.
+)";
+
+struct Options {
+  std::string config = kDefaultAgentConfig;
+  std::optional<std::string> site;
+  std::optional<std::string> page;
+  std::optional<Address> listen;
+  std::optional<std::string> software_clock;
+  std::optional<std::string> print;  // and do nothing else
+};
+
+Result<Options> parse_options(int argc, char** argv) {
+  static constexpr std::array<option, 8> kOptions{
+      {{"config", required_argument, nullptr, 'c'},
+       {"site", required_argument, nullptr, 's'},
+       {"page", required_argument, nullptr, 'p'},
+       {"listen", required_argument, nullptr, 'l'},
+       {"software-clock", required_argument, nullptr, 'k'},
+       {"version", no_argument, nullptr, 'v'},
+       {"help", no_argument, nullptr, 'h'},
+       {}}};
+  Options options;
+  const std::span<char*> words(argv, argc);
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): there is one thread
+  for (int found = 0; (found = getopt_long(argc, argv, ":h", kOptions.data(), nullptr)) != -1;) {
+    switch (found) {
+      case 'c':
+        options.config = optarg;
+        break;
+      case 's':
+        options.site = optarg;
+        break;
+      case 'p':
+        options.page = optarg;
+        break;
+      case 'k':
+        options.software_clock = optarg;
+        break;
+      case 'v':
+        options.print = "spanclock-agent " SPANCLOCK_VERSION "\n";
+        break;
+      case 'h':
+        options.print = kHelp;
+        break;
+      case 'l':
+        options.listen = Address::parse(optarg);
+        if (!options.listen)
+          return fail("--listen takes 192.0.2.1:0 or [2001:db8::1]:0, not '{}'", optarg);
+        break;
+      case ':':
+        return fail("{} needs a value", words[optind - 1]);
+      default:
+        return fail("unknown option {}; see --help", words[optind - 1]);
+    }
+  }
+  if (optind < argc) return fail("unexpected '{}'; a file goes after --config", words[optind]);
+  return options;
+}
+
+Result<AgentConfig> load(const Options& options) {
+  return load_agent_config(options.config).map([&](AgentConfig config) {
+    config.site = options.site.value_or(config.site);
+    if (options.page) config.page = *options.page;
+    if (options.listen) config.listen = options.listen;
+    if (options.software_clock) config.software_clock = *options.software_clock;
+    return config;
+  });
+}
+
+void reload(AgentDriver& driver, const Options& options) {
+  const auto done =
+      load(options).and_then([&](const AgentConfig& config) { return driver.reload(config); });
+  if (done) {
+    log(Level::info, "reloaded the keys, the seeds and the poll");
+  } else {
+    log(Level::error, "kept the old configuration: {}", done.error());
+  }
+}
+
+// Two wake-ups a round: one to ask, and one to take the replies.
+void serve(AgentDriver& driver, const Signals& signals, const Options& options) {
+  Narrator narrator;
+  std::array<pollfd, 2> fds{{{driver.fd(), POLLIN, 0}, {signals.fd(), POLLIN, 0}}};
+  auto& [socket, signal] = fds;
+  while (true) {
+    socket.revents = signal.revents = 0;
+    wait_for(fds, driver.until_timer());
+    if (signal.revents != 0) {
+      if (signals.next() != SIGHUP) return;
+      reload(driver, options);
+    }
+    if (socket.revents != 0) {
+      driver.on_readable();
+    } else {
+      driver.on_timer();
+    }
+    if (driver.nap() > 0ns) {
+      std::this_thread::sleep_for(driver.nap());
+      driver.on_readable();
+    }
+    for (const auto& line : narrator.news(driver.report())) write_log(line.level, line.text);
+  }
+}
+
+int complain(const std::string& error, int status) {
+  fmt::print(stderr, "spanclock-agent: {}\n", error);
+  return status;
+}
+
+int run(int argc, char** argv) {
+  const auto options = parse_options(argc, argv);
+  if (!options) return complain(options.error(), kBadInput);
+  if (const auto& text = options->print) {
+    fmt::print("{}", *text);
+    return 0;
+  }
+  const Signals signals{SIGHUP, SIGINT, SIGTERM};
+  resolve_without_plugins();
+  const auto config = load(*options);
+  if (!config) return complain(config.error(), kBadInput);
+  const auto driver = AgentDriver::open(*config);
+  if (!driver) return complain(driver.error(), kFailed);
+  notify_systemd("READY=1");
+  serve(**driver, signals, *options);
+  return 0;
+}
+
+}  // namespace
+}  // namespace sc
+
+int main(int argc, char** argv) { return sc::run(argc, argv); }

@@ -1,0 +1,60 @@
+#include "agent_daemon/seeds.h"
+
+#include <thread>
+
+#include "os/log.h"
+#include "os/resolve.h"
+
+namespace sc {
+
+Result<SeedList> SeedList::of(const std::vector<std::string>& seeds) {
+  SeedList list;
+  for (const std::string& seed : seeds) {
+    const auto parts = split_host(seed);
+    if (!parts) return fail("seed {}", parts.error());
+    const bool ipv6 = parts->host.find(':') != std::string::npos;
+    const std::string host = ipv6 ? fmt::format("[{}]", parts->host) : parts->host;
+    if (const auto address = Address::parse(fmt::format("{}:{}", host, parts->port))) {
+      list.numbers_.push_back(*address);
+    } else {
+      list.names_.push_back({seed});
+    }
+  }
+  list.look_up();
+  return list;
+}
+
+std::vector<Address> SeedList::addresses() const {
+  std::vector<Address> all = numbers_;
+  for (const Name& name : names_)
+    all.insert(all.end(), name.addresses.begin(), name.addresses.end());
+  return all;
+}
+
+void SeedList::look_up() {
+  if (names_.empty() || running_.valid()) return;
+  std::packaged_task<Found()> task([names = names_] {
+    Found found;
+    for (const Name& name : names) found.push_back(resolve(name.text));
+    return found;
+  });
+  running_ = task.get_future();
+  std::thread(std::move(task)).detach();
+}
+
+bool SeedList::collect() {
+  if (!running_.valid() || running_.wait_for(0s) != std::future_status::ready) return false;
+  const Found found = running_.get();
+  for (size_t n = 0; n < names_.size(); ++n) {
+    Name& name = names_[n];
+    if (found[n]) {
+      name = {name.text, *found[n]};
+    } else if (name.error != found[n].error()) {
+      name.error = found[n].error();
+      log(Level::warning, "{}; will try again while no server answers", name.error);
+    }
+  }
+  return true;
+}
+
+}  // namespace sc
