@@ -352,9 +352,7 @@ void Agent::on_parting(const Parting& parting) {
 
 LocalTime Agent::next_timer() const { return std::min(parts_->next_round_, parts_->deadline_); }
 
-Duration Agent::usual_wait() const {
-  return parts_->deadline_ == kNever ? 0ns : parts_->finder_.active().usual_wait();
-}
+bool Agent::awaits_replies() const { return parts_->deadline_ != kNever; }
 
 bool Agent::lost() const { return parts_->finder_.fruitless_rounds() >= kRoundsUntilLost; }
 

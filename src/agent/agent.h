@@ -58,9 +58,8 @@ class Agent {
 
   // On the oscillator of the last event. If that changes, call `on_timer` at once.
   LocalTime next_timer() const;
-  // How long after a round's requests their replies are usually all in; 0 if none is awaited.
-  // A driver may sleep this long without watching its socket.
-  Duration usual_wait() const;
+  // The round still needs replies.
+  bool awaits_replies() const;
   // No server has answered for a while, so the seeds' names are worth resolving again.
   bool lost() const;
 

@@ -148,9 +148,9 @@ bool Pool::alone(const Source& source) const {
          misses_ >= std::min(site_servers_ - 1, kMostMissesBeforeUnmasked);
 }
 
-// As TCP does (RFC 6298).
+// As TCP does (RFC 6298), but one stalled reply must not make the host patient for many rounds.
 void Pool::time_reply(Duration round_trip) {
-  round_trip = std::clamp<Duration>(round_trip, 1ns, 1s);
+  round_trip = std::clamp<Duration>(round_trip, 1ns, smoothed_ == 0ns ? 1s : 2 * timeout());
   if (smoothed_ == 0ns) {
     smoothed_ = round_trip;
     deviation_ = round_trip / 2;

@@ -51,7 +51,6 @@ class Pool {
   bool alone(const Source& source) const;
 
   void time_reply(Duration round_trip);
-  Duration usual_wait() const { return smoothed_ + 2 * deviation_; }
   Duration timeout() const;
   // The shortest round trip among the present samples.
   Duration distance() const;

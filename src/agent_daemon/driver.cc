@@ -12,7 +12,8 @@ namespace {
 constexpr size_t kBatch = 4;
 // A flood of the agent's port must not keep its rounds from starting.
 constexpr int kMostBatches = 16;
-constexpr Duration kShortestNap = 1ms;
+// Long enough for most replies on a LAN, and it adds under a microsecond to the half-width.
+constexpr Duration kNap = 2ms;
 constexpr uint64_t kRoundsPerLookUp = 8;
 
 AgentSetup setup_of(const AgentConfig& config, HostKeys keys) {
@@ -143,8 +144,7 @@ void AgentDriver::step(bool receive) {
     const bool sent = socket_.send(packet.to, packet.bytes, packet.tag);
     if (sent && packet.tag != 0) sent_.at(sends_++ % sent_.size()) = {packet.tag, now_};
   }
-  const Duration wait = out.empty() ? 0ns : agent_.usual_wait();
-  nap_ = wait > 0ns ? std::max(wait, kShortestNap) : 0ns;
+  nap_ = !out.empty() && agent_.awaits_replies() ? kNap : 0ns;
   publish();
   if (agent_.lost() && agent_.counts().rounds >= next_look_up_) {
     next_look_up_ = agent_.counts().rounds + kRoundsPerLookUp;

@@ -25,7 +25,7 @@ class AgentDriver {
   // Both POLLIN and POLLERR call for `on_readable`, which also does what `on_timer` would.
   int fd() const { return socket_.fd(); }
   void on_readable() { step(true); }
-  void on_timer() { step(agent_.usual_wait() > 0ns); }
+  void on_timer() { step(agent_.awaits_replies()); }
   Duration until_timer() const { return clock_.until(agent_.next_timer()); }
   // If not zero, requests have just left. Sleep this long without watching the socket, then call
   // `on_readable`: one wake-up takes all replies, and their kernel stamps make up for the wait.

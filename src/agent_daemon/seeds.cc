@@ -4,6 +4,7 @@
 
 #include "os/log.h"
 #include "os/resolve.h"
+#include "time/units.h"
 
 namespace sc {
 
