@@ -40,7 +40,7 @@ Result<std::unique_ptr<AgentDriver>> AgentDriver::open(const AgentConfig& config
   auto socket = UdpSocket::open(config.listen.value_or(kAnyAddress), {.stamps = true});
   if (!socket) return tl::unexpected(socket.error());
   const auto& left = page->found();
-  auto clock = Clock::open({.software_clock = config.software_clock},
+  auto clock = Clock::open({config.software_clock, config.vmclock},
                            left ? std::optional{left->slot.baseline} : std::nullopt);
   if (!clock) return tl::unexpected(clock.error());
   if (const auto named = page->name_clock(clock->options()); !named)
