@@ -7,7 +7,7 @@ declare -A packages=(
   [test]="libgtest-dev libgmock-dev libbenchmark-dev librapidcheck-dev python3"
   [lint]="git clang-format-19 clang-tidy-19 shellcheck flake8 mypy golang-go libpq-dev"
   [package]="dpkg-dev file"
-  [ledger]="postgresql-15 libpq-dev"
+  [ledger]="postgresql-15 libpq-dev python3"
   [ci]="clang-19 llvm-19 libclang-rt-19-dev spin systemd chromium"
 )
 

@@ -4,7 +4,7 @@
 # shellcheck disable=SC2034  # .ci/run reads both lists
 untimed_stages=(lint build build_asan build_tsan build_planted fuzz model alerts)
 # shellcheck disable=SC2034
-timed_stages=(planted asan tsan install demo ledger_example)
+timed_stages=(planted asan tsan install demo example)
 
 # variant NAME FLAGS CMAKE_OPTION...: configures build-ci/NAME. Clang serves as a second compiler.
 variant() {
@@ -67,4 +67,4 @@ stage_install() { tests/install/run; }
 
 stage_demo() { ./dev demo; }
 
-stage_ledger_example() { examples/ledger/run; }
+stage_example() { ./dev example; }

@@ -56,7 +56,7 @@ Result<CsvHeader> take_csv_header(std::string_view& text, const FieldNames& name
       }
       while (!header.titles.empty() && header.titles.back().empty()) header.titles.pop_back();
       if (std::ranges::count(header.fields, kEarliest) > 0 &&
-          std::ranges::count(header.fields, kLatest) > 0)
+          std::ranges::count(header.fields, field_named(names[kLatest], names)) > 0)
         return checked(std::move(header), names);
     }
   }

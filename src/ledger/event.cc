@@ -93,6 +93,7 @@ void EventBuilder::set_integer(Field field, int64_t value) {
 
 Result<const Event*> EventBuilder::finish() {
   const FieldNames& names = *names_;
+  if (!latest_ && field_named(names[kLatest], names) == kEarliest) latest_ = earliest_;
   if (!earliest_ || !latest_)
     return fail("this event has no {}. If the field has another name, give it with --{}-field",
                 names[earliest_ ? kLatest : kEarliest], earliest_ ? "latest" : "earliest");

@@ -15,7 +15,8 @@ namespace sc::ledger {
 
 enum Field : uint8_t { kId, kHost, kEarliest, kLatest, kSeq, kAfter, kOther };
 
-// What the ledger calls each field. A field with an empty name is not read.
+// What the ledger calls each field. A field with an empty name is not read. If both edges
+// have one name, it is that of a commit stamp, which stands for a single instant.
 using FieldNames = std::array<std::string, kOther>;
 
 // Ignores letter case and surrounding blanks, and takes a space or a hyphen for an underscore.

@@ -86,6 +86,11 @@ TEST_F(Formats, FieldsMayHaveOtherNames) {
   EXPECT_EQ(findings.examples[0].second.host, "h1");
 }
 
+TEST_F(Formats, ACommitStampIsOneInstant) {
+  options.names[kEarliest] = "latest_ns";
+  EXPECT_EQ(outcome_of("earliest_ns,latest_ns\n1,5\n2,6\n3,6\n0,4\n"), "1/1/1");
+}
+
 std::string long_csv(int rows) {
   std::string text = "id,note,earliest_ns,latest_ns\n";
   for (int i = 1; i <= rows; ++i)

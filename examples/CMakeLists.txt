@@ -1,0 +1,19 @@
+# Builds alone against an installed Spanclock, or as a part of Spanclock's own build.
+cmake_minimum_required(VERSION 3.25)
+project(spanclock_examples LANGUAGES C CXX)
+if(PROJECT_IS_TOP_LEVEL)
+  find_package(spanclock REQUIRED)
+endif()
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+add_executable(stamp_c stamp.c)
+target_link_libraries(stamp_c PRIVATE spanclock::spanclock)
+
+add_executable(stamp_cc stamp.cc)
+target_link_libraries(stamp_cc PRIVATE spanclock::spanclock)
+
+find_package(PostgreSQL QUIET)
+if(PostgreSQL_FOUND)
+  add_executable(teller ledger/teller.cc)
+  target_link_libraries(teller PRIVATE spanclock::spanclock PostgreSQL::PostgreSQL)
+endif()

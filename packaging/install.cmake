@@ -1,0 +1,50 @@
+# What `cmake --install` and the Debian package hold. Every path in it is relative to the prefix.
+include(GNUInstallDirs)
+include(CMakePackageConfigHelpers)
+set(here ${CMAKE_CURRENT_LIST_DIR})
+set(cmake_folder ${CMAKE_INSTALL_LIBDIR}/cmake/spanclock)
+
+install(TARGETS spanclock EXPORT spanclock INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(DIRECTORY include/spanclock TYPE INCLUDE)
+install(EXPORT spanclock NAMESPACE spanclock:: FILE spanclock-config.cmake
+        DESTINATION ${cmake_folder})
+write_basic_package_version_file(spanclock-config-version.cmake COMPATIBILITY SameMinorVersion)
+install(FILES ${PROJECT_BINARY_DIR}/spanclock-config-version.cmake DESTINATION ${cmake_folder})
+
+cmake_path(RELATIVE_PATH CMAKE_INSTALL_FULL_INCLUDEDIR BASE_DIRECTORY ${CMAKE_INSTALL_FULL_LIBDIR}
+           OUTPUT_VARIABLE include_from_lib)
+configure_file(${here}/spanclock.pc.in spanclock.pc @ONLY)
+install(FILES ${PROJECT_BINARY_DIR}/spanclock.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+install(FILES LICENSE TYPE DOC RENAME copyright)
+
+if(NOT SPANCLOCK_PROGRAMS)
+  return()
+endif()
+
+set(programs spanclock_cli_main spanclock_server_main spanclock_agent_main spanclock_lab_main)
+install(TARGETS ${programs})
+install(DIRECTORY docs/ TYPE DOC)
+install(DIRECTORY examples scenarios packaging/prometheus
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/spanclock USE_SOURCE_PERMISSIONS)
+
+foreach(daemon spanclock-server spanclock-agent)
+  install(FILES ${here}/systemd/${daemon}.service DESTINATION lib/systemd/system)
+  install(FILES ${here}/systemd/hardening.conf DESTINATION lib/systemd/system/${daemon}.service.d)
+endforeach()
+install(FILES ${here}/systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME spanclock.conf)
+install(FILES ${here}/systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME spanclock.conf)
+install(FILES ${here}/vmclock.rules DESTINATION lib/udev/rules.d RENAME 60-spanclock.rules)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "The Spanclock project")
+set(CPACK_PACKAGE_DESCRIPTION "A fault-tolerant interval clock service. This package holds the
+server, the host agent, the command line, the lab, and the library with its headers.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS
+    "systemd | systemd-sysusers, systemd | systemd-tmpfiles, procps")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${here}/deb/postinst ${here}/deb/prerm ${here}/deb/triggers)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+include(CPack)
