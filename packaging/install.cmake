@@ -22,7 +22,11 @@ if(NOT SPANCLOCK_PROGRAMS)
 endif()
 
 set(programs spanclock_cli_main spanclock_server_main spanclock_agent_main spanclock_lab_main)
-install(TARGETS ${programs})
+foreach(program IN LISTS programs)
+  if(TARGET ${program})
+    install(TARGETS ${program})
+  endif()
+endforeach()
 install(DIRECTORY docs/ TYPE DOC)
 install(DIRECTORY examples scenarios packaging/prometheus
         DESTINATION ${CMAKE_INSTALL_DATADIR}/spanclock USE_SOURCE_PERMISSIONS)
