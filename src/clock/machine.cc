@@ -90,16 +90,13 @@ RawReading Machine::read() const {
 }
 
 WallSample Machine::sample_wall() const {
-  // Slews move both coarse clocks alike, and a step only one, so their difference is an exact mark
-  // of the steps so far. It is read on both sides of the sample, and clear of any tick.
+  // The coarse wall clock is the same afterwards only if there was neither a tick nor a step.
   for (;;) {
-    const Duration monotonic = system_clock(CLOCK_MONOTONIC_COARSE);
     const Duration coarse_wall = system_clock(CLOCK_REALTIME_COARSE);
+    const int64_t steps = steps_mark(coarse_wall);
     const auto wall = bracketed(CLOCK_MONOTONIC_RAW, [] { return system_clock(CLOCK_REALTIME); });
-    if (coarse_wall == system_clock(CLOCK_REALTIME_COARSE) &&
-        monotonic == system_clock(CLOCK_MONOTONIC_COARSE))
-      return {wall.value, wall.before - monotonic_offset, wall.after - monotonic_offset,
-              (coarse_wall - monotonic).count()};
+    if (coarse_wall == system_clock(CLOCK_REALTIME_COARSE))
+      return {wall.value, wall.before - monotonic_offset, wall.after - monotonic_offset, steps};
   }
 }
 

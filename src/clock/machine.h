@@ -16,6 +16,13 @@ inline Duration system_clock(clockid_t id) {
   return std::chrono::seconds{now.tv_sec} + Duration{now.tv_nsec};
 }
 
+// Slews move both coarse clocks alike, and a step of the wall clock only one, so their difference
+// is an exact mark of the steps so far. A resume is such a step. A tick between the two reads gives
+// a value that matches no other.
+inline int64_t steps_mark(Duration coarse_wall) {
+  return (coarse_wall - system_clock(CLOCK_MONOTONIC_COARSE)).count();
+}
+
 // The CPU's cycle counter. The CPU may read it a little out of program order.
 inline uint64_t cycles() {
 #if defined(__x86_64__)

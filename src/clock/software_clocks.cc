@@ -165,12 +165,14 @@ Result<SoftwareClock> SoftwareClock::open(const std::string& name, uint64_t mach
   return clock;
 }
 
-SoftwareClock::Sample SoftwareClock::sample(const Machine& machine) const {
+// The machine's counter is read inside the look. Otherwise a reader that was held up between the
+// two would apply an old rate to a time after its change.
+RawReading SoftwareClock::read(const Machine& machine) const {
   for (;;) {
-    const auto loaded = twin_->load();
+    const Twin<BentClock>::Look look(*twin_);
+    const BentClock clock = look.whole();
     const Duration real = machine.counter();
-    // Otherwise a reader held up here would apply an old rate to a time after its change.
-    if (twin_->generation() == loaded.generation) return {loaded.value, real};
+    if (look.current()) return clock.read(real);
   }
 }
 

@@ -50,14 +50,9 @@ class SoftwareClock {
  public:
   static Result<SoftwareClock> open(const std::string& name, uint64_t machine_boot);
 
-  struct Sample {
-    BentClock clock;
-    Duration real;  // the machine's counter, at a moment when `clock` was in force
-  };
-
   // Both are lock-free.
   BentClock state() const { return twin_->load().value; }
-  Sample sample(const Machine& machine) const;
+  RawReading read(const Machine& machine) const;
   const Mapping& file() const { return *file_; }
 
  private:

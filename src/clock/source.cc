@@ -71,13 +71,7 @@ Result<> ClockSource::open_vmclock() {
 // The hypervisor's marker comes last. It changes only while this CPU is stopped, and a CPU stops
 // between instructions: so if the clocks were read after a disruption, the marker is too.
 RawReading ClockSource::read() const {
-  RawReading reading;
-  if (software_) {
-    const auto [clock, real] = software_->sample(machine_);
-    reading = clock.read(real);
-  } else {
-    reading = machine_.read();
-  }
+  RawReading reading = software_ ? software_->read(machine_) : machine_.read();
   reading.markers.vm = vm_marker();
   return reading;
 }

@@ -20,29 +20,51 @@ class Twin {
   static_assert(std::has_unique_object_representations_v<T> && sizeof(T) % 8 == 0);
   static_assert(std::atomic<uint64_t>::is_always_lock_free);
 
+  // A look at the current copy, in place. What it gave is whole if `current()` holds afterwards.
+  //
+  // The first load of the generation pairs with the writer's raise, so the words are at least that
+  // new. If a word came from a later store, its acquire pairs with that word's release, which
+  // follows a later raise; so `current()` sees a changed generation.
+  class Look {
+   public:
+    explicit Look(const Twin& twin)
+        : twin_(&twin), generation_(twin.generation_.load(std::memory_order_acquire)) {}
+
+    uint64_t generation() const { return generation_; }  // 0: never written
+    bool current() const {
+      return twin_->generation_.load(std::memory_order_relaxed) == generation_;
+    }
+
+    // The one-word field that lies `offset` bytes into the value.
+    template <class Field = uint64_t>
+    Field field(size_t offset) const {
+      const Copy& copy = twin_->copies_[index(generation_)];
+      return std::bit_cast<Field>(copy[offset / 8].load(std::memory_order_acquire));
+    }
+    T whole() const {
+      Words words;
+      for (size_t i = 0; i < kWords; ++i) words[i] = field(8 * i);
+      return std::bit_cast<T>(words);
+    }
+
+   private:
+    const Twin* twin_;
+    uint64_t generation_;
+  };
+
   struct Loaded {
     T value;
-    uint64_t generation;  // 0: never written
+    uint64_t generation = 0;
   };
 
   // It goes round again only if the writer finished a store meanwhile.
-  //
-  // The first load pairs with the writer's raise, so the words are at least that new. If a word
-  // came from a later store, its acquire pairs with that word's release, which follows a later
-  // raise; so the last load sees a changed generation.
-  [[gnu::always_inline]] Loaded load() const {
-    Words words;
+  Loaded load() const {
     for (;;) {
-      const uint64_t generation = generation_.load(std::memory_order_acquire);
-      const Copy& copy = copies_[index(generation)];
-#pragma GCC unroll 24
-      for (size_t i = 0; i < kWords; ++i) words[i] = copy[i].load(std::memory_order_acquire);
-      if (generation_.load(std::memory_order_relaxed) == generation) [[likely]]
-        return {std::bit_cast<T>(words), generation};
+      const Look look(*this);
+      const Loaded loaded{look.whole(), look.generation()};
+      if (look.current()) return loaded;
     }
   }
-
-  uint64_t generation() const { return generation_.load(std::memory_order_acquire); }
 
   // `still_wanted` is asked at the last moment. Returns its answer.
   bool store_if(const T& value, const auto& still_wanted) {

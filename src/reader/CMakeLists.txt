@@ -3,7 +3,8 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 set(uses spanclock_page spanclock_sync spanclock_config)
 add_library(spanclock_reader OBJECT ${sources})
 target_link_libraries(spanclock_reader PRIVATE ${uses})
-target_compile_options(spanclock_reader PRIVATE -fno-plt -fno-semantic-interposition)
+# Packing a span into one vector store stalls on the two stores before it.
+target_compile_options(spanclock_reader PRIVATE -fno-plt -fno-semantic-interposition -fno-tree-slp-vectorize)
 
 add_library(spanclock SHARED $<TARGET_OBJECTS:spanclock_reader>)
 add_library(spanclock_static STATIC $<TARGET_OBJECTS:spanclock_reader>)

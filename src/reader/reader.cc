@@ -5,10 +5,6 @@
 namespace sc {
 namespace {
 
-// A slot this old, or a refusal, may mean that the page was deleted and made anew. The reader then
-// looks, but no more often than this.
-constexpr Duration kLookEvery = 1s;
-
 int error_of(PageFault fault) {
   switch (fault) {
     case PageFault::missing:
@@ -62,7 +58,7 @@ int Reader::attach() try {
       current->source.same_as(*source))
     return SPANCLOCK_OK;
   std::unique_ptr<Attachment> fresh(
-      new Attachment{std::move(*page), std::move(*source), key, current});
+      new Attachment{std::move(*page), 0, 0, std::move(*source), key, current});
   // If this fails, another thread has just done the same.
   if (attachment_.compare_exchange_strong(current, fresh.get(), std::memory_order_acq_rel))
     std::ignore = fresh.release();
@@ -91,6 +87,20 @@ int Reader::load(Attachment*& attachment, Twin<SlotRecord>::Loaded& loaded) {
   }
 }
 
+bool Reader::confirm(Attachment& attachment, Look look, LocalTime counter,
+                     Duration coarse_wall) const {
+  const SlotRecord record = look.whole();
+  const Slot& slot = record.slot;
+  const uint64_t checked = attachment.checked.load(std::memory_order_relaxed);
+  if (!look.current() || !intact(record) || slot.era.id == 0 ||
+      record.clock_key != attachment.clock_key ||
+      (counter - slot.estimate.as_of > kIdle && look_is_due(coarse_wall)) ||
+      steps_mark(coarse_wall) + slot.baseline.oscillator != checked)
+    return false;
+  attachment.confirmed.store(coarse_wall.count() + look.generation(), std::memory_order_relaxed);
+  return true;
+}
+
 int Reader::read_in_full(Span& out) {
   for (;;) {
     Attachment* attachment = nullptr;
@@ -99,31 +109,36 @@ int Reader::read_in_full(Span& out) {
     const Slot& slot = loaded.value.slot;
     const ClockSource& source = attachment->source;
 
-    // The occasion comes first, so that a suspend after the checks changes it.
-    const uint64_t checked = source.is_software() ? 0 : occasion(loaded.generation);
+    // Before the checks, so that a suspend after them changes it.
+    const int64_t steps =
+        source.is_software() ? 0 : steps_mark(system_clock(CLOCK_REALTIME_COARSE));
     const RawReading now = source.read();
     const SlotRead result = read_slot(slot, now, limit_.load(std::memory_order_relaxed));
     const bool on_course = slot.baseline.instant(now).has_value();
 
     // Clocks off course may mean that this process has moved to another namespace or machine.
-    const bool idle = slot.era.id == 0 || now.counter - slot.estimate.as_of > kLookEvery;
+    const bool idle = slot.era.id == 0 || now.counter - slot.estimate.as_of > kIdle;
     if ((idle || !on_course) && may_look_again() &&
         (!on_course || page_was_replaced(*attachment)) && attach() == SPANCLOCK_OK &&
         attachment_.load() != attachment)
       continue;
 
-    if (on_course && result.refusal == Refusal::none && !source.is_software())
-      attachment->vouched.store(checked, std::memory_order_relaxed);
+    if (on_course && !source.is_software())
+      attachment->checked.store(steps + slot.baseline.oscillator, std::memory_order_relaxed);
     out = result.span;
     return error_of(result.refusal);
   }
 }
 
+bool Reader::look_is_due(Duration coarse_wall) const {
+  return std::chrono::abs(coarse_wall - last_look_.load(std::memory_order_relaxed)) >= kIdle;
+}
+
 bool Reader::may_look_again() {
   const Duration now = system_clock(CLOCK_REALTIME_COARSE);
-  Duration last = last_look_.load(std::memory_order_relaxed);
-  return std::chrono::abs(now - last) >= kLookEvery &&
-         last_look_.compare_exchange_strong(last, now);
+  if (!look_is_due(now)) return false;
+  last_look_.store(now, std::memory_order_relaxed);
+  return true;
 }
 
 bool Reader::page_was_replaced(const Attachment& attachment) const {

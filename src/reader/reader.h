@@ -30,24 +30,33 @@ class Reader {
   void set_limit(Duration limit) { limit_.store(limit, std::memory_order_relaxed); }
 
  private:
-  // Constant but for `vouched`. Threads may still be using one that was replaced, so all are kept.
+  // A slot this old, or a refusal, may mean that the page was deleted and made anew. The reader
+  // then looks, but no more often than this.
+  static constexpr Duration kIdle = 1s;
+
+  using Look = Twin<SlotRecord>::Look;
+
+  // Constant but for its two marks. Threads may still be using one that was replaced, so all are
+  // kept.
   struct Attachment {
     PageView page;
+    // The full checks passed when `steps_mark` plus the oscillator's id was this. They hold until
+    // either changes: an oscillator has one boot and one set of markers, and a suspend is a step.
+    std::atomic<uint64_t> checked = 0;
+    // `checked` was found to hold, and the slot to be intact, when the coarse wall clock plus the
+    // generation was this. A step changes that clock, so this spares most reads a second one.
+    std::atomic<uint64_t> confirmed = 0;
     ClockSource source;
     uint64_t clock_key = 0;
     Attachment* replaced = nullptr;
-    // The `occasion` on which the full checks last passed, on the machine's clocks.
-    std::atomic<uint64_t> vouched = 0;
   };
 
-  // Differs after each publication, and after each tick or step of the wall clock. A resume steps
-  // the wall clock, and so does a restore from a checkpoint.
-  static uint64_t occasion(uint64_t generation) {
-    return generation + static_cast<uint64_t>(system_clock(CLOCK_REALTIME_COARSE).count());
-  }
-
-  int load(Attachment*& attachment, Twin<SlotRecord>::Loaded& loaded);
+  [[gnu::always_inline]] bool read_quickly(Attachment& attachment, Span& out) const;
+  [[gnu::noinline]] bool confirm(Attachment& attachment, Look look, LocalTime counter,
+                                 Duration coarse_wall) const;
   [[gnu::noinline]] int read_in_full(Span& out);
+  int load(Attachment*& attachment, Twin<SlotRecord>::Loaded& loaded);
+  bool look_is_due(Duration coarse_wall) const;
   bool may_look_again();
   bool page_was_replaced(const Attachment& attachment) const;
 
@@ -59,30 +68,56 @@ class Reader {
   alignas(64) std::atomic<ClusterTime> highest_center_ = ClusterTime::min();
 };
 
-// The quick way. It reads the counter, the witness and the hypervisor's marker every time. What it
-// skips (the checksum, the boot id, the two clocks that show a suspend) can't have changed while
-// the occasion is the one that `read_in_full` vouched for. Anything unusual goes there too.
-//
-// Order: the slot is loaded before the clocks, and the kernel's read of the counter waits for all
-// earlier loads, so it also follows whatever the caller has seen. The markers come after the
-// clocks; ClockSource::read says why that needs no fence. The CPU may read the witness, or start
-// the caller's next loads, a few hundred nanoseconds out of turn, which kReadMargin covers.
 inline int Reader::read(Span& out) {
-  const Attachment* attachment = attachment_.load(std::memory_order_acquire);
-  if (attachment == nullptr || attachment->source.is_software()) [[unlikely]]
-    return read_in_full(out);
-  const auto [record, generation] = attachment->page.layout().slot.load();
-  const Slot& slot = record.slot;
-  const RawReading now{LocalTime{attachment->source.machine().counter()}, cycles()};
-  if (occasion(generation) == attachment->vouched.load(std::memory_order_relaxed) &&
-      attachment->source.vm_marker() == slot.baseline.reading.markers.vm &&
-      now.counter >= slot.baseline.reading.counter && !slot.baseline.gap(now).parted()) [[likely]] {
-    const SlotRead result = widen(slot, now.counter, Gap{}, limit_.load(std::memory_order_relaxed));
-    out = result.span;
-    if (result.refusal == Refusal::none) [[likely]]
-      return SPANCLOCK_OK;
-  }
-  return read_in_full(out);
+  Attachment* attachment = attachment_.load(std::memory_order_acquire);
+  if (attachment != nullptr && !attachment->source.is_software() && read_quickly(*attachment, out))
+      [[likely]]
+    return SPANCLOCK_OK;
+  Span span;  // apart from `out`, which can then stay in registers
+  const int error = read_in_full(span);
+  out = span;
+  return error;
+}
+
+// Reads the counter, the witness and the hypervisor's marker every time, and learns from the coarse
+// wall clock that the other markers can't have changed. Anything unusual is left to `read_in_full`.
+//
+// Order: the kernel's read of the counter waits for all earlier loads, so it follows the slot's
+// publication and whatever the caller has seen. The markers come after the clocks, and
+// ClockSource::read says why that needs no fence. The CPU may read the witness, or start the
+// caller's next loads, a few hundred nanoseconds out of turn, which kReadMargin covers.
+inline bool Reader::read_quickly(Attachment& attachment, Span& out) const {
+  const Look look(attachment.page.layout().slot);
+  const LocalTime counter{attachment.source.machine().counter()};
+  const uint64_t witness = cycles();
+  const Duration coarse_wall = system_clock(CLOCK_REALTIME_COARSE);
+  if (coarse_wall.count() + look.generation() !=
+          attachment.confirmed.load(std::memory_order_relaxed) &&
+      !confirm(attachment, look, counter, coarse_wall)) [[unlikely]]
+    return false;
+
+  // Only the words that are needed, straight from the page.
+  const Baseline baseline{0,
+                          {look.field<LocalTime>(offsetof(Slot, baseline.reading.counter)),
+                           look.field(offsetof(Slot, baseline.reading.witness))},
+                          {look.field<int64_t>(offsetof(Slot, baseline.scale.per_cycle))}};
+  const uint64_t vm = look.field(offsetof(Slot, baseline.reading.markers.vm));
+  const auto as_of = look.field<LocalTime>(offsetof(Slot, estimate.as_of));
+  const Span estimate{look.field<ClusterTime>(offsetof(Slot, estimate.span.earliest)),
+                      look.field<ClusterTime>(offsetof(Slot, estimate.span.latest))};
+  const RateRange per_tick{look.field<Scale>(offsetof(Slot, per_tick.slow)),
+                           look.field<Scale>(offsetof(Slot, per_tick.fast))};
+  const auto refuse = look.field<Duration>(offsetof(Slot, era.refuse));
+  const Duration elapsed = counter - as_of;
+  if (!look.current() || vm != attachment.source.vm_marker() ||
+      !baseline.in_step(counter, witness) || elapsed <= 0ns || elapsed > kLongestElapsed)
+      [[unlikely]]
+    return false;
+
+  const Duration limit = std::min(refuse, limit_.load(std::memory_order_relaxed));
+  const SlotRead result = widen(estimate, per_tick, elapsed, elapsed, limit);
+  out = result.span;
+  return result.refusal == Refusal::none;
 }
 
 }  // namespace sc

@@ -10,8 +10,15 @@ namespace {
 constexpr Duration kRetryEvery = 1ms;
 // A sync may bring the end of a wait forward, so no sleep is longer than this.
 constexpr Duration kLongestSleep = 10ms;
-// A sleep ends late by the time it takes to wake a CPU, so the last stretch is spun.
-constexpr Duration kSpin = 60us;
+// A sleep ends late by the time it takes to wake a CPU, which grows with how long the CPU slept.
+// So a wait has three parts: one long sleep, short naps over the last kNapping, and a spin.
+constexpr Duration kNapping = 500us;
+constexpr Duration kNap = 100us;
+constexpr Duration kSpin = 30us;
+
+Duration next_sleep(Duration remaining) {
+  return std::min(std::clamp(remaining - kNapping, kNap, kLongestSleep), remaining - kSpin);
+}
 
 bool may_pass(int error) {
   return error == SPANCLOCK_ERR_NO_PAGE || error == SPANCLOCK_ERR_NOT_SYNCED ||
@@ -41,7 +48,7 @@ int wait_past(Reader& reader, ClusterTime time, Duration timeout) {
     if (error != SPANCLOCK_OK)
       std::this_thread::sleep_for(std::min(kRetryEvery, left));
     else if (remaining > kSpin)
-      sleep_sharply(std::min({remaining - kSpin, kLongestSleep, left}));
+      sleep_sharply(std::min(next_sleep(remaining), left));
   }
 }
 

@@ -67,7 +67,8 @@ void OscillatorGuard::refine(const RawReading& now) {
   if (now.blur > std::max(kWitnessTolerance, baseline_.reading.blur)) return;
 
   if (now.counter - baseline_.reading.counter >= kBaselineLife) {
-    baseline_.reading = now;
+    // An oscillator keeps its first markers, so their noise can't add up.
+    baseline_.reading = {now.counter, now.witness, now.blur, baseline_.reading.markers};
     rival_.reset();
   }
   if (baseline_.scale.error == 0) return;  // exact by construction

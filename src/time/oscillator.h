@@ -96,6 +96,17 @@ struct Baseline {
     return {WitnessScale::times(cycles, scale.per_cycle) - (now.counter - reading.counter),
             std::chrono::abs(WitnessScale::times(cycles, scale.error)) + reading.blur + now.blur};
   }
+  // A cheaper and stricter test than `gap`, which allows for no noise, nor for a counter that went
+  // back. The sum may wrap, which is harmless unless a jump is within 2 µs of 2^64 ns.
+  bool in_step(LocalTime counter, uint64_t witness) const {
+    const auto cycles = static_cast<int64_t>(witness - reading.witness);
+    const auto witnessed =
+        static_cast<uint64_t>((__int128_t{cycles} * scale.per_cycle) >> WitnessScale::kShift);
+    const int64_t counted = (counter - reading.counter).count();
+    const uint64_t tolerance = kWitnessTolerance.count();
+    return counted >= 0 &&
+           (witnessed - counted + tolerance <= 2 * tolerance || planted("no-witness"));
+  }
   // Whether both clocks are in doubt: a marker changed, or both went back.
   bool broken(const RawReading& now) const {
     const Duration counted = now.counter - reading.counter;

@@ -53,17 +53,15 @@ struct SlotRead {
   Span span;  // only if not refused
 };
 
-// The part of `read_slot` that follows the check of the markers.
-inline SlotRead widen(const Slot& slot, LocalTime counter, const Gap& gap, Duration limit) {
-  const Duration elapsed = counter - slot.estimate.as_of;
-  if (std::chrono::abs(elapsed) > kLongestElapsed || gap.most() - gap.least() >= kLongestElapsed)
-    return {Refusal::too_wide, {}};
-  const Span span = Span{slot.estimate.span.earliest + slot.per_tick.least(elapsed + gap.least()),
-                         slot.estimate.span.latest + slot.per_tick.most(elapsed + gap.most())}
-                        .padded(kReadMargin);
-  if (span.half_width() > std::min(limit, slot.era.refuse) && !planted("no-refusal"))
-    return {Refusal::too_wide, {}};
-  return {Refusal::none, span};
+// The last step of a read, once the counter is known to have advanced by between `least` and `most`
+// since the estimate. Both are at most 2 * kLongestElapsed in size.
+inline SlotRead widen(const Span& estimate, const RateRange& per_tick, Duration least,
+                      Duration most, Duration limit) {
+  const Span span =
+      Span{estimate.earliest + per_tick.least(least), estimate.latest + per_tick.most(most)}.padded(
+          kReadMargin);
+  const bool too_wide = span.latest - span.earliest > 2 * limit && !planted("no-refusal");
+  return {too_wide ? Refusal::too_wide : Refusal::none, span};
 }
 
 // The span at `now`. `limit` can lower the era's refusal limit, but not raise it.
@@ -72,7 +70,12 @@ inline SlotRead read_slot(const Slot& slot, const RawReading& now,
   if (slot.era.id == 0 || now.markers.boot != slot.baseline.reading.markers.boot)
     return {Refusal::not_synced, {}};
   if (slot.baseline.broken(now)) return {Refusal::clock_break, {}};
-  return widen(slot, now.counter, slot.baseline.gap(now), limit);
+  const Gap gap = slot.baseline.gap(now);
+  const Duration elapsed = now.counter - slot.estimate.as_of;
+  if (std::chrono::abs(elapsed) > kLongestElapsed || gap.most() - gap.least() >= kLongestElapsed)
+    return {Refusal::too_wide, {}};
+  return widen(slot.estimate.span, slot.per_tick, elapsed + gap.least(), elapsed + gap.most(),
+               std::min(limit, slot.era.refuse));
 }
 
 }  // namespace sc
