@@ -1,0 +1,53 @@
+// Any bytes as a page, also behind a right header and right checksums. The clocks that a page
+// names are not opened, since a made-up path could be any file on this machine.
+
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "page/layout.h"
+#include "scratch_file.h"
+
+namespace sc {
+namespace {
+
+template <class Record>
+Record drawn_record(FuzzedDataProvider& input) {
+  std::array<uint8_t, sizeof(Record)> bytes{};
+  input.ConsumeData(bytes.data(), bytes.size());
+  auto record = std::bit_cast<Record>(bytes);
+  record.checksum = checksum_of(record);
+  return record;
+}
+
+Bytes drawn_page(FuzzedDataProvider& input) {
+  if (input.ConsumeBool()) return input.ConsumeRemainingBytes<uint8_t>();
+  PageLayout page{};
+  page.slot.store(drawn_record<SlotRecord>(input));
+  if (input.remaining_bytes() > 0) page.notes.store(drawn_record<NotesRecord>(input));
+  const auto* bytes = reinterpret_cast<const uint8_t*>(&page);
+  return {bytes, bytes + sizeof page};
+}
+
+}  // namespace
+}  // namespace sc
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace sc;
+  FuzzedDataProvider input(data, size);
+  const Duration counter{input.ConsumeIntegralInRange<int64_t>(0, int64_t{1} << 59)};
+  const auto witness = input.ConsumeIntegral<uint64_t>();
+  const ScratchFile file(drawn_page(input));
+  const auto page = read_page(file.path());
+  if (!page) return 0;
+
+  RawReading now = page->slot.baseline.reading;
+  for (const bool moved : {false, true}) {
+    if (moved) {
+      now.counter = LocalTime{counter};
+      now.witness = witness;
+    }
+    const SlotRead read = read_slot(page->slot, now);
+    check(read.refusal != Refusal::none || read.span.half_width() <= page->slot.era.refuse,
+          "no read is wider than the limit");
+  }
+  return 0;
+}
