@@ -157,7 +157,11 @@ void Errand::on_answer(const AdminReply& reply, LocalTime now) {
   if (outcome == nullptr) return;
   switch (outcome->kind) {
     case Outcome::Kind::done:
-      result_ = survey_.view();
+      if (std::holds_alternative<Transfer>(goal_)) {
+        asking_->give_up = now;  // it ends with a look that shows the successor
+      } else {
+        result_ = survey_.view();
+      }
       break;
     case Outcome::Kind::refused:
       result_ = tl::unexpected(AdminError{AdminError::Kind::refused, outcome->text});

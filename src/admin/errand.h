@@ -46,7 +46,7 @@ struct AdminError {
   std::string text;
 };
 
-// The cluster as last seen: for a change, before it took effect.
+// The cluster as last seen: after a transfer, but before any other change.
 using AdminResult = tl::expected<ClusterView, AdminError>;
 
 struct AdminTarget {

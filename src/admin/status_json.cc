@@ -98,13 +98,10 @@ Json settings_json(const Settings& settings) {
 Json status_json(const ClusterView& view) {
   const ServerStatus* freshest = view.freshest();
   const bool has_era = freshest != nullptr && freshest->era.id != 0;
-  const Settings& settings = view.roster.settings;
   return {{"steerer", name_or_null(view.steerer())},
           {"epoch", view.epoch()},
           {"era", has_era ? Json(freshest->era.id) : Json()},
-          {"drift_bound_ppm",
-           has_era ? drift_bound_ppm(freshest->era.oscillator_ppm, freshest->era.slew_ppm)
-                   : drift_bound_ppm(settings.oscillator_ppm, settings.slew_ppm)},
+          {"drift_bound_ppm", view.drift_bound_ppm()},
           {"roster_version", view.roster.version},
           {"answered", view.statuses.size()},
           {"majority", view.majority()},
@@ -114,11 +111,11 @@ Json status_json(const ClusterView& view) {
           {"links", array_of(measured_pairs(view), pair_json)},
           {"members", array_of(view.roster.members,
                                [&](const Member& member) { return server_json(view, member); })},
-          {"settings", settings_json(settings)}};
+          {"settings", settings_json(view.roster.settings)}};
 }
 
 std::string json_text(const Json& value) {
-  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
+  return value.dump(-1, ' ', true, Json::error_handler_t::replace);
 }
 
 }  // namespace sc

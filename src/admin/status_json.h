@@ -16,7 +16,7 @@ Json member_json(const Member& member);
 Json parts_json(const NamedParts& parts);
 Json settings_json(const Settings& settings);
 
-// One line. Bytes that are not UTF-8 are replaced.
+// One line of ASCII. Bytes that are not UTF-8 are replaced.
 std::string json_text(const Json& value);
 
 }  // namespace sc

@@ -56,6 +56,13 @@ Epoch ClusterView::epoch() const {
   return status != nullptr ? status->epoch : 0;
 }
 
+double ClusterView::drift_bound_ppm() const {
+  const ServerStatus* status = freshest();
+  return status != nullptr && status->era.id != 0
+             ? sc::drift_bound_ppm(status->era.oscillator_ppm, status->era.slew_ppm)
+             : sc::drift_bound_ppm(roster.settings.oscillator_ppm, roster.settings.slew_ppm);
+}
+
 const ServerStatus* ClusterView::freshest() const {
   if (const Member* leader = steerer()) return status_of(leader->id());
   const auto best = std::ranges::max_element(statuses, {}, [](const auto& entry) {
@@ -148,16 +155,6 @@ std::vector<std::string> summarize_warnings(const ClusterView& view) {
     }
   }
   return warnings;
-}
-
-std::vector<std::string> indispensable_sites(const Roster& roster) {
-  std::map<std::string, size_t> counts;
-  for (const Member& member : roster.members) ++counts[member.site];
-  std::vector<std::string> sites;
-  for (const auto& [site, count] : counts) {
-    if (counts.size() > 1 && 2 * count >= roster.members.size()) sites.push_back(site);
-  }
-  return sites;
 }
 
 NamedParts named_parts(const WidthParts& parts) {

@@ -24,6 +24,7 @@ struct ClusterView {
   // The member that says it steers, if a majority say so too. Null otherwise.
   const Member* steerer() const;
   Epoch epoch() const;
+  double drift_bound_ppm() const;
   // The status that speaks for the cluster: the steerer's, or else the most advanced. May be null.
   const ServerStatus* freshest() const;
   const Member* anchor_of(SiteId site) const;
@@ -65,9 +66,6 @@ std::vector<SharedWait> summarize_waits(const ClusterView& view);
 
 // What is amiss although the cluster may go on.
 std::vector<std::string> summarize_warnings(const ClusterView& view);
-
-// The sites without which the others hold no majority. None in a cluster of one site.
-std::vector<std::string> indispensable_sites(const Roster& roster);
 
 const char* name_of(Standing standing);
 

@@ -62,9 +62,8 @@ Settings read_settings(const Table& table, const std::vector<std::string>& sites
   Settings settings;
   settings.oscillator_ppm =
       table.integer("oscillator_ppm", 1, kLargestPpm * 2 / 3).value_or(settings.oscillator_ppm);
-  // The default keeps its ratio, so that setting the oscillators' bound alone is enough.
   settings.slew_ppm =
-      table.integer("slew_ppm", 1, kLargestPpm).value_or((settings.oscillator_ppm * 3 + 1) / 2);
+      table.integer("slew_ppm", 1, kLargestPpm).value_or(usual_slew_ppm(settings.oscillator_ppm));
   if (settings.slew_ppm <= settings.oscillator_ppm) {
     table.reject("slew_ppm", fmt::format("must be more than oscillator_ppm ({}); raise it",
                                          settings.oscillator_ppm));

@@ -10,6 +10,9 @@
 
 namespace sc {
 
+// The default keeps its ratio, so that setting the oscillators' bound alone is enough.
+inline uint32_t usual_slew_ppm(uint32_t oscillator_ppm) { return (oscillator_ppm * 3 + 1) / 2; }
+
 // Reads a [settings] table, and leaves keys that it doesn't know for the caller to read.
 // `sites` are those that `anchor_sites` may name. Errors come out of `Table::finish`.
 Settings read_settings(const Table& table, const std::vector<std::string>& sites);

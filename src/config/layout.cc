@@ -12,23 +12,6 @@ namespace {
 constexpr size_t kSeedsAtHome = 5;
 constexpr size_t kSeedsElsewhere = 2;  // of each other site
 
-// A few servers of every site, those of `site` first.
-Seeds seeds_for(const std::string& site, const std::vector<Member>& members,
-                std::string_view except = {}) {
-  Seeds home;
-  Seeds elsewhere;
-  std::map<std::string, size_t> taken;
-  for (const Member& member : members) {
-    const bool near = member.site == site;
-    if (member.name == except || ++taken[member.site] > (near ? kSeedsAtHome : kSeedsElsewhere)) {
-      continue;
-    }
-    (near ? home : elsewhere).push_back(member.address_from(id_of(site)).text());
-  }
-  home.insert(home.end(), elsewhere.begin(), elsewhere.end());
-  return home;
-}
-
 bool present(const Path& path) {
   std::error_code ignored;
   return exists(path, ignored);
@@ -71,16 +54,6 @@ Result<> write_admin(const Layout& layout, const ServerKeys& keys,
   });
 }
 
-// Every FOLDER/*/NAME.
-std::vector<Path> files_below(const Path& folder, const Path& name) {
-  std::vector<Path> files;
-  std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator(folder, ignored)) {
-    if (present(entry.path() / name)) files.push_back(entry.path() / name);
-  }
-  return files;
-}
-
 Result<> spread_keys(const Layout& layout, const ServerKeys& keys) {
   // First, so that a second try goes on with the same new secrets.
   auto done = write_keys(layout.cluster_keys(), keys);
@@ -97,6 +70,43 @@ Result<> spread_keys(const Layout& layout, const ServerKeys& keys) {
 }
 
 }  // namespace
+
+Seeds seeds_for(const std::string& site, const std::vector<Member>& members,
+                std::string_view except) {
+  Seeds home;
+  Seeds elsewhere;
+  std::map<std::string, size_t> taken;
+  for (const Member& member : members) {
+    const bool near = member.site == site;
+    if (member.name == except || ++taken[member.site] > (near ? kSeedsAtHome : kSeedsElsewhere)) {
+      continue;
+    }
+    (near ? home : elsewhere).push_back(member.address_from(id_of(site)).text());
+  }
+  home.insert(home.end(), elsewhere.begin(), elsewhere.end());
+  return home;
+}
+
+std::vector<Path> files_below(const Path& folder, const Path& name) {
+  std::vector<Path> files;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator(folder, ignored)) {
+    if (present(entry.path() / name)) files.push_back(entry.path() / name);
+  }
+  std::ranges::sort(files);
+  return files;
+}
+
+Result<std::vector<Member>> servers_in(const Layout& layout) {
+  std::vector<Member> servers;
+  for (const Path& file : files_below(layout.folder() / "servers", "server.toml")) {
+    const auto config = load_server_config(file);
+    if (!config) return tl::unexpected(config.error());
+    servers.push_back(config->self);
+  }
+  if (servers.empty()) return fail("{} holds no servers", layout.folder().native());
+  return servers;
+}
 
 Result<> lay_out_cluster(const Layout& layout, const Description& description,
                          const LayoutOptions& options) {

@@ -34,6 +34,15 @@ class Layout {
   Path folder_;
 };
 
+// Every FOLDER/*/NAME, in order.
+std::vector<Path> files_below(const Path& folder, const Path& name);
+// The servers that have files here, members or not.
+Result<std::vector<Member>> servers_in(const Layout& layout);
+
+// A few servers of every site, those of `site` first.
+Seeds seeds_for(const std::string& site, const std::vector<Member>& members,
+                std::string_view except = {});
+
 struct LayoutOptions {
   uint64_t first_counter = 1;
   Sync sync = Sync::durable;

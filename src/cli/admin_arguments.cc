@@ -1,0 +1,144 @@
+#include "cli/arguments.h"
+
+namespace sc::cli {
+namespace {
+
+constexpr const char* kGroup = "On a running cluster";
+
+void add_admin_options(CLI::App& command, AdminOptions& options) {
+  command.add_option("--config", options.config, "The administrator's configuration")
+      ->type_name("FILE")
+      ->envname("SPANCLOCK_ADMIN_CONFIG")
+      ->capture_default_str();
+  add_duration(command, "--timeout", options.timeout, 1s, "Give up after this long");
+  add_json_flag(command, options.json);
+}
+
+CLI::App& add_family(CLI::App& app, const char* name, const char* summary) {
+  return *app.add_subcommand(name, summary)->group(kGroup)->require_subcommand(1);
+}
+
+CLI::App& add_verb(CLI::App& family, const char* name, const char* summary,
+                   const char* details = "") {
+  return *family.add_subcommand(name, summary)->group("Commands")->footer(details);
+}
+
+void add_status(CLI::App& app, int& exit_code) {
+  auto& command =
+      *app.add_subcommand("status", "Show the steerer, each site's width and each server")
+           ->group(kGroup)
+           ->footer("Exits 0 if any server answers, also with no steerer, and 3 if none does.");
+  auto& options = bind(command, run_status, exit_code);
+  add_admin_options(command, options.admin);
+  auto* watch = command.add_flag("--watch", options.watch, "Repeat until interrupted");
+  add_duration(command, "--interval", options.interval, 1s, "Between repeats")
+      ->check(between(0.05, 3600))
+      ->needs(watch);
+  command
+      .add_flag("--check", options.check,
+                "Exit 4 unless one server steers and all give time under 5 ms")
+      ->excludes(watch);
+}
+
+void add_member_add(CLI::App& family, int& exit_code) {
+  auto& command = add_verb(family, "add", "Write a new server's files, and make it a member",
+                           R"(Exits 0 once a majority has saved the change. It is safe to repeat.
+If the new server is needed for that majority, as when one server becomes two,
+start it while this command waits.)");
+  auto& options = bind(command, run_member_add, exit_code);
+  command.add_option("name", options.name, "The new server's name")->required();
+  command.add_option("--site", options.site, "Its site")->required();
+  command
+      .add_option("--address", options.address,
+                  "It takes this UDP port [7340] and the next. A local cluster picks its own")
+      ->type_name("HOST[:PORT]");
+  command.add_option("--wan-address", options.wan_address, "For other sites, if that differs")
+      ->type_name("HOST[:PORT]");
+  auto* dir = command.add_option("--dir", options.dir, "The folder from `init` [that of --config]")
+                  ->type_name("DIR");
+  command.add_flag("--no-files", options.no_files, "Only change the membership")->excludes(dir);
+  add_admin_options(command, options);
+}
+
+void add_member(CLI::App& app, int& exit_code) {
+  auto& family = add_family(app, "member", "Add, remove or list servers");
+  add_member_add(family, exit_code);
+
+  auto& remove = add_verb(family, "remove", "Remove a server, running or not",
+                          "Exits 0 once a majority has saved the change. It is safe to repeat.");
+  auto& options = bind(remove, run_member_remove, exit_code);
+  remove.add_option("name", options.name, "The server's name")->required();
+  remove.add_flag("--if-present", options.if_present, "Accept a name never seen as a member");
+  add_admin_options(remove, options);
+
+  auto& list = add_verb(family, "list", "List the servers and their addresses");
+  add_admin_options(list, bind(list, run_member_list, exit_code));
+}
+
+void add_steer(CLI::App& app, int& exit_code) {
+  auto& command = add_verb(add_family(app, "steer", "Move the steering to another server"),
+                           "transfer", "Hand the steering over, as before maintenance",
+                           "Exits 0 once the new steerer is in office.");
+  auto& options = bind(command, run_transfer, exit_code);
+  command.add_option("name,--to", options.to, "The new steerer [the next in succession]");
+  add_admin_options(command, options);
+}
+
+void add_recover(CLI::App& app, int& exit_code) {
+  auto& command =
+      *app.add_subcommand("recover", "Go on after a majority of servers is lost for good")
+           ->group(kGroup)
+           ->footer(
+               R"(Use it only when `status` asks for it. It takes your word that the silent servers are
+DOWN and will stay so. If they are merely cut off and still steer, the cluster splits
+in two, and stamps can be wrong. It shows what it would do, and asks first.)");
+  auto& options = bind(command, run_recover, exit_code);
+  command.add_flag("--no-host-survived", options.no_host_survived,
+                   "Every host has rebooted too: begin a new era without the wait");
+  command.add_flag("-y,--yes", options.yes, "Don't ask");
+  add_admin_options(command, options);
+}
+
+void add_settings(CLI::App& app, int& exit_code) {
+  auto& family = add_family(app, "settings", "Show or change floors, coordinates and timing");
+  auto& show = add_verb(family, "show", "Show the cluster's settings");
+  add_admin_options(show, bind(show, run_settings_show, exit_code));
+
+  auto& set =
+      add_verb(family, "set", "Change settings, with no restart",
+               R"(A floor is a safety assumption: one above the true delay makes stamps wrong.
+Prefer --place, which derives floors from the speed of light. Example:
+  spanclock settings set --place nj,40.78,-74.07 --place chicago,41.80,-88.24)");
+  auto& options = bind(set, run_settings_set, exit_code);
+  SettingsFlags& flags = options.flags;
+  add_settings_flags(set, flags);
+  set.add_flag("--anchor-all-sites", flags.anchor_all_sites, "Undo --anchor-sites")
+      ->excludes("--anchor-sites");
+  set.add_option("--no-place", flags.no_places, "Forget a site's coordinates")->type_name("SITE");
+  set.add_option("--no-floor", flags.no_floors, "Forget a declared floor")->type_name("SITE,SITE");
+  add_admin_options(set, options);
+}
+
+}  // namespace
+
+void add_settings_flags(CLI::App& command, SettingsFlags& flags) {
+  command.add_option("--place", flags.places, "A site's coordinates, in degrees")
+      ->type_name("SITE,LAT,LON[,RADIUS_M]");
+  command.add_option("--floor", flags.floors, "The least one-way delay between two sites")
+      ->type_name("SITE,SITE,MS");
+  command.add_option("--anchor-sites", flags.anchor_sites, "Anchor only these sites")
+      ->type_name("SITE,SITE")
+      ->delimiter(',');
+  add_duration(command, "--frame-ms", flags.frame_period, 1ms, "Between steering frames");
+  add_duration(command, "--takeover-ms", flags.takeover_after, 1ms,
+               "The silence after which a steerer or anchor is replaced");
+  add_duration(command, "--poll-ms", flags.host_poll, 1ms, "Between a host's rounds");
+}
+
+void add_admin_commands(CLI::App& app, int& exit_code) {
+  for (const auto add : {add_status, add_member, add_steer, add_settings, add_recover}) {
+    add(app, exit_code);
+  }
+}
+
+}  // namespace sc::cli

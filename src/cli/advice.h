@@ -1,0 +1,24 @@
+#pragma once
+
+// What a placement of servers will and won't survive, and what its geography allows.
+
+#include <string>
+#include <vector>
+
+#include "admin/view.h"
+
+namespace sc::cli {
+
+std::vector<std::string> placement_warnings(const Roster& roster);
+
+// `known`, and for other sites with coordinates the round trip of a straight fibre, each with its
+// floor. The most limiting comes first.
+std::vector<SitePair> expected_pairs(const Roster& roster, std::vector<SitePair> known);
+
+std::vector<std::string> geography_warnings(const Roster& roster,
+                                            const std::vector<SitePair>& pairs);
+
+// A floor above half of a round trip can't be true, and would make stamps wrong.
+Result<> check_floors(const Settings& settings, const std::vector<SitePair>& pairs);
+
+}  // namespace sc::cli

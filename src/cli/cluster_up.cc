@@ -1,0 +1,232 @@
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "admin/client.h"
+#include "cli/host.h"
+#include "cli/status_text.h"
+#include "cli/supervisor.h"
+
+namespace sc::cli {
+namespace {
+
+using Steady = std::chrono::steady_clock;
+using Processes = std::vector<const Supervisor::Process*>;
+
+constexpr Duration kLookFor = 1s;  // a signal is noticed only between looks
+constexpr Duration kPause = 20ms;
+constexpr Duration kExplainAfter = 5s;
+
+Json nodes_json(const Processes& processes, const char* store) {
+  Json nodes = Json::array();
+  for (const auto* process : processes) {
+    const LocalNode& node = process->node;
+    nodes.push_back({{"name", node.name},
+                     {"site", node.site},
+                     {"pid", process->child.pid()},
+                     {"argv", node.argv},
+                     {store, node.store},
+                     {"log", process->log}});
+  }
+  return nodes;
+}
+
+// From stopped to ready.
+class Launch {
+ public:
+  Launch(const LocalCluster& cluster, Supervisor& supervisor, Duration timeout)
+      : cluster_(cluster), supervisor_(supervisor), deadline_(began_ + timeout) {}
+
+  // `no_host_survived`: time may be lost, and nobody is left who could read the old one.
+  Result<> run(bool no_host_survived) {
+    auto done = start_servers();
+    if (done) done = await([&] { return steering(); });
+    if (done) dismiss_former_members();
+    if (done) done = cluster_.reseed(view_.roster.members);
+    if (done && no_host_survived) done = await([&] { return time_restarted(); });
+    for (const LocalNode& host : cluster_.hosts()) {
+      if (done) done = start(host, hosts_);
+    }
+    if (done) done = await([&] { return serving(); });
+    if (done) done = await([&] { return reading(); });
+    if (done) done = write_manifest();
+    return done;
+  }
+
+  void announce() const {
+    const Layout& layout = cluster_.layout();
+    say("ready: {} server(s) and {} host(s), listed in {}", servers_.size(), hosts_.size(),
+        (layout.folder() / "cluster.json").native());
+    note(fmt::format("  spanclock status --config {}", shell_word(layout.admin_config().native())));
+    if (!hosts_.empty())
+      note(fmt::format("  spanclock now --page {}", hosts_[0]->node.store.native()));
+    note(fmt::format("  {}\nStop it with Ctrl-C.", page_url(view_.roster.members.back())));
+  }
+
+ private:
+  static std::string page_url(const Member& member) {
+    return fmt::format("http://{}/", member.address.control().control().text());
+  }
+
+  Result<> start(const LocalNode& node, Processes& started) {
+    return supervisor_.start(node, cluster_.log_file(node.name)).map([&](const auto* process) {
+      started.push_back(process);
+    });
+  }
+
+  // Only the servers themselves know who is still a member, so all that have files are started.
+  Result<> start_servers() {
+    auto servers = servers_in(cluster_.layout());
+    if (!servers) return tl::unexpected(servers.error());
+    const auto keys = load_admin_keys(cluster_.layout().admin_keys());
+    if (!keys) return tl::unexpected(keys.error());
+    std::ranges::sort(*servers, {},
+                      [](const Member& m) { return std::pair{m.name.size(), m.name}; });
+    AdminTarget target{*keys};
+    for (const Member& server : *servers) {
+      target.seeds.push_back(server.address);
+      if (auto started = start(cluster_.server(server), servers_); !started) return started;
+    }
+    client_ = AdminClient(target);
+    return {};
+  }
+
+  void dismiss_former_members() {
+    std::erase_if(servers_, [&](const auto* process) {
+      const bool former = view_.roster.find(id_of(process->node.name)) == nullptr;
+      if (former) supervisor_.dismiss(process);
+      return former;
+    });
+  }
+
+  // `reached` says what is still missing, if anything is.
+  Result<> await(const std::function<Result<>()>& reached) {
+    for (Duration pause = 0ns;; pause = kPause) {
+      const auto ended = supervisor_.wait(pause);
+      if (!ended.empty()) return tl::unexpected(ended.front());
+      if (supervisor_.interrupted()) return fail("interrupted");
+      const Result<> state = reached();
+      if (state) return {};
+      if (Steady::now() > deadline_) return fail("not ready in time: {}", state.error());
+      if (Steady::now() > began_ + kExplainAfter && !std::exchange(explained_, true)) {
+        note(fmt::format("still starting: {}", state.error()));
+      }
+    }
+  }
+
+  Result<> steering() {
+    const AdminResult view = client_.run(Look{}, kLookFor);
+    if (!view) return tl::unexpected(view.error().text);
+    view_ = *view;
+    if (view_.steerer() == nullptr) return fail("no steerer yet{}", waits_text(view_));
+    return {};
+  }
+
+  Result<> time_restarted() {
+    if (auto steered = steering(); !steered) return steered;
+    if (std::ranges::any_of(summarize_sites(view_), &SiteSummary::serving)) return {};
+    const AdminResult declared = client_.run(Recover{.no_host_survived = true}, 3 * kLookFor);
+    return declared ? Result<>{} : tl::unexpected(declared.error().text);
+  }
+
+  Result<> serving() {
+    if (auto steered = steering(); !steered) return steered;
+    for (const auto* server : servers_) {
+      const ServerStatus* status = view_.status_of(id_of(server->node.name));
+      if (status != nullptr && status->span && status->standing != Standing::catching_up) continue;
+      return fail("{} gives no time yet{}", server->node.name, waits_text(view_));
+    }
+    return {};
+  }
+
+  // A page from the last run may still be readable, so that alone doesn't show a working agent.
+  Result<> reading() {
+    for (; hosts_reading_ < hosts_.size(); ++hosts_reading_) {
+      const LocalNode& host = hosts_[hosts_reading_]->node;
+      const auto state = inspect_host(host.store);
+      auto good = state.and_then([](const HostState& s) { return s.health(kLargestDuration); });
+      if (good && state->age > Steady::now() - began_) good = fail("its agent has not synced yet");
+      if (!good) return fail("{}: {}", host.name, good.error());
+    }
+    return {};
+  }
+
+  Result<> write_manifest() const {
+    const Layout& layout = cluster_.layout();
+    Json servers = nodes_json(servers_, "data_dir");
+    for (Json& server : servers) {
+      server["status_page"] =
+          page_url(*view_.roster.find(id_of(server["name"].get<std::string>())));
+    }
+    const Json manifest{{"admin_config", layout.admin_config()},
+                        {"runtime_dir", cluster_.runtime_dir()},
+                        {"servers", servers},
+                        {"hosts", nodes_json(hosts_, "page")}};
+    return replace_file(layout.folder() / "cluster.json", as_bytes(manifest.dump(2) + '\n'),
+                        Sync::none);
+  }
+
+  const LocalCluster& cluster_;
+  Supervisor& supervisor_;
+  Steady::time_point began_ = Steady::now();
+  Steady::time_point deadline_;
+  bool explained_ = false;
+  AdminClient client_{{}};
+  ClusterView view_;
+  Processes servers_;
+  Processes hosts_;
+  size_t hosts_reading_ = 0;
+};
+
+Result<Fd> claim(const Path& folder) {
+  if (auto made = make_folder(folder); !made) return tl::unexpected(made.error());
+  return lock_file(folder / "lock").map_error([](const std::string& error) {
+    return error + "; is this cluster up already?";
+  });
+}
+
+Result<LocalCluster> carry_on(const Layout& layout, const ClusterUpOptions& options) {
+  auto cluster = LocalCluster::load(layout);
+  if (cluster && reshaped(cluster->shape(), options) != cluster->shape()) {
+    warn(fmt::format("{} holds a cluster of another shape, which goes on as it is",
+                     layout.folder().native()));
+  }
+  return cluster;
+}
+
+Result<> run_cluster(const ClusterUpOptions& options, Supervisor& supervisor,
+                     std::vector<Fd>& locks) {
+  const auto hold = [&](const Path& folder) {
+    return claim(folder).map([&](Fd lock) { locks.push_back(std::move(lock)); });
+  };
+  const Layout layout(options.dir);
+  if (auto held = hold(layout.folder()); !held) return held;
+  const bool used = LocalCluster::found_in(layout);
+  const auto cluster =
+      used ? carry_on(layout, options) : LocalCluster::create(layout, reshaped({}, options));
+  if (!cluster) return tl::unexpected(cluster.error());
+  // A copy of the folder shares the runtime folder, so that has a lock too.
+  if (auto held = hold(cluster->runtime_dir()).and_then([&] { return cluster->prepare(); }); !held)
+    return held;
+  // The old file names processes that are gone.
+  std::filesystem::remove(layout.folder() / "cluster.json");
+  const bool survivor = std::ranges::any_of(
+      cluster->hosts(), [](const LocalNode& host) { return read_span(host.store).has_value(); });
+  Launch launch(*cluster, supervisor, options.timeout);
+  if (auto ready = launch.run(used && !survivor); !ready) return ready;
+  launch.announce();
+  while (!supervisor.interrupted()) {
+    for (const std::string& ending : supervisor.wait(std::nullopt)) note(ending);
+  }
+  return {};
+}
+
+}  // namespace
+
+ExitCode run_cluster_up(const ClusterUpOptions& options) {
+  std::vector<Fd> locks;  // held until the last node has stopped
+  Supervisor supervisor;
+  const Result<> ran = run_cluster(options, supervisor, locks);
+  return ran || supervisor.interrupted() ? ExitCode::ok : complain(ExitCode::failed, ran.error());
+}
+
+}  // namespace sc::cli

@@ -1,0 +1,153 @@
+#pragma once
+
+// Each command's options, and the function that runs it. The *_arguments.cc files fill them in.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/output.h"
+#include "config/node_config.h"
+
+namespace sc::cli {
+
+// On a host.
+
+struct HostOptions {
+  std::string page;  // empty: $SPANCLOCK_PAGE, or else the default
+  bool json = false;
+};
+
+struct NowOptions : HostOptions {
+  bool remote = false;
+  std::string config = kDefaultAgentConfig;
+  Duration timeout = 2s;
+};
+
+struct WaitOptions : HostOptions {
+  std::optional<int64_t> past_ns;  // nothing: the latest edge of a read made now
+  bool ready = false;
+  Duration timeout = 30s;
+};
+
+struct HealthOptions : HostOptions {
+  Duration limit = kPromisedHalfWidth;
+};
+
+struct MetricsOptions {
+  std::string page;
+  std::string output;
+  bool serve = false;
+  std::string listen = "127.0.0.1:7343";
+};
+
+ExitCode run_now(const NowOptions& options);
+ExitCode run_wait(const WaitOptions& options);
+ExitCode run_why(const HostOptions& options);
+ExitCode run_health(const HealthOptions& options);
+ExitCode run_metrics(const MetricsOptions& options);
+
+// On a running cluster.
+
+struct AdminOptions {
+  std::string config = kDefaultAdminConfig;
+  Duration timeout = 15s;
+  bool json = false;
+};
+
+struct StatusOptions {
+  AdminOptions admin{.timeout = 3s};
+  bool watch = false;
+  Duration interval = 1s;
+  bool check = false;
+};
+
+struct MemberOptions : AdminOptions {
+  std::string name;
+  std::string site;
+  std::string address;
+  std::string wan_address;
+  std::string dir;
+  bool no_files = false;
+  bool if_present = false;
+};
+
+struct TransferOptions : AdminOptions {
+  std::string to;
+};
+
+struct RecoverOptions : AdminOptions {
+  bool no_host_survived = false;
+  bool yes = false;
+};
+
+// Settings as `init` and `settings set` take them. What is absent stays as it is.
+struct SettingsFlags {
+  std::optional<uint32_t> oscillator_ppm;
+  std::optional<uint32_t> slew_ppm;
+  std::optional<Duration> refuse;
+  std::optional<Duration> frame_period;
+  std::optional<Duration> takeover_after;
+  std::optional<Duration> host_poll;
+  std::vector<std::string> anchor_sites;
+  bool anchor_all_sites = false;
+  std::vector<std::string> places;     // SITE,LATITUDE,LONGITUDE[,RADIUS_M]
+  std::vector<std::string> floors;     // SITE,SITE,MS
+  std::vector<std::string> no_places;  // SITE
+  std::vector<std::string> no_floors;  // SITE,SITE
+
+  bool operator==(const SettingsFlags&) const = default;
+};
+
+struct SettingsOptions : AdminOptions {
+  SettingsFlags flags;
+};
+
+ExitCode run_status(const StatusOptions& options);
+ExitCode run_member_list(const AdminOptions& options);
+ExitCode run_member_add(const MemberOptions& options);
+ExitCode run_member_remove(const MemberOptions& options);
+ExitCode run_transfer(const TransferOptions& options);
+ExitCode run_recover(const RecoverOptions& options);
+ExitCode run_settings_show(const AdminOptions& options);
+ExitCode run_settings_set(const SettingsOptions& options);
+
+// On a cluster's folder.
+
+struct InitOptions {
+  std::string dir;
+  std::string description;
+  std::vector<std::string> servers;  // NAME,SITE,ADDRESS[,WAN_ADDRESS]
+  std::vector<std::string> host_sites;
+  std::vector<std::string> round_trips;  // SITE,SITE,MS
+  SettingsFlags settings;
+  bool json = false;
+};
+
+inline constexpr int kMostLocalHosts = 20'000;
+inline constexpr int kMostLocalDriftPpm = 5000;
+
+struct ClusterUpOptions {
+  std::string dir;
+  std::optional<size_t> servers;
+  std::optional<size_t> hosts;
+  std::optional<size_t> sites;
+  std::optional<double> drift_ppm;
+  Duration timeout = 120s;
+};
+
+struct KeyOptions {
+  std::string dir;
+  std::string site;
+  std::string name;
+  std::string step;
+  bool json = false;
+};
+
+ExitCode run_init(const InitOptions& options);
+ExitCode run_cluster_up(const ClusterUpOptions& options);
+ExitCode run_key_issue(const KeyOptions& options);
+ExitCode run_key_rotate(const KeyOptions& options);
+ExitCode run_key_list(const KeyOptions& options);
+
+}  // namespace sc::cli

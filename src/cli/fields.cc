@@ -1,0 +1,171 @@
+#include "cli/fields.h"
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <ranges>
+
+#include "config/description.h"
+#include "os/resolve.h"
+
+namespace sc::cli {
+namespace {
+
+// The values of one argument. It keeps the first problem, so callers check once, at the end.
+class Fields {
+ public:
+  // `form` is as in --help, with the optional values in brackets.
+  Fields(std::string_view option, const std::string& text, std::string_view form, size_t least,
+         size_t most)
+      : context_(fmt::format("{} {}", option, text)) {
+    for (const auto part : std::views::split(text, ','))
+      values_.emplace_back(part.begin(), part.end());
+    if (values_.size() < least || values_.size() > most || std::ranges::count(values_, "") > 0) {
+      problem_ = fmt::format("the form is {}", form);
+    }
+    values_.resize(most);
+  }
+
+  const std::string& text(size_t index) const { return values_[index]; }
+
+  double number(size_t index, double least, double most) {
+    const std::string& word = values_[index];
+    double value = 0;
+    const auto [end, error] = std::from_chars(word.data(), word.data() + word.size(), value);
+    if (error == std::errc{} && end == word.data() + word.size() && value >= least &&
+        value <= most) {
+      return value;
+    }
+    if (problem_.empty())
+      problem_ = fmt::format("'{}' is not a number from {} to {}", word, least, most);
+    return 0;
+  }
+
+  Duration milliseconds(size_t index, double most) {
+    return Duration{std::llround(number(index, 0, most) * 1e6)};
+  }
+
+  template <class T>
+  Result<T> finish(T value) const {
+    if (!problem_.empty()) return fail("{}: {}", context_, problem_);
+    return value;
+  }
+
+ private:
+  std::string context_;
+  std::vector<std::string> values_;
+  std::string problem_;
+};
+
+Result<Place> parse_place(const std::string& text) {
+  Fields fields("--place", text, "SITE,LATITUDE,LONGITUDE[,RADIUS_M]", 3, 4);
+  Place place{fields.text(0), static_cast<int32_t>(std::lround(fields.number(1, -90, 90) * 1e6)),
+              static_cast<int32_t>(std::lround(fields.number(2, -180, 180) * 1e6))};
+  if (!fields.text(3).empty())
+    place.radius_m = static_cast<uint32_t>(std::ceil(fields.number(3, 0, 1e6)));
+  return fields.finish(place);
+}
+
+Result<DeclaredFloor> parse_floor(const std::string& text) {
+  Fields fields("--floor", text, "SITE,SITE,MS", 3, 3);
+  return fields.finish(DeclaredFloor{fields.text(0), fields.text(1), fields.milliseconds(2, 1000)});
+}
+
+Result<DeclaredFloor> parse_no_floor(const std::string& text) {
+  const Fields fields("--no-floor", text, "SITE,SITE", 2, 2);
+  return fields.finish(DeclaredFloor{fields.text(0), fields.text(1)});
+}
+
+template <class T>
+Result<> parse_each(const std::vector<std::string>& texts, Result<T> (*parse)(const std::string&),
+                    std::vector<T>& values) {
+  for (const std::string& text : texts) {
+    auto value = parse(text);
+    if (!value) return tl::unexpected(value.error());
+    values.push_back(std::move(*value));
+  }
+  return {};
+}
+
+void apply_numbers(const SettingsFlags& flags, Settings& settings) {
+  if (flags.oscillator_ppm) {
+    settings.oscillator_ppm = *flags.oscillator_ppm;
+    settings.slew_ppm = usual_slew_ppm(*flags.oscillator_ppm);
+  }
+  settings.slew_ppm = flags.slew_ppm.value_or(settings.slew_ppm);
+  settings.refuse = flags.refuse.value_or(settings.refuse);
+  settings.frame_period = flags.frame_period.value_or(settings.frame_period);
+  settings.takeover_after = flags.takeover_after.value_or(settings.takeover_after);
+  settings.host_poll = flags.host_poll.value_or(settings.host_poll);
+}
+
+void erase_floor(Settings& settings, const DeclaredFloor& link) {
+  std::erase_if(settings.floors, [&](const DeclaredFloor& floor) {
+    return std::minmax(floor.site_a, floor.site_b) == std::minmax(link.site_a, link.site_b);
+  });
+}
+
+void erase_place(Settings& settings, const std::string& site) {
+  std::erase_if(settings.places, [&](const Place& place) { return place.site == site; });
+}
+
+}  // namespace
+
+Result<> check_name(const std::string& name) {
+  if (name.empty() || name.size() > kLongestName) {
+    return fail("'{}' can't be a name: use 1 to {} bytes", name, kLongestName);
+  }
+  return {};
+}
+
+Result<Member> make_member(const std::string& name, const std::string& site,
+                           const std::string& address, const std::string& wan_address) {
+  const auto near = resolve(address);
+  if (!near) return fail("server '{}': {}", name, near.error());
+  const auto far = wan_address.empty() ? near : resolve(wan_address);
+  if (!far) return fail("server '{}': {}", name, far.error());
+  return Member{name, site, near->front(), far->front()};
+}
+
+Result<Member> parse_server(const std::string& text) {
+  const Fields fields("--server", text, "NAME,SITE,HOST[:PORT][,WAN_HOST[:PORT]]", 3, 4);
+  return fields.finish(true).and_then([&](bool /*well_formed*/) {
+    return make_member(fields.text(0), fields.text(1), fields.text(2), fields.text(3));
+  });
+}
+
+Result<SitePair> parse_round_trip(const std::string& text) {
+  Fields fields("--round-trip", text, "SITE,SITE,MS", 3, 3);
+  return fields.finish(SitePair{fields.text(0), fields.text(1), fields.milliseconds(2, 10'000)});
+}
+
+Result<SettingsEdit> parse_settings(const SettingsFlags& flags) {
+  std::vector<Place> places;
+  std::vector<DeclaredFloor> floors;
+  std::vector<DeclaredFloor> no_floors;
+  auto parsed = parse_each(flags.places, parse_place, places);
+  if (parsed) parsed = parse_each(flags.floors, parse_floor, floors);
+  if (parsed) parsed = parse_each(flags.no_floors, parse_no_floor, no_floors);
+  if (!parsed) return tl::unexpected(parsed.error());
+
+  SettingsEdit edit{.sites = flags.anchor_sites};
+  edit.sites.insert(edit.sites.end(), flags.no_places.begin(), flags.no_places.end());
+  for (const Place& place : places) edit.sites.push_back(place.site);
+  for (const auto* links : {&floors, &no_floors}) {
+    for (const auto& link : *links) edit.sites.insert(edit.sites.end(), {link.site_a, link.site_b});
+  }
+  edit.apply = [=](Settings& settings) {
+    apply_numbers(flags, settings);
+    if (flags.anchor_all_sites || !flags.anchor_sites.empty())
+      settings.anchor_sites = flags.anchor_sites;
+    for (const std::string& site : flags.no_places) erase_place(settings, site);
+    for (const Place& place : places) erase_place(settings, place.site);
+    settings.places.insert(settings.places.end(), places.begin(), places.end());
+    for (const DeclaredFloor& link : no_floors) erase_floor(settings, link);
+    for (const DeclaredFloor& link : floors) erase_floor(settings, link);
+    settings.floors.insert(settings.floors.end(), floors.begin(), floors.end());
+  };
+  return edit;
+}
+
+}  // namespace sc::cli

@@ -1,0 +1,30 @@
+#pragma once
+
+// Arguments that hold several values, separated by commas.
+
+#include <functional>
+
+#include "base/result.h"
+#include "cli/commands.h"
+
+namespace sc::cli {
+
+// For the names that `validate` doesn't see.
+Result<> check_name(const std::string& name);
+
+// Resolves the addresses. An empty `wan_address` is the same as `address`.
+Result<Member> make_member(const std::string& name, const std::string& site,
+                           const std::string& address, const std::string& wan_address);
+// NAME,SITE,ADDRESS[,WAN_ADDRESS]
+Result<Member> parse_server(const std::string& text);
+// SITE,SITE,MS
+Result<SitePair> parse_round_trip(const std::string& text);
+
+struct SettingsEdit {
+  std::function<void(Settings&)> apply;  // idempotent
+  std::vector<std::string> sites;        // every site that it names
+};
+
+Result<SettingsEdit> parse_settings(const SettingsFlags& flags);
+
+}  // namespace sc::cli

@@ -1,0 +1,140 @@
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "cli/fields.h"
+#include "cli/local_cluster.h"
+#include "cli/session.h"
+
+namespace sc::cli {
+namespace {
+
+Layout layout_of(const MemberOptions& options) {
+  return Layout(options.dir.empty() ? absolute(Path(options.config)).parent_path()
+                                    : Path(options.dir));
+}
+
+// The server as an earlier try of the same command described it, if there was one.
+std::optional<Member> laid_out(const Layout& layout, const std::string& name) {
+  const auto config = load_server_config(layout.server_config(name));
+  return config ? std::optional(config->self) : std::nullopt;
+}
+
+Result<Member> describe_joiner(const MemberOptions& options, const Layout& layout) {
+  if (!options.address.empty()) {
+    return make_member(options.name, options.site, options.address, options.wan_address);
+  }
+  if (!LocalCluster::found_in(layout)) return fail("--address is required");
+  if (const auto earlier = laid_out(layout, options.name)) {
+    return make_member(options.name, options.site, earlier->address.text(), "");
+  }
+  return LocalCluster::load(layout)
+      .and_then(&LocalCluster::free_address)
+      .and_then([&](const Address& address) {
+        return make_member(options.name, options.site, address.text(), "");
+      });
+}
+
+Result<> check_fit(const Member& joiner, Roster roster) {
+  const Member* holder = roster.find(joiner.id());
+  if (holder != nullptr && *holder != joiner) {
+    return fail("'{}' is a member already, in site {} at {}; remove it first, or use another name",
+                holder->name, holder->site, holder->address.text());
+  }
+  if (holder == nullptr) roster.members.push_back(joiner);
+  return validate(roster);
+}
+
+Result<> write_files(const Layout& layout, const Member& joiner, ClusterId cluster,
+                     const Roster& roster) {
+  const auto keys = load_server_keys(layout.cluster_keys());
+  if (!keys) {
+    return fail("{}\nGive the folder from `spanclock init` with --dir, or pass --no-files.",
+                keys.error());
+  }
+  if (keys->cluster != cluster) return fail("{} holds another cluster", layout.folder().native());
+  const auto earlier = laid_out(layout, joiner.name);
+  if (earlier && *earlier != joiner) {
+    return fail("{} describes another server, in site {} at {}; delete that folder first",
+                layout.server_folder(joiner.name).native(), earlier->site, earlier->address.text());
+  }
+  if (earlier) return {};
+  if (!LocalCluster::found_in(layout)) return lay_out_joiner(layout, joiner, roster.members);
+  return LocalCluster::load(layout).and_then(
+      [&](const LocalCluster& local) { return local.lay_out_joiner(joiner, roster.members); });
+}
+
+ExitCode add(const MemberOptions& options, const Member& joiner, Session& session, Roster roster) {
+  const Layout layout = layout_of(options);
+  const Path config = layout.server_config(joiner.name);
+  if (const auto fits = check_fit(joiner, roster); !fits)
+    return complain(ExitCode::failed, fits.error());
+  if (!options.no_files) {
+    const auto written = write_files(layout, joiner, session.cluster(), roster);
+    if (!written) return complain(ExitCode::bad_input, written.error());
+    note(fmt::format(
+        "Wrote {}. Start the server from it, now or later:\n  spanclock-server --config {}",
+        layout.server_folder(joiner.name).native(), shell_word(config.native())));
+  }
+  if (const AdminResult added = session.run(AddMember{joiner}); !added)
+    return complain(added.error());
+  if (roster.find(joiner.id()) == nullptr) roster.members.push_back(joiner);
+  session.remember(roster.members);
+  if (options.json) {
+    print_json(
+        {{"added", member_json(joiner)}, {"config", options.no_files ? Json() : Json(config)}});
+  } else {
+    say("{} is a member, in site {} at {}.", joiner.name, joiner.site, joiner.address.text());
+  }
+  return ExitCode::ok;
+}
+
+}  // namespace
+
+ExitCode run_member_add(const MemberOptions& options) {
+  const auto joiner = describe_joiner(options, layout_of(options));
+  if (!joiner) return complain(ExitCode::bad_input, joiner.error());
+  return with_view(options, Survey::Scope::steerer, [&](Session& session, const ClusterView& view) {
+    return add(options, *joiner, session, view.roster);
+  });
+}
+
+ExitCode run_member_remove(const MemberOptions& options) {
+  return with_view(options, Survey::Scope::steerer, [&](Session& session, const ClusterView& view) {
+    // A former member is a retry, which goes to the steerer like the first try: the roster that
+    // lacks it may not be saved yet. Any other unknown name is taken for a slip of the pen.
+    if (!session.has_seen(options.name) && !options.if_present) {
+      return complain(ExitCode::failed, no_such_server(options.name, view.roster));
+    }
+    const AdminResult removed = session.run(RemoveMember{options.name});
+    if (!removed) return complain(removed.error());
+    if (options.json) {
+      print_json({{"removed", options.name}});
+    } else {
+      say("{} is no longer a member. If it still runs, stop it.", options.name);
+    }
+    return ExitCode::ok;
+  });
+}
+
+ExitCode run_member_list(const AdminOptions& options) {
+  return with_view(
+      options, Survey::Scope::steerer, [&](Session& /*session*/, const ClusterView& view) {
+        if (view.steerer() == nullptr)
+          warn("no steerer is in office, so this list may be out of date");
+        Json members = Json::array();
+        std::vector<Row> rows{{"SERVER", "SITE", "ADDRESS", "FROM OTHER SITES"}};
+        for (const Member& member : view.roster.members) {
+          members.push_back(member_json(member));
+          rows.push_back(
+              {member.name, member.site, member.address.text(), member.wan_address.text()});
+        }
+        if (options.json) {
+          print_json({{"roster_version", view.roster.version}, {"members", members}});
+        } else {
+          print(table_text(rows));
+        }
+        return ExitCode::ok;
+      });
+}
+
+}  // namespace sc::cli

@@ -1,0 +1,91 @@
+#include <algorithm>
+
+#include "cli/commands.h"
+#include "cli/host.h"
+#include "monitor/exposition.h"
+#include "monitor/http.h"
+#include "os/signals.h"
+
+namespace sc::cli {
+namespace {
+
+void add_counts(Exposition& out, const HostState& state) {
+  const AgentCounts& counts = state.report.counts;
+  out.counter("requests", "Requests sent to servers.", counts.requests);
+  out.counter("replies", "Replies taken from servers.", counts.replies);
+  out.counter("rounds", "Rounds of requests.", counts.rounds);
+  out.counter("syncs", "Rounds that gave time.", counts.syncs);
+  out.counter("rejected_packets", "Packets that were not authentic.", counts.rejected);
+  out.counter("stale_replies", "Replies that were late, duplicated or replayed.", counts.stale);
+  out.counter("outvoted_answers", "Answers of a server whose clock is wrong.", counts.outvoted);
+  out.counter("alarms", "Contradictions that no majority settled.", counts.alarms);
+  out.counter("clock_breaks", "Suspends and clock jumps that this host saw by itself.",
+              counts.oscillator_changes);
+  out.counter("doubtful_windows", "Jumps of all this host's clocks, after which reads were wrong.",
+              state.doubtful.count);
+}
+
+void add_state(Exposition& out, const HostState& state) {
+  if (state.span) {
+    out.gauge("half_width_seconds", "Half the width of a read.",
+              in_seconds(state.span->half_width()));
+    out.begin_gauge("half_width_part_seconds", "The parts that add up to the half-width.");
+    out.sample(state.parts());
+  }
+  if (state.age) out.gauge("sync_age_seconds", "Since the last sync.", in_seconds(*state.age));
+  out.begin_gauge("state", "1 for the agent's state, as it last wrote it.");
+  for (const Wording& known : kAgentStates) {
+    out.sample({{"state", known.name}}, known.name == wording(state.report.state).name ? 1 : 0);
+  }
+  out.begin_gauge("sources", "Servers that the agent knows, by their last verdict.");
+  for (const Wording& verdict : kVerdicts) {
+    const auto count = std::ranges::count_if(state.report.sources, [&](const SourceReport& source) {
+      return source.id != 0 && wording(source.verdict).name == verdict.name;
+    });
+    out.sample({{"verdict", verdict.name}}, static_cast<double>(count));
+  }
+  add_counts(out, state);
+}
+
+// A missing page is the very thing to alert on, so it gives metrics too.
+std::string host_metrics(const std::string& page) {
+  const auto state = inspect_host(page);
+  Exposition out("spanclock_host_");
+  out.gauge("readable", "1 while reads succeed.", state && state->span ? 1 : 0);
+  out.gauge("syncing", "1 while the agent runs and gets time from servers.",
+            state && state->health(kLargestDuration) ? 1 : 0);
+  if (state) add_state(out, *state);
+  return out.text();
+}
+
+ExitCode serve(const MetricsOptions& options) {
+  const auto address = Address::parse(options.listen);
+  if (!address) return complain(ExitCode::bad_input, "--listen takes 127.0.0.1:7343 or [::1]:7343");
+  const auto metrics = [&] { return HttpReply{200, host_metrics(options.page), kExpositionType}; };
+  const auto health = [&] {
+    return verdict_reply(inspect_host(options.page).and_then([](const HostState& state) {
+      return state.health(kPromisedHalfWidth);
+    }));
+  };
+  const Signals signals{SIGINT, SIGTERM};
+  const auto server = HttpServer::start(*address, {{"/metrics", metrics}, {"/healthz", health}});
+  if (!server) return complain(ExitCode::failed, server.error());
+  say("serving http://{}/metrics", (*server)->address().text());
+  while (!signals.next()) wait_readable(signals.fd(), std::nullopt);
+  return ExitCode::ok;
+}
+
+}  // namespace
+
+ExitCode run_metrics(const MetricsOptions& options) {
+  if (options.serve) return serve(options);
+  const std::string text = host_metrics(options.page);
+  if (options.output.empty()) {
+    print(text);
+    return ExitCode::ok;
+  }
+  const auto written = replace_file(options.output, as_bytes(text), Sync::none);
+  return written ? ExitCode::ok : complain(ExitCode::failed, written.error());
+}
+
+}  // namespace sc::cli

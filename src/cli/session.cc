@@ -1,0 +1,109 @@
+#include "cli/session.h"
+
+#include <fmt/format.h>
+
+#include "config/suggest.h"
+#include "config/table.h"
+
+namespace sc::cli {
+namespace {
+
+constexpr int64_t kSeenVersion = 1;
+
+Path seen_file(const Path& config) { return config.native() + ".seen"; }
+
+std::string cluster_text(ClusterId cluster) { return fmt::format("{:016x}", cluster); }
+
+std::string toml_list(const std::set<std::string>& texts) {
+  std::string list = "[\n";
+  for (const std::string& text : texts) list += fmt::format("  {},\n", toml_string(text));
+  return list + "]";
+}
+
+}  // namespace
+
+Session::Session(const AdminOptions& options, const AdminTarget& target, Seen seen)
+    : config_(options.config),
+      cluster_(target.keys.cluster),
+      client_(target),
+      seen_(std::move(seen)),
+      timeout_(options.timeout) {
+  restart_timeout();
+}
+
+Result<Session> Session::open(const AdminOptions& options) {
+  auto target = load_admin_target(options.config);
+  if (!target) return tl::unexpected(target.error());
+  Seen seen = load_seen(options.config, target->keys.cluster);
+  for (const std::string& text : seen.addresses) {
+    if (const auto address = Address::parse(text)) target->seeds.push_back(*address);
+  }
+  return Session(options, *target, std::move(seen));
+}
+
+// It is only a cache, so one that is missing, damaged or another cluster's counts as empty.
+Session::Seen Session::load_seen(const Path& config, ClusterId cluster) {
+  const auto table = Table::load(seen_file(config));
+  if (!table || !table->integer("version", kSeenVersion, kSeenVersion) ||
+      table->text("cluster") != cluster_text(cluster)) {
+    return {};
+  }
+  const auto set_of = [&](std::string_view key) {
+    const auto texts = table->texts(key).value_or(std::vector<std::string>{});
+    return std::set(texts.begin(), texts.end());
+  };
+  return {set_of("names"), set_of("addresses")};
+}
+
+void Session::remember(const std::vector<Member>& members) {
+  Seen seen{seen_.names};
+  for (const Member& member : members) {
+    seen.names.insert(member.name);
+    seen.addresses.insert({member.address.text(), member.wan_address.text()});
+  }
+  if (seen == seen_) return;
+  seen_ = std::move(seen);
+  const auto only_writer = lock_file(config_);
+  if (!only_writer) return;
+  seen_.names.merge(load_seen(config_, cluster_).names);
+  const std::string text = fmt::format(
+      "# The servers that `spanclock` has seen. It is a cache, and may be deleted.\n"
+      "version = {}\ncluster = \"{}\"\nnames = {}\naddresses = {}\n",
+      kSeenVersion, cluster_text(cluster_), toml_list(seen_.names), toml_list(seen_.addresses));
+  std::ignore = replace_file(seen_file(config_), as_bytes(text), Sync::none);
+}
+
+AdminResult Session::run(Goal goal) {
+  AdminResult view = client_.run(
+      std::move(goal), std::max<Duration>(deadline_ - std::chrono::steady_clock::now(), 0ns));
+  // A view with no steerer may rest on an old roster, which must not displace a newer one.
+  if (view && (view->steerer() != nullptr || seen_.addresses.empty())) {
+    remember(view->roster.members);
+  } else if (view) {
+    for (const Member& member : view->roster.members) seen_.names.insert(member.name);
+  }
+  return view;
+}
+
+ExitCode complain(const AdminError& error) {
+  return complain(
+      error.kind == AdminError::Kind::refused ? ExitCode::failed : ExitCode::unavailable,
+      error.text);
+}
+
+ExitCode with_view(const AdminOptions& options, Survey::Scope scope,
+                   const std::function<ExitCode(Session&, const ClusterView&)>& then) {
+  auto session = Session::open(options);
+  if (!session) return complain(ExitCode::bad_input, session.error());
+  const AdminResult view = session->run(Look{scope});
+  return view ? then(*session, *view) : complain(view.error());
+}
+
+std::string no_such_server(const std::string& name, const Roster& roster) {
+  std::vector<std::string> names;
+  names.reserve(roster.members.size());
+  for (const Member& member : roster.members) names.push_back(member.name);
+  return fmt::format("no server is named '{}'; {}", name, suggest(name, names));
+}
+
+}  // namespace sc::cli

@@ -1,0 +1,55 @@
+#pragma once
+
+// A command's link to a running cluster. Beside the admin configuration it keeps a file of the
+// servers that it has seen, so that it still finds the cluster once all its seeds are replaced.
+
+#include <set>
+
+#include "admin/client.h"
+#include "cli/commands.h"
+
+namespace sc::cli {
+
+class Session {
+ public:
+  static Result<Session> open(const AdminOptions& options);
+
+  // All errands share the command's one timeout, until `restart_timeout`.
+  AdminResult run(Goal goal);
+  void restart_timeout() { deadline_ = std::chrono::steady_clock::now() + timeout_; }
+
+  ClusterId cluster() const { return cluster_; }
+  // Whether a server of this name was a member at any look through this configuration.
+  bool has_seen(const std::string& name) const { return seen_.names.contains(name); }
+  // Notes servers, if the folder may be written.
+  void remember(const std::vector<Member>& members);
+
+ private:
+  struct Seen {
+    std::set<std::string> names;
+    std::set<std::string> addresses;  // of the latest members
+
+    bool operator==(const Seen&) const = default;
+  };
+
+  Session(const AdminOptions& options, const AdminTarget& target, Seen seen);
+  static Seen load_seen(const Path& config, ClusterId cluster);
+
+  Path config_;
+  ClusterId cluster_;
+  AdminClient client_;
+  Seen seen_;
+  Duration timeout_;
+  std::chrono::steady_clock::time_point deadline_;
+};
+
+ExitCode complain(const AdminError& error);
+
+// Opens a session, looks at the cluster, and goes on with `then`.
+ExitCode with_view(const AdminOptions& options, Survey::Scope scope,
+                   const std::function<ExitCode(Session&, const ClusterView&)>& then);
+
+// For a name that the roster lacks.
+std::string no_such_server(const std::string& name, const Roster& roster);
+
+}  // namespace sc::cli

@@ -1,0 +1,96 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "admin/text.h"
+#include "cli/advice.h"
+#include "cli/fields.h"
+#include "cli/session.h"
+
+namespace sc::cli {
+namespace {
+
+std::string in_ms(Duration duration) {
+  return fmt::format("{}", std::chrono::duration<double, std::milli>(duration).count());
+}
+
+void show(const Settings& settings, bool json) {
+  if (json) {
+    print_json(settings_json(settings));
+    return;
+  }
+  std::vector<Row> rows{
+      {"oscillator_ppm", std::to_string(settings.oscillator_ppm)},
+      {"slew_ppm", std::to_string(settings.slew_ppm)},
+      {"refuse_ms", in_ms(settings.refuse)},
+      {"frame_ms", in_ms(settings.frame_period)},
+      {"takeover_ms", in_ms(settings.takeover_after)},
+      {"poll_ms", in_ms(settings.host_poll)},
+      {"anchor_sites", settings.anchor_sites.empty()
+                           ? "(all)"
+                           : fmt::format("{}", fmt::join(settings.anchor_sites, ", "))}};
+  for (const Place& place : settings.places) {
+    rows.push_back(
+        {"place", fmt::format("{}: {}, {}, within {} m", place.site, place.latitude / 1e6,
+                              place.longitude / 1e6, place.radius_m)});
+  }
+  for (const auto& [a, b, floor] : settings.floors) {
+    rows.push_back({"floor", fmt::format("{} to {}: {}", a, b, duration_text(floor))});
+  }
+  print(table_text(rows));
+}
+
+// The roster lists no site that has only hosts, so an unknown name can't be an error.
+void warn_of_unknown(std::vector<std::string> sites, const Roster& roster) {
+  for (const std::string& site : std::set(sites.begin(), sites.end())) {
+    if (std::ranges::count(roster.members, site, &Member::site) > 0) continue;
+    warn(fmt::format("no server is in site '{}'; unless it has hosts, check the spelling", site));
+  }
+}
+
+}  // namespace
+
+ExitCode run_settings_show(const AdminOptions& options) {
+  return with_view(options, Survey::Scope::steerer,
+                   [&](Session& /*session*/, const ClusterView& view) {
+                     show(view.roster.settings, options.json);
+                     return ExitCode::ok;
+                   });
+}
+
+ExitCode run_settings_set(const SettingsOptions& options) {
+  if (options.flags == SettingsFlags{}) {
+    return complain(ExitCode::bad_input, "name a setting; see `spanclock settings set --help`");
+  }
+  const auto edit = parse_settings(options.flags);
+  if (!edit) return complain(ExitCode::bad_input, edit.error());
+  return with_view(
+      options, Survey::Scope::everyone, [&](Session& session, const ClusterView& view) {
+        Roster wanted = view.roster;
+        edit->apply(wanted.settings);
+        if (const auto sound = validate(wanted); !sound)
+          return complain(ExitCode::bad_input, sound.error());
+        // Only floors that rise are judged, so that wrong ones can be taken back one at a time.
+        auto raised = measured_pairs(view);
+        std::erase_if(raised, [&](const SitePair& pair) {
+          return wanted.settings.floor(id_of(pair.site_a), id_of(pair.site_b)) <= pair.floor;
+        });
+        if (const auto possible = check_floors(wanted.settings, raised); !possible) {
+          return complain(ExitCode::failed, possible.error());
+        }
+        warn_of_unknown(edit->sites, wanted);
+        const AdminResult before = session.run(EditSettings{edit->apply});
+        if (!before) return complain(before.error());
+        wanted = before->roster;
+        edit->apply(wanted.settings);
+        show(wanted.settings, options.json);
+        for (const auto& warning :
+             geography_warnings(wanted, expected_pairs(wanted, measured_pairs(view)))) {
+          warn(warning);
+        }
+        return ExitCode::ok;
+      });
+}
+
+}  // namespace sc::cli
