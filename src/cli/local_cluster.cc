@@ -151,8 +151,8 @@ Result<> LocalCluster::prepare() const {
 }
 
 Result<> LocalCluster::reseed(const std::vector<Member>& members) const {
-  const auto rewrite = [](const Path& file, auto load, const Seeds& seeds) {
-    return load(file).and_then([&](auto config) {
+  const auto rewrite = [](const Path& file, auto parse, const Seeds& seeds) {
+    return parse(file).and_then([&](auto config) {
       return std::exchange(config.seeds, seeds) == seeds ? Result<>{} : write_config(file, config);
     });
   };

@@ -70,7 +70,7 @@ std::string waits_text(const ClusterView& view) {
     }
     if (wait.left) rows.push_back({"  left", duration_text(*wait.left)});
     rows.push_back({"  remedy", wait.remedy});
-    text += "\n" + table_text(rows);
+    text += '\n' + table_text(rows);
   }
   return text;
 }

@@ -95,7 +95,7 @@ std::string parts_text(const HostState& state) {
   std::vector<Row> rows{{"PART", "SIZE", "WHAT IT IS"}};
   for (const auto& [name, part] : parts)
     rows.push_back({std::string(name), duration_text(part), meaning_of(name)});
-  return parts.empty() ? "" : "\n" + table_text(rows);
+  return parts.empty() ? "" : '\n' + table_text(rows);
 }
 
 std::string sources_text(const HostState& state) {
@@ -109,7 +109,7 @@ std::string sources_text(const HostState& state) {
                     heard && state.now ? duration_text(*state.now - source.heard) + " ago" : "-",
                     fmt::format("{}: {}", verdict.name, verdict.meaning)});
   }
-  return rows.size() == 1 ? "" : "\n" + table_text(rows);
+  return rows.size() == 1 ? "" : '\n' + table_text(rows);
 }
 
 }  // namespace
