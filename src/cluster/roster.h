@@ -20,7 +20,7 @@ using Epoch = uint64_t;
 
 inline constexpr size_t kMostServers = 256;
 inline constexpr size_t kMostSites = 32;
-inline constexpr size_t kMostAnchors = 10;  // a frame must fit one datagram
+inline constexpr size_t kMostAnchors = 8;  // a frame must fit one datagram
 inline constexpr size_t kLongestName = 63;
 
 // Servers and sites go by a hash of their name. It is never 0.

@@ -21,6 +21,7 @@ void Assembly::add(const Piece& piece) {
 }
 
 std::vector<uint32_t> Assembly::missing() const {
+  if (pieces_.empty()) return {0};
   std::vector<uint32_t> indexes;
   for (uint32_t index = 0; index < pieces_.size(); ++index) {
     if (pieces_[index].empty()) indexes.push_back(index);

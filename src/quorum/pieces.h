@@ -37,7 +37,7 @@ class Assembly {
   Bytes whole() const;
 
  private:
-  std::vector<Bytes> pieces_{1};
+  std::vector<Bytes> pieces_;
 };
 
 }  // namespace sc

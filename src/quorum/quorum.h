@@ -10,12 +10,17 @@
 #include "base/bytes.h"
 #include "cluster/roster.h"
 #include "cluster/status.h"
+#include "quorum/register.h"
 #include "wire/datagram.h"
 #include "wire/keys.h"
 
 namespace sc {
 
-inline constexpr size_t kLargestPayload = 960;
+namespace quorum {
+class Node;
+}
+
+inline constexpr size_t kLargestBody = 1100;
 
 // A record to put on disk in place of the last one, with fsync, and then report by its serial.
 struct Save {
@@ -69,6 +74,9 @@ enum class Route : uint8_t { direct, any };
 class Quorum {
  public:
   Quorum(const ServerSetup& setup, LocalTime now);
+  Quorum(Quorum&& other) noexcept;
+  Quorum& operator=(Quorum&& other) noexcept;
+  ~Quorum();
 
   Upcall on_packet(const Incoming& packet, LocalTime now, Actions& out);
   void on_timer(LocalTime now, Actions& out);
@@ -76,7 +84,7 @@ class Quorum {
   LocalTime next_timer() const;
   void set_keys(const ServerKeys& keys);
 
-  // Sends a body of at most 1,100 bytes to a member.
+  // Sends at most kLargestBody bytes to a member. By Route::any they may arrive twice.
   void send(ServerId to, ByteView body, Route route, uint64_t tag, LocalTime now, Actions& out);
   void send_status(const StatusQuery& query, const ServerStatus& status, Actions& out);
 
@@ -93,6 +101,8 @@ class Quorum {
   // True from a recovery that may have lost committed payloads (those not proposed as durable, or
   // any after `spanclock recover`) until the next proposal. It survives a change of steerer.
   bool payload_incomplete() const;
+  // True while `payload_incomplete()` is due to `spanclock recover`, which may lose durable ones.
+  bool durable_payload_lost() const;
   // True once an operator has declared that no host survived, until the next durable proposal.
   bool hosts_declared_gone() const;
 
@@ -100,9 +110,17 @@ class Quorum {
   // Whether `payload()` is committed in this epoch, so that the next may be proposed.
   bool settled() const;
   // Needs `settled()`. A durable payload commits only once a majority has it on disk.
+  // A cluster's first payload is always durable.
   void propose(Bytes payload, bool durable, LocalTime now, Actions& out);
+  // Has a majority put `payload()` or a later one on disk, while proposals go on.
+  void save_payload(LocalTime now, Actions& out);
+  // Whether every save asked for so far, by any steerer, is done.
+  bool payload_saved() const;
   // Whether a member is caught up, and was heard from within `within`. True of the steerer itself.
   bool responsive(ServerId server, Duration within, LocalTime now) const;
+
+ private:
+  std::unique_ptr<quorum::Node> node_;
 };
 
 }  // namespace sc

@@ -1,0 +1,223 @@
+#include "quorum/campaign.h"
+
+#include "base/planted.h"
+
+namespace sc::quorum {
+namespace {
+
+// Servers that a forced recovery leaves behind may have gone on to epochs that nobody here has
+// heard of.
+constexpr Epoch kOrderedLeap = 1'000'000;
+
+// This many meet every majority.
+constexpr size_t blocking(size_t members) { return members - majority_of(members) + 1; }
+
+}  // namespace
+
+Campaign::Campaign(Context& context, const Candidacy& candidacy)
+    : context_(&context),
+      candidacy_(candidacy),
+      membership_(context.store.head().membership),
+      round_(context.fresh_id()),
+      own_seat_(context.membership().seat_of(context.self).value()),
+      poll_(context.membership().seats().size()),
+      votes_(poll_.size()),
+      started_(context.now) {
+  enter(Stage::poll);
+}
+
+void Campaign::enter(Stage stage) {
+  stage_ = stage;
+  deadline_ = context_->now + context_->timing().patience();
+  canvasses_ = 0;
+  cast_own_ballot();
+  canvass();
+}
+
+void Campaign::canvass() {
+  const Membership& membership = context_->membership();
+  const Answers& answers = voting() ? votes_ : poll_;
+  const Packed message(Canvass{round_, stage_, epoch_, candidacy_.rank, candidacy_.resigned,
+                               context_->store.head().position});
+  std::vector<ServerId> relays;
+  for (size_t seat = 0; seat < poll_.size(); ++seat) {
+    if (poll_[seat] && seat != own_seat_) relays.push_back(membership.id(seat));
+  }
+  for (size_t seat = 0; seat < answers.size(); ++seat) {
+    const auto& answer = answers[seat];
+    if (seat == own_seat_ || (backs(answers, seat) && answer->verdict == Verdict::granted))
+      continue;
+    context_->link.send_any(membership.id(seat), message, context_->now);
+    if (!answer && canvasses_ > 0 && !relays.empty()) {
+      context_->link.send(membership.id(seat), message,
+                          relays[context_->random.below(relays.size())]);
+    }
+  }
+  canvass_at_ = context_->now + context_->timing().turn() * (1 << std::min(canvasses_++, 3U));
+}
+
+// The candidate promises the epoch only once it has won. A failed attempt thus leaves it free to
+// follow the steerer that it meant to replace, or to vote for a rival.
+void Campaign::cast_own_ballot() {
+  const Store& store = context_->store;
+  const Memory& own = store.memory();
+  Verdict verdict = Verdict::granted;
+  if (voting()) verdict = own.promised < epoch_ ? store.verdict_on(epoch_) : Verdict::refused;
+  (voting() ? votes_ : poll_)[own_seat_] = {verdict, own.incarnation, own.promised, own.ceiling,
+                                            {},      own.lost};
+}
+
+void Campaign::on_ballot(const Ballot& ballot, const Origin& origin) {
+  if (ballot.round != round_ || ballot.stage != stage_ || outdated()) return;
+  const auto seat = context_->membership().seat_of(origin.server);
+  if (!seat) return;
+  const Timing timing = context_->timing();
+  if (origin.via != 0) {
+    context_->link.use_relay(origin.server, origin.via, context_->now + timing.patience());
+  }
+  const Answer answer{ballot.verdict,
+                      ballot.incarnation,
+                      ballot.promised,
+                      ballot.ceiling,
+                      ballot.newer ? ballot.newer->position : Position{},
+                      ballot.lost,
+                      ballot.steerer};
+  if (!voting()) {
+    poll_[*seat] = answer;
+    return;
+  }
+  // Only those that were polled may make up a recovery. They were then all alive at one instant,
+  // so no earlier incarnation of theirs can be helping a rival.
+  const bool polled = poll_[*seat] && poll_[*seat]->incarnation == ballot.incarnation;
+  if (mandate_ != Mandate::majority && !polled) return;
+  if (votes_[*seat] && votes_[*seat]->verdict == Verdict::granted) return;
+  votes_[*seat] = answer;
+  if (ballot.verdict == Verdict::saving) {
+    deadline_ = context_->now + timing.patience();
+  } else if (ballot.verdict == Verdict::refused && ballot.promised >= epoch_) {
+    deadline_ = std::min(deadline_, context_->now + timing.takeover);
+  }
+}
+
+bool Campaign::backs(const Answers& answers, size_t seat) const {
+  const auto& answer = answers[seat];
+  return answer && answer->verdict != Verdict::refused &&
+         (answer->held <= context_->store.head().position || planted("stale-candidate"));
+}
+
+bool Campaign::qualifies(const Answers& answers, Mandate mandate) const {
+  const Membership& membership = context_->membership();
+  const auto backing = [&](size_t seat) { return backs(answers, seat); };
+  const auto seated = [&](size_t seat) {
+    return backing(seat) && membership.seated_at(seat, answers[seat]->incarnation);
+  };
+  const auto voted = [&](size_t seat) {
+    return backing(seat) && answers[seat]->verdict == Verdict::granted;
+  };
+  switch (mandate) {
+    case Mandate::majority:
+      return membership.enough([&](size_t seat) { return seated(seat) && voted(seat); });
+    case Mandate::witnesses:
+      return membership.enough(seated, blocking) && membership.enough(voted);
+    case Mandate::disks:
+      return (membership.enough(backing, nearly_all) || planted("majority-of-disks")) &&
+             membership.enough(voted);
+    case Mandate::order:
+      for (size_t seat = 0; seat < answers.size(); ++seat) {
+        if (poll_[seat] && !voted(seat)) return membership.enough(voted);
+      }
+      return true;
+  }
+  return false;
+}
+
+bool Campaign::register_lost() const {
+  return std::ranges::any_of(poll_, [&](const auto& answer) {
+    return answer && answer->lost > context_->store.head().position;
+  });
+}
+
+std::optional<Mandate> Campaign::mandate_in_poll() const {
+  if (qualifies(poll_, Mandate::majority)) {
+    return context_->store.seated() ? std::optional{Mandate::majority} : std::nullopt;
+  }
+  bool all_answered = true;
+  for (size_t seat = 0; seat < poll_.size(); ++seat) {
+    if (poll_[seat] && !backs(poll_, seat)) return std::nullopt;
+    all_answered = all_answered && poll_[seat];
+  }
+  // A worse mandate is taken only once the slower servers have had time to make up a better one.
+  if (!all_answered && !ripe()) return std::nullopt;
+  if (qualifies(poll_, Mandate::witnesses)) return Mandate::witnesses;
+  if (qualifies(poll_, Mandate::disks) && !register_lost()) return Mandate::disks;
+  const bool waited = context_->now >= started_ + context_->timing().abdication();
+  if (candidacy_.ordered && (all_answered || waited)) return Mandate::order;
+  return std::nullopt;
+}
+
+void Campaign::consider_poll(bool rival) {
+  const auto mandate = mandate_in_poll();
+  if (!mandate) return;
+  // Two votes at once would split the voters, so give the rival time to call its own.
+  if (rival && yield_until_ == kNever) {
+    const Timing timing = context_->timing();
+    yield_until_ = context_->now + std::min(context_->now - started_, timing.takeover) +
+                   timing.turn() * (1 + candidacy_.rank % 8);
+    deadline_ = std::max(deadline_, yield_until_ + timing.turn());
+  }
+  if (rival && context_->now < yield_until_) return;
+  mandate_ = *mandate;
+  for (const auto& answer : poll_) {
+    if (!answer) continue;
+    // A new incarnation doesn't know what it promised, only what it had reserved.
+    const bool recovery = mandate_ != Mandate::majority && !planted("epoch-reused-in-recovery");
+    epoch_ = std::max({epoch_, answer->promised, recovery ? answer->ceiling : 0});
+  }
+  epoch_ = advanced(epoch_, mandate_ == Mandate::order ? kOrderedLeap : 1);
+  context_->store.reserve(epoch_);
+  enter(Stage::vote);
+}
+
+std::optional<Victory> Campaign::count_votes() const {
+  if (!backs(votes_, own_seat_) || !qualifies(votes_, mandate_)) return std::nullopt;
+  Victory victory{epoch_, mandate_, {}};
+  for (size_t seat = 0; seat < votes_.size(); ++seat) {
+    victory.voters.push_back(backs(votes_, seat) ? votes_[seat]->incarnation : 0);
+  }
+  return victory;
+}
+
+std::optional<Victory> Campaign::advance(bool learning, bool rival) {
+  cast_own_ballot();
+  if (!voting() && !learning) consider_poll(rival);
+  if (voting()) {
+    if (auto victory = count_votes()) return victory;
+    if (votes_[own_seat_]->verdict == Verdict::saving) {
+      deadline_ = context_->now + context_->timing().patience();
+    }
+  }
+  if (context_->now >= canvass_at_) canvass();
+  return std::nullopt;
+}
+
+LocalTime Campaign::next_timer() const {
+  return std::min(canvass_at_, context_->now + context_->timing().turn());
+}
+
+Census Campaign::census() const {
+  const Membership& membership = context_->membership();
+  Census census{.register_lost = register_lost()};
+  for (size_t seat = 0; seat < poll_.size(); ++seat) {
+    if (!poll_[seat]) {
+      census.silent.push_back(membership.id(seat));
+      continue;
+    }
+    ++census.answering;
+    if (membership.seated_at(seat, poll_[seat]->incarnation)) ++census.seated;
+    if (poll_[seat]->steerer != 0) census.steerer = poll_[seat]->steerer;
+    if (votes_[seat] && votes_[seat]->verdict > Verdict::granted) census.votes_unsaved = true;
+  }
+  return census;
+}
+
+}  // namespace sc::quorum

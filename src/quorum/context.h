@@ -1,0 +1,61 @@
+#pragma once
+
+// What the parts of one server's quorum share.
+
+#include <string>
+#include <vector>
+
+#include "base/random.h"
+#include "quorum/link.h"
+#include "quorum/store.h"
+
+namespace sc::quorum {
+
+// Every timeout follows from one setting. None of them bears on safety.
+struct Timing {
+  Duration takeover;
+
+  // The longest gap between heartbeats. Frames usually come sooner, and serve as well.
+  Duration beat() const { return takeover / 4; }
+  // Silence after which a member is also sent its heartbeats through a relay.
+  Duration detour() const { return takeover * 2 / 5; }
+  // Silence after which a follower no longer stands by its steerer.
+  Duration loyalty() const { return takeover / 2; }
+  // Between the turns of two servers in the order of succession.
+  Duration turn() const { return takeover / 10; }
+  // Silence of the majority after which the steerer resigns.
+  Duration abdication() const { return takeover * 2; }
+  // The longest round trip that is waited for.
+  Duration patience() const { return takeover * 4; }
+};
+
+struct Context {
+  explicit Context(const ServerSetup& setup)
+      : self(setup.self.id()),
+        random(setup.random_seed),
+        store(setup, fresh_id()),
+        link(setup, store) {}
+  Context(const Context&) = delete;
+  Context& operator=(const Context&) = delete;
+
+  uint64_t fresh_id() { return random() | 1; }
+  Timing timing() const {
+    return {store.roster() ? store.roster()->settings.takeover_after : Settings{}.takeover_after};
+  }
+  // Only for those that know there is one.
+  const Membership& membership() const { return *store.membership(); }
+  void notice(std::string text) {
+    events.push_back({Event::Kind::notice, store.head().position.epoch, 0, std::move(text)});
+  }
+
+  ServerId self;
+  Random random;
+  Store store;
+  Link link;
+  std::vector<Event> events;
+  // Counts only the time in which this process was running, so that its own pause isn't taken for
+  // the silence of others.
+  LocalTime now;
+};
+
+}  // namespace sc::quorum

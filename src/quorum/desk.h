@@ -1,0 +1,56 @@
+#pragma once
+
+// Answers administrators, or passes their requests to the steerer.
+
+#include <deque>
+#include <optional>
+
+#include "quorum/election.h"
+
+namespace sc::quorum {
+
+class Desk {
+ public:
+  Desk(Context& context, Election& election) : context_(&context), election_(&election) {}
+
+  // Anything but AskStatus. `forwarder` is the server that passed it on, if any.
+  void on_request(const ForwardedRequest& request, const std::optional<Origin>& forwarder);
+
+ private:
+  using Answer = decltype(AdminReply::answer);
+
+  // A change that is being put together or carried out.
+  struct Errand {
+    uint64_t id = 0;
+    Epoch epoch = 0;
+    uint64_t beat = 0;  // when it was first seen
+    Assembly assembly;
+  };
+  struct Ticket {
+    uint64_t value = 0;
+    Epoch epoch = 0;
+    LocalTime expires;
+    bool needed = false;
+    bool ordered = false;
+    bool declared = false;
+  };
+
+  Answer answer(const AdminRequest& request);
+  Answer page(const AskRoster& ask);
+  Outcome change(const AskChange& ask, Office& office);
+  Outcome begin(const Change& change, Office& office);
+  Outcome transfer(const AskTransfer& ask, const Office& office);
+  Answer offer_recovery();
+  Outcome recover(const AskRecover& ask);
+
+  Errand& errand(uint64_t id, const Office& office);
+  Outcome hand_over(ServerId heir, const Office& office);
+  Outcome outcome(Outcome::Kind kind, std::string text = {}) const;
+
+  Context* context_;
+  Election* election_;
+  std::deque<Errand> errands_;
+  std::optional<Ticket> ticket_;
+};
+
+}  // namespace sc::quorum

@@ -1,0 +1,100 @@
+#pragma once
+
+// A server's part in choosing and following a steerer. It is a follower and voter, and at times
+// runs a campaign or holds the office.
+
+#include <optional>
+#include <vector>
+
+#include "quorum/learner.h"
+#include "quorum/office.h"
+
+namespace sc::quorum {
+
+class Election {
+ public:
+  Election(Context& context, std::vector<Address> seeds);
+
+  void on(const Heartbeat& heartbeat, const Origin& origin);
+  void on(const Ack& ack, const Origin& origin);
+  void on(const Canvass& canvass, const Origin& origin);
+  void on(const Ballot& ballot, const Origin& origin);
+  void on(const Fetch& fetch, const Origin& origin) { learner_.on_fetch(fetch, origin); }
+  void on(const Fetched& fetched, const Origin& origin);
+  void on_saved();
+  // Does whatever is due. It follows every event.
+  void advance();
+  LocalTime next_timer() const;
+
+  Office* office() { return office_ ? &*office_ : nullptr; }
+  const Office* office() const { return office_ ? &*office_ : nullptr; }
+  bool campaigning() const { return campaign_.has_value(); }
+  // 0: none heard of late.
+  ServerId steerer() const;
+  // The steerer, or else one that another server said it hears.
+  ServerId rumoured_steerer() const;
+  // From the last attempt that was given time to be answered, since the last steerer.
+  std::optional<Census> census() const;
+
+  // `heir` may be 0.
+  void resign(ServerId heir, std::string_view why);
+  // Stands at once, and until `until` may win with whoever answers.
+  void order_recovery(LocalTime until);
+
+ private:
+  // The last steerer heard.
+  struct Reign {
+    Origin origin;
+    Epoch epoch = 0;
+    uint64_t beat = 0;
+    std::vector<ServerId> heirs;
+    LocalTime heard_until;
+  };
+  // A vote that was promised and may be lost, since the steerer goes on.
+  struct Stranding {
+    Epoch epoch = 0;
+    uint64_t beat = 0;
+    LocalTime since;
+  };
+
+  void follow(const Heartbeat& heartbeat, const Origin& origin);
+  void notice_stranding(const Heartbeat& heartbeat);
+  void acknowledge(Epoch epoch, uint64_t beat, const Origin& origin);
+  void end_reign(Epoch epoch);
+  void step_down(std::string_view why);
+
+  Verdict judge(const Canvass& canvass, const Origin& origin);
+  Verdict vote(const Canvass& canvass, const Origin& origin);
+  bool outranks_us(const Canvass& canvass, ServerId candidate) const;
+
+  uint32_t rank() const;
+  LocalTime turn_at() const;
+  void stand();
+  void run_campaign();
+  void inquire();
+
+  Context* context_;
+  std::vector<Address> seeds_;
+  Learner learner_;
+  std::optional<Campaign> campaign_;
+  std::optional<Office> office_;
+
+  Reign reign_;
+  Epoch resigned_ = 0;
+  std::optional<Stranding> stranding_;
+  ServerId rumour_ = 0;
+
+  // Until `loyal_until_`, no candidate but `loyal_to_` gets this server's support.
+  ServerId loyal_to_ = 0;
+  LocalTime loyal_until_;
+  std::optional<std::pair<Canvass, Origin>> unsaved_vote_;
+  LocalTime rival_until_;
+
+  LocalTime turns_from_;  // when the first in the order of succession stands
+  bool failed_ = false;   // the last attempt did
+  LocalTime ordered_until_;
+  std::optional<Census> census_;
+  uint64_t inquiry_round_ = 0;
+};
+
+}  // namespace sc::quorum

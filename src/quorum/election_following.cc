@@ -1,0 +1,136 @@
+// Election: following a steerer, and ceasing to be one.
+
+#include "base/planted.h"
+#include "quorum/election.h"
+
+namespace sc::quorum {
+
+Election::Election(Context& context, std::vector<Address> seeds)
+    : context_(&context),
+      seeds_(std::move(seeds)),
+      learner_(context),
+      inquiry_round_(context.fresh_id()) {
+  // A server that has just started can't tell yet whether a steerer is in office.
+  const bool alone = context.store.seated() && context.membership().seats().size() == 1;
+  if (alone || !context.store.membership()) {
+    turns_from_ = context.now;
+  } else {
+    turns_from_ = context.now + context.timing().takeover;
+  }
+  loyal_until_ = context.now + context.timing().loyalty();
+}
+
+void Election::on(const Heartbeat& heartbeat, const Origin& origin) {
+  const Epoch epoch = heartbeat.head.position.epoch;
+  if (office_) {
+    if (epoch <= office_->epoch()) return;
+    step_down("a later epoch has begun");
+  }
+  notice_stranding(heartbeat);
+  if (epoch >= context_->store.memory().promised || planted("no-epoch-check")) {
+    follow(heartbeat, origin);
+  }
+  learner_.offer(heartbeat.head, origin);
+  acknowledge(epoch, heartbeat.beat, origin);
+}
+
+void Election::follow(const Heartbeat& heartbeat, const Origin& origin) {
+  const Epoch epoch = heartbeat.head.position.epoch;
+  const LocalTime now = context_->now;
+  const Timing timing = context_->timing();
+  context_->store.promise(epoch, 0);
+  if (epoch == reign_.epoch && heartbeat.beat < reign_.beat) return;
+  if (origin.via != 0) context_->link.use_relay(origin.server, origin.via, now + timing.takeover);
+  if (epoch <= resigned_ || (epoch == reign_.epoch && heartbeat.beat == reign_.beat)) return;
+
+  reign_ = {origin, epoch, heartbeat.beat, heartbeat.heirs, now + timing.takeover};
+  loyal_to_ = 0;
+  loyal_until_ = now + timing.loyalty();
+  turns_from_ = reign_.heard_until;
+  rival_until_ = ordered_until_ = now;
+  rumour_ = 0;
+  failed_ = false;
+  census_.reset();
+  // A vote goes on to its end, since a majority may already have left this steerer.
+  if (campaign_ && campaign_->epoch() <= epoch) campaign_.reset();
+  if (heartbeat.resigning) end_reign(epoch);
+}
+
+// A server that voted in an election that failed can't acknowledge the steerer that stayed. Rather
+// than force a takeover, it gives up its incarnation, promise and all, and is admitted again.
+void Election::notice_stranding(const Heartbeat& heartbeat) {
+  const Epoch epoch = heartbeat.head.position.epoch;
+  Store& store = context_->store;
+  if (epoch >= store.memory().promised) stranding_.reset();
+  if (epoch >= store.memory().promised || epoch < store.head().position.epoch) return;
+  if (!stranding_ || stranding_->epoch != epoch) stranding_ = {epoch, 0, context_->now};
+  if (context_->now < stranding_->since + context_->timing().abdication()) {
+    stranding_->beat = std::max(stranding_->beat, heartbeat.beat);
+  } else if (heartbeat.confirmed > stranding_->beat) {  // it has a majority without this server
+    store.reincarnate(planted("promise-taken-back") ? store.memory().incarnation
+                                                    : context_->fresh_id());
+    stranding_.reset();
+    campaign_.reset();
+    context_->notice("the election that this server voted in failed, so it joins anew");
+  }
+}
+
+void Election::acknowledge(Epoch epoch, uint64_t beat, const Origin& origin) {
+  const Store& store = context_->store;
+  context_->link.reply(
+      origin, Packed(Ack{epoch, beat, origin.via == 0, store.memory().incarnation,
+                         store.memory().promised, store.head().position, store.saved().position}));
+}
+
+void Election::on(const Fetched& fetched, const Origin& /*origin*/) {
+  if (learner_.on_fetched(fetched) && steerer() != 0) {
+    acknowledge(reign_.epoch, reign_.beat, reign_.origin);
+  }
+}
+
+void Election::on_saved() {
+  if (!office_ && steerer() != 0) acknowledge(reign_.epoch, reign_.beat, reign_.origin);
+  if (const auto waiting = std::exchange(unsaved_vote_, std::nullopt)) {
+    on(waiting->first, waiting->second);
+  }
+}
+
+void Election::on(const Ack& ack, const Origin& origin) {
+  if (!office_) return;
+  if (ack.held.epoch > office_->epoch()) {
+    step_down("a later epoch has begun");
+  } else {
+    office_->on_ack(ack, origin);
+  }
+}
+
+void Election::end_reign(Epoch epoch) {
+  if (epoch <= resigned_) return;
+  resigned_ = epoch;
+  if (epoch != reign_.epoch || reign_.heard_until <= context_->now) return;
+  reign_.heard_until = turns_from_ = context_->now;
+  if (loyal_to_ == 0) loyal_until_ = context_->now;
+}
+
+void Election::resign(ServerId heir, std::string_view why) {
+  const Heartbeat last = office_->resign(heir);
+  step_down(why);
+  follow(last, {context_->self});
+}
+
+void Election::step_down(std::string_view why) {
+  context_->events.push_back({Event::Kind::stepped_down, office_->epoch(), 0, std::string(why)});
+  reign_ = {{context_->self}, office_->epoch(), 0, {}, context_->now};
+  turns_from_ = context_->now + context_->timing().takeover;
+  office_.reset();
+}
+
+ServerId Election::steerer() const {
+  if (office_) return context_->self;
+  const bool current = reign_.epoch == context_->store.memory().promised;
+  return current && context_->now < reign_.heard_until ? reign_.origin.server : 0;
+}
+
+ServerId Election::rumoured_steerer() const { return steerer() != 0 ? steerer() : rumour_; }
+
+}  // namespace sc::quorum

@@ -1,0 +1,65 @@
+// Election: answering candidates.
+
+#include "base/planted.h"
+#include "quorum/election.h"
+
+namespace sc::quorum {
+
+void Election::on(const Canvass& canvass, const Origin& origin) {
+  if (!office_) end_reign(canvass.resigned);
+  const Verdict verdict = judge(canvass, origin);
+  const Store& store = context_->store;
+  const Memory& own = store.memory();
+  Ballot ballot{canvass.round, canvass.stage, verdict,  own.incarnation,
+                own.promised,  own.ceiling,   own.lost, steerer()};
+  if (store.head().position > canvass.held) ballot.newer = store.head();
+  context_->link.reply(origin, Packed(ballot));
+}
+
+Verdict Election::judge(const Canvass& canvass, const Origin& origin) {
+  const Store& store = context_->store;
+  const bool outsider = store.membership() && !store.membership()->find(origin.server) &&
+                        canvass.held <= store.head().position;
+  if (canvass.stage == Stage::inquiry || outsider) return Verdict::refused;
+  const bool repeated = canvass.stage == Stage::vote && canvass.round == store.memory().round &&
+                        canvass.epoch == store.memory().promised;
+  if (repeated) return vote(canvass, origin);
+
+  const bool loyal = context_->now < loyal_until_ && origin.server != loyal_to_;
+  if (office_ || (loyal && !planted("no-loyalty"))) return Verdict::refused;
+  const bool ahead = outranks_us(canvass, origin.server);
+  const bool voting = campaign_ && campaign_->voting();
+  if (canvass.stage == Stage::poll) {
+    if (voting) return Verdict::refused;
+    if (ahead) rival_until_ = context_->now + context_->timing().patience();
+    return Verdict::granted;
+  }
+  const bool promised = canvass.epoch <= store.memory().promised;
+  if (promised && !(planted("two-votes") && canvass.epoch == store.memory().promised)) {
+    return Verdict::refused;
+  }
+  if (voting && std::pair{canvass.epoch, ahead} < std::pair{campaign_->epoch(), true}) {
+    return Verdict::refused;
+  }
+  campaign_.reset();
+  return vote(canvass, origin);
+}
+
+Verdict Election::vote(const Canvass& canvass, const Origin& origin) {
+  Store& store = context_->store;
+  store.promise(canvass.epoch, canvass.round);
+  if (reign_.epoch < canvass.epoch) {  // its result isn't known yet
+    loyal_to_ = origin.server;
+    loyal_until_ = turns_from_ = context_->now + context_->timing().takeover;
+  }
+  const Verdict verdict = store.verdict_on(canvass.epoch);
+  if (verdict != Verdict::granted) unsaved_vote_ = {canvass, origin};
+  return verdict;
+}
+
+bool Election::outranks_us(const Canvass& canvass, ServerId candidate) const {
+  const uint32_t own = campaign_ ? campaign_->rank() : rank();
+  return std::pair{canvass.rank, candidate} < std::pair{own, context_->self};
+}
+
+}  // namespace sc::quorum

@@ -1,0 +1,156 @@
+#include "quorum/followers.h"
+
+#include <limits>
+
+#include "base/planted.h"
+
+namespace sc::quorum {
+namespace {
+
+constexpr size_t kRelaysTriedAtOnce = 4;
+
+uint64_t sequence_in(Epoch epoch, const Position& position) {
+  return position.epoch == epoch ? position.sequence : 0;
+}
+
+}  // namespace
+
+Followers::Followers(Context& context, Epoch epoch)
+    : context_(&context),
+      epoch_(epoch),
+      unheard_{.heard = context.now, .heard_straight = context.now} {}
+
+void Followers::on_ack(const Ack& ack, const Origin& origin) {
+  if (ack.epoch != epoch_ || (ack.promised != epoch_ && !planted("promise-ignored"))) return;
+  const LocalTime now = context_->now;
+  Follower& follower = followers_.try_emplace(origin.server, unheard_).first->second;
+  if (ack.incarnation != follower.incarnation) {
+    if (ack.beat <= follower.beat) return;  // late, from an incarnation that has ended
+    follower.incarnation = ack.incarnation;
+    follower.held = follower.saved = 0;
+  }
+  follower.held = std::max(follower.held, sequence_in(epoch_, ack.held));
+  follower.saved = std::max(follower.saved, sequence_in(epoch_, ack.saved));
+
+  // Only the first answer to a beat is a sign of life; any other may be a replay.
+  const Timing timing = context_->timing();
+  if (ack.straight && origin.via == 0 && ack.beat > follower.straight_beat) {
+    follower.straight_beat = ack.beat;
+    follower.heard_straight = now;
+    context_->link.drop_relay(origin.server);
+  }
+  if (ack.beat <= follower.beat) return;
+  follower.beat = ack.beat;
+  follower.heard = now;
+  if (origin.via != 0) context_->link.use_relay(origin.server, origin.via, now + timing.detour());
+}
+
+void Followers::broadcast(const Packed& heartbeat) {
+  const Membership& membership = context_->membership();
+  const LocalTime now = context_->now;
+  std::optional<std::vector<size_t>> relays;
+  for (const size_t seat : membership.succession()) {
+    const ServerId server = membership.id(seat);
+    if (server == context_->self) continue;
+    context_->link.send_any(server, heartbeat, now);
+    const bool cut_off = now - find(server).heard_straight >= context_->timing().detour();
+    if (cut_off && context_->link.relay(server, now) == 0 && !planted("no-relay")) {
+      if (!relays) relays = envoys();
+      seek_relay(server, heartbeat, *relays);
+    }
+  }
+}
+
+// A cut usually lies between two sites, so the first tries go through one server of each. A server
+// that stays silent is more likely dead, and gets one try per beat, through anyone.
+void Followers::seek_relay(ServerId server, const Packed& heartbeat,
+                           const std::vector<size_t>& envoys) {
+  if (envoys.empty()) return;
+  const Membership& membership = context_->membership();
+  Random& random = context_->random;
+  if (context_->now - find(server).heard > context_->timing().patience()) {
+    const size_t seat = random.below(membership.seats().size());
+    const size_t relay = is_near(seat) ? seat : envoys[random.below(envoys.size())];
+    context_->link.send(server, heartbeat, membership.id(relay));
+    return;
+  }
+  const size_t first = random.below(envoys.size());
+  for (size_t n = 0; n < std::min(kRelaysTriedAtOnce, envoys.size()); ++n) {
+    context_->link.send(server, heartbeat, membership.id(envoys[(first + n) % envoys.size()]));
+  }
+}
+
+bool Followers::is_near(size_t seat) const {
+  const auto found = followers_.find(context_->membership().id(seat));
+  return found != followers_.end() && found->second.straight_beat != 0 &&
+         context_->now - found->second.heard_straight < context_->timing().detour();
+}
+
+std::vector<size_t> Followers::envoys() const {
+  const Membership& membership = context_->membership();
+  std::vector<size_t> envoys;
+  for (const size_t seat : membership.succession()) {
+    if (is_near(seat) && !has_site(envoys, seat)) envoys.push_back(seat);
+  }
+  return envoys;
+}
+
+bool Followers::has_site(const std::vector<size_t>& seats, size_t of) const {
+  const auto& all = context_->membership().seats();
+  return std::ranges::any_of(
+      seats, [&](size_t seat) { return all[seat].member.site == all[of].member.site; });
+}
+
+std::vector<ServerId> Followers::heirs() const {
+  const Membership& membership = context_->membership();
+  std::vector<size_t> sites_taken{membership.seat_of(context_->self).value()};
+  std::vector<ServerId> heirs;
+  std::vector<ServerId> reserves;
+  for (const size_t seat : membership.succession()) {
+    if (heirs.size() == kMostHeirs) break;
+    const ServerId server = membership.id(seat);
+    const bool doubled = has_site(sites_taken, seat);
+    if (doubled && reserves.size() == kMostHeirs) continue;
+    if (server == context_->self || !heard_within(server, context_->timing().takeover) ||
+        !membership.seated(server, find(server).incarnation) ||
+        membership.seats()[seat].tenure == Tenure::leaving) {
+      continue;
+    }
+    (doubled ? reserves : heirs).push_back(server);
+    if (!doubled) sites_taken.push_back(seat);
+  }
+  heirs.insert(heirs.end(), reserves.begin(), reserves.end());
+  heirs.resize(std::min(heirs.size(), kMostHeirs));
+  return heirs;
+}
+
+Follower Followers::find(ServerId server) const {
+  if (server == context_->self) {
+    const Store& store = context_->store;
+    constexpr uint64_t kEveryBeat = std::numeric_limits<uint64_t>::max();
+    return {store.memory().incarnation,
+            kEveryBeat,
+            kEveryBeat,
+            store.head().position.sequence,
+            sequence_in(epoch_, store.saved().position),
+            context_->now,
+            context_->now};
+  }
+  const auto found = followers_.find(server);
+  return found == followers_.end() ? unheard_ : found->second;
+}
+
+bool Followers::heard_within(ServerId server, Duration within) const {
+  const Follower follower = find(server);
+  return follower.incarnation != 0 && context_->now - follower.heard <= within;
+}
+
+uint64_t Followers::reached(uint64_t Follower::* field) const {
+  const Membership& membership = context_->membership();
+  return membership.reached([&](size_t seat) {
+    const Follower follower = find(membership.id(seat));
+    return membership.seated_at(seat, follower.incarnation) ? follower.*field : 0;
+  });
+}
+
+}  // namespace sc::quorum

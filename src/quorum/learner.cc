@@ -1,0 +1,83 @@
+#include "quorum/learner.h"
+
+#include "base/planted.h"
+#include "wire/codec.h"
+
+namespace sc::quorum {
+
+bool Learner::is_news(const Head& head) const {
+  const Head& held = context_->store.head();
+  // The same position has another membership on a server that lost its seats with its disk.
+  return head.position > held.position ||
+         (head.position == held.position && head.membership != held.membership) ||
+         (planted("no-epoch-check") && head.position.epoch < held.position.epoch);
+}
+
+void Learner::offer(const Head& head, const Origin& origin) {
+  if (!is_news(head)) return;
+  Store& store = context_->store;
+  if (store.membership() && head.membership == store.head().membership) {
+    store.adopt(head);
+    if (wanted_ && !is_news(wanted_->head)) wanted_.reset();
+  } else if (wanted_ && wanted_->head.membership == head.membership) {
+    if (head.position > wanted_->head.position) wanted_->head = head;
+    wanted_->holder = origin;
+  } else if (!wanted_ || head.position > wanted_->head.position) {
+    wanted_ = {head, origin};
+    wanted_->give_up_at = context_->now + context_->timing().patience();
+    context_->link.reply(origin, next_request());
+  }
+}
+
+bool Learner::on_fetched(const Fetched& fetched) {
+  if (!wanted_ || fetched.membership != wanted_->head.membership) return false;
+  wanted_->assembly.add(fetched.piece);
+  wanted_->give_up_at = context_->now + context_->timing().patience();
+  if (const auto missing = wanted_->assembly.missing(); !missing.empty()) {
+    if (missing.front() >= wanted_->asked_below) {
+      context_->link.reply(wanted_->holder, next_request());
+    }
+    return false;
+  }
+  const Bytes whole = wanted_->assembly.whole();
+  Head head = std::move(wanted_->head);
+  wanted_.reset();
+  auto charter = decode<Charter>(whole);
+  if (!charter || digest_of(whole) != head.membership || !is_news(head)) return false;
+  context_->store.adopt(std::move(head), share(std::move(*charter)));
+  return true;
+}
+
+void Learner::on_fetch(const Fetch& fetch, const Origin& origin) {
+  const Membership* held = context_->store.membership();
+  if (!held || held->digest() != fetch.membership) return;
+  for (const Piece& piece : held->pieces()) {
+    if (piece.index >= fetch.first && piece.index - fetch.first < kPiecesPerFetch) {
+      context_->link.reply(origin, Packed(Fetched{fetch.membership, piece}));
+    }
+  }
+}
+
+void Learner::on_timer() {
+  if (context_->now < next_timer()) return;
+  if (context_->now >= wanted_->give_up_at) {
+    wanted_.reset();
+    return;
+  }
+  // The holder may have moved since the roster at hand was made, so try its source address too.
+  const Origin& holder = wanted_->holder;
+  if (holder.via == 0 && context_->random.below(2) == 0) {
+    context_->link.send_at(holder.source, holder.server, next_request());
+  } else {
+    context_->link.reply(holder, next_request());
+  }
+}
+
+Packed Learner::next_request() {
+  const uint32_t first = wanted_->assembly.missing().front();
+  wanted_->asked_below = first + kPiecesPerFetch;
+  wanted_->ask_at = context_->now + context_->timing().beat();
+  return Packed(Fetch{wanted_->head.membership, first});
+}
+
+}  // namespace sc::quorum

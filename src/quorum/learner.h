@@ -1,0 +1,43 @@
+#pragma once
+
+// Takes over a newer register, first fetching its membership if that differs.
+
+#include <optional>
+
+#include "quorum/context.h"
+
+namespace sc::quorum {
+
+class Learner {
+ public:
+  explicit Learner(Context& context) : context_(&context) {}
+
+  // It is safe to learn from anyone: only an acknowledgement makes a copy count.
+  void offer(const Head& head, const Origin& origin);
+  // Whether that completed a register.
+  bool on_fetched(const Fetched& fetched);
+  void on_fetch(const Fetch& fetch, const Origin& origin);
+  void on_timer();
+  LocalTime next_timer() const { return wanted_ ? wanted_->ask_at : kNever; }
+
+  bool fetching() const { return wanted_.has_value(); }
+  void abandon() { wanted_.reset(); }
+
+ private:
+  struct Wanted {
+    Head head;
+    Origin holder;
+    Assembly assembly;
+    uint32_t asked_below = 0;
+    LocalTime ask_at;
+    LocalTime give_up_at;
+  };
+
+  bool is_news(const Head& head) const;
+  Packed next_request();
+
+  Context* context_;
+  std::optional<Wanted> wanted_;
+};
+
+}  // namespace sc::quorum

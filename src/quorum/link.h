@@ -1,0 +1,77 @@
+#pragma once
+
+// Addressing, authentication and relaying of messages between servers.
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "quorum/messages.h"
+#include "quorum/store.h"
+
+namespace sc::quorum {
+
+// Where a message came from, and so the way back.
+struct Origin {
+  ServerId server = 0;
+  ServerId via = 0;
+  Address source;  // of the datagram; used for a server that is on no known roster
+};
+
+struct Received {
+  Origin origin;
+  Message message;
+};
+
+// A message in its wire form, so that a broadcast encodes it once.
+struct Packed {
+  explicit Packed(const Message& message);
+  Bytes bytes;
+};
+
+class Link {
+ public:
+  Link(const ServerSetup& setup, const Store& store);
+
+  void set_keys(const ServerKeys& keys) { keys_ = keys; }
+  uint64_t rejected() const { return rejected_; }
+
+  // These give nothing for a packet that is bad, or that was only to be passed on.
+  std::optional<Received> open(const Incoming& packet);
+  std::optional<ForwardedRequest> open_admin(const Incoming& packet);
+
+  void send(ServerId to, const Packed& message, ServerId via = 0, uint64_t tag = 0);
+  // Directly, and also through the relay that `to` was last reached by, if one is in use.
+  void send_any(ServerId to, const Packed& message, LocalTime now);
+  // To a control port, for servers that are on no known roster. `to` may be 0.
+  void send_at(const Address& port, ServerId to, const Packed& message);
+  void reply(const Origin& origin, const Packed& message);
+  void reply_admin(const Client& client, const AdminReply& reply);
+
+  void use_relay(ServerId to, ServerId via, LocalTime until) { relays_[to] = {via, until}; }
+  void drop_relay(ServerId to) { relays_.erase(to); }
+  // 0: none in use.
+  ServerId relay(ServerId to, LocalTime now) const;
+
+  Address port_of(const Member& member) const { return member.address_from(site_).control(); }
+  void flush(Actions& out);
+
+ private:
+  struct Relay {
+    ServerId via = 0;
+    LocalTime until;
+  };
+
+  std::optional<Address> port_of(ServerId server) const;
+  void post(const Address& port, const Envelope& envelope, ByteView message, uint64_t tag = 0);
+
+  const Store* store_;
+  ServerId self_;
+  SiteId site_;
+  ServerKeys keys_;
+  std::map<ServerId, Relay> relays_;
+  std::vector<Outgoing> outbox_;
+  uint64_t rejected_ = 0;
+};
+
+}  // namespace sc::quorum

@@ -1,0 +1,122 @@
+#include "quorum/membership.h"
+
+#include <limits>
+#include <map>
+#include <numeric>
+
+#include "base/planted.h"
+#include "wire/codec.h"
+
+namespace sc::quorum {
+namespace {
+
+std::vector<size_t> seats_other_than(Tenure excluded, const std::vector<Seat>& seats) {
+  std::vector<size_t> group;
+  for (size_t seat = 0; seat < seats.size(); ++seat) {
+    if (seats[seat].tenure != excluded) group.push_back(seat);
+  }
+  return group;
+}
+
+}  // namespace
+
+Roster Charter::roster() const {
+  Roster roster{version, settings, {}};
+  for (const Seat& seat : seats) {
+    if (seat.tenure != Tenure::leaving) roster.members.push_back(seat.member);
+  }
+  return roster;
+}
+
+// A version is the count of changes plus the epoch. A steerer makes a change only once the one
+// before is committed, so a later steerer is at most one change behind, and at least one epoch on.
+void Charter::raise_version(Epoch epoch) {
+  version = advanced(advanced(version), epoch - std::min(epoch, made_in));
+  made_in = epoch;
+}
+
+void Charter::conclude_change() {
+  std::erase_if(seats, [](const Seat& seat) { return seat.tenure == Tenure::leaving; });
+  for (Seat& seat : seats) seat.tenure = Tenure::staying;
+}
+
+void Charter::forget_empty_anchor_sites() {
+  std::erase_if(settings.anchor_sites, [&](const std::string& site) {
+    return std::ranges::none_of(seats, [&](const Seat& seat) {
+      return seat.member.site == site && seat.tenure != Tenure::leaving;
+    });
+  });
+}
+
+bool Charter::valid() const {
+  const auto stays = [](const Seat& seat) { return seat.tenure == Tenure::staying; };
+  return version <= kLargestCounter && made_in <= kLargestCounter && seats.size() <= kMostServers &&
+         std::ranges::any_of(seats, stays);
+}
+
+Membership::Membership(Charter charter) : charter_(std::move(charter)) {
+  const Bytes encoded = encode(charter_);
+  digest_ = digest_of(encoded);
+  pieces_ = cut_into_pieces(encoded);
+
+  std::map<std::string_view, size_t> site_sizes;
+  std::vector<size_t> place_in_site;
+  for (const Seat& seat : seats()) {
+    ids_.push_back(seat.member.id());
+    place_in_site.push_back(site_sizes[seat.member.site]++);
+  }
+  by_id_.resize(ids_.size());
+  std::iota(by_id_.begin(), by_id_.end(), 0);
+  succession_ = by_id_;
+  std::ranges::sort(by_id_, {}, [&](size_t seat) { return ids_[seat]; });
+  std::ranges::sort(succession_, {},
+                    [&](size_t seat) { return std::pair{place_in_site[seat], seat}; });
+
+  groups_ = {seats_other_than(Tenure::leaving, seats()),
+             seats_other_than(Tenure::joining, seats())};
+  if (groups_[0] == groups_[1]) groups_.pop_back();
+  if (planted("old-members-ignored")) groups_.back() = groups_.front();
+}
+
+std::optional<size_t> Membership::seat_of(ServerId server) const {
+  const auto found =
+      std::ranges::lower_bound(by_id_, server, {}, [&](size_t seat) { return ids_[seat]; });
+  if (found == by_id_.end() || ids_[*found] != server) return std::nullopt;
+  return *found;
+}
+
+const Seat* Membership::find(ServerId server) const {
+  const auto seat = seat_of(server);
+  return seat ? &seats()[*seat] : nullptr;
+}
+
+bool Membership::seated(ServerId server, Incarnation incarnation) const {
+  const auto seat = seat_of(server);
+  return seat && seated_at(*seat, incarnation);
+}
+
+bool Membership::seated_at(size_t seat, Incarnation incarnation) const {
+  const Incarnation holder = seats()[seat].holder;
+  return holder != 0 && (holder == incarnation || planted("any-incarnation"));
+}
+
+uint64_t Membership::reached(const std::function<uint64_t(size_t)>& value) const {
+  uint64_t lowest = std::numeric_limits<uint64_t>::max();
+  for (const auto& group : groups_) {
+    std::vector<uint64_t> values(group.size());
+    std::ranges::transform(group, values.begin(), std::cref(value));
+    const auto last_needed = values.end() - static_cast<ptrdiff_t>(majority_of(group.size()));
+    std::ranges::nth_element(values, last_needed);
+    lowest = std::min(lowest, *last_needed);
+  }
+  return lowest;
+}
+
+bool Membership::enough(const std::function<bool(size_t)>& counts, size_t (*needed)(size_t)) const {
+  return std::ranges::all_of(groups_, [&](const auto& group) {
+    return std::cmp_greater_equal(std::ranges::count_if(group, std::cref(counts)),
+                                  needed(group.size()));
+  });
+}
+
+}  // namespace sc::quorum

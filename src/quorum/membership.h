@@ -1,0 +1,91 @@
+#pragma once
+
+// Whose word counts: the roster, and which incarnation holds each member's seat.
+
+#include <algorithm>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "cluster/roster.h"
+#include "quorum/pieces.h"
+#include "quorum/register.h"
+
+namespace sc::quorum {
+
+// While a member joins or leaves, every decision needs the old members and the new ones.
+enum class Tenure : uint8_t { staying, joining, leaving };
+
+struct Seat {
+  Member member;
+  Incarnation holder = 0;  // 0: vacant
+  Tenure tenure = Tenure::staying;
+
+  void fields(auto& visit) { visit(member, holder, tenure); }
+  bool valid() const { return tenure <= Tenure::leaving; }
+};
+
+// A membership as it is edited, stored and sent.
+struct Charter {
+  uint64_t version = 0;  // the roster's
+  Epoch made_in = 0;     // the epoch that gave it that version
+  Settings settings;
+  std::vector<Seat> seats;
+
+  Roster roster() const;
+  // Gives the roster a version that no other roster has had, committed or not.
+  void raise_version(Epoch epoch);
+  // Ends any joining or leaving.
+  void conclude_change();
+  void forget_empty_anchor_sites();
+
+  void fields(auto& visit) { visit(version, made_in, settings, seats); }
+  bool valid() const;
+};
+
+constexpr size_t majority_of(size_t members) { return members / 2 + 1; }
+
+// A charter with what is derived from it. It never changes.
+class Membership {
+ public:
+  explicit Membership(Charter charter);
+
+  const Charter& charter() const { return charter_; }
+  const std::vector<Seat>& seats() const { return charter_.seats; }
+  Digest digest() const { return digest_; }
+  const std::vector<Piece>& pieces() const { return pieces_; }
+  bool changing() const { return groups_.size() > 1; }
+
+  // Seats go by their index.
+  std::optional<size_t> seat_of(ServerId server) const;
+  ServerId id(size_t seat) const { return ids_[seat]; }
+  const Seat* find(ServerId server) const;
+  bool seated(ServerId server, Incarnation incarnation) const;
+  bool seated_at(size_t seat, Incarnation incarnation) const;
+  // All seats: the first of each site, then the second of each, and so on.
+  const std::vector<size_t>& succession() const { return succession_; }
+
+  // The highest `value(seat)` that a majority of the old members, and one of the new, have reached.
+  uint64_t reached(const std::function<uint64_t(size_t)>& value) const;
+  // Whether `counts(seat)` holds for `needed(size)` of the old members, and of the new.
+  bool enough(const std::function<bool(size_t)>& counts,
+              size_t (*needed)(size_t) = majority_of) const;
+
+ private:
+  Charter charter_;
+  Digest digest_ = 0;
+  std::vector<Piece> pieces_;
+  std::vector<ServerId> ids_;
+  std::vector<size_t> by_id_;
+  std::vector<size_t> succession_;
+  std::vector<std::vector<size_t>> groups_;
+};
+
+using SharedMembership = std::shared_ptr<const Membership>;
+
+inline SharedMembership share(Charter charter) {
+  return std::make_shared<const Membership>(std::move(charter));
+}
+
+}  // namespace sc::quorum

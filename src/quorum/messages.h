@@ -1,0 +1,141 @@
+#pragma once
+
+// What servers send each other. docs/formats/control-messages.md has the byte layout.
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "quorum/admin.h"
+#include "quorum/pieces.h"
+#include "quorum/register.h"
+
+namespace sc::quorum {
+
+inline constexpr size_t kMostHeirs = 3;
+
+// From the steerer, whose epoch is that of the head.
+struct Heartbeat {
+  uint64_t beat = 0;            // counts this steerer's broadcasts
+  uint64_t confirmed = 0;       // the latest beat that a majority has answered
+  bool resigning = false;       // the last of its epoch
+  std::vector<ServerId> heirs;  // the start of the order of succession
+  Head head;
+
+  void fields(auto& visit) { visit(beat, confirmed, resigning, heirs, head); }
+  bool valid() const { return heirs.size() <= kMostHeirs; }
+};
+
+struct Ack {
+  Epoch epoch = 0;        // with `beat`, names the heartbeat that it answers
+  uint64_t beat = 0;      //
+  bool straight = false;  // that heartbeat came through no relay
+  Incarnation incarnation = 0;
+  Epoch promised = 0;
+  Position held;
+  Position saved;
+
+  void fields(auto& visit) { visit(epoch, beat, straight, incarnation, promised, held, saved); }
+};
+
+// An inquiry only asks for news. A poll asks whether a vote would be granted, and binds nobody.
+enum class Stage : uint8_t { inquiry, poll, vote };
+
+struct Canvass {
+  uint64_t round = 0;  // random, for one attempt
+  Stage stage = Stage::inquiry;
+  Epoch epoch = 0;     // of a vote
+  uint32_t rank = 0;   // the lower goes first
+  Epoch resigned = 0;  // the last epoch whose steerer is known to have resigned
+  Position held;
+
+  void fields(auto& visit) { visit(round, stage, epoch, rank, resigned, held); }
+  bool valid() const { return stage <= Stage::vote && epoch <= kLargestCounter; }
+};
+
+enum class Verdict : uint8_t {
+  refused,
+  granted,
+  saving,       // promised, but no vote until the epoch is on disk
+  cannot_save,  // the same, and the last try failed
+};
+
+struct Ballot {
+  uint64_t round = 0;
+  Stage stage = Stage::inquiry;
+  Verdict verdict = Verdict::refused;
+  Incarnation incarnation = 0;
+  Epoch promised = 0;
+  Epoch ceiling = 0;
+  Position lost;
+  ServerId steerer = 0;       // one that the voter still hears
+  std::optional<Head> newer;  // the voter's, if the candidate's is older
+
+  void fields(auto& visit) {
+    visit(round, stage, verdict, incarnation, promised, ceiling, lost, steerer, newer);
+  }
+  bool valid() const {
+    return stage <= Stage::vote && verdict <= Verdict::cannot_save && promised <= kLargestCounter &&
+           ceiling <= kLargestCounter;
+  }
+};
+
+inline constexpr uint32_t kPiecesPerFetch = 16;
+
+// Asks for up to kPiecesPerFetch pieces of an encoded `Charter`.
+struct Fetch {
+  Digest membership = 0;
+  uint32_t first = 0;
+
+  void fields(auto& visit) { visit(membership, first); }
+};
+
+struct Fetched {
+  Digest membership = 0;
+  Piece piece;
+
+  void fields(auto& visit) { visit(membership, piece); }
+};
+
+// A message of the layer above.
+struct Carried {
+  Bytes body;
+
+  void fields(auto& visit) { visit(body); }
+};
+
+// Where an administrator's request came from, and with which key.
+struct Client {
+  Address address;
+  uint32_t generation = 0;
+
+  void fields(auto& visit) { visit(address, generation); }
+};
+
+struct ForwardedRequest {
+  Client client;
+  AdminRequest request;
+
+  void fields(auto& visit) { visit(client, request); }
+};
+
+struct ForwardedReply {
+  Client client;
+  AdminReply reply;
+
+  void fields(auto& visit) { visit(client, reply); }
+};
+
+using Message = std::variant<Heartbeat, Ack, Canvass, Ballot, Fetch, Fetched, Carried,
+                             ForwardedRequest, ForwardedReply>;
+
+// Goes before each message.
+struct Envelope {
+  ServerId from = 0;
+  ServerId to = 0;   // 0: whoever is at this address
+  ServerId via = 0;  // the relay, on both legs; 0: none
+
+  void fields(auto& visit) { visit(from, to, via); }
+};
+
+}  // namespace sc::quorum

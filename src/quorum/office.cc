@@ -1,0 +1,243 @@
+#include "quorum/office.h"
+
+#include "base/planted.h"
+
+namespace sc::quorum {
+namespace {
+
+// A recovery seats its voters at once. An ordered one also drops the absent, if it must.
+Charter recovered_charter(const Membership& membership, const Victory& victory) {
+  Charter charter = membership.charter();
+  const bool outnumbered = !membership.enough([&](size_t n) { return victory.voters[n] != 0; });
+  for (size_t n = 0; n < charter.seats.size(); ++n) {
+    Seat& seat = charter.seats[n];
+    if (victory.voters[n] != 0) {
+      seat.holder = victory.voters[n];
+    } else if (outnumbered) {
+      seat.tenure = Tenure::leaving;
+    }
+  }
+  if (outnumbered) {
+    charter.conclude_change();
+    charter.forget_empty_anchor_sites();
+    charter.raise_version(victory.epoch);
+  }
+  return charter;
+}
+
+Loss loss_by(Mandate mandate, const Head& head) {
+  if (mandate == Mandate::order) return Loss::any;
+  // The first payload is durable, so none was committed if the disks have none.
+  if (mandate == Mandate::disks && !head.payload.empty()) return Loss::unsaved;
+  return Loss::none;
+}
+
+}  // namespace
+
+Office::Office(Context& context, const Victory& victory)
+    : context_(&context),
+      epoch_(victory.epoch),
+      followers_(context, victory.epoch),
+      saving_since_(context.now),
+      desert_at_(context.now + context.timing().patience()) {
+  context.store.promise(epoch_, 0);
+  Head head = successor();
+  std::optional<Charter> charter;
+  if (victory.mandate != Mandate::majority) {
+    charter = recovered_charter(context.membership(), victory);
+    head.loss = std::max(head.loss, loss_by(victory.mandate, head));
+    head.hosts_gone = false;  // hosts may have come since that was declared
+  }
+  // An unfinished save starts again under this epoch. Copies under the old one could lose, after a
+  // power cut, to a rival value on a single disk.
+  const bool durable = head.saving || charter;
+  payload_entry_ = membership_entry_ = head.position.sequence;
+  if (durable) roster_entry_ = head.position.sequence;
+  append(std::move(head), durable, std::move(charter));
+}
+
+Head Office::successor() const {
+  Head head = context_->store.head();
+  head.position = {epoch_, advanced(head.position.sequence)};
+  return head;
+}
+
+void Office::append(Head head, bool durable, std::optional<Charter> charter) {
+  if (durable) {
+    if (!head.saving) saving_since_ = context_->now;
+    head.durable = head.position;
+    head.saving = true;
+  }
+  SharedMembership membership;
+  if (charter) {
+    membership = share(std::move(*charter));
+    head.membership = membership->digest();
+    membership_entry_ = head.position.sequence;
+  }
+  context_->store.adopt(std::move(head), std::move(membership));
+  beat_at_ = context_->now;
+}
+
+void Office::on_ack(const Ack& ack, const Origin& origin) {
+  const bool is_guest = guest_ && guest_->member.id() == origin.server;
+  const Seat* seat = context_->membership().find(origin.server);
+  if (ack.beat > beat_ || (!seat && !is_guest)) return;
+  followers_.on_ack(ack, origin);
+  reseat_due_ = reseat_due_ || (seat && seat->holder != ack.incarnation);
+}
+
+void Office::advance() {
+  do {
+    count();
+  } while (take_step());
+  if (context_->now >= beat_at_) broadcast(false);
+}
+
+void Office::count() {
+  const Head& head = context_->store.head();
+  // What was held under an earlier membership was counted then, or doesn't count.
+  if (committed_ < head.position.sequence) {
+    const uint64_t held = followers_.reached(&Follower::held);
+    if (held >= membership_entry_) committed_ = std::max(committed_, held);
+  }
+  if (head.saving) {
+    const auto field = planted("ack-before-save") ? &Follower::held : &Follower::saved;
+    saved_ = std::max(saved_, std::min(committed_, followers_.reached(field)));
+  }
+  if (frame_pending_ && settled()) {
+    frame_pending_ = false;
+    context_->events.push_back({Event::Kind::frame_committed, epoch_, payload_entry_});
+  }
+}
+
+bool Office::take_step() {
+  const Head& head = context_->store.head();
+  if (head.saving && saved_ >= head.durable.sequence) {
+    Head next = successor();
+    next.saving = next.payload_waits = false;
+    append(std::move(next), false);
+    return true;
+  }
+  if (committed_ < membership_entry_) return false;
+  if (context_->membership().changing() && saved_ >= roster_entry_) {
+    Charter charter = context_->membership().charter();
+    charter.conclude_change();
+    change(std::move(charter));
+    return true;
+  }
+  return std::exchange(reseat_due_, false) && reseat();
+}
+
+// A seat passes to a new incarnation in two commits: it is vacated, then filled. Every majority
+// before either step meets every majority after it, however many seats move at once.
+bool Office::reseat() {
+  const Membership& membership = context_->membership();
+  std::optional<Charter> charter;
+  for (size_t seat = 0; seat < membership.seats().size(); ++seat) {
+    const Follower follower = followers_.find(membership.id(seat));
+    const Incarnation holder = membership.seats()[seat].holder;
+    if (follower.incarnation == 0 || follower.incarnation == holder) continue;
+    if (holder == 0 && follower.held == 0) continue;  // it hasn't caught up
+    if (!charter) charter = membership.charter();
+    const bool fill = holder == 0 || planted("seat-taken-at-once");
+    charter->seats[seat].holder = fill ? follower.incarnation : 0;
+    if (fill) context_->notice(fmt::format("admitting {}", charter->seats[seat].member.name));
+  }
+  if (!charter) return false;
+  append(successor(), false, std::move(charter));
+  reseat_due_ = true;
+  return true;
+}
+
+Heartbeat Office::broadcast(bool resigning) {
+  const Timing timing = context_->timing();
+  const uint64_t confirmed = std::min(beat_, followers_.reached(&Follower::beat));
+  if (confirmed > confirmed_) {
+    confirmed_ = confirmed;
+    desert_at_ = context_->now + timing.abdication();
+  }
+  if (auto heirs = followers_.heirs(); !resigning && !heirs.empty()) heirs_ = std::move(heirs);
+  beat_ = advanced(beat_);
+  beat_at_ = context_->now + timing.beat();
+
+  Heartbeat heartbeat{beat_, confirmed_, resigning, heirs_, context_->store.head()};
+  const Packed message(heartbeat);
+  followers_.broadcast(message);
+  if (guest_ && context_->now >= guest_->until) guest_.reset();
+  if (guest_ && !context_->membership().find(guest_->member.id())) {
+    context_->link.send_at(context_->link.port_of(guest_->member), guest_->member.id(), message);
+  }
+  return heartbeat;
+}
+
+bool Office::deserted() const { return context_->now >= desert_at_; }
+
+Heartbeat Office::resign(ServerId heir) {
+  if (heir != 0) {
+    std::erase(heirs_, heir);
+    heirs_.insert(heirs_.begin(), heir);
+    heirs_.resize(std::min(heirs_.size(), kMostHeirs));
+  }
+  broadcast(true);  // twice, since nothing will repeat it
+  return broadcast(true);
+}
+
+bool Office::settled() const {
+  return committed_ >= payload_entry_ &&
+         (!context_->store.head().payload_waits || saved_ >= payload_entry_);
+}
+
+bool Office::responsive(ServerId server, Duration within) const {
+  const Follower follower = followers_.find(server);
+  const Seat* seat = context_->membership().find(server);
+  return seat && seat->tenure != Tenure::leaving && seat->holder == follower.incarnation &&
+         follower.held != 0 && followers_.heard_within(server, within);
+}
+
+std::optional<LocalTime> Office::waiting_for_disks() const {
+  const bool held_up = context_->store.head().saving && committed_ >= payload_entry_;
+  return held_up ? std::optional{saving_since_} : std::nullopt;
+}
+
+void Office::propose(Bytes payload, bool durable) {
+  check(settled(), "a proposal builds on a committed payload");
+  check(payload.size() <= kLargestPayload, "a payload fits one datagram");
+  Head head = successor();
+  head.payload_waits = durable || head.payload.empty();
+  head.payload = std::move(payload);
+  head.loss = Loss::none;
+  head.hosts_gone = head.hosts_gone && !durable;
+  payload_entry_ = head.position.sequence;
+  frame_pending_ = true;
+  context_->events.push_back({Event::Kind::frame_proposed, epoch_, payload_entry_});
+  const bool waits = head.payload_waits;
+  append(std::move(head), waits);
+}
+
+void Office::save_payload() {
+  Head head = successor();
+  head.hosts_gone = false;
+  append(std::move(head), true);
+}
+
+void Office::declare_hosts_gone() {
+  Head head = successor();
+  head.hosts_gone = true;
+  declaration_entry_ = head.position.sequence;
+  append(std::move(head), false);
+}
+
+bool Office::may_change() const {
+  return committed_ >= membership_entry_ && !context_->membership().changing();
+}
+
+void Office::change(Charter charter) {
+  append(successor(), true, std::move(charter));
+  roster_entry_ = membership_entry_;
+}
+
+void Office::court(const Member& member) {
+  guest_ = {member, context_->now + context_->timing().patience()};
+}
+
+}  // namespace sc::quorum

@@ -1,0 +1,85 @@
+#pragma once
+
+// The steerer, for the length of one epoch: it alone writes the register.
+
+#include <optional>
+#include <vector>
+
+#include "quorum/campaign.h"
+#include "quorum/followers.h"
+
+namespace sc::quorum {
+
+class Office {
+ public:
+  Office(Context& context, const Victory& victory);
+
+  void on_ack(const Ack& ack, const Origin& origin);
+  // Counts what is held and saved, takes the next step, and sends a heartbeat if one is due.
+  void advance();
+  LocalTime next_timer() const { return beat_at_; }
+  bool deserted() const;
+  // Gives the heartbeat that told the others. `heir` may be 0.
+  Heartbeat resign(ServerId heir);
+
+  Epoch epoch() const { return epoch_; }
+  bool settled() const;
+  bool responsive(ServerId server, Duration within) const;
+  const Followers& followers() const { return followers_; }
+  uint64_t beat() const { return beat_; }
+  // Whether a majority has answered something sent after that beat, so that no later epoch had
+  // begun by then.
+  bool confirmed_after(uint64_t beat) const { return confirmed_ > beat; }
+  // Since when a commit has been waiting for disks.
+  std::optional<LocalTime> waiting_for_disks() const;
+
+  void propose(Bytes payload, bool durable);
+  void save_payload();
+  void declare_hosts_gone();
+  bool declaration_committed() const { return committed_ >= declaration_entry_; }
+
+  // Whether the last change of membership is committed, so that another may begin.
+  bool may_change() const;
+  // Whether the roster is on the disks of a majority of the old and of the new members.
+  bool roster_saved() const { return may_change() && saved_ >= roster_entry_; }
+  void change(Charter charter);
+  // Sends heartbeats to a server that isn't a member yet, for a while.
+  void court(const Member& member);
+
+ private:
+  struct Guest {
+    Member member;
+    LocalTime until;
+  };
+
+  Head successor() const;
+  void append(Head head, bool durable, std::optional<Charter> charter = std::nullopt);
+  void count();
+  bool take_step();
+  bool reseat();
+  Heartbeat broadcast(bool resigning);
+
+  Context* context_;
+  Epoch epoch_;
+  Followers followers_;
+  std::vector<ServerId> heirs_;
+  std::optional<Guest> guest_;
+
+  // Sequences of this epoch.
+  uint64_t committed_ = 0;
+  uint64_t saved_ = 0;
+  uint64_t payload_entry_ = 0;
+  uint64_t membership_entry_ = 0;
+  uint64_t roster_entry_ = 0;
+  uint64_t declaration_entry_ = 0;
+  bool frame_pending_ = false;
+  bool reseat_due_ = false;
+  LocalTime saving_since_;
+
+  uint64_t beat_ = 0;
+  uint64_t confirmed_ = 0;
+  LocalTime beat_at_;
+  LocalTime desert_at_;
+};
+
+}  // namespace sc::quorum

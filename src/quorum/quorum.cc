@@ -1,0 +1,224 @@
+#include "quorum/quorum.h"
+
+#include "base/planted.h"
+#include "quorum/desk.h"
+#include "quorum/waits.h"
+
+namespace sc {
+namespace quorum {
+
+// The parts, and the steps before and after each event.
+class Node {
+ public:
+  Node(const ServerSetup& setup, LocalTime now)
+      : context(setup),
+        election(context, setup.seeds),
+        desk(context, election),
+        last_event_(now),
+        content_at_(now) {
+    const auto& obstacle = context.store.obstacle();
+    context.notice(obstacle ? obstacle->why : context.store.account());
+  }
+
+  // Time past the timer that was asked for is time in which this process didn't run.
+  Duration awake_since_event(LocalTime now) const {
+    const Duration elapsed = std::max(now - last_event_, 0ns);
+    return planted("own-pause-counted") ? elapsed : std::min(elapsed, sleep_);
+  }
+
+  void begin(LocalTime now) {
+    context.now += awake_since_event(now);
+    last_event_ = std::max(last_event_, now);
+  }
+
+  void finish(Actions& out) {
+    Store& store = context.store;
+    if (!store.obstacle()) election.advance();
+    store.flush(context.now, out);
+    context.link.flush(out);
+    std::ranges::move(context.events, std::back_inserter(out.events));
+    context.events.clear();
+    if (store.seated() && election.steerer() != 0) content_at_ = last_event_;
+    // A pause can pass for silence only up to the next timer, so that is never far off.
+    sleep_ = context.timing().beat() * 9 / 8;
+    if (store.obstacle()) return;
+    const LocalTime due = std::min(election.next_timer(), store.next_timer());
+    sleep_ = std::clamp(due - context.now, 0ns, sleep_);
+  }
+
+  LocalTime next_timer() const { return last_event_ + sleep_; }
+  Duration discontent_for(LocalTime now) const { return std::max(now - content_at_, 0ns); }
+
+  std::optional<Delivery> dispatch(Received& received) {
+    const Origin& origin = received.origin;
+    std::optional<Delivery> delivery;
+    std::visit(
+        [&]<class T>(T& message) {
+          if constexpr (std::is_same_v<T, Carried>) {
+            if (!is_member(origin.server)) return;
+            delivery = {origin.server, std::move(message.body), origin.via != 0};
+          } else if constexpr (std::is_same_v<T, ForwardedRequest>) {
+            desk.on_request(message, origin);
+          } else if constexpr (std::is_same_v<T, ForwardedReply>) {
+            context.link.reply_admin(message.client, message.reply);
+          } else {
+            election.on(message, origin);
+          }
+        },
+        received.message);
+    return delivery;
+  }
+
+  Office& office() {
+    check(election.office() != nullptr, "only the steerer writes the register");
+    return *election.office();
+  }
+
+  Context context;
+  Election election;
+  Desk desk;
+
+ private:
+  bool is_member(ServerId server) const {
+    const Seat* seat = context.store.membership() ? context.membership().find(server) : nullptr;
+    return seat && seat->tenure != Tenure::leaving;
+  }
+
+  LocalTime last_event_;
+  LocalTime content_at_;  // when it last had a seat and a steerer
+  Duration sleep_{};
+};
+
+}  // namespace quorum
+
+Quorum::Quorum(const ServerSetup& setup, LocalTime now)
+    : node_(std::make_unique<quorum::Node>(setup, now)) {}
+Quorum::Quorum(Quorum&& other) noexcept = default;
+Quorum& Quorum::operator=(Quorum&& other) noexcept = default;
+Quorum::~Quorum() = default;
+
+Upcall Quorum::on_packet(const Incoming& packet, LocalTime now, Actions& out) {
+  node_->begin(now);
+  quorum::Link& link = node_->context.link;
+  Upcall upcall;
+  if (const auto header = peek(packet.bytes); header && header->channel == Channel::admin_request) {
+    const auto asked = link.open_admin(packet);
+    if (asked && std::holds_alternative<AskStatus>(asked->request.ask)) {
+      upcall.status_query = {packet.from, asked->request.nonce, asked->client.generation};
+    } else if (asked) {
+      node_->desk.on_request(*asked, std::nullopt);
+    }
+  } else if (auto received = link.open(packet); received && !node_->context.store.obstacle()) {
+    upcall.delivery = node_->dispatch(*received);
+  }
+  node_->finish(out);
+  return upcall;
+}
+
+void Quorum::on_timer(LocalTime now, Actions& out) {
+  node_->begin(now);
+  node_->finish(out);
+}
+
+void Quorum::on_saved(uint64_t serial, bool succeeded, LocalTime now, Actions& out) {
+  node_->begin(now);
+  quorum::Context& context = node_->context;
+  const bool was_failing = context.store.failing_since().has_value();
+  context.store.on_saved(serial, succeeded, context.now);
+  if (context.store.failing_since().has_value() != was_failing) {
+    context.notice(was_failing ? "the disk works again" : "a save failed, and will be tried again");
+  }
+  node_->election.on_saved();
+  node_->finish(out);
+}
+
+LocalTime Quorum::next_timer() const { return node_->next_timer(); }
+
+void Quorum::set_keys(const ServerKeys& keys) { node_->context.link.set_keys(keys); }
+
+// This advances nothing, so that the caller's standing can't change under it.
+void Quorum::send(ServerId to, ByteView body, Route route, uint64_t tag, LocalTime /*now*/,
+                  Actions& out) {
+  check(body.size() <= kLargestBody, "a body fits one datagram");
+  quorum::Context& context = node_->context;
+  const quorum::Packed message(quorum::Carried{{body.begin(), body.end()}});
+  if (route == Route::direct) {
+    context.link.send(to, message, 0, tag);
+  } else {
+    context.link.send_any(to, message, context.now);
+  }
+  context.link.flush(out);
+}
+
+void Quorum::send_status(const StatusQuery& query, const ServerStatus& status, Actions& out) {
+  node_->context.link.reply_admin({query.from, query.generation}, {query.nonce, status});
+  node_->context.link.flush(out);
+}
+
+const std::shared_ptr<const Roster>& Quorum::roster() const {
+  return node_->context.store.roster();
+}
+
+Standing Quorum::standing() const {
+  const quorum::Store& store = node_->context.store;
+  if (node_->election.office()) return Standing::steering;
+  if (!store.on_roster()) {
+    const bool removed = store.membership() && store.memory().was_member;
+    return removed ? Standing::removed : Standing::catching_up;
+  }
+  if (!store.seated()) return Standing::catching_up;
+  return node_->election.campaigning() ? Standing::candidate : Standing::following;
+}
+
+Epoch Quorum::epoch() const { return node_->context.store.head().position.epoch; }
+
+ServerId Quorum::steerer() const { return node_->election.steerer(); }
+
+std::optional<Wait> Quorum::wait(LocalTime now) const {
+  auto wait = reason_to_wait(node_->context, node_->election);
+  if (wait && wait->so_far == 0ns) wait->so_far = node_->discontent_for(now);
+  return wait;
+}
+
+uint64_t Quorum::rejected_packets() const { return node_->context.link.rejected(); }
+
+const Bytes& Quorum::payload() const { return node_->context.store.head().payload; }
+
+bool Quorum::payload_incomplete() const {
+  return node_->context.store.head().loss != quorum::Loss::none;
+}
+
+bool Quorum::durable_payload_lost() const {
+  return node_->context.store.head().loss == quorum::Loss::any;
+}
+
+bool Quorum::hosts_declared_gone() const { return node_->context.store.head().hosts_gone; }
+
+bool Quorum::settled() const {
+  const quorum::Office* office = node_->election.office();
+  return office && office->settled();
+}
+
+void Quorum::propose(Bytes payload, bool durable, LocalTime now, Actions& out) {
+  node_->begin(now);
+  node_->office().propose(std::move(payload), durable);
+  node_->finish(out);
+}
+
+void Quorum::save_payload(LocalTime now, Actions& out) {
+  if (!node_->election.office()) return;  // the proposal just before may have been its last act
+  node_->begin(now);
+  node_->office().save_payload();
+  node_->finish(out);
+}
+
+bool Quorum::payload_saved() const { return !node_->context.store.head().saving; }
+
+bool Quorum::responsive(ServerId server, Duration within, LocalTime now) const {
+  const quorum::Office* office = node_->election.office();
+  if (!office) return false;
+  return server == node_->context.self ||
+         office->responsive(server, within - node_->awake_since_event(now));
+}
+
+}  // namespace sc

@@ -1,0 +1,64 @@
+#pragma once
+
+// The replicated register, less its membership, which it names by digest.
+
+#include <compare>
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "base/check.h"
+#include "cluster/roster.h"
+
+namespace sc {
+inline constexpr size_t kLargestPayload = 960;
+}
+
+namespace sc::quorum {
+
+// One unbroken memory of a server. It is random, since a counter would repeat on an old disk.
+using Incarnation = uint64_t;
+using Digest = uint64_t;
+
+// Never 0.
+Digest digest_of(ByteView bytes);
+
+// Counters from outside are refused above this, so no sum of two can wrap.
+inline constexpr uint64_t kLargestCounter = uint64_t{1} << 62;
+
+inline uint64_t advanced(uint64_t counter, uint64_t by = 1) {
+  check(counter <= kLargestCounter && by <= kLargestCounter, "a counter has room");
+  return counter + by;
+}
+
+// Orders the values that the register has had.
+struct Position {
+  Epoch epoch = 0;
+  uint64_t sequence = 0;
+
+  auto operator<=>(const Position&) const = default;
+  void fields(auto& visit) { visit(epoch, sequence); }
+  bool valid() const { return epoch <= kLargestCounter && sequence <= kLargestCounter; }
+};
+
+// Which committed payloads a recovery may have lost.
+enum class Loss : uint8_t { none, unsaved, any };
+
+struct Head {
+  Position position;
+  Position durable;  // a disk that holds anything older is due a save
+  Digest membership = 0;
+  bool saving = false;         // `durable` isn't known to be on a majority of disks yet
+  bool payload_waits = false;  // the payload isn't committed until it is
+  Loss loss = Loss::none;
+  bool hosts_gone = false;
+  Bytes payload;
+
+  void fields(auto& visit) {
+    visit(position, durable, membership, saving, payload_waits, loss, hosts_gone, payload);
+  }
+  bool valid() const {
+    return durable <= position && loss <= Loss::any && payload.size() <= kLargestPayload;
+  }
+};
+
+}  // namespace sc::quorum

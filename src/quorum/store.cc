@@ -1,0 +1,248 @@
+#include "quorum/store.h"
+
+#include <array>
+
+#include "base/planted.h"
+#include "wire/codec.h"
+
+namespace sc::quorum {
+namespace {
+
+constexpr Duration kSaveRetry = 250ms;
+
+struct Label {
+  std::array<char, 8> magic{};
+  uint32_t version = 0;
+
+  void fields(auto& visit) { visit(magic, version); }
+};
+
+constexpr Label kDiskLabel{{'S', 'P', 'A', 'N', 'D', 'I', 'S', 'K'}, 1};
+constexpr Label kNoteLabel{{'S', 'P', 'A', 'N', 'N', 'O', 'T', 'E'}, 1};
+
+template <class T>
+Bytes wrap(const Label& label, const T& value) {
+  Bytes bytes;
+  Encoder encoder{bytes};
+  encoder(label, value);
+  encoder(digest_of(bytes));
+  return bytes;
+}
+
+struct Unwrapped {
+  uint32_t version = 0;
+  ByteView body;
+};
+
+std::optional<Unwrapped> unwrap(const Label& expected, const std::optional<Bytes>& bytes) {
+  if (!bytes || bytes->size() < sizeof(Digest)) return std::nullopt;
+  const ByteView covered = ByteView(*bytes).first(bytes->size() - sizeof(Digest));
+  const bool intact = decode<Digest>(ByteView(*bytes).last(sizeof(Digest))) == digest_of(covered);
+  if (!intact && !planted("no-checksum")) return std::nullopt;
+  Label label;
+  Decoder decoder(covered);
+  decoder(label);
+  if (!decoder.ok() || label.magic != expected.magic) return std::nullopt;
+  return Unwrapped{label.version, decoder.rest()};
+}
+
+std::optional<Note> read_note(const std::optional<Bytes>& bytes) {
+  const auto found = unwrap(kNoteLabel, bytes);
+  if (!found || found->version != kNoteLabel.version) return std::nullopt;
+  return decode<Note>(found->body);
+}
+
+Digest digest_of_charter(const std::optional<Charter>& charter) {
+  return charter ? digest_of(encode(*charter)) : 0;
+}
+
+}  // namespace
+
+Store::Store(const ServerSetup& setup, Incarnation fresh)
+    : cluster_(setup.keys.cluster), self_(setup.self.id()) {
+  auto disk = read_disk(setup.disk).value_or(DiskRecord{});
+  auto note = read_note(setup.note);
+  if (obstacle_) return;
+  // A later incarnation on the disk shows that the note was out of use for a while.
+  const bool outdated = note && disk.memory.incarnation != note->memory.incarnation &&
+                        disk.memory.head.position > note->memory.head.position;
+  if (note && note->cluster == cluster_ && note->server == self_ && !outdated) {
+    start_from_note(std::move(*note), std::move(disk), fresh);
+  } else {
+    start_from_disk(std::move(disk), fresh);
+  }
+}
+
+std::optional<DiskRecord> Store::read_disk(const std::optional<Bytes>& bytes) {
+  const auto found = unwrap(kDiskLabel, bytes);
+  if (found && found->version != kDiskLabel.version) {
+    obstacle_ = {fmt::format("the stored state has format {}, and this program reads format {}",
+                             found->version, kDiskLabel.version),
+                 "run the release that wrote it, or empty the data directory and restart"};
+    return std::nullopt;
+  }
+  auto disk = found ? decode<DiskRecord>(found->body) : std::nullopt;
+  if (!disk || disk->memory.head.membership != digest_of_charter(disk->charter)) {
+    account_ = bytes && !bytes->empty() ? "the stored state is damaged" : "the disk is empty";
+    return std::nullopt;
+  }
+  if (disk->cluster != cluster_) {
+    obstacle_ = {"the data directory belongs to another cluster than the keys do",
+                 "correct the configuration, or empty the data directory, and restart"};
+    return std::nullopt;
+  }
+  return disk;
+}
+
+void Store::start_from_disk(DiskRecord disk, Incarnation fresh) {
+  memory_ = std::move(disk.memory);
+  if (disk.charter) set_membership(share(std::move(*disk.charter)));
+  if (planted("trusted-old-disk") && memory_.incarnation != 0) return;
+  reincarnate(fresh);
+  if (account_.empty()) account_ = "no note from this boot vouches for the disk";
+  account_ += ", so this is a new incarnation";
+}
+
+void Store::start_from_note(Note note, DiskRecord disk, Incarnation fresh) {
+  memory_ = std::move(note.memory);
+  memory_.ceiling = std::max(memory_.ceiling, disk.memory.ceiling);
+  // What is read back may be older than what was synced, or newer and not yet synced.
+  const Digest on_disk = disk.memory.head.membership;
+  saved_ = {std::min(note.saved.position, disk.memory.head.position),
+            note.saved.membership == on_disk ? on_disk : 0,
+            std::min(note.saved.ceiling, disk.memory.ceiling)};
+  account_ = "the note from this boot is intact, so this is the same incarnation";
+  if (disk.charter && disk.memory.head.position > head().position) {  // a save overtook the note
+    adopt(std::move(disk.memory.head), share(std::move(*disk.charter)));
+  } else if (note.charter && digest_of_charter(note.charter) == head().membership) {
+    set_membership(share(std::move(*note.charter)));
+  } else if (on_disk == head().membership) {
+    if (disk.charter) set_membership(share(std::move(*disk.charter)));
+  } else {
+    account_ = "the disk has lost the membership that the note names, so this is a new incarnation";
+    if (disk.charter && disk.charter->version == note.roster_version && !note.changing) {
+      // Only the seats are lost, so the note's payload is still of use.
+      disk.charter->conclude_change();
+      for (Seat& seat : disk.charter->seats) seat.holder = 0;
+      set_membership(share(std::move(*disk.charter)));
+      memory_.head.membership = membership_->digest();
+    } else {
+      if (!planted("lost-register-forgotten"))
+        memory_.lost = std::max(memory_.lost, head().durable);
+      memory_.head = std::move(disk.memory.head);
+      if (disk.charter) set_membership(share(std::move(*disk.charter)));
+    }
+    reincarnate(fresh);
+  }
+}
+
+bool Store::seated() const {
+  return membership_ && membership_->seated(self_, memory_.incarnation);
+}
+
+bool Store::on_roster() const {
+  const Seat* seat = membership_ ? membership_->find(self_) : nullptr;
+  return seat && seat->tenure != Tenure::leaving;
+}
+
+void Store::reserve(Epoch epoch) {
+  if (memory_.ceiling >= advanced(epoch, kEpochReserve / 2)) return;
+  memory_.ceiling = advanced(epoch, kEpochReserve);
+  note_due_ = true;
+}
+
+Verdict Store::verdict_on(Epoch epoch) const {
+  if (epoch <= saved_.ceiling || planted("no-fsync-before-vote")) return Verdict::granted;
+  return failing_since_ ? Verdict::cannot_save : Verdict::saving;
+}
+
+void Store::promise(Epoch epoch, uint64_t round) {
+  reserve(epoch);
+  if (epoch <= memory_.promised && !planted("no-epoch-check")) return;
+  memory_.promised = epoch;
+  memory_.round = round;
+  note_due_ = true;
+}
+
+void Store::adopt(Head head, SharedMembership membership) {
+  if (membership) set_membership(std::move(membership));
+  check(membership_ && membership_->digest() == head.membership, "a head has its membership");
+  if (head.position.epoch > memory_.promised) {
+    memory_.promised = head.position.epoch;
+    memory_.round = 0;
+  }
+  memory_.head = std::move(head);
+  note_due_ = true;
+}
+
+void Store::reincarnate(Incarnation fresh) {
+  memory_.incarnation = fresh;
+  memory_.promised = head().position.epoch;
+  memory_.round = 0;
+  note_due_ = true;
+}
+
+void Store::set_membership(SharedMembership membership) {
+  membership_ = std::move(membership);
+  Roster roster = membership_->charter().roster();
+  if (!roster_ || *roster_ != roster) roster_ = std::make_shared<const Roster>(std::move(roster));
+  memory_.was_member = memory_.was_member || on_roster();
+}
+
+bool Store::save_due() const {
+  return !obstacle_ && (saved_.position < head().durable ||
+                        saved_.membership != head().membership || saved_.ceiling < memory_.ceiling);
+}
+
+void Store::on_saved(uint64_t serial, bool succeeded, LocalTime now) {
+  if (!under_way_ || serial != serial_) return;
+  if (succeeded || planted("failed-save-ignored")) {
+    saved_ = *under_way_;
+    failing_since_.reset();
+  } else {
+    failing_since_ = failing_since_.value_or(now);
+    retry_at_ = now + kSaveRetry;
+  }
+  under_way_.reset();
+  note_due_ = true;
+}
+
+void Store::flush(LocalTime now, Actions& out) {
+  if (obstacle_) return;
+  const auto charter = [&] {
+    return membership_ ? std::optional{membership_->charter()} : std::nullopt;
+  };
+  if (now >= next_timer()) {
+    under_way_ = {head().position, head().membership, memory_.ceiling};
+    // From here on the disk may hold either membership.
+    if (saved_.membership != head().membership) saved_.membership = 0;
+    serial_ = advanced(serial_);
+    out.save = {serial_, wrap(kDiskLabel, DiskRecord{cluster_, memory_, charter()})};
+  }
+  if (!std::exchange(note_due_, false)) return;
+  Note note{cluster_, self_, memory_, saved_};
+  if (membership_) {
+    note.roster_version = membership_->charter().version;
+    note.changing = membership_->changing();
+  }
+  if (saved_.membership != head().membership) note.charter = charter();
+  out.note = wrap(kNoteLabel, note);
+}
+
+}  // namespace sc::quorum
+
+namespace sc {
+
+Bytes founding_record(ClusterId cluster, const Roster& roster, uint64_t first_counter) {
+  using namespace quorum;
+  const uint64_t before = std::clamp<uint64_t>(first_counter, 1, kLargestCounter / 2) - 1;
+  Charter charter{std::max(roster.version, before + 1), before + 1, roster.settings, {}};
+  for (const Member& member : roster.members) charter.seats.push_back({member});
+  check(charter.valid(), "a founding roster has been validated");
+  Memory memory{.promised = before, .ceiling = before};
+  // Newer than an empty disk's, whatever the counters.
+  memory.head = {{before, std::max<uint64_t>(before, 1)}, {}, digest_of(encode(charter))};
+  return wrap(kDiskLabel, DiskRecord{cluster, memory, charter});
+}
+
+}  // namespace sc

@@ -1,0 +1,125 @@
+#pragma once
+
+// What one server remembers, and how it gets into the note and onto the disk.
+//
+// The note has everything that the server has told anyone, so a process that restarts with its
+// note is the same incarnation. The disk is for the day when too few notes are left.
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "quorum/membership.h"
+#include "quorum/messages.h"
+#include "quorum/quorum.h"
+
+namespace sc::quorum {
+
+// How many epochs are reserved on disk ahead of their use, so that a takeover waits for no disk.
+inline constexpr Epoch kEpochReserve = 100;
+
+// What is known to have been synced.
+struct Saved {
+  Position position;
+  Digest membership = 0;
+  Epoch ceiling = 0;
+
+  void fields(auto& visit) { visit(position, membership, ceiling); }
+};
+
+// The part that the note and the disk share.
+struct Memory {
+  Incarnation incarnation = 0;
+  Epoch promised = 0;  // no lower epoch is acknowledged, and none as low gets a vote
+  uint64_t round = 0;  // the attempt that was promised that epoch, if any
+  Epoch ceiling = 0;   // no epoch above it ever got this server's vote
+  Position lost;       // the register was at least this new before its disk went back
+  bool was_member = false;
+  Head head;
+
+  void fields(auto& visit) { visit(incarnation, promised, round, ceiling, lost, was_member, head); }
+  bool valid() const { return promised <= kLargestCounter && ceiling <= kLargestCounter; }
+};
+
+struct DiskRecord {
+  ClusterId cluster = 0;
+  Memory memory;
+  std::optional<Charter> charter;
+
+  void fields(auto& visit) { visit(cluster, memory, charter); }
+};
+
+struct Note {
+  ClusterId cluster = 0;
+  ServerId server = 0;
+  Memory memory;
+  Saved saved;
+  uint64_t roster_version = 0;
+  bool changing = false;
+  std::optional<Charter> charter;  // only until it is on disk
+
+  void fields(auto& visit) {
+    visit(cluster, server, memory, saved, roster_version, changing, charter);
+  }
+};
+
+class Store {
+ public:
+  // `fresh` is used if the server can't go on as the incarnation that it was.
+  Store(const ServerSetup& setup, Incarnation fresh);
+
+  const Memory& memory() const { return memory_; }
+  const Head& head() const { return memory_.head; }
+  const Membership* membership() const { return membership_.get(); }
+  const std::shared_ptr<const Roster>& roster() const { return roster_; }
+  const Saved& saved() const { return saved_; }
+  // Whether this incarnation counts, as far as its own register says.
+  bool seated() const;
+  bool on_roster() const;
+
+  // What the start found, for the log.
+  const std::string& account() const { return account_; }
+  // Set if the disk belongs to something else. Then the server must do nothing at all.
+  const std::optional<Wait>& obstacle() const { return obstacle_; }
+  // When saves began to fail, if the last one did.
+  std::optional<LocalTime> failing_since() const { return failing_since_; }
+
+  // Has this epoch and the next ones put on disk, without promising any.
+  void reserve(Epoch epoch);
+  // Whether a promise of this epoch amounts to a vote yet.
+  Verdict verdict_on(Epoch epoch) const;
+  void promise(Epoch epoch, uint64_t round);
+  // `membership` may be left out if the head names the present one.
+  void adopt(Head head, SharedMembership membership = nullptr);
+  // Takes back all promises above the register's epoch, at the price of the seat.
+  void reincarnate(Incarnation fresh);
+
+  void on_saved(uint64_t serial, bool succeeded, LocalTime now);
+  // Hands over a new note and starts a save, where they are due.
+  void flush(LocalTime now, Actions& out);
+  LocalTime next_timer() const { return save_due() && !under_way_ ? retry_at_ : kNever; }
+
+ private:
+  std::optional<DiskRecord> read_disk(const std::optional<Bytes>& bytes);
+  void start_from_disk(DiskRecord disk, Incarnation fresh);
+  void start_from_note(Note note, DiskRecord disk, Incarnation fresh);
+  void set_membership(SharedMembership membership);
+  bool save_due() const;
+
+  ClusterId cluster_;
+  ServerId self_;
+  Memory memory_;
+  SharedMembership membership_;
+  std::shared_ptr<const Roster> roster_;
+  std::string account_;
+  std::optional<Wait> obstacle_;
+
+  bool note_due_ = true;
+  Saved saved_;
+  std::optional<Saved> under_way_;
+  uint64_t serial_ = 0;
+  std::optional<LocalTime> failing_since_;
+  LocalTime retry_at_;
+};
+
+}  // namespace sc::quorum

@@ -1,0 +1,87 @@
+#include "quorum/waits.h"
+
+namespace sc::quorum {
+namespace {
+
+constexpr size_t kMostNamesShown = 3;
+
+std::string name_of(ServerId server, const Membership& membership) {
+  const Seat* seat = membership.find(server);
+  return seat ? seat->member.name : "a new member";
+}
+
+std::string list(const std::vector<ServerId>& servers, const Membership& membership) {
+  std::string names;
+  for (size_t n = 0; n < std::min(servers.size(), kMostNamesShown); ++n) {
+    names += (n == 0 ? "" : ", ") + name_of(servers[n], membership);
+  }
+  if (servers.size() <= kMostNamesShown) return names;
+  return fmt::format("{} and {} more", names, servers.size() - kMostNamesShown);
+}
+
+Wait as_outsider(const Store& store) {
+  if (!store.membership()) {
+    return {"this server has no stored state, and no member has answered it",
+            "check its seeds and keys; only `spanclock init` founds a cluster"};
+  }
+  if (store.memory().was_member) {
+    return {"this server has been removed from the cluster",
+            "stop it, or take it back with `spanclock member add`"};
+  }
+  return {"this server is not a member", "run `spanclock member add`"};
+}
+
+Wait without_steerer(const Census& census, const Membership& membership) {
+  const size_t members = membership.seats().size();
+  if (census.steerer != 0) {
+    return {fmt::format("other servers hear the steerer {}, but this one doesn't",
+                        name_of(census.steerer, membership)),
+            "check the network between them"};
+  }
+  if (census.votes_unsaved) {
+    return {"too few servers have saved their vote", "look for slow, full or failing disks"};
+  }
+  if (census.register_lost && census.answering >= nearly_all(members)) {
+    return {"the newest membership was on disks that have been emptied or rolled back",
+            "put those disks back, or accept the loss with `spanclock recover`"};
+  }
+  if (census.silent.empty()) return {"the servers are electing a steerer", "wait"};
+  const std::string remedy =
+      fmt::format("start or reconnect {}; if they are down for good, run `spanclock recover`",
+                  list(census.silent, membership));
+  if (census.answering < majority_of(members)) {
+    return {fmt::format("only {} of {} servers answer, and a majority is {}", census.answering,
+                        members, majority_of(members)),
+            remedy};
+  }
+  return {fmt::format("{} of {} servers answer, but only {} can vouch for their disks; going on by "
+                      "the disks takes {}",
+                      census.answering, members, census.seated, nearly_all(members)),
+          remedy};
+}
+
+}  // namespace
+
+std::optional<Wait> reason_to_wait(const Context& context, const Election& election) {
+  const Store& store = context.store;
+  if (store.obstacle()) return store.obstacle();
+  if (!store.on_roster()) return as_outsider(store);
+  if (const auto since = store.failing_since()) {
+    return Wait{"this server can't write to its disk, so it acknowledges nothing as saved",
+                "free space in its data directory, or replace the disk", context.now - *since};
+  }
+  if (const Office* office = election.office()) {
+    const auto since = office->waiting_for_disks();
+    if (!since || context.now - *since < context.timing().patience()) return std::nullopt;
+    return Wait{"too few servers have saved the latest change",
+                "look for slow, full or failing disks", context.now - *since};
+  }
+  if (election.steerer() != 0) {
+    if (store.seated()) return std::nullopt;
+    return Wait{"this server has started afresh, and the others have yet to admit it", "wait"};
+  }
+  if (const auto census = election.census()) return without_steerer(*census, context.membership());
+  return Wait{"no steerer is in office", "wait for the election"};
+}
+
+}  // namespace sc::quorum

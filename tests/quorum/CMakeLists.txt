@@ -1,0 +1,1 @@
+spanclock_test(quorum spanclock_quorum)

@@ -1,0 +1,76 @@
+#include "history.h"
+
+#include "wire/codec.h"
+
+namespace sc::test {
+
+Payload payload_of(const Quorum& quorum) {
+  Payload payload = 0;
+  Decoder{quorum.payload()}(payload);
+  return payload;
+}
+
+Bytes History::extend(const Quorum& steerer, bool durable) {
+  proposals_.push_back({payload_of(steerer), durable});
+  Bytes bytes = encode(Payload{proposals_.size() - 1});
+  bytes.resize(std::max(bytes.size(), padding));
+  return bytes;
+}
+
+void History::on_settled(const Quorum& steerer) {
+  const Payload payload = payload_of(steerer);
+  const Reign fresh{payload, payload, 0, steerer.payload_incomplete(),
+                    steerer.durable_payload_lost()};
+  Reign& reign = reigns_.try_emplace(steerer.epoch(), fresh).first->second;
+  reign.last = payload;
+  if (proposals_[payload].durable) reign.durable = payload;
+}
+
+void History::on_saved(Epoch epoch, Payload payload) {
+  reigns_[epoch].durable = std::max(reigns_[epoch].durable, payload);
+}
+
+void History::on_event(const std::string& server, LocalTime now, const Event& event) {
+  if (event.kind == Event::Kind::frame_committed) ++commits_;
+  if (event.kind == Event::Kind::frame_committed || event.kind == Event::Kind::frame_proposed)
+    return;
+  const bool elected = event.kind == Event::Kind::elected;
+  if (elected && !elected_.emplace(event.epoch, server).second) {
+    faults_.push_back(fmt::format("epoch {} was won twice", event.epoch));
+  }
+  const char* verb = event.kind == Event::Kind::stepped_down ? "stepped down: " : "";
+  log_ += fmt::format("{:>7} ms {} epoch {}: {}{}\n", now.time_since_epoch() / 1ms, server,
+                      event.epoch, elected ? "elected " : verb, event.text);
+}
+
+void History::on_roster(const Roster& roster) {
+  if (rosters_.try_emplace(roster.version, roster).first->second != roster) {
+    faults_.push_back(fmt::format("two rosters have version {}", roster.version));
+  }
+}
+
+bool History::descends(Payload payload, Payload ancestor) const {
+  while (payload > ancestor) payload = proposals_[payload].parent;
+  return payload == ancestor;
+}
+
+std::vector<std::string> History::faults() const {
+  std::vector<std::string> faults = faults_;
+  Payload last = 0;
+  Payload durable = 0;
+  for (const auto& [epoch, reign] : reigns_) {
+    if (reign.durable_lost) durable = 0;
+    if (!descends(reign.first, reign.incomplete ? durable : last)) {
+      faults.push_back(fmt::format("epoch {} lost a committed payload", epoch));
+    }
+    last = reign.last;
+    durable = std::max(durable, reign.durable);
+  }
+  return faults;
+}
+
+size_t History::lossy_epochs() const {
+  return std::ranges::count_if(reigns_, [](const auto& entry) { return entry.second.incomplete; });
+}
+
+}  // namespace sc::test

@@ -1,0 +1,63 @@
+#pragma once
+
+// Judges a run by what the public interface showed. Each payload names the one that it was built
+// on, so that everything committed must lie on one line of descent.
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "quorum/quorum.h"
+
+namespace sc::test {
+
+// 0 is the empty payload of a new cluster.
+using Payload = uint64_t;
+
+Payload payload_of(const Quorum& quorum);
+
+class History {
+ public:
+  // A new payload, built on the steerer's.
+  Bytes extend(const Quorum& steerer, bool durable);
+  void on_settled(const Quorum& steerer);
+  void on_saved(Epoch epoch, Payload payload);
+  void on_event(const std::string& server, LocalTime now, const Event& event);
+  void on_roster(const Roster& roster);
+
+  // Every broken promise. Empty in a sound run.
+  std::vector<std::string> faults() const;
+  uint64_t commits() const { return commits_; }
+  size_t elections() const { return elected_.size(); }
+  Epoch last_epoch() const { return elected_.empty() ? 0 : elected_.rbegin()->first; }
+  // Epochs that began by admitting that payloads may be lost.
+  size_t lossy_epochs() const;
+  const std::string& log() const { return log_; }
+
+  size_t padding = 0;
+
+ private:
+  struct Proposal {
+    Payload parent = 0;
+    bool durable = false;
+  };
+  struct Reign {
+    Payload first = 0;
+    Payload last = 0;
+    Payload durable = 0;
+    bool incomplete = false;
+    bool durable_lost = false;
+  };
+
+  bool descends(Payload payload, Payload ancestor) const;
+
+  std::vector<Proposal> proposals_{1};
+  std::map<Epoch, Reign> reigns_;
+  std::map<Epoch, std::string> elected_;
+  std::map<uint64_t, Roster> rosters_;
+  std::vector<std::string> faults_;
+  uint64_t commits_ = 0;
+  std::string log_;
+};
+
+}  // namespace sc::test

@@ -1,0 +1,25 @@
+#pragma once
+
+// An administrator's client, which asks until it has a final answer.
+
+#include "quorum/admin.h"
+#include "world.h"
+
+namespace sc::test {
+
+using Ask = decltype(AdminRequest::ask);
+using Answer = decltype(AdminReply::answer);
+
+std::vector<Ask> asks_for(const Change& change, uint64_t against, Random& random);
+
+// The last answer, which is pending if no final one came within `limit`.
+Answer call(World& world, Index server, const std::vector<Ask>& asks, Duration limit = 10s);
+
+// Against the roster that `server` holds.
+Outcome change(World& world, Index server, const Change& wanted, Duration limit = 10s);
+Outcome add(World& world, Index server, Index newcomer, Duration limit = 10s);
+Outcome remove(World& world, Index server, Index leaver, Duration limit = 10s);
+Outcome transfer(World& world, Index server, Index heir, Duration limit = 10s);
+Outcome recover(World& world, Index server, bool no_host_survived = false);
+
+}  // namespace sc::test

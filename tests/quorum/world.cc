@@ -1,0 +1,290 @@
+#include "world.h"
+
+#include "wire/codec.h"
+
+namespace sc::test {
+namespace {
+
+constexpr uint32_t kNetwork = 0x0a000000;
+constexpr uint16_t kPort = 7340;
+constexpr ClusterId kCluster = 7;
+constexpr Duration kFramePeriod = 50ms;
+
+Address address_of(Index server) { return Address::v4(kNetwork + server, kPort); }
+Address admin_address() { return Address::v4(kNetwork - 1, kPort); }
+Index index_of(const Address& address) { return address.ip[14] * 256 + address.ip[15]; }
+
+}  // namespace
+
+quorum::Message Packet::message() const {
+  Decoder decoder(ByteView(bytes).subspan(kHeaderSize));
+  quorum::Envelope envelope;
+  quorum::Message message;
+  decoder(envelope, message);
+  return message;
+}
+
+World::World(const Layout& layout)
+    : random(layout.seed),
+      keys{kCluster, {{1, {1}}}, {{1, {2}}}, {}},
+      machines_(layout.members + layout.spares) {
+  const auto name = [&](std::string text) {
+    if (layout.long_names) text.resize(kLongestName, '-');
+    return text;
+  };
+  Roster roster;
+  for (Index n = 0; n < size(); ++n) {
+    const size_t site = n * layout.sites / layout.members % layout.sites;
+    machines_[n].member = {name(fmt::format("s{}", n)), name(fmt::format("site{}", site)),
+                           address_of(n), address_of(n)};
+    if (n < layout.members) roster.members.push_back(machines_[n].member);
+  }
+  const Bytes record = founding_record(kCluster, roster, layout.first_counter);
+  for (Index n = 0; n < layout.members; ++n) {
+    machines_[n].disk = record;
+    start(n);
+  }
+}
+
+void World::after(Duration delay_by, std::function<void()> step) {
+  agenda_.emplace(now_ + delay_by, std::move(step));
+}
+
+void World::run(Duration span) {
+  const LocalTime end = now_ + span;
+  while (!agenda_.empty() && agenda_.begin()->first <= end) {
+    const auto next = agenda_.extract(agenda_.begin());
+    now_ = next.key();
+    next.mapped()();
+  }
+  now_ = end;
+}
+
+bool World::run_until(const std::function<bool()>& done, Duration limit) {
+  const LocalTime end = now_ + limit;
+  while (!done()) {
+    if (now_ >= end) return false;
+    run(1ms);
+  }
+  return true;
+}
+
+bool World::calm_down(Duration limit) {
+  const auto calm = [&] {
+    const auto leader = steerer();
+    if (!leader || !quorum(*leader).settled() || !quorum(*leader).payload_saved()) return false;
+    const Roster& roster = *quorum(*leader).roster();
+    return std::ranges::all_of(followers(), [&](Index n) {
+      const ServerId id = machines_[n].member.id();
+      if (!roster.find(id)) return quorum(n).standing() != Standing::following;
+      return quorum(n).standing() == Standing::following &&
+             quorum(n).epoch() == quorum(*leader).epoch() &&
+             quorum(n).roster()->version == roster.version &&
+             quorum(*leader).responsive(id, 250ms, now_);
+    });
+  };
+  return run_until(calm, limit) && (!proposing || commits(limit)) && run_until(calm, limit);
+}
+
+bool World::commits(Duration limit) {
+  const uint64_t before = history.commits();
+  return run_until([&] { return history.commits() > before; }, limit);
+}
+
+void World::start(Index server) {
+  Machine& machine = machines_[server];
+  if (machine.quorum) return;
+  ServerSetup setup{machine.member, keys, {}, machine.disk, machine.note, random()};
+  for (Index n = 0; n < size(); ++n) setup.seeds.push_back(address_of(n));
+  machine.quorum.emplace(setup, now_);
+  arm(server);
+}
+
+void World::kill(Index server) {
+  Machine& machine = machines_[server];
+  if (machine.writing && !machine.disk_fails && random.below(2) == 0) {
+    machine.disk = machine.writing->record;
+  }
+  machine.writing.reset();
+  machine.awaited.reset();
+  machine.quorum.reset();
+  machine.backlog.clear();
+  machine.paused = false;
+  machine.timer = kNever;
+  machine.roster_seen = nullptr;
+  ++machine.process;
+}
+
+void World::power_off(Index server) {
+  machines_[server].writing.reset();
+  kill(server);
+  machines_[server].note.reset();
+}
+
+void World::reboot(Index server) {
+  power_off(server);
+  start(server);
+}
+
+void World::pause(Index server) { machines_[server].paused = machines_[server].quorum.has_value(); }
+
+void World::resume(Index server) {
+  machines_[server].paused = false;
+  for (const auto& step : std::exchange(machines_[server].backlog, {})) step();
+}
+
+void World::isolate(std::vector<Index> side) {
+  passes = [side = std::move(side)](const Packet& packet) {
+    return std::ranges::count(side, packet.from) == std::ranges::count(side, packet.to);
+  };
+}
+
+void World::deliver(const Packet& packet) {
+  receive(packet.to, address_of(packet.from).control(), packet.bytes);
+}
+
+void World::receive(Index server, const Address& from, Bytes packet) {
+  drive(server, machines_[server].process,
+        [this, server, from, held = std::move(packet)](Quorum& quorum, Actions& out) {
+          Upcall upcall = quorum.on_packet({from, held, now_}, now_, out);
+          if (upcall.delivery) machines_[server].deliveries.push_back(std::move(*upcall.delivery));
+          if (upcall.status_query) {
+            quorum.send_status(*upcall.status_query,
+                               {.standing = quorum.standing(), .wait = quorum.wait(now_)}, out);
+          }
+        });
+}
+
+void World::send(Index from, Index to, const Bytes& body, Route route) {
+  drive(from, machines_[from].process, [=, this](Quorum& quorum, Actions& out) {
+    quorum.send(machines_[to].member.id(), body, route, 0, now_, out);
+  });
+}
+
+void World::ask(Index server, const AdminRequest& request,
+                std::function<void(const AdminReply&)> reply) {
+  askers_[request.nonce] = std::move(reply);
+  Bytes packet = seal(Channel::admin_request, kCluster, keys.admin.front(), encode(request));
+  check(packet.size() <= kLargestDatagram, "a request fits one datagram");
+  after(100us, [=, this] { receive(server, admin_address(), packet); });
+}
+
+std::optional<Index> World::steerer() const {
+  std::optional<Index> best;
+  for (Index n = 0; n < size(); ++n) {
+    if (!runs(n) || machines_[n].quorum->standing() != Standing::steering) continue;
+    if (!best || machines_[n].quorum->epoch() > machines_[*best].quorum->epoch()) best = n;
+  }
+  return best;
+}
+
+std::vector<Index> World::followers() const {
+  std::vector<Index> others;
+  const auto leader = steerer();
+  for (Index n = 0; n < size(); ++n) {
+    if (runs(n) && n != leader) others.push_back(n);
+  }
+  return others;
+}
+
+void World::drive(Index server, uint64_t process, const Step& step) {
+  Machine& machine = machines_[server];
+  if (!machine.quorum || machine.process != process) return;
+  if (machine.paused) {
+    machine.backlog.emplace_back([=, this] { drive(server, process, step); });
+    return;
+  }
+  Actions out;
+  step(*machine.quorum, out);
+  steer(server, out);
+  carry_out(server, out);
+  arm(server);
+}
+
+void World::steer(Index server, Actions& out) {
+  Machine& machine = machines_[server];
+  Quorum& quorum = *machine.quorum;
+  if (quorum.standing() != Standing::steering) machine.awaited.reset();
+  if (!quorum.settled()) return;
+  history.on_settled(quorum);
+  if (machine.awaited && quorum.payload_saved()) {
+    history.on_saved(quorum.epoch(), *std::exchange(machine.awaited, std::nullopt));
+  }
+  if (!proposing || now_ < machine.propose_at) return;
+  machine.propose_at = now_ + kFramePeriod;
+  const bool durable = random.below(100) < durable_percent;
+  if (!machine.awaited && random.below(100) < durable_percent) {
+    machine.awaited = payload_of(quorum);
+    quorum.save_payload(now_, out);
+    if (!quorum.settled()) return;
+  }
+  quorum.propose(history.extend(quorum, durable), durable, now_, out);
+  if (quorum.settled()) history.on_settled(quorum);
+}
+
+void World::carry_out(Index server, Actions& out) {
+  Machine& machine = machines_[server];
+  if (out.note) machine.note = std::move(out.note);
+  if (out.save) write(server, std::move(*out.save));
+  for (Outgoing& datagram : out.sends) transmit(server, std::move(datagram));
+  for (const Event& event : out.events) history.on_event(machine.member.name, now_, event);
+  const Roster* roster = machine.quorum->roster().get();
+  if (roster && std::exchange(machine.roster_seen, roster) != roster) history.on_roster(*roster);
+}
+
+void World::transmit(Index server, Outgoing datagram) {
+  check(datagram.bytes.size() <= kLargestDatagram, "every datagram fits the MTU");
+  if (datagram.to == admin_address()) {
+    const auto opened = open_sealed(datagram.bytes, Channel::admin_reply, kCluster, keys.admin);
+    after(100us, [this, reply = decode<AdminReply>(opened.value().body).value()] {
+      const auto asker = askers_.at(reply.nonce);
+      asker(reply);
+    });
+    return;
+  }
+  ++packets;
+  bytes += datagram.bytes.size();
+  Packet packet{server, index_of(datagram.to), std::move(datagram.bytes)};
+  if (packet.to >= size() || (passes && !passes(packet))) return;
+  const Duration way = delay(packet.from, packet.to);
+  after(way, [this, held = std::move(packet)] { deliver(held); });
+}
+
+void World::write(Index server, Save save) {
+  Machine& machine = machines_[server];
+  check(!machine.writing, "one save at a time");
+  machine.writing = std::move(save);
+  ++saves;
+  after(machine.fsync, [this, server, process = machine.process] {
+    Machine& writer = machines_[server];
+    if (writer.process != process) return;
+    Save done = *std::exchange(writer.writing, std::nullopt);
+    const bool succeeded = !writer.disk_fails;
+    if (succeeded) writer.disk = std::move(done.record);
+    drive(server, process, [this, serial = done.serial, succeeded](Quorum& quorum, Actions& out) {
+      quorum.on_saved(serial, succeeded, now_, out);
+    });
+  });
+}
+
+void World::arm(Index server) {
+  Machine& machine = machines_[server];
+  LocalTime due = std::max(now_, machine.quorum->next_timer());
+  if (machine.quorum->settled() && machine.propose_at > now_) {
+    due = std::min(due, machine.propose_at);
+  }
+  if (due >= machine.timer) return;
+  machine.timer = due;
+  after(due - now_, [this, server, due, process = machine.process] {
+    if (machines_[server].timer != due) return;
+    drive(server, process, [this, server](Quorum& quorum, Actions& out) {
+      machines_[server].timer = kNever;
+      if (quorum.next_timer() > now_) return;
+      quorum.on_timer(now_, out);
+      if (quorum.next_timer() <= now_) quorum.on_timer(now_, out);
+      check(quorum.next_timer() > now_, "timers don't spin");
+    });
+  });
+}
+
+}  // namespace sc::test
