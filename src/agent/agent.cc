@@ -24,6 +24,10 @@ constexpr uint32_t kFullAllowance = 3 * kFollowUpCost;
 constexpr Duration kLeastRegret = 15us;
 constexpr int kUnusualRegret = 3;
 
+Duration scaled(Duration length, double factor) {
+  return std::chrono::duration_cast<Duration>(length * factor);
+}
+
 }  // namespace
 
 class Agent::Parts {
@@ -39,10 +43,11 @@ class Agent::Parts {
  private:
   friend class Agent;
 
-  void observe(const Instant& now, bool on_timer);
-  void restart_clock(bool on_timer);
+  void observe(const Instant& now);
+  void restart_clock();
   void start_round(Outbox& out);
   Duration poll() const;
+  Duration steady_period();
   Duration period();
   void ask(Source& source, Listing listing, Outbox& out);
   void send(const Address& to, HostRequest request, bool stamped, Outbox& out);
@@ -63,17 +68,15 @@ class Agent::Parts {
   Instant now_;  // of the last event
   LocalTime next_round_;
   LocalTime deadline_ = kNever;  // for the replies that the round still needs
-  Duration first_regret_{};      // after the round's first two answers
-  Duration usual_regret_{};
+  Duration usual_regret_ = kLeastRegret;
   uint32_t allowance_ = kFullAllowance;
   AgentState state_ = AgentState::searching;
   Tally tally_ = Tally::too_few;
-  bool settled_ = false;    // this round has had its effect on the state
-  bool in_phase_ = false;   // rounds no longer start when those of hosts started alongside do
-  bool postponed_ = false;  // a new oscillator's first round waits, for want of allowance
+  bool settled_ = false;   // this round has had its effect on the state
+  bool in_phase_ = false;  // rounds no longer start when those of hosts started alongside do
 };
 
-void Agent::Parts::observe(const Instant& now, bool on_timer) {
+void Agent::Parts::observe(const Instant& now) {
   const Instant before = std::exchange(now_, now);
   if (now.oscillator != before.oscillator) {
     keeper_.change_oscillator(nullptr);
@@ -83,10 +86,10 @@ void Agent::Parts::observe(const Instant& now, bool on_timer) {
   } else {
     return;
   }
-  restart_clock(on_timer);
+  restart_clock();
 }
 
-void Agent::Parts::restart_clock(bool on_timer) {
+void Agent::Parts::restart_clock() {
   finder_.home().forget();
   finder_.away().forget();
   finder_.drop_inquiries();
@@ -94,9 +97,7 @@ void Agent::Parts::restart_clock(bool on_timer) {
   // A clock that parts at every reading must not turn into a flood.
   const bool affordable = allowance_ >= kFollowUpCost;
   if (affordable) allowance_ -= kFollowUpCost;
-  const bool at_once = affordable || (postponed_ && on_timer);
-  postponed_ = !at_once;
-  next_round_ = now_.ticks + (at_once ? 0ns : poll() / 2);
+  next_round_ = std::clamp(next_round_, now_.ticks, now_.ticks + (affordable ? 0ns : poll()));
   if (state_ != AgentState::searching)
     state_ = keeper_.held() ? AgentState::coasting : AgentState::waiting;
 }
@@ -106,23 +107,26 @@ Duration Agent::Parts::poll() const {
   return finder_.host_poll() > 0ns ? finder_.host_poll() : Settings{}.host_poll;
 }
 
-Duration Agent::Parts::period() {
+Duration Agent::Parts::steady_period() {
   const Pool& pool = finder_.active();
   const Duration usual = std::max({poll(), pool.pace(), pool.timeout()});
+  if (std::exchange(in_phase_, true))
+    return scaled(usual, 1 + kJitter * (2 * random_.fraction() - 1));
+  return pool.timeout() + scaled(usual - pool.timeout(), random_.fraction());
+}
+
+// While nobody replies the wait grows, from a short one if the host has no span yet.
+Duration Agent::Parts::period() {
+  const Pool& pool = finder_.active();
   const uint32_t mute = pool.empty() ? finder_.fruitless_rounds() - 1 : pool.mute_rounds();
   const bool cold = !keeper_.held() && (pool.empty() || mute > 0 || counts_.syncs == 0) &&
                     pool.dry_rounds() == pool.mute_rounds();
-  if (cold || mute > 0) {
-    Duration wait = cold ? std::max(kFirstRetry, 2 * pool.timeout()) : usual;
-    for (uint32_t n = 0; n < mute && wait < kLongestRetry; ++n) wait += wait / 2;
-    in_phase_ = false;
-    return std::chrono::duration_cast<Duration>(std::min(wait, kLongestRetry) *
-                                                (1 - random_.fraction() / 4));
-  }
-  if (!std::exchange(in_phase_, true)) {
-    return pool.timeout() + std::chrono::duration_cast<Duration>(usual * random_.fraction());
-  }
-  return std::chrono::duration_cast<Duration>(usual * (1 + kJitter * (2 * random_.fraction() - 1)));
+  if (!cold && mute == 0) return steady_period();
+  if (cold) in_phase_ = false;
+  Duration wait = cold ? std::max(kFirstRetry, 2 * pool.timeout()) : poll();
+  const Duration longest = std::max(kLongestRetry, cold ? 0ns : std::max(wait, pool.pace()));
+  for (uint32_t n = 0; n < mute && wait < longest; ++n) wait += wait / 2;
+  return scaled(std::min(wait, longest), 1 - random_.fraction() / 4);
 }
 
 void Agent::Parts::start_round(Outbox& out) {
@@ -130,13 +134,13 @@ void Agent::Parts::start_round(Outbox& out) {
   if (!settled_ && state_ != AgentState::no_majority && !finder_.active().empty()) {
     state_ = keeper_.held() ? AgentState::coasting : AgentState::waiting;
   }
-  if (tally_ == Tally::agreed) usual_regret_ += (first_regret_ - usual_regret_) / 16;
+  if (tally_ == Tally::agreed) usual_regret_ += (keeper_.regret() - usual_regret_) / 16;
   // Hosts that were frozen together would otherwise stay in step.
   if (now_.ticks - next_round_ > poll()) in_phase_ = false;
   ++counts_.rounds;
   allowance_ = std::min(allowance_ + 1, kFullAllowance);
   tally_ = Tally::too_few;
-  settled_ = postponed_ = false;
+  settled_ = false;
   keeper_.begin_round();
 
   for (const Inquiry& inquiry : finder_.turn_round(setup_->seeds, now_.ticks, random_)) {
@@ -149,7 +153,7 @@ void Agent::Parts::start_round(Outbox& out) {
     if (Source* source = pool.next(false)) ask(*source, finder_.listing_for(nth), out);
   }
   deadline_ = pool.empty() ? kNever : now_.ticks + pool.timeout();
-  if (finder_.is_away() && (finder_.home().mute_rounds() == 0 || counts_.rounds % 2 == 0)) {
+  if (finder_.probes_home()) {
     if (Source* source = finder_.home().next(false)) ask(*source, Listing::none, out);
   }
 }
@@ -192,7 +196,8 @@ void Agent::Parts::receive(const HostReply& reply, LocalTime received, Outbox& o
   ++counts_.replies;
   if (source != nullptr) hear(pool, *source, reply, received);
   if (state_ == AgentState::searching) state_ = AgentState::waiting;
-  if (finder_.on_reply(reply, received)) {
+  const bool home_is_back = source != nullptr && source->fresh && &pool != &finder_.active();
+  if (finder_.on_reply(reply, received) || home_is_back) {
     start_round(out);
   } else if (deadline_ != kNever) {
     pursue(false, out);
@@ -235,7 +240,6 @@ void Agent::Parts::hear(Pool& pool, Source& source, const HostReply& reply, Loca
 void Agent::Parts::count_answers(Pool& pool, const Source& newest) {
   tally_ = keeper_.tally(pool.sources(), counts_);
   if (tally_ == Tally::suspect || tally_ == Tally::agreed) {
-    if (pool.good() == 2) first_regret_ = keeper_.regret();
     mark(AgentState::synced);
   } else if (tally_ == Tally::too_few && pool.alone(newest)) {
     mark(keeper_.take_unmasked(newest, counts_) ? AgentState::unmasked : AgentState::no_majority);
@@ -247,8 +251,8 @@ void Agent::Parts::count_answers(Pool& pool, const Source& newest) {
 
 void Agent::Parts::mark(AgentState state) {
   if (!settled_ && state != AgentState::no_majority) ++counts_.syncs;
-  // A host's first span ends its quick retries.
-  if (!settled_ && !in_phase_) next_round_ = now_.ticks + period();
+  const bool retrying = !in_phase_ || finder_.active().mute_rounds() > 0;
+  if (!settled_ && retrying) next_round_ = now_.ticks + steady_period();
   settled_ = true;
   state_ = state;
 }
@@ -262,7 +266,7 @@ size_t Agent::Parts::answers_wanted() const {
     return hopeless ? 0 : 2 - std::min<size_t>(pool.good(), 2);
   }
   const bool spoiled = keeper_.regret() > std::max(kLeastRegret, kUnusualRegret * usual_regret_);
-  const bool spare = allowance_ == kFullAllowance && pool.pace() == 0ns;
+  const bool spare = allowance_ >= 2 * kFollowUpCost && pool.pace() == 0ns;
   return spoiled && spare && pool.good() == 2 ? 1 : 0;
 }
 
@@ -316,7 +320,7 @@ void Agent::set_setup(std::shared_ptr<const AgentSetup> setup) {
 }
 
 void Agent::on_packet(const Incoming& packet, const Instant& now, Outbox& out) {
-  parts_->observe(now, false);
+  parts_->observe(now);
   if (const auto reply = open_reply(packet.bytes, parts_->setup_->keys)) {
     parts_->receive(*reply, packet.received, out);
   } else {
@@ -325,7 +329,7 @@ void Agent::on_packet(const Incoming& packet, const Instant& now, Outbox& out) {
 }
 
 void Agent::on_departure(const Departure& departure, const Instant& now) {
-  parts_->observe(now, false);
+  parts_->observe(now);
   for (Pool* pool : {&parts_->finder_.home(), &parts_->finder_.away()}) {
     if (Source* source = pool->awaiting(departure.tag)) {
       source->sent = std::max(source->sent, departure.sent);
@@ -334,7 +338,7 @@ void Agent::on_departure(const Departure& departure, const Instant& now) {
 }
 
 void Agent::on_timer(const Instant& now, Outbox& out) {
-  parts_->observe(now, true);
+  parts_->observe(now);
   if (now.ticks >= parts_->next_round_) {
     parts_->start_round(out);
   } else if (now.ticks >= parts_->deadline_) {
@@ -347,7 +351,7 @@ void Agent::on_parting(const Parting& parting) {
   parts_->keeper_.change_oscillator(&parting);
   parts_->now_ = parting.after;
   ++parts_->counts_.oscillator_changes;
-  parts_->restart_clock(parts_->postponed_);
+  parts_->restart_clock();
 }
 
 LocalTime Agent::next_timer() const { return std::min(parts_->next_round_, parts_->deadline_); }

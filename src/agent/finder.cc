@@ -8,7 +8,8 @@ namespace {
 
 constexpr uint32_t kDryRoundsBeforeSearch = 3;
 constexpr uint32_t kRoundsPerSearch = 4;
-constexpr size_t kRacers = 4;
+constexpr uint32_t kRoundsPerProbe = 3;  // of the host's own site, while that is silent
+constexpr size_t kRacers = 3;            // when a whole site's hosts fall back at once
 // A lost packet may let a farther site win, so a host that stays away races again.
 constexpr uint32_t kFirstRematch = 4;
 constexpr uint32_t kRoundsPerRematch = 256;
@@ -53,7 +54,9 @@ std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, LocalTim
   }
   race_nonce_ = contacts_.empty() ? 0 : random() | 1;
   raced_distance_ = search ? kLargestDuration : away_.distance();
-  for (size_t n = 0; n < (search ? std::min(kRacers, contacts_.size()) : contacts_.size()); ++n) {
+  const size_t racers =
+      std::min(contacts_.size(), home_.empty() && empty_rounds_ <= 2 ? kListedContacts : kRacers);
+  for (size_t n = 0; n < racers; ++n) {
     inquiries.push_back(
         {contacts_[next_contact_++ % contacts_.size()], race_nonce_, Listing::servers_site});
   }
@@ -66,6 +69,10 @@ Listing Finder::listing_for(size_t nth) const {
   };
   if (is_away_ && nth == 1) return stale(home_) ? Listing::hosts_site : Listing::none;
   return stale(active()) ? Listing::servers_site : Listing::none;
+}
+
+bool Finder::probes_home() const {
+  return is_away_ && (home_.mute_rounds() == 0 || away_rounds_ % kRoundsPerProbe == 0);
 }
 
 bool Finder::inquired(uint64_t nonce) const {

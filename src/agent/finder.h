@@ -41,6 +41,9 @@ class Finder {
   // The directory that the round's nth request should ask for. It costs no packet of its own.
   Listing listing_for(size_t nth) const;
 
+  // Whether this round, which goes to another site, should ask a server of the host's own too.
+  bool probes_home() const;
+
   bool inquired(uint64_t nonce) const;
   // Any accepted reply. True if there is news that a round should act on at once.
   bool on_reply(const HostReply& reply, LocalTime received);

@@ -135,7 +135,8 @@ void Keeper::sample(Source& source, const HostReply& reply, LocalTime received,
   source.parts = reply.parts;
   source.fresh = true;
   source.verdict = Verdict::used;
-  if (before) source.shifted = shift(*before, after, source.round_trip(floor), rates_);
+  if (before && !source.rebooted)
+    source.shifted = shift(*before, after, source.round_trip(floor), rates_);
 }
 
 void Keeper::take(const Estimate& news, const Source& typical, bool afresh) {
@@ -183,9 +184,10 @@ Tally Keeper::tally(std::span<Source> sources, AgentCounts& counts) {
   if (held_) {
     const Span own = held_->at(ballot.ticks(), rates_);
     const bool disjoint = !overlap(own, second.span);
-    // Dropping the old edges is always safe, and here it doesn't widen the span either.
-    afresh = disjoint || (shifted > 0 && second.span.half_width() <= own.half_width());
-    if (disjoint || (shifted > 1 && (afresh || replaced_))) {
+    const bool jumped = disjoint || shifted > 1;
+    // On one server's word the old edges go only if that doesn't widen the span.
+    afresh = jumped || (shifted > 0 && second.span.half_width() <= own.half_width());
+    if (jumped) {
       report_jump(replaced_.value_or(own.center() - second.span.center()), counts);
     }
     if (afresh && !replaced_) replaced_ = own.center() - second.span.center();

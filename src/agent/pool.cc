@@ -34,7 +34,7 @@ void Pool::adopt(const Directory& directory, uint64_t version) {
   };
   const bool same_roster = version == version_;
   std::erase_if(sources_, [&](const Source& source) {
-    return !listed(source) && !(same_roster && source.verdict == Verdict::used);
+    return !listed(source) && !(same_roster && source.asked);
   });
   sources_.reserve(directory.servers.size());
   for (const ListedServer& server : directory.servers) {

@@ -77,7 +77,9 @@ void RemoteRead::adopt(const HostReply& reply, const Directory& directory,
     return;
   }
   if (directory.site != site_ && reply.offer != Offer::time) return;
-  if (reply.nonce == search_nonce_) search_nonce_ = 0;
+  // Once this site's servers have failed, a seed that lists them again must not end the race.
+  const bool home_failed = directory.site == site_ && silences_ >= kSilencesBeforeSearch;
+  if (reply.nonce == search_nonce_ && !home_failed) search_nonce_ = 0;
   std::erase_if(sources_, [&](const Source& source) { return !source.told; });
   for (const ListedServer& server : directory.servers) {
     const auto same = [&](const Source& source) { return source.server.id == server.id; };

@@ -1,0 +1,1 @@
+spanclock_test(agent spanclock_agent)

@@ -1,0 +1,241 @@
+// Wrong servers, jumping hosts, stray replies, eras and restarts.
+
+#include "site.h"
+#include "wire/codec.h"
+
+namespace sc::test {
+namespace {
+
+class WrongClock : public testing::TestWithParam<Duration> {};
+
+TEST_P(WrongClock, OnOneServerIsOutvoted) {
+  for (const size_t count : {3, 5}) {
+    Site site(count, 100);
+    site.servers[1].error = GetParam();
+    const Seen seen = site.run(5s);
+    EXPECT_TRUE(healthy(seen, 2 * kHealthyWidth));
+    EXPECT_EQ(site.total(&AgentCounts::jumps) + site.total(&AgentCounts::alarms), 0);
+    EXPECT_TRUE(std::chrono::abs(GetParam()) < 1ms || site.total(&AgentCounts::outvoted) > 0);
+  }
+}
+
+TEST_P(WrongClock, OnOneServerIsOutvotedByColdHosts) {
+  World world;
+  world.add_servers("a", 3);
+  world.servers[0].error = GetParam();
+  world.add_hosts("a", 100);
+  EXPECT_EQ(world.run(10ms).wrong, 0);
+  EXPECT_TRUE(healthy(world.run(1s), 2 * kHealthyWidth));
+}
+
+TEST_P(WrongClock, OnOneOfTwoServersIsOutvotedByTheHostsOwnSpan) {
+  Site site(2, 20);
+  site.servers[0].error = GetParam();
+  EXPECT_TRUE(healthy(site.run(20s), 1200us));
+}
+
+class HostJump : public testing::TestWithParam<Duration> {};
+
+TEST_P(HostJump, IsCaughtAtTheNextRound) {
+  for (const Duration server_width : {20us, 4000us}) {
+    Site site(3, 200);
+    for (FakeServer& server : site.servers) server.half_width = server_width;
+    site.run(15s);
+    const ClusterTime jumped = site.truth();
+    for (FakeHost& host : site.hosts) host.offset += GetParam();
+    site.run(220ms);
+    for (const FakeHost& host : site.hosts) {
+      const AgentReport report = host.agent.report();
+      ASSERT_EQ(report.counts.jumps, 1);
+      EXPECT_TRUE(report.doubt.from <= jumped && report.doubt.from > jumped - 220ms);
+      EXPECT_TRUE(report.doubt.until >= jumped && report.doubt.until < jumped + 220ms);
+    }
+    EXPECT_TRUE(healthy(site.run(2s), server_width + kHealthyWidth));
+    EXPECT_EQ(site.total(&AgentCounts::outvoted), 0);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Safety, HostJump, testing::Values(400us, -400us, 1s, -1s, 1h, -1h));
+INSTANTIATE_TEST_SUITE_P(Safety, WrongClock,
+                         testing::Values(60us, -60us, 1ms, -1ms, 1s, -1s, 1h, -1h));
+
+TEST(Safety, WithNoMajorityAHostRefusesAndRaisesAnAlarm) {
+  Site site(3, 20);
+  site.servers[0].error = 1s;
+  site.servers[1].error = 2s;
+  site.servers[2].error = 3s;
+  EXPECT_EQ(site.run(2s).wrong, 0);
+  EXPECT_EQ(site.hosts_in(AgentState::no_majority), 20);
+  EXPECT_FALSE(site.span(site.hosts[0]));
+  EXPECT_GT(site.hosts[0].agent.counts().alarms, 0);
+  for (FakeServer& server : site.servers) server.error = {};
+  site.run(700ms);
+  EXPECT_TRUE(healthy(site.run(1s)));
+}
+
+TEST(Safety, AHostIsUnmaskedOnlyWhileOneServerRuns) {
+  Site single(1, 5);
+  EXPECT_EQ(single.hosts_in(AgentState::unmasked), 5);
+  EXPECT_TRUE(healthy(single.run(1s)));
+
+  Site site(3, 50);
+  site.servers[0].up = site.servers[1].up = false;
+  site.run(350ms);
+  EXPECT_EQ(site.hosts_in(AgentState::unmasked), 0);
+  site.run(650ms);
+  EXPECT_EQ(site.hosts_in(AgentState::unmasked), 50);
+  EXPECT_TRUE(healthy(site.run(2s)));
+  site.servers[1].up = true;
+  site.run(700ms);
+  EXPECT_EQ(site.hosts_in(AgentState::synced), 50);
+}
+
+TEST(Safety, TheFirstReplyAfterAnOutageIsNotTrustedAlone) {
+  Site site(3, 50);
+  site.loss = 1;
+  site.run(10s);
+  site.servers[0].error = 1ms;
+  site.loss = 0;
+  EXPECT_EQ(site.run(3s).wrong, 0);
+}
+
+TEST(Safety, ReplayedRepliesDoNothing) {
+  Site site(3, 10);
+  std::vector<World::Packet> recorded;
+  site.on_reply = [&](const World::Packet& reply) { recorded.push_back(reply); };
+  site.restart(site.hosts[0]);
+  site.run(1s);
+  site.on_reply = nullptr;
+  site.restart(site.hosts[0]);
+  site.loss = 1;
+  Duration delay{};
+  for (int again = 0; again < 5; ++again) {
+    for (const auto& reply : recorded) site.deliver(reply, delay += 1ms);
+  }
+  const uint64_t accepted = site.total(&AgentCounts::replies);
+  EXPECT_TRUE(healthy(site.run(1s), 600us));
+  EXPECT_EQ(site.total(&AgentCounts::replies), accepted);
+  EXPECT_EQ(site.total(&AgentCounts::stale), 5 * recorded.size());
+}
+
+TEST(Safety, ADuplicateIsNoSecondVote) {
+  Site site(3, 10);
+  site.servers[0].error = 1s;
+  site.on_reply = [&](const World::Packet& reply) { site.deliver(reply, 25us); };
+  EXPECT_TRUE(healthy(site.run(3s)));
+}
+
+TEST(Safety, ATamperedReplyIsRejected) {
+  Site site(3, 1);
+  site.on_reply = [&](World::Packet reply) {
+    reply.bytes[90] ^= 1;
+    site.deliver(reply);
+  };
+  EXPECT_TRUE(healthy(site.run(1s)));
+  EXPECT_GE(site.total(&AgentCounts::rejected), 8);
+}
+
+TEST(Safety, TheSpanIsKeptWhenServersGrowWider) {
+  Site site(3, 10);
+  for (FakeServer& server : site.servers) server.half_width = 10ms;
+  EXPECT_TRUE(healthy(site.run(1s), 500us));
+}
+
+TEST(Safety, AHostMovesToALaterEraAndNeverBack) {
+  Site site(4, 20);
+  for (size_t n = 0; n < 2; ++n) {
+    site.servers[n].era.id = 2;
+    site.servers[n].error = 50us;
+    site.servers[n].half_width = 5ms;
+  }
+  site.run(100ms);
+  for (size_t n = 2; n < 4; ++n) site.servers[n].has_time = false;
+  site.run(1500ms);
+  for (size_t n = 2; n < 4; ++n) site.servers[n].has_time = true;
+  for (int step = 0; step < 20; ++step) {
+    site.run(500ms);
+    for (const FakeHost& host : site.hosts) {
+      ASSERT_EQ(host.agent.published().era.id, 2);
+      ASSERT_GE(site.span(host).value_or(Span{}).half_width(), 5ms);
+    }
+  }
+}
+
+TEST(Safety, ANewOscillatorDropsTheSpanAndSyncsAtOnce) {
+  Site site(3, 1);
+  FakeHost& host = site.hosts[0];
+  host.oscillator = 2;
+  host.offset -= 100us;
+  site.wake(host);
+  site.run(1ns);
+  EXPECT_FALSE(site.span(host));
+  site.run(200us);
+  EXPECT_TRUE(healthy(site.run(1s)));
+}
+
+TEST(Safety, APartingCarriesTheSpanOverWhicheverClockJumped) {
+  Site site(3, 1);
+  site.loss = 1;
+  FakeHost& host = site.hosts[0];
+  const Instant before = site.instant(host);
+  host.oscillator = 2;
+  host.offset += 3ms;
+  host.agent.on_parting({before, site.instant(host), 0ms, 3ms});
+  site.wake(host);
+  const Seen seen = site.run(100ms);
+  EXPECT_TRUE(healthy(seen, 2ms));
+  EXPECT_GT(seen.widest, 1500us);
+}
+
+TEST(Safety, AClockThatPartsAllTheTimeCausesNoFlood) {
+  Site site(3, 1);
+  uint64_t requests = 0;
+  for (int parting = 0; parting < 1000; ++parting) {
+    ++site.hosts[0].oscillator;
+    site.wake(site.hosts[0]);
+    requests += site.run(1ms).requests;
+  }
+  EXPECT_LT(requests, 60);
+}
+
+TEST(Safety, ARestartKeepsTheSpanOnlyOnTheSameOscillator) {
+  Site site(3, 2);
+  site.loss = 1;
+  site.hosts[1].oscillator = 2;
+  for (FakeHost& host : site.hosts) site.restart(host);
+  EXPECT_EQ(site.run(1s).wrong, 0);
+  EXPECT_TRUE(site.span(site.hosts[0]));
+  EXPECT_FALSE(site.span(site.hosts[1]));
+}
+
+TEST(Safety, KeysRotateWithNoOutage) {
+  Site site(3, 10);
+  const Key old{1, {1, 2, 3}};
+  const Key next{2, {4, 5, 6}};
+  for (const KeyRing& ring : {KeyRing{old, next}, KeyRing{next, old}, KeyRing{next}}) {
+    for (const bool on_hosts : {true, false}) {
+      site.set_keys(ring, on_hosts);
+      EXPECT_TRUE(healthy(site.run(500ms)));
+    }
+  }
+}
+
+TEST(Report, ThePartsAddUpAndEachSourceHasItsVerdict) {
+  Site site(4, 1);
+  site.servers[0].has_time = false;
+  site.servers[1].up = false;
+  site.run(60s);
+  const FakeHost& host = site.hosts[0];
+  const auto notes = decode<AgentNotes>(encode(AgentNotes{.report = host.agent.report()}));
+  const HostWidth width = notes.value_or(AgentNotes{}).report.width;
+  EXPECT_EQ(width.total(),
+            host.agent.published().estimate.value_or(Estimate{}).span.half_width() + kReadMargin);
+  EXPECT_EQ(width.server.geography, 20us);
+  EXPECT_TRUE(width.hop >= 20us && width.hop < 50us);
+  EXPECT_EQ(verdict_on(site.servers[0], host), Verdict::no_time);
+  EXPECT_EQ(verdict_on(site.servers[1], host), Verdict::silent);
+  EXPECT_EQ(verdict_on(site.servers[2], host), Verdict::used);
+}
+
+}  // namespace
+}  // namespace sc::test

@@ -1,0 +1,117 @@
+// Hosts whose own site has no servers, or none that work.
+
+#include "site.h"
+
+namespace sc::test {
+namespace {
+
+// Sites a, b and c have three servers each. From anywhere else b is nearest.
+struct Sites : World {
+  explicit Sites(const std::string& hosts_site) {
+    for (const char* site : {"a", "b", "c"}) add_servers(site, 3);
+    wan[{hosts_site, "b"}] = 1ms;
+    add_hosts(hosts_site, 100);
+  }
+  void set_site_a(bool FakeServer::* flag, bool value) {
+    for (size_t n = 0; n < 3; ++n) servers[n].*flag = value;
+  }
+};
+
+TEST(Sites, SeedsMayLieInAnotherSite) {
+  Sites world("c");
+  world.run(100ms);
+  EXPECT_TRUE(healthy(world.run(2s)));
+}
+
+TEST(Sites, ASiteWithoutServersUsesTheNearest) {
+  Sites world("edge");
+  world.run(100ms);
+  EXPECT_TRUE(healthy(world.run(5s), 1ms + kHealthyWidth));
+  EXPECT_EQ(world.hosts[0].agent.report().other_site, 1);
+}
+
+TEST(Sites, AHostThatLostTheFirstRaceRacesAgain) {
+  Sites world("edge");
+  for (size_t n = 3; n < 6; ++n) world.servers[n].up = false;
+  world.run(100ms);
+  for (size_t n = 3; n < 6; ++n) world.servers[n].up = true;
+  world.run(2s);
+  EXPECT_TRUE(healthy(world.run(1s), 1ms + kHealthyWidth));
+}
+
+TEST(Sites, AFloorNarrowsBothEdges) {
+  Sites world("edge");
+  world.change_settings([](Settings& settings) { settings.floors = {{"edge", "b", 900us}}; });
+  world.run(100ms);
+  EXPECT_TRUE(healthy(world.run(2s), 100us + kHealthyWidth));
+}
+
+TEST(Sites, AnImpossibleFloorRaisesAnAlarmAndGivesNoSpan) {
+  Sites world("edge");
+  world.change_settings([](Settings& settings) {
+    for (const char* site : {"a", "b", "c"}) settings.floors.push_back({"edge", site, 6ms});
+  });
+  EXPECT_EQ(world.run(2s).widest, 0ns);
+  EXPECT_GT(world.total(&AgentCounts::alarms), 100);
+  EXPECT_EQ(world.hosts_in(AgentState::no_majority), 100);
+}
+
+TEST(Sites, HostsFallBackOnAnotherSiteAndComeHome) {
+  Sites world("a");
+  world.run(1s);
+  world.set_site_a(&FakeServer::up, false);
+  for (int second = 0; second < 20; ++second) {
+    const Seen seen = world.run(1s);
+    EXPECT_TRUE(healthy(seen, 1ms + kHealthyWidth));
+    EXPECT_LT(seen.requests, 1500);
+  }
+  world.set_site_a(&FakeServer::up, true);
+  world.run(800ms);
+  EXPECT_TRUE(healthy(world.run(1s)));
+  EXPECT_EQ(world.hosts[0].agent.report().other_site, 0);
+}
+
+TEST(Sites, HostsMoveToServersThatTheirSiteGains) {
+  Sites world("edge");
+  world.run(2s);
+  world.add_servers("edge", 2);
+  world.run(1s);
+  EXPECT_TRUE(healthy(world.run(1s)));
+}
+
+TEST(Sites, HostsMoveOnWhenTheirSiteLosesItsServers) {
+  Sites world("a");
+  world.run(1s);
+  for (size_t n = 0; n < 3; ++n) world.remove_server(n);
+  world.run(2s);
+  world.set_site_a(&FakeServer::up, false);
+  EXPECT_TRUE(healthy(world.run(20s), 1ms + kHealthyWidth));
+  EXPECT_EQ(world.hosts_in(AgentState::synced), 100);
+}
+
+TEST(Sites, RebootedServersGetBothEdgesBackFromHostsThatAreAway) {
+  Sites world("a");
+  world.run(1s);
+  world.set_site_a(&FakeServer::up, false);
+  world.run(5s);
+  FakeServer& server = world.servers[0];
+  server.up = server.wants_handback = true;
+  server.has_time = server.is_member = false;
+  server.oscillator = 2;
+  const ClusterTime start = world.truth() - 6s;  // where the servers' counters read zero
+  world.run(700ms);
+  size_t echoes = 0;
+  for (const Handback& handback : server.handbacks) {
+    EXPECT_LE(handback.span.earliest, start + handback.received.ticks.time_since_epoch());
+    EXPECT_GT(handback.basis, start);
+    if (!handback.echo || handback.echo->replied.oscillator != 2) continue;
+    ++echoes;
+    const Duration slack = handback.echo->latest_at_receipt -
+                           (start + handback.echo->replied.ticks.time_since_epoch());
+    EXPECT_TRUE(slack >= 0ns && slack < 2ms) << slack.count();
+  }
+  EXPECT_GT(echoes, 10);
+}
+
+}  // namespace
+}  // namespace sc::test

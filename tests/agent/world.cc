@@ -1,0 +1,217 @@
+#include "world.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace sc::test {
+namespace {
+constexpr ClusterTime kStart{1'800'000'000s};
+constexpr Duration kLongestQueue = 2ms;
+constexpr uint16_t kFirstPort = 1000;
+}  // namespace
+
+World::World()
+    : roster_(std::make_shared<Roster>()),
+      keys_{.cluster = 9, .host_master = {Key{1, {1, 2, 3}}}},
+      hosts_masters_(keys_.host_master) {
+  report_load();
+}
+
+void World::change_settings(const std::function<void(Settings&)>& change) {
+  roster_ = std::make_shared<Roster>(*roster_);
+  ++roster_->version;
+  change(roster_->settings);
+}
+
+void World::add_servers(const std::string& site, size_t count) {
+  change_settings([](Settings&) {});
+  for (size_t n = 0; n < count; ++n) {
+    const auto port = static_cast<uint16_t>(kFirstPort + servers.size());
+    const Member member{fmt::format("s{}", servers.size()), site, Address::v4(1, port),
+                        Address::v4(2, port)};
+    roster_->members.push_back(member);
+    servers.push_back({member, Responder(keys_)});
+  }
+}
+
+void World::remove_server(size_t index) {
+  change_settings([](Settings&) {});
+  std::erase(roster_->members, servers[index].member);
+  servers[index].is_member = false;
+}
+
+std::shared_ptr<const AgentSetup> World::setup(SiteId site, Duration poll) const {
+  AgentSetup setup{{keys_.cluster, 5, {}}, site, {}, poll};
+  for (const Key& master : hosts_masters_) setup.keys.ring.push_back(derive_host_key(master, 5));
+  for (size_t n = 0; n < std::min<size_t>(3, servers.size()); ++n)
+    setup.seeds.push_back(servers[n].member.address);
+  return std::make_shared<AgentSetup>(setup);
+}
+
+void World::add_hosts(const std::string& site, size_t count, Duration poll) {
+  site_names_[id_of(site)] = site;
+  const auto shared = setup(id_of(site), poll);
+  for (size_t n = 0; n < count; ++n) {
+    hosts.push_back(
+        {id_of(site), Agent(shared, random_(), {1, LocalTime{1h}}), n % 2 == 0 ? 99.9 : -99.9});
+    hosts.back().offset = LocalTime{1h} - instant(hosts.back()).ticks;
+    wake(hosts.back());
+  }
+}
+
+void World::set_keys(const KeyRing& masters, bool on_hosts) {
+  (on_hosts ? hosts_masters_ : keys_.host_master) = masters;
+  for (FakeServer& server : servers) server.responder.set_keys(keys_);
+  for (FakeHost& host : hosts) host.agent.set_setup(setup(host.site, {}));
+}
+
+void World::restart(FakeHost& host) {
+  const Published left = host.agent.published();
+  host.agent = Agent(setup(host.site, {}), random_(), instant(host));
+  host.agent.resume(left);
+  wake(host);
+}
+
+void World::wake(FakeHost& host) {
+  size_t index = hosts.size() - 1;
+  while (&hosts[index] != &host) --index;
+  at({}, [this, index] { happen(index, &Agent::on_timer); });
+}
+
+ClusterTime World::truth() const { return kStart + now_; }
+
+Instant World::instant(const FakeHost& host) const {
+  const Duration drift{std::llround(static_cast<double>(now_.count()) * host.ppm * 1e-6)};
+  return {host.oscillator, LocalTime{now_ + drift + host.offset}};
+}
+
+std::optional<Span> World::span(const FakeHost& host) const {
+  const Published page = host.agent.published();
+  if (!page.estimate || page.oscillator != host.oscillator) return std::nullopt;
+  return page.estimate->at(instant(host).ticks, page.era.rates());
+}
+
+size_t World::hosts_in(AgentState state) const {
+  return std::ranges::count(hosts, state,
+                            [](const FakeHost& host) { return host.agent.report().state; });
+}
+
+uint64_t World::total(uint64_t AgentCounts::* count) const {
+  uint64_t sum = 0;
+  for (const FakeHost& host : hosts) sum += host.agent.counts().*count;
+  return sum;
+}
+
+void World::at(Duration delay, std::function<void()> action) {
+  events_.emplace(now_ + delay, std::move(action));
+}
+
+void World::check_span(const FakeHost& host) {
+  const auto read = span(host);
+  if (!read) {
+    ++seen_.blank;
+    return;
+  }
+  if (read->earliest > truth() || read->latest < truth()) ++seen_.wrong;
+  seen_.widest = std::max(seen_.widest, read->half_width());
+  seen_.oldest = std::max(seen_.oldest, now_ - host.narrowed_at);
+}
+
+void World::happen(size_t index,
+                   const std::function<void(Agent&, const Instant&, Outbox&)>& event) {
+  FakeHost& host = hosts[index];
+  check_span(host);
+  const auto before = span(host);
+  const Published published = host.agent.published();
+  Outbox out;
+  event(host.agent, instant(host), out);
+  if (published != host.agent.published()) host.narrowed_at = now_;
+  if (const auto after = span(host)) {
+    check_span(host);
+    if (before && after->half_width() > before->half_width() + 10ns) ++seen_.growth;
+  }
+  for (const Outgoing& packet : out) send(index, packet);
+  const Duration wait = std::max(host.agent.next_timer() - instant(host).ticks, 0ns);
+  at(wait + wait / 9000 + 2ns, [this, index, timer = ++host.timer] {
+    if (hosts[index].timer == timer) happen(index, &Agent::on_timer);
+  });
+}
+
+Duration World::flight(const Packet& packet) {
+  const std::pair sites{site_names_[hosts[packet.host].site], servers[packet.server].member.site};
+  const Duration far = wan.contains(sites) ? wan[sites] : 5ms;
+  const auto extra =
+      std::chrono::duration_cast<Duration>(jitter * -std::log1p(-random_.fraction()));
+  return (sites.first == sites.second ? lan : far) + extra;
+}
+
+void World::send(size_t host, const Outgoing& packet) {
+  ++seen_.requests;
+  const Packet request{host, static_cast<size_t>(packet.to.port - kFirstPort), packet.bytes};
+  if (send_delay > 0ns) {
+    at(send_delay, [this, host, tag = packet.tag] {
+      hosts[host].agent.on_departure({tag, instant(hosts[host]).ticks}, instant(hosts[host]));
+    });
+  }
+  if (random_.fraction() >= loss)
+    at(send_delay + flight(request), [this, request] { arrive(request); });
+}
+
+void World::arrive(const Packet& request) {
+  FakeServer& server = servers[request.server];
+  ++server.requests;
+  if (!server.up || server.free_at > now_ + kLongestQueue) return;
+  server.free_at = std::max(server.free_at, now_) + server.cost;
+  server.worked += server.cost;
+  at(server.free_at - now_, [this, request, arrived = now_] { answer(request, arrived); });
+}
+
+void World::answer(const Packet& request, Duration arrived) {
+  FakeServer& server = servers[request.server];
+  Service service{server.member.id(), server.member.site_id(), roster_, server.is_member,
+                  server.era,         server.oscillator};
+  const ClusterTime center = truth() + server.error;
+  if (server.has_time)
+    service.estimate =
+        Estimate{LocalTime{now_}, Span{center, center}.padded(server.half_width), truth()};
+  service.parts.geography = server.half_width;
+  service.wants_handback = server.wants_handback;
+  ReplyBuffer buffer;
+  const Response response = server.responder.respond(
+      request.bytes, LocalTime{arrived}, {server.oscillator, LocalTime{now_}}, service, buffer);
+  if (response.handback) server.handbacks.push_back(*response.handback);
+  if (response.reply.empty()) return;
+  const Packet reply{request.host, request.server, {response.reply.begin(), response.reply.end()}};
+  if (on_reply) on_reply(reply);
+  if (random_.fraction() >= loss) deliver(reply, flight(reply));
+}
+
+void World::deliver(const Packet& reply, Duration delay) {
+  at(delay, [this, reply] {
+    happen(reply.host, [&](Agent& agent, const Instant& now, Outbox& out) {
+      agent.on_packet({servers[reply.server].member.address, reply.bytes, now.ticks}, now, out);
+    });
+  });
+}
+
+void World::report_load() {
+  for (FakeServer& server : servers) {
+    server.responder.on_load(1.0 * std::exchange(server.worked, {}) / Responder::kLoadPeriod,
+                             Responder::kLoadPeriod);
+  }
+  at(Responder::kLoadPeriod, [this] { report_load(); });
+}
+
+Seen World::run(Duration length) {
+  const Duration end = now_ + length;
+  while (events_.begin()->first <= end) {
+    auto event = events_.extract(events_.begin());
+    now_ = event.key();
+    event.mapped()();
+  }
+  now_ = end;
+  for (const FakeHost& host : hosts) check_span(host);
+  return std::exchange(seen_, {});
+}
+
+}  // namespace sc::test

@@ -1,0 +1,117 @@
+#pragma once
+
+// Real agents and responders on a made-up network. Servers are told the true time, give or take
+// what a test sets, so that each test can wrong one thing. Every event checks the host's span.
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "agent/agent.h"
+#include "base/random.h"
+#include "sync/responder.h"
+
+namespace sc::test {
+
+inline constexpr Era kEra{1, 100, 150, 250ms};
+
+struct FakeServer {
+  Member member;
+  Responder responder;
+  bool up = true;
+  bool has_time = true;
+  bool is_member = true;
+  bool wants_handback = false;
+  Era era = kEra;
+  Duration error{};  // of its time
+  Duration half_width = 20us;
+  Duration cost{};  // of a request; it works through them one at a time
+  OscillatorId oscillator = 1;
+  uint64_t requests = 0;
+  std::vector<Handback> handbacks;
+  Duration free_at{};
+  Duration worked{};
+};
+
+struct FakeHost {
+  SiteId site = 0;
+  Agent agent;
+  double ppm = 0;
+  Duration offset{};  // of its counter
+  OscillatorId oscillator = 1;
+  uint64_t timer = 0;
+  Duration narrowed_at{};  // when the span last changed
+};
+
+// Since the last `World::run`.
+struct Seen {
+  uint64_t requests = 0;
+  uint64_t wrong = 0;   // spans that missed the true time
+  uint64_t growth = 0;  // events that widened a span
+  uint64_t blank = 0;   // events before which a host had no span
+  Duration widest{};    // without the margin
+  Duration oldest{};
+};
+
+class World {
+ public:
+  struct Packet {
+    size_t host = 0;
+    size_t server = 0;
+    Bytes bytes;
+  };
+
+  World();
+
+  // Servers are named s0, s1, ... in the order of their adding.
+  void add_servers(const std::string& site, size_t count);
+  void remove_server(size_t index);
+  void change_settings(const std::function<void(Settings&)>& change);
+  // Their seeds are the first three servers.
+  void add_hosts(const std::string& site, size_t count, Duration poll = {});
+  void set_keys(const KeyRing& masters, bool on_hosts);
+  void restart(FakeHost& host);
+  // Tells the host's agent that its counter is no longer the same one.
+  void wake(FakeHost& host);
+  void deliver(const Packet& reply, Duration delay = {});
+
+  Seen run(Duration length);
+
+  ClusterTime truth() const;
+  Instant instant(const FakeHost& host) const;
+  std::optional<Span> span(const FakeHost& host) const;
+  size_t hosts_in(AgentState state) const;
+  uint64_t total(uint64_t AgentCounts::* count) const;
+
+  std::deque<FakeServer> servers;
+  std::deque<FakeHost> hosts;
+  Duration lan = 20us;
+  Duration jitter = 5us;
+  std::map<std::pair<std::string, std::string>, Duration>
+      wan;  // host's site, server's; default 5 ms
+  double loss = 0;
+  Duration send_delay{};                        // between an agent's reading and the departure
+  std::function<void(const Packet&)> on_reply;  // as it is sent
+
+ private:
+  void at(Duration delay, std::function<void()> action);
+  void happen(size_t index, const std::function<void(Agent&, const Instant&, Outbox&)>& event);
+  void send(size_t host, const Outgoing& packet);
+  void arrive(const Packet& request);
+  void answer(const Packet& request, Duration arrived);
+  void report_load();
+  void check_span(const FakeHost& host);
+  Duration flight(const Packet& packet);
+  std::shared_ptr<const AgentSetup> setup(SiteId site, Duration poll) const;
+
+  Random random_{7};
+  Duration now_{};
+  std::multimap<Duration, std::function<void()>> events_;
+  std::shared_ptr<Roster> roster_;
+  ServerKeys keys_;
+  KeyRing hosts_masters_;
+  std::map<SiteId, std::string> site_names_;
+  Seen seen_;
+};
+
+}  // namespace sc::test

@@ -1,0 +1,1 @@
+spanclock_test(sync spanclock_sync)

@@ -1,0 +1,152 @@
+#include <map>
+
+#include "base/random.h"
+#include "fixture.h"
+
+namespace sc::test {
+namespace {
+
+class Responding : public testing::Test {
+ public:
+  Response respond(ByteView request, Duration queued = {}) {
+    return responder.respond(request, kNow.ticks - queued, kNow, service, buffer);
+  }
+  HostReply ask(const HostRequest& request, Duration queued = {}) {
+    const Bytes packet = seal_request(request, host_keys());
+    const Response response = respond(packet, queued);
+    EXPECT_LE(response.reply.size(), packet.size());
+    const auto reply = open_reply(response.reply, host_keys());
+    EXPECT_TRUE(reply);
+    return reply.value_or(HostReply{});
+  }
+  Directory list(const std::string& site, uint64_t draw, Listing listing = Listing::hosts_site) {
+    return ask({.site = id_of(site), .listing = listing, .draw = draw})
+        .directory.value_or(Directory{});
+  }
+
+  Responder responder{server_keys()};
+  Service service = service_of(roster_of({{"a", 12}, {"b", 2}}));
+  ReplyBuffer buffer{};
+};
+
+TEST_F(Responding, EachEdgeBelongsToItsOwnDirection) {
+  const HostReply reply = ask({.nonce = 42}, 1ms);
+  EXPECT_EQ(reply.nonce, 42);
+  EXPECT_EQ(reply.offer, Offer::time);
+  EXPECT_EQ(reply.roster_version, 3);
+  EXPECT_EQ(reply.answer.earliest_at_reply, kNoon - 20us);
+  EXPECT_NEAR((reply.answer.latest_at_receipt - kNoon) / 1.0ns, -979'650, 10);
+  EXPECT_EQ(reply.answer.basis, kNoon + 1s);
+  EXPECT_EQ(reply.parts.unpacked().total(), 20us);
+}
+
+TEST_F(Responding, GivesNoTimeFromAnotherOscillator) {
+  service.oscillator = 8;
+  EXPECT_EQ(ask({}).offer, Offer::no_time);
+}
+
+TEST_F(Responding, SaysWhyItHasNoTime) {
+  service.member = false;
+  EXPECT_EQ(ask({}).offer, Offer::not_member);
+  service.member = true;
+  service.estimate.reset();
+  EXPECT_EQ(ask({}).offer, Offer::no_time);
+  service = {};
+  EXPECT_FALSE(ask({.listing = Listing::hosts_site}).directory);
+}
+
+TEST_F(Responding, IgnoresAnyAlteredOrCutRequest) {
+  const Bytes good = seal_request({.nonce = 1}, host_keys());
+  for (size_t at = 0; at < good.size(); ++at) {
+    Bytes altered = good;
+    altered[at] ^= 0x10;
+    EXPECT_TRUE(respond(altered).reply.empty()) << at;
+    EXPECT_TRUE(respond(ByteView{good}.first(at)).reply.empty()) << at;
+  }
+  EXPECT_EQ(responder.counts().rejected, 2 * good.size());
+}
+
+TEST_F(Responding, IgnoresAReplyAndAnotherCluster) {
+  const ByteView reply = respond(seal_request({}, host_keys())).reply;
+  EXPECT_TRUE(respond(Bytes(reply.begin(), reply.end())).reply.empty());
+  HostKeys foreign = host_keys();
+  foreign.cluster = 10;
+  EXPECT_TRUE(respond(seal_request({}, foreign)).reply.empty());
+}
+
+TEST_F(Responding, OneHostsKeyIsOfNoUseForAnother) {
+  HostKeys borrowed = host_keys(6);
+  EXPECT_FALSE(open_reply(respond(seal_request({}, host_keys())).reply, borrowed));
+  borrowed.id = 5;
+  EXPECT_TRUE(respond(seal_request({}, borrowed)).reply.empty());
+}
+
+TEST_F(Responding, GivesNoDirectoryForAnUnpaddedRequest) {
+  Bytes packet = seal_request({.listing = Listing::hosts_site}, host_keys());
+  packet.resize(kTimePacket - kMacSize);
+  sign(packet, host_keys().ring[0].secret);
+  EXPECT_TRUE(respond(packet).reply.empty());
+}
+
+TEST_F(Responding, TheLargestDirectoryFitsItsRequest) {
+  std::vector<std::pair<std::string, int>> sites;
+  for (size_t n = 0; n < kMostSites; ++n) sites.emplace_back(std::to_string(n), 8);
+  service = service_of(roster_of(sites));
+  const Directory directory = list("0", 1);
+  EXPECT_EQ(directory.servers.size(), kListedServers);
+  EXPECT_EQ(directory.contacts.size(), kListedContacts);
+}
+
+TEST_F(Responding, PassesHandbacksUpOnlyWhenWanted) {
+  const HostRequest request{.host = 4,
+                            .era = service.era,
+                            .span = {kNoon, kNoon + 1ms},
+                            .echo_replied = kNow,
+                            .echo_latest = kNoon};
+  const Bytes packet = seal_request(request, host_keys());
+  EXPECT_FALSE(respond(packet).handback);
+  service = {.wants_handback = true};
+  EXPECT_FALSE(respond(seal_request({}, host_keys())).handback);
+  const Handback handback = respond(packet, 1ms).handback.value_or(Handback{});
+  EXPECT_EQ(handback.host, 4);
+  EXPECT_EQ(handback.span, request.span);
+  EXPECT_EQ(handback.received.ticks, kNow.ticks - 1ms);
+  EXPECT_EQ(handback.echo.value_or(Handback::Echo{}).replied, kNow);
+}
+
+TEST_F(Responding, ListsAddressesAndFloorsAsTheHostNeedsThem) {
+  auto roster = roster_of({{"a", 12}, {"b", 2}});
+  roster->settings.floors = {{"a", "b", 3ms}};
+  service = service_of(roster);
+  const Directory home = list("b", 1);
+  ASSERT_EQ(home.servers.size(), 2);
+  EXPECT_EQ(home.servers[0].address.ip, Address::v4(1, 0).ip);
+  EXPECT_EQ(home.floor, 0ms);
+  EXPECT_EQ(home.contacts.at(0).ip, Address::v4(2, 0).ip);
+  const Directory away = list("b", 1, Listing::servers_site);
+  EXPECT_EQ(away.site_servers, 12);
+  EXPECT_EQ(away.servers.at(0).address.ip, Address::v4(2, 0).ip);
+  EXPECT_EQ(away.floor, 3ms);
+  EXPECT_TRUE(list("nowhere", 1).servers.empty());
+}
+
+TEST_F(Responding, DrawsEachServerFirstEquallyOften) {
+  Random random(1);
+  std::map<ServerId, int> firsts;
+  for (int n = 0; n < 12'000; ++n) ++firsts[list("a", random()).servers.at(0).id];
+  EXPECT_EQ(firsts.size(), 12);
+  for (const auto& [id, count] : firsts) EXPECT_NEAR(count, 1000, 120);
+}
+
+TEST_F(Responding, AsksForASlowerPaceOnlyWhileBusy) {
+  const auto work = [&](double busy) {
+    for (int n = 0; n < 50; ++n) responder.on_load(busy, Responder::kLoadPeriod);
+    return ask({}).pace_us * 1us;
+  };
+  EXPECT_EQ(work(0.6), 0s);
+  EXPECT_EQ(work(1.0), kSlowestPace);
+  EXPECT_EQ(work(0.3), 0s);
+}
+
+}  // namespace
+}  // namespace sc::test
