@@ -7,6 +7,7 @@
 #include <tuple>
 #include <utility>
 
+#include "scenario/fault_keys.h"
 #include "scenario/targets.h"
 
 namespace sc::lab {
@@ -278,6 +279,7 @@ class Director::Play {
       text += fmt::format(" {} {} {}", scenario_.sites[fault.between[0]].name,
                           fault.one_way ? "to" : "and", scenario_.sites[fault.between[1]].name);
     }
+    text += details_of(fault);
     if (targets.size() > 4) return fmt::format("{} ({} nodes)", text, targets.size());
     for (const NodeId id : targets) text += (id == targets[0] ? " (" : ", ") + nodes_[id].name;
     return targets.empty() ? text : text + ")";

@@ -1,6 +1,7 @@
 #include "scenario/fault_keys.h"
 
 #include <algorithm>
+#include <span>
 
 #include "config/suggest.h"
 #include "scenario/targets.h"
@@ -13,10 +14,14 @@ constexpr std::array<std::string_view, 16> kActions{
     "drift",    "storm",    "slow-disk",   "add-server", "remove-server", "suspend",
     "bad-disk", "transfer", "rotate-keys", "recover"};
 
+constexpr std::array<std::string_view, 5> kDiskFates{"kept", "empty", "old", "torn", "corrupt"};
+constexpr std::array<std::string_view, 3> kDirections{"both", "in", "out"};
+constexpr std::array<std::string_view, 4> kClocks{"wall", "counter", "witness", "all"};
+
 template <class Enum>
-Enum read_choice(const Table& table, std::string_view key,
-                 const std::vector<std::string_view>& names, Enum usual) {
-  const auto index = table.choice(key, names);
+Enum read_choice(const Table& table, std::string_view key, std::span<const std::string_view> names,
+                 Enum usual) {
+  const auto index = table.choice(key, {names.begin(), names.end()});
   return index ? static_cast<Enum>(*index) : usual;
 }
 
@@ -61,12 +66,11 @@ void read_link_change(const Table& table, Fault& fault) {
 void read_details(const Table& table, const Scenario& scenario, Fault& fault) {
   switch (fault.action) {
     case Action::kill:
-      fault.disk =
-          read_choice(table, "disk", {"kept", "empty", "old", "torn", "corrupt"}, fault.disk);
+      fault.disk = read_choice(table, "disk", kDiskFates, fault.disk);
       fault.reboot = table.flag("reboot").value_or(false);
       break;
     case Action::isolate:
-      fault.direction = read_choice(table, "direction", {"both", "in", "out"}, fault.direction);
+      fault.direction = read_choice(table, "direction", kDirections, fault.direction);
       break;
     case Action::cut:
       fault.between = read_between(table, scenario);
@@ -78,7 +82,7 @@ void read_details(const Table& table, const Scenario& scenario, Fault& fault) {
       break;
     case Action::jump:
       table.require({"clock", "by_ms"});
-      fault.clock = read_choice(table, "clock", {"wall", "counter", "witness", "all"}, fault.clock);
+      fault.clock = read_choice(table, "clock", kClocks, fault.clock);
       fault.by = table.duration("by_ms", 1ms, -1e12, 1e12).value_or(0s);
       break;
     case Action::drift:
@@ -110,6 +114,21 @@ void read_details(const Table& table, const Scenario& scenario, Fault& fault) {
 
 std::string_view name_of(Action action) { return kActions.at(static_cast<size_t>(action)); }
 
+std::string details_of(const Fault& fault) {
+  const auto named = [](const auto& names, auto value) {
+    return names.at(static_cast<size_t>(value));
+  };
+  std::string text;
+  if (fault.disk != DiskFate::kept) text += fmt::format(", {} disk", named(kDiskFates, fault.disk));
+  if (fault.reboot) text += ", reboot";
+  if (fault.direction != Direction::both)
+    text += fmt::format(", {}", named(kDirections, fault.direction));
+  if (fault.action == Action::jump)
+    text += fmt::format(", {} by {:+g} ms", named(kClocks, fault.clock), to_ms(fault.by));
+  if (fault.action == Action::drift) text += fmt::format(", {:+g} ppm", fault.ppm);
+  return text;
+}
+
 uint64_t most_at_once(const Fault& fault, Duration duration) {
   if (!fault.every) return 1;
   const Duration repeating = std::max(std::min(fault.until, duration) - fault.at, 0ns);
@@ -123,7 +142,7 @@ Fault read_fault(const Table& table, const Scenario& scenario) {
   };
   Fault fault;
   fault.at = seconds("at_s", 0).value_or(0s);
-  fault.action = read_choice(table, "do", {kActions.begin(), kActions.end()}, Action::kill);
+  fault.action = read_choice(table, "do", kActions, Action::kill);
   fault.lasts = seconds("for_s", 0);
   fault.every = seconds("every_s", 0.001);
   fault.until = seconds("until_s", 0).value_or(kEndOfTime);

@@ -17,6 +17,9 @@ std::optional<std::array<Duration, 2>> read_delays(const Table& table);
 std::optional<Duration> read_ms(const Table& table, std::string_view key);
 std::optional<double> read_percent(const Table& table, std::string_view key);  // as a share
 
+// What sets a fault apart from the plainest of its kind, such as ", old disk, reboot".
+std::string details_of(const Fault& fault);
+
 std::vector<std::string> site_names(const Scenario& scenario);
 
 }  // namespace sc::lab

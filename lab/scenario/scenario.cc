@@ -121,7 +121,8 @@ Expect read_expect(const Table& table) {
           table.integer("max_takeovers", 0, kLargestDuration.count()),
           read_ms(table, "recovered_ms").value_or(Expect{}.recovered),
           read_ms(table, "final_half_width_ms"),
-          read_ms(table, "max_utc_offset_ms")};
+          read_ms(table, "max_utc_offset_ms"),
+          table.flag("settled").value_or(false)};
 }
 
 void read_faults(const Table& top, Scenario& scenario) {

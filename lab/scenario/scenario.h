@@ -150,6 +150,9 @@ struct Expect {
   Duration recovered = 5ms;                  // the half-width under which a host has recovered
   std::optional<Duration> final_half_width;  // every running host, in the last second
   std::optional<Duration> max_utc_offset;    // of cluster time from true time, at the end (`sim`)
+  // At the end frames commit, every running member serves, and every change is acknowledged
+  // (`sim`).
+  bool settled = false;
 };
 
 struct Scenario {

@@ -1,0 +1,70 @@
+#include "sim/applications.h"
+
+#include <algorithm>
+
+namespace sc::lab {
+namespace {
+
+constexpr size_t kMostSlices = 10'000;
+
+}  // namespace
+
+Applications::Applications(World& world, std::deque<HostMachine>& hosts)
+    : world_(world),
+      hosts_(hosts),
+      random_(random_for(world.scenario.seed, "stamps")),
+      slices_(std::min(hosts.size(), kMostSlices)),
+      stamps_per_s_(std::min(world.scenario.load.stamps_per_s,
+                             world.scenario.machines.sampled_stamps_per_s)) {
+  double load = 0;
+  for (const HostMachine& host : hosts)
+    load_below_.push_back(load += world.nodes[host.id()].stamps_per_s);
+}
+
+void Applications::begin() {
+  if (hosts_.empty()) return;
+  sweep(0);
+  if (stamps_per_s_ > 0) stamp();
+}
+
+double Applications::sampled_share() const {
+  return stamps_per_s_ > 0 ? stamps_per_s_ / world_.scenario.load.stamps_per_s : 1;
+}
+
+void Applications::wake(uint32_t reason, uint32_t detail) {
+  if (reason == kSweep) sweep(detail);
+  if (reason == kStamp) stamp();
+  if (reason != kWait) return;
+  const Wait waiting = waits_.collect(detail);
+  if (const auto span = hosts_[waiting.host].probe()) wait(waiting, *span);
+}
+
+// Reads every host in turn, a slice at a time.
+void Applications::sweep(uint32_t slice) {
+  const size_t end = hosts_.size() * (slice + 1) / slices_;
+  for (size_t host = hosts_.size() * slice / slices_; host < end; ++host) hosts_[host].read();
+  world_.agenda.after(kLongestReadGap / slices_, *this, kSweep, (slice + 1) % slices_);
+}
+
+void Applications::stamp() {
+  const auto found = std::ranges::lower_bound(load_below_, random_.fraction() * load_below_.back());
+  const auto host = static_cast<size_t>(found - load_below_.begin());
+  const auto span = hosts_[host].read();
+  ++world_.counts.stamps;
+  if (span && random_.fraction() < world_.scenario.load.commit_wait)
+    wait({host, span->latest, world_.now()}, *span);
+  const Duration mean_gap = std::max(scaled(1s, 1 / std::max(stamps_per_s_, 1e-3)), 1ns);
+  world_.agenda.after(exponential(random_, mean_gap), *this, kStamp);
+}
+
+void Applications::wait(const Wait& wait, const Span& span) {
+  HostMachine& host = hosts_[wait.host];
+  if (span.earliest > wait.until) {
+    world_.feed->record_commit_wait(host.id(), world_.now() - wait.began);
+    return;
+  }
+  const Duration missing = std::min<Duration>(wait.until - span.earliest + 1ns, 1s);
+  world_.agenda.after(host.clock().real_duration(missing), *this, kWait, waits_.leave(wait));
+}
+
+}  // namespace sc::lab

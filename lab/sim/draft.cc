@@ -1,0 +1,160 @@
+#include "sim/draft.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "scenario/nodes.h"
+#include "time/rates.h"
+
+namespace sc::lab {
+namespace {
+
+constexpr double kCalmEndSeconds = 6;
+
+// Writes one table of the file at a time, and notes what later ones depend on.
+class Drafter {
+ public:
+  explicit Drafter(uint64_t seed) : seed_(seed), dice_(random_for(seed, "swarm")) {}
+
+  Draft draw() {
+    draw_shape();
+    write_settings();
+    for (const Shape::Site& site : shape_.sites) write_site(site);
+    for (size_t b = 0; b < shape_.sites.size(); ++b) {
+      for (size_t a = 0; a < b; ++a) write_link(shape_.sites[a], shape_.sites[b]);
+    }
+    write_machines();
+    const Ordeal ordeal = draw_faults(shape_, dice_);
+    write_expectations(ordeal);
+    return {fmt::format("name = \"swarm-{0}\"\nduration_s = {1}\nseed = {0}\n{2}", seed_,
+                        std::ceil(ordeal.healed_s + kCalmEndSeconds), text_),
+            ordeal.faults};
+  }
+
+ private:
+  void table(std::string_view title) { text_ += fmt::format("\n{}\n", title); }
+  void key(std::string_view name, const auto& value) {
+    text_ += fmt::format("{} = {}\n", name, value);
+  }
+  void key_at_times(double share, std::string_view name, std::initializer_list<double> values) {
+    if (dice_.chance(share)) key(name, dice_.one_of(values));
+  }
+
+  void draw_shape() {
+    shape_.servers =
+        dice_.chance(0.005) ? 50 : dice_.one_of({1, 2, 3, 3, 3, 4, 4, 5, 5, 6, 7, 9, 12});
+    const int sites = dice_.one_of({1, 1, 2, 2, 3, 3, 4, 5});
+    for (int i = 0; i < sites; ++i)
+      shape_.sites.push_back({std::string(1, static_cast<char>('a' + i)), 0, dice_.from(1, 3)});
+    shape_.sites[0].hosts += 2;
+    const bool even = dice_.chance(0.5);
+    for (int i = 0; i < shape_.servers; ++i)
+      ++shape_.sites[even ? i % sites : dice_.from(0, sites - 1)].servers;
+    longest_trip_ms_ = dice_.one_of({0.2, 2.0, 2.0, 8.0, 16.0, 60.0});
+  }
+
+  void write_settings() {
+    table("[settings]");
+    shape_.oscillator_ppm = dice_.one_of({100, 100, 100, 20, 500});
+    key("oscillator_ppm", shape_.oscillator_ppm);
+    // A low limit makes refusals, and the wait for a new era, happen within seconds.
+    const bool low_limit =
+        longest_trip_ms_ <= 2 && shape_.oscillator_ppm >= 100 && dice_.chance(0.2);
+    const double refuse_ms = low_limit ? 3 + shape_.oscillator_ppm / 100.0 : 250;
+    if (low_limit) key("refuse_ms", refuse_ms);
+    shape_.era_wait_s = refuse_ms * 1000 / (2.5 * shape_.oscillator_ppm);
+    if (dice_.chance(0.5)) {
+      const int bits = dice_.one_of({15, 16, 31, 32});
+      key("first_counter", (int64_t{1} << bits) - dice_.one_of({1, 2, 3, 5, 100}));
+    }
+    key_at_times(0.15, "frame_ms", {20, 100});
+    key_at_times(0.15, "poll_ms", {50, 400});
+    const bool all = dice_.chance(0.7);
+    std::vector<std::string> anchored;
+    for (Shape::Site& site : shape_.sites) {
+      site.anchored = site.servers > 0 && (all || anchored.empty() || dice_.chance(0.3));
+      if (site.anchored) anchored.push_back(site.name);
+    }
+    if (!all) key("anchor_sites", anchored);
+  }
+
+  void write_odds(const std::string& prefix) {
+    key_at_times(0.4, prefix + "loss_percent", {0.1, 1, 3});
+    key_at_times(0.3, prefix + "duplicate_percent", {1, 20});
+    key_at_times(0.3, prefix + "replay_percent", {1, 10});
+  }
+
+  void write_site(const Shape::Site& site) {
+    table("[[site]]");
+    key("name", fmt::format("\"{}\"", site.name));
+    key("servers", site.servers);
+    key("hosts", site.hosts);
+    key("lan_delay_ms", dice_.one_of({0.0, 0.005, 0.02, 0.05}));
+    key("lan_jitter_ms", dice_.one_of({0.0, 0.002, 0.01, 0.05}));
+    write_odds("lan_");
+  }
+
+  void write_link(const Shape::Site& a, const Shape::Site& b) {
+    Shape::Link link{fmt::format(R"(["{}", "{}"])", a.name, b.name)};
+    link.round_trip_ms = longest_trip_ms_ * dice_.one_of({0.0, 0.1, 0.5, 1.0, 1.0});
+    link.floor_ms = link.round_trip_ms * dice_.one_of({0.0, 0.0, 0.0, 0.25, 0.5});
+    table("[[link]]");
+    key("between", link.between);
+    key("delay_ms", draw_delays(link, dice_));
+    if (link.floor_ms > 0) key("floor_ms", fmt::format("{:g}", link.floor_ms));
+    key_at_times(0.5, "jitter_ms", {0.01, 0.1, 0.3});
+    write_odds("");
+    shape_.links.push_back(link);
+  }
+
+  void write_machines() {
+    table("[clocks]");
+    key("drift_ppm", shape_.oscillator_ppm);
+    key("pattern", dice_.one_of({R"("uniform")", R"("extremes")", R"("flip")", R"("flip")"}));
+    key("wall_error_ms", dice_.one_of({0, 50, 50, 100'000}));
+    table("[load]");
+    key("stamps_per_s", 200);
+    key("zipf", 1.1);
+    key("commit_wait_percent", 5);
+    table("[machines]");
+    key("reply_us", dice_.one_of({0, 4}));
+    key("control_us", dice_.one_of({0, 5, 30}));
+    key("fsync_ms", dice_.one_of({0.05, 2.0, 10.0}));
+    key("start_spread_ms", dice_.one_of({0, 100, 100, 1000}));
+  }
+
+  // A host may be two links from an anchor, and a second of drift from its last news.
+  void write_expectations(const Ordeal& ordeal) {
+    const double drift_ms =
+        drift_bound_ppm(shape_.oscillator_ppm, shape_.oscillator_ppm * 3 / 2) / 1000;
+    const double usual_ms =
+        std::ceil((shape_.links.empty() ? 0 : longest_trip_ms_) + drift_ms + 0.6);
+    table("[expect]");
+    key("settled", true);
+    key("final_half_width_ms", usual_ms);
+    if (!ordeal.mild || shape_.oscillator_ppm > 100 || shape_.era_wait_s < 100) return;
+    key("recovered_ms", std::max(5.0, usual_ms + 2));
+    key("max_recovery_s", 3);
+  }
+
+  uint64_t seed_;
+  Dice dice_;
+  Shape shape_;
+  double longest_trip_ms_ = 0;
+  std::string text_;
+};
+
+}  // namespace
+
+std::string Draft::text() const { return fmt::format("{}{}", head, fmt::join(faults, "")); }
+
+std::string draw_delays(const Shape::Link& link, Dice& dice) {
+  const double slack = link.round_trip_ms - 2 * link.floor_ms;
+  const double there = link.floor_ms + slack * dice.one_of({0.0, 0.0, 0.25, 0.5, 1.0, 1.0});
+  return fmt::format("[{:g}, {:g}]", there, std::max(link.round_trip_ms - there, 0.0));
+}
+
+Draft draw_scenario(uint64_t seed) { return Drafter(seed).draw(); }
+
+}  // namespace sc::lab

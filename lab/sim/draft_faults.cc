@@ -1,0 +1,265 @@
+// Faults come in episodes. Within one they overlap freely, as far as the fault model allows, and
+// the calm after it gives back what the model rations.
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "sim/draft.h"
+
+namespace sc::lab {
+namespace {
+
+constexpr double kCalmSeconds = 3;
+constexpr double kLongestEraWaitSeconds = 30;
+
+struct Victims {
+  std::string target;
+  int servers = 0;  // at most
+  bool hosts = false;
+};
+
+class Episode {
+ public:
+  Episode(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins)
+      : shape_(shape),
+        dice_(dice),
+        ordeal_(ordeal),
+        begins_(begins),
+        length_(dice.one_of({0.5, 2.0, 2.0, 5.0, 5.0, 15.0})),
+        lone_clock_(dice.one_of({"counter", "witness"})) {}
+
+  // Returns when it is over.
+  double draw() {
+    const int kind = dice_.from(0, 19);
+    if (kind == 0) return blackout();
+    if (kind <= 2) wild_server();
+    for (int left = dice_.from(1, 7); left > 0; --left) {
+      if (kind <= 2 || dice_.chance(0.3)) {
+        harmless_to_servers();
+      } else {
+        dice_.chance(0.7) ? outage() : upset();
+      }
+    }
+    return begins_ + length_;
+  }
+
+ private:
+  void add_at(double at, double lasts, std::string_view action, const std::string& keys) {
+    std::string text = fmt::format("\n[[fault]]\nat_s = {:.3f}\ndo = \"{}\"\n{}", at, action, keys);
+    if (lasts >= 0) text += fmt::format("for_s = {:.3f}\n", lasts);
+    // One that waits for a steerer must not spill into the calm.
+    ordeal_.faults.push_back(text + fmt::format("until_s = {:.3f}\n", at + 0.5));
+  }
+
+  // Many begin just after the one before, while the cluster is still busy with that.
+  void add(std::string_view action, const std::string& keys, bool lasting = true) {
+    const double soon = last_ + dice_.one_of({0.0, 0.005, 0.05, 0.3}) * dice_.between(0.8, 1.2);
+    last_ = dice_.chance(0.5) && soon < length_ ? soon : dice_.between(0, length_);
+    const double left = length_ - last_;
+    const double lasts = dice_.chance(0.3) ? left : std::min(dice_.magnitude(0.002, 10), left);
+    add_at(begins_ + last_, lasting ? lasts : -1, action, keys);
+  }
+
+  static std::string aim(const std::string& target) {
+    return fmt::format("target = \"{}\"\n", target);
+  }
+  const Shape::Site& any_site() { return shape_.sites[dice_.from(0, count(shape_.sites) - 1)]; }
+  static int count(const auto& items) { return static_cast<int>(items.size()); }
+
+  Victims servers() {
+    const Shape::Site& site = any_site();
+    const int some = dice_.from(1, shape_.servers);
+    switch (dice_.from(0, 9)) {
+      case 0:
+        return {"all-servers", shape_.servers + 1};
+      case 1:
+        return {fmt::format("servers:{}", some), some};
+      case 2:
+        return {fmt::format("servers:100%@{}", site.name), site.servers + 1};
+      case 3:
+      case 4:
+        return {"servers:1", 1};
+      case 5:
+      case 6:
+        return {site.anchored ? "anchor@" + site.name : "steerer", 1};
+      default:
+        return {"steerer", 1};
+    }
+  }
+
+  Victims anyone() {
+    const Shape::Site& site = any_site();
+    switch (dice_.from(0, 9)) {
+      case 0:
+        return {"site:" + site.name, site.servers + 1, true};
+      case 1:
+        return {"steerer-site",
+                std::ranges::max(shape_.sites, {}, &Shape::Site::servers).servers + 1, true};
+      case 2:
+        return {dice_.one_of({"hosts:1", "hosts:50%"}), 0, true};
+      default:
+        return servers();
+    }
+  }
+
+  // Time survives while one server keeps its clock, or else all hosts do.
+  bool may_lose_clocks(const Victims& victims) {
+    const int lost = lost_clocks_ + victims.servers;
+    const bool hosts = hosts_lost_clocks_ || victims.hosts;
+    if (hosts && lost >= shape_.servers - removed_) return false;
+    lost_clocks_ = lost;
+    hosts_lost_clocks_ = hosts;
+    return true;
+  }
+
+  // What a majority saved survives while only a minority lose their disks.
+  bool may_lose_disks(const Victims& victims) {
+    if (2 * (lost_disks_ + victims.servers) >= shape_.servers - removed_) return false;
+    lost_disks_ += victims.servers;
+    return true;
+  }
+
+  void outage() {
+    const Victims victims = anyone();
+    std::string keys = aim(victims.target);
+    const int kind = dice_.from(0, 9);
+    if (kind <= 1) {
+      add("pause", keys);
+    } else if (kind <= 4) {
+      add("isolate",
+          keys + fmt::format("direction = \"{}\"\n", dice_.one_of({"both", "in", "out"})));
+    } else {
+      if (dice_.chance(0.5) && may_lose_disks(victims))
+        keys += fmt::format("disk = \"{}\"\n",
+                            dice_.one_of({"empty", "old", "old", "torn", "corrupt"}));
+      if (dice_.chance(0.4) && may_lose_clocks(victims)) keys += "reboot = true\n";
+      add("kill", keys);
+    }
+  }
+
+  void upset() {
+    const int kind = dice_.from(0, 9);
+    const Victims victims = kind <= 3 ? anyone() : servers();
+    const std::string keys = aim(victims.target);
+    if (kind <= 2 && may_lose_clocks(victims)) {
+      jump(keys, lone_clock_);
+    } else if (kind == 3 && may_lose_clocks(victims)) {
+      add("suspend", keys);
+    } else if (kind == 4) {
+      ordeal_.mild = false;
+      add("bad-disk", keys);
+    } else if (kind == 5) {
+      add("transfer", aim("servers:1"), false);
+    } else if (kind <= 7 && !added_) {
+      added_ = true;
+      add("add-server", fmt::format("site = \"{}\"\n", any_site().name));
+    } else if (may_remove()) {
+      ++removed_;
+      add("remove-server", aim(dice_.one_of({"steerer", "servers:1"})));
+    }
+  }
+
+  bool may_remove() const {
+    const int left = shape_.servers - removed_ - 1;
+    return left > 2 * lost_disks_ && (!hosts_lost_clocks_ || left > lost_clocks_);
+  }
+
+  void jump(const std::string& keys, std::string_view clock) {
+    const double by_ms = dice_.either_sign(dice_.magnitude(0.01, 3'600'000));
+    add("jump", fmt::format("{}clock = \"{}\"\nby_ms = {}\n", keys, clock, by_ms), false);
+  }
+
+  void run_wild(const std::string& keys) {
+    if (dice_.chance(0.6)) {
+      jump(keys, "all");
+      return;
+    }
+    const double ppm = dice_.either_sign(dice_.magnitude(2 * shape_.oscillator_ppm, 200'000));
+    add("drift", fmt::format("{}ppm = {}\n", keys, ppm));
+  }
+
+  // These leave every server running, and in touch with its site.
+  void harmless_to_servers() {
+    const int kind = dice_.from(0, 9);
+    if (kind <= 3 && !shape_.links.empty()) {
+      trouble_link(shape_.links[dice_.from(0, count(shape_.links) - 1)]);
+    } else if (kind <= 4) {
+      jump(aim(anyone().target), "wall");
+    } else if (kind == 5) {
+      add("storm", aim(servers().target) + "requests_per_s = 2000\n");
+    } else if (kind == 6) {
+      ordeal_.mild = false;
+      const std::string keys = aim(servers().target);
+      add("slow-disk", fmt::format("{}fsync_ms = {}\n", keys, dice_.one_of({50, 300, 1000})));
+    } else if (kind == 7) {
+      add("rotate-keys", "", false);
+    } else if (kind == 8 && may_lose_clocks({.hosts = true})) {
+      run_wild(aim("hosts:1"));
+    } else {
+      const std::string keys = aim(servers().target);
+      if (!wild_)
+        add("drift", fmt::format("{}ppm = {}\n", keys, dice_.either_sign(shape_.oscillator_ppm)));
+    }
+  }
+
+  void trouble_link(const Shape::Link& link) {
+    const std::string keys = fmt::format("between = {}\n", link.between);
+    const int kind = dice_.from(0, 3);
+    if (kind <= 1) {
+      add("cut", fmt::format("{}one_way = {}\n", keys, dice_.chance(0.4)));
+    } else if (kind == 2) {
+      add("link", fmt::format("{}delay_ms = {}\n", keys, draw_delays(link, dice_)));
+    } else {
+      ordeal_.mild = false;
+      add("link", keys + dice_.one_of({"loss_percent = 40\n", "jitter_ms = 50\n"}));
+    }
+  }
+
+  // One server, in a site where two others can outvote it.
+  void wild_server() {
+    const Shape::Site& site = any_site();
+    if (site.servers < 3) return;
+    wild_ = true;
+    const bool anchor = site.anchored && dice_.chance(0.5);
+    run_wild(aim((anchor ? "anchor@" : "servers:1@") + site.name));
+  }
+
+  // Every machine loses power. Then the cluster waits out all old spans, or the operator vouches.
+  double blackout() {
+    ordeal_.mild = false;
+    for (const Shape::Site& site : shape_.sites)
+      add_at(begins_, dice_.between(0.1, 1), "kill", aim("site:" + site.name) + "reboot = true\n");
+    if (shape_.era_wait_s < kLongestEraWaitSeconds) return begins_ + 3 + 1.3 * shape_.era_wait_s;
+    add_at(begins_ + 3, -1, "recover", "no_host_survived = true\n");
+    return begins_ + 4;
+  }
+
+  const Shape& shape_;
+  Dice& dice_;
+  Ordeal& ordeal_;
+  double begins_;
+  double length_;
+  const char* lone_clock_;  // if both of a node's clocks jumped, neither could vouch
+  double last_ = 0;
+  int lost_clocks_ = 0;
+  int lost_disks_ = 0;
+  int removed_ = 0;
+  bool hosts_lost_clocks_ = false;
+  bool added_ = false;
+  bool wild_ = false;
+};
+
+}  // namespace
+
+Ordeal draw_faults(const Shape& shape, Dice& dice) {
+  Ordeal ordeal;
+  double begins = dice.between(0, 2);
+  for (int left = dice.from(1, 3); left > 0; --left) {
+    ordeal.healed_s = Episode(shape, dice, ordeal, begins).draw();
+    begins = ordeal.healed_s + kCalmSeconds;
+  }
+  return ordeal;
+}
+
+}  // namespace sc::lab

@@ -1,0 +1,150 @@
+#include "sim/host_machine.h"
+
+#include "config/key_files.h"
+
+namespace sc::lab {
+namespace {
+
+constexpr size_t kSocketPackets = 256;
+constexpr size_t kMostTracedNodes = 200;
+
+}  // namespace
+
+std::shared_ptr<const AgentSetup> HostCommons::setup(SiteIndex site, const ServerKeys& keys) {
+  Entry& entry = setups_[site];
+  if (entry.masters != keys.host_master) {
+    entry = {keys.host_master,
+             std::make_shared<AgentSetup>(AgentSetup{host_keys_of(keys, site + 1),
+                                                     id_of(world_.scenario.sites[site].name),
+                                                     world_.seeds_for(site)})};
+  }
+  return entry.setup;
+}
+
+HostMachine::HostMachine(World& world, NodeId id, HostCommons& commons, const ServerKeys& keys)
+    : Machine(world, id), commons_(commons), setup_(commons.setup(world.nodes[id].site, keys)) {}
+
+// The page and the port stay, even over a reboot: the harder case for readers and for late replies.
+void HostMachine::start(DiskFate /*disk*/, bool reboot) {
+  open_clock(reboot, oscillator_ != 0 ? std::optional(slot_.baseline) : std::nullopt);
+  const Instant now = observe().instant;
+  oscillator_ = now.oscillator;
+  agent_.emplace(setup_, world().random(), now).resume(published_);
+  doubted_ = false;
+  if (!frozen()) on_timer();
+}
+
+void HostMachine::kill() {
+  agent_.reset();
+  waiting_.clear();
+  close_clock();
+}
+
+void HostMachine::set_keys(const ServerKeys& keys) {
+  setup_ = commons_.setup(world().nodes[id()].site, keys);
+  if (agent_) agent_->set_setup(setup_);
+}
+
+Read HostMachine::look() {
+  const RunTime now = world().run_time();
+  const SlotRead got = read_slot(slot_, raw());
+  if (got.refusal != Refusal::none) return {id(), now, now, std::nullopt};
+  if (!was_wild() || !world().judge.exposed(id(), now))
+    world().on_served(id(), slot_.era, got.span.padded(-kReadMargin));
+  if (!std::exchange(ready_, true)) ++world().hosts_ready;
+  return {id(), now, now, got.span};
+}
+
+std::optional<Span> HostMachine::read() {
+  if (asleep()) return std::nullopt;
+  const Read got = look();
+  world().feed->record(got);
+  return got.span;
+}
+
+std::optional<Span> HostMachine::probe() {
+  if (asleep()) return std::nullopt;
+  const Read got = look();
+  world().feed->record_probe(got);
+  return got.span;
+}
+
+void HostMachine::wake(uint32_t /*reason*/, uint32_t /*detail*/) {
+  if (timer_rang() && !frozen()) on_timer();
+}
+
+void HostMachine::receive(Packet packet) {
+  if (!agent_ || asleep() || waiting_.size() >= kSocketPackets) return;
+  waiting_.push_back(stamped(std::move(packet)));
+  if (!frozen()) drain(*agent_);
+}
+
+void HostMachine::thaw() {
+  if (agent_) drain(*agent_);
+  on_timer();
+}
+
+void HostMachine::drain(Agent& agent) {
+  for (const Arrival& arrival : waiting_) {
+    const Instant now = begin_batch(agent);
+    agent.on_packet({arrival.packet.from, arrival.packet.bytes, received(arrival, now.ticks)}, now,
+                    commons_.outbox);
+    end_batch(agent, now);
+  }
+  waiting_.clear();
+}
+
+void HostMachine::on_timer() {
+  if (!agent_) return;
+  Agent& agent = *agent_;
+  const Instant now = begin_batch(agent);
+  agent.on_timer(now, commons_.outbox);
+  end_batch(agent, now);
+}
+
+Instant HostMachine::begin_batch(Agent& agent) {
+  const auto [now, parting] = observe();
+  if (parting) agent.on_parting(*parting);
+  if (std::exchange(oscillator_, now.oscillator) != now.oscillator) {
+    agent.on_timer(now, commons_.outbox);
+    end_batch(agent, now);
+  }
+  return now;
+}
+
+void HostMachine::end_batch(Agent& agent, const Instant& now) {
+  for (Outgoing& send : commons_.outbox) {
+    world().network.send(id(), Network::kPort, send.to, std::move(send.bytes));
+    if (send.tag != 0) agent.on_departure({send.tag, now.ticks}, now);
+  }
+  world().counts.host_requests += commons_.outbox.size();
+  commons_.outbox.clear();
+  if (const Published published = agent.published(); published != published_) publish(published);
+  if (agent.counts().jumps > 0 && !std::exchange(doubted_, true))
+    world().judge.on_doubt_reported(id());
+  set_timer(agent.next_timer(), now.ticks);
+  if (world().tracing() && world().nodes.size() <= kMostTracedNodes) trace_state(agent);
+}
+
+// A span is at its widest just before a publication, and at its narrowest just after.
+void HostMachine::publish(const Published& published) {
+  probe();
+  if (published.estimate && published.era == slot_.era) {
+    slot_.baseline = baseline();  // spares working out the rates again
+    slot_.estimate = *published.estimate;
+  } else {
+    slot_ = Slot(baseline(), published.era, published.estimate);
+  }
+  published_ = published;
+  probe();
+}
+
+void HostMachine::trace_state(const Agent& agent) {
+  const AgentReport report = agent.report();
+  if (std::exchange(traced_, report.state) == report.state) return;
+  world().trace(
+      name(), fmt::format("{}, {:.3f} ms; jumps {}, alarms {}", wording(report.state).name,
+                          to_ms(report.width.total()), report.counts.jumps, report.counts.alarms));
+}
+
+}  // namespace sc::lab

@@ -1,0 +1,72 @@
+#pragma once
+
+// A machine that runs the product's Agent, with the page that it publishes.
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "agent/agent.h"
+#include "sim/machine.h"
+#include "time/slot.h"
+
+namespace sc::lab {
+
+// What hosts share, so that a million of them fit in memory.
+class HostCommons {
+ public:
+  explicit HostCommons(const World& world) : world_(world), setups_(world.scenario.sites.size()) {}
+  std::shared_ptr<const AgentSetup> setup(SiteIndex site, const ServerKeys& keys);
+
+  Outbox outbox;  // empty between events
+
+ private:
+  struct Entry {
+    KeyRing masters;
+    std::shared_ptr<const AgentSetup> setup;
+  };
+  const World& world_;
+  std::vector<Entry> setups_;
+};
+
+class HostMachine : public Machine {
+ public:
+  HostMachine(World& world, NodeId id, HostCommons& commons, const ServerKeys& keys);
+
+  void start(DiskFate disk, bool reboot) override;
+  void kill() override;
+  void set_keys(const ServerKeys& keys) override;
+
+  using Machine::asleep;
+  using Machine::clock;
+  // What an application gets from the page now. The judge hears of it.
+  std::optional<Span> read();
+  // The same at a telling instant, for the safety checks alone.
+  std::optional<Span> probe();
+
+ private:
+  void wake(uint32_t reason, uint32_t detail) override;
+  void receive(Packet packet) override;
+  void thaw() override;
+
+  Read look();
+  void drain(Agent& agent);
+  Instant begin_batch(Agent& agent);
+  void end_batch(Agent& agent, const Instant& now);
+  void publish(const Published& published);
+  void on_timer();
+  void trace_state(const Agent& agent);
+
+  HostCommons& commons_;
+  std::shared_ptr<const AgentSetup> setup_;
+  std::optional<Agent> agent_;
+  OscillatorId oscillator_ = 0;
+  Published published_;
+  Slot slot_;
+  std::vector<Arrival> waiting_;  // while the agent is paused
+  AgentState traced_ = AgentState::searching;
+  bool ready_ = false;
+  bool doubted_ = false;
+};
+
+}  // namespace sc::lab

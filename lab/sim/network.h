@@ -1,0 +1,56 @@
+#pragma once
+
+// Carries real datagrams, with delay, jitter, loss, duplicates and late replays.
+
+#include <vector>
+
+#include "base/bytes.h"
+#include "scenario/situation.h"
+#include "sim/agenda.h"
+#include "wire/address.h"
+
+namespace sc::lab {
+
+struct Packet {
+  Address from;
+  NodeId to = 0;
+  uint16_t port = 0;
+  Bytes bytes;
+};
+
+class Endpoint {
+ public:
+  virtual ~Endpoint() = default;
+  virtual void receive(Packet packet) = 0;
+};
+
+// Each node has an address that works only within its site, and one that works from anywhere.
+// The operator's machine comes after the last node, and stands in every site at once.
+class Network : public Actor {
+ public:
+  static constexpr uint16_t kPort = 7340;
+  static Address local_address(NodeId node);
+  static Address wide_address(NodeId node);
+
+  Network(Agenda& agenda, const Situation& situation, Random random);
+
+  NodeId operator_id() const { return endpoints_.size() - 1; }
+  void attach(NodeId node, Endpoint& endpoint) { endpoints_[node] = &endpoint; }
+  void set_situation(const Situation& situation);
+
+  // It leaves after `wait`.
+  void send(NodeId from, uint16_t port, const Address& to, Bytes bytes, Duration wait = 0ns);
+
+ private:
+  void wake(uint32_t reason, uint32_t ticket) override;
+  bool happens(double share) { return share > 0 && random_.fraction() < share; }
+  void launch(Packet packet, const Path& path, Duration wait);
+
+  Agenda& agenda_;
+  Random random_;
+  Situation situation_;
+  std::vector<Endpoint*> endpoints_;
+  Cloakroom<Packet> flying_;
+};
+
+}  // namespace sc::lab

@@ -1,0 +1,132 @@
+#include "sim/operator.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "config/key_files.h"
+
+namespace sc::lab {
+namespace {
+
+constexpr Duration kPatience = 5s;
+constexpr Duration kRetryAfter = 200ms;
+constexpr Duration kRotationGap = 300ms;
+constexpr std::array kRotation{RotationStep::add, RotationStep::use, RotationStep::retire};
+
+}  // namespace
+
+Operator::Operator(World& world, ServerKeys keys, Roster roster, Distribute distribute)
+    : world_(world),
+      keys_(std::move(keys)),
+      known_(std::move(roster)),
+      distribute_(std::move(distribute)) {
+  world.network.attach(world.network.operator_id(), *this);
+}
+
+void Operator::set_member(NodeId server, bool member) {
+  std::erase_if(tasks_, [&](const auto& entry) { return entry.second.server == server; });
+  world_.judge.on_change_asked(server);
+  add({member ? Goal{AddMember{world_.member(server)}} : RemoveMember{world_.nodes[server].name},
+       server});
+}
+
+bool Operator::awaits_change() const {
+  return std::ranges::any_of(tasks_,
+                             [](const auto& entry) { return entry.second.server.has_value(); });
+}
+
+void Operator::run(Goal goal) { add({std::move(goal)}); }
+
+void Operator::add(Task task) {
+  while (tasks_.contains(next_port_)) ++next_port_;
+  tasks_.emplace(next_port_, std::move(task));
+  attempt(next_port_++);
+}
+
+void Operator::attempt(uint16_t port) {
+  Task& task = tasks_.at(port);
+  std::vector<Address> seeds;
+  for (NodeId id = 0; id < world_.nodes.size() && !world_.nodes[id].is_host(); ++id)
+    seeds.push_back(Network::wide_address(id));
+  task.errand
+      .emplace(AdminTarget{admin_keys_of(keys_), std::move(seeds), known_}, task.goal,
+               world_.random(), now(), kPatience)
+      .on_timer(now(), outbox_);
+  task.planned = kNever;
+  follow_up(port);
+}
+
+void Operator::wake(uint32_t reason, uint32_t detail) {
+  if (reason == kRotate) {
+    rotate(detail);
+    return;
+  }
+  const auto found = tasks_.find(detail);
+  if (found == tasks_.end()) return;
+  Task& task = found->second;
+  if (reason == kRetry && !task.errand) {
+    attempt(detail);
+  } else if (task.errand && task.planned <= now()) {
+    task.planned = kNever;
+    task.errand->on_timer(now(), outbox_);
+    follow_up(detail);
+  }
+}
+
+void Operator::receive(Packet packet) {
+  const auto found = tasks_.find(packet.port);
+  if (found == tasks_.end()) return;
+  std::optional<Errand>& errand = found->second.errand;
+  if (!errand) return;
+  errand->on_packet(packet.bytes, now(), outbox_);
+  follow_up(packet.port);
+}
+
+void Operator::follow_up(uint16_t port) {
+  for (Outgoing& send : std::exchange(outbox_, {}))
+    world_.network.send(world_.network.operator_id(), port, send.to, std::move(send.bytes));
+  Task& task = tasks_.at(port);
+  if (!task.errand) return;
+  if (const std::optional<AdminResult> result = task.errand->result()) {
+    conclude(port, *result);
+  } else if (const LocalTime due = std::max(task.errand->next_timer(), now() + 1us);
+             due < task.planned) {
+    task.planned = due;
+    world_.agenda.after(due - now(), *this, kErrand, port);
+  }
+}
+
+void Operator::conclude(uint16_t port, const AdminResult& result) {
+  Task& task = tasks_.at(port);
+  const bool adds = std::holds_alternative<AddMember>(task.goal);
+  const std::string what =
+      task.server ? fmt::format("{} {}", adds ? "add" : "remove", world_.nodes[*task.server].name)
+                  : "command";
+  world_.trace("admin", fmt::format("{}: {}", what, result ? "done" : result.error().text));
+  if (result) known_ = result->roster;
+  if (result && task.server) world_.judge.on_change_acknowledged(*task.server, adds);
+  if (result || !task.server) {
+    tasks_.erase(port);
+    return;
+  }
+  task.errand.reset();
+  world_.agenda.after(kRetryAfter, *this, kRetry, port);
+}
+
+void Operator::rotate_keys() {
+  if (!std::exchange(rotating_, true)) rotate(0);
+}
+
+// Each step reaches half of the nodes well before the others.
+void Operator::rotate(uint32_t half_step) {
+  if (half_step % 2 == 0) {
+    const auto next = rotated(keys_, kRotation.at(half_step / 2));
+    check(next.has_value(), "the steps of a rotation come in order");
+    keys_ = *next;
+  }
+  distribute_(keys_, half_step % 2 == 1);
+  rotating_ = half_step + 1 < 2 * kRotation.size();
+  if (rotating_) world_.agenda.after(kRotationGap, *this, kRotate, half_step + 1);
+}
+
+}  // namespace sc::lab

@@ -1,0 +1,55 @@
+#pragma once
+
+// The person at the command line, who changes the cluster through the product's own Errand.
+
+#include <functional>
+#include <map>
+
+#include "admin/errand.h"
+#include "sim/world.h"
+
+namespace sc::lab {
+
+class Operator : public Actor, public Endpoint {
+ public:
+  // `distribute` gives keys to every other node, those with an odd or an even number.
+  using Distribute = std::function<void(const ServerKeys& keys, bool odd)>;
+  Operator(World& world, ServerKeys keys, Roster roster, Distribute distribute);
+
+  // Asks until the cluster acknowledges, or until the next call for that server.
+  void set_member(NodeId server, bool member);
+  bool awaits_change() const;
+  // One try, as the command makes.
+  void run(Goal goal);
+  // Unless a rotation is under way.
+  void rotate_keys();
+
+ private:
+  enum Reason : uint8_t { kErrand, kRetry, kRotate };
+  struct Task {
+    Goal goal;
+    std::optional<NodeId> server;  // whose membership it changes
+    std::optional<Errand> errand;  // absent between tries
+    LocalTime planned = kNever;
+  };
+
+  void wake(uint32_t reason, uint32_t detail) override;
+  void receive(Packet packet) override;
+  LocalTime now() const { return LocalTime{world_.now()}; }
+  void add(Task task);
+  void attempt(uint16_t port);
+  void follow_up(uint16_t port);
+  void conclude(uint16_t port, const AdminResult& result);
+  void rotate(uint32_t half_step);
+
+  World& world_;
+  ServerKeys keys_;
+  Roster known_;
+  Distribute distribute_;
+  std::map<uint16_t, Task> tasks_;  // by the port that each asks from
+  uint16_t next_port_ = 0;
+  std::vector<Outgoing> outbox_;
+  bool rotating_ = false;
+};
+
+}  // namespace sc::lab

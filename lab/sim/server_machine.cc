@@ -1,0 +1,276 @@
+#include "sim/server_machine.h"
+
+#include "admin/view.h"
+#include "base/check.h"
+#include "config/key_files.h"
+
+namespace sc::lab {
+namespace {
+
+constexpr int kFsyncsPerSave = 2;  // the file, then its folder
+constexpr uint64_t kStormKey = 0;
+
+std::string name_by_id(ServerId id, const World& world) {
+  for (const Node& node : world.nodes) {
+    if (node.is_host()) break;
+    if (id_of(node.name) == id) return node.name;
+  }
+  return "none";
+}
+
+std::string_view name_of(Event::Kind kind) {
+  constexpr std::array<std::string_view, 6> kNames{"elected",   "stepped down", "proposed",
+                                                   "committed", "notice",       "ALARM"};
+  return kNames.at(static_cast<size_t>(kind));
+}
+
+}  // namespace
+
+std::string describe(const ServerStatus& status, const World& world) {
+  std::string text = fmt::format(
+      "{} epoch {} steerer {} roster {} era {} anchors", name_of(status.standing), status.epoch,
+      name_by_id(status.steerer, world), status.roster_version, status.era.id);
+  for (const SiteAnchor& site : status.anchors)
+    text += fmt::format(" {}", name_by_id(site.anchor, world));
+  if (!status.span) text += "; no time";
+  if (status.unmasked) text += "; unmasked";
+  if (status.wait) text += "; waits: " + status.wait->why;
+  return text;
+}
+
+ServerMachine::Process::Process(const ServerSetup& setup, const Now& now, uint32_t cores)
+    : server(setup, now),
+      responder(setup.keys),
+      control{.free_at = std::vector<RealTime>(1)},
+      requests{.free_at = std::vector<RealTime>(cores)},
+      oscillator(now.instant.oscillator) {}
+
+ServerMachine::ServerMachine(World& world, NodeId id, ServerKeys keys, std::optional<Bytes> record)
+    : Machine(world, id), keys_(std::move(keys)), disk_(std::move(record)) {}
+
+void ServerMachine::start(DiskFate disk, bool reboot) {
+  if (reboot) note_.reset();
+  open_clock(reboot, noted_baseline_);
+  const ServerSetup setup{world().member(id()),
+                          keys_,
+                          world().seeds_for(world().nodes[id()].site),
+                          disk_.mount(disk, reboot, world().random),
+                          note_,
+                          world().random()};
+  const Now now{observe().instant, world().date() + clock().wall_error()};
+  process_ = std::make_unique<Process>(setup, now, world().scenario.machines.server_cores);
+  world().agenda.after(Responder::kLoadPeriod, *this, kLoad, ++starts_);
+  if (running()) on_timer();
+}
+
+void ServerMachine::kill() {
+  disk_.abandon_save(world().random);
+  process_.reset();
+  close_clock();
+}
+
+void ServerMachine::set_keys(const ServerKeys& keys) {
+  keys_ = keys;
+  storm_request_.clear();
+  if (!process_) return;
+  process_->server.set_keys(keys);
+  process_->responder.set_keys(keys);
+}
+
+void ServerMachine::set_storm(double requests_per_s) {
+  storm_ = requests_per_s;
+  world().agenda.after(0ns, *this, kStorm, ++storms_);
+}
+
+std::optional<ServerStatus> ServerMachine::status() const {
+  const auto instant = baseline().instant(raw());
+  if (!instant || instant->oscillator != process_->oscillator) return std::nullopt;
+  return process_->server.status({*instant, world().date() + clock().wall_error()});
+}
+
+void ServerMachine::wake(uint32_t reason, uint32_t detail) {
+  if (reason == kTimer && timer_rang() && running()) on_timer();
+  if (reason == kStorm && detail == storms_) on_storm();
+  if (reason == kTimer || reason == kStorm || !process_ || detail != starts_) return;
+  if (reason == kSaved) {
+    process_->save_done = true;
+    if (running()) on_saved();
+  } else if (reason == kLoad) {
+    const Duration offered = Responder::kLoadPeriod * process_->requests.free_at.size();
+    const double busy = to_seconds(std::exchange(process_->busy, 0ns)) / to_seconds(offered);
+    if (running()) process_->responder.on_load(std::min(busy, 1.0), Responder::kLoadPeriod);
+    if (running()) end_batch(begin_batch());  // the daemon looks at its clocks this often too
+    world().agenda.after(Responder::kLoadPeriod, *this, kLoad, starts_);
+  } else {
+    Queue& queue = reason == kControl ? process_->control : process_->requests;
+    queue.wake_planned = false;
+    work_off(queue, static_cast<Reason>(reason));
+  }
+}
+
+void ServerMachine::receive(Packet packet) {
+  if (!process_ || asleep()) return;
+  const Reason reason = packet.port == Network::kPort ? kReply : kControl;
+  Queue& queue = reason == kControl ? process_->control : process_->requests;
+  if (queue.waiting.size() >= world().scenario.machines.queue_packets) {
+    ++world().counts.queue_drops;
+    return;
+  }
+  queue.waiting.push_back(stamped(std::move(packet)));
+  work_off(queue, reason);
+}
+
+// Either may come first in a real process, and the stale timer is the harder case.
+void ServerMachine::thaw() {
+  if (!process_) return;
+  const bool timer_first = world().random.below(2) == 0;
+  if (timer_first) on_timer();
+  work_off(process_->requests, kReply);
+  work_off(process_->control, kControl);
+  if (process_->save_done) on_saved();
+  if (!timer_first) on_timer();
+}
+
+void ServerMachine::work_off(Queue& queue, Reason reason) {
+  const Machines& machines = world().scenario.machines;
+  while (!queue.waiting.empty() && !queue.wake_planned && running()) {
+    RealTime& free_at = queue.free_at[queue.turn];
+    if (free_at > world().now()) {
+      queue.wake_planned = true;
+      world().agenda.after(free_at - world().now(), *this, reason, starts_);
+      return;
+    }
+    free_at = world().now() + (reason == kControl ? machines.control_cost : machines.reply_cost);
+    queue.turn = (queue.turn + 1) % queue.free_at.size();
+    reason == kControl ? on_control(queue.waiting.front()) : on_request(queue.waiting.front());
+    queue.waiting.pop_front();
+  }
+}
+
+Now ServerMachine::begin_batch() {
+  const auto [instant, parting] = observe();
+  const Now now{instant, world().date() + clock().wall_error()};
+  if (parting) process_->server.on_parting(*parting);
+  if (std::exchange(process_->oscillator, instant.oscillator) != instant.oscillator) {
+    process_->server.on_timer(now, actions_);
+    end_batch(now);
+  }
+  return now;
+}
+
+void ServerMachine::end_batch(const Now& now) {
+  Server& server = process_->server;
+  noted_baseline_ = baseline();
+  if (actions_.note) note_ = std::exchange(actions_.note, std::nullopt);
+  if (auto save = std::exchange(actions_.save, std::nullopt)) {
+    check(!process_->saving, "one save at a time");
+    process_->saving = save->serial;
+    disk_.begin_save(std::move(save->record));
+    ++world().counts.saves;
+    world().agenda.after(kFsyncsPerSave * fsync_.value_or(world().scenario.machines.fsync), *this,
+                         kSaved, starts_);
+  }
+  for (const Event& event : actions_.events) report(event);
+  for (Outgoing& send : actions_.sends) {
+    check(send.bytes.size() <= kLargestDatagram, "a datagram fits the smallest MTU");
+    world().network.send(id(), Network::kPort + 1, send.to, std::move(send.bytes));
+    if (send.tag != 0) server.on_departure({send.tag, now.instant.ticks}, now);
+  }
+  world().counts.control_packets += actions_.sends.size();
+  actions_.events.clear();
+  actions_.sends.clear();
+  set_timer(server.next_timer(), now.instant.ticks);
+
+  const Service& served = server.service();
+  if (served.estimate && served.member && served.oscillator == now.instant.oscillator &&
+      !was_wild()) {
+    if (served.era != era_) rates_ = (era_ = served.era).rates();
+    world().on_served(id(), era_, served.estimate->at(now.instant.ticks, rates_));
+  }
+  if (world().tracing()) trace_state();
+}
+
+void ServerMachine::on_timer() {
+  const Now now = begin_batch();
+  process_->server.on_timer(now, actions_);
+  end_batch(now);
+}
+
+void ServerMachine::on_saved() {
+  const bool succeeded = disk_failures_ == 0;
+  succeeded ? disk_.complete_save() : disk_.abandon_save(world().random);
+  process_->save_done = false;
+  const Now now = begin_batch();
+  process_->server.on_saved(std::exchange(process_->saving, std::nullopt).value_or(0), succeeded,
+                            now, actions_);
+  end_batch(now);
+}
+
+void ServerMachine::on_control(const Arrival& arrival) {
+  const Now now = begin_batch();
+  process_->server.on_packet(
+      {arrival.packet.from, arrival.packet.bytes, received(arrival, now.instant.ticks)}, now,
+      actions_);
+  end_batch(now);
+}
+
+// The threads that answer hosts only look at the clocks. After a jump they drop the request, and
+// wake the control thread.
+void ServerMachine::on_request(const Arrival& arrival) {
+  const auto instant = baseline().instant(raw());
+  if (!instant) {
+    end_batch(begin_batch());
+    return;
+  }
+  const Instant now = *instant;
+  const Duration cost = world().scenario.machines.reply_cost;
+  process_->busy += cost;
+  ++world().counts.replies;
+  const bool from_storm = arrival.packet.bytes.empty();
+  if (from_storm && storm_request_.empty())
+    storm_request_ = seal_request({}, host_keys_of(keys_, kStormKey));
+  ReplyBuffer buffer;
+  const Response response =
+      process_->responder.respond(from_storm ? storm_request_ : arrival.packet.bytes,
+                                  received(arrival, now.ticks), now, service(), buffer);
+  if (!from_storm && !response.reply.empty()) {
+    world().network.send(id(), Network::kPort, arrival.packet.from,
+                         {response.reply.begin(), response.reply.end()}, cost);
+  }
+  if (!response.handback) return;
+  const Now later = begin_batch();
+  process_->server.on_handback(*response.handback, later);
+  end_batch(later);
+}
+
+void ServerMachine::on_storm() {
+  if (storm_ <= 0) return;
+  receive({.port = Network::kPort});
+  world().agenda.after(exponential(world().random, scaled(1s, 1 / std::max(storm_, 1e-3))), *this,
+                       kStorm, storms_);
+}
+
+void ServerMachine::report(const Event& event) {
+  using Kind = Event::Kind;
+  world().judge.on_event(id(), world().run_time(), event);
+  if (event.kind == Kind::elected) {
+    process_->steers = event.epoch;
+    world().highest_epoch = std::max(world().highest_epoch, event.epoch);
+  }
+  if (event.kind == Kind::stepped_down) process_->steers = 0;
+  if (event.kind == Kind::frame_committed) world().last_commit = world().now();
+  const bool of_frame = event.kind == Kind::frame_proposed || event.kind == Kind::frame_committed;
+  if (!world().tracing() || (of_frame && world().options.trace_every >= 100ms)) return;
+  world().trace(name(), fmt::format("{} {}.{} {}", name_of(event.kind), event.epoch, event.sequence,
+                                    event.text));
+}
+
+void ServerMachine::trace_state() {
+  const auto now = status();
+  if (!now) return;
+  std::string state = describe(*now, world());
+  if (state != traced_) world().trace(name(), state);
+  traced_ = std::move(state);
+}
+
+}  // namespace sc::lab

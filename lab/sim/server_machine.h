@@ -1,0 +1,93 @@
+#pragma once
+
+// A machine that runs the product's Server and Responder, as the daemon does.
+
+#include <deque>
+#include <memory>
+
+#include "server/server.h"
+#include "sim/disk.h"
+#include "sim/machine.h"
+#include "sync/responder.h"
+
+namespace sc::lab {
+
+class ServerMachine : public Machine {
+ public:
+  ServerMachine(World& world, NodeId id, ServerKeys keys, std::optional<Bytes> record);
+
+  void start(DiskFate disk, bool reboot) override;
+  void kill() override;
+  void set_keys(const ServerKeys& keys) override;
+  void set_storm(double requests_per_s);
+  void set_fsync(std::optional<Duration> takes) { fsync_ = takes; }
+  void set_disk_failing(bool failing) { disk_failures_ += failing ? 1 : -1; }
+  void take_backup() { disk_.take_backup(); }
+
+  bool running() const { return process_ && !frozen(); }
+  // These three need `running()`.
+  Epoch steers() const { return process_->steers; }  // 0: it doesn't
+  const Service& service() const { return process_->server.service(); }
+  std::optional<ServerStatus> status() const;  // nothing until it has noticed a jump
+
+ private:
+  enum Reason : uint8_t { kControl = kTimer + 1, kReply, kSaved, kLoad, kStorm };
+
+  // Packets that wait for one of some threads, each of which takes a fixed time for one.
+  struct Queue {
+    std::deque<Arrival> waiting;
+    std::vector<RealTime> free_at;  // by thread
+    size_t turn = 0;                // the thread that is free first
+    bool wake_planned = false;
+  };
+
+  struct Process {
+    Process(const ServerSetup& setup, const Now& now, uint32_t cores);
+
+    Server server;
+    Responder responder;
+    Queue control;
+    Queue requests;
+    OscillatorId oscillator;
+    std::optional<uint64_t> saving;
+    bool save_done = false;  // while the process was frozen
+    Duration busy{};         // answering hosts, in this load period
+    Epoch steers = 0;
+  };
+
+  void wake(uint32_t reason, uint32_t detail) override;
+  void receive(Packet packet) override;
+  void thaw() override;
+
+  Now begin_batch();
+  void end_batch(const Now& now);
+  void on_timer();
+  void on_saved();
+  void report(const Event& event);
+  void work_off(Queue& queue, Reason reason);
+  void on_control(const Arrival& arrival);
+  void on_request(const Arrival& arrival);
+  void on_storm();
+  void trace_state();
+
+  ServerKeys keys_;
+  Disk disk_;
+  std::optional<Bytes> note_;
+  std::optional<Baseline> noted_baseline_;
+  std::unique_ptr<Process> process_;
+  uint32_t starts_ = 0;  // wakes that an earlier process asked for are void
+  Actions actions_;
+  std::optional<Duration> fsync_;
+  int disk_failures_ = 0;
+  double storm_ = 0;
+  uint32_t storms_ = 0;
+  Bytes storm_request_;
+  Era era_;  // of the last span served
+  Rates rates_;
+  std::string traced_;
+};
+
+// One line for a trace.
+std::string describe(const ServerStatus& status, const World& world);
+
+}  // namespace sc::lab

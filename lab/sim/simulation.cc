@@ -1,0 +1,293 @@
+#include "sim/simulation.h"
+
+#include <algorithm>
+#include <deque>
+#include <ostream>
+
+#include "config/key_files.h"
+#include "sim/applications.h"
+#include "sim/operator.h"
+#include "sim/server_machine.h"
+
+namespace sc::lab {
+namespace {
+
+constexpr Duration kTick = 10ms;
+constexpr Duration kProgressEvery = 5s;
+
+// Secrets are fresh for each run. They change the bytes of MACs, and nothing else.
+ServerKeys keys_for(const Scenario& scenario) {
+  ServerKeys keys = generate_keys();
+  keys.cluster = random_for(scenario.seed, "cluster")();
+  return keys;
+}
+
+Roster founding_roster(const World& world) {
+  Roster roster{.settings = world.scenario.settings};
+  for (NodeId id = 0; id < world.nodes.size() && world.nodes[id].role == Node::Role::server; ++id)
+    roster.members.push_back(world.member(id));
+  return roster;
+}
+
+class Simulation : public Stage, public Audience, public Actor {
+ public:
+  Simulation(const Scenario& scenario, const SimOptions& options)
+      : world_(scenario, options),
+        commons_(world_),
+        keys_(keys_for(scenario)),
+        operator_(world_, keys_, founding_roster(world_),
+                  [this](const ServerKeys& keys, bool odd) { distribute(keys, odd); }),
+        director_(scenario, world_.nodes, *this, *this) {
+    const Bytes record =
+        founding_record(keys_.cluster, founding_roster(world_), scenario.first_counter);
+    for (NodeId id = 0; id < world_.nodes.size(); ++id) {
+      const Node::Role role = world_.nodes[id].role;
+      if (role == Node::Role::host) {
+        hosts_.emplace_back(world_, id, commons_, keys_);
+      } else {
+        servers_.emplace_back(world_, id, keys_,
+                              role == Node::Role::server ? std::optional(record) : std::nullopt);
+      }
+      if (role == Node::Role::spare) continue;
+      world_.agenda.after(scaled(scenario.machines.start_spread, world_.random.fraction()), *this,
+                          kBoot, id);
+      ++unborn_;
+    }
+  }
+
+  Report run() {
+    Applications applications(world_, hosts_);
+    world_.agenda.after(0ns, *this, kSample);
+    if (world_.tracing()) world_.agenda.after(0ns, *this, kTrace);
+    world_.agenda.after(kTick, *this, kBookkeeping);
+    const auto warm = [this] {
+      return unborn_ == 0 && world_.last_commit && world_.hosts_ready == hosts_.size();
+    };
+    while (!warm() && world_.now() < kLongestWarmUp) world_.agenda.step();
+    const Duration warm_up = world_.now();
+    if (warm()) {
+      begin_measuring();
+      applications.begin();
+      while (!over_) world_.agenda.step();
+      if (world_.scenario.expect.settled) require_settled();
+    } else {
+      world_.judge.on_failure(fmt::format("after {} s, only {} of {} hosts had read the time",
+                                          kLongestWarmUp / 1s, world_.hosts_ready, hosts_.size()));
+    }
+    const RunFacts found = facts(warm_up, applications.sampled_share());
+    world_.feed.reset();
+    return world_.judge.finish(found);
+  }
+
+ private:
+  enum Reason : uint8_t { kBoot, kBookkeeping, kSample, kTrace, kDirect, kEnd };
+
+  Machine& machine(NodeId id) {
+    if (id < servers_.size()) return servers_[id];
+    return hosts_[id - servers_.size()];
+  }
+
+  void begin_measuring() {
+    world_.begin_measuring();
+    world_.counts = {};
+    for (ServerMachine& server : servers_) server.take_backup();
+    world_.agenda.after(0ns, *this, kDirect);
+    world_.agenda.after(world_.scenario.duration, *this, kEnd);
+  }
+
+  void wake(uint32_t reason, uint32_t detail) override {
+    switch (reason) {
+      case kBoot:
+        --unborn_;
+        machine(detail).start(DiskFate::kept, false);
+        break;
+      case kBookkeeping:
+        keep_books();
+        break;
+      case kSample:
+        sample_parts();
+        break;
+      case kTrace:
+        trace_servers();
+        break;
+      case kDirect:
+        director_.advance(world_.run_time());
+        if (director_.next_due() != kEndOfTime)
+          world_.agenda.after(director_.next_due() - world_.run_time(), *this, kDirect);
+        break;
+      default:
+        over_ = true;
+    }
+  }
+
+  void keep_books() {
+    if (const uint64_t requests = std::exchange(world_.counts.host_requests, 0); requests > 0)
+      world_.judge.count_requests(world_.run_time(), requests);
+    world_.agenda.after(kTick, *this, kBookkeeping);
+    if (world_.options.progress == nullptr) return;
+    const auto now = std::chrono::steady_clock::now();
+    if (now - last_progress_ < kProgressEvery) return;
+    last_progress_ = now;
+    *world_.options.progress << (world_.measuring() ? world_.judge.progress(world_.run_time())
+                                                    : fmt::format("{} hosts have read the time",
+                                                                  world_.hosts_ready))
+                             << '\n';
+  }
+
+  // At uneven times, so as not to keep step with the frames.
+  void sample_parts() {
+    world_.feed->idle(world_.run_time());
+    for (const ServerMachine& server : servers_) {
+      const auto status = server.running() ? server.status() : std::nullopt;
+      if (status && status->span && world_.measuring())
+        world_.judge.on_width_parts(world_.nodes[server.id()].site, status->parts);
+    }
+    world_.agenda.after(scaled(1s, 0.5 + world_.random.fraction()), *this, kSample);
+  }
+
+  // Each server's half-width, and how far its center is from true time.
+  void trace_servers() {
+    std::string line;
+    for (const ServerMachine& server : servers_) {
+      const auto status = server.running() ? server.status() : std::nullopt;
+      line += fmt::format("{} ", server.name());
+      if (status && status->span) {
+        line += fmt::format("{:+.3f}~{:.3f}  ",
+                            to_ms(status->span->center().time_since_epoch() - world_.date()),
+                            to_ms(status->span->half_width()));
+      } else {
+        line += server.running() ? "-  " : "down  ";
+      }
+    }
+    world_.trace("ms", line);
+    world_.agenda.after(world_.options.trace_every, *this, kTrace);
+  }
+
+  void distribute(const ServerKeys& keys, bool odd) {
+    for (NodeId id = odd ? 1 : 0; id < world_.nodes.size(); id += 2) machine(id).set_keys(keys);
+  }
+
+  std::optional<NodeId> server_by_id(ServerId id) const {
+    for (const ServerMachine& server : servers_) {
+      if (id_of(server.name()) == id) return server.id();
+    }
+    return std::nullopt;
+  }
+
+  void require_settled() {
+    const auto complain = [this](const std::string& what) {
+      world_.judge.on_failure("not settled at the end: " + what);
+    };
+    if (!steerer()) {
+      complain("nobody steers");
+    } else if (world_.last_commit < world_.now() - 1s - 2 * world_.scenario.settings.frame_period) {
+      complain("no frame commits");
+    }
+    if (operator_.awaits_change()) complain("a change of membership is not acknowledged");
+    for (const ServerMachine& server : servers_) {
+      if (!server.running() || !director_.situation().nodes[server.id()].member) continue;
+      const auto status = server.status();
+      if (status && !(status->span && server.service().member))
+        complain(
+            fmt::format("a member doesn't serve: {} {}", server.name(), describe(*status, world_)));
+    }
+  }
+
+  RunFacts facts(Duration warm_up, double sampled_share) {
+    const double seconds = to_seconds(world_.scenario.duration);
+    const auto per_s = [&](uint64_t count) { return static_cast<double>(count) / seconds; };
+    const Counts& counts = world_.counts;
+    RunFacts found{.runner = "sim", .processes = 1, .stamps_per_s = per_s(counts.stamps)};
+    found.costs = {{"warm_up_s", to_seconds(warm_up)},
+                   {"control_packets_per_s", per_s(counts.control_packets)},
+                   {"replies_per_s", per_s(counts.replies)},
+                   {"queue_drops_per_s", per_s(counts.queue_drops)},
+                   {"saves_per_s", per_s(counts.saves)}};
+    if (sampled_share < 1) {
+      found.notes.push_back(
+          fmt::format("{:.3g}% of the load's stamps were simulated", 100 * sampled_share));
+    }
+    const auto holder = steerer();
+    if (!holder) return found;
+    const ServerMachine& server = servers_[*holder];
+    std::vector<NodeId> members;
+    for (const Member& member : server.service().roster->members) {
+      if (const auto id = server_by_id(member.id())) members.push_back(*id);
+    }
+    found.members = members;
+    if (const auto status = server.status(); status && status->span)
+      found.utc_offset = status->span->center().time_since_epoch() - world_.date();
+    return found;
+  }
+
+  std::optional<NodeId> steerer() override {
+    for (const ServerMachine& server : servers_) {
+      if (server.running() && server.steers() != 0 && server.steers() == world_.highest_epoch)
+        return server.id();
+    }
+    return std::nullopt;
+  }
+
+  std::optional<NodeId> anchor(SiteIndex site) override {
+    const auto holder = steerer();
+    const auto status = holder ? servers_[*holder].status() : std::nullopt;
+    if (!status) return std::nullopt;
+    const auto found = std::ranges::find(status->anchors, id_of(world_.scenario.sites[site].name),
+                                         &SiteAnchor::site);
+    return found == status->anchors.end() ? std::nullopt : server_by_id(found->anchor);
+  }
+
+  void kill(NodeId node) override { machine(node).kill(); }
+  void start(NodeId node, DiskFate disk, bool reboot) override {
+    machine(node).start(disk, reboot);
+  }
+  void set_paused(NodeId node, bool paused) override { machine(node).set_paused(paused); }
+  void set_network(const Situation& situation) override { world_.network.set_situation(situation); }
+  void jump(NodeId node, WhichClock clock, Duration by) override {
+    machine(node).jump(clock, by);
+    if (node >= servers_.size()) hosts_[node - servers_.size()].probe();
+  }
+  void set_drift(NodeId node, double ppm) override { machine(node).set_drift(ppm); }
+  void set_storm(NodeId server, double rate) override { servers_[server].set_storm(rate); }
+  void set_fsync(NodeId server, std::optional<Duration> takes) override {
+    servers_[server].set_fsync(takes);
+  }
+  void set_member(NodeId server, bool member) override { operator_.set_member(server, member); }
+
+  void apply_extra(const Fault& fault, std::optional<NodeId> node, bool begins) override {
+    if (node && fault.action == Action::suspend) machine(*node).set_asleep(begins);
+    if (node && fault.action == Action::bad_disk) servers_[*node].set_disk_failing(begins);
+    if (!begins) return;
+    if (node && fault.action == Action::transfer)
+      operator_.run(Transfer{id_of(world_.nodes[*node].name)});
+    if (fault.action == Action::recover) operator_.run(Recover{fault.no_host_survived});
+    if (fault.action == Action::rotate_keys) operator_.rotate_keys();
+  }
+
+  void on_situation(RunTime now, const Situation& situation) override {
+    world_.judge.on_situation(now, situation);
+  }
+  void on_strike(size_t number, const Strike& strike) override {
+    if (strike.ended != strike.began) world_.trace(strike.ended ? "UNDO" : "FAULT", strike.text);
+    world_.judge.on_strike(number, strike);
+  }
+
+  World world_;
+  HostCommons commons_;
+  ServerKeys keys_;
+  Operator operator_;
+  Director director_;
+  std::deque<ServerMachine> servers_;
+  std::deque<HostMachine> hosts_;
+  uint64_t unborn_ = 0;
+  bool over_ = false;
+  std::chrono::steady_clock::time_point last_progress_ = std::chrono::steady_clock::now();
+};
+
+}  // namespace
+
+Report simulate(const Scenario& scenario, const SimOptions& options) {
+  return Simulation(scenario, options).run();
+}
+
+}  // namespace sc::lab

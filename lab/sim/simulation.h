@@ -1,0 +1,20 @@
+#pragma once
+
+// Plays a scenario on the product's own state machines, in simulated time. The same scenario gives
+// the same run.
+
+#include <iosfwd>
+
+#include "judge/report.h"
+
+namespace sc::lab {
+
+struct SimOptions {
+  std::ostream* trace = nullptr;     // gets faults, events and changes of state
+  Duration trace_every = 1s;         // between lines on every server; under 100 ms, frames too
+  std::ostream* progress = nullptr;  // gets a line every few seconds of a long run
+};
+
+Report simulate(const Scenario& scenario, const SimOptions& options = {});
+
+}  // namespace sc::lab

@@ -1,0 +1,72 @@
+#include "sim/world.h"
+
+#include <algorithm>
+#include <ostream>
+
+namespace sc::lab {
+namespace {
+
+constexpr Duration kFirstDate = 1'800'000'000s;
+constexpr size_t kSeedsPerSite = 3;
+
+// The margin is for clocks that misbehave. While none does, spans must be right without it.
+Duration margin_for(const Scenario& scenario) {
+  const bool bent = std::ranges::any_of(scenario.faults, [&](const Fault& fault) {
+    return (fault.action == Action::jump && fault.clock != WhichClock::wall) ||
+           (fault.action == Action::drift &&
+            std::abs(fault.ppm) > scenario.settings.oscillator_ppm);
+  });
+  return bent ? kReadMargin : 0ns;
+}
+
+}  // namespace
+
+World::World(const Scenario& to_play, const SimOptions& chosen)
+    : scenario(to_play),
+      options(chosen),
+      nodes(draw_nodes(scenario)),
+      random(random_for(scenario.seed, "machines")),
+      network(agenda, calm_situation(scenario, nodes), random_for(scenario.seed, "network")),
+      judge(scenario, nodes),
+      feed(judge.open_feed()),
+      margin_(margin_for(scenario)) {}
+
+Duration World::date() const { return kFirstDate + now(); }
+
+Member World::member(NodeId server) const {
+  return {nodes[server].name, scenario.sites[nodes[server].site].name,
+          Network::local_address(server), Network::wide_address(server)};
+}
+
+std::vector<Address> World::seeds_for(SiteIndex site) const {
+  std::vector<Address> seeds;
+  std::vector<size_t> taken(scenario.sites.size());
+  for (NodeId id = 0; id < nodes.size() && nodes[id].role == Node::Role::server; ++id) {
+    const bool local = nodes[id].site == site;
+    if (taken[nodes[id].site]++ >= kSeedsPerSite) continue;
+    seeds.push_back(local ? Network::local_address(id) : Network::wide_address(id));
+  }
+  return seeds;
+}
+
+void World::on_served(NodeId node, const Era& era, const Span& span) {
+  const auto conflict = rate_check_.add(era, now(), span.padded(margin_), node);
+  if (!conflict || rate_violations++ > 0) return;
+  const std::string text = fmt::format(
+      "no cluster time passes through all spans: that of {} at {:.6f} s is {} ns too {} for that "
+      "of {} at {:.6f} s",
+      nodes[node].name, to_seconds(run_time()), conflict->excess.count(),
+      conflict->too_high ? "high" : "low", nodes[conflict->other].name,
+      to_seconds(run_time_of(conflict->other_at)));
+  trace("FAILED", text);
+  judge.on_failure(text);
+}
+
+void World::trace(std::string_view who, std::string_view what) const {
+  if (!tracing()) return;
+  *options.trace << fmt::format("{}{:11.6f} {:<6} {}\n", measuring() ? ' ' : 'w',
+                                to_seconds(measuring() ? run_time() : now()), who, what)
+                 << std::flush;  // a failed check must not swallow the lines before it
+}
+
+}  // namespace sc::lab

@@ -1,0 +1,72 @@
+#pragma once
+
+// What all the actors of one simulation share.
+
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "judge/judge.h"
+#include "sim/network.h"
+#include "sim/rate_check.h"
+#include "sim/simulation.h"
+#include "wire/keys.h"
+
+namespace sc::lab {
+
+// Nodes that have not all read the time by then fail the run.
+inline constexpr Duration kLongestWarmUp = 120s;
+
+struct Counts {
+  uint64_t host_requests = 0;  // since the judge last heard
+  uint64_t stamps = 0;
+  uint64_t control_packets = 0;
+  uint64_t replies = 0;
+  uint64_t queue_drops = 0;
+  uint64_t saves = 0;
+};
+
+class World {
+ public:
+  World(const Scenario& to_play, const SimOptions& chosen);
+
+  RealTime now() const { return agenda.now(); }
+  RunTime run_time() const { return run_time_of(now()); }
+  Duration date() const;  // true time since the Unix epoch
+  bool measuring() const { return origin_.has_value(); }
+  void begin_measuring() { origin_ = now(); }
+
+  Member member(NodeId server) const;
+  // A few founding servers of each site, as `site` reaches them.
+  std::vector<Address> seeds_for(SiteIndex site) const;
+
+  // `span` is without kReadMargin.
+  void on_served(NodeId node, const Era& era, const Span& span);
+
+  bool tracing() const { return options.trace != nullptr; }
+  void trace(std::string_view who, std::string_view what) const;
+
+  const Scenario& scenario;
+  const SimOptions& options;
+  const std::vector<Node> nodes;
+  Random random;
+  Agenda agenda;
+  Network network;
+  Judge judge;
+  std::unique_ptr<Feed> feed;
+  Counts counts;
+  uint64_t hosts_ready = 0;
+  uint64_t rate_violations = 0;
+  Epoch highest_epoch = 0;
+  std::optional<RealTime> last_commit;  // of a frame
+
+ private:
+  // The judge's clock is far below 0 during the warm-up, whose length is not known ahead.
+  RunTime run_time_of(RealTime time) const { return time - origin_.value_or(2 * kLongestWarmUp); }
+
+  std::optional<RealTime> origin_;
+  RateCheck rate_check_;
+  Duration margin_;
+};
+
+}  // namespace sc::lab
