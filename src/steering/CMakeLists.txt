@@ -1,0 +1,1 @@
+spanclock_part(steering spanclock_cluster)

@@ -1,0 +1,58 @@
+#pragma once
+
+// The anchors' reports for one frame, and what they prove of the real time between instants.
+
+#include <optional>
+#include <vector>
+
+#include "steering/frame.h"
+
+namespace sc {
+
+// An instant of an anchor, later than that of every pin so far, and what it knew then.
+struct Report {
+  SiteId site = 0;
+  ServerId anchor = 0;
+  Instant at;
+  std::vector<Estimate> estimates;  // as of `at`, in the frame's era
+  std::vector<Link> links;
+  ClusterTime wall;         // the median of its site's wall clocks at `at`
+  uint16_t wall_count = 0;  // how many those are
+
+  void fields(auto& visit) { visit(site, anchor, at, estimates, links, wall, wall_count); }
+  bool valid() const {
+    return plausible(at.ticks) && plausible(wall) &&
+           std::ranges::all_of(estimates, [](const Estimate& estimate) {
+             return plausible(estimate.span) && plausible(estimate.basis);
+           });
+  }
+};
+
+class Evidence {
+ public:
+  // `floors` may be null, for none.
+  Evidence(const Frame& last, std::vector<Report> reports, const Settings* floors);
+
+  const std::vector<Report>& reports() const { return reports_; }
+  const Rates& rates() const { return rates_; }
+
+  // A lower bound on real(to) - real(from) over the best chain of messages, if there is one.
+  // Each instant is a report's or a row's.
+  std::optional<Duration> least_gap(const Instant& from, const Instant& to) const;
+  // True if some chain of messages ends before it began.
+  bool contradictory() const { return contradictory_; }
+
+ private:
+  Duration& gap(size_t from, size_t to) { return gaps_[from * instants_.size() + to]; }
+  void raise(size_t from, size_t to, Duration least);
+  void add_link(OscillatorId own, const Link& link, Duration floor);
+  void chain();
+
+  std::vector<Report> reports_;
+  Rates rates_;
+  std::vector<Instant> instants_;
+  std::vector<Duration> gaps_;
+  bool contradictory_ = false;
+};
+
+}  // namespace sc

@@ -1,0 +1,23 @@
+#pragma once
+
+// The policy: which allowed frame is best? Nothing here is trusted; see rule.h.
+
+#include <vector>
+
+#include "steering/rule.h"
+
+namespace sc {
+
+struct Aims {
+  std::vector<SiteId> sites;  // those that should have a row
+  Duration hold{};
+  // How far a frame may lean toward the wall clocks even at the cost of width.
+  Duration lean{};
+  ClusterTime not_before;  // for the first frame of an era
+};
+
+// Pins as many of the reporting sites as can be related to each other, the widest one as narrowly
+// as overlap and history allow. It has no choices if no pin would let a host read.
+Plan plan_frame(const History& history, const Evidence& evidence, const Aims& aims);
+
+}  // namespace sc
