@@ -6,15 +6,10 @@
 #include <memory>
 
 #include "quorum/quorum.h"
+#include "server/now.h"
 #include "sync/service.h"
 
 namespace sc {
-
-// The node's clocks, read after the event arrived and before any of the resulting work is done.
-struct Now {
-  Instant instant;
-  Duration wall{};  // since the Unix epoch; nothing that safety needs depends on it
-};
 
 class Server {
  public:
@@ -39,7 +34,7 @@ class Server {
   ServerStatus status(const Now& now) const;
 
  private:
-  class Parts;
+  struct Parts;
   std::unique_ptr<Parts> parts_;
 };
 

@@ -21,7 +21,9 @@ inline bool plausible(ClusterTime time) {
   return time.time_since_epoch() > -kLargestDuration / 32 &&
          time.time_since_epoch() < kLargestDuration / 4 * 3;
 }
-inline bool plausible(const Span& span) { return plausible(span.earliest) && plausible(span.latest); }
+inline bool plausible(const Span& span) {
+  return plausible(span.earliest) && plausible(span.latest);
+}
 
 // What a set of pins allows a new pin at one instant. The two may be in either order.
 struct Limit {
@@ -74,6 +76,11 @@ struct Frame {
   const Row* row(SiteId site) const {
     const auto found = std::ranges::find(rows, site, &Row::site);
     return found == rows.end() ? nullptr : &*found;
+  }
+
+  bool pins(OscillatorId oscillator) const {
+    return std::ranges::any_of(rows,
+                               [&](const Row& row) { return row.at.oscillator == oscillator; });
   }
 
   void fields(auto& visit) { visit(era, horizon, saved_horizon, hold, rows); }

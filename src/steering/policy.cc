@@ -121,7 +121,8 @@ Plan plan_frame(const History& history, const Evidence& evidence, const Aims& ai
                             reserve[i] > 0ns ? reserve[i] : shape[i].half_width});
   }
   for (const Row& row : history.frame.rows) {
-    if (std::ranges::find(aims.sites, row.site) == aims.sites.end()) plan.retire.push_back(row.site);
+    if (std::ranges::find(aims.sites, row.site) == aims.sites.end())
+      plan.retire.push_back(row.site);
   }
   return plan;
 }

@@ -26,7 +26,8 @@ Limit tighter(const Limit& a, const Limit& b) {
 }
 
 void merge(std::optional<Bound>& into, const Bound& more) {
-  into = into ? Bound{tighter(into->limit, more.limit), std::max(into->horizon, more.horizon)} : more;
+  into =
+      into ? Bound{tighter(into->limit, more.limit), std::max(into->horizon, more.horizon)} : more;
 }
 
 // Proof by a span, which contains every valid T. If it derives from no frame past `horizon`, its
@@ -36,8 +37,9 @@ Limit by_estimates(const Report& report, ClusterTime horizon, const Rates& rates
   for (const Estimate& estimate : report.estimates) {
     const bool older = estimate.basis <= horizon || planted("credit-for-any-span");
     const Duration unsteered = older ? std::max(estimate.span.earliest - horizon, 0ns) : 0ns;
-    const Duration parted = std::max(rates.cluster_per_real.fast.down(unsteered) -
-                                         rates.cluster_per_real.slow.up(unsteered), 0ns);
+    const Duration parted = std::max(
+        rates.cluster_per_real.fast.down(unsteered) - rates.cluster_per_real.slow.up(unsteered),
+        0ns);
     best = looser(best, {estimate.span.earliest + parted, estimate.span.latest - parted});
   }
   return best;
@@ -167,15 +169,16 @@ Result<Frame> next_frame(const History& history, const Evidence& evidence, const
   if (plan.hold < 0ns || (plan.hold > 0ns && last.era.slew_ppm < last.era.oscillator_ppm)) {
     return fail("pins can't hold while oscillators may part faster than they can slew");
   }
-  if (auto checked = check_pins(history, evidence, plan); !checked) return fail("{}", checked.error());
+  if (auto checked = check_pins(history, evidence, plan); !checked)
+    return fail("{}", checked.error());
 
   Frame next{.era = last.era,
              .horizon = history.lost_until.value_or(last.horizon) + 1ns,
              .saved_horizon = last.saved_horizon,
              .hold = plan.hold};
   for (const Plan::Choice& choice : plan.choices) {
-    next.horizon =
-        std::max(next.horizon, choice.pin.latest + evidence.rates().cluster_per_tick.most(plan.hold));
+    next.horizon = std::max(next.horizon,
+                            choice.pin.latest + evidence.rates().cluster_per_tick.most(plan.hold));
   }
   for (const Plan::Choice& choice : plan.choices) {
     next.rows.push_back(repinned(history, evidence, choice, next.horizon));

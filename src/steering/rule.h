@@ -30,7 +30,8 @@ struct Plan {
 };
 
 // What history allows a pin at a report's instant. Nothing, if the report can't be related to it.
-std::optional<Limit> allowed(const History& history, const Evidence& evidence, const Report& report);
+std::optional<Limit> allowed(const History& history, const Evidence& evidence,
+                             const Report& report);
 
 // How far the lower edge of a pin at `low` may lie above the upper edge of one at `high` in the
 // same frame. Nothing, if no chain of messages relates the two.

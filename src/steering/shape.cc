@@ -37,7 +37,8 @@ std::vector<Duration> best_centers(const Rooms& room) {
   }
   for (size_t via = 0; via < count; ++via) {
     for (size_t i = 0; i < count; ++i) {
-      for (size_t j = 0; j < count; ++j) path[i][j] = std::min(path[i][j], path[i][via] + path[via][j]);
+      for (size_t j = 0; j < count; ++j)
+        path[i][j] = std::min(path[i][j], path[i][via] + path[via][j]);
     }
   }
   std::vector<Duration> centers(count);
@@ -71,7 +72,8 @@ std::vector<Band> narrowest_shape(const Rooms& room, const std::vector<Duration>
   for (const size_t i : widest_first) {
     bands[i].half_width = reserve[i];
     for (size_t j = 0; j < count; ++j) {
-      if (j != i) bands[i].half_width = std::max(bands[i].half_width, need(i, j) - bands[j].half_width);
+      if (j != i)
+        bands[i].half_width = std::max(bands[i].half_width, need(i, j) - bands[j].half_width);
     }
   }
   return bands;

@@ -24,7 +24,8 @@ Rates::Rates(uint32_t oscillator_ppm, uint32_t slew_ppm) {
   cluster_per_real = {{slow, kOne * kOne}, {fast, kOne * kOne}};
   cluster_per_tick = {{slow, kOne * over}, {fast, kOne * under}};
   held_per_tick = {{kOne - slew_ppm, kOne}, {kOne + slew_ppm, kOne}};
-  held_per_real = {{over * (kOne - slew_ppm), kOne * kOne}, {under * (kOne + slew_ppm), kOne * kOne}};
+  held_per_real = {{over * (kOne - slew_ppm), kOne * kOne},
+                   {under * (kOne + slew_ppm), kOne * kOne}};
   if (planted("widening-too-slowly")) cluster_per_tick = real_per_tick;
 }
 

@@ -1,0 +1,1 @@
+spanclock_part(server spanclock_quorum spanclock_steering)

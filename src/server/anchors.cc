@@ -1,0 +1,88 @@
+#include "server/anchors.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace sc {
+namespace {
+
+constexpr uint32_t kMostPassedOver = 40;
+
+// The next running server of the site, going backward through the roster since steerers succeed
+// each other from its front. The steerer itself is the last resort: one crash would take both.
+const Member* successor(const Anchors::Seat& seat, const Quorum& quorum, ServerId steerer,
+                        Duration within, LocalTime now) {
+  const std::vector<Member>& members = quorum.roster()->members;
+  const size_t start = std::ranges::find(members, seat.server, &Member::id) - members.begin();
+  const Member* last_resort = nullptr;
+  for (size_t back = 1; back <= members.size(); ++back) {
+    const Member& member = members[(start + members.size() - back) % members.size()];
+    if (member.site_id() != seat.site || member.id() == seat.server ||
+        !quorum.responsive(member.id(), within, now)) {
+      continue;
+    }
+    if (member.id() != steerer) return &member;
+    last_resort = &member;
+  }
+  return last_resort;
+}
+
+}  // namespace
+
+void Anchors::choose_sites(const Roster& roster, const Frame& frame) {
+  const std::vector<std::string>& named = roster.settings.anchor_sites;
+  const auto is_named = [&](const Member& member) {
+    return std::ranges::find(named, member.site) != named.end();
+  };
+  const bool all = std::ranges::none_of(roster.members, is_named);
+  std::vector<Seat> seats;
+  for (const Member& member : roster.members) {
+    const SiteId site = member.site_id();
+    if (!(all || is_named(member)) || std::ranges::count(seats, site, &Seat::site) > 0) continue;
+    const auto held = std::ranges::find(seats_, site, &Seat::site);
+    const Row* row = frame.row(site);
+    seats.push_back(held != seats_.end() ? *held : Seat{site, row ? row->anchor : 0});
+    const Member* anchor = roster.find(seats.back().server);
+    if (!anchor || anchor->site_id() != site) seats.back() = {site};
+  }
+  std::ranges::stable_partition(seats,
+                                [&](const Seat& seat) { return frame.row(seat.site) != nullptr; });
+  seats.resize(std::min(seats.size(), kMostAnchors));
+  seats_ = std::move(seats);
+}
+
+void Anchors::review(const Quorum& quorum, ServerId steerer, const Frame& frame, Duration patience,
+                     LocalTime now, Mail& out) {
+  if (roster_ != quorum.roster()) choose_sites(*quorum.roster(), frame);
+  roster_ = quorum.roster();
+  const Settings& settings = roster_->settings;
+  // An anchor goes once it has been silent for takeover_after, the last part of it while another
+  // server of its site was heard. So a site that is cut off and returns keeps its anchor.
+  const Duration grace = 2 * settings.frame_period;
+  const Duration silence =
+      std::max(settings.takeover_after - grace, grace) + patience - settings.frame_period;
+  for (Seat& seat : seats_) {
+    const bool unfit = seat.shaken || seat.passed_over >= kMostPassedOver;
+    const bool silent = !seat.reported || now - *seat.reported >= silence;
+    const Member* next =
+        unfit || silent ? successor(seat, quorum, steerer, patience + settings.frame_period, now)
+                        : nullptr;
+    if (!next) {
+      seat.doubted_since.reset();
+      continue;
+    }
+    if (!seat.doubted_since) seat.doubted_since = now;
+    const bool at_once = unfit || (seat.server == 0 && next->id() != steerer);
+    if (!at_once && now - *seat.doubted_since < grace) continue;
+    seat = {seat.site, next->id(), now};
+    out.notice(fmt::format("{} is now the anchor of {}", next->name, next->site));
+  }
+}
+
+Anchors::Seat* Anchors::seat_of(ServerId server) {
+  const auto found = std::ranges::find(seats_, server, &Seat::server);
+  return found == seats_.end() ? nullptr : &*found;
+}
+
+}  // namespace sc

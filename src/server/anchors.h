@@ -1,0 +1,38 @@
+#pragma once
+
+// The steerer's choice of one anchor per site. It keeps each until it fails, since a change costs
+// a local round trip of width.
+
+#include <optional>
+#include <vector>
+
+#include "quorum/quorum.h"
+#include "server/messages.h"
+
+namespace sc {
+
+class Anchors {
+ public:
+  struct Seat {
+    SiteId site = 0;
+    ServerId server = 0;                // 0: none of the site's servers has been heard from
+    std::optional<LocalTime> reported;  // or was appointed
+    std::optional<LocalTime> doubted_since;
+    bool shaken = false;
+    uint32_t passed_over = 0;  // frames in a row in which its report was of no use
+  };
+
+  // `patience` is how long a report may take.
+  void review(const Quorum& quorum, ServerId steerer, const Frame& frame, Duration patience,
+              LocalTime now, Mail& out);
+  Seat* seat_of(ServerId server);
+  std::vector<Seat>& seats() { return seats_; }
+
+ private:
+  void choose_sites(const Roster& roster, const Frame& frame);
+
+  std::vector<Seat> seats_;
+  std::shared_ptr<const Roster> roster_;
+};
+
+}  // namespace sc

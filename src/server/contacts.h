@@ -1,0 +1,64 @@
+#pragma once
+
+// A server's exchanges with other oscillators, and the check of its own clock that they give.
+//
+// A node whose clocks all jump can't see it, but its exchanges before and after the jump contradict
+// each other. So each exchange is compared with the earlier ones before anything is learned from
+// it.
+
+#include <optional>
+#include <vector>
+
+#include "steering/frame.h"
+
+namespace sc {
+
+struct Contact {
+  ServerId server = 0;
+  Link link;
+  LocalTime first_here;   // when the first exchange ended, on this counter
+  LocalTime first_there;  // and on the peer's
+  LocalTime agreed;       // when the newest consistent exchange began
+  // The first exchange came before an instant that the peer's own peers vouched for. Until then,
+  // all the exchanges might lie after a jump that it has yet to notice.
+  bool proven = false;
+  uint8_t unanswered = 0;     // rounds; a count, since a jump would spoil a time
+  uint8_t disagreements = 0;  // replies since the first contradiction
+
+  void fields(auto& visit) {
+    visit(server, link, first_here, first_there, agreed, proven, unanswered, disagreements);
+  }
+};
+
+class Contacts {
+ public:
+  enum class Verdict : uint8_t { usable, unproven, disagrees, forgotten };
+
+  // `keep` has the oscillators whose links must not be dropped.
+  Verdict add(ServerId server, const Link& exchange, LocalTime vouched_there, const Frame& keep,
+              const Rates& rates);
+  void polled(ServerId server);
+
+  // The contact with a server's present oscillator.
+  const Contact* of(ServerId server) const;
+  const std::vector<Contact>& all() const { return contacts_; }
+  // Whether a server answered within the last `rounds` polls, and agrees with this one.
+  bool sound(ServerId server, uint8_t rounds) const;
+
+  // Moves `vouched` up to the last instant that two peers in `site` corroborate, or as many as run.
+  void vouch(SiteId site, LocalTime now);
+  LocalTime vouched() const { return vouched_; }
+  bool unmasked() const { return unmasked_; }
+
+  void fields(auto& visit) { visit(contacts_, vouched_); }
+
+  // A site peer that misses this many polls in a row no longer counts as running.
+  static constexpr uint8_t kLocalPatience = 3;
+
+ private:
+  std::vector<Contact> contacts_;  // the most recently heard first
+  LocalTime vouched_;
+  bool unmasked_ = true;
+};
+
+}  // namespace sc

@@ -1,0 +1,45 @@
+#pragma once
+
+// From the anchors' reports to the next frame: which history to build on, when an era begins, and
+// what to do about measurements that contradict each other.
+
+#include <optional>
+#include <vector>
+
+#include "quorum/quorum.h"
+#include "server/messages.h"
+#include "steering/policy.h"
+
+namespace sc {
+
+class Framer {
+ public:
+  struct Proposal {
+    Frame frame;
+    bool durable = false;
+  };
+
+  explicit Framer(LocalTime now) : last_proposal_(now) {}
+
+  // `sites` are those that should have a row.
+  std::optional<Proposal> build(const Frame& last, const std::vector<ProbeReply>& replies,
+                                std::vector<SiteId> sites, const Quorum& quorum, LocalTime now,
+                                Mail& out);
+
+  // The oscillator of a report that contradicted all the others, or 0.
+  OscillatorId doubted() const { return doubted_; }
+  std::optional<Wait> wait(const Frame& last, LocalTime now) const;
+
+ private:
+  Evidence weigh(const Frame& last, const std::vector<Report>& reports, const Roster& roster,
+                 Mail& out);
+  bool may_begin_era(const Frame& last, const Quorum& quorum, LocalTime now) const;
+
+  LocalTime last_proposal_;  // or the start of the term
+  uint32_t idle_rounds_ = 0;
+  std::optional<LocalTime> founding_since_;
+  std::optional<uint64_t> floors_disproved_in_;  // a roster version
+  OscillatorId doubted_ = 0;
+};
+
+}  // namespace sc

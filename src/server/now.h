@@ -1,0 +1,13 @@
+#pragma once
+
+#include "time/units.h"
+
+namespace sc {
+
+// The node's clocks, read after the event arrived and before any of the resulting work is done.
+struct Now {
+  Instant instant;
+  Duration wall{};  // since the Unix epoch; nothing that safety needs depends on it
+};
+
+}  // namespace sc

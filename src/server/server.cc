@@ -1,0 +1,236 @@
+#include "server/server.h"
+
+#include <algorithm>
+#include <type_traits>
+
+#include "server/steerer.h"
+#include "server/timekeeper.h"
+#include "wire/codec.h"
+
+namespace sc {
+namespace {
+
+// An older note of the timekeeper's is as true as a newer one, only wider.
+constexpr Duration kTimeNotePeriod = 500ms;
+// The quorum's timeline counts no step of the counter as longer than this, so that a jump can't cut
+// a wait short.
+constexpr Duration kLongestStep = 2s;
+
+struct Note {
+  uint8_t version = 1;
+  std::optional<Bytes> quorum;
+  Bytes time;
+
+  void fields(auto& visit) { visit(version, quorum, time); }
+  bool valid() const { return version == 1; }
+};
+
+ServerSetup with_note(ServerSetup setup, const Note& note) {
+  setup.note = note.quorum;
+  return setup;
+}
+
+}  // namespace
+
+struct Server::Parts {
+  Parts(const ServerSetup& setup, const Now& now)
+      : id(setup.self.id()),
+        random(~setup.random_seed),
+        note(decode<Note>(setup.note.value_or(Bytes{})).value_or(Note{})),
+        last(now.instant),
+        quorum(with_note(setup, note), steady),
+        timekeeper(setup.self, note.time, random(), now) {
+    follow_quorum();
+    describe();
+  }
+
+  // Runs one event, and all that follows from it.
+  void handle(const Now& now, Actions& out, const auto& event) {
+    const size_t earlier = out.events.size();
+    advance(now);
+    event();
+    finish(out);
+    frames_committed += std::count_if(
+        out.events.begin() + static_cast<ptrdiff_t>(earlier), out.events.end(),
+        [](const Event& logged) { return logged.kind == Event::Kind::frame_committed; });
+  }
+
+  void on_packet(const Incoming& packet, Actions& out) {
+    const Upcall upcall = quorum.on_packet(packet, steady, out);
+    follow_quorum();
+    if (upcall.status_query) quorum.send_status(*upcall.status_query, status(last.ticks), out);
+    if (!upcall.delivery) return;
+    if (const auto message = decode<TimeMessage>(upcall.delivery->body)) {
+      deliver(upcall.delivery->from, *message, std::min(packet.received, last.ticks));
+    }
+  }
+
+  void on_timer(Actions& out) {
+    if (steady >= quorum.next_timer()) quorum.on_timer(steady, out);
+    follow_quorum();
+    timekeeper.on_timer(mail);
+  }
+
+  LocalTime next_timer() const {
+    const LocalTime due = std::min(quorum.next_timer(), steerer ? steerer->next_timer() : kNever);
+    return std::min(timekeeper.next_timer(), last.ticks + std::min(due - steady, kLongestStep));
+  }
+
+  void advance(const Now& now) {
+    if (now.instant.oscillator == last.oscillator) {
+      steady += std::clamp(now.instant.ticks - last.ticks, 0ns, kLongestStep);
+    }
+    last = now.instant;
+    timekeeper.advance(now, mail);
+  }
+
+  void deliver(ServerId from, const TimeMessage& message, LocalTime received) {
+    std::visit(
+        [&]<class Body>(const Body& body) {
+          if constexpr (std::is_same_v<Body, ProbeReply>) {
+            if (steerer) steerer->on_reply(from, body, steady);
+          } else {
+            timekeeper.on_message(from, body, received, mail);
+          }
+        },
+        message);
+  }
+
+  void finish(Actions& out) {
+    do {
+      follow_quorum();
+      if (steerer) steerer->step(quorum, steady, out, mail);
+    } while (post(out));
+    follow_quorum();
+    for (Event& event : mail.events) {
+      alarms += event.kind == Event::Kind::alarm ? 1 : 0;
+      out.events.push_back(std::move(event));
+    }
+    mail.events.clear();
+    write_note(out);
+    describe();
+  }
+
+  ServerStatus status(LocalTime now) const {
+    ServerStatus status{.id = id,
+                        .standing = quorum.standing(),
+                        .epoch = quorum.epoch(),
+                        .steerer = quorum.steerer(),
+                        .roster_version = roster ? roster->version : 0,
+                        .wait = quorum.wait(steady),
+                        .frames_committed = frames_committed,
+                        .alarms = alarms,
+                        .rejected_packets = quorum.rejected_packets()};
+    timekeeper.describe(status, now);
+    if (!service.member) status.span.reset();
+    if (!status.wait && steerer) status.wait = steerer->wait(steady);
+    return status;
+  }
+
+  void follow_quorum() {
+    if (quorum.roster() && quorum.roster() != roster) {
+      roster = quorum.roster();
+      timekeeper.set_roster(roster);
+    }
+    const auto newest = [&] { return decode<Frame>(quorum.payload()).value_or(Frame{}); };
+    if (quorum.payload() != payload) {
+      payload = quorum.payload();
+      timekeeper.set_frame(newest());
+    }
+    if (quorum.standing() != Standing::steering) {
+      steerer.reset();
+    } else if (!steerer || steerer->epoch() != quorum.epoch()) {
+      steerer.emplace(id, quorum.epoch(), newest(), random(), steady);
+    }
+  }
+
+  // True if a letter was for this server itself.
+  bool post(Actions& out) {
+    bool own = false;
+    for (const Mail::Letter& letter : std::exchange(mail.letters, {})) {
+      if (letter.to == id) {
+        deliver(id, letter.message, last.ticks);
+        own = true;
+        continue;
+      }
+      // A relay would only make a poll slower, and so of no use.
+      const Poll* poll = std::get_if<Poll>(&letter.message);
+      const bool direct = poll || std::holds_alternative<PollReply>(letter.message);
+      quorum.send(letter.to, encode(letter.message), direct ? Route::direct : Route::any,
+                  poll ? poll->nonce : 0, steady, out);
+    }
+    return own;
+  }
+
+  void write_note(Actions& out) {
+    const bool time_due = timekeeper.oscillator() != noted_oscillator || steady >= next_time_note;
+    if (time_due) {
+      note.time = timekeeper.save();
+      noted_oscillator = timekeeper.oscillator();
+      next_time_note = steady + kTimeNotePeriod;
+    }
+    if (out.note) note.quorum = std::move(out.note);
+    if (out.note || time_due) out.note = encode(note);
+  }
+
+  void describe() {
+    timekeeper.describe(service);
+    if (service.roster != roster) service.roster = roster;
+    service.member =
+        quorum.standing() != Standing::catching_up && quorum.standing() != Standing::removed;
+  }
+
+  ServerId id;
+  Random random;
+  Note note;
+  Instant last;
+  LocalTime steady;
+  Quorum quorum;
+  Timekeeper timekeeper;
+  std::optional<Steerer> steerer;
+  Service service;
+  Mail mail;
+  std::shared_ptr<const Roster> roster;
+  Bytes payload;
+  OscillatorId noted_oscillator = 0;
+  LocalTime next_time_note;
+  uint64_t alarms = 0;
+  uint64_t frames_committed = 0;
+};
+
+Server::Server(const ServerSetup& setup, const Now& now)
+    : parts_(std::make_unique<Parts>(setup, now)) {}
+Server::~Server() = default;
+
+void Server::on_packet(const Incoming& packet, const Now& now, Actions& out) {
+  parts_->handle(now, out, [&] { parts_->on_packet(packet, out); });
+}
+
+void Server::on_timer(const Now& now, Actions& out) {
+  parts_->handle(now, out, [&] { parts_->on_timer(out); });
+}
+
+void Server::on_saved(uint64_t serial, bool succeeded, const Now& now, Actions& out) {
+  parts_->handle(now, out,
+                 [&] { parts_->quorum.on_saved(serial, succeeded, parts_->steady, out); });
+}
+
+void Server::on_departure(const Departure& departure, const Now& now) {
+  if (now.instant.oscillator == parts_->last.oscillator) parts_->timekeeper.on_departure(departure);
+}
+
+void Server::on_handback(const Handback& handback, const Now& /*now*/) {
+  parts_->timekeeper.on_handback(handback);
+}
+
+void Server::on_parting(const Parting& parting) { parts_->timekeeper.on_parting(parting); }
+void Server::set_keys(const ServerKeys& keys) { parts_->quorum.set_keys(keys); }
+LocalTime Server::next_timer() const { return parts_->next_timer(); }
+const Service& Server::service() const { return parts_->service; }
+
+ServerStatus Server::status(const Now& now) const {
+  const Instant& last = parts_->last;
+  return parts_->status(now.instant.oscillator == last.oscillator ? now.instant.ticks : last.ticks);
+}
+
+}  // namespace sc

@@ -1,0 +1,124 @@
+#include "server/steerer.h"
+
+#include <algorithm>
+
+#include "base/planted.h"
+#include "wire/codec.h"
+
+namespace sc {
+namespace {
+
+constexpr size_t kRoundsRemembered = 32;
+constexpr Duration kLongestPatience = 1500ms;
+
+}  // namespace
+
+Steerer::Steerer(ServerId self, Epoch epoch, Frame adopted, uint64_t seed, LocalTime now)
+    : self_(self),
+      epoch_(epoch),
+      random_(seed),
+      framer_(now),
+      frame_(std::move(adopted)),
+      next_probe_(now) {}
+
+void Steerer::on_reply(ServerId from, const ProbeReply& reply, LocalTime now) {
+  Anchors::Seat* seat = anchors_.seat_of(from);
+  if (!seat || reply.report.anchor != from || reply.report.site != seat->site) return;
+  const bool current = round_ && round_->nonce == reply.nonce;
+  const auto earlier = std::ranges::find(earlier_, reply.nonce, &Round::nonce);
+  if (!current && earlier == earlier_.end()) return;
+  // One very late reply, as from an anchor that was paused, must not hold up the other sites.
+  const Duration took = now - (current ? round_->sent : earlier->sent);
+  slowest_reply_ = std::max(slowest_reply_, std::min(took, patience_));
+  seat->reported = now;
+  seat->shaken = reply.shaken;
+  // Only a reply to this round's probe is known to be later than every pin so far.
+  if (current && std::ranges::none_of(round_->replies, [&](const ProbeReply& held) {
+        return held.report.site == seat->site;
+      })) {
+    round_->replies.push_back(reply);
+  }
+}
+
+void Steerer::step(Quorum& quorum, LocalTime now, Actions& actions, Mail& out) {
+  const auto announce_if_committed = [&] {
+    if (!announced_ && !quorum.payload_incomplete() &&
+        (quorum.settled() || planted("pin-before-commit"))) {
+      announce(out);
+    }
+  };
+  announce_if_committed();
+  if (round_) {
+    const bool overdue = now >= round_->sent + patience_;
+    const bool ready = quorum.settled() && (overdue || round_->replies.size() >= round_->expected);
+    if (ready) conclude(*round_, quorum, now, actions, out);
+    if (ready || overdue) {
+      earlier_.push_back({round_->nonce, round_->sent});
+      if (earlier_.size() > kRoundsRemembered) earlier_.pop_front();
+      round_.reset();
+    }
+    announce_if_committed();
+  }
+  if (!round_ && now >= next_probe_) probe(quorum, now, out);
+}
+
+void Steerer::probe(const Quorum& quorum, LocalTime now, Mail& out) {
+  const Duration period = quorum.roster()->settings.frame_period;
+  patience_ = std::max(std::min(slowest_reply_ * 3 / 2, kLongestPatience), period);
+  slowest_reply_ -= slowest_reply_ / 8;
+  anchors_.review(quorum, self_, frame_, patience_, now, out);
+
+  Probe probe{.nonce = random_(), .doubted = framer_.doubted()};
+  for (const Anchors::Seat& seat : anchors_.seats()) {
+    if (seat.server != 0) probe.anchors.push_back(seat.server);
+  }
+  for (const ServerId anchor : probe.anchors) {
+    const auto pin = std::ranges::find(pins_, anchor, &std::pair<ServerId, Pin>::first);
+    probe.pin = pin == pins_.end() ? std::nullopt : std::optional{pin->second};
+    out.letters.push_back({anchor, probe});
+  }
+  round_ = Round{probe.nonce, now, probe.anchors.size()};
+  next_probe_ = now + period;
+}
+
+void Steerer::conclude(const Round& round, Quorum& quorum, LocalTime now, Actions& actions,
+                       Mail& out) {
+  std::vector<SiteId> sites;
+  for (const Anchors::Seat& seat : anchors_.seats()) sites.push_back(seat.site);
+  // A shaken anchor is about to be replaced by one that holds a better link to the last pin.
+  std::vector<ProbeReply> replies = round.replies;
+  std::erase_if(replies, [&](const ProbeReply& reply) {
+    const Anchors::Seat* seat = anchors_.seat_of(reply.report.anchor);
+    return reply.shaken && seat && seat->passed_over == 0;
+  });
+  auto proposal = framer_.build(frame_, replies, std::move(sites), quorum, now, out);
+  for (const ProbeReply& reply : round.replies) {
+    Anchors::Seat* seat = anchors_.seat_of(reply.report.anchor);
+    const Row* row = proposal ? proposal->frame.row(reply.report.site) : nullptr;
+    if (!seat) continue;
+    if (!row || row->at != reply.report.at) {
+      ++seat->passed_over;
+    } else {
+      seat->passed_over = reply.shaken ? 1 : 0;
+    }
+  }
+  if (!proposal) return;
+  frame_ = std::move(proposal->frame);
+  announced_ = false;
+  quorum.propose(encode(frame_), proposal->durable, now, actions);
+}
+
+void Steerer::announce(Mail& out) {
+  announced_ = true;
+  for (const Row& row : frame_.rows) {
+    if (row.own.horizon != frame_.horizon) continue;
+    const Pin pin{frame_.era, row.at, row.pin, frame_.hold, frame_.horizon};
+    std::erase_if(pins_, [&](const auto& held) {
+      return held.first == row.anchor || !frame_.pins(held.second.at.oscillator);
+    });
+    pins_.emplace_back(row.anchor, pin);
+    out.letters.push_back({row.anchor, pin});
+  }
+}
+
+}  // namespace sc

@@ -1,0 +1,353 @@
+#include "server/timekeeper.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "wire/codec.h"
+
+namespace sc {
+namespace {
+
+constexpr Duration kReplyLifetime = 3s;
+constexpr Duration kCallerLifetime = 1s;
+constexpr Duration kShakenFor = 3s;
+// A new oscillator looks to its peers first, and then for a while to its hosts.
+constexpr Duration kHandbackFrom = 150ms;
+constexpr Duration kHandbackUntil = 5s;
+constexpr size_t kMostProbes = 16;
+constexpr size_t kMostReportedLinks = 2 * kMostAnchors;
+
+template <class T>
+bool has(const std::vector<T>& values, const T& value) {
+  return std::ranges::find(values, value) != values.end();
+}
+
+ClusterTime believable(Duration wall) {
+  return ClusterTime{std::clamp(wall, 0ns, kLargestDuration / 3 * 2)};
+}
+
+}  // namespace
+
+Timekeeper::Timekeeper(Member self, ByteView saved, uint64_t seed, const Now& now)
+    : self_(std::move(self)),
+      id_(self_.id()),
+      site_(self_.site_id()),
+      random_(seed),
+      now_(now),
+      anchor_until_(ticks()),
+      last_round_(ticks() - 1h),
+      next_round_(ticks()) {
+  auto state = decode<State>(saved);
+  if (state && state->hardware == now.instant.oscillator && state->contacts.vouched() <= ticks()) {
+    state_ = std::move(*state);
+    state_.time.restore();
+  } else {
+    begin_oscillator(false);
+  }
+}
+
+Bytes Timekeeper::save() const { return encode(state_); }
+
+void Timekeeper::begin_oscillator(bool shaken) {
+  state_.hardware = now_.instant.oscillator;
+  state_.oscillator = random_() | 1;
+  state_.began = ticks();
+  state_.shaken_until = ticks() + (shaken ? kShakenFor : 0ns);
+  state_.contacts = {};
+  state_.contacts.vouch(site_, ticks());
+  clock_faults_ += shaken ? 1 : 0;
+  handbacks_ = {};
+  asked_.clear();
+  callers_.clear();
+  probed_.clear();
+  anchor_until_ = next_round_ = ticks();
+  last_round_ = ticks() - 1h;
+}
+
+void Timekeeper::start_afresh(std::string_view why, Mail& out) {
+  out.alarm(fmt::format("{}; this server drops its time and starts afresh", why));
+  state_.time.forget();
+  begin_oscillator(true);
+}
+
+void Timekeeper::advance(const Now& now, Mail& out) {
+  const Instant before = now_.instant;
+  now_ = now;
+  if (now.instant.oscillator != before.oscillator) {
+    start_afresh("the machine was suspended or migrated", out);
+  } else if (now.instant.ticks < before.ticks) {
+    start_afresh("the clocks went back", out);
+  }
+  if (roster_ && !state_.time.refresh(ticks(), settings().frame_period)) {
+    out.alarm("this server's span crossed its committed pin");
+  }
+}
+
+void Timekeeper::on_parting(const Parting& parting) {
+  if (parting.before.oscillator != now_.instant.oscillator) return;
+  state_.time.carry_over(parting);
+  now_.instant = parting.after;
+  begin_oscillator(true);
+}
+
+void Timekeeper::set_roster(std::shared_ptr<const Roster> roster) {
+  roster_ = std::move(roster);
+  neighbours_.set_roster(*roster_, self_);
+  disproved_floors_.clear();
+  next_round_ = ticks();
+}
+
+void Timekeeper::set_frame(Frame frame) {
+  const Row* before = frame_.row(site_);
+  const Row* after = frame.row(site_);
+  if (after && (!before || before->at.oscillator != after->at.oscillator)) next_round_ = ticks();
+  frame_ = std::move(frame);
+  if (frame_.era.id > state_.time.era().id) state_.time.forget();
+}
+
+void Timekeeper::on_timer(Mail& out) {
+  if (ticks() < next_round_) return;
+  if (!roster_) {
+    next_round_ = ticks() + 1s;
+    return;
+  }
+  poll_round(out);
+  next_round_ = ticks() + settings().frame_period;
+}
+
+void Timekeeper::poll_round(Mail& out) {
+  Contacts& contacts = state_.contacts;
+  const bool looks_away = !frame_.row(site_) || state_.time.home_is_stale(ticks());
+  std::vector<ServerId> targets = is_anchor() ? anchors_ : std::vector<ServerId>{};
+  for (const Row& row : frame_.rows) {
+    if ((row.site == site_ || looks_away) && !has(targets, row.anchor))
+      targets.push_back(row.anchor);
+  }
+  std::erase(targets, id_);
+  // Two corroborate; the third spares a wait when one of them fails.
+  neighbours_.add_local(3, contacts, targets);
+  if (looks_away && frame_.era.id != 0) neighbours_.add_remote(1, contacts, targets);
+
+  const bool counts = ticks() - last_round_ >= settings().frame_period / 2;
+  if (counts) last_round_ = ticks();
+  while (!asked_.empty() && ticks() - asked_.front().sent > kReplyLifetime) asked_.pop_front();
+  for (const ServerId server : targets) {
+    const Contact* contact = contacts.of(server);
+    const Poll poll{random_() | 1, contact && contact->disagreements > 0 ? contact->link.peer : 0,
+                    believable(now_.wall)};
+    asked_.push_back({poll.nonce, server, ticks()});
+    out.letters.push_back({server, poll});
+    if (counts) contacts.polled(server);
+  }
+  contacts.vouch(site_, ticks());
+  report_if_vouched(out);
+
+  if (const auto agreed = handbacks_.take(ticks(), !state_.time.served(ticks()));
+      agreed && wants_handback() && agreed->era.id >= frame_.era.id &&
+      state_.time.enter(agreed->era)) {
+    state_.time.learn(Source::hosts, agreed->estimate, {});
+  }
+}
+
+void Timekeeper::on_departure(const Departure& departure) {
+  const auto asked = std::find_if(asked_.rbegin(), asked_.rend(),
+                                  [&](const Asked& poll) { return poll.nonce == departure.tag; });
+  if (asked != asked_.rend()) asked->sent = std::max(asked->sent, departure.sent);
+}
+
+void Timekeeper::on_message(ServerId from, const Poll& poll, LocalTime received, Mail& out) {
+  std::erase_if(callers_, [&](const Caller& caller) {
+    return caller.server == from || ticks() - caller.heard > kCallerLifetime;
+  });
+  callers_.push_back({from, ticks(), poll.wall.time_since_epoch() - received.time_since_epoch(),
+                      poll.accused == state_.oscillator});
+  const OscillatorId oscillator = state_.oscillator;
+  if (callers_.back().accuses) judge_own_clock(out);
+  if (oscillator != state_.oscillator) return;
+
+  const OwnTime& time = state_.time;
+  state_.contacts.vouch(site_, ticks());
+  PollReply reply{poll.nonce, oscillator, received, ticks(), state_.contacts.vouched(), time.era()};
+  const auto given =
+      neighbours_.site_of(from) == site_ ? time.from(Source::home) : time.served(ticks());
+  if (given) {
+    reply.answer = answer(*given, received, ticks(), time.rates());
+    reply.parts = time.parts(given->at(ticks(), time.rates()).half_width());
+  }
+  out.letters.push_back({from, reply});
+}
+
+void Timekeeper::on_message(ServerId from, const PollReply& reply, LocalTime received, Mail& out) {
+  const auto asked = std::find_if(asked_.rbegin(), asked_.rend(), [&](const Asked& poll) {
+    return poll.nonce == reply.nonce && poll.server == from;
+  });
+  if (asked == asked_.rend()) return;
+  const Link exchange{reply.oscillator,
+                      neighbours_.site_of(from),
+                      {asked->sent, reply.received},
+                      {reply.replied, received}};
+  asked_.erase(std::prev(asked.base()));
+
+  const Rates rates = frame_.era.id != 0 ? frame_.era.rates()
+                                         : Rates{settings().oscillator_ppm, settings().slew_ppm};
+  // A jump in the middle of an exchange can make it contradict itself.
+  if (exchange.contradicts(exchange, rates) && !state_.contacts.of(from)) return;
+  switch (state_.contacts.add(from, exchange, reply.vouched, frame_, rates)) {
+    case Contacts::Verdict::usable:
+      learn_from(from, reply, exchange, out);
+      break;
+    case Contacts::Verdict::unproven:
+      break;
+    case Contacts::Verdict::disagrees:
+      judge_own_clock(out);
+      break;
+    case Contacts::Verdict::forgotten:
+      out.alarm("this server's clock and a peer's disagree, and no third one says which is wrong");
+      break;
+  }
+  state_.contacts.vouch(site_, ticks());
+  report_if_vouched(out);
+}
+
+// One wrong clock disagrees with every other, and a right one only with the wrong one.
+void Timekeeper::judge_own_clock(Mail& out) {
+  std::vector<ServerId> against;
+  for (const Contact& contact : state_.contacts.all()) {
+    if (contact.disagreements > 0 && contact.unanswered < Contacts::kLocalPatience) {
+      against.push_back(contact.server);
+    }
+  }
+  for (const Caller& caller : callers_) {
+    if (caller.accuses && !has(against, caller.server)) against.push_back(caller.server);
+  }
+  if (against.size() >= 2)
+    start_afresh("two servers prove that these clocks jumped or ran wild", out);
+}
+
+Duration Timekeeper::floor_to(const Link& exchange, Mail& out) {
+  if (exchange.site == site_ || has(disproved_floors_, exchange.site)) return 0ns;
+  const Duration floor = settings().floor(site_, exchange.site);
+  if (exchange.round_trip(state_.time.rates()) + kContradictionTolerance >= 2 * floor) return floor;
+  disproved_floors_.push_back(exchange.site);
+  out.alarm("a round trip to another site was shorter than its floor allows; correct the floor");
+  return 0ns;
+}
+
+void Timekeeper::learn_from(ServerId from, const PollReply& reply, const Link& exchange,
+                            Mail& out) {
+  OwnTime& time = state_.time;
+  if (!reply.answer || reply.era.id < frame_.era.id || !time.enter(reply.era)) return;
+  const bool local = exchange.site == site_;
+  const Estimate news = learn(*reply.answer, exchange.out.sent, exchange.back.received,
+                              floor_to(exchange, out), time.rates());
+  WidthParts parts = reply.parts;
+  if (!local) parts = {.geography = kLargestDuration};
+  if (news.span.crossed() || time.learn(local ? Source::home : Source::away, news, parts)) {
+    if (crossed_with_ == from) crossed_with_ = 0;
+    return;
+  }
+  // Edges crossed, though both clocks seem sound. This server yields to its anchor, or to two.
+  const Row* row = frame_.row(site_);
+  if ((row && row->anchor == from) || (crossed_with_ != 0 && crossed_with_ != from)) {
+    out.alarm("this server's span crossed those of others; it drops its time and starts afresh");
+    time.forget();
+    crossed_with_ = 0;
+  } else {
+    crossed_with_ = from;
+  }
+}
+
+void Timekeeper::on_message(ServerId from, const Probe& probe, LocalTime received, Mail& out) {
+  if (!roster_) return;
+  if (probe.doubted == state_.oscillator) {
+    start_afresh("the other sites' measurements contradict this server's", out);
+  }
+  if (probe.pin) on_message(from, *probe.pin, received, out);
+  anchors_ = probe.anchors;
+  anchor_until_ = ticks() + 4 * settings().takeover_after;
+  if (probed_.size() >= kMostProbes) probed_.erase(probed_.begin());
+  probed_.push_back({from, probe.nonce, ticks()});
+  poll_round(out);
+  next_round_ = ticks() + settings().frame_period * 3 / 2;
+}
+
+void Timekeeper::on_message(ServerId /*from*/, const Pin& pin, LocalTime /*received*/, Mail& out) {
+  if (roster_ && pin.at.oscillator == state_.oscillator &&
+      !state_.time.pin(pin, ticks(), settings().frame_period)) {
+    out.alarm("a committed pin crossed this server's span");
+  }
+}
+
+void Timekeeper::report_if_vouched(Mail& out) {
+  const auto later = std::ranges::upper_bound(probed_, state_.contacts.vouched(), {}, &Probed::at);
+  if (later == probed_.begin()) return;
+  const Probed probed = *std::prev(later);
+  probed_.erase(probed_.begin(), later);
+  Report report{site_, id_, {state_.oscillator, probed.at}, state_.time.each(probed.at)};
+  for (const Contact& contact : state_.contacts.all()) {
+    const bool of_use =
+        (has(anchors_, contact.server) && state_.contacts.of(contact.server) == &contact) ||
+        frame_.pins(contact.link.peer);
+    if (contact.proven && of_use && report.links.size() < kMostReportedLinks) {
+      report.links.push_back(contact.link);
+    }
+  }
+  add_wall_clocks(report);
+  out.letters.push_back({probed.steerer, ProbeReply{probed.nonce, ticks() < state_.shaken_until,
+                                                    state_.time.era(), std::move(report)}});
+}
+
+void Timekeeper::add_wall_clocks(Report& report) const {
+  std::vector<Duration> walls{now_.wall - ticks().time_since_epoch()};
+  for (const Caller& caller : callers_) {
+    if (neighbours_.site_of(caller.server) == site_) walls.push_back(caller.wall_less_ticks);
+  }
+  const auto middle = walls.begin() + static_cast<ptrdiff_t>(walls.size() / 2);
+  std::ranges::nth_element(walls, middle);
+  report.wall = believable(*middle + report.at.ticks.time_since_epoch());
+  report.wall_count = static_cast<uint16_t>(walls.size());
+}
+
+void Timekeeper::on_handback(const Handback& handback) {
+  if (wants_handback()) handbacks_.add(handback, now_.instant, state_.began);
+}
+
+bool Timekeeper::wants_handback() const {
+  const Duration age = ticks() - state_.began;
+  if (age < kHandbackFrom) return false;
+  const auto served = state_.time.served(ticks());
+  if (!served) return true;
+  const Row* row = frame_.row(site_);
+  return age < kHandbackUntil && row && !state_.time.from(Source::hosts) &&
+         served->span.half_width() > row->reserve + 1ms;
+}
+
+void Timekeeper::describe(Service& service) const {
+  service.server = id_;
+  service.site = site_;
+  service.era = state_.time.era();
+  service.oscillator = state_.hardware;
+  service.estimate = state_.time.served(ticks());
+  service.parts = state_.time.parts(service.estimate ? service.estimate->span.half_width() : 0ns);
+  service.wants_handback = wants_handback();
+}
+
+void Timekeeper::describe(ServerStatus& status, LocalTime now) const {
+  status.era = state_.time.era();
+  if (const auto served = state_.time.served(now)) {
+    status.span = served->span;
+    status.parts = state_.time.parts(served->span.half_width());
+  }
+  for (const Row& row : frame_.rows) {
+    status.anchors.push_back({row.site, row.anchor});
+    const Contact* contact = state_.contacts.of(row.anchor);
+    if (is_anchor() && row.site != site_ && contact) {
+      status.distances.push_back({row.site, contact->link.round_trip(frame_.era.rates())});
+    }
+  }
+  status.unmasked = state_.contacts.unmasked();
+  status.clock_faults = clock_faults_;
+}
+
+}  // namespace sc

@@ -1,0 +1,114 @@
+#pragma once
+
+// Keeps one server's time: polls its anchor and peers, answers their polls, and reports to the
+// steerer while it is an anchor. Times here are on the node's own counter.
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/random.h"
+#include "server/contacts.h"
+#include "server/handbacks.h"
+#include "server/messages.h"
+#include "server/neighbours.h"
+#include "server/now.h"
+#include "server/own_time.h"
+#include "wire/datagram.h"
+
+namespace sc {
+
+class Timekeeper {
+ public:
+  // `saved` is what `save` gave the last process on this boot, or empty.
+  Timekeeper(Member self, ByteView saved, uint64_t seed, const Now& now);
+
+  // Before each event.
+  void advance(const Now& now, Mail& out);
+  void on_parting(const Parting& parting);
+  void set_roster(std::shared_ptr<const Roster> roster);
+  // The newest frame, committed or not. It only says whom to poll.
+  void set_frame(Frame frame);
+
+  void on_message(ServerId from, const Poll& poll, LocalTime received, Mail& out);
+  void on_message(ServerId from, const PollReply& reply, LocalTime received, Mail& out);
+  void on_message(ServerId from, const Probe& probe, LocalTime received, Mail& out);
+  void on_message(ServerId from, const Pin& pin, LocalTime received, Mail& out);
+  void on_departure(const Departure& departure);
+  void on_handback(const Handback& handback);
+  void on_timer(Mail& out);
+  LocalTime next_timer() const { return next_round_; }
+
+  void describe(Service& service) const;
+  void describe(ServerStatus& status, LocalTime now) const;
+  Bytes save() const;
+  OscillatorId oscillator() const { return state_.oscillator; }
+
+ private:
+  // All that is tied to one oscillator, and outlives the process.
+  struct State {
+    OscillatorId hardware = 0;    // the id that the clocks' guard gives it
+    OscillatorId oscillator = 0;  // the id that peers know, which also changes when they outvote it
+    LocalTime began;
+    LocalTime shaken_until;
+    OwnTime time;
+    Contacts contacts;
+
+    void fields(auto& visit) { visit(hardware, oscillator, began, shaken_until, time, contacts); }
+  };
+  struct Asked {
+    uint64_t nonce = 0;
+    ServerId server = 0;
+    LocalTime sent;
+  };
+  struct Probed {
+    ServerId steerer = 0;
+    uint64_t nonce = 0;
+    LocalTime at;
+  };
+  // What a server that polls this one said last.
+  struct Caller {
+    ServerId server = 0;
+    LocalTime heard;
+    Duration wall_less_ticks{};
+    bool accuses = false;
+  };
+
+  LocalTime ticks() const { return now_.instant.ticks; }
+  const Settings& settings() const { return roster_->settings; }
+  bool is_anchor() const { return ticks() < anchor_until_; }
+  void begin_oscillator(bool shaken);
+  void start_afresh(std::string_view why, Mail& out);
+  void judge_own_clock(Mail& out);
+  void poll_round(Mail& out);
+  void learn_from(ServerId from, const PollReply& reply, const Link& exchange, Mail& out);
+  Duration floor_to(const Link& exchange, Mail& out);
+  void report_if_vouched(Mail& out);
+  void add_wall_clocks(Report& report) const;
+  bool wants_handback() const;
+
+  Member self_;
+  ServerId id_;
+  SiteId site_;
+  Random random_;
+  Now now_;
+  State state_;
+  std::shared_ptr<const Roster> roster_;
+  Frame frame_;
+  Neighbours neighbours_;
+  Handbacks handbacks_;
+
+  std::deque<Asked> asked_;
+  std::vector<Caller> callers_;
+  std::vector<Probed> probed_;     // oldest first, each waiting for corroboration
+  std::vector<ServerId> anchors_;  // as the last probe named them
+  LocalTime anchor_until_;
+  LocalTime last_round_;
+  LocalTime next_round_;
+  ServerId crossed_with_ = 0;
+  std::vector<SiteId> disproved_floors_;
+  uint64_t clock_faults_ = 0;
+};
+
+}  // namespace sc
