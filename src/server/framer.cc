@@ -119,7 +119,8 @@ std::optional<Framer::Proposal> Framer::build(const Frame& last,
   const Settings& settings = roster.settings;
   ++idle_rounds_;
   History history = history_of(last, replies, quorum);
-  Aims aims{.sites = std::move(sites), .lean = settings.frame_period / 40'000};  // 25 ppm
+  Aims aims{.sites = std::move(sites),
+            .lean = settings.frame_period * 2 * settings.slew_ppm / 1'000'000};
   std::optional<Evidence> evidence;
   const auto plan_on_history = [&] {
     const Era& era = history.frame.era;

@@ -7,6 +7,9 @@
 namespace sc {
 namespace {
 
+constexpr Duration kNearlyNarrowest = 200us;
+constexpr Duration kFullLeanAt = 4ms;
+
 struct Candidate {
   size_t index = 0;
   const Report* report = nullptr;
@@ -100,8 +103,12 @@ ClusterTime choose_origin(const History& history, const Group& group,
     most = std::min(most, group[i].limit.ceiling - shape[i].center + shape[i].half_width);
   }
   const ClusterTime middle = least + (most - least) / 2;
-  const Duration leeway = std::max((most - least) / 2, aims.lean);
-  return std::clamp(wall, middle - leeway, middle + leeway);
+  if (least - most > kNearlyNarrowest) return middle;
+  // Jitter keeps the shape just out of reach, so narrowing alone would use up all the slew, and
+  // time would drift with the anchors. The further off it is, the more of the slew the lean gets.
+  const Duration off = std::min(std::chrono::abs(wall - middle), kFullLeanAt);
+  const Duration pull = aims.lean * (off / 1us) / (kFullLeanAt / 1us);
+  return std::clamp(wall, std::min(least, most - pull), std::max(most, least + pull));
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ namespace sc {
 struct Aims {
   std::vector<SiteId> sites;  // those that should have a row
   Duration hold{};
-  // How far a frame may lean toward the wall clocks even at the cost of width.
+  // How much narrowing one frame may give up to lean toward the wall clocks.
   Duration lean{};
   ClusterTime not_before;  // for the first frame of an era
 };

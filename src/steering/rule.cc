@@ -64,18 +64,29 @@ Limit by_gap(const Limit& limit, const Row& row, ClusterTime horizon, const Evid
   return carried;
 }
 
+// Proof through a new report from the row's oscillator. Its own holds cost nothing on its own
+// counter, which leaves only the short gap between the two reports to allow for them.
+Limit by_own_counter(const Row& row, const Evidence& evidence, const Instant& at) {
+  const auto same = std::ranges::find(evidence.reports(), row.at.oscillator,
+                                      [](const Report& report) { return report.at.oscillator; });
+  if (same == evidence.reports().end()) return kNothingProved;
+  const auto least = evidence.least_gap(same->at, at);
+  const auto back = evidence.least_gap(at, same->at);
+  if (!least || !back) return kNothingProved;
+  const Rates& rates = evidence.rates();
+  const Duration ticks = same->at.ticks - row.at.ticks;
+  const RateRange highest{rates.held_per_real.fast, rates.cluster_per_real.fast};
+  const RateRange lowest{rates.cluster_per_real.slow, rates.held_per_real.slow};
+  return {row.own.limit.ceiling + rates.held_per_tick.fast.down(ticks) + highest.least(*least),
+          row.own.limit.floor + rates.held_per_tick.slow.up(ticks) + lowest.most(-*back)};
+}
+
 // One of a row's bounds, moved to a report's instant.
 Bound moved(const Bound& bound, const Row& row, const Frame& last, const Evidence& evidence,
             const Report& report) {
-  const Rates& rates = evidence.rates();
-  Limit best = looser(by_estimates(report, bound.horizon, rates),
+  Limit best = looser(by_estimates(report, bound.horizon, evidence.rates()),
                       by_gap(bound.limit, row, bound.horizon, evidence, report.at));
-  if (&bound == &row.own && row.at.oscillator == report.at.oscillator) {
-    // These holds are on the report's own counter, so they cost it nothing.
-    const Duration ticks = report.at.ticks - row.at.ticks;
-    best = looser(best, {bound.limit.ceiling + rates.held_per_tick.fast.down(ticks),
-                         bound.limit.floor + rates.held_per_tick.slow.up(ticks)});
-  }
+  if (&bound == &row.own) best = looser(best, by_own_counter(row, evidence, report.at));
   const Row* own = last.row(report.site);
   if (own && (own->own.horizon >= bound.horizon || planted("slew-from-unchecked-pin"))) {
     // The site's last pin was checked against these pins, so it is safe to slew from there.

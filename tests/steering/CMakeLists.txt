@@ -1,0 +1,1 @@
+spanclock_test(steering spanclock_steering)

@@ -1,0 +1,87 @@
+#include <gmock/gmock.h>
+
+#include "world.h"
+
+namespace sc::test {
+namespace {
+
+using testing::Each;
+using testing::Lt;
+
+// The longest round trip is 16 ms, so no site can be narrower than 4 ms for all.
+class Regional : public testing::TestWithParam<uint64_t> {
+ protected:
+  void SetUp() override { world.run(20s); }
+  void TearDown() override { EXPECT_LE(world.oracle().worst_excess(), 0.01); }
+  // In microseconds, which print readably.
+  std::vector<int64_t> widest(Duration length) {
+    std::vector<int64_t> all;
+    for (const Duration width : world.run(length)) all.push_back(width / 1us);
+    return all;
+  }
+
+  World world{
+      one_way(4, {{{0, 1}, 1}, {{0, 2}, 6}, {{1, 2}, 6}, {{0, 3}, 15}, {{1, 3}, 15}, {{2, 3}, 16}}),
+      0, GetParam()};
+};
+
+TEST_P(Regional, SitesShareTheLongestRoundTrip) { EXPECT_THAT(widest(20s), Each(Lt(4080))); }
+
+TEST_P(Regional, OneAnchorLeavesItAllToTheFarSite) {
+  world.unanchored = {1, 2, 3};
+  world.run(40s);
+  const auto widths = widest(5s);
+  EXPECT_LT(widths[0], 20);
+  EXPECT_GT(widths[3], 7400);
+}
+
+TEST_P(Regional, ATakeoverShowsAsLessThanFiftyMicroseconds) {
+  const Duration before = world.half_width(3);
+  world.steering = false;
+  EXPECT_LT((world.run(300ms)[3] - before) / 1us, 50);
+}
+
+TEST_P(Regional, AnAnchorsDeathCostsLittle) {
+  world.kill_anchor(3);
+  EXPECT_THAT(widest(10s), Each(Lt(4150)));
+}
+
+TEST_P(Regional, ASiteThatWasCutOffReturnsAtOnce) {
+  world.cut_off = {3};
+  auto widths = widest(30s);
+  widths.pop_back();
+  EXPECT_THAT(widths, Each(Lt(4150)));
+  world.cut_off.clear();
+  world.run(100ms);
+  EXPECT_THAT(widest(5s), Each(Lt(4300)));
+}
+
+TEST_P(Regional, TheFirstFrameAfterALongGapIsNarrow) {
+  world.steering = false;
+  EXPECT_GT(widest(120s)[0], 30'000);
+  world.steering = true;
+  world.run(100ms);
+  EXPECT_THAT(widest(5s), Each(Lt(4400)));
+}
+
+TEST_P(Regional, AFarSiteThatRebootedReturnsOnAHostsSpan) {
+  world.cut_off = {3};
+  world.run(60s);
+  world.reboot(3);
+  world.cut_off.clear();
+  world.run(100ms);
+  EXPECT_THAT(widest(5s), Each(Lt(4400)));
+}
+
+TEST_P(Regional, TimeFollowsTheWallClocks) {
+  world.wall_error = 5ms;
+  // Catching up at full lean may cost 0.1 ms; keeping up costs nothing.
+  EXPECT_THAT(widest(400s), Each(Lt(4200)));
+  EXPECT_THAT(widest(50s), Each(Lt(4080)));
+  EXPECT_LT(std::chrono::abs(world.ahead_of_wall()) / 1us, 2000);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Regional, testing::Range<uint64_t>(0, 4));
+
+}  // namespace
+}  // namespace sc::test
