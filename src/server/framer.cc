@@ -9,10 +9,10 @@
 namespace sc {
 namespace {
 
-// The horizon on disk runs this far ahead, and is renewed a second before it is reached. After a
+// The horizon on disk runs this far ahead, and is renewed in the background before it is reached. After a
 // majority reboots, this much of the outage counts as steered.
 constexpr Duration kSavedAhead = 5s;
-constexpr Duration kRenewBefore = 1s;
+constexpr Duration kRenewBefore = 2s;
 // An era's first pins take many seconds to reshape, so they wait for good links and for all sites.
 constexpr uint32_t kRoundsBeforeFounding = 8;
 constexpr Duration kWaitForAllSites = 3s;
@@ -154,13 +154,14 @@ std::optional<Framer::Proposal> Framer::build(const Frame& last,
     return std::nullopt;
   }
   if (founding) out.notice(fmt::format("era {} begins", frame->era.id));
-  const bool durable = history.lost_until || quorum.hosts_declared_gone() ||
-                       frame->horizon + kRenewBefore > frame->saved_horizon;
-  if (durable) frame->saved_horizon = std::max(frame->saved_horizon, frame->horizon + kSavedAhead);
+  if (quorum.payload_saved()) on_disk_ = last.saved_horizon;
+  const bool durable = founding || history.lost_until || quorum.hosts_declared_gone() || frame->horizon > on_disk_;
+  const bool renews = frame->horizon + kRenewBefore > frame->saved_horizon;
+  if (renews) frame->saved_horizon = frame->horizon + kSavedAhead;
   last_proposal_ = now;
   idle_rounds_ = 0;
   founding_since_.reset();
-  return Proposal{std::move(*frame), durable};
+  return Proposal{std::move(*frame), durable, renews && !durable};
 }
 
 std::optional<Wait> Framer::wait(const Frame& last, LocalTime now) const {

@@ -16,7 +16,8 @@ class Framer {
  public:
   struct Proposal {
     Frame frame;
-    bool durable = false;
+    bool durable = false;     // it commits only once a majority has it on disk
+    bool save_after = false;  // it goes to disk without holding up the next
   };
 
   explicit Framer(LocalTime now) : last_proposal_(now) {}
@@ -36,6 +37,7 @@ class Framer {
   bool may_begin_era(const Frame& last, const Quorum& quorum, LocalTime now) const;
 
   LocalTime last_proposal_;  // or the start of the term
+  ClusterTime on_disk_;      // the saved horizon that a majority is known to have saved
   uint32_t idle_rounds_ = 0;
   std::optional<LocalTime> founding_since_;
   std::optional<uint64_t> floors_disproved_in_;  // a roster version

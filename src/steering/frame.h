@@ -68,7 +68,7 @@ struct Frame {
   // No valid T exceeds this until the last hold has ended. It rises with each frame, so it also
   // orders them.
   ClusterTime horizon;
-  // No frame's horizon passes this until a majority has a higher one on disk.
+  // No frame's horizon passes the highest of these that a majority has on disk.
   ClusterTime saved_horizon;
   Duration hold{};  // of this frame's own pins, in ticks
   std::vector<Row> rows;
