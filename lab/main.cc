@@ -1,0 +1,164 @@
+// spanclock-lab: runs scenarios, on real processes or in the simulator.
+
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <fstream>
+
+#include "html/html.h"
+#include "run/demo.h"
+#include "run/pack.h"
+#include "run/progress.h"
+
+namespace sc::lab {
+namespace {
+
+constexpr int kCouldNotRun = 2;
+
+struct Arguments {
+  std::string scenario;
+  Overrides overrides;
+  RunOptions options;
+  std::string json;
+  std::string html;
+  bool quiet = false;
+  std::string slot_file;
+  std::vector<std::string> config_files;
+};
+
+int complain(const std::string& error) {
+  fmt::print(stderr, "spanclock-lab: {}\n", error);
+  return kCouldNotRun;
+}
+
+Result<> write_html(std::string_view report_json, const std::string& path) {
+  return html_report(report_json).and_then([&](const std::string& page) -> Result<> {
+    std::ofstream file(path);
+    if (!(file << page).flush()) return fail("can't write {}: {}", path, last_error());
+    return {};
+  });
+}
+
+// A misspelt folder should not cost a whole run.
+Result<> check_outputs(const Arguments& arguments) {
+  for (const FilePath path : {arguments.json, arguments.html}) {
+    if (path.empty()) continue;
+    std::error_code ignored;
+    if (is_directory(path, ignored)) return fail("{} is a folder; name a file", path.string());
+    const FilePath place = exists(path, ignored) ? path : absolute(path).parent_path();
+    if (access(place.c_str(), W_OK) != 0)
+      return fail("can't write {}: {}", path.string(), last_error());
+  }
+  return {};
+}
+
+int conclude(const Result<Report>& report, const Arguments& arguments) {
+  if (!report) return complain(report.error());
+  const int code = publish(*report, arguments.json);
+  if (arguments.html.empty()) return code;
+  const Result<> written = write_html(to_json(*report), arguments.html);
+  return written ? code : complain(written.error());
+}
+
+Result<Report> run_file(Arguments& arguments) {
+  const auto scenario =
+      load_with_overrides(arguments.scenario, arguments.overrides, arguments.options.notes);
+  if (!scenario) return tl::unexpected(scenario.error());
+  Progress progress;
+  Spectator nobody;
+  return Workspace::create(arguments.options.keep).and_then([&](const auto& workspace) {
+    return run_scenario(*scenario, arguments.options, *workspace,
+                        arguments.quiet ? nobody : progress);
+  });
+}
+
+void add_outputs(CLI::App& command, Arguments& arguments) {
+  command.add_option("--json", arguments.json, "Write the report as JSON")->type_name("FILE");
+  command.add_option("--html", arguments.html, "Write the report as a web page")->type_name("FILE");
+  command
+      .add_option("--keep", arguments.options.keep, "Keep logs, events and disks in a new folder")
+      ->type_name("FOLDER");
+}
+
+void add_run(CLI::App& app, Arguments& arguments, int& exit_code) {
+  CLI::App& run = *app.add_subcommand("run", "Run a scenario on real processes");
+  run.add_option("FILE", arguments.scenario, "The scenario")->required();
+  add_outputs(run, arguments);
+  run.add_option("--seed", arguments.overrides.seed, "Instead of the file's seed")
+      ->check(CLI::NonNegativeNumber.description(""));
+  run.add_option("--set", arguments.overrides.assignments,
+                 "Change a key of the file, such as settings.poll_ms=100; may be repeated")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+  run.add_option("--scale", arguments.overrides.scale, "Multiply hosts, stamps and storms by this")
+      ->check(CLI::Range(0.0001, 100.0));
+  run.add_option("--hosts-per-process", arguments.options.hosts_per_process,
+                 "Agents that share a process; by default 1 if the machine allows")
+      ->check(CLI::Range(1U, kLargestPack));
+  run.add_flag("--quiet", arguments.quiet, "Show no progress");
+  run.callback([&] {
+    exit_code =
+        conclude(check_outputs(arguments).and_then([&] { return run_file(arguments); }), arguments);
+  });
+}
+
+void add_demo(CLI::App& app, Arguments& arguments, int& exit_code) {
+  CLI::App& demo = *app.add_subcommand("demo", "Watch hosts stamp a ledger while the steerer dies");
+  add_outputs(demo, arguments);
+  demo.callback([&] {
+    exit_code = conclude(
+        check_outputs(arguments).and_then([&] { return run_demo(arguments.options); }), arguments);
+  });
+}
+
+void add_html(CLI::App& app, Arguments& arguments, int& exit_code) {
+  CLI::App& html = *app.add_subcommand("html", "Turn a JSON report into a web page");
+  html.add_option("REPORT", arguments.json, "From --json")->required();
+  html.add_option("PAGE", arguments.html, "The file to write")->required();
+  html.callback([&] {
+    const Result<> written = read_file(arguments.json).and_then([&](const std::string& report) {
+      return write_html(report, arguments.html);
+    });
+    if (!written) exit_code = complain(written.error());
+  });
+}
+
+// Only the lab itself starts this one.
+void add_pack(CLI::App& app, Arguments& arguments, int& exit_code) {
+  CLI::App& pack = *app.add_subcommand("pack")->group("");
+  pack.add_option("SLOTS", arguments.slot_file)->required();
+  pack.add_option("CONFIGS", arguments.config_files)->required();
+  pack.callback(
+      [&] { exit_code = complain(run_pack(arguments.slot_file, arguments.config_files).error()); });
+}
+
+int run_lab(int argc, char** argv) {
+  CLI::App app{"Puts a Spanclock cluster through a scenario of faults, and checks every promise.",
+               "spanclock-lab"};
+  app.footer("Exit codes: 0 everything held, 1 something did not, 2 the run could not be made.");
+  app.require_subcommand(1);
+  Arguments arguments;
+  int exit_code = 0;
+  add_run(app, arguments, exit_code);
+  add_demo(app, arguments, exit_code);
+  add_html(app, arguments, exit_code);
+  add_pack(app, arguments, exit_code);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kCouldNotRun;
+  }
+  return exit_code;
+}
+
+}  // namespace
+}  // namespace sc::lab
+
+int main(int argc, char** argv) {
+  try {
+    return sc::lab::run_lab(argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "spanclock-lab: %s\n", error.what());
+    return sc::lab::kCouldNotRun;
+  }
+}

@@ -1,0 +1,2 @@
+spanclock_part(run spanclock_judge spanclock_admin spanclock_agent_daemon spanclock)
+spanclock_embed(spanclock_run demo_scenario demo.toml)

@@ -1,0 +1,53 @@
+#pragma once
+
+// Does what an operator would, through the admin client: watches the cluster, and changes it.
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "admin/client.h"
+#include "judge/judge.h"
+#include "run/testbed.h"
+
+namespace sc::lab {
+
+class Administrator {
+ public:
+  // `testbed` and `judge` must outlive it.
+  Administrator(const Testbed& testbed, const Addresses& addresses, Judge& judge);
+
+  void start();
+  std::optional<NodeId> anchor(SiteIndex site);  // as of a moment ago
+  // Asks until the cluster acknowledges, or until the next call for that server.
+  void set_member(NodeId server, bool member);
+  void ask(Goal goal);  // until it is done or refused
+  // Stops all that, and asks the steerer who the members are.
+  std::optional<std::vector<NodeId>> final_members();
+
+ private:
+  struct Task {
+    uint64_t number = 0;
+    Goal goal;
+    std::optional<NodeId> server;  // whose membership it changes
+  };
+
+  AdminResult run(const Goal& goal, Duration timeout);
+  void watch(const std::stop_token& stop);
+  void work(const std::stop_token& stop);
+  void enqueue(Goal goal, std::optional<NodeId> server);
+
+  const Testbed& testbed_;
+  Addresses addresses_;
+  Judge& judge_;
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  ClusterView view_;
+  std::deque<Task> tasks_;
+  uint64_t last_task_ = 0;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace sc::lab

@@ -1,0 +1,66 @@
+#include "run/costs.h"
+
+namespace sc::lab {
+namespace {
+
+constexpr double kCloseEnough = 0.95;
+
+double to_us(Duration d) { return to_ms(d) * 1000; }
+
+void note_shortfalls(const Usage& usage, const Scenario& scenario, RunFacts& facts) {
+  const double stamps = facts.stamps_per_s.value_or(0);
+  if (stamps < kCloseEnough * scenario.load.stamps_per_s) {
+    facts.notes.push_back(fmt::format(
+        "only {:.0f} of {:.0f} stamps a second were made; on a small machine, try --scale", stamps,
+        scenario.load.stamps_per_s));
+  }
+  if (static_cast<double>(usage.storm.sent) <
+      kCloseEnough * static_cast<double>(usage.storm.asked)) {
+    facts.notes.push_back(fmt::format("only {} of the storms' {} requests could be sent",
+                                      usage.storm.sent, usage.storm.asked));
+  }
+  if (usage.stampers.longest_gap > kLongestReadGap) {
+    facts.notes.push_back(
+        fmt::format("the machine was so busy that a host once went unread for "
+                    "{:.0f} ms",
+                    to_ms(usage.stampers.longest_gap)));
+  }
+}
+
+}  // namespace
+
+std::string describe_processes(uint32_t hosts_per_process, const Placement& placement) {
+  const std::string hosts =
+      hosts_per_process == 1
+          ? "each server and each host's agent was a process of its own"
+          : fmt::format("each server was a process of its own, and up to {} real agents shared one",
+                        hosts_per_process);
+  return fmt::format("{}, on {} cores", hosts, placement.cores());
+}
+
+void add_usage(const Usage& usage, const Scenario& scenario, RunFacts& facts) {
+  const auto per_s = [&](uint64_t count) {
+    return static_cast<double>(count) / to_seconds(scenario.duration);
+  };
+  const Meters& before = usage.before;
+  const Meters& after = usage.after;
+  facts.stamps_per_s = per_s(usage.stampers.stamps);
+  facts.costs = {
+      {"server_cpu_s", to_seconds(after.cpu.servers - before.cpu.servers)},
+      {"agent_cpu_s", to_seconds(after.cpu.agents - before.cpu.agents)},
+      {"stamper_cpu_s", to_seconds(usage.stampers.cpu)},
+      {"fsyncs_per_s", per_s(after.fsyncs - before.fsyncs)},
+      {"wan_control_packets_per_s",
+       per_s(after.relay.control_packets - before.relay.control_packets)},
+      {"wan_host_packets_per_s", per_s(after.relay.host_packets - before.relay.host_packets)},
+      {"wan_dropped_packets", static_cast<double>(after.relay.dropped - before.relay.dropped)},
+      {"relay_excess_median_us", to_us(after.relay.median_excess)},
+      {"relay_excess_p99_us", to_us(after.relay.p99_excess)},
+      {"host_hop_us", to_us(usage.host_hop)},
+      {"storm_requests", static_cast<double>(usage.storm.sent)},
+      {"storm_replies", static_cast<double>(usage.storm.answered)},
+  };
+  note_shortfalls(usage, scenario, facts);
+}
+
+}  // namespace sc::lab

@@ -1,0 +1,56 @@
+#include "run/placement.h"
+
+#include <pthread.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include "os/process.h"
+
+namespace sc::lab {
+namespace {
+
+constexpr unsigned kFewestCoresToDivide = 16;
+constexpr size_t kFewestHostsToDivide = 2000;
+
+Work work_of_core(unsigned index, unsigned cores) {
+  if (index < cores / 16) return Work::relay;
+  if (index < cores * 5 / 16) return Work::servers;
+  return index < cores * 7 / 16 ? Work::stampers : Work::agents;
+}
+
+}  // namespace
+
+Placement::Placement(size_t hosts)
+    : cores_(usable_cores()),
+      divided_(cores_ >= kFewestCoresToDivide && hosts >= kFewestHostsToDivide) {
+  cpu_set_t usable;
+  sched_getaffinity(0, sizeof usable, &usable);
+  if (!divided_) {
+    sets_.fill(usable);
+    return;
+  }
+  unsigned index = 0;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (!CPU_ISSET(core, &usable)) continue;
+    const auto work = static_cast<size_t>(work_of_core(index++, cores_));
+    CPU_SET(core, &sets_[work]);
+  }
+}
+
+unsigned Placement::cores_for(Work work) const {
+  return static_cast<unsigned>(CPU_COUNT(&sets_[static_cast<size_t>(work)]));
+}
+
+void Placement::enter(Work work) const {
+  sched_setaffinity(0, sizeof(cpu_set_t), &sets_[static_cast<size_t>(work)]);
+}
+
+void set_up_thread(const char* name, int nice) {
+  pthread_setname_np(pthread_self(), name);
+  const auto self = static_cast<id_t>(gettid());
+  setpriority(PRIO_PROCESS, self, getpriority(PRIO_PROCESS, self) + nice);
+  prctl(PR_SET_TIMERSLACK, 1);
+}
+
+}  // namespace sc::lab

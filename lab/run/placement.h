@@ -1,0 +1,40 @@
+#pragma once
+
+// Which cores each part of a run gets, so that the lab's load delays no server and no packet.
+
+#include <sched.h>
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+namespace sc::lab {
+
+enum class Work : uint8_t { relay, servers, stampers, agents };
+
+class Placement {
+ public:
+  // Divides the cores only for a large run. Small ones stay free to dodge other programs.
+  explicit Placement(size_t hosts);
+
+  unsigned cores() const { return cores_; }
+  bool divided() const { return divided_; }
+  unsigned cores_for(Work work) const;
+
+  // Moves the calling thread, and so the children that it starts from now on.
+  void enter(Work work) const;
+
+  // Without root nothing can be raised, so everything but the servers and the relay is lowered.
+  static constexpr int kAgentNice = 5;
+  static constexpr int kStamperNice = 5;
+
+ private:
+  unsigned cores_;
+  bool divided_;
+  std::array<cpu_set_t, 4> sets_{};
+};
+
+// Names the calling thread, adds to its nice value and lets its timers fire on the dot.
+void set_up_thread(const char* name, int nice = 0);
+
+}  // namespace sc::lab

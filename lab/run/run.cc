@@ -1,0 +1,262 @@
+#include "run/run.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "os/signals.h"
+#include "run/census.h"
+#include "run/costs.h"
+#include "run/real_stage.h"
+#include "run/true_clock.h"
+
+namespace sc::lab {
+namespace {
+
+constexpr Duration kTurn = 5ms;
+constexpr Duration kHurriedTurn = 200us;  // while a new process's sockets await their rule
+constexpr Duration kJudgeLag = 100ms;     // by which it has closed the second before
+constexpr size_t kStartedAtOnce = 1000;   // between two looks for an interruption
+constexpr Duration kPatience = 30s;       // of the start-up, for any step forward
+
+std::vector<NodeId> ids_from(NodeId first, NodeId end) {
+  std::vector<NodeId> ids(end - first);
+  std::iota(ids.begin(), ids.end(), first);
+  return ids;
+}
+
+// The parts whose making can fail.
+struct Equipment {
+  SoftwareClocks clocks;
+  std::unique_ptr<Relay> relay;
+  Disks disks;
+  EventLog events;
+  std::unique_ptr<Stampers> stampers;
+};
+
+Result<Equipment> equip(const Testbed& testbed, Crew& crew) {
+  if (testbed.hosts() > spare_mappings()) {
+    return fail(
+        "one process can map the pages of {} hosts here (vm.max_map_count), not of {}; "
+        "use --scale, or `sim`",
+        spare_mappings(), testbed.hosts());
+  }
+  auto clocks = testbed.make_clocks();
+  if (!clocks) return tl::unexpected(clocks.error());
+  auto relay = Relay::open(calm_situation(testbed.scenario(), testbed.nodes()),
+                           testbed.scenario().seed, testbed.placement());
+  if (!relay) return tl::unexpected(relay.error());
+  auto disks = testbed.lay_out((*relay)->addresses(), *clocks, crew).and_then([&] {
+    return Disks::open(testbed, sibling_program("spanclock-lab-disk.so"));
+  });
+  if (!disks) return tl::unexpected(disks.error());
+  auto events = EventLog::open(testbed);
+  if (!events) return tl::unexpected(events.error());
+  return Stampers::open(testbed).map([&](std::unique_ptr<Stampers>&& stampers) {
+    return Equipment{std::move(*clocks), std::move(*relay), std::move(*disks), std::move(*events),
+                     std::move(stampers)};
+  });
+}
+
+class Run : private Audience {
+ public:
+  Run(const Testbed& testbed, Crew& crew, Equipment&& equipment, const Signals& signals,
+      const RunOptions& options, Spectator& spectator)
+      : testbed_(testbed),
+        signals_(signals),
+        spectator_(spectator),
+        notes_(options.notes),
+        hosts_per_process_(
+            options.hosts_per_process != 0
+                ? options.hosts_per_process
+                : fitting_hosts_per_process(testbed.hosts(), testbed.placement().cores())),
+        judge_(testbed.scenario(), testbed.nodes()),
+        own_(std::move(equipment)),
+        fleet_(testbed, own_.disks, crew, hosts_per_process_),
+        firewall_(testbed, fleet_, crew),
+        storm_(testbed, own_.relay->addresses()),
+        administrator_(testbed, own_.relay->addresses(), judge_),
+        stage_({testbed, own_.clocks, *own_.relay, firewall_, own_.disks, fleet_, storm_,
+                own_.events, administrator_}),
+        director_(testbed.scenario(), testbed.nodes(), stage_, *this) {}
+
+  Result<Report> perform() {
+    return start_up().and_then([this] { return begin(); }).and_then([this] {
+      spectator_.on_begin(testbed_, *own_.stampers);
+      const Result<> played = play();
+      spectator_.on_end();
+      return played.map([this] { return finish(); });
+    });
+  }
+
+ private:
+  RunTime now() const { return true_now() - origin_; }
+
+  void on_situation(RunTime at, const Situation& situation) override {
+    judge_.on_situation(at, situation);
+  }
+  void on_strike(size_t number, const Strike& strike) override {
+    judge_.on_strike(number, strike);
+    spectator_.on_strike(strike);
+  }
+
+  // Sleeps for `longest` at most, and then does what no timetable covers.
+  Result<> take_turn(Duration longest) {
+    const Duration turn = firewall_.settled() ? kTurn : kHurriedTurn;
+    if (wait_readable(signals_.fd(), std::clamp(longest, 0ns, turn))) return fail("interrupted");
+    for (std::string& death : fleet_.reap()) {
+      if (!census_) return tl::unexpected(death);
+      judge_.on_failure(std::move(death));
+    }
+    follow_events();
+    return stage_.catch_up();
+  }
+
+  // Events wait until the measured time has begun, since their times count from then.
+  void follow_events() {
+    std::ranges::move(own_.events.read(), std::back_inserter(unjudged_));
+    if (!census_) return;
+    for (const LoggedEvent& logged : std::exchange(unjudged_, {})) {
+      judge_.on_event(logged.server, logged.at - origin_, logged.event);
+      spectator_.on_event(testbed_.node(logged.server), logged.at - origin_, logged.event);
+    }
+  }
+
+  // `lacking` names what is still missing, or nothing.
+  Result<> await(const std::function<std::string()>& lacking) {
+    std::string last;
+    Duration since{};
+    for (std::string what; !(what = lacking()).empty(); last = what) {
+      if (what != last) since = true_now();
+      if (true_now() - since > kPatience) {
+        return fail("gave up after {} s, because {}; --keep FOLDER saves the logs",
+                    to_seconds(kPatience), what);
+      }
+      spectator_.on_start_up(what);
+      if (auto turned = take_turn(kTurn); !turned) return turned;
+    }
+    return {};
+  }
+
+  Result<> start_nodes(const std::vector<NodeId>& ids) {
+    for (const NodeId id : ids) stage_.start(id, DiskFate::kept, false);
+    return take_turn(0ns);
+  }
+
+  Result<> start_up() {
+    stage_.set_network(director_.situation());
+    std::vector<NodeId> founders = ids_from(0, testbed_.first_host());
+    std::erase_if(founders, [&](NodeId id) { return testbed_.node(id).role == Node::Role::spare; });
+    Result<> done = start_nodes(founders).and_then([this] {
+      return await([this] { return stage_.steerer() ? "" : "no server is elected yet"; });
+    });
+    for (NodeId host = testbed_.first_host(); done && host < testbed_.end();
+         host += kStartedAtOnce) {
+      spectator_.on_start_up(
+          fmt::format("{} of {} hosts started", host - testbed_.first_host(), testbed_.hosts()));
+      done = start_nodes(ids_from(host, std::min<NodeId>(host + kStartedAtOnce, testbed_.end())));
+    }
+    return done.and_then([this] { return await([this] { return unready(); }); });
+  }
+
+  std::string unready() {
+    if (const auto host = own_.stampers->first_unready()) {
+      spanclock_span span{};
+      return fmt::format("{} has no reading yet ({})", testbed_.node(*host).name,
+                         spanclock_strerror(spanclock_now(own_.stampers->clock_of(*host), &span)));
+    }
+    return firewall_.settled() ? "" : "a node has opened no socket yet";
+  }
+
+  Result<> begin() {
+    auto census = own_.disks.take_copies().and_then([&] { return Census::open(testbed_, judge_); });
+    if (!census) return tl::unexpected(census.error());
+    census_ = std::move(*census);
+    at_origin_ = meters();
+    origin_ = true_now();
+    own_.stampers->start(judge_, origin_);
+    census_->start(origin_);
+    administrator_.start();
+    return {};
+  }
+
+  Result<> play() {
+    const RunTime end = testbed_.scenario().duration;
+    for (RunTime next_second = 1s; now() < end;) {
+      if (director_.next_due() <= now()) director_.advance(now());
+      if (now() >= next_second + kJudgeLag) {
+        spectator_.on_second(next_second, judge_);
+        next_second += 1s;
+      }
+      auto turned = stage_.catch_up().and_then(
+          [&] { return take_turn(std::min(director_.next_due(), end) - now()); });
+      if (!turned) return turned;
+    }
+    return {};
+  }
+
+  Meters meters() const { return {fleet_.cpu_times(), own_.disks.fsyncs(), own_.relay->counts()}; }
+
+  Report finish() {
+    const Usage usage{.before = at_origin_,
+                      .stampers = own_.stampers->stop(),
+                      .after = meters(),
+                      .storm = storm_.stop(),
+                      .host_hop = census_->stop()};
+    for (NodeId host = testbed_.first_host(); host < testbed_.end(); ++host) {
+      spanclock_doubt doubt{};
+      spanclock_doubtful(own_.stampers->clock_of(host), &doubt);
+      if (doubt.count > 0) judge_.on_doubt_reported(host);
+    }
+    // Faults that last to the very end are undone, so that a steerer can say who the members are.
+    director_.advance(testbed_.scenario().duration);
+    if (auto done = stage_.catch_up(); !done) judge_.on_failure(done.error());
+    follow_events();
+
+    RunFacts facts{.runner = "run", .processes = fleet_.processes(), .notes = notes_};
+    facts.members = administrator_.final_members();
+    facts.notes.push_back(describe_processes(hosts_per_process_, testbed_.placement()));
+    if (census_->hosts_per_sample() > 1) {
+      facts.notes.push_back(fmt::format("requests were counted on one host in {}, and scaled up",
+                                        census_->hosts_per_sample()));
+    }
+    if (const uint64_t lines = own_.events.unreadable_lines()) {
+      facts.notes.push_back(fmt::format("{} lines of the servers' events were unreadable", lines));
+    }
+    add_usage(usage, testbed_.scenario(), facts);
+    return judge_.finish(facts);
+  }
+
+  const Testbed& testbed_;
+  const Signals& signals_;
+  Spectator& spectator_;
+  std::vector<std::string> notes_;
+  uint32_t hosts_per_process_;
+  Judge judge_;
+  Equipment own_;
+  Fleet fleet_;
+  Firewall firewall_;
+  Storm storm_;
+  Administrator administrator_;
+  RealStage stage_;
+  Director director_;
+  std::unique_ptr<Census> census_;  // from the beginning of the measured time
+  std::vector<LoggedEvent> unjudged_;
+  Duration origin_{};
+  Meters at_origin_;
+};
+
+}  // namespace
+
+Result<Report> run_scenario(const Scenario& scenario, const RunOptions& options,
+                            const Workspace& workspace, Spectator& spectator) {
+  const Signals signals{SIGINT, SIGTERM, SIGHUP};
+  raise_file_limit();
+  const Testbed testbed(scenario, workspace);
+  Crew crew(std::min(testbed.placement().cores_for(Work::agents), 16U));
+  testbed.placement().enter(Work::relay);
+  return equip(testbed, crew).and_then([&](Equipment&& equipment) {
+    return Run(testbed, crew, std::move(equipment), signals, options, spectator).perform();
+  });
+}
+
+}  // namespace sc::lab

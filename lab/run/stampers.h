@@ -1,0 +1,53 @@
+#pragma once
+
+// The applications on the hosts. They use nothing but libspanclock's public C interface.
+
+#include <spanclock/spanclock.h>
+
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "judge/judge.h"
+#include "run/testbed.h"
+
+namespace sc::lab {
+
+class Stampers {
+ public:
+  struct Counts {
+    uint64_t stamps = 0;     // answered ones, without the reads that only keep watch
+    Duration longest_gap{};  // between two reads of one host
+    Duration cpu{};
+  };
+
+  // Opens every host's page, which need not exist yet. `testbed` must outlive it.
+  static Result<std::unique_ptr<Stampers>> open(const Testbed& testbed);
+  Stampers(const Stampers&) = delete;
+  Stampers& operator=(const Stampers&) = delete;
+  ~Stampers();
+
+  spanclock* clock_of(NodeId host) const { return clocks_[host - testbed_.first_host()].get(); }
+  // The first host that has never had a reading, if there is one.
+  std::optional<NodeId> first_unready();
+
+  // They stamp until the scenario's end. `origin` is the true time at which RunTime is zero.
+  void start(Judge& judge, Duration origin);
+  Counts stop();
+
+ private:
+  class Stamper;
+  struct Closer {
+    void operator()(spanclock* clock) const { spanclock_close(clock); }
+  };
+
+  explicit Stampers(const Testbed& testbed);
+
+  const Testbed& testbed_;
+  std::vector<std::unique_ptr<spanclock, Closer>> clocks_;
+  NodeId unready_;
+  std::vector<std::unique_ptr<Stamper>> stampers_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace sc::lab

@@ -1,0 +1,19 @@
+#pragma once
+
+// The machine's own clock, which no fault bends. Software clocks and event files count on it too.
+
+#include <ctime>
+
+#include "time/units.h"
+
+namespace sc::lab {
+
+inline Duration read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
+}
+
+inline Duration true_now() { return read_clock(CLOCK_MONOTONIC_RAW); }
+
+}  // namespace sc::lab

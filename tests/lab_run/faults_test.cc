@@ -1,0 +1,143 @@
+// Each fault has its effect on real processes. The effects are ones that load can't bring about,
+// or hide: they follow from the drift bound, or from who steers.
+
+#include <gmock/gmock.h>
+
+#include "lab.h"
+
+namespace sc::lab {
+namespace {
+
+using testing::HasSubstr;
+
+std::string site(std::string_view name, int servers, int hosts) {
+  return fmt::format("[[site]]\nname = \"{}\"\nservers = {}\nhosts = {}\n", name, servers, hosts);
+}
+
+std::string link(std::string_view a, std::string_view b, double delay_ms) {
+  return fmt::format("[[link]]\nbetween = [\"{0}\", \"{1}\"]\ndelay_ms = [{2}, {2}]\n", a, b,
+                     delay_ms);
+}
+
+std::string fault(double at_s, std::string_view action, std::string_view rest) {
+  return fmt::format("[[fault]]\nat_s = {}\ndo = \"{}\"\n{}\n", at_s, action, rest);
+}
+
+// At this drift bound, 2.6%, a second without a sync dwarfs any delay that load adds.
+constexpr const char* kFastDrift =
+    "[settings]\noscillator_ppm = 8000\nslew_ppm = 10000\npoll_ms = 50\n";
+
+class HostFaults : public Lab, public testing::WithParamInterface<const char*> {};
+
+TEST_P(HostFaults, StopAHostFromSyncingUntilTheyEnd) {
+  const std::vector<std::array<const char*, 3>> faults{{"killed", "kill", ""},
+                                                       {"paused", "pause", ""},
+                                                       {"both", "isolate", ""},
+                                                       {"deaf", "isolate", "direction = \"in\""},
+                                                       {"mute", "isolate", "direction = \"out\""}};
+  std::string scenario = std::string("duration_s = 6\n") + kFastDrift + site("spared", 1, 1);
+  std::vector<const char*> sites{"spared"};
+  for (const auto& [name, action, keys] : faults) {
+    scenario += site(name, 1, 1);
+    for (const char* other : sites) scenario += link(name, other, 0.1);
+    sites.push_back(name);
+    scenario += fault(0, action, fmt::format("target = \"hosts:1@{}\"\nfor_s = 4\n{}", name, keys));
+  }
+  ASSERT_EQ(run(scenario, {"--hosts-per-process", GetParam()}), 0) << output();
+  for (const auto& [name, action, keys] : faults) {
+    EXPECT_GT(figure(fmt::format("/sites/{}/series/max_of_all/3", name)), 85) << name;
+    EXPECT_LT(figure(fmt::format("/sites/{}/series/max_of_all/5", name)), 60) << name;
+  }
+  EXPECT_LT(figure("/sites/spared/series/max_of_all/3"), 60);
+  EXPECT_EQ(figure("/processes"), GetParam() == std::string("1") ? 12 : 8);
+}
+
+INSTANTIATE_TEST_SUITE_P(HostsPerProcess, HostFaults, testing::Values("1", "3"));
+
+TEST_F(Lab, EachFaultOfTheSteererBringsATakeover) {
+  const std::string steerer = "target = \"steerer\"\nfor_s = 1.9\n";
+  ASSERT_EQ(run("duration_s = 10\n" + site("a", 5, 4) + fault(0, "kill", steerer) +
+                fault(2, "pause", steerer) + fault(4, "isolate", steerer) +
+                fault(6, "isolate", steerer + "direction = \"in\"") +
+                fault(8, "isolate", steerer + "direction = \"out\"")),
+            0)
+      << output();
+  ASSERT_EQ(report["faults"].size(), 5);
+  for (const auto& struck : report["faults"]) {
+    const auto during = [&](const auto& takeover) {
+      return takeover["at_s"] > struck["at_s"] && takeover["at_s"] < struck["end_s"];
+    };
+    EXPECT_TRUE(
+        std::any_of(report["takeover_events"].begin(), report["takeover_events"].end(), during))
+        << struck << output();
+  }
+}
+
+TEST_F(Lab, ASiteWithoutServersFeelsEachChangeOfItsLink) {
+  const std::string between = "between = [\"a\", \"b\"]\n";
+  ASSERT_EQ(run(std::string("duration_s = 7\n") + kFastDrift + site("a", 3, 2) + site("b", 0, 2) +
+                link("a", "b", 20) + fault(1, "link", between + "delay_ms = [40, 40]") +
+                fault(3, "cut", between + "one_way = true")),
+            0)
+      << output();
+  EXPECT_GT(figure("/sites/b/series/median/0"), 20);
+  EXPECT_GT(figure("/sites/b/series/median/2"), 40);
+  EXPECT_GT(figure("/sites/b/series/max_of_all/6"), 130);
+  EXPECT_LT(figure("/sites/a/series/median/6"), 20);
+  EXPECT_GT(figure("/costs/wan_host_packets_per_s"), 0);
+}
+
+TEST_F(Lab, ClockFaultsReachTheReaders) {
+  ASSERT_EQ(run("duration_s = 3\n" + site("a", 3, 1) + site("b", 0, 1) + link("a", "b", 0.1) +
+                fault(0, "pause", "target = \"hosts:1@a\"") +
+                fault(0.5, "jump", "target = \"site:a\"\nclock = \"witness\"\nby_ms = 100") +
+                fault(0.5, "drift", "target = \"site:b\"\nppm = 200000")),
+            0)
+      << output();
+  EXPECT_EQ(figure("/exposure/hosts"), 1);
+  EXPECT_GT(figure("/sites/a/series/max_of_all/1"), 50);
+}
+
+TEST_F(Lab, ARebootedHostKnowsNothingUntilItSyncs) {
+  const std::string scenario = "duration_s = 2\n" + site("a", 1, 1) +
+                               fault(0, "pause", "target = \"all-servers\"") +
+                               fault(0.1, "kill", "target = \"hosts:1\"\nfor_s = 0.1");
+  ASSERT_EQ(run(scenario), 0) << output();
+  EXPECT_LT(figure("/final_half_width_ms"), 250);
+  ASSERT_EQ(run(scenario + "reboot = true"), 0) << output();
+  EXPECT_GT(figure("/final_half_width_ms"), 250);
+}
+
+TEST_F(Lab, ServersComeAndGoInAStormWhileKeysRotate) {
+  ASSERT_EQ(run("duration_s = 6\n" + site("a", 3, 4) + "lan_loss_percent = 2\n" +
+                "[load]\nstamps_per_s = 2000\ncommit_wait_percent = 10\n" +
+                fault(0, "storm", "target = \"all-servers\"\nrequests_per_s = 2000\nfor_s = 2") +
+                fault(0, "slow-disk", "target = \"all-servers\"\nfsync_ms = 20") +
+                fault(0, "add-server", "site = \"a\"") + fault(0.5, "rotate-keys", "") +
+                fault(2, "remove-server", "target = \"anchor@a\"")),
+            0)
+      << output();
+  EXPECT_EQ(figure("/acknowledged_changes"), 2);
+  EXPECT_EQ(figure("/processes"), 8);
+  EXPECT_GT(figure("/costs/storm_replies"), 0);
+  EXPECT_LT(figure("/costs/storm_requests"), 6000);
+  EXPECT_GT(figure("/costs/fsyncs_per_s"), 0);
+  EXPECT_GT(figure("/requests_per_s/mean"), 0);
+  EXPECT_LT(figure("/requests_per_s/peak"), 1000) << "a storm is not the hosts' doing";
+  EXPECT_GT(figure("/commit_wait_ms/median"), 0.02);
+}
+
+TEST_F(Lab, APlantedBugFailsTheRun) {
+#ifndef SPANCLOCK_PLANTED_BUGS
+  GTEST_SKIP() << "needs a build with SPANCLOCK_PLANTED_BUGS";
+#endif
+  const std::string scenario = std::string("duration_s = 3\n") + kFastDrift + "refuse_ms = 50\n" +
+                               site("a", 1, 2) + fault(0, "kill", "target = \"hosts:1\"");
+  ASSERT_EQ(run(scenario), 0) << output();
+  ASSERT_EQ(run(scenario, {}, {"SPANCLOCK_BUG=no-refusal"}), 1) << output();
+  EXPECT_GT(figure("/overwide_reads"), 0);
+  EXPECT_THAT(output(), HasSubstr("overwide_reads"));
+}
+
+}  // namespace
+}  // namespace sc::lab
