@@ -9,8 +9,8 @@
 namespace sc {
 namespace {
 
-// The horizon on disk runs this far ahead, and is renewed in the background before it is reached. After a
-// majority reboots, this much of the outage counts as steered.
+// The horizon on disk runs this far ahead, and is renewed in the background before it is reached.
+// After a majority reboots, this much of the outage counts as steered.
 constexpr Duration kSavedAhead = 5s;
 constexpr Duration kRenewBefore = 2s;
 // An era's first pins take many seconds to reshape, so they wait for good links and for all sites.
@@ -155,7 +155,8 @@ std::optional<Framer::Proposal> Framer::build(const Frame& last,
   }
   if (founding) out.notice(fmt::format("era {} begins", frame->era.id));
   if (quorum.payload_saved()) on_disk_ = last.saved_horizon;
-  const bool durable = founding || history.lost_until || quorum.hosts_declared_gone() || frame->horizon > on_disk_;
+  const bool durable =
+      founding || history.lost_until || quorum.hosts_declared_gone() || frame->horizon > on_disk_;
   const bool renews = frame->horizon + kRenewBefore > frame->saved_horizon;
   if (renews) frame->saved_horizon = frame->horizon + kSavedAhead;
   last_proposal_ = now;

@@ -113,7 +113,9 @@ void Timekeeper::on_timer(Mail& out) {
     return;
   }
   poll_round(out);
-  next_round_ = ticks() + settings().frame_period;
+  // Jitter keeps a server's polls from meeting its anchor at the same busy moment every time.
+  next_round_ =
+      ticks() + settings().frame_period * static_cast<int64_t>(90 + random_.below(21)) / 100;
 }
 
 void Timekeeper::poll_round(Mail& out) {
