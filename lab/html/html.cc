@@ -6,10 +6,6 @@
 
 namespace sc {
 
-// report.html and report.js, embedded by the build.
-std::string_view report_page();
-std::string_view report_script();
-
 Result<std::string> lab::html_report(std::string_view report_json) {
   const auto report = nlohmann::ordered_json::parse(report_json, nullptr, false);
   if (report.is_discarded()) return fail("this is not JSON, or it is cut short");

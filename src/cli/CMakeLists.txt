@@ -1,5 +1,5 @@
 spanclock_part(cli spanclock_monitor spanclock_admin spanclock_config spanclock_page spanclock_clock
-               spanclock_static)
+               spanclock_static spanclock_ledger)
 if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/quorum/quorum.cc)
   return()
 endif()

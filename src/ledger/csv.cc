@@ -104,8 +104,8 @@ Result<uint32_t> CsvRecord::take(std::string_view& text, char separator) {
       if (!inside) return tl::unexpected(inside.error());
       cell = *inside;
       breaks += std::ranges::count(cell, '\n');
-      line = text.data() <= line.end() ? std::string_view(text.data(), line.end())
-                                       : text.substr(0, text.find('\n'));
+      line = text.begin() <= line.end() ? std::string_view(text.begin(), line.end())
+                                        : text.substr(0, text.find('\n'));
       length = std::min(line.find(separator), line.size());
       if (!is_blank(line.substr(0, length)))
         return fail("{} follows a closing quote", shown(line.substr(0, length)));

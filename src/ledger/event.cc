@@ -22,8 +22,9 @@ Result<int64_t> parse_integer(std::string_view name, std::string_view text) {
     return value;
   if (error == std::errc::result_out_of_range)
     return fail("{} is {}, which does not fit in 64 bits", name, shown(text));
-  if (error == std::errc{} && text.find_first_not_of("0123456789.,eE+-", 1) == text.npos &&
-      text.find_first_of(".,eE") != text.npos)
+  if (error == std::errc{} &&
+      text.find_first_not_of("0123456789.,eE+-", 1) == std::string_view::npos &&
+      text.find_first_of(".,eE") != std::string_view::npos)
     return tl::unexpected(rounded_number(name, text));
   return fail("{} is {}, but must be a whole number in plain digits", name, shown(text));
 }

@@ -63,7 +63,7 @@ Result<std::string_view> Input::read(char* buffer) {
   if (fresh) {
     if (auto found = source.find_format(text, names_); !found)
       return fail("{}: {}", source.name(), found.error());
-    pass({buffer, text.data()});
+    pass({buffer, size - text.size()});
   }
   const size_t whole = file_ ? source.whole_records(text) : text.size();
   if (whole == 0 && text.size() == kBlockSize)

@@ -123,7 +123,7 @@ Result<uint64_t> check_by_seq(Input& input, const Options& options, Tally& tally
     if (!event.seq) return Result<>(fail("this event has no {}", options.names[kSeq]));
     return sorter.add(worker, {*event.seq, 0, event.stamp});
   });
-  if (!events) return events;
+  if (!events) return tl::unexpected(events.error());
 
   Chain chain;
   std::optional<Keyed> last;
@@ -137,7 +137,7 @@ Result<uint64_t> check_by_seq(Input& input, const Options& options, Tally& tally
     last = record;
     return {};
   });
-  return judged.and_then([&] { return events; });
+  return judged.map([&] { return *events; });
 }
 
 // Events and references meet by sorting on 127 bits of the id's hash. The last bit puts an event
@@ -162,7 +162,7 @@ Result<uint64_t> check_by_after(Input& input, const Options& options, Tally& tal
     }
     return sorter.add(worker, keyed(event.id, 0, event.stamp));
   });
-  if (!events) return events;
+  if (!events) return tl::unexpected(events.error());
 
   std::optional<Keyed> named;
   const auto judged = sorter.drain([&](const Keyed& record) -> Result<> {
@@ -176,7 +176,7 @@ Result<uint64_t> check_by_after(Input& input, const Options& options, Tally& tal
       return fail_as_twins(input, named->stamp, record.stamp, options.names[kId]);
     return {};
   });
-  return judged.and_then([&] { return events; });
+  return judged.map([&] { return *events; });
 }
 
 Result<By> claimed_by(Input& input) {

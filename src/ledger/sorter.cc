@@ -41,7 +41,7 @@ Result<> transfer(auto call, const Fd& file, std::span<Keyed> records, uint64_t 
 }
 
 void sort(std::vector<Keyed>& records) {
-  if (!std::is_sorted(records.begin(), records.end())) std::sort(records.begin(), records.end());
+  if (!std::ranges::is_sorted(records, std::less{})) std::ranges::sort(records, std::less{});
 }
 
 }  // namespace

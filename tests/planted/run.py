@@ -77,7 +77,8 @@ def main() -> int:
 
     trials = sorted({("", command) for _, command in listed}) + listed
     with ThreadPoolExecutor((len(os.sched_getaffinity(0)) + 3) // 4) as pool:
-        problems += filter(None, pool.map(lambda t: trial(t[1], args.build.resolve(), t[0]), trials))
+        outcomes = pool.map(lambda t: trial(t[1], args.build.resolve(), t[0]), trials)
+        problems += filter(None, outcomes)
     print("\n".join(problems) or f"All {len(names)} planted bugs were caught.")
     return 1 if problems else 0
 

@@ -1,0 +1,130 @@
+// `spanclock order`: its options, and the exit code for each answer. The work is in src/ledger.
+
+#include "ledger/order.h"
+
+#include <unistd.h>
+
+#include <map>
+
+#include "cli/arguments.h"
+#include "ledger/report.h"
+
+namespace sc::cli {
+namespace {
+
+using ledger::By;
+using ledger::Verdict;
+
+constexpr const char* kDetails =
+    R"(A ledger is JSON Lines or CSV, with a record such as this for each event:
+  {"id": "t1", "host": "h1", "seq": 1, "earliest_ns": 100, "latest_ns": 108}
+The claimed order is that of `seq` over all files; without that field, that of `after`
+(the ids that an event followed); without either, that of each file's lines.
+
+Exit codes: 0 proved, or before; 1 contradicted, or after; 2 bad input;
+3 unproved, or uncertain.)";
+
+struct OrderOptions {
+  ledger::Options ledger;
+  std::optional<std::pair<std::string, std::string>> pair;
+  bool allow_unproved = false;
+  bool json = false;
+};
+
+ExitCode run_order(const OrderOptions& options) {
+  ledger::Options input = options.ledger;
+  if (input.paths.empty() && isatty(STDIN_FILENO) == 1)
+    return complain(ExitCode::bad_input, "name the ledger's files, or pipe it in");
+  if (input.paths.empty()) input.paths = {"-"};
+
+  const auto show = [&](const auto& answer) {
+    print(options.json ? ledger::to_json(answer) : ledger::to_text(answer));
+  };
+  const Result<Verdict> verdict =
+      options.pair ? ledger::check_pair(input, options.pair->first, options.pair->second)
+                         .map([&](const auto& claim) {
+                           show(claim);
+                           return claim.verdict;
+                         })
+                   : ledger::check_order(input).map([&](const auto& findings) {
+                       show(findings);
+                       return findings.verdict();
+                     });
+  if (!verdict) return complain(ExitCode::bad_input, verdict.error());
+  if (verdict == Verdict::contradicted) return ExitCode::failed;
+  return verdict == Verdict::proved || options.allow_unproved ? ExitCode::ok
+                                                              : ExitCode::unavailable;
+}
+
+void add_field_names(CLI::App& command, ledger::Options& options) {
+  const auto add = [&](const std::string& word, ledger::Field field, std::optional<By> implies) {
+    const auto store = [&options, field, implies](const std::string& name) {
+      options.names[field] = name;
+      if (!options.by) options.by = implies;
+    };
+    return command.add_option_function<std::string>("--" + word + "-field", store)
+        ->type_name("NAME")
+        ->default_str(options.names[field])
+        ->group("Names of fields");
+  };
+  add("id", ledger::kId, std::nullopt);
+  add("host", ledger::kHost, std::nullopt);
+  add("seq", ledger::kSeq, By::seq);
+  add("after", ledger::kAfter, By::after);
+  auto* earliest = add("earliest", ledger::kEarliest, std::nullopt);
+  auto* latest = add("latest", ledger::kLatest, std::nullopt);
+  const auto both_edges = [&options](const std::string& name) {
+    options.names[ledger::kEarliest] = options.names[ledger::kLatest] = name;
+  };
+  command
+      .add_option_function<std::string>("--stamp-field", both_edges,
+                                        "Compare these commit-waited stamps, not spans")
+      ->type_name("NAME")
+      ->group("Names of fields")
+      ->excludes(earliest, latest);
+}
+
+}  // namespace
+
+void add_order_command(CLI::App& app, int& exit_code) {
+  auto& command =
+      *app.add_subcommand("order", "Say which event came first, or check a claimed order")
+           ->group("On a ledger")
+           ->footer(kDetails);
+  auto& options = bind(command, run_order, exit_code);
+  ledger::Options& input = options.ledger;
+  command.add_option("files", input.paths, "The ledger's files; - or none is standard input")
+      ->type_name("FILE");
+  auto* pair =
+      command.add_option("--pair", options.pair, "Did the first event come before the second?")
+          ->type_name("ID ID");
+  static const std::map<std::string, By> kBys{
+      {"seq", By::seq}, {"after", By::after}, {"file", By::file}};
+  command
+      .add_option_function<std::string>(
+          "--by", [&input](const std::string& word) { input.by = kBys.at(word); },
+          "Where the claimed order comes from")
+      ->type_name("")
+      ->check(CLI::IsMember(kBys))
+      ->excludes(pair);
+  command.add_flag("--allow-unproved", options.allow_unproved, "Exit 0 unless contradicted");
+  command
+      .add_option("--examples", input.examples, "Show this many claims of each kind that failed")
+      ->type_name("N")
+      ->capture_default_str()
+      ->check(between(0, 100'000));
+  command.add_option("--threads", input.threads, "[the cores, up to 8]")
+      ->type_name("N")
+      ->check(between(1, 256));
+  command
+      .add_option_function<size_t>(
+          "--memory-mib", [&input](size_t mib) { input.memory_bytes = mib << 20; },
+          "For sorting; the rest goes to $TMPDIR")
+      ->type_name("N")
+      ->default_str(std::to_string(input.memory_bytes >> 20))
+      ->check(between(16, 1e6));
+  add_json_flag(command, options.json);
+  add_field_names(command, input);
+}
+
+}  // namespace sc::cli
