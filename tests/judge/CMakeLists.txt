@@ -1,0 +1,1 @@
+spanclock_test(judge spanclock_judge)

@@ -1,0 +1,219 @@
+#include "judge/judge.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+#include <thread>
+
+namespace sc::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using Kind = Event::Kind;
+
+constexpr NodeId kEast = 3;  // a host, after three servers
+constexpr NodeId kWest = 4;
+
+Scenario two_hosts() {
+  return {.name = "two", .duration = 20s, .sites = {{"east", 2, 1}, {"west", 1, 1}}};
+}
+
+class Judging : public testing::Test {
+ protected:
+  static Read read_of(NodeId host, RunTime at, Duration half_width, Duration error = 0ns) {
+    const ClusterTime center{at + error};
+    return {host, at, at + 100ns, Span{center, center}.padded(half_width)};
+  }
+  void read(NodeId host, RunTime at, Duration half_width, Duration error = 0ns) {
+    feed->record(read_of(host, at, half_width, error));
+  }
+  void refuse(NodeId host, RunTime at) { feed->record({host, at, at, std::nullopt}); }
+  void event(NodeId server, RunTime at, Kind kind, Epoch epoch, uint64_t sequence = 0) {
+    judge.on_event(server, at, {kind, epoch, sequence});
+  }
+  void frame(NodeId server, Epoch epoch, uint64_t sequence, RunTime proposed, RunTime committed) {
+    event(server, proposed, Kind::frame_proposed, epoch, sequence);
+    event(server, committed, Kind::frame_committed, epoch, sequence);
+  }
+  void afflict(RunTime at, bool targeted, bool clocks = false) {
+    NodeSituation& west = situation.nodes[kWest];
+    west.targeted = targeted;
+    west.bent = west.wild = clocks;
+    judge.on_situation(at, situation);
+  }
+  Report finish(const RunFacts& facts = {}) {
+    read(kEast, 21s, 1ms);
+    feed.reset();
+    return judge.finish(facts);
+  }
+
+  Scenario scenario = two_hosts();
+  std::vector<Node> nodes = draw_nodes(scenario);
+  Situation situation = calm_situation(scenario, nodes);
+  Judge judge{scenario, nodes};
+  std::unique_ptr<Feed> feed = judge.open_feed();
+};
+
+TEST_F(Judging, CatchesOneNanosecondOfDisorder) {
+  read(kEast, 1s, 1ms, 2ms);
+  read(kWest, 1s + 1us, 1ms, -1us);        // touches the first
+  read(kWest, 1s + 2us, 1ms, -2us - 1ns);  // misses it
+  const Report report = finish();
+  EXPECT_EQ(report.order_violations, 1U);
+  EXPECT_THAT(report.failures, ElementsAre(HasSubstr("1 ns below h1's")));
+}
+
+TEST_F(Judging, CatchesDisorderBetweenThreads) {
+  const auto reads = [](std::unique_ptr<Feed> own, NodeId host) {
+    for (RunTime at = host * 1us; at < 2s; at += 20us)
+      own->record(read_of(host, at, 1ms, at == 1s + kWest * 1us ? -3ms : 0ms));
+  };
+  auto second = judge.open_feed();
+  std::thread east(reads, std::move(feed), kEast);
+  reads(std::move(second), kWest);
+  east.join();
+  const Report report = judge.finish({});
+  EXPECT_EQ(report.reads_checked, 200'000U);
+  EXPECT_EQ(report.order_violations, 1U);
+}
+
+TEST_F(Judging, CatchesGrowthJustPastTheBoundHoweverDenseTheReads) {
+  for (RunTime at{}; at < 1s; at += 100us) {
+    read(kEast, at, 1ms + scaled(at, 350e-6));
+    read(kWest, at + 1us, 1ms + scaled(at, 354e-6));
+  }
+  const Report report = finish();
+  EXPECT_EQ(report.growth_violations, 1U);
+  EXPECT_THAT(report.failures, ElementsAre(HasSubstr("h2 went from")));
+}
+
+TEST_F(Judging, CatchesAnAnswerPastTheRefusalLimit) {
+  read(kEast, 1s, 250ms);
+  read(kWest, 2s, 250ms + 1ns);
+  const Report report = finish();
+  EXPECT_EQ(report.overwide_reads, 1U);
+  EXPECT_FALSE(report.passed());
+}
+
+TEST_F(Judging, CatchesTwoSteerersAndAReusedEpoch) {
+  event(0, 1s, Kind::elected, 5);
+  event(1, 2s, Kind::elected, 5);
+  event(2, 3s, Kind::elected, 6);
+  event(2, 4s, Kind::elected, 6);
+  const Report report = finish();
+  EXPECT_EQ(report.epoch_violations, 2U);
+  EXPECT_FALSE(report.passed());
+}
+
+TEST_F(Judging, AllowsAPausedSteererToLearnLateOfItsCommit) {
+  event(0, -1s, Kind::elected, 1);
+  frame(0, 1, 1, 1s, 9s);
+  event(0, 9s, Kind::frame_proposed, 1, 2);
+  event(1, 1200ms, Kind::elected, 2);
+  frame(1, 2, 2, 1250ms, 1300ms);
+  const Report report = finish();
+  EXPECT_THAT(report.failures, IsEmpty());
+  ASSERT_EQ(report.takeovers.size(), 1U);
+  EXPECT_EQ(report.takeovers[0].gap, 300ms);
+}
+
+TEST_F(Judging, CatchesAnOldEpochsFrameProposedAfterANewerCommit) {
+  frame(0, 1, 1, 3s, 4s);
+  frame(1, 2, 1, 1s, 2s);
+  EXPECT_EQ(finish().epoch_violations, 1U);
+}
+
+TEST_F(Judging, CatchesLostChangesUnlessALaterOneWasAskedFor) {
+  judge.on_change_acknowledged(0, false);
+  judge.on_change_acknowledged(1, true);
+  judge.on_change_acknowledged(2, true);
+  judge.on_change_asked(2);
+  const Report report = finish({.members = {{0}}});
+  EXPECT_EQ(report.lost_changes, 2U);
+  EXPECT_FALSE(report.passed());
+}
+
+TEST_F(Judging, CountsAnExposedHostApartAndOnlyForAWhile) {
+  afflict(1s, true, true);
+  afflict(1s, false);
+  read(kWest, 1100ms, 1ms, 5s);
+  read(kEast, 1101ms, 1ms);
+  read(kWest, 1200ms, 1ms, -5s);
+  judge.on_doubt_reported(kWest);
+  read(kEast, 4100ms, 1ms);
+  read(kWest, 4101ms, 1ms, -1s);
+  const Report report = finish();
+  EXPECT_EQ(report.order_violations, 1U);
+  EXPECT_EQ(report.exposure.wrong_reads, 2U);
+  EXPECT_EQ(report.exposure.hosts_reported, 1U);
+  EXPECT_EQ(report.exposure.longest, 200ms + 100ns);
+}
+
+TEST_F(Judging, HeadlineIsTheWorstSiteInItsWorstSecond) {
+  scenario.expect = {.max_half_width = 5ms, .headline_half_width = 1ms, .median_half_width = 2ms};
+  for (RunTime at{}; at < 10s; at += 200us) {
+    read(kEast, at, 500us);
+    read(kWest, at + 1us, at < 2ms ? 3ms : 700us);  // 10 of that second's 5,000
+  }
+  const Report report = finish();
+  EXPECT_EQ(report.half_width.headline, 3);
+  EXPECT_NEAR(report.sites[1].half_width.median, 0.7, 0.004);
+  EXPECT_EQ(report.sites[0].half_width.max, 0.5);
+  EXPECT_EQ(report.sites[1].series.at(1).p999, 0.7);
+  EXPECT_THAT(report.failures, ElementsAre(HasSubstr("headline_half_width_ms = 1")));
+}
+
+TEST_F(Judging, MeasuresRecoveryAndLeavesOutUnhealthyReads) {
+  scenario.expect = {.max_half_width = 5ms, .max_recovery = 2s};
+  afflict(1s, true);
+  refuse(kWest, 2s);
+  afflict(5s, false);
+  read(kWest, 7s, 6ms);
+  read(kWest, 7500ms, 4ms);
+  read(kWest, 8s, 1ms);
+  const Report report = finish();
+  EXPECT_EQ(report.recovery, 2500ms + 100ns);
+  EXPECT_EQ(report.half_width.max, 1);
+  EXPECT_EQ(report.healthy_refusals, 0U);
+  EXPECT_THAT(report.failures, ElementsAre(HasSubstr("max_recovery_s")));
+}
+
+TEST_F(Judging, AHostThatNeverRecoversFailsTheRun) {
+  scenario.expect = {.max_half_width = 5ms, .max_recovery = 3s};
+  afflict(1s, true);
+  afflict(2s, false);
+  refuse(kWest, 19s);
+  const Report report = finish();
+  EXPECT_EQ(report.unrecovered_hosts, 1U);
+  EXPECT_EQ(report.healthy_refusals, 1U);
+  EXPECT_THAT(report.failures, ElementsAre(HasSubstr("had inf"), HasSubstr("had 17")));
+}
+
+TEST_F(Judging, AnExpectationWithNoReadsFails) {
+  scenario.expect.median_half_width = 5ms;
+  EXPECT_THAT(finish().failures, ElementsAre(HasSubstr("can't be judged")));
+}
+
+TEST_F(Judging, WritesEveryKeyOfTheReport) {
+  for (RunTime at{}; at < 20s; at += 100ms) judge.count_requests(at, at / 1s == 7 ? 30 : 10);
+  event(1, 7s, Kind::elected, 2);
+  read(kEast, 1s, 1ms);
+  feed->record_commit_wait(kEast, 2ms);
+  refuse(kWest, 2s);
+  const auto json = nlohmann::json::parse(to_json(finish()));
+  for (const char* key : {"reads_checked", "order_violations", "growth_violations", "overwide_reads",
+                          "epoch_violations", "lost_changes", "healthy_refusals", "takeovers",
+                          "recovery_s", "stamps_per_s", "hosts", "servers", "processes"})
+    EXPECT_TRUE(json.at(key).is_number()) << key;
+  EXPECT_EQ(json["sites"]["east"]["half_width_ms"]["headline"], 1);
+  EXPECT_EQ(json["half_width_ms"]["max"], 1e9);
+  EXPECT_EQ(json["commit_wait_ms"]["p999"], 2);
+  EXPECT_EQ(json["requests_per_s"], (nlohmann::json{{"mean", 110}, {"peak", 300}}));
+  EXPECT_EQ(json["takeover_events"][0]["request_ratio"], 3);
+}
+
+}  // namespace
+}  // namespace sc::lab

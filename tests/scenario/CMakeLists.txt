@@ -1,0 +1,2 @@
+spanclock_test(scenario spanclock_scenario)
+target_compile_definitions(scenario_test PRIVATE SOURCE_DIR="${PROJECT_SOURCE_DIR}")

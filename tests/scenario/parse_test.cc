@@ -1,0 +1,144 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <numeric>
+
+#include "scenario/nodes.h"
+
+namespace sc::lab {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+// Eleven lines, so what a test adds begins on line 12.
+const std::string kTwoSites = R"(duration_s = 60
+[[site]]
+name = "east"
+servers = 3
+hosts = 1000
+[[site]]
+name = "west"
+[[link]]
+between = ["east", "west"]
+delay_ms = [8.0, 2]
+floor_ms = 1.5
+)";
+
+Scenario parsed(const std::string& more) {
+  auto scenario = parse_scenario(kTwoSites + more, "a.toml");
+  EXPECT_TRUE(scenario) << scenario.error();
+  return scenario.value_or(Scenario{});
+}
+
+std::string error_of(const std::string& text) {
+  const auto scenario = parse_scenario(text, "a.toml");
+  return scenario ? "accepted" : scenario.error();
+}
+
+TEST(ScenarioFile, ReadsLinksAndDefaults) {
+  const Scenario scenario = parsed("loss_percent = 0.5\n[settings]\nfirst_counter = 4294967295");
+  EXPECT_EQ(scenario.name, "a");
+  EXPECT_EQ(scenario.first_counter, 4294967295U);
+  EXPECT_EQ(scenario.sites.at(0).lan, (Path{50us, 10us}));
+  EXPECT_EQ(scenario.links.at(0).paths[0], (Path{8ms, 0ms, 0.005}));
+  EXPECT_EQ(scenario.links.at(0).paths[1], (Path{2ms, 0ms, 0.005}));
+  EXPECT_EQ(scenario.settings.floor(id_of("west"), id_of("east")), 1500us);
+}
+
+TEST(ScenarioFile, ReadsAFault) {
+  const Fault fault = parsed(R"([[fault]]
+at_s = 1.5
+do = "kill"
+target = "servers:50%@east"
+disk = "old"
+reboot = true
+for_s = 10
+every_s = 4
+until_s = 50)")
+                          .faults.at(0);
+  EXPECT_EQ(fault.at, 1500ms);
+  EXPECT_EQ(fault.target.kind, Target::Kind::servers);
+  EXPECT_TRUE(fault.target.percent);
+  EXPECT_EQ(fault.target.site, 0U);
+  EXPECT_EQ(fault.disk, DiskFate::old);
+  EXPECT_TRUE(fault.reboot);
+  EXPECT_EQ(most_at_once(fault, 60s), 3U);
+}
+
+TEST(ScenarioFile, ErrorsNameFileLineAndRemedy) {
+  const std::string fault = "[[fault]]\nat_s = 1\n";
+  const std::vector<std::array<std::string, 3>> cases{
+      {"jiter_ms = 1", "a.toml:12", "jitter_ms"},
+      {"loss_percent = 101", "a.toml:12", "0 to 100"},
+      {"[settings]\noscilator_ppm = 5", "a.toml:13", "oscillator_ppm"},
+      {"[settings]\nanchor_sites = ['west']", "a.toml:13", "no servers"},
+      {"[clocks]\npattern = 'flop'", "a.toml:13", "flip"},
+      {"[[site]]\nname = 'north'", "a.toml:12", "add a [[link]]"},
+      {"[[site]]\nname = 'east'", "a.toml:13", "its own"},
+      {"[[link]]\nbetween = ['west', 'east']\ndelay_ms = 1", "a.toml:13", "keep one"},
+      {fault + "do = 'kil'\ntarget = 'steerer'", "a.toml:14", "kill"},
+      {fault + "do = 'kill'", "a.toml:12", "`target`"},
+      {fault + "do = 'kill'\ntarget = 'site:south'", "a.toml:15", "[[site]]"},
+      {fault + "do = 'kill'\ntarget = 'servers:1.5'", "a.toml:15", "N%"},
+      {fault + "do = 'pause'\ntarget = 'steerer'\ndisk = 'old'", "a.toml:16", "`disk`"},
+      {fault + "do = 'cut'\ntarget = 'steerer'", "a.toml:15", "remove it"},
+      {fault + "do = 'cut'\nbetween = ['east', 'wets']", "a.toml:15", "west"},
+      {fault + "do = 'link'\nbetween = ['east', 'west']", "a.toml:14", "add delay_ms"},
+      {fault + "do = 'storm'\ntarget = 'hosts:1'", "a.toml:15", "for servers"},
+  };
+  for (const auto& [text, place, remedy] : cases)
+    EXPECT_THAT(error_of(kTwoSites + text), AllOf(HasSubstr(place), HasSubstr(remedy))) << text;
+  EXPECT_THAT(error_of("duration_s = 1\n[[site]]\nname = 'a'"), HasSubstr("no servers"));
+  EXPECT_THAT(error_of(""), HasSubstr("duration_s"));
+}
+
+TEST(ScenarioFile, ReadsBomAndCrlf) {
+  EXPECT_EQ(error_of("\xef\xbb\xbf"
+                     "duration_s = 1\r\n\r\n[[site]]\r\nname = 'a'\r\nservers = 1\r\n"),
+            "accepted");
+}
+
+TEST(ScenarioFile, AllThatShipParse) {
+  int files = 0;
+  for (const char* folder : {SOURCE_DIR "/scenarios", SOURCE_DIR "/bench/scenarios"}) {
+    for (const auto& file : std::filesystem::directory_iterator(folder)) {
+      if (file.path().extension() != ".toml") continue;
+      const auto scenario = load_scenario(file.path());
+      EXPECT_TRUE(scenario) << scenario.error();
+      ++files;
+    }
+  }
+  EXPECT_GE(files, 6);
+}
+
+TEST(Nodes, DrawClocksAndLoadFromTheSeed) {
+  Scenario scenario = parsed(R"([clocks]
+drift_ppm = 100
+pattern = "extremes"
+wall_error_ms = 50
+[load]
+stamps_per_s = 1e6
+zipf = 1)");
+  const std::vector<Node> nodes = draw_nodes(scenario);
+  ASSERT_EQ(nodes.size(), 1003U);
+  EXPECT_EQ(nodes[2].name, "s3");
+  EXPECT_EQ(nodes[3].name, "h1");
+  std::vector<double> loads;
+  for (const Node& node : nodes) {
+    EXPECT_EQ(std::abs(node.drift_ppm), 100);
+    EXPECT_LE(std::chrono::abs(node.wall_error), 50ms);
+    loads.push_back(node.stamps_per_s);
+  }
+  EXPECT_NEAR(std::ranges::count(nodes, 100.0, &Node::drift_ppm), 500, 60);
+  std::ranges::sort(loads, std::greater{});
+  EXPECT_NEAR(std::accumulate(loads.begin(), loads.end(), 0.0), 1e6, 1);
+  EXPECT_NEAR(loads[0] / loads[9], 10, 1e-6);
+  EXPECT_EQ(draw_nodes(scenario)[500].wall_error, nodes[500].wall_error);
+  ++scenario.seed;
+  EXPECT_NE(draw_nodes(scenario)[500].wall_error, nodes[500].wall_error);
+}
+
+}  // namespace
+}  // namespace sc::lab
