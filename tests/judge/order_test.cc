@@ -31,12 +31,20 @@ std::multiset<NodeId> blamed_by_pairs(const Lanes& lanes) {
   std::vector<Stamp> all;
   for (const auto& lane : lanes) all.insert(all.end(), lane.begin(), lane.end());
   std::set<NodeId> blamed;
-  for (const Stamp& a : all) {
-    for (const Stamp& b : all) {
-      if (a.ended < b.began && a.span.earliest > b.span.latest && !(a.exposed && b.exposed))
-        blamed.insert(a.exposed ? a.host : b.host);
+  const auto for_each_conflict = [&](const auto& judge) {
+    for (const Stamp& a : all) {
+      for (const Stamp& b : all) {
+        if (a.ended < b.began && a.span.earliest > b.span.latest) judge(a, b);
+      }
     }
-  }
+  };
+  for_each_conflict([&](const Stamp& a, const Stamp& b) {
+    if (!a.exposed) blamed.insert(b.host);
+  });
+  // A read that is wrong itself proves nothing of an exposed one.
+  for_each_conflict([&](const Stamp& a, const Stamp& b) {
+    if (a.exposed && !b.exposed && !blamed.contains(b.host)) blamed.insert(a.host);
+  });
   return {blamed.begin(), blamed.end()};
 }
 
