@@ -9,6 +9,7 @@
 #include "run/demo.h"
 #include "run/pack.h"
 #include "run/progress.h"
+#include "sim/commands.h"
 
 namespace sc::lab {
 namespace {
@@ -140,6 +141,7 @@ int run_lab(int argc, char** argv) {
   Arguments arguments;
   int exit_code = 0;
   add_run(app, arguments, exit_code);
+  add_sim_commands(app, exit_code);
   add_demo(app, arguments, exit_code);
   add_html(app, arguments, exit_code);
   add_pack(app, arguments, exit_code);
