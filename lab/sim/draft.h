@@ -13,7 +13,7 @@ namespace sc::lab {
 
 struct Draft {
   std::string head;                 // all but the faults
-  std::vector<std::string> faults;  // a [[fault]] table each
+  std::vector<std::string> faults;  // [[fault]] tables; each may be left out
 
   std::string text() const;
 };

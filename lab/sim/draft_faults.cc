@@ -4,8 +4,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <numeric>
 
+#include "scenario/scenario.h"
 #include "sim/draft.h"
+#include "steering/frame.h"
 
 namespace sc::lab {
 namespace {
@@ -228,11 +231,17 @@ class Episode {
   // Every machine loses power. Then the cluster waits out all old spans, or the operator vouches.
   double blackout() {
     ordeal_.mild = false;
+    const auto first = std::ssize(ordeal_.faults);
     for (const Shape::Site& site : shape_.sites)
       add_at(begins_, dice_.between(0.1, 1), "kill", aim("site:" + site.name) + "reboot = true\n");
-    if (shape_.era_wait_s < kLongestEraWaitSeconds) return begins_ + 3 + 1.3 * shape_.era_wait_s;
-    add_at(begins_ + 3, -1, "recover", "no_host_survived = true\n");
-    return begins_ + 4;
+    const bool waits = shape_.era_wait_s < kLongestEraWaitSeconds;
+    if (!waits) add_at(begins_ + 3, -1, "recover", "no_host_survived = true\n");
+    // Kept as one, since no part of it is within the fault model without the rest.
+    const std::string all =
+        std::accumulate(ordeal_.faults.begin() + first, ordeal_.faults.end(), std::string());
+    ordeal_.faults.resize(first);
+    ordeal_.faults.push_back(all);
+    return begins_ + 4 + (waits ? 1.05 * (shape_.era_wait_s + to_seconds(kLongestHold)) : 0);
   }
 
   const Shape& shape_;

@@ -137,8 +137,6 @@ std::string explain_seed(uint64_t seed) {
   std::string failure = failure_of(draft);
   if (failure.empty()) return draft.text();
   for (size_t i = draft.faults.size(); i-- > 0;) {
-    // Without the operator's word, a blackout fails for another reason.
-    if (draft.faults[i].find("no_host_survived") != std::string::npos) continue;
     Draft smaller = draft;
     smaller.faults.erase(smaller.faults.begin() + static_cast<ptrdiff_t>(i));
     const std::string still = failure_of(smaller);
