@@ -1,0 +1,92 @@
+# Alert rules for Spanclock. The runbook has a section for each.
+# A scrape that fails shows in Prometheus's own `up`, which these rules leave to you.
+groups:
+  - name: spanclock-servers
+    rules:
+      - alert: SpanclockNoSteerer
+        expr: max by (cluster_id) (spanclock_server_has_steerer) == 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: No server steers, so every span widens until reads are refused.
+      - alert: SpanclockMajorityAtRisk
+        expr: >
+          sum by (cluster_id) (spanclock_server_state{state=~"following|steering"})
+          <= floor(max by (cluster_id) (spanclock_server_members) / 2) + 1
+          and max by (cluster_id) (spanclock_server_members) > 2
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The cluster can't lose another server and go on steering.
+      - alert: SpanclockServerMissing
+        expr: >
+          sum by (cluster_id) (spanclock_server_state{state=~"following|steering"})
+          < max by (cluster_id) (spanclock_server_members)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A member is down, cut off or not scraped.
+      - alert: SpanclockFrequentTakeovers
+        expr: max by (cluster_id) (changes(spanclock_server_epoch[15m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: The steerer changed more than three times in 15 minutes.
+      - alert: SpanclockSiteTooWide
+        expr: min by (cluster_id, site) (spanclock_server_half_width_seconds) >= 0.005
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No server in site {{ $labels.site }} is under 5 ms."
+      - alert: SpanclockSiteUnmasked
+        expr: max by (cluster_id, site) (spanclock_server_unmasked) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.site }} has too few servers to outvote a bad clock."
+      - alert: SpanclockServerWaiting
+        expr: spanclock_server_waiting_seconds > 30
+        labels: {severity: warning}
+        annotations:
+          summary: "Server {{ $labels.server }} waits; `spanclock status` says why."
+      - alert: SpanclockServerStuck
+        expr: spanclock_server_snapshot_age_seconds > 3
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "The control thread of server {{ $labels.server }} is stuck."
+      - alert: SpanclockAssumptionBroken
+        expr: increase(spanclock_server_alarms_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Server {{ $labels.server }} proved a floor or a clock wrong."
+      - alert: SpanclockServerClockFault
+        expr: increase(spanclock_server_clock_faults_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The clocks of server {{ $labels.server }} misbehaved."
+
+  - name: spanclock-hosts
+    rules:
+      - alert: SpanclockHostRefusesReads
+        expr: spanclock_host_readable == 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "Applications on {{ $labels.instance }} get no time."
+      - alert: SpanclockHostNotSyncing
+        expr: spanclock_host_syncing == 0 and spanclock_host_readable == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "The agent on {{ $labels.instance }} is stopped or cut off."
+      - alert: SpanclockHostTooWide
+        expr: spanclock_host_half_width_seconds >= 0.005
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is wider than 5 ms; `spanclock why` says why."
+      - alert: SpanclockHostDoubtfulReads
+        expr: increase(spanclock_host_doubtful_windows_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "All clocks on {{ $labels.instance }} jumped, so some stamps may be wrong."

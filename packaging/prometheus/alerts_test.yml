@@ -1,0 +1,172 @@
+# Each check lists every alert that fires at that time. Run: promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 10s
+tests:
+  - name: A takeover is no alert, but a lasting vacancy is
+    interval: 1m
+    input_series:
+      - series: 'spanclock_server_has_steerer{cluster_id="c", site="east", server="s1"}'
+        values: 1 0 1x7 0x30
+      - series: 'spanclock_server_has_steerer{cluster_id="c", site="east", server="s2"}'
+        values: 1 0 1x7 0x30
+    promql_expr_test:
+      - {eval_time: 1m, expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: []}
+      - {eval_time: 10m, expr: *firing, exp_samples: []}
+      - eval_time: 12m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockNoSteerer"}', value: 1}
+  - name: One server that is cut off doesn't speak for the cluster
+    interval: 1m
+    input_series:
+      - series: 'spanclock_server_has_steerer{cluster_id="c", site="east", server="s1"}'
+        values: 0x20
+      - series: 'spanclock_server_has_steerer{cluster_id="c", site="east", server="s2"}'
+        values: 1x20
+    promql_expr_test:
+      - {eval_time: 15m, expr: *firing, exp_samples: []}
+  - name: One of three is lost
+    interval: 1m
+    input_series:
+      - series: 'spanclock_server_members{cluster_id="c", site="east", server="s1"}'
+        values: 3x40
+      - series: 'spanclock_server_state{cluster_id="c", site="east", server="s1", state="steering"}'
+        values: 1x40
+      - series: 'spanclock_server_state{cluster_id="c", site="east", server="s2", state="following"}'
+        values: 1x40
+      - series: 'spanclock_server_state{cluster_id="c", site="east", server="s3", state="following"}'
+        values: 1x9 stale
+    promql_expr_test:
+      - {eval_time: 9m, expr: *firing, exp_samples: []}
+      - eval_time: 13m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockMajorityAtRisk"}', value: 1}
+      - eval_time: 21m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockMajorityAtRisk"}', value: 1}
+          - {labels: '{alertname="SpanclockServerMissing"}', value: 1}
+  - name: One of five is lost
+    interval: 1m
+    input_series:
+      - series: 'spanclock_server_members{cluster_id="c", site="east", server="s1"}'
+        values: 5x20
+      - series: 'spanclock_server_state{cluster_id="c", site="east", server="s1", state="following"}'
+        values: 1x20
+      - series: 'spanclock_server_state{cluster_id="c", site="east", server="s2", state="following"}'
+        values: 1x20
+      - series: 'spanclock_server_state{cluster_id="c", site="east", server="s3", state="following"}'
+        values: 1x20
+      - series: 'spanclock_server_state{cluster_id="c", site="east", server="s4", state="following"}'
+        values: 1x20
+    promql_expr_test:
+      - eval_time: 15m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockServerMissing"}', value: 1}
+  - name: Epochs may skip, so changes are counted
+    interval: 1m
+    input_series:
+      - series: 'spanclock_server_epoch{cluster_id="c", site="east", server="s1"}'
+        values: 1 1 9x18 10 11 12 13
+    promql_expr_test:
+      - {eval_time: 10m, expr: *firing, exp_samples: []}
+      - eval_time: 24m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockFrequentTakeovers"}', value: 1}
+  - name: A site is too wide only once all its servers are
+    interval: 1m
+    input_series:
+      - series: 'spanclock_server_half_width_seconds{cluster_id="c", site="east", server="s1"}'
+        values: 0.006x20
+      - series: 'spanclock_server_half_width_seconds{cluster_id="c", site="east", server="s2"}'
+        values: 0.004x9 0.007x10
+    promql_expr_test:
+      - {eval_time: 9m, expr: *firing, exp_samples: []}
+      - eval_time: 12m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockSiteTooWide"}', value: 1}
+  - name: A restart leaves a site unmasked only briefly
+    interval: 1m
+    input_series:
+      - series: 'spanclock_server_unmasked{cluster_id="c", site="east", server="s1"}'
+        values: 0 1 1 0x6 1x20
+    promql_expr_test:
+      - {eval_time: 3m, expr: *firing, exp_samples: []}
+      - eval_time: 21m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockSiteUnmasked"}', value: 1}
+  - name: A server waits, and then sticks
+    interval: 1m
+    input_series:
+      - series: 'spanclock_server_waiting_seconds{cluster_id="c", site="east", server="s1"}'
+        values: 0 5 65 0x5
+      - series: 'spanclock_server_snapshot_age_seconds{cluster_id="c", site="east", server="s1"}'
+        values: 0.1x4 50 110
+    promql_expr_test:
+      - {eval_time: 1m, expr: *firing, exp_samples: []}
+      - eval_time: 2m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockServerWaiting"}', value: 1}
+      - eval_time: 6m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockServerStuck"}', value: 1}
+  - name: Counts alert when they rise, and not for ever
+    interval: 1m
+    input_series:
+      - series: 'spanclock_server_alarms_total{cluster_id="c", site="east", server="s1"}'
+        values: 0x4 1x40
+      - series: 'spanclock_server_clock_faults_total{cluster_id="c", site="east", server="s1"}'
+        values: 2x24 3x20
+    promql_expr_test:
+      - {eval_time: 4m, expr: *firing, exp_samples: []}
+      - eval_time: 6m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockAssumptionBroken"}', value: 1}
+      - {eval_time: 22m, expr: *firing, exp_samples: []}
+      - eval_time: 26m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockServerClockFault"}', value: 1}
+  - name: A host's agent dies, and its span widens until it is refused
+    interval: 1m
+    input_series:
+      - series: 'spanclock_host_readable{instance="h1"}'
+        values: 1x13 0x5
+      - series: 'spanclock_host_syncing{instance="h1"}'
+        values: 1 1 0x20
+      - series: 'spanclock_host_half_width_seconds{instance="h1"}'
+        values: 0.0001 0.0001 0.002+0.021x11 stale
+    promql_expr_test:
+      - {eval_time: 1m, expr: *firing, exp_samples: []}
+      - eval_time: 3m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockHostNotSyncing"}', value: 1}
+      - eval_time: 5m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockHostNotSyncing"}', value: 1}
+          - {labels: '{alertname="SpanclockHostTooWide"}', value: 1}
+      - eval_time: 16m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockHostRefusesReads"}', value: 1}
+  - name: All of a host's clocks jump
+    interval: 1m
+    input_series:
+      - series: 'spanclock_host_doubtful_windows_total{instance="h1"}'
+        values: 0x4 1x5
+    promql_expr_test:
+      - {eval_time: 4m, expr: *firing, exp_samples: []}
+      - eval_time: 6m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockHostDoubtfulReads"}', value: 1}

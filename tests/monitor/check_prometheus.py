@@ -1,0 +1,57 @@
+#!/usr/bin/env python3
+"""Checks the alert rules, and a live cluster's metrics, with promtool.
+
+Usage: check_prometheus.py PROMTOOL PROGRAMS_FOLDER
+"""
+
+import re
+import subprocess
+import sys
+import time
+import tomllib
+import urllib.request
+from pathlib import Path
+
+from live import expect, local_cluster
+
+ROOT = Path(__file__).resolve().parents[2]
+RULES = ROOT / "packaging" / "prometheus"
+DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def scrape(url: str) -> str:
+    """The metrics of a server, once it gives time."""
+    for _ in range(300):
+        try:
+            text: str = DIRECT.open(url + "metrics", timeout=10).read().decode()
+            if "spanclock_server_half_width_seconds" in text:
+                return text
+        except OSError:
+            pass
+        time.sleep(0.1)
+    raise SystemExit(f"FAILED: {url} gives no time")
+
+
+def main(promtool: str, programs: str) -> None:
+    subprocess.run([promtool, "check", "rules", RULES / "alerts.yml"], check=True)
+    subprocess.run([promtool, "test", "rules", RULES / "alerts_test.yml"], check=True)
+    with local_cluster(Path(programs).resolve()) as (cluster, joiner):
+        urls = [server["status_page"] for server in cluster.manifest["servers"]]
+        urls.append(f"http://{tomllib.loads(joiner.read_text())['http']}/")
+        texts = [scrape(url) for url in urls]
+        page = cluster.manifest["hosts"][0]["page"]
+        texts += [cluster.run("metrics", "--page", path) for path in (page, page + ".missing")]
+    for text in texts:
+        subprocess.run([promtool, "check", "metrics"], input=text, text=True, check=True)
+
+    exported = set(re.findall(r"^spanclock_\w+", "".join(texts), re.MULTILINE))
+    rules = (RULES / "alerts.yml").read_text()
+    unknown = set(re.findall(r"spanclock_\w+", rules)) - exported
+    expect(not unknown, f"the rules use only exported metrics, not {unknown}")
+    for alert in re.findall(r"alert: (\w+)", rules):
+        expect(alert in (RULES / "alerts_test.yml").read_text(), f"{alert} has a test")
+    print(f"{len(exported)} metrics and their rules are sound")
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
