@@ -54,8 +54,7 @@ start it while this command waits.)");
       ->type_name("HOST[:PORT]");
   command.add_option("--wan-address", options.wan_address, "For other sites, if that differs")
       ->type_name("HOST[:PORT]");
-  auto* dir = command.add_option("--dir", options.dir, "The folder from `init` [that of --config]")
-                  ->type_name("DIR");
+  auto* dir = add_dir(command, options.dir, "The folder from `init` [that of --config]");
   command.add_flag("--no-files", options.no_files, "Only change the membership")->excludes(dir);
   add_admin_options(command, options);
 }

@@ -41,6 +41,12 @@ CLI::Option* add_duration(CLI::App& command, const std::string& name, Target& ta
   return option->type_name(unit == 1s ? "SECONDS" : "MS")->check(between(0, 1e6));
 }
 
+inline CLI::Option* add_dir(CLI::App& command, std::string& dir, const std::string& help) {
+  // An unset shell variable must not mean "here".
+  const auto named = [](const std::string& text) { return text.empty() ? "name a folder" : ""; };
+  return command.add_option("--dir", dir, help)->type_name("DIR")->check(named, "");
+}
+
 inline void add_json_flag(CLI::App& command, bool& json) {
   command.add_flag("--json", json, "Print JSON");
 }

@@ -12,7 +12,7 @@ void add_init(CLI::App& app, int& exit_code) {
   spanclock init --dir prod --server s1,east,10.0.0.1 --server s2,east,10.0.0.2 --server s3,east,10.0.0.3
   spanclock init --dir prod --from cluster.toml --round-trip east,west,16)");
   auto& options = bind(command, run_init, exit_code);
-  command.add_option("--dir", options.dir, "The folder to write")->type_name("DIR")->required();
+  add_dir(command, options.dir, "The folder to write")->required();
   auto& flags = *command.add_option_group("Instead of --from");
   flags.add_option("--server", options.servers, "A founding server; repeat it for each")
       ->type_name("NAME,SITE,HOST[:PORT][,WAN_HOST[:PORT]]");
@@ -53,7 +53,7 @@ void add_cluster(CLI::App& app, int& exit_code) {
 lists each node's process and command line. SIGINT or SIGTERM stops them all. A node
 that dies is not restarted. On a DIR used before, it carries on with that cluster.)");
   auto& options = bind(command, run_cluster_up, exit_code);
-  command.add_option("--dir", options.dir, "The cluster's folder")->type_name("DIR")->required();
+  add_dir(command, options.dir, "The cluster's folder")->required();
   command.add_option("--servers", options.servers, "How many servers [3]")
       ->type_name("N")
       ->check(between(1, kMostServers));
@@ -76,7 +76,7 @@ std::pair<CLI::App&, KeyOptions&> add_key_verb(CLI::App& family, const char* nam
                                                const char* summary, Function run, int& exit_code) {
   auto& command = *family.add_subcommand(name, summary)->group("Commands");
   auto& options = bind(command, run, exit_code);
-  command.add_option("--dir", options.dir, "The folder from `init`")->type_name("DIR")->required();
+  add_dir(command, options.dir, "The folder from `init`")->required();
   add_json_flag(command, options.json);
   return {command, options};
 }

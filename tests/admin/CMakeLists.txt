@@ -1,0 +1,1 @@
+spanclock_test(admin spanclock_admin)

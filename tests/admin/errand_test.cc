@@ -1,0 +1,221 @@
+// The client against scripted servers, which lose packets, lag and die on cue.
+
+#include "admin/errand.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "wire/codec.h"
+
+namespace sc {
+namespace {
+
+using testing::HasSubstr;
+using Answer = decltype(AdminReply::answer);
+
+Member numbered(size_t n) {
+  const Address address = Address::v4(0x0a000000 + n, 7340);
+  return {fmt::format("s{}", n), "a", address, address};
+}
+
+Roster roster_of(size_t first, size_t last, uint64_t version) {
+  Roster roster{version};
+  for (size_t n = first; n <= last; ++n) roster.members.push_back(numbered(n));
+  return roster;
+}
+
+struct FakeServer {
+  Roster roster;
+  Epoch epoch = 1;
+  ServerId steerer = 0;
+};
+
+class ErrandTest : public testing::Test {
+ protected:
+  void found(const Roster& roster, size_t steerer, Epoch epoch = 1) {
+    for (const Member& member : roster.members) {
+      servers[member.name] = {roster, epoch, numbered(steerer).id()};
+    }
+  }
+
+  AdminResult run(Goal goal, size_t seed = 1, Duration timeout = 10s) {
+    const LocalTime began = now;
+    Errand errand({keys, {numbered(seed).address}}, std::move(goal), 7, now, timeout);
+    std::vector<Outgoing> out;
+    while (!errand.result()) {
+      errand.on_timer(now, out);
+      const auto requests = std::exchange(out, {});
+      now = requests.empty() && !errand.result() ? errand.next_timer() : now + 1ms;
+      for (const Outgoing& request : requests) {
+        if (const auto reply = serve(request)) errand.on_packet(*reply, now, out);
+      }
+    }
+    took = now - began;
+    return errand.result().value_or(ClusterView{});
+  }
+
+  std::map<std::string, FakeServer> servers;
+  AdminKeys keys{5, {Key{1, {9}}}};
+  // Answers what changes the cluster. Nothing: the reply is lost.
+  std::function<std::optional<Answer>(const std::string&, const AdminRequest&)> decide;
+  double loss = 0;
+  LocalTime now{1s};
+  Duration took{};
+
+ private:
+  std::optional<Answer> answer(const std::string& name, const AdminRequest& request) {
+    const FakeServer& server = servers.at(name);
+    if (std::holds_alternative<AskStatus>(request.ask)) {
+      const bool steers = server.steerer == id_of(name);
+      return ServerStatus{id_of(name), steers ? Standing::steering : Standing::following,
+                          server.epoch, server.steerer, server.roster.version};
+    }
+    if (const auto* page = std::get_if<AskRoster>(&request.ask)) {
+      return RosterPage{server.roster.version,
+                        cut_into_pieces(encode(server.roster)).at(page->index)};
+    }
+    return decide(name, request);
+  }
+
+  std::optional<Bytes> serve(const Outgoing& packet) {
+    const std::string name = fmt::format("s{}", packet.to.ip[14] << 8 | packet.to.ip[15]);
+    const auto opened = open_sealed(packet.bytes, Channel::admin_request, keys.cluster, keys.ring);
+    const auto request = opened ? decode<AdminRequest>(opened->body) : std::nullopt;
+    EXPECT_EQ(packet.to.port, 7341);
+    if (!request || !servers.contains(name) || random_.fraction() < loss) return std::nullopt;
+    const auto said = answer(name, *request);
+    if (!said) return std::nullopt;
+    return seal(Channel::admin_reply, keys.cluster, keys.ring[0],
+                encode(AdminReply{request->nonce, *said}));
+  }
+
+  Random random_{3};
+};
+
+TEST_F(ErrandTest, FindsTheLargestClusterFromOneSeedInAFewRoundTrips) {
+  found(roster_of(1, kMostServers, 1), 200);
+  const AdminResult view = run(Look{});
+  ASSERT_TRUE(view);
+  EXPECT_EQ(view->statuses.size(), kMostServers);
+  EXPECT_EQ(view->steerer()->name, "s200");
+  EXPECT_LT(took, 10ms);
+}
+
+TEST_F(ErrandTest, RidesOutLoss) {
+  found(roster_of(1, 50, 1), 20);
+  loss = 0.2;
+  const AdminResult view = run(Look{});
+  ASSERT_TRUE(view);
+  EXPECT_EQ(view->statuses.size(), 50);
+}
+
+TEST_F(ErrandTest, WaitsOnceForAllTheDead) {
+  found(roster_of(1, 50, 1), 1);
+  for (size_t n = 30; n <= 50; ++n) servers.erase(numbered(n).name);
+  ASSERT_TRUE(run(Look{}));
+  EXPECT_LT(took, 350ms);
+  ASSERT_TRUE(run(Look{Survey::Scope::steerer}));
+  EXPECT_LT(took, 10ms);
+}
+
+TEST_F(ErrandTest, FollowsAChainOfOldRostersToTheNewest) {
+  found(roster_of(1, 3, 1), 1, 1);
+  found(roster_of(3, 5, 5), 3, 2);
+  found(roster_of(5, 7, 9), 7, 3);
+  const AdminResult view = run(Look{});
+  ASSERT_TRUE(view);
+  EXPECT_EQ(view->roster, roster_of(5, 7, 9));
+  EXPECT_EQ(view->steerer()->name, "s7");
+  EXPECT_EQ(view->epoch(), 3);
+}
+
+TEST_F(ErrandTest, ASteerersOwnWordIsNotEnough) {
+  found(roster_of(1, 5, 1), 1);
+  for (const char* name : {"s3", "s4", "s5"}) servers.erase(name);
+  const AdminResult view = run(Look{});
+  ASSERT_TRUE(view);
+  EXPECT_EQ(view->steerer(), nullptr);
+  EXPECT_THAT(summarize_waits(*view).at(0).wait.why, HasSubstr("only 2 of 5"));
+}
+
+TEST_F(ErrandTest, SilenceEndsAtTheDeadline) {
+  const AdminResult result = run(RemoveMember{"s1"}, 1, 2s);
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().kind, AdminError::Kind::no_answer);
+  EXPECT_LT(std::chrono::abs(took - 2s), 5ms);
+}
+
+TEST_F(ErrandTest, AChangeMovesOnWhenItsServerDies) {
+  found(roster_of(1, 3, 1), 1);
+  decide = [&](const std::string& name, const AdminRequest& request) -> std::optional<Answer> {
+    if (name == "s1") {
+      found(roster_of(1, 3, 2), 2, 2);
+      servers.erase("s1");
+      return std::nullopt;
+    }
+    EXPECT_EQ(std::get<AskChange>(request.ask).against, 2);
+    return Outcome{Outcome::Kind::done};
+  };
+  EXPECT_TRUE(run(RemoveMember{"s3"}));
+}
+
+TEST_F(ErrandTest, AnEditIsAppliedToTheNewestSettings) {
+  Roster roster = roster_of(1, 3, 1);
+  found(roster, 1);
+  std::optional<Change> saved;
+  decide = [&](const std::string& /*name*/, const AdminRequest& request) -> Answer {
+    if (std::get<AskChange>(request.ask).against == 1) {  // another administrator came first
+      roster.version = 2;
+      roster.settings.frame_period = 70ms;
+      found(roster, 1);
+      return Outcome{Outcome::Kind::stale};
+    }
+    saved = decode<Change>(std::get<AskChange>(request.ask).piece.bytes);
+    return Outcome{Outcome::Kind::done};
+  };
+  ASSERT_TRUE(run(EditSettings{[](Settings& settings) { settings.host_poll = 1s; }}));
+  const auto settings = std::get<Settings>(saved.value_or(Settings{}));
+  EXPECT_EQ(settings.frame_period, 70ms);
+  EXPECT_EQ(settings.host_poll, 1s);
+}
+
+TEST_F(ErrandTest, PendingIsNeverSuccess) {
+  found(roster_of(1, 3, 1), 1);
+  decide = [](const auto&...) -> Answer { return Outcome{Outcome::Kind::pending, "a slow disk"}; };
+  const AdminResult result = run(RemoveMember{"s3"});
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().kind, AdminError::Kind::timed_out);
+  EXPECT_THAT(result.error().text, HasSubstr("a slow disk"));
+}
+
+TEST_F(ErrandTest, ALostReplyDoesNotTransferTwice) {
+  found(roster_of(1, 3, 1), 1);
+  std::set<Epoch> asked_in;
+  decide = [&](const std::string& /*name*/, const AdminRequest& request) -> std::optional<Answer> {
+    asked_in.insert(std::get<AskTransfer>(request.ask).against);
+    found(roster_of(1, 3, 1), 2, 2);
+    return std::nullopt;
+  };
+  const AdminResult view = run(Transfer{});
+  ASSERT_TRUE(view);
+  EXPECT_EQ(view->steerer()->name, "s2");
+  EXPECT_THAT(asked_in, testing::ElementsAre(1));
+}
+
+TEST_F(ErrandTest, RecoveryWaitsForTheServersThatTheOperatorSaw) {
+  found(roster_of(1, 5, 1), 5);
+  for (const char* name : {"s3", "s4", "s5"}) servers.erase(name);
+  uint32_t hears = 1;
+  decide = [&](const std::string& /*name*/, const AdminRequest& request) -> Answer {
+    if (std::get<AskRecover>(request.ask).ticket == 0) return RecoveryOffer{77, true, hears, 5};
+    EXPECT_EQ(hears, 2);
+    return Outcome{Outcome::Kind::done};
+  };
+  EXPECT_FALSE(run(Recover{.least_answering = 2}));
+  hears = 2;
+  EXPECT_TRUE(run(Recover{.least_answering = 2}));
+}
+
+}  // namespace
+}  // namespace sc

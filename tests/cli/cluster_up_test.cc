@@ -1,0 +1,122 @@
+#include "checks.h"
+
+namespace sc::test {
+namespace {
+
+std::vector<pid_t> pids_of(const TestCluster& cluster) {
+  std::vector<pid_t> pids;
+  for (const char* kind : {"servers", "hosts"}) {
+    for (const auto& node : cluster.manifest().at(kind)) pids.push_back(node.at("pid"));
+  }
+  return pids;
+}
+
+nlohmann::json stamp(const TestCluster& cluster) {
+  return spanclock({"now", "--json", "--page", cluster.page()}).json();
+}
+
+class OfSize : public testing::TestWithParam<int> {};
+
+TEST_P(OfSize, StartsAndSurvivesTheLossOfItsSteerer) {
+  const int servers = GetParam();
+  TestCluster cluster(
+      {.servers = servers, .hosts = 3, .sites = servers < 4 ? 1 : 3, .drift_ppm = 100});
+  const OrderWatch watch(cluster);
+  const std::string first = cluster.steerer();
+  const auto before = cluster.status();
+  EXPECT_EQ(before.at("members").size(), servers);
+  EXPECT_NEAR(before.at("drift_bound_ppm"), 350, 1);
+
+  cluster.kill(first);
+  if (servers < 3) cluster.start(first);
+  cluster.steerer(servers < 3 ? "" : first);
+  EXPECT_GT(cluster.status().at("epoch"), before.at("epoch"));
+  if (servers >= 3) cluster.start(first);
+  cluster.await_healthy();
+  await_sync(cluster);
+}
+
+INSTANTIATE_TEST_SUITE_P(ClusterUp, OfSize, testing::Values(1, 2, 3, 4, 50),
+                         testing::PrintToStringParamName());
+
+TEST(ClusterUp, TheManifestStartsEachNodeAgain) {
+  TestCluster cluster({.hosts = 2, .sites = 2});
+  EXPECT_EQ(cluster.node("s2").at("site"), "b");
+  EXPECT_EQ(cluster.node("h1").at("site"), "a");
+  EXPECT_TRUE(is_directory(Path(cluster.node("s1").at("data_dir"))));
+  cluster.kill("s2");
+  cluster.kill("h2");
+  EXPECT_TRUE(ended(cluster.admin({"status", "--check"}), 4, "no answer from s2"));
+  const Running server(cluster.node("s2").at("argv"));
+  const Running host(cluster.node("h2").at("argv"));
+  cluster.await_healthy();
+  await_sync(cluster, "h2");
+  EXPECT_TRUE(ended(cluster.down(), 0, "s2 was ended by signal 9"));
+}
+
+TEST(ClusterUp, NoNodeOutlivesIt) {
+  TestCluster cluster;
+  for (const int signal : {SIGINT, SIGTERM, SIGKILL}) {
+    if (signal != SIGINT) cluster.up();
+    cluster.signal("s2", SIGSTOP);
+    EXPECT_EQ(cluster.down(signal).code, signal == SIGKILL ? 128 + SIGKILL : 0);
+    const auto all_gone = [&] { return std::ranges::none_of(pids_of(cluster), alive); };
+    EXPECT_TRUE(signal == SIGKILL ? eventually(all_gone) : all_gone());
+  }
+}
+
+TEST(ClusterUp, TwoClustersKeepApartAndOneFolderRunsOnce) {
+  const TestCluster one;
+  const TestCluster two({.servers = 1});
+  EXPECT_TRUE(ended(spanclock({"cluster", "up", "--dir", one.dir()}), 1, "up already"));
+  EXPECT_EQ(one.members().size(), 3);
+  EXPECT_EQ(two.members().size(), 1);
+  EXPECT_NE(one.page(), two.page());
+  EXPECT_TRUE(exists(one.dir() / "cluster.json"));
+}
+
+TEST(ClusterUp, WideDriftRaisesTheBound) {
+  const TestCluster cluster({.hosts = 2, .drift_ppm = 1000});
+  const OrderWatch watch(cluster);
+  EXPECT_GE(cluster.status().at("drift_bound_ppm"), 3500);
+  await_sync(cluster);
+}
+
+TEST(ClusterUp, ANodeThatCannotStartIsNamed) {
+  TestCluster cluster;
+  cluster.down();
+  std::filesystem::remove(cluster.dir() / "servers/s2/server.keys");
+  const Ran ran = spanclock({"cluster", "up", "--dir", cluster.dir()});
+  EXPECT_TRUE(ended(ran, 1, "s2 exited"));
+  EXPECT_THAT(ran.err, HasSubstr("server.keys"));
+}
+
+class OldFolder : public testing::TestWithParam<std::tuple<bool, bool>> {};
+
+TEST_P(OldFolder, CarriesOnWithItsMembersEpochsAndTime) {
+  const auto [software, reboot] = GetParam();
+  TestCluster cluster({.servers = 4, .drift_ppm = software ? std::optional(100.0) : std::nullopt});
+  ASSERT_TRUE(ended(cluster.admin({"member", "remove", "s1"}), 0));
+  ASSERT_TRUE(ended(cluster.admin({"member", "add", "s5", "--site", "a"}), 0));
+  cluster.steerer("s1");
+  const auto before = cluster.status();
+  const auto earlier = stamp(cluster);
+  cluster.down(SIGTERM);
+  if (reboot) cluster.reboot();
+  cluster.up();
+  EXPECT_GT(stamp(cluster).at("earliest_ns"), earlier.at("latest_ns"));
+  EXPECT_THAT(cluster.members(), ElementsAre("s2", "s3", "s4", "s5"));
+  EXPECT_EQ(cluster.manifest().at("servers").size(), 4);
+  EXPECT_GT(cluster.status().at("epoch"), before.at("epoch"));
+  EXPECT_EQ(cluster.status().at("era") != before.at("era"), reboot);
+}
+
+INSTANTIATE_TEST_SUITE_P(ClusterUp, OldFolder, testing::Combine(testing::Bool(), testing::Bool()),
+                         [](const auto& test) {
+                           return fmt::format("{}{}",
+                                              std::get<0>(test.param) ? "Software" : "Machine",
+                                              std::get<1>(test.param) ? "Rebooted" : "Restarted");
+                         });
+
+}  // namespace
+}  // namespace sc::test

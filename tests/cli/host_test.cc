@@ -1,0 +1,97 @@
+// The commands that run on a host.
+
+#include "checks.h"
+#include "clock/software_clocks.h"
+#include "support/http_client.h"
+
+namespace sc::test {
+namespace {
+
+nlohmann::json ask(const char* command, const std::string& page) {
+  return spanclock({command, "--json", "--page", page}).json();
+}
+
+TEST(Host, ACommitWaitOrdersStampsAcrossHosts) {
+  const TestCluster cluster({.hosts = 2, .sites = 2, .drift_ppm = 100});
+  const auto first = ask("wait", cluster.page("h1"));
+  const int64_t latest = first.at("latest_ns");
+  EXPECT_LE(first.at("earliest_ns"), latest);
+  EXPECT_GT(ask("now", cluster.page("h1")).at("earliest_ns"), latest);
+  EXPECT_GT(ask("now", cluster.page("h2")).at("latest_ns"), latest);
+
+  const int64_t soon = latest + 300'000'000;
+  const Ran waited =
+      spanclock({"wait", std::to_string(soon), "--json", "--page", cluster.page("h2")});
+  EXPECT_GT(waited.json().at("earliest_ns"), soon);
+  const std::string never = std::to_string(latest + Duration{1h}.count());
+  EXPECT_TRUE(ended(spanclock({"wait", never, "--timeout", "0.1", "--page", cluster.page()}), 3));
+}
+
+TEST(Host, ARemoteReadNeedsNoAgentButNeedsServers) {
+  TestCluster cluster;
+  const auto before = ask("now", cluster.page());
+  cluster.kill("h1");
+  const auto remote = [&](const char* timeout) {
+    return spanclock({"now", "--remote", "--json", "--timeout", timeout, "--config",
+                      cluster.dir() / "hosts/a/agent.toml"});
+  };
+  const auto span = remote("60").json();
+  EXPECT_GT(span.at("latest_ns"), before.at("earliest_ns"));
+  EXPECT_LT(span.at("earliest_ns"), ask("now", cluster.page()).at("latest_ns"));
+  cluster.down();
+  EXPECT_TRUE(ended(remote("0.2"), 3));
+}
+
+TEST(Host, WhyAccountsForTheWidthAndNamesASilentServer) {
+  TestCluster cluster;
+  const auto why = ask("why", cluster.page());
+  int64_t sum = 0;
+  for (const int64_t part : why.at("parts")) sum += part;
+  EXPECT_NEAR(sum, why.at("half_width_ns").get<double>(), 10);
+
+  const std::string address = cluster.status().at("members").at(1).at("address");
+  cluster.kill("s2");
+  EXPECT_TRUE(eventually([&] {
+    return std::ranges::any_of(ask("why", cluster.page()).at("sources"), [&](const auto& source) {
+      return source.at("address") == address && source.at("verdict") == "silent";
+    });
+  }));
+  EXPECT_TRUE(ended(spanclock({"why", "--page", cluster.page()}), 0, address));
+}
+
+TEST(Host, WhyShowsTheWindowOfAJump) {
+  const TestCluster cluster({.drift_ppm = 0});
+  EXPECT_TRUE(ask("why", cluster.page()).at("doubtful").is_null());
+  const Path clocks = Path(cluster.manifest().at("runtime_dir")) / "clocks";
+  must(SoftwareClocks::open_or_create(clocks, 1 + 256)).jump(0, Hand::all, 1s);
+  EXPECT_TRUE(eventually([&] { return !ask("why", cluster.page()).at("doubtful").is_null(); }));
+  EXPECT_TRUE(ended(spanclock({"why", "--page", cluster.page()}), 0, "DOUBTFUL"));
+  EXPECT_TRUE(
+      ended(spanclock({"metrics", "--page", cluster.page()}), 0, "doubtful_windows_total 1\n"));
+}
+
+TEST(Host, HealthAndMetricsNoticeADeadAgentWhileReadsStillWork) {
+  TestCluster cluster;
+  const Words health{"health", "--page", cluster.page()};
+  Running exporter({program("spanclock"), "metrics", "--page", cluster.page(), "--serve",
+                    "--listen", "127.0.0.1:0"});
+  const std::string url =
+      exporter.await_line("serving ").substr(std::string_view("serving ").size());
+  EXPECT_TRUE(eventually([&] { return spanclock(health).code == 0; }));
+  EXPECT_TRUE(ended(spanclock({"health", "--limit-ms", "0.001", "--page", cluster.page()}), 4));
+  EXPECT_THAT(http_get(url).body, HasSubstr("spanclock_host_half_width_seconds "));
+
+  cluster.kill("h1");
+  EXPECT_TRUE(eventually(
+      [&] { return static_cast<bool>(ended(spanclock(health), 4, "agent has stopped")); }));
+  EXPECT_EQ(ask("why", cluster.page()).at("state"), "stopped");
+  const Path file = cluster.dir() / "host.prom";
+  ASSERT_TRUE(ended(spanclock({"metrics", "--page", cluster.page(), "--output", file}), 0));
+  EXPECT_THAT(must(read_file(file)), HasSubstr("\nspanclock_host_readable 1\n"));
+  EXPECT_THAT(http_get(url).body, HasSubstr("\nspanclock_host_syncing 0\n"));
+  exporter.child().signal(SIGTERM);
+  EXPECT_TRUE(ended(exporter.finish(), 0));
+}
+
+}  // namespace
+}  // namespace sc::test

@@ -1,0 +1,102 @@
+#include "checks.h"
+#include "os/entropy.h"
+#include "os/udp.h"
+
+namespace sc::test {
+namespace {
+
+class Init : public testing::Test {
+ protected:
+  // One server for each letter of `sites`. Nothing is sent to their addresses.
+  Ran init(std::string_view sites, const Words& more = {}) {
+    Words words{"init", "--dir", folder / std::to_string(++runs_)};
+    for (size_t n = 1; n <= sites.size(); ++n) {
+      words.insert(words.end(), {"--server", fmt::format("s{0},{1},127.0.0.{0}", n, sites[n - 1])});
+    }
+    words.insert(words.end(), more.begin(), more.end());
+    return spanclock(words);
+  }
+
+  TempFolder folder;
+
+ private:
+  int runs_ = 0;
+};
+
+TEST_F(Init, ItsFilesRunAClusterAsTheyAre) {
+  const Address loopback = Address::v4(0x7f010000 + random_u64() % 0xff00 + 1, 0);
+  const Address address = must(free_server_addresses(loopback, 1)).at(0);
+  const std::string description = fmt::format(
+      "\xef\xbb\xbf[[server]]\r\nname = 'one'\r\nsite = 'x'\r\naddress = '{}'\r\n", address.text());
+  must(replace_file(folder / "cluster.toml", as_bytes(description), Sync::none));
+  const auto made =
+      spanclock({"init", "--json", "--dir", folder / "c", "--from", folder / "cluster.toml"})
+          .json();
+  const Path notes = fmt::format("/dev/shm/spanclock-test-{}", random_u64());
+  {
+    const Running server({program("spanclock-server"), "--config", made["servers"][0]["config"],
+                          "--note-dir", notes});
+    const Running agent({program("spanclock-agent"), "--config", made["sites"][0]["agent_config"],
+                         "--page", folder / "page"});
+    EXPECT_TRUE(ended(spanclock({"wait", "--timeout", "60", "--page", folder / "page"}), 0))
+        << server.err();
+    EXPECT_TRUE(
+        ended(spanclock({"member", "list", "--config", made["admin_config"]}), 0, address.text()));
+  }
+  remove_all(notes);
+}
+
+TEST_F(Init, NeverOverwrites) {
+  ASSERT_TRUE(ended(init("aaa"), 0, "Next:"));
+  const std::string keys = must(read_file(folder / "1/cluster.keys"));
+  EXPECT_TRUE(
+      ended(spanclock({"init", "--dir", folder / "1", "--server", "x,a,127.0.0.1"}), 1, "already"));
+  EXPECT_TRUE(ended(spanclock({"cluster", "up", "--dir", folder / "1"}), 1, "already"));
+  EXPECT_EQ(must(read_file(folder / "1/cluster.keys")), keys);
+  EXPECT_EQ(status(folder / "1/cluster.keys").permissions(), std::filesystem::perms{0600});
+}
+
+TEST_F(Init, WarnsOfAPlacementThatOneSiteCanStop) {
+  EXPECT_EQ(init("aaabbbccc").err, "");
+  EXPECT_TRUE(ended(init("aaabbb"), 0, "can't survive the loss of site b"));
+  const Ran lopsided = init("aaaaaabbbccc");
+  EXPECT_TRUE(ended(lopsided, 0, "can't survive the loss of site a"));
+  EXPECT_THAT(lopsided.err, Not(HasSubstr("site b")));
+  EXPECT_TRUE(ended(init("aaa"), 0, "one site"));
+  EXPECT_TRUE(ended(init("abc"), 0, "can't be outvoted"));
+}
+
+TEST_F(Init, WarnsOfAGeographyThatCannotMeetThePromise) {
+  const char* sites = "aaabbbccc";
+  const Ran near = init(sites, {"--round-trip", "a,b,16"});
+  EXPECT_TRUE(ended(near, 0, "4 ms at best"));
+  EXPECT_EQ(near.err, "");
+  EXPECT_TRUE(ended(init(sites, {"--round-trip", "a,b,24"}), 0, "can't meet 5 ms"));
+  EXPECT_EQ(init(sites, {"--round-trip", "a,b,24", "--floor", "a,b,5"}).err, "");
+  EXPECT_TRUE(
+      ended(init(sites, {"--round-trip", "a,b,16", "--anchor-sites", "a"}), 0, "b has no anchor"));
+  // New York and Tokyo.
+  EXPECT_TRUE(ended(init(sites, {"--place", "a,40.7,-74", "--place", "b,35.7,139.7"}), 0,
+                    "can't meet 5 ms"));
+}
+
+TEST_F(Init, RefusesWhatIsImpossibleAndWritesNothing) {
+  EXPECT_TRUE(ended(init(""), 2, "--server"));
+  EXPECT_TRUE(ended(init("a", {"--server", "s1,a,127.0.0.9"}), 2, "two servers are named"));
+  EXPECT_TRUE(ended(init("a", {"--server", "s2,a,127.0.0.1:7341"}), 2, "both use"));
+  EXPECT_TRUE(ended(init("a", {"--server", "s2,a"}), 2, "NAME,SITE,HOST"));
+  EXPECT_TRUE(ended(init("a", {"--place", "b,1,1"}), 2, "no site is named 'b'"));
+  EXPECT_TRUE(ended(init("a", {"--slew-ppm", "50"}), 2, "more than oscillator_ppm"));
+  EXPECT_TRUE(ended(init("a", {"--refuse-ms", "300"}), 2, "250"));
+  EXPECT_TRUE(ended(init("a", {"--from", "cluster.toml"}), 2, "excludes"));
+  EXPECT_TRUE(ended(init("ab", {"--round-trip", "a,b,10", "--floor", "a,b,6"}), 2, "round trip"));
+  EXPECT_TRUE(is_empty(folder.path()));
+}
+
+TEST_F(Init, ANameStaysInsideTheFolder) {
+  ASSERT_TRUE(ended(init("", {"--server", "../../out,../../side,127.0.0.1"}), 0));
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(folder.path()), {}), 1);
+}
+
+}  // namespace
+}  // namespace sc::test

@@ -1,0 +1,111 @@
+#include "checks.h"
+
+namespace sc::test {
+namespace {
+
+void add(TestCluster& cluster, const std::string& name) {
+  Running adding(cluster.admin_argv({"member", "add", name, "--site", "a", "--timeout", "60"}));
+  ASSERT_TRUE(eventually([&] { return exists(cluster.dir() / "servers" / name / "server.toml"); }))
+      << adding.err();
+  cluster.start(name);
+  ASSERT_TRUE(ended(adding.finish(), 0, "is a member"));
+  cluster.await_healthy();
+}
+
+void remove(const TestCluster& cluster, const std::string& name) {
+  ASSERT_TRUE(ended(cluster.admin({"member", "remove", name, "--timeout", "60"}), 0));
+}
+
+TEST(Member, ChangesAreSafeToRepeatButASlipIsCaught) {
+  TestCluster cluster;
+  add(cluster, "s4");
+  EXPECT_TRUE(ended(cluster.admin({"member", "add", "s4", "--site", "a"}), 0));
+  EXPECT_TRUE(ended(cluster.admin({"member", "add", "s4", "--site", "b"}), 1, "a member already"));
+  remove(cluster, "s2");
+  remove(cluster, "s2");
+  EXPECT_TRUE(ended(cluster.admin({"member", "remove", "s33"}), 1, "s3"));
+  EXPECT_TRUE(ended(cluster.admin({"member", "remove", "s33", "--if-present"}), 0));
+  EXPECT_THAT(cluster.members(), ElementsAre("s1", "s3", "s4"));
+}
+
+TEST(Member, ARefusedServerLeavesNoFiles) {
+  const TestCluster cluster({.servers = 1});
+  const std::string taken = cluster.status().at("members").at(0).at("address");
+  EXPECT_TRUE(ended(cluster.admin({"member", "add", "s2", "--site", "a", "--address", taken}), 1,
+                    "both use"));
+  EXPECT_FALSE(exists(cluster.dir() / "servers/s2"));
+  EXPECT_TRUE(ended(cluster.admin({"member", "remove", "s1"}), 1, "at least one"));
+}
+
+TEST(Member, GrowsFromOneAndShrinksBack) {
+  TestCluster cluster({.servers = 1, .hosts = 2, .drift_ppm = 100});
+  const OrderWatch watch(cluster);
+  add(cluster, "s2");
+  add(cluster, "s3");
+  remove(cluster, "s1");
+  remove(cluster, "s2");
+  EXPECT_EQ(cluster.steerer("s2"), "s3");
+  cluster.kill("s1");
+  cluster.kill("s2");
+  await_sync(cluster);
+}
+
+TEST(Member, HostsAndAdministratorsOutliveAllTheirSeeds) {
+  TestCluster cluster({.hosts = 2, .drift_ppm = 100});
+  const OrderWatch watch(cluster);
+  for (const auto& [old, fresh] : {std::pair{"s1", "t1"}, {"s2", "t2"}, {"s3", "t3"}}) {
+    add(cluster, fresh);
+    remove(cluster, old);
+    await_sync(cluster, "h1");
+    await_sync(cluster, "h2");
+    cluster.kill(old);
+  }
+  EXPECT_THAT(cluster.members(), ElementsAre("t1", "t2", "t3"));
+  await_sync(cluster, "h1");
+  cluster.kill("h2");
+  cluster.start("h2");
+  await_sync(cluster, "h2");
+}
+
+TEST(Member, AChangeOutlivesTheSteererThatWasSavingIt) {
+  TestCluster cluster({.servers = 5, .hosts = 2, .drift_ppm = 100});
+  const OrderWatch watch(cluster);
+  // The delays straddle the few milliseconds in which the command starts and the change commits.
+  int round = 0;
+  for (const Duration delay : {0ms, 4ms, 8ms, 16ms}) {
+    const std::string steerer = cluster.steerer();
+    const Words before = cluster.members();
+    const std::string leaver = before[before[0] == steerer ? 1 : 0];
+    Running removing(cluster.admin_argv({"member", "remove", leaver, "--timeout", "60"}));
+    std::this_thread::sleep_for(delay);
+    cluster.kill(steerer);
+    ASSERT_TRUE(ended(removing.finish(), 0));
+    cluster.kill(leaver);
+    cluster.steerer(steerer);
+    EXPECT_THAT(cluster.members(), Not(testing::Contains(leaver)));
+    cluster.start(steerer);
+    add(cluster, fmt::format("t{}", ++round));
+  }
+}
+
+TEST(Member, AnAcknowledgedChangeSurvivesEveryCrash) {
+  TestCluster cluster({.servers = 5});
+  remove(cluster, "s5");
+  cluster.signal_all(SIGKILL);
+  cluster.down();
+  cluster.reboot();
+  cluster.up();
+  EXPECT_THAT(cluster.members(), ElementsAre("s1", "s2", "s3", "s4"));
+}
+
+TEST(Member, NothingIsAcknowledgedWithoutAMajority) {
+  TestCluster cluster;
+  const std::string steerer = cluster.steerer();
+  Words others = cluster.members();
+  std::erase(others, steerer);
+  for (const std::string& name : others) cluster.kill(name);
+  EXPECT_TRUE(ended(cluster.admin({"member", "remove", others[0], "--timeout", "2.5"}), 3));
+}
+
+}  // namespace
+}  // namespace sc::test

@@ -1,0 +1,1 @@
+spanclock_test(monitor spanclock_monitor spanclock_test_support)

@@ -1,0 +1,92 @@
+#include "monitor/monitor.h"
+
+#include <gmock/gmock.h>
+
+#include "monitor/http.h"
+#include "monitor/server_metrics.h"
+#include "support/http_client.h"
+#include "support/test_cluster.h"
+
+namespace sc::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+ServerSnapshot serving() {
+  return {.self = {"s1", "a"},
+          .status = {.standing = Standing::following,
+                     .steerer = 7,
+                     .span = Span{ClusterTime{0ms}, ClusterTime{3ms}}},
+          .counters = {{"replies", "Replies.", 12}}};
+}
+
+Address free_port() { return must(HttpServer::start(Address::v4(0x7f000001, 0), {}))->address(); }
+
+TEST(Metrics, NamesStayInsideTheirLabels) {
+  ServerSnapshot snapshot = serving();
+  snapshot.self.name = "a\"} 1\\\xff";
+  EXPECT_THAT(server_metrics(snapshot, 0s), HasSubstr(R"(server="a\"} 1\\\\xff"} 0.0015)"));
+}
+
+TEST(Metrics, AServerWithNoTimeHasNoWidth) {
+  ServerSnapshot snapshot = serving();
+  snapshot.status.span.reset();
+  const std::string text = server_metrics(snapshot, 0s);
+  EXPECT_THAT(text, Not(HasSubstr("half_width")));
+  EXPECT_THAT(text, testing::ContainsRegex("spanclock_server_serving\\{[^\n]*\\} 0\n"));
+  EXPECT_THAT(text, testing::ContainsRegex("spanclock_server_replies_total\\{[^\n]*\\} 12\n"));
+}
+
+TEST(Http, IsReadOnlyAndKeepsItsPortToItself) {
+  const auto server = must(
+      HttpServer::start(Address::v4(0x7f000001, 0), {{"/x", [] { return HttpReply{200, "x"}; }}}));
+  const std::string url = fmt::format("http://{}/", server->address().text());
+  EXPECT_EQ(http_get(url + "x").body, "x");
+  EXPECT_EQ(http_post(url + "x").status, 405);
+  EXPECT_EQ(http_get(url + "y").status, 404);
+  const auto second = HttpServer::start(server->address(), {});
+  ASSERT_FALSE(second);
+  EXPECT_THAT(second.error(), HasSubstr("in use"));
+}
+
+TEST(Monitor, ReadinessFollowsTheServerAndHealthItsControlThread) {
+  const Address address = free_port();
+  const auto monitor = must(Monitor::start(address, serving()));
+  const std::string url = fmt::format("http://{}/", address.text());
+  const auto after = [&](const ServerSnapshot& snapshot, const char* path, int status) {
+    return eventually([&] {
+      monitor->publish(snapshot);
+      return http_get(url + path).status == status;
+    });
+  };
+  EXPECT_TRUE(after(serving(), "readyz", 200));
+  ServerSnapshot waiting = serving();
+  waiting.status.span.reset();
+  waiting.status.wait = Wait{"time is lost", "wait"};
+  EXPECT_TRUE(after(waiting, "readyz", 503));
+  EXPECT_THAT(http_get(url + "readyz").body, HasSubstr("time is lost"));
+  EXPECT_TRUE(after(waiting, "healthz", 200));
+  EXPECT_TRUE(eventually([&] { return http_get(url + "healthz").status == 503; }));
+}
+
+TEST(Monitor, EveryServerShowsTheWholeCluster) {
+  TestCluster cluster;
+  for (const auto& server : cluster.manifest().at("servers")) {
+    const std::string url = server.at("status_page");
+    EXPECT_TRUE(eventually([&] { return http_get(url + "readyz").status == 200; }));
+    EXPECT_THAT(http_get(url).body, HasSubstr("<title>Spanclock"));
+    EXPECT_TRUE(eventually([&] {
+      const Fetched status = http_get(url + "status.json");
+      return status.status == 200 && nlohmann::json::parse(status.body).at("answered") == 3;
+    }));
+  }
+  cluster.kill("s1");
+  cluster.kill("s2");
+  const std::string url = cluster.node("s3").at("status_page");
+  EXPECT_TRUE(eventually([&] { return http_get(url + "readyz").status == 503; }));
+  EXPECT_EQ(http_get(url + "healthz").status, 200);
+}
+
+}  // namespace
+}  // namespace sc::test
