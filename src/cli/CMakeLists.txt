@@ -1,8 +1,5 @@
 spanclock_part(cli spanclock_monitor spanclock_admin spanclock_config spanclock_page spanclock_clock
                spanclock_static spanclock_ledger)
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/quorum/quorum.cc)
-  return()
-endif()
 add_executable(spanclock_cli_main main.cc)
 set_target_properties(spanclock_cli_main PROPERTIES OUTPUT_NAME spanclock)
 target_compile_definitions(spanclock_cli_main PRIVATE SPANCLOCK_VERSION="${PROJECT_VERSION}")

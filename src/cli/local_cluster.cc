@@ -18,7 +18,9 @@ Path shape_file(const Layout& layout) { return layout.folder() / "local.toml"; }
 // a, b, ..., z, aa, ab, ...
 std::string site_name(size_t index) {
   constexpr size_t kLetters = 26;
-  return std::string(index / kLetters, 'a') + static_cast<char>('a' + index % kLetters);
+  static_assert(kMostSites <= 2 * kLetters);
+  return fmt::format("{}{:c}", index < kLetters ? "" : "a",
+                     static_cast<char>('a' + index % kLetters));
 }
 
 std::string shape_text(uint64_t id, const Shape& shape) {
