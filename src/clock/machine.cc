@@ -72,7 +72,7 @@ Result<Machine> Machine::identify() {
   // A kernel without time namespaces has no such file.
   const auto table = read_file_if_present("/proc/self/timens_offsets");
   if (!table) return tl::unexpected(table.error());
-  if (!*table || planted("no-namespace-offset")) return Machine{*boot};
+  if (!*table) return Machine{*boot};
   const std::string text(as_text(**table));
   return Machine{*boot, namespace_offset(text, "monotonic"), namespace_offset(text, "boottime")};
 }

@@ -41,11 +41,13 @@ class Scratch {
 };
 
 inline constexpr Era kEra{1, 100, 150, 250ms};
+inline constexpr Duration kEpoch =
+    1'800'000'000s;  // cluster time when the machine's counter read 0
 
 // The same in every process, but only for those in the first caller's time namespace.
 inline ClusterTime true_time() {
   static const Machine machine = must(Machine::identify());
-  return ClusterTime{1'800'000'000s + machine.counter()};
+  return ClusterTime{kEpoch + machine.counter()};
 }
 
 class Host {

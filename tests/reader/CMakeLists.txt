@@ -1,0 +1,1 @@
+spanclock_test(reader spanclock spanclock_page spanclock_wire Threads::Threads)

@@ -1,0 +1,190 @@
+// The page's life: agents that come late, die, restart or meet a file that isn't theirs.
+
+#include <fstream>
+
+#include "clock/software_clocks.h"
+#include "fixture.h"
+#include "os/files.h"
+#include "page/layout.h"
+
+namespace sc {
+namespace {
+
+using Page = PageTest;
+using testing::HasSubstr;
+
+void overwrite(const std::string& path, size_t offset, const std::string& bytes) {
+  std::fstream(path, std::ios::in | std::ios::out).seekp(static_cast<std::streamoff>(offset))
+      << bytes;
+}
+
+TEST_F(Page, AReaderMayStartBeforeTheAgent) {
+  const spanclk::Clock clock(page);
+  EXPECT_EQ(settled_read(clock), SPANCLOCK_ERR_NO_PAGE);
+  EXPECT_FALSE(clock.wait_ready(5ms));
+  const auto clocks = must(SoftwareClocks::open_or_create(folder / "clock"));
+  must(PageWriter::open(page));
+  EXPECT_EQ(settled_read(clock), SPANCLOCK_ERR_NOT_SYNCED);
+  EXPECT_THAT(read_page(page).error(), HasSubstr("no agent has written"));
+
+  Host host(page, {clocks.name(0)});
+  host.page().publish({host.clock().baseline(), kEra, std::nullopt});
+  EXPECT_EQ(settled_read(clock), SPANCLOCK_ERR_NOT_SYNCED);
+  const std::jthread agent([&] { host.sync(); });
+  EXPECT_TRUE(clock.wait_ready(30s));
+  EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
+}
+
+TEST_F(Page, ARestartedAgentKeepsTheFileItsOscillatorAndItsNotes) {
+  std::optional<Host> host(std::in_place, page);
+  const Slot last = host->sync();
+  const Bytes notes(kLargestNotes, 7);
+  host->page().write_notes(notes);
+  const FileId file = PageView::open(page)->id();
+  const spanclk::Clock clock(page);
+  EXPECT_THAT(PageWriter::open(page).error(), HasSubstr("another agent"));
+
+  host.reset();
+  EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
+  Host next(page);
+  EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
+  EXPECT_EQ(PageView::open(page)->id(), file);
+  EXPECT_EQ(next.page().found().value_or(PageContents{}).slot.estimate, last.estimate);
+  EXPECT_EQ(must(read_page(page)).notes, notes);
+  EXPECT_EQ(next.clock().read().instant.oscillator, last.baseline.oscillator);
+}
+
+// The writer alternates between two slots that are both right, though no mixture of them is.
+TEST_F(Page, AnAgentKilledWhilePublishingBlocksAndMisleadsNobody) {
+  std::array<Slot, 2> slots;
+  {
+    Host host(page);
+    slots[0] = host.sync();
+    std::this_thread::sleep_for(20ms);
+    slots[1] = host.sync();
+  }
+  const spanclk::Clock clock(page);
+  const PageView view = PageView::open(page).value();
+  for (int round = 0; round < 60 && !HasFailure(); ++round) {
+    {
+      const uint64_t start = view.layout().slot.load().generation;
+      const Child agent([&] {
+        Host host(page);
+        for (Random random(round);;) host.page().publish(slots[random.below(2)]);
+        return 0;
+      });
+      ASSERT_TRUE(eventually([&] { return view.layout().slot.load().generation != start; }));
+      for (int i = 0; i < 200; ++i) ASSERT_EQ(checked_read(clock), SPANCLOCK_OK);
+    }
+    ASSERT_EQ(settled_read(clock), SPANCLOCK_OK);
+  }
+}
+
+TEST(Twin, AStoreThatStopsHalfwayLeavesTheOldValue) {
+  using Pair = std::array<uint64_t, 2>;
+  Twin<Pair> twin;
+  twin.store({1, 2});
+  twin.store_if({3, 4}, [] { return false; });
+  EXPECT_EQ(twin.load().value, (Pair{1, 2}));
+}
+
+TEST_F(Page, ReadersFollowAPageThatWasDeletedAndMadeAnew) {
+  Host(page).sync(100ms);
+  const spanclk::Clock clock(page);
+  std::filesystem::remove(page);
+  EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
+  Host(page).sync();
+  EXPECT_TRUE(eventually([&] { return clock.now().half_width() < 50ms; }));
+}
+
+TEST_F(Page, ReadersFollowAnAgentToAnotherClock) {
+  auto clocks = must(SoftwareClocks::open_or_create(folder / "clock"));
+  Host(page).sync();
+  const spanclk::Clock clock(page);
+  EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
+  Host(page, {clocks.name(0)}).sync();
+  EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
+  clocks.jump(0, Hand::counter, 1h);
+  EXPECT_EQ(settled_read(clock), SPANCLOCK_ERR_TOO_WIDE);
+  Host(page).sync();
+  EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
+}
+
+TEST_F(Page, OneFromAnotherBootGivesNoSpan) {
+  Host host(page);
+  Slot slot = host.sync();
+  ++slot.baseline.reading.markers.boot;
+  host.page().publish(slot);
+  EXPECT_EQ(settled_read(spanclk::Clock(page)), SPANCLOCK_ERR_NOT_SYNCED);
+}
+
+TEST_F(Page, OtherFilesAreNamedAndLeftAlone) {
+  const std::string text(5000, 'x');
+  std::ofstream(page) << text;
+  EXPECT_EQ(open_error(page), SPANCLOCK_ERR_BAD_PAGE);
+  EXPECT_THAT(read_page(page).error(), HasSubstr("is not a Spanclock page"));
+  EXPECT_THAT(PageWriter::open(page).error(), HasSubstr("move it away"));
+  EXPECT_EQ(read_file(page), text);
+
+  ASSERT_EQ(mkfifo((folder / "pipe").c_str(), 0600), 0);
+  EXPECT_EQ(open_error(folder / "pipe"), SPANCLOCK_ERR_BAD_PAGE);
+  EXPECT_FALSE(PageWriter::open(folder / "pipe"));
+  EXPECT_EQ(open_error(folder / "."), SPANCLOCK_ERR_BAD_PAGE);
+  EXPECT_EQ(open_error(folder / "no/page"), SPANCLOCK_ERR_NO_PAGE);
+  EXPECT_THAT(PageWriter::open(folder / "no/page").error(), HasSubstr("No such file"));
+}
+
+TEST_F(Page, ATruncatedOneIsRefusedUntilAnAgentMendsIt) {
+  for (const int size : {4095, 100, 8, 0}) {
+    Host(page).sync();
+    EXPECT_EQ(settled_read(spanclk::Clock(page)), SPANCLOCK_OK);
+    std::filesystem::resize_file(page, size);
+    EXPECT_EQ(open_error(page), SPANCLOCK_ERR_BAD_PAGE) << size;
+  }
+}
+
+TEST_F(Page, AnotherVersionIsRefusedAndUpgradedInPlace) {
+  Host(page).sync();
+  const spanclk::Clock clock(page);
+  overwrite(page, offsetof(PageHeader, version), "\x02");
+  EXPECT_EQ(open_error(page), SPANCLOCK_ERR_VERSION);
+  Host host(page);
+  EXPECT_FALSE(host.page().found());
+  EXPECT_EQ(settled_read(clock), SPANCLOCK_ERR_NOT_SYNCED);
+  host.sync();
+  EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
+}
+
+TEST_F(Page, NoDamagedByteGivesAWrongSpan) {
+  Host(page).sync();
+  const std::string sound = must(read_file(page));
+  int refused = 0;
+  for (size_t at = 0; at < 640; ++at) {
+    overwrite(page, at, std::string(1, static_cast<char>(sound[at] ^ 0x41)));
+    refused += open_error(page) != 0 || settled_read(spanclk::Clock(page)) != 0 ? 1 : 0;
+    overwrite(page, 0, sound);
+  }
+  EXPECT_GE(refused, sizeof(SlotRecord));
+}
+
+TEST_F(Page, HandlesKeepNoDescriptorAndShareTheirSoftwareClocks) {
+  const auto clocks = must(SoftwareClocks::open_or_create(folder / "clock"));
+  Host(page, {clocks.name(0)}).sync();
+  const auto descriptors = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  };
+  const auto before = descriptors();
+  std::vector<spanclk::Clock> handles;
+  while (handles.size() < 2000) handles.emplace_back(page);
+  EXPECT_EQ(descriptors(), before);
+  EXPECT_EQ(settled_read(handles.back()), SPANCLOCK_OK);
+
+  std::ifstream maps("/proc/self/maps");
+  int mapped = 0;
+  for (std::string line; std::getline(maps, line);)
+    mapped += line.ends_with(folder / "clock") ? 1 : 0;
+  EXPECT_EQ(mapped, 2);  // the test's own, and the library's
+}
+
+}  // namespace
+}  // namespace sc

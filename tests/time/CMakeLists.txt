@@ -1,0 +1,2 @@
+find_package(rapidcheck REQUIRED)
+spanclock_test(time spanclock_clock spanclock_wire rapidcheck)

@@ -1,0 +1,124 @@
+#include <gtest/gtest.h>
+
+#include "node.h"
+
+namespace sc {
+namespace {
+
+constexpr Era kEra{1, 100, 150, 250ms};
+
+// An agent that knew cluster time exactly, and then died. Cluster time runs as far from the node's
+// clock as the limits allow.
+class Abandoned {
+ public:
+  explicit Abandoned(int sign, Duration uptime = 70s)
+      : sign_(sign), node_(uptime.count() + sign, 100 * sign) {
+    OscillatorGuard guard = node_.start_guard();
+    node_.run(guard, uptime);
+    const Instant now = guard.observe(node_.read()).instant;
+    slot_ = {guard.baseline(), kEra, Estimate{now.ticks, {truth(), truth()}}};
+  }
+
+  ClusterTime truth() const {
+    const __int128_t rate = __int128_t{1'000'000 - 100 * sign_} * (1'000'000 - 150 * sign_);
+    return ClusterTime{Duration{node_.real().count() * rate / 1'000'000'000'000}};
+  }
+  bool holds_truth(const SlotRead& read) const {
+    return read.refusal == Refusal::none && read.span.earliest <= truth() &&
+           truth() <= read.span.latest;
+  }
+  SlotRead read(Duration limit = kLargestDuration) { return read_slot(slot_, node_.read(), limit); }
+  Node& node() { return node_; }
+  Slot& slot() { return slot_; }
+
+ private:
+  int sign_;
+  Node node_;
+  Slot slot_;
+};
+
+TEST(Slot, WidensHonestlyAndNoFasterUntilItRefuses) {
+  const double bound = drift_bound_ppm(100, 150) * 1e-6;
+  for (const int sign : {1, -1})
+    for (const Duration uptime : {0s, 70s}) {
+      Abandoned host(sign, uptime);
+      Duration last = host.read().span.half_width();
+      EXPECT_EQ(last, kReadMargin);
+      for (int second = 1; second <= 714; ++second) {
+        host.node().pass(1s);
+        const SlotRead read = host.read();
+        ASSERT_TRUE(host.holds_truth(read)) << second;
+        ASSERT_LE(read.span.half_width() - last, 1e9ns * bound + 3ns) << second;
+        last = read.span.half_width();
+      }
+      host.node().pass(1s);
+      EXPECT_EQ(host.read().refusal, Refusal::too_wide);
+    }
+}
+
+TEST(Slot, IsRightOrRefusesAfterAnyJumpOfOneClock) {
+  auto jumps = single_jumps();
+  for (Duration by = -10us; by < 10us; by += 250ns) jumps.emplace_back(Hand::counter, by);
+  for (const int sign : {1, -1})
+    for (const Duration idle : {0s, 1s, 100s})
+      for (const auto& [hand, by] : jumps) {
+        Abandoned host(sign);
+        host.node().pass(idle);
+        host.node().clock().jump(hand, by);
+        if (std::chrono::abs(by) > 500ms)
+          EXPECT_EQ(host.read().refusal, Refusal::too_wide) << by.count();
+        else
+          EXPECT_TRUE(host.holds_truth(host.read())) << by.count() << " after " << idle.count();
+      }
+}
+
+TEST(Slot, ALimitCanBeLoweredButNotRaised) {
+  Abandoned host(1);
+  host.node().pass(10s);
+  const Duration half_width = host.read().span.half_width();
+  EXPECT_EQ(host.read(half_width).refusal, Refusal::none);
+  EXPECT_EQ(host.read(half_width - 1ns).refusal, Refusal::too_wide);
+  host.node().pass(1000s);
+  EXPECT_EQ(host.read(1h).refusal, Refusal::too_wide);
+}
+
+TEST(Slot, RefusesAfterASuspendOrARebootAndWithoutAnEstimate) {
+  Abandoned host(1);
+  EXPECT_EQ(read_slot({host.slot().baseline, kEra, std::nullopt}, host.node().read()).refusal,
+            Refusal::not_synced);
+  host.node().pass(5ms);
+  host.node().clock().suspend(5ms);
+  EXPECT_EQ(host.read().refusal, Refusal::clock_break);
+  host.node().clock().reboot(host.node().real(), 2);
+  EXPECT_EQ(host.read().refusal, Refusal::not_synced);
+}
+
+// UBSan has the last word here.
+TEST(Slot, NoValidSlotOverflowsOrPassesItsLimit) {
+  Random random(1);
+  const auto extreme = [&] {
+    const int64_t size =
+        (int64_t{1} << (random.below(2) == 0 ? random.below(63) : 59 + random.below(4))) -
+        static_cast<int64_t>(random.below(2));
+    return Duration{random.below(3) == 0 ? -size : size};
+  };
+  int answered = 0;
+  for (int i = 0; i < 500'000; ++i) {
+    Slot slot;
+    slot.baseline = {1,
+                     {LocalTime{extreme()}, random(), Duration{random.below(100)}},
+                     {extreme().count(), extreme().count()}};
+    slot.era = {1, 100, 150, extreme()};
+    slot.estimate = {LocalTime{extreme()}, {ClusterTime{extreme()}, ClusterTime{extreme()}}};
+    slot.per_tick = {std::bit_cast<Scale>(random()), std::bit_cast<Scale>(random())};
+    if (!slot.valid()) continue;
+    const SlotRead read = read_slot(slot, {LocalTime{extreme() / 2}, random()});
+    if (read.refusal != Refusal::none) continue;
+    ++answered;
+    ASSERT_LE(read.span.half_width(), slot.era.refuse);
+  }
+  EXPECT_GT(answered, 100);
+}
+
+}  // namespace
+}  // namespace sc
