@@ -6,6 +6,10 @@
 
 // Compiled in, so that the agent links statically and servers need one library less.
 #define TOML_ENABLE_FORMATTERS 0
+// Version 3.3 asserts, or under NDEBUG assumes, that no table header is like `[=`. Left to go on,
+// it reports such a header properly.
+#undef NDEBUG
+#define TOML_ASSERT(condition) static_assert(true)
 #include <toml++/toml.h>
 
 #include "config/suggest.h"

@@ -1,6 +1,3 @@
-if(NOT TARGET spanclock_server)
-  return()
-endif()
 spanclock_part(server_daemon spanclock_server spanclock_sync spanclock_config spanclock_clock
                spanclock_monitor nlohmann_json::nlohmann_json Threads::Threads)
 add_executable(spanclock_server_main main.cc)

@@ -6,26 +6,6 @@
 
 namespace sc::test {
 
-bool eventually(const std::function<bool()>& holds, Duration patience) {
-  const auto deadline = std::chrono::steady_clock::now() + patience;
-  while (!holds()) {
-    if (std::chrono::steady_clock::now() > deadline) return false;
-    std::this_thread::sleep_for(20ms);
-  }
-  return true;
-}
-
-TempFolder::TempFolder() {
-  std::string pattern = std::filesystem::temp_directory_path() / "spanclock-test-XXXXXX";
-  if (mkdtemp(pattern.data()) == nullptr) throw std::runtime_error("mkdtemp: " + last_error());
-  path_ = pattern;
-}
-
-TempFolder::~TempFolder() {
-  std::error_code ignored;
-  remove_all(path_, ignored);
-}
-
 nlohmann::json Ran::json() const {
   if (!nlohmann::json::accept(out)) throw std::runtime_error("no JSON: " + out + err);
   return nlohmann::json::parse(out);

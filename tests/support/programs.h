@@ -9,37 +9,11 @@
 #include <vector>
 
 #include "os/process.h"
+#include "support/basics.h"
 
 namespace sc::test {
 
 using Words = std::vector<std::string>;
-
-// Long enough for a loaded machine. Nothing that passes waits this long.
-inline constexpr Duration kPatience = 60s;
-
-// Polls until `holds`, and says whether that came about.
-[[nodiscard]] bool eventually(const std::function<bool()>& holds, Duration patience = kPatience);
-
-template <class T>
-T must(Result<T> result) {
-  if (!result) throw std::runtime_error(result.error());
-  if constexpr (!std::is_void_v<T>) return std::move(*result);
-}
-
-// A new folder, deleted with this object.
-class TempFolder {
- public:
-  TempFolder();
-  TempFolder(const TempFolder&) = delete;
-  TempFolder& operator=(const TempFolder&) = delete;
-  ~TempFolder();
-
-  const Path& path() const { return path_; }
-  Path operator/(const Path& name) const { return path_ / name; }
-
- private:
-  Path path_;
-};
 
 struct Ran {
   int code = 0;

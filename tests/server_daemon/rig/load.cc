@@ -1,6 +1,7 @@
 #include "rig/load.h"
 
 #include "base/check.h"
+#include "base/random.h"
 #include "sync/messages.h"
 
 namespace sc {
@@ -12,6 +13,19 @@ std::vector<Bytes> valid_requests(const std::vector<HostKeys>& keys, SiteId site
     requests.push_back(seal_request({.nonce = n, .host = n, .site = site}, keys[n % keys.size()]));
   }
   return requests;
+}
+
+std::vector<Bytes> garbage(ClusterId cluster, size_t count) {
+  Random random(cluster);
+  std::vector<Bytes> datagrams(count);
+  for (size_t n = 0; n < count; ++n) {
+    datagrams[n].resize(n % 2 == 0 ? random.below(1400) : kTimePacket - kHeaderSize - kMacSize);
+    for (uint8_t& byte : datagrams[n]) byte = random();
+    if (n % 2 == 0) continue;
+    const auto channel = static_cast<Channel>(1 + random.below(5));
+    datagrams[n] = seal(channel, cluster, Key{.generation = 1}, datagrams[n]);
+  }
+  return datagrams;
 }
 
 Result<LoadSource> LoadSource::open(const Address& local_ip, size_t ports,

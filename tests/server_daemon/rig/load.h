@@ -15,6 +15,10 @@ namespace sc {
 // is its index.
 std::vector<Bytes> valid_requests(const std::vector<HostKeys>& keys, SiteId site, size_t count);
 
+// `count` datagrams that no key signed, of many sizes. Every other one has a true header, so that
+// only its MAC gives it away.
+std::vector<Bytes> garbage(ClusterId cluster, size_t count);
+
 // Sends prepared datagrams, round and round, from several ports. For one thread; it never blocks.
 class LoadSource {
  public:

@@ -1,0 +1,2 @@
+spanclock_test(config spanclock_config)
+target_include_directories(config_test PRIVATE ..)

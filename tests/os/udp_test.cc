@@ -1,0 +1,158 @@
+#include "os/udp.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <set>
+#include <thread>
+
+#include "support/basics.h"
+
+namespace sc::test {
+namespace {
+
+using testing::HasSubstr;
+
+Address at(std::string_view text) { return Address::parse(text).value_or(Address{}); }
+Duration wall() { return std::chrono::system_clock::now().time_since_epoch(); }
+
+struct Arrival {
+  Address from;
+  Ip to;
+  std::string text;
+  Duration stamp;  // 0: none
+};
+
+std::vector<Arrival> receive(const UdpSocket& socket, size_t count) {
+  ReceiveBuffer buffer(4);
+  std::vector<Arrival> all;
+  while (all.size() < count && wait_readable(socket.fd(), 10s)) {
+    for (const Received& one : socket.receive(buffer)) {
+      all.push_back({one.from, one.to, std::string{as_text(one.bytes)}, one.stamp.value_or(0ns)});
+    }
+  }
+  return all;
+}
+
+class Udp : public testing::TestWithParam<const char*> {
+ protected:
+  void SetUp() override {
+    if (!UdpSocket::open(at(GetParam()))) GTEST_SKIP() << "no such loopback address here";
+  }
+  static UdpSocket open() { return UdpSocket::open(at(GetParam()), {.stamps = true}).value(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(Families, Udp, testing::Values("127.0.0.1:0", "[::1]:0"));
+
+TEST_P(Udp, ABatchArrivesInOrderDespiteADatagramThatIsRefused) {
+  const UdpSocket sender = open();
+  const UdpSocket receiver = open();
+  std::vector<std::string> texts(70);
+  std::vector<Sending> batch;
+  for (size_t n = 0; n < texts.size(); ++n) {
+    texts[n] = std::to_string(n);
+    batch.push_back({receiver.local(), as_bytes(texts[n])});
+    if (n % 9 == 0) batch.push_back({{receiver.local().ip, 0}, as_bytes("no port")});
+  }
+  EXPECT_EQ(sender.send(batch), texts.size());
+  const auto arrived = receive(receiver, texts.size());
+  ASSERT_EQ(arrived.size(), texts.size());
+  for (size_t n = 0; n < texts.size(); ++n) {
+    EXPECT_EQ(arrived[n].text, texts[n]);
+    EXPECT_EQ(arrived[n].from, sender.local());
+  }
+}
+
+TEST_P(Udp, AnOverlongDatagramIsNeverHandedOnInPart) {
+  UdpSocket socket = open();
+  socket.send(socket.local(), Bytes(kLargestDatagram + 1, 1));
+  socket.send(socket.local(), Bytes(kLargestDatagram, 1));
+  const auto arrived = receive(socket, 2);
+  ASSERT_EQ(arrived.size(), 2);
+  EXPECT_EQ(arrived[0].text.size(), 0);
+  EXPECT_EQ(arrived[1].text.size(), kLargestDatagram);
+}
+
+TEST_P(Udp, AReceiveStampLeavesOutTheTimeInTheQueue) {
+  UdpSocket socket = open();
+  // The kernel switches stamping on with a delay.
+  for (int attempt = 0; attempt < 500; ++attempt) {
+    const Duration before = wall();
+    socket.send(socket.local(), as_bytes("x"));
+    ASSERT_TRUE(wait_readable(socket.fd(), 10s));
+    const Duration queued = wall();
+    std::this_thread::sleep_for(10ms);
+    const Duration stamp = receive(socket, 1).at(0).stamp;
+    if (stamp == 0ns) continue;
+    EXPECT_GE(stamp, before);
+    EXPECT_LE(stamp, queued);
+    return;
+  }
+  FAIL() << "no datagram was stamped";
+}
+
+TEST_P(Udp, EachTransmitStampBelongsToItsDatagramDespiteFailedSends) {
+  UdpSocket sender = open();
+  const std::array receivers{open(), open()};
+  std::map<uint64_t, std::pair<Duration, Duration>> windows;
+  for (uint64_t tag = 1; tag <= 20; ++tag) {
+    EXPECT_FALSE(sender.send({sender.local().ip, 0}, Bytes(40, tag), 1000 + tag));
+    sender.send(receivers[0].local(), as_bytes("untagged"));
+    const Duration before = wall();
+    // Pairs of these differ in their destination alone.
+    ASSERT_TRUE(sender.send(receivers.at(tag % 2).local(), Bytes(40, tag / 2), tag));
+    windows[tag] = {before, wall()};
+  }
+  while (const auto stamp = sender.next_transmit_stamp()) {
+    const auto window = windows.extract(stamp->tag);
+    ASSERT_FALSE(window.empty()) << stamp->tag;
+    EXPECT_GE(stamp->stamp, window.mapped().first);
+    EXPECT_LE(stamp->stamp, window.mapped().second);
+  }
+  EXPECT_THAT(windows, testing::IsEmpty());
+}
+
+TEST_P(Udp, OfTwoEqualDatagramsOnlyTheFirstIsStamped) {
+  UdpSocket sender = open();
+  const UdpSocket receiver = open();
+  sender.send(receiver.local(), Bytes(40, 7), 1);
+  sender.send(receiver.local(), Bytes(40, 7), 2);
+  EXPECT_EQ(receive(receiver, 2).size(), 2);
+  EXPECT_EQ(sender.next_transmit_stamp().value_or(TransmitStamp{}).tag, 1);
+  EXPECT_FALSE(sender.next_transmit_stamp());
+}
+
+TEST_P(Udp, ATakenPortIsNamed) {
+  const UdpSocket first = open();
+  EXPECT_THAT(error_of(UdpSocket::open(first.local())), HasSubstr(first.local().text()));
+}
+
+TEST(UdpWildcard, AReplyLeavesFromTheAddressThatWasAsked) {
+  for (const Address& wildcard : {at("0.0.0.0:0"), kAnyAddress}) {
+    UdpSocket server = UdpSocket::open(wildcard).value();
+    UdpSocket client = UdpSocket::open(at("127.0.0.1:0")).value();
+    const Address asked{at("127.0.0.77:0").ip, server.local().port};
+    client.send(asked, as_bytes("ping"));
+    const Arrival request = receive(server, 1).at(0);
+    EXPECT_EQ(request.from, client.local());
+    server.send(request.from, as_bytes("pong"), 0, request.to);
+    EXPECT_EQ(receive(client, 1).at(0).from, asked);
+  }
+}
+
+TEST(UdpWildcard, AnIpv4SocketRefusesAnIpv6Destination) {
+  EXPECT_FALSE(UdpSocket::open(at("127.0.0.1:0"))->send(at("[::1]:9"), as_bytes("x")));
+}
+
+TEST(FreeAddresses, LeaveThreePortsForEachServer) {
+  const auto addresses = free_server_addresses(at("127.0.0.1:0"), 300).value();
+  std::set<uint16_t> ports;
+  for (const Address& address : addresses) {
+    ports.insert({address.port, address.control().port, address.control().control().port});
+  }
+  EXPECT_EQ(ports.size(), 900);
+  EXPECT_LT(*ports.rbegin(), 32768);
+}
+
+}  // namespace
+}  // namespace sc::test

@@ -1,0 +1,81 @@
+#include "server_daemon/lanes.h"
+
+#include <gmock/gmock.h>
+
+#include "support/basics.h"
+
+namespace sc::test {
+namespace {
+
+constexpr ClusterId kCluster = 0x0123456789abcdef;
+
+Bytes packet_of(ClusterId cluster) { return seal(Channel::server, cluster, Key{}, {}); }
+
+// What the port is bound to, and where its datagrams come from.
+class Lanes : public testing::TestWithParam<std::pair<const char*, const char*>> {
+ protected:
+  void SetUp() override {
+    const Address bound = Address::parse(GetParam().first).value_or(Address{});
+    source = Address::parse(GetParam().second).value_or(Address{});
+    if (!UdpSocket::open(source)) GTEST_SKIP() << "no such loopback address here";
+    port = {source.ip, free_server_addresses(bound, 1).value().front().port};
+    lanes = open_shared_port({bound.ip, port.port}, kLanes, 0).value();
+  }
+
+  // Sends one datagram, and takes it from the lane that it lands in.
+  Lane lane_of(UdpSocket& sender, ByteView packet) {
+    sender.send(port, packet);
+    std::vector<pollfd> fds;
+    for (const UdpSocket& lane : lanes) fds.push_back({lane.fd(), POLLIN});
+    wait_for(fds, 10s);
+    size_t lane = 0;
+    while (lane < kLanes && lanes[lane].receive(buffer).empty()) ++lane;
+    return static_cast<Lane>(lane);
+  }
+
+  Address source;
+  Address port;
+  std::vector<UdpSocket> lanes;
+  ReceiveBuffer buffer{1};
+};
+
+INSTANTIATE_TEST_SUITE_P(Families, Lanes,
+                         testing::Values(std::pair{"127.0.0.1:0", "127.0.0.1:0"},
+                                         std::pair{"[::1]:0", "[::1]:0"},
+                                         std::pair{"[::]:0", "127.0.0.1:0"}));
+
+TEST_P(Lanes, TheKernelSortsByClusterAndSource) {
+  UdpSocket member = UdpSocket::open(source).value();
+  UdpSocket stranger = UdpSocket::open(source).value();
+  std::vector<Address> members(kMostServers - 1, Address::v4(0xc0000201, 1));
+  members.push_back(member.local());
+  ASSERT_EQ(error_of(sort_into_lanes(lanes, kCluster, members)), "(no error)");
+
+  EXPECT_EQ(lane_of(member, packet_of(kCluster)), Lane::members);
+  EXPECT_EQ(lane_of(stranger, packet_of(kCluster)), Lane::strangers);
+  EXPECT_EQ(lane_of(member, packet_of(kCluster ^ 1)), Lane::garbage);
+  EXPECT_EQ(lane_of(member, packet_of(kCluster ^ (1ULL << 63))), Lane::garbage);
+  EXPECT_EQ(lane_of(member, Bytes{}), Lane::garbage);
+
+  ASSERT_TRUE(sort_into_lanes(lanes, kCluster, {stranger.local()}));
+  EXPECT_EQ(lane_of(member, packet_of(kCluster)), Lane::strangers);
+  EXPECT_EQ(lane_of(stranger, packet_of(kCluster)), Lane::members);
+}
+
+TEST_P(Lanes, OverflowingQueuesCostAMemberNothing) {
+  UdpSocket member = UdpSocket::open(source).value();
+  UdpSocket stranger = UdpSocket::open(source).value();
+  ASSERT_TRUE(sort_into_lanes(lanes, kCluster, {member.local()}));
+  for (int n = 0; n < 5000; ++n) stranger.send(port, packet_of(kCluster + n % 2));
+  member.send(port, packet_of(kCluster));
+  ASSERT_TRUE(wait_readable(lanes.front().fd(), 10s));
+  EXPECT_EQ(lanes.front().receive(buffer).front().from, member.local());
+}
+
+TEST_P(Lanes, ASecondServerCannotShareThePort) {
+  EXPECT_THAT(error_of(open_shared_port(lanes.front().local(), 1, 0)),
+              testing::HasSubstr("in use"));
+}
+
+}  // namespace
+}  // namespace sc::test

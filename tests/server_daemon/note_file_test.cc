@@ -1,0 +1,69 @@
+#include "server_daemon/note_file.h"
+
+#include <gmock/gmock.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <thread>
+
+#include "support/basics.h"
+
+namespace sc::test {
+namespace {
+
+Memo memo_number(uint64_t number) {
+  return {.boot = number, .baseline = {.oscillator = 7}, .note = Bytes(200'000, number)};
+}
+
+class Notes : public testing::Test {
+ protected:
+  NoteFile open(const char* server = "s1") const {
+    return NoteFile::open(folder.path(), 1, server).value();
+  }
+
+  TempFolder folder{"/dev/shm"};
+};
+
+TEST_F(Notes, TheNewestMemoOutlivesItsWriter) {
+  EXPECT_EQ(open().load(), std::nullopt);
+  for (const Memo& memo : {memo_number(1), Memo{.boot = 2, .baseline = {.oscillator = 7}}}) {
+    ASSERT_TRUE(open().store(memo));
+    EXPECT_EQ(open().load(), memo);
+  }
+  EXPECT_EQ(open("s2").load(), std::nullopt);
+}
+
+TEST_F(Notes, AWriterKilledAtAnyMomentLeavesAWholeMemo) {
+  ASSERT_TRUE(open().store(memo_number(0)));
+  for (int round = 0; round < 40; ++round) {
+    const pid_t writer = fork();
+    if (writer == 0) {
+      NoteFile file = open();
+      for (uint64_t number = 1; file.store(memo_number(number)); ++number) continue;
+      _exit(1);
+    }
+    std::this_thread::sleep_for(1ms + round * 50us);
+    kill(writer, SIGKILL);
+    waitpid(writer, nullptr, 0);
+    const Memo memo = open().load().value_or(Memo{});
+    ASSERT_TRUE(memo == memo_number(memo.boot)) << "in round " << round;
+  }
+}
+
+TEST_F(Notes, ADamagedMemoIsNoMemoAndNeverAnOlderOne) {
+  ASSERT_TRUE(open().store(memo_number(1)));
+  ASSERT_TRUE(open().store(memo_number(2)));
+  const Path path = open().path();
+  std::string content = read_file(path).value();
+  content.at(content.find(std::string(1000, 2)) + 500) = 3;
+  folder.write(path.filename(), content);
+  EXPECT_EQ(open().load(), std::nullopt);
+}
+
+TEST_F(Notes, AFolderOnOtherStorageIsRefused) {
+  EXPECT_THAT(error_of(NoteFile::open("/proc", 1, "s1")), testing::HasSubstr("not memory-backed"));
+}
+
+}  // namespace
+}  // namespace sc::test

@@ -1,0 +1,131 @@
+#include <thread>
+
+#include "running_cluster.h"
+
+namespace sc::test {
+namespace {
+
+class Restart : public RunningCluster {
+ protected:
+  // Puts a change on the disks, and returns whether it was acknowledged.
+  bool change_poll(Duration poll, Duration timeout = 30s) {
+    const auto edit = [=](Settings& settings) { settings.host_poll = poll; };
+    return rig->administer(EditSettings{edit}, timeout).has_value();
+  }
+
+  void expect_poll(Duration poll) {
+    EXPECT_TRUE(eventually([&] { return view().roster.settings.host_poll == poll; }));
+  }
+
+  void restart_all() {
+    for (size_t server = 0; server < rig->size(); ++server) rig->kill(server);
+    rig->start_all();
+    expect_all_to_serve();
+  }
+
+  void mark(size_t server, const char* fault, bool on) {
+    const Path marker = rig->config_file(server).replace_filename(fault);
+    EXPECT_TRUE(on ? replace_file(marker, {}, Sync::none).has_value() : remove(marker));
+  }
+};
+
+TEST_F(Restart, TimeAndChangesSurviveTheDeathOfEveryProcess) {
+  bring_up({.software_clocks = false});
+  const auto era = [&] { return view().statuses.at(rig->member(0).id()).era; };
+  const Era first = era();
+  for (const Duration poll : {301ms, 302ms}) {
+    ASSERT_TRUE(change_poll(poll));
+    restart_all();
+    expect_poll(poll);
+    EXPECT_EQ(era(), first);
+  }
+}
+
+TEST_F(Restart, ALoneServerKeepsItsOscillator) {
+  bring_up({.servers = 1, .software_clocks = false});
+  const HostKeys keys = host_keys_of(rig->keys(), 1);
+  const OscillatorId first = rig->ask(0, keys, 30s).value_or(HostReply{}).replied.oscillator;
+  restart_all();
+  EXPECT_NE(first, 0);
+  EXPECT_EQ(rig->ask(0, keys, 30s).value_or(HostReply{}).replied.oscillator, first);
+}
+
+enum class Damage : uint8_t { empty, old, torn, corrupt, reboot, lost_note };
+
+class DamagedRestart : public Restart, public testing::WithParamInterface<Damage> {
+ protected:
+  void damage(size_t server, const std::string& old) {
+    std::string state = read_file(rig->state(server)).value();
+    switch (GetParam()) {
+      case Damage::empty:
+        remove_all(rig->state(server).parent_path());
+        return;
+      case Damage::reboot:  // with the note left in place, which the boot id must disown
+        rig->clocks().reboot(server);
+        return;
+      case Damage::lost_note:
+        remove_all(rig->notes(server));
+        return;
+      case Damage::old:
+        state = old;
+        break;
+      case Damage::torn:
+        state.resize(state.size() / 2);
+        break;
+      case Damage::corrupt:
+        state[state.size() / 2] ^= 1;
+        break;
+    }
+    ASSERT_TRUE(replace_file(rig->state(server), as_bytes(state), Sync::none));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Disks, DamagedRestart,
+                         testing::Values(Damage::empty, Damage::old, Damage::torn, Damage::corrupt,
+                                         Damage::reboot, Damage::lost_note));
+
+TEST_P(DamagedRestart, TheServerCatchesUpBeforeItAnswers) {
+  bring_up();
+  const size_t victim = steerer();
+  const std::string old = read_file(rig->state(victim)).value();
+  ASSERT_TRUE(change_poll(301ms));
+  ASSERT_TRUE(eventually([&] { return read_file(rig->state(victim)) != old; }));
+  rig->kill(victim);
+  damage(victim, old);
+
+  const auto signal_others = [&](int number) {
+    for (const size_t step : {1, 2}) rig->process((victim + step) % 3).signal(number);
+  };
+  signal_others(SIGSTOP);
+  rig->start(victim);
+  const HostKeys keys = host_keys_of(rig->keys(), 1);
+  EXPECT_TRUE(eventually([&] { return rig->ask(victim, keys).has_value(); }));
+  EXPECT_FALSE(eventually([&] { return rig->serves(victim); }, 300ms));
+  signal_others(SIGCONT);
+  expect_all_to_serve();
+
+  // It counts again: without it, these two would be no majority.
+  rig->kill((victim + 1) % 3);
+  expect_poll(301ms);
+  EXPECT_TRUE(change_poll(302ms));
+}
+
+class FailingDisks : public Restart, public testing::WithParamInterface<const char*> {};
+
+INSTANTIATE_TEST_SUITE_P(Faults, FailingDisks,
+                         testing::Values("disk-full", "fsync-fails", "fsync-hangs"));
+
+TEST_P(FailingDisks, OfAMajorityHoldUpChangesButNotTime) {
+  bring_up({.program = FAULTY_SERVER});
+  ASSERT_TRUE(change_poll(301ms));
+  for (const size_t server : {0, 1}) mark(server, GetParam(), true);
+  EXPECT_FALSE(change_poll(302ms, 1s));
+  expect_all_to_serve();
+  for (const size_t server : {0, 1}) mark(server, GetParam(), false);
+  ASSERT_TRUE(change_poll(303ms));
+  restart_all();
+  expect_poll(303ms);
+}
+
+}  // namespace
+}  // namespace sc::test
