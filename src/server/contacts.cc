@@ -54,6 +54,13 @@ void Contacts::polled(ServerId server) {
   if (found != contacts_.end() && found->unanswered < kGone) ++found->unanswered;
 }
 
+void Contacts::dismiss_all_but(const Roster& roster) {
+  for (Contact& contact : contacts_) {
+    const Member* member = roster.find(contact.server);
+    if (!member || member->site_id() != contact.link.site) contact.unanswered = kGone;
+  }
+}
+
 const Contact* Contacts::of(ServerId server) const {
   const auto found = std::ranges::find(contacts_, server, &Contact::server);
   return found == contacts_.end() ? nullptr : &*found;

@@ -38,6 +38,8 @@ class Contacts {
   Verdict add(ServerId server, const Link& exchange, LocalTime vouched_there, const Frame& keep,
               const Rates& rates);
   void polled(ServerId server);
+  // Servers that left the roster are polled no more, so nothing may wait for them.
+  void dismiss_all_but(const Roster& roster);
 
   // The contact with a server's present oscillator.
   const Contact* of(ServerId server) const;

@@ -65,8 +65,23 @@ void OwnTime::carry_over(const Parting& parting) {
 }
 
 std::optional<Estimate> OwnTime::served(LocalTime now) const {
+  return combined({Source::home, Source::away, Source::hosts}, now);
+}
+
+std::optional<Estimate> OwnTime::readable(LocalTime now) const {
+  const auto all = served(now);
+  return all && all->span.half_width() <= era_.refuse ? all : std::nullopt;
+}
+
+std::optional<Estimate> OwnTime::local(LocalTime now) const {
+  return combined({Source::home, Source::hosts}, now);
+}
+
+std::optional<Estimate> OwnTime::combined(std::initializer_list<Source> sources,
+                                          LocalTime now) const {
   std::optional<Estimate> all;
-  for (const auto& held : held_) {
+  for (const Source source : sources) {
+    const auto& held = from(source);
     if (!held) continue;
     const Estimate present{now, held->at(now, rates_), held->basis};
     all = all ? narrowed(*all, present, rates_) : present;

@@ -38,6 +38,10 @@ class OwnTime {
     return held_[static_cast<size_t>(source)];
   }
   std::optional<Estimate> served(LocalTime now) const;
+  // The same, unless it is past the refusal limit.
+  std::optional<Estimate> readable(LocalTime now) const;
+  // Without what came from other sites, which each server fetches for itself.
+  std::optional<Estimate> local(LocalTime now) const;
   std::vector<Estimate> each(LocalTime at) const;
   // Whether the site's own pins have failed to arrive for a while.
   bool home_is_stale(LocalTime now) const;
@@ -48,6 +52,8 @@ class OwnTime {
   void restore() { rates_ = era_.rates(); }
 
  private:
+  std::optional<Estimate> combined(std::initializer_list<Source> sources, LocalTime now) const;
+
   Era era_;
   Rates rates_;
   std::array<std::optional<Estimate>, 3> held_;

@@ -94,6 +94,7 @@ void Timekeeper::on_parting(const Parting& parting) {
 void Timekeeper::set_roster(std::shared_ptr<const Roster> roster) {
   roster_ = std::move(roster);
   neighbours_.set_roster(*roster_, self_);
+  state_.contacts.dismiss_all_but(*roster_);
   disproved_floors_.clear();
   next_round_ = ticks();
 }
@@ -145,7 +146,7 @@ void Timekeeper::poll_round(Mail& out) {
   contacts.vouch(site_, ticks());
   report_if_vouched(out);
 
-  if (const auto agreed = handbacks_.take(ticks(), !state_.time.served(ticks()));
+  if (const auto agreed = handbacks_.take(ticks(), !state_.time.readable(ticks()));
       agreed && wants_handback() && agreed->era.id >= frame_.era.id &&
       state_.time.enter(agreed->era)) {
     state_.time.learn(Source::hosts, agreed->estimate, {});
@@ -172,7 +173,7 @@ void Timekeeper::on_message(ServerId from, const Poll& poll, LocalTime received,
   state_.contacts.vouch(site_, ticks());
   PollReply reply{poll.nonce, oscillator, received, ticks(), state_.contacts.vouched(), time.era()};
   const auto given =
-      neighbours_.site_of(from) == site_ ? time.from(Source::home) : time.served(ticks());
+      neighbours_.site_of(from) == site_ ? time.local(ticks()) : time.served(ticks());
   if (given) {
     reply.answer = answer(*given, received, ticks(), time.rates());
     reply.parts = time.parts(given->at(ticks(), time.rates()).half_width());
@@ -184,7 +185,7 @@ void Timekeeper::on_message(ServerId from, const PollReply& reply, LocalTime rec
   const auto asked = std::find_if(asked_.rbegin(), asked_.rend(), [&](const Asked& poll) {
     return poll.nonce == reply.nonce && poll.server == from;
   });
-  if (asked == asked_.rend()) return;
+  if (asked == asked_.rend() || neighbours_.site_of(from) == 0) return;
   const Link exchange{reply.oscillator,
                       neighbours_.site_of(from),
                       {asked->sent, reply.received},
@@ -318,7 +319,7 @@ void Timekeeper::on_handback(const Handback& handback) {
 bool Timekeeper::wants_handback() const {
   const Duration age = ticks() - state_.began;
   if (age < kHandbackFrom) return false;
-  const auto served = state_.time.served(ticks());
+  const auto served = state_.time.readable(ticks());
   if (!served) return true;
   const Row* row = frame_.row(site_);
   return age < kHandbackUntil && row && !state_.time.from(Source::hosts) &&

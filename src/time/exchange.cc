@@ -18,7 +18,9 @@ Estimate learn(const Answer& answer, LocalTime sent, LocalTime received, Duratio
 Estimate narrowed(const Estimate& held, const Estimate& news, const Rates& rates) {
   const LocalTime ticks = std::max(held.as_of, news.as_of);
   const Span before = held.at(ticks, rates);
-  const Span after = intersect(before, news.at(ticks, rates));
+  const Span offered = news.at(ticks, rates);
+  const Span after = intersect(before, offered);
+  if (after == offered) return {ticks, after, news.basis};
   return {ticks, after, after == before ? held.basis : std::max(held.basis, news.basis)};
 }
 
