@@ -1,0 +1,3 @@
+module spanclock
+
+go 1.19

@@ -1,0 +1,210 @@
+// Package spanclock reads time intervals that prove which event came first. It needs cgo and
+// libspanclock.
+//
+//	clock, err := spanclock.Open("")
+//	stamp, err := clock.Now()
+//	err = clock.WaitPast(ctx, stamp.Latest) // every later read, on any host, ends after it
+package spanclock
+
+/*
+#cgo LDFLAGS: -lspanclock
+#include <spanclock/spanclock.h>
+#include <stdlib.h>
+
+// Results come back by value, because a Go pointer passed to C would escape to the heap.
+typedef struct { spanclock_span span; int error; } reading;
+static reading read_now(spanclock *c) { reading r = {0}; r.error = spanclock_now(c, &r.span); return r; }
+static reading read_monotonic(spanclock *c) { reading r = {0}; r.error = spanclock_now_monotonic(c, &r.span); return r; }
+*/
+import "C"
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+	"unsafe"
+)
+
+// Time is cluster time, in nanoseconds since the Unix epoch.
+type Time int64
+
+// Date is for display. Cluster time is no promise about UTC.
+func (t Time) Date() time.Time { return time.Unix(0, int64(t)) }
+
+// A Span contains cluster time.
+type Span struct {
+	Earliest Time `json:"earliest_ns"`
+	Latest   Time `json:"latest_ns"`
+}
+
+// Center is the middle of the span.
+func (s Span) Center() Time { return s.Earliest + (s.Latest-s.Earliest)/2 }
+
+// HalfWidth is how far cluster time may be from the center.
+func (s Span) HalfWidth() time.Duration { return time.Duration(s.Latest - s.Center()) }
+
+// Before reports whether s was provably read before other. If neither is, the order is uncertain.
+func (s Span) Before(other Span) bool { return s.Latest < other.Earliest }
+
+// After reports whether s was provably read after other.
+func (s Span) After(other Span) bool { return other.Before(s) }
+
+// An Error is a spanclock_error. Test for one with errors.Is.
+type Error int
+
+// These are explained in spanclock.h.
+const (
+	ErrNotSynced  Error = C.SPANCLOCK_ERR_NOT_SYNCED
+	ErrTooWide    Error = C.SPANCLOCK_ERR_TOO_WIDE
+	ErrClockBreak Error = C.SPANCLOCK_ERR_CLOCK_BREAK
+	ErrTimeout    Error = C.SPANCLOCK_ERR_TIMEOUT
+	ErrNoPage     Error = C.SPANCLOCK_ERR_NO_PAGE
+	ErrPermission Error = C.SPANCLOCK_ERR_PERMISSION
+	ErrBadPage    Error = C.SPANCLOCK_ERR_BAD_PAGE
+	ErrVersion    Error = C.SPANCLOCK_ERR_VERSION
+	ErrNoClock    Error = C.SPANCLOCK_ERR_NO_CLOCK
+	ErrArgument   Error = C.SPANCLOCK_ERR_ARGUMENT
+	ErrSystem     Error = C.SPANCLOCK_ERR_SYSTEM
+	ErrConfig     Error = C.SPANCLOCK_ERR_CONFIG
+)
+
+func (e Error) Error() string { return "spanclock: " + C.GoString(C.spanclock_strerror(C.int(e))) }
+
+func toError(code C.int) error {
+	if code == C.SPANCLOCK_OK {
+		return nil
+	}
+	return Error(code)
+}
+
+func toSpan(span C.spanclock_span) Span { return Span{Time(span.earliest_ns), Time(span.latest_ns)} }
+
+// toPath gives nil for the default. The caller frees the result.
+func toPath(path string) *C.char {
+	if path == "" {
+		return nil
+	}
+	return C.CString(path)
+}
+
+// A Clock reads the local agent's page. Any number of goroutines may share one.
+type Clock struct{ handle *C.spanclock }
+
+// Open takes "" for $SPANCLOCK_PAGE, or else /run/spanclock/page. The page may come later.
+func Open(page string) (*Clock, error) {
+	path := toPath(page)
+	defer C.free(unsafe.Pointer(path))
+	clock := &Clock{}
+	if err := toError(C.spanclock_open(path, &clock.handle)); err != nil {
+		return nil, err
+	}
+	return clock, nil
+}
+
+// Close must not run beside another call. Later calls give ErrArgument.
+func (c *Clock) Close() error {
+	C.spanclock_close(c.handle)
+	c.handle = nil
+	return nil
+}
+
+// Now takes no lock, and never waits for the agent.
+func (c *Clock) Now() (Span, error) {
+	read := C.read_now(c.handle)
+	return toSpan(read.span), toError(read.error)
+}
+
+// NowMonotonic is as Now, but the center never goes back between such reads of this clock.
+func (c *Clock) NowMonotonic() (Span, error) {
+	read := C.read_monotonic(c.handle)
+	return toSpan(read.span), toError(read.error)
+}
+
+// WaitReady waits until a read succeeds, or the context ends.
+func (c *Clock) WaitReady(ctx context.Context) error { return c.WaitPast(ctx, math.MinInt64) }
+
+// Go's timers may be a millisecond late, so the library waits out the end, which takes a thread.
+const (
+	lastStretch  = 1500 * time.Microsecond
+	longestSleep = 10 * time.Millisecond
+)
+
+// WaitPast is commit wait: it returns nil once t is certainly past. It rides out refusals until
+// the context ends.
+func (c *Clock) WaitPast(ctx context.Context, t Time) error {
+	for {
+		left, err := c.UntilPast(t)
+		switch {
+		case err == nil && left == 0:
+			return nil
+		case err != nil && err != ErrNoPage && err != ErrNotSynced && err != ErrTooWide && err != ErrClockBreak:
+			return err
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case err != nil || left > lastStretch+longestSleep:
+			time.Sleep(longestSleep)
+		case left > lastStretch:
+			time.Sleep(left - lastStretch)
+		case C.spanclock_wait_past(c.handle, C.int64_t(t), C.int64_t(lastStretch)) == C.SPANCLOCK_OK:
+			return nil
+		}
+	}
+}
+
+// UntilPast gives zero if t is certainly past, or else how long to sleep before asking again.
+func (c *Clock) UntilPast(t Time) (time.Duration, error) {
+	var left C.int64_t
+	err := toError(C.spanclock_until_past(c.handle, C.int64_t(t), &left))
+	return time.Duration(left), err
+}
+
+// SetLimit makes this clock refuse past a half-width, as well as past the cluster's limit.
+func (c *Clock) SetLimit(halfWidth time.Duration) error {
+	return toError(C.spanclock_set_limit(c.handle, C.int64_t(halfWidth)))
+}
+
+// Doubtful gives the latest window in which this host's reads may have been wrong, and how many
+// such windows there have been.
+func (c *Clock) Doubtful() (window Span, count uint64, err error) {
+	var doubt C.spanclock_doubt
+	err = toError(C.spanclock_doubtful(c.handle, &doubt))
+	return toSpan(doubt.window), uint64(doubt.count), err
+}
+
+// A RemoteClock asks the servers at every read, and so needs no agent and trusts no local clock.
+// Any number of goroutines may share one.
+type RemoteClock struct{ handle *C.spanclock_remote }
+
+// OpenRemote takes an agent's configuration file, or "" for /etc/spanclock/agent.toml.
+func OpenRemote(config string) (*RemoteClock, error) {
+	path := toPath(config)
+	defer C.free(unsafe.Pointer(path))
+	remote := &RemoteClock{}
+	var reason [512]C.char
+	err := toError(C.spanclock_remote_open(path, &remote.handle, &reason[0], C.uint64_t(len(reason))))
+	if err == ErrConfig {
+		return nil, fmt.Errorf("%w: %s", err, C.GoString(&reason[0]))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return remote, nil
+}
+
+// Now takes a round trip to the servers, and gives ErrTimeout if they don't answer in time.
+func (r *RemoteClock) Now(timeout time.Duration) (Span, error) {
+	if timeout < 0 {
+		timeout = 0
+	}
+	var span C.spanclock_span
+	err := toError(C.spanclock_remote_now(r.handle, C.int64_t(timeout), &span))
+	return toSpan(span), err
+}
+
+// Close must not run beside another call. Later calls give ErrArgument.
+func (r *RemoteClock) Close() error {
+	C.spanclock_remote_close(r.handle)
+	r.handle = nil
+	return nil
+}

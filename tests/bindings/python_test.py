@@ -1,0 +1,84 @@
+"""The Python package, on the live cluster that run.py starts."""
+
+import asyncio
+import os
+import signal
+import tempfile
+import threading
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import spanclock
+
+
+class Live(unittest.TestCase):
+    def setUp(self) -> None:
+        self.here = self.enterContext(spanclock.Clock())
+        self.there = self.enterContext(spanclock.Clock(Path(os.environ["OTHER_PAGE"])))
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+
+    def test_commit_wait_orders_reads_on_two_hosts(self) -> None:
+        def commit(_: int) -> None:
+            stamp = self.here.now()
+            self.assertFalse(self.there.now().before(stamp))
+            self.here.wait_past(stamp.latest_ns)
+            self.assertTrue(self.here.now().after(stamp))
+            self.assertGreater(self.there.now().latest_ns, stamp.latest_ns)
+
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(commit, range(200)))
+
+    def test_a_long_wait_ends_in_either_style(self) -> None:
+        soon = self.here.now_monotonic().latest_ns + 120_000_000
+        self.here.wait_past(soon, timeout=30)
+        self.assertEqual(self.here.until_past_ns(soon), 0)
+        asyncio.run(self.here.wait_past_async(soon + 20_000_000))
+        self.assertGreater(self.here.now().earliest_ns, soon + 20_000_000)
+
+    def test_waits_time_out(self) -> None:
+        self.assertRaises(TimeoutError, self.here.wait_past, 2**63 - 1, 0.01)
+        self.assertRaises(spanclock.Timeout, self.here.wait_past, 2**63 - 1, -1)
+        early = spanclock.Clock(self.folder / "page")
+        self.assertRaises(spanclock.Timeout, early.wait_ready, 0.01)
+        with self.assertRaises(asyncio.TimeoutError):
+            asyncio.run(asyncio.wait_for(early.wait_past_async(0), 0.01))
+
+    def test_an_endless_wait_ends_on_a_signal_or_a_close(self) -> None:
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        with self.assertRaises(KeyboardInterrupt):
+            signal.setitimer(signal.ITIMER_REAL, 0.02)
+            self.here.wait_past(2**63 - 1)
+        threading.Timer(0.02, self.here.close).start()
+        self.assertRaisesRegex(ValueError, "closed", self.here.wait_past, 2**63 - 1)
+
+    def test_errors(self) -> None:
+        self.assertRaisesRegex(spanclock.Error, "not a Spanclock page", spanclock.Clock, self.folder)
+        self.assertRaisesRegex(spanclock.Refused, "limit", spanclock.Clock(limit_ns=1000).now)
+        self.assertRaisesRegex(spanclock.Error, "absent.toml", spanclock.RemoteClock,
+                               self.folder / "absent.toml")
+        self.assertRaises(ValueError, spanclock.Clock, "a\0b")
+        self.assertRaises(OverflowError, self.here.wait_past, 2**63)
+        self.assertIsNone(self.here.doubtful())
+
+    def test_remote_reads_agree_with_local_ones_in_threads_and_children(self) -> None:
+        remote = self.enterContext(spanclock.RemoteClock(os.environ["AGENT_CONFIG"]))
+
+        def agrees(_: int) -> bool:
+            before, span, after = self.here.now(), remote.now(timeout=30), self.here.now()
+            return not span.before(before) and not span.after(after)
+
+        self.assertTrue(agrees(0))
+        child = os.fork()
+        if child == 0:
+            try:
+                os._exit(0 if all(map(agrees, range(50))) else 1)
+            finally:
+                os._exit(1)
+        with ThreadPoolExecutor(4) as pool:
+            self.assertTrue(all(pool.map(agrees, range(100))))
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+
+
+if __name__ == "__main__":
+    unittest.main()
