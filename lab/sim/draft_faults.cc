@@ -44,6 +44,9 @@ class Episode {
         dice_.chance(0.7) ? outage() : upset();
       }
     }
+    // Servers that can't vouch for their disks may have to wait for all the others.
+    ordeal_.mild &= 2 * (lost_clocks_ + lost_disks_) < shape_.servers - removed_;
+    if (lost_clocks_ >= fewest_in_a_site() - removed_ && lost_clocks_ > 0) ordeal_.unlinked_s += length_ + kCalmSeconds;
     return begins_ + length_;
   }
 
@@ -69,6 +72,14 @@ class Episode {
   }
   const Shape::Site& any_site() { return shape_.sites[dice_.from(0, count(shape_.sites) - 1)]; }
   static int count(const auto& items) { return static_cast<int>(items.size()); }
+
+  int fewest_in_a_site() const {
+    int fewest = shape_.servers;
+    for (const Shape::Site& site : shape_.sites) {
+      if (site.anchored) fewest = std::min(fewest, site.servers);
+    }
+    return fewest;
+  }
 
   Victims servers() {
     const Shape::Site& site = any_site();

@@ -1,5 +1,7 @@
 #include "sim/server_machine.h"
 
+#include <algorithm>
+
 #include "admin/view.h"
 #include "base/check.h"
 #include "config/key_files.h"
@@ -30,7 +32,9 @@ std::string describe(const ServerStatus& status, const World& world) {
   std::string text = fmt::format(
       "{} epoch {} steerer {} roster {} era {} anchors", name_of(status.standing), status.epoch,
       name_by_id(status.steerer, world), status.roster_version, status.era.id);
-  for (const SiteAnchor& site : status.anchors)
+  std::vector<SiteAnchor> anchors = status.anchors;
+  std::ranges::sort(anchors, {}, &SiteAnchor::site);
+  for (const SiteAnchor& site : anchors)
     text += fmt::format(" {}", name_by_id(site.anchor, world));
   if (!status.span) text += "; no time";
   if (status.unmasked) text += "; unmasked";
