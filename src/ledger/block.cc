@@ -8,7 +8,8 @@ Result<> Source::find_format(std::string_view& text, const FieldNames& names) {
   while (first.empty() && !rest.empty()) first = trimmed(take_line(rest));
   if (text.substr(0, 64).find('\0') != std::string_view::npos)
     return fail(
-        "this is not UTF-8 text. Save a UTF-16 file or a workbook as UTF-8 CSV, and unpack "
+        "this has NUL bytes, so it is not UTF-8 text. Save a UTF-16 file or a workbook as UTF-8 "
+        "CSV, and unpack "
         "a compressed one");
   if (first.find('\r') != std::string_view::npos)
     return fail("lines end in a bare carriage return. Convert them with: tr '\\r' '\\n'");

@@ -43,6 +43,7 @@ Result<> set_references(std::string_view list, EventBuilder& builder) {
 }  // namespace
 
 Result<CsvHeader> take_csv_header(std::string_view& text, const FieldNames& names) {
+  const std::string start = shown(trimmed(text.substr(0, text.find('\n'))));
   CsvRecord record;
   for (int row = 0; row < kMostTitleRows && !text.empty(); ++row) {
     const std::string_view line = take_line(text);
@@ -61,9 +62,10 @@ Result<CsvHeader> take_csv_header(std::string_view& text, const FieldNames& name
     }
   }
   return fail(
-      "this is neither JSON Lines nor CSV with a header that names {} and {}. If the columns have "
+      "this starts with {}, so is not JSON Lines, and is not CSV with a header that names {} and "
+      "{}. If the columns have "
       "other names, give them with --earliest-field and --latest-field",
-      names[kEarliest], names[kLatest]);
+      start, names[kEarliest], names[kLatest]);
 }
 
 size_t whole_csv_records(std::string_view text, char separator) {

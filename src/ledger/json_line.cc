@@ -64,7 +64,7 @@ Result<const Event*> JsonLine::event(std::string_view line, EventBuilder& builde
     return fail("{} has a number that is malformed or does not fit in 64 bits", shown(line));
   if (error == simdjson::UTF8_ERROR) return fail("this line is not UTF-8. Save the file as UTF-8");
   if (error != simdjson::SUCCESS)
-    return fail("{} is not one whole JSON object. Is it cut short, or spread over several lines?",
+    return fail("{} is not one valid JSON object. Is it cut short, or spread over several lines?",
                 shown(line));
 
   parser_->numbers.clear();
