@@ -119,7 +119,7 @@ Duration Agent::Parts::steady_period() {
 Duration Agent::Parts::period() {
   const Pool& pool = finder_.active();
   const uint32_t mute = pool.empty() ? finder_.fruitless_rounds() - 1 : pool.mute_rounds();
-  const bool cold = !keeper_.held() && (pool.empty() || mute > 0 || counts_.syncs == 0) &&
+  const bool cold = (counts_.syncs == 0 || (!keeper_.held() && (pool.empty() || mute > 0))) &&
                     pool.dry_rounds() == pool.mute_rounds();
   if (!cold && mute == 0) return steady_period();
   if (cold) in_phase_ = false;

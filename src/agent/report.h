@@ -2,6 +2,7 @@
 
 // What an agent says about itself: why it is as wide as it is, and what it makes of each server.
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <string_view>
@@ -94,12 +95,21 @@ struct HostWidth {
   void fields(auto& visit) { visit(as_of, server, hop, poll_age, margin); }
 };
 
-// This host's clocks jumped at some time in this window, so reads within it may be wrong.
+// This host's clocks jumped at some time in this window, so reads made within it may be wrong.
 struct Doubt {
   ClusterTime from;
-  ClusterTime until;
-  Duration jump{};  // roughly how far; positive: forward
+  ClusterTime until;  // kLargestDuration until the host has a span again
+  Duration jump{};    // roughly how far; positive: forward
 
+  // What the stamps of those reads touch: they are off by the jump.
+  Span stamps() const {
+    const ClusterTime never{kLargestDuration};
+    const Duration ahead = std::clamp(jump, 0ns, never - until);
+    // A counter that ran backward hid the time that passed meanwhile.
+    const Duration behind =
+        jump < 0ns && until != never ? jump - (until - from) : std::min(jump, 0ns);
+    return {std::max(from + behind, ClusterTime{}), until + ahead};
+  }
   void fields(auto& visit) { visit(from, until, jump); }
 };
 

@@ -161,8 +161,9 @@ void AgentDriver::publish() {
     published_ = fresh;
     published_baseline_ = clock_.baseline();
     const AgentReport& report = notes.report;
-    const DoubtfulWindow own{inherited_.count + report.counts.jumps, report.doubt.from,
-                             report.doubt.until};
+    const Span stamps = report.doubt.stamps();
+    const DoubtfulWindow own{inherited_.count + report.counts.jumps, stamps.earliest,
+                             stamps.latest};
     page_.publish(Slot(published_baseline_, fresh.era, fresh.estimate,
                        report.counts.jumps > 0 ? own : inherited_));
   }

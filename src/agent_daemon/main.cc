@@ -86,6 +86,7 @@ Result<Options> parse_options(int argc, char** argv) {
         return fail("unknown option {}; see --help", words[optind - 1]);
     }
   }
+  if (options.site && options.site->empty()) return fail("--site needs a name");
   if (optind < argc) return fail("unexpected '{}'; a file goes after --config", words[optind]);
   return options;
 }

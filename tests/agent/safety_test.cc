@@ -48,6 +48,9 @@ TEST_P(HostJump, IsCaughtAtTheNextRound) {
       const AgentReport report = host.agent.report();
       ASSERT_EQ(report.counts.jumps, 1);
       EXPECT_TRUE(report.doubt.from <= jumped && report.doubt.from > jumped - 220ms);
+      const ClusterTime stamp = jumped + GetParam();
+      EXPECT_FALSE(
+          intersect(report.doubt.stamps(), Span{stamp, stamp}.padded(server_width)).crossed());
       EXPECT_TRUE(report.doubt.until >= jumped && report.doubt.until < jumped + 220ms);
     }
     EXPECT_TRUE(healthy(site.run(2s), server_width + kHealthyWidth));

@@ -1,0 +1,226 @@
+// The real program, on real sockets, against responders that serve the machine's own counter.
+
+#include <gmock/gmock.h>
+#include <spanclock/spanclock.h>
+
+#include <csignal>
+#include <mutex>
+#include <thread>
+
+#include "agent/report.h"
+#include "clock/software_clocks.h"
+#include "config/key_files.h"
+#include "config/node_config.h"
+#include "os/udp.h"
+#include "page/page.h"
+#include "support/programs.h"
+#include "sync/responder.h"
+#include "wire/codec.h"
+
+namespace sc::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Duration kEpoch = 1'800'000'000s;
+
+Duration counter() {
+  timespec time{};
+  clock_gettime(CLOCK_MONOTONIC_RAW, &time);
+  return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
+}
+
+class Servers {
+ public:
+  Servers(const std::string& ip, const ServerKeys& keys) : responder_(keys) {
+    for (int n = 0; n < 3; ++n) {
+      const Address any = Address::parse(ip + ":0").value_or(Address{});
+      const Address local = sockets_.emplace_back(must(UdpSocket::open(any))).local();
+      roster_->members.push_back({fmt::format("s{}", n), "a", local, local});
+    }
+    thread_ = std::jthread([this](const std::stop_token& stop) {
+      while (!stop.stop_requested()) serve();
+    });
+  }
+
+  const Address& seed() const { return sockets_[0].local(); }
+  void set_keys(const ServerKeys& keys) {
+    const std::scoped_lock lock(mutex_);
+    responder_.set_keys(keys);
+  }
+
+  std::atomic<size_t> dead = 0;  // the first so many
+
+ private:
+  void serve() {
+    std::vector<pollfd> fds;
+    fds.reserve(sockets_.size());
+    for (const UdpSocket& socket : sockets_) fds.push_back({socket.fd(), POLLIN});
+    wait_for(fds, 10ms);
+    const std::scoped_lock lock(mutex_);
+    for (size_t n = 0; n < sockets_.size(); ++n) {
+      for (const Received& request : sockets_[n].receive(buffer_)) {
+        const LocalTime now{counter()};
+        const ClusterTime time{kEpoch + now.time_since_epoch()};
+        const Service service{
+            roster_->members[n].id(),   id_of("a"), roster_, true, Era{1, 100, 150, 250ms}, 1,
+            Estimate{now, {time, time}}};
+        ReplyBuffer reply;
+        const ByteView bytes =
+            responder_.respond(request.bytes, now, {1, now}, service, reply).reply;
+        if (n >= dead && !bytes.empty()) sockets_[n].send(request.from, bytes);
+      }
+    }
+  }
+
+  std::vector<UdpSocket> sockets_;
+  std::shared_ptr<Roster> roster_ = std::make_shared<Roster>();
+  ReceiveBuffer buffer_{8};
+  std::mutex mutex_;
+  Responder responder_;
+  std::jthread thread_;
+};
+
+class Daemon : public testing::Test {
+ public:
+  void start(const Words& flags = {}) {
+    must(write_keys(config.keys, host_keys_of(keys, 1), Sync::none));
+    must(write_config(folder / "agent.toml", config, Sync::none));
+    Words argv{program("spanclock-agent"), "--config", folder / "agent.toml"};
+    argv.insert(argv.end(), flags.begin(), flags.end());
+    agent.reset();
+    agent = std::make_unique<Running>(argv);
+  }
+
+  AgentReport report() const {
+    const auto page = read_page(config.page);
+    return page ? decode<AgentNotes>(page->notes).value_or(AgentNotes{}).report : AgentReport{};
+  }
+  bool syncs_again() const {
+    const uint64_t before = report().counts.syncs;
+    return eventually([&] { return report().counts.syncs > before + 1; });
+  }
+  // Whether the library answers, with a span that holds the servers' time.
+  bool reads_right() const {
+    ::spanclock* clock = nullptr;
+    if (spanclock_open(config.page.c_str(), &clock) != 0) return false;
+    spanclock_span span{};
+    const Duration before = kEpoch + counter();
+    const int error = spanclock_now(clock, &span);
+    const Duration after = kEpoch + counter();
+    spanclock_close(clock);
+    return error == 0 && span.earliest_ns <= after.count() && span.latest_ns >= before.count();
+  }
+
+  TempFolder folder;
+  ServerKeys keys = generate_keys();
+  Servers servers{"127.0.0.1", keys};
+  AgentConfig config{.site = "a",
+                     .seeds = {servers.seed().text()},
+                     .keys = folder / "host.keys",
+                     .page = folder / "page"};
+  std::unique_ptr<Running> agent;
+};
+
+TEST_F(Daemon, PublishesARightSpanAndStopsOnASignal) {
+  start();
+  ASSERT_TRUE(syncs_again()) << agent->err();
+  EXPECT_TRUE(reads_right());
+  agent->child().signal(SIGTERM);
+  const Ran ran = agent->finish();
+  EXPECT_EQ(ran.code, 0);
+  EXPECT_THAT(ran.err, HasSubstr("synced"));
+  EXPECT_TRUE(reads_right());
+}
+
+TEST_F(Daemon, FindsASeedByName) {
+  config.seeds = {fmt::format("localhost:{}", servers.seed().port)};
+  config.listen = Address::v4(0x7f000001, 0);
+  start();
+  EXPECT_TRUE(syncs_again()) << agent->err();
+}
+
+TEST_F(Daemon, SpeaksIpv6) {
+  if (!UdpSocket::open(Address::parse("[::1]:0").value_or(Address{})))
+    GTEST_SKIP() << "no IPv6 loopback";
+  const Servers others("[::1]", keys);
+  config.seeds = {others.seed().text()};
+  start();
+  ASSERT_TRUE(syncs_again()) << agent->err();
+  EXPECT_TRUE(reads_right());
+}
+
+TEST_F(Daemon, ARestartKeepsTheSpanAndNeedsNoSeed) {
+  start();
+  ASSERT_TRUE(syncs_again());
+  servers.dead = 3;
+  start();
+  ASSERT_TRUE(eventually([&] { return report().counts.syncs == 0; }));
+  EXPECT_TRUE(reads_right());
+  servers.dead = 1;
+  EXPECT_TRUE(syncs_again());
+}
+
+TEST_F(Daemon, AnotherClustersSpanIsNotTakenUp) {
+  start();
+  ASSERT_TRUE(syncs_again());
+  keys = generate_keys();
+  start();
+  ASSERT_TRUE(eventually([&] { return report().counts.syncs == 0; }));
+  EXPECT_FALSE(reads_right());
+  EXPECT_TRUE(
+      eventually([&] { return agent->err().find("check the seeds") != std::string::npos; }));
+}
+
+TEST_F(Daemon, HangupReloadsKeysAndSurvivesABadFile) {
+  start();
+  ASSERT_TRUE(syncs_again());
+  const auto reloads = [&](const char* logged) {
+    agent->child().signal(SIGHUP);
+    return eventually([&] { return agent->err().find(logged) != std::string::npos; });
+  };
+  must(replace_file(config.keys, as_bytes("nonsense"), Sync::none, 0600));
+  EXPECT_TRUE(reloads("kept the old"));
+  EXPECT_TRUE(syncs_again());
+  for (const auto step : {RotationStep::add, RotationStep::use, RotationStep::retire})
+    keys = must(rotated(keys, step));
+  servers.set_keys(keys);
+  must(write_keys(config.keys, host_keys_of(keys, 1), Sync::none));
+  EXPECT_TRUE(reloads("reloaded"));
+  EXPECT_TRUE(syncs_again());
+}
+
+TEST_F(Daemon, AJumpOfAllClocksIsReportedAndHeals) {
+  SoftwareClocks clocks = must(SoftwareClocks::open_or_create(folder / "clock"));
+  start({"--software-clock", clocks.name(0)});
+  ASSERT_TRUE(syncs_again());
+  uint64_t jumps = 0;
+  for (const Duration by : {1h, -2h}) {
+    clocks.jump(0, Hand::all, by);
+    ++jumps;
+    ASSERT_TRUE(
+        eventually([&] { return must(read_page(config.page)).slot.doubtful.count == jumps; }));
+    ASSERT_TRUE(syncs_again());
+    EXPECT_TRUE(reads_right());
+  }
+  EXPECT_THAT(agent->err(), HasSubstr("clocks jumped"));
+}
+
+TEST_F(Daemon, BadInputGetsAClearError) {
+  const auto refused = [&](const Words& flags, int code, const char* words) {
+    start(flags);
+    const Ran ran = agent->finish();
+    EXPECT_EQ(ran.code, code);
+    EXPECT_THAT(ran.err, HasSubstr(words));
+  };
+  refused({"--pgae", "x"}, 2, "--pgae");
+  refused({"--listen", "nowhere"}, 2, "nowhere");
+  refused({"--site", ""}, 2, "--site");
+  refused({"--page"}, 2, "needs a value");
+  refused({"stray"}, 2, "stray");
+  refused({"--config", folder / "missing.toml"}, 2, "missing.toml");
+  refused({"--page", folder / "agent.toml"}, 1, "agent.toml");
+}
+
+}  // namespace
+}  // namespace sc::test
