@@ -52,7 +52,9 @@ class Host {
     std::ranges::sort(widths);
     return widths;
   }
-  double requests_per_s() const { return static_cast<double>(requests_) / (kLength / 1.0s); }
+  double requests_per_s() const {
+    return static_cast<double>(requests_) / std::chrono::duration<double>(kLength).count();
+  }
 
  private:
   Duration flight() {
@@ -101,4 +103,10 @@ void compare() {
 }  // namespace
 }  // namespace sc
 
-int main() { sc::compare(); }
+int main() {
+  try {
+    sc::compare();
+  } catch (const std::exception&) {
+    return 1;
+  }
+}

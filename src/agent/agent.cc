@@ -78,21 +78,16 @@ class Agent::Parts {
 
 void Agent::Parts::observe(const Instant& now) {
   const Instant before = std::exchange(now_, now);
-  if (now.oscillator != before.oscillator) {
-    keeper_.change_oscillator(nullptr);
-    ++counts_.oscillator_changes;
-  } else if (now.ticks < before.ticks - kReadMargin) {
-    keeper_.distrust_counter(now.ticks - before.ticks, counts_);
-  } else {
-    return;
-  }
+  const bool went_back = now.ticks < before.ticks - kReadMargin;
+  if (!went_back && now.oscillator == before.oscillator) return;
+  if (went_back) keeper_.distrust_counter(now.ticks - before.ticks, counts_);
+  keeper_.change_oscillator(nullptr);
+  ++counts_.oscillator_changes;
   restart_clock();
 }
 
 void Agent::Parts::restart_clock() {
-  finder_.home().forget();
-  finder_.away().forget();
-  finder_.drop_inquiries();
+  finder_.forget();
   deadline_ = kNever;
   // A clock that parts at every reading must not turn into a flood.
   const bool affordable = allowance_ >= kFollowUpCost;
@@ -163,7 +158,11 @@ void Agent::Parts::ask(Source& source, Listing listing, Outbox& out) {
   source.sent = now_.ticks;
   source.asked = true;
   HostRequest request{.nonce = source.nonce, .listing = listing};
-  if (const auto& held = keeper_.held(); held && source.replied.oscillator != 0) {
+  const bool own_site = finder_.home().awaiting(source.nonce) != nullptr;
+  if (const auto& held = keeper_.handback(own_site)) {
+    request.era = keeper_.era();
+    request.span = held->at(now_.ticks, keeper_.rates());
+    request.basis = held->basis;
     request.echo_replied = source.replied;
     request.echo_latest = held->at(source.heard, keeper_.rates()).latest;
   }
@@ -174,11 +173,6 @@ void Agent::Parts::send(const Address& to, HostRequest request, bool stamped, Ou
   request.host = host_;
   request.site = setup_->site;
   request.draw = finder_.draw();
-  if (const auto& held = keeper_.held()) {
-    request.era = keeper_.era();
-    request.span = held->at(now_.ticks, keeper_.rates());
-    request.basis = held->basis;
-  }
   out.push_back({to, seal_request(request, setup_->keys), stamped ? request.nonce : 0});
   ++counts_.requests;
 }
@@ -228,8 +222,7 @@ void Agent::Parts::hear(Pool& pool, Source& source, const HostReply& reply, Loca
   }
   if (reply.era.id != keeper_.era().id) {
     keeper_.enter(reply.era);
-    finder_.home().drop_samples();
-    finder_.away().drop_samples();
+    finder_.drop_samples(/*keep_fresh=*/false);
     tally_ = Tally::too_few;
     state_ = AgentState::waiting;
   }
@@ -238,6 +231,7 @@ void Agent::Parts::hear(Pool& pool, Source& source, const HostReply& reply, Loca
 }
 
 void Agent::Parts::count_answers(Pool& pool, const Source& newest) {
+  if (finder_.is_away()) keeper_.leave_home();
   tally_ = keeper_.tally(pool.sources(), counts_);
   if (tally_ == Tally::suspect || tally_ == Tally::agreed) {
     mark(AgentState::synced);
@@ -246,11 +240,16 @@ void Agent::Parts::count_answers(Pool& pool, const Source& newest) {
   } else if (tally_ == Tally::split && deadline_ == kNever) {
     end_pursuit();
   }
-  if (keeper_.jumped()) pool.drop_samples(/*keep_fresh=*/true);
+  if (keeper_.jumped()) finder_.drop_samples(/*keep_fresh=*/true);
 }
 
 void Agent::Parts::mark(AgentState state) {
-  if (!settled_ && state != AgentState::no_majority) ++counts_.syncs;
+  if (state == AgentState::no_majority) {
+    finder_.drop_samples(/*keep_fresh=*/true);
+  } else {
+    counts_.syncs += settled_ ? 0 : 1;
+    if (!finder_.is_away()) keeper_.come_home();
+  }
   const bool retrying = !in_phase_ || finder_.active().mute_rounds() > 0;
   if (!settled_ && retrying) next_round_ = now_.ticks + steady_period();
   settled_ = true;
@@ -374,22 +373,10 @@ AgentReport Agent::report() const {
                      .width = parts_->keeper_.width(),
                      .doubt = parts_->keeper_.doubt(),
                      .counts = parts_->counts_};
-  size_t slot = 0;
-  for (const Pool* pool : {&finder.home(), &finder.away()}) {
-    for (const Source& source : pool->sources()) {
-      const bool idle = source.verdict == Verdict::used && !source.asked;
-      const bool overdue =
-          source.nonce != 0 && parts_->deadline_ == kNever && pool == &finder.active();
-      report.sources.at(slot++) = {
-          source.server.id,
-          source.server.address,
-          overdue ? Verdict::silent : (idle ? Verdict::spare : source.verdict),
-          static_cast<uint8_t>(pool == &finder.away()),
-          source.round_trip(pool->floor()),
-          source.sample ? source.sample->span.half_width() : 0ns,
-          source.heard};
-    }
-  }
+  const bool round_over = parts_->deadline_ == kNever;
+  const size_t filled =
+      finder.home().describe(report.sources, round_over && !finder.is_away(), false);
+  finder.away().describe(std::span{report.sources}.subspan(filled), round_over, true);
   return report;
 }
 

@@ -75,6 +75,17 @@ bool Finder::probes_home() const {
   return is_away_ && (home_.mute_rounds() == 0 || away_rounds_ % kRoundsPerProbe == 0);
 }
 
+void Finder::forget() {
+  home_.forget();
+  away_.forget();
+  seed_nonce_ = race_nonce_ = 0;
+}
+
+void Finder::drop_samples(bool keep_fresh) {
+  home_.drop_samples(keep_fresh);
+  away_.drop_samples(keep_fresh);
+}
+
 bool Finder::inquired(uint64_t nonce) const {
   return nonce != 0 && (nonce == seed_nonce_ || nonce == race_nonce_);
 }

@@ -47,7 +47,10 @@ class Finder {
   bool inquired(uint64_t nonce) const;
   // Any accepted reply. True if there is news that a round should act on at once.
   bool on_reply(const HostReply& reply, LocalTime received);
-  void drop_inquiries() { seed_nonce_ = race_nonce_ = 0; }
+
+  // As in Pool, for both.
+  void forget();
+  void drop_samples(bool keep_fresh);
 
  private:
   void choose_pool();

@@ -83,7 +83,7 @@ void Keeper::resume(const Era& era, const Estimate& left) {
 void Keeper::enter(const Era& era) {
   era_ = era;
   rates_ = era.rates();
-  if (!planted("eras-intersected")) held_.reset();
+  if (!planted("eras-intersected")) drop();
 }
 
 void Keeper::change_oscillator(const Parting* parting) {
@@ -91,8 +91,9 @@ void Keeper::change_oscillator(const Parting* parting) {
     held_->span =
         aged(held_->at(parting->before.ticks, rates_), parting->least, parting->most, rates_);
     held_->as_of = parting->after.ticks;
+    from_home_.reset();
   } else if (!planted("span-outlives-oscillator")) {
-    held_.reset();
+    drop();
   }
 }
 
@@ -100,7 +101,17 @@ void Keeper::distrust_counter(Duration by, AgentCounts& counts) {
   if (!held_) return;
   begin_round();
   report_jump(by, counts);
+  drop();
+}
+
+void Keeper::drop() {
   held_.reset();
+  from_home_.reset();
+}
+
+void Keeper::come_home() {
+  away_ = false;
+  from_home_.reset();
 }
 
 void Keeper::begin_round() {
@@ -119,7 +130,7 @@ void Keeper::report_jump(Duration jump, AgentCounts& counts) {
 
 void Keeper::give_up(AgentCounts& counts) {
   ++counts.alarms;
-  held_.reset();
+  drop();
 }
 
 void Keeper::sample(Source& source, const HostReply& reply, LocalTime received,
@@ -143,6 +154,7 @@ void Keeper::take(const Estimate& news, const Source& typical, bool afresh) {
   const bool keep = held_ && !afresh && !planted("no-intersection");
   const Estimate result = keep ? narrowed(*held_, news, rates_) : news;
   const bool narrower = !keep || result.span != held_->at(result.as_of, rates_);
+  if (afresh) drop();
   held_ = result;
   if (doubt_open_) doubt_.until = result.span.latest + kReadMargin;
   doubt_open_ = false;
@@ -154,6 +166,17 @@ void Keeper::take(const Estimate& news, const Source& typical, bool afresh) {
     part = static_cast<int32_t>(std::clamp<int64_t>(part, 0, std::max(hop_, 0ns).count()));
     hop_ -= Duration{part};
   }
+}
+
+bool Keeper::must_start_afresh(const Span& own, const Span& news, int shifted,
+                               AgentCounts& counts) {
+  if (planted("host-jump-ignored")) shifted = 0;
+  const bool jumped = !overlap(own, news) || shifted > 1;
+  // On one server's word the old edges go only if that doesn't widen the span.
+  if (!jumped && (shifted == 0 || news.half_width() > own.half_width())) return false;
+  if (!replaced_) replaced_ = own.center() - news.center();
+  if (jumped) report_jump(*replaced_, counts);
+  return true;
 }
 
 Tally Keeper::tally(std::span<Source> sources, AgentCounts& counts) {
@@ -180,19 +203,8 @@ Tally Keeper::tally(std::span<Source> sources, AgentCounts& counts) {
   }
 
   const int shifted = std::max(ballot.shifted(1), ballot.shifted(-1));
-  bool afresh = false;
-  if (held_) {
-    const Span own = held_->at(ballot.ticks(), rates_);
-    const bool disjoint = !overlap(own, second.span);
-    const bool jumped = disjoint || shifted > 1;
-    // On one server's word the old edges go only if that doesn't widen the span.
-    afresh = jumped || (shifted > 0 && second.span.half_width() <= own.half_width());
-    if (jumped) {
-      report_jump(replaced_.value_or(own.center() - second.span.center()), counts);
-    }
-    if (afresh && !replaced_) replaced_ = own.center() - second.span.center();
-    if (planted("host-jump-ignored")) afresh = disjoint;
-  }
+  const bool afresh =
+      held_ && must_start_afresh(held_->at(ballot.ticks(), rates_), second.span, shifted, counts);
   take(second, ballot.voter(agreeing[1]), afresh);
   const Span result = held_ ? held_->span : second.span;
   Span best = result;

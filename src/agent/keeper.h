@@ -5,6 +5,7 @@
 
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "agent/agent.h"
 #include "agent/source.h"
@@ -24,6 +25,11 @@ class Keeper {
   const Era& era() const { return era_; }
   const Rates& rates() const { return rates_; }
   const std::optional<Estimate>& held() const { return held_; }  // without the margin
+  // What to hand back to a server. One of the host's own site gets the span as it was before other
+  // sites' servers narrowed it: its old basis lets a site that rebooted regain its width at once.
+  const std::optional<Estimate>& handback(bool own_site) const {
+    return own_site && from_home_ ? from_home_ : held_;
+  }
   const Doubt& doubt() const { return doubt_; }
   HostWidth width() const;
   bool jumped() const { return jumped_; }  // in this round
@@ -38,6 +44,11 @@ class Keeper {
   // The counter ran backward, which the next answers can only confirm.
   void distrust_counter(Duration by, AgentCounts& counts);
   void begin_round();
+  // Before using other sites' servers, and after using the host's own.
+  void leave_home() {
+    if (!std::exchange(away_, true)) from_home_ = held_;
+  }
+  void come_home();
 
   // Takes a reply that gives time in this era as the source's sample.
   void sample(Source& source, const HostReply& reply, LocalTime received, Duration floor) const;
@@ -52,19 +63,23 @@ class Keeper {
 
  private:
   void take(const Estimate& news, const Source& typical, bool afresh);
+  void drop();
+  bool must_start_afresh(const Span& own, const Span& news, int shifted, AgentCounts& counts);
   void report_jump(Duration jump, AgentCounts& counts);
 
   Era era_;
   Rates rates_;
   std::optional<Estimate> held_;
+  std::optional<Estimate> from_home_;
   PackedParts server_parts_;  // these two add up to the half-width when it last narrowed
   Duration hop_{};
   Duration regret_{};
   ClusterTime confirmed_;  // before this, the host's clocks were sound as far as servers can tell
   Doubt doubt_;
   std::optional<Duration> replaced_;  // how far this round moved the span, if it started afresh
-  bool doubt_open_ = false;           // its end is known only once there is a span again
-  bool jumped_ = false;               // in this round
+  bool away_ = false;
+  bool doubt_open_ = false;  // its end is known only once there is a span again
+  bool jumped_ = false;      // in this round
 };
 
 }  // namespace sc

@@ -94,7 +94,7 @@ void Pool::close_round() {
   }
   for (Source& source : sources_) {
     if (source.nonce != 0) source.verdict = Verdict::silent;
-    if (!source.asked && source.verdict == Verdict::used) source.verdict = Verdict::spare;
+
     source.nonce = 0;
     source.asked = source.fresh = source.slow = source.rebooted = false;
     source.shifted = 0;
@@ -138,7 +138,9 @@ void Pool::forget() {
 void Pool::drop_samples(bool keep_fresh) {
   for (Source& source : sources_) {
     source.fresh = source.fresh && keep_fresh;
-    if (!source.fresh) source.sample.reset();
+    if (source.fresh) continue;
+    source.sample.reset();
+    source.replied = {};
   }
 }
 
@@ -169,6 +171,24 @@ Duration Pool::distance() const {
     if (source.sample) least = std::min(least, source.round_trip(floor_));
   }
   return least;
+}
+
+size_t Pool::describe(std::span<SourceReport> slots, bool round_over, bool other_site) const {
+  size_t filled = 0;
+  for (const Source& source : sources_) {
+    const bool overdue = round_over && source.nonce != 0;
+    const bool idle = source.verdict == Verdict::used && !source.asked;
+    SourceReport& slot = slots[filled++];
+    slot = {source.server.id,
+            source.server.address,
+            source.verdict,
+            static_cast<uint8_t>(other_site),
+            source.round_trip(floor_),
+            source.sample ? source.sample->span.half_width() : 0ns,
+            source.heard};
+    if (overdue || idle) slot.verdict = idle ? Verdict::spare : Verdict::silent;
+  }
+  return filled;
 }
 
 }  // namespace sc

@@ -42,7 +42,8 @@ class Pool {
   Duration pace() const;
   // Forgets all that was measured on the host's counter, and the requests in flight.
   void forget();
-  void drop_samples(bool keep_fresh = false);
+  // Forgets earlier replies, which may lie on the other side of a jump.
+  void drop_samples(bool keep_fresh);
 
   // Rounds in a row in which none gave time, and in which none even replied.
   uint32_t dry_rounds() const { return dry_rounds_; }
@@ -54,6 +55,9 @@ class Pool {
   Duration timeout() const;
   // The shortest round trip among the present samples.
   Duration distance() const;
+
+  // Returns how many slots it filled.
+  size_t describe(std::span<SourceReport> slots, bool round_over, bool other_site) const;
 
  private:
   std::vector<Source> sources_;

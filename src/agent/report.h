@@ -133,6 +133,7 @@ struct AgentCounts {
   }
 };
 
+// The sources of the host's own site come first.
 struct AgentReport {
   AgentState state = AgentState::searching;
   uint8_t other_site = 0;  // 1 while its time comes from another site's servers

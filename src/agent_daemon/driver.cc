@@ -98,6 +98,12 @@ Result<> AgentDriver::reload(const AgentConfig& config) {
   return {};
 }
 
+// The counter may have jumped back since the last event, and must not put the round off.
+Duration AgentDriver::until_timer() const {
+  return std::min(clock_.until(agent_.next_timer()),
+                  std::max(2 * (agent_.next_timer() - now_.ticks), 0ns));
+}
+
 Instant AgentDriver::read_clock() {
   const Clock::Reading reading = clock_.read();
   if (reading.parting) agent_.on_parting(*reading.parting);
@@ -106,7 +112,7 @@ Instant AgentDriver::read_clock() {
 
 // Returns whether more may wait.
 bool AgentDriver::receive_batch(Outbox& out) {
-  thread_local ReceiveBuffer buffer(kBatch);
+  static thread_local ReceiveBuffer buffer(kBatch);
   const auto packets = socket_.receive(buffer);
   // A request's stamp is queued before its reply can be, so taken in this order none is missed.
   std::array<std::pair<Sent, Duration>, std::tuple_size_v<decltype(sent_)>> stamps;
@@ -131,7 +137,7 @@ bool AgentDriver::receive_batch(Outbox& out) {
 }
 
 void AgentDriver::step(bool receive) {
-  thread_local Outbox out;
+  static thread_local Outbox out;
   out.clear();
   if (seeds_.collect()) set_seeds();
   if (receive) {

@@ -26,7 +26,7 @@ class AgentDriver {
   int fd() const { return socket_.fd(); }
   void on_readable() { step(true); }
   void on_timer() { step(agent_.awaits_replies()); }
-  Duration until_timer() const { return clock_.until(agent_.next_timer()); }
+  Duration until_timer() const;
   // If not zero, requests have just left. Sleep this long without watching the socket, then call
   // `on_readable`: one wake-up takes all replies, and their kernel stamps make up for the wait.
   Duration nap() const { return nap_; }

@@ -162,4 +162,11 @@ int run(int argc, char** argv) {
 }  // namespace
 }  // namespace sc
 
-int main(int argc, char** argv) { return sc::run(argc, argv); }
+int main(int argc, char** argv) {
+  try {
+    return sc::run(argc, argv);
+  } catch (const std::exception& error) {
+    sc::write_log(sc::Level::error, error.what());
+    return sc::kFailed;
+  }
+}

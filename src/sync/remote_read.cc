@@ -23,8 +23,7 @@ void RemoteRead::start(uint64_t entropy, std::vector<Outgoing>& out) {
   silences_ = 0;
   search_nonce_ = 0;
   heard_ = false;
-  std::ranges::stable_partition(sources_,
-                                [](const Source& source) { return source.told.has_value(); });
+  std::ranges::partition(sources_, [](const Source& source) { return source.told.has_value(); });
   for (Source& source : sources_) source = Source{source.server};
   if (sources_.empty()) {
     search(out);

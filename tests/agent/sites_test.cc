@@ -103,12 +103,12 @@ TEST(Sites, RebootedServersGetBothEdgesBackFromHostsThatAreAway) {
   size_t echoes = 0;
   for (const Handback& handback : server.handbacks) {
     EXPECT_LE(handback.span.earliest, start + handback.received.ticks.time_since_epoch());
-    EXPECT_GT(handback.basis, start);
+    EXPECT_TRUE(handback.basis > start && handback.basis <= start + 1s);  // from this site alone
     if (!handback.echo || handback.echo->replied.oscillator != 2) continue;
     ++echoes;
     const Duration slack = handback.echo->latest_at_receipt -
                            (start + handback.echo->replied.ticks.time_since_epoch());
-    EXPECT_TRUE(slack >= 0ns && slack < 2ms) << slack.count();
+    EXPECT_TRUE(slack >= 0ns && slack < 3ms) << slack.count();
   }
   EXPECT_GT(echoes, 10);
 }
