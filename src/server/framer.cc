@@ -16,6 +16,7 @@ constexpr Duration kRenewBefore = 2s;
 // An era's first pins take many seconds to reshape, so they wait for good links and for all sites.
 constexpr uint32_t kRoundsBeforeFounding = 8;
 constexpr Duration kWaitForAllSites = 3s;
+constexpr Duration kHandbacksTake = 2s;
 
 // How long after the last hold a read can still succeed. Nodes that sync with each other but get no
 // pin widen at rho + beta.
@@ -23,12 +24,14 @@ Duration readable_for(const Era& era) {
   return era.refuse * 1'000'000 / std::max<uint32_t>(era.oscillator_ppm + era.slew_ppm, 1);
 }
 
-// The same with the longest hold, and as any counter within the limits would count it.
-Duration era_wait(const Era& era) { return (readable_for(era) + kLongestHold) / 50 * 51; }
-
 Duration hold_for(const Era& era, const Settings& settings) {
   return era.slew_ppm < era.oscillator_ppm ? 0ns
                                            : std::min(2 * settings.takeover_after, kLongestHold);
+}
+
+// The same from the last frame, as any counter within the limits would count it.
+Duration era_wait(const Frame& last, const Settings& settings) {
+  return (readable_for(last.era) + std::max(last.hold, hold_for(last.era, settings))) / 50 * 51;
 }
 
 std::vector<Report> reports_in(const Era& era, const std::vector<ProbeReply>& replies) {
@@ -107,7 +110,7 @@ Evidence Framer::weigh(const Frame& last, const std::vector<Report>& reports, co
 bool Framer::may_begin_era(const Frame& last, const Quorum& quorum, LocalTime now) const {
   return idle_rounds_ >= kRoundsBeforeFounding &&
          (last.era.id == 0 || quorum.hosts_declared_gone() || planted("new-era-at-once") ||
-          now - last_proposal_ >= era_wait(last.era));
+          now - last_proposal_ >= era_wait(last, quorum.roster()->settings));
 }
 
 std::optional<Framer::Proposal> Framer::build(const Frame& last,
@@ -165,15 +168,16 @@ std::optional<Framer::Proposal> Framer::build(const Frame& last,
   return Proposal{std::move(*frame), durable, renews && !durable};
 }
 
-std::optional<Wait> Framer::wait(const Frame& last, LocalTime now) const {
-  if (last.era.id == 0 || idle_rounds_ < 2 * kRoundsBeforeFounding) return std::nullopt;
+std::optional<Wait> Framer::wait(const Frame& last, const Settings& settings, LocalTime now) const {
   const Duration so_far = now - last_proposal_;
+  if (last.era.id == 0 || idle_rounds_ < kRoundsBeforeFounding || so_far < kHandbacksTake)
+    return std::nullopt;
   return Wait{
       "no server or host that can be reached still has the time; a new era begins once every "
       "older span must be past the refusal limit",
       "reconnect a host or server that kept running or, if no host survived, run `spanclock "
       "recover --no-host-survived`",
-      so_far, std::max(era_wait(last.era) - so_far, 0ns)};
+      so_far, std::max(era_wait(last, settings) - so_far, 0ns)};
 }
 
 }  // namespace sc

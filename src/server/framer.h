@@ -29,7 +29,7 @@ class Framer {
 
   // The oscillator of a report that contradicted all the others, or 0.
   OscillatorId doubted() const { return doubted_; }
-  std::optional<Wait> wait(const Frame& last, LocalTime now) const;
+  std::optional<Wait> wait(const Frame& last, const Settings& settings, LocalTime now) const;
 
  private:
   Evidence weigh(const Frame& last, const std::vector<Report>& reports, const Roster& roster,

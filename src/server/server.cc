@@ -123,7 +123,7 @@ struct Server::Parts {
                         .rejected_packets = quorum.rejected_packets()};
     timekeeper.describe(status, now);
     if (!service.member) status.span.reset();
-    if (!status.wait && steerer) status.wait = steerer->wait(steady);
+    if (!status.wait && steerer) status.wait = steerer->wait(roster->settings, steady);
     return status;
   }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/planted.h"
 #include "wire/codec.h"
 
 namespace sc {
@@ -14,7 +15,7 @@ constexpr Duration kCallerLifetime = 1s;
 constexpr Duration kShakenFor = 3s;
 // A new oscillator looks to its peers first, and then for a while to its hosts.
 constexpr Duration kHandbackFrom = 150ms;
-constexpr Duration kHandbackUntil = 5s;
+constexpr Duration kSearchFor = 5s;
 constexpr size_t kMostProbes = 16;
 constexpr size_t kMostReportedLinks = 2 * kMostAnchors;
 
@@ -59,6 +60,7 @@ void Timekeeper::begin_oscillator(bool shaken) {
   clock_faults_ += shaken ? 1 : 0;
   handbacks_ = {};
   asked_.clear();
+  unvouched_.clear();
   callers_.clear();
   probed_.clear();
   anchor_until_ = next_round_ = ticks();
@@ -121,7 +123,7 @@ void Timekeeper::on_timer(Mail& out) {
 
 void Timekeeper::poll_round(Mail& out) {
   Contacts& contacts = state_.contacts;
-  const bool looks_away = !frame_.row(site_) || state_.time.home_is_stale(ticks());
+  const bool looks_away = !frame_.row(site_) || state_.time.home_is_stale(ticks()) || lacks_time();
   std::vector<ServerId> targets = is_anchor() ? anchors_ : std::vector<ServerId>{};
   for (const Row& row : frame_.rows) {
     if ((row.site == site_ || looks_away) && !has(targets, row.anchor))
@@ -191,12 +193,32 @@ void Timekeeper::on_message(ServerId from, const PollReply& reply, LocalTime rec
                       {asked->sent, reply.received},
                       {reply.replied, received}};
   asked_.erase(std::prev(asked.base()));
+  if (exchange.site == site_ || planted("unvouched-remote-answer")) {
+    use({from, reply, exchange}, reply.vouched, out);
+    return;
+  }
+  // A long round trip hides a jump that the server's own site would see, so wait for its word.
+  std::vector<Exchanged> vouched;
+  std::erase_if(unvouched_, [&](const Exchanged& held) {
+    const bool ripe =
+        held.reply.oscillator == reply.oscillator && held.reply.replied < reply.vouched;
+    if (ripe) vouched.push_back(held);
+    return ripe || ticks() - held.link.back.received > kReplyLifetime;
+  });
+  unvouched_.push_back({from, reply, exchange});
+  const OscillatorId oscillator = state_.oscillator;
+  for (const Exchanged& held : vouched) {
+    if (oscillator == state_.oscillator) use(held, reply.vouched, out);
+  }
+}
 
+void Timekeeper::use(const Exchanged& exchanged, LocalTime vouched_there, Mail& out) {
+  const auto& [from, reply, exchange] = exchanged;
   const Rates rates = frame_.era.id != 0 ? frame_.era.rates()
                                          : Rates{settings().oscillator_ppm, settings().slew_ppm};
   // A jump in the middle of an exchange can make it contradict itself.
   if (exchange.contradicts(exchange, rates) && !state_.contacts.of(from)) return;
-  switch (state_.contacts.add(from, exchange, reply.vouched, frame_, rates)) {
+  switch (state_.contacts.add(from, exchange, vouched_there, frame_, rates)) {
     case Contacts::Verdict::usable:
       learn_from(from, reply, exchange, out);
       break;
@@ -316,14 +338,16 @@ void Timekeeper::on_handback(const Handback& handback) {
   if (wants_handback()) handbacks_.add(handback, now_.instant, state_.began);
 }
 
-bool Timekeeper::wants_handback() const {
-  const Duration age = ticks() - state_.began;
-  if (age < kHandbackFrom) return false;
+// True with no readable span, or for a while on a new oscillator with a needlessly wide one.
+bool Timekeeper::lacks_time() const {
   const auto served = state_.time.readable(ticks());
-  if (!served) return true;
   const Row* row = frame_.row(site_);
-  return age < kHandbackUntil && row && !state_.time.from(Source::hosts) &&
-         served->span.half_width() > row->reserve + 1ms;
+  return !served || (ticks() - state_.began < kSearchFor && row &&
+                     served->span.half_width() > row->reserve + 500us);
+}
+
+bool Timekeeper::wants_handback() const {
+  return ticks() - state_.began >= kHandbackFrom && lacks_time();
 }
 
 void Timekeeper::describe(Service& service) const {

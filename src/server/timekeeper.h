@@ -62,6 +62,11 @@ class Timekeeper {
     ServerId server = 0;
     LocalTime sent;
   };
+  struct Exchanged {
+    ServerId server = 0;
+    PollReply reply;
+    Link link;
+  };
   struct Probed {
     ServerId steerer = 0;
     uint64_t nonce = 0;
@@ -82,10 +87,12 @@ class Timekeeper {
   void start_afresh(std::string_view why, Mail& out);
   void judge_own_clock(Mail& out);
   void poll_round(Mail& out);
+  void use(const Exchanged& exchanged, LocalTime vouched_there, Mail& out);
   void learn_from(ServerId from, const PollReply& reply, const Link& exchange, Mail& out);
   Duration floor_to(const Link& exchange, Mail& out);
   void report_if_vouched(Mail& out);
   void add_wall_clocks(Report& report) const;
+  bool lacks_time() const;
   bool wants_handback() const;
 
   Member self_;
@@ -100,6 +107,7 @@ class Timekeeper {
   Handbacks handbacks_;
 
   std::deque<Asked> asked_;
+  std::vector<Exchanged> unvouched_;  // with other sites
   std::vector<Caller> callers_;
   std::vector<Probed> probed_;     // oldest first, each waiting for corroboration
   std::vector<ServerId> anchors_;  // as the last probe named them

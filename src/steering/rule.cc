@@ -203,6 +203,7 @@ Result<Frame> next_frame(const History& history, const Evidence& evidence, const
       merge(next.rows.front().legacy, whole_row(row, last, evidence, heir));
     }
   }
+  std::ranges::sort(next.rows, {}, &Row::site);
   if (!next.valid() || !std::ranges::all_of(next.rows, &Row::valid)) {
     return fail("the frame is too large");
   }
