@@ -77,19 +77,27 @@ void time_reads(const char* what, const spanclk::Clock& clock, int threads) {
       quantile(ratios, 0.9));
 }
 
-// One read at a time, with a sleep between, as on a host that stamps little.
+// One call at a time, with a sleep before it, as on a host that stamps little. It is timed by the
+// cycle counter, because a clock_gettime just before would warm the caches for both.
 void time_rare_reads(const spanclk::Clock& clock) {
+  const auto cycles_of = [](const auto& call) {
+    std::this_thread::sleep_for(5ms);
+    const uint64_t start = cycles_in_order();
+    call();
+    return static_cast<double>(cycles_in_order() - start);
+  };
+  const uint64_t first_cycle = cycles();
+  const ClusterTime start = true_time();
   std::vector<double> plain;
   std::vector<double> ours;
   for (int i = 0; i < 200; ++i) {
-    std::this_thread::sleep_for(5ms);
-    plain.push_back(ns_per_call(1, [] { system_clock(CLOCK_MONOTONIC); }));
-    std::this_thread::sleep_for(5ms);
-    ours.push_back(ns_per_call(1, [&] { clock.now(); }));
+    plain.push_back(cycles_of([] { system_clock(CLOCK_MONOTONIC); }));
+    ours.push_back(cycles_of([&] { clock.now(); }));
   }
-  fmt::print(
-      "after 5 ms asleep:         {:6.1f} ns, clock_gettime {:5.1f} ns (with the timer's own)\n",
-      quantile(ours, 0.5), quantile(plain, 0.5));
+  const double cycle = static_cast<double>((true_time() - start).count()) /
+                       static_cast<double>(cycles() - first_cycle);
+  fmt::print("now, after 5 ms asleep:    {:6.0f} ns, clock_gettime {:5.0f} ns\n",
+             quantile(ours, 0.5) * cycle, quantile(plain, 0.5) * cycle);
 }
 
 void reads(const Scratch& folder) {

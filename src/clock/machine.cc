@@ -13,15 +13,6 @@ namespace {
 constexpr Duration kTight = 1us;
 constexpr int kTries = 16;
 
-uint64_t cycles_in_order() {
-#if defined(__x86_64__)
-  __builtin_ia32_lfence();
-#else
-  asm volatile("isb" ::: "memory");
-#endif
-  return cycles();
-}
-
 template <class T>
 struct Bracketed {
   Duration before;

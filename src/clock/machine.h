@@ -36,6 +36,16 @@ inline uint64_t cycles() {
 #endif
 }
 
+// The same, once all earlier instructions are done.
+inline uint64_t cycles_in_order() {
+#if defined(__x86_64__)
+  __builtin_ia32_lfence();
+#else
+  asm volatile("isb" ::: "memory");
+#endif
+  return cycles();
+}
+
 // A process outlives these values only if it is checkpointed and restored, or forked into another
 // time namespace. Its counter then parts from the witness, and it asks again.
 struct Machine {

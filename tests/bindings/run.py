@@ -28,6 +28,8 @@ def cluster(program: Path, folder: Path, options: list[str]) -> Iterator[dict[st
                    "AGENT_CONFIG": first["argv"][first["argv"].index("--config") + 1]}
         finally:
             process.terminate()
+    # The pages are in memory-backed storage, which outlives the cluster so that it can carry on.
+    shutil.rmtree(Path(first["page"]).parent)
 
 
 def install_python(scratch: Path) -> None:
