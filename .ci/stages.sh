@@ -2,9 +2,9 @@
 # The stages of CI. Each runs in a process of its own, from the repository's root.
 
 # shellcheck disable=SC2034  # .ci/run reads both lists
-untimed_stages=(lint build build_asan build_tsan build_planted fuzz model alerts)
+untimed_stages=(lint build build_asan build_tsan fuzz model)
 # shellcheck disable=SC2034
-timed_stages=(planted asan tsan install demo example)
+timed_stages=(planted asan tsan prometheus pages install demo example)
 
 # variant NAME FLAGS CMAKE_OPTION...: configures build-ci/NAME. Clang serves as a second compiler.
 variant() {
@@ -29,7 +29,8 @@ stage_lint() { .ci/lint; }
 stage_build() { cmake --build build; }
 
 stage_build_asan() {
-  variant asan '-O1 -gline-tables-only' -DSPANCLOCK_SANITIZE=address,undefined
+  variant asan '-O1 -gline-tables-only' -DSPANCLOCK_SANITIZE=address,undefined \
+    -DSPANCLOCK_PLANTED_BUGS=ON
   cmake --build build-ci/asan
 }
 
@@ -42,25 +43,24 @@ stage_build_tsan() {
 
 stage_tsan() { sanitized tsan; }
 
-stage_build_planted() {
-  variant planted -O1 -DSPANCLOCK_PLANTED_BUGS=ON
-  cmake --build build-ci/planted
-}
-
-stage_planted() { tests/planted/run.py build-ci/planted --release build; }
+stage_planted() { tests/planted/run.py build-ci/asan --release build; }
 
 stage_fuzz() { tests/fuzz/run 10; }
 
 stage_model() { spec/check; }
 
 # promtool comes only with the Prometheus server, which installing would start.
-stage_alerts() {
+stage_prometheus() {
   local promtool=$PWD/build-ci/tools/usr/bin/promtool
   if [[ ! -x $promtool ]]; then
     mkdir -p build-ci/tools
     (cd build-ci/tools && apt-get download prometheus && dpkg-deb -x prometheus_*.deb .)
   fi
-  "$promtool" check rules packaging/prometheus/alerts.yml
+  tests/monitor/check_prometheus.py "$promtool" build/bin
+}
+
+stage_pages() {
+  tests/monitor/check_page.py build/bin
 }
 
 stage_install() { tests/install/run; }

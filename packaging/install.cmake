@@ -22,16 +22,14 @@ if(NOT SPANCLOCK_PROGRAMS)
 endif()
 
 set(programs spanclock_cli_main spanclock_server_main spanclock_agent_main spanclock_lab_main)
-foreach(program IN LISTS programs)
-  if(TARGET ${program})
-    install(TARGETS ${program})
-  endif()
-endforeach()
+install(TARGETS ${programs})
+install(TARGETS spanclock_disk_shim DESTINATION ${CMAKE_INSTALL_BINDIR})  # the lab looks there
 install(DIRECTORY docs/ TYPE DOC)
-install(DIRECTORY examples scenarios packaging/prometheus
+install(DIRECTORY examples scenarios
         DESTINATION ${CMAKE_INSTALL_DATADIR}/spanclock USE_SOURCE_PERMISSIONS)
+install(FILES ${here}/prometheus/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/spanclock)
 
-foreach(daemon spanclock-server spanclock-agent)
+foreach(daemon spanclock-server spanclock-agent spanclock-metrics)
   install(FILES ${here}/systemd/${daemon}.service DESTINATION lib/systemd/system)
   install(FILES ${here}/systemd/hardening.conf DESTINATION lib/systemd/system/${daemon}.service.d)
 endforeach()
