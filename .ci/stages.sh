@@ -61,6 +61,7 @@ stage_prometheus() {
 
 stage_pages() {
   tests/monitor/check_page.py build/bin
+  PYTHONPATH=tests/monitor tests/html/check_report.py build/bin
 }
 
 stage_install() { tests/install/run; }
