@@ -62,6 +62,9 @@ RC_GTEST_PROP(Arithmetic, RatesRoundOutwardAndNoFurther, ()) {
   for (int i = 0; i < 50; ++i) {
     const Duration d = any_duration(62);
     expect_outward_and_tight(limits.rates.real_per_tick, limits.short_tick, limits.long_tick, d);
+    const Ratio held_slow{kOne - limits.beta, kOne};
+    const Ratio held_fast{kOne + limits.beta, kOne};
+    expect_outward_and_tight(limits.rates.held_per_tick, held_slow, held_fast, d);
     expect_outward_and_tight(limits.rates.cluster_per_real, limits.slow, limits.fast, d);
     expect_outward_and_tight(limits.rates.cluster_per_tick, limits.slow * limits.short_tick,
                              limits.fast * limits.long_tick, d);
@@ -137,7 +140,13 @@ RC_GTEST_PROP(Arithmetic, NarrowingKeepsTheBestEdgesAndTheirBasis, ()) {
   RC_ASSERT(both.as_of == std::max(held.as_of, news.as_of));
   RC_ASSERT(both.span.earliest == std::max(a.earliest, b.earliest));
   RC_ASSERT(both.span.latest == std::min(a.latest, b.latest));
-  RC_ASSERT(both.basis >= held.basis && (both.span == a || both.basis >= news.basis));
+  // Each edge must come from an estimate whose basis is covered, and no basis is made up.
+  const bool covers_held = both.basis >= held.basis;
+  const bool covers_news = both.basis >= news.basis;
+  for (const auto edge : {&Span::earliest, &Span::latest})
+    RC_ASSERT((covers_held && both.span.*edge == a.*edge) ||
+              (covers_news && both.span.*edge == b.*edge));
+  RC_ASSERT(both.basis == held.basis || both.basis == news.basis);
 }
 
 RC_GTEST_PROP(Arithmetic, OutvotingGivesTheSecondBestEdges, ()) {
