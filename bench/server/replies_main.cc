@@ -14,6 +14,7 @@ namespace sc::test {
 namespace {
 
 struct Options {
+  std::string server = SPANCLOCK_SERVER;
   std::string chronyd;
   std::vector<unsigned> cores{1, 2, 4, 8};
   unsigned rounds = 3;
@@ -76,7 +77,10 @@ class LagProbe {
 };
 
 Throughput run_spanclock(unsigned cores, const Options& options) {
-  Rig rig({.servers = 1, .software_clocks = false, .adjust = [&](ServerConfig& config) {
+  Rig rig({.servers = 1,
+           .program = options.server,
+           .software_clocks = false,
+           .adjust = [&](ServerConfig& config) {
              config.reply_threads = cores;
              config.events.clear();
            }});
@@ -121,6 +125,7 @@ Throughput run_chronyd(const Options& options) {
 int run(int argc, char** argv) {
   Options options;
   CLI::App app{"Measures a server's replies a second. It needs three times the server's cores."};
+  app.add_option("--server", options.server, "Another build to measure")->check(CLI::ExistingFile);
   app.add_option("--chronyd", options.chronyd, "A chronyd to compare with")
       ->check(CLI::ExistingFile);
   app.add_option("--cores", options.cores, "The server's cores")

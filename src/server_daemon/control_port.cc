@@ -9,9 +9,8 @@ constexpr int kQueueBytes = 1 << 20;
 }  // namespace
 
 Result<ControlPort> ControlPort::open(const Address& local, ClusterId cluster) {
-  return open_shared_port(local, kLanes, kQueueBytes).map([&](std::vector<UdpSocket> lanes) {
-    return ControlPort(std::move(lanes), cluster);
-  });
+  return open_shared_port(local, kLanes, {.stamps = true, .receive_bytes = kQueueBytes})
+      .map([&](std::vector<UdpSocket> lanes) { return ControlPort(std::move(lanes), cluster); });
 }
 
 Result<> ControlPort::favour(const std::vector<Member>& members, SiteId site) {

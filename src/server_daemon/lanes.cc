@@ -59,13 +59,13 @@ void load_source(Program& program) {
 }  // namespace
 
 Result<std::vector<UdpSocket>> open_shared_port(const Address& local, size_t count,
-                                                int receive_bytes) {
+                                                UdpOptions options) {
+  options.shared = true;
   // SO_REUSEPORT alone would let two servers split one port's traffic without a word.
   if (const auto alone = UdpSocket::open(local); !alone) return tl::unexpected(alone.error());
   std::vector<UdpSocket> sockets;
   while (sockets.size() < count) {
-    auto socket =
-        UdpSocket::open(local, {.stamps = true, .shared = true, .receive_bytes = receive_bytes});
+    auto socket = UdpSocket::open(local, options);
     if (!socket) return tl::unexpected(socket.error());
     sockets.push_back(std::move(*socket));
   }

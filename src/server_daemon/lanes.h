@@ -21,7 +21,7 @@ inline constexpr size_t kLanes = 3;
 
 // Sockets that share one address. Fails if any other socket has it, shared or not.
 Result<std::vector<UdpSocket>> open_shared_port(const Address& local, size_t count,
-                                                int receive_bytes);
+                                                UdpOptions options = {});
 
 // `lanes` are the kLanes sockets of one `open_shared_port`, and `members` the addresses that
 // members' datagrams come from.

@@ -19,7 +19,7 @@ class Lanes : public testing::TestWithParam<std::pair<const char*, const char*>>
     source = Address::parse(GetParam().second).value_or(Address{});
     if (!UdpSocket::open(source)) GTEST_SKIP() << "no such loopback address here";
     port = {source.ip, free_server_addresses(bound, 1).value().front().port};
-    lanes = open_shared_port({bound.ip, port.port}, kLanes, 0).value();
+    lanes = open_shared_port({bound.ip, port.port}, kLanes).value();
   }
 
   // Sends one datagram, and takes it from the lane that it lands in.
@@ -73,8 +73,7 @@ TEST_P(Lanes, OverflowingQueuesCostAMemberNothing) {
 }
 
 TEST_P(Lanes, ASecondServerCannotShareThePort) {
-  EXPECT_THAT(error_of(open_shared_port(lanes.front().local(), 1, 0)),
-              testing::HasSubstr("in use"));
+  EXPECT_THAT(error_of(open_shared_port(lanes.front().local(), 1)), testing::HasSubstr("in use"));
 }
 
 }  // namespace
