@@ -14,7 +14,7 @@
 #include "clock/software_clocks.h"
 #include "reader/host.h"
 
-namespace sc {
+namespace sc::test {
 namespace {
 
 constexpr int kRounds = 41;
@@ -100,7 +100,7 @@ void time_rare_reads(const spanclk::Clock& clock) {
              quantile(ours, 0.5) * cycle, quantile(plain, 0.5) * cycle);
 }
 
-void reads(const Scratch& folder) {
+void reads(const TempFolder& folder) {
   cpu_set_t allowed;
   sched_getaffinity(0, sizeof allowed, &allowed);
   const int cores = CPU_COUNT(&allowed);
@@ -120,7 +120,7 @@ void reads(const Scratch& folder) {
 }
 
 // How much longer a commit wait takes than the stamp is wide.
-void time_waits(const Scratch& folder, Duration half_width, int count) {
+void time_waits(const TempFolder& folder, Duration half_width, int count) {
   const Publisher publisher(folder / "wait", half_width);
   const spanclk::Clock clock(folder / "wait");
   std::vector<double> excess;
@@ -141,18 +141,18 @@ void time_waits(const Scratch& folder, Duration half_width, int count) {
 }
 
 }  // namespace
-}  // namespace sc
+}  // namespace sc::test
 
 int main(int argc, char** argv) try {
   using namespace std::chrono_literals;
   const std::string part = argc > 1 ? argv[1] : "";
-  const sc::Scratch folder;
+  const sc::test::TempFolder folder;
   if (part != "reads") {
-    sc::time_waits(folder, 100us, 5000);
-    sc::time_waits(folder, 1ms, 1500);
-    sc::time_waits(folder, 4ms, 1000);
+    sc::test::time_waits(folder, 100us, 5000);
+    sc::test::time_waits(folder, 1ms, 1500);
+    sc::test::time_waits(folder, 4ms, 1000);
   }
-  if (part != "waits") sc::reads(folder);
+  if (part != "waits") sc::test::reads(folder);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 1;

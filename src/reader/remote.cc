@@ -29,6 +29,15 @@ Result<std::vector<Address>> resolve_seeds(const Seeds& seeds) {
   return all;
 }
 
+// Differs once a file has been replaced or written to.
+using Edition = std::tuple<FileId, time_t, long>;
+
+Edition edition_of(const Path& file) {
+  struct stat status{};
+  if (stat(file.c_str(), &status) != 0) return {};
+  return {FileId::of(status), status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+}
+
 // Each read has a socket of its own, so threads and forked children can't take each other's
 // replies.
 int converse(RemoteRead& read, const Address& local, const Deadline& deadline) {
@@ -79,20 +88,19 @@ class RemoteReader {
   // It remembers the site's servers, which saves later reads a round trip.
   struct Session {
     RemoteRead read;
-    std::filesystem::file_time_type keys_written;
+    Edition keys_edition;
   };
 
   // Keys are loaded again when their file changes, so that they can rotate under a running reader.
   std::unique_ptr<Session> take_session() {
-    std::error_code ignored;
-    const auto written = last_write_time(config_.keys, ignored);
+    const Edition edition = edition_of(config_.keys);
     for (auto& idle : idle_) {
       std::unique_ptr<Session> session(idle.exchange(nullptr));
-      if (session && session->keys_written == written) return session;
+      if (session && session->keys_edition == edition) return session;
     }
     const auto keys = load_host_keys(config_.keys);
     if (!keys) return nullptr;
-    return std::make_unique<Session>(Session{{*keys, id_of(config_.site), seeds_}, written});
+    return std::make_unique<Session>(Session{{*keys, id_of(config_.site), seeds_}, edition});
   }
 
   void put_back(std::unique_ptr<Session> session) {

@@ -7,7 +7,7 @@
 #include "os/udp.h"
 #include "reader/host.h"
 
-namespace sc {
+namespace sc::test {
 namespace {
 
 TEST(Clock, TheMachinesClocksKeepStepOnBusyThreadsAndOverARestart) {
@@ -31,7 +31,7 @@ TEST(Clock, TheMachinesClocksKeepStepOnBusyThreadsAndOverARestart) {
 
 class SoftwareNode : public testing::Test {
  protected:
-  Scratch folder;
+  TempFolder folder;
   SoftwareClocks clocks = must(SoftwareClocks::open_or_create(folder / "clock"));
   Clock clock = must(Clock::open({clocks.name(0)}));
 };
@@ -114,4 +114,4 @@ TEST_F(SoftwareNode, AStampFromBeforeAJumpIsNotPlacedBeforeIt) {
 }
 
 }  // namespace
-}  // namespace sc
+}  // namespace sc::test

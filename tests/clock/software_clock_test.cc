@@ -7,7 +7,7 @@
 #include "clock/source.h"
 #include "reader/host.h"
 
-namespace sc {
+namespace sc::test {
 namespace {
 
 using testing::HasSubstr;
@@ -65,7 +65,7 @@ TEST(BentClock, ASleepIsJustLongEnough) {
 }
 
 TEST(SoftwareClocks, AReaderSeesNoStepWhileTheRateFlips) {
-  const Scratch folder;
+  const TempFolder folder;
   auto clocks = must(SoftwareClocks::open_or_create(folder / "clocks", 3));
   const ClockSource source = must(ClockSource::open({clocks.name(2)}));
   std::atomic<bool> done = false;
@@ -89,7 +89,7 @@ TEST(SoftwareClocks, AReaderSeesNoStepWhileTheRateFlips) {
 }
 
 TEST(SoftwareClocks, ReopeningKeepsTheClocksAndMayAddMore) {
-  const Scratch folder;
+  const TempFolder folder;
   auto first = must(SoftwareClocks::open_or_create(folder / "clocks", 2));
   first.jump(1, Hand::wall, 3s);
   const ClockSource old = must(ClockSource::open({first.name(1)}));
@@ -102,19 +102,19 @@ TEST(SoftwareClocks, ReopeningKeepsTheClocksAndMayAddMore) {
 }
 
 TEST(SoftwareClocks, BadNamesAndFilesAreExplained) {
-  const Scratch folder;
+  const TempFolder folder;
   must(SoftwareClocks::open_or_create(folder / "clocks", 2));
   std::ofstream(folder / "text") << "someone's data";
-  EXPECT_THAT(ClockSource::open({folder / "clocks#2"}).error(),
+  EXPECT_THAT(error_of(ClockSource::open({folder / "clocks#2"})),
               HasSubstr("no software clock number 2"));
-  EXPECT_THAT(ClockSource::open({folder / "none"}).error(), HasSubstr("No such file"));
-  EXPECT_THAT(ClockSource::open({folder / "text"}).error(), HasSubstr("not a software clock"));
-  EXPECT_THAT(ClockSource::open({"", folder / "text"}).error(), HasSubstr("not a VMClock"));
-  EXPECT_THAT(SoftwareClock::open(folder / "clocks", 1).error(),
+  EXPECT_THAT(error_of(ClockSource::open({folder / "none"})), HasSubstr("No such file"));
+  EXPECT_THAT(error_of(ClockSource::open({folder / "text"})), HasSubstr("not a software clock"));
+  EXPECT_THAT(error_of(ClockSource::open({"", folder / "text"})), HasSubstr("not a VMClock"));
+  EXPECT_THAT(error_of(SoftwareClock::open(folder / "clocks", 1)),
               HasSubstr("before the last reboot"));
-  EXPECT_THAT(SoftwareClocks::open_or_create(folder / "text").error(), HasSubstr("move it away"));
+  EXPECT_THAT(error_of(SoftwareClocks::open_or_create(folder / "text")), HasSubstr("move it away"));
   EXPECT_EQ(std::filesystem::file_size(folder / "text"), 14);
 }
 
 }  // namespace
-}  // namespace sc
+}  // namespace sc::test

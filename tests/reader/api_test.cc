@@ -3,7 +3,7 @@
 #include "clock/software_clocks.h"
 #include "fixture.h"
 
-namespace sc {
+namespace sc::test {
 namespace {
 
 using Api = PageTest;
@@ -174,4 +174,4 @@ TEST_F(Api, NullArgumentsAreErrorsAndEveryErrorHasItsOwnText) {
 }
 
 }  // namespace
-}  // namespace sc
+}  // namespace sc::test

@@ -7,7 +7,7 @@
 #include "clock/software_clocks.h"
 #include "fixture.h"
 
-namespace sc {
+namespace sc::test {
 namespace {
 
 class ClockFaults : public PageTest {
@@ -133,4 +133,4 @@ TEST_F(ClockFaults, AReaderInAnotherTimeNamespaceReadsTheSameTime) {
 }
 
 }  // namespace
-}  // namespace sc
+}  // namespace sc::test

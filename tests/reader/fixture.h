@@ -10,7 +10,7 @@
 
 #include "host.h"
 
-namespace sc {
+namespace sc::test {
 
 // One read. It returns the error, and fails the test if a span misses the truth.
 inline int checked_read(const spanclk::Clock& clock,
@@ -41,14 +41,6 @@ inline int open_error(const std::string& page) {
   EXPECT_EQ(clock == nullptr, error != SPANCLOCK_OK);
   spanclock_close(clock);
   return error;
-}
-
-inline bool eventually(const std::function<bool()>& holds) {
-  for (int i = 0; i < 30'000; ++i) {
-    if (holds()) return true;
-    std::this_thread::sleep_for(1ms);
-  }
-  return false;
 }
 
 // A forked process. It exits with what `body` returns, or with 1 if an expectation failed there.
@@ -85,8 +77,8 @@ class Child {
 
 class PageTest : public testing::Test {
  protected:
-  Scratch folder;
+  TempFolder folder;
   std::string page = folder / "page";
 };
 
-}  // namespace sc
+}  // namespace sc::test

@@ -2,43 +2,15 @@
 
 // A stand-in for an agent, whose cluster time is known: the machine's counter plus a constant.
 
-#include <unistd.h>
-
-#include <cstdlib>
-#include <filesystem>
 #include <optional>
-#include <stdexcept>
 #include <string>
 
 #include "clock/clock.h"
 #include "clock/machine.h"
 #include "page/page.h"
+#include "support/basics.h"
 
-namespace sc {
-
-template <class T>
-T must(Result<T> result) {
-  if (!result) throw std::runtime_error(result.error());
-  if constexpr (!std::is_void_v<T>) return std::move(*result);
-}
-
-class Scratch {
- public:
-  Scratch() {
-    if (mkdtemp(folder_.data()) == nullptr) throw std::runtime_error("can't make a folder");
-  }
-  Scratch(const Scratch&) = delete;
-  Scratch& operator=(const Scratch&) = delete;
-  ~Scratch() {
-    std::error_code ignored;
-    std::filesystem::remove_all(folder_, ignored);
-  }
-
-  std::string operator/(const std::string& name) const { return folder_ + "/" + name; }
-
- private:
-  std::string folder_ = std::filesystem::temp_directory_path() / "spanclock-XXXXXX";
-};
+namespace sc::test {
 
 inline constexpr Era kEra{1, 100, 150, 250ms};
 inline constexpr Duration kEpoch =
@@ -81,4 +53,4 @@ class Host {
   Clock clock_;
 };
 
-}  // namespace sc
+}  // namespace sc::test

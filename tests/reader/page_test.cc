@@ -7,7 +7,7 @@
 #include "os/files.h"
 #include "page/layout.h"
 
-namespace sc {
+namespace sc::test {
 namespace {
 
 using Page = PageTest;
@@ -25,7 +25,7 @@ TEST_F(Page, AReaderMayStartBeforeTheAgent) {
   const auto clocks = must(SoftwareClocks::open_or_create(folder / "clock"));
   must(PageWriter::open(page));
   EXPECT_EQ(settled_read(clock), SPANCLOCK_ERR_NOT_SYNCED);
-  EXPECT_THAT(read_page(page).error(), HasSubstr("no agent has written"));
+  EXPECT_THAT(error_of(read_page(page)), HasSubstr("no agent has written"));
 
   Host host(page, {clocks.name(0)});
   host.page().publish({host.clock().baseline(), kEra, std::nullopt});
@@ -42,7 +42,7 @@ TEST_F(Page, ARestartedAgentKeepsTheFileItsOscillatorAndItsNotes) {
   host->page().write_notes(notes);
   const FileId file = PageView::open(page)->id();
   const spanclk::Clock clock(page);
-  EXPECT_THAT(PageWriter::open(page).error(), HasSubstr("another agent"));
+  EXPECT_THAT(error_of(PageWriter::open(page)), HasSubstr("another agent"));
 
   host.reset();
   EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
@@ -122,8 +122,8 @@ TEST_F(Page, OtherFilesAreNamedAndLeftAlone) {
   const std::string text(5000, 'x');
   std::ofstream(page) << text;
   EXPECT_EQ(open_error(page), SPANCLOCK_ERR_BAD_PAGE);
-  EXPECT_THAT(read_page(page).error(), HasSubstr("is not a Spanclock page"));
-  EXPECT_THAT(PageWriter::open(page).error(), HasSubstr("move it away"));
+  EXPECT_THAT(error_of(read_page(page)), HasSubstr("is not a Spanclock page"));
+  EXPECT_THAT(error_of(PageWriter::open(page)), HasSubstr("move it away"));
   EXPECT_EQ(read_file(page), text);
 
   ASSERT_EQ(mkfifo((folder / "pipe").c_str(), 0600), 0);
@@ -131,7 +131,7 @@ TEST_F(Page, OtherFilesAreNamedAndLeftAlone) {
   EXPECT_FALSE(PageWriter::open(folder / "pipe"));
   EXPECT_EQ(open_error(folder / "."), SPANCLOCK_ERR_BAD_PAGE);
   EXPECT_EQ(open_error(folder / "no/page"), SPANCLOCK_ERR_NO_PAGE);
-  EXPECT_THAT(PageWriter::open(folder / "no/page").error(), HasSubstr("No such file"));
+  EXPECT_THAT(error_of(PageWriter::open(folder / "no/page")), HasSubstr("No such file"));
 }
 
 TEST_F(Page, ATruncatedOneIsRefusedUntilAnAgentMendsIt) {
@@ -182,9 +182,9 @@ TEST_F(Page, HandlesKeepNoDescriptorAndShareTheirSoftwareClocks) {
   std::ifstream maps("/proc/self/maps");
   int mapped = 0;
   for (std::string line; std::getline(maps, line);)
-    mapped += line.ends_with(folder / "clock") ? 1 : 0;
+    mapped += line.ends_with((folder / "clock").native()) ? 1 : 0;
   EXPECT_EQ(mapped, 2);  // the test's own, and the library's
 }
 
 }  // namespace
-}  // namespace sc
+}  // namespace sc::test

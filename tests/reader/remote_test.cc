@@ -1,0 +1,121 @@
+// Remote reads over real sockets, against servers whose cluster time is known.
+
+#include <mutex>
+
+#include "config/key_files.h"
+#include "config/node_config.h"
+#include "fixture.h"
+#include "os/udp.h"
+#include "sync/responder.h"
+
+namespace sc::test {
+namespace {
+
+// A site of three servers, on one thread.
+class Remote : public testing::Test {
+ protected:
+  Remote() {
+    AgentConfig written{.site = "a", .keys = folder / "host.keys"};
+    while (sockets_.size() < 3) {
+      sockets_.push_back(must(UdpSocket::open(Address::v4(0x7f000001, 0))));
+      const Address& address = sockets_.back().local();
+      roster_->members.push_back({fmt::format("s{}", sockets_.size()), "a", address, address});
+      written.seeds.push_back(fmt::format("127.0.0.1:{}", address.port));
+    }
+    must(write_config(config, written, Sync::none));
+    use_keys(generate_keys());
+    thread_ = std::jthread([this](const std::stop_token& stop) {
+      while (!stop.stop_requested()) serve();
+    });
+  }
+
+  void use_keys(const ServerKeys& keys) {
+    const std::lock_guard lock(mutex_);
+    responder_.set_keys(keys);
+    must(write_keys(folder / "host.keys", host_keys_of(keys, 1), Sync::none));
+  }
+
+  TempFolder folder;
+  std::string config = folder / "agent.toml";
+  std::atomic<size_t> silent = 0;  // the first so many servers
+  std::atomic<Duration> half_width = 0ns;
+
+ private:
+  void serve() {
+    std::vector<pollfd> waiting;
+    waiting.reserve(sockets_.size());
+    for (const UdpSocket& socket : sockets_) waiting.push_back({socket.fd(), POLLIN, 0});
+    wait_for(waiting, 10ms);
+    const std::lock_guard lock(mutex_);
+    for (size_t n = 0; n < sockets_.size(); ++n)
+      for (const Received& request : sockets_[n].receive(buffer_))
+        if (n >= silent) reply(n, request);
+  }
+
+  void reply(size_t server, const Received& request) {
+    const ClusterTime now = true_time();
+    const Instant instant{1, LocalTime{now.time_since_epoch()}};
+    const Member& self = roster_->members[server];
+    const Estimate estimate{instant.ticks, Span{now, now}.padded(half_width)};
+    const Service service{self.id(), self.site_id(), roster_, true, kEra, 1, estimate};
+    ReplyBuffer buffer;
+    const auto response =
+        responder_.respond(request.bytes, instant.ticks, instant, service, buffer);
+    if (!response.reply.empty()) sockets_[server].send(request.from, response.reply);
+  }
+
+  std::vector<UdpSocket> sockets_;
+  std::shared_ptr<Roster> roster_ = std::make_shared<Roster>(Roster{.version = 1});
+  ReceiveBuffer buffer_{8};
+  std::mutex mutex_;
+  Responder responder_{generate_keys()};
+  std::jthread thread_;
+};
+
+void expect_truth(const spanclk::RemoteClock& remote) {
+  const ClusterTime before = true_time();
+  const spanclk::Span span = remote.now(kPatience);
+  EXPECT_LE(span.earliest.time_since_epoch(), true_time().time_since_epoch());
+  EXPECT_GE(span.latest.time_since_epoch(), before.time_since_epoch());
+}
+
+auto throws(const char* text) {
+  return testing::ThrowsMessage<std::system_error>(testing::HasSubstr(text));
+}
+
+TEST_F(Remote, MoreThreadsThanKeptSessionsShareAHandle) {
+  const spanclk::RemoteClock remote(config);
+  std::vector<std::jthread> threads(20);
+  for (std::jthread& thread : threads)
+    thread = std::jthread([&] {
+      for (int i = 0; i < 20; ++i) expect_truth(remote);
+    });
+}
+
+TEST_F(Remote, ItRidesOutOneSilentServerAndTimesOutOnAll) {
+  const spanclk::RemoteClock remote(config);
+  silent = 1;
+  for (int i = 0; i < 5; ++i) expect_truth(remote);
+  silent = 3;
+  EXPECT_THAT([&] { remote.now(30ms); }, throws("timed out"));
+  silent = 0;
+  expect_truth(remote);
+}
+
+TEST_F(Remote, ItRefusesPastTheLimit) {
+  half_width = kEra.refuse;
+  EXPECT_THAT([&] { spanclk::RemoteClock(config).now(kPatience); }, throws("refusal limit"));
+}
+
+TEST_F(Remote, ItFollowsItsKeyFile) {
+  const spanclk::RemoteClock remote(config);
+  expect_truth(remote);
+  use_keys(generate_keys());
+  expect_truth(remote);
+  std::filesystem::remove(folder / "host.keys");
+  EXPECT_THAT([&] { remote.now(kPatience); }, throws("key can't be used"));
+  EXPECT_THAT([&] { const spanclk::RemoteClock other(config); }, throws("host.keys"));
+}
+
+}  // namespace
+}  // namespace sc::test
