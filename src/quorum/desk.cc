@@ -161,6 +161,12 @@ Outcome Desk::transfer(const AskTransfer& ask, const Office& office) {
   if (context_->store.roster()->members.size() == 1) {
     return outcome(Kind::refused, "there is no other server to steer; add one first");
   }
+  // Otherwise a client that asks until it gets its way would cause one takeover after another.
+  if (ask.to != 0 && ask.to == election_->lately_chosen()) {
+    return outcome(Kind::refused,
+                   "that server was just chosen, and didn't win the election; check "
+                   "that it reaches a majority");
+  }
   return hand_over(ask.to, office);
 }
 
@@ -197,11 +203,11 @@ Desk::Answer Desk::offer_recovery() {
     return outcome(Kind::pending, "finding out which servers answer");
   }
   // A repeated question must not void the ticket that its first answer gave.
-  const Epoch epoch = store.head().position.epoch;
+  const uint64_t signs = election_->signs_of_life();
   const bool reusable = ticket_ && !ticket_->ordered && !ticket_->declared &&
-                        ticket_->epoch == epoch && ticket_->needed == offer.needed &&
+                        ticket_->signs_of_life == signs && ticket_->needed == offer.needed &&
                         ticket_->expires - context_->now > kTicketLife / 2;
-  if (!reusable) ticket_ = {context_->fresh_id(), epoch, context_->now + kTicketLife, offer.needed};
+  if (!reusable) ticket_ = {context_->fresh_id(), signs, context_->now + kTicketLife, offer.needed};
   offer.ticket = ticket_->value;
   return offer;
 }
@@ -212,7 +218,7 @@ Outcome Desk::recover(const AskRecover& ask) {
   }
   Office* office = election_->office();
   if (!office) {
-    if (!ticket_->needed || ticket_->epoch != context_->store.head().position.epoch) {
+    if (!ticket_->needed || ticket_->signs_of_life != election_->signs_of_life()) {
       return outcome(Kind::stale, "the cluster has changed since the offer to recover");
     }
     if (!std::exchange(ticket_->ordered, true)) election_->order_recovery(ticket_->expires);

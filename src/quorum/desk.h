@@ -28,7 +28,7 @@ class Desk {
   };
   struct Ticket {
     uint64_t value = 0;
-    Epoch epoch = 0;
+    uint64_t signs_of_life = 0;  // any more show that the cluster isn't stuck after all
     LocalTime expires;
     bool needed = false;
     bool ordered = false;

@@ -36,8 +36,13 @@ class Election {
   // From the last attempt that was given time to be answered, since the last steerer.
   std::optional<Census> census() const;
 
-  // `heir` may be 0.
-  void resign(ServerId heir, std::string_view why);
+  // Rises whenever a steerer shows that it is in office.
+  uint64_t signs_of_life() const { return signs_of_life_; }
+  // The server that the last steerer resigned in favour of, if that was a moment ago.
+  ServerId lately_chosen() const;
+
+  // `chosen` may be 0.
+  void resign(ServerId chosen, std::string_view why);
   // Stands at once, and until `until` may win with whoever answers.
   void order_recovery(LocalTime until);
 
@@ -49,6 +54,7 @@ class Election {
     uint64_t beat = 0;
     std::vector<ServerId> heirs;
     LocalTime heard_until;
+    ServerId chosen = 0;
   };
   // A vote that was promised and may be lost, since the steerer goes on.
   struct Stranding {
@@ -60,7 +66,7 @@ class Election {
   void follow(const Heartbeat& heartbeat, const Origin& origin);
   void notice_stranding(const Heartbeat& heartbeat);
   void acknowledge(Epoch epoch, uint64_t beat, const Origin& origin);
-  void end_reign(Epoch epoch);
+  void end_reign(Epoch epoch, bool successor_known);
   void step_down(std::string_view why);
 
   Verdict judge(const Canvass& canvass, const Origin& origin);
@@ -72,6 +78,7 @@ class Election {
   void stand();
   void run_campaign();
   void inquire();
+  Packed inquiry() const;
 
   Context* context_;
   std::vector<Address> seeds_;
@@ -80,6 +87,7 @@ class Election {
   std::optional<Office> office_;
 
   Reign reign_;
+  uint64_t signs_of_life_ = 0;
   Epoch resigned_ = 0;
   std::optional<Stranding> stranding_;
   ServerId rumour_ = 0;
@@ -95,6 +103,7 @@ class Election {
   LocalTime ordered_until_;
   std::optional<Census> census_;
   uint64_t inquiry_round_ = 0;
+  LocalTime inquire_at_;
 };
 
 }  // namespace sc::quorum

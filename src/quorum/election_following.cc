@@ -12,11 +12,8 @@ Election::Election(Context& context, std::vector<Address> seeds)
       inquiry_round_(context.fresh_id()) {
   // A server that has just started can't tell yet whether a steerer is in office.
   const bool alone = context.store.seated() && context.membership().seats().size() == 1;
-  if (alone || !context.store.membership()) {
-    turns_from_ = context.now;
-  } else {
-    turns_from_ = context.now + context.timing().takeover;
-  }
+  turns_from_ = context.now + (alone ? 0ns : context.timing().takeover);
+  inquire_at_ = context.now + (context.store.on_roster() ? context.timing().beat() : 0ns);
   loyal_until_ = context.now + context.timing().loyalty();
 }
 
@@ -43,7 +40,10 @@ void Election::follow(const Heartbeat& heartbeat, const Origin& origin) {
   if (origin.via != 0) context_->link.use_relay(origin.server, origin.via, now + timing.takeover);
   if (epoch <= resigned_ || (epoch == reign_.epoch && heartbeat.beat == reign_.beat)) return;
 
-  reign_ = {origin, epoch, heartbeat.beat, heartbeat.heirs, now + timing.takeover};
+  reign_ = {origin,          epoch, heartbeat.beat, heartbeat.heirs, now + timing.takeover,
+            heartbeat.chosen};
+  ++signs_of_life_;
+  inquire_at_ = kNever;
   loyal_to_ = 0;
   loyal_until_ = now + timing.loyalty();
   turns_from_ = reign_.heard_until;
@@ -53,7 +53,8 @@ void Election::follow(const Heartbeat& heartbeat, const Origin& origin) {
   census_.reset();
   // A vote goes on to its end, since a majority may already have left this steerer.
   if (campaign_ && campaign_->epoch() <= epoch) campaign_.reset();
-  if (heartbeat.resigning) end_reign(epoch);
+  if (heartbeat.resigning)
+    end_reign(epoch, heartbeat.chosen != 0 && heartbeat.chosen != context_->self);
 }
 
 // A server that voted in an election that failed can't acknowledge the steerer that stayed. Rather
@@ -99,21 +100,23 @@ void Election::on(const Ack& ack, const Origin& origin) {
   if (!office_) return;
   if (ack.held.epoch > office_->epoch()) {
     step_down("a later epoch has begun");
+    context_->link.reply(origin, inquiry());
   } else {
     office_->on_ack(ack, origin);
   }
 }
 
-void Election::end_reign(Epoch epoch) {
+void Election::end_reign(Epoch epoch, bool successor_known) {
   if (epoch <= resigned_) return;
   resigned_ = epoch;
   if (epoch != reign_.epoch || reign_.heard_until <= context_->now) return;
-  reign_.heard_until = turns_from_ = context_->now;
+  reign_.heard_until = context_->now;
+  turns_from_ = context_->now + (successor_known ? context_->timing().takeover : 0ns);
   if (loyal_to_ == 0) loyal_until_ = context_->now;
 }
 
-void Election::resign(ServerId heir, std::string_view why) {
-  const Heartbeat last = office_->resign(heir);
+void Election::resign(ServerId chosen, std::string_view why) {
+  const Heartbeat last = office_->resign(chosen);
   step_down(why);
   follow(last, {context_->self});
 }
@@ -129,6 +132,10 @@ ServerId Election::steerer() const {
   if (office_) return context_->self;
   const bool current = reign_.epoch == context_->store.memory().promised;
   return current && context_->now < reign_.heard_until ? reign_.origin.server : 0;
+}
+
+ServerId Election::lately_chosen() const {
+  return context_->now < reign_.heard_until + context_->timing().patience() ? reign_.chosen : 0;
 }
 
 ServerId Election::rumoured_steerer() const { return steerer() != 0 ? steerer() : rumour_; }

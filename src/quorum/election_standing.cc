@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/planted.h"
 #include "quorum/election.h"
 
 namespace sc::quorum {
@@ -10,6 +11,8 @@ namespace {
 // A server whose last attempt failed may be deaf, so all others go before it.
 constexpr uint32_t kRankAfterFailure = 4 * kMostServers;
 
+constexpr size_t kMostAsked = 4;
+
 constexpr std::array kMandateTexts{
     "",
     "with servers that had restarted",
@@ -17,31 +20,47 @@ constexpr std::array kMandateTexts{
     "on an operator's order",
 };
 
+// Calls `use` with up to kMostAsked of the numbers below `count`.
+void with_a_few(size_t count, Random& random, const auto& use) {
+  const size_t first = random.below(count);
+  for (size_t n = 0; n < std::min(count, kMostAsked); ++n) use((first + n) % count);
+}
+
 }  // namespace
 
-// The heirs that the steerer named, then everyone, then those that hold no seat.
+// The chosen successor, the heirs that the steerer named, then the rest, and the steerer last.
 uint32_t Election::rank() const {
-  const Store& store = context_->store;
-  if (!store.on_roster()) return kRankAfterFailure;
+  if (!context_->store.on_roster()) return kRankAfterFailure;
+  const ServerId self = context_->self;
+  if (reign_.chosen == self && !failed_) return 0;
   const auto& heirs = reign_.heirs;
-  auto place = std::ranges::find(heirs, context_->self) - heirs.begin();
-  if (place == std::ssize(heirs)) {
+  size_t place = std::ranges::find(heirs, self) - heirs.begin();
+  if (place == heirs.size()) {
     const Membership& membership = context_->membership();
-    const auto& order = membership.succession();
-    place += std::ranges::find(order, membership.seat_of(context_->self).value()) - order.begin();
-    if (!store.seated()) place += kMostHeirs;
+    for (const size_t seat : membership.succession()) {
+      const ServerId server = membership.id(seat);
+      if (server == reign_.origin.server || std::ranges::count(heirs, server) > 0) continue;
+      if (server == self) break;
+      ++place;
+    }
+    if (!context_->store.seated()) place += kMostHeirs;
   }
   return static_cast<uint32_t>(place) + (failed_ ? kRankAfterFailure : 0);
 }
 
 LocalTime Election::turn_at() const {
-  if (!context_->store.on_roster() || context_->now < ordered_until_) return turns_from_;
-  if (context_->now < turns_from_) return turns_from_;  // spares working out the rank
+  if (!context_->store.on_roster()) return kNever;
+  // Before the first turn, there is no need to work out the rank.
+  if (context_->now < ordered_until_ || context_->now < turns_from_) return turns_from_;
   return turns_from_ + context_->timing().turn() * (rank() % kRankAfterFailure);
 }
 
 void Election::advance() {
   learner_.on_timer();
+  if (!context_->store.on_roster()) {
+    inquire_at_ = std::min(inquire_at_, context_->now + context_->timing().takeover);
+  }
+  if (!office_ && context_->now >= inquire_at_) inquire();
   if (!office_ && !campaign_ && context_->now >= turn_at()) stand();
   if (campaign_) run_campaign();
   if (!office_) return;
@@ -51,36 +70,41 @@ void Election::advance() {
 
 LocalTime Election::next_timer() const {
   if (office_) return office_->next_timer();
-  return std::min(learner_.next_timer(), campaign_ ? campaign_->next_timer() : turn_at());
+  return std::min(
+      {learner_.next_timer(), inquire_at_, campaign_ ? campaign_->next_timer() : turn_at()});
 }
 
 void Election::stand() {
-  // Every member on an old roster may be gone, so the seeds are asked too.
-  if (!context_->store.on_roster() || failed_) inquire();
-  if (context_->store.on_roster()) {
-    campaign_.emplace(*context_, Candidacy{rank(), resigned_, context_->now < ordered_until_});
-  } else {
-    turns_from_ = context_->now + context_->timing().takeover;
-  }
+  if (failed_) inquire();
+  campaign_.emplace(*context_, Candidacy{rank(), resigned_, context_->now < ordered_until_});
 }
 
+Packed Election::inquiry() const {
+  return Packed(Canvass{.round = inquiry_round_, .held = context_->store.head().position});
+}
+
+// For a server that no steerer writes to, since it may have been removed. The members that it knows
+// may all be gone, so the seeds are asked too.
 void Election::inquire() {
   const Store& store = context_->store;
-  const Packed inquiry(Canvass{.round = inquiry_round_, .held = store.head().position});
-  if (!seeds_.empty()) {
-    context_->link.send_at(seeds_[context_->random.below(seeds_.size())].control(), 0, inquiry);
-  }
-  if (store.membership() && !store.on_roster()) {
-    const Membership& membership = context_->membership();
-    const ServerId member = membership.id(context_->random.below(membership.seats().size()));
-    if (member != context_->self) context_->link.send(member, inquiry);
+  Link& link = context_->link;
+  rumour_ = 0;
+  inquire_at_ = store.on_roster() ? kNever : context_->now + context_->timing().takeover;
+  const Packed message = inquiry();
+  with_a_few(seeds_.size(), context_->random,
+             [&](size_t seed) { link.send_at(seeds_[seed].control(), 0, message); });
+  if (const Membership* membership = store.membership()) {
+    with_a_few(membership->seats().size(), context_->random, [&](size_t seat) {
+      if (membership->id(seat) != context_->self) link.send(membership->id(seat), message);
+    });
   }
 }
 
 void Election::on(const Ballot& ballot, const Origin& origin) {
   if (office_) return;
-  if (ballot.stage == Stage::inquiry && ballot.round == inquiry_round_) rumour_ = ballot.steerer;
-  if (ballot.newer) learner_.offer(*ballot.newer, origin);
+  const bool inquired = ballot.stage == Stage::inquiry && ballot.round == inquiry_round_;
+  if (inquired && ballot.steerer != 0) rumour_ = ballot.steerer;
+  if (ballot.newer && !planted("stale-candidate")) learner_.offer(*ballot.newer, origin);
   if (campaign_) campaign_->on_ballot(ballot, origin);
 }
 
@@ -95,6 +119,8 @@ void Election::run_campaign() {
     campaign_.reset();
     learner_.abandon();
     census_.reset();
+    ++signs_of_life_;
+    inquire_at_ = kNever;
     failed_ = false;
     ordered_until_ = context_->now;
     office_.emplace(*context_, *victory);

@@ -6,7 +6,7 @@
 namespace sc::quorum {
 
 void Election::on(const Canvass& canvass, const Origin& origin) {
-  if (!office_) end_reign(canvass.resigned);
+  if (!office_) end_reign(canvass.resigned, true);
   const Verdict verdict = judge(canvass, origin);
   const Store& store = context_->store;
   const Memory& own = store.memory();

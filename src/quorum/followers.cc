@@ -119,8 +119,9 @@ std::vector<ServerId> Followers::heirs() const {
     (doubled ? reserves : heirs).push_back(server);
     if (!doubled) sites_taken.push_back(seat);
   }
-  heirs.insert(heirs.end(), reserves.begin(), reserves.end());
-  heirs.resize(std::min(heirs.size(), kMostHeirs));
+  for (const ServerId server : reserves) {
+    if (heirs.size() < kMostHeirs) heirs.push_back(server);
+  }
   return heirs;
 }
 

@@ -21,8 +21,9 @@ std::optional<Received> Link::open(const Incoming& packet) {
     if (const auto port = port_of(envelope.to)) post(*port, envelope, decoder.rest());
     return std::nullopt;
   }
+  if (sound && envelope.from == self_) return std::nullopt;  // it is among its own seeds
   auto message = decode<Message>(decoder.rest());
-  if (!sound || !message || envelope.from == self_ || (envelope.to != self_ && envelope.to != 0)) {
+  if (!sound || !message || (envelope.to != self_ && envelope.to != 0)) {
     ++rejected_;
     return std::nullopt;
   }

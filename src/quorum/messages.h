@@ -19,10 +19,11 @@ struct Heartbeat {
   uint64_t beat = 0;            // counts this steerer's broadcasts
   uint64_t confirmed = 0;       // the latest beat that a majority has answered
   bool resigning = false;       // the last of its epoch
+  ServerId chosen = 0;          // the server that it resigns in favour of, if any
   std::vector<ServerId> heirs;  // the start of the order of succession
   Head head;
 
-  void fields(auto& visit) { visit(beat, confirmed, resigning, heirs, head); }
+  void fields(auto& visit) { visit(beat, confirmed, resigning, chosen, heirs, head); }
   bool valid() const { return heirs.size() <= kMostHeirs; }
 };
 

@@ -90,7 +90,7 @@ void Office::advance() {
   do {
     count();
   } while (take_step());
-  if (context_->now >= beat_at_) broadcast(false);
+  if (context_->now >= beat_at_) broadcast(false, 0);
 }
 
 void Office::count() {
@@ -149,7 +149,7 @@ bool Office::reseat() {
   return true;
 }
 
-Heartbeat Office::broadcast(bool resigning) {
+Heartbeat Office::broadcast(bool resigning, ServerId chosen) {
   const Timing timing = context_->timing();
   const uint64_t confirmed = std::min(beat_, followers_.reached(&Follower::beat));
   if (confirmed > confirmed_) {
@@ -160,7 +160,7 @@ Heartbeat Office::broadcast(bool resigning) {
   beat_ = advanced(beat_);
   beat_at_ = context_->now + timing.beat();
 
-  Heartbeat heartbeat{beat_, confirmed_, resigning, heirs_, context_->store.head()};
+  Heartbeat heartbeat{beat_, confirmed_, resigning, chosen, heirs_, context_->store.head()};
   const Packed message(heartbeat);
   followers_.broadcast(message);
   if (guest_ && context_->now >= guest_->until) guest_.reset();
@@ -172,14 +172,9 @@ Heartbeat Office::broadcast(bool resigning) {
 
 bool Office::deserted() const { return context_->now >= desert_at_; }
 
-Heartbeat Office::resign(ServerId heir) {
-  if (heir != 0) {
-    std::erase(heirs_, heir);
-    heirs_.insert(heirs_.begin(), heir);
-    heirs_.resize(std::min(heirs_.size(), kMostHeirs));
-  }
-  broadcast(true);  // twice, since nothing will repeat it
-  return broadcast(true);
+Heartbeat Office::resign(ServerId chosen) {
+  broadcast(true, chosen);  // twice, since nothing will repeat it
+  return broadcast(true, chosen);
 }
 
 bool Office::settled() const {

@@ -19,8 +19,8 @@ class Office {
   void advance();
   LocalTime next_timer() const { return beat_at_; }
   bool deserted() const;
-  // Gives the heartbeat that told the others. `heir` may be 0.
-  Heartbeat resign(ServerId heir);
+  // Gives the heartbeat that told the others. `chosen` may be 0.
+  Heartbeat resign(ServerId chosen);
 
   Epoch epoch() const { return epoch_; }
   bool settled() const;
@@ -57,7 +57,7 @@ class Office {
   void count();
   bool take_step();
   bool reseat();
-  Heartbeat broadcast(bool resigning);
+  Heartbeat broadcast(bool resigning, ServerId chosen);
 
   Context* context_;
   Epoch epoch_;

@@ -31,7 +31,10 @@ void History::on_saved(Epoch epoch, Payload payload) {
 }
 
 void History::on_event(const std::string& server, LocalTime now, const Event& event) {
-  if (event.kind == Event::Kind::frame_committed) ++commits_;
+  if (event.kind == Event::Kind::frame_committed) {
+    ++commits_;
+    last_commit_epoch_ = event.epoch;
+  }
   if (event.kind == Event::Kind::frame_committed || event.kind == Event::Kind::frame_proposed)
     return;
   const bool elected = event.kind == Event::Kind::elected;

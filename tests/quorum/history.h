@@ -28,6 +28,7 @@ class History {
   // Every broken promise. Empty in a sound run.
   std::vector<std::string> faults() const;
   uint64_t commits() const { return commits_; }
+  Epoch last_commit_epoch() const { return last_commit_epoch_; }
   size_t elections() const { return elected_.size(); }
   Epoch last_epoch() const { return elected_.empty() ? 0 : elected_.rbegin()->first; }
   // Epochs that began by admitting that payloads may be lost.
@@ -57,6 +58,7 @@ class History {
   std::map<uint64_t, Roster> rosters_;
   std::vector<std::string> faults_;
   uint64_t commits_ = 0;
+  Epoch last_commit_epoch_ = 0;
   std::string log_;
 };
 

@@ -18,7 +18,7 @@ class Story : public World {
   }
   ~Story() {
     EXPECT_THAT(history.faults(), testing::IsEmpty());
-    if (testing::Test::HasFailure()) fmt::print("{}", history.log());
+    if (testing::Test::HasFailure()) fmt::print("{}", report());
   }
   Story(const Story&) = delete;
   Story& operator=(const Story&) = delete;
@@ -35,9 +35,8 @@ class Story : public World {
   // How long it takes until a new steerer commits a payload.
   Duration takeover_time() {
     const LocalTime start = now();
-    const size_t before = history.elections();
-    EXPECT_TRUE(run_until([&] { return history.elections() > before; }));
-    EXPECT_TRUE(commits());
+    const Epoch before = history.last_epoch();
+    EXPECT_TRUE(run_until([&] { return history.last_commit_epoch() > before; }));
     return now() - start;
   }
 

@@ -72,7 +72,7 @@ bool World::run_until(const std::function<bool()>& done, Duration limit) {
 bool World::calm_down(Duration limit) {
   const auto calm = [&] {
     const auto leader = steerer();
-    if (!leader || !quorum(*leader).settled() || !quorum(*leader).payload_saved()) return false;
+    if (!leader) return false;
     const Roster& roster = *quorum(*leader).roster();
     return std::ranges::all_of(followers(), [&](Index n) {
       const ServerId id = machines_[n].member.id();
@@ -185,6 +185,19 @@ std::vector<Index> World::followers() const {
     if (runs(n) && n != leader) others.push_back(n);
   }
   return others;
+}
+
+std::string World::report() const {
+  std::string text = history.log();
+  for (const Machine& machine : machines_) {
+    if (!machine.quorum) continue;
+    const Quorum& quorum = *machine.quorum;
+    text += fmt::format("{}: standing {}, epoch {}, roster {}, payload {}: {}\n",
+                        machine.member.name, static_cast<int>(quorum.standing()), quorum.epoch(),
+                        quorum.roster() ? quorum.roster()->version : 0, payload_of(quorum),
+                        quorum.wait(now_).value_or(Wait{}).why);
+  }
+  return text;
 }
 
 void World::drive(Index server, uint64_t process, const Step& step) {

@@ -98,6 +98,8 @@ class World {
   std::optional<Index> steerer() const;
   // Running servers but the steerer, in order.
   std::vector<Index> followers() const;
+  // The log, and how each server stands.
+  std::string report() const;
   LocalTime now() const { return now_; }
 
   Random random;

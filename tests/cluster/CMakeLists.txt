@@ -1,0 +1,1 @@
+spanclock_test(cluster spanclock_cluster)

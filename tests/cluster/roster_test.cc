@@ -1,0 +1,86 @@
+#include "cluster/roster.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <functional>
+
+namespace sc {
+namespace {
+
+Duration floor_between(const Place& a, const Place& b) {
+  return Settings{.places = {a, b}}.floor(id_of(a.site), id_of(b.site));
+}
+
+TEST(Floor, IsTheStraightLineAtTheSpeedOfLight) {
+  // The equatorial diameter is 12,756,274 m, and the polar one 12,713,504.6 m.
+  EXPECT_EQ(floor_between({"a", 0, 0, 0}, {"b", 0, 180'000'000, 0}), 42'550'346ns);
+  EXPECT_EQ(floor_between({"a", 90'000'000, 0, 0}, {"b", -90'000'000, 0, 0}), 42'407'683ns);
+}
+
+TEST(Floor, LeavesOutBothRadii) {
+  // A hundredth of a degree on the equator is 1,113 m.
+  EXPECT_EQ(floor_between({"a", 0, 0, 500}, {"b", 0, 10'000, 312}), 1001ns);
+  EXPECT_EQ(floor_between({"a", 0, 0, 1000}, {"b", 0, 10'000, 1000}), 0ns);
+}
+
+TEST(Floor, ThatIsDeclaredOverridesCoordinatesBothWays) {
+  const Settings settings{.places = {{"a", 0, 0}, {"b", 0, 90'000'000}, {"c", 0, 1'000'000}},
+                          .floors = {{"b", "a", 3ms}}};
+  EXPECT_EQ(settings.floor(id_of("a"), id_of("b")), 3ms);
+  EXPECT_EQ(settings.floor(id_of("b"), id_of("a")), 3ms);
+  EXPECT_GT(settings.floor(id_of("b"), id_of("c")), 20ms);
+  EXPECT_EQ(settings.floor(id_of("a"), id_of("a")), 0ns);
+  EXPECT_EQ(settings.floor(id_of("a"), id_of("unplaced")), 0ns);
+}
+
+Roster roster_of(uint32_t servers, uint32_t sites) {
+  Roster roster;
+  for (uint32_t n = 0; n < servers; ++n) {
+    const Address address = Address::v4(0x0a000001 + n, 7340);
+    roster.members.push_back(
+        {fmt::format("s{}", n), fmt::format("x{}", n % sites), address, address});
+  }
+  return roster;
+}
+
+TEST(Validate, AcceptsTheLimitsAndPrivateAddressesThatSitesShare) {
+  Roster roster = roster_of(kMostServers, kMostSites);
+  roster.members[0].name.resize(kLongestName, 'n');
+  roster.members[1].address = roster.members[2].address;
+  const auto verdict = validate(roster);
+  EXPECT_TRUE(verdict) << verdict.error();
+}
+
+TEST(Validate, NamesTheFault) {
+  const std::vector<std::pair<std::function<void(Roster&)>, std::string>> cases{
+      {[](Roster& r) { r.members.clear(); }, "at least one server"},
+      {[](Roster& r) { r = roster_of(kMostServers + 1, 1); }, "257 servers are too many"},
+      {[](Roster& r) { r = roster_of(40, kMostSites + 1); }, "33 sites are too many"},
+      {[](Roster& r) { r.members[1].name = "s0"; }, "two servers are named 's0'"},
+      {[](Roster& r) { r.members[1].name.resize(64, 'n'); }, "name has 64 bytes"},
+      {[](Roster& r) { r.members[1].site = "a\n"; }, "control character"},
+      {[](Roster& r) { r.members[1].address.port = 65535; }, "use 1 to 65534"},
+      {[](Roster& r) { r.members[1].wan_address = Address::v4(0, 1); }, "wildcard"},
+      {[](Roster& r) { r.members[1].address = r.members[0].address.control(); }, "both use"},
+      {[](Roster& r) { r.settings.oscillator_ppm = 0; }, "oscillator_ppm is 0"},
+      {[](Roster& r) { r.settings.slew_ppm = 100; }, "more than oscillator_ppm"},
+      {[](Roster& r) { r.settings.takeover_after = 1ms; }, "use 20 to"},
+      {[](Roster& r) { r.settings.places = {{"x0", 91'000'000}}; }, "off the globe"},
+      {[](Roster& r) { r.settings.places = {{"x0"}, {"x0"}}; }, "coordinates twice"},
+      {[](Roster& r) { r.settings.floors = {{"a", "a", 1ms}}; }, "to itself"},
+      {[](Roster& r) { r.settings.floors = {{"a", "b", -1ms}}; }, "is -1 ms"},
+      {[](Roster& r) { r.settings.floors = {{"a", "b"}, {"b", "a"}}; }, "given twice"},
+      {[](Roster& r) { r.settings.anchor_sites = {"x9"}; }, "'x9', which would have no server"},
+  };
+  for (const auto& [spoil, cause] : cases) {
+    Roster roster = roster_of(3, 1);
+    spoil(roster);
+    const auto verdict = validate(roster);
+    ASSERT_FALSE(verdict) << cause;
+    EXPECT_THAT(verdict.error(), testing::HasSubstr(cause));
+  }
+}
+
+}  // namespace
+}  // namespace sc

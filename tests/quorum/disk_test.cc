@@ -1,0 +1,337 @@
+// Disks that are slow, failing, old, empty or damaged, and machines that lose their memory.
+
+#include "story.h"
+#include "wire/codec.h"
+
+namespace sc::test {
+namespace {
+
+using testing::HasSubstr;
+
+void reboot_all(World& world) {
+  for (Index n = 0; n < world.size(); ++n) {
+    if (world.runs(n)) world.reboot(n);
+  }
+}
+
+TEST(SlowDisk, DelaysAChangeButNoPayload) {
+  Story world({.members = 5});
+  for (Index n = 0; n < world.size(); ++n) world[n].fsync = 3s;
+  const uint64_t commits = world.history.commits();
+  EXPECT_THAT(remove(world, 1, 4, 2s), kPending);
+  EXPECT_GE(world.history.commits(), commits + 39);
+  EXPECT_THAT(world.wait_of(0), HasSubstr("too few servers have saved"));
+  EXPECT_THAT(remove(world, 1, 4), kDone);
+  EXPECT_EQ(world.takeovers(), 0);
+}
+
+TEST(SlowDisk, StillLetsARebootedClusterGoOn) {
+  Story world({.members = 5});
+  for (Index n = 0; n < world.size(); ++n) world[n].fsync = 4s;
+  reboot_all(world);
+  ASSERT_TRUE(world.calm_down(10s));
+  EXPECT_EQ(world.takeovers(), 1);
+}
+
+TEST(SlowDisk, HoldsBackADurablePayload) {
+  Story world({.members = 3});
+  for (Index n = 0; n < world.size(); ++n) world[n].fsync = 1s;
+  world.durable_percent = 100;
+  EXPECT_FALSE(world.commits(900ms));
+  EXPECT_TRUE(world.commits());
+  reboot_all(world);
+  ASSERT_TRUE(world.calm_down());
+}
+
+TEST(FailingDisk, AcknowledgesNoChangeAndHeals) {
+  Story world({.members = 3, .spares = 1});
+  world[1].disk_fails = world[2].disk_fails = true;
+  world.start(3);
+  EXPECT_THAT(add(world, 0, 3, 3s), kPending);
+  EXPECT_THAT(world.wait_of(1), HasSubstr("can't write to its disk"));
+  EXPECT_TRUE(world.commits());
+  world[1].disk_fails = false;
+  EXPECT_THAT(add(world, 0, 3), kDone);
+  EXPECT_EQ(world.wait_of(1), "");
+}
+
+TEST(FailingDisk, GivesNoVoteInAnEpochThatItHasNotSaved) {
+  Story world({.members = 3});
+  world[1].disk_fails = world[2].disk_fails = true;
+  reboot_all(world);
+  world.run(5s);
+  EXPECT_EQ(world.takeovers(), 0);
+  EXPECT_THAT(world.wait_of(2), HasSubstr("can't write to its disk"));
+  world[1].disk_fails = false;
+  ASSERT_TRUE(world.calm_down());
+}
+
+TEST(PowerCut, RightAfterAnElectionReusesNoEpoch) {
+  Story world({.members = 3});
+  for (Index n = 0; n < world.size(); ++n) world[n].fsync = 1s;
+  for (size_t cut = 1; cut <= 3; ++cut) {
+    reboot_all(world);
+    ASSERT_TRUE(world.run_until([&] { return world.takeovers() == cut; }));
+  }
+  ASSERT_TRUE(world.calm_down());
+  world.run(3s);
+  world.kill(world.leader());  // the next epoch is used with no write at all
+  world.takeover_time();
+  for (Index n = 0; n < world.size(); ++n) world.reboot(n);
+  ASSERT_TRUE(world.calm_down());
+}
+
+TEST(PowerCut, AtAnyMomentOfAChangeKeepsItIfAcknowledged) {
+  for (Duration moment = 0ms; moment < 130ms; moment += 1ms) {
+    Story world({.members = 4});
+    for (Index n = 0; n < world.size(); ++n) world[n].fsync = 10ms * (n + 1);
+    bool acknowledged = false;
+    const Ask ask = asks_for(RemoveMember{"s2"}, 1, world.random).front();
+    for (const LocalTime cut = world.now() + moment; world.now() < cut; world.run(1ms)) {
+      world.ask(0, {1, ask}, [&](const AdminReply& reply) {
+        acknowledged = std::get<Outcome>(reply.answer).kind == Outcome::Kind::done;
+      });
+    }
+    reboot_all(world);
+    if (acknowledged) world.kill(2);
+    const bool must_be_gone = acknowledged;
+    ASSERT_TRUE(world.calm_down());
+    EXPECT_FALSE(must_be_gone && world.is_member(2)) << moment.count();
+    EXPECT_TRUE(must_be_gone || moment < 100ms);
+  }
+}
+
+// A change is made while server 2 is away. Then server 1 forgets it, and server 0 is away.
+class ForgottenChange : public testing::TestWithParam<std::tuple<bool, bool>> {};
+
+TEST_P(ForgottenChange, IsNotOutvoted) {
+  const auto [empty, reboot] = GetParam();
+  Story world({.members = 3});
+  const auto copy = world[1].disk;
+  world.pause(2);
+  Settings settings;
+  settings.host_poll = 123ms;
+  ASSERT_THAT(change(world, 0, settings), kDone);
+  world.kill(0);
+  world.kill(2);
+  world.kill(1);
+  if (reboot) world.power_off(1);
+  world[1].disk = empty ? std::nullopt : copy;
+  world.start(1);
+  world.start(2);
+  world.run(10s);
+  EXPECT_EQ(world.takeovers(), 0);
+  EXPECT_EQ(world.quorum(1).standing(), Standing::catching_up);
+  EXPECT_THAT(world.wait_of(2), HasSubstr("2 of 3 servers answer, but only 1 can vouch"));
+  world.start(0);
+  ASSERT_TRUE(world.calm_down());
+  EXPECT_EQ(world.quorum(1).roster()->settings, settings);
+  EXPECT_EQ(world.history.lossy_epochs(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(EmptyAndReboot, ForgottenChange,
+                         testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST(OldDisks, OnAllServersLoseNothingWhileTheNotesHaveIt) {
+  Story world({.members = 5});
+  std::vector<std::optional<Bytes>> copies;
+  for (Index n = 0; n < world.size(); ++n) copies.push_back(world[n].disk);
+  const auto roll_back = [&] {
+    for (Index n = 0; n < world.size(); ++n) {
+      world.kill(n);
+      world[n].disk = copies[n];
+      world.start(n);
+    }
+  };
+  world.durable_percent = 20;
+  world.run(2s);
+  roll_back();
+  ASSERT_TRUE(world.calm_down());
+  EXPECT_EQ(world.history.lossy_epochs(), 0);
+
+  world.reboot(4);  // changes a seat, which the copies don't know
+  ASSERT_TRUE(world.calm_down());
+  world.run(2s);
+  roll_back();
+  ASSERT_TRUE(world.calm_down());
+}
+
+TEST(OldDisks, ThatAllLostAChangeWaitForTheOperator) {
+  Story world({.members = 3});
+  std::vector<std::optional<Bytes>> copies;
+  for (Index n = 0; n < world.size(); ++n) copies.push_back(world[n].disk);
+  Settings settings;
+  settings.host_poll = 123ms;
+  ASSERT_THAT(change(world, 0, settings), kDone);
+  world.run(100ms);
+  for (int restart = 0; restart < 2; ++restart) {
+    for (Index n = 0; n < world.size(); ++n) {
+      world.kill(n);
+      world[n].disk = copies[n];
+      world.start(n);
+    }
+    world.run(5s);
+    ASSERT_EQ(world.takeovers(), 0);
+  }
+  EXPECT_THAT(world.wait_of(1), HasSubstr("emptied or rolled back"));
+  EXPECT_THAT(recover(world, 1), kDone);
+  EXPECT_TRUE(world.calm_down());
+}
+
+TEST(EmptyDisks, OnAMajorityGoOnOnceAllAnswer) {
+  Story world({.members = 5});
+  world.durable_percent = 20;
+  world.run(1s);
+  for (Index n = 0; n < 3; ++n) {
+    world.kill(n);
+    world[n].disk.reset();
+    world.start(n);
+  }
+  EXPECT_TRUE(world.calm_down());
+}
+
+TEST(EmptyDisks, NeverFoundACluster) {
+  Story world({.members = 3});
+  for (Index n = 0; n < world.size(); ++n) {
+    world.power_off(n);
+    world[n].disk.reset();
+    world.start(n);
+  }
+  world.run(10s);
+  EXPECT_EQ(world.takeovers(), 0);
+  EXPECT_THAT(world.wait_of(0), HasSubstr("only `spanclock init` founds a cluster"));
+  EXPECT_THAT(recover(world, 0), kRefused);
+}
+
+TEST(DamagedDisk, CountsAsEmptyWhereverTheDamageIs) {
+  Story world({.members = 1});
+  const Bytes sound = world[0].disk.value();
+  for (size_t at = 0; at < sound.size(); ++at) {
+    ServerSetup setup{world[0].member, world.keys, {}, sound};
+    setup.disk->at(at) ^= 0x10;
+    EXPECT_EQ(Quorum(setup, {}).roster(), nullptr) << at;
+    setup.disk = Bytes(sound.begin(), sound.begin() + static_cast<ptrdiff_t>(at));
+    EXPECT_EQ(Quorum(setup, {}).roster(), nullptr) << at;
+  }
+}
+
+TEST(ForeignDisk, IsLeftUntouched) {
+  Story world({.members = 3});
+  Bytes later_format = world[2].disk.value();
+  later_format.resize(later_format.size() - sizeof(quorum::Digest));
+  later_format[8] = 2;
+  Encoder{later_format}(quorum::digest_of(later_format));
+  const std::vector<std::pair<Bytes, std::string>> cases{
+      {later_format, "has format 2"},
+      {founding_record(world.keys.cluster + 1, *world.quorum(0).roster()), "another cluster"}};
+  for (const auto& [disk, cause] : cases) {
+    world.kill(2);
+    world[2].disk = disk;
+    world.start(2);
+    world.run(2s);
+    EXPECT_EQ(world[2].disk, disk);
+    EXPECT_THAT(world.wait_of(2), HasSubstr(cause));
+  }
+}
+
+TEST(Admission, OfADozenAtOnceTakesAFewRoundTrips) {
+  Story world({.members = 48, .sites = 4});
+  world.delay = [](Index, Index) { return 8ms; };
+  for (Index n = 36; n < 48; ++n) {
+    world.power_off(n);
+    world[n].disk.reset();
+    world.start(n);
+  }
+  const LocalTime start = world.now();
+  ASSERT_TRUE(world.calm_down());
+  EXPECT_LE(world.now() - start, 250ms);
+  EXPECT_EQ(world.takeovers(), 0);
+}
+
+TEST(Admission, NeverMovesASeatStraightToANewIncarnation) {
+  Story world({.members = 3});
+  // Server 1 is away, so the steerer has no majority but with the new incarnation.
+  world.pause(1);
+  world.reboot(2);
+  world.run(60ms);
+  EXPECT_FALSE(world.commits(3s));
+  EXPECT_EQ(world.quorum(2).standing(), Standing::catching_up);
+  world.resume(1);
+  EXPECT_TRUE(world.calm_down());
+}
+
+TEST(Recovery, ByTheDisksTakesSevenEighths) {
+  Story world({.members = 16});
+  for (Index n = 0; n < world.size(); ++n) world.power_off(n);
+  for (Index n = 3; n < world.size(); ++n) world.start(n);
+  world.run(10s);
+  EXPECT_EQ(world.takeovers(), 0);
+  EXPECT_THAT(world.wait_of(5), HasSubstr("going on by the disks takes 14"));
+  world.proposing = false;
+  world.start(2);
+  ASSERT_TRUE(world.calm_down());
+  // The doubt outlives the steerer that raised it, until a payload is proposed.
+  world.kill(world.leader());
+  ASSERT_TRUE(world.calm_down());
+  EXPECT_TRUE(world.quorum(world.leader()).payload_incomplete());
+  EXPECT_FALSE(world.quorum(world.leader()).durable_payload_lost());
+  world.proposing = true;
+  ASSERT_TRUE(world.commits());
+  EXPECT_FALSE(world.quorum(world.leader()).payload_incomplete());
+}
+
+TEST(Recovery, WithHalfTheServersSeatedLosesNothing) {
+  Story world({.members = 4});
+  world.kill(0);
+  world.reboot(1);
+  ASSERT_TRUE(world.calm_down());
+  EXPECT_EQ(world.history.lossy_epochs(), 0);
+}
+
+TEST(Recovery, OnOrderDropsTheAbsentWhoLearnOfItOnReturning) {
+  Story world({.members = 5});
+  for (Index n = 0; n < 3; ++n) world.kill(n);
+  world.run(2s);
+  const auto offer = std::get<RecoveryOffer>(call(world, 4, {AskRecover{}}));
+  EXPECT_TRUE(offer.needed);
+  EXPECT_EQ(offer.answering, 2);
+  EXPECT_EQ(offer.members, 5);
+  world.proposing = false;
+  ASSERT_THAT(recover(world, 4, true), kDone);
+  EXPECT_EQ(world.quorum(3).roster()->members.size(), 2);
+  EXPECT_TRUE(world.quorum(3).durable_payload_lost());
+  EXPECT_TRUE(world.quorum(3).hosts_declared_gone());
+
+  world.proposing = true;
+  world.durable_percent = 100;
+  for (Index n = 0; n < 3; ++n) world.start(n);
+  world.run(3s);
+  EXPECT_FALSE(world.quorum(3).hosts_declared_gone());
+  for (Index n = 0; n < 3; ++n) EXPECT_EQ(world.quorum(n).standing(), Standing::removed);
+  EXPECT_EQ(world.takeovers(), 1);
+}
+
+TEST(Recovery, OnOrderCannotBeReplayedInALaterPartition) {
+  Story world({.members = 5});
+  for (Index n = 0; n < 3; ++n) world.pause(n);
+  world.run(2s);
+  const auto offer = std::get<RecoveryOffer>(call(world, 4, {AskRecover{}}));
+  for (Index n = 0; n < 3; ++n) world.resume(n);
+  ASSERT_TRUE(world.calm_down());
+  world.isolate({4});
+  world.run(2s);
+  EXPECT_THAT(std::get<Outcome>(call(world, 4, {AskRecover{offer.ticket}})), kStale);
+  world.run(2s);
+  EXPECT_EQ(world.quorum(4).roster()->members.size(), 5);
+}
+
+TEST(Recovery, OnOrderLeavesAWorkingClusterAlone) {
+  Story world({.members = 5});
+  world.kill(4);
+  EXPECT_THAT(recover(world, 2), kDone);
+  EXPECT_EQ(world.takeovers(), 0);
+  EXPECT_TRUE(world.is_member(4));
+}
+
+}  // namespace
+}  // namespace sc::test

@@ -1,0 +1,303 @@
+// Takeovers that must happen, and takeovers that must not. All times are simulated.
+
+#include <set>
+
+#include "story.h"
+
+namespace sc::test {
+namespace {
+
+using quorum::Ack;
+using quorum::Ballot;
+using quorum::Canvass;
+using quorum::Stage;
+using testing::HasSubstr;
+
+constexpr Duration kSilence = 250ms;
+
+bool is_vote_request(const Packet& packet) {
+  const auto canvass = packet.as<Canvass>();
+  return canvass && canvass->stage == Stage::vote;
+}
+
+TEST(Takeover, NeedsFourRoundTripsToTheNextPayloadAndNoDisk) {
+  Story world({.members = 5});
+  world.delay = [](Index, Index) { return 5ms; };
+  for (Index n = 0; n < world.size(); ++n) world[n].fsync = 5s;
+  world.run(1s);
+  const uint64_t saves = world.saves;
+  world.kill(world.leader());
+  EXPECT_LE(world.takeover_time(), kSilence + 5ms + 4 * 10ms + 1ms);
+  EXPECT_EQ(world.saves, saves);
+  EXPECT_EQ(world.takeovers(), 1);
+}
+
+TEST(Takeover, IsAsQuickWhenTheSteerersWholeSiteIsLost) {
+  Story world({.members = 48, .sites = 4});
+  const std::string site = world[world.leader()].member.site;
+  for (Index n = 0; n < world.size(); ++n) {
+    if (world[n].member.site == site) world.kill(n);
+  }
+  EXPECT_LE(world.takeover_time(), kSilence + 2ms);
+}
+
+TEST(Takeover, CostsOneShortTurnForEachHeirThatDiedToo) {
+  Story world({.members = 9});
+  for (Index n = 0; n < 4; ++n) world.kill(n);
+  EXPECT_LE(world.takeover_time(), kSilence + 3 * 25ms + 2ms);
+  EXPECT_EQ(world.takeovers(), 1);
+}
+
+TEST(Takeover, HappensOnceOnLongLossyLinks) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    Story world({.members = 12, .sites = 4, .seed = seed});
+    world.delay = [&](Index from, Index to) {
+      return from / 3 == to / 3 ? 100us : 70ms + Duration(world.random.below(10'000'000));
+    };
+    world.passes = [&](const Packet&) { return world.random.below(100) >= 5; };
+    world.run(2s);
+    world.kill(world.leader());
+    EXPECT_LE(world.takeover_time(), 2s) << seed;
+    world.run(3s);
+    EXPECT_EQ(world.takeovers(), 1) << seed;
+  }
+}
+
+TEST(Takeover, BuildsOnAPayloadThatTheHeirMissed) {
+  Story world({.members = 3});
+  ASSERT_EQ(world.leader(), 0);
+  world.isolate({1});
+  world.run(150ms);
+  const Payload committed = payload_of(world.quorum(2));
+  ASSERT_GT(committed, payload_of(world.quorum(1)));
+  world.kill(0);
+  world.run(60ms);
+  world.heal();
+  world.proposing = false;
+  ASSERT_TRUE(world.calm_down());
+  EXPECT_EQ(world.leader(), 1);
+  EXPECT_EQ(payload_of(world.quorum(1)), committed);
+}
+
+TEST(Takeover, FetchesANewerMembershipBeforeItWins) {
+  Story world({.members = 5});
+  world.isolate({1});
+  ASSERT_THAT(remove(world, 0, 4), kDone);
+  world.kill(0);
+  world.kill(4);
+  world.heal();
+  ASSERT_TRUE(world.calm_down());
+  EXPECT_FALSE(world.is_member(4));
+}
+
+TEST(FormerSteerer, CommitsNothingOnWakingAndCausesNoSecondTakeover) {
+  Story world({.members = 5});
+  world.pause(0);
+  world.takeover_time();
+  world.run(1s);
+  // It hears nothing of its successor, but its own heartbeats and their answers get through.
+  const Epoch old_epoch = world.quorum(0).epoch();
+  const Index successor = world.leader();
+  world[0].backlog.resize(1);
+  world.passes = [&](const Packet& packet) { return packet.from != successor; };
+  world.resume(0);
+  world.run(100ms);
+  for (const Index n : world.followers()) {
+    if (n != 0) {
+      EXPECT_GT(world.quorum(n).epoch(), old_epoch);
+    }
+  }
+  EXPECT_NE(world.quorum(0).standing(), Standing::steering);
+  world.heal();
+  ASSERT_TRUE(world.calm_down());
+  EXPECT_EQ(world.takeovers(), 1);
+}
+
+TEST(FormerSteerer, CannotCommitThroughThoseWhoVotedForItsSuccessor) {
+  Story world({.members = 3});
+  world.pause(0);
+  // Server 1 wins with server 2's vote, which then hears only server 0.
+  world.passes = [](const Packet& packet) { return !packet.as<quorum::Heartbeat>(); };
+  ASSERT_TRUE(world.run_until([&] { return world.takeovers() == 1; }));
+  world.isolate({1});
+  const uint64_t commits = world.history.commits();
+  world[0].backlog.resize(1);
+  world.resume(0);
+  world.run(200ms);
+  EXPECT_EQ(world.history.commits(), commits);
+}
+
+TEST(FormerSteerer, ReturnsAsAFollowerHoweverItLeft) {
+  Story world({.members = 5});
+  for (size_t way = 0; way < 3; ++way) {
+    const Index old = world.leader();
+    if (way == 0) world.kill(old);
+    if (way == 1) world.power_off(old);
+    if (way == 2) world.isolate({old});
+    world.takeover_time();
+    world.run(3s);
+    world.start(old);
+    world.heal();
+    ASSERT_TRUE(world.calm_down());
+    world.run(3s);
+    EXPECT_EQ(world.takeovers(), way + 1);
+  }
+}
+
+TEST(Steerer, ThatTalksButCannotHearResigns) {
+  Story world({.members = 5});
+  world.passes = [](const Packet& packet) { return packet.to != 0; };
+  EXPECT_LE(world.takeover_time(), 2 * kSilence + 130ms);
+  EXPECT_NE(world.quorum(0).standing(), Standing::steering);
+  world.run(5s);
+  EXPECT_EQ(world.takeovers(), 1);
+}
+
+TEST(Steerer, IsNotKeptInOfficeByReplayedAnswers) {
+  Story world({.members = 3});
+  std::vector<Packet> recorded;
+  world.passes = [&](const Packet& packet) {
+    recorded.push_back(packet);
+    return true;
+  };
+  world.run(1s);
+  world.heal();
+  world.kill(1);
+  world.kill(2);
+  for (const Packet& packet : recorded) {
+    world.run(10ms);
+    world.deliver(packet);
+  }
+  EXPECT_EQ(world.steerer(), std::nullopt);
+}
+
+TEST(Steerer, GoesFromAToBToAAmidReplaysOfEverything) {
+  Story world({.members = 3});
+  std::vector<Packet> recorded;
+  world.passes = [&](const Packet& packet) {
+    recorded.push_back(packet);
+    return true;
+  };
+  ASSERT_THAT(transfer(world, 2, 1), kDone);
+  world.run(200ms);
+  ASSERT_THAT(transfer(world, 2, 0), kDone);
+  world.run(200ms);
+  world.heal();
+  std::ranges::shuffle(recorded, world.random);
+  for (const Packet& packet : recorded) {
+    world.deliver(packet);
+    world.run(5ms);
+  }
+  ASSERT_TRUE(world.calm_down());
+  EXPECT_EQ(world.leader(), 0);
+  EXPECT_EQ(world.takeovers(), 2);
+}
+
+TEST(NoTakeover, ByADeafServer) {
+  Story world({.members = 5});
+  world.passes = [](const Packet& packet) { return packet.to != 1; };
+  world.run(10s);
+  world.heal();
+  ASSERT_TRUE(world.calm_down());
+  EXPECT_EQ(world.takeovers(), 0);
+}
+
+TEST(NoTakeover, ByAServerThatHearsAllButTheSteerer) {
+  Story world({.members = 5});
+  world.passes = [](const Packet& packet) {
+    return packet.to != 1 || !packet.as<quorum::Heartbeat>();
+  };
+  world.run(5s);
+  EXPECT_THAT(world.wait_of(1), HasSubstr("other servers hear the steerer s0"));
+  EXPECT_EQ(world.takeovers(), 0);
+}
+
+TEST(NoTakeover, WhenTheWholeMachineStalls) {
+  Story world({.members = 5});
+  for (int stall = 0; stall < 20; ++stall) {
+    for (Index n = 0; n < world.size(); ++n) world.pause(n);
+    world.run(3s);
+    for (Index n = 1; n < world.size(); ++n) world.resume(n);
+    world.run(100ms);
+    world.resume(0);
+    ASSERT_TRUE(world.commits());
+    world.run(Duration(world.random.below(100'000'000)));
+  }
+  EXPECT_EQ(world.takeovers(), 0);
+}
+
+TEST(NoTakeover, ByAServerOfAnotherCluster) {
+  Story world({.members = 3});
+  world.power_off(2);
+  ++world.keys.cluster;
+  world[2].disk = founding_record(world.keys.cluster, *world.quorum(0).roster(), 1'000'000);
+  world.start(2);
+  world.run(5s);
+  EXPECT_TRUE(world.commits());
+  EXPECT_EQ(world.takeovers(), 0);
+  EXPECT_GT(world.quorum(0).rejected_packets(), 0);
+  EXPECT_EQ(world.quorum(2).standing(), Standing::catching_up);
+}
+
+TEST(NoTakeover, ByAVoterWhoseCandidateFailed) {
+  Story world({.members = 5});
+  // Servers 1 to 3 miss the steerer, and server 1 gets server 2's vote alone before it dies.
+  world.passes = [&](const Packet& packet) {
+    if (!is_vote_request(packet)) return !packet.as<quorum::Heartbeat>() || packet.to == 4;
+    if (packet.to == 2) world.after(1ms, [&] { world.kill(1); });
+    return packet.to == 2;
+  };
+  ASSERT_TRUE(world.run_until([&] { return !world.runs(1); }));
+  std::set<quorum::Incarnation> incarnations;
+  world.passes = [&](const Packet& packet) {
+    if (packet.from == 2 && packet.as<Ack>()) incarnations.insert(packet.as<Ack>()->incarnation);
+    return true;
+  };
+  world.run(2s);
+  ASSERT_TRUE(world.calm_down());
+  EXPECT_EQ(world.takeovers(), 0);
+  EXPECT_EQ(incarnations.size(), 2);  // its vote can never be counted with its acknowledgements
+}
+
+TEST(Voter, BacksOneCandidateInAnEpochEvenAcrossARestart) {
+  Story world({.members = 5});
+  world.kill(0);
+  // Two candidates, unaware of each other, ask for votes in the same epoch.
+  std::map<Index, Packet> requests;
+  world.passes = [&](const Packet& packet) {
+    if (packet.to == 4 && is_vote_request(packet)) requests.emplace(packet.from, packet);
+    return !is_vote_request(packet) && (packet.from > 2 || packet.to > 2);
+  };
+  ASSERT_TRUE(world.run_until([&] { return requests.contains(1) && requests.contains(2); }));
+  ASSERT_EQ(requests[1].as<Canvass>()->epoch, requests[2].as<Canvass>()->epoch);
+  std::vector<quorum::Verdict> verdicts;
+  world.passes = [&](const Packet& packet) {
+    if (packet.from == 4 && packet.as<Ballot>()) verdicts.push_back(packet.as<Ballot>()->verdict);
+    return false;
+  };
+  world.run(1ms);
+  verdicts.clear();
+  world.deliver(requests[1]);
+  world.kill(4);
+  world.start(4);
+  world.run(200ms);
+  world.deliver(requests[2]);
+  EXPECT_THAT(verdicts, testing::ElementsAre(quorum::Verdict::granted, quorum::Verdict::refused));
+}
+
+TEST(Majority, IsBackAtWorkSoonAfterALongPause) {
+  Story world({.members = 7});
+  world.kill(0);
+  for (Index n = 3; n < 7; ++n) world.pause(n);
+  world.run(60s);
+  EXPECT_THAT(world.wait_of(1), HasSubstr("only 2 of 7 servers answer, and a majority is 4"));
+  EXPECT_THAT(world.wait_of(1), HasSubstr("start or reconnect s0, s3, s4 and 2 more"));
+  EXPECT_GE(world.quorum(1).wait(world.now())->so_far, 59s);
+  for (Index n = 3; n < 7; ++n) world.resume(n);
+  EXPECT_LE(world.takeover_time(), 600ms);
+  ASSERT_TRUE(world.calm_down());
+  EXPECT_EQ(world.wait_of(1), "");
+}
+
+}  // namespace
+}  // namespace sc::test

@@ -1,0 +1,120 @@
+// Relaying around cut links, and how much is sent.
+
+#include "story.h"
+
+namespace sc::test {
+namespace {
+
+// Four sites of three servers. The steerer is server 0, and servers 3 to 5 are the second site.
+class Cut : public testing::TestWithParam<std::pair<bool, bool>> {
+ protected:
+  static bool crosses(Index from, Index to) { return from < 3 && to >= 3 && to < 6; }
+  static bool passes(const Packet& packet) {
+    return !(GetParam().first && crosses(packet.from, packet.to)) &&
+           !(GetParam().second && crosses(packet.to, packet.from));
+  }
+};
+
+TEST_P(Cut, IsBypassedWithin200MsAndTheRelayDroppedAfterIt) {
+  Story world({.members = 12, .sites = 4});
+  world.delay = [](Index from, Index to) { return from / 3 == to / 3 ? 100us : 8ms; };
+  world.run(1s);
+  world.passes = passes;
+  world.run(200ms);
+  for (int look = 0; look < 100; ++look) {
+    ASSERT_TRUE(world.quorum(0).responsive(world[4].member.id(), 100ms, world.now()));
+    ASSERT_EQ(world.quorum(4).standing(), Standing::following);
+    ASSERT_GE(payload_of(world.quorum(4)) + 1, payload_of(world.quorum(0)));
+    world[0].deliveries.clear();
+    world[4].deliveries.clear();
+    world.send(0, 4, {1}, Route::any);
+    world.send(4, 0, {2}, Route::any);
+    world.run(17ms);
+    ASSERT_FALSE(world[4].deliveries.empty());
+    ASSERT_EQ(world[4].deliveries[0].relayed, GetParam().first);
+    ASSERT_FALSE(world[0].deliveries.empty());
+    ASSERT_EQ(world[0].deliveries[0].from, world[4].member.id());
+  }
+  world[4].deliveries.clear();
+  world.send(0, 4, {3}, Route::direct);
+  world.run(100ms);
+  EXPECT_EQ(world[4].deliveries.size(), GetParam().first ? 0 : 1);
+  EXPECT_THAT(remove(world, 4, 11), kDone);
+
+  world.heal();
+  world.run(1s);
+  world[4].deliveries.clear();
+  world.send(0, 4, {4}, Route::any);
+  world.run(100ms);
+  EXPECT_EQ(world[4].deliveries.size(), 1);
+  EXPECT_EQ(world.takeovers(), 0);
+}
+
+TEST_P(Cut, IsBypassedAgainWhenTheRelaysDie) {
+  Story world({.members = 12, .sites = 4});
+  world.passes = passes;
+  world.run(3s);
+  world.kill(6);
+  world.kill(9);
+  world.run(300ms);
+  EXPECT_TRUE(world.quorum(0).responsive(world[4].member.id(), 100ms, world.now()));
+  EXPECT_EQ(world.takeovers(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(OutwardAndInward, Cut,
+                         testing::Values(std::pair{true, true}, std::pair{true, false},
+                                         std::pair{false, true}));
+
+TEST(Relay, LetsTheMiddleOfAChainBeElected) {
+  Story world({.members = 7});
+  world.passes = [](const Packet& packet) {
+    return packet.from + 1 == packet.to || packet.to + 1 == packet.from;
+  };
+  world.takeover_time();
+  world.run(3s);
+  EXPECT_TRUE(world.commits(200ms));
+}
+
+TEST(DirectRoute, CarriesItsTagBetweenServersThatHoldNoSeat) {
+  World world({.members = 3});
+  world.kill(0);
+  world.run(1s);
+  ASSERT_EQ(world.quorum(1).standing(), Standing::catching_up);
+  Actions out;
+  world.quorum(1).send(world[2].member.id(), Bytes{7}, Route::direct, 99, world.now(), out);
+  ASSERT_EQ(out.sends.size(), 1);
+  EXPECT_EQ(out.sends[0].tag, 99);
+  EXPECT_EQ(out.sends[0].to, world[2].member.address.control());
+  world.deliver({1, 2, out.sends[0].bytes});
+  ASSERT_EQ(world[2].deliveries.size(), 1);
+  EXPECT_EQ(world[2].deliveries[0].body, Bytes{7});
+}
+
+// Packets per second and server, over ten simulated seconds.
+double rate(World& world, std::string_view state) {
+  world.run(2s);
+  const uint64_t before = world.packets;
+  world.run(10s);
+  const auto per_second = static_cast<double>(world.packets - before) / 10;
+  fmt::print("{} servers, {}: {:.0f} packets/s\n", world.size(), state, per_second);
+  return per_second / static_cast<double>(world.size());
+}
+
+TEST(Traffic, IsLinearInTheServers) {
+  for (const size_t members : {5, 50, 256}) {
+    Story world({.members = members, .sites = 5});
+    EXPECT_LE(rate(world, "healthy"), 40);
+    const size_t site = (members + 4) / 5;
+    world.passes = [site](const Packet& packet) {
+      return std::min(packet.from, packet.to) >= site ||
+             std::max(packet.from, packet.to) / site != 1;
+    };
+    EXPECT_LE(rate(world, "a site relayed"), 60);
+    world.heal();
+    for (Index n = 0; n <= members / 2; ++n) world.kill(n);
+    EXPECT_LE(rate(world, "no majority"), 250);
+  }
+}
+
+}  // namespace
+}  // namespace sc::test
