@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kTurn = 500ms;
 // A recovery is tied to one server's ticket, so it stays with that server until it falls silent.
 constexpr Duration kRecoverySilence = 2s;
+// The second is for a steerer that crashed during the first.
+constexpr size_t kTransferTries = 2;
 
 Survey::Scope scope_of(const Goal& goal) {
   const auto* look = std::get_if<Look>(&goal);
@@ -134,6 +136,16 @@ std::vector<Errand::Ask> Errand::transfer_asks(const Transfer& transfer, const C
   // Without this test, a lost reply would move the office a second time.
   if (transfer.to != 0 ? steerer->id() == transfer.to : steerer->id() != first_steerer_) {
     result_ = view;
+    return {};
+  }
+  // Each try that another server wins is a takeover, so they must not go on and on.
+  transfer_epochs_.insert(view.epoch());
+  if (transfer_epochs_.size() > kTransferTries) {
+    result_ = tl::unexpected(AdminError{
+        AdminError::Kind::refused,
+        fmt::format(
+            "the chosen server lost the election, and {} steers; look for a slow disk or link",
+            steerer->name)});
     return {};
   }
   return {AskTransfer{transfer.to, view.epoch()}};

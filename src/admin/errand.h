@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -38,7 +39,7 @@ using Goal = std::variant<Look, AddMember, RemoveMember, EditSettings, Transfer,
 
 struct AdminError {
   enum class Kind : uint8_t {
-    refused,    // final, and nothing was done
+    refused,    // final
     no_answer,  // no server could be asked, and nothing was done
     timed_out,  // a change may still take effect; it is safe to repeat
   };
@@ -97,6 +98,7 @@ class Errand {
   Survey survey_;
   std::optional<Asking> asking_;
   ServerId first_steerer_ = 0;
+  std::set<Epoch> transfer_epochs_;
   bool asked_ = false;
   std::string waiting_for_;
   std::optional<AdminResult> result_;

@@ -31,8 +31,10 @@ const drawChart = (() => {
     return values;
   }
 
-  const widthText = (ms) =>
-    ms > 0 && ms < 1 ? `${Number((ms * 1000).toPrecision(3))} µs` : `${Number(ms.toPrecision(3))} ms`;
+  function widthText(ms) {
+    if (ms === 0) return "0";
+    return ms < 1 ? `${Number((ms * 1000).toPrecision(3))} µs` : `${Number(ms.toPrecision(3))} ms`;
+  }
 
   function scales(chart) {
     const points = chart.series.flatMap((line) => line.points);
@@ -51,7 +53,7 @@ const drawChart = (() => {
     const across = (ms) => ({x1: LEFT, x2: WIDTH - RIGHT, y1: y(ms), y2: y(ms), stroke: "currentColor"});
     for (const ms of ticks(0, top, 6)) {
       add(svg, "line", {...across(ms), opacity: ms ? 0.12 : 0.5});
-      add(svg, "text", {x: LEFT - 8, y: y(ms) + 4, "text-anchor": "end"}, ms ? widthText(ms) : "0");
+      add(svg, "text", {x: LEFT - 8, y: y(ms) + 4, "text-anchor": "end"}, widthText(ms));
     }
     for (const t of ticks(from, to, 12)) {
       add(svg, "text", {x: x(t), y: HEIGHT - BOTTOM + 16, "text-anchor": "middle"}, t);

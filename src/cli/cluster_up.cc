@@ -73,14 +73,11 @@ class Launch {
     });
   }
 
-  // Only the servers themselves know who is still a member, so all that have files are started.
   Result<> start_servers() {
-    auto servers = servers_in(cluster_.layout());
+    const auto servers = cluster_.members();
     if (!servers) return tl::unexpected(servers.error());
     const auto keys = load_admin_keys(cluster_.layout().admin_keys());
     if (!keys) return tl::unexpected(keys.error());
-    std::ranges::sort(*servers, {},
-                      [](const Member& m) { return std::pair{m.name.size(), m.name}; });
     AdminTarget target{*keys};
     for (const Member& server : *servers) {
       target.seeds.push_back(server.address);
@@ -90,6 +87,7 @@ class Launch {
     return {};
   }
 
+  // The last run may have ended in the middle of a change.
   void dismiss_former_members() {
     std::erase_if(servers_, [&](const auto* process) {
       const bool former = view_.roster.find(id_of(process->node.name)) == nullptr;
@@ -209,10 +207,8 @@ Result<> run_cluster(const ClusterUpOptions& options, Supervisor& supervisor,
     return held;
   // The old file names processes that are gone.
   std::filesystem::remove(layout.folder() / "cluster.json");
-  const bool survivor = std::ranges::any_of(
-      cluster->hosts(), [](const LocalNode& host) { return read_span(host.store).has_value(); });
   Launch launch(*cluster, supervisor, options.timeout);
-  if (auto ready = launch.run(used && !survivor); !ready) return ready;
+  if (auto ready = launch.run(used && !cluster->any_host_reads()); !ready) return ready;
   launch.announce();
   while (!supervisor.interrupted()) {
     for (const std::string& ending : supervisor.wait(std::nullopt)) note(ending);

@@ -19,7 +19,13 @@ Result<> check_known(const std::vector<std::string>& named, const Description& d
 }
 
 Result<Description> describe(const InitOptions& options) {
-  if (!options.description.empty()) return load_description(options.description);
+  if (!options.description.empty()) {
+    if (!options.servers.empty() || !options.host_sites.empty() ||
+        options.settings != SettingsFlags{}) {
+      return fail("--from excludes the flags for servers and settings; put those in the file");
+    }
+    return load_description(options.description);
+  }
   if (options.servers.empty()) {
     return fail("name the servers, with --server NAME,SITE,HOST for each, or with --from FILE");
   }

@@ -1,12 +1,15 @@
 #include "cli/local_cluster.h"
 
+#include <algorithm>
 #include <cmath>
 
+#include "cli/host.h"
 #include "clock/software_clocks.h"
 #include "config/table.h"
 #include "os/entropy.h"
 #include "os/process.h"
 #include "os/udp.h"
+#include "quorum/store.h"
 
 namespace sc::cli {
 namespace {
@@ -116,6 +119,35 @@ LayoutOptions LocalCluster::layout_options() const {
                 config.page = runtime_dir() / ("site-" + config.site + ".page");
                 config.listen = loopback();
               }};
+}
+
+Result<std::vector<Member>> LocalCluster::members() const {
+  auto servers = servers_in(layout_);
+  const auto keys = load_server_keys(layout_.cluster_keys());
+  if (!servers || !keys) return tl::unexpected(servers ? keys.error() : servers.error());
+  std::optional<quorum::Store> newest;
+  for (const Member& server : *servers) {
+    const auto disk = read_file_if_present(state_file(layout_.data_dir(server.name)));
+    quorum::Store store({.self = server, .keys = *keys, .disk = disk.value_or(std::nullopt)}, 1);
+    if (store.membership() != nullptr &&
+        (!newest || store.head().position > newest->head().position)) {
+      newest = std::move(store);
+    }
+  }
+  if (!newest)
+    return fail("no server in {} has kept its state; use a new folder", layout_.folder().native());
+  const quorum::Membership& listed = *newest->membership();
+  std::erase_if(*servers,
+                [&](const Member& server) { return listed.find(server.id()) == nullptr; });
+  std::ranges::sort(*servers, {},
+                    [&](const Member& server) { return listed.seat_of(server.id()); });
+  return servers;
+}
+
+bool LocalCluster::any_host_reads() const {
+  return std::ranges::any_of(
+      std::filesystem::directory_iterator(runtime_dir()),
+      [](const Path& file) { return file.extension() == ".page" && read_span(file).has_value(); });
 }
 
 LocalNode LocalCluster::server(const Member& member) const {

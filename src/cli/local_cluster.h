@@ -38,6 +38,12 @@ class LocalCluster {
   Path runtime_dir() const;
   Path log_file(const std::string& node) const;
 
+  // Those with files here that the newest disk lists. Others must stay down: after a recovery they
+  // may be a majority of the roster that they remember.
+  Result<std::vector<Member>> members() const;
+  // Whether any page in the runtime folder still gives time.
+  bool any_host_reads() const;
+
   LocalNode server(const Member& member) const;
   std::vector<LocalNode> hosts() const;
 

@@ -39,7 +39,7 @@ int usage_error(const CLI::App& app, const CLI::ParseError& error) {
   std::string problem = error.what();
   // CLI11 reports what is missing before what it doesn't know, which is often the cause.
   if (const auto unknown = app.remaining(true); !unknown.empty()) {
-    problem = fmt::format("`{}` doesn't know '{}'", words, unknown.front());
+    problem = fmt::format("'{}' is no command or option here", unknown.front());
   } else if (command->get_require_subcommand_min() > 0) {
     note(command->help(
         words.substr(0, words.rfind(' ') == std::string::npos ? 0 : words.rfind(' '))));

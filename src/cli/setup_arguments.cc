@@ -29,11 +29,8 @@ void add_init(CLI::App& app, int& exit_code) {
       ->type_name("PPM");
   add_duration(flags, "--refuse-ms", options.settings.refuse, 1ms,
                "Reads fail past this half-width [250]");
-  auto* from = command.add_option("--from", options.description, "A cluster description, in TOML")
-                   ->type_name("FILE");
-  for (CLI::Option* flag : flags.get_options()) {
-    if (flag != flags.get_help_ptr()) from->excludes(flag);
-  }
+  command.add_option("--from", options.description, "A cluster description, in TOML")
+      ->type_name("FILE");
   command
       .add_option("--round-trip", options.round_trips,
                   "A measured round trip, used only to say what width to expect")

@@ -8,6 +8,7 @@
 #include "admin/text.h"
 #include "chart/chart.h"
 #include "monitor/exposition.h"
+#include "monitor/history.h"
 #include "monitor/http.h"
 #include "monitor/server_metrics.h"
 
@@ -56,6 +57,7 @@ class Monitor::Parts {
   void publish(ServerSnapshot snapshot) {
     auto fresh = std::make_shared<const Published>(Published{std::move(snapshot)});
     const std::lock_guard lock(published_mutex_);
+    history_.add(fresh->snapshot, fresh->at.time_since_epoch());
     published_.swap(fresh);
   }
 
@@ -79,12 +81,20 @@ class Monitor::Parts {
             {"/healthz", [this] { return verdict_reply(health(*published())); }},
             {"/readyz", [this] { return verdict_reply(readiness(*published())); }},
             {"/metrics", [this] { return metrics(); }},
+            {"/history.json", [this] { return history(); }},
             {"/status.json", [this] { return cluster_status(); }}};
   }
 
   HttpReply metrics() const {
     const auto latest = published();
     return {200, server_metrics(latest->snapshot, latest->age()), kExpositionType};
+  }
+
+  HttpReply history() const {
+    std::unique_lock lock(published_mutex_);
+    const History copy = history_;  // the control thread must not wait for the JSON
+    lock.unlock();
+    return {200, json_text(copy.json(Steady::now().time_since_epoch())), "application/json"};
   }
 
   // Watchers that come during a survey get the one before, so that they hold up no health check.
@@ -117,6 +127,7 @@ class Monitor::Parts {
 
   mutable std::mutex published_mutex_;
   std::shared_ptr<const Published> published_;
+  History history_;
   std::mutex survey_mutex_;
   bool surveying_ = false;
   Steady::time_point surveyed_at_;

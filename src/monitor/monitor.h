@@ -1,6 +1,6 @@
 #pragma once
 
-// A server's read-only HTTP side: /metrics, /healthz, /readyz, /status.json and the status page.
+// A server's read-only HTTP side: /metrics, /healthz, /readyz, and the status page with its data.
 
 #include <memory>
 #include <string>

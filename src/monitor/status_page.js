@@ -1,10 +1,11 @@
-// The live status page. The history is kept here, so servers store none. Names are set as text.
+// The live status page. The sites' history is kept here; the server gives only its own past.
+// Names are set as text.
 "use strict";
-const POLL_MS = 250, TIMEOUT_MS = 4000, SHORTEST_S = 30, LONGEST_S = 300, MOST_EVENTS = 200;
+const POLL_MS = 250, TIMEOUT_MS = 4000, SHORTEST_S = 10, LONGEST_S = 300, MOST_EVENTS = 200;
 const lines = new Map();  // site -> [[seconds, ms or null]]
 const marks = [];
 const openFaults = new Map();  // what is amiss now -> its mark
-let previous = null, epochInOffice = null;
+let ownPast = [], previous = null, epochInOffice = null;
 
 const byId = (id) => document.getElementById(id);
 const seconds = () => performance.now() / 1000;
@@ -26,8 +27,8 @@ function fillTable(id, headings, rows) {
       ...rows.map(({cells, tone}) => parent("tr", cells.map((text) => element("td", text)), tone)));
 }
 
-function mark(kind, label) {
-  marks.push({at: seconds(), date: new Date(), kind, label});
+function mark(kind, label, at = seconds()) {
+  marks.push({at, date: new Date(Date.now() + 1000 * (at - seconds())), kind, label});
   if (marks.length > MOST_EVENTS) marks.shift();
   return marks.at(-1);
 }
@@ -76,10 +77,13 @@ function record(sites) {
 
 function showHistory() {
   const now = seconds();
+  ownPast = ownPast.filter(([t]) => t >= now - LONGEST_S);
+  const shown = [...lines, ...(ownPast.length ? [["this server, before the page opened", ownPast]] : [])];
+  const kept = now - (ownPast[0]?.[0] ?? 0);
   drawChart(byId("chart"), {
-    series: [...lines].map(([name, points]) => ({name, points: points.map(([t, ms]) => [t - now, ms])})),
+    series: shown.map(([name, points]) => ({name, points: points.map(([t, ms]) => [t - now, ms])})),
     marks: marks.map((m) => ({...m, at: m.at - now, until: m.until - now})),
-    limit: 5, from: -Math.min(Math.max(now, SHORTEST_S), LONGEST_S), to: 0, xLabel: "seconds from now",
+    limit: 5, from: -Math.min(Math.max(kept, SHORTEST_S), LONGEST_S), to: 0, xLabel: "seconds from now",
   });
   fillTable("events", ["time", "event", "lasted"], [...marks].reverse().map((m) => ({
     cells: [m.date.toLocaleTimeString(), m.label, m.until ? `${(m.until - m.at).toFixed(1)} s` : ""],
@@ -125,17 +129,17 @@ function showTables(status) {
   })));
 }
 
-async function fetchStatus() {
+async function fetchJson(path) {
   try {
-    const response = await fetch("status.json", {signal: AbortSignal.timeout(TIMEOUT_MS)});
-    return response.ok ? {status: await response.json()} : {problem: await response.text()};
+    const response = await fetch(path, {signal: AbortSignal.timeout(TIMEOUT_MS)});
+    return response.ok ? {value: await response.json()} : {problem: await response.text()};
   } catch {
     return {problem: "This page's server doesn't answer. Any other server shows the same cluster."};
   }
 }
 
 async function poll() {
-  const {status, problem} = await fetchStatus();
+  const {value: status, problem} = await fetchJson("status.json");
   setTimeout(poll, POLL_MS);
   document.body.classList.toggle("stale", !status);
   record(status?.sites ?? []);
@@ -151,4 +155,12 @@ async function poll() {
   showHistory();
 }
 
-poll();
+async function start() {
+  const {value: past} = await fetchJson("history.json");
+  const now = seconds();
+  ownPast = (past?.points ?? []).map(([t, ms]) => [now + t, ms]);
+  for (const {at, kind, label} of past?.marks ?? []) mark(kind, label, now + at);
+  poll();
+}
+
+start();

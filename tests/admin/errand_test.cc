@@ -203,6 +203,19 @@ TEST_F(ErrandTest, ALostReplyDoesNotTransferTwice) {
   EXPECT_THAT(asked_in, testing::ElementsAre(1));
 }
 
+TEST_F(ErrandTest, ATransferThatOthersKeepWinningIsGivenUp) {
+  found(roster_of(1, 3, 1), 1);
+  decide = [&](const std::string& /*name*/, const AdminRequest& request) -> Answer {
+    const Epoch epoch = std::get<AskTransfer>(request.ask).against;
+    found(roster_of(1, 3, 1), 1 + epoch % 2, epoch + 1);
+    return Outcome{Outcome::Kind::stale};
+  };
+  const AdminResult result = run(Transfer{id_of("s3")});
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().kind, AdminError::Kind::refused);
+  EXPECT_EQ(servers["s1"].epoch, 3);
+}
+
 TEST_F(ErrandTest, RecoveryWaitsForTheServersThatTheOperatorSaw) {
   found(roster_of(1, 5, 1), 5);
   for (const char* name : {"s3", "s4", "s5"}) servers.erase(name);

@@ -91,6 +91,19 @@ TEST(ClusterUp, ANodeThatCannotStartIsNamed) {
   EXPECT_THAT(ran.err, HasSubstr("server.keys"));
 }
 
+TEST(ClusterUp, ServersThatRecoveryRemovedStayDown) {
+  TestCluster cluster({.servers = 5});
+  for (const char* name : {"s1", "s2", "s3"}) cluster.kill(name);
+  ASSERT_TRUE(ended(cluster.admin({"recover", "--yes", "--timeout", "60"}), 0));
+  cluster.down();
+  // Together they are a majority of the roster that they remember, and would steer.
+  const auto log = [&] { return must(read_file(cluster.dir() / "logs/s1.log")); };
+  const std::string before = log();
+  cluster.up();
+  EXPECT_EQ(log(), before);
+  EXPECT_THAT(cluster.members(), ElementsAre("s4", "s5"));
+}
+
 class OldFolder : public testing::TestWithParam<std::tuple<bool, bool>> {};
 
 TEST_P(OldFolder, CarriesOnWithItsMembersEpochsAndTime) {

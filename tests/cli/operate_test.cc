@@ -30,7 +30,9 @@ TEST(Status, SaysWhyItWaitsWithNoMajority) {
   const auto status = ran.json();
   EXPECT_TRUE(status.at("steerer").is_null());
   EXPECT_EQ(status.at("members").at(0).at("state"), "unreachable");
-  EXPECT_THAT(status.at("waits").at(0).at("remedy"), HasSubstr("recover"));
+  EXPECT_TRUE(eventually([&] {
+    return cluster.admin({"status"}).out.find("spanclock recover") != std::string::npos;
+  }));
   EXPECT_TRUE(ended(cluster.admin({"status", "--check"}), 4, "WAITING"));
 
   cluster.kill("s3");

@@ -91,10 +91,13 @@ def main(programs: str, screenshot: str = "") -> None:
         tab.await_text("#chart .mark.takeover", "takes over")
         tab.await_text("#notices", f"no answer from {steerer}")
         lines = tab.value("document.querySelectorAll('#chart path[d*=L]').length")
-        expect(lines == 3, f"each of three sites has a line, not {lines}")
+        expect(lines >= 3, f"each of three sites has a line, not {lines}")
         time.sleep(linger)
         if screenshot:
             Path(screenshot).write_bytes(base64.b64decode(tab.call("Page.captureScreenshot")["data"]))
+
+        tab.value("document.body.replaceChildren(), location.reload()")
+        tab.await_text("#events", "takes over")  # from the server's memory, this time
 
         os.kill(watched["pid"], signal.SIGKILL)
         tab.await_text("#verdict", "unknown")

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "monitor/history.h"
 #include "monitor/http.h"
 #include "monitor/server_metrics.h"
 #include "support/http_client.h"
@@ -36,6 +37,24 @@ TEST(Metrics, AServerWithNoTimeHasNoWidth) {
   EXPECT_THAT(text, Not(HasSubstr("half_width")));
   EXPECT_THAT(text, testing::ContainsRegex("spanclock_server_serving\\{[^\n]*\\} 0\n"));
   EXPECT_THAT(text, testing::ContainsRegex("spanclock_server_replies_total\\{[^\n]*\\} 12\n"));
+}
+
+TEST(History, KeepsEachStepsWidestAndTheTakeoversForFiveMinutes) {
+  ServerSnapshot snapshot = serving();
+  snapshot.roster = std::make_shared<Roster>(Roster{.members = {{"s2", "a"}}});
+  snapshot.status.steerer = id_of("s2");
+  History history;
+  for (const Epoch epoch : {1, 1, 2}) {
+    snapshot.status.epoch = epoch;
+    history.add(snapshot, 0s);
+    snapshot.status.span = Span{ClusterTime{0ms}, ClusterTime{1ms}};
+  }
+  EXPECT_EQ(
+      history.json(2s).dump(),
+      R"({"points":[[-2.0,1.5]],"marks":[{"at":-2.0,"kind":"takeover","label":"s2 takes over"}]})");
+  snapshot.status.span.reset();
+  history.add(snapshot, 6min);
+  EXPECT_EQ(history.json(6min).dump(), R"({"points":[[0.0,null]],"marks":[]})");
 }
 
 TEST(Http, IsReadOnlyAndKeepsItsPortToItself) {
