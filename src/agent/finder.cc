@@ -119,9 +119,7 @@ bool Finder::adopt_away(const HostReply& reply, const Directory& directory, Loca
   if (racing) {
     if (reply.offer != Offer::time || directory.servers.empty() || !failing(home_)) return false;
     // The round trip without the server's queue, which is long when many hosts race at once.
-    const Duration queued = reply.answer.earliest_at_reply - reply.answer.latest_at_receipt +
-                            2 * reply.parts.unpacked().total();
-    const Duration distance = received - inquired_at_ - std::clamp<Duration>(queued, 0ns, 1s);
+    const Duration distance = received - inquired_at_ - Duration{reply.queued_ns};
     if (distance >= raced_distance_ - raced_distance_ / 8) return false;
     raced_distance_ = distance;
     if (first || directory.site != away_.site()) away_ = Pool{};

@@ -50,19 +50,32 @@ void outvote(Source& source, AgentCounts& counts) {
   source.verdict = Verdict::disagrees;
 }
 
-// A server's edges only ever tighten. If one seems to have given way while the other moved in, by
-// more than this exchange and drift can explain, the server's clocks or the host's have jumped.
-// This finds jumps far smaller than the span, which leave it wrong but still overlapping.
-int8_t shift(const Estimate& before, const Estimate& after, Duration round_trip,
-             const Rates& rates) {
-  const Duration elapsed = after.as_of - before.as_of;
-  const Duration slack = round_trip + kReadMargin + rates.real_per_tick.most(elapsed) -
-                         rates.real_per_tick.least(elapsed);
-  const Span expected = before.at(after.as_of, rates);
-  const auto [least, most] =
-      std::minmax({after.span.earliest - expected.earliest, after.span.latest - expected.latest});
-  if (least > slack) return 1;
-  return most < -slack ? -1 : 0;
+// Two sound counters part at no more than twice the oscillator's error, whatever becomes of cluster
+// time. So this finds a jump or a wild rate far smaller than the span, which leaves the span wrong
+// but still overlapping. `earlier` is when the source's bounds held, if they do.
+void compare_counters(Source& source, const HostReply& reply, LocalTime received,
+                      std::optional<LocalTime> earlier, const Rates& rates) {
+  const auto drift = [&](Duration elapsed) {
+    const Duration length = std::chrono::abs(elapsed);
+    return rates.real_per_tick.most(rates.real_per_tick.most(length)) - length;
+  };
+  const Duration elapsed = received - source.sent;
+  source.round_trip = std::max(elapsed - Duration{reply.queued_ns}, 0ns);
+  const Duration least = reply.replied.ticks - received;
+  const Duration most = least + source.round_trip + drift(elapsed) + kReadMargin;
+  const Duration slack = earlier ? drift(received - *earlier) : 0ns;
+  if (earlier && least > source.most_lead + slack) source.shifted = 1;
+  if (earlier && most < source.least_lead - slack) source.shifted = -1;
+  const bool keep = earlier && source.shifted == 0;
+  source.least_lead = keep ? std::max(least, source.least_lead - slack) : least;
+  source.most_lead = keep ? std::min(most, source.most_lead + slack) : most;
+}
+
+// As much of `news` as is no wider than `own`. It contains their intersection.
+Span slid(const Span& own, const Span& news) {
+  const Span both = intersect(own, news);
+  const Duration width = own.latest - own.earliest;
+  return intersect(news, {both.latest - width, both.earliest + width});
 }
 
 }  // namespace
@@ -116,7 +129,7 @@ void Keeper::come_home() {
 
 void Keeper::begin_round() {
   jumped_ = false;
-  replaced_.reset();
+  first_offset_.reset();
   regret_ = {};
   if (held_) confirmed_ = held_->span.earliest - kReadMargin;
 }
@@ -135,26 +148,36 @@ void Keeper::give_up(AgentCounts& counts) {
 
 void Keeper::sample(Source& source, const HostReply& reply, LocalTime received,
                     Duration floor) const {
-  const std::optional<Estimate> before = source.sample;
   const Estimate after = learn(reply.answer, source.sent, received, floor, rates_);
   if (after.span.crossed() || received < source.sent) {
     source.verdict = Verdict::impossible;
     source.sample.reset();
     return;
   }
+  const bool comparable = source.sample && !source.rebooted;
+  compare_counters(source, reply, received,
+                   comparable ? std::optional{source.sample->as_of} : std::nullopt, rates_);
   source.sample = after;
   source.parts = reply.parts;
   source.fresh = true;
   source.verdict = Verdict::used;
-  if (before && !source.rebooted)
-    source.shifted = shift(*before, after, source.round_trip(floor), rates_);
 }
 
-void Keeper::take(const Estimate& news, const Source& typical, bool afresh) {
-  const bool keep = held_ && !afresh && !planted("no-intersection");
-  const Estimate result = keep ? narrowed(*held_, news, rates_) : news;
-  const bool narrower = !keep || result.span != held_->at(result.as_of, rates_);
-  if (afresh) drop();
+void Keeper::take(const Estimate& news, const Source& typical, bool shaken) {
+  Estimate result = news;
+  bool narrower = true;
+  if (held_ && !planted("no-intersection")) {
+    result = narrowed(*held_, news, rates_);
+    const Span own = held_->at(result.as_of, rates_);
+    narrower = result.span != own;
+    // If an edge moves in further than drift moved both out, the host's counter may have slipped
+    // unnoticed. The other edge would then be wrong, so it gives way as far as the gain allows.
+    const Duration growth = own.half_width() - held_->span.half_width();
+    if (shaken || own.half_width() - result.span.half_width() > growth + kReadMargin) {
+      result.span = slid(own, news.at(result.as_of, rates_));
+      narrower = result.span != own;
+    }
+  }
   held_ = result;
   if (doubt_open_) doubt_.until = result.span.latest + kReadMargin;
   doubt_open_ = false;
@@ -168,15 +191,14 @@ void Keeper::take(const Estimate& news, const Source& typical, bool afresh) {
   }
 }
 
-bool Keeper::must_start_afresh(const Span& own, const Span& news, int shifted,
-                               AgentCounts& counts) {
-  if (planted("host-jump-ignored")) shifted = 0;
-  const bool jumped = !overlap(own, news) || shifted > 1;
-  // On one server's word the old edges go only if that doesn't widen the span.
-  if (!jumped && (shifted == 0 || news.half_width() > own.half_width())) return false;
-  if (!replaced_) replaced_ = own.center() - news.center();
-  if (jumped) report_jump(*replaced_, counts);
-  return true;
+// Drops the span if the servers show that the host's clocks jumped.
+void Keeper::judge_own_clock(const Estimate& news, bool shifted, AgentCounts& counts) {
+  if (!held_) return;
+  const Span own = held_->at(news.as_of, rates_);
+  if (!first_offset_) first_offset_ = own.center() - news.span.center();
+  if (overlap(own, news.span) && (!shifted || planted("host-jump-ignored"))) return;
+  report_jump(*first_offset_, counts);
+  drop();
 }
 
 Tally Keeper::tally(std::span<Source> sources, AgentCounts& counts) {
@@ -203,9 +225,8 @@ Tally Keeper::tally(std::span<Source> sources, AgentCounts& counts) {
   }
 
   const int shifted = std::max(ballot.shifted(1), ballot.shifted(-1));
-  const bool afresh =
-      held_ && must_start_afresh(held_->at(ballot.ticks(), rates_), second.span, shifted, counts);
-  take(second, ballot.voter(agreeing[1]), afresh);
+  judge_own_clock(second, shifted > 1, counts);
+  take(second, ballot.voter(agreeing[1]), shifted > 0);
   const Span result = held_ ? held_->span : second.span;
   Span best = result;
   for (const size_t n : agreeing) best = intersect(best, ballot.span(n));
@@ -215,16 +236,14 @@ Tally Keeper::tally(std::span<Source> sources, AgentCounts& counts) {
 
 bool Keeper::take_unmasked(const Source& source, AgentCounts& counts) {
   if (!source.sample) return false;
-  const Estimate& news = *source.sample;
-  const Span own = held_ ? held_->at(news.as_of, rates_) : news.span;
   // Either clock may be the one that jumped, so the window is doubtful in any case.
-  const bool moved = source.shifted != 0 && news.span.half_width() <= own.half_width();
-  if (held_ && (moved || !overlap(own, news.span))) {
-    report_jump(own.center() - news.span.center(), counts);
+  const bool had_span = held_.has_value();
+  judge_own_clock(*source.sample, source.shifted != 0, counts);
+  if (had_span && !held_) {
     give_up(counts);
     return false;
   }
-  take(news, source, false);
+  take(*source.sample, source, false);
   return true;
 }
 

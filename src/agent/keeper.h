@@ -62,9 +62,9 @@ class Keeper {
   void give_up(AgentCounts& counts);
 
  private:
-  void take(const Estimate& news, const Source& typical, bool afresh);
+  void take(const Estimate& news, const Source& typical, bool shaken);
   void drop();
-  bool must_start_afresh(const Span& own, const Span& news, int shifted, AgentCounts& counts);
+  void judge_own_clock(const Estimate& news, bool shifted, AgentCounts& counts);
   void report_jump(Duration jump, AgentCounts& counts);
 
   Era era_;
@@ -76,7 +76,7 @@ class Keeper {
   Duration regret_{};
   ClusterTime confirmed_;  // before this, the host's clocks were sound as far as servers can tell
   Doubt doubt_;
-  std::optional<Duration> replaced_;  // how far this round moved the span, if it started afresh
+  std::optional<Duration> first_offset_;  // of the span from this round's first tally
   bool away_ = false;
   bool doubt_open_ = false;  // its end is known only once there is a span again
   bool jumped_ = false;      // in this round

@@ -15,7 +15,8 @@ constexpr uint32_t kCountLimit = 1 << 30;
 
 int rank(const Source& source) {
   if (!source.asked) return 2;
-  if (source.good()) return source.slow || source.verdict == Verdict::wide ? 1 : 0;
+  if (source.good())
+    return source.slow || source.shifted != 0 || source.verdict == Verdict::wide ? 1 : 0;
   return source.rebooted && !source.fresh ? 1 : 3;
 }
 
@@ -168,7 +169,7 @@ Duration Pool::timeout() const {
 Duration Pool::distance() const {
   Duration least = kLargestDuration;
   for (const Source& source : sources_) {
-    if (source.sample) least = std::min(least, source.round_trip(floor_));
+    if (source.sample) least = std::min(least, source.round_trip);
   }
   return least;
 }
@@ -179,12 +180,9 @@ size_t Pool::describe(std::span<SourceReport> slots, bool round_over, bool other
     const bool overdue = round_over && source.nonce != 0;
     const bool idle = source.verdict == Verdict::used && !source.asked;
     SourceReport& slot = slots[filled++];
-    slot = {source.server.id,
-            source.server.address,
-            source.verdict,
-            static_cast<uint8_t>(other_site),
-            source.round_trip(floor_),
-            source.sample ? source.sample->span.half_width() : 0ns,
+    slot = {source.server.id,  source.server.address,
+            source.verdict,    static_cast<uint8_t>(other_site),
+            source.round_trip, source.sample ? source.sample->span.half_width() : 0ns,
             source.heard};
     if (overdue || idle) slot.verdict = idle ? Verdict::spare : Verdict::silent;
   }

@@ -78,7 +78,9 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
                   .server = service.server,
                   .roster_version = service.roster ? service.roster->version : 0,
                   .pace_us = static_cast<uint32_t>(pace_ / 1us),
-                  .replied = now};
+                  .replied = now,
+                  .queued_ns = static_cast<uint32_t>(
+                      std::clamp<Duration>(now.ticks - received, 0s, 4s).count())};
   tell_time(service, received, now, reply);
   ++(reply.offer == Offer::time ? counts_.answered : counts_.timeless);
   if (host.listing != Listing::none && service.roster) {

@@ -58,9 +58,59 @@ TEST_P(HostJump, IsCaughtAtTheNextRound) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Safety, HostJump, testing::Values(400us, -400us, 1s, -1s, 1h, -1h));
+INSTANTIATE_TEST_SUITE_P(Safety, HostJump, testing::Values(200us, -200us, 1s, -1s, 1h, -1h));
 INSTANTIATE_TEST_SUITE_P(Safety, WrongClock,
                          testing::Values(60us, -60us, 1ms, -1ms, 1s, -1s, 1h, -1h));
+
+// Lone servers, and spans so wide that the wrong one still overlaps.
+TEST(Safety, AWildRateOnAHostLeavesNoWrongEdgeBehind) {
+  for (const size_t count : {1, 3}) {
+    for (const double ppm : {-9700.0, 700.0}) {
+      World world;
+      world.add_servers("a", count);
+      for (FakeServer& server : world.servers) server.half_width = 8ms;
+      world.add_hosts("a", 20);
+      world.run(1s);
+      for (int step = 0; step < 110; ++step) {
+        for (FakeHost& host : world.hosts)
+          host.offset += std::chrono::duration_cast<Duration>(10ns * ppm);
+        world.run(10ms);
+      }
+      world.run(500ms);
+      for (const FakeHost& host : world.hosts) {
+        EXPECT_GT(host.agent.counts().jumps, 0);
+        EXPECT_GT(world.span(host).value_or(Span{}).half_width(), 7900us);
+      }
+    }
+  }
+}
+
+TEST(Safety, AJumpWithinTheRoundTripLeavesNoWrongEdgeBehind) {
+  World world;
+  world.lan = 5ms;
+  world.add_servers("a", 3);
+  world.add_hosts("a", 20);
+  world.run(1s);
+  for (FakeHost& host : world.hosts) host.offset += 3ms;
+  world.run(500ms);
+  for (const FakeHost& host : world.hosts)
+    EXPECT_GT(world.span(host).value_or(Span{}).half_width(), 4900us);
+}
+
+TEST(Safety, ServersWhoseEdgesGiveWayAreNotTakenForAJump) {
+  Site site(3, 20);
+  for (FakeServer& server : site.servers) {
+    server.half_width = 400us;
+    server.error = 350us;
+  }
+  site.run(3s);
+  for (FakeServer& server : site.servers) {
+    server.half_width = 700us;
+    server.error = -650us;
+  }
+  EXPECT_TRUE(healthy(site.run(1s), 1ms));
+  EXPECT_EQ(site.total(&AgentCounts::jumps), 0);
+}
 
 TEST(Safety, WithNoMajorityAHostRefusesAndRaisesAnAlarm) {
   Site site(3, 20);
