@@ -65,9 +65,9 @@ void Anchors::review(const Quorum& quorum, ServerId steerer, const Frame& frame,
   for (Seat& seat : seats_) {
     const bool unfit = seat.shaken || seat.passed_over >= kMostPassedOver;
     const bool silent = !seat.reported || now - *seat.reported >= silence;
-    const Member* next =
-        unfit || silent ? successor(seat, quorum, steerer, patience + settings.frame_period, now)
-                        : nullptr;
+    const Member* next = unfit || silent ? successor(seat, quorum, steerer,
+                                                     patience + settings.takeover_after / 4, now)
+                                         : nullptr;
     if (!next) {
       seat.doubted_since.reset();
       continue;

@@ -19,28 +19,26 @@ constexpr uint8_t kGone = std::numeric_limits<uint8_t>::max();
 Contacts::Verdict Contacts::add(ServerId server, const Link& exchange, LocalTime vouched_there,
                                 const Frame& keep, const Rates& rates) {
   for (Contact& contact : contacts_) {
-    if (contact.server == server) contact.unanswered = kGone;
+    if (contact.server == server) contact.silence = kGone;
   }
   auto found = std::ranges::find(contacts_, exchange.peer,
                                  [](const Contact& contact) { return contact.link.peer; });
   if (found == contacts_.end()) {
     if (contacts_.size() >= kMostContacts) {
-      const auto spare =
-          std::find_if(contacts_.rbegin(), contacts_.rend(),
-                       [&](const Contact& contact) { return !keep.pins(contact.link.peer); });
-      contacts_.erase(std::prev(spare.base()));
+      contacts_.erase(std::ranges::max_element(contacts_, {}, [&](const Contact& contact) {
+        return keep.pins(contact.link.peer) ? -1 : int{contact.silence};
+      }));
     }
     found = contacts_.insert(contacts_.end(), {server, exchange, exchange.back.received,
                                                exchange.back.sent, exchange.out.sent});
   }
-  std::rotate(contacts_.begin(), found, found + 1);
-  Contact& contact = contacts_.front();
-  contact.unanswered = 0;
+  Contact& contact = *found;
+  contact.silence = 0;
 
   if (contact.disagreements > 0 ||
       (contact.link.contradicts(exchange, rates) && !planted("no-jump-check"))) {
     if (++contact.disagreements < kLongestDispute) return Verdict::disagrees;
-    contacts_.erase(contacts_.begin());
+    contacts_.erase(found);
     return Verdict::forgotten;
   }
   contact.link.absorb(exchange, rates);
@@ -49,26 +47,21 @@ Contacts::Verdict Contacts::add(ServerId server, const Link& exchange, LocalTime
   return contact.proven ? Verdict::usable : Verdict::unproven;
 }
 
-void Contacts::polled(ServerId server) {
-  const auto found = std::ranges::find(contacts_, server, &Contact::server);
-  if (found != contacts_.end() && found->unanswered < kGone) ++found->unanswered;
-}
-
-void Contacts::dismiss_all_but(const Roster& roster) {
+void Contacts::count_round() {
   for (Contact& contact : contacts_) {
-    const Member* member = roster.find(contact.server);
-    if (!member || member->site_id() != contact.link.site) contact.unanswered = kGone;
+    if (contact.silence < kGone) ++contact.silence;
   }
 }
 
 const Contact* Contacts::of(ServerId server) const {
-  const auto found = std::ranges::find(contacts_, server, &Contact::server);
-  return found == contacts_.end() ? nullptr : &*found;
+  const auto found = std::find_if(contacts_.rbegin(), contacts_.rend(),
+                                  [&](const Contact& contact) { return contact.server == server; });
+  return found == contacts_.rend() ? nullptr : &*found;
 }
 
 bool Contacts::sound(ServerId server, uint8_t rounds) const {
   const Contact* contact = of(server);
-  return contact && contact->unanswered < rounds && contact->disagreements == 0;
+  return contact && contact->silence < rounds && contact->disagreements == 0;
 }
 
 void Contacts::vouch(SiteId site, LocalTime now) {
@@ -77,7 +70,7 @@ void Contacts::vouch(SiteId site, LocalTime now) {
   size_t running = 0;
   bool disputed = false;
   for (const Contact& contact : contacts_) {
-    if (contact.link.site != site || contact.unanswered >= kLocalPatience) continue;
+    if (contact.link.site != site || contact.silence >= kLocalPatience) continue;
     ++running;
     disputed |= contact.disagreements > 0;
     // A peer first met after the last vouched instant could have missed a jump.

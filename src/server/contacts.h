@@ -22,11 +22,11 @@ struct Contact {
   // The first exchange came before an instant that the peer's own peers vouched for. Until then,
   // all the exchanges might lie after a jump that it has yet to notice.
   bool proven = false;
-  uint8_t unanswered = 0;     // rounds; a count, since a jump would spoil a time
+  uint8_t silence = 0;        // in rounds; a count, since a jump would spoil a time
   uint8_t disagreements = 0;  // replies since the first contradiction
 
   void fields(auto& visit) {
-    visit(server, link, first_here, first_there, agreed, proven, unanswered, disagreements);
+    visit(server, link, first_here, first_there, agreed, proven, silence, disagreements);
   }
 };
 
@@ -37,14 +37,12 @@ class Contacts {
   // `keep` has the oscillators whose links must not be dropped.
   Verdict add(ServerId server, const Link& exchange, LocalTime vouched_there, const Frame& keep,
               const Rates& rates);
-  void polled(ServerId server);
-  // Servers that left the roster are polled no more, so nothing may wait for them.
-  void dismiss_all_but(const Roster& roster);
+  void count_round();
 
   // The contact with a server's present oscillator.
   const Contact* of(ServerId server) const;
   const std::vector<Contact>& all() const { return contacts_; }
-  // Whether a server answered within the last `rounds` polls, and agrees with this one.
+  // Whether a server answered within the last `rounds` rounds, and agrees with this one.
   bool sound(ServerId server, uint8_t rounds) const;
 
   // Moves `vouched` up to the last instant that two peers in `site` corroborate, or as many as run.
@@ -54,11 +52,11 @@ class Contacts {
 
   void fields(auto& visit) { visit(contacts_, vouched_); }
 
-  // A site peer that misses this many polls in a row no longer counts as running.
+  // A site peer that is silent for this many rounds no longer counts as running.
   static constexpr uint8_t kLocalPatience = 3;
 
  private:
-  std::vector<Contact> contacts_;  // the most recently heard first
+  std::vector<Contact> contacts_;  // the oldest first
   LocalTime vouched_;
   bool unmasked_ = true;
 };

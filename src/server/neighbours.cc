@@ -30,7 +30,7 @@ void Neighbours::Ring::add(size_t wanted, uint8_t patience, const Contacts& cont
     return contacts.sound(server, patience) && has(servers, server);
   }));
   for (const Contact& contact : contacts.all()) {
-    if (contact.unanswered >= patience || has(targets, contact.server) ||
+    if (contact.silence >= patience || has(targets, contact.server) ||
         !has(servers, contact.server)) {
       continue;
     }

@@ -96,7 +96,7 @@ void Timekeeper::on_parting(const Parting& parting) {
 void Timekeeper::set_roster(std::shared_ptr<const Roster> roster) {
   roster_ = std::move(roster);
   neighbours_.set_roster(*roster_, self_);
-  state_.contacts.dismiss_all_but(*roster_);
+
   disproved_floors_.clear();
   next_round_ = ticks();
 }
@@ -134,8 +134,10 @@ void Timekeeper::poll_round(Mail& out) {
   neighbours_.add_local(3, contacts, targets);
   if (looks_away && frame_.era.id != 0) neighbours_.add_remote(1, contacts, targets);
 
-  const bool counts = ticks() - last_round_ >= settings().frame_period / 2;
-  if (counts) last_round_ = ticks();
+  if (ticks() - last_round_ >= settings().frame_period / 2) {
+    last_round_ = ticks();
+    contacts.count_round();
+  }
   while (!asked_.empty() && ticks() - asked_.front().sent > kReplyLifetime) asked_.pop_front();
   for (const ServerId server : targets) {
     const Contact* contact = contacts.of(server);
@@ -143,7 +145,6 @@ void Timekeeper::poll_round(Mail& out) {
                     believable(now_.wall)};
     asked_.push_back({poll.nonce, server, ticks()});
     out.letters.push_back({server, poll});
-    if (counts) contacts.polled(server);
   }
   contacts.vouch(site_, ticks());
   report_if_vouched(out);
@@ -239,7 +240,7 @@ void Timekeeper::use(const Exchanged& exchanged, LocalTime vouched_there, Mail& 
 void Timekeeper::judge_own_clock(Mail& out) {
   std::vector<ServerId> against;
   for (const Contact& contact : state_.contacts.all()) {
-    if (contact.disagreements > 0 && contact.unanswered < Contacts::kLocalPatience) {
+    if (contact.disagreements > 0 && contact.silence < Contacts::kLocalPatience) {
       against.push_back(contact.server);
     }
   }
