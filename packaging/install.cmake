@@ -22,6 +22,9 @@ if(NOT SPANCLOCK_PROGRAMS)
 endif()
 
 set(programs spanclock_cli_main spanclock_server_main spanclock_agent_main spanclock_lab_main)
+cmake_path(RELATIVE_PATH CMAKE_INSTALL_FULL_LIBDIR BASE_DIRECTORY ${CMAKE_INSTALL_FULL_BINDIR}
+           OUTPUT_VARIABLE lib_from_bin)
+set_target_properties(spanclock_lab_main PROPERTIES INSTALL_RPATH $ORIGIN/${lib_from_bin})
 install(TARGETS ${programs})
 install(TARGETS spanclock_disk_shim DESTINATION ${CMAKE_INSTALL_BINDIR})  # the lab looks there
 install(DIRECTORY docs/ TYPE DOC)

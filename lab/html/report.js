@@ -18,7 +18,11 @@
     n?.toLocaleString("en-US", Math.abs(n) < 100 ? {maximumSignificantDigits: 3}
                                                  : {maximumFractionDigits: 0}) ?? "–";
   const seconds = (s) => (s == null ? "–" : `${Number(s.toFixed(2))} s`);
-  const width = (ms) => (ms == null ? "–" : ms >= REFUSED ? "refused" : `${number(ms)} ms`);
+  const width = (ms) => {
+    if (ms == null) return "–";
+    if (ms >= REFUSED) return "refused";
+    return Math.abs(ms) < 1 ? `${number(1000 * ms)} µs` : `${number(ms)} ms`;
+  };
 
   function addTable(title, header, rows) {
     if (rows.length === 0) return;
