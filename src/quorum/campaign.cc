@@ -64,7 +64,7 @@ void Campaign::cast_own_ballot() {
   Verdict verdict = Verdict::granted;
   if (voting()) verdict = own.promised < epoch_ ? store.verdict_on(epoch_) : Verdict::refused;
   (voting() ? votes_ : poll_)[own_seat_] = {verdict, own.incarnation, own.promised, own.ceiling,
-                                            {},      own.lost};
+                                            {},      own.testimony};
 }
 
 void Campaign::on_ballot(const Ballot& ballot, const Origin& origin) {
@@ -80,7 +80,7 @@ void Campaign::on_ballot(const Ballot& ballot, const Origin& origin) {
                       ballot.promised,
                       ballot.ceiling,
                       ballot.newer ? ballot.newer->position : Position{},
-                      ballot.lost,
+                      ballot.testimony,
                       ballot.steerer};
   if (!voting()) {
     poll_[*seat] = answer;
@@ -131,10 +131,21 @@ bool Campaign::qualifies(const Answers& answers, Mandate mandate) const {
   return false;
 }
 
-bool Campaign::register_lost() const {
+bool Campaign::roster_lost() const {
   return std::ranges::any_of(poll_, [&](const auto& answer) {
-    return answer && answer->lost > context_->store.head().position;
+    return answer && answer->testimony.roster_version > context_->store.roster()->version;
   });
+}
+
+Loss Campaign::loss() const {
+  if (mandate_ != Mandate::disks) return mandate_ == Mandate::order ? Loss::any : Loss::none;
+  const Head& head = context_->store.head();
+  const bool missed = std::ranges::any_of(
+      poll_, [&](const auto& answer) { return answer && answer->testimony.saved > head.position; });
+  const auto kept = [&](size_t seat) { return poll_[seat] && !poll_[seat]->testimony.blank; };
+  if (missed || !context_->membership().enough(kept, blocking)) return Loss::any;
+  // The first payload is durable, so none was committed if the disks have none.
+  return head.payload.empty() ? Loss::none : Loss::unsaved;
 }
 
 std::optional<Mandate> Campaign::mandate_in_poll() const {
@@ -149,7 +160,7 @@ std::optional<Mandate> Campaign::mandate_in_poll() const {
   // A worse mandate is taken only once the slower servers have had time to make up a better one.
   if (!all_answered && !ripe()) return std::nullopt;
   if (qualifies(poll_, Mandate::witnesses)) return Mandate::witnesses;
-  if (qualifies(poll_, Mandate::disks) && !register_lost()) return Mandate::disks;
+  if (qualifies(poll_, Mandate::disks) && !roster_lost()) return Mandate::disks;
   const bool waited = context_->now >= started_ + context_->timing().abdication();
   if (candidacy_.ordered && (all_answered || waited)) return Mandate::order;
   return std::nullopt;
@@ -180,7 +191,7 @@ void Campaign::consider_poll(bool rival) {
 
 std::optional<Victory> Campaign::count_votes() const {
   if (!backs(votes_, own_seat_) || !qualifies(votes_, mandate_)) return std::nullopt;
-  Victory victory{epoch_, mandate_, {}};
+  Victory victory{epoch_, mandate_, loss(), {}};
   for (size_t seat = 0; seat < votes_.size(); ++seat) {
     victory.voters.push_back(backs(votes_, seat) ? votes_[seat]->incarnation : 0);
   }
@@ -206,7 +217,7 @@ LocalTime Campaign::next_timer() const {
 
 Census Campaign::census() const {
   const Membership& membership = context_->membership();
-  Census census{.register_lost = register_lost()};
+  Census census{.roster_lost = roster_lost()};
   for (size_t seat = 0; seat < poll_.size(); ++seat) {
     if (!poll_[seat]) {
       census.silent.push_back(membership.id(seat));

@@ -20,6 +20,7 @@ enum class Mandate : uint8_t {
 struct Victory {
   Epoch epoch = 0;
   Mandate mandate = Mandate::majority;
+  Loss loss = Loss::none;
   std::vector<Incarnation> voters;  // by seat; 0 for those that didn't promise
 };
 
@@ -29,7 +30,7 @@ struct Census {
   uint32_t seated = 0;
   std::vector<ServerId> silent;
   ServerId steerer = 0;  // one that somebody still hears
-  bool register_lost = false;
+  bool roster_lost = false;
   bool votes_unsaved = false;
 };
 
@@ -70,7 +71,7 @@ class Campaign {
     Epoch promised = 0;
     Epoch ceiling = 0;
     Position held;  // 0 unless newer than the candidate's was
-    Position lost;
+    Testimony testimony;
     ServerId steerer = 0;
   };
   using Answers = std::vector<std::optional<Answer>>;
@@ -80,7 +81,8 @@ class Campaign {
   void cast_own_ballot();
   bool backs(const Answers& answers, size_t seat) const;
   bool qualifies(const Answers& answers, Mandate mandate) const;
-  bool register_lost() const;
+  bool roster_lost() const;
+  Loss loss() const;
   std::optional<Mandate> mandate_in_poll() const;
   void consider_poll(bool rival);
   std::optional<Victory> count_votes() const;

@@ -10,8 +10,8 @@ void Election::on(const Canvass& canvass, const Origin& origin) {
   const Verdict verdict = judge(canvass, origin);
   const Store& store = context_->store;
   const Memory& own = store.memory();
-  Ballot ballot{canvass.round, canvass.stage, verdict,  own.incarnation,
-                own.promised,  own.ceiling,   own.lost, steerer()};
+  Ballot ballot{canvass.round, canvass.stage, verdict,       own.incarnation,
+                own.promised,  own.ceiling,   own.testimony, steerer()};
   if (store.head().position > canvass.held) ballot.newer = store.head();
   context_->link.reply(origin, Packed(ballot));
 }

@@ -68,12 +68,12 @@ struct Ballot {
   Incarnation incarnation = 0;
   Epoch promised = 0;
   Epoch ceiling = 0;
-  Position lost;
+  Testimony testimony;
   ServerId steerer = 0;       // one that the voter still hears
   std::optional<Head> newer;  // the voter's, if the candidate's is older
 
   void fields(auto& visit) {
-    visit(round, stage, verdict, incarnation, promised, ceiling, lost, steerer, newer);
+    visit(round, stage, verdict, incarnation, promised, ceiling, testimony, steerer, newer);
   }
   bool valid() const {
     return stage <= Stage::vote && verdict <= Verdict::cannot_save && promised <= kLargestCounter &&

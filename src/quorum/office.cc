@@ -25,13 +25,6 @@ Charter recovered_charter(const Membership& membership, const Victory& victory) 
   return charter;
 }
 
-Loss loss_by(Mandate mandate, const Head& head) {
-  if (mandate == Mandate::order) return Loss::any;
-  // The first payload is durable, so none was committed if the disks have none.
-  if (mandate == Mandate::disks && !head.payload.empty()) return Loss::unsaved;
-  return Loss::none;
-}
-
 }  // namespace
 
 Office::Office(Context& context, const Victory& victory)
@@ -45,7 +38,7 @@ Office::Office(Context& context, const Victory& victory)
   std::optional<Charter> charter;
   if (victory.mandate != Mandate::majority) {
     charter = recovered_charter(context.membership(), victory);
-    head.loss = std::max(head.loss, loss_by(victory.mandate, head));
+    head.loss = std::max(head.loss, victory.loss);
     head.hosts_gone = false;  // hosts may have come since that was declared
   }
   // An unfinished save starts again under this epoch. Copies under the old one could lose, after a

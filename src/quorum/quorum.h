@@ -101,7 +101,8 @@ class Quorum {
   // True from a recovery that may have lost committed payloads (those not proposed as durable, or
   // any after `spanclock recover`) until the next proposal. It survives a change of steerer.
   bool payload_incomplete() const;
-  // True while `payload_incomplete()` is due to `spanclock recover`, which may lose durable ones.
+  // True while `payload_incomplete()` may have cost durable ones too: after `spanclock recover`,
+  // or with a majority of the disks emptied or seen to have gone back.
   bool durable_payload_lost() const;
   // True once an operator has declared that no host survived, until the next durable proposal.
   bool hosts_declared_gone() const;

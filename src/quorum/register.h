@@ -43,6 +43,15 @@ struct Position {
 // Which committed payloads a recovery may have lost.
 enum class Loss : uint8_t { none, unsaved, any };
 
+// What a server can say about the others' disks, even if its own has gone back.
+struct Testimony {
+  Position saved;               // the newest that it knew to be on a majority of disks
+  uint64_t roster_version = 0;  // the roster's at that point
+  bool blank = false;           // it started with nothing, and hasn't held a seat since
+
+  void fields(auto& visit) { visit(saved, roster_version, blank); }
+};
+
 struct Head {
   Position position;
   Position durable;  // a disk that holds anything older is due a save

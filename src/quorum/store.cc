@@ -97,6 +97,7 @@ std::optional<DiskRecord> Store::read_disk(const std::optional<Bytes>& bytes) {
 void Store::start_from_disk(DiskRecord disk, Incarnation fresh) {
   memory_ = std::move(disk.memory);
   if (disk.charter) set_membership(share(std::move(*disk.charter)));
+  if (!membership_) memory_.testimony.blank = true;
   if (planted("trusted-old-disk") && memory_.incarnation != 0) return;
   reincarnate(fresh);
   if (account_.empty()) account_ = "no note from this boot vouches for the disk";
@@ -127,8 +128,7 @@ void Store::start_from_note(Note note, DiskRecord disk, Incarnation fresh) {
       set_membership(share(std::move(*disk.charter)));
       memory_.head.membership = membership_->digest();
     } else {
-      if (!planted("lost-register-forgotten"))
-        memory_.lost = std::max(memory_.lost, head().durable);
+      if (planted("lost-register-forgotten")) memory_.testimony = {};
       memory_.head = std::move(disk.memory.head);
       if (disk.charter) set_membership(share(std::move(*disk.charter)));
     }
@@ -171,6 +171,12 @@ void Store::adopt(Head head, SharedMembership membership) {
     memory_.promised = head.position.epoch;
     memory_.round = 0;
   }
+  Testimony& testimony = memory_.testimony;
+  if (!head.saving && head.durable >= testimony.saved) {
+    testimony.saved = head.durable;
+    testimony.roster_version = roster_->version;
+  }
+  testimony.blank = testimony.blank && !seated();
   memory_.head = std::move(head);
   note_due_ = true;
 }

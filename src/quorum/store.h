@@ -33,11 +33,13 @@ struct Memory {
   Epoch promised = 0;  // no lower epoch is acknowledged, and none as low gets a vote
   uint64_t round = 0;  // the attempt that was promised that epoch, if any
   Epoch ceiling = 0;   // no epoch above it ever got this server's vote
-  Position lost;       // the register was at least this new before its disk went back
+  Testimony testimony;
   bool was_member = false;
   Head head;
 
-  void fields(auto& visit) { visit(incarnation, promised, round, ceiling, lost, was_member, head); }
+  void fields(auto& visit) {
+    visit(incarnation, promised, round, ceiling, testimony, was_member, head);
+  }
   bool valid() const { return promised <= kLargestCounter && ceiling <= kLargestCounter; }
 };
 

@@ -41,8 +41,8 @@ Wait without_steerer(const Census& census, const Membership& membership) {
   if (census.votes_unsaved) {
     return {"too few servers have saved their vote", "look for slow, full or failing disks"};
   }
-  if (census.register_lost && census.answering >= nearly_all(members)) {
-    return {"the newest membership was on disks that have been emptied or rolled back",
+  if (census.roster_lost && census.answering >= nearly_all(members)) {
+    return {"the newest roster was on disks that have been emptied or rolled back",
             "put those disks back, or accept the loss with `spanclock recover`"};
   }
   if (census.silent.empty()) return {"the servers are electing a steerer", "wait"};

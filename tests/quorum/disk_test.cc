@@ -190,6 +190,37 @@ TEST(EmptyDisks, OnAMajorityGoOnOnceAllAnswer) {
   EXPECT_TRUE(world.calm_down());
 }
 
+TEST(EmptyDisks, OnAMajorityAdmitThatDurablePayloadsMayBeLost) {
+  for (const bool reboot : {false, true}) {
+    Story world({.members = 3});
+    world.kill(2);
+    world.durable_percent = 50;
+    world.run(1s);
+    world.proposing = false;
+    for (Index n = 0; n < 2; ++n) {
+      world.kill(n);
+      if (reboot) world.power_off(n);
+      world[n].disk.reset();
+      world.start(n);
+    }
+    world.start(2);
+    ASSERT_TRUE(world.calm_down());
+    EXPECT_TRUE(world.quorum(world.leader()).durable_payload_lost());
+  }
+}
+
+TEST(EmptyDisks, OfAWinnerThatToldNobodyHoldUpNothing) {
+  World world({.members = 3});
+  world.passes = [](const Packet& packet) { return !packet.as<quorum::Heartbeat>(); };
+  ASSERT_TRUE(world.run_until([&] { return world.steerer() == 0; }));
+  world.run(10ms);
+  world.kill(0);
+  world[0].disk.reset();
+  world.start(0);
+  world.heal();
+  EXPECT_TRUE(world.calm_down());
+}
+
 TEST(EmptyDisks, NeverFoundACluster) {
   Story world({.members = 3});
   for (Index n = 0; n < world.size(); ++n) {
