@@ -3,11 +3,14 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace sc {
 namespace {
 
 constexpr uint32_t kMostPassedOver = 40;
+// Stand-ins stay until a site that returns has measured its links to them, and narrowed by those.
+constexpr Duration kHandOver = 2s;
 
 // The next running server of the site, going backward through the roster since steerers succeed
 // each other from its front. The steerer itself is the last resort: one crash would take both.
@@ -31,20 +34,21 @@ const Member* successor(const Anchors::Seat& seat, const Quorum& quorum, ServerI
 }  // namespace
 
 void Anchors::choose_sites(const Roster& roster, const Frame& frame) {
-  const std::vector<std::string>& named = roster.settings.anchor_sites;
   const auto is_named = [&](const Member& member) {
-    return std::ranges::find(named, member.site) != named.end();
+    return std::ranges::count(roster.settings.anchor_sites, member.site) > 0;
   };
   const bool all = std::ranges::none_of(roster.members, is_named);
   std::vector<Seat> seats;
   for (const Member& member : roster.members) {
     const SiteId site = member.site_id();
-    if (!(all || is_named(member)) || std::ranges::count(seats, site, &Seat::site) > 0) continue;
+    const bool stand_in = !all && !is_named(member);
+    if ((stand_in && !standing_in_) || std::ranges::count(seats, site, &Seat::site) > 0) continue;
     const auto held = std::ranges::find(seats_, site, &Seat::site);
     const Row* row = frame.row(site);
     seats.push_back(held != seats_.end() ? *held : Seat{site, row ? row->anchor : 0});
     const Member* anchor = roster.find(seats.back().server);
     if (!anchor || anchor->site_id() != site) seats.back() = {site};
+    seats.back().stand_in = stand_in;
   }
   std::ranges::stable_partition(seats,
                                 [&](const Seat& seat) { return frame.row(seat.site) != nullptr; });
@@ -54,7 +58,17 @@ void Anchors::choose_sites(const Roster& roster, const Frame& frame) {
 
 void Anchors::review(const Quorum& quorum, ServerId steerer, const Frame& frame, Duration patience,
                      LocalTime now, Mail& out) {
-  if (roster_ != quorum.roster()) choose_sites(*quorum.roster(), frame);
+  if (!roster_) chosen_heard_ = now;
+  for (const Seat& seat : seats_) {
+    if (!seat.stand_in && seat.reported) chosen_heard_ = std::max(chosen_heard_, *seat.reported);
+  }
+  const bool lost = frame.era.id != 0 &&
+                    now - chosen_heard_ > patience + 2 * quorum.roster()->settings.takeover_after;
+  if (lost) stand_in_until_ = now + kHandOver;
+  const bool standing_in = now < stand_in_until_;
+  if (std::exchange(standing_in_, standing_in) != standing_in || roster_ != quorum.roster()) {
+    choose_sites(*quorum.roster(), frame);
+  }
   roster_ = quorum.roster();
   const Settings& settings = roster_->settings;
   // An anchor goes once it has been silent for takeover_after, the last part of it while another
@@ -75,7 +89,7 @@ void Anchors::review(const Quorum& quorum, ServerId steerer, const Frame& frame,
     if (!seat.doubted_since) seat.doubted_since = now;
     const bool at_once = unfit || (seat.server == 0 && next->id() != steerer);
     if (!at_once && now - *seat.doubted_since < grace) continue;
-    seat = {seat.site, next->id(), now};
+    seat = {.site = seat.site, .server = next->id(), .stand_in = seat.stand_in, .reported = now};
     out.notice(fmt::format("{} is now the anchor of {}", next->name, next->site));
   }
 }

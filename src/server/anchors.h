@@ -15,7 +15,8 @@ class Anchors {
  public:
   struct Seat {
     SiteId site = 0;
-    ServerId server = 0;                // 0: none of the site's servers has been heard from
+    ServerId server = 0;    // 0: none of the site's servers has been heard from
+    bool stand_in = false;  // its site is anchored only while all of `anchor_sites` are lost
     std::optional<LocalTime> reported;  // or was appointed
     std::optional<LocalTime> doubted_since;
     bool shaken = false;
@@ -33,6 +34,9 @@ class Anchors {
 
   std::vector<Seat> seats_;
   std::shared_ptr<const Roster> roster_;
+  LocalTime chosen_heard_;  // an anchor that is no stand-in
+  LocalTime stand_in_until_;
+  bool standing_in_ = false;
 };
 
 }  // namespace sc

@@ -114,16 +114,14 @@ bool Framer::may_begin_era(const Frame& last, const Quorum& quorum, LocalTime no
 }
 
 std::optional<Framer::Proposal> Framer::build(const Frame& last,
-                                              const std::vector<ProbeReply>& replies,
-                                              std::vector<SiteId> sites, const Quorum& quorum,
-                                              LocalTime now, Mail& out) {
+                                              const std::vector<ProbeReply>& replies, Aims aims,
+                                              const Quorum& quorum, LocalTime now, Mail& out) {
   if (replies.empty()) return std::nullopt;
   const Roster& roster = *quorum.roster();
   const Settings& settings = roster.settings;
   ++idle_rounds_;
   History history = history_of(last, replies, quorum);
-  Aims aims{.sites = std::move(sites),
-            .lean = settings.frame_period * 2 * settings.slew_ppm / 1'000'000};
+  aims.lean = settings.frame_period * 2 * settings.slew_ppm / 1'000'000;
   std::optional<Evidence> evidence;
   const auto plan_on_history = [&] {
     const Era& era = history.frame.era;

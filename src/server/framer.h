@@ -22,10 +22,9 @@ class Framer {
 
   explicit Framer(LocalTime now) : last_proposal_(now) {}
 
-  // `sites` are those that should have a row.
+  // `aims` says which sites should have a row.
   std::optional<Proposal> build(const Frame& last, const std::vector<ProbeReply>& replies,
-                                std::vector<SiteId> sites, const Quorum& quorum, LocalTime now,
-                                Mail& out);
+                                Aims aims, const Quorum& quorum, LocalTime now, Mail& out);
 
   // The oscillator of a report that contradicted all the others, or 0.
   OscillatorId doubted() const { return doubted_; }

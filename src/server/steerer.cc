@@ -83,15 +83,18 @@ void Steerer::probe(const Quorum& quorum, LocalTime now, Mail& out) {
 
 void Steerer::conclude(const Round& round, Quorum& quorum, LocalTime now, Actions& actions,
                        Mail& out) {
-  std::vector<SiteId> sites;
-  for (const Anchors::Seat& seat : anchors_.seats()) sites.push_back(seat.site);
+  Aims aims;
+  for (const Anchors::Seat& seat : anchors_.seats()) {
+    aims.sites.push_back(seat.site);
+    aims.standing_in |= seat.stand_in;
+  }
   // A shaken anchor is about to be replaced by one that holds a better link to the last pin.
   std::vector<ProbeReply> replies = round.replies;
   std::erase_if(replies, [&](const ProbeReply& reply) {
     const Anchors::Seat* seat = anchors_.seat_of(reply.report.anchor);
     return reply.shaken && seat && seat->passed_over == 0;
   });
-  auto proposal = framer_.build(frame_, replies, std::move(sites), quorum, now, out);
+  auto proposal = framer_.build(frame_, replies, std::move(aims), quorum, now, out);
   for (const ProbeReply& reply : round.replies) {
     Anchors::Seat* seat = anchors_.seat_of(reply.report.anchor);
     const Row* row = proposal ? proposal->frame.row(reply.report.site) : nullptr;

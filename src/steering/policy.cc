@@ -57,7 +57,10 @@ std::vector<Duration> reserves(const Frame& last, const Group& group, const Aims
   std::vector<Duration> reserve;
   for (const Candidate& candidate : group) {
     const Row* row = last.row(candidate.report->site);
-    reserve.push_back(absent && row ? row->reserve : 0ns);
+    const Limit& limit = candidate.limit;
+    const Duration present = limit.floor > limit.ceiling ? (limit.floor - limit.ceiling) / 2 : 0ns;
+    const Duration planned = row ? row->reserve : present;
+    reserve.push_back(aims.standing_in || (absent && row) ? planned : 0ns);
   }
   return reserve;
 }

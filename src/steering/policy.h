@@ -10,6 +10,8 @@ namespace sc {
 
 struct Aims {
   std::vector<SiteId> sites;  // those that should have a row
+  // Some rows only stand in for a lost site, so all keep their width and leave it its room.
+  bool standing_in = false;
   Duration hold{};
   // How much narrowing one frame may give up to lean toward the wall clocks.
   Duration lean{};
