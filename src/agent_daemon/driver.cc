@@ -13,7 +13,7 @@ constexpr size_t kBatch = 4;
 // A flood of the agent's port must not keep its rounds from starting.
 constexpr int kMostBatches = 16;
 // Long enough for most replies on a LAN, and it adds under a microsecond to the half-width.
-constexpr Duration kNap = 2ms;
+constexpr Duration kNap = 1ms;
 constexpr uint64_t kRoundsPerLookUp = 8;
 
 AgentSetup setup_of(const AgentConfig& config, HostKeys keys) {

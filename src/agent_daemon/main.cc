@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 #include <getopt.h>
+#include <sys/prctl.h>
 
 #include <array>
 #include <thread>
@@ -15,6 +16,9 @@ namespace {
 
 constexpr int kFailed = 1;
 constexpr int kBadInput = 2;
+// Lets the kernel serve timers with interrupts that it takes anyway. Two late wake-ups in a round
+// add 0.7 µs to the half-width.
+constexpr Duration kTimerSlack = 1ms;
 
 constexpr const char* kHelp = R"(Keeps this host's Spanclock page up to date.
 
@@ -155,6 +159,7 @@ int run(int argc, char** argv) {
   const auto driver = AgentDriver::open(*config);
   if (!driver) return complain(driver.error(), kFailed);
   notify_systemd("READY=1");
+  prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
   serve(**driver, signals, *options);
   return 0;
 }
