@@ -73,15 +73,21 @@ Traffic traffic_of(const Flood& flood, const ServerKeys& keys) {
   return traffic;
 }
 
-const Member& anchor_in(const ClusterView& view) {
-  const Member* anchor = view.anchor_of(id_of(Rig::kSite));
-  check(anchor != nullptr && view.steerer() != nullptr, "the cluster has an anchor and a steerer");
-  return *anchor;
+const Member* anchor_in(const ClusterView& view) { return view.anchor_of(id_of(Rig::kSite)); }
+
+ClusterView settled_view(const Rig& rig) {
+  ClusterView view;
+  check(eventually([&] {
+          view = rig.administer(Look{}).value_or(ClusterView{});
+          return view.statuses.size() == kServers && view.steerer() && anchor_in(view);
+        }),
+        "every server answers, and the cluster has a steerer and an anchor");
+  return view;
 }
 
 bool survives(const Flood& flood, Rig& rig, Hosts& hosts, unsigned senders, Duration length) {
-  const ClusterView before = rig.administer(Look{}).value();
-  const Member& anchor = anchor_in(before);
+  const ClusterView before = settled_view(rig);
+  const Member& anchor = *anchor_in(before);
   const Member& target = flood.at_steerer ? *before.steerer() : anchor;
   const uint64_t memory = rig.resident(rig.index_of(target.id()));
   Duration widest{};
@@ -89,11 +95,10 @@ bool survives(const Flood& flood, Rig& rig, Hosts& hosts, unsigned senders, Dura
       Pressure(flood.at_control ? target.address.control() : target.address,
                traffic_of(flood, rig.keys()), {kServers + 1, senders})
           .during([&] { keep_doing([&] { widest = std::max(widest, hosts.widest()); }, length); });
-  std::this_thread::sleep_for(200ms);
-  const ClusterView after = rig.administer(Look{}).value();
+  const ClusterView after = settled_view(rig);
   const uint64_t memory_after = rig.resident(rig.index_of(target.id()));
   const Epoch takeovers = after.epoch() - before.epoch();
-  const bool same_anchor = anchor_in(after) == anchor;
+  const bool same_anchor = *anchor_in(after) == anchor;
   fmt::print("{:<9}{:<9}{:<8}{:>10.0f}{:>10.0f}{:>6}{:>10}  {:<8}{:>10.3f}{:>7} ->{:>5}\n",
              flood.at_steerer ? "steerer" : "anchor", flood.at_control ? "control" : "hosts",
              flood.valid ? "valid" : "garbage", result.offered, result.answered, result.wrong,
@@ -104,20 +109,22 @@ bool survives(const Flood& flood, Rig& rig, Hosts& hosts, unsigned senders, Dura
 }
 
 int run(int argc, char** argv) {
+  std::string server = SPANCLOCK_SERVER;
   unsigned senders = 8;
   unsigned seconds = 10;
   CLI::App app{
       "Floods a cluster's steerer and anchor. It needs six cores more than it has senders."};
+  app.add_option("--server", server, "Another build to measure")->check(CLI::ExistingFile);
   app.add_option("--senders", senders, "Threads that flood")->check(CLI::PositiveNumber);
   app.add_option("--seconds", seconds, "Of each flood")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
   raise_file_limit();
 
-  Rig rig({.servers = kServers, .software_clocks = false, .adjust = [](ServerConfig& config) {
-             config.reply_threads = 1;
-           }});
-  for (unsigned server = 0; server < kServers; ++server)
-    on_cores({server}, [&] { rig.start(server); });
+  Rig rig({.servers = kServers,
+           .program = server,
+           .software_clocks = false,
+           .adjust = [](ServerConfig& config) { config.reply_threads = 1; }});
+  for (unsigned n = 0; n < kServers; ++n) on_cores({n}, [&] { rig.start(n); });
   check(eventually([&] { return rig.all_serve(); }), "the cluster comes up");
   std::optional<Hosts> hosts;
   on_cores({kServers}, [&] { hosts.emplace(rig); });

@@ -14,7 +14,9 @@ using Stopwatch = std::chrono::steady_clock;
 constexpr size_t kPortsEach = 64;
 constexpr size_t kLargestBurst = kPortsEach * 32;
 
-double seconds_since(Stopwatch::time_point start) { return (Stopwatch::now() - start) / 1.0s; }
+double seconds_since(Stopwatch::time_point start) {
+  return std::chrono::duration<double>(Stopwatch::now() - start).count();
+}
 
 }  // namespace
 

@@ -24,14 +24,29 @@ void check_so_far(const Table& entry, const Roster& roster) {
   if (const auto sound = validate(roster); !sound) entry.reject("", sound.error());
 }
 
-void note_site(Description& description, const std::string& site) {
-  if (std::ranges::count(description.sites, site) == 0) description.sites.push_back(site);
+// Without case, spaces and punctuation.
+std::string bare(std::string name) {
+  std::erase_if(name, [](uint8_t byte) { return byte < 0x80 && std::isalnum(byte) == 0; });
+  std::ranges::transform(name, name.begin(), [](uint8_t byte) { return std::tolower(byte); });
+  return name;
+}
+
+void note_site(const Table& entry, std::string_view key, const std::string& site,
+               std::vector<std::string>& sites) {
+  if (std::ranges::count(sites, site) != 0 || sites.size() > kMostSites) return;
+  if (const auto alike = std::ranges::find(sites, bare(site), bare); alike != sites.end()) {
+    entry.reject(key, fmt::format("is {}, but an earlier entry has {}; spell one site one way",
+                                  toml_string(site), toml_string(*alike)));
+  }
+  sites.push_back(site);
+  if (sites.size() > kMostSites)
+    entry.reject(key, fmt::format("is one site more than the limit of {}", kMostSites));
 }
 
 void read_site(const Table& entry, Description& description) {
   entry.require({"name"});
   Place place{.site = read_name(entry, "name")};
-  note_site(description, place.site);
+  note_site(entry, "name", place.site, description.sites);
   const auto latitude = entry.number("latitude", -90, 90);
   const auto longitude = entry.number("longitude", -180, 180);
   const auto radius = entry.integer("radius_m", 0, 1'000'000);
@@ -87,7 +102,7 @@ Result<Description> load_description(const Path& file) {
   top->require({"server"});
   for (const Table& entry : top->tables("server")) {
     roster.members.push_back(read_member(entry));
-    note_site(description, roster.members.back().site);
+    note_site(entry, "site", roster.members.back().site, description.sites);
     if (roster.members.size() <= kMostServers + 1) check_so_far(entry, roster);
   }
   for (const Table& entry : top->tables("site")) {

@@ -11,6 +11,8 @@
 #include <cerrno>
 #include <thread>
 
+#include "base/planted.h"
+
 namespace sc {
 namespace {
 
@@ -45,7 +47,9 @@ Result<> write_new_file(const Path& path, ByteView content, Sync sync, mode_t mo
     if (size < 0) return cannot("write", path);
     content = content.subspan(size);
   }
-  if (sync == Sync::durable && fsync(file.get()) != 0) return cannot("fsync", path);
+  if (sync == Sync::durable && fsync(file.get()) != 0 && !planted("fsync-error-ignored")) {
+    return cannot("fsync", path);
+  }
   return {};
 }
 
@@ -94,15 +98,17 @@ Result<> replace_file(const Path& path, ByteView content, Sync sync, mode_t mode
 
 Result<> make_folder(const Path& path, Sync sync, mode_t mode) {
   std::error_code ignored;
-  if (is_directory(path, ignored)) return {};
-  const Path named = path.has_filename() ? path : path.parent_path();
-  if (named.has_parent_path()) {
-    if (auto made = make_folder(named.parent_path(), sync); !made) return made;
+  Path reached;
+  for (const Path& part : path) {
+    reached /= part;
+    if (is_directory(reached, ignored)) continue;
+    if (mkdir(reached.c_str(), mode) != 0 && (errno != EEXIST || !is_directory(reached, ignored))) {
+      return cannot("create the folder", reached);
+    }
+    if (sync == Sync::none) continue;
+    if (auto synced = sync_folder(folder_of(reached)); !synced) return synced;
   }
-  if (mkdir(named.c_str(), mode) != 0 && (errno != EEXIST || !is_directory(named, ignored))) {
-    return cannot("create the folder", named);
-  }
-  return sync == Sync::durable ? sync_folder(folder_of(named)) : Result<>{};
+  return {};
 }
 
 Result<> sync_folder(const Path& path) {

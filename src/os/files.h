@@ -37,7 +37,7 @@ enum class Sync : uint8_t {
 // One writer at a time for each path.
 Result<> replace_file(const Path& path, ByteView content, Sync sync, mode_t mode = 0644);
 
-// With its parents. It is no error if it exists.
+// With any missing parents, which get the same mode. It is no error if it exists.
 Result<> make_folder(const Path& path, Sync sync = Sync::none, mode_t mode = 0755);
 
 // Makes the names in a folder durable.

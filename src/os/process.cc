@@ -72,7 +72,7 @@ bool prepare_child(const Launch& launch) {
 
 // posix_spawn can't ask for a death signal, and fork would copy a large parent's page tables.
 pid_t start(const Launch& launch) {
-  const pid_t pid = vfork();           // NOLINT(clang-analyzer-security.insecureAPI.vfork)
+  const pid_t pid = vfork();           // NOLINT(*.insecureAPI.vfork,bugprone-unsafe-functions)
   if (pid == 0) become_child(launch);  // NOLINT(clang-analyzer-unix.Vfork)
   return pid;
 }
@@ -171,6 +171,7 @@ void notify_systemd(std::string_view state) {
   const size_t length = std::string_view{path}.copy(address.sun_path, sizeof(address.sun_path));
   if (address.sun_path[0] == '@') address.sun_path[0] = '\0';  // the abstract namespace
   const Fd fd(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (!fd) return;
   sendto(fd.get(), state.data(), state.size(), MSG_NOSIGNAL,
          reinterpret_cast<const sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + length);
 }

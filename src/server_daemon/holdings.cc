@@ -1,5 +1,6 @@
 #include "server_daemon/holdings.h"
 
+#include "base/planted.h"
 #include "config/layout.h"
 #include "os/entropy.h"
 #include "os/log.h"
@@ -39,7 +40,7 @@ Result<Clock> open_clock(const ServerConfig& config, std::optional<Memo>& memo) 
   const ClockOptions options{.software_clock = config.software_clock, .vmclock = config.vmclock};
   if (memo) {
     auto clock = Clock::open(options, memo->baseline);
-    if (!clock || clock->boot() == memo->boot) return clock;
+    if (!clock || clock->boot() == memo->boot || planted("note-of-another-boot")) return clock;
     memo.reset();
   }
   return Clock::open(options);

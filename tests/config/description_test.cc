@@ -78,6 +78,7 @@ TEST(Description, WhatIsImpossibleNamesItsLineAndRemedy) {
       {"[settings]\nanchor_sites = ['eats']", "c.toml:12: `anchor_sites` names the unknown site"},
       {"[[site]]\nname = 'x'\n[settings]\nanchor_sites = ['x']", "c.toml:13: anchor_sites names"},
       {"[[site]]\nname = 'east'\nlatitude = 1", "c.toml:11: [[site]] lacks `longitude`"},
+      {"[[site]]\nname = 'East '", "c.toml:12: `name` is \"East \", but an earlier entry has"},
       {"[[floor]]\nbetween = ['east']\nfloor_ms = 1", "c.toml:12: `between` must name two"},
       {"[[floor]]\nbetween = ['east', 'wset']\nfloor_ms = 1", "did you mean `west`?"},
       {"[[server]]\nname = 's1'\nsite = 'a'\naddress = '::1'", "c.toml:11: two servers are named"},

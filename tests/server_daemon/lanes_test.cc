@@ -26,6 +26,7 @@ class Lanes : public testing::TestWithParam<std::pair<const char*, const char*>>
   Lane lane_of(UdpSocket& sender, ByteView packet) {
     sender.send(port, packet);
     std::vector<pollfd> fds;
+    fds.reserve(kLanes);
     for (const UdpSocket& lane : lanes) fds.push_back({lane.fd(), POLLIN});
     wait_for(fds, 10s);
     size_t lane = 0;

@@ -1,5 +1,3 @@
-#include <thread>
-
 #include "running_cluster.h"
 
 namespace sc::test {
@@ -80,9 +78,14 @@ class DamagedRestart : public Restart, public testing::WithParamInterface<Damage
   }
 };
 
+std::string name_of_damage(const testing::TestParamInfo<Damage>& damage) {
+  return std::array{"empty", "old", "torn", "corrupt", "reboot", "lost_note"}.at(damage.index);
+}
+
 INSTANTIATE_TEST_SUITE_P(Disks, DamagedRestart,
                          testing::Values(Damage::empty, Damage::old, Damage::torn, Damage::corrupt,
-                                         Damage::reboot, Damage::lost_note));
+                                         Damage::reboot, Damage::lost_note),
+                         name_of_damage);
 
 TEST_P(DamagedRestart, TheServerCatchesUpBeforeItAnswers) {
   bring_up();
@@ -101,6 +104,7 @@ TEST_P(DamagedRestart, TheServerCatchesUpBeforeItAnswers) {
   const HostKeys keys = host_keys_of(rig->keys(), 1);
   EXPECT_TRUE(eventually([&] { return rig->ask(victim, keys).has_value(); }));
   EXPECT_FALSE(eventually([&] { return rig->serves(victim); }, 300ms));
+  EXPECT_EQ(rig->ask(victim, keys, 30s).value_or(HostReply{}).offer, Offer::not_member);
   signal_others(SIGCONT);
   expect_all_to_serve();
 

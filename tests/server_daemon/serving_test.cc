@@ -1,3 +1,8 @@
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+
 #include <thread>
 
 #include "os/udp.h"
@@ -108,6 +113,42 @@ TEST_F(Serving, AJumpOfTheCounterGivesNoWrongAnswer) {
       expect_all_to_serve();
     }
   }
+}
+
+TEST_F(Serving, ALogThatNobodyReadsHoldsNothingUp) {
+  rig = std::make_unique<Rig>(RigOptions{.servers = 1});
+  const Path log = rig->config_file(0).replace_filename("log");
+  ASSERT_EQ(mkfifo(log.c_str(), 0600), 0);
+  const Fd pipe(open(log.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  rig->start(0);
+  remove(log);
+  std::array<char, 4096> block{};
+  ASSERT_TRUE(eventually([&] { return read(pipe.get(), block.data(), block.size()) > 0; }));
+  while (write(pipe.get(), block.data(), 1) > 0) continue;
+  rig->process(0).signal(SIGHUP);  // one more line, which can't be written
+
+  expect_all_to_serve();
+  const size_t joiner = rig->lay_out_joiner();
+  rig->start(joiner);
+  EXPECT_TRUE(rig->administer(AddMember{rig->member(joiner)}));
+  expect_all_to_serve();
+  rig->kill(0);
+}
+
+TEST_F(Serving, SystemdHearsWhenTheServerIsReady) {
+  rig = std::make_unique<Rig>(RigOptions{.servers = 1});
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const std::string path = rig->memory() / "notify";
+  path.copy(address.sun_path, sizeof(address.sun_path) - 1);
+  const Fd systemd(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ASSERT_EQ(bind(systemd.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)), 0);
+  rig->process(0) = must(Child::spawn({SPANCLOCK_SERVER, "--config", rig->config_file(0)},
+                                      {.environment = {"NOTIFY_SOCKET=" + path}}));
+  ASSERT_TRUE(wait_readable(systemd.get(), kPatience));
+  std::array<char, 64> message{};
+  EXPECT_GT(read(systemd.get(), message.data(), message.size() - 1), 0);
+  EXPECT_STREQ(message.data(), "READY=1");
+  expect_all_to_serve();
 }
 
 class SecondServer : public RunningCluster {
