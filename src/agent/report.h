@@ -44,7 +44,7 @@ inline constexpr std::array<Wording, 11> kVerdicts{{
     {"no_time", "runs, but has no time to give"},
     {"not_member", "is catching up, or was removed"},
     {"old_era", "serves an era that has ended"},
-    {"wide", "gave a much wider span than the others"},
+    {"wide", "two others gave narrower spans"},
     {"busy", "asked this host to move to another server"},
     {"disagrees", "was outvoted: its clock is wrong"},
     {"impossible", "answered sooner than the link's floor allows: the floor or a clock is wrong"},

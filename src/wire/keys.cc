@@ -18,7 +18,7 @@ Mac mac_of(ByteView bytes, const Secret& secret) {
 }
 
 // A server derives a key for every request, so this is the MAC's own keyed function, which takes a
-// tenth of the time of libsodium's KDF. A master key signs nothing else. The MAC takes 128 bits of
+// ninth of the time of libsodium's KDF. A master key signs nothing else. The MAC takes 128 bits of
 // a secret, so the rest stays zero.
 Key derive_host_key(const Key& master, uint64_t id) {
   Key key{master.generation};
