@@ -188,7 +188,10 @@ void Errand::on_answer(const AdminReply& reply, LocalTime now) {
 }
 
 AdminError Errand::expiry() const {
-  if (asked_ || !waiting_for_.empty()) {
+  if (!asked_ && !waiting_for_.empty()) {
+    return {AdminError::Kind::no_answer, "nothing was done: " + waiting_for_};
+  }
+  if (asked_) {
     return {
         AdminError::Kind::timed_out,
         fmt::format("not confirmed in time{}{}. It may still take effect, and is safe to repeat",

@@ -112,7 +112,7 @@ std::vector<SitePair> measured_pairs(const ClusterView& view) {
     pairs.push_back({sites.first, sites.second, round_trip,
                      view.roster.settings.floor(id_of(sites.first), id_of(sites.second))});
   }
-  std::ranges::stable_sort(pairs, std::greater{}, &SitePair::least_half_width);
+  std::ranges::sort(pairs, std::greater{}, &SitePair::least_half_width);
   return pairs;
 }
 

@@ -43,8 +43,9 @@ void add_status(CLI::App& app, int& exit_code) {
 void add_member_add(CLI::App& family, int& exit_code) {
   auto& command = add_verb(family, "add", "Write a new server's files, and make it a member",
                            R"(Exits 0 once a majority has saved the change. It is safe to repeat.
-If the new server is needed for that majority, as when one server becomes two,
-start it while this command waits.)");
+A member that isn't running counts as a failed one, so the safest order is
+--files-only, then start the server, then this again. A change that would leave
+no running majority waits.)");
   auto& options = bind(command, run_member_add, exit_code);
   command.add_option("name", options.name, "The new server's name")->required();
   command.add_option("--site", options.site, "Its site")->required();
@@ -56,6 +57,8 @@ start it while this command waits.)");
       ->type_name("HOST[:PORT]");
   auto* dir = add_dir(command, options.dir, "The folder from `init` [that of --config]");
   command.add_flag("--no-files", options.no_files, "Only change the membership")->excludes(dir);
+  command.add_flag("--files-only", options.files_only, "Only write the files")
+      ->excludes("--no-files");
   add_admin_options(command, options);
 }
 

@@ -66,7 +66,7 @@ std::vector<SitePair> expected_pairs(const Roster& roster, std::vector<SitePair>
   }
   for (SitePair& pair : known)
     pair.floor = roster.settings.floor(id_of(pair.site_a), id_of(pair.site_b));
-  std::ranges::stable_sort(known, std::greater{}, &SitePair::least_half_width);
+  std::ranges::sort(known, std::greater{}, &SitePair::least_half_width);
   return known;
 }
 

@@ -69,6 +69,7 @@ struct MemberOptions : AdminOptions {
   std::string wan_address;
   std::string dir;
   bool no_files = false;
+  bool files_only = false;
   bool if_present = false;
 };
 

@@ -63,6 +63,20 @@ Result<> write_files(const Layout& layout, const Member& joiner, ClusterId clust
       [&](const LocalCluster& local) { return local.lay_out_joiner(joiner, roster.members); });
 }
 
+ExitCode report_joiner(const MemberOptions& options, const Member& joiner, const Path& config) {
+  if (options.json) {
+    print_json({{"server", member_json(joiner)},
+                {"added", !options.files_only},
+                {"config", options.no_files ? Json() : Json(config)}});
+  } else if (options.files_only) {
+    say("Once it runs, repeat this command without --files-only.");
+  } else {
+    say("{} is a member, in site {} at {}. Until it runs, it counts as a failed one.", joiner.name,
+        joiner.site, joiner.address.text());
+  }
+  return ExitCode::ok;
+}
+
 ExitCode add(const MemberOptions& options, const Member& joiner, Session& session, Roster roster) {
   const Layout layout = layout_of(options);
   const Path config = layout.server_config(joiner.name);
@@ -71,35 +85,34 @@ ExitCode add(const MemberOptions& options, const Member& joiner, Session& sessio
   if (!options.no_files) {
     const auto written = write_files(layout, joiner, session.cluster(), roster);
     if (!written) return complain(ExitCode::bad_input, written.error());
-    note(fmt::format(
-        "Wrote {}. Start the server from it, now or later:\n  spanclock-server --config {}",
-        layout.server_folder(joiner.name).native(), shell_word(config.native())));
+    note(
+        fmt::format("The server's files are in {}. It starts with:\n  spanclock-server --config {}",
+                    layout.server_folder(joiner.name).native(), shell_word(config.native())));
   }
+  if (options.files_only) return report_joiner(options, joiner, config);
   if (const AdminResult added = session.run(AddMember{joiner}); !added)
     return complain(added.error());
-  if (roster.find(joiner.id()) == nullptr) roster.members.push_back(joiner);
+  roster.members.push_back(joiner);
   session.remember(roster.members);
-  if (options.json) {
-    print_json(
-        {{"added", member_json(joiner)}, {"config", options.no_files ? Json() : Json(config)}});
-  } else {
-    say("{} is a member, in site {} at {}.", joiner.name, joiner.site, joiner.address.text());
-  }
-  return ExitCode::ok;
+  return report_joiner(options, joiner, config);
 }
+
+// The steerer holds back a change that would cost the majority, but only once it has noticed who is
+// silent. Waiting for every member first gives it the time, if one has only just died.
+constexpr auto kBeforeChange = Survey::Scope::everyone;
 
 }  // namespace
 
 ExitCode run_member_add(const MemberOptions& options) {
   const auto joiner = describe_joiner(options, layout_of(options));
   if (!joiner) return complain(ExitCode::bad_input, joiner.error());
-  return with_view(options, Survey::Scope::steerer, [&](Session& session, const ClusterView& view) {
+  return with_view(options, kBeforeChange, [&](Session& session, const ClusterView& view) {
     return add(options, *joiner, session, view.roster);
   });
 }
 
 ExitCode run_member_remove(const MemberOptions& options) {
-  return with_view(options, Survey::Scope::steerer, [&](Session& session, const ClusterView& view) {
+  return with_view(options, kBeforeChange, [&](Session& session, const ClusterView& view) {
     // A former member is a retry, which goes to the steerer like the first try: the roster that
     // lacks it may not be saved yet. Any other unknown name is taken for a slip of the pen.
     if (!session.has_seen(options.name) && !options.if_present) {

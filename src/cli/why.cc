@@ -91,7 +91,7 @@ std::string summary_text(const HostState& state) {
 
 std::string parts_text(const HostState& state) {
   NamedParts parts = state.parts();
-  std::ranges::stable_sort(parts, std::greater{}, &NamedParts::value_type::second);
+  std::ranges::sort(parts, std::greater{}, &NamedParts::value_type::second);
   std::vector<Row> rows{{"PART", "SIZE", "WHAT IT IS"}};
   for (const auto& [name, part] : parts)
     rows.push_back({std::string(name), duration_text(part), meaning_of(name)});

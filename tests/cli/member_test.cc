@@ -37,6 +37,23 @@ TEST(Member, ARefusedServerLeavesNoFiles) {
   EXPECT_TRUE(ended(cluster.admin({"member", "remove", "s1"}), 1, "at least one"));
 }
 
+TEST(Member, AChangeThatWouldCostTheMajorityWaits) {
+  TestCluster cluster;
+  const std::string steerer = cluster.steerer();
+  const std::string lost = steerer == "s3" ? "s2" : "s3";
+  cluster.kill(lost);
+  const Words adding{"member", "add", "s4", "--site", "a", "--timeout", "2"};
+  EXPECT_TRUE(ended(cluster.admin(adding), 3));
+  cluster.steerer();
+  EXPECT_EQ(cluster.members().size(), 3);
+
+  ASSERT_TRUE(ended(cluster.admin({"member", "add", "s5", "--site", "a", "--files-only"}), 0));
+  cluster.start("s5");
+  EXPECT_EQ(cluster.members().size(), 3);
+  EXPECT_TRUE(ended(cluster.admin({"member", "add", "s5", "--site", "a", "--timeout", "60"}), 0));
+  EXPECT_THAT(cluster.members(), ElementsAre("s1", "s2", "s3", "s5"));
+}
+
 TEST(Member, GrowsFromOneAndShrinksBack) {
   TestCluster cluster({.servers = 1, .hosts = 2, .drift_ppm = 100});
   const OrderWatch watch(cluster);

@@ -94,7 +94,8 @@ def main(programs: str, screenshot: str = "") -> None:
         expect(lines >= 3, f"each of three sites has a line, not {lines}")
         time.sleep(linger)
         if screenshot:
-            Path(screenshot).write_bytes(base64.b64decode(tab.call("Page.captureScreenshot")["data"]))
+            picture = tab.call("Page.captureScreenshot")["data"]
+            Path(screenshot).write_bytes(base64.b64decode(picture))
 
         tab.value("document.body.replaceChildren(), location.reload()")
         tab.await_text("#events", "takes over")  # from the server's memory, this time

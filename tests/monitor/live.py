@@ -47,8 +47,8 @@ def local_cluster(programs: Path) -> Iterator[tuple[Cluster, Path]]:
     program = programs / "spanclock"
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        up = stack.enter_context(running(program, "cluster", "up", "--dir", folder, "--servers", "9",
-                                         "--sites", "3", "--drift-ppm", "100"))
+        up = stack.enter_context(running(program, "cluster", "up", "--dir", folder,
+                                         "--servers", "9", "--sites", "3", "--drift-ppm", "100"))
         expect(up.stdout is not None and up.stdout.readline().startswith("ready"), "it starts")
         cluster = Cluster(program, json.loads((folder / "cluster.json").read_text()))
         stack.callback(shutil.rmtree, cluster.manifest["runtime_dir"], ignore_errors=True)
