@@ -84,6 +84,7 @@ void print_next_steps(const Layout& layout, const Description& description,
                       const std::vector<SitePair>& pairs) {
   say("Wrote a new cluster to {}:\n", layout.folder().native());
   std::vector<Row> rows;
+  rows.reserve(description.roster.members.size() + description.sites.size() + 2);
   for (const Member& member : description.roster.members) {
     rows.push_back({"  servers/" + file_name(member.name) + "/",
                     "for the server at " + member.address.text()});

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/check.h"
 #include "cli/host.h"
 #include "clock/software_clocks.h"
 #include "config/table.h"
@@ -35,6 +36,7 @@ std::string shape_text(uint64_t id, const Shape& shape) {
 }
 
 Description describe(const Shape& shape, const std::vector<Address>& addresses) {
+  check(shape.sites > 0, "a cluster has a site");
   Description description;
   for (size_t n = 0; n < shape.sites; ++n) description.sites.push_back(site_name(n));
   for (size_t n = 0; n < shape.servers; ++n) {
@@ -74,7 +76,7 @@ Result<LocalCluster> LocalCluster::load(const Layout& layout) {
 }
 
 Result<LocalCluster> LocalCluster::create(const Layout& layout, const Shape& shape) {
-  const LocalCluster cluster(layout, random_u64() >> 1, shape);
+  LocalCluster cluster(layout, random_u64() >> 1, shape);
   return free_server_addresses(cluster.loopback(), shape.servers)
       .and_then([&](const std::vector<Address>& addresses) {
         return lay_out_cluster(layout, describe(shape, addresses), cluster.layout_options());

@@ -11,12 +11,9 @@
 #include "monitor/history.h"
 #include "monitor/http.h"
 #include "monitor/server_metrics.h"
+#include "monitor/status_page.h"
 
 namespace sc {
-
-// Embedded by the build.
-std::string_view status_page_html();
-std::string_view status_page_script();
 
 namespace {
 

@@ -92,7 +92,7 @@ TEST(Member, AChangeOutlivesTheSteererThatWasSavingIt) {
   for (const Duration delay : {0ms, 4ms, 8ms, 16ms}) {
     const std::string steerer = cluster.steerer();
     const Words before = cluster.members();
-    const std::string leaver = before[before[0] == steerer ? 1 : 0];
+    const std::string& leaver = before[before[0] == steerer ? 1 : 0];
     Running removing(cluster.admin_argv({"member", "remove", leaver, "--timeout", "60"}));
     std::this_thread::sleep_for(delay);
     cluster.kill(steerer);
