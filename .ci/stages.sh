@@ -7,9 +7,10 @@ untimed_stages=(lint build build_asan build_tsan fuzz model)
 timed_stages=(planted asan tsan prometheus pages install demo example)
 
 # variant NAME FLAGS CMAKE_OPTION...: configures build-ci/NAME. Clang serves as a second compiler.
+# It finds deprecated calls inside libstdc++ 12, which are not ours to mend.
 variant() {
   cmake -S . -B "build-ci/$1" -G Ninja -DCMAKE_BUILD_TYPE=None -DCMAKE_C_COMPILER=clang-19 \
-    -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_FLAGS="$2" "${@:3}"
+    -DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_FLAGS="$2 -Wno-deprecated-declarations" "${@:3}"
 }
 
 # sanitized NAME CTEST_OPTION...: a report from any process fails the stage, even from a daemon

@@ -43,13 +43,14 @@ install(FILES ${here}/vmclock.rules DESTINATION lib/udev/rules.d RENAME 60-spanc
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)
 set(CPACK_PACKAGE_CONTACT "The Spanclock project")
-set(CPACK_PACKAGE_DESCRIPTION "A fault-tolerant interval clock service. This package holds the
-server, the host agent, the command line, the lab, and the library with its headers.")
+set(CPACK_PACKAGE_DESCRIPTION "A fault-tolerant interval clock service. This package holds the server, the
+host agent, the command line, the lab, and the library with its headers.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS
     "systemd | systemd-sysusers, systemd | systemd-tmpfiles, procps")
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${here}/deb/postinst ${here}/deb/prerm ${here}/deb/triggers)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${here}/deb/postinst ${here}/deb/prerm)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 include(CPack)

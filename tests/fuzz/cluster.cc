@@ -10,6 +10,7 @@
 #include "quorum/store.h"
 #include "server/server.h"
 #include "sync/responder.h"
+#include "wire/codec.h"
 
 namespace sc {
 namespace {
