@@ -5,6 +5,7 @@
 untimed_stages=(lint build build_asan build_tsan fuzz model)
 # shellcheck disable=SC2034
 timed_stages=(planted asan tsan prometheus pages install demo example)
+threaded_parts=(agent_daemon cli clock judge lab_run ledger monitor os reader server_daemon)
 
 # variant NAME FLAGS CMAKE_OPTION...: configures build-ci/NAME. Clang serves as a second compiler.
 # It finds deprecated calls inside libstdc++ 12, which are not ours to mend.
@@ -39,10 +40,10 @@ stage_asan() { sanitized asan; }
 
 stage_build_tsan() {
   variant tsan '-O1 -gline-tables-only' -DSPANCLOCK_SANITIZE=thread
-  cmake --build build-ci/tsan
+  cmake --build build-ci/tsan --target "${threaded_parts[@]/%/_test}"
 }
 
-stage_tsan() { sanitized tsan; }
+stage_tsan() { sanitized tsan -L "^($(IFS='|' && echo "${threaded_parts[*]}"))\$"; }
 
 stage_planted() { tests/planted/run.py build-ci/asan --release build; }
 

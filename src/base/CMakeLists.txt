@@ -1,4 +1,10 @@
-spanclock_part(base fmt::fmt-header-only tl::expected)
+spanclock_part(base tl::expected)
+if(fmt_VERSION_MAJOR EQUAL 9)  # see fmt_once.cc
+  target_include_directories(spanclock_base SYSTEM PUBLIC
+    $<TARGET_PROPERTY:fmt::fmt,INTERFACE_INCLUDE_DIRECTORIES>)
+else()
+  target_link_libraries(spanclock_base PUBLIC fmt::fmt-header-only)
+endif()
 target_include_directories(spanclock_base PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
 if(SPANCLOCK_PLANTED_BUGS)
   target_compile_definitions(spanclock_base PUBLIC SPANCLOCK_PLANTED_BUGS)
