@@ -48,6 +48,14 @@ class Publisher {
   std::jthread thread_;
 };
 
+// The clock reads that `spanclock_now` makes, and nothing else: the least that it could cost.
+int clocks_alone(spanclock* /*clock*/, spanclock_span* out) {
+  out->earliest_ns = system_clock(CLOCK_MONOTONIC_RAW).count();
+  out->earliest_ns += static_cast<int64_t>(cycles() >> 1);
+  out->latest_ns = system_clock(CLOCK_REALTIME_COARSE).count();
+  return SPANCLOCK_OK;
+}
+
 // All threads share the handle. Rounds of clock_gettime and of the read alternate.
 template <int (*Read)(spanclock*, spanclock_span*)>
 void time_reads(const char* what, const spanclk::Clock& clock, int threads) {
@@ -115,6 +123,7 @@ void reads(const TempFolder& folder) {
   time_reads<spanclock_now>("software clock", spanclk::Clock(folder / "software"), 1);
   for (const int threads : {1, cores})
     time_reads<spanclock_now_monotonic>("now_monotonic", clock, threads);
+  for (const int threads : {1, cores}) time_reads<clocks_alone>("clocks alone", clock, threads);
   for (const int threads : {cores, (cores + 1) / 2, 1})
     time_reads<spanclock_now>("now", clock, threads);
 }

@@ -152,7 +152,7 @@ Result<SoftwareClock> SoftwareClock::open(const std::string& name, uint64_t mach
   const auto [path, index] = split_name(name);
   auto file = SharedFiles::instance().map(path);
   if (!file) return fail("can't open the software clock {}: {}", path, error_text(file.error()));
-  const Header* header = (*file)->at<const Header>();
+  const auto* header = (*file)->at<const Header>();
   if ((*file)->size() < sizeof(Header) || header->magic != kMagic)
     return fail("{} is not a software clock", path);
   if (header->machine_boot != machine_boot)

@@ -31,7 +31,7 @@ class WallHistory {
   static constexpr int64_t kGentleSlew =
       1000;  // one part in; 500 ppm each of frequency and adjtime
 
-  void add(const WallSample& sample);
+  void add(const WallSample& next);
   void clear() { count_ = 0; }
 
   // Both need a sample taken after the stamp.

@@ -60,12 +60,12 @@ class Reader {
   bool may_look_again();
   bool page_was_replaced(const Attachment& attachment) const;
 
-  std::atomic<Attachment*> attachment_ = nullptr;
-  std::atomic<Duration> limit_ = kLargestDuration;
+  std::atomic<ClusterTime> highest_center_ = ClusterTime::min();
   std::atomic<Duration> last_look_ = 0ns;
   const std::string path_;
-  // On a cache line of its own, so that writes to it don't slow plain reads.
-  alignas(64) std::atomic<ClusterTime> highest_center_ = ClusterTime::min();
+  // What plain reads use has a cache line to itself, so that writes to the above don't slow them.
+  alignas(64) std::atomic<Attachment*> attachment_ = nullptr;
+  std::atomic<Duration> limit_ = kLargestDuration;
 };
 
 inline int Reader::read(Span& out) {

@@ -53,7 +53,7 @@ class Live(unittest.TestCase):
         self.assertRaisesRegex(ValueError, "closed", self.here.wait_past, 2**63 - 1)
 
     def test_errors(self) -> None:
-        self.assertRaisesRegex(spanclock.Error, "not a Spanclock page", spanclock.Clock, self.folder)
+        self.assertRaisesRegex(spanclock.Error, "not a Spanclock", spanclock.Clock, self.folder)
         self.assertRaisesRegex(spanclock.Refused, "limit", spanclock.Clock(limit_ns=1000).now)
         self.assertRaisesRegex(spanclock.Error, "absent.toml", spanclock.RemoteClock,
                                self.folder / "absent.toml")

@@ -18,7 +18,7 @@ ROOT = Path(__file__).resolve().parents[2]
 @contextlib.contextmanager
 def cluster(program: Path, folder: Path, options: list[str]) -> Iterator[dict[str, str]]:
     """Gives the environment variables by which tests find two of its hosts."""
-    command = [str(program), "cluster", "up", "--dir", str(folder), "--servers", "3", "--hosts", "2"]
+    command = [str(program), "cluster", "up", f"--dir={folder}", "--servers=3", "--hosts=2"]
     with subprocess.Popen(command + options, stdout=subprocess.PIPE, text=True) as process:
         try:
             if not any(line.startswith("ready") for line in process.stdout or []):
@@ -58,7 +58,8 @@ def main() -> int:
         else:
             # Built first, so that the compiler doesn't starve the cluster.
             command = [f"{scratch}/test"]
-            subprocess.run(["go", "test", "-c", "-o", *command], cwd=ROOT / "bindings/go", check=True)
+            subprocess.run(["go", "test", "-c", "-o", *command], cwd=ROOT / "bindings/go",
+                           check=True)
             command += ["-test.run=^$", "-test.bench=.", "-test.benchtime=4s"] if args.bench else []
         options = [] if args.bench else ["--drift-ppm", "100"]
         with cluster(build / "bin/spanclock", Path(scratch, "cluster"), options) as hosts:

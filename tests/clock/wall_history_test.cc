@@ -49,7 +49,7 @@ Duration any_length(Random& random) {
 void disturb(Model& model, Random& random, int direction, std::vector<Model::Packet>& packets) {
   for (uint64_t pieces = 1 + random.below(4); pieces > 0; --pieces) {
     const int64_t gentle = random.below(2) == 0 ? 1000 : -1000;
-    const int64_t hard = direction * std::array{1500, 83'333, 100'000, 225'000}[random.below(4)];
+    const int hard = direction * std::array{1500, 83'333, 100'000, 225'000}[random.below(4)];
     model.pass(any_length(random), random.below(2) == 0 ? gentle : hard);
     if (random.below(30) == 0) model.step(any_length(random) * (random.below(2) == 0 ? 1 : -1));
     packets.push_back(model.packet());
