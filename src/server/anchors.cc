@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace sc {
@@ -50,8 +51,10 @@ void Anchors::choose_sites(const Roster& roster, const Frame& frame) {
     if (!anchor || anchor->site_id() != site) seats.back() = {site};
     seats.back().stand_in = stand_in;
   }
-  std::ranges::stable_partition(seats,
-                                [&](const Seat& seat) { return frame.row(seat.site) != nullptr; });
+  // Past the limit, sites that have a row keep it.
+  std::ranges::sort(seats, {}, [&](const Seat& seat) {
+    return std::tuple{seat.stand_in, frame.row(seat.site) == nullptr, seat.site};
+  });
   seats.resize(std::min(seats.size(), kMostAnchors));
   seats_ = std::move(seats);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <limits>
+#include <ranges>
 
 #include "base/planted.h"
 
@@ -54,14 +55,15 @@ void Contacts::count_round() {
 }
 
 const Contact* Contacts::of(ServerId server) const {
-  const auto found = std::find_if(contacts_.rbegin(), contacts_.rend(),
-                                  [&](const Contact& contact) { return contact.server == server; });
-  return found == contacts_.rend() ? nullptr : &*found;
+  for (const Contact& contact : std::views::reverse(contacts_)) {
+    if (contact.server == server) return &contact;
+  }
+  return nullptr;
 }
 
 bool Contacts::sound(ServerId server, uint8_t rounds) const {
   const Contact* contact = of(server);
-  return contact && contact->silence < rounds && contact->disagreements == 0;
+  return contact != nullptr && contact->silence < rounds && contact->disagreements == 0;
 }
 
 void Contacts::vouch(SiteId site, LocalTime now) {

@@ -155,7 +155,7 @@ struct Server::Parts {
       }
       // A relay would only make a poll slower, and so of no use.
       const Poll* poll = std::get_if<Poll>(&letter.message);
-      const bool direct = poll || std::holds_alternative<PollReply>(letter.message);
+      const bool direct = poll != nullptr || std::holds_alternative<PollReply>(letter.message);
       quorum.send(letter.to, encode(letter.message), direct ? Route::direct : Route::any,
                   poll ? poll->nonce : 0, steady, out);
     }

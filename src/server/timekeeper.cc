@@ -123,7 +123,8 @@ void Timekeeper::on_timer(Mail& out) {
 
 void Timekeeper::poll_round(Mail& out) {
   Contacts& contacts = state_.contacts;
-  const bool looks_away = !frame_.row(site_) || state_.time.home_is_stale(ticks()) || lacks_time();
+  const bool looks_away =
+      frame_.row(site_) == nullptr || state_.time.home_is_stale(ticks()) || lacks_time();
   std::vector<ServerId> targets = is_anchor() ? anchors_ : std::vector<ServerId>{};
   for (const Row& row : frame_.rows) {
     if ((row.site == site_ || looks_away) && !has(targets, row.anchor))
@@ -157,9 +158,8 @@ void Timekeeper::poll_round(Mail& out) {
 }
 
 void Timekeeper::on_departure(const Departure& departure) {
-  const auto asked = std::find_if(asked_.rbegin(), asked_.rend(),
-                                  [&](const Asked& poll) { return poll.nonce == departure.tag; });
-  if (asked != asked_.rend()) asked->sent = std::max(asked->sent, departure.sent);
+  const auto asked = std::ranges::find(asked_, departure.tag, &Asked::nonce);
+  if (asked != asked_.end()) asked->sent = std::max(asked->sent, departure.sent);
 }
 
 void Timekeeper::on_message(ServerId from, const Poll& poll, LocalTime received, Mail& out) {
@@ -185,15 +185,13 @@ void Timekeeper::on_message(ServerId from, const Poll& poll, LocalTime received,
 }
 
 void Timekeeper::on_message(ServerId from, const PollReply& reply, LocalTime received, Mail& out) {
-  const auto asked = std::find_if(asked_.rbegin(), asked_.rend(), [&](const Asked& poll) {
-    return poll.nonce == reply.nonce && poll.server == from;
-  });
-  if (asked == asked_.rend() || neighbours_.site_of(from) == 0) return;
+  const auto asked = std::ranges::find(asked_, reply.nonce, &Asked::nonce);
+  if (asked == asked_.end() || asked->server != from || neighbours_.site_of(from) == 0) return;
   const Link exchange{reply.oscillator,
                       neighbours_.site_of(from),
                       {asked->sent, reply.received},
                       {reply.replied, received}};
-  asked_.erase(std::prev(asked.base()));
+  asked_.erase(asked);
   if (exchange.site == site_ || planted("unvouched-remote-answer")) {
     use({from, reply, exchange}, reply.vouched, out);
     return;
@@ -343,7 +341,7 @@ void Timekeeper::on_handback(const Handback& handback) {
 bool Timekeeper::lacks_time() const {
   const auto served = state_.time.readable(ticks());
   const Row* row = frame_.row(site_);
-  return !served || (ticks() - state_.began < kSearchFor && row &&
+  return !served || (ticks() - state_.began < kSearchFor && row != nullptr &&
                      served->span.half_width() > row->reserve + 500us);
 }
 

@@ -18,7 +18,7 @@ namespace sc::test {
 // no arithmetic with the product.
 class PinOracle {
  public:
-  void show(long double real, const Span& span) { pending_.push_back({real, span}); }
+  void show(long double real, const Span& span) { pending_.emplace_back(real, span); }
   // Call when no earlier span can follow.
   void settle();
   // In nanoseconds; above zero, there is no such T.

@@ -1,0 +1,39 @@
+# Catching a server whose clocks all jump
+
+## The problem
+
+Such a server can't see the jump. In the starting model one pin from it left spans disjoint for 84 s.
+Comparing spans doesn't find it: with 4 ms of geography in every span, a jump of 7 ms still overlaps.
+
+## What we do
+
+Compare oscillators, not spans. Two exchanges with the same peer, one on each side of a jump, contain a
+message that arrived before it left, as soon as the jump exceeds the round trip. Each server keeps the
+best message each way per peer, checks every new exchange against those, and counts who disagrees. One
+wrong clock disagrees with everybody and a right one only with the wrong one, so a server with two
+against it drops everything and takes a new oscillator id. Forgetting is always safe, so a wrong verdict
+costs only width.
+
+Rejected: making *followers* take the second-best edge, as hosts do. Their second-best source is another
+follower, so the anchor's news would never get in.
+
+## Wrong guesses
+
+- **"A peer is running if it answered lately."** A forward jump makes every peer look long silent, and
+  the server would vouch for itself at the very moment it is wrong. Silence is counted in rounds.
+- **"Count only the polls that went unanswered."** A peer that was no longer polled, because it had been
+  removed or three others were preferred, then counted as running for ever, and the anchor waited for
+  its corroboration. No frame committed again. The swarm found it in its first 200 seeds, and a second
+  form in the next 2,000, after we had mended only the first. Now every contact's silence grows each
+  round.
+- **"The receiver's own check protects it."** Only down to its own round trip. In one seed an anchor
+  jumped 1.17 ms; its site caught that in one round, but a site 60 ms away took 1.07 ms of it as news.
+  Answers and links from another site now wait until a later reply says that the sender's own site has
+  vouched for them. That makes them a poll or two older, which we estimate at 7 µs on a pin and 26 µs
+  in a site with no anchor.
+
+## What can't be seen
+
+An error below one local round trip plus the drift between two polls. It can show in servers' spans, by
+tens of microseconds in the swarm. A host is two more hops away in each direction and adds the 10 µs
+read margin, which together cover it at the default drift bound. `docs/clocks.md` has the measurement.

@@ -1,0 +1,1 @@
+spanclock_test(server spanclock_server)
