@@ -15,7 +15,19 @@ constexpr Duration kSweepEvery = 100ms;
 constexpr size_t kPartsPerSweep = 200;  // hosts whose width parts are taken
 constexpr size_t kMappingsKeptFree = 1000;
 
+std::optional<AgentNotes> notes_on(const PageView& page) {
+  const auto notes = page.notes();
+  return notes ? decode<AgentNotes>(notes->agent) : std::nullopt;
+}
+
 }  // namespace
+
+std::string state_of(const Testbed& testbed, NodeId host) {
+  const auto page = PageView::open(testbed.page(host));
+  const auto notes = page ? notes_on(*page) : std::nullopt;
+  return notes ? fmt::format("its agent: {}", wording(notes->report.state).meaning)
+               : "its agent has not written the page";
+}
 
 size_t spare_mappings() {
   size_t limit = 0;
@@ -60,8 +72,7 @@ uint64_t Census::sweep() {
   size_t turn = ++sweeps_;
   uint64_t requests = 0;
   for (Sample& sample : samples_) {
-    const auto notes = sample.page.notes();
-    const auto own = notes ? decode<AgentNotes>(notes->agent) : std::nullopt;
+    const auto own = notes_on(sample.page);
     if (!own) continue;
     const AgentReport& report = own->report;
     const uint64_t count = report.counts.requests;

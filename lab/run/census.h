@@ -15,6 +15,9 @@ namespace sc::lab {
 // How many more files this process may map.
 size_t spare_mappings();
 
+// What a host's agent is doing, in its own words.
+std::string state_of(const Testbed& testbed, NodeId host);
+
 class Census {
  public:
   // Every page must exist. `testbed` and `judge` must outlive it.

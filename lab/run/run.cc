@@ -160,9 +160,8 @@ class Run : private Audience {
 
   std::string unready() {
     if (const auto host = own_.stampers->first_unready()) {
-      spanclock_span span{};
       return fmt::format("{} has no reading yet ({})", testbed_.node(*host).name,
-                         spanclock_strerror(spanclock_now(own_.stampers->clock_of(*host), &span)));
+                         state_of(testbed_, *host));
     }
     return firewall_.settled() ? "" : "a node has opened no socket yet";
   }
