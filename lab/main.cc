@@ -6,8 +6,8 @@
 #include <fstream>
 
 #include "html/html.h"
+#include "run/block.h"
 #include "run/demo.h"
-#include "run/pack.h"
 #include "run/progress.h"
 #include "sim/commands.h"
 
@@ -23,8 +23,7 @@ struct Arguments {
   std::string json;
   std::string html;
   bool quiet = false;
-  std::string slot_file;
-  std::vector<std::string> config_files;
+  Block block;
 };
 
 int complain(const std::string& error) {
@@ -124,13 +123,18 @@ void add_html(CLI::App& app, Arguments& arguments, int& exit_code) {
   });
 }
 
-// Only the lab itself starts this one.
-void add_pack(CLI::App& app, Arguments& arguments, int& exit_code) {
-  CLI::App& pack = *app.add_subcommand("pack")->group("");
-  pack.add_option("SLOTS", arguments.slot_file)->required();
-  pack.add_option("CONFIGS", arguments.config_files)->required();
-  pack.callback(
-      [&] { exit_code = complain(run_pack(arguments.slot_file, arguments.config_files).error()); });
+// Only the lab itself starts these.
+void add_keepers(CLI::App& app, Block& block, int& exit_code) {
+  for (const auto& [name, body] : {std::pair{"pack", &run_pack}, {"warden", &run_warden}}) {
+    CLI::App& keeper = *app.add_subcommand(name)->group("");
+    keeper.add_option("SLOTS", block.slot_file)->required();
+    keeper.add_option("CONFIGS", block.config_folder)->required();
+    keeper.add_option("LOGS", block.log_folder)->required();
+    keeper.add_option("HOSTS", block.hosts)->required();
+    keeper.callback([&block, &exit_code, run = body] {
+      if (const Result<> done = run(block); !done) exit_code = complain(done.error());
+    });
+  }
 }
 
 int run_lab(int argc, char** argv) {
@@ -144,7 +148,7 @@ int run_lab(int argc, char** argv) {
   add_sim_commands(app, exit_code);
   add_demo(app, arguments, exit_code);
   add_html(app, arguments, exit_code);
-  add_pack(app, arguments, exit_code);
+  add_keepers(app, arguments.block, exit_code);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

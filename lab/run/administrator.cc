@@ -73,6 +73,7 @@ void Administrator::enqueue(Goal goal, std::optional<NodeId> server) {
   if (server) {
     std::erase_if(tasks_, [&](const Task& task) { return task.server == server; });
     judge_.on_change_asked(*server);
+    membership_touched_ = true;
   }
   tasks_.push_back({++last_task_, std::move(goal), server});
   changed_.notify_all();
@@ -99,6 +100,7 @@ void Administrator::work(const std::stop_token& stop) {
 std::optional<std::vector<NodeId>> Administrator::final_members() {
   for (std::jthread& thread : threads_) thread.request_stop();
   threads_.clear();
+  if (!membership_touched_) return std::nullopt;
   for (const Duration deadline = true_now() + kFinalTimeout; true_now() < deadline;) {
     const AdminResult view = run(Look{Survey::Scope::steerer}, kLookTimeout);
     const Member* steerer = view ? view->steerer() : nullptr;

@@ -24,7 +24,7 @@ class Administrator {
   // Asks until the cluster acknowledges, or until the next call for that server.
   void set_member(NodeId server, bool member);
   void ask(Goal goal);  // until it is done or refused
-  // Stops all that, and asks the steerer who the members are.
+  // Stops all that, and asks the steerer who the members are, if any change was asked for.
   std::optional<std::vector<NodeId>> final_members();
 
  private:
@@ -47,6 +47,7 @@ class Administrator {
   ClusterView view_;
   std::deque<Task> tasks_;
   uint64_t last_task_ = 0;
+  bool membership_touched_ = false;
   std::vector<std::jthread> threads_;
 };
 

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <fstream>
 
-#include "run/shared_array.h"
 #include "run/true_clock.h"
 
 namespace sc::lab {
@@ -15,15 +14,12 @@ namespace {
 constexpr uint64_t kBytesPerAgent = 2 << 20;  // with the kernel's share, and as much to spare
 constexpr uint64_t kAgentsPerCore = 1000;     // beyond this, switching between them fills a core
 constexpr uint64_t kSparePids = 2000;
+constexpr size_t kHostsPerWarden = 500;
+constexpr Duration kKeepersLastWords = 30s;
 
 uint64_t number_in(const char* file) {
   uint64_t number = 0;
   return std::ifstream(file) >> number ? number : UINT64_MAX;
-}
-
-Duration cpu_time(pid_t pid) {
-  clockid_t clock{};
-  return clock_getcpuclockid(pid, &clock) == 0 ? read_clock(clock) : 0ns;
 }
 
 std::string last_line(const FilePath& log) {
@@ -52,134 +48,171 @@ uint32_t fitting_hosts_per_process(size_t hosts, unsigned cores) {
 }
 
 Fleet::Fleet(const Testbed& testbed, const Disks& disks, Crew& crew, uint32_t hosts_per_process)
-    : testbed_(testbed), disks_(disks), crew_(crew), pack_size_(hosts_per_process) {
-  for (NodeId first = 0; first < testbed.end(); first += processes_.back().nodes) {
-    processes_.push_back(
-        {first, is_packed(first) ? std::min(pack_size_, testbed.end() - first) : 1});
-  }
-}
+    : testbed_(testbed),
+      disks_(disks),
+      crew_(crew),
+      packed_(hosts_per_process > 1),
+      block_size_(packed_ ? hosts_per_process : kHostsPerWarden),
+      servers_(testbed.first_host()),
+      keepers_((testbed.hosts() + block_size_ - 1) / block_size_) {}
 
-// All die at once, before the first is waited for.
+// A warden that is killed takes its agents with it too, but leaves it to others to reap them.
 Fleet::~Fleet() {
-  for (const Process& process : processes_) process.child.signal(SIGKILL);
+  for (const Process& server : servers_) server.child.signal(SIGKILL);
+  for (const Keeper& keeper : keepers_) keeper.child.signal(SIGTERM);
+  const Duration deadline = true_now() + kKeepersLastWords;
+  for (Keeper& keeper : keepers_) keeper.child.wait_for(deadline - true_now());
 }
 
-size_t Fleet::index_of(NodeId node) const {
-  const NodeId servers = testbed_.first_host();
-  return node < servers ? node : servers + (node - servers) / pack_size_;
+NodeId Fleet::first_of_block(size_t block) const {
+  return std::min<size_t>(testbed_.first_host() + block * block_size_, testbed_.end());
 }
 
-PackSlot& Fleet::slot_of(NodeId host) const {
-  const Process& pack = processes_[index_of(host)];
-  return pack.slots.get()[host - pack.first];
+const Fleet::Keeper& Fleet::keeper_of(NodeId host) const {
+  return keepers_[(host - testbed_.first_host()) / block_size_];
+}
+
+HostSlot& Fleet::slot_of(NodeId host) const {
+  return keeper_of(host).slots.get()[(host - testbed_.first_host()) % block_size_];
 }
 
 void Fleet::order(NodeId host, uint32_t wanted) {
   slot_of(host).wanted = wanted;
-  processes_[index_of(host)].child.signal(kPackSignal);
+  keeper_of(host).child.signal(kSlotSignal);
 }
 
-FilePath Fleet::slot_file(const Process& pack) const {
-  return testbed_.workspace().memory() / ("pack-" + testbed_.node(pack.first).name);
-}
-
-Result<> Fleet::spawn(Process& process) const {
-  const NodeId id = process.first;
-  const bool server = id < testbed_.first_host();
-  std::vector<std::string> argv{sibling_program(server ? "spanclock-server" : "spanclock-agent"),
-                                "--config"};
-  if (is_packed(id)) argv = {sibling_program("spanclock-lab"), "pack", slot_file(process)};
-  for (NodeId node = id; node < id + process.nodes; ++node) argv.push_back(testbed_.config(node));
-  SpawnOptions options{.output = testbed_.log(id), .nice = server ? 0 : Placement::kAgentNice};
-  if (server) options.environment = disks_.environment(id);
-
-  process.child.wait();  // its last run holds the page or the ports until it is gone
-  testbed_.placement().enter(server ? Work::servers : Work::agents);
-  return Child::spawn(argv, options).map([&](Child&& child) {
+// With autogroups, a session's share of the machine is spread over its runnable threads. Among
+// thousands of agents, a server or the relay would lose its core to any other program.
+Result<> Fleet::spawn(Process& process, Work work, const std::vector<std::string>& argv,
+                      SpawnOptions options) const {
+  options.own_session = testbed_.placement().divided();
+  testbed_.placement().enter(work);
+  return Child::spawn(argv, options).map([&](Child child) {
     process.child = std::move(child);
     process.up = true;
   });
 }
 
-Result<> Fleet::start(std::span<const NodeId> nodes) {
-  std::vector<size_t> spawning;
-  for (const NodeId node : nodes) {
-    Process& process = processes_[index_of(node)];
-    const bool needs_process = !is_packed(node) || !process.slots;
-    if (is_packed(node) && needs_process) {
-      auto slots = map_shared<PackSlot>(slot_file(process), process.nodes);
-      if (!slots) return tl::unexpected(slots.error());
-      process.slots = *slots;
-    }
-    if (is_packed(node)) order(node, ++packed_starts_);
-    if (!needs_process) continue;
-    if (process.child.pid() == 0) ++started_;
-    by_pid_.erase(process.child.pid());
-    spawning.push_back(index_of(node));
+Result<> Fleet::start_keepers() {
+  return crew_.for_each(keepers_.size(), [this](size_t block) { return start_keeper(block); });
+}
+
+Result<> Fleet::start_keeper(size_t block) {
+  const NodeId first = first_of_block(block);
+  Block own{testbed_.workspace().memory() / fmt::format("slots-{}", block),
+            testbed_.config(first).parent_path(), testbed_.log(first).parent_path()};
+  for (NodeId host = first; host < first_of_block(block + 1); ++host) {
+    own.hosts.push_back(testbed_.node(host).name);
   }
-  Result<> done =
-      crew_.for_each(spawning.size(), [&](size_t n) { return spawn(processes_[spawning[n]]); });
-  for (const size_t index : spawning) by_pid_[processes_[index].child.pid()] = index;
-  return done;
+  std::vector<std::string> argv{sibling_program("spanclock-lab"), packed_ ? "pack" : "warden",
+                                own.slot_file, own.config_folder, own.log_folder};
+  argv.insert(argv.end(), own.hosts.begin(), own.hosts.end());
+  return own.map_slots().and_then([&](std::shared_ptr<HostSlot> slots) {
+    keepers_[block].slots = std::move(slots);
+    return spawn(keepers_[block], Work::agents, argv,
+                 {.output = testbed_.log(first), .nice = packed_ ? Placement::kAgentNice : 0});
+  });
+}
+
+Result<> Fleet::start(std::span<const NodeId> nodes) {
+  std::vector<NodeId> servers;
+  for (const NodeId node : nodes) {
+    if (is_server(node)) {
+      servers.push_back(node);
+    } else {
+      order(node, ++host_starts_);
+    }
+  }
+  return crew_.for_each(servers.size(), [&](size_t n) {
+    const NodeId server = servers[n];
+    return spawn(servers_[server], Work::servers,
+                 {sibling_program("spanclock-server"), "--config", testbed_.config(server)},
+                 {.output = testbed_.log(server), .environment = disks_.environment(server)});
+  });
 }
 
 void Fleet::kill(NodeId node) {
-  Process& process = processes_[index_of(node)];
-  if (is_packed(node)) {
-    order(node, PackSlot::kDown);
-  } else if (std::exchange(process.up, false)) {
-    process.past_cpu += cpu_time(process.child.pid());
-    process.child.signal(SIGKILL);
+  if (!is_server(node)) {
+    order(node, HostSlot::kDown);
+  } else if (Process& server = servers_[node]; std::exchange(server.up, false)) {
+    server.past_cpu += cpu_time(server.child.pid());
+    server.child.signal(SIGKILL);
   }
 }
 
-void Fleet::await_end(NodeId server) { processes_[server].child.wait(); }
+void Fleet::await_end(NodeId server) { servers_[server].child.wait(); }
 
 void Fleet::set_paused(NodeId node, bool paused) {
-  if (!is_packed(node)) {
-    processes_[index_of(node)].child.signal(paused ? SIGSTOP : SIGCONT);
-  } else if (const uint32_t run = slot_of(node).wanted & ~PackSlot::kPaused;
-             run != PackSlot::kDown) {
-    order(node, paused ? run | PackSlot::kPaused : run);
+  if (is_server(node)) {
+    servers_[node].child.signal(paused ? SIGSTOP : SIGCONT);
+  } else if (is_up(node)) {
+    const uint32_t run = slot_of(node).wanted & ~HostSlot::kPaused;
+    order(node, paused ? run | HostSlot::kPaused : run);
   }
 }
 
 void Fleet::reload_keys(NodeId node) {
-  if (is_packed(node)) ++slot_of(node).reloads;
-  processes_[index_of(node)].child.signal(is_packed(node) ? kPackSignal : SIGHUP);
+  if (is_server(node)) {
+    servers_[node].child.signal(SIGHUP);
+  } else {
+    slot_of(node).keys_changed = true;
+    keeper_of(node).child.signal(kSlotSignal);
+  }
 }
 
 bool Fleet::is_up(NodeId node) const {
-  return processes_[index_of(node)].up &&
-         !(is_packed(node) && slot_of(node).wanted == PackSlot::kDown);
+  return is_server(node) ? servers_[node].up : slot_of(node).wanted != HostSlot::kDown;
 }
 
 std::optional<pid_t> Fleet::process_of(NodeId node) const {
-  if (!is_up(node) || (is_packed(node) && slot_of(node).done != slot_of(node).wanted)) return {};
-  return processes_[index_of(node)].child.pid();
+  if (!is_up(node)) return std::nullopt;
+  if (is_server(node)) return servers_[node].child.pid();
+  const HostSlot& slot = slot_of(node);
+  const pid_t process = slot.done == slot.wanted ? slot.process.load() : 0;
+  return process != 0 ? std::optional{process} : std::nullopt;
+}
+
+std::string Fleet::obituary(NodeId node, int exit_code) const {
+  const bool signalled = exit_code > 128;
+  return fmt::format("{} ended by itself, with {} {}; its log ends: {}", testbed_.node(node).name,
+                     signalled ? "signal" : "exit code", signalled ? exit_code - 128 : exit_code,
+                     last_line(testbed_.log(node)));
 }
 
 std::vector<std::string> Fleet::reap() {
   std::vector<std::string> deaths;
-  while (const auto pid = ended_child()) {
-    const auto entry = by_pid_.extract(*pid);
-    if (!entry) break;  // not one of ours
-    Process& process = processes_[entry.mapped()];
-    const Exit exit = process.child.wait();
-    if (!std::exchange(process.up, false)) continue;
-    deaths.push_back(fmt::format(
-        "{} ended by itself, with {} {}; its log ends: {}", testbed_.node(process.first).name,
-        exit.signal != 0 ? "signal" : "exit code", exit.signal != 0 ? exit.signal : exit.code,
-        last_line(testbed_.log(process.first))));
+  const auto collect = [&](Process& process, NodeId node) {
+    const auto exit = process.child.poll();
+    if (exit && std::exchange(process.up, false)) deaths.push_back(obituary(node, exit->code));
+  };
+  if (ended_child()) {
+    for (NodeId server = 0; server < servers_.size(); ++server) collect(servers_[server], server);
+    for (size_t n = 0; n < keepers_.size(); ++n) collect(keepers_[n], first_of_block(n));
+  }
+  for (NodeId host = testbed_.first_host(); host < testbed_.end(); ++host) {
+    std::atomic<int>& code = slot_of(host).exit_code;
+    if (code != 0) deaths.push_back(obituary(host, code.exchange(0) - 1));
   }
   return deaths;
 }
 
+size_t Fleet::processes() const {
+  const auto has_run = [](const Process& server) { return server.child.pid() != 0; };
+  return std::ranges::count_if(servers_, has_run) + (packed_ ? keepers_.size() : testbed_.hosts());
+}
+
 CpuTimes Fleet::cpu_times() const {
+  const auto used_by = [](const Process& process) {
+    return process.past_cpu + (process.up ? cpu_time(process.child.pid()) : 0ns);
+  };
   CpuTimes times;
-  for (const Process& process : processes_) {
-    (process.first < testbed_.first_host() ? times.servers : times.agents) +=
-        process.past_cpu + (process.up ? cpu_time(process.child.pid()) : 0ns);
+  for (const Process& server : servers_) times.servers += used_by(server);
+  if (packed_) {
+    for (const Keeper& pack : keepers_) times.agents += used_by(pack);
+    return times;
+  }
+  for (NodeId host = testbed_.first_host(); host < testbed_.end(); ++host) {
+    times.agents += Duration{slot_of(host).past_cpu_ns} + cpu_time(slot_of(host).process);
   }
   return times;
 }

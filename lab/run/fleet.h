@@ -1,15 +1,14 @@
 #pragma once
 
-// The processes of a run.
+// The processes of a run: the servers, and the keepers of the hosts.
 
 #include <memory>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "os/process.h"
+#include "run/block.h"
 #include "run/disks.h"
-#include "run/pack.h"
 
 namespace sc::lab {
 
@@ -21,16 +20,17 @@ struct CpuTimes {
   Duration agents{};
 };
 
-// For one thread.
+// For one thread. Orders for a host take effect a moment later.
 class Fleet {
  public:
   // All three must outlive it.
   Fleet(const Testbed& testbed, const Disks& disks, Crew& crew, uint32_t hosts_per_process);
   Fleet(const Fleet&) = delete;
   Fleet& operator=(const Fleet&) = delete;
-  ~Fleet();  // kills them all
+  ~Fleet();  // ends them all
 
-  Result<> start(std::span<const NodeId> nodes);  // all at once
+  Result<> start_keepers();  // before any order for a host
+  Result<> start(std::span<const NodeId> nodes);
   void kill(NodeId node);
   void await_end(NodeId server);  // of one that was killed
   void set_paused(NodeId node, bool paused);
@@ -42,34 +42,37 @@ class Fleet {
   // Collects the processes that have ended, and tells of those that nobody killed.
   std::vector<std::string> reap();
 
-  size_t processes() const { return started_; }  // a restart doesn't count again
+  size_t processes() const;  // that have held a server or an agent; a restart doesn't count again
   CpuTimes cpu_times() const;
 
  private:
   struct Process {
-    NodeId first = 0;
-    uint32_t nodes = 1;
     Child child;
     bool up = false;
-    Duration past_cpu{};              // of its earlier runs
-    std::shared_ptr<PackSlot> slots;  // of a pack
+    Duration past_cpu{};  // of its earlier runs
+  };
+  struct Keeper : Process {
+    std::shared_ptr<HostSlot> slots;
   };
 
-  size_t index_of(NodeId node) const;
-  bool is_packed(NodeId node) const { return pack_size_ > 1 && node >= testbed_.first_host(); }
-  PackSlot& slot_of(NodeId host) const;
+  bool is_server(NodeId node) const { return node < testbed_.first_host(); }
+  const Keeper& keeper_of(NodeId host) const;
+  NodeId first_of_block(size_t block) const;
+  HostSlot& slot_of(NodeId host) const;
   void order(NodeId host, uint32_t wanted);
-  FilePath slot_file(const Process& pack) const;
-  Result<> spawn(Process& process) const;
+  Result<> spawn(Process& process, Work work, const std::vector<std::string>& argv,
+                 SpawnOptions options) const;
+  Result<> start_keeper(size_t block);
+  std::string obituary(NodeId node, int exit_code) const;
 
   const Testbed& testbed_;
   const Disks& disks_;
   Crew& crew_;
-  uint32_t pack_size_;
-  std::vector<Process> processes_;
-  std::unordered_map<pid_t, size_t> by_pid_;
-  size_t started_ = 0;
-  uint32_t packed_starts_ = 0;
+  bool packed_;
+  size_t block_size_;
+  std::vector<Process> servers_;
+  std::vector<Keeper> keepers_;
+  uint32_t host_starts_ = 0;
 };
 
 }  // namespace sc::lab

@@ -1,31 +1,34 @@
-#include "run/pack.h"
+// Many real agents in one process, for machines that can't hold a process for each host. Each has
+// its own socket, clock and page. Only killing and pausing are acted out, not signalled.
 
 #include <sys/epoll.h>
+#include <unistd.h>
 
 #include <array>
 #include <set>
 
 #include "agent_daemon/driver.h"
+#include "base/check.h"
 #include "os/signals.h"
-#include "run/shared_array.h"
+#include "run/block.h"
 #include "run/true_clock.h"
 
 namespace sc::lab {
 namespace {
 
-class Pack {
+class Pack : public SlotKeeper {
  public:
-  Pack(std::shared_ptr<PackSlot> slots, const std::vector<std::string>& config_files)
-      : slots_(std::move(slots)) {
-    for (const std::string& file : config_files) agents_.push_back({file});
-  }
+  using SlotKeeper::SlotKeeper;
 
   Result<> run() {
     Result<> done = obey();
     while (done) {
       std::array<pollfd, 2> fds{{{sockets_.get(), POLLIN}, {signals_.fd(), POLLIN}}};
       wait_for(fds, timers_.empty() ? 1h : std::max(timers_.begin()->first - true_now(), 0ns));
-      if (fds[1].revents != 0 && signals_.next()) done = obey();
+      if (fds[1].revents != 0) {
+        if (signals_.next() == SIGTERM) break;
+        done = obey();
+      }
       std::array<epoll_event, 64> ready{};
       const int count = epoll_wait(sockets_.get(), ready.data(), ready.size(), 0);
       for (int n = 0; n < count; ++n) step(ready[n].data.u64, &AgentDriver::on_readable);
@@ -38,10 +41,8 @@ class Pack {
 
  private:
   struct Packed {
-    std::string config_file;
     std::unique_ptr<AgentDriver> driver;
     Duration due{};
-    uint32_t reloads = 0;
   };
 
   bool is_timer_due() const { return !timers_.empty() && timers_.begin()->first <= true_now(); }
@@ -54,58 +55,51 @@ class Pack {
     timers_.insert({agent.due, index});
   }
 
-  Result<> obey() {
-    Result<> done;
-    for (size_t index = 0; done && index < agents_.size(); ++index) {
-      PackSlot& slot = slots_.get()[index];
-      Packed& agent = agents_[index];
-      if (const uint32_t wanted = slot.wanted; wanted != slot.done) {
-        done = change(index, slot.done, wanted);
-        slot.done = wanted;
-      }
-      const uint32_t reloads = slot.reloads;
-      if (done && std::exchange(agent.reloads, reloads) != reloads && agent.driver) {
-        done = load_agent_config(agent.config_file).and_then([&](const AgentConfig& config) {
-          return agent.driver->reload(config);
-        });
-      }
-    }
-    return done;
+  void stop(size_t index) override {
+    unwatch(index);
+    agents_[index].driver.reset();
   }
 
-  Result<> change(size_t index, uint32_t from, uint32_t to) {
+  Result<> start(size_t index) override {
+    return load_agent_config(config_file(index)).and_then(AgentDriver::open).map([&](auto driver) {
+      agents_[index].driver = std::move(driver);
+      slot(index).process = getpid();
+    });
+  }
+
+  void set_paused(size_t index, bool paused) override {
+    unwatch(index);
+    if (paused) return;
     Packed& agent = agents_[index];
-    timers_.erase({agent.due, index});
-    if (agent.driver) epoll_ctl(sockets_.get(), EPOLL_CTL_DEL, agent.driver->fd(), nullptr);
-    if ((from & ~PackSlot::kPaused) != (to & ~PackSlot::kPaused)) agent.driver.reset();
-    if (to == PackSlot::kDown) return {};
-    if (!agent.driver) {
-      auto opened = load_agent_config(agent.config_file).and_then(AgentDriver::open);
-      if (!opened) return tl::unexpected(opened.error());
-      agent.driver = std::move(*opened);
-    }
-    if ((to & PackSlot::kPaused) != 0) return {};
     epoll_event event{EPOLLIN, {.u64 = index}};
-    if (epoll_ctl(sockets_.get(), EPOLL_CTL_ADD, agent.driver->fd(), &event) != 0) {
-      return fail("epoll_ctl: {}", last_error());
-    }
-    timers_.insert({agent.due = true_now(), index});
-    return {};
+    check(epoll_ctl(sockets_.get(), EPOLL_CTL_ADD, agent.driver->fd(), &event) == 0,
+          "an agent's socket can be watched");
+    agent.due = true_now();
+    timers_.insert({agent.due, index});
   }
 
-  Signals signals_{kPackSignal};
+  Result<> reload_keys(size_t index) override {
+    return load_agent_config(config_file(index)).and_then([&](const AgentConfig& config) {
+      return agents_[index].driver->reload(config);
+    });
+  }
+
+  void unwatch(size_t index) {
+    const Packed& agent = agents_[index];
+    timers_.erase({agent.due, index});
+    epoll_ctl(sockets_.get(), EPOLL_CTL_DEL, agent.driver->fd(), nullptr);
+  }
+
+  Signals signals_{kSlotSignal, SIGTERM};
   Fd sockets_{epoll_create1(EPOLL_CLOEXEC)};  // of the agents that run
-  std::shared_ptr<PackSlot> slots_;
-  std::vector<Packed> agents_;
+  std::vector<Packed> agents_{size()};
   std::set<std::pair<Duration, size_t>> timers_;
 };
 
 }  // namespace
 
-Result<> run_pack(const std::string& slot_file, const std::vector<std::string>& config_files) {
-  return map_shared<PackSlot>(slot_file, config_files.size()).and_then([&](auto slots) {
-    return Pack(std::move(slots), config_files).run();
-  });
+Result<> run_pack(const Block& block) {
+  return block.map_slots().and_then([&](auto slots) { return Pack(block, slots).run(); });
 }
 
 }  // namespace sc::lab

@@ -15,7 +15,6 @@ namespace {
 constexpr Duration kTurn = 5ms;
 constexpr Duration kHurriedTurn = 200us;  // while a new process's sockets await their rule
 constexpr Duration kJudgeLag = 100ms;     // by which it has closed the second before
-constexpr size_t kStartedAtOnce = 1000;   // between two looks for an interruption
 constexpr Duration kPatience = 30s;       // of the start-up, for any step forward
 
 std::vector<NodeId> ids_from(NodeId first, NodeId end) {
@@ -146,15 +145,11 @@ class Run : private Audience {
     stage_.set_network(director_.situation());
     std::vector<NodeId> founders = ids_from(0, testbed_.first_host());
     std::erase_if(founders, [&](NodeId id) { return testbed_.node(id).role == Node::Role::spare; });
-    Result<> done = start_nodes(founders).and_then([this] {
-      return await([this] { return stage_.steerer() ? "" : "no server is elected yet"; });
-    });
-    for (NodeId host = testbed_.first_host(); done && host < testbed_.end();
-         host += kStartedAtOnce) {
-      spectator_.on_start_up(
-          fmt::format("{} of {} hosts started", host - testbed_.first_host(), testbed_.hosts()));
-      done = start_nodes(ids_from(host, std::min<NodeId>(host + kStartedAtOnce, testbed_.end())));
-    }
+    Result<> done =
+        fleet_.start_keepers().and_then([&] { return start_nodes(founders); }).and_then([this] {
+          return await([this] { return stage_.steerer() ? "" : "no server is elected yet"; });
+        });
+    if (done) done = start_nodes(ids_from(testbed_.first_host(), testbed_.end()));
     return done.and_then([this] { return await([this] { return unready(); }); });
   }
 

@@ -30,10 +30,6 @@ FilePath Testbed::config(NodeId id) const {
   return id < first_host_ ? layout_.server_config(nodes_[id].name) : in_memory("agents", id);
 }
 
-FilePath Testbed::log(NodeId id) const {
-  return logs_ / (id < first_host_ ? nodes_[id].name + ".log" : "hosts-" + site_name(id) + ".log");
-}
-
 Member Testbed::member(NodeId server, const Addresses& addresses) const {
   return {nodes_[server].name, site_name(server), addresses.lan(server), addresses.wan(server)};
 }

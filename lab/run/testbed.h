@@ -35,7 +35,7 @@ class Testbed {
   FilePath config(NodeId id) const;
   FilePath page(NodeId host) const { return in_memory("pages", host); }
   FilePath note_dir(NodeId server) const { return in_memory("notes", server); }
-  FilePath log(NodeId id) const;  // the hosts of a site share one
+  FilePath log(NodeId id) const { return logs_ / (nodes_[id].name + ".log"); }
   FilePath events() const { return logs_ / "events.jsonl"; }
   const Workspace& workspace() const { return workspace_; }
 

@@ -53,7 +53,8 @@ bool prepare_child(const Launch& launch) {
     if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != launch.parent) return false;
   }
   if (options.nice != 0) setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + options.nice);
-  if (setpgid(0, 0) != 0 || !redirect("/dev/null", O_RDONLY, STDIN_FILENO)) return false;
+  if ((options.own_session ? setsid() : setpgid(0, 0)) < 0) return false;
+  if (!redirect("/dev/null", O_RDONLY, STDIN_FILENO)) return false;
   return options.output.empty() ||
          (redirect(options.output.c_str(), O_WRONLY | O_CREAT | O_APPEND, STDOUT_FILENO) &&
           dup2(STDOUT_FILENO, STDERR_FILENO) >= 0);

@@ -18,6 +18,8 @@ struct SpawnOptions {
   int nice = 0;                          // added to ours
   // Killed when the thread that spawned it ends, so spawn from one that lasts.
   bool dies_with_parent = true;
+  // Where the scheduler shares the cores out by session (autogroups), it gets a share of its own.
+  bool own_session = false;
 };
 
 struct Exit {

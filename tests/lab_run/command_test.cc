@@ -28,7 +28,7 @@ bool eventually(const auto& holds) {
   return true;
 }
 
-std::vector<pid_t> children_of(pid_t parent) {
+std::vector<pid_t> descendants_of(pid_t parent) {
   std::vector<pid_t> children;
   std::error_code gone;
   for (const auto& entry : fs::directory_iterator("/proc", gone)) {
@@ -39,6 +39,9 @@ std::vector<pid_t> children_of(pid_t parent) {
     pid_t its_parent = 0;
     if (status >> pid >> name >> state >> its_parent && its_parent == parent)
       children.push_back(pid);
+  }
+  for (const pid_t child : std::vector(children)) {
+    std::ranges::copy(descendants_of(child), std::back_inserter(children));
   }
   return children;
 }
@@ -87,7 +90,7 @@ TEST_F(Lab, BadInputIsNamedBeforeAnythingStarts) {
 TEST_F(Lab, ADaemonThatDiesByItselfFailsTheRun) {
   Child lab = start({"run", write_scenario(kSmall), "--set", "duration_s=3"});
   ASSERT_TRUE(eventually([&] { return output().find("have a reading") != std::string::npos; }));
-  const std::vector<pid_t> children = children_of(lab.pid());
+  const std::vector<pid_t> children = descendants_of(lab.pid());
   const auto agent = std::ranges::find_if(children, [](pid_t pid) {
     return fs::read_symlink(fmt::format("/proc/{}/exe", pid)).filename() == "spanclock-agent";
   });
@@ -103,8 +106,8 @@ TEST_P(Ending, LeavesNoProcessAndNoFile) {
   const std::string pause = R"(fault = [{at_s = 0, do = "pause", target = "servers:1"}])";
   Child lab = start({"run", write_scenario(kSmall + pause)});
   ASSERT_TRUE(eventually([&] { return output().find("pause") != std::string::npos; })) << output();
-  const std::vector<pid_t> children = children_of(lab.pid());
-  EXPECT_EQ(children.size(), 3 + 8 + 1) << "servers, agents and the janitor";
+  const std::vector<pid_t> children = descendants_of(lab.pid());
+  EXPECT_EQ(children.size(), 3 + 8 + 2) << "servers, agents, their warden and the janitor";
   const std::string name = fs::directory_iterator(temporary)->path().filename();
   const FilePath memory = "/dev/shm/" + name.substr(0, name.rfind("-disk"));
   ASSERT_TRUE(exists(memory));

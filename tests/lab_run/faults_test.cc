@@ -23,9 +23,9 @@ std::string fault(double at_s, std::string_view action, std::string_view rest) {
   return fmt::format("[[fault]]\nat_s = {}\ndo = \"{}\"\n{}\n", at_s, action, rest);
 }
 
-// At this drift bound, 2.6%, a second without a sync dwarfs any delay that load adds.
+// At this drift bound, 2.1%, a second without a sync dwarfs any delay that load adds.
 constexpr const char* kFastDrift =
-    "[settings]\noscillator_ppm = 8000\nslew_ppm = 10000\npoll_ms = 50\n";
+    "[settings]\noscillator_ppm = 6000\nslew_ppm = 9000\npoll_ms = 50\n";
 
 class HostFaults : public Lab, public testing::WithParamInterface<const char*> {};
 
@@ -45,10 +45,10 @@ TEST_P(HostFaults, StopAHostFromSyncingUntilTheyEnd) {
   }
   ASSERT_EQ(run(scenario, {"--hosts-per-process", GetParam()}), 0) << output();
   for (const auto& [name, action, keys] : faults) {
-    EXPECT_GT(figure(fmt::format("/sites/{}/series/max_of_all/3", name)), 85) << name;
-    EXPECT_LT(figure(fmt::format("/sites/{}/series/max_of_all/5", name)), 60) << name;
+    EXPECT_GT(figure(fmt::format("/sites/{}/series/max_of_all/3", name)), 70) << name;
+    EXPECT_LT(figure(fmt::format("/sites/{}/series/max_of_all/5", name)), 50) << name;
   }
-  EXPECT_LT(figure("/sites/spared/series/max_of_all/3"), 60);
+  EXPECT_LT(figure("/sites/spared/series/max_of_all/3"), 50);
   EXPECT_EQ(figure("/processes"), GetParam() == std::string("1") ? 12 : 8);
 }
 
@@ -82,7 +82,7 @@ TEST_F(Lab, ASiteWithoutServersFeelsEachChangeOfItsLink) {
       << output();
   EXPECT_GT(figure("/sites/b/series/median/0"), 20);
   EXPECT_GT(figure("/sites/b/series/median/2"), 40);
-  EXPECT_GT(figure("/sites/b/series/max_of_all/6"), 130);
+  EXPECT_GT(figure("/sites/b/series/max_of_all/6"), 105);
   EXPECT_LT(figure("/sites/a/series/median/6"), 20);
   EXPECT_GT(figure("/costs/wan_host_packets_per_s"), 0);
 }
@@ -103,9 +103,9 @@ TEST_F(Lab, ARebootedHostKnowsNothingUntilItSyncs) {
                                fault(0, "pause", "target = \"all-servers\"") +
                                fault(0.1, "kill", "target = \"hosts:1\"\nfor_s = 0.1");
   ASSERT_EQ(run(scenario), 0) << output();
-  EXPECT_LT(figure("/final_half_width_ms"), 250);
+  EXPECT_GT(figure("/sites/a/series/max_of_all/1"), 0.3);
   ASSERT_EQ(run(scenario + "reboot = true"), 0) << output();
-  EXPECT_GT(figure("/final_half_width_ms"), 250);
+  EXPECT_TRUE(report["sites"]["a"]["series"]["max_of_all"][1].is_null()) << "no read is answered";
 }
 
 TEST_F(Lab, ServersComeAndGoInAStormWhileKeysRotate) {
