@@ -76,6 +76,7 @@ LocalTime Election::next_timer() const {
 
 void Election::stand() {
   if (failed_) inquire();
+  learner_.abandon();  // its source may be the dead steerer; the poll will show who else has it
   campaign_.emplace(*context_, Candidacy{rank(), resigned_, context_->now < ordered_until_});
 }
 

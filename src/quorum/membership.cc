@@ -50,7 +50,8 @@ void Charter::forget_empty_anchor_sites() {
 
 bool Charter::valid() const {
   const auto stays = [](const Seat& seat) { return seat.tenure == Tenure::staying; };
-  return version <= kLargestCounter && made_in <= kLargestCounter && seats.size() <= kMostServers &&
+  const bool timed = settings.takeover_after >= 1ms && settings.takeover_after <= 1h;
+  return timed && version <= kLargestCounter && made_in <= kLargestCounter && seats.size() <= kMostServers &&
          std::ranges::any_of(seats, stays);
 }
 

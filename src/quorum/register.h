@@ -4,6 +4,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <limits>
 
 #include "base/bytes.h"
 #include "base/check.h"
@@ -22,11 +23,11 @@ using Digest = uint64_t;
 // Never 0.
 Digest digest_of(ByteView bytes);
 
-// Counters from outside are refused above this, so no sum of two can wrap.
+// Counters from outside are refused above this, which leaves room to count on from any of them.
 inline constexpr uint64_t kLargestCounter = uint64_t{1} << 62;
 
 inline uint64_t advanced(uint64_t counter, uint64_t by = 1) {
-  check(counter <= kLargestCounter && by <= kLargestCounter, "a counter has room");
+  check(by <= std::numeric_limits<uint64_t>::max() - counter, "a counter never wraps");
   return counter + by;
 }
 

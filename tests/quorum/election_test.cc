@@ -90,6 +90,14 @@ TEST(Takeover, FetchesANewerMembershipBeforeItWins) {
   EXPECT_FALSE(world.is_member(4));
 }
 
+TEST(Takeover, DoesNotWaitForAMembershipThatDiedWithTheSteerer) {
+  Story world({.members = 5});
+  world.passes = [](const Packet& packet) { return !packet.as<quorum::Fetched>(); };
+  ASSERT_THAT(remove(world, 0, 4, 1ms), kPending);
+  world.kill(0);
+  EXPECT_LE(world.takeover_time(), kSilence + 2ms);
+}
+
 TEST(FormerSteerer, CommitsNothingOnWakingAndCausesNoSecondTakeover) {
   Story world({.members = 5});
   world.pause(0);

@@ -37,8 +37,8 @@ class Swarm {
     mend();
     ASSERT_TRUE(world_.calm_down(30s));
     const size_t elections = world_.history.elections();
-    world_.run(3s);
-    EXPECT_LE(world_.history.elections(), elections + 1);
+    world_.run(2s);
+    EXPECT_EQ(world_.history.elections(), elections);
     ASSERT_TRUE(world_.calm_down());
     const Roster& roster = *world_.quorum(world_.steerer().value()).roster();
     for (const auto& [server, member] : acknowledged_) {
@@ -232,7 +232,7 @@ class Swarm {
       world_[n].disk_fails = false;
       world_[n].fsync = 2ms;
     }
-    world_.run(2s);
+    world_.run(7s);  // until the last replay has arrived
   }
 
   size_t members_;
