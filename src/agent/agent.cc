@@ -16,7 +16,7 @@ constexpr Duration kLongestRetry = 600ms;
 constexpr uint32_t kRoundsUntilLost = 8;
 
 // Requests beyond a round's two are paid from an allowance, so that no fault can add more than a
-// quarter to the traffic. Each round earns one unit.
+// quarter to the traffic. Each round earns one unit, and busy servers allow no burst.
 constexpr uint32_t kFollowUpCost = 2;
 constexpr uint32_t kFullAllowance = 3 * kFollowUpCost;
 // A delayed packet spoils an edge for a whole round. A third answer is worth asking for if the
@@ -104,10 +104,13 @@ Duration Agent::Parts::poll() const {
 
 Duration Agent::Parts::steady_period() {
   const Pool& pool = finder_.active();
-  const Duration usual = std::max({poll(), pool.pace(), pool.timeout()});
-  if (std::exchange(in_phase_, true))
-    return scaled(usual, 1 + kJitter * (2 * random_.fraction() - 1));
-  return pool.timeout() + scaled(usual - pool.timeout(), random_.fraction());
+  const Duration own = std::max(poll(), pool.timeout());
+  const Duration paced = std::max(own, pool.pace());
+  if (!std::exchange(in_phase_, true))
+    return pool.timeout() + scaled(paced - pool.timeout(), random_.fraction());
+  // A change of pace bunches hosts together, and it takes more jitter to spread them again.
+  const Duration spread = scaled(own, 2 * kJitter) + std::min(paced - own, paced / 4);
+  return paced + scaled(own, kJitter) - scaled(spread, random_.fraction());
 }
 
 // While nobody replies the wait grows, from a short one if the host has no span yet.
@@ -133,7 +136,8 @@ void Agent::Parts::start_round(Outbox& out) {
   // Hosts that were frozen together would otherwise stay in step.
   if (now_.ticks - next_round_ > poll()) in_phase_ = false;
   ++counts_.rounds;
-  allowance_ = std::min(allowance_ + 1, kFullAllowance);
+  allowance_ =
+      std::min(allowance_ + 1, finder_.active().pace() > 0ns ? kFollowUpCost : kFullAllowance);
   tally_ = Tally::too_few;
   settled_ = false;
   keeper_.begin_round();
@@ -251,7 +255,8 @@ void Agent::Parts::mark(AgentState state) {
     if (!finder_.is_away()) keeper_.come_home();
   }
   const bool retrying = !in_phase_ || finder_.active().mute_rounds() > 0;
-  if (!settled_ && retrying) next_round_ = now_.ticks + steady_period();
+  const bool paced = finder_.active().pace() > 0ns || next_round_ - now_.ticks > 2 * poll();
+  if (!settled_ && (retrying || paced)) next_round_ = now_.ticks + steady_period();
   settled_ = true;
   state_ = state;
 }
@@ -265,7 +270,7 @@ size_t Agent::Parts::answers_wanted() const {
     return hopeless ? 0 : 2 - std::min<size_t>(pool.good(), 2);
   }
   const bool spoiled = keeper_.regret() > std::max(kLeastRegret, kUnusualRegret * usual_regret_);
-  const bool spare = allowance_ >= 2 * kFollowUpCost && pool.pace() == 0ns;
+  const bool spare = allowance_ >= 2 * kFollowUpCost;
   return spoiled && spare && pool.good() == 2 ? 1 : 0;
 }
 

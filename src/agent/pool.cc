@@ -9,6 +9,7 @@ namespace {
 // mistake a server's scheduling delay for silence.
 constexpr Duration kShortestTimeout = 5ms;
 constexpr uint64_t kRoundsPerTrial = 32;
+constexpr uint64_t kPacedRoundsPerTrial = 6;  // a host that was slowed down looks harder for room
 constexpr uint32_t kLeanRoundsBeforeUnmasked = 2;
 constexpr uint32_t kMostMissesBeforeUnmasked = 12;
 constexpr uint32_t kCountLimit = 1 << 30;
@@ -104,16 +105,16 @@ void Pool::close_round() {
 
 void Pool::reshuffle(Duration poll, Random& random) {
   if (!untroubled_ || sources_.size() <= 2) return;
-  const auto pace = [poll](const Source& source) {
+  const auto asked = [poll](const Source& source) {
     return std::max<Duration>(source.pace_us * 1us, poll);
   };
-  if (pace(sources_[0]) > pace(sources_[1])) std::swap(sources_[0], sources_[1]);
+  if (asked(sources_[0]) > asked(sources_[1])) std::swap(sources_[0], sources_[1]);
   // Only some of a busy server's hosts leave in each round, or they would all come back at once.
-  const double excess = 1 - 1.0 * pace(sources_[0]) / pace(sources_[1]);
+  const double excess = 1 - 1.0 * asked(sources_[0]) / asked(sources_[1]);
   if (excess > 0 && random.fraction() < excess / 2) {
     sources_[1].verdict = Verdict::busy;
     std::rotate(sources_.begin() + 1, sources_.begin() + 2, sources_.end());
-  } else if (random.below(kRoundsPerTrial) == 0) {
+  } else if (random.below(pace() > poll ? kPacedRoundsPerTrial : kRoundsPerTrial) == 0) {
     if (random.below(2) == 0) std::swap(sources_[0], sources_[1]);
     // The one that makes way comes third, and steps in if the trial fails.
     const auto trial =
@@ -125,9 +126,10 @@ void Pool::reshuffle(Duration poll, Random& random) {
 
 Duration Pool::pace() const {
   if (sources_.empty()) return {};
-  const bool one = sources_.size() == 1 || lean_rounds_ > 0;
-  const uint32_t pace_us = std::min(sources_[0].pace_us, sources_[one ? 0 : 1].pace_us);
-  return std::min<Duration>(pace_us * 1us, kSlowestPace);
+  const Duration first = sources_[0].pace_us * 1us;
+  const Duration second =
+      sources_.size() == 1 || lean_rounds_ > 0 ? first : sources_[1].pace_us * 1us;
+  return std::min({first, second, kSlowestPace});
 }
 
 void Pool::forget() {

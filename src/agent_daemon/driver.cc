@@ -160,7 +160,9 @@ void AgentDriver::step(bool receive) {
 
 void AgentDriver::publish() {
   const Published fresh = agent_.published();
-  const bool changed = fresh != published_ || clock_.baseline() != published_baseline_;
+  // A newer baseline of the same oscillator can wait for the replies.
+  const bool changed =
+      fresh != published_ || (nap_ == 0ns && clock_.baseline() != published_baseline_);
   if (!changed && nap_ > 0ns) return;
   const AgentNotes notes{.cluster = setup_->keys.cluster, .report = agent_.report()};
   if (changed) {
@@ -178,6 +180,7 @@ void AgentDriver::publish() {
   Room room{memory};
   EncoderTo{room}(notes);
   page_.write_notes(room.filled());
+  if (on_report) on_report(notes.report);
 }
 
 }  // namespace sc

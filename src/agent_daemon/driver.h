@@ -3,6 +3,7 @@
 // One agent with its socket, clocks and page. No call blocks, so a process can run thousands.
 
 #include <array>
+#include <functional>
 #include <memory>
 
 #include "agent/agent.h"
@@ -31,7 +32,8 @@ class AgentDriver {
   // `on_readable`: one wake-up takes all replies, and their kernel stamps make up for the wait.
   Duration nap() const { return nap_; }
 
-  AgentReport report() const { return agent_.report(); }
+  // Called with each report that goes on the page.
+  std::function<void(const AgentReport&)> on_report;
 
  private:
   struct Sent {

@@ -117,7 +117,9 @@ void reload(AgentDriver& driver, const Options& options) {
 
 // Two wake-ups a round: one to ask, and one to take the replies.
 void serve(AgentDriver& driver, const Signals& signals, const Options& options) {
-  Narrator narrator;
+  driver.on_report = [narrator = Narrator{}](const AgentReport& report) mutable {
+    for (const auto& line : narrator.news(report)) write_log(line.level, line.text);
+  };
   std::array<pollfd, 2> fds{{{driver.fd(), POLLIN, 0}, {signals.fd(), POLLIN, 0}}};
   auto& [socket, signal] = fds;
   while (true) {
@@ -136,7 +138,6 @@ void serve(AgentDriver& driver, const Signals& signals, const Options& options) 
       std::this_thread::sleep_for(driver.nap());
       driver.on_readable();
     }
-    for (const auto& line : narrator.news(driver.report())) write_log(line.level, line.text);
   }
 }
 

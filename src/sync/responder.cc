@@ -7,11 +7,15 @@
 namespace sc {
 namespace {
 
+// A host gives up on a request after about this long. Answering a deep queue in order would then
+// help nobody, and keep the queue deep.
+constexpr Duration kLongestQueue = 150ms;
 // The share of its time that a thread aims to work. The rest absorbs the hosts of a lost server.
 constexpr double kTargetLoad = 0.7;
-// How fast the pace follows the load, per second. Hosts hear of a new pace only a round later, so
-// a higher gain would oscillate.
-constexpr double kGain = 2.0;
+// Seconds of pace per second, for each unit of relative error in the load. A host learns a new pace
+// only once in each, so a gain that grew with the pace would oscillate.
+constexpr double kRisingGain = 0.4;
+constexpr double kFallingGain = 0.25;
 
 Handback handback_of(const HostRequest& request, const Instant& received) {
   Handback handback{request.host, request.site, request.era, request.span, request.basis, received};
@@ -67,6 +71,10 @@ void Responder::tell_time(const Service& service, LocalTime received, const Inst
 
 Response Responder::respond(ByteView request, LocalTime received, const Instant& now,
                             const Service& service, ReplyBuffer& buffer) {
+  if (now.ticks - received > kLongestQueue) {
+    ++counts_.expired;
+    return {};
+  }
   Asked asked;
   if (!open(request, asked)) {
     ++counts_.rejected;
@@ -103,9 +111,10 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
 void Responder::on_load(double busy, Duration over) {
   const Duration usual =
       atlas_.roster() ? atlas_.roster()->settings.host_poll : Settings{}.host_poll;
-  const double seconds = std::min(std::chrono::duration<double>(over).count(), 0.25);
-  const double factor = 1 + kGain * seconds * (std::clamp(busy, 0.0, 1.0) / kTargetLoad - 1);
-  const auto pace = std::chrono::duration_cast<Duration>(std::max(pace_, usual) * factor);
+  const double error = std::clamp(busy, 0.0, 1.0) / kTargetLoad - 1;
+  const auto step =
+      std::min(over, 2 * kLoadPeriod) * error * (error > 0 ? kRisingGain : kFallingGain);
+  const Duration pace = std::max(pace_, usual) + std::chrono::duration_cast<Duration>(step);
   pace_ = pace > usual && usual < kSlowestPace ? std::min(pace, kSlowestPace) : 0ns;
 }
 

@@ -24,6 +24,7 @@ struct ResponderCounts {
   uint64_t timeless = 0;     // without
   uint64_t directories = 0;  // among those two
   uint64_t rejected = 0;     // not an authentic request
+  uint64_t expired = 0;      // dropped unread, after too long in the queue
 };
 
 class Responder {

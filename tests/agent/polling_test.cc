@@ -158,11 +158,22 @@ TEST(Polling, HostsSlowDownToWhatTheServersCanServe) {
   for (int second = 0; second < 5; ++second) {
     const Seen seen = site.run(1s);
     EXPECT_TRUE(healthy(seen, 500us));
-    EXPECT_NEAR(static_cast<double>(seen.requests), 3000, 450);
+    EXPECT_NEAR(static_cast<double>(seen.requests), 3000, 200);
   }
   for (FakeServer& server : site.servers) server.cost = {};
   site.run(2s);
   EXPECT_TRUE(healthy(site.run(1s)));
+}
+
+TEST(Polling, ADeepOverloadSettlesWithoutSwinging) {
+  Site site(3, 600);
+  for (FakeServer& server : site.servers) server.cost = 1200us;
+  site.run(12s);
+  std::array<uint64_t, 8> seconds{};
+  for (uint64_t& requests : seconds) requests = site.run(1s).requests;
+  const auto [least, most] = std::ranges::minmax(seconds);
+  EXPECT_LT(most, 2250);  // of the 2,500 that they can serve
+  EXPECT_LT(most - least, most / 8);
 }
 
 TEST(Polling, HostsLeaveOneBusyServerAndKeepTheirRate) {

@@ -6,7 +6,7 @@
 namespace sc::test {
 namespace {
 constexpr ClusterTime kStart{1'800'000'000s};
-constexpr Duration kLongestQueue = 2ms;
+constexpr Duration kLongestQueue = 20ms;
 constexpr uint16_t kFirstPort = 1000;
 }  // namespace
 

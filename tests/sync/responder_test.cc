@@ -45,6 +45,12 @@ TEST_F(Responding, GivesNoTimeFromAnotherOscillator) {
   EXPECT_EQ(ask({}).offer, Offer::no_time);
 }
 
+TEST_F(Responding, DropsARequestThatItsHostHasGivenUpOn) {
+  EXPECT_FALSE(respond(seal_request({}, host_keys()), 100ms).reply.empty());
+  EXPECT_TRUE(respond(seal_request({}, host_keys()), 200ms).reply.empty());
+  EXPECT_EQ(responder.counts().expired, 1);
+}
+
 TEST_F(Responding, SaysWhyItHasNoTime) {
   service.member = false;
   EXPECT_EQ(ask({}).offer, Offer::not_member);
@@ -140,7 +146,7 @@ TEST_F(Responding, DrawsEachServerFirstEquallyOften) {
 
 TEST_F(Responding, AsksForASlowerPaceOnlyWhileBusy) {
   const auto work = [&](double busy) {
-    for (int n = 0; n < 50; ++n) responder.on_load(busy, Responder::kLoadPeriod);
+    for (int n = 0; n < 100; ++n) responder.on_load(busy, Responder::kLoadPeriod);
     return ask({}).pace_us * 1us;
   };
   EXPECT_EQ(work(0.6), 0s);
