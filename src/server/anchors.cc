@@ -80,7 +80,9 @@ void Anchors::review(const Quorum& quorum, ServerId steerer, const Frame& frame,
   const Duration silence =
       std::max(settings.takeover_after - grace, grace) + patience - settings.frame_period;
   for (Seat& seat : seats_) {
-    const bool unfit = seat.shaken || seat.passed_over >= kMostPassedOver;
+    // If the successor is shaken too, the whole site probably is.
+    const bool unfit =
+        (seat.shaken && now >= seat.spared_until) || seat.passed_over >= kMostPassedOver;
     const bool silent = !seat.reported || now - *seat.reported >= silence;
     const Member* next = unfit || silent ? successor(seat, quorum, steerer,
                                                      patience + settings.takeover_after / 4, now)
@@ -92,7 +94,11 @@ void Anchors::review(const Quorum& quorum, ServerId steerer, const Frame& frame,
     if (!seat.doubted_since) seat.doubted_since = now;
     const bool at_once = unfit || (seat.server == 0 && next->id() != steerer);
     if (!at_once && now - *seat.doubted_since < grace) continue;
-    seat = {.site = seat.site, .server = next->id(), .stand_in = seat.stand_in, .reported = now};
+    seat = {.site = seat.site,
+            .server = next->id(),
+            .stand_in = seat.stand_in,
+            .reported = now,
+            .spared_until = seat.shaken ? now + kShakenFor : now};
     out.notice(fmt::format("{} is now the anchor of {}", next->name, next->site));
   }
 }

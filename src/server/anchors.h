@@ -19,6 +19,7 @@ class Anchors {
     bool stand_in = false;  // its site is anchored only while all of `anchor_sites` are lost
     std::optional<LocalTime> reported;  // or was appointed
     std::optional<LocalTime> doubted_since;
+    LocalTime spared_until;
     bool shaken = false;
     uint32_t passed_over = 0;  // frames in a row in which its report was of no use
   };

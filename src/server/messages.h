@@ -53,6 +53,8 @@ struct Probe {
   bool valid() const { return anchors.size() <= kMostAnchors; }
 };
 
+inline constexpr Duration kShakenFor = 3s;
+
 struct ProbeReply {
   uint64_t nonce = 0;
   bool shaken = false;  // its clocks misbehaved lately, so another anchor would be better

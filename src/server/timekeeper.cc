@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kReplyLifetime = 3s;
 constexpr Duration kCallerLifetime = 1s;
-constexpr Duration kShakenFor = 3s;
+
 // A new oscillator looks to its peers first, and then for a while to its hosts.
 constexpr Duration kHandbackFrom = 150ms;
 constexpr Duration kSearchFor = 5s;
