@@ -95,6 +95,7 @@ bool survives(const Flood& flood, Rig& rig, Hosts& hosts, unsigned senders, Dura
       Pressure(flood.at_control ? target.address.control() : target.address,
                traffic_of(flood, rig.keys()), {kServers + 1, senders})
           .during([&] { keep_doing([&] { widest = std::max(widest, hosts.widest()); }, length); });
+  std::this_thread::sleep_for(200ms);  // or the next flood's ports may get this one's last replies
   const ClusterView after = settled_view(rig);
   const uint64_t memory_after = rig.resident(rig.index_of(target.id()));
   const Epoch takeovers = after.epoch() - before.epoch();

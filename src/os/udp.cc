@@ -115,7 +115,6 @@ bool configure(const Fd& fd, const Address& local, bool ipv6, const UdpOptions& 
     set_option(fd, SOL_SOCKET, SO_TIMESTAMPING,
                SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE);
   }
-  if (options.whole) set_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   if (options.receive_bytes > 0) set_option(fd, SOL_SOCKET, SO_RCVBUF, options.receive_bytes);
   if (options.shared && !set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1)) return false;
   if (local.ip != Ip{} && local.ip != Address::v4(INADDR_ANY, 0).ip) return true;

@@ -55,7 +55,6 @@ class ReceiveBuffer {
 struct UdpOptions {
   bool stamps = false;    // stamp what arrives, and what is sent with a tag
   bool shared = false;    // SO_REUSEPORT
-  bool whole = false;     // never fragment, which spares IPv4 the drawing of a packet id
   int receive_bytes = 0;  // the queue's size, up to net.core.rmem_max; 0: the default
 };
 

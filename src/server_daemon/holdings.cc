@@ -58,8 +58,7 @@ Result<std::vector<UdpSocket>> open_host_port(const ServerConfig& config, const 
   const unsigned threads = config.reply_threads != 0
                                ? config.reply_threads
                                : std::min(usable_cores(), kMostDefaultThreads);
-  return open_shared_port(local, threads,
-                          {.stamps = true, .whole = true, .receive_bytes = kRequestQueueBytes});
+  return open_shared_port(local, threads, {.stamps = true, .receive_bytes = kRequestQueueBytes});
 }
 
 tl::unexpected<std::string> port_error(const std::string& cause) {

@@ -9,6 +9,8 @@ using Stopwatch = std::chrono::steady_clock;
 
 // On a shared core the control thread then gets two and a half times a reply thread's share.
 constexpr int kNiceSteps = 4;
+// Requests that wait at once.
+constexpr size_t kBacklog = 16;
 
 }  // namespace
 
@@ -48,14 +50,14 @@ void ReplyThread::run() {
   Duration busy{};
   while (!stopping_.load(std::memory_order_relaxed)) {
     const auto start = Stopwatch::now();
-    const bool backlog = serve_batch() == kBatch;
+    const bool more = serve_batch() == kBatch;
     const auto end = Stopwatch::now();
     busy += end - start;
     if (end - period_start >= Responder::kLoadPeriod) {
       report_load(std::exchange(busy, 0ns), end - period_start);
       period_start = end;
     }
-    if (!backlog) wait_for(fds, Responder::kLoadPeriod);
+    if (!more) wait_for(fds, Responder::kLoadPeriod);
   }
 }
 
@@ -74,9 +76,9 @@ size_t ReplyThread::serve_batch() {
   }
   // A reply's wait for those ahead of it in one system call is width for its host. So each goes
   // alone, until a backlog makes the calls that it saves worth more.
-  const size_t group = batch.size() == kBatch ? kLargestGroup : 1;
+  const size_t group = batch.size() >= kBacklog ? batch.size() / 4 : 1;
   for (size_t first = 0; first < batch.size(); first += group) {
-    answer(batch.subspan(first, group), *arrived_by, briefing);
+    answer(batch.subspan(first, std::min(group, batch.size() - first)), *arrived_by, briefing);
   }
   return batch.size();
 }

@@ -45,8 +45,8 @@ class ReplyThread {
   const ReplyCounts& counts() { return published_counts_.get(); }
 
  private:
-  static constexpr size_t kBatch = 32;
-  static constexpr size_t kLargestGroup = 8;
+  static constexpr size_t kBatch = 64;
+  static constexpr size_t kLargestGroup = kBatch / 4;
 
   void run();
   // Returns how many requests it took.
