@@ -115,7 +115,7 @@ Result<PageWriter> PageWriter::open(const std::string& path) {
 Result<> PageWriter::name_clock(const ClockOptions& clock) {
   if (encode(Notes{clock, Bytes(kLargestNotes)}).size() > sizeof(NotesRecord::bytes))
     return fail("the paths of the software clock and the VMClock may be 458 bytes long in all");
-  clock_ = clock;
+  encoded_clock_ = encode(clock);
   clock_key_ = clock_key_of(clock);
   write_notes(found_ ? found_->notes : Bytes{});
   return {};
@@ -131,9 +131,13 @@ void PageWriter::publish(const Slot& slot) {
 void PageWriter::write_notes(ByteView notes) {
   check(clock_key_ != 0, "the clock is named before notes are written");
   check(notes.size() <= kLargestNotes, "the notes fit the page");
-  const Bytes bytes = encode(Notes{clock_, Bytes(notes.begin(), notes.end())});
-  NotesRecord record{bytes.size()};
-  std::ranges::copy(bytes, record.bytes.begin());
+  // As `encode(Notes)` would, but an agent does this every round, so it allocates nothing.
+  const auto count = std::bit_cast<std::array<uint8_t, 2>>(static_cast<uint16_t>(notes.size()));
+  NotesRecord record;
+  for (const ByteView part : {ByteView(encoded_clock_), ByteView(count), notes}) {
+    std::ranges::copy(part, record.bytes.begin() + record.size);
+    record.size += part.size();
+  }
   record.checksum = checksum_of(record);
   file_->at<PageLayout>()->notes.store(record);
 }

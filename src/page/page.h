@@ -54,7 +54,7 @@ class PageWriter {
 
   std::shared_ptr<Mapping> file_;
   std::optional<PageContents> found_;
-  ClockOptions clock_;
+  Bytes encoded_clock_;
   uint64_t clock_key_ = 0;
 };
 

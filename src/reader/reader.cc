@@ -148,7 +148,7 @@ bool Reader::page_was_replaced(const Attachment& attachment) const {
 
 int Reader::read_monotonic(Span& out) {
   // Loaded first: a center that another thread reaches later needn't hold this read up.
-  ClusterTime highest = highest_center_.load(std::memory_order_acquire);
+  ClusterTime highest = highest_.center.load(std::memory_order_acquire);
   if (const int error = read(out); error != SPANCLOCK_OK) return error;
   if (out.center() < highest && !planted("center-goes-back")) {
     Attachment* attachment = nullptr;
@@ -159,7 +159,7 @@ int Reader::read_monotonic(Span& out) {
       return SPANCLOCK_ERR_TOO_WIDE;
     out.latest = highest + half_width;
   }
-  while (highest < out.center() && !highest_center_.compare_exchange_weak(highest, out.center())) {
+  while (highest < out.center() && !highest_.center.compare_exchange_weak(highest, out.center())) {
   }
   return SPANCLOCK_OK;
 }

@@ -60,12 +60,14 @@ class Reader {
   bool may_look_again();
   bool page_was_replaced(const Attachment& attachment) const;
 
-  std::atomic<ClusterTime> highest_center_ = ClusterTime::min();
+  // On a cache line of its own, so that writes to it don't slow plain reads.
+  struct alignas(64) {
+    std::atomic<ClusterTime> center = ClusterTime::min();
+  } highest_;
+  std::atomic<Attachment*> attachment_ = nullptr;
+  std::atomic<Duration> limit_ = kLargestDuration;
   std::atomic<Duration> last_look_ = 0ns;
   const std::string path_;
-  // What plain reads use has a cache line to itself, so that writes to the above don't slow them.
-  alignas(64) std::atomic<Attachment*> attachment_ = nullptr;
-  std::atomic<Duration> limit_ = kLargestDuration;
 };
 
 inline int Reader::read(Span& out) {
