@@ -57,7 +57,10 @@ class World {
 
   // Delivers one packet, or else runs the timers that are next.
   void step() {
-    if (flying_.empty()) return run_timers();
+    if (flying_.empty()) {
+      run_timers();
+      return;
+    }
     const Packet packet = std::move(flying_.front());
     flying_.pop_front();
     time_ += 10us;
@@ -90,16 +93,17 @@ class World {
   }
 
   void carry_out(Node& node, Actions work) {
-    if (work.note) node.setup.note = work.note;
-    for (Outgoing& send : work.sends) {
-      check(send.bytes.size() <= kLargestDatagram, "a datagram fits the MTU");
-      flying_.push_back({node.setup.self.address.control(), send.to, std::move(send.bytes)});
+    for (;;) {
+      if (work.note) node.setup.note = work.note;
+      for (Outgoing& send : work.sends) {
+        check(send.bytes.size() <= kLargestDatagram, "a datagram fits the MTU");
+        flying_.push_back({node.setup.self.address.control(), send.to, std::move(send.bytes)});
+      }
+      if (!work.save) return;
+      const Save save = *std::exchange(work, {}).save;
+      node.setup.disk = save.record;
+      node.server->on_saved(save.serial, true, now_of(node), work);
     }
-    if (!work.save) return;
-    node.setup.disk = work.save->record;
-    Actions more;
-    node.server->on_saved(work.save->serial, true, now_of(node), more);
-    carry_out(node, std::move(more));
   }
 
   void send_from_host(Outbox sends) {
