@@ -160,5 +160,5 @@ static PyMethodDef methods[] = {
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "spanclock._native", .m_size = -1,
                                  .m_methods = methods};
 
-/* NOLINTNEXTLINE(readability-identifier-naming): Python's name */
+/* NOLINTNEXTLINE(readability-identifier-naming, misc-use-internal-linkage): Python calls it */
 PyMODINIT_FUNC PyInit__native(void) { return PyModule_Create(&definition); }

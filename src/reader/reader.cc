@@ -57,8 +57,8 @@ int Reader::attach() try {
   if (current != nullptr && current->page.id() == page->id() && current->clock_key == key &&
       current->source.same_as(*source))
     return SPANCLOCK_OK;
-  std::unique_ptr<Attachment> fresh(
-      new Attachment{std::move(*page), 0, 0, std::move(*source), key, current});
+  auto fresh =
+      std::make_unique<Attachment>(std::move(*page), 0, 0, std::move(*source), key, current);
   // If this fails, another thread has just done the same.
   if (attachment_.compare_exchange_strong(current, fresh.get(), std::memory_order_acq_rel))
     std::ignore = fresh.release();
