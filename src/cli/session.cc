@@ -23,7 +23,7 @@ std::string toml_list(const std::set<std::string>& texts) {
 }  // namespace
 
 Session::Session(const AdminOptions& options, const AdminTarget& target, Seen seen)
-    : config_(options.config),
+    : config_(weakly_canonical(Path(options.config))),
       cluster_(target.keys.cluster),
       client_(target),
       seen_(std::move(seen)),
