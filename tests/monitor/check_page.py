@@ -94,7 +94,8 @@ def main(programs: str, screenshot: str = "") -> None:
         expect(lines >= 3, f"each of three sites has a line, not {lines}")
         time.sleep(linger)
         if screenshot:
-            picture = tab.call("Page.captureScreenshot")["data"]
+            top = {"x": 0, "y": 0, "width": 1085, "height": 790, "scale": 1}
+            picture = tab.call("Page.captureScreenshot", clip=top)["data"]
             Path(screenshot).write_bytes(base64.b64decode(picture))
 
         tab.value("document.body.replaceChildren(), location.reload()")
