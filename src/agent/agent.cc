@@ -230,7 +230,7 @@ void Agent::Parts::hear(Pool& pool, Source& source, const HostReply& reply, Loca
     tally_ = Tally::too_few;
     state_ = AgentState::waiting;
   }
-  keeper_.sample(source, reply, received, pool.floor());
+  keeper_.sample(source, reply, received, pool);
   if (&pool == &finder_.active() && source.fresh) count_answers(pool, source);
 }
 
@@ -302,6 +302,8 @@ void Agent::Parts::end_pursuit() {
     if (!keeper_.break_tie(pool.sources(), counts_)) mark(AgentState::no_majority);
   } else if (!settled_ && impossible > 0 &&
              impossible >= std::min<size_t>(2, pool.sources().size())) {
+    // With no floor to blame, the host's counter lost time during the exchange.
+    if (pool.floor() == 0ns) keeper_.distrust_counter(-pool.timeout(), counts_);
     keeper_.give_up(counts_);
     mark(AgentState::no_majority);
   }

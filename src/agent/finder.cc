@@ -53,7 +53,7 @@ std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, LocalTim
     inquiries.push_back({seeds[next_seed_++ % seeds.size()], seed_nonce_, Listing::hosts_site});
   }
   race_nonce_ = contacts_.empty() ? 0 : random() | 1;
-  raced_distance_ = search ? kLargestDuration : away_.distance();
+  raced_distance_ = search || away_.distance() == 0ns ? kLargestDuration : away_.distance();
   const size_t racers =
       std::min(contacts_.size(), home_.empty() && empty_rounds_ <= 2 ? kListedContacts : kRacers);
   for (size_t n = 0; n < racers; ++n) {

@@ -147,8 +147,8 @@ void Keeper::give_up(AgentCounts& counts) {
 }
 
 void Keeper::sample(Source& source, const HostReply& reply, LocalTime received,
-                    Duration floor) const {
-  const Estimate after = learn(reply.answer, source.sent, received, floor, rates_);
+                    const Pool& pool) const {
+  Estimate after = learn(reply.answer, source.sent, received, pool.floor(), rates_);
   if (after.span.crossed() || received < source.sent) {
     source.verdict = Verdict::impossible;
     source.sample.reset();
@@ -157,6 +157,9 @@ void Keeper::sample(Source& source, const HostReply& reply, LocalTime received,
   const bool comparable = source.sample && !source.rebooted;
   compare_counters(source, reply, received,
                    comparable ? std::optional{source.sample->as_of} : std::nullopt, rates_);
+  // A counter that jumps back during an exchange shortens its round trip, and so lowers its upper
+  // edge. A shorter round trip therefore counts only from the next round on.
+  after.span.latest += std::max(pool.distance() - source.round_trip - kReadMargin, 0ns);
   source.sample = after;
   source.parts = reply.parts;
   source.fresh = true;

@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "agent/agent.h"
-#include "agent/source.h"
+#include "agent/pool.h"
 
 namespace sc {
 
@@ -51,7 +51,7 @@ class Keeper {
   void come_home();
 
   // Takes a reply that gives time in this era as the source's sample.
-  void sample(Source& source, const HostReply& reply, LocalTime received, Duration floor) const;
+  void sample(Source& source, const HostReply& reply, LocalTime received, const Pool& pool) const;
   // Uses the round's fresh samples if two or more agree, and marks any that is outvoted.
   Tally tally(std::span<Source> sources, AgentCounts& counts);
   // Uses one sample, with nothing to outvote it. False if it contradicts the span.

@@ -88,6 +88,7 @@ void Pool::close_round() {
   count_if_else_reset(lean_rounds_, answers == 1);
   count_if_else_reset(misses_, answers == 1, asked - 1);
   untroubled_ = answers == 2 && asked == 2;
+  measure_distance();
 
   // An insertion sort: it is stable, and allocates nothing.
   for (auto next = sources_.begin(); next != sources_.end(); ++next) {
@@ -168,12 +169,12 @@ Duration Pool::timeout() const {
   return std::min<Duration>(kShortestTimeout + smoothed_ + 4 * deviation_, 600ms);
 }
 
-Duration Pool::distance() const {
+void Pool::measure_distance() {
   Duration least = kLargestDuration;
   for (const Source& source : sources_) {
     if (source.sample) least = std::min(least, source.round_trip);
   }
-  return least;
+  if (least != kLargestDuration) distance_ = least;
 }
 
 size_t Pool::describe(std::span<SourceReport> slots, bool round_over, bool other_site) const {

@@ -53,17 +53,20 @@ class Pool {
 
   void time_reply(Duration round_trip);
   Duration timeout() const;
-  // The shortest round trip among the present samples.
-  Duration distance() const;
+  // The shortest of the servers' last round trips before this round; 0 until there is one.
+  Duration distance() const { return distance_; }
 
   // Returns how many slots it filled.
   size_t describe(std::span<SourceReport> slots, bool round_over, bool other_site) const;
 
  private:
+  void measure_distance();
+
   std::vector<Source> sources_;
   SiteId site_ = 0;
   uint64_t version_ = 0;
   Duration floor_{};
+  Duration distance_{};
   Duration smoothed_{};  // round trip as the host sees it, with the server's queue
   Duration deviation_{};
   uint32_t site_servers_ = 0;

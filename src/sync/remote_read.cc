@@ -25,11 +25,12 @@ void RemoteRead::start(uint64_t entropy, std::vector<Outgoing>& out) {
   heard_ = false;
   std::ranges::partition(sources_, [](const Source& source) { return source.told.has_value(); });
   for (Source& source : sources_) source = Source{source.server};
-  if (sources_.empty()) {
-    search(out);
-  } else {
-    ask(2, out);
+  if (listed_site_ != site_ && !home_.empty()) {
+    search_nonce_ = random_() | 1;
+    out.push_back(request(home_[random_.below(home_.size())], search_nonce_, Listing::hosts_site));
   }
+  if (sources_.empty()) search(out);
+  ask(2, out);
 }
 
 Duration RemoteRead::patience() const { return 10ms * (1 << std::min(silences_, 6U)); }
@@ -75,11 +76,17 @@ void RemoteRead::adopt(const HostReply& reply, const Directory& directory,
     if (first_contacts) search(out);
     return;
   }
-  if (directory.site != site_ && reply.offer != Offer::time) return;
+  const bool moves = listed_site_ != 0 && directory.site != listed_site_;
+  if ((moves || directory.site != site_) && reply.offer != Offer::time) return;
+  listed_site_ = directory.site;
+  if (listed_site_ == site_) {
+    home_.clear();
+    for (const ListedServer& server : directory.servers) home_.push_back(server.address);
+  }
   // Once this site's servers have failed, a seed that lists them again must not end the race.
   const bool home_failed = directory.site == site_ && silences_ >= kSilencesBeforeSearch;
   if (reply.nonce == search_nonce_ && !home_failed) search_nonce_ = 0;
-  std::erase_if(sources_, [&](const Source& source) { return !source.told; });
+  std::erase_if(sources_, [&](const Source& source) { return moves || !source.told; });
   for (const ListedServer& server : directory.servers) {
     const auto same = [&](const Source& source) { return source.server.id == server.id; };
     if (std::ranges::none_of(sources_, same)) sources_.push_back({server});

@@ -57,6 +57,8 @@ class RemoteRead {
   std::vector<Address> seeds_;
   std::vector<Address> contacts_;
   std::vector<Source> sources_;
+  std::vector<Address> home_;  // of the own site; each read that goes elsewhere probes one
+  SiteId listed_site_ = 0;     // that of `sources_`
   size_t site_servers_ = 0;
   uint64_t roster_version_ = 0;
   bool stale_ = false;  // a server has a newer roster

@@ -97,6 +97,17 @@ TEST(Safety, AJumpWithinTheRoundTripLeavesNoWrongEdgeBehind) {
     EXPECT_GT(world.span(host).value_or(Span{}).half_width(), 4900us);
 }
 
+TEST(Safety, AJumpBackDuringAnExchangeLeavesNoWrongEdgeBehind) {
+  World world;
+  world.lan = 5ms;
+  world.add_servers("a", 3);
+  world.add_hosts("a", 200);
+  world.run(1s);
+  for (FakeHost& host : world.hosts) host.offset -= 7ms;
+  world.run(500ms);
+  EXPECT_EQ(world.run(1s).wrong, 0);
+}
+
 TEST(Safety, ServersWhoseEdgesGiveWayAreNotTakenForAJump) {
   Site site(3, 20);
   for (FakeServer& server : site.servers) {

@@ -101,6 +101,12 @@ TEST_F(Remote, AnotherSiteStandsIn) {
   reader = RemoteRead{host_keys(), id_of("b"), {Address::v4(1, 0)}};
   down = {3};
   EXPECT_LT(width(), 1ms);
+  EXPECT_FALSE(read().value_or(RemoteSpan{.unmasked = true}).unmasked);
+  EXPECT_EQ(silences, 0);
+  down.clear();
+  read();
+  EXPECT_TRUE(read().value_or(RemoteSpan{}).unmasked)
+      << "it is back with its own site's one server";
 }
 
 TEST_F(Remote, WithNoServersItSaysSo) {
