@@ -190,7 +190,7 @@ Desk::Answer Desk::offer_recovery() {
                    "this server is on no roster that it knows; ask one that kept its disk");
   }
   const auto members = static_cast<uint32_t>(store.roster()->members.size());
-  RecoveryOffer offer{.needed = !election_->office(), .members = members};
+  RecoveryOffer offer{.needed = election_->office() == nullptr, .members = members};
   if (const Office* office = election_->office()) {
     for (const Member& member : store.roster()->members) {
       if (office->followers().heard_within(member.id(), context_->timing().takeover)) {

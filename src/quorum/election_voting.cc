@@ -18,7 +18,7 @@ void Election::on(const Canvass& canvass, const Origin& origin) {
 
 Verdict Election::judge(const Canvass& canvass, const Origin& origin) {
   const Store& store = context_->store;
-  const bool outsider = store.membership() && !store.membership()->find(origin.server) &&
+  const bool outsider = store.roster() && !store.membership()->seat_of(origin.server) &&
                         canvass.held <= store.head().position;
   if (canvass.stage == Stage::inquiry || outsider) return Verdict::refused;
   const bool repeated = canvass.stage == Stage::vote && canvass.round == store.memory().round &&
@@ -34,10 +34,8 @@ Verdict Election::judge(const Canvass& canvass, const Origin& origin) {
     if (ahead) rival_until_ = context_->now + context_->timing().patience();
     return Verdict::granted;
   }
-  const bool promised = canvass.epoch <= store.memory().promised;
-  if (promised && !(planted("two-votes") && canvass.epoch == store.memory().promised)) {
-    return Verdict::refused;
-  }
+  const Epoch lowest = store.memory().promised + (planted("two-votes") ? 0 : 1);
+  if (canvass.epoch < lowest) return Verdict::refused;
   if (voting && std::pair{canvass.epoch, ahead} < std::pair{campaign_->epoch(), true}) {
     return Verdict::refused;
   }

@@ -51,8 +51,8 @@ void Charter::forget_empty_anchor_sites() {
 bool Charter::valid() const {
   const auto stays = [](const Seat& seat) { return seat.tenure == Tenure::staying; };
   const bool timed = settings.takeover_after >= 1ms && settings.takeover_after <= 1h;
-  return timed && version <= kLargestCounter && made_in <= kLargestCounter && seats.size() <= kMostServers &&
-         std::ranges::any_of(seats, stays);
+  return timed && version <= kLargestCounter && made_in <= kLargestCounter &&
+         seats.size() <= kMostServers && std::ranges::any_of(seats, stays);
 }
 
 Membership::Membership(Charter charter) : charter_(std::move(charter)) {
@@ -89,6 +89,11 @@ std::optional<size_t> Membership::seat_of(ServerId server) const {
 const Seat* Membership::find(ServerId server) const {
   const auto seat = seat_of(server);
   return seat ? &seats()[*seat] : nullptr;
+}
+
+bool Membership::on_roster(ServerId server) const {
+  const Seat* seat = find(server);
+  return seat != nullptr && seat->tenure != Tenure::leaving;
 }
 
 bool Membership::seated(ServerId server, Incarnation incarnation) const {

@@ -61,6 +61,8 @@ class Membership {
   std::optional<size_t> seat_of(ServerId server) const;
   ServerId id(size_t seat) const { return ids_[seat]; }
   const Seat* find(ServerId server) const;
+  // Whether it has a seat, and isn't leaving.
+  bool on_roster(ServerId server) const;
   bool seated(ServerId server, Incarnation incarnation) const;
   bool seated_at(size_t seat, Incarnation incarnation) const;
   // All seats: the first of each site, then the second of each, and so on.

@@ -76,7 +76,7 @@ void Office::on_ack(const Ack& ack, const Origin& origin) {
   const Seat* seat = context_->membership().find(origin.server);
   if (ack.beat > beat_ || (!seat && !is_guest)) return;
   followers_.on_ack(ack, origin);
-  reseat_due_ = reseat_due_ || (seat && seat->holder != ack.incarnation);
+  reseat_due_ = reseat_due_ || (seat != nullptr && seat->holder != ack.incarnation);
 }
 
 void Office::advance() {
@@ -177,8 +177,8 @@ bool Office::settled() const {
 
 bool Office::responsive(ServerId server, Duration within) const {
   const Follower follower = followers_.find(server);
-  const Seat* seat = context_->membership().find(server);
-  return seat && seat->tenure != Tenure::leaving && seat->holder == follower.incarnation &&
+  const Membership& membership = context_->membership();
+  return membership.on_roster(server) && membership.seated(server, follower.incarnation) &&
          follower.held != 0 && followers_.heard_within(server, within);
 }
 

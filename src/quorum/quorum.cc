@@ -80,8 +80,7 @@ class Node {
 
  private:
   bool is_member(ServerId server) const {
-    const Seat* seat = context.store.membership() ? context.membership().find(server) : nullptr;
-    return seat && seat->tenure != Tenure::leaving;
+    return context.store.roster() && context.membership().on_roster(server);
   }
 
   LocalTime last_event_;
@@ -163,7 +162,7 @@ Standing Quorum::standing() const {
   const quorum::Store& store = node_->context.store;
   if (node_->election.office()) return Standing::steering;
   if (!store.on_roster()) {
-    const bool removed = store.membership() && store.memory().was_member;
+    const bool removed = store.roster() && store.memory().was_member;
     return removed ? Standing::removed : Standing::catching_up;
   }
   if (!store.seated()) return Standing::catching_up;
@@ -196,7 +195,7 @@ bool Quorum::hosts_declared_gone() const { return node_->context.store.head().ho
 
 bool Quorum::settled() const {
   const quorum::Office* office = node_->election.office();
-  return office && office->settled();
+  return office != nullptr && office->settled();
 }
 
 void Quorum::propose(Bytes payload, bool durable, LocalTime now, Actions& out) {

@@ -140,10 +140,7 @@ bool Store::seated() const {
   return membership_ && membership_->seated(self_, memory_.incarnation);
 }
 
-bool Store::on_roster() const {
-  const Seat* seat = membership_ ? membership_->find(self_) : nullptr;
-  return seat && seat->tenure != Tenure::leaving;
-}
+bool Store::on_roster() const { return membership_ && membership_->on_roster(self_); }
 
 void Store::reserve(Epoch epoch) {
   if (memory_.ceiling >= advanced(epoch, kEpochReserve / 2)) return;

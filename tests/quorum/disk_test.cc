@@ -14,6 +14,22 @@ void reboot_all(World& world) {
   }
 }
 
+using Disks = std::vector<std::optional<Bytes>>;
+
+Disks copy_disks(World& world) {
+  Disks copies(world.size());
+  for (Index n = 0; n < world.size(); ++n) copies[n] = world[n].disk;
+  return copies;
+}
+
+void restart_all_on(const Disks& disks, World& world) {
+  for (Index n = 0; n < world.size(); ++n) {
+    world.kill(n);
+    world[n].disk = disks[n];
+    world.start(n);
+  }
+}
+
 TEST(SlowDisk, DelaysAChangeButNoPayload) {
   Story world({.members = 5});
   for (Index n = 0; n < world.size(); ++n) world[n].fsync = 3s;
@@ -134,42 +150,29 @@ INSTANTIATE_TEST_SUITE_P(EmptyAndReboot, ForgottenChange,
 
 TEST(OldDisks, OnAllServersLoseNothingWhileTheNotesHaveIt) {
   Story world({.members = 5});
-  std::vector<std::optional<Bytes>> copies;
-  for (Index n = 0; n < world.size(); ++n) copies.push_back(world[n].disk);
-  const auto roll_back = [&] {
-    for (Index n = 0; n < world.size(); ++n) {
-      world.kill(n);
-      world[n].disk = copies[n];
-      world.start(n);
-    }
-  };
+  const Disks copies = copy_disks(world);
   world.durable_percent = 20;
   world.run(2s);
-  roll_back();
+  restart_all_on(copies, world);
   ASSERT_TRUE(world.calm_down());
   EXPECT_EQ(world.history.lossy_epochs(), 0);
 
   world.reboot(4);  // changes a seat, which the copies don't know
   ASSERT_TRUE(world.calm_down());
   world.run(2s);
-  roll_back();
+  restart_all_on(copies, world);
   ASSERT_TRUE(world.calm_down());
 }
 
 TEST(OldDisks, ThatAllLostAChangeWaitForTheOperator) {
   Story world({.members = 3});
-  std::vector<std::optional<Bytes>> copies;
-  for (Index n = 0; n < world.size(); ++n) copies.push_back(world[n].disk);
+  const Disks copies = copy_disks(world);
   Settings settings;
   settings.host_poll = 123ms;
   ASSERT_THAT(change(world, 0, settings), kDone);
   world.run(100ms);
   for (int restart = 0; restart < 2; ++restart) {
-    for (Index n = 0; n < world.size(); ++n) {
-      world.kill(n);
-      world[n].disk = copies[n];
-      world.start(n);
-    }
+    restart_all_on(copies, world);
     world.run(5s);
     ASSERT_EQ(world.takeovers(), 0);
   }

@@ -48,18 +48,38 @@ TEST(Takeover, CostsOneShortTurnForEachHeirThatDiedToo) {
   EXPECT_EQ(world.takeovers(), 1);
 }
 
-TEST(Takeover, HappensOnceOnLongLossyLinks) {
-  for (uint64_t seed = 1; seed <= 30; ++seed) {
-    Story world({.members = 12, .sites = 4, .seed = seed});
-    world.delay = [&](Index from, Index to) {
-      return from / 3 == to / 3 ? 100us : 70ms + Duration(world.random.below(10'000'000));
-    };
-    world.passes = [&](const Packet&) { return world.random.below(100) >= 5; };
-    world.run(2s);
-    world.kill(world.leader());
-    EXPECT_LE(world.takeover_time(), 2s) << seed;
-    world.run(3s);
-    EXPECT_EQ(world.takeovers(), 1) << seed;
+struct Conditions {
+  Duration round_trip;
+  unsigned loss_percent;
+  Duration fsync;
+};
+
+Duration time_one_takeover(const Conditions& conditions, uint64_t seed) {
+  Story world({.members = 12, .sites = 4, .seed = seed});
+  for (Index n = 0; n < world.size(); ++n) world[n].fsync = conditions.fsync;
+  world.delay = [&](Index from, Index to) {
+    const Duration way = from / 3 == to / 3 ? 100us : conditions.round_trip / 2;
+    return way + Duration(world.random.below(way.count() / 8));
+  };
+  world.passes = [&](const Packet&) { return world.random.below(100) >= conditions.loss_percent; };
+  world.run(1s + Duration(world.random.below(200'000'000)));
+  world.kill(world.leader());
+  const Duration taken = world.takeover_time();
+  world.run(2s);
+  EXPECT_EQ(world.takeovers(), 1) << seed;
+  return taken;
+}
+
+TEST(Takeover, HappensOnceOnLongLossyLinksAndSlowDisks) {
+  for (const Conditions& conditions : std::vector<Conditions>{
+           {200us, 0, 2ms}, {16ms, 0, 2ms}, {16ms, 0, 2s}, {16ms, 5, 2ms}, {140ms, 5, 2ms}}) {
+    std::vector<Duration> times(50);
+    for (size_t n = 0; n < times.size(); ++n) times[n] = time_one_takeover(conditions, n + 1);
+    std::ranges::sort(times);
+    EXPECT_LE(times.back(), 2s);
+    fmt::print("round trip {} us, loss {}%, fsync {} ms: median {} ms, worst {} ms\n",
+               conditions.round_trip / 1us, conditions.loss_percent, conditions.fsync / 1ms,
+               times[times.size() / 2] / 1ms, times.back() / 1ms);
   }
 }
 

@@ -9,7 +9,7 @@ namespace {
 
 bool is_final(const Answer& answer) {
   const auto* outcome = std::get_if<Outcome>(&answer);
-  return !outcome || outcome->kind != Outcome::Kind::pending;
+  return outcome == nullptr || outcome->kind != Outcome::Kind::pending;
 }
 
 }  // namespace

@@ -44,13 +44,13 @@ class Story : public World {
   size_t founding_elections_ = 0;
 };
 
-MATCHER_P(Is, kind, "") {
+MATCHER_P(is_of_kind, kind, "") {
   *result_listener << "which says: " << arg.text;
   return arg.kind == kind;
 }
-inline const auto kDone = Is(Outcome::Kind::done);
-inline const auto kPending = Is(Outcome::Kind::pending);
-inline const auto kStale = Is(Outcome::Kind::stale);
-inline const auto kRefused = Is(Outcome::Kind::refused);
+inline const auto kDone = is_of_kind(Outcome::Kind::done);
+inline const auto kPending = is_of_kind(Outcome::Kind::pending);
+inline const auto kStale = is_of_kind(Outcome::Kind::stale);
+inline const auto kRefused = is_of_kind(Outcome::Kind::refused);
 
 }  // namespace sc::test

@@ -19,7 +19,7 @@ enum class Damage : uint8_t {
 bool is_delicate(const Packet& packet) {
   const quorum::Message message = packet.message();
   const auto* ballot = std::get_if<quorum::Ballot>(&message);
-  return (ballot && ballot->stage == quorum::Stage::vote) ||
+  return (ballot != nullptr && ballot->stage == quorum::Stage::vote) ||
          std::holds_alternative<quorum::Fetched>(message);
 }
 
@@ -173,7 +173,7 @@ class Swarm {
 
   void cut_power() {
     if (damage_ != Damage::few_bad_disks) return;
-    const unsigned percent = pick<unsigned>({50, 100});
+    const auto percent = pick<unsigned>({50, 100});
     for (Index n = 0; n < world_.size(); ++n) {
       if (below(100) < percent) world_.reboot(n);
     }
