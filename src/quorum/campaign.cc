@@ -161,7 +161,7 @@ std::optional<Mandate> Campaign::mandate_in_poll() const {
   if (!all_answered && !ripe()) return std::nullopt;
   if (qualifies(poll_, Mandate::witnesses)) return Mandate::witnesses;
   if (qualifies(poll_, Mandate::disks) && !roster_lost()) return Mandate::disks;
-  const bool waited = context_->now >= started_ + context_->timing().abdication();
+  const bool waited = context_->now >= started_ + context_->timing().doubt();
   if (candidacy_.ordered && (all_answered || waited)) return Mandate::order;
   return std::nullopt;
 }

@@ -23,8 +23,10 @@ struct Timing {
   Duration loyalty() const { return takeover / 2; }
   // Between the turns of two servers in the order of succession.
   Duration turn() const { return takeover / 10; }
-  // Silence of the majority after which the steerer resigns.
-  Duration abdication() const { return takeover * 2; }
+  // How long a steerer may go unanswered by a majority before others may replace it.
+  Duration doubt() const { return takeover * 2; }
+  // The same, before it resigns by itself.
+  Duration abdication() const { return takeover * 8; }
   // The longest round trip that is waited for.
   Duration patience() const { return takeover * 4; }
 };

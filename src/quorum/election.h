@@ -55,6 +55,8 @@ class Election {
     std::vector<ServerId> heirs;
     LocalTime heard_until;
     ServerId chosen = 0;
+    uint64_t confirmed = 0;
+    LocalTime doubt_at;  // unless a majority answers it again by then
   };
   // A vote that was promised and may be lost, since the steerer goes on.
   struct Stranding {
@@ -64,6 +66,7 @@ class Election {
   };
 
   void follow(const Heartbeat& heartbeat, const Origin& origin);
+  void stand_by(const Heartbeat& heartbeat);
   void notice_stranding(const Heartbeat& heartbeat);
   void acknowledge(Epoch epoch, uint64_t beat, const Origin& origin);
   void end_reign(Epoch epoch, bool successor_known);

@@ -40,21 +40,38 @@ void Election::follow(const Heartbeat& heartbeat, const Origin& origin) {
   if (origin.via != 0) context_->link.use_relay(origin.server, origin.via, now + timing.takeover);
   if (epoch <= resigned_ || (epoch == reign_.epoch && heartbeat.beat == reign_.beat)) return;
 
-  reign_ = {origin,          epoch, heartbeat.beat, heartbeat.heirs, now + timing.takeover,
-            heartbeat.chosen};
-  ++signs_of_life_;
-  inquire_at_ = kNever;
+  if (epoch != reign_.epoch || heartbeat.confirmed > reign_.confirmed) {
+    reign_.confirmed = heartbeat.confirmed;
+    reign_.doubt_at = now + (heartbeat.confirmed == 0 ? timing.patience() : timing.doubt());
+  }
+  reign_.origin = origin;
+  reign_.epoch = epoch;
+  reign_.beat = heartbeat.beat;
+  reign_.heirs = heartbeat.heirs;
+  reign_.chosen = heartbeat.chosen;
+  if (now < reign_.doubt_at) stand_by(heartbeat);
+  if (heartbeat.resigning) {
+    end_reign(epoch, heartbeat.chosen != 0 && heartbeat.chosen != context_->self);
+  }
+}
+
+// A steerer that talks but isn't answered may be deaf, or its followers may be starved of the
+// processor. It can't tell which, but they can: a starved one hasn't been awake long enough to
+// doubt.
+void Election::stand_by(const Heartbeat& heartbeat) {
+  const LocalTime now = context_->now;
+  const Timing timing = context_->timing();
+  turns_from_ = reign_.heard_until = std::min(now + timing.takeover, reign_.doubt_at);
   loyal_to_ = 0;
-  loyal_until_ = now + timing.loyalty();
-  turns_from_ = reign_.heard_until;
+  loyal_until_ = reign_.heard_until - timing.takeover + timing.loyalty();
   rival_until_ = ordered_until_ = now;
+  inquire_at_ = kNever;
   rumour_ = 0;
   failed_ = false;
   census_.reset();
+  ++signs_of_life_;
   // A vote goes on to its end, since a majority may already have left this steerer.
-  if (campaign_ && campaign_->epoch() <= epoch) campaign_.reset();
-  if (heartbeat.resigning)
-    end_reign(epoch, heartbeat.chosen != 0 && heartbeat.chosen != context_->self);
+  if (campaign_ && campaign_->epoch() <= heartbeat.head.position.epoch) campaign_.reset();
 }
 
 // A server that voted in an election that failed can't acknowledge the steerer that stayed. Rather
@@ -65,7 +82,7 @@ void Election::notice_stranding(const Heartbeat& heartbeat) {
   if (epoch >= store.memory().promised) stranding_.reset();
   if (epoch >= store.memory().promised || epoch < store.head().position.epoch) return;
   if (!stranding_ || stranding_->epoch != epoch) stranding_ = {epoch, 0, context_->now};
-  if (context_->now < stranding_->since + context_->timing().abdication()) {
+  if (context_->now < stranding_->since + context_->timing().doubt()) {
     stranding_->beat = std::max(stranding_->beat, heartbeat.beat);
   } else if (heartbeat.confirmed > stranding_->beat) {  // it has a majority without this server
     store.reincarnate(planted("promise-taken-back") ? store.memory().incarnation
@@ -123,7 +140,7 @@ void Election::resign(ServerId chosen, std::string_view why) {
 
 void Election::step_down(std::string_view why) {
   context_->events.push_back({Event::Kind::stepped_down, office_->epoch(), 0, std::string(why)});
-  reign_ = {{context_->self}, office_->epoch(), 0, {}, context_->now};
+  reign_ = {.origin = {context_->self}, .heard_until = context_->now};
   turns_from_ = context_->now + context_->timing().takeover;
   office_.reset();
 }

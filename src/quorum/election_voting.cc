@@ -10,8 +10,9 @@ void Election::on(const Canvass& canvass, const Origin& origin) {
   const Verdict verdict = judge(canvass, origin);
   const Store& store = context_->store;
   const Memory& own = store.memory();
-  Ballot ballot{canvass.round, canvass.stage, verdict,       own.incarnation,
-                own.promised,  own.ceiling,   own.testimony, steerer()};
+  Ballot ballot{
+      canvass.round, canvass.stage, verdict,       own.incarnation,
+      own.promised,  own.ceiling,   own.testimony, office_ && office_->doubted() ? 0 : steerer()};
   if (store.head().position > canvass.held) ballot.newer = store.head();
   context_->link.reply(origin, Packed(ballot));
 }
@@ -26,7 +27,7 @@ Verdict Election::judge(const Canvass& canvass, const Origin& origin) {
   if (repeated) return vote(canvass, origin);
 
   const bool loyal = context_->now < loyal_until_ && origin.server != loyal_to_;
-  if (office_ || (loyal && !planted("no-loyalty"))) return Verdict::refused;
+  if (office_ ? !office_->doubted() : loyal && !planted("no-loyalty")) return Verdict::refused;
   const bool ahead = outranks_us(canvass, origin.server);
   const bool voting = campaign_ && campaign_->voting();
   if (canvass.stage == Stage::poll) {
@@ -40,6 +41,7 @@ Verdict Election::judge(const Canvass& canvass, const Origin& origin) {
     return Verdict::refused;
   }
   campaign_.reset();
+  if (office_) step_down("a majority no longer answers, and another server stands");
   return vote(canvass, origin);
 }
 

@@ -32,7 +32,7 @@ Office::Office(Context& context, const Victory& victory)
       epoch_(victory.epoch),
       followers_(context, victory.epoch),
       saving_since_(context.now),
-      desert_at_(context.now + context.timing().patience()) {
+      doubt_at_(context.now + context.timing().patience()) {
   context.store.promise(epoch_, 0);
   Head head = successor();
   std::optional<Charter> charter;
@@ -147,7 +147,7 @@ Heartbeat Office::broadcast(bool resigning, ServerId chosen) {
   const uint64_t confirmed = std::min(beat_, followers_.reached(&Follower::beat));
   if (confirmed > confirmed_) {
     confirmed_ = confirmed;
-    desert_at_ = context_->now + timing.abdication();
+    doubt_at_ = context_->now + timing.doubt();
   }
   if (auto heirs = followers_.heirs(); !resigning && !heirs.empty()) heirs_ = std::move(heirs);
   beat_ = advanced(beat_);
@@ -163,7 +163,10 @@ Heartbeat Office::broadcast(bool resigning, ServerId chosen) {
   return heartbeat;
 }
 
-bool Office::deserted() const { return context_->now >= desert_at_; }
+bool Office::deserted() const {
+  const Timing timing = context_->timing();
+  return context_->now >= doubt_at_ + timing.abdication() - timing.doubt();
+}
 
 Heartbeat Office::resign(ServerId chosen) {
   broadcast(true, chosen);  // twice, since nothing will repeat it

@@ -18,6 +18,8 @@ class Office {
   // Counts what is held and saved, takes the next step, and sends a heartbeat if one is due.
   void advance();
   LocalTime next_timer() const { return beat_at_; }
+  // No majority has answered for a while, so this steerer stands in no candidate's way.
+  bool doubted() const { return context_->now >= doubt_at_; }
   bool deserted() const;
   // Gives the heartbeat that told the others. `chosen` may be 0.
   Heartbeat resign(ServerId chosen);
@@ -79,7 +81,7 @@ class Office {
   uint64_t beat_ = 0;
   uint64_t confirmed_ = 0;
   LocalTime beat_at_;
-  LocalTime desert_at_;
+  LocalTime doubt_at_;
 };
 
 }  // namespace sc::quorum

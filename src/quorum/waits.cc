@@ -71,6 +71,9 @@ std::optional<Wait> reason_to_wait(const Context& context, const Election& elect
                 "free space in its data directory, or replace the disk", context.now - *since};
   }
   if (const Office* office = election.office()) {
+    if (office->doubted()) {
+      return Wait{"no majority answers this steerer", "check the other servers and the network"};
+    }
     const auto since = office->waiting_for_disks();
     if (!since || context.now - *since < context.timing().patience()) return std::nullopt;
     return Wait{"too few servers have saved the latest change",

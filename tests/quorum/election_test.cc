@@ -172,10 +172,11 @@ TEST(FormerSteerer, ReturnsAsAFollowerHoweverItLeft) {
   }
 }
 
-TEST(Steerer, ThatTalksButCannotHearResigns) {
+TEST(Steerer, ThatTalksButCannotHearIsReplacedAndStepsDown) {
   Story world({.members = 5});
   world.passes = [](const Packet& packet) { return packet.to != 0; };
   EXPECT_LE(world.takeover_time(), 2 * kSilence + 130ms);
+  world.run(2s);
   EXPECT_NE(world.quorum(0).standing(), Standing::steering);
   world.run(5s);
   EXPECT_EQ(world.takeovers(), 1);
@@ -193,7 +194,7 @@ TEST(Steerer, IsNotKeptInOfficeByReplayedAnswers) {
   world.kill(1);
   world.kill(2);
   for (const Packet& packet : recorded) {
-    world.run(10ms);
+    world.run(30ms);
     world.deliver(packet);
   }
   EXPECT_EQ(world.steerer(), std::nullopt);
@@ -252,6 +253,21 @@ TEST(NoTakeover, WhenTheWholeMachineStalls) {
     world.run(Duration(world.random.below(100'000'000)));
   }
   EXPECT_EQ(world.takeovers(), 0);
+}
+
+TEST(NoTakeover, WhileMostServersAreStarvedOfTheProcessor) {
+  Story world({.members = 9});
+  for (int round = 0; round < 60; ++round) {
+    for (Index n = 3; n < world.size(); ++n) {
+      world.after(Duration(world.random.below(200'000'000)), [&world, n] {
+        world.resume(n);
+        world.after(2ms, [&world, n] { world.pause(n); });
+      });
+    }
+    world.run(800ms);
+  }
+  EXPECT_EQ(world.takeovers(), 0);
+  EXPECT_GT(world.history.commits(), 50);
 }
 
 TEST(NoTakeover, ByAServerOfAnotherCluster) {
