@@ -1,6 +1,7 @@
 #include "agent/finder.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace sc {
@@ -10,9 +11,11 @@ constexpr uint32_t kDryRoundsBeforeSearch = 3;
 constexpr uint32_t kRoundsPerSearch = 4;
 constexpr uint32_t kRoundsPerProbe = 3;  // of the host's own site, while that is silent
 constexpr size_t kRacers = 3;            // when a whole site's hosts fall back at once
-// A lost packet may let a farther site win, so a host that stays away races again.
-constexpr uint32_t kFirstRematch = 4;
-constexpr uint32_t kRoundsPerRematch = 256;
+// A lost packet may let a farther site win, so a host with no site of its own races again: after 2,
+// 4, 8 rounds and so on, up to this.
+constexpr uint32_t kRoundsPerRematch = 64;
+
+bool clearly_nearer(Duration distance, Duration than) { return distance < than - than / 8; }
 
 bool failing(const Pool& pool) {
   return pool.empty() || pool.dry_rounds() >= kDryRoundsBeforeSearch;
@@ -42,25 +45,39 @@ std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, LocalTim
 
   const bool search =
       active().empty() || active().dry_rounds() % kRoundsPerSearch == kDryRoundsBeforeSearch;
-  const bool rematch = home_.empty() && away_rounds_ % kRoundsPerRematch == kFirstRematch;
   std::vector<Inquiry> inquiries;
-  if (!search && !rematch) return inquiries;
-  inquired_at_ = now;
+  for (const Address& racer : racers(search)) {
+    if (inquiries.empty()) race_nonce_ = random() | 1;
+    inquiries.push_back({racer, race_nonce_, Listing::servers_site});
+    raced_distance_ = search ? kLargestDuration : away_.distance();
+  }
   if (search && !seeds.empty()) {
     // The nonce lasts until a seed answers, so that a far one isn't outrun by the retries.
     if (seed_nonce_ == 0) seed_nonce_ = random() | 1;
     if (empty_rounds_ > 1) draw_ = random();
     inquiries.push_back({seeds[next_seed_++ % seeds.size()], seed_nonce_, Listing::hosts_site});
   }
-  race_nonce_ = contacts_.empty() ? 0 : random() | 1;
-  raced_distance_ = search || away_.distance() == 0ns ? kLargestDuration : away_.distance();
-  const size_t racers =
-      std::min(contacts_.size(), home_.empty() && empty_rounds_ <= 2 ? kListedContacts : kRacers);
-  for (size_t n = 0; n < racers; ++n) {
-    inquiries.push_back(
-        {contacts_[next_contact_++ % contacts_.size()], race_nonce_, Listing::servers_site});
-  }
+  if (!inquiries.empty()) inquired_at_ = now;
   return inquiries;
+}
+
+std::vector<Address> Finder::racers(bool search) {
+  if (!search && (!home_.empty() || away_.distance() == 0ns)) return {};
+  const bool rematch = away_rounds_ % kRoundsPerRematch == 0 ||
+                       (away_rounds_ < kRoundsPerRematch && std::has_single_bit(away_rounds_));
+  std::vector<Address> racers;
+  if (search || rematch) {
+    const bool first = home_.empty() && nearest_.site == 0 && empty_rounds_ <= 2;
+    racers.resize(std::min(contacts_.size(), first ? kListedContacts : kRacers));
+    for (Address& racer : racers) racer = contacts_[next_contact_++ % contacts_.size()];
+  }
+  if (search || away_.dry_rounds() > 0) return racers;
+  if (nearest_.site == away_.site() || !clearly_nearer(nearest_.distance, away_.distance())) {
+    nearest_ = {away_.site(), away_.distance(), away_.sources().front().server.address};
+  } else if (away_rounds_ % kRoundsPerProbe == 0) {
+    racers.push_back(nearest_.server);
+  }
+  return racers;
 }
 
 Listing Finder::listing_for(size_t nth) const {
@@ -120,9 +137,11 @@ bool Finder::adopt_away(const HostReply& reply, const Directory& directory, Loca
     if (reply.offer != Offer::time || directory.servers.empty() || !failing(home_)) return false;
     // The round trip without the server's queue, which is long when many hosts race at once.
     const Duration distance = received - inquired_at_ - Duration{reply.queued_ns};
-    if (distance >= raced_distance_ - raced_distance_ / 8) return false;
+    if (!clearly_nearer(distance, raced_distance_)) return false;
     raced_distance_ = distance;
-    if (first || directory.site != away_.site()) away_ = Pool{};
+    if (!first && directory.site == away_.site()) return false;
+    away_ = Pool{};
+    away_rounds_ = 0;
     away_.adopt(directory, reply.roster_version);
     away_.time_reply(received - inquired_at_);
   } else {

@@ -53,7 +53,15 @@ class Finder {
   void drop_samples(bool keep_fresh);
 
  private:
+  // The best site that a host with none of its own has used. It goes back there after an outage.
+  struct Nearest {
+    SiteId site = 0;
+    Duration distance = kLargestDuration;
+    Address server;
+  };
+
   void choose_pool();
+  std::vector<Address> racers(bool search);
   bool adopt_home(const HostReply& reply, const Directory& directory);
   bool adopt_away(const HostReply& reply, const Directory& directory, LocalTime received);
 
@@ -62,6 +70,7 @@ class Finder {
   Pool home_;
   Pool away_;
   std::vector<Address> contacts_;
+  Nearest nearest_;
   Duration host_poll_{};
   uint64_t heard_version_ = 0;   // the newest roster that this round's replies named
   uint64_t newest_version_ = 0;  // and the last round's

@@ -39,6 +39,21 @@ TEST(Sites, AHostThatLostTheFirstRaceRacesAgain) {
   EXPECT_TRUE(healthy(world.run(1s), 1ms + kHealthyWidth));
 }
 
+TEST(Sites, HostsFindTheNearestSiteDespiteLossAndReturnToItAfterAnOutage) {
+  Sites world("edge");
+  world.loss = 0.2;
+  world.run(1s);
+  world.loss = 0;
+  world.run(3s);
+  EXPECT_TRUE(healthy(world.run(1s), 1ms + kHealthyWidth));
+  for (size_t n = 3; n < 6; ++n) world.servers[n].up = false;
+  world.run(40s);
+  for (size_t n = 3; n < 6; ++n) world.servers[n].up = true;
+  world.run(1s);
+  EXPECT_TRUE(healthy(world.run(1s), 1ms + kHealthyWidth));
+  EXPECT_LT(world.run(20s).requests, 22'000);  // rematches go on, but probes end
+}
+
 TEST(Sites, AFloorNarrowsBothEdges) {
   Sites world("edge");
   world.change_settings([](Settings& settings) { settings.floors = {{"edge", "b", 900us}}; });
