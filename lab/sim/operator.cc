@@ -124,6 +124,7 @@ void Operator::rotate(uint32_t half_step) {
     check(next.has_value(), "the steps of a rotation come in order");
     keys_ = *next;
   }
+  world_.trace("admin", fmt::format("sends with keys of generation {}", keys_.admin[0].generation));
   distribute_(keys_, half_step % 2 == 1);
   rotating_ = half_step + 1 < 2 * kRotation.size();
   if (rotating_) world_.agenda.after(kRotationGap, *this, kRotate, half_step + 1);

@@ -1,0 +1,67 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <set>
+
+#include "sim/simulation.h"
+#include "sim/swarm.h"
+
+namespace sc::lab {
+namespace {
+
+using testing::IsEmpty;
+
+std::vector<std::string> scenario_files() {
+  std::vector<std::string> files;
+  for (const char* folder : {SOURCE_DIR "/scenarios", SOURCE_DIR "/tests/sim/regressions"}) {
+    for (const auto& file : std::filesystem::directory_iterator(folder)) {
+      if (file.path().extension() == ".toml") files.push_back(file.path());
+    }
+  }
+  std::ranges::sort(files);
+  return files;
+}
+
+std::string name_of_file(const testing::TestParamInfo<std::string>& file) {
+  std::string name = std::filesystem::path(file.param).stem();
+  std::ranges::replace(name, '-', '_');
+  return name;
+}
+
+using ScenarioFile = testing::TestWithParam<std::string>;
+
+// With few hosts and stamps. The faults and the expectations stay as they are.
+TEST_P(ScenarioFile, Passes) {
+  auto scenario = load_scenario(GetParam());
+  ASSERT_TRUE(scenario) << scenario.error();
+  for (Site& site : scenario->sites) site.hosts = std::min(site.hosts, 20U);
+  scenario->machines.sampled_stamps_per_s = 2000;
+  const Report report = simulate(*scenario);
+  EXPECT_TRUE(report.passed()) << to_text(report);
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulated, ScenarioFile, testing::ValuesIn(scenario_files()), name_of_file);
+
+TEST(Swarm, DrawsOnlyValidScenariosAndEveryKindOfFault) {
+  std::set<Action> actions;
+  for (uint64_t seed = 1; seed <= 1000; ++seed) {
+    const auto scenario = parse_scenario(draw_scenario(seed).text(), "drawn.toml");
+    ASSERT_TRUE(scenario) << seed << ": " << scenario.error();
+    for (const Fault& fault : scenario->faults) actions.insert(fault.action);
+  }
+  EXPECT_EQ(actions.size(), static_cast<size_t>(Action::recover) + 1);
+}
+
+using Seeds = testing::TestWithParam<uint64_t>;
+
+TEST_P(Seeds, KeepEveryPromise) {
+  const SwarmResult result = run_swarm({.first = GetParam(), .seeds = 50, .jobs = 2});
+  EXPECT_THAT(result.failures, IsEmpty());
+  EXPECT_GT(result.counts.at("faults"), 200U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Swarm, Seeds, testing::Range<uint64_t>(1, 300, 50));
+
+}  // namespace
+}  // namespace sc::lab
