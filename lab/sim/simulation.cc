@@ -264,8 +264,8 @@ class Simulation : public Stage, public Audience, public Actor {
     if (fault.action == Action::rotate_keys) operator_.rotate_keys();
   }
 
-  void on_situation(RunTime now, const Situation& situation) override {
-    world_.judge.on_situation(now, situation);
+  void on_situation(RunTime /*now*/, const Situation& situation) override {
+    world_.on_situation(situation);
   }
   void on_strike(size_t number, const Strike& strike) override {
     if (strike.ended != strike.began) world_.trace(strike.ended ? "UNDO" : "FAULT", strike.text);

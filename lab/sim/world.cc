@@ -7,6 +7,7 @@ namespace sc::lab {
 namespace {
 
 constexpr Duration kFirstDate = 1'800'000'000s;
+constexpr Duration kWildAftermath = 2s;
 constexpr size_t kSeedsPerSite = 3;
 
 // The margin is for clocks that misbehave. While none does, spans must be right without it.
@@ -49,7 +50,18 @@ std::vector<Address> World::seeds_for(SiteIndex site) const {
   return seeds;
 }
 
+// No peer can see an error smaller than its own exchange, so that much of a wild server's may show
+// in other servers' spans. It must never show in a host's, which are always checked.
+void World::on_situation(const Situation& situation) {
+  const bool wild = std::ranges::any_of(
+      situation.nodes, [](const NodeSituation& node) { return node.wild && !node.host; });
+  if (wild != (servers_checked_from_ == kEndOfTime))
+    servers_checked_from_ = wild ? kEndOfTime : now() + kWildAftermath;
+  judge.on_situation(run_time(), situation);
+}
+
 void World::on_served(NodeId node, const Era& era, const Span& span) {
+  if (now() < servers_checked_from_ && !nodes[node].is_host()) return;
   const auto conflict = rate_check_.add(era, now(), span.padded(margin_), node);
   if (!conflict || rate_violations++ > 0) return;
   const std::string text = fmt::format(

@@ -40,6 +40,7 @@ class World {
   // A few founding servers of each site, as `site` reaches them.
   std::vector<Address> seeds_for(SiteIndex site) const;
 
+  void on_situation(const Situation& situation);
   // `span` is without kReadMargin.
   void on_served(NodeId node, const Era& era, const Span& span);
 
@@ -67,6 +68,7 @@ class World {
   std::optional<RealTime> origin_;
   RateCheck rate_check_;
   Duration margin_;
+  RealTime servers_checked_from_{};
 };
 
 }  // namespace sc::lab
