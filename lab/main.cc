@@ -4,12 +4,14 @@
 
 #include <CLI/CLI.hpp>
 #include <fstream>
+#include <iostream>
 
 #include "html/html.h"
 #include "run/block.h"
 #include "run/demo.h"
 #include "run/progress.h"
-#include "sim/commands.h"
+#include "sim/simulation.h"
+#include "sim/swarm_command.h"
 
 namespace sc::lab {
 namespace {
@@ -23,6 +25,8 @@ struct Arguments {
   std::string json;
   std::string html;
   bool quiet = false;
+  bool trace = false;
+  double trace_every_ms = 1000;
   Block block;
 };
 
@@ -72,39 +76,78 @@ Result<Report> run_file(Arguments& arguments) {
   });
 }
 
+Result<Report> simulate_file(const Arguments& arguments) {
+  std::vector<std::string> notes;
+  const SimOptions options{arguments.trace ? &std::cout : nullptr,
+                           scaled(1ms, arguments.trace_every_ms),
+                           arguments.quiet ? nullptr : &std::cerr};
+  return load_with_overrides(arguments.scenario, arguments.overrides, notes)
+      .map([&](const Scenario& scenario) {
+        Report report = simulate(scenario, options);
+        report.notes.insert(report.notes.begin(), notes.begin(), notes.end());
+        return report;
+      });
+}
+
 void add_outputs(CLI::App& command, Arguments& arguments) {
   command.add_option("--json", arguments.json, "Write the report as JSON")->type_name("FILE");
   command.add_option("--html", arguments.html, "Write the report as a web page")->type_name("FILE");
+}
+
+void add_keep(CLI::App& command, Arguments& arguments) {
   command
       .add_option("--keep", arguments.options.keep, "Keep logs, events and disks in a new folder")
       ->type_name("FOLDER");
 }
 
-void add_run(CLI::App& app, Arguments& arguments, int& exit_code) {
-  CLI::App& run = *app.add_subcommand("run", "Run a scenario on real processes");
-  run.add_option("FILE", arguments.scenario, "The scenario")->required();
-  add_outputs(run, arguments);
-  run.add_option("--seed", arguments.overrides.seed, "Instead of the file's seed")
+void add_scenario(CLI::App& command, Arguments& arguments) {
+  command.add_option("FILE", arguments.scenario, "The scenario")->required();
+  add_outputs(command, arguments);
+  command.add_option("--seed", arguments.overrides.seed, "Instead of the file's seed")
       ->check(CLI::NonNegativeNumber.description(""));
-  run.add_option("--set", arguments.overrides.assignments,
-                 "Change a key of the file, such as settings.poll_ms=100; may be repeated")
+  command
+      .add_option("--set", arguments.overrides.assignments,
+                  "Change a key of the file, such as settings.poll_ms=100; may be repeated")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);
-  run.add_option("--scale", arguments.overrides.scale, "Multiply hosts, stamps and storms by this")
+  command
+      .add_option("--scale", arguments.overrides.scale, "Multiply hosts, stamps and storms by this")
       ->check(CLI::Range(0.0001, 100.0));
+  command.add_flag("--quiet", arguments.quiet, "Show no progress");
+}
+
+void add_run(CLI::App& app, Arguments& arguments, int& exit_code) {
+  CLI::App& run = *app.add_subcommand("run", "Run a scenario on real processes");
+  add_scenario(run, arguments);
+  add_keep(run, arguments);
   run.add_option("--hosts-per-process", arguments.options.hosts_per_process,
                  "Agents that share a process; by default 1 if the machine allows")
       ->check(CLI::Range(1U, kLargestPack));
-  run.add_flag("--quiet", arguments.quiet, "Show no progress");
   run.callback([&] {
     exit_code =
         conclude(check_outputs(arguments).and_then([&] { return run_file(arguments); }), arguments);
   });
 }
 
+void add_sim(CLI::App& app, Arguments& arguments, int& exit_code) {
+  CLI::App& sim = *app.add_subcommand("sim", "Play a scenario in the deterministic simulator");
+  add_scenario(sim, arguments);
+  sim.add_flag("--trace", arguments.trace,
+               "Print faults, events and each change of a node's state");
+  sim.add_option("--trace-every", arguments.trace_every_ms,
+                 "Milliseconds between lines of all servers' spans; under 100, frames show too")
+      ->check(CLI::Range(0.01, 1e9))
+      ->capture_default_str();
+  sim.callback([&] {
+    exit_code = conclude(
+        check_outputs(arguments).and_then([&] { return simulate_file(arguments); }), arguments);
+  });
+}
+
 void add_demo(CLI::App& app, Arguments& arguments, int& exit_code) {
   CLI::App& demo = *app.add_subcommand("demo", "Watch hosts stamp a ledger while the steerer dies");
   add_outputs(demo, arguments);
+  add_keep(demo, arguments);
   demo.callback([&] {
     exit_code = conclude(
         check_outputs(arguments).and_then([&] { return run_demo(arguments.options); }), arguments);
@@ -145,7 +188,8 @@ int run_lab(int argc, char** argv) {
   Arguments arguments;
   int exit_code = 0;
   add_run(app, arguments, exit_code);
-  add_sim_commands(app, exit_code);
+  add_sim(app, arguments, exit_code);
+  add_swarm_command(app, exit_code);
   add_demo(app, arguments, exit_code);
   add_html(app, arguments, exit_code);
   add_keepers(app, arguments.block, exit_code);

@@ -68,15 +68,15 @@ struct Judge::State {
     total.recovery = std::max(total.recovery, tally.recovery);
   }
 
-  Violations lost_changes(const std::optional<std::vector<NodeId>>& members) const {
-    Violations lost;
-    for (const auto& [server, member] : settled_changes) {
-      if (!members || member == (std::ranges::find(*members, server) != members->end())) continue;
-      const std::string text = fmt::format("the {} of {} was acknowledged, but is gone",
-                                           member ? "addition" : "removal", nodes[server].name);
-      lost.add([&] { return text; });
-    }
-    return lost;
+  void look_for_changes(const std::vector<NodeId>& members) {
+    std::erase_if(settled_changes, [&](const std::pair<const NodeId, bool>& change) {
+      if (change.second == (std::ranges::count(members, change.first) != 0)) return false;
+      lost.add([&] {
+        return fmt::format("the {} of {} was acknowledged, but is gone",
+                           change.second ? "addition" : "removal", nodes[change.first].name);
+      });
+      return true;
+    });
   }
 
   void fill_safety(Report& report, const RunFacts& facts) const {
@@ -91,7 +91,7 @@ struct Judge::State {
     report.overwide_reads = count(total.overwide, "overwide_reads");
     report.epoch_violations =
         count({misrule.size(), misrule.empty() ? "" : misrule.back()}, "epoch_violations");
-    report.lost_changes = count(lost_changes(facts.members), "lost_changes");
+    report.lost_changes = count(lost, "lost_changes");
     if (!facts.members && !settled_changes.empty())
       report.notes.emplace_back("no steerer was in office at the end, so no change was looked for");
     report.exposure = exposure;
@@ -113,6 +113,7 @@ struct Judge::State {
   Timeline timeline;
   Tally total;
   Violations disorder;
+  Violations lost;
   Exposure exposure;
   std::set<NodeId> exposed_hosts;
   std::set<NodeId> wrong_hosts;
@@ -245,6 +246,11 @@ void Judge::on_change_acknowledged(NodeId server, bool member) {
   ++state_->acknowledged_changes;
 }
 
+void Judge::on_members(const std::vector<NodeId>& members) {
+  const std::scoped_lock lock(state_->mutex);
+  state_->look_for_changes(members);
+}
+
 void Judge::on_doubt_reported(NodeId host) {
   const std::scoped_lock lock(state_->mutex);
   state_->doubting_hosts.insert(host);
@@ -307,6 +313,7 @@ Report Judge::finish(const RunFacts& facts) {
   }
   report.utc_offset = facts.utc_offset;
   report.failures = state.failures;
+  if (facts.members) state.look_for_changes(*facts.members);
   state.fill_safety(report, facts);
   report.reads_checked = total.reads;
   report.acknowledged_changes = state.acknowledged_changes;

@@ -70,6 +70,8 @@ class Judge : public Audience {
   void on_event(NodeId server, RunTime at, const Event& event);
   void on_change_asked(NodeId server);
   void on_change_acknowledged(NodeId server, bool member);
+  // As the newest steerer has committed them, at any time. RunFacts gives them at the end.
+  void on_members(const std::vector<NodeId>& members);
   // The host's agent reported a window of doubtful reads.
   void on_doubt_reported(NodeId host);
   // Hosts' requests, without those of storms.

@@ -111,11 +111,14 @@ void RealStage::apply_extra(const Fault& fault, std::optional<NodeId> node, bool
   if (fault.action == Action::bad_disk && on_server) {
     parts_.disks.switches(*node).broken = (conditions_[*node].bad_disks += begins ? 1 : -1) > 0;
   }
+  if (fault.action == Action::anchor_sites) {
+    parts_.administrator.ask(EditSettings{anchor_edit(fault, parts_.testbed.scenario(), begins)});
+  }
   if (!begins) return;
   if (fault.action == Action::transfer && on_server) {
     parts_.administrator.ask(Transfer{id_of(parts_.testbed.node(*node).name)});
   }
-  if (fault.action == Action::recover) parts_.administrator.ask(Recover{});
+  if (fault.action == Action::recover) parts_.administrator.ask(Recover{fault.no_host_survived});
   if (fault.action == Action::rotate_keys) rotation_steps_left_ += kRotationSteps;
 }
 

@@ -9,10 +9,10 @@
 namespace sc::lab {
 namespace {
 
-constexpr std::array<std::string_view, 16> kActions{
-    "kill",     "pause",    "isolate",     "cut",        "link",          "jump",
-    "drift",    "storm",    "slow-disk",   "add-server", "remove-server", "suspend",
-    "bad-disk", "transfer", "rotate-keys", "recover"};
+constexpr std::array<std::string_view, 17> kActions{
+    "kill",     "pause",    "isolate",     "cut",          "link",          "jump",
+    "drift",    "storm",    "slow-disk",   "add-server",   "remove-server", "suspend",
+    "bad-disk", "transfer", "rotate-keys", "anchor-sites", "recover"};
 
 constexpr std::array<std::string_view, 5> kDiskFates{"kept", "empty", "old", "torn", "corrupt"};
 constexpr std::array<std::string_view, 3> kDirections{"both", "in", "out"};
@@ -50,6 +50,7 @@ Target read_target(const Table& table, Action action, const Scenario& scenario) 
     table.reject("target", fmt::format("names hosts, but {} is for servers", name_of(action)));
   const auto& anchored = scenario.settings.anchor_sites;
   if (target->kind == Target::Kind::anchor && !anchored.empty() &&
+      std::ranges::count(scenario.faults, Action::anchor_sites, &Fault::action) == 0 &&
       std::ranges::count(anchored, scenario.sites[target->site.value_or(0)].name) == 0)
     table.reject("target", "names a site that has no anchor; choose one of anchor_sites");
   return *target;
@@ -97,6 +98,11 @@ void read_details(const Table& table, const Scenario& scenario, Fault& fault) {
       table.require({"fsync_ms"});
       fault.fsync = read_ms(table, "fsync_ms").value_or(0s);
       break;
+    case Action::anchor_sites:
+      table.require({"sites"});
+      fault.anchor_sites = table.texts("sites").value_or(fault.anchor_sites);
+      for (const std::string& site : fault.anchor_sites) site_named(table, "sites", site, scenario);
+      break;
     case Action::recover:
       fault.no_host_survived = table.flag("no_host_survived").value_or(false);
       break;
@@ -127,6 +133,12 @@ std::string details_of(const Fault& fault) {
     text += fmt::format(", {} by {:+g} ms", named(kClocks, fault.clock), to_ms(fault.by));
   if (fault.action == Action::drift) text += fmt::format(", {:+g} ppm", fault.ppm);
   return text;
+}
+
+std::function<void(Settings&)> anchor_edit(const Fault& fault, const Scenario& scenario,
+                                           bool begins) {
+  return [sites = begins ? fault.anchor_sites : scenario.settings.anchor_sites](
+             Settings& settings) { settings.anchor_sites = sites; };
 }
 
 uint64_t most_at_once(const Fault& fault, Duration duration) {

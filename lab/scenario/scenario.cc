@@ -35,6 +35,8 @@ void read_sites(const Table& top, const std::vector<Table>& tables, Scenario& sc
   uint64_t servers = 0;
   for (const Table& table : tables) {
     scenario.sites.push_back(read_site(table, scenario));
+    if (const auto place = read_place(table, scenario.sites.back().name))
+      scenario.settings.places.push_back(*place);
     servers += scenario.sites.back().servers;
     if (servers > kMostServers)
       table.reject("servers",
@@ -79,7 +81,9 @@ void require_links(const std::vector<Table>& site_tables, const Scenario& scenar
 }
 
 void read_cluster_settings(const Table& table, Scenario& scenario) {
+  std::vector<Place> places = std::move(scenario.settings.places);
   scenario.settings = read_settings(table, site_names(scenario));
+  scenario.settings.places = std::move(places);
   scenario.first_counter = table.integer("first_counter", 1, kLargestDuration.count()).value_or(1);
   for (const Site& site : scenario.sites) {
     if (site.servers == 0 && std::ranges::count(scenario.settings.anchor_sites, site.name) != 0)

@@ -5,6 +5,7 @@
 #include <array>
 #include <cmath>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -105,11 +106,12 @@ enum class Action : uint8_t {
   add_server,
   remove_server,
   // These go to Stage::apply_extra.
-  suspend,      // the machine sleeps: its counters stand still
-  bad_disk,     // every save fails, as on a full or broken disk
-  transfer,     // `spanclock steer transfer` to the target
-  rotate_keys,  // all three kinds, in steps
-  recover,      // `spanclock recover`
+  suspend,       // the machine sleeps: its counters stand still
+  bad_disk,      // every save fails, as on a full or broken disk
+  transfer,      // `spanclock steer transfer` to the target
+  rotate_keys,   // all three kinds, in steps
+  anchor_sites,  // changes that setting
+  recover,       // `spanclock recover`
 };
 
 enum class DiskFate : uint8_t { kept, empty, old, torn, corrupt };
@@ -138,7 +140,8 @@ struct Fault {
   double requests_per_s = 0;           // storm
   Duration fsync{};                    // slow-disk
   SiteIndex site = 0;                  // add-server
-  bool no_host_survived = false;       // recover
+  std::vector<std::string> anchor_sites;
+  bool no_host_survived = false;  // recover
 };
 
 struct Expect {
@@ -175,6 +178,9 @@ Result<Scenario> load_scenario(const std::string& path);
 Result<Scenario> parse_scenario(std::string_view text, const std::string& file_name);
 
 std::string_view name_of(Action action);  // as `do` spells it
+// What an `anchor-sites` fault does to the settings as it begins or ends.
+std::function<void(Settings&)> anchor_edit(const Fault& fault, const Scenario& scenario,
+                                           bool begins);
 // How many firings of a fault can be in force together.
 uint64_t most_at_once(const Fault& fault, Duration duration);
 

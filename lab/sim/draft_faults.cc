@@ -1,7 +1,7 @@
 // Faults come in episodes. Within one they overlap freely, as far as the fault model allows, and
 // the calm after it gives back what the model rations.
 
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <numeric>
@@ -37,6 +37,7 @@ class Episode {
     const int kind = dice_.from(0, 19);
     if (kind == 0) return blackout();
     if (kind <= 2) wild_server();
+    if (kind >= 17) power_cut();
     for (int left = dice_.from(1, 7); left > 0; --left) {
       if (kind <= 2 || dice_.chance(0.3)) {
         harmless_to_servers();
@@ -46,7 +47,8 @@ class Episode {
     }
     // Servers that can't vouch for their disks may have to wait for all the others.
     ordeal_.mild &= 2 * (lost_clocks_ + lost_disks_) < shape_.servers - removed_;
-    if (lost_clocks_ >= fewest_in_a_site() - removed_ && lost_clocks_ > 0) ordeal_.unlinked_s += length_ + kCalmSeconds;
+    if (lost_clocks_ >= fewest_in_a_site() - removed_ && lost_clocks_ > 0)
+      ordeal_.unlinked_s += length_ + kCalmSeconds;
     return begins_ + length_;
   }
 
@@ -206,6 +208,8 @@ class Episode {
       ordeal_.mild = false;
       const std::string keys = aim(servers().target);
       add("slow-disk", fmt::format("{}fsync_ms = {}\n", keys, dice_.one_of({50, 300, 1000})));
+    } else if (kind == 7 && shape_.sites.size() > 1 && dice_.chance(0.6)) {
+      move_anchors();
     } else if (kind == 7) {
       add("rotate-keys", "", false);
     } else if (kind == 8 && may_lose_clocks({.hosts = true})) {
@@ -215,6 +219,16 @@ class Episode {
       if (!wild_)
         add("drift", fmt::format("{}ppm = {}\n", keys, dice_.either_sign(shape_.oscillator_ppm)));
     }
+  }
+
+  // A site that gains an anchor has to work off its width at the slew rate.
+  void move_anchors() {
+    std::vector<std::string> sites;
+    for (const Shape::Site& site : shape_.sites) {
+      if (site.servers > 0 && dice_.chance(0.4)) sites.push_back(site.name);
+    }
+    ordeal_.mild = false;
+    add("anchor-sites", fmt::format("sites = {}\n", sites));
   }
 
   void trouble_link(const Shape::Link& link) {
@@ -237,6 +251,26 @@ class Episode {
     wild_ = true;
     const bool anchor = site.anchored && dice_.chance(0.5);
     run_wild(aim((anchor ? "anchor@" : "servers:1@") + site.name));
+  }
+
+  // Many servers lose power just after a change of membership, often with their disks behind.
+  void power_cut() {
+    const int hit = dice_.chance(0.6) ? shape_.servers + 1 : dice_.from(1, shape_.servers);
+    const double cut = dice_.between(0.1, 0.4);
+    const double back = dice_.between(0, length_ - cut);
+    if (dice_.chance(0.7)) {
+      const std::string keys = aim(dice_.one_of({"all-servers", "servers:60%"}));
+      const bool slow = dice_.chance(0.5);
+      add_at(begins_, cut, slow ? "slow-disk" : "bad-disk",
+             slow ? keys + "fsync_ms = 300\n" : keys);
+    }
+    added_ = !may_remove() || dice_.chance(0.5);
+    removed_ += added_ ? 0 : 1;
+    add_at(begins_, length_ + 1, added_ ? "add-server" : "remove-server",
+           added_ ? fmt::format("site = \"{}\"\n", any_site().name) : aim("servers:1"));
+    lost_clocks_ += hit;
+    ordeal_.mild = false;
+    add_at(begins_ + cut, back, "kill", aim(fmt::format("servers:{}", hit)) + "reboot = true\n");
   }
 
   // Every machine loses power. Then the cluster waits out all old spans, or the operator vouches.

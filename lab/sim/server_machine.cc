@@ -13,11 +13,8 @@ constexpr int kFsyncsPerSave = 2;  // the file, then its folder
 constexpr uint64_t kStormKey = 0;
 
 std::string name_by_id(ServerId id, const World& world) {
-  for (const Node& node : world.nodes) {
-    if (node.is_host()) break;
-    if (id_of(node.name) == id) return node.name;
-  }
-  return "none";
+  const auto server = world.server_by_id(id);
+  return server ? world.nodes[*server].name : "none";
 }
 
 std::string_view name_of(Event::Kind kind) {
@@ -34,8 +31,7 @@ std::string describe(const ServerStatus& status, const World& world) {
       name_by_id(status.steerer, world), status.roster_version, status.era.id);
   std::vector<SiteAnchor> anchors = status.anchors;
   std::ranges::sort(anchors, {}, &SiteAnchor::site);
-  for (const SiteAnchor& site : anchors)
-    text += fmt::format(" {}", name_by_id(site.anchor, world));
+  for (const SiteAnchor& site : anchors) text += fmt::format(" {}", name_by_id(site.anchor, world));
   if (!status.span) text += "; no time";
   if (status.unmasked) text += "; unmasked";
   if (status.wait) text += "; waits: " + status.wait->why;
@@ -262,11 +258,19 @@ void ServerMachine::report(const Event& event) {
     world().highest_epoch = std::max(world().highest_epoch, event.epoch);
   }
   if (event.kind == Kind::stepped_down) process_->steers = 0;
-  if (event.kind == Kind::frame_committed) world().last_commit = world().now();
+  if (event.kind == Kind::frame_committed) on_commit(event.epoch);
   const bool of_frame = event.kind == Kind::frame_proposed || event.kind == Kind::frame_committed;
   if (!world().tracing() || (of_frame && world().options.trace_every >= 100ms)) return;
   world().trace(name(), fmt::format("{} {}.{} {}", name_of(event.kind), event.epoch, event.sequence,
                                     event.text));
+}
+
+void ServerMachine::on_commit(Epoch epoch) {
+  world().last_commit = world().now();
+  const Roster& roster = *service().roster;
+  const std::pair seen(epoch, roster.version);
+  if (epoch == world().highest_epoch && std::exchange(roster_seen_, seen) != seen)
+    world().judge.on_members(world().members_of(roster));
 }
 
 void ServerMachine::trace_state() {

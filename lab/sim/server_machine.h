@@ -64,6 +64,7 @@ class ServerMachine : public Machine {
   void on_timer();
   void on_saved();
   void report(const Event& event);
+  void on_commit(Epoch epoch);
   void work_off(Queue& queue, Reason reason);
   void on_control(const Arrival& arrival);
   void on_request(const Arrival& arrival);
@@ -82,7 +83,8 @@ class ServerMachine : public Machine {
   double storm_ = 0;
   uint32_t storms_ = 0;
   Bytes storm_request_;
-  Era era_;  // of the last span served
+  std::pair<Epoch, uint64_t> roster_seen_;  // by the judge
+  Era era_;                                 // of the last span served
   Rates rates_;
   std::string traced_;
 };

@@ -167,13 +167,6 @@ class Simulation : public Stage, public Audience, public Actor {
     for (NodeId id = odd ? 1 : 0; id < world_.nodes.size(); id += 2) machine(id).set_keys(keys);
   }
 
-  std::optional<NodeId> server_by_id(ServerId id) const {
-    for (const ServerMachine& server : servers_) {
-      if (id_of(server.name()) == id) return server.id();
-    }
-    return std::nullopt;
-  }
-
   void require_settled() {
     const auto complain = [this](const std::string& what) {
       world_.judge.on_failure("not settled at the end: " + what);
@@ -210,11 +203,7 @@ class Simulation : public Stage, public Audience, public Actor {
     const auto holder = steerer();
     if (!holder) return found;
     const ServerMachine& server = servers_[*holder];
-    std::vector<NodeId> members;
-    for (const Member& member : server.service().roster->members) {
-      if (const auto id = server_by_id(member.id())) members.push_back(*id);
-    }
-    found.members = members;
+    found.members = world_.members_of(*server.service().roster);
     if (const auto status = server.status(); status && status->span)
       found.utc_offset = status->span->center().time_since_epoch() - world_.date();
     return found;
@@ -234,7 +223,7 @@ class Simulation : public Stage, public Audience, public Actor {
     if (!status) return std::nullopt;
     const auto found = std::ranges::find(status->anchors, id_of(world_.scenario.sites[site].name),
                                          &SiteAnchor::site);
-    return found == status->anchors.end() ? std::nullopt : server_by_id(found->anchor);
+    return found == status->anchors.end() ? std::nullopt : world_.server_by_id(found->anchor);
   }
 
   void kill(NodeId node) override { machine(node).kill(); }
@@ -257,6 +246,9 @@ class Simulation : public Stage, public Audience, public Actor {
   void apply_extra(const Fault& fault, std::optional<NodeId> node, bool begins) override {
     if (node && fault.action == Action::suspend) machine(*node).set_asleep(begins);
     if (node && fault.action == Action::bad_disk) servers_[*node].set_disk_failing(begins);
+    if (fault.action == Action::anchor_sites) {
+      operator_.run(EditSettings{anchor_edit(fault, world_.scenario, begins)});
+    }
     if (!begins) return;
     if (node && fault.action == Action::transfer)
       operator_.run(Transfer{id_of(world_.nodes[*node].name)});

@@ -39,6 +39,21 @@ Member World::member(NodeId server) const {
           Network::local_address(server), Network::wide_address(server)};
 }
 
+std::optional<NodeId> World::server_by_id(ServerId id) const {
+  for (NodeId server = 0; server < nodes.size() && !nodes[server].is_host(); ++server) {
+    if (id_of(nodes[server].name) == id) return server;
+  }
+  return std::nullopt;
+}
+
+std::vector<NodeId> World::members_of(const Roster& roster) const {
+  std::vector<NodeId> members;
+  for (const Member& each : roster.members) {
+    if (const auto server = server_by_id(each.id())) members.push_back(*server);
+  }
+  return members;
+}
+
 std::vector<Address> World::seeds_for(SiteIndex site) const {
   std::vector<Address> seeds;
   std::vector<size_t> taken(scenario.sites.size());

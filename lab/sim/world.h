@@ -37,6 +37,8 @@ class World {
   void begin_measuring() { origin_ = now(); }
 
   Member member(NodeId server) const;
+  std::optional<NodeId> server_by_id(ServerId id) const;
+  std::vector<NodeId> members_of(const Roster& roster) const;
   // A few founding servers of each site, as `site` reaches them.
   std::vector<Address> seeds_for(SiteIndex site) const;
 

@@ -45,17 +45,10 @@ void note_site(const Table& entry, std::string_view key, const std::string& site
 
 void read_site(const Table& entry, Description& description) {
   entry.require({"name"});
-  Place place{.site = read_name(entry, "name")};
-  note_site(entry, "name", place.site, description.sites);
-  const auto latitude = entry.number("latitude", -90, 90);
-  const auto longitude = entry.number("longitude", -180, 180);
-  const auto radius = entry.integer("radius_m", 0, 1'000'000);
-  if (!latitude && !longitude && !radius) return;
-  entry.require({"latitude", "longitude"});
-  place.latitude = static_cast<int32_t>(std::lround(latitude.value_or(0) * 1e6));
-  place.longitude = static_cast<int32_t>(std::lround(longitude.value_or(0) * 1e6));
-  place.radius_m = radius.value_or(place.radius_m);
-  description.roster.settings.places.push_back(place);
+  const std::string site = read_name(entry, "name");
+  note_site(entry, "name", site, description.sites);
+  if (const auto place = read_place(entry, site))
+    description.roster.settings.places.push_back(*place);
 }
 
 void read_floor(const Table& entry, Description& description) {

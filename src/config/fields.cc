@@ -1,5 +1,7 @@
 #include "config/fields.h"
 
+#include <cmath>
+
 #include "os/resolve.h"
 
 namespace sc {
@@ -28,6 +30,19 @@ Member read_member(const Table& table) {
                 .address = read_address(table, "address").value_or(Address{})};
   member.wan_address = read_address(table, "wan_address").value_or(member.address);
   return member;
+}
+
+std::optional<Place> read_place(const Table& entry, const std::string& site) {
+  Place place{site};
+  const auto latitude = entry.number("latitude", -90, 90);
+  const auto longitude = entry.number("longitude", -180, 180);
+  const auto radius = entry.integer("radius_m", 0, 1'000'000);
+  if (!latitude && !longitude && !radius) return std::nullopt;
+  entry.require({"latitude", "longitude"});
+  place.latitude = static_cast<int32_t>(std::lround(latitude.value_or(0) * 1e6));
+  place.longitude = static_cast<int32_t>(std::lround(longitude.value_or(0) * 1e6));
+  place.radius_m = radius.value_or(place.radius_m);
+  return place;
 }
 
 }  // namespace sc

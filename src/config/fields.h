@@ -16,4 +16,7 @@ std::optional<Address> read_address(const Table& table, std::string_view key);
 // The keys `name`, `site`, `address` and `wan_address`.
 Member read_member(const Table& table);
 
+// The keys `latitude`, `longitude` and `radius_m`. Nothing if the entry has none of them.
+std::optional<Place> read_place(const Table& entry, const std::string& site);
+
 }  // namespace sc

@@ -204,9 +204,10 @@ TEST_F(Judging, WritesEveryKeyOfTheReport) {
   feed->record_commit_wait(kEast, 2ms);
   refuse(kWest, 2s);
   const auto json = nlohmann::json::parse(to_json(finish()));
-  for (const char* key : {"reads_checked", "order_violations", "growth_violations", "overwide_reads",
-                          "epoch_violations", "lost_changes", "healthy_refusals", "takeovers",
-                          "recovery_s", "stamps_per_s", "hosts", "servers", "processes"})
+  for (const char* key :
+       {"reads_checked", "order_violations", "growth_violations", "overwide_reads",
+        "epoch_violations", "lost_changes", "healthy_refusals", "takeovers", "recovery_s",
+        "stamps_per_s", "hosts", "servers", "processes"})
     EXPECT_TRUE(json.at(key).is_number()) << key;
   EXPECT_EQ(json["sites"]["east"]["half_width_ms"]["headline"], 1);
   EXPECT_EQ(json["half_width_ms"]["max"], 1e9);

@@ -46,7 +46,9 @@ class Rehearsal : public Stage, public Audience {
   }
   void set_paused(NodeId node, bool paused) override { note("pause", node, paused); }
   void set_network(const Situation& /*situation*/) override { calls_.emplace_back("network"); }
-  void jump(NodeId node, WhichClock /*clock*/, Duration by) override { note("jump", node, by / 1ms); }
+  void jump(NodeId node, WhichClock /*clock*/, Duration by) override {
+    note("jump", node, by / 1ms);
+  }
   void set_drift(NodeId node, double ppm) override { note("drift", node, ppm + 0.0); }
   void set_storm(NodeId server, double rate) override { note("storm", server, rate); }
   void set_fsync(NodeId server, std::optional<Duration> takes) override {
@@ -136,22 +138,24 @@ TEST(Director, PassesOnClockDiskAndLoadFaults) {
     {at_s = 5, do = "storm", target = "site:a", requests_per_s = 100},
     {at_s = 6, do = "slow-disk", target = "steerer", fsync_ms = 40, for_s = 1},
     {at_s = 8, do = "rotate-keys"}])");
-  EXPECT_THAT(run.play_until(20s),
-              ElementsAre("1: jump 0 -5", "2: jump 0 5", "3: drift 0 900", "4: drift 0 0",
-                          "5: storm 0 50", "5: storm 1 50", "6: fsync 0 40", "7: fsync 0 0",
-                          "8: rotate-keys 99 true"));
+  EXPECT_THAT(
+      run.play_until(20s),
+      ElementsAre("1: jump 0 -5", "2: jump 0 5", "3: drift 0 900", "4: drift 0 0", "5: storm 0 50",
+                  "5: storm 1 50", "6: fsync 0 40", "7: fsync 0 0", "8: rotate-keys 99 true"));
 }
 
 TEST(Director, AddsSparesAndUsesThemAgain) {
-  Rehearsal run(R"(fault = [{at_s = 1, do = "add-server", site = "b", for_s = 1, every_s = 2, until_s = 3},
+  Rehearsal run(
+      R"(fault = [{at_s = 1, do = "add-server", site = "b", for_s = 1, every_s = 2, until_s = 3},
                             {at_s = 9, do = "remove-server", target = "steerer"}])");
   EXPECT_THAT(run.play_until(20s),
-              ElementsAre("1: start 3 1", "1: member 3 true", "2: member 3 false", "3: member 3 true",
-                          "4: member 3 false", "9: member 0 false"));
+              ElementsAre("1: start 3 1", "1: member 3 true", "2: member 3 false",
+                          "3: member 3 true", "4: member 3 false", "9: member 0 false"));
 }
 
 TEST(Director, FlipsOnlyUnderThatPattern) {
-  EXPECT_THAT(Rehearsal("clocks = {drift_ppm = 50, pattern = 'extremes'}").play_until(20s), IsEmpty());
+  EXPECT_THAT(Rehearsal("clocks = {drift_ppm = 50, pattern = 'extremes'}").play_until(20s),
+              IsEmpty());
   const auto calls = Rehearsal("clocks = {drift_ppm = 50, pattern = 'flip'}").play_until(20s);
   EXPECT_GT(calls.size(), 20U);
   EXPECT_THAT(calls, testing::Each(testing::MatchesRegex(".*: drift . -?50")));

@@ -47,6 +47,16 @@ TEST(ScenarioFile, ReadsLinksAndDefaults) {
   EXPECT_EQ(scenario.settings.floor(id_of("west"), id_of("east")), 1500us);
 }
 
+TEST(ScenarioFile, CoordinatesGiveAFloor) {
+  const auto scenario = parse_scenario(R"(duration_s = 1
+    site = [{name = "a", servers = 1, latitude = 0, longitude = 0},
+            {name = "b", latitude = 0, longitude = 10}]
+    link = [{between = ["a", "b"], delay_ms = 6}])",
+                                       "a.toml");
+  ASSERT_TRUE(scenario) << scenario.error();
+  EXPECT_NEAR(to_ms(scenario->settings.floor(id_of("a"), id_of("b"))), 3.7, 0.05);
+}
+
 TEST(ScenarioFile, ReadsAFault) {
   const Fault fault = parsed(R"([[fault]]
 at_s = 1.5

@@ -77,21 +77,24 @@ TEST(Simulation, ReplaysExactly) {
 
 TEST(Simulation, AMissedExpectationFailsTheRun) {
   const Report report =
-      play(fmt::format("{}fault = [{{at_s = 2, do = 'kill', target = 'servers:5'}}]", kCluster)).report;
+      play(fmt::format("{}fault = [{{at_s = 2, do = 'kill', target = 'servers:5'}}]", kCluster))
+          .report;
   EXPECT_THAT(report.failures, Contains(HasSubstr("not settled")));
 }
 
 TEST(Simulation, ClocksBeyondTheBoundEverywhereAreCaught) {
   const Report report = play(R"(duration_s = 10
     site = [{name = "a", servers = 1, hosts = 8}]
-    clocks = {drift_ppm = 2000, pattern = "extremes"})").report;
+    clocks = {drift_ppm = 2000, pattern = "extremes"})")
+                            .report;
   EXPECT_GT(report.order_violations, 0U);
   EXPECT_THAT(report.failures, Contains(HasSubstr("no cluster time passes")));
 }
 
 TEST(Faults, EachWayToLoseTheSteererCausesOneTakeover) {
-  for (const char* how : {"'kill'", "'pause'", "'suspend'", "'isolate'", "'isolate', direction = 'in'",
-                          "'isolate', direction = 'out'", "'remove-server'"}) {
+  for (const char* how :
+       {"'kill'", "'pause'", "'suspend'", "'isolate'", "'isolate', direction = 'in'",
+        "'isolate', direction = 'out'", "'remove-server'"}) {
     const Outcome outcome = survive(fmt::format("target = 'steerer', for_s = 3, do = {}", how));
     ASSERT_EQ(outcome.report.takeovers.size(), 1U) << how;
     EXPECT_LT(outcome.report.takeovers[0].at, 3500ms) << how;
@@ -105,8 +108,8 @@ TEST(Faults, OnlyAPlainRestartKeepsTheIncarnation) {
     return trace.substr(trace.find("FAULT"));
   };
   EXPECT_THAT(after_kill("disk = 'kept'"), HasSubstr("same incarnation"));
-  for (const char* keys :
-       {"reboot = true", "disk = 'empty'", "disk = 'old', reboot = true", "disk = 'torn'", "disk = 'corrupt'"})
+  for (const char* keys : {"reboot = true", "disk = 'empty'", "disk = 'old', reboot = true",
+                           "disk = 'torn'", "disk = 'corrupt'"})
     EXPECT_THAT(after_kill(keys), HasSubstr("new incarnation")) << keys;
 }
 
@@ -137,7 +140,8 @@ TEST(Faults, AJumpOfOneClockWidensAndOfTheWallClockDoesNothing) {
   const std::string jump = "do = 'jump', target = 'hosts:1@a', by_ms = -40, clock = ";
   EXPECT_LT(survive(jump + "'wall'").widest_ms(0, 2), 1);
   for (const char* clock : {"'counter'", "'witness'"}) {
-    const Outcome outcome = survive("do = 'jump', target = 'hosts:100%', by_ms = -40, clock = " + std::string(clock));
+    const Outcome outcome =
+        survive("do = 'jump', target = 'hosts:100%', by_ms = -40, clock = " + std::string(clock));
     EXPECT_GT(outcome.widest_ms(0, 2), 20) << clock;
     EXPECT_EQ(outcome.report.exposure.reads, 0U) << clock;
   }
@@ -146,7 +150,8 @@ TEST(Faults, AJumpOfOneClockWidensAndOfTheWallClockDoesNothing) {
 TEST(Faults, AHostWhoseClocksAllGoWrongIsExposedUntilItsNextSyncAndSaysSo) {
   for (const char* how : {"'jump', clock = 'all', by_ms = 40", "'jump', clock = 'all', by_ms = -40",
                           "'drift', ppm = 100000, for_s = 0.3"}) {
-    const Exposure exposure = survive(fmt::format("target = 'hosts:3', do = {}", how)).report.exposure;
+    const Exposure exposure =
+        survive(fmt::format("target = 'hosts:3', do = {}", how)).report.exposure;
     EXPECT_EQ(exposure.hosts_wrong, 3U) << how;
     EXPECT_EQ(exposure.hosts_reported, 3U) << how;
     EXPECT_LT(exposure.longest, 600ms) << how;
@@ -170,10 +175,10 @@ TEST(Faults, AStormIsAnsweredUntilTheQueueIsFull) {
 
 TEST(Faults, SlowOrFailingDisksDelayAChangeOfMembership) {
   const auto added_at = [](const std::string& how) {
-    const Outcome outcome = play(fmt::format(
-        "{}fault = [{{at_s = 1.9, target = 'all-servers', for_s = 3, do = {}}}, "
-        "{{at_s = 2, do = 'add-server', site = 'a'}}]",
-        kCluster, how));
+    const Outcome outcome =
+        play(fmt::format("{}fault = [{{at_s = 1.9, target = 'all-servers', for_s = 3, do = {}}}, "
+                         "{{at_s = 2, do = 'add-server', site = 'a'}}]",
+                         kCluster, how));
     EXPECT_THAT(outcome.report.failures, IsEmpty()) << how;
     const size_t line = outcome.trace.rfind('\n', outcome.trace.find("add s10: done"));
     return std::stod(outcome.trace.substr(line));
@@ -191,14 +196,21 @@ TEST(Faults, TheOperatorsCommandsTakeEffect) {
   EXPECT_THAT(rotation.trace, Not(HasSubstr("coasting")));
 }
 
+TEST(Faults, ALoneAnchorSiteIsNarrowAtTheOthersCost) {
+  const Outcome outcome = survive("do = 'anchor-sites', sites = ['b'], for_s = 6");
+  EXPECT_LT(outcome.widest_ms(1, 7), outcome.widest_ms(1, 1) - 0.04);
+  EXPECT_GT(outcome.widest_ms(0, 7), outcome.widest_ms(0, 1) + 0.04);
+}
+
 TEST(Faults, AfterABlackoutOnlyTheOperatorCanSkipTheWait) {
   const std::string blackout = R"(duration_s = 8
     site = [{name = "a", servers = 3, hosts = 2}]
     expect = {settled = true}
     fault = [{at_s = 1, do = "kill", target = "site:a", reboot = true, for_s = 1})";
   EXPECT_THAT(play(blackout + "]").report.failures, Contains(HasSubstr("new era")));
-  EXPECT_THAT(play(blackout + ", {at_s = 4, do = 'recover', no_host_survived = true}]").report.failures,
-              IsEmpty());
+  EXPECT_THAT(
+      play(blackout + ", {at_s = 4, do = 'recover', no_host_survived = true}]").report.failures,
+      IsEmpty());
 }
 
 }  // namespace

@@ -16,7 +16,9 @@ using testing::ElementsAre;
 
 struct Diary : Actor, Endpoint {
   explicit Diary(const Agenda& to_date_by) : agenda(&to_date_by) {}
-  void wake(uint32_t /*reason*/, uint32_t detail) override { entries.emplace_back(agenda->now(), detail); }
+  void wake(uint32_t /*reason*/, uint32_t detail) override {
+    entries.emplace_back(agenda->now(), detail);
+  }
   void receive(Packet packet) override { entries.emplace_back(agenda->now(), packet.bytes.at(0)); }
 
   const Agenda* agenda;

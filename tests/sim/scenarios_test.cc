@@ -41,7 +41,8 @@ TEST_P(ScenarioFile, Passes) {
   EXPECT_TRUE(report.passed()) << to_text(report);
 }
 
-INSTANTIATE_TEST_SUITE_P(Simulated, ScenarioFile, testing::ValuesIn(scenario_files()), name_of_file);
+INSTANTIATE_TEST_SUITE_P(Simulated, ScenarioFile, testing::ValuesIn(scenario_files()),
+                         name_of_file);
 
 TEST(Swarm, DrawsOnlyValidScenariosAndEveryKindOfFault) {
   std::set<Action> actions;

@@ -1,34 +1,15 @@
-#include "sim/commands.h"
+#include "sim/swarm_command.h"
+
+#include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
 #include <iostream>
 #include <thread>
 
-#include "sim/simulation.h"
 #include "sim/swarm.h"
 
 namespace sc::lab {
 namespace {
-
-struct SimArguments {
-  std::string file;
-  std::string json;
-  std::optional<uint64_t> seed;
-  bool trace = false;
-  double trace_every_ms = 1000;
-};
-
-int sim(const SimArguments& arguments) {
-  auto scenario = load_scenario(arguments.file);
-  if (!scenario) {
-    std::cerr << scenario.error() << '\n';
-    return 2;
-  }
-  scenario->seed = arguments.seed.value_or(scenario->seed);
-  const SimOptions options{arguments.trace ? &std::cout : nullptr,
-                           scaled(1ms, arguments.trace_every_ms), &std::cerr};
-  return publish(simulate(*scenario, options), arguments.json);
-}
 
 struct SwarmArguments {
   SwarmOptions options{.jobs = std::max(std::thread::hardware_concurrency(), 1U),
@@ -65,24 +46,11 @@ int swarm(const SwarmArguments& arguments) {
 
 }  // namespace
 
-void add_sim_commands(CLI::App& app, int& exit_code) {
-  const auto one = std::make_shared<SimArguments>();
-  CLI::App* command = app.add_subcommand("sim", "Play a scenario in the deterministic simulator");
-  command->add_option("FILE", one->file, "The scenario")->required();
-  command->add_option("--json", one->json, "Also write the report to this file");
-  command->add_option("--seed", one->seed, "Instead of the scenario's");
-  command->add_flag("--trace", one->trace,
-                    "Print faults, events and each change of a node's state");
-  command
-      ->add_option("--trace-every", one->trace_every_ms,
-                   "Milliseconds between lines of all servers' spans; under 100, frames show too")
-      ->check(CLI::Range(0.01, 1e9))
-      ->capture_default_str();
-  command->callback([one, &exit_code] { exit_code = sim(*one); });
-
+void add_swarm_command(CLI::App& app, int& exit_code) {
   const auto many = std::make_shared<SwarmArguments>();
   const CLI::Range seeds(uint64_t{0}, uint64_t{1} << 61U);
-  command = app.add_subcommand("swarm", "Simulate clusters and faults drawn from many seeds");
+  CLI::App* command =
+      app.add_subcommand("swarm", "Simulate clusters and faults drawn from many seeds");
   command->add_option("--seeds", many->options.seeds, "How many")
       ->check(seeds)
       ->capture_default_str();
