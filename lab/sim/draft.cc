@@ -136,6 +136,7 @@ class Drafter {
     if (!ordeal.mild || shape_.oscillator_ppm > 100 || shape_.era_wait_s < 100) return;
     key("recovered_ms", std::max(5.0, usual_ms + 2));
     key("max_recovery_s", 3);
+    key("max_half_width_ms", usual_ms + 2);
   }
 
   uint64_t seed_;

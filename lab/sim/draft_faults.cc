@@ -36,10 +36,10 @@ class Episode {
   double draw() {
     const int kind = dice_.from(0, 19);
     if (kind == 0) return blackout();
-    if (kind <= 2) wild_server();
+    if (kind <= 4) wild_server();
     if (kind >= 17) power_cut();
     for (int left = dice_.from(1, 7); left > 0; --left) {
-      if (kind <= 2 || dice_.chance(0.3)) {
+      if (wild_ || dice_.chance(0.3)) {
         harmless_to_servers();
       } else {
         dice_.chance(0.7) ? outage() : upset();
@@ -182,7 +182,8 @@ class Episode {
   }
 
   void jump(const std::string& keys, std::string_view clock) {
-    const double by_ms = dice_.either_sign(dice_.magnitude(0.01, 3'600'000));
+    const double largest_ms = dice_.one_of({1.0, 3'600'000.0});
+    const double by_ms = dice_.either_sign(dice_.magnitude(0.01, largest_ms));
     add("jump", fmt::format("{}clock = \"{}\"\nby_ms = {}\n", keys, clock, by_ms), false);
   }
 
@@ -246,11 +247,18 @@ class Episode {
 
   // One server, in a site where two others can outvote it.
   void wild_server() {
-    const Shape::Site& site = any_site();
+    const Shape::Site* drawn = &any_site();
+    if (drawn->servers < 3)
+      drawn = &*std::ranges::max_element(shape_.sites, {}, &Shape::Site::servers);
+    const Shape::Site& site = *drawn;
     if (site.servers < 3) return;
     wild_ = true;
     const bool anchor = site.anchored && dice_.chance(0.5);
     run_wild(aim((anchor ? "anchor@" : "servers:1@") + site.name));
+    if (site.servers > 3 && dice_.chance(0.5)) {
+      const char* action = dice_.one_of({"kill", "pause", "isolate"});
+      add(action, aim(dice_.one_of({"steerer", "servers:1"})));
+    }
   }
 
   // Many servers lose power just after a change of membership, often with their disks behind.
