@@ -1,0 +1,47 @@
+# Exactly one takeover
+
+A takeover costs width, so a failure should cause one, and nothing else should cause any.
+
+## The heir is often one frame behind
+
+A frame is in flight when the steerer dies. Under Raft's rule, voters that got it refuse an heir that
+didn't, and the election waits for somebody else's turn. The register is one small value, so here a
+ballot carries it, and the candidate takes over the newest, as in Paxos. The same path tells a removed
+server of its removal, and gives an empty disk its roster.
+
+## A failed election
+
+A server that promised a higher epoch can't follow the old steerer. Raft has the steerer step down,
+which is a takeover for no reason. Two things avoid it. A candidate promises its own epoch only when
+it has won. A voter left behind waits until the steerer has shown that it has a majority without it,
+then takes a new incarnation and is admitted again.
+
+## Starved servers
+
+We first had the steerer resign after 500 ms without a majority, to cover one that talks but can't
+hear. Each server already left its own pauses out of every timeout, and we thought that was enough.
+
+It wasn't. Fifty real servers shared two cores with 16 busy loops, on a machine whose load average
+passed 300. They went through 16 takeovers in 34 s, every one a resignation. The steerer ran often
+enough, and its followers didn't. From its side, that looks just like being deaf.
+
+| option | a deaf steerer is replaced after | takeovers among starved servers |
+| --- | --- | --- |
+| resign after 500 ms | 0.5 s | 59 |
+| resign later | as much later | not measured; it only moves the threshold |
+| followers judge (built) | 0.5 s | 0 |
+
+The last column is `NoTakeover.WhileMostServersAreStarvedOfTheProcessor`: for 48 simulated seconds,
+six of nine servers run for 2 ms in every 800.
+
+Each heartbeat now says which beat a majority last answered. A follower gives up on a steerer when
+that has stood still for 500 ms of the follower's own running time. A starved follower never gets
+there, so it refuses every poll. The steerer merely stops objecting to candidates, and resigns after
+2 s.
+
+## Transfers
+
+At first the chosen server was only put at the head of the order of succession, 25 ms before the
+next. The simulator's swarm found a cluster where another heir won, the client asked again, and the
+office changed hands more than 20 times. Now the others wait a whole takeover time, and a server that
+was just chosen and didn't win is refused.
