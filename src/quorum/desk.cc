@@ -103,6 +103,10 @@ Outcome Desk::change(const AskChange& ask, Office& office) {
 
   const Roster& roster = *context_->store.roster();
   if (is_made(*change, roster)) {
+    // An opposite request against this version may still be on its way, and must find it stale.
+    if (ask.against == roster.version && office.may_change()) {
+      office.change_roster(context_->membership().charter());
+    }
     // A steerer that has been replaced unawares must not vouch for its roster.
     const bool sure = office.roster_saved() && office.confirmed_after(at_hand.beat);
     return sure ? outcome(Kind::done) : outcome(Kind::pending, "a majority has yet to save it");
@@ -141,9 +145,8 @@ Outcome Desk::begin(const Change& change, Office& office) {
   // The successor removes this server, when the client asks again.
   if (next.find(context_->self)->tenure == Tenure::leaving) return hand_over(0, office);
 
-  charter.raise_version(office.epoch());
   context_->notice(describe(change));
-  office.change(std::move(charter));
+  office.change_roster(std::move(charter));
   return outcome(Kind::pending, "a majority has yet to save it");
 }
 

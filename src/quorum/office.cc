@@ -222,6 +222,11 @@ bool Office::may_change() const {
   return committed_ >= membership_entry_ && !context_->membership().changing();
 }
 
+void Office::change_roster(Charter charter) {
+  charter.raise_version(epoch_);
+  change(std::move(charter));
+}
+
 void Office::change(Charter charter) {
   append(successor(), true, std::move(charter));
   roster_entry_ = membership_entry_;

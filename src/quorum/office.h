@@ -44,7 +44,8 @@ class Office {
   bool may_change() const;
   // Whether the roster is on the disks of a majority of the old and of the new members.
   bool roster_saved() const { return may_change() && saved_ >= roster_entry_; }
-  void change(Charter charter);
+  // Gives it a new version.
+  void change_roster(Charter charter);
   // Sends heartbeats to a server that isn't a member yet, for a while.
   void court(const Member& member);
 
@@ -56,6 +57,7 @@ class Office {
 
   Head successor() const;
   void append(Head head, bool durable, std::optional<Charter> charter = std::nullopt);
+  void change(Charter charter);
   void count();
   bool take_step();
   bool reseat();

@@ -140,6 +140,14 @@ TEST(Requests, ThatComeLateUndoNothing) {
   EXPECT_EQ(world.leader(), 0);
 }
 
+TEST(Requests, ThatWereGivenUpOnCannotUndoOneThatChangedNothing) {
+  Story world({.members = 4});
+  const auto abandoned = asks_for(RemoveMember{"s3"}, 1, world.random);
+  ASSERT_THAT(add(world, 1, 3), kDone);
+  EXPECT_THAT(std::get<Outcome>(call(world, 1, abandoned)), kStale);
+  EXPECT_TRUE(world.is_member(3));
+}
+
 TEST(Requests, GetNoAssuranceFromASteererThatWasReplaced) {
   Story world({.members = 3, .spares = 1});
   world.pause(0);
