@@ -21,7 +21,7 @@ Administrator::Administrator(const Testbed& testbed, const Addresses& addresses,
 void Administrator::start() {
   for (const auto body : {&Administrator::watch, &Administrator::work}) {
     threads_.emplace_back([this, body](const std::stop_token& stop) {
-      testbed_.placement().enter(Work::agents);
+      testbed_.placement().enter(Work::lab);
       set_up_thread("administrator");
       (this->*body)(stop);
     });

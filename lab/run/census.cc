@@ -50,7 +50,7 @@ Result<std::unique_ptr<Census>> Census::open(const Testbed& testbed, Judge& judg
 
 void Census::start(Duration origin) {
   thread_ = std::jthread([this, origin](const std::stop_token& stop) {
-    testbed_.placement().enter(Work::agents);
+    testbed_.placement().enter(Work::lab);
     set_up_thread("census");
     sweep();  // what came before the measured time
     for (RunTime due = kSweepEvery; due <= testbed_.scenario().duration && !stop.stop_requested();

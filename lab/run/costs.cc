@@ -1,9 +1,16 @@
 #include "run/costs.h"
 
+#include <unistd.h>
+
+#include <fstream>
+
+#include "run/true_clock.h"
+
 namespace sc::lab {
 namespace {
 
 constexpr double kCloseEnough = 0.95;
+constexpr double kDisturbingShare = 0.1;  // of all cores
 
 double to_us(Duration d) { return to_ms(d) * 1000; }
 
@@ -27,7 +34,33 @@ void note_shortfalls(const Usage& usage, const Scenario& scenario, RunFacts& fac
   }
 }
 
+// A result may be the machine's doing, and not the product's.
+void note_disturbance(const Usage& usage, const Scenario& scenario, RunFacts& facts) {
+  const auto foreign = [](const Meters& meters) {
+    return meters.machine.busy - meters.machine.lab - meters.cpu.servers - meters.cpu.agents;
+  };
+  const auto cores = [&](Duration used) { return to_seconds(used) / to_seconds(scenario.duration); };
+  const double others = std::max(0.0, cores(foreign(usage.after) - foreign(usage.before)));
+  const double stolen = cores(usage.after.machine.stolen - usage.before.machine.stolen);
+  if (others + stolen > kDisturbingShare * std::thread::hardware_concurrency()) {
+    facts.notes.push_back(fmt::format(
+        "the machine was not quiet: other programs took {:.1f} cores, and a hypervisor {:.1f}",
+        others, stolen));
+  }
+}
+
 }  // namespace
+
+MachineTimes MachineTimes::now() {
+  std::ifstream file("/proc/stat");
+  std::string all_cores;
+  file >> all_cores;
+  std::array<int64_t, 8> ticks{};
+  for (int64_t& count : ticks) file >> count;
+  const auto [user, nice, system, idle, iowait, irq, softirq, steal] = ticks;
+  const Duration tick = Duration{1s} / sysconf(_SC_CLK_TCK);
+  return {tick * (user + nice + system + irq + softirq), tick * steal, cpu_time(getpid())};
+}
 
 std::string describe_processes(uint32_t hosts_per_process, const Placement& placement) {
   const std::string hosts =
@@ -49,6 +82,7 @@ void add_usage(const Usage& usage, const Scenario& scenario, RunFacts& facts) {
       {"server_cpu_s", to_seconds(after.cpu.servers - before.cpu.servers)},
       {"agent_cpu_s", to_seconds(after.cpu.agents - before.cpu.agents)},
       {"stamper_cpu_s", to_seconds(usage.stampers.cpu)},
+      {"lab_cpu_s", to_seconds(after.machine.lab - before.machine.lab - usage.stampers.cpu)},
       {"fsyncs_per_s", per_s(after.fsyncs - before.fsyncs)},
       {"wan_control_packets_per_s",
        per_s(after.relay.control_packets - before.relay.control_packets)},
@@ -61,6 +95,7 @@ void add_usage(const Usage& usage, const Scenario& scenario, RunFacts& facts) {
       {"storm_replies", static_cast<double>(usage.storm.answered)},
   };
   note_shortfalls(usage, scenario, facts);
+  note_disturbance(usage, scenario, facts);
 }
 
 }  // namespace sc::lab

@@ -10,11 +10,21 @@
 
 namespace sc::lab {
 
+// Of the whole machine.
+struct MachineTimes {
+  Duration busy{};
+  Duration stolen{};  // by a hypervisor
+  Duration lab{};     // this process's part of `busy`
+
+  static MachineTimes now();
+};
+
 // Running totals, which include the start-up.
 struct Meters {
   CpuTimes cpu;
   uint64_t fsyncs = 0;
   RelayCounts relay;
+  MachineTimes machine = MachineTimes::now();
 };
 
 struct Usage {

@@ -56,6 +56,7 @@ Result<> Firewall::enforce() {
 
 // No two processes hold the same node, so calls for different ones share nothing that changes.
 Result<> Firewall::enforce_in(pid_t process) {
+  testbed_.placement().enter(Work::agents);
   auto sockets = borrow_sockets(process);
   if (!sockets) return tl::unexpected(sockets.error());
   std::map<NodeId, std::vector<Applied>> seen;

@@ -14,9 +14,10 @@ constexpr unsigned kFewestCoresToDivide = 16;
 constexpr size_t kFewestHostsToDivide = 2000;
 
 Work work_of_core(unsigned index, unsigned cores) {
-  if (index < cores / 16) return Work::relay;
-  if (index < cores * 5 / 16) return Work::servers;
-  return index < cores * 7 / 16 ? Work::stampers : Work::agents;
+  if (index == 0) return Work::relay;
+  if (index <= cores / 16) return Work::lab;
+  if (index <= cores * 5 / 16) return Work::servers;
+  return index <= cores * 7 / 16 ? Work::stampers : Work::agents;
 }
 
 }  // namespace

@@ -10,7 +10,7 @@
 
 namespace sc::lab {
 
-enum class Work : uint8_t { relay, servers, stampers, agents };
+enum class Work : uint8_t { relay, lab, servers, stampers, agents };
 
 class Placement {
  public:
@@ -24,14 +24,15 @@ class Placement {
   // Moves the calling thread, and so the children that it starts from now on.
   void enter(Work work) const;
 
-  // Without root nothing can be raised, so everything but the servers and the relay is lowered.
+  // Without root nothing can be raised, so agents are lowered, and so is load that shares cores
+  // with the servers and the relay.
   static constexpr int kAgentNice = 5;
-  static constexpr int kStamperNice = 5;
+  int load_nice() const { return divided_ ? 0 : kAgentNice; }
 
  private:
   unsigned cores_;
   bool divided_;
-  std::array<cpu_set_t, 4> sets_{};
+  std::array<cpu_set_t, 5> sets_{};
 };
 
 // Names the calling thread, adds to its nice value and lets its timers fire on the dot.

@@ -247,7 +247,7 @@ Result<Report> run_scenario(const Scenario& scenario, const RunOptions& options,
   raise_file_limit();
   const Testbed testbed(scenario, workspace);
   Crew crew(std::min(testbed.placement().cores_for(Work::agents), 16U));
-  testbed.placement().enter(Work::relay);
+  testbed.placement().enter(Work::lab);
   return equip(testbed, crew).and_then([&](Equipment&& equipment) {
     return Run(testbed, crew, std::move(equipment), signals, options, spectator).perform();
   });

@@ -204,7 +204,7 @@ void Stampers::start(Judge& judge, Duration origin) {
   for (const auto& stamper : stampers_) {
     threads_.emplace_back([&placement, own = stamper.get()](const std::stop_token& stop) {
       placement.enter(Work::stampers);
-      set_up_thread("stamper", Placement::kStamperNice);
+      set_up_thread("stamper", placement.load_nice());
       own->run(stop);
     });
   }

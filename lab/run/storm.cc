@@ -42,8 +42,8 @@ Result<> Storm::start() {
     if (!opened) return tl::unexpected(opened.error());
     threads_.emplace_back(
         [this, threads, socket = std::move(*opened)](const std::stop_token& stop) {
-          testbed_.placement().enter(Work::agents);
-          set_up_thread("storm", Placement::kAgentNice);
+          testbed_.placement().enter(threads == 1 ? Work::lab : Work::agents);
+          set_up_thread("storm", testbed_.placement().load_nice());
           blow(stop, socket, 1.0 / threads);
         });
   }
