@@ -51,7 +51,7 @@ Result<std::unique_ptr<Census>> Census::open(const Testbed& testbed, Judge& judg
 void Census::start(Duration origin) {
   thread_ = std::jthread([this, origin](const std::stop_token& stop) {
     testbed_.placement().enter(Work::lab);
-    set_up_thread("census");
+    set_up_thread("census", testbed_.placement().nice(Work::lab));
     sweep();  // what came before the measured time
     for (RunTime due = kSweepEvery; due <= testbed_.scenario().duration && !stop.stop_requested();
          due += kSweepEvery) {

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "run/true_clock.h"
 
@@ -39,10 +40,12 @@ void note_disturbance(const Usage& usage, const Scenario& scenario, RunFacts& fa
   const auto foreign = [](const Meters& meters) {
     return meters.machine.busy - meters.machine.lab - meters.cpu.servers - meters.cpu.agents;
   };
-  const auto cores = [&](Duration used) { return to_seconds(used) / to_seconds(scenario.duration); };
+  const auto cores = [&](Duration used) {
+    return to_seconds(used) / to_seconds(scenario.duration);
+  };
   const double others = std::max(0.0, cores(foreign(usage.after) - foreign(usage.before)));
   const double stolen = cores(usage.after.machine.stolen - usage.before.machine.stolen);
-  if (others + stolen > kDisturbingShare * std::thread::hardware_concurrency()) {
+  if (others + stolen > kDisturbingShare * usage.after.machine.cores) {
     facts.notes.push_back(fmt::format(
         "the machine was not quiet: other programs took {:.1f} cores, and a hypervisor {:.1f}",
         others, stolen));
@@ -51,15 +54,22 @@ void note_disturbance(const Usage& usage, const Scenario& scenario, RunFacts& fa
 
 }  // namespace
 
-MachineTimes MachineTimes::now() {
-  std::ifstream file("/proc/stat");
-  std::string all_cores;
-  file >> all_cores;
-  std::array<int64_t, 8> ticks{};
-  for (int64_t& count : ticks) file >> count;
-  const auto [user, nice, system, idle, iowait, irq, softirq, steal] = ticks;
+MachineTimes MachineTimes::now(const Placement& placement) {
+  MachineTimes times{.lab = cpu_time(getpid()), .cores = placement.cores()};
   const Duration tick = Duration{1s} / sysconf(_SC_CLK_TCK);
-  return {tick * (user + nice + system + irq + softirq), tick * steal, cpu_time(getpid())};
+  std::ifstream file("/proc/stat");
+  std::string line;
+  std::getline(file, line);  // the sum of all cores
+  while (std::getline(file, line) && line.starts_with("cpu")) {
+    std::istringstream words(line.substr(3));
+    std::array<int64_t, 9> numbers{};
+    for (int64_t& number : numbers) words >> number;
+    const auto [core, user, nice, system, idle, iowait, irq, softirq, steal] = numbers;
+    if (!placement.uses(core)) continue;
+    times.busy += tick * (user + nice + system + irq + softirq);
+    times.stolen += tick * steal;
+  }
+  return times;
 }
 
 std::string describe_processes(uint32_t hosts_per_process, const Placement& placement) {

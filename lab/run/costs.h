@@ -10,13 +10,14 @@
 
 namespace sc::lab {
 
-// Of the whole machine.
+// Of the cores that the run may use.
 struct MachineTimes {
   Duration busy{};
   Duration stolen{};  // by a hypervisor
   Duration lab{};     // this process's part of `busy`
+  unsigned cores = 0;
 
-  static MachineTimes now();
+  static MachineTimes now(const Placement& placement);
 };
 
 // Running totals, which include the start-up.
@@ -24,7 +25,7 @@ struct Meters {
   CpuTimes cpu;
   uint64_t fsyncs = 0;
   RelayCounts relay;
-  MachineTimes machine = MachineTimes::now();
+  MachineTimes machine;
 };
 
 struct Usage {

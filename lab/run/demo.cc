@@ -5,10 +5,6 @@
 #include "os/process.h"
 #include "run/run.h"
 
-namespace sc {
-std::string_view demo_scenario();  // demo.toml
-}
-
 namespace sc::lab {
 namespace {
 

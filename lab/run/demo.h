@@ -3,6 +3,10 @@
 #include "judge/report.h"
 #include "run/options.h"
 
+namespace sc {
+std::string_view demo_scenario();  // demo.toml
+}
+
 namespace sc::lab {
 
 // Shows the main job: hosts stamp a ledger while the steerer dies, and `spanclock order` checks it.

@@ -12,7 +12,9 @@ namespace sc::lab {
 namespace {
 
 constexpr uint64_t kBytesPerAgent = 2 << 20;  // with the kernel's share, and as much to spare
-constexpr uint64_t kAgentsPerCore = 1000;     // beyond this, switching between them fills a core
+// Waking a process costs three times what a packed agent does. The rest of a run needs two cores.
+constexpr uint64_t kAgentsPerCore = 700;
+constexpr uint64_t kAgentsOnTwoCores = 200;
 constexpr uint64_t kSparePids = 2000;
 constexpr size_t kHostsPerWarden = 500;
 constexpr Duration kKeepersLastWords = 30s;
@@ -41,7 +43,8 @@ uint32_t fitting_hosts_per_process(size_t hosts, unsigned cores) {
   const uint64_t memory = std::min(uint64_t{machine.totalram} * machine.mem_unit,
                                    number_in("/sys/fs/cgroup/memory.max"));
   if (hosts + machine.procs + std::min(kSparePids, pids / 4) <= pids &&
-      hosts <= memory / kBytesPerAgent && hosts <= cores * kAgentsPerCore) {
+      hosts <= memory / kBytesPerAgent &&
+      hosts <= kAgentsOnTwoCores + (std::max(cores, 2U) - 2) * kAgentsPerCore) {
     return 1;
   }
   return std::clamp<size_t>(hosts / cores / 2, 2, kLargestPack);
@@ -85,6 +88,7 @@ void Fleet::order(NodeId host, uint32_t wanted) {
 // thousands of agents, a server or the relay would lose its core to any other program.
 Result<> Fleet::spawn(Process& process, Work work, const std::vector<std::string>& argv,
                       SpawnOptions options) const {
+  options.nice = testbed_.placement().nice(work);
   options.own_session = testbed_.placement().divided();
   testbed_.placement().enter(work);
   return Child::spawn(argv, options).map([&](Child child) {
@@ -109,8 +113,7 @@ Result<> Fleet::start_keeper(size_t block) {
   argv.insert(argv.end(), own.hosts.begin(), own.hosts.end());
   return own.map_slots().and_then([&](std::shared_ptr<HostSlot> slots) {
     keepers_[block].slots = std::move(slots);
-    return spawn(keepers_[block], Work::agents, argv,
-                 {.output = testbed_.log(first), .nice = packed_ ? Placement::kAgentNice : 0});
+    return spawn(keepers_[block], Work::agents, argv, {.output = testbed_.log(first)});
   });
 }
 

@@ -99,7 +99,7 @@ class Pack : public SlotKeeper {
 }  // namespace
 
 Result<> run_pack(const Block& block) {
-  return block.map_slots().and_then([&](auto slots) { return Pack(block, slots).run(); });
+  return block.map_slots().and_then([&](const auto& slots) { return Pack(block, slots).run(); });
 }
 
 }  // namespace sc::lab

@@ -12,6 +12,7 @@ namespace {
 
 constexpr unsigned kFewestCoresToDivide = 16;
 constexpr size_t kFewestHostsToDivide = 2000;
+constexpr size_t kServersPerCore = 6;
 
 Work work_of_core(unsigned index, unsigned cores) {
   if (index == 0) return Work::relay;
@@ -22,18 +23,18 @@ Work work_of_core(unsigned index, unsigned cores) {
 
 }  // namespace
 
-Placement::Placement(size_t hosts)
+Placement::Placement(size_t servers, size_t hosts)
     : cores_(usable_cores()),
-      divided_(cores_ >= kFewestCoresToDivide && hosts >= kFewestHostsToDivide) {
-  cpu_set_t usable;
-  sched_getaffinity(0, sizeof usable, &usable);
+      divided_(cores_ >= kFewestCoresToDivide && hosts >= kFewestHostsToDivide),
+      crowded_(!divided_ && servers > kServersPerCore * cores_) {
+  sched_getaffinity(0, sizeof usable_, &usable_);
   if (!divided_) {
-    sets_.fill(usable);
+    sets_.fill(usable_);
     return;
   }
   unsigned index = 0;
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (!CPU_ISSET(core, &usable)) continue;
+  for (unsigned core = 0; core < CPU_SETSIZE; ++core) {
+    if (!uses(core)) continue;
     const auto work = static_cast<size_t>(work_of_core(index++, cores_));
     CPU_SET(core, &sets_[work]);
   }
@@ -41,6 +42,12 @@ Placement::Placement(size_t hosts)
 
 unsigned Placement::cores_for(Work work) const {
   return static_cast<unsigned>(CPU_COUNT(&sets_[static_cast<size_t>(work)]));
+}
+
+int Placement::nice(Work work) const {
+  const int of_servers = crowded_ ? 10 : 0;
+  if (work == Work::relay || (work == Work::stampers && divided_)) return 0;
+  return work == Work::servers ? of_servers : of_servers + 3;
 }
 
 void Placement::enter(Work work) const {

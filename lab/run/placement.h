@@ -15,23 +15,24 @@ enum class Work : uint8_t { relay, lab, servers, stampers, agents };
 class Placement {
  public:
   // Divides the cores only for a large run. Small ones stay free to dodge other programs.
-  explicit Placement(size_t hosts);
+  Placement(size_t servers, size_t hosts);
 
   unsigned cores() const { return cores_; }
   bool divided() const { return divided_; }
+  bool uses(unsigned core) const { return CPU_ISSET(core, &usable_); }
   unsigned cores_for(Work work) const;
 
   // Moves the calling thread, and so the children that it starts from now on.
   void enter(Work work) const;
 
-  // Without root nothing can be raised, so agents are lowered, and so is load that shares cores
-  // with the servers and the relay.
-  static constexpr int kAgentNice = 5;
-  int load_nice() const { return divided_ ? 0 : kAgentNice; }
+  // Without root nothing can be raised, so the relay comes first by lowering the rest.
+  int nice(Work work) const;
 
  private:
   unsigned cores_;
   bool divided_;
+  bool crowded_;  // with so many servers that they would hold up the relay
+  cpu_set_t usable_{};
   std::array<cpu_set_t, 5> sets_{};
 };
 

@@ -6,6 +6,15 @@ namespace sc::lab {
 
 Progress::Progress() : started_(true_now()), last_line_(started_) {}
 
+void Progress::on_plan(const Testbed& testbed) {
+  constexpr size_t kHostsPerCore = 2000;  // in packs, with their share of the servers' work
+  const size_t fitting = kHostsPerCore * std::max(testbed.placement().cores() - 1, 1U);
+  if (testbed.hosts() <= fitting) return;
+  fmt::print(stderr, "{} hosts will probably overload {} cores; --scale {:.2g} would fit\n",
+             testbed.hosts(), testbed.placement().cores(),
+             static_cast<double>(fitting) / static_cast<double>(testbed.hosts()) / 2);
+}
+
 void Progress::on_start_up(const std::string& progress) {
   if (true_now() - last_line_ < 2s) return;
   last_line_ = true_now();

@@ -9,6 +9,7 @@ class Progress : public Spectator {
  public:
   Progress();
 
+  void on_plan(const Testbed& testbed) override;
   void on_start_up(const std::string& progress) override;
   void on_begin(const Testbed& testbed, const Stampers& stampers) override;
   void on_second(RunTime now, const Judge& judge) override;

@@ -14,8 +14,8 @@ namespace sc::lab {
 namespace {
 
 constexpr size_t kBatch = 32;
-constexpr size_t kMostHeld = 1 << 20;    // by one lane; more are dropped, as by a full router
-constexpr size_t kExcessBuckets = 5000;  // of a microsecond each
+constexpr size_t kMostHeld = 1 << 20;       // by one lane; more are dropped, as by a full router
+constexpr size_t kExcessBuckets = 100'000;  // of a microsecond each
 // Below the ports that the kernel hands out, so that a restarted server finds its own free.
 constexpr uint16_t kLowestPort = 10000;
 constexpr uint16_t kPortBlocks = 2000;
@@ -236,7 +236,7 @@ void Relay::start(uint64_t seed, const Placement& placement) {
     lanes_.push_back(std::make_unique<Lane>(*this, control, Random{seeds()}, spin));
     threads_.emplace_back(
         [&placement, control, own = lanes_.back().get()](const std::stop_token& stop) {
-          placement.enter(control ? Work::relay : Work::servers);
+          placement.enter(control ? Work::relay : Work::lab);
           set_up_thread(control ? "relay-control" : "relay-hosts");
           own->run(stop);
         });

@@ -188,7 +188,10 @@ class Run : private Audience {
     return {};
   }
 
-  Meters meters() const { return {fleet_.cpu_times(), own_.disks.fsyncs(), own_.relay->counts()}; }
+  Meters meters() const {
+    return {fleet_.cpu_times(), own_.disks.fsyncs(), own_.relay->counts(),
+            MachineTimes::now(testbed_.placement())};
+  }
 
   Report finish() {
     const Usage usage{.before = at_origin_,
@@ -246,6 +249,7 @@ Result<Report> run_scenario(const Scenario& scenario, const RunOptions& options,
   const Signals signals{SIGINT, SIGTERM, SIGHUP};
   raise_file_limit();
   const Testbed testbed(scenario, workspace);
+  spectator.on_plan(testbed);
   Crew crew(std::min(testbed.placement().cores_for(Work::agents), 16U));
   testbed.placement().enter(Work::lab);
   return equip(testbed, crew).and_then([&](Equipment&& equipment) {

@@ -14,6 +14,7 @@ class Spectator {
  public:
   virtual ~Spectator() = default;
 
+  virtual void on_plan(const Testbed& /*testbed*/) {}
   virtual void on_start_up(const std::string& /*progress*/) {}
   // The measured time begins. Both stay valid until `on_end`, which then always follows.
   virtual void on_begin(const Testbed& /*testbed*/, const Stampers& /*stampers*/) {}

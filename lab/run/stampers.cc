@@ -73,6 +73,9 @@ class Stampers::Stamper {
       const RunTime wake = std::min(tick + kTick, waits_.empty() ? kEndOfTime : waits_.top().due);
       if (wake - look_at_clock() > kShortestSleep) std::this_thread::sleep_for(wake - now_);
     }
+    for (const Host& host : hosts_) {
+      counts_.longest_gap = std::max(counts_.longest_gap, scenario_.duration - host.watched);
+    }
     feed_.reset();
     counts_.cpu = read_clock(CLOCK_THREAD_CPUTIME_ID);
   }
@@ -196,7 +199,7 @@ void Stampers::start(Judge& judge, Duration origin) {
   std::vector<NodeId> hosts(testbed_.hosts());
   std::iota(hosts.begin(), hosts.end(), testbed_.first_host());
   const auto rate = [&](NodeId host) { return testbed_.node(host).stamps_per_s; };
-  std::ranges::stable_sort(hosts, std::greater{}, rate);
+  std::ranges::sort(hosts, std::greater{}, rate);
   for (const NodeId host : hosts) {
     (*std::ranges::min_element(stampers_, {}, &Stamper::reads_per_s))
         ->adopt(host, clock_of(host), rate(host));
@@ -204,7 +207,7 @@ void Stampers::start(Judge& judge, Duration origin) {
   for (const auto& stamper : stampers_) {
     threads_.emplace_back([&placement, own = stamper.get()](const std::stop_token& stop) {
       placement.enter(Work::stampers);
-      set_up_thread("stamper", placement.load_nice());
+      set_up_thread("stamper", placement.nice(Work::stampers));
       own->run(stop);
     });
   }

@@ -43,7 +43,7 @@ Result<> Storm::start() {
     threads_.emplace_back(
         [this, threads, socket = std::move(*opened)](const std::stop_token& stop) {
           testbed_.placement().enter(threads == 1 ? Work::lab : Work::agents);
-          set_up_thread("storm", testbed_.placement().load_nice());
+          set_up_thread("storm", testbed_.placement().nice(Work::lab));
           blow(stop, socket, 1.0 / threads);
         });
   }

@@ -14,7 +14,7 @@ Testbed::Testbed(const Scenario& scenario, const Workspace& workspace)
       workspace_(workspace),
       nodes_(draw_nodes(scenario)),
       first_host_(std::ranges::find_if(nodes_, &Node::is_host) - nodes_.begin()),
-      placement_(hosts()),
+      placement_(first_host_, hosts()),
       layout_(workspace.disk() / "cluster"),
       // A daemon that logs to a busy disk would stall.
       logs_((workspace.kept() ? workspace.disk() : workspace.memory()) / "logs") {}

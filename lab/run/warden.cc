@@ -3,7 +3,6 @@
 #include "os/process.h"
 #include "os/signals.h"
 #include "run/block.h"
-#include "run/placement.h"
 #include "run/true_clock.h"
 
 namespace sc::lab {
@@ -33,7 +32,7 @@ class Warden : public SlotKeeper {
  private:
   Result<> start(size_t index) override {
     agents_[index].wait();  // its last run holds the page until it is gone
-    const SpawnOptions options{.output = log_file(index), .nice = Placement::kAgentNice};
+    const SpawnOptions options{.output = log_file(index)};
     return Child::spawn({program_, "--config", config_file(index)}, options).map([&](Child agent) {
       slot(index).process = agent.pid();
       agents_[index] = std::move(agent);
@@ -70,7 +69,7 @@ class Warden : public SlotKeeper {
 }  // namespace
 
 Result<> run_warden(const Block& block) {
-  return block.map_slots().and_then([&](auto slots) { return Warden(block, slots).run(); });
+  return block.map_slots().and_then([&](const auto& slots) { return Warden(block, slots).run(); });
 }
 
 }  // namespace sc::lab

@@ -28,7 +28,7 @@ bool eventually(const auto& holds) {
   return true;
 }
 
-std::vector<pid_t> descendants_of(pid_t parent) {
+std::vector<pid_t> children_of(pid_t parent) {
   std::vector<pid_t> children;
   std::error_code gone;
   for (const auto& entry : fs::directory_iterator("/proc", gone)) {
@@ -40,10 +40,15 @@ std::vector<pid_t> descendants_of(pid_t parent) {
     if (status >> pid >> name >> state >> its_parent && its_parent == parent)
       children.push_back(pid);
   }
-  for (const pid_t child : std::vector(children)) {
-    std::ranges::copy(descendants_of(child), std::back_inserter(children));
-  }
   return children;
+}
+
+std::vector<pid_t> descendants_of(pid_t lab) {
+  std::vector<pid_t> found = children_of(lab);
+  for (size_t n = 0; n < found.size(); ++n) {
+    std::ranges::copy(children_of(found[n]), std::back_inserter(found));
+  }
+  return found;
 }
 
 // A process that nobody has reaped yet has ended all the same, and has no program.

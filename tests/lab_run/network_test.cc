@@ -96,7 +96,7 @@ class Network : public testing::Test {
 
   Scenario scenario = parse_scenario(kScenario, "network.toml").value();
   Situation situation = calm_situation(scenario, draw_nodes(scenario));
-  Placement placement{0};
+  Placement placement{0, 0};
   std::unique_ptr<Relay> relay = Relay::open(situation, 1, placement).value();
   std::vector<UdpSocket> sockets;
   std::vector<SocketRule> rules{situation.nodes.size()};

@@ -1,0 +1,49 @@
+#!/usr/bin/env python3
+"""Prints a Markdown table with a row for each report of `spanclock-lab run --json`."""
+
+import argparse
+import json
+from pathlib import Path
+from typing import Any
+
+COLUMNS = (
+    "scenario",
+    "hosts / processes",
+    "median / headline / max, ms",
+    "commit wait median / p99, ms",
+    "stamps/s",
+    "requests after takeovers",
+    "CPU s: servers / agents / stampers / lab",
+    "result",
+)
+
+
+def joined(values: list[float | None], form: str) -> str:
+    return " / ".join("-" if value is None else format(value, form) for value in values)
+
+
+def row(report: dict[str, Any]) -> list[str]:
+    widths, waits, costs = report["half_width_ms"], report["commit_wait_ms"], report["costs"]
+    roles = ("server", "agent", "stamper", "lab")
+    return [
+        report["name"],
+        joined([report["hosts"], report["processes"]], ","),
+        joined([widths["median"], widths["headline"], widths["max"]], ".3f"),
+        joined([waits["median"], waits["p99"]], ".2f"),
+        f"{report['stamps_per_s']:,.0f}",
+        joined([event["request_ratio"] for event in report["takeover_events"]], ".0%"),
+        joined([costs[f"{role}_cpu_s"] for role in roles], ".0f"),
+        "; ".join(report["failures"]) or "passed",
+    ]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("reports", nargs="+", type=Path)
+    rows = [row(json.loads(path.read_text())) for path in parser.parse_args().reports]
+    for cells in [list(COLUMNS), ["---"] * len(COLUMNS), *rows]:
+        print(f"| {' | '.join(cells)} |")
+
+
+if __name__ == "__main__":
+    main()
