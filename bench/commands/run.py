@@ -59,8 +59,8 @@ def operate(program: str, folder: Path) -> dict[str, list[float]]:
 
     times = {"now": repeat("now", "--page", manifest["hosts"][0]["page"]),
              "status": repeat("status", "--check", *admin),
-             "steer transfer": repeat("steer", "transfer", *admin),
-             "member add": [], "member remove": []}
+             "steer transfer": repeat("steer", "transfer", *admin)}
+    times["member add"], times["member remove"] = [], []
     for _ in range(REPEATS):
         times["member add"].append(timed(program, "member", "add", "x", "--site", "a", *admin))
         times["member remove"].append(timed(program, "member", "remove", "x", *admin))
@@ -75,13 +75,8 @@ def main(programs: str, *sizes: str) -> None:
     sizes = sizes or ("3:1", "50:100", "255:1000")
     columns = []
     for size in sizes:
-        column: dict[str, list[float]] = {}
-        for _ in range(3):
-            with tempfile.TemporaryDirectory() as folder:
-                times = measure(f"{programs}/spanclock", Path(folder), *size.split(":"))
-            for name, values in times.items():
-                column.setdefault(name, []).extend(values)
-        columns.append(column)
+        with tempfile.TemporaryDirectory() as folder:
+            columns.append(measure(f"{programs}/spanclock", Path(folder), *size.split(":")))
     print("| ms: median (worst) |", " | ".join(sizes), "|")
     for name in columns[0]:
         print(f"| {name} |", " | ".join(summary(column[name]) for column in columns), "|")
