@@ -31,9 +31,10 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=random.randrange(2**32))
     parser.add_argument("--cores", type=int, nargs="+", default=[8, 2])
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--modes", nargs="+", default=["seq", "after", "file", "pair"])
     args = parser.parse_args()
-    modes = {by: ["--by", by] for by in ("seq", "after", "file")}
-    modes["pair"] = ["--pair", "t1", f"t{args.events}"]
+    modes = {mode: ["--pair", "t1", f"t{args.events}"] if mode == "pair" else ["--by", mode]
+             for mode in args.modes}
 
     with tempfile.TemporaryDirectory() as folder:
         planted = int(subprocess.check_output(

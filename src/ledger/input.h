@@ -39,7 +39,7 @@ class Input {
   // Returns the number of events, or the error that stands first in the input.
   Result<uint64_t> scan(unsigned workers, const Take& take, const InTurn& in_turn = {});
 
-  // Not during a scan.
+  // From any thread, but not during a scan.
   Mention mention(const Stamp& stamp) const;
 
  private:

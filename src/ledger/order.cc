@@ -3,6 +3,8 @@
 #include <sodium.h>
 
 #include <bit>
+#include <deque>
+#include <future>
 #include <map>
 #include <mutex>
 
@@ -49,7 +51,16 @@ class Tally {
     const Rank rank{second.place, first ? std::optional(first->place) : std::nullopt};
     if (kind.kept.size() == examples_ && rank >= kind.kept.rbegin()->first) return;
     kind.kept.emplace(rank, std::pair(first, second));
-    if (kind.kept.size() > examples_) kind.kept.erase(std::prev(kind.kept.end()));
+    trim(kind);
+  }
+
+  void add(const Tally& other) {
+    for (size_t i = 0; i < kinds_.size(); ++i) {
+      Kind& kind = kinds_[i];
+      kind.count += other.kinds_[i].count;
+      kind.kept.insert(other.kinds_[i].kept.begin(), other.kinds_[i].kept.end());
+      trim(kind);
+    }
   }
 
   void report(const Input& input, Findings& findings) const {
@@ -68,6 +79,10 @@ class Tally {
     uint64_t count = 0;
     std::map<Rank, std::pair<std::optional<Stamp>, Stamp>> kept;
   };
+
+  void trim(Kind& kind) const {
+    while (kind.kept.size() > examples_) kind.kept.erase(std::prev(kind.kept.end()));
+  }
 
   size_t examples_;
   std::array<Kind, 3> kinds_;
@@ -140,32 +155,11 @@ Result<uint64_t> check_by_seq(Input& input, const Options& options, Tally& tally
   return judged.map([&] { return *events; });
 }
 
-// Events and references meet by sorting on 127 bits of the id's hash. The last bit puts an event
-// ahead of the references to it.
-Result<uint64_t> check_by_after(Input& input, const Options& options, Tally& tally) {
-  std::array<uint8_t, crypto_shorthash_siphashx24_KEYBYTES> hash_key{};
-  randombytes_buf(hash_key.data(), hash_key.size());
-  const auto keyed = [&](std::string_view id, uint64_t is_reference, const Stamp& stamp) {
-    std::array<uint8_t, crypto_shorthash_siphashx24_BYTES> hash{};
-    crypto_shorthash_siphashx24(hash.data(), reinterpret_cast<const uint8_t*>(id.data()), id.size(),
-                                hash_key.data());
-    const auto [high, low] = std::bit_cast<std::array<uint64_t, 2>>(hash);
-    return Keyed{static_cast<int64_t>(high), low << 1 | is_reference, stamp};
-  };
-
-  Sorter sorter(options.threads, options.memory_bytes);
-  const auto events = input.scan(options.threads, [&](unsigned worker, const Event& event) {
-    if (event.id.empty()) return Result<>(fail("this event has no {}", options.names[kId]));
-    for (const std::string_view id : event.after) {
-      if (id == event.id) return Result<>(fail("{} claims to come after itself", shown(id)));
-      if (auto added = sorter.add(worker, keyed(id, 1, event.stamp)); !added) return added;
-    }
-    return sorter.add(worker, keyed(event.id, 0, event.stamp));
-  });
-  if (!events) return tl::unexpected(events.error());
-
+// Each event comes out of the sorter just ahead of the references to it.
+Result<> judge_references(Sorter& sorter, const Input& input, const Options& options,
+                          Tally& tally) {
   std::optional<Keyed> named;
-  const auto judged = sorter.drain([&](const Keyed& record) -> Result<> {
+  return sorter.drain([&](const Keyed& record) -> Result<> {
     const bool same_id =
         named && named->key == record.key && named->subkey / 2 == record.subkey / 2;
     if (record.subkey % 2 == 1)
@@ -176,7 +170,48 @@ Result<uint64_t> check_by_after(Input& input, const Options& options, Tally& tal
       return fail_as_twins(input, named->stamp, record.stamp, options.names[kId]);
     return {};
   });
-  return judged.map([&] { return *events; });
+}
+
+// Events and references meet by sorting on 127 bits of the id's hash; the last bit marks a
+// reference. The hash also picks one of several sorters, which are merged side by side.
+Result<uint64_t> check_by_after(Input& input, const Options& options, Tally& tally) {
+  const unsigned shards = std::min(options.threads, 8U);
+  std::deque<Sorter> sorters;
+  while (sorters.size() < shards)
+    sorters.emplace_back(options.threads, options.memory_bytes / shards);
+  std::array<uint8_t, crypto_shorthash_siphashx24_KEYBYTES> hash_key{};
+  randombytes_buf(hash_key.data(), hash_key.size());
+  const auto add = [&](unsigned worker, std::string_view id, uint64_t mark, const Stamp& stamp) {
+    std::array<uint8_t, crypto_shorthash_siphashx24_BYTES> hash{};
+    crypto_shorthash_siphashx24(hash.data(), reinterpret_cast<const uint8_t*>(id.data()), id.size(),
+                                hash_key.data());
+    const auto [high, low] = std::bit_cast<std::array<uint64_t, 2>>(hash);
+    return sorters[high % shards].add(worker, {static_cast<int64_t>(high), low << 1 | mark, stamp});
+  };
+
+  const auto events = input.scan(options.threads, [&](unsigned worker, const Event& event) {
+    if (event.id.empty()) return Result<>(fail("this event has no {}", options.names[kId]));
+    for (const std::string_view id : event.after) {
+      if (id == event.id) return Result<>(fail("{} claims to come after itself", shown(id)));
+      if (auto added = add(worker, id, 1, event.stamp); !added) return added;
+    }
+    return add(worker, event.id, 0, event.stamp);
+  });
+  if (!events) return tl::unexpected(events.error());
+
+  std::vector<std::future<Result<Tally>>> parts;
+  parts.reserve(shards);
+  for (Sorter& sorter : sorters)
+    parts.push_back(std::async(std::launch::async, [&] {
+      Tally part(options.examples);
+      return judge_references(sorter, input, options, part).map([&] { return part; });
+    }));
+  for (auto& future : parts) {
+    const Result<Tally> part = future.get();
+    if (!part) return tl::unexpected(part.error());
+    tally.add(*part);
+  }
+  return *events;
 }
 
 Result<By> claimed_by(Input& input) {
