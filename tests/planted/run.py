@@ -50,7 +50,8 @@ def trial(command: str, build: Path, bug: str) -> Optional[str]:
         return f"fails without any bug: {command}\n{done.stdout[-2000:]}"
     if bug and done.returncode == 0:
         return f"{bug} is not caught by: {command}"
-    print(f"{time.monotonic() - start:5.1f} s", f"caught {bug}" if bug else f"passed {command}")
+    if (seconds := time.monotonic() - start) > 5:
+        print(f"slow ({seconds:.0f} s): SPANCLOCK_BUG={bug} {command}")
     return None
 
 
