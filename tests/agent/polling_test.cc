@@ -33,6 +33,16 @@ TEST(Polling, AColdHostReadsSoonDespiteDeadSeeds) {
   EXPECT_EQ(world.hosts_in(AgentState::synced), 200);
 }
 
+TEST(Polling, TwentyThousandColdHostsReadWithinATenthOfASecond) {
+  World world;
+  world.add_servers("a", 12);
+  for (FakeServer& server : world.servers) server.cost = 6us;
+  world.add_hosts("a", 20'000);
+  const Seen seen = world.run(100ms);
+  EXPECT_EQ(world.hosts_in(AgentState::synced), 20'000);
+  EXPECT_LT(seen.requests, 6 * 20'000);
+}
+
 TEST(Polling, HostsSpreadEvenlyAndSendTwoRequestsARound) {
   Site site(12, 1000);
   const Seen seen = site.run(2s);

@@ -96,6 +96,7 @@ TEST_F(Responding, GivesNoDirectoryForAnUnpaddedRequest) {
 
 TEST_F(Responding, TheLargestDirectoryFitsItsRequest) {
   std::vector<std::pair<std::string, int>> sites;
+  sites.reserve(kMostSites);
   for (size_t n = 0; n < kMostSites; ++n) sites.emplace_back(std::to_string(n), 8);
   service = service_of(roster_of(sites));
   const Directory directory = list("0", 1);
