@@ -54,7 +54,9 @@ Pressure::Pressure(const Address& target, Traffic traffic, Cores cores)
 }
 
 void Pressure::push(const std::stop_token& stop, unsigned threads) {
-  LoadSource source = LoadSource::open(target_, kPortsEach, traffic_.datagrams).value();
+  // Hosts have addresses of their own, and the kernel keeps some state by address.
+  const Address own = Address::v4(0x7f010000 + sched_getcpu(), 0);
+  LoadSource source = LoadSource::open(own, kPortsEach, traffic_.datagrams).value();
   const auto start = Stopwatch::now();
   for (uint64_t sent = 0; !stop.stop_requested();) {
     const auto due = static_cast<uint64_t>(seconds_since(start) * traffic_.per_second / threads);

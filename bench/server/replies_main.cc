@@ -100,9 +100,10 @@ Throughput run_chronyd(const Options& options) {
   const Address address = free_server_addresses(Address::v4(0x7f000001, 0), 1).value().front();
   const Path config = folder.write(
       "chrony.conf",
-      fmt::format("port {}\nbindaddress 127.0.0.1\nallow 127.0.0.1\nlocal stratum 1\nnoclientlog\n"
-                  "cmdport 0\nbindcmdaddress /\npidfile {}\n",
-                  address.port, (folder / "pid").native()));
+      fmt::format(
+          "port {}\nbindaddress 127.0.0.1\nallow 127.0.0.0/8\nlocal stratum 1\nnoclientlog\n"
+          "cmdport 0\nbindcmdaddress /\npidfile {}\n",
+          address.port, (folder / "pid").native()));
   const std::string user = getpwuid(geteuid())->pw_name;  // NOLINT(concurrency-mt-unsafe)
   Child daemon;
   on_cores({}, [&] {

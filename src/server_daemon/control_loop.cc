@@ -209,6 +209,8 @@ ServerSnapshot ControlLoop::snapshot(const Now& now) {
        {"directories", "Replies to hosts that listed servers.", sum.responder.directories},
        {"rejected_requests", "Datagrams on the hosts' port that were no authentic request.",
         sum.responder.rejected},
+       {"expired_requests", "Requests dropped because they had queued too long.",
+        sum.responder.expired},
        {"unclocked_requests", "Requests dropped while the clocks were in doubt.", sum.unclocked},
        {"unsent_replies", "Replies to hosts that the kernel refused.", sum.unsent},
        {"reply_busy_seconds", "Time that the reply threads worked, all together.",

@@ -19,6 +19,7 @@ ReplyCounts& ReplyCounts::operator+=(const ReplyCounts& other) {
   responder.timeless += other.responder.timeless;
   responder.directories += other.responder.directories;
   responder.rejected += other.responder.rejected;
+  responder.expired += other.responder.expired;
   unsent += other.unsent;
   unclocked += other.unclocked;
   busy += other.busy;

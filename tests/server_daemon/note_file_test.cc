@@ -36,14 +36,17 @@ TEST_F(Notes, TheNewestMemoOutlivesItsWriter) {
 
 TEST_F(Notes, AWriterKilledAtAnyMomentLeavesAWholeMemo) {
   ASSERT_TRUE(open().store(memo_number(0)));
-  for (int round = 0; round < 40; ++round) {
+  for (int round = 0; round < 200; ++round) {
+    const Waker writing;
     const pid_t writer = fork();
     if (writer == 0) {
       NoteFile file = open();
+      writing.wake();
       for (uint64_t number = 1; file.store(memo_number(number)); ++number) continue;
       _exit(1);
     }
-    std::this_thread::sleep_for(1ms + round * 50us);
+    wait_readable(writing.fd(), kPatience);
+    std::this_thread::sleep_for(round * 5us);
     kill(writer, SIGKILL);
     waitpid(writer, nullptr, 0);
     const Memo memo = open().load().value_or(Memo{});
