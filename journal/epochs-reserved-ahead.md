@@ -41,4 +41,4 @@ saved. Frames commit on the first; an administrator's answer waits for the secon
 A successor must start an unfinished save again under its own epoch. Otherwise a majority's copies
 carry the old epoch, and after a power cut a rival value on a single disk outranks them. The Spin
 model shows this with `-DSAVE_NOT_RESTARTED` (3 servers, 3 campaigns, 2 reboots), which is too large a
-search for `spec/check`.
+search for `spec/check`. Without the fault, that search had found nothing when we stopped it after 400 s.

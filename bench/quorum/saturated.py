@@ -34,7 +34,7 @@ def main() -> int:
     parser.add_argument("--loops", type=int, default=64)
     parser.add_argument("--seconds", type=float, default=1800)
     options = parser.parse_args()
-    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-options.cores :])
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0), reverse=True)[:options.cores])
     program = str(options.bin / "spanclock")
     with ExitStack() as stack:
         folder = stack.enter_context(tempfile.TemporaryDirectory())

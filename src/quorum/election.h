@@ -76,6 +76,8 @@ class Election {
   Verdict vote(const Canvass& canvass, const Origin& origin);
   bool outranks_us(const Canvass& canvass, ServerId candidate) const;
 
+  // The only member needs nobody's vote, so only listening can show it that its disk is old.
+  bool alone() const;
   uint32_t rank() const;
   LocalTime turn_at() const;
   void stand();

@@ -11,8 +11,9 @@ Election::Election(Context& context, std::vector<Address> seeds)
       learner_(context),
       inquiry_round_(context.fresh_id()) {
   // A server that has just started can't tell yet whether a steerer is in office.
-  const bool alone = context.store.seated() && context.membership().seats().size() == 1;
-  turns_from_ = context.now + (alone ? 0ns : context.timing().takeover);
+  Duration listening = context.timing().takeover;
+  if (alone()) listening = context.store.seated() ? 0ns : context.timing().doubt();
+  turns_from_ = context.now + listening;
   inquire_at_ = context.now + (context.store.on_roster() ? context.timing().beat() : 0ns);
   loyal_until_ = context.now + context.timing().loyalty();
 }

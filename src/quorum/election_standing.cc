@@ -28,6 +28,10 @@ void with_a_few(size_t count, Random& random, const auto& use) {
 
 }  // namespace
 
+bool Election::alone() const {
+  return context_->store.on_roster() && context_->membership().seats().size() == 1;
+}
+
 // The chosen successor, the heirs that the steerer named, then the rest, and the steerer last.
 uint32_t Election::rank() const {
   if (!context_->store.on_roster()) return kRankAfterFailure;

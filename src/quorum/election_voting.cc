@@ -7,6 +7,10 @@ namespace sc::quorum {
 
 void Election::on(const Canvass& canvass, const Origin& origin) {
   if (!office_) end_reign(canvass.resigned, true);
+  if (alone() && !office_ && canvass.held > context_->store.head().position) {
+    turns_from_ = std::max(turns_from_, context_->now + context_->timing().patience());
+    context_->link.reply(origin, inquiry());
+  }
   const Verdict verdict = judge(canvass, origin);
   const Store& store = context_->store;
   const Memory& own = store.memory();

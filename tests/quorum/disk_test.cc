@@ -181,6 +181,37 @@ TEST(OldDisks, ThatAllLostAChangeWaitForTheOperator) {
   EXPECT_TRUE(world.calm_down());
 }
 
+TEST(OldDisks, FromWhenTheServerWasAloneFoundNoSecondCluster) {
+  for (const bool others_can_elect : {true, false}) {
+    Story world({.members = 1, .spares = 2});
+    const auto copy = world[0].disk;
+    for (Index n = 1; n < 3; ++n) {
+      world.start(n);
+      ASSERT_THAT(add(world, 0, n), kDone);
+      ASSERT_TRUE(world.calm_down());
+    }
+    world.delay = [](Index, Index) { return 40ms; };
+    if (!others_can_elect) world.kill(2);
+    world.power_off(0);
+    world[0].disk = copy;
+    world[0].seedless = true;
+    world.start(0);
+    world.run(5s);
+    EXPECT_EQ(world.quorum(0).roster()->members.size(), 3);
+    EXPECT_EQ(world.history.lossy_epochs(), 0);
+  }
+}
+
+TEST(SlowDisk, MakesASuccessorSaveADurablePayloadAgain) {
+  Story world({.members = 3});
+  world[1].fsync = world[2].fsync = 3s;
+  world.durable_percent = 100;
+  world.run(100ms);
+  world.durable_percent = 0;
+  world.kill(0);
+  EXPECT_GE(world.takeover_time(), 5s);  // the save under way, and then one under the new epoch
+}
+
 TEST(EmptyDisks, OnAMajorityGoOnOnceAllAnswer) {
   Story world({.members = 5});
   world.durable_percent = 20;

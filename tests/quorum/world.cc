@@ -95,7 +95,7 @@ void World::start(Index server) {
   Machine& machine = machines_[server];
   if (machine.quorum) return;
   ServerSetup setup{machine.member, keys, {}, machine.disk, machine.note, random()};
-  for (Index n = 0; n < size(); ++n) setup.seeds.push_back(address_of(n));
+  for (Index n = 0; n < size() && !machine.seedless; ++n) setup.seeds.push_back(address_of(n));
   machine.quorum.emplace(setup, now_);
   arm(server);
 }

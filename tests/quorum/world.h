@@ -39,6 +39,7 @@ struct Machine {
   std::optional<Bytes> note;
   Duration fsync = 2ms;
   bool disk_fails = false;
+  bool seedless = false;
   std::vector<Delivery> deliveries;
 
   uint64_t process = 0;
