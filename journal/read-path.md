@@ -1,0 +1,43 @@
+# Making a read cheap with every check on
+
+**Problem.** The aim is 1.7 times one `clock_gettime`. Done plainly, a read needs four clocks: the
+counter, the witness, and `BOOTTIME` and `MONOTONIC` to see a suspend. Those alone took 108 ns
+against 30 ns, before any arithmetic.
+
+**Seeing a suspend for less.** The witness nearly implies it, since a cycle counter that runs on or
+resets parts from the counter. But one that stops along with the counter doesn't, so that was not
+enough. A resume always steps the wall clock, however, and the coarse wall clock costs 6 ns. While it
+reads the same as at the last full check, there has been no suspend.
+
+| step | ns | times `clock_gettime` |
+| --- | --- | --- |
+| copy the slot, then full checks at each tick of the coarse clock | 72 | 2.65 |
+| load only the ten words needed, in place; test the witness with one multiplication | 56 | 1.89 |
+| stop the compiler packing the two edges into one vector store | 49 | 1.63 |
+
+The first row is from a quiet machine, and the others from a busy one, where the first was 2.8 to 3.1.
+Both losses were the same stall: a 16-byte load of two words that had just been stored separately.
+The arithmetic had been the suspect. Reading the witness first, or last, showed no gain, though
+the machine was too noisy to prove a loss.
+
+**The tight loop misled.** Most hosts stamp less often than the coarse clock ticks, so each of their
+reads took the full path, through several pages of cold code: 2.2 to 4.7 µs after a 5 ms sleep. So
+there is a middle path. When the coarse clock has moved, the reader compares the difference of the two
+coarse clocks, which changes only at a step, and checks the slot's checksum. The first benchmark of
+this was itself wrong: it timed each call with `clock_gettime`, which warmed the caches for the
+baseline alone.
+
+**A center that never goes back** is a shared maximum, and 32 threads on one handle queue for its
+cache line. Rounding centers up to a few microseconds would make writes rare, but would widen spans
+and make distinct stamps tie. It was not built: a handle per thread avoids the queue.
+
+**Commit wait.** In a guest, a sleep ends later the longer it was. Excess over the span's width at
+p99, three runs each on a quiet machine:
+
+| way to wait | 0.2 ms wait | 2 ms | 8 ms | CPU for 8 ms |
+| --- | --- | --- | --- | --- |
+| one sleep with no timer slack, then spin 60 µs | 9 to 54 µs | 51 to 61 | 78 to 114 | 37 to 49 µs |
+| sleep to 500 µs before, nap 100 µs at a time, spin 30 µs (chosen) | 27 to 37 | 32 to 40 | 40 to 46 | 131 to 135 µs |
+
+Spinning for the whole of the last 200 µs would cost more CPU than the naps, and would hold a core
+that a busy host needs.
