@@ -54,6 +54,15 @@ TEST_F(Notes, AWriterKilledAtAnyMomentLeavesAWholeMemo) {
   }
 }
 
+TEST_F(Notes, AWriterKilledBeforeItMovesThePointerLeavesTheOldMemo) {
+  ASSERT_TRUE(open().store(memo_number(1)));
+  const Path path = open().path();
+  const std::string pointer = read_file(path).value().substr(0, 4096);
+  ASSERT_TRUE(open().store(memo_number(2)));
+  folder.write(path.filename(), read_file(path).value().replace(0, pointer.size(), pointer));
+  EXPECT_TRUE(open().load() == memo_number(1));
+}
+
 TEST_F(Notes, ADamagedMemoIsNoMemoAndNeverAnOlderOne) {
   ASSERT_TRUE(open().store(memo_number(1)));
   ASSERT_TRUE(open().store(memo_number(2)));
