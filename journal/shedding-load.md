@@ -1,0 +1,42 @@
+# Servers set a pace, and remember no host
+
+## The problem
+
+A million hosts at ten requests a second ask 104,000 replies a second of each of 96 cores. That fits
+at 4 µs a reply, but waking a sleeping process on the same machine costs nearer 15 µs. A server keeps
+nothing per host, so it can't ration by client as chrony does.
+
+## The design
+
+Each reply thread integrates its load above or below 70% into a **pace**, which every reply carries.
+A host whose two servers both name a pace slows to the lower one. A host with one busy server leaves
+it, with a probability that grows with the difference. The pace stops at one second, 0.35 ms of
+width, because a flood that ignores it must not be able to widen honest hosts further.
+
+## What went wrong on the way
+
+All figures are from the simulator at a tenth of the scale: 6,250 hosts, 3 two-core servers, replies
+ten times as costly as named, and one server killed for 6 s. They are headline half-widths in µs.
+
+| version | 8 µs a reply | 15 µs | 25 µs | requests a second at 15 µs, before the kill |
+| --- | --- | --- | --- | --- |
+| pace multiplied by the error | 498 | 805 | 877 | swinging from 21,000 to 47,000 |
+| error added to the pace, and applied when the reply comes | 398 | 680 | 1,085 | 27,000 to 29,000 |
+| the mean of the two paces instead of the lower | 408 | 684 | 1,069 | the same |
+| **the lower pace, and no burst of follow-ups while paced** | 283 | 466 | 782 | the same |
+
+- A host learns a new pace once per pace, so the loop's delay grows with the pace. Multiplying made
+  the gain grow too. A unit test at a mild overload had stayed within about 15% of its target.
+- What remained looked like the controller reacting too slowly to the kill. It was the hosts: a full
+  queue made replies late, and each host had three follow-ups saved up. The second after the kill had
+  45,000 requests against 27,000; without the burst it has 31,000, and no packet is dropped.
+- A queue that is deeper than a round makes every reply stale, and answering keeps it deep. A request
+  that has waited 150 ms is now dropped unread. This was reasoned from one report of a cold host that
+  got no time for 30 s on a starved machine, which was not reproduced.
+
+## A key for every request
+
+Host keys derive from a master key and an id. With libsodium's KDF (BLAKE2b) that took 234 ns, most
+of the 300 ns that a reply may cost, and a cache would be useless against a million distinct keys.
+SipHash, which the MAC already relies on as a keyed pseudorandom function, takes 27 ns. A reply then
+costs the same with one key as with a million, and there is no cache.
