@@ -49,7 +49,9 @@ class Episode {
     ordeal_.mild &= 2 * (lost_clocks_ + lost_disks_) < shape_.servers - removed_;
     if (lost_clocks_ >= fewest_in_a_site() - removed_ && lost_clocks_ > 0)
       ordeal_.unlinked_s += length_ + kCalmSeconds;
-    return begins_ + length_;
+    // Under a low refusal limit, the hosts' spans may be past it before the servers get them.
+    const bool all_lost = lost_clocks_ >= shape_.servers - removed_;
+    return begins_ + length_ + (all_lost && waits_are_short() ? era_wait() : 0);
   }
 
  private:
@@ -74,6 +76,9 @@ class Episode {
   }
   const Shape::Site& any_site() { return shape_.sites[dice_.from(0, count(shape_.sites) - 1)]; }
   static int count(const auto& items) { return static_cast<int>(items.size()); }
+
+  bool waits_are_short() const { return shape_.era_wait_s < kLongestEraWaitSeconds; }
+  double era_wait() const { return 1.05 * (shape_.era_wait_s + to_seconds(kLongestHold)); }
 
   int fewest_in_a_site() const {
     int fewest = shape_.servers;
@@ -287,14 +292,13 @@ class Episode {
     const auto first = std::ssize(ordeal_.faults);
     for (const Shape::Site& site : shape_.sites)
       add_at(begins_, dice_.between(0.1, 1), "kill", aim("site:" + site.name) + "reboot = true\n");
-    const bool waits = shape_.era_wait_s < kLongestEraWaitSeconds;
-    if (!waits) add_at(begins_ + 3, -1, "recover", "no_host_survived = true\n");
+    if (!waits_are_short()) add_at(begins_ + 3, -1, "recover", "no_host_survived = true\n");
     // Kept as one, since no part of it is within the fault model without the rest.
     const std::string all =
         std::accumulate(ordeal_.faults.begin() + first, ordeal_.faults.end(), std::string());
     ordeal_.faults.resize(first);
     ordeal_.faults.push_back(all);
-    return begins_ + 4 + (waits ? 1.05 * (shape_.era_wait_s + to_seconds(kLongestHold)) : 0);
+    return begins_ + 4 + (waits_are_short() ? era_wait() : 0);
   }
 
   const Shape& shape_;

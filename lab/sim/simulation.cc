@@ -196,6 +196,8 @@ class Simulation : public Stage, public Audience, public Actor {
                    {"replies_per_s", per_s(counts.replies)},
                    {"queue_drops_per_s", per_s(counts.queue_drops)},
                    {"saves_per_s", per_s(counts.saves)}};
+    if (world_.worst_excess > 0ns)
+      found.costs.push_back({"worst_excess_ms", to_ms(world_.worst_excess)});
     if (sampled_share < 1) {
       found.notes.push_back(
           fmt::format("{:.3g}% of the load's stamps were simulated", 100 * sampled_share));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ostream>
+#include <utility>
 
 namespace sc::lab {
 namespace {
@@ -78,7 +79,8 @@ void World::on_situation(const Situation& situation) {
 void World::on_served(NodeId node, const Era& era, const Span& span) {
   if (now() < servers_checked_from_ && !nodes[node].is_host()) return;
   const auto conflict = rate_check_.add(era, now(), span.padded(margin_), node);
-  if (!conflict || rate_violations++ > 0) return;
+  if (!conflict) return;
+  if (std::exchange(worst_excess, std::max(worst_excess, conflict->excess)) > 0ns) return;
   const std::string text = fmt::format(
       "no cluster time passes through all spans: that of {} at {:.6f} s is {} ns too {} for that "
       "of {} at {:.6f} s",

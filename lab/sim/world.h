@@ -59,7 +59,7 @@ class World {
   std::unique_ptr<Feed> feed;
   Counts counts;
   uint64_t hosts_ready = 0;
-  uint64_t rate_violations = 0;
+  Duration worst_excess{};  // of a span over the rate check
   Epoch highest_epoch = 0;
   std::optional<RealTime> last_commit;  // of a frame
 
