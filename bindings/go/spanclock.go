@@ -11,10 +11,14 @@ package spanclock
 #include <spanclock/spanclock.h>
 #include <stdlib.h>
 
-// Results come back by value, because a Go pointer passed to C would escape to the heap.
+// The handle goes in as a number and the result comes back by value, because cgo allocates for
+// each pointer that it is given.
 typedef struct { spanclock_span span; int error; } reading;
-static reading read_now(spanclock *c) { reading r = {0}; r.error = spanclock_now(c, &r.span); return r; }
-static reading read_monotonic(spanclock *c) { reading r = {0}; r.error = spanclock_now_monotonic(c, &r.span); return r; }
+static reading take(uintptr_t clock, _Bool monotonic) {
+  reading r = {0};
+  r.error = (monotonic ? spanclock_now_monotonic : spanclock_now)((spanclock *)clock, &r.span);
+  return r;
+}
 */
 import "C"
 
@@ -110,14 +114,13 @@ func (c *Clock) Close() error {
 }
 
 // Now takes no lock, and never waits for the agent.
-func (c *Clock) Now() (Span, error) {
-	read := C.read_now(c.handle)
-	return toSpan(read.span), toError(read.error)
-}
+func (c *Clock) Now() (Span, error) { return c.read(false) }
 
 // NowMonotonic is as Now, but the center never goes back between such reads of this clock.
-func (c *Clock) NowMonotonic() (Span, error) {
-	read := C.read_monotonic(c.handle)
+func (c *Clock) NowMonotonic() (Span, error) { return c.read(true) }
+
+func (c *Clock) read(monotonic bool) (Span, error) {
+	read := C.take(C.uintptr_t(uintptr(unsafe.Pointer(c.handle))), C._Bool(monotonic))
 	return toSpan(read.span), toError(read.error)
 }
 
