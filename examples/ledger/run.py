@@ -113,7 +113,7 @@ def make_entries(teller: Path, cluster: Cluster, databases: list[Database], wall
         repeat(enter, lambda: cluster.steerer() not in (None, killed), "a takeover")
         print(f"{cluster.steerer()} steers by entry {made}.", flush=True)
         enter()
-        return made
+    return made
 
 
 def check(spanclock: Path, databases: list[Database], folder: Path, entries: int) -> int:

@@ -171,7 +171,7 @@ Bytes some_bytes(FuzzedDataProvider& input, size_t most) {
 }
 
 void overwrite_part(Bytes& bytes, FuzzedDataProvider& input) {
-  size_t at = input.ConsumeIntegralInRange<size_t>(0, bytes.size());
+  auto at = input.ConsumeIntegralInRange<size_t>(0, bytes.size());
   for (const uint8_t byte : some_bytes(input, 8))
     if (at < bytes.size()) bytes[at++] = byte;
 }

@@ -1,0 +1,46 @@
+# Checking a ledger of any size
+
+**Problem.** A minute of an exchange is 180 million events in 20,000 files. The check has to be
+exact, in bounded memory, at 3 million events a second or more.
+
+## What an order claims
+
+Comparing neighbours is not enough. With spans [50, 60], [0, 100] and [10, 20], each neighbour
+overlaps, yet the third provably came before the first. Comparing all pairs is not needed either:
+the highest `earliest` and the highest `latest` so far settle each new event. The tests compare
+that with all pairs, and the neighbours-only version is a planted bug.
+
+A wrong guess, caught while writing the PostgreSQL example: that commit wait makes the next span
+start after the last one ends. It doesn't. It orders the stamps (`latest`), and the next host's span
+may still reach back past the last stamp. A ledger of spans then reads as unproved, though the
+stamps are in order. Hence `--stamp-field`, which treats a commit stamp as one instant.
+
+## Joining the hosts' files
+
+| option | why not, or why |
+| --- | --- |
+| Merge the files by `seq` as they are read | Not built. It needs every file sorted and 20,000 open at once, and threads that log out of order break it. |
+| A hash table of ids, for `after` | Not built. At 40 bytes an event it is 7 GB. |
+| Cut input into 1 MiB blocks, parse them on threads, sort 40-byte records externally | Chosen. One mechanism serves `seq` and `after`, in any line order, from pipes too. |
+
+Records hold no text. An event is remembered by block and line, and the few that are shown are
+parsed again. Ids are joined on 127 bits of a keyed hash; 64 bits would collide in about one such
+ledger in a thousand.
+
+The price is that references are judged one by one, not along chains, which would need the graph
+in memory. That can say "unproved" where a chain would show a contradiction, but never a wrong
+"proved".
+
+## Speed
+
+The first version, on 20 million JSON events in 2,000 files (one run, million events a second):
+
+| cores | `seq` | `after` | `file` |
+| --- | --- | --- | --- |
+| 8 | 6.8 | 4.2 | 9.6 |
+| 2 | 3.3 | 2.1 | 4.2 |
+
+`after` gained least from more cores, because its merge ran on one thread over twice the records.
+The hash now picks one of eight sorters, which merge side by side. docs/performance/order.md has
+today's figures. In a profile of `seq`, simdjson took about 36% of the time and sorting with merging
+13%. Its DOM parser is kept, since it validates the whole line, so a line cut short is an error.
