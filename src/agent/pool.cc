@@ -1,6 +1,7 @@
 #include "agent/pool.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace sc {
 namespace {
@@ -74,7 +75,10 @@ Source* Pool::next(bool again) {
     if (!source.asked) return &source;
     if (source.nonce != 0 && (silent == nullptr || source.sent < silent->sent)) silent = &source;
   }
-  return again ? silent : nullptr;
+  // Once covers a lost packet. More would only add to the traffic when a server has died.
+  if (!again || silent == nullptr || lean_rounds_ > 0 || std::exchange(asked_again_, true))
+    return nullptr;
+  return silent;
 }
 
 void Pool::close_round() {
@@ -89,6 +93,7 @@ void Pool::close_round() {
   count_if_else_reset(misses_, answers == 1, asked - 1);
   untroubled_ = answers == 2 && asked == 2;
   measure_distance();
+  asked_again_ = false;
 
   // An insertion sort: it is stable, and allocates nothing.
   for (auto next = sources_.begin(); next != sources_.end(); ++next) {

@@ -74,6 +74,7 @@ class Pool {
   uint32_t mute_rounds_ = 0;
   uint32_t lean_rounds_ = 0;  // in a row in which only the first server was good
   uint32_t misses_ = 0;       // requests to the others in those rounds
+  bool asked_again_ = false;  // a silent server, in this round
   bool untroubled_ = false;   // the last round needed only its first two requests
 };
 

@@ -102,7 +102,9 @@ struct HostReply {
            plausible(answer.earliest_at_reply) && plausible(answer.latest_at_receipt);
   }
   // Sums and differences of such times can't overflow.
-  static bool plausible(ClusterTime time) { return time.time_since_epoch() >= -24h; }
+  static bool plausible(ClusterTime time) {
+    return time >= ClusterTime{-24h} && time <= ClusterTime{kLargestDuration / 8 * 7};
+  }
 };
 
 // Signed with the ring's first key. A default request with any nonce is valid, as a load

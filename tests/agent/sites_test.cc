@@ -1,5 +1,7 @@
 // Hosts whose own site has no servers, or none that work.
 
+#include <set>
+
 #include "site.h"
 
 namespace sc::test {
@@ -114,18 +116,18 @@ TEST(Sites, RebootedServersGetBothEdgesBackFromHostsThatAreAway) {
   server.has_time = server.is_member = false;
   server.oscillator = 2;
   const ClusterTime start = world.truth() - 6s;  // where the servers' counters read zero
-  world.run(700ms);
-  size_t echoes = 0;
+  world.run(2200ms);                             // three probes, and the round that echoes the last
+  std::set<uint64_t> echoed;
   for (const Handback& handback : server.handbacks) {
     EXPECT_LE(handback.span.earliest, start + handback.received.ticks.time_since_epoch());
     EXPECT_TRUE(handback.basis > start && handback.basis <= start + 1s);  // from this site alone
     if (!handback.echo || handback.echo->replied.oscillator != 2) continue;
-    ++echoes;
+    echoed.insert(handback.host);
     const Duration slack = handback.echo->latest_at_receipt -
                            (start + handback.echo->replied.ticks.time_since_epoch());
-    EXPECT_TRUE(slack >= 0ns && slack < 3ms) << slack.count();
+    EXPECT_TRUE(slack >= 0ns && slack < 3500us) << slack.count();
   }
-  EXPECT_GT(echoes, 10);
+  EXPECT_EQ(echoed.size(), world.hosts.size());
 }
 
 }  // namespace
