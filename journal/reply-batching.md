@@ -1,0 +1,36 @@
+# How many replies share a system call
+
+**The problem.** A reply's lower edge is signed before it is sent, so a transmit stamp can't correct it,
+and there is no second packet to carry one. In a `sendmmsg` of n replies, the last waits for all the
+others, and that wait is width for its host. But one call for each reply is slow.
+
+**Numbers.** `server_replies_bench` on one core; three runs of each, or six for the last two rows, in
+turn. Lag is from the server's clock reading to the asker's receive stamp.
+
+| taken at once, sent at once | saturated, replies a second | lag p50 |
+| --- | --- | --- |
+| 32, 1 | 122,000 to 144,000 | 17 to 20 µs |
+| 32, 8 | 170,000 to 187,000 | 32 to 35 µs |
+| 32, 32 | 178,000 to 197,000 | 65 to 96 µs |
+| 64, 16 | 176,000 to 196,000 | 41 to 60 µs |
+| 128, 32 | 173,000 to 200,000 | 73 to 102 µs |
+
+At 100,000 requests a second, always sending up to eight at once gave a lag of 7.5 to 10 µs (p99: 36 to
+44), and sending singly 3.1 to 4.2 µs (p99: under 6).
+
+**The choice.** Both, by the length of the queue. Under 16 waiting requests, each reply gets its own
+clock reading and its own call. From there on a batch of up to 64 goes out in quarters. A server with room
+adds 3 µs, and only one that is falling behind trades width for rate. By then it also tells hosts to slow
+down or move.
+
+**Wrong guesses.**
+
+- A system call was expected to cost a few tenths of a microsecond, which would have made single sends
+  nearly free. The first two rows put it near 2 µs on this guest.
+- The profile gave 2% to drawing IPv4 packet ids, which `IP_PMTUDISC_DO` avoids. With it: 170,000 to
+  187,000. Without: 172,000 to 192,000. It was taken out again.
+
+**Where it stops.** The aim was 1.15 times chronyd, and the median of the pairs is 1.14, with more noise
+than that between runs. With 92% of the time in the kernel, a faster responder can't add much. `io_uring`
+or XDP might, but the first is often forbidden in containers and the second needs privileges; neither was
+tried.
