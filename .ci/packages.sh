@@ -6,11 +6,11 @@ declare -A packages=(
            libtomlplusplus-dev nlohmann-json3-dev libcpp-httplib-dev libsimdjson-dev"
   [test]="libgtest-dev libgmock-dev libbenchmark-dev librapidcheck-dev python3
           python3-dev python3-pip python3-setuptools python3-wheel golang-go"
-  [lint]="git clang-format-19 clang-tidy-22 libclang-rt-22-dev shellcheck flake8 mypy
+  [lint]="git clang-format-19 clang-tidy-19 libclang-rt-19-dev shellcheck flake8 mypy
           golang-go libpq-dev"
   [package]="dpkg-dev file"
   [ledger]="postgresql-15 libpq-dev python3"
-  [ci]="clang-19 llvm-19 libclang-rt-19-dev spin systemd chromium"
+  [ci]="clang-19 llvm-19 spin systemd chromium"
 )
 
 as_root() {

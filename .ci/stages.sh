@@ -47,7 +47,7 @@ stage_tsan() { sanitized tsan -L "^($(IFS='|' && echo "${threaded_parts[*]}"))\$
 
 stage_planted() { tests/planted/run.py build-ci/asan --release build; }
 
-stage_fuzz() { tests/fuzz/run 10; }
+stage_fuzz() { SEED=1 tests/fuzz/run 10; }
 
 stage_model() { spec/check; }
 

@@ -8,7 +8,7 @@
 #include "scratch_file.h"
 
 // The linker sends every look-up here, so that no made-up name reaches a name server.
-// NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming): the linker's names
+// NOLINTBEGIN(readability-identifier-naming): the linker's names
 extern "C" int __real_getaddrinfo(const char*, const char*, const addrinfo*, addrinfo**);
 extern "C" int __wrap_getaddrinfo(const char* name, const char* service, const addrinfo* hints,
                                   addrinfo** found) {
@@ -16,7 +16,7 @@ extern "C" int __wrap_getaddrinfo(const char* name, const char* service, const a
   numeric.ai_flags |= AI_NUMERICHOST;
   return __real_getaddrinfo(name, service, &numeric, found);
 }
-// NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming)
+// NOLINTEND(readability-identifier-naming)
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace sc;
