@@ -7,6 +7,7 @@
 #include <iostream>
 
 #include "html/html.h"
+#include "machines/commands.h"
 #include "run/block.h"
 #include "run/demo.h"
 #include "run/progress.h"
@@ -190,6 +191,7 @@ int run_lab(int argc, char** argv) {
   add_run(app, arguments, exit_code);
   add_sim(app, arguments, exit_code);
   add_swarm_command(app, exit_code);
+  add_machine_commands(app, exit_code);
   add_demo(app, arguments, exit_code);
   add_html(app, arguments, exit_code);
   add_keepers(app, arguments.block, exit_code);

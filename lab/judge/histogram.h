@@ -12,15 +12,21 @@ namespace sc::lab {
 // Counts durations in steps of 0.4% or finer. Quantiles round up, so they never flatter.
 class Histogram {
  public:
-  void add(Duration value) {
+  void add(Duration value, uint64_t times = 1) {
     const size_t index = index_of(static_cast<uint64_t>(std::max(value, 0ns).count()));
     if (index - first_ >= counts_.size()) cover(index);
-    ++counts_[index - first_];
-    ++finite_;
-    sum_ms_ += to_ms(value);
+    counts_[index - first_] += times;
+    finite_ += times;
+    sum_ms_ += to_ms(value) * static_cast<double>(times);
     max_ = std::max(max_, value);
   }
-  void add_infinite() { ++infinite_; }
+  void add_infinite(uint64_t times = 1) { infinite_ += times; }
+  // Calls `visit(top, count)` for each step that has finite entries.
+  void each(const auto& visit) const {
+    for (size_t i = 0; i < counts_.size(); ++i) {
+      if (counts_[i] > 0) visit(std::min(top_of(first_ + i), max_), counts_[i]);
+    }
+  }
   void merge(const Histogram& other);
   void clear();
 

@@ -1,0 +1,1 @@
+spanclock_part(machines spanclock_run spanclock_sim)

@@ -1,0 +1,2 @@
+spanclock_test(lab_machines spanclock_machines spanclock_test_support)
+add_dependencies(lab_machines_test spanclock_lab_main)

@@ -1,0 +1,97 @@
+#include <gmock/gmock.h>
+
+#include "machines/checker.h"
+#include "machines/verdict.h"
+#include "os/udp.h"
+#include "support/test_cluster.h"
+
+namespace sc::lab {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Era kEra{1, 100, 150, 250ms};
+constexpr ClusterTime kStart{1000h};
+
+Span around(Duration time, Duration half = 1ms) {
+  return Span{kStart + time, kStart + time}.padded(half);
+}
+
+TEST(MachineChecker, CatchesAReadBelowAnotherMachinesEarlierOne) {
+  MachineChecker checker(kEra);
+  checker.on_chain(kStart + 900us);
+  checker.on_read(0s, 1us, around(0s));
+  EXPECT_EQ(checker.record().order_violations, 0);
+  EXPECT_EQ(checker.record().chain_slack, 100us);
+  checker.on_chain(kStart + 1100us);
+  checker.on_read(2us, 3us, around(0s));
+  EXPECT_EQ(checker.record().order_violations, 1);
+}
+
+TEST(MachineChecker, CatchesTimeThatOutrunsTheMachinesClock) {
+  MachineChecker checker(kEra);
+  checker.on_read(0s, 1us, around(0s));
+  checker.on_read(10s, 10s + 1us, around(10s + 5ms));
+  EXPECT_EQ(checker.record().rate_violations, 0);
+  checker.on_read(11s, 11s + 1us, around(11s + 8ms));
+  EXPECT_EQ(checker.record().rate_violations, 1);
+  EXPECT_EQ(checker.record().order_violations, 0);
+}
+
+TEST(Verdict, AWideOrRefusingSiteFailsUnlessAFaultExcusesIt) {
+  for (const auto& bad : {std::optional{around(1s, 6ms)}, std::optional<Span>{}}) {
+    MachineChecker checker(kEra);
+    checker.on_read(0s, 1us, around(0s));
+    checker.end_second(0);
+    checker.on_read(1s, 1s + 1us, bad);
+    checker.end_second(0);
+    MachineRecord record = checker.record();
+    record.site = "east";
+    record.first_second = 100;
+    EXPECT_FALSE(judge_machines({record}, {}, 5ms).passed);
+    EXPECT_FALSE(judge_machines({record}, {{"west", 101, 101}}, 5ms).passed);
+    EXPECT_TRUE(judge_machines({record}, {{"east", 101, 101}}, 5ms).passed);
+    EXPECT_FALSE(judge_machines({record, record}, {{"east", 101, 101}}, 5ms).passed)
+        << "machines that exchanged no message prove no order";
+  }
+}
+
+TEST(Machines, TwoOfThemRunOnALiveCluster) {
+  const test::TestCluster cluster;
+  const test::TempFolder folder;
+  const test::Words agent = cluster.node("h1").at("argv");
+  const std::string config = *std::next(std::ranges::find(agent, "--config"));
+  const auto ports = test::must(free_server_addresses(Address::v4(0x7f000001, 0), 2));
+  const std::string lab = test::program("spanclock-lab");
+  const auto machine = [&](size_t n) {
+    return test::Words{lab,
+                       "machine",
+                       "--config",
+                       config,
+                       "--hosts",
+                       "3",
+                       "--stamps-per-s",
+                       "2000",
+                       "--drift-ppm",
+                       "50",
+                       "--seconds",
+                       "5",
+                       "--listen",
+                       ports[n].text(),
+                       "--peer",
+                       ports[1 - n].text(),
+                       "--record",
+                       folder / std::to_string(n)};
+  };
+  test::Running first(machine(0));
+  const test::Ran second = test::run(machine(1));
+  ASSERT_EQ(second.code, 0) << second;
+  ASSERT_EQ(first.finish().code, 0);
+  const test::Ran verdict =
+      test::run({lab, "verdict", folder / "0", folder / "1", "--max-half-width-ms", "250"});
+  EXPECT_EQ(verdict.code, 0) << verdict;
+  EXPECT_THAT(verdict.out, HasSubstr("cleared by"));
+}
+
+}  // namespace
+}  // namespace sc::lab
