@@ -45,6 +45,8 @@ class Episode {
         dice_.chance(0.7) ? outage() : upset();
       }
     }
+    // Hosts count as healthy by the members asked for, which an outage may keep from taking office.
+    ordeal_.mild &= !(outages_ && (added_ || removed_ > 0));
     // Servers that can't vouch for their disks may have to wait for all the others.
     ordeal_.mild &= 2 * (lost_clocks_ + lost_disks_) < shape_.servers - removed_;
     if (lost_clocks_ >= fewest_in_a_site() - removed_ && lost_clocks_ > 0)
@@ -142,6 +144,7 @@ class Episode {
   }
 
   void outage() {
+    outages_ = true;
     const Victims victims = anyone();
     std::string keys = aim(victims.target);
     const int kind = dice_.from(0, 9);
@@ -314,6 +317,7 @@ class Episode {
   bool hosts_lost_clocks_ = false;
   bool added_ = false;
   bool wild_ = false;
+  bool outages_ = false;
 };
 
 }  // namespace

@@ -14,7 +14,8 @@ using testing::IsEmpty;
 
 std::vector<std::string> scenario_files() {
   std::vector<std::string> files;
-  for (const char* folder : {SOURCE_DIR "/scenarios", SOURCE_DIR "/tests/sim/regressions"}) {
+  for (const char* folder : {SOURCE_DIR "/scenarios", SOURCE_DIR "/tests/sim/regressions",
+                             SOURCE_DIR "/tests/sim/traps"}) {
     for (const auto& file : std::filesystem::directory_iterator(folder)) {
       if (file.path().extension() == ".toml") files.push_back(file.path());
     }

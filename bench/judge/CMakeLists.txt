@@ -1,0 +1,3 @@
+add_executable(judge_bench judge_bench.cc)
+target_link_libraries(judge_bench PRIVATE spanclock_judge)
+set_target_properties(judge_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
