@@ -283,7 +283,7 @@ TEST(DamagedDisk, CountsAsEmptyWhereverTheDamageIs) {
 TEST(ForeignDisk, IsLeftUntouched) {
   Story world({.members = 3});
   Bytes later_format = world[2].disk.value();
-  later_format.resize(later_format.size() - sizeof(quorum::Digest));
+  later_format.erase(later_format.end() - sizeof(quorum::Digest), later_format.end());
   later_format[8] = 2;
   Encoder{later_format}(quorum::digest_of(later_format));
   const std::vector<std::pair<Bytes, std::string>> cases{

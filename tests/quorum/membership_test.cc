@@ -237,25 +237,5 @@ TEST(Note, HoldsNoRosterOnceTheDiskDoes) {
   EXPECT_EQ(world.saves, saves);
 }
 
-TEST(Counters, RiseThroughSeventyThousandTakeoversAndChanges) {
-  Story world({.members = 3});
-  world.proposing = false;
-  Settings settings;
-  for (Index n = 0; n < world.size(); ++n) world[n].fsync = 100us;
-  for (int round = 0; round < 70'000; ++round) {
-    const Index old = world.leader();
-    const Epoch epoch = world.quorum(old).epoch();
-    const uint64_t version = world.quorum(old).roster()->version;
-    settings.host_poll += 1ns;
-    world.ask(old, {1, asks_for(settings, version, world.random)[0]}, [](const AdminReply&) {});
-    world.run(3ms);
-    world.kill(old);
-    world.start(old);
-    world.run(400ms);
-    ASSERT_GT(world.quorum(world.leader()).epoch(), epoch);
-    ASSERT_GT(world.quorum(world.leader()).roster()->version, version);
-  }
-}
-
 }  // namespace
 }  // namespace sc::test

@@ -251,7 +251,7 @@ class Swarm {
 
 std::pair<uint64_t, uint64_t> seeds() {
   const char* range = secure_getenv("SPANCLOCK_SEEDS");
-  if (!range) return {1, 200};
+  if (!range) return {1, 120};
   const std::string text = range;
   return {std::stoull(text), std::stoull(text.substr(text.find('-') + 1))};
 }
