@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kTick = 500us;
 // Each host is read once in this time, whatever it stamps. The slack is for a late thread.
-constexpr Duration kWatchPeriod = kLongestReadGap * 4 / 5;
+constexpr Duration kWatchPeriod = kLongestReadGap * 7 / 10;
 constexpr Duration kLongestBacklog = 100ms;  // stamps that are further behind are left out
 constexpr Duration kLongestCommitWait = 10s;
 constexpr Duration kShortestSleep = 20us;

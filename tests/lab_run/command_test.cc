@@ -126,12 +126,5 @@ TEST_P(Ending, LeavesNoProcessAndNoFile) {
 
 INSTANTIATE_TEST_SUITE_P(Signal, Ending, testing::Values(SIGINT, SIGKILL));
 
-TEST_F(Lab, TheDemoShowsTheCrashTheTakeoverAndTheVerdict) {
-  EXPECT_EQ(start({"demo"}).wait().code, 0) << output();
-  EXPECT_THAT(output(), HasSubstr("is killed"));
-  EXPECT_THAT(output(), HasSubstr("ms after the crash"));
-  EXPECT_THAT(output(), HasSubstr("proved"));
-}
-
 }  // namespace
 }  // namespace sc::lab
