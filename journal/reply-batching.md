@@ -4,8 +4,8 @@
 and there is no second packet to carry one. In a `sendmmsg` of n replies, the last waits for all the
 others, and that wait is width for its host. But one call for each reply is slow.
 
-**Numbers.** `server_replies_bench` on one core; three runs of each, or six for the last two rows, in
-turn. Lag is from the server's clock reading to the asker's receive stamp.
+**Numbers.** `server_replies_bench` on one core; three runs of each of the first three rows, in turn, and later six
+of each of the last two. Lag is from the server's clock reading to the asker's receive stamp.
 
 | taken at once, sent at once | saturated, replies a second | lag p50 |
 | --- | --- | --- |

@@ -1,7 +1,8 @@
 # What the control thread may wait for
 
 A control thread that stalls for `takeover_ms` loses its office or its anchorship. So it waits for nothing
-but its own poll. These choices were reasoned, and are held by tests; their alternatives were not timed.
+but its own poll. These choices were reasoned, and their alternatives were not timed. Tests hang the disk
+and block the log; none yet shows the order of draining and timers.
 
 | it must not wait for | usual way | instead |
 | --- | --- | --- |
