@@ -1,0 +1,110 @@
+// Admitting new incarnations, and going on when too few seated servers are left.
+
+#include "story.h"
+
+namespace sc::test {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(Admission, OfADozenAtOnceTakesAFewRoundTrips) {
+  Story world({.members = 48, .sites = 4});
+  world.delay = [](Index, Index) { return 8ms; };
+  for (Index n = 36; n < 48; ++n) {
+    world.power_off(n);
+    world[n].disk.reset();
+    world.start(n);
+  }
+  const LocalTime start = world.now();
+  ASSERT_TRUE(world.calm_down());
+  EXPECT_LE(world.now() - start, 250ms);
+  EXPECT_EQ(world.takeovers(), 0);
+}
+
+TEST(Admission, NeverMovesASeatStraightToANewIncarnation) {
+  Story world({.members = 3});
+  // Server 1 is away, so the steerer has no majority but with the new incarnation.
+  world.pause(1);
+  world.reboot(2);
+  world.run(60ms);
+  EXPECT_FALSE(world.commits(3s));
+  EXPECT_EQ(world.quorum(2).standing(), Standing::catching_up);
+  world.resume(1);
+  EXPECT_TRUE(world.calm_down());
+}
+
+TEST(Recovery, ByTheDisksTakesSevenEighths) {
+  Story world({.members = 16});
+  for (Index n = 0; n < world.size(); ++n) world.power_off(n);
+  for (Index n = 3; n < world.size(); ++n) world.start(n);
+  world.run(10s);
+  EXPECT_EQ(world.takeovers(), 0);
+  EXPECT_THAT(world.wait_of(5), HasSubstr("going on by the disks takes 14"));
+  world.proposing = false;
+  world.start(2);
+  ASSERT_TRUE(world.calm_down());
+  // The doubt outlives the steerer that raised it, until a payload is proposed.
+  world.kill(world.leader());
+  ASSERT_TRUE(world.calm_down());
+  EXPECT_TRUE(world.quorum(world.leader()).payload_incomplete());
+  EXPECT_FALSE(world.quorum(world.leader()).durable_payload_lost());
+  world.proposing = true;
+  ASSERT_TRUE(world.commits());
+  EXPECT_FALSE(world.quorum(world.leader()).payload_incomplete());
+}
+
+TEST(Recovery, WithHalfTheServersSeatedLosesNothing) {
+  Story world({.members = 4});
+  world.kill(0);
+  world.reboot(1);
+  ASSERT_TRUE(world.calm_down());
+  EXPECT_EQ(world.history.lossy_epochs(), 0);
+}
+
+TEST(Recovery, OnOrderDropsTheAbsentWhoLearnOfItOnReturning) {
+  Story world({.members = 5});
+  for (Index n = 0; n < 3; ++n) world.kill(n);
+  world.run(2s);
+  const auto offer = std::get<RecoveryOffer>(call(world, 4, {AskRecover{}}));
+  EXPECT_TRUE(offer.needed);
+  EXPECT_EQ(offer.answering, 2);
+  EXPECT_EQ(offer.members, 5);
+  world.proposing = false;
+  ASSERT_THAT(recover(world, 4, true), kDone);
+  EXPECT_EQ(world.quorum(3).roster()->members.size(), 2);
+  EXPECT_TRUE(world.quorum(3).durable_payload_lost());
+  EXPECT_TRUE(world.quorum(3).hosts_declared_gone());
+
+  world.proposing = true;
+  world.durable_percent = 100;
+  for (Index n = 0; n < 3; ++n) world.start(n);
+  world.run(3s);
+  EXPECT_FALSE(world.quorum(3).hosts_declared_gone());
+  for (Index n = 0; n < 3; ++n) EXPECT_EQ(world.quorum(n).standing(), Standing::removed);
+  EXPECT_EQ(world.takeovers(), 1);
+}
+
+TEST(Recovery, OnOrderCannotBeReplayedInALaterPartition) {
+  Story world({.members = 5});
+  for (Index n = 0; n < 3; ++n) world.pause(n);
+  world.run(2s);
+  const auto offer = std::get<RecoveryOffer>(call(world, 4, {AskRecover{}}));
+  for (Index n = 0; n < 3; ++n) world.resume(n);
+  ASSERT_TRUE(world.calm_down());
+  world.isolate({4});
+  world.run(2s);
+  EXPECT_THAT(std::get<Outcome>(call(world, 4, {AskRecover{offer.ticket}})), kStale);
+  world.run(2s);
+  EXPECT_EQ(world.quorum(4).roster()->members.size(), 5);
+}
+
+TEST(Recovery, OnOrderLeavesAWorkingClusterAlone) {
+  Story world({.members = 5});
+  world.kill(4);
+  EXPECT_THAT(recover(world, 2), kDone);
+  EXPECT_EQ(world.takeovers(), 0);
+  EXPECT_TRUE(world.is_member(4));
+}
+
+}  // namespace
+}  // namespace sc::test
