@@ -41,3 +41,7 @@ p99, three runs each on a quiet machine:
 
 Spinning for the whole of the last 200 µs would cost more CPU than the naps, and would hold a core
 that a busy host needs.
+
+**Python** has a small C extension because a read through `ctypes` took about three times as long.
+**Go** first took 130 ns a read, with one allocation: cgo boxed the handle to check it as a pointer.
+Passed as a number, it takes about 80.
