@@ -44,7 +44,7 @@ TEST(Agenda, WakesInOrderOfTimeAndThenOfAsking) {
 class TwoSites : public testing::Test {
  protected:
   // When each of `count` packets from node 0 reached node 1, within a minute.
-  std::vector<RealTime> arrivals(const Path& path, const Address& to, int count) {
+  static std::vector<RealTime> arrivals(const Path& path, const Address& to, int count) {
     const Scenario scenario{.sites = {{"a", 1}, {"b", 1}}, .links = {{{0, 1}, {path, Path{}}}}};
     Agenda agenda;
     Network network(agenda, calm_situation(scenario, draw_nodes(scenario)), Random(1));
