@@ -59,8 +59,8 @@ void Anchors::choose_sites(const Roster& roster, const Frame& frame) {
   seats_ = std::move(seats);
 }
 
-void Anchors::review(const Quorum& quorum, ServerId steerer, const Frame& frame, Duration patience,
-                     LocalTime now, Mail& out) {
+void Anchors::review_sites(const Quorum& quorum, const Frame& frame, Duration patience,
+                           LocalTime now) {
   if (!roster_) chosen_heard_ = now;
   for (const Seat& seat : seats_) {
     if (!seat.stand_in && seat.reported) chosen_heard_ = std::max(chosen_heard_, *seat.reported);
@@ -73,6 +73,11 @@ void Anchors::review(const Quorum& quorum, ServerId steerer, const Frame& frame,
     choose_sites(*quorum.roster(), frame);
   }
   roster_ = quorum.roster();
+}
+
+void Anchors::review(const Quorum& quorum, ServerId steerer, const Frame& frame, Duration patience,
+                     LocalTime now, Mail& out) {
+  review_sites(quorum, frame, patience, now);
   const Settings& settings = roster_->settings;
   // An anchor goes once it has been silent for takeover_after, the last part of it while another
   // server of its site was heard. So a site that is cut off and returns keeps its anchor.

@@ -31,6 +31,7 @@ class Anchors {
   std::vector<Seat>& seats() { return seats_; }
 
  private:
+  void review_sites(const Quorum& quorum, const Frame& frame, Duration patience, LocalTime now);
   void choose_sites(const Roster& roster, const Frame& frame);
 
   std::vector<Seat> seats_;

@@ -48,6 +48,9 @@ class Contacts {
   // Moves `vouched` up to the last instant that two peers in `site` corroborate, or as many as run.
   void vouch(SiteId site, LocalTime now);
   LocalTime vouched() const { return vouched_; }
+  // The largest error of this clock that the two nearest peers in `site` could fail to see, if
+  // they are asked every `period`. Zero where fewer run: nothing is masked there anyway.
+  Duration unseen(SiteId site, Duration period, const Rates& rates) const;
   bool unmasked() const { return unmasked_; }
 
   void fields(auto& visit) { visit(contacts_, vouched_); }

@@ -148,6 +148,7 @@ void Timekeeper::poll_round(Mail& out) {
     out.letters.push_back({server, poll});
   }
   contacts.vouch(site_, ticks());
+  unseen_ = contacts.unseen(site_, settings().frame_period, state_.time.rates());
   report_if_vouched(out);
 
   if (const auto agreed = handbacks_.take(ticks(), !state_.time.readable(ticks()));
@@ -175,9 +176,11 @@ void Timekeeper::on_message(ServerId from, const Poll& poll, LocalTime received,
   const OwnTime& time = state_.time;
   state_.contacts.vouch(site_, ticks());
   PollReply reply{poll.nonce, oscillator, received, ticks(), state_.contacts.vouched(), time.era()};
-  const auto given =
-      neighbours_.site_of(from) == site_ ? time.local(ticks()) : time.served(ticks());
-  if (given) {
+  const bool local = neighbours_.site_of(from) == site_;
+  if (auto given = local ? time.local(ticks()) : time.served(ticks())) {
+    // Only the anchor's followers need no margin for an error too small to see: their hosts are
+    // two local hops away in each direction, and those are as large as it.
+    if (!local || !frame_.pins(oscillator)) given->span = given->span.padded(unseen_);
     reply.answer = answer(*given, received, ticks(), time.rates());
     reply.parts = time.parts(given->at(ticks(), time.rates()).half_width());
   }
@@ -356,6 +359,7 @@ void Timekeeper::describe(Service& service) const {
   service.oscillator = state_.hardware;
   service.estimate = state_.time.served(ticks());
   service.parts = state_.time.parts(service.estimate ? service.estimate->span.half_width() : 0ns);
+  service.unseen = unseen_;
   service.wants_handback = wants_handback();
 }
 

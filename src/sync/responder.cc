@@ -56,14 +56,16 @@ void Responder::follow(const Service& service) {
   }
 }
 
-void Responder::tell_time(const Service& service, LocalTime received, const Instant& now,
-                          HostReply& reply) const {
+void Responder::tell_time(const Service& service, SiteId asker, LocalTime received,
+                          const Instant& now, HostReply& reply) const {
   reply.offer = service.member ? Offer::no_time : Offer::not_member;
   const bool same_oscillator = service.oscillator == now.oscillator || planted("stale-oscillator");
   if (!service.member || !service.estimate || service.era.id == 0 || !same_oscillator) return;
   reply.offer = Offer::time;
   reply.era = service.era;
-  reply.answer = answer(*service.estimate, received, now.ticks, rates_);
+  Estimate given = *service.estimate;
+  if (asker != service.site) given.span = given.span.padded(service.unseen);
+  reply.answer = answer(given, received, now.ticks, rates_);
   WidthParts parts = service.parts;
   parts.poll_age += service.estimate->at(now.ticks, rates_).half_width() - parts.total();
   reply.parts = PackedParts::of(parts);
@@ -89,7 +91,7 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
                   .replied = now,
                   .queued_ns = static_cast<uint32_t>(
                       std::clamp<Duration>(now.ticks - received, 0s, 4s).count())};
-  tell_time(service, received, now, reply);
+  tell_time(service, host.site, received, now, reply);
   ++(reply.offer == Offer::time ? counts_.answered : counts_.timeless);
   if (host.listing != Listing::none && service.roster) {
     const SiteId listed = host.listing == Listing::hosts_site ? host.site : service.site;

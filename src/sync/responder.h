@@ -57,7 +57,7 @@ class Responder {
 
   bool open(ByteView packet, Asked& asked) const;
   void follow(const Service& service);
-  void tell_time(const Service& service, LocalTime received, const Instant& now,
+  void tell_time(const Service& service, SiteId asker, LocalTime received, const Instant& now,
                  HostReply& reply) const;
 
   ServerKeys keys_;

@@ -21,7 +21,10 @@ struct Service {
   OscillatorId oscillator = 0;
   std::optional<Estimate> estimate;  // on `oscillator`; absent: no time to give
   WidthParts parts;                  // as of the estimate
-  bool wants_handback = false;       // pass on the spans that hosts' requests carry
+  // Added to each edge for a host of another site, whose own hop may have no slack to cover an
+  // error of this site's clocks that is too small for its servers to see.
+  Duration unseen{};
+  bool wants_handback = false;  // pass on the spans that hosts' requests carry
 };
 
 // A host's own span, which every request carries. It rebuilds time on servers that rebooted.

@@ -49,7 +49,8 @@ struct Era {
   bool operator==(const Era&) const = default;
   void fields(auto& visit) { visit(id, oscillator_ppm, slew_ppm, refuse); }
   bool valid() const {
-    return oscillator_ppm <= kLargestPpm && slew_ppm <= kLargestPpm && refuse >= 0ns;
+    return oscillator_ppm <= kLargestPpm && slew_ppm <= kLargestPpm && refuse >= 0ns &&
+           refuse <= 1h;
   }
 };
 
