@@ -30,8 +30,9 @@ Contacts::Verdict Contacts::add(ServerId server, const Link& exchange, LocalTime
         return keep.pins(contact.link.peer) ? -1 : int{contact.silence};
       }));
     }
-    found = contacts_.insert(contacts_.end(), {server, exchange, exchange.back.received,
-                                               exchange.back.sent, exchange.out.sent});
+    found = contacts_.insert(contacts_.end(),
+                             {server, exchange, exchange.back.received, exchange.back.sent,
+                              exchange.out.sent, exchange.round_trip(rates)});
   }
   Contact& contact = *found;
   contact.silence = 0;
@@ -43,6 +44,8 @@ Contacts::Verdict Contacts::add(ServerId server, const Link& exchange, LocalTime
     return Verdict::forgotten;
   }
   contact.link.absorb(exchange, rates);
+  const Duration trip = exchange.round_trip(rates);
+  contact.round_trip = std::min(trip, contact.round_trip + contact.round_trip / 32 + 100ns);
   contact.agreed = std::max(contact.agreed, exchange.out.sent);
   contact.proven |= contact.first_there < vouched_there;
   return contact.proven ? Verdict::usable : Verdict::unproven;
@@ -70,7 +73,7 @@ Duration Contacts::unseen(SiteId site, Duration period, const Rates& rates) cons
   std::array<Duration, 2> nearest{Duration::max(), Duration::max()};
   for (const Contact& contact : contacts_) {
     if (contact.link.site != site || contact.silence >= kLocalPatience) continue;
-    const Duration trip = contact.link.round_trip(rates);
+    const Duration trip = contact.round_trip;
     nearest = {std::min(nearest[0], trip), std::min(nearest[1], std::max(nearest[0], trip))};
   }
   if (nearest[1] == Duration::max() || planted("unseen-error-ignored")) return 0ns;

@@ -19,6 +19,8 @@ struct Contact {
   LocalTime first_here;   // when the first exchange ended, on this counter
   LocalTime first_there;  // and on the peer's
   LocalTime agreed;       // when the newest consistent exchange began
+  // Of single exchanges, leaning to the fastest. The link's own shrinks by any unseen error.
+  Duration round_trip{};
   // The first exchange came before an instant that the peer's own peers vouched for. Until then,
   // all the exchanges might lie after a jump that it has yet to notice.
   bool proven = false;
@@ -26,7 +28,8 @@ struct Contact {
   uint8_t disagreements = 0;  // replies since the first contradiction
 
   void fields(auto& visit) {
-    visit(server, link, first_here, first_there, agreed, proven, silence, disagreements);
+    visit(server, link, first_here, first_there, agreed, round_trip, proven, silence,
+          disagreements);
   }
 };
 

@@ -321,6 +321,7 @@ void Timekeeper::report_if_vouched(Mail& out) {
     }
   }
   add_wall_clocks(report);
+  report.unseen = unseen_;
   out.letters.push_back({probed.steerer, ProbeReply{probed.nonce, ticks() < state_.shaken_until,
                                                     state_.time.era(), std::move(report)}});
 }

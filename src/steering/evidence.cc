@@ -14,8 +14,12 @@ constexpr Duration kLongestGap = kLargestDuration / 32;  // four years; longer o
 
 Evidence::Evidence(const Frame& last, std::vector<Report> reports, const Settings* floors)
     : reports_(std::move(reports)), rates_(last.era.rates()) {
-  for (const Report& report : reports_) instants_.push_back(report.at);
-  for (const Row& row : last.rows) instants_.push_back(row.at);
+  const auto add = [&](const auto& placed) {
+    instants_.push_back(placed.at);
+    sites_.push_back(placed.site);
+  };
+  std::ranges::for_each(reports_, add);
+  std::ranges::for_each(last.rows, add);
   gaps_.assign(instants_.size() * instants_.size(), kUnknown);
   for (size_t a = 0; a < instants_.size(); ++a) {
     for (size_t b = 0; b < instants_.size(); ++b) {
@@ -46,14 +50,19 @@ void Evidence::add_link(OscillatorId own, const Link& link, Duration floor) {
   }
 }
 
-// Floyd-Warshall, for longest paths.
+// Floyd-Warshall, for longest paths. A chain that passes through a third site pays for what could
+// go unseen there: that site's own hosts have the slack to cover it, but the other two's may not.
 void Evidence::chain() {
   const size_t count = instants_.size();
   for (size_t via = 0; via < count; ++via) {
+    const auto report = std::ranges::find(reports_, sites_[via], &Report::site);
+    const Duration unseen = report == reports_.end() ? 0ns : report->unseen;
     for (size_t a = 0; a < count; ++a) {
       if (a == via || gap(a, via) == kUnknown) continue;
       for (size_t b = 0; b < count; ++b) {
-        if (b != via && gap(via, b) != kUnknown) raise(a, b, gap(a, via) + gap(via, b));
+        if (b == via || gap(via, b) == kUnknown) continue;
+        const bool third = sites_[via] != sites_[a] && sites_[via] != sites_[b];
+        raise(a, b, gap(a, via) + gap(via, b) - (third ? unseen : 0ns));
       }
     }
   }

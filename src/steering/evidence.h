@@ -18,13 +18,16 @@ struct Report {
   std::vector<Link> links;
   ClusterTime wall;         // the median of its site's wall clocks at `at`
   uint16_t wall_count = 0;  // how many those are
+  Duration unseen{};        // the largest error of a clock in its site that could go unnoticed
 
-  void fields(auto& visit) { visit(site, anchor, at, estimates, links, wall, wall_count); }
+  void fields(auto& visit) { visit(site, anchor, at, estimates, links, wall, wall_count, unseen); }
   bool valid() const {
-    return plausible(at.ticks) && plausible(wall) &&
-           std::ranges::all_of(estimates, [](const Estimate& estimate) {
-             return plausible(estimate.span) && plausible(estimate.basis);
-           });
+    return plausible(at.ticks) && plausible(wall) && unseen >= 0ns && unseen < 1h &&
+           std::ranges::all_of(
+               estimates,
+               [](const Estimate& estimate) {
+                 return plausible(estimate.span) && plausible(estimate.basis);
+               });
   }
 };
 
@@ -51,6 +54,7 @@ class Evidence {
   std::vector<Report> reports_;
   Rates rates_;
   std::vector<Instant> instants_;
+  std::vector<SiteId> sites_;  // of each instant
   std::vector<Duration> gaps_;
   bool contradictory_ = false;
 };
