@@ -144,7 +144,7 @@ class Episode {
   }
 
   void outage() {
-    outages_ = true;
+    outages_ = upsets_ = true;
     const Victims victims = anyone();
     std::string keys = aim(victims.target);
     const int kind = dice_.from(0, 9);
@@ -163,6 +163,7 @@ class Episode {
   }
 
   void upset() {
+    upsets_ = true;
     const int kind = dice_.from(0, 9);
     const Victims victims = kind <= 3 ? anyone() : servers();
     const std::string keys = aim(victims.target);
@@ -221,7 +222,10 @@ class Episode {
       move_anchors();
     } else if (kind == 7) {
       add("rotate-keys", "", false);
-    } else if (kind == 8 && may_lose_clocks({.hosts = true})) {
+    } else if (kind == 8 && ordeal_.unlinked_s == 0 && !upsets_ &&
+               may_lose_clocks({.hosts = true})) {
+      // Only a sync as narrow as its own span can set it right, so the servers are then left alone.
+      wild_ = true;
       run_wild(aim("hosts:1"));
     } else {
       const std::string keys = aim(servers().target);
@@ -271,6 +275,7 @@ class Episode {
 
   // Many servers lose power just after a change of membership, often with their disks behind.
   void power_cut() {
+    upsets_ = true;
     const int hit = dice_.chance(0.6) ? shape_.servers + 1 : dice_.from(1, shape_.servers);
     const double cut = dice_.between(0.1, 0.4);
     const double back = dice_.between(0, length_ - cut);
@@ -318,6 +323,7 @@ class Episode {
   bool added_ = false;
   bool wild_ = false;
   bool outages_ = false;
+  bool upsets_ = false;  // of servers, outages among them
 };
 
 }  // namespace
