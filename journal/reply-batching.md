@@ -29,6 +29,8 @@ down or move.
   nearly free. The first two rows put it near 2 µs on this guest.
 - The profile gave 2% to drawing IPv4 packet ids, which `IP_PMTUDISC_DO` avoids. With it: 170,000 to
   187,000. Without: 172,000 to 192,000. It was taken out again.
+- Eight cores first gave only 6.1 times one. Every sender had the same address, which no real hosts do,
+  and with an address each it was 6.9. The two were measured in separate sittings.
 
 **Where it stops.** The aim was 1.15 times chronyd, and the median of the pairs is 1.14, with more noise
 than that between runs. With 92% of the time in the kernel, a faster responder can't add much. `io_uring`
