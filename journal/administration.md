@@ -38,3 +38,11 @@ and of the takeovers that it saw, which takes no traffic.
 
 For the same reason agents export no metrics. Their diagnostics are on the page already, and a
 separate process that reads it can also report the one thing that an agent can't: that it is dead.
+
+## Asking again sooner
+
+Timing the commands showed `steer transfer` and `member add` both near 90 ms on three servers,
+though the work takes a few. A server never sends a second reply, so the client learns that a change
+is done only by asking again, and it asked every 75 ms. Starting at 4 ms and doubling took a transfer
+from 88 ms to 19 and 17, and an addition from 92 and 90 ms to 49 and 26, timed alternately on
+a busy machine.

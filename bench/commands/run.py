@@ -16,7 +16,7 @@ import time
 from collections.abc import Iterable
 from pathlib import Path
 
-REPEATS = 9
+REPEATS = 5
 
 
 def summary(times: Iterable[float]) -> str:

@@ -63,7 +63,8 @@ void Errand::on_timer(LocalTime now, std::vector<Outgoing>& out) {
 
 LocalTime Errand::next_timer() const {
   if (result_) return kNever;
-  return std::min(deadline_, asking_ ? asking_->next_repeat : survey_.next_timer());
+  return std::min(
+      deadline_, asking_ ? std::min(asking_->next_repeat, asking_->give_up) : survey_.next_timer());
 }
 
 void Errand::advance(LocalTime now, std::vector<Outgoing>& out) {
@@ -75,7 +76,8 @@ void Errand::advance(LocalTime now, std::vector<Outgoing>& out) {
   if (!asking_) {
     survey_.on_timer(now, requests);
   } else if (now >= asking_->next_repeat) {
-    asking_->next_repeat = now + kAskAgainAfter;
+    asking_->next_repeat = now + asking_->pause;
+    asking_->pause = std::min(2 * asking_->pause, kAskAgainAfter);
     for (const auto& request : asking_->requests) requests.push_back({asking_->server, request});
   }
   for (const auto& request : requests) send(request, out);

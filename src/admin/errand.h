@@ -77,6 +77,8 @@ class Errand {
     std::vector<AdminRequest> requests;
     LocalTime next_repeat;
     LocalTime give_up;
+    Duration pause =
+        4ms;  // it doubles; short at first, since only asking shows that a change is done
   };
   using Ask = decltype(AdminRequest::ask);
 
