@@ -18,6 +18,7 @@ class Anchors {
     ServerId server = 0;    // 0: none of the site's servers has been heard from
     bool stand_in = false;  // its site is anchored only while all of `anchor_sites` are lost
     std::optional<LocalTime> reported;  // or was appointed
+    std::optional<LocalTime> answered;  // when the newest probe that it answered was sent
     std::optional<LocalTime> doubted_since;
     LocalTime spared_until;
     bool shaken = false;

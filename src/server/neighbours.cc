@@ -24,8 +24,8 @@ void Neighbours::set_roster(const Roster& roster, const Member& self) {
   }
 }
 
-void Neighbours::Ring::add(size_t wanted, uint8_t patience, const Contacts& contacts,
-                           std::vector<ServerId>& targets) {
+bool Neighbours::Ring::add_running(size_t wanted, uint8_t patience, const Contacts& contacts,
+                                   std::vector<ServerId>& targets) const {
   auto running = static_cast<size_t>(std::ranges::count_if(targets, [&](ServerId server) {
     return contacts.sound(server, patience) && has(servers, server);
   }));
@@ -39,21 +39,27 @@ void Neighbours::Ring::add(size_t wanted, uint8_t patience, const Contacts& cont
     targets.push_back(contact.server);
     if (contact.disagreements == 0) ++running;
   }
-  for (size_t tries = 0; running < wanted && tries < std::min(kTriesPerRound, servers.size());
-       ++tries) {
-    const ServerId server = servers[cursor++ % servers.size()];
+  return running >= wanted;
+}
+
+void Neighbours::Ring::add_tries(size_t rounds_each, std::vector<ServerId>& targets) {
+  const size_t first = rounds++ / rounds_each * kTriesPerRound;
+  for (size_t n = 0; n < std::min(kTriesPerRound, servers.size()); ++n) {
+    const ServerId server = servers[(first + n) % servers.size()];
     if (!has(targets, server)) targets.push_back(server);
   }
 }
 
-void Neighbours::add_local(size_t wanted, const Contacts& contacts,
-                           std::vector<ServerId>& targets) {
-  local_.add(wanted, Contacts::kLocalPatience, contacts, targets);
+void Neighbours::add_local(const Contacts& contacts, std::vector<ServerId>& targets) {
+  // Two corroborate; the third spares a wait when one of them fails.
+  if (!local_.add_running(3, Contacts::kLocalPatience, contacts, targets))
+    local_.add_tries(1, targets);
 }
 
-void Neighbours::add_remote(size_t wanted, const Contacts& contacts,
-                            std::vector<ServerId>& targets) {
-  remote_.add(wanted, kRemotePatience, contacts, targets);
+void Neighbours::add_remote(bool search, const Contacts& contacts, std::vector<ServerId>& targets) {
+  // Another site's answer counts only once a later one vouches for it, so each try is repeated.
+  if (!remote_.add_running(1, kRemotePatience, contacts, targets) || search)
+    remote_.add_tries(4, targets);
 }
 
 SiteId Neighbours::site_of(ServerId server) const {

@@ -13,11 +13,10 @@ class Neighbours {
  public:
   void set_roster(const Roster& roster, const Member& self);
 
-  // Adds `wanted` running peers of the server's site to `targets`, trying others while it has
-  // fewer.
-  void add_local(size_t wanted, const Contacts& contacts, std::vector<ServerId>& targets);
-  // The same for other sites, counting those that `targets` already has.
-  void add_remote(size_t wanted, const Contacts& contacts, std::vector<ServerId>& targets);
+  // Adds a few running peers of the server's site to `targets`, trying others while it has too few.
+  void add_local(const Contacts& contacts, std::vector<ServerId>& targets);
+  // The same for one server of another site. With `search` it tries others in any case.
+  void add_remote(bool search, const Contacts& contacts, std::vector<ServerId>& targets);
 
   // 0 for a server that is no member.
   SiteId site_of(ServerId server) const;
@@ -25,10 +24,12 @@ class Neighbours {
  private:
   struct Ring {
     std::vector<ServerId> servers;  // in roster order from this one, so that the load spreads
-    size_t cursor = 0;
+    size_t rounds = 0;
 
-    void add(size_t wanted, uint8_t patience, const Contacts& contacts,
-             std::vector<ServerId>& targets);
+    // True if `targets` then has `wanted` running servers of this ring.
+    bool add_running(size_t wanted, uint8_t patience, const Contacts& contacts,
+                     std::vector<ServerId>& targets) const;
+    void add_tries(size_t rounds_each, std::vector<ServerId>& targets);
   };
 
   Ring local_;

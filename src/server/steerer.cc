@@ -27,17 +27,16 @@ void Steerer::on_reply(ServerId from, const ProbeReply& reply, LocalTime now) {
   const bool current = round_ && round_->nonce == reply.nonce;
   const auto earlier = std::ranges::find(earlier_, reply.nonce, &Round::nonce);
   if (!current && earlier == earlier_.end()) return;
+  const LocalTime asked = current ? round_->sent : earlier->sent;
+  if (seat->answered && asked <= *seat->answered) return;  // a duplicate, or overtaken
+  seat->answered = asked;
   // One very late reply, as from an anchor that was paused, must not hold up the other sites.
-  const Duration took = now - (current ? round_->sent : earlier->sent);
+  const Duration took = now - asked;
   slowest_reply_ = std::max(slowest_reply_, std::min(took, patience_));
   seat->reported = now;
   seat->shaken = reply.shaken;
   // Only a reply to this round's probe is known to be later than every pin so far.
-  if (current && std::ranges::none_of(round_->replies, [&](const ProbeReply& held) {
-        return held.report.site == seat->site;
-      })) {
-    round_->replies.push_back(reply);
-  }
+  if (current) round_->replies.push_back(reply);
 }
 
 void Steerer::step(Quorum& quorum, LocalTime now, Actions& actions, Mail& out) {

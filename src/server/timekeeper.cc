@@ -131,9 +131,8 @@ void Timekeeper::poll_round(Mail& out) {
       targets.push_back(row.anchor);
   }
   std::erase(targets, id_);
-  // Two corroborate; the third spares a wait when one of them fails.
-  neighbours_.add_local(3, contacts, targets);
-  if (looks_away && frame_.era.id != 0) neighbours_.add_remote(1, contacts, targets);
+  neighbours_.add_local(contacts, targets);
+  if (looks_away && frame_.era.id != 0) neighbours_.add_remote(lacks_time(), contacts, targets);
 
   if (ticks() - last_round_ >= settings().frame_period / 2) {
     last_round_ = ticks();
