@@ -34,6 +34,23 @@ follower, so the anchor's news would never get in.
 
 ## What can't be seen
 
-An error below one local round trip plus the drift between two polls. It can show in servers' spans, by
-tens of microseconds in the swarm. A host is two more hops away in each direction and adds the 10 µs
-read margin, which together cover it at the default drift bound. `docs/clocks.md` has the measurement.
+An error below one local round trip plus the drift between two polls. We reasoned that hosts cover it
+for free: each is two hops from the anchor in each direction, and adds the 10 µs read margin. For a
+site's own hosts that held. But 6 of 14,000 swarm seeds had a host wrong by 10 to 137 µs, in three ways
+that the argument had skipped:
+
+| path | why no slack covered it | now |
+| --- | --- | --- |
+| a wild follower's answers to its peers | three servers were then wrong, which outvotes the right ones | followers pad what they tell each other |
+| hosts and servers of another site | with exact floors their hop has no slack at all | so are answers to other sites |
+| a chain of messages through the wild anchor | it made two *other* sites look closer than they are | such a chain is charged for it |
+
+The first margin was the link's own round trip, and still failed: an unseen error eats exactly that
+slack, so the margin vanished when it was needed. It is now the round trip of single exchanges.
+
+Padding every answer would have been simpler, and would add a local round trip to every host: half as
+much again where hops dominate. As built, the cost falls only on sites without an anchor and on pins that
+rely on a chain: metro went from 0.629 to 0.659 ms in the simulator.
+
+One of the six can't be mended. A clock at 2.8ρ among peers near ρ is within 2ρ of them, as a sound one
+may be. Masking that would take a drift bound three times as large.
