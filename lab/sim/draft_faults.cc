@@ -196,12 +196,13 @@ class Episode {
     add("jump", fmt::format("{}clock = \"{}\"\nby_ms = {}\n", keys, clock, by_ms), false);
   }
 
-  void run_wild(const std::string& keys) {
+  void run_wild(const std::string& keys, int least_times_bound) {
     if (dice_.chance(0.6)) {
       jump(keys, "all");
       return;
     }
-    const double ppm = dice_.either_sign(dice_.magnitude(2 * shape_.oscillator_ppm, 200'000));
+    const double ppm =
+        dice_.either_sign(dice_.magnitude(least_times_bound * shape_.oscillator_ppm, 200'000));
     add("drift", fmt::format("{}ppm = {}\n", keys, ppm));
   }
 
@@ -226,7 +227,7 @@ class Episode {
                may_lose_clocks({.hosts = true})) {
       // Only a sync as narrow as its own span can set it right, so the servers are then left alone.
       wild_ = true;
-      run_wild(aim("hosts:1"));
+      run_wild(aim("hosts:1"), 2);
     } else {
       const std::string keys = aim(servers().target);
       if (!wild_)
@@ -257,7 +258,8 @@ class Episode {
     }
   }
 
-  // One server, in a site where two others can outvote it.
+  // One server, in a site where two others can outvote it. Up to three times the bound, its rate
+  // could be as close to theirs as a sound one's.
   void wild_server() {
     const Shape::Site* drawn = &any_site();
     if (drawn->servers < 3)
@@ -266,7 +268,7 @@ class Episode {
     if (site.servers < 3) return;
     wild_ = true;
     const bool anchor = site.anchored && dice_.chance(0.5);
-    run_wild(aim((anchor ? "anchor@" : "servers:1@") + site.name));
+    run_wild(aim((anchor ? "anchor@" : "servers:1@") + site.name), 4);
     if (site.servers > 3 && dice_.chance(0.5)) {
       const char* action = dice_.one_of({"kill", "pause", "isolate"});
       add(action, aim(dice_.one_of({"steerer", "servers:1"})));

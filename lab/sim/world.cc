@@ -73,12 +73,16 @@ void World::on_situation(const Situation& situation) {
       situation.nodes, [](const NodeSituation& node) { return node.wild && !node.host; });
   if (wild != (servers_checked_from_ == kEndOfTime))
     servers_checked_from_ = wild ? kEndOfTime : now() + kWildAftermath;
+  if (wild) since_wild_.emplace();
   judge.on_situation(run_time(), situation);
 }
 
 void World::on_served(NodeId node, const Era& era, const Span& span) {
-  if (now() < servers_checked_from_ && !nodes[node].is_host()) return;
-  const auto conflict = rate_check_.add(era, now(), span.padded(margin_), node);
+  std::optional<RateCheck::Conflict> conflict;
+  if (!since_wild_ || nodes[node].is_host())
+    conflict = rate_check_.add(era, now(), span.padded(margin_), node);
+  if (!conflict && since_wild_ && now() >= servers_checked_from_)
+    conflict = since_wild_->add(era, now(), span.padded(margin_), node);
   if (!conflict) return;
   if (std::exchange(worst_excess, std::max(worst_excess, conflict->excess)) > 0ns) return;
   const std::string text = fmt::format(
