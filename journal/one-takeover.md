@@ -45,3 +45,10 @@ At first the chosen server was only put at the head of the order of succession, 
 next. The simulator's swarm found a cluster where another heir won, the client asked again, and the
 office changed hands more than 20 times. Now the others wait a whole takeover time, and a server that
 was just chosen and didn't win is refused.
+
+## The order of succession
+
+It first followed the roster, since anchors are taken from the roster's end. Killing the first 85 of
+255 servers then cost one turn for each: 2,347 ms to the next payload in simulation. Neighbours on a
+roster fail together. Now the first eight keep their order and the rest are scattered by a hash, which
+gives 447 ms.

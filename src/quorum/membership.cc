@@ -5,10 +5,13 @@
 #include <numeric>
 
 #include "base/planted.h"
+#include "base/random.h"
 #include "wire/codec.h"
 
 namespace sc::quorum {
 namespace {
+
+constexpr size_t kOrderlySuccessors = 8;
 
 std::vector<size_t> seats_other_than(Tenure excluded, const std::vector<Seat>& seats) {
   std::vector<size_t> group;
@@ -72,6 +75,11 @@ Membership::Membership(Charter charter) : charter_(std::move(charter)) {
   std::ranges::sort(by_id_, {}, [&](size_t seat) { return ids_[seat]; });
   std::ranges::sort(succession_, {},
                     [&](size_t seat) { return std::pair{place_in_site[seat], seat}; });
+  // Neighbours on the roster tend to fail together, and each dead one in a row costs a turn.
+  if (succession_.size() > kOrderlySuccessors) {
+    std::ranges::sort(std::span(succession_).subspan(kOrderlySuccessors), {},
+                      [&](size_t seat) { return Random(ids_[seat])(); });
+  }
 
   groups_ = {seats_other_than(Tenure::leaving, seats()),
              seats_other_than(Tenure::joining, seats())};

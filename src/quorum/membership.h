@@ -65,7 +65,7 @@ class Membership {
   bool on_roster(ServerId server) const;
   bool seated(ServerId server, Incarnation incarnation) const;
   bool seated_at(size_t seat, Incarnation incarnation) const;
-  // All seats: the first of each site, then the second of each, and so on.
+  // All seats: a few from the front of each site in turn, then the rest, scattered.
   const std::vector<size_t>& succession() const { return succession_; }
 
   // The highest `value(seat)` that a majority of the old members, and one of the new, have reached.

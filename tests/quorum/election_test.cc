@@ -48,6 +48,13 @@ TEST(Takeover, CostsOneShortTurnForEachHeirThatDiedToo) {
   EXPECT_EQ(world.takeovers(), 1);
 }
 
+TEST(Takeover, IsNotHeldUpByTheLossOfTheFirstThirdOfALongRoster) {
+  Story world({.members = 255});
+  for (Index n = 0; n < 85; ++n) world.kill(n);
+  EXPECT_LE(world.takeover_time(), 2 * kSilence);
+  EXPECT_EQ(world.takeovers(), 1);
+}
+
 struct Conditions {
   Duration round_trip;
   unsigned loss_percent;
