@@ -132,7 +132,10 @@ class Drafter {
         std::ceil((shape_.links.empty() ? 0 : longest_trip_ms_) + drift_ms + 0.6);
     table("[expect]");
     key("settled", true);
-    key("final_half_width_ms", usual_ms + std::ceil(drift_ms * ordeal.unlinked_s));
+    // A site that lost all its oscillators starts again from another site's span.
+    const double unlinked_ms = ordeal.unlinked_s > 0 ? longest_trip_ms_ / 2 : 0;
+    if (ordeal.narrows)
+      key("final_half_width_ms", usual_ms + std::ceil(unlinked_ms + drift_ms * ordeal.unlinked_s));
     if (!ordeal.mild || shape_.oscillator_ppm > 100 || shape_.era_wait_s < 100) return;
     key("recovered_ms", std::max(5.0, usual_ms + 2));
     key("max_recovery_s", 3);

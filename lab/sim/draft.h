@@ -46,7 +46,8 @@ struct Ordeal {
   // In so many seconds a site may have lost every oscillator that its pins were tied to. What spans
   // grow in that time is worked off only at the slew rate.
   double unlinked_s = 0;
-  bool mild = true;  // nothing excuses a slow recovery or a wide healthy host
+  bool narrows = true;  // by the end
+  bool mild = true;     // nothing excuses a slow recovery or a wide healthy host
 };
 
 Ordeal draw_faults(const Shape& shape, Dice& dice);

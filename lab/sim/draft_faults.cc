@@ -53,6 +53,9 @@ class Episode {
       ordeal_.unlinked_s += length_ + kCalmSeconds;
     // Under a low refusal limit, the hosts' spans may be past it before the servers get them.
     const bool all_lost = lost_clocks_ >= shape_.servers - removed_;
+    // A jump's width goes at once only if the servers soon hear enough hosts, or one of them is
+    // spared.
+    ordeal_.narrows &= !(all_lost && jumped_ && (outages_ || shape_.sites.size() > 1));
     return begins_ + length_ + (all_lost && waits_are_short() ? era_wait() : 0);
   }
 
@@ -168,6 +171,7 @@ class Episode {
     const Victims victims = kind <= 3 ? anyone() : servers();
     const std::string keys = aim(victims.target);
     if (kind <= 2 && may_lose_clocks(victims)) {
+      jumped_ |= victims.servers > 0;
       jump(keys, lone_clock_);
     } else if (kind == 3 && may_lose_clocks(victims)) {
       add("suspend", keys);
@@ -324,6 +328,7 @@ class Episode {
   bool hosts_lost_clocks_ = false;
   bool added_ = false;
   bool wild_ = false;
+  bool jumped_ = false;  // one clock of a server
   bool outages_ = false;
   bool upsets_ = false;  // of servers, outages among them
 };
