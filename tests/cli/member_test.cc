@@ -62,9 +62,17 @@ TEST(Member, GrowsFromOneAndShrinksBack) {
   remove(cluster, "s1");
   remove(cluster, "s2");
   EXPECT_EQ(cluster.steerer("s2"), "s3");
+  // All this can pass between two of a host's rounds. Then only a removed server can lead it to s3.
+  const std::string address = cluster.status().at("members").at(0).at("address");
+  for (const char* host : {"h1", "h2"}) {
+    ASSERT_TRUE(eventually([&] {
+      return spanclock({"why", "--page", cluster.page(host)}).out.find(address) !=
+             std::string::npos;
+    }));
+  }
   cluster.kill("s1");
   cluster.kill("s2");
-  await_sync(cluster);
+  for (const char* host : {"h1", "h2"}) await_sync(cluster, host);
 }
 
 TEST(Member, HostsAndAdministratorsOutliveAllTheirSeeds) {
