@@ -1,0 +1,154 @@
+#!/usr/bin/env python3
+"""Runs a real cluster through faults, records what its clients get, and checks every promise.
+
+  small   one short run of each kind of episode, then a forged violation for each check
+  large   for each seed, a random cluster and random episodes
+  check   checks the record in --keep again
+
+A seed fixes the cluster and the draws of faults, but not the timing of the processes.
+"""
+
+import argparse
+import concurrent.futures
+import random
+import shutil
+import signal
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+
+import episodes
+import forgeries
+from checks import CHECKS
+from cluster import Cluster, Plan
+from record import COMMIT_WAIT, READ, Record
+from storm import storm
+
+Episode = Callable[[episodes.Director], None]
+SMALL = Plan({"a": 3, "b": 1, "c": 1}, 1, 1000, 8, 100, relay_lan=True, wan_ms=2)
+EPISODES: list[Episode] = [
+    episodes.walls_are_wrong, episodes.steerer_crashes, episodes.steerer_returns,
+    episodes.host_is_stranded, episodes.coordinator_crashes, episodes.stale_servers_meet,
+    episodes.host_clocks_jump, episodes.server_clocks_lie, episodes.machines_reboot, storm]
+
+
+def draw_plan(seed: int) -> Plan:
+    draw = random.Random(f"plan {seed}")
+    counts = draw.choice(((3, 3, 3), (3, 3, 3, 3), (5,), (4, 4), (3, 2, 2), (4, 1, 1, 0), (6, 3, 0),
+                          (1, 1, 1, 1, 1)))
+    ppm, refuse_ms, poll_ms = draw.choice(((100, 250, 200), (100, 250, 200), (1000, 15, 100),
+                                           (500, 10, 200), (6666, 250, 20)))
+    return Plan(dict(zip("abcde", counts)), max(draw.randint(1, 3), 4 // len(counts)), ppm,
+                refuse_ms, poll_ms, relay_lan=draw.random() < 0.5,
+                wan_ms=draw.choice((0.2, 1, 2) if ppm > 1000 or 0 in counts else (0.2, 2, 5)),
+                floor_ms=draw.choice((0, 0, 1, 8)), anchor_sites=draw.choice(((), (), ("a",))),
+                burst=200)
+
+
+def draw_episodes(seed: int, seconds: float, names: list[str]) -> Iterator[Episode]:
+    draw, end = random.Random(f"episodes {seed}"), time.monotonic() + seconds
+    choice = [each for each in EPISODES + [storm] * 5 if not names or each.__name__ in names]
+    while time.monotonic() < end:
+        yield draw.choice(choice)
+
+
+def use_commands(cluster: Cluster, done: threading.Event) -> None:
+    while not done.wait(0.2):
+        cluster.status()
+        host = random.choice(cluster.hosts)
+        cluster.ask(READ, host.name, "now", "--page", cluster.page(host))
+        cluster.ask(COMMIT_WAIT, host.name, "wait", "--page", cluster.page(host), "--timeout", 0.1)
+
+
+def run(cluster: Cluster, seed: int, story: Iterable[Episode]) -> None:
+    done = threading.Event()
+    with concurrent.futures.ThreadPoolExecutor() as threads:
+        cluster.set_up()
+        director = episodes.Director(cluster, seed)
+        director.reroute()
+        for node in cluster.nodes:
+            director.drift(node)
+        cluster.start_clients()
+        commands = threads.submit(use_commands, cluster, done)
+        try:
+            director.settle()
+            for episode in story:
+                cluster.enter("episode", name=episode.__name__)
+                episode(director)
+                director.settle()
+        except episodes.Stuck as stuck:
+            cluster.enter("failure", text=str(stuck))
+        finally:
+            done.set()
+        commands.result()
+
+
+def judge(record: Record) -> tuple[bool, str]:
+    lines, failures = [], []
+    for check in CHECKS:
+        findings = list(check(record))
+        broken = [finding for finding in findings if finding]
+        lines.append(f"{check.__name__} {len(findings)}")
+        if broken:
+            failures.append(f"  BROKEN {check.__name__}, {len(broken)} times, first: {broken[0]}")
+    return not failures, "\n".join(["  judged: " + ", ".join(lines)] + failures)
+
+
+def audit(options: argparse.Namespace, seed: int) -> bool:
+    small = options.mode == "small"
+    plan = SMALL if small else draw_plan(seed)
+    folder = Path(tempfile.mkdtemp(prefix=f"spanclock-audit-{seed}-", dir=options.keep)).resolve()
+    cluster = Cluster(plan, options.build.resolve(), folder)
+    try:
+        run(cluster, seed,
+            EPISODES if small else draw_episodes(seed, options.seconds, options.episode))
+    finally:
+        cluster.close()
+    record = Record.load(folder)
+    passed, report = judge(record)
+    if passed and small:
+        verdicts = list(forgeries.verdicts(record))
+        missed = [name for name, caught in verdicts if not caught]
+        report += f"\n  forged violations: {len(verdicts)}, missed: {missed}"
+        passed = not missed
+    print(f"seed {seed} {'passed' if passed else f'FAILED, see {folder}'}: {plan}\n{report}",
+          flush=True)
+    if passed and not options.keep:
+        shutil.rmtree(folder)
+    return passed
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("mode", choices=("small", "large", "check"))
+    parser.add_argument("--build", type=Path, default=Path("build"))
+    parser.add_argument("--seed", type=int, help="the first; by default 1 for small, else random")
+    parser.add_argument("--seeds", type=int, default=1, help="how many")
+    parser.add_argument("--jobs", type=int, default=1, help="how many at once")
+    parser.add_argument("--seconds", type=float, default=120, help="for each seed of large")
+    parser.add_argument("--episode", action="append", default=[], help="for large: only these",
+                        choices=[each.__name__ for each in EPISODES])
+    parser.add_argument("--keep", type=Path, help="a folder in which good records stay too")
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    if options.mode == "check":
+        passed, report = judge(Record.load(options.keep))
+        print(report)
+        return 0 if passed else 1
+    first = options.seed or (1 if options.mode == "small" else random.randrange(10 ** 6))
+    seeds = range(first, first + options.seeds)
+    if options.jobs == 1:
+        results = [audit(options, seed) for seed in seeds]
+    else:
+        with concurrent.futures.ProcessPoolExecutor(options.jobs) as pool:
+            results = list(pool.map(audit, [options] * len(seeds), seeds))
+    print(f"{sum(results)} of {len(results)} seeds passed")
+    return 0 if all(results) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

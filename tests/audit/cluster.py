@@ -1,0 +1,312 @@
+"""A cluster of real processes on loopback and software clocks, and what can be done to it."""
+
+import contextlib
+import dataclasses
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from record import MS, READ, ROW, Entry, Row, parse_rows, real_time
+from relay import OUTSIDE
+
+SPARES = 2
+
+
+@dataclasses.dataclass
+class Plan:
+    sites: dict[str, int]  # the number of servers in each
+    hosts_per_site: int
+    oscillator_ppm: int
+    refuse_ms: int
+    poll_ms: int
+    relay_lan: bool  # lets single nodes be cut off, at the price of wider spans
+    wan_ms: float  # the most extra delay on one direction of a link
+    floor_ms: float = 0
+    anchor_sites: tuple[str, ...] = ()
+    burst: int = 20
+
+    @property
+    def slew_ppm(self) -> int:
+        return self.oscillator_ppm * 3 // 2
+
+    @property
+    def seconds_to_refuse(self) -> float:
+        return self.refuse_ms * 1000 / (self.oscillator_ppm + self.slew_ppm)
+
+
+@dataclasses.dataclass(eq=False)
+class Node:
+    name: str
+    site: str
+    number: int
+    argv: list[str] = dataclasses.field(default_factory=list)
+    process: subprocess.Popen[bytes] | None = None
+
+    @property
+    def is_host(self) -> bool:
+        return self.name.startswith("h")
+
+
+def toml(table: dict[str, Any]) -> str:
+    return "".join(f"{key} = {json.dumps(value, default=str)}\n" for key, value in table.items())
+
+
+class Cluster:
+    def __init__(self, plan: Plan, build: Path, folder: Path) -> None:
+        self.plan, self.build, self.folder = plan, build, folder
+        # Addresses of its own, so that runs can share a machine.
+        first, second = random.randrange(1, 255), random.randrange(0, 254, 2)
+        self.real, self.public = f"127.{first}.{second}", f"127.{first}.{second + 1}"
+        self.port = random.randrange(20000, 30000)
+        self.memory = Path(tempfile.mkdtemp(prefix="spanclock-audit-", dir="/dev/shm"))
+        self.entries = (folder / "entries.jsonl").open("w", buffering=1)
+        self.writing = threading.Lock()
+        self.helpers: dict[str, subprocess.Popen[bytes]] = {}
+        sites = [site for site, count in plan.sites.items() for _ in range(count)]
+        sites += [sites[0], sites[-1]]
+        everyone = [Node(f"s{n}", site, n) for n, site in enumerate(sites, 1)]
+        self.servers, self.spares = everyone[:-SPARES], everyone[-SPARES:]
+        self.hosts = [Node(f"h{n}", site, len(sites) + n)
+                      for n, site in enumerate(list(plan.sites) * plan.hosts_per_site, 1)]
+        self.nodes = everyone + self.hosts
+        self.delays: dict[tuple[str, str], float] = {}
+        self.cuts: set[tuple[int, int]] = set()
+        self.weather = {"loss": 0.0, "jitter": 0.0, "replay": 0.0}
+
+    def enter(self, what: str, start: int | None = None, **details: Any) -> None:
+        end = real_time()
+        with self.writing:
+            print(json.dumps({"what": what, "start": start or end, "end": end, **details}),
+                  file=self.entries)
+
+    @contextlib.contextmanager
+    def window(self, what: str, **details: Any) -> Iterator[None]:
+        start = real_time()
+        try:
+            yield
+        finally:
+            self.enter(what, start, **details)
+
+    def address(self, server: Node, site: str) -> str:
+        direct = site == server.site and not self.plan.relay_lan
+        return f"{self.real if direct else self.public}.{server.number}:{self.port}"
+
+    def page(self, host: Node) -> Path:
+        return self.memory / f"{host.name}.page"
+
+    def disk(self, server: Node) -> Path:
+        return self.folder / "files/servers" / server.name / "data"
+
+    def site_config(self, site: str) -> Path:
+        return self.folder / "files/hosts" / site / "agent.toml"
+
+    def describe(self) -> str:
+        plan = self.plan
+        text = "[settings]\n" + toml({
+            "oscillator_ppm": plan.oscillator_ppm, "slew_ppm": plan.slew_ppm,
+            "refuse_ms": plan.refuse_ms, "poll_ms": plan.poll_ms,
+            **({"anchor_sites": plan.anchor_sites} if plan.anchor_sites else {})})
+        for server in self.servers:
+            text += "[[server]]\n" + toml(self.member(server))
+        for site in plan.sites:
+            text += "[[site]]\n" + toml({"name": site})
+            for other in plan.sites:
+                if plan.floor_ms and other < site:
+                    text += "[[floor]]\n" + toml({"between": [site, other],
+                                                  "floor_ms": plan.floor_ms})
+        return text
+
+    def member(self, server: Node) -> Entry:
+        return {"name": server.name, "site": server.site,
+                "address": self.address(server, server.site),
+                "wan_address": self.address(server, "")}
+
+    def configure(self, node: Node) -> None:
+        clock = f"{self.memory}/clocks#{node.number}"
+        if node.is_host:
+            node.argv = [f"{self.build}/bin/spanclock-agent", "--software-clock", clock,
+                         "--config", str(self.site_config(node.site)),
+                         "--page", str(self.page(node)), "--listen", f"{self.real}.{node.number}:0"]
+            return
+        config = self.folder / f"{node.name}.toml"
+        config.write_text(toml({
+            **self.member(node), "listen": f"{self.real}.{node.number}:{self.port}",
+            "seeds": [self.address(each, node.site) for each in self.servers if each is not node],
+            "keys": "files/servers/s1/server.keys", "data_dir": self.disk(node),
+            "note_dir": self.memory / node.name, "reply_threads": 1,
+        }) + "[testing]\n" + toml({"software_clock": clock, "events": f"{node.name}.events"}))
+        node.argv = [f"{self.build}/bin/spanclock-server", "--config", str(config)]
+
+    def set_up(self) -> None:
+        self.enter("plan", **dataclasses.asdict(self.plan), slew_ppm=self.plan.slew_ppm)
+        (self.folder / "cluster.toml").write_text(self.describe())
+        subprocess.run([self.build / "bin/spanclock", "init", "--from", "cluster.toml", "--dir",
+                        "files"], cwd=self.folder, check=True, capture_output=True)
+        for site in self.plan.sites:
+            nearest = sorted(self.servers, key=lambda server: server.site != site)
+            self.site_config(site).write_text(toml({
+                "site": site, "keys": "host.keys",
+                "seeds": [self.address(server, site) for server in nearest]}))
+        for node in self.nodes:
+            self.configure(node)
+        self.help("bend", self.build / "tests/audit_bend", self.memory / "clocks", 256)
+        self.help("relay", sys.executable, Path(__file__).with_name("relay.py"), self.real,
+                  self.public, self.port, len(self.servers) + SPARES)
+        self.apply_network()
+
+    def help(self, name: str, *argv: object) -> None:
+        self.helpers[name] = subprocess.Popen([str(word) for word in argv], bufsize=0,
+                                              stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+
+    def tell(self, name: str, line: str) -> None:
+        helper = self.helpers[name]
+        assert helper.stdin and helper.stdout
+        helper.stdin.write(line.encode() + b"\n")
+        if helper.stdout.readline() != b"done\n":
+            raise RuntimeError(f"the {name} helper has ended")
+
+    def start_clients(self) -> None:
+        clients = [(host.name, "page", self.page(host)) for host in self.hosts]
+        clients += [(f"remote-{site}", "remote", self.site_config(site))
+                    for site in self.plan.sites]
+        for name, mode, path in clients:
+            with (self.folder / f"{name}.rows").open("wb") as rows:
+                self.helpers[name] = subprocess.Popen(
+                    [self.build / "tests/audit_client", mode, path, str(self.plan.burst)],
+                    stdout=rows)
+
+    def close(self) -> None:
+        for name, helper in reversed(self.helpers.items()):
+            self.end(name, helper)
+        for node in self.nodes:
+            self.kill(node)
+        self.entries.close()
+        shutil.rmtree(self.memory)
+
+    def end(self, name: str, process: subprocess.Popen[bytes]) -> None:
+        if process.poll() is not None:
+            self.enter("failure", text=f"{name} ended by itself, with {process.returncode}")
+        process.kill()
+        process.wait()
+
+    def start(self, node: Node) -> None:
+        if node.process is None:
+            self.enter("start", node=node.name)
+            with (self.folder / f"{node.name}.log").open("ab") as log:
+                node.process = subprocess.Popen(node.argv, stdout=log, stderr=log)
+
+    def kill(self, node: Node) -> None:
+        if node.process is not None:
+            self.end(node.name, node.process)
+            node.process = None
+            self.enter("kill", node=node.name)
+
+    def pause(self, node: Node, readers_too: bool = False) -> None:
+        for process in (node.process, self.helpers.get(node.name) if readers_too else None):
+            if process is not None and process.poll() is None:
+                process.send_signal(signal.SIGSTOP)
+                os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        self.enter("pause", node=node.name)
+
+    def resume(self, node: Node) -> None:
+        for process in (node.process, self.helpers.get(node.name)):
+            if process is not None:
+                process.send_signal(signal.SIGCONT)
+        self.enter("resume", node=node.name)
+
+    def bend(self, node: Node, verb: str, amount: int = 0) -> None:
+        with self.window("bend", node=node.name, verb=verb, amount=amount):
+            self.tell("bend", f"{node.number} {verb} {amount}")
+
+    def power_off(self, node: Node) -> None:
+        self.kill(node)
+        self.bend(node, "reboot")
+        shutil.rmtree(self.memory / node.name, ignore_errors=True)
+
+    def saved_state(self, server: Node) -> bytes | None:
+        state = self.disk(server) / "state"
+        return state.read_bytes() if state.exists() else None
+
+    def replace_disk(self, server: Node, state: bytes | None) -> None:
+        self.kill(server)
+        shutil.rmtree(self.disk(server), ignore_errors=True)
+        if state is not None:
+            self.disk(server).mkdir()
+            (self.disk(server) / "state").write_bytes(state)
+        self.enter("disk", node=server.name, size=len(state or b""))
+
+    def apply_network(self) -> None:
+        links = {}
+        for one in self.nodes:
+            for two in self.nodes:
+                delay = 0.0 if one.site == two.site else (
+                    self.plan.floor_ms + self.delays.get((one.site, two.site), 0))
+                loss = 1 if (one.number, two.number) in self.cuts else self.weather["loss"]
+                links[f"{one.number}>{two.number}"] = (delay / 1000, loss)
+            # A remote reader claims a site, so it too must not beat a floor.
+            for link in (f"{one.number}>{OUTSIDE}", f"{OUTSIDE}>{one.number}"):
+                links[link] = (self.plan.floor_ms / 1000, 0)
+        self.tell("relay", json.dumps({"links": links, **self.weather}))
+        self.enter("network", cuts=sorted(self.cuts), weather=self.weather,
+                   delays={">".join(pair): delay for pair, delay in self.delays.items()})
+
+    def cut(self, side: list[Node], others: list[Node] | None = None, both: bool = True) -> None:
+        for one in side:
+            for two in others or [node for node in self.nodes if node not in side]:
+                self.cuts.add((one.number, two.number))
+                if both:
+                    self.cuts.add((two.number, one.number))
+        self.apply_network()
+
+    def command(self, *words: object) -> tuple[int, Entry]:
+        done = subprocess.run([self.build / "bin/spanclock", *map(str, words), "--json"],
+                              capture_output=True, text=True, timeout=120)
+        if done.returncode not in (0, 1, 3):
+            self.enter("failure", text=f"{words} ended with {done.returncode}: {done.stderr}")
+        return done.returncode, json.loads(done.stdout or "{}")
+
+    def admin(self, *words: object, timeout: float = 5) -> tuple[int, Entry]:
+        return self.command(*words, "--config", self.folder / "files/admin.toml",
+                            "--timeout", timeout)
+
+    def status(self) -> Entry:
+        start = real_time()
+        answer = self.admin("status", timeout=1.5)[1]
+        status = {key: answer.get(key) for key in
+                  ("steerer", "epoch", "era", "roster_version", "drift_bound_ppm", "waits")}
+        status["members"] = {member["name"]: [member["state"], member.get("half_width_ns")]
+                             for member in answer.get("members", [])}
+        self.enter("status", start, **status)
+        return status
+
+    def ask(self, kind: int, client: str, *words: object) -> bool:
+        start = real_time()
+        code, span = self.command(*words)
+        if code == 0:
+            self.enter("span", start, kind=kind, client=client, **span)
+        return code == 0
+
+    def change(self, verb: str, server: Node, timeout: float = 5) -> bool:
+        member = self.member(server)
+        words = ["--if-present"] if verb == "remove" else [
+            "--no-files", "--site", server.site, "--address", member["address"],
+            "--wan-address", member["wan_address"]]
+        start = real_time()
+        code = self.admin("member", verb, server.name, *words, timeout=timeout)[0]
+        self.enter("change", start, verb=verb, node=server.name, acknowledged=code == 0)
+        return code == 0
+
+    def latest_read(self, host: Node) -> Row | None:
+        with (self.folder / f"{host.name}.rows").open("rb") as rows:
+            rows.seek(max(rows.seek(0, os.SEEK_END) // ROW.size - 8, 0) * ROW.size)
+            reads = [row for row in parse_rows(rows.read(), host.name) if row.kind == READ]
+        return reads[-1] if reads and real_time() - reads[-1].end < 500 * MS else None

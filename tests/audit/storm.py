@@ -1,0 +1,110 @@
+"""Many faults at once, at random."""
+
+import threading
+import time
+
+from cluster import Node
+from episodes import Director
+from record import MS, SECOND
+
+
+class Storm:
+    def __init__(self, director: Director) -> None:
+        self.director, self.cluster, self.random = director, director.cluster, director.random
+        servers = self.cluster.servers
+        # Some disk that answers must keep each acknowledged change.
+        self.fragile = self.random.sample(servers, (len(servers) - 1) // 2 - len(servers) // 8)
+        # With nothing left that has the time, the cluster would wait for a new era.
+        self.keeper = self.random.choice(servers)
+        self.changer = threading.Thread()
+
+    def victim(self) -> Node:
+        return self.random.choice([self.director.steerer] * 2 + self.cluster.nodes)
+
+    def kill(self, node: Node) -> None:
+        self.cluster.kill(node)
+
+    def restart(self, node: Node) -> None:
+        self.cluster.kill(node)
+        self.cluster.start(node)
+
+    def pause(self, node: Node) -> None:
+        self.cluster.pause(node)
+
+    def revive(self, _: Node) -> None:
+        for node in self.cluster.nodes:
+            if self.random.random() < 0.7:
+                self.cluster.resume(node)
+                self.cluster.start(node)
+
+    def reboot(self, node: Node) -> None:
+        if node is not self.keeper:
+            self.cluster.power_off(node)
+            self.cluster.start(node)
+
+    def roll_back(self, _: Node) -> None:
+        server = self.random.choice(self.fragile)
+        self.director.spoil_disk(server, self.random.random() < 0.5 and server is not self.keeper)
+        self.cluster.start(server)
+
+    def suspend(self, node: Node) -> None:
+        if node is not self.keeper:
+            self.cluster.pause(node, readers_too=True)
+            length = self.random.uniform(0.01, 0.4)
+            time.sleep(length)
+            self.cluster.bend(node, "suspend", int(length * SECOND))
+            self.cluster.resume(node)
+
+    def drift(self, node: Node) -> None:
+        self.director.drift(node)
+
+    def one_clock_jumps(self, node: Node) -> None:
+        hand = self.random.choice(("wall", "counter", "witness"))
+        if node is self.keeper:
+            hand = "wall"
+        elif node.is_host and hand != "wall":
+            self.director.excuse("parted", node)
+        self.cluster.bend(node, hand, self.director.jump(1000, 10 * SECOND))
+
+    def cut(self, node: Node) -> None:
+        some = self.random.sample(self.cluster.nodes, len(self.cluster.nodes) // 2)
+        side, others = self.random.choice((
+            ([node], None), (self.director.in_site(node.site), None), (some, None),
+            ([node], some), (some, [node])))
+        self.cluster.cut(side, others, both=self.random.random() < 0.6)
+
+    def heal(self, _: Node) -> None:
+        self.cluster.cuts.clear()
+        self.director.reroute()
+
+    def weather(self, _: Node) -> None:
+        self.cluster.weather = {"loss": self.random.choice((0, 0.05, 0.3)),
+                                "jitter": self.random.choice((0, 2, 50, 400)) * MS / SECOND,
+                                "replay": self.random.choice((0, 0.2))}
+        self.cluster.apply_network()
+
+    def administer(self, node: Node) -> None:
+        if self.changer.is_alive():
+            return
+        if node.is_host:
+            self.changer = threading.Thread(target=self.cluster.admin, args=("steer", "transfer"),
+                                            kwargs={"timeout": 1})
+        else:
+            self.changer = threading.Thread(target=self.cluster.change, args=(
+                self.random.choice(("add", "remove")), self.random.choice(self.cluster.spares), 2))
+        self.changer.start()
+
+    def run(self, steps: int) -> None:
+        faults = [self.kill, self.restart, self.pause, self.reboot, self.roll_back, self.suspend,
+                  self.drift, self.one_clock_jumps, self.cut, self.weather, self.administer]
+        # Each storm has a character of its own, which finds more than an even mix does.
+        chosen = self.random.sample(faults, self.random.randint(3, len(faults)))
+        for _ in range(steps):
+            self.random.choice(chosen + [self.revive, self.heal])(self.victim())
+            time.sleep(self.random.expovariate(6))
+        if self.changer.is_alive():
+            self.changer.join()
+
+
+def storm(director: Director) -> None:
+    Storm(director).run(30)
