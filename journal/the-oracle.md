@@ -48,5 +48,6 @@ found in the product was found this way.
 - Membership changes were looked for only at the end of a run, as on real processes. The swarm undoes
   every fault, which hid all but the last change. The simulator now looks at every commit.
 - The rate check first took in every server's span throughout. It then failed on errors of a few
-  microseconds that a wild server passed to its peers, which no peer can see. Servers' spans now leave
-  it around such a fault. Hosts' spans stayed in, and showed that those errors did reach them.
+  microseconds that a wild server passed to its peers, which no peer can see. Leaving servers out for 2 s
+  after such a fault was not enough, nor was starting their check afresh then: a link keeps its best
+  old message for longer. They now leave it for the rest of the run. Hosts' spans stayed in, and showed that those errors did reach them.

@@ -48,8 +48,9 @@ class Episode {
     // Hosts count as healthy by the members asked for, which an outage may keep from taking office.
     ordeal_.mild &= !(outages_ && (added_ || removed_ > 0));
     // Servers that can't vouch for their disks may have to wait for all the others.
-    ordeal_.mild &= 2 * (lost_clocks_ + lost_disks_) < shape_.servers - removed_;
-    if (lost_clocks_ >= fewest_in_a_site() - removed_ && lost_clocks_ > 0)
+    const bool majority_lost = 2 * (lost_clocks_ + lost_disks_) >= shape_.servers - removed_;
+    ordeal_.mild &= !majority_lost;
+    if (lost_clocks_ > 0 && (majority_lost || lost_clocks_ >= fewest_in_a_site() - removed_))
       ordeal_.unlinked_s += length_ + kCalmSeconds;
     // Under a low refusal limit, the hosts' spans may be past it before the servers get them.
     const bool all_lost = lost_clocks_ >= shape_.servers - removed_;

@@ -182,8 +182,7 @@ void ServerMachine::end_batch(const Now& now) {
   set_timer(server.next_timer(), now.instant.ticks);
 
   const Service& served = server.service();
-  if (served.estimate && served.member && served.oscillator == now.instant.oscillator &&
-      !was_wild()) {
+  if (served.estimate && served.member && served.oscillator == now.instant.oscillator) {
     if (served.era != era_) rates_ = (era_ = served.era).rates();
     world().on_served(id(), era_, served.estimate->at(now.instant.ticks, rates_));
   }

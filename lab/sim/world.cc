@@ -8,7 +8,6 @@ namespace sc::lab {
 namespace {
 
 constexpr Duration kFirstDate = 1'800'000'000s;
-constexpr Duration kWildAftermath = 2s;
 constexpr size_t kSeedsPerSite = 3;
 
 // The margin is for clocks that misbehave. While none does, spans must be right without it.
@@ -67,22 +66,16 @@ std::vector<Address> World::seeds_for(SiteIndex site) const {
 }
 
 // No peer can see an error smaller than its own exchange, so that much of a wild server's may show
-// in other servers' spans. It must never show in a host's, which are always checked.
+// in other servers' spans, and stay there. It must never show in a host's.
 void World::on_situation(const Situation& situation) {
-  const bool wild = std::ranges::any_of(
+  server_was_wild_ |= std::ranges::any_of(
       situation.nodes, [](const NodeSituation& node) { return node.wild && !node.host; });
-  if (wild != (servers_checked_from_ == kEndOfTime))
-    servers_checked_from_ = wild ? kEndOfTime : now() + kWildAftermath;
-  if (wild) since_wild_.emplace();
   judge.on_situation(run_time(), situation);
 }
 
 void World::on_served(NodeId node, const Era& era, const Span& span) {
-  std::optional<RateCheck::Conflict> conflict;
-  if (!since_wild_ || nodes[node].is_host())
-    conflict = rate_check_.add(era, now(), span.padded(margin_), node);
-  if (!conflict && since_wild_ && now() >= servers_checked_from_)
-    conflict = since_wild_->add(era, now(), span.padded(margin_), node);
+  if (server_was_wild_ && !nodes[node].is_host()) return;
+  const auto conflict = rate_check_.add(era, now(), span.padded(margin_), node);
   if (!conflict) return;
   if (std::exchange(worst_excess, std::max(worst_excess, conflict->excess)) > 0ns) return;
   const std::string text = fmt::format(

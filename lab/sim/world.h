@@ -68,10 +68,9 @@ class World {
   RunTime run_time_of(RealTime time) const { return time - origin_.value_or(2 * kLongestWarmUp); }
 
   std::optional<RealTime> origin_;
-  RateCheck rate_check_;                 // takes only hosts' spans once a server has run wild
-  std::optional<RateCheck> since_wild_;  // takes all spans since the last one did
+  RateCheck rate_check_;
   Duration margin_;
-  RealTime servers_checked_from_{};
+  bool server_was_wild_ = false;
 };
 
 }  // namespace sc::lab

@@ -1,0 +1,46 @@
+# What the swarm found
+
+## The problem
+
+The parts had their own tests, and the whole passed the written scenarios in the simulator at the first
+try. Of the first 1,500 drawn scenarios, 35 failed. None broke order. The table has every hole in the
+product that the swarm showed; each is now a file in `tests/sim/regressions/`.
+
+| what happened | cause | fix |
+| --- | --- | --- |
+| No frame ever again after a site's second server was removed | The anchor waited for it to corroborate. It was no longer polled, so it never counted as silent | Every contact lapses, polled or not |
+| No frames after one clock of every server jumped by seconds | Their spans were honest but useless, and the hosts' good ones were not taken | A server takes hosts' spans whenever its own can't be read |
+| No frames after all servers rebooted, though hosts gave back the time | Only some servers heard enough hosts, and the anchor was not among them | Servers share hosts' spans within a site |
+| An anchor's jump of 1.2 ms reached another site almost whole | A round trip of 60 ms hid it | A remote answer counts only once its own site vouches for it |
+| A host stayed 10.6 ms wrong after running wild | Its wrong edge still overlapped | It compares counters with servers: see [a host's own jump](a-hosts-own-jump.md) |
+| A sound host's width leapt when all servers restarted | The same test on edges, firing falsely | The same |
+| `steer transfer` to a server with a slow disk moved the office every 150 ms | A quicker heir won, and the client asked again | The heirs leave the race to the one chosen |
+| An acknowledged `member add` was undone | It had been a no-op, so an abandoned, older removal still matched the roster's version | Even a no-op commits a new version |
+| Hosts were up to 50 µs wrong after one server ran wild (about 1 seed in 3,000) | The error was below a local round trip, and some paths to a host had no slack to cover it | A margin for what no peer can see |
+| No frames after two sites jumped, though a third had the time | The anchor site kept asking the first site that answered | It searches the others |
+| Frames stalled for 1.5 s at each lost probe | Replayed replies counted as slow ones | Only first replies are timed |
+
+## What made it work
+
+- **No slack.** Half the links put their whole delay in one direction, some LANs have none, and clocks sit
+  at the bound. On ordinary networks the wrong spans above are all covered by chance.
+- **A process for each seed.** A failed invariant or a hang fails one seed, and names it.
+- **Shrinking.** Dropping each fault that the failure doesn't need left one or two in most cases, and
+  those mostly named the cause.
+- **Planted bugs as a measure of the swarm.** In 150 seeds it first missed those in saving to disk, and
+  most in outvoting a server. So it now draws power cuts just after a change of membership, and more
+  wild servers. The wrong spans at hosts showed only after that. Bugs that need one exact interleaving
+  in an election are left to the quorum's own stories and its model.
+
+## What it was told not to draw
+
+Each of these failed first, and was then stated as a limit instead of being fixed.
+
+| case | why no fix |
+| --- | --- |
+| A server whose rate is past the bound, but within three times it | It can be as close to its peers as a sound one. Hosts were up to 137 µs wrong |
+| A host that runs wild while every source is much wider than its span | No sync can show the error. One was 1.5 ms wrong 3 s later |
+| Full narrowness 6 s after a majority or a whole site lost its oscillators | Lost frames count as steered, and that width goes only at the slew rate |
+
+A regression file replays exactly only as long as the product's timing stays the same. One passed by
+chance before its hole was closed, so they are no substitute for fresh seeds.
