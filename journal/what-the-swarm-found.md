@@ -14,16 +14,16 @@ product that the swarm showed; each is now a file in `tests/sim/regressions/`.
 | An anchor's jump of 1.2 ms reached another site almost whole | A round trip of 60 ms hid it | A remote answer counts only once its own site vouches for it |
 | A host stayed 10.6 ms wrong after running wild | Its wrong edge still overlapped | It compares counters with servers: see [a host's own jump](a-hosts-own-jump.md) |
 | A sound host's width leapt when all servers restarted | The same test on edges, firing falsely | The same |
-| `steer transfer` to a server with a slow disk moved the office every 150 ms | A quicker heir won, and the client asked again | The heirs leave the race to the one chosen |
+| `steer transfer` to a server with a slow disk moved the office every 150 ms | A quicker heir won, and the client asked again | The heirs let the chosen one stand first, and a second try is refused |
 | An acknowledged `member add` was undone | It had been a no-op, so an abandoned, older removal still matched the roster's version | Even a no-op commits a new version |
-| Hosts were up to 50 µs wrong after one server ran wild (about 1 seed in 3,000) | The error was below a local round trip, and some paths to a host had no slack to cover it | A margin for what no peer can see |
+| Hosts were up to 50 µs wrong after one server ran wild (5 of 20,000 seeds) | The error was below a local round trip, and some paths to a host had no slack to cover it | A margin for what no peer can see |
 | No frames after two sites jumped, though a third had the time | The anchor site kept asking the first site that answered | It searches the others |
 | Frames stalled for 1.5 s at each lost probe | Replayed replies counted as slow ones | Only first replies are timed |
 
 ## What made it work
 
-- **No slack.** Half the links put their whole delay in one direction, some LANs have none, and clocks sit
-  at the bound. On ordinary networks the wrong spans above are all covered by chance.
+- **No slack.** Most links put all the delay above their floor in one direction, some LANs have none, and clocks sit
+  at the bound. An edge that is too narrow then has nothing to hide in.
 - **A process for each seed.** A failed invariant or a hang fails one seed, and names it.
 - **Shrinking.** Dropping each fault that the failure doesn't need left one or two in most cases, and
   those mostly named the cause.

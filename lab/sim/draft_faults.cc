@@ -45,22 +45,28 @@ class Episode {
         dice_.chance(0.7) ? outage() : upset();
       }
     }
-    // Hosts count as healthy by the members asked for, which an outage may keep from taking office.
-    ordeal_.mild &= !(outages_ && (added_ || removed_ > 0));
-    // Servers that can't vouch for their disks may have to wait for all the others.
-    const bool majority_lost = 2 * (lost_clocks_ + lost_disks_) >= shape_.servers - removed_;
-    ordeal_.mild &= !majority_lost;
-    if (lost_clocks_ > 0 && (majority_lost || lost_clocks_ >= fewest_in_a_site() - removed_))
-      ordeal_.unlinked_s += length_ + kCalmSeconds;
-    // Under a low refusal limit, the hosts' spans may be past it before the servers get them.
-    const bool all_lost = lost_clocks_ >= shape_.servers - removed_;
-    // A jump's width goes at once only if the servers soon hear enough hosts, or one of them is
-    // spared.
-    ordeal_.narrows &= !(all_lost && jumped_ && (outages_ || shape_.sites.size() > 1));
-    return begins_ + length_ + (all_lost && waits_are_short() ? era_wait() : 0);
+    return conclude();
   }
 
  private:
+  // Notes what the episode excuses, and returns when it is over.
+  double conclude() {
+    const int members = shape_.servers - removed_;
+    const int untrusted = lost_clocks_ + lost_disks_;
+    // Hosts count as healthy by the members asked for, which an outage may keep from taking office.
+    ordeal_.mild &= outages_ == 0 || (!added_ && removed_ == 0);
+    // A server that can't vouch for its disk makes no majority, so the rest may have to wait.
+    ordeal_.mild &= 2 * untrusted < members && (untrusted == 0 || outages_ < 2);
+    // A jump's width goes at once only if some server is spared, or they soon hear enough hosts.
+    ordeal_.narrows &=
+        !(jumped_ && lost_clocks_ >= members && (outages_ > 0 || shape_.sites.size() > 1));
+    const bool unlinked = lost_clocks_ > 0 && (2 * untrusted >= members ||
+                                               lost_clocks_ >= fewest_in_a_site() - removed_);
+    if (unlinked) ordeal_.unlinked_s += length_ + kCalmSeconds;
+    // Under a low refusal limit, that width alone may be too much to go on from.
+    return begins_ + length_ + (unlinked && waits_are_short() ? era_wait() : 0);
+  }
+
   void add_at(double at, double lasts, std::string_view action, const std::string& keys) {
     std::string text = fmt::format("\n[[fault]]\nat_s = {:.3f}\ndo = \"{}\"\n{}", at, action, keys);
     if (lasts >= 0) text += fmt::format("for_s = {:.3f}\n", lasts);
@@ -148,7 +154,8 @@ class Episode {
   }
 
   void outage() {
-    outages_ = upsets_ = true;
+    ++outages_;
+    upsets_ = true;
     const Victims victims = anyone();
     std::string keys = aim(victims.target);
     const int kind = dice_.from(0, 9);
@@ -330,7 +337,7 @@ class Episode {
   bool added_ = false;
   bool wild_ = false;
   bool jumped_ = false;  // one clock of a server
-  bool outages_ = false;
+  int outages_ = 0;
   bool upsets_ = false;  // of servers, outages among them
 };
 
