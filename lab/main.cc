@@ -124,6 +124,9 @@ void add_run(CLI::App& app, Arguments& arguments, int& exit_code) {
   run.add_option("--hosts-per-process", arguments.options.hosts_per_process,
                  "Agents that share a process; by default 1 if the machine allows")
       ->check(CLI::Range(1U, kLargestPack));
+  run.add_option("--server-cores", arguments.options.server_cores,
+                 "Hold each server to this many cores, which nothing else of the run uses")
+      ->check(CLI::Range(1U, 256U));
   run.callback([&] {
     exit_code =
         conclude(check_outputs(arguments).and_then([&] { return run_file(arguments); }), arguments);

@@ -16,6 +16,14 @@ COLUMNS = (
     "CPU s: servers / agents / stampers / lab",
     "result",
 )
+COST_COLUMNS = (
+    "scenario",
+    "seed",
+    "hosts' requests/s",
+    "control packets/s between sites",
+    "fsyncs/s",
+    "CPU s: servers / agents",
+)
 
 
 def joined(values: list[float | None], form: str) -> str:
@@ -37,11 +45,26 @@ def row(report: dict[str, Any]) -> list[str]:
     ]
 
 
+def cost_row(report: dict[str, Any]) -> list[str]:
+    costs = report["costs"]
+    return [
+        report["name"],
+        str(report["seed"]),
+        f"{report['requests_per_s']['mean']:,.0f}",
+        f"{costs['wan_control_packets_per_s']:,.0f}",
+        f"{costs['fsyncs_per_s']:.1f}",
+        joined([costs["server_cpu_s"], costs["agent_cpu_s"]], ".1f"),
+    ]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("reports", nargs="+", type=Path)
-    rows = [row(json.loads(path.read_text())) for path in parser.parse_args().reports]
-    for cells in [list(COLUMNS), ["---"] * len(COLUMNS), *rows]:
+    parser.add_argument("--costs", action="store_true", help="show packets, fsyncs and CPU instead")
+    options = parser.parse_args()
+    columns, row_of = (COST_COLUMNS, cost_row) if options.costs else (COLUMNS, row)
+    rows = [row_of(json.loads(path.read_text())) for path in options.reports]
+    for cells in [list(columns), ["---"] * len(columns), *rows]:
         print(f"| {' | '.join(cells)} |")
 
 

@@ -78,7 +78,11 @@ std::string describe_processes(uint32_t hosts_per_process, const Placement& plac
           ? "each server and each host's agent was a process of its own"
           : fmt::format("each server was a process of its own, and up to {} real agents shared one",
                         hosts_per_process);
-  return fmt::format("{}, on {} cores", hosts, placement.cores());
+  const std::string confined =
+      placement.server_cores() == 0
+          ? ""
+          : fmt::format("; each server was held to {} of them", placement.server_cores());
+  return fmt::format("{}, on {} cores{}", hosts, placement.cores(), confined);
 }
 
 void add_usage(const Usage& usage, const Scenario& scenario, RunFacts& facts) {

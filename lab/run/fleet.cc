@@ -90,7 +90,6 @@ Result<> Fleet::spawn(Process& process, Work work, const std::vector<std::string
                       SpawnOptions options) const {
   options.nice = testbed_.placement().nice(work);
   options.own_session = testbed_.placement().divided();
-  testbed_.placement().enter(work);
   return Child::spawn(argv, options).map([&](Child child) {
     process.child = std::move(child);
     process.up = true;
@@ -113,6 +112,7 @@ Result<> Fleet::start_keeper(size_t block) {
   argv.insert(argv.end(), own.hosts.begin(), own.hosts.end());
   return own.map_slots().and_then([&](std::shared_ptr<HostSlot> slots) {
     keepers_[block].slots = std::move(slots);
+    testbed_.placement().enter(Work::agents);
     return spawn(keepers_[block], Work::agents, argv, {.output = testbed_.log(first)});
   });
 }
@@ -128,6 +128,7 @@ Result<> Fleet::start(std::span<const NodeId> nodes) {
   }
   return crew_.for_each(servers.size(), [&](size_t n) {
     const NodeId server = servers[n];
+    testbed_.placement().enter_server(server);
     return spawn(servers_[server], Work::servers,
                  {sibling_program("spanclock-server"), "--config", testbed_.config(server)},
                  {.output = testbed_.log(server), .environment = disks_.environment(server)});

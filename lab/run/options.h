@@ -11,6 +11,7 @@ namespace sc::lab {
 // How a scenario is run, as opposed to what it says.
 struct RunOptions {
   uint32_t hosts_per_process = 0;  // 0: one where the machine allows
+  unsigned server_cores = 0;       // of each server's own; 0: servers share theirs
   std::string keep;                // a folder for the run's files, which then stay
   std::vector<std::string> notes;  // for the report
 };

@@ -23,20 +23,28 @@ Work work_of_core(unsigned index, unsigned cores) {
 
 }  // namespace
 
-Placement::Placement(size_t servers, size_t hosts)
+Placement::Placement(size_t servers, size_t hosts, unsigned server_cores)
     : cores_(usable_cores()),
+      server_cores_(server_cores),
       divided_(cores_ >= kFewestCoresToDivide && hosts >= kFewestHostsToDivide),
-      crowded_(!divided_ && servers > kServersPerCore * cores_) {
+      crowded_(!divided_ && servers > kServersPerCore * cores_),
+      of_server_(server_cores == 0 ? 0 : servers) {
   sched_getaffinity(0, sizeof usable_, &usable_);
-  if (!divided_) {
-    sets_.fill(usable_);
-    return;
-  }
+  const size_t reserved = servers * server_cores;
   unsigned index = 0;
   for (unsigned core = 0; core < CPU_SETSIZE; ++core) {
     if (!uses(core)) continue;
-    const auto work = static_cast<size_t>(work_of_core(index++, cores_));
-    CPU_SET(core, &sets_[work]);
+    const unsigned from_last = cores_ - 1 - index;
+    if (from_last < reserved) {
+      CPU_SET(core, &of_server_[from_last / server_cores]);
+    } else if (divided_) {
+      const Work work = work_of_core(index, cores_);
+      const bool spare = work == Work::servers && reserved > 0;
+      CPU_SET(core, &sets_[static_cast<size_t>(spare ? Work::agents : work)]);
+    } else {
+      for (cpu_set_t& set : sets_) CPU_SET(core, &set);
+    }
+    ++index;
   }
 }
 
@@ -52,6 +60,14 @@ int Placement::nice(Work work) const {
 
 void Placement::enter(Work work) const {
   sched_setaffinity(0, sizeof(cpu_set_t), &sets_[static_cast<size_t>(work)]);
+}
+
+void Placement::enter_server(size_t server) const {
+  if (of_server_.empty()) {
+    enter(Work::servers);
+  } else {
+    sched_setaffinity(0, sizeof(cpu_set_t), &of_server_[server]);
+  }
 }
 
 void set_up_thread(const char* name, int nice) {

@@ -7,6 +7,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <vector>
 
 namespace sc::lab {
 
@@ -15,25 +16,30 @@ enum class Work : uint8_t { relay, lab, servers, stampers, agents };
 class Placement {
  public:
   // Divides the cores only for a large run. Small ones stay free to dodge other programs.
-  Placement(size_t servers, size_t hosts);
+  // With `server_cores`, each server has that many to itself, and the rest is for other work.
+  Placement(size_t servers, size_t hosts, unsigned server_cores = 0);
 
   unsigned cores() const { return cores_; }
   bool divided() const { return divided_; }
+  unsigned server_cores() const { return server_cores_; }
   bool uses(unsigned core) const { return CPU_ISSET(core, &usable_); }
   unsigned cores_for(Work work) const;
 
   // Moves the calling thread, and so the children that it starts from now on.
   void enter(Work work) const;
+  void enter_server(size_t server) const;
 
   // Without root nothing can be raised, so the relay comes first by lowering the rest.
   int nice(Work work) const;
 
  private:
   unsigned cores_;
+  unsigned server_cores_;
   bool divided_;
   bool crowded_;  // with so many servers that they would hold up the relay
   cpu_set_t usable_{};
   std::array<cpu_set_t, 5> sets_{};
+  std::vector<cpu_set_t> of_server_;
 };
 
 // Names the calling thread, adds to its nice value and lets its timers fire on the dot.

@@ -248,7 +248,12 @@ Result<Report> run_scenario(const Scenario& scenario, const RunOptions& options,
                             const Workspace& workspace, Spectator& spectator) {
   const Signals signals{SIGINT, SIGTERM, SIGHUP};
   raise_file_limit();
-  const Testbed testbed(scenario, workspace);
+  const Testbed testbed(scenario, workspace, options.server_cores);
+  if (const size_t needed = size_t{2} * testbed.first_host() * options.server_cores;
+      needed > testbed.placement().cores()) {
+    return fail("--server-cores {} needs {} cores, half of them for the servers, and there are {}",
+                options.server_cores, needed, testbed.placement().cores());
+  }
   spectator.on_plan(testbed);
   Crew crew(std::min(testbed.placement().cores_for(Work::agents), 16U));
   testbed.placement().enter(Work::lab);

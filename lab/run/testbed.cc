@@ -9,12 +9,12 @@ constexpr size_t kHostsPerReplyThread = 10'000;
 
 }  // namespace
 
-Testbed::Testbed(const Scenario& scenario, const Workspace& workspace)
+Testbed::Testbed(const Scenario& scenario, const Workspace& workspace, unsigned server_cores)
     : scenario_(scenario),
       workspace_(workspace),
       nodes_(draw_nodes(scenario)),
       first_host_(std::ranges::find_if(nodes_, &Node::is_host) - nodes_.begin()),
-      placement_(first_host_, hosts()),
+      placement_(first_host_, hosts(), server_cores),
       layout_(workspace.disk() / "cluster"),
       // A daemon that logs to a busy disk would stall.
       logs_((workspace.kept() ? workspace.disk() : workspace.memory()) / "logs") {}
@@ -55,7 +55,9 @@ Result<> Testbed::lay_out_servers(const Addresses& addresses, const SoftwareCloc
   options.adjust_server = [&](ServerConfig& config) {
     const NodeId id = server_named(config.self.name).value_or(0);
     config.note_dir = note_dir(id);
-    config.reply_threads = 1 + hosts() / founders.size() / kHostsPerReplyThread;
+    config.reply_threads = placement_.server_cores() != 0
+                               ? placement_.server_cores()
+                               : 1 + hosts() / founders.size() / kHostsPerReplyThread;
     config.http.reset();
     config.software_clock = clocks.name(id);
     config.events = events();

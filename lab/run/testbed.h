@@ -19,7 +19,7 @@ namespace sc::lab {
 class Testbed {
  public:
   // The scenario and the workspace must outlive it.
-  Testbed(const Scenario& scenario, const Workspace& workspace);
+  Testbed(const Scenario& scenario, const Workspace& workspace, unsigned server_cores = 0);
 
   const Scenario& scenario() const { return scenario_; }
   const std::vector<Node>& nodes() const { return nodes_; }
