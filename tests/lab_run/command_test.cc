@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <map>
 #include <thread>
 
 #include "lab.h"
@@ -85,6 +86,7 @@ TEST_F(Lab, BadInputIsNamedBeforeAnythingStarts) {
       {{"--set", "nonsense"}, "--set nonsense"},
       {{"--html", folder / "missing/page.html"}, "missing/page.html"},
       {{"--keep", folder}, "is in use"},
+      {{"--server-cores", "256"}, "needs 1536 cores"},
       {{"--scale", "0"}, "--scale"}};
   for (const auto& [flags, named] : cases) {
     EXPECT_EQ(run(kSmall, flags), 2) << named;
@@ -103,6 +105,24 @@ TEST_F(Lab, ADaemonThatDiesByItselfFailsTheRun) {
   kill(*agent, SIGKILL);
   EXPECT_EQ(lab.wait().code, 1);
   EXPECT_THAT(output(), HasSubstr("ended by itself, with signal 9"));
+}
+
+TEST_F(Lab, AServerCanHaveACoreToItself) {
+  if (usable_cores() < 2) GTEST_SKIP() << "the lab needs a core too";
+  const std::string lone = R"(
+duration_s = 100
+site = [{name = "a", servers = 1, hosts = 2}])";
+  const Child lab = start({"run", write_scenario(lone), "--server-cores", "1"});
+  ASSERT_TRUE(eventually([&] { return output().find("have a reading") != std::string::npos; }));
+  std::map<std::string, cpu_set_t> cores;
+  for (const pid_t pid : descendants_of(lab.pid())) {
+    const std::string name = fs::read_symlink(fmt::format("/proc/{}/exe", pid)).filename();
+    ASSERT_EQ(sched_getaffinity(pid, sizeof(cpu_set_t), &cores[name]), 0);
+  }
+  cpu_set_t& of_server = cores.at("spanclock-server");
+  EXPECT_EQ(CPU_COUNT(&of_server), 1);
+  CPU_AND(&of_server, &of_server, &cores.at("spanclock-agent"));
+  EXPECT_EQ(CPU_COUNT(&of_server), 0);
 }
 
 class Ending : public Lab, public testing::WithParamInterface<int> {};
