@@ -43,3 +43,8 @@ once in 3 s on each server.
 The first design of that saved horizon made every 80th frame wait for an fsync. A slow disk would then
 have stalled steering every 4 s. Saving in the background, and relying on the new horizon only once
 that is done, removed the stall.
+
+At first the request to save was a second entry in the register, right after the frame with the new
+horizon. A successor that had received only the first found no save under way, and so took that
+horizon to be on disk. No simulation had hit it, since it does harm only if a majority also reboots
+within the next seconds; reading the code did. Frame and request are now one entry.

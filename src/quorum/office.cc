@@ -190,25 +190,19 @@ std::optional<LocalTime> Office::waiting_for_disks() const {
   return held_up ? std::optional{saving_since_} : std::nullopt;
 }
 
-void Office::propose(Bytes payload, bool durable) {
+void Office::propose(Bytes payload, Durability durability) {
   check(settled(), "a proposal builds on a committed payload");
   check(payload.size() <= kLargestPayload, "a payload fits one datagram");
   Head head = successor();
-  head.payload_waits = durable || head.payload.empty();
+  head.payload_waits = durability == Durability::before_commit || head.payload.empty();
   head.payload = std::move(payload);
   head.loss = Loss::none;
-  head.hosts_gone = head.hosts_gone && !durable;
+  head.hosts_gone = head.hosts_gone && durability == Durability::none;
   payload_entry_ = head.position.sequence;
   frame_pending_ = true;
   context_->events.push_back({Event::Kind::frame_proposed, epoch_, payload_entry_});
-  const bool waits = head.payload_waits;
-  append(std::move(head), waits);
-}
-
-void Office::save_payload() {
-  Head head = successor();
-  head.hosts_gone = false;
-  append(std::move(head), true);
+  const bool durable = head.payload_waits || durability == Durability::soon;
+  append(std::move(head), durable);
 }
 
 void Office::declare_hosts_gone() {

@@ -35,8 +35,7 @@ class Office {
   // Since when a commit has been waiting for disks.
   std::optional<LocalTime> waiting_for_disks() const;
 
-  void propose(Bytes payload, bool durable);
-  void save_payload();
+  void propose(Bytes payload, Durability durability);
   void declare_hosts_gone();
   bool declaration_committed() const { return committed_ >= declaration_entry_; }
 

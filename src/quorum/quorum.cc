@@ -198,16 +198,9 @@ bool Quorum::settled() const {
   return office != nullptr && office->settled();
 }
 
-void Quorum::propose(Bytes payload, bool durable, LocalTime now, Actions& out) {
+void Quorum::propose(Bytes payload, Durability durability, LocalTime now, Actions& out) {
   node_->begin(now);
-  node_->office().propose(std::move(payload), durable);
-  node_->finish(out);
-}
-
-void Quorum::save_payload(LocalTime now, Actions& out) {
-  if (!node_->election.office()) return;  // the proposal just before may have been its last act
-  node_->begin(now);
-  node_->office().save_payload();
+  node_->office().propose(std::move(payload), durability);
   node_->finish(out);
 }
 

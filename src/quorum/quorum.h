@@ -110,11 +110,9 @@ class Quorum {
   // These are for the steerer alone.
   // Whether `payload()` is committed in this epoch, so that the next may be proposed.
   bool settled() const;
-  // Needs `settled()`. A durable payload commits only once a majority has it on disk.
-  // A cluster's first payload is always durable.
-  void propose(Bytes payload, bool durable, LocalTime now, Actions& out);
-  // Has a majority put `payload()` or a later one on disk, while proposals go on.
-  void save_payload(LocalTime now, Actions& out);
+  // Needs `settled()`. A cluster's first payload is always saved before it commits. The wish for a
+  // save travels with its payload, so no successor can inherit one without the other.
+  void propose(Bytes payload, Durability durability, LocalTime now, Actions& out);
   // Whether every save asked for so far, by any steerer, is done.
   bool payload_saved() const;
   // Whether a member is caught up, and was heard from within `within`. True of the steerer itself.

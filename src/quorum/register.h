@@ -11,8 +11,17 @@
 #include "cluster/roster.h"
 
 namespace sc {
+
 inline constexpr size_t kLargestPayload = 960;
-}
+
+// When a majority must have a payload, or a later one, on disk.
+enum class Durability : uint8_t {
+  none,
+  soon,  // while proposals go on
+  before_commit,
+};
+
+}  // namespace sc
 
 namespace sc::quorum {
 

@@ -163,7 +163,8 @@ std::optional<Framer::Proposal> Framer::build(const Frame& last,
   last_proposal_ = now;
   idle_rounds_ = 0;
   founding_since_.reset();
-  return Proposal{std::move(*frame), durable, renews && !durable};
+  if (durable) return Proposal{std::move(*frame), Durability::before_commit};
+  return Proposal{std::move(*frame), renews ? Durability::soon : Durability::none};
 }
 
 std::optional<Wait> Framer::wait(const Frame& last, const Settings& settings, LocalTime now) const {

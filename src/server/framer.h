@@ -16,8 +16,7 @@ class Framer {
  public:
   struct Proposal {
     Frame frame;
-    bool durable = false;     // it commits only once a majority has it on disk
-    bool save_after = false;  // it goes to disk without holding up the next
+    Durability durability = Durability::none;
   };
 
   explicit Framer(LocalTime now) : last_proposal_(now) {}

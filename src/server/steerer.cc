@@ -107,8 +107,7 @@ void Steerer::conclude(const Round& round, Quorum& quorum, LocalTime now, Action
   if (!proposal) return;
   frame_ = std::move(proposal->frame);
   announced_ = false;
-  quorum.propose(encode(frame_), proposal->durable, now, actions);
-  if (proposal->save_after) quorum.save_payload(now, actions);
+  quorum.propose(encode(frame_), proposal->durability, now, actions);
 }
 
 void Steerer::announce(Mail& out) {

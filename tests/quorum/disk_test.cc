@@ -1,5 +1,7 @@
 // Disks that are slow, failing, old, empty or damaged, and machines that lose their memory.
 
+#include <set>
+
 #include "story.h"
 #include "wire/codec.h"
 
@@ -47,6 +49,26 @@ TEST(SlowDisk, StillLetsARebootedClusterGoOn) {
   reboot_all(world);
   ASSERT_TRUE(world.calm_down(10s));
   EXPECT_EQ(world.takeovers(), 1);
+}
+
+TEST(SlowDisk, ASuccessorInheritsASaveWithItsPayload) {
+  Story world({.members = 3});
+  for (Index n = 0; n < world.size(); ++n) world[n].fsync = 3s;
+  const Index old = world.leader();
+  const Bytes before = world.quorum(old).payload();
+  // Of all that the steerer says from then on, only the first word of the payload gets through.
+  std::set<Index> told;
+  world.passes = [&](const Packet& packet) {
+    const auto heartbeat = packet.as<quorum::Heartbeat>();
+    if (packet.from != old || !heartbeat || heartbeat->head.payload == before) return true;
+    return told.insert(packet.to).second;
+  };
+  world.next_durability = Durability::soon;
+  ASSERT_TRUE(world.run_until([&] { return told.size() == 2; }));
+  world.kill(old);
+  world.takeover_time();
+  EXPECT_FALSE(world.quorum(world.leader()).payload_saved());
+  EXPECT_TRUE(world.run_until([&] { return world.quorum(world.leader()).payload_saved(); }));
 }
 
 TEST(SlowDisk, HoldsBackADurablePayload) {

@@ -10,8 +10,11 @@ Payload payload_of(const Quorum& quorum) {
   return payload;
 }
 
-Bytes History::extend(const Quorum& steerer, bool durable) {
-  proposals_.push_back({payload_of(steerer), durable});
+Bytes History::extend(const Quorum& steerer, Durability durability) {
+  const Payload parent = payload_of(steerer);
+  proposals_.push_back(
+      {parent, durability == Durability::before_commit,
+       durability == Durability::none ? proposals_[parent].last_to_save : proposals_.size()});
   Bytes bytes = encode(Payload{proposals_.size() - 1});
   bytes.resize(std::max(bytes.size(), padding));
   return bytes;
@@ -24,10 +27,9 @@ void History::on_settled(const Quorum& steerer) {
   Reign& reign = reigns_.try_emplace(steerer.epoch(), fresh).first->second;
   reign.last = payload;
   if (proposals_[payload].durable) reign.durable = payload;
-}
-
-void History::on_saved(Epoch epoch, Payload payload) {
-  reigns_[epoch].durable = std::max(reigns_[epoch].durable, payload);
+  // This holds of what earlier steerers asked for, too.
+  if (steerer.payload_saved())
+    reign.durable = std::max(reign.durable, proposals_[payload].last_to_save);
 }
 
 void History::on_event(const std::string& server, LocalTime now, const Event& event) {

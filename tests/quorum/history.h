@@ -19,9 +19,8 @@ Payload payload_of(const Quorum& quorum);
 class History {
  public:
   // A new payload, built on the steerer's.
-  Bytes extend(const Quorum& steerer, bool durable);
+  Bytes extend(const Quorum& steerer, Durability durability);
   void on_settled(const Quorum& steerer);
-  void on_saved(Epoch epoch, Payload payload);
   void on_event(const std::string& server, LocalTime now, const Event& event);
   void on_roster(const Roster& roster);
 
@@ -41,6 +40,7 @@ class History {
   struct Proposal {
     Payload parent = 0;
     bool durable = false;
+    Payload last_to_save = 0;  // among it and its ancestors
   };
   struct Reign {
     Payload first = 0;

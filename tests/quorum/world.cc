@@ -106,7 +106,6 @@ void World::kill(Index server) {
     machine.disk = machine.writing->record;
   }
   machine.writing.reset();
-  machine.awaited.reset();
   machine.quorum.reset();
   machine.backlog.clear();
   machine.paused = false;
@@ -217,21 +216,15 @@ void World::drive(Index server, uint64_t process, const Step& step) {
 void World::steer(Index server, Actions& out) {
   Machine& machine = machines_[server];
   Quorum& quorum = *machine.quorum;
-  if (quorum.standing() != Standing::steering) machine.awaited.reset();
   if (!quorum.settled()) return;
   history.on_settled(quorum);
-  if (machine.awaited && quorum.payload_saved()) {
-    history.on_saved(quorum.epoch(), *std::exchange(machine.awaited, std::nullopt));
-  }
   if (!proposing || now_ < machine.propose_at) return;
   machine.propose_at = now_ + kFramePeriod;
-  const bool durable = random.below(100) < durable_percent;
-  if (!machine.awaited && random.below(100) < durable_percent) {
-    machine.awaited = payload_of(quorum);
-    quorum.save_payload(now_, out);
-    if (!quorum.settled()) return;
-  }
-  quorum.propose(history.extend(quorum, durable), durable, now_, out);
+  Durability durability = Durability::none;
+  if (random.below(100) < durable_percent) durability = Durability::soon;
+  if (random.below(100) < durable_percent) durability = Durability::before_commit;
+  durability = std::exchange(next_durability, std::nullopt).value_or(durability);
+  quorum.propose(history.extend(quorum, durability), durability, now_, out);
   if (quorum.settled()) history.on_settled(quorum);
 }
 

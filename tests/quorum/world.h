@@ -48,7 +48,6 @@ struct Machine {
   std::optional<Save> writing;
   LocalTime timer = kNever;
   LocalTime propose_at;
-  std::optional<Payload> awaited;  // to be saved in the background
   const Roster* roster_seen = nullptr;
 };
 
@@ -110,7 +109,8 @@ class World {
   std::function<bool(const Packet&)> passes;
   std::function<Duration(Index from, Index to)> delay = [](Index, Index) { return 100us; };
   bool proposing = true;
-  unsigned durable_percent = 0;
+  unsigned durable_percent = 0;  // of payloads; as many of the others are saved in the background
+  std::optional<Durability> next_durability;  // overrides that once
   uint64_t packets = 0;
   uint64_t bytes = 0;
   uint64_t saves = 0;
