@@ -16,13 +16,29 @@ constexpr Duration kTimeNotePeriod = 500ms;
 // a wait short.
 constexpr Duration kLongestStep = 2s;
 
+// The quorum's part comes last and has no count, since a roster can outgrow the codec's lists.
 struct Note {
-  uint8_t version = 1;
-  std::optional<Bytes> quorum;
-  Bytes time;
+  static constexpr uint8_t kVersion = 1;
 
-  void fields(auto& visit) { visit(version, quorum, time); }
-  bool valid() const { return version == 1; }
+  Bytes time;
+  Bytes quorum;
+
+  static Note read(ByteView bytes) {
+    Note note;
+    uint8_t version = 0;
+    Decoder decoder(bytes);
+    decoder(version, note.time);
+    if (!decoder.ok() || version != kVersion) return {};
+    note.quorum.assign(decoder.rest().begin(), decoder.rest().end());
+    return note;
+  }
+
+  Bytes written() const {
+    Bytes bytes;
+    Encoder{bytes}(kVersion, time);
+    bytes.insert(bytes.end(), quorum.begin(), quorum.end());
+    return bytes;
+  }
 };
 
 ServerSetup with_note(ServerSetup setup, const Note& note) {
@@ -36,7 +52,7 @@ struct Server::Parts {
   Parts(const ServerSetup& setup, const Now& now)
       : id(setup.self.id()),
         random(~setup.random_seed),
-        note(decode<Note>(setup.note.value_or(Bytes{})).value_or(Note{})),
+        note(Note::read(setup.note.value_or(Bytes{}))),
         last(now.instant),
         quorum(with_note(setup, note), steady),
         timekeeper(setup.self, note.time, random(), now) {
@@ -169,8 +185,8 @@ struct Server::Parts {
       noted_oscillator = timekeeper.oscillator();
       next_time_note = steady + kTimeNotePeriod;
     }
-    if (out.note) note.quorum = std::move(out.note);
-    if (out.note || time_due) out.note = encode(note);
+    if (out.note) note.quorum = std::move(*out.note);
+    if (out.note || time_due) out.note = note.written();
   }
 
   void describe() {

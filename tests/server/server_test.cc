@@ -1,0 +1,41 @@
+#include "server/server.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+namespace sc {
+namespace {
+
+std::string longest_name(size_t number) { return fmt::format("{:x<{}}", number, kLongestName); }
+
+Roster largest_roster() {
+  Roster roster;
+  for (size_t n = 0; n < kMostServers; ++n) {
+    const Address address = Address::v4(0x7f000001 + n, 7340);
+    roster.members.push_back({longest_name(n), longest_name(n % kMostSites), address, address});
+  }
+  for (size_t a = 0; a < kMostSites; ++a) {
+    for (size_t b = 0; b < a; ++b)
+      roster.settings.floors.push_back({longest_name(a), longest_name(b), 1us});
+  }
+  return roster;
+}
+
+TEST(Server, ItsNoteHoldsTheLargestRoster) {
+  const Roster roster = largest_roster();
+  ASSERT_TRUE(validate(roster));
+  ServerSetup setup{.self = roster.members[0], .keys = {7, {Key{}}}, .random_seed = 1};
+  setup.disk = founding_record(setup.keys.cluster, roster);
+  const Now now{{1, LocalTime{1s}}};
+  Actions out;
+  Server(setup, now).on_timer(now, out);
+
+  setup.disk.reset();
+  setup.note = out.note;
+  const Server restarted(setup, now);
+  ASSERT_NE(restarted.service().roster, nullptr);
+  EXPECT_EQ(restarted.service().roster->settings, roster.settings);
+}
+
+}  // namespace
+}  // namespace sc
