@@ -2,10 +2,11 @@ add_executable(audit_client client.cc)
 target_link_libraries(audit_client PRIVATE spanclock)
 add_executable(audit_bend bend.cc)
 target_link_libraries(audit_bend PRIVATE spanclock_clock)
-set_target_properties(audit_client audit_bend PROPERTIES
+add_executable(audit_relay relay.cc)
+set_target_properties(audit_client audit_bend audit_relay PROPERTIES
                       RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
-add_custom_target(audit DEPENDS audit_client audit_bend spanclock_cli_main spanclock_server_main
-                  spanclock_agent_main)
+add_custom_target(audit DEPENDS audit_client audit_bend audit_relay spanclock_cli_main
+                  spanclock_server_main spanclock_agent_main)
 
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 add_test(NAME audit.small COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/audit.py small

@@ -8,7 +8,6 @@ import random
 import shutil
 import signal
 import subprocess
-import sys
 import tempfile
 import threading
 from collections.abc import Iterator
@@ -16,9 +15,9 @@ from pathlib import Path
 from typing import Any
 
 from record import MS, READ, ROW, Entry, Row, parse_rows, real_time
-from relay import OUTSIDE
 
 SPARES = 2
+OUTSIDE = 254  # the relay's number for commands and remote readers
 
 
 @dataclasses.dataclass
@@ -159,18 +158,19 @@ class Cluster:
         for node in self.nodes:
             self.configure(node)
         self.help("bend", self.build / "tests/audit_bend", self.memory / "clocks", 256)
-        self.help("relay", sys.executable, Path(__file__).with_name("relay.py"), self.real,
-                  self.public, self.port, len(self.servers) + SPARES)
+        self.help("relay", self.build / "tests/audit_relay", self.real, self.public, self.port,
+                  len(self.servers) + SPARES)
         self.apply_network()
 
     def help(self, name: str, *argv: object) -> None:
-        self.helpers[name] = subprocess.Popen([str(word) for word in argv], bufsize=0,
+        self.helpers[name] = subprocess.Popen([str(word) for word in argv],
                                               stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
     def tell(self, name: str, line: str) -> None:
         helper = self.helpers[name]
         assert helper.stdin and helper.stdout
         helper.stdin.write(line.encode() + b"\n")
+        helper.stdin.flush()
         if helper.stdout.readline() != b"done\n":
             raise RuntimeError(f"the {name} helper has ended")
 
@@ -245,17 +245,17 @@ class Cluster:
         self.enter("disk", node=server.name, size=len(state or b""))
 
     def apply_network(self) -> None:
-        links = {}
+        links = [f"{self.weather['jitter'] * MS} {self.weather['replay']}"]
         for one in self.nodes:
             for two in self.nodes:
                 delay = 0.0 if one.site == two.site else (
                     self.plan.floor_ms + self.delays.get((one.site, two.site), 0))
                 loss = 1 if (one.number, two.number) in self.cuts else self.weather["loss"]
-                links[f"{one.number}>{two.number}"] = (delay / 1000, loss)
+                links.append(f"{one.number} {two.number} {delay * MS} {loss}")
             # A remote reader claims a site, so it too must not beat a floor.
-            for link in (f"{one.number}>{OUTSIDE}", f"{OUTSIDE}>{one.number}"):
-                links[link] = (self.plan.floor_ms / 1000, 0)
-        self.tell("relay", json.dumps({"links": links, **self.weather}))
+            for link in (f"{one.number} {OUTSIDE}", f"{OUTSIDE} {one.number}"):
+                links.append(f"{link} {self.plan.floor_ms * MS} 0")
+        self.tell("relay", " ".join(links))
         self.enter("network", cuts=sorted(self.cuts), weather=self.weather,
                    delays={">".join(pair): delay for pair, delay in self.delays.items()})
 

@@ -5,7 +5,7 @@ import time
 
 from cluster import Node
 from episodes import Director
-from record import MS, SECOND
+from record import SECOND
 
 
 class Storm:
@@ -79,7 +79,7 @@ class Storm:
 
     def weather(self, _: Node) -> None:
         self.cluster.weather = {"loss": self.random.choice((0, 0.05, 0.3)),
-                                "jitter": self.random.choice((0, 2, 50, 400)) * MS / SECOND,
+                                "jitter": self.random.choice((0, 2, 50, 400)),
                                 "replay": self.random.choice((0, 0.2))}
         self.cluster.apply_network()
 
