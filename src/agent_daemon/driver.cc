@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/planted.h"
 #include "config/key_files.h"
 #include "os/entropy.h"
 #include "wire/codec.h"
@@ -158,23 +159,41 @@ void AgentDriver::step(bool receive) {
   }
 }
 
+void AgentDriver::publish_slot(const AgentReport& report, const Doubt& doubt) {
+  const Span stamps = doubt.stamps();
+  const DoubtfulWindow own{inherited_.count + report.counts.jumps, stamps.earliest, stamps.latest};
+  page_.publish(Slot(published_baseline_, published_.era, published_.estimate,
+                     report.counts.jumps > 0 ? own : inherited_));
+}
+
+// Readers have the wrong span until the page has another, which may be long after the reply that
+// showed the jump. So the window goes out with no end, and gets one from a reading after that.
+void AgentDriver::close_doubt(const AgentReport& report) {
+  doubt_closed_ = report.doubt.until;
+  doubt_lasted_ = {};
+  if (!published_.estimate || planted("doubt-ends-at-the-reply")) return;
+  const ClusterTime never{kLargestDuration};
+  publish_slot(report, {report.doubt.from, never, report.doubt.jump});
+  const Instant now = read_clock();
+  if (now.oscillator != published_.oscillator) return;
+  doubt_lasted_ = published_.estimate->at(now.ticks, published_.era.rates()).latest + kReadMargin;
+}
+
 void AgentDriver::publish() {
   const Published fresh = agent_.published();
   // A newer baseline of the same oscillator can wait for the replies.
   const bool changed =
       fresh != published_ || (nap_ == 0ns && clock_.baseline() != published_baseline_);
   if (!changed && nap_ > 0ns) return;
-  const AgentNotes notes{.cluster = setup_->keys.cluster, .report = agent_.report()};
+  AgentNotes notes{.cluster = setup_->keys.cluster, .report = agent_.report()};
+  Doubt& doubt = notes.report.doubt;
   if (changed) {
     published_ = fresh;
     published_baseline_ = clock_.baseline();
-    const AgentReport& report = notes.report;
-    const Span stamps = report.doubt.stamps();
-    const DoubtfulWindow own{inherited_.count + report.counts.jumps, stamps.earliest,
-                             stamps.latest};
-    page_.publish(Slot(published_baseline_, fresh.era, fresh.estimate,
-                       report.counts.jumps > 0 ? own : inherited_));
+    if (doubt.until != doubt_closed_) close_doubt(notes.report);
   }
+  doubt.until = std::max(doubt.until, doubt_lasted_);
+  if (changed) publish_slot(notes.report, doubt);
   // After the slot, so that a page never pairs this cluster's id with another cluster's span.
   std::array<uint8_t, kLargestNotes> memory;
   Room room{memory};

@@ -49,6 +49,8 @@ class AgentDriver {
   Instant read_clock();
   bool receive_batch(Outbox& out);
   void publish();
+  void publish_slot(const AgentReport& report, const Doubt& doubt);
+  void close_doubt(const AgentReport& report);
 
   PageWriter page_;
   Clock clock_;
@@ -61,6 +63,8 @@ class AgentDriver {
   Published published_;
   Baseline published_baseline_;
   DoubtfulWindow inherited_;
+  ClusterTime doubt_closed_;  // where the agent ends its latest doubt
+  ClusterTime doubt_lasted_;  // and where it ended for readers
   std::array<Sent, 16> sent_{};
   size_t sends_ = 0;
   uint64_t next_look_up_ = 0;  // in rounds

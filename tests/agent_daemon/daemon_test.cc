@@ -49,6 +49,11 @@ class Servers {
     responder_.set_keys(keys);
   }
 
+  void before_each_reply(std::function<void()> action) {
+    const std::scoped_lock lock(mutex_);
+    before_reply_ = std::move(action);
+  }
+
   std::atomic<size_t> dead = 0;  // the first so many
 
  private:
@@ -68,6 +73,7 @@ class Servers {
         ReplyBuffer reply;
         const ByteView bytes =
             responder_.respond(request.bytes, now, {1, now}, service, reply).reply;
+        if (before_reply_) before_reply_();
         if (n >= dead && !bytes.empty()) sockets_[n].send(request.from, bytes);
       }
     }
@@ -78,6 +84,7 @@ class Servers {
   ReceiveBuffer buffer_{8};
   std::mutex mutex_;
   Responder responder_;
+  std::function<void()> before_reply_;
   std::jthread thread_;
 };
 
@@ -204,6 +211,27 @@ TEST_F(Daemon, AJumpOfAllClocksIsReportedAndHeals) {
     EXPECT_TRUE(reads_right());
   }
   EXPECT_THAT(agent->err(), HasSubstr("clocks jumped"));
+}
+
+TEST_F(Daemon, TheDoubtfulWindowLastsUntilThePageIsMended) {
+  SoftwareClocks clocks = must(SoftwareClocks::open_or_create(folder / "clock"));
+  start({"--software-clock", clocks.name(0)});
+  ASSERT_TRUE(syncs_again());
+  clocks.jump(0, Hand::all, 1s);
+  std::atomic<int> requests = 0;
+  servers.before_each_reply([&] {
+    if (++requests == 2) agent->child().signal(SIGSTOP);
+  });
+  EXPECT_TRUE(eventually([&] { return requests >= 2; }));
+  servers.before_each_reply({});
+  std::this_thread::sleep_for(50ms);  // the replies wait in the agent's queue
+  const ClusterTime wrong{kEpoch + counter() + 1s};
+  const bool mended = reads_right();
+  agent->child().signal(SIGCONT);
+  ASSERT_TRUE(syncs_again());
+  const DoubtfulWindow window = must(read_page(config.page)).slot.doubtful;
+  EXPECT_TRUE(mended || wrong <= window.to);
+  EXPECT_LT(window.to, wrong + 1min);
 }
 
 TEST_F(Daemon, BadInputGetsAClearError) {
