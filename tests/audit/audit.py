@@ -24,15 +24,17 @@ import episodes
 import forgeries
 from checks import CHECKS
 from cluster import Cluster, Plan
+from director import Director, Stuck
 from record import COMMIT_WAIT, READ, Record
-from storm import storm
 
-Episode = Callable[[episodes.Director], None]
+Episode = Callable[[Director], None]
 SMALL = Plan({"a": 3, "b": 1, "c": 1}, 1, 1000, 8, 100, relay_lan=True, wan_ms=2)
-EPISODES: list[Episode] = [
+SMALL_STORY: list[Episode] = [
     episodes.walls_are_wrong, episodes.steerer_crashes, episodes.steerer_returns,
     episodes.host_is_stranded, episodes.coordinator_crashes, episodes.stale_servers_meet,
-    episodes.host_clocks_jump, episodes.server_clocks_lie, episodes.machines_reboot, storm]
+    episodes.host_clocks_jump, episodes.server_clocks_lie, episodes.machines_reboot, episodes.storm]
+EPISODES = SMALL_STORY + [episodes.members_leave_and_return, episodes.majority_is_lost,
+                          episodes.everything_reboots, episodes.liar_in_a_storm]
 
 
 def draw_plan(seed: int) -> Plan:
@@ -50,7 +52,8 @@ def draw_plan(seed: int) -> Plan:
 
 def draw_episodes(seed: int, seconds: float, names: list[str]) -> Iterator[Episode]:
     draw, end = random.Random(f"episodes {seed}"), time.monotonic() + seconds
-    choice = [each for each in EPISODES + [storm] * 5 if not names or each.__name__ in names]
+    choice = [each for each in EPISODES + [episodes.storm] * 4
+              if not names or each.__name__ in names]
     while time.monotonic() < end:
         yield draw.choice(choice)
 
@@ -67,7 +70,7 @@ def run(cluster: Cluster, seed: int, story: Iterable[Episode]) -> None:
     done = threading.Event()
     with concurrent.futures.ThreadPoolExecutor() as threads:
         cluster.set_up()
-        director = episodes.Director(cluster, seed)
+        director = Director(cluster, seed)
         director.reroute()
         for node in cluster.nodes:
             director.drift(node)
@@ -79,7 +82,7 @@ def run(cluster: Cluster, seed: int, story: Iterable[Episode]) -> None:
                 cluster.enter("episode", name=episode.__name__)
                 episode(director)
                 director.settle()
-        except episodes.Stuck as stuck:
+        except Stuck as stuck:
             cluster.enter("failure", text=str(stuck))
         finally:
             done.set()
@@ -104,7 +107,7 @@ def audit(options: argparse.Namespace, seed: int) -> bool:
     cluster = Cluster(plan, options.build.resolve(), folder)
     try:
         run(cluster, seed,
-            EPISODES if small else draw_episodes(seed, options.seconds, options.episode))
+            SMALL_STORY if small else draw_episodes(seed, options.seconds, options.episode))
     finally:
         cluster.close()
     record = Record.load(folder)

@@ -114,7 +114,7 @@ def doubt_is_reported(record: Record) -> Findings:
         near = [row for row in sound if window["start"] - SECOND < row.start < window["end"]]
         own = [row for row in suspect if touches(row, [window]) and row.kind != MONOTONIC]
         for _, row, excess in beyond_rates(record, near, own):
-            if excess > 0 and window["reported"]:
+            if excess > 0:
                 covered = any(row.earliest <= doubt.latest and doubt.earliest <= row.latest
                               for doubt in reported)
                 yield None if covered else f"no window has {row}, at {record.when(row.start)}"
@@ -128,9 +128,13 @@ def center_rises(record: Record) -> Findings:
             yield None if rises else f"at {record.when(two.start)}: {one} {two}"
 
 
+def drift_bound(record: Record) -> float:
+    return float(record.statuses()[0]["drift_bound_ppm"]) / 1e6
+
+
 def growth(record: Record) -> Findings:
     """No faster than the drift bound, unless the host's own clocks misbehave or it reboots."""
-    bound = record.statuses()[0]["drift_bound_ppm"] / 1e6
+    bound = drift_bound(record)
     excused = record.of("wild") + record.of("parted") + [
         bend for bend in record.of("bend") if bend["verb"] in ("reboot", "suspend")]
     for host in record.hosts:
@@ -151,6 +155,8 @@ def stalled(record: Record, window: Entry) -> bool:
 
 
 def narrow(record: Record, start: int, end: int) -> Findings:
+    if drift_bound(record) * 250 * MS > HEALTHY:
+        return  # with such oscillators, one takeover's worth of silence is already too much
     for host in record.hosts:
         for row in during(record.reads(host), start, end):
             kept = row.error == 0 and row.half_width < HEALTHY
@@ -222,6 +228,9 @@ def changes_last(record: Record) -> Findings:
         until = min((each["start"] for each in changes if each["node"] == change["node"]
                      and each["verb"] != change["verb"] and each["start"] > change["start"]),
                     default=2 ** 63)
+        # A recovery removes members, and may lose what only they had saved.
+        until = min([until] + [each["start"] for each in record.of("recover")
+                               if each["start"] > change["start"]])
         for status in record.statuses():
             if change["acknowledged"] and change["end"] < status["start"] and status["end"] < until:
                 kept = (change["node"] in status["members"]) == (change["verb"] == "add")

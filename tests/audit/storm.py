@@ -4,22 +4,25 @@ import threading
 import time
 
 from cluster import Node
-from episodes import Director
+from director import Director
 from record import SECOND
 
 
 class Storm:
-    def __init__(self, director: Director) -> None:
+    def __init__(self, director: Director, targets: list[Node]) -> None:
         self.director, self.cluster, self.random = director, director.cluster, director.random
+        self.targets = targets
+        self.spared = [node for node in self.cluster.nodes if node not in targets]
         servers = self.cluster.servers
         # Some disk that answers must keep each acknowledged change.
         self.fragile = self.random.sample(servers, (len(servers) - 1) // 2 - len(servers) // 8)
-        # With nothing left that has the time, the cluster would wait for a new era.
-        self.keeper = self.random.choice(servers)
+        # With nothing left that has the time, the cluster may wait minutes for a new era.
+        self.keeper = self.random.choice(servers) if director.plan.seconds_to_refuse > 20 else None
         self.changer = threading.Thread()
 
     def victim(self) -> Node:
-        return self.random.choice([self.director.steerer] * 2 + self.cluster.nodes)
+        steerer = self.director.steerer
+        return self.random.choice(self.targets + [steerer] * 2 * (steerer in self.targets))
 
     def kill(self, node: Node) -> None:
         self.cluster.kill(node)
@@ -44,8 +47,10 @@ class Storm:
 
     def roll_back(self, _: Node) -> None:
         server = self.random.choice(self.fragile)
-        self.director.spoil_disk(server, self.random.random() < 0.5 and server is not self.keeper)
-        self.cluster.start(server)
+        if server in self.targets:
+            reboot = self.random.random() < 0.5 and server is not self.keeper
+            self.director.spoil_disk(server, reboot)
+            self.cluster.start(server)
 
     def suspend(self, node: Node) -> None:
         if node is not self.keeper:
@@ -72,12 +77,18 @@ class Storm:
             ([node], None), (self.director.in_site(node.site), None), (some, None),
             ([node], some), (some, [node])))
         self.cluster.cut(side, others, both=self.random.random() < 0.6)
+        if self.spared:
+            site = [each.number for each in self.director.in_site(self.spared[0].site)]
+            self.cluster.cuts -= {(one, two) for one in site for two in site}
+            self.cluster.apply_network()
 
     def heal(self, _: Node) -> None:
         self.cluster.cuts.clear()
         self.director.reroute()
 
     def weather(self, _: Node) -> None:
+        if self.spared and self.director.plan.relay_lan:
+            return
         self.cluster.weather = {"loss": self.random.choice((0, 0.05, 0.3)),
                                 "jitter": self.random.choice((0, 2, 50, 400)),
                                 "replay": self.random.choice((0, 0.2))}
@@ -86,8 +97,12 @@ class Storm:
     def administer(self, node: Node) -> None:
         if self.changer.is_alive():
             return
-        if node.is_host:
-            self.changer = threading.Thread(target=self.cluster.admin, args=("steer", "transfer"),
+        if node.is_host or self.spared:
+            sites = [site for site, count in self.director.plan.sites.items() if count]
+            words = self.random.choice((
+                ("steer", "transfer"), ("settings", "set", "--anchor-all-sites"),
+                ("settings", "set", "--anchor-sites", self.random.choice(sites))))
+            self.changer = threading.Thread(target=self.cluster.admin, args=words,
                                             kwargs={"timeout": 1})
         else:
             self.changer = threading.Thread(target=self.cluster.change, args=(
@@ -104,7 +119,3 @@ class Storm:
             time.sleep(self.random.expovariate(6))
         if self.changer.is_alive():
             self.changer.join()
-
-
-def storm(director: Director) -> None:
-    Storm(director).run(30)
