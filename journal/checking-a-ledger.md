@@ -41,6 +41,7 @@ The first version, on 20 million JSON events in 2,000 files (one run, million ev
 | 2 | 3.3 | 2.1 | 4.2 |
 
 `after` gained least from more cores, because its merge ran on one thread over twice the records.
-The hash now picks one of eight sorters, which merge side by side. docs/performance/order.md has
+The hash now picks one of eight sorters, which merge side by side, and that doubled its speed on
+8 cores. docs/performance/order.md has
 today's figures. In a profile of `seq`, simdjson took about 36% of the time and sorting with merging
 13%. Its DOM parser is kept, since it validates the whole line, so a line cut short is an error.
