@@ -164,7 +164,7 @@ TEST(Polling, HostsFollowAMembershipThatLeavesTheirSeedsBehind) {
 TEST(Polling, HostsSlowDownToWhatTheServersCanServe) {
   Site site(3, 600);
   for (FakeServer& server : site.servers) server.cost = 700us;  // 1,430 a second; asked for 2,000
-  site.run(8s);
+  site.run(4s);
   for (int second = 0; second < 5; ++second) {
     const Seen seen = site.run(1s);
     EXPECT_TRUE(healthy(seen, 500us));
@@ -180,9 +180,13 @@ TEST(Polling, ADeepOverloadSettlesWithoutSwinging) {
   for (FakeServer& server : site.servers) server.cost = 1200us;
   site.run(12s);
   std::array<uint64_t, 8> seconds{};
-  for (uint64_t& requests : seconds) requests = site.run(1s).requests;
+  for (uint64_t& requests : seconds) {
+    const Seen seen = site.run(1s);
+    EXPECT_TRUE(healthy(seen, 500us));
+    EXPECT_NEAR(static_cast<double>(seen.requests), 1750, 150);  // 70% of what they can serve
+    requests = seen.requests;
+  }
   const auto [least, most] = std::ranges::minmax(seconds);
-  EXPECT_LT(most, 2250);  // of the 2,500 that they can serve
   EXPECT_LT(most - least, most / 8);
 }
 

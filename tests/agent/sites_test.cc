@@ -53,7 +53,8 @@ TEST(Sites, HostsFindTheNearestSiteDespiteLossAndReturnToItAfterAnOutage) {
   for (size_t n = 3; n < 6; ++n) world.servers[n].up = true;
   world.run(1s);
   EXPECT_TRUE(healthy(world.run(1s), 1ms + kHealthyWidth));
-  EXPECT_LT(world.run(20s).requests, 22'000);  // rematches go on, but probes end
+  EXPECT_LT(world.run(20s).requests, 22'000);  // the first rematches come close together
+  EXPECT_LT(world.run(20s).requests, 21'000);  // they go on, but probes end
 }
 
 TEST(Sites, AFloorNarrowsBothEdges) {
@@ -123,9 +124,11 @@ TEST(Sites, RebootedServersGetBothEdgesBackFromHostsThatAreAway) {
     EXPECT_TRUE(handback.basis > start && handback.basis <= start + 1s);  // from this site alone
     if (!handback.echo || handback.echo->replied.oscillator != 2) continue;
     echoed.insert(handback.host);
-    const Duration slack = handback.echo->latest_at_receipt -
-                           (start + handback.echo->replied.ticks.time_since_epoch());
-    EXPECT_TRUE(slack >= 0ns && slack < 3500us) << slack.count();
+    const ClusterTime replied = start + handback.echo->replied.ticks.time_since_epoch();
+    const Duration slack = handback.echo->latest_at_receipt - replied;
+    // Since the last sync at home, the edge has gained the drift bound and its counter's error.
+    const Duration drift = (replied - handback.basis) * (350 + 100) / 1'000'000;
+    EXPECT_TRUE(slack >= 0ns && slack < kHealthyWidth + drift) << slack.count();
   }
   EXPECT_EQ(echoed.size(), world.hosts.size());
 }
