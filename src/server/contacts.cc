@@ -69,16 +69,16 @@ bool Contacts::sound(ServerId server, uint8_t rounds) const {
   return contact != nullptr && contact->silence < rounds && contact->disagreements == 0;
 }
 
-Duration Contacts::unseen(SiteId site, Duration period, const Rates& rates) const {
+Unseen Contacts::unseen(SiteId site, Duration period, const Rates& rates) const {
   std::array<Duration, 2> nearest{Duration::max(), Duration::max()};
   for (const Contact& contact : contacts_) {
     if (contact.link.site != site || contact.silence >= kLocalPatience) continue;
     const Duration trip = contact.round_trip;
     nearest = {std::min(nearest[0], trip), std::min(nearest[1], std::max(nearest[0], trip))};
   }
-  if (nearest[1] == Duration::max() || planted("unseen-error-ignored")) return 0ns;
-  return std::max(nearest[1], 0ns) + rates.real_per_tick.most(2 * period) -
-         rates.real_per_tick.least(2 * period);
+  if (nearest[1] == Duration::max() || planted("unseen-error-ignored")) return {};
+  return {std::max(nearest[1], 0ns),
+          rates.real_per_tick.most(2 * period) - rates.real_per_tick.least(2 * period)};
 }
 
 void Contacts::vouch(SiteId site, LocalTime now) {

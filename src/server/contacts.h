@@ -33,6 +33,15 @@ struct Contact {
   }
 };
 
+struct Unseen {
+  Duration round_trip{};
+  Duration drift{};
+
+  Duration total() const { return round_trip + drift; }
+  // What is left once a host's two local hops in each direction have covered their share.
+  Duration beyond_two_hops() const { return std::max(drift - round_trip, 0ns); }
+};
+
 class Contacts {
  public:
   enum class Verdict : uint8_t { usable, unproven, disagrees, forgotten };
@@ -53,7 +62,7 @@ class Contacts {
   LocalTime vouched() const { return vouched_; }
   // The largest error of this clock that the two nearest peers in `site` could fail to see, if
   // they are asked every `period`. Zero where fewer run: nothing is masked there anyway.
-  Duration unseen(SiteId site, Duration period, const Rates& rates) const;
+  Unseen unseen(SiteId site, Duration period, const Rates& rates) const;
   bool unmasked() const { return unmasked_; }
 
   void fields(auto& visit) { visit(contacts_, vouched_); }

@@ -10,6 +10,15 @@ namespace {
 
 constexpr size_t kRoundsRemembered = 32;
 constexpr Duration kLongestPatience = 1500ms;
+// For this many frames a shaken anchor's reports wait for a better anchor to be found.
+constexpr uint32_t kHesitation = 3;
+
+// Without this its first pin would be as wide as its span, and narrow only slowly.
+bool tied_to_last_pin(const Report& report, const Frame& frame) {
+  const Row* row = frame.row(report.site);
+  return row == nullptr || row->at.oscillator == report.at.oscillator ||
+         std::ranges::count(report.links, row->at.oscillator, &Link::peer) > 0;
+}
 
 }  // namespace
 
@@ -34,7 +43,7 @@ void Steerer::on_reply(ServerId from, const ProbeReply& reply, LocalTime now) {
   const Duration took = now - asked;
   slowest_reply_ = std::max(slowest_reply_, std::min(took, patience_));
   seat->reported = now;
-  seat->shaken = reply.shaken;
+  seat->shaken = reply.shaken || !tied_to_last_pin(reply.report, frame_);
   // Only a reply to this round's probe is known to be later than every pin so far.
   if (current) round_->replies.push_back(reply);
 }
@@ -87,11 +96,10 @@ void Steerer::conclude(const Round& round, Quorum& quorum, LocalTime now, Action
     aims.sites.push_back(seat.site);
     aims.standing_in |= seat.stand_in;
   }
-  // A shaken anchor is about to be replaced by one that holds a better link to the last pin.
   std::vector<ProbeReply> replies = round.replies;
   std::erase_if(replies, [&](const ProbeReply& reply) {
     const Anchors::Seat* seat = anchors_.seat_of(reply.report.anchor);
-    return reply.shaken && seat && seat->passed_over == 0;
+    return seat && seat->shaken && seat->passed_over < kHesitation;
   });
   auto proposal = framer_.build(frame_, replies, std::move(aims), quorum, now, out);
   for (const ProbeReply& reply : round.replies) {
@@ -101,7 +109,7 @@ void Steerer::conclude(const Round& round, Quorum& quorum, LocalTime now, Action
     if (!row || row->at != reply.report.at) {
       ++seat->passed_over;
     } else {
-      seat->passed_over = reply.shaken ? 1 : 0;
+      seat->passed_over = seat->shaken ? kHesitation : 0;
     }
   }
   if (!proposal) return;

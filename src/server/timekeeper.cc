@@ -177,9 +177,8 @@ void Timekeeper::on_message(ServerId from, const Poll& poll, LocalTime received,
   PollReply reply{poll.nonce, oscillator, received, ticks(), state_.contacts.vouched(), time.era()};
   const bool local = neighbours_.site_of(from) == site_;
   if (auto given = local ? time.local(ticks()) : time.served(ticks())) {
-    // Only the anchor's followers need no margin for an error too small to see: their hosts are
-    // two local hops away in each direction, and those are as large as it.
-    if (!local || !frame_.pins(oscillator)) given->span = given->span.padded(unseen_);
+    const bool follower = local && frame_.pins(oscillator);
+    given->span = given->span.padded(follower ? unseen_.beyond_two_hops() : unseen_.total());
     reply.answer = answer(*given, received, ticks(), time.rates());
     reply.parts = time.parts(given->at(ticks(), time.rates()).half_width());
   }
@@ -320,7 +319,7 @@ void Timekeeper::report_if_vouched(Mail& out) {
     }
   }
   add_wall_clocks(report);
-  report.unseen = unseen_;
+  report.unseen = unseen_.total();
   out.letters.push_back({probed.steerer, ProbeReply{probed.nonce, ticks() < state_.shaken_until,
                                                     state_.time.era(), std::move(report)}});
 }
@@ -359,7 +358,7 @@ void Timekeeper::describe(Service& service) const {
   service.oscillator = state_.hardware;
   service.estimate = state_.time.served(ticks());
   service.parts = state_.time.parts(service.estimate ? service.estimate->span.half_width() : 0ns);
-  service.unseen = unseen_;
+  service.unseen = unseen_.total();
   service.wants_handback = wants_handback();
 }
 

@@ -114,7 +114,7 @@ class Timekeeper {
   LocalTime anchor_until_;
   LocalTime last_round_;
   LocalTime next_round_;
-  Duration unseen_{};
+  Unseen unseen_;
   ServerId crossed_with_ = 0;
   std::vector<SiteId> disproved_floors_;
   uint64_t clock_faults_ = 0;
