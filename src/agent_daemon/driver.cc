@@ -5,6 +5,7 @@
 #include "base/planted.h"
 #include "config/key_files.h"
 #include "os/entropy.h"
+#include "os/log.h"
 #include "wire/codec.h"
 
 namespace sc {
@@ -16,6 +17,7 @@ constexpr int kMostBatches = 16;
 // Long enough for most replies on a LAN, and it adds under a microsecond to the half-width.
 constexpr Duration kNap = 1ms;
 constexpr uint64_t kRoundsPerLookUp = 8;
+constexpr uint64_t kRoundsPerPageCheck = 25;
 
 AgentSetup setup_of(const AgentConfig& config, HostKeys keys) {
   return {std::move(keys), id_of(config.site), {}, config.poll.value_or(0ns)};
@@ -27,6 +29,7 @@ struct AgentDriver::Opened {
   AgentSetup setup;
   SeedList seeds;
   UdpSocket socket;
+  std::string page_path;
   PageWriter page;
   Clock clock;
 };
@@ -48,11 +51,12 @@ Result<std::unique_ptr<AgentDriver>> AgentDriver::open(const AgentConfig& config
     return tl::unexpected(named.error());
   return std::unique_ptr<AgentDriver>(
       new AgentDriver({setup_of(config, std::move(*keys)), std::move(*seeds), std::move(*socket),
-                       std::move(*page), std::move(*clock)}));
+                       config.page, std::move(*page), std::move(*clock)}));
 }
 
 AgentDriver::AgentDriver(Opened&& opened)
-    : page_(std::move(opened.page)),
+    : page_path_(std::move(opened.page_path)),
+      page_(std::move(opened.page)),
       clock_(std::move(opened.clock)),
       socket_(std::move(opened.socket)),
       seeds_(std::move(opened.seeds)),
@@ -61,7 +65,7 @@ AgentDriver::AgentDriver(Opened&& opened)
       agent_(setup_, random_u64(), now_) {
   if (const auto& left = page_.found()) resume(*left);
   set_seeds();
-  publish();
+  publish(/*anew=*/true);
 }
 
 void AgentDriver::resume(const PageContents& left) {
@@ -157,6 +161,10 @@ void AgentDriver::step(bool receive) {
     next_look_up_ = agent_.counts().rounds + kRoundsPerLookUp;
     seeds_.look_up();
   }
+  if (agent_.counts().rounds >= next_page_check_) {
+    next_page_check_ = agent_.counts().rounds + kRoundsPerPageCheck;
+    if (!page_.is_at(page_path_)) renew_page();
+  }
 }
 
 void AgentDriver::publish_slot(const AgentReport& report, const Doubt& doubt) {
@@ -179,11 +187,24 @@ void AgentDriver::close_doubt(const AgentReport& report) {
   doubt_lasted_ = published_.estimate->at(now.ticks, published_.era.rates()).latest + kReadMargin;
 }
 
-void AgentDriver::publish() {
+// Until this works, readers that have the old file are still served.
+void AgentDriver::renew_page() {
+  const auto renewed = PageWriter::open(page_path_).and_then([this](PageWriter page) {
+    return page.name_clock(clock_.options()).map([&] { page_ = std::move(page); });
+  });
+  if (!renewed) {
+    log(Level::error, "the page is gone: {}", renewed.error());
+    return;
+  }
+  log(Level::warning, "the page {} was deleted or replaced, and is made anew", page_path_);
+  publish(/*anew=*/true);
+}
+
+void AgentDriver::publish(bool anew) {
   const Published fresh = agent_.published();
   // A newer baseline of the same oscillator can wait for the replies.
   const bool changed =
-      fresh != published_ || (nap_ == 0ns && clock_.baseline() != published_baseline_);
+      anew || fresh != published_ || (nap_ == 0ns && clock_.baseline() != published_baseline_);
   if (!changed && nap_ > 0ns) return;
   AgentNotes notes{.cluster = setup_->keys.cluster, .report = agent_.report()};
   Doubt& doubt = notes.report.doubt;

@@ -48,10 +48,12 @@ class AgentDriver {
   void step(bool receive);
   Instant read_clock();
   bool receive_batch(Outbox& out);
-  void publish();
   void publish_slot(const AgentReport& report, const Doubt& doubt);
   void close_doubt(const AgentReport& report);
+  void renew_page();
+  void publish(bool anew = false);
 
+  std::string page_path_;
   PageWriter page_;
   Clock clock_;
   UdpSocket socket_;
@@ -67,7 +69,8 @@ class AgentDriver {
   ClusterTime doubt_lasted_;  // and where it ended for readers
   std::array<Sent, 16> sent_{};
   size_t sends_ = 0;
-  uint64_t next_look_up_ = 0;  // in rounds
+  uint64_t next_look_up_ = 0;  // in rounds, as is the next
+  uint64_t next_page_check_ = 0;
   Duration nap_{};
 };
 

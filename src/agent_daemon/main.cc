@@ -154,6 +154,7 @@ int run(int argc, char** argv) {
     return 0;
   }
   const Signals signals{SIGHUP, SIGINT, SIGTERM};
+  std::signal(SIGPIPE, SIG_IGN);  // a log that has gone is no reason to stop
   resolve_without_plugins();
   const auto config = load(*options);
   if (!config) return complain(config.error(), kBadInput);

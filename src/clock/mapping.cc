@@ -5,11 +5,15 @@
 #include <unistd.h>
 
 #include <cerrno>
-#include <system_error>
 
 #include "os/fd.h"
 
 namespace sc {
+
+std::optional<FileId> FileId::at(const std::string& path) {
+  struct stat status{};
+  return stat(path.c_str(), &status) == 0 ? std::optional{of(status)} : std::nullopt;
+}
 
 Mapping::OrError Mapping::of(int fd, bool writable) {
   struct stat status{};
@@ -33,7 +37,5 @@ Mapping::OrError Mapping::read_only(const std::string& path) {
 Mapping::~Mapping() {
   if (data_ != nullptr) munmap(data_, size_);
 }
-
-std::string error_text(int error) { return std::generic_category().message(error); }
 
 }  // namespace sc

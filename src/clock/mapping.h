@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <tl/expected.hpp>
 
@@ -14,6 +15,7 @@ struct FileId {
   ino_t inode = 0;
 
   static FileId of(const struct stat& status) { return {status.st_dev, status.st_ino}; }
+  static std::optional<FileId> at(const std::string& path);
   auto operator<=>(const FileId&) const = default;
 };
 
@@ -44,7 +46,5 @@ class Mapping {
   size_t size_;
   FileId id_;
 };
-
-std::string error_text(int error);
 
 }  // namespace sc

@@ -4,6 +4,8 @@
 
 #include "clock/mapping.h"
 
+#include "os/fd.h"
+
 namespace sc {
 namespace {
 

@@ -15,7 +15,9 @@ Fd::~Fd() {
   if (fd_ >= 0) close(fd_);
 }
 
-std::string last_error() { return std::generic_category().message(errno); }
+std::string error_text(int error) { return std::generic_category().message(error); }
+
+std::string last_error() { return error_text(errno); }
 
 bool wait_for(std::span<pollfd> fds, std::optional<Duration> timeout) {
   const Duration limit = std::max(timeout.value_or(0ns), 0ns);

@@ -30,7 +30,8 @@ class Fd {
   int fd_ = -1;
 };
 
-// `errno` in words.
+// An errno value in words, and the present one.
+std::string error_text(int error);
 std::string last_error();
 
 // Sleeps until one of `fds` is ready, a signal is handled, or `timeout` (none: never) has passed.

@@ -100,7 +100,7 @@ Result<Child> Child::spawn(const std::vector<std::string>& argv, const SpawnOpti
   }
   int error = 0;
   if (TEMP_FAILURE_RETRY(read(reading.get(), &error, sizeof(error))) <= 0) return child;
-  return fail("can't start {}: {}", argv[0], std::generic_category().message(error));
+  return fail("can't start {}: {}", argv[0], error_text(error));
 }
 
 Child::Child(Child&& other) noexcept { *this = std::move(other); }

@@ -1,7 +1,6 @@
 #include "page/page.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -43,17 +42,29 @@ bool write_blank_page(int fd) {
   return std::cmp_equal(pwrite(fd, bytes.data(), bytes.size(), 0), bytes.size());
 }
 
-// The page appears whole or not at all, and never replaces one that appeared meanwhile.
-Result<> create(const std::string& path) {
+// The lock belongs to the open file, which the mapping keeps open. Unlike `flock`, it has a kind
+// that only those who may write the file can take.
+bool lock_for_writing(const Fd& fd) {
+  struct flock whole{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  return fcntl(fd.get(), F_OFD_SETLK, &whole) == 0;
+}
+
+bool locked_by_a_writer(const Fd& fd) {
+  struct flock whole{.l_type = F_RDLCK, .l_whence = SEEK_SET};
+  return fcntl(fd.get(), F_OFD_GETLK, &whole) != 0 || whole.l_type != F_UNLCK;
+}
+
+// The page appears whole and locked or not at all, and never replaces one that appeared meanwhile.
+Result<Fd> create(const std::string& path) {
   std::string draft = path + ".XXXXXX";
-  const Fd fd(mkostemp(draft.data(), O_CLOEXEC));
+  Fd fd(mkostemp(draft.data(), O_CLOEXEC));
   if (!fd) return fail("can't create the page {}: {}", path, last_error());
-  Result<> result;
-  if (fchmod(fd.get(), 0644) != 0 || !write_blank_page(fd.get()) ||
-      (link(draft.c_str(), path.c_str()) != 0 && errno != EEXIST))
-    result = fail("can't create the page {}: {}", path, last_error());
+  Result<> made;
+  if (!lock_for_writing(fd) || fchmod(fd.get(), 0644) != 0 || !write_blank_page(fd.get()) ||
+      link(draft.c_str(), path.c_str()) != 0)
+    made = fail("can't create the page {}: {}", path, last_error());
   unlink(draft.c_str());
-  return result;
+  return made.map([&] { return std::move(fd); });
 }
 
 // Makes a blank page of one that is cut short or of another version, of an empty file, or of the
@@ -71,6 +82,22 @@ Result<> make_usable(int fd, const std::string& path) {
     return fail("{} is not a Spanclock page; move it away or choose another path", path);
   if (!write_blank_page(fd)) return fail("can't write the page {}: {}", path, last_error());
   return {};
+}
+
+Result<Fd> claim(const std::string& path) {
+  Fd fd(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
+  if (!fd && errno == ENOENT) return create(path);
+  if (!fd) return fail("can't open the page {}: {}", path, last_error());
+  const bool locked = lock_for_writing(fd);
+  if (!locked && errno != EAGAIN && errno != EACCES)
+    return fail("can't lock the page {}: {}", path, last_error());
+  if (!locked && locked_by_a_writer(fd)) return fail("another agent is writing the page {}", path);
+  if (const auto usable = make_usable(fd.get(), path); !usable)
+    return tl::unexpected(usable.error());
+  if (locked) return fd;
+  // Any user can hold a read lock, and must not keep the agent out. Readers follow to a new file.
+  unlink(path.c_str());
+  return create(path);
 }
 
 }  // namespace
@@ -92,18 +119,9 @@ Result<PageContents> read_page(const std::string& path) {
 PageWriter::PageWriter(std::shared_ptr<Mapping> file) : file_(std::move(file)) {}
 
 Result<PageWriter> PageWriter::open(const std::string& path) {
-  if (access(path.c_str(), F_OK) != 0)
-    if (const auto created = create(path); !created) return tl::unexpected(created.error());
-  const Fd fd(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
-  if (!fd) return fail("can't open the page {}: {}", path, last_error());
-  // The lock belongs to the open file, which the mapping keeps open.
-  if (flock(fd.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno == EWOULDBLOCK) return fail("another agent is writing the page {}", path);
-    return fail("can't lock the page {}: {}", path, last_error());
-  }
-  if (const auto usable = make_usable(fd.get(), path); !usable)
-    return tl::unexpected(usable.error());
-  const auto file = Mapping::of(fd.get(), true);
+  const auto fd = claim(path);
+  if (!fd) return tl::unexpected(fd.error());
+  const auto file = Mapping::of(fd->get(), true);
   if (!file) return fail("can't map the page {}: {}", path, error_text(file.error()));
 
   PageWriter writer(*file);
@@ -111,6 +129,8 @@ Result<PageWriter> PageWriter::open(const std::string& path) {
   if (found && found->slot.baseline.oscillator != 0) writer.found_ = std::move(*found);
   return writer;
 }
+
+bool PageWriter::is_at(const std::string& path) const { return FileId::at(path) == file_->id(); }
 
 Result<> PageWriter::name_clock(const ClockOptions& clock) {
   if (encode(Notes{clock, Bytes(kLargestNotes)}).size() > sizeof(NotesRecord::bytes))

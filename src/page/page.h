@@ -42,6 +42,9 @@ class PageWriter {
   // still holds if the first reading is on that baseline's oscillator.
   const std::optional<PageContents>& found() const { return found_; }
 
+  // False once the file has been deleted or replaced, so that no new reader would find it.
+  bool is_at(const std::string& path) const;
+
   // Names the clocks (Clock::options()). Call it once, before `publish`.
   Result<> name_clock(const ClockOptions& clock);
   // A few stores, and no system call. Publish again whenever the oscillator changes.

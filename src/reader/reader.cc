@@ -142,8 +142,8 @@ bool Reader::may_look_again() {
 }
 
 bool Reader::page_was_replaced(const Attachment& attachment) const {
-  struct stat status{};
-  return stat(path_.c_str(), &status) == 0 && FileId::of(status) != attachment.page.id();
+  const auto present = FileId::at(path_);
+  return present && present != attachment.page.id();
 }
 
 int Reader::read_monotonic(Span& out) {

@@ -140,6 +140,21 @@ TEST_F(Daemon, PublishesARightSpanAndStopsOnASignal) {
   EXPECT_TRUE(reads_right());
 }
 
+TEST_F(Daemon, ADeletedPageComesBack) {
+  config.poll = 10ms;
+  start();
+  ASSERT_TRUE(syncs_again());
+  std::filesystem::remove(config.page);
+  EXPECT_TRUE(eventually([&] { return reads_right(); })) << agent->err();
+}
+
+TEST_F(Daemon, OutlivesTheReaderOfItsLog) {
+  start();
+  ASSERT_TRUE(syncs_again());
+  agent->child().signal(SIGPIPE);
+  EXPECT_TRUE(syncs_again());
+}
+
 TEST_F(Daemon, FindsASeedByName) {
   config.seeds = {fmt::format("localhost:{}", servers.seed().port)};
   config.listen = Address::v4(0x7f000001, 0);

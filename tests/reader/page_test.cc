@@ -1,5 +1,8 @@
 // The page's life: agents that come late, die, restart or meet a file that isn't theirs.
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <fstream>
 
 #include "clock/software_clocks.h"
@@ -95,6 +98,21 @@ TEST_F(Page, ReadersFollowAPageThatWasDeletedAndMadeAnew) {
   EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
   Host(page).sync();
   EXPECT_TRUE(eventually([&] { return clock.now().half_width() < 50ms; }));
+}
+
+TEST_F(Page, NoLockThatAReaderCanTakeKeepsAnAgentOut) {
+  Host(page).sync(100ms);
+  const spanclk::Clock clock(page);
+  const Fd stranger(open(page.c_str(), O_RDONLY | O_CLOEXEC));
+  ASSERT_EQ(flock(stranger.get(), LOCK_EX), 0);
+  EXPECT_TRUE(Host(page).page().found());
+
+  struct flock whole{.l_type = F_RDLCK, .l_whence = SEEK_SET};
+  ASSERT_EQ(fcntl(stranger.get(), F_OFD_SETLK, &whole), 0);
+  Host host(page);
+  host.sync();
+  EXPECT_TRUE(eventually([&] { return clock.now().half_width() < 50ms; }));
+  EXPECT_THAT(error_of(PageWriter::open(page)), HasSubstr("another agent"));
 }
 
 TEST_F(Page, ReadersFollowAnAgentToAnotherClock) {
