@@ -17,7 +17,10 @@ namespace sc {
 namespace {
 
 constexpr uint64_t kMagic = 0x314b434f4c435753;  // "SWCLOCK1"
-constexpr Duration kLead = 2ms;
+// A clock remembers one earlier rate, for packet stamps, so each rate lasts at least this long.
+constexpr Duration kShortestRate = 2ms;
+// Readers wait no longer for a change of rate, in case its maker has died.
+constexpr Duration kLongestChange = 2s;
 
 struct alignas(64) Header {
   std::atomic<uint64_t> magic;
@@ -26,7 +29,7 @@ struct alignas(64) Header {
 };
 
 constexpr size_t offset_of(size_t index) {
-  return sizeof(Header) + index * sizeof(Twin<BentClock>);
+  return sizeof(Header) + index * sizeof(Twin<SharedClock>);
 }
 
 // So that 60,000 readers in one process don't need a mapping each.
@@ -101,51 +104,49 @@ Result<SoftwareClocks> SoftwareClocks::open_or_create(const std::string& path, s
   Header& header = *clocks.file_->at<Header>();
   const size_t kept = header.machine_boot == machine->boot ? header.count.load() : 0;
   Random boots(random_u64());
-  for (size_t i = kept; i < count; ++i) clocks.twin(i).store({machine->counter(), 0, boots()});
+  for (size_t i = kept; i < count; ++i) clocks.twin(i).store({{machine->counter(), 0, boots()}});
   header.count = std::max(kept, count);
   header.machine_boot = machine->boot;
   header.magic = kMagic;
   return clocks;
 }
 
-Twin<BentClock>& SoftwareClocks::twin(size_t index) const {
+Twin<SharedClock>& SoftwareClocks::twin(size_t index) const {
   check(index < count_, "the software clock exists");
-  return *file_->at<Twin<BentClock>>(offset_of(index));
+  return *file_->at<Twin<SharedClock>>(offset_of(index));
 }
 
 std::string SoftwareClocks::name(size_t index) const { return fmt::format("{}#{}", path_, index); }
 
-BentClock SoftwareClocks::state(size_t index) const { return twin(index).load().value; }
+BentClock SoftwareClocks::state(size_t index) const { return twin(index).load().value.clock; }
 
-// Old and new agree until the knee, so it doesn't matter when before it a reader gets the news.
-// If this thread is held up so long that the knee is near, it starts again.
+// Readers are held back before the knee is read, so none applies the old rate to a later time,
+// however long this thread is held up.
 void SoftwareClocks::set_rate(size_t index, double ppm) {
-  const BentClock old = state(index);
-  while (machine_.counter() < old.knee()) std::this_thread::sleep_for(kLead / 4);
-  for (;;) {
-    BentClock next = old;
-    next.set_rate(machine_.counter() + kLead, ppm);
-    if (twin(index).store_if(next, [&] { return machine_.counter() < next.knee() - kLead / 2; }))
-      return;
-  }
+  BentClock clock = state(index);
+  std::this_thread::sleep_for(clock.knee() + kShortestRate - machine_.counter());
+  twin(index).store({clock, machine_.counter() + kLongestChange});
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  clock.set_rate(machine_.counter(), ppm);
+  twin(index).store({clock});
 }
 
 void SoftwareClocks::jump(size_t index, Hand hand, Duration by) {
   BentClock clock = state(index);
   clock.jump(hand, by);
-  twin(index).store(clock);
+  twin(index).store({clock});
 }
 
 void SoftwareClocks::reboot(size_t index) {
   BentClock clock = state(index);
   clock.reboot(machine_.counter(), random_u64());
-  twin(index).store(clock);
+  twin(index).store({clock});
 }
 
 void SoftwareClocks::suspend(size_t index, Duration length) {
   BentClock clock = state(index);
   clock.suspend(length);
-  twin(index).store(clock);
+  twin(index).store({clock});
 }
 
 Result<SoftwareClock> SoftwareClock::open(const std::string& name, uint64_t machine_boot) {
@@ -160,7 +161,7 @@ Result<SoftwareClock> SoftwareClock::open(const std::string& name, uint64_t mach
   if (index >= header->count || (*file)->size() < offset_of(index + 1))
     return fail("{} has no software clock number {}", path, index);
   SoftwareClock clock;
-  clock.twin_ = (*file)->at<const Twin<BentClock>>(offset_of(index));
+  clock.twin_ = (*file)->at<const Twin<SharedClock>>(offset_of(index));
   clock.file_ = std::move(*file);
   return clock;
 }
@@ -169,10 +170,14 @@ Result<SoftwareClock> SoftwareClock::open(const std::string& name, uint64_t mach
 // two would apply an old rate to a time after its change.
 RawReading SoftwareClock::read(const Machine& machine) const {
   for (;;) {
-    const Twin<BentClock>::Look look(*twin_);
-    const BentClock clock = look.whole();
+    const Twin<SharedClock>::Look look(*twin_);
+    const SharedClock shared = look.whole();
     const Duration real = machine.counter();
-    if (look.current()) return clock.read(real);
+    if (real < shared.changing_until) {
+      std::this_thread::yield();
+    } else if (look.current()) {
+      return shared.clock.read(real);
+    }
   }
 }
 

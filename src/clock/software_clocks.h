@@ -15,6 +15,11 @@ namespace sc {
 
 class Mapping;
 
+struct SharedClock {
+  BentClock clock;
+  Duration changing_until = Duration::min();  // by the machine's counter; readers wait meanwhile
+};
+
 // Holds one mapping and no file descriptor. Each clock may be bent by one thread at a time.
 class SoftwareClocks {
  public:
@@ -26,8 +31,7 @@ class SoftwareClocks {
   std::string name(size_t index) const;
   BentClock state(size_t index) const;
 
-  // Takes effect 2 ms later, so that no reader sees a step. A second call for the same clock
-  // within that time waits for the first.
+  // No reader sees a step. A second call for the same clock within 2 ms waits for the rest of them.
   void set_rate(size_t index, double ppm);
   void jump(size_t index, Hand hand, Duration by);
   // Counters from zero, under a new boot id.
@@ -37,7 +41,7 @@ class SoftwareClocks {
 
  private:
   SoftwareClocks() = default;
-  Twin<BentClock>& twin(size_t index) const;
+  Twin<SharedClock>& twin(size_t index) const;
 
   std::string path_;
   std::shared_ptr<Mapping> file_;
@@ -50,14 +54,14 @@ class SoftwareClock {
  public:
   static Result<SoftwareClock> open(const std::string& name, uint64_t machine_boot);
 
-  // Both are lock-free.
-  BentClock state() const { return twin_->load().value; }
+  BentClock state() const { return twin_->load().value.clock; }
+  // It waits only for a change of rate that is under way.
   RawReading read(const Machine& machine) const;
   const Mapping& file() const { return *file_; }
 
  private:
   std::shared_ptr<const Mapping> file_;
-  const Twin<BentClock>* twin_ = nullptr;
+  const Twin<SharedClock>* twin_ = nullptr;
 };
 
 }  // namespace sc

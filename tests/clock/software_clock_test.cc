@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
+#include <poll.h>
 
+#include <csignal>
 #include <fstream>
 #include <thread>
 
@@ -86,6 +88,34 @@ TEST(SoftwareClocks, AReaderSeesNoStepWhileTheRateFlips) {
     fast = fast || second - first > at_most;
   }
   EXPECT_TRUE(fast);
+}
+
+// There are so many clocks that the bender never rests, and is mostly stopped within a change.
+TEST(SoftwareClocks, NorWhenTheBenderIsHeldUp) {
+  constexpr size_t kClocks = 20'000;
+  const TempFolder folder;
+  auto clocks = must(SoftwareClocks::open_or_create(folder / "clocks", kClocks));
+  const Machine machine = must(Machine::identify());
+  std::vector<SoftwareClock> readers;
+  while (readers.size() < kClocks)
+    readers.push_back(must(SoftwareClock::open(clocks.name(readers.size()), machine.boot)));
+  std::signal(SIGUSR1, [](int) { poll(nullptr, 0, 15); });
+  std::atomic<bool> done = false;
+  std::jthread bender([&] {
+    for (size_t n = 0; !done; ++n) clocks.set_rate(n % kClocks, n / kClocks % 2 == 0 ? 1e8 : 0);
+  });
+  const std::jthread scheduler([&] {
+    for (int turn = 0; turn < 60; ++turn) {
+      pthread_kill(bender.native_handle(), SIGUSR1);
+      std::this_thread::sleep_for(17ms);
+    }
+    done = true;
+  });
+  std::vector<LocalTime> last(kClocks);
+  for (size_t n = 0; !done; n = (n + 1) % kClocks) {
+    const LocalTime now = readers[n].read(machine).counter;
+    ASSERT_GE(now, std::exchange(last[n], now));
+  }
 }
 
 TEST(SoftwareClocks, ReopeningKeepsTheClocksAndMayAddMore) {
