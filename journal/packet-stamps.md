@@ -20,6 +20,12 @@ gets worse as the disturbance gets smaller: an excursion of 20 µs comes back wi
 sample fails only if the clock was held back hard after it, and going by the later one only if it
 was hurried hard before it, so the worse of the two survives either.
 
+That still left a wrong stamp whenever a time daemon corrected hard one way and then the other
+between two samples. No check can be exact, since the kernel keeps no count of changes of rate. But
+unless the two corrections cancel, the samples show that some hard slew happened, and the third
+option can then take over. It does so for 64 s. A steady wall clock pays nothing for that, and it
+can only widen a bound.
+
 Steps looked as if they needed a timerfd with `TFD_TIMER_CANCEL_ON_SET` in every thread. They don't:
 the two coarse clocks are updated together, so their difference changes at a step and at no other
 time, and costs two reads of 6 ns.

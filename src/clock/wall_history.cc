@@ -13,10 +13,17 @@ namespace {
 Duration shortest(Duration wall, int64_t parts) { return wall - wall / (parts + 1) - 3ns; }
 Duration longest(Duration wall, int64_t parts) { return wall + wall / (parts - 1) + 3ns; }
 
+bool slewed_hard(const WallSample& last, const WallSample& next) {
+  const Duration wall = next.wall - last.wall;
+  return longest(wall, WallHistory::kGentleSlew) + 1us < next.before - last.after ||
+         shortest(wall, WallHistory::kGentleSlew) - 1us > next.after - last.before;
+}
+
 }  // namespace
 
 void WallHistory::add(const WallSample& next) {
   if (count_ > 0 && next.steps != sample(0).steps && !planted("no-step-check")) clear();
+  if (count_ > 0 && slewed_hard(sample(0), next)) wary_until_ = next.after + kWaryFor;
   if (count_ < 2 || next.after - sample(1).after > kSpacing) {
     newest_ = (newest_ + 1) % kKept;
     count_ = std::min(count_ + 1, kKept);
@@ -48,7 +55,7 @@ Duration WallHistory::no_earlier(Duration stamp) const {
   if (planted("no-slew-allowance")) return from_next(kGentleSlew);
   // Going by `last` fails only if the wall clock was held back hard after it, and going by `next`
   // only if it was hurried hard before it.
-  const Duration one_way = std::max(from_last(kGentleSlew), from_next(kGentleSlew));
+  const Duration one_way = std::max(from_last(assumed_slew()), from_next(assumed_slew()));
   return std::max(last.after, std::min({one_way, from_last(kFastestSlew), from_next(kFastestSlew),
                                         next.after}));
 }
@@ -64,7 +71,7 @@ std::optional<Duration> WallHistory::no_later(Duration stamp) const {
   const auto from_next = [&](int64_t slew) {
     return next.before - longest(next.wall - stamp, slew);
   };
-  const Duration one_way = std::min(from_last(kGentleSlew), from_next(kGentleSlew));
+  const Duration one_way = std::min(from_last(assumed_slew()), from_next(assumed_slew()));
   return std::max({one_way, from_last(kFastestSlew), from_next(kFastestSlew)});
 }
 

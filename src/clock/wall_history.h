@@ -7,7 +7,8 @@
 // tighter of two bounds is used:
 // - no slew passes kFastestSlew, which the kernel ensures;
 // - between two samples, the clock isn't slewed past kGentleSlew in *both* directions. A slew of
-//   any speed in one direction shows in full in the later sample, and costs only its own size.
+//   any speed in one direction shows in full in the later sample.
+// Once a sample shows such a slew, only the first is used for a while.
 
 #include <array>
 #include <cstddef>
@@ -45,12 +46,18 @@ class WallHistory {
  private:
   static constexpr size_t kKept = 128;
   static constexpr Duration kSpacing = 500us;  // closer samples are thinned out
+  static constexpr Duration kWaryFor = 64s;
 
   // `age` 0 is the newest.
   const WallSample& sample(size_t age) const { return ring_[(newest_ + kKept - age) % kKept]; }
   // The age of the newest sample before `stamp`, or `count_`.
   size_t age_before(Duration stamp) const;
+  // The slew that is assumed not to be passed in both directions.
+  int64_t assumed_slew() const {
+    return sample(0).after < wary_until_ ? kFastestSlew : kGentleSlew;
+  }
 
+  Duration wary_until_ = Duration::min();
   std::array<WallSample, kKept> ring_{};
   size_t newest_ = 0;
   size_t count_ = 0;

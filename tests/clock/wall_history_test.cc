@@ -105,7 +105,30 @@ TEST(WallHistory, AWaitInAQueueCostsLittle) {
   EXPECT_LT(loss(100us, 8ms, -83'333), 50us);
 }
 
-// Hard slews both ways between two samples are outside the assumption. This is the worst of it.
+// How late a packet is placed that came between two slews of a millisecond each.
+Duration loss_in_zigzag(Model& model, WallHistory& history, int64_t first_ppm, int64_t second_ppm) {
+  model.sample(history);
+  model.pass(1ms, first_ppm);
+  const Model::Packet packet = model.packet();
+  model.pass(1ms, second_ppm);
+  model.sample(history);
+  EXPECT_LE(history.no_later(packet.stamp).value_or(Duration::max()), packet.counter);
+  return history.no_earlier(packet.stamp) - packet.counter;
+}
+
+TEST(WallHistory, AZigzagIsCoveredUnlessItCancelsOutAndComesUnannounced) {
+  for (const int64_t ppm : {-83'333, 83'333}) {
+    Model model;
+    WallHistory history;
+    EXPECT_GE(loss_in_zigzag(model, history, ppm, -ppm / 2), 0ns);
+    model.pass(60s, 0);
+    EXPECT_GE(loss_in_zigzag(model, history, ppm, -ppm), 0ns);
+    model.pass(5s, 0);
+    EXPECT_LT(loss_in_zigzag(model, history, 0, 0), 2us);
+  }
+}
+
+// This one is outside the assumption, and the worst of it.
 TEST(WallHistory, AZigzagErrsByNoMoreThanItsOwnSize) {
   Model model;
   WallHistory history;
