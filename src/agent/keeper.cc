@@ -101,9 +101,7 @@ void Keeper::enter(const Era& era) {
 
 void Keeper::change_oscillator(const Parting* parting) {
   if (held_ && parting != nullptr) {
-    held_->span =
-        aged(held_->at(parting->before.ticks, rates_), parting->least, parting->most, rates_);
-    held_->as_of = parting->after.ticks;
+    held_ = carried(*held_, *parting, rates_);
     from_home_.reset();
   } else if (!planted("span-outlives-oscillator")) {
     drop();

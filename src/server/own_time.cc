@@ -58,9 +58,7 @@ void OwnTime::forget() {
 void OwnTime::carry_over(const Parting& parting) {
   pin_.reset();
   for (auto& held : held_) {
-    if (!held) continue;
-    held->span = aged(held->at(parting.before.ticks, rates_), parting.least, parting.most, rates_);
-    held->as_of = parting.after.ticks;
+    if (held) held = carried(*held, parting, rates_);
   }
 }
 

@@ -24,6 +24,13 @@ Estimate narrowed(const Estimate& held, const Estimate& news, const Rates& rates
   return {ticks, after, after == before ? held.basis : std::max(held.basis, news.basis)};
 }
 
+std::optional<Estimate> carried(const Estimate& held, const Parting& parting, const Rates& rates) {
+  constexpr Duration kWidest = 365 * 24h;
+  const Span span = aged(held.at(parting.before.ticks, rates), parting.least, parting.most, rates);
+  if (span.half_width() > kWidest) return std::nullopt;
+  return Estimate{parting.after.ticks, span, held.basis};
+}
+
 Estimate outvoted(std::span<const Estimate> sources, LocalTime ticks, const Rates& rates) {
   check(sources.size() >= 2, "outvoting needs two sources");
   Span best{ClusterTime::min(), ClusterTime::max()};

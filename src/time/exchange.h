@@ -2,6 +2,7 @@
 
 // From a request and its reply to an estimate, and from several estimates to one.
 
+#include <optional>
 #include <span>
 
 #include "time/span.h"
@@ -30,6 +31,10 @@ Estimate learn(const Answer& answer, LocalTime sent, LocalTime received, Duratio
 
 // The best edges of both, as of the later one. The result may be crossed.
 Estimate narrowed(const Estimate& held, const Estimate& news, const Rates& rates);
+
+// `held`, on the oscillator after a parting. Nothing once it is too wide to be of any use, so that
+// a clock that jumps again and again can't make it overflow.
+std::optional<Estimate> carried(const Estimate& held, const Parting& parting, const Rates& rates);
 
 // The second-best of each edge as of `ticks`, which is right even if one source is wrong.
 // It needs two sources or more. The result is crossed only if several are wrong.

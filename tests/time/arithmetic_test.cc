@@ -149,6 +149,33 @@ RC_GTEST_PROP(Arithmetic, NarrowingKeepsTheBestEdgesAndTheirBasis, ()) {
   RC_ASSERT(both.basis == held.basis || both.basis == news.basis);
 }
 
+// Random spans seldom nest or share an edge. A basis that is too high costs a site its quick
+// return.
+TEST(Arithmetic, NarrowingTakesTheBasisOfExactlyTheEstimatesThatItNeeds) {
+  const auto at = [](int ns) { return ClusterTime{Duration{ns}}; };
+  for (const int basis : {4, 6}) {
+    for (int edges = 0; edges < 9; ++edges) {
+      const int lower = edges / 3 - 1;  // how much better the news is
+      const int upper = edges % 3 - 1;
+      const Estimate held{{}, {at(10), at(20)}, at(5)};
+      const Estimate news{{}, {at(10 + lower), at(20 - upper)}, at(basis)};
+      int expected = std::max(basis, 5);
+      if (lower <= 0 && upper <= 0) expected = 5;
+      if (lower >= 0 && upper >= 0) expected = basis;
+      EXPECT_EQ(narrowed(held, news, Rates{}).basis, at(expected)) << lower << " " << upper;
+    }
+  }
+}
+
+TEST(Arithmetic, ASpanIsCarriedOverJumpsUntilItIsOfNoUse) {
+  const Parting jump{{1, LocalTime{1s}}, {2, LocalTime{9s}}, 0s, 200 * 24h};
+  std::optional held = Estimate{LocalTime{}, {ClusterTime{5s}, ClusterTime{6s}}, ClusterTime{3s}};
+  EXPECT_EQ(carried(*held, jump, Rates{0, 0}).value_or(Estimate{}).span.earliest, ClusterTime{6s});
+  int jumps = 0;
+  for (; held && jumps < 1000; ++jumps) held = carried(*held, jump, Rates{100, 150});
+  EXPECT_EQ(jumps, 4);
+}
+
 RC_GTEST_PROP(Arithmetic, OutvotingGivesTheSecondBestEdges, ()) {
   const Limits limits;
   const LocalTime now{any_duration(40)};
