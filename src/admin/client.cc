@@ -20,17 +20,11 @@ Result<AdminTarget> load_admin_target(const Path& config_file) {
   if (!config) return tl::unexpected(config.error());
   auto keys = load_admin_keys(config->keys);
   if (!keys) return tl::unexpected(keys.error());
-  AdminTarget target{std::move(*keys)};
-  std::string problem;
-  for (const std::string& seed : config->seeds) {
-    if (const auto addresses = resolve(seed)) {
-      target.seeds.insert(target.seeds.end(), addresses->begin(), addresses->end());
-    } else {
-      problem = addresses.error();
-    }
-  }
-  if (target.seeds.empty()) return fail("{}: no seed resolves: {}", config_file.string(), problem);
-  return target;
+  auto [seeds, problems] = resolve_all(config->seeds);
+  if (seeds.empty())
+    return fail("{}: no seed resolves: {}", config_file.string(),
+                problems.empty() ? "there are none" : problems.back());
+  return AdminTarget{std::move(*keys), std::move(seeds)};
 }
 
 AdminResult AdminClient::run(Goal goal, Duration timeout) {

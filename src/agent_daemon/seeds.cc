@@ -13,9 +13,7 @@ Result<SeedList> SeedList::of(const std::vector<std::string>& seeds) {
   for (const std::string& seed : seeds) {
     const auto parts = split_host(seed);
     if (!parts) return fail("seed {}", parts.error());
-    const bool ipv6 = parts->host.find(':') != std::string::npos;
-    const std::string host = ipv6 ? fmt::format("[{}]", parts->host) : parts->host;
-    if (const auto address = Address::parse(fmt::format("{}:{}", host, parts->port))) {
+    if (const auto address = parts->numeric()) {
       list.numbers_.push_back(*address);
     } else {
       list.names_.push_back({seed});

@@ -11,6 +11,12 @@
 
 namespace sc {
 
+std::optional<Address> HostAndPort::numeric() const {
+  const bool ipv6 = host.find(':') != std::string::npos;
+  return Address::parse(ipv6 ? fmt::format("[{}]:{}", host, port)
+                             : fmt::format("{}:{}", host, port));
+}
+
 Result<HostAndPort> split_host(std::string_view text) {
   std::string_view host = text;
   std::string_view rest;
@@ -41,13 +47,10 @@ Result<HostAndPort> split_host(std::string_view text) {
 Result<std::vector<Address>> resolve(std::string_view text) {
   const auto parts = split_host(text);
   if (!parts) return tl::unexpected(parts.error());
-  const bool ipv6 = parts->host.find(':') != std::string::npos;
-  if (const auto numeric = Address::parse(ipv6 ? fmt::format("[{}]:{}", parts->host, parts->port)
-                                               : fmt::format("{}:{}", parts->host, parts->port))) {
-    return std::vector{*numeric};
-  }
+  if (const auto numeric = parts->numeric()) return std::vector{*numeric};
   // glibc would read "10.0.1" as 10.0.0.1, and "010.0.0.1" as octal.
-  if (ipv6 || parts->host.find_first_not_of("0123456789.") == std::string::npos) {
+  if (parts->host.find(':') != std::string::npos ||
+      parts->host.find_first_not_of("0123456789.") == std::string::npos) {
     return fail("\"{}\" is no valid IP address", parts->host);
   }
 
@@ -65,6 +68,18 @@ Result<std::vector<Address>> resolve(std::string_view text) {
     if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
   }
   return addresses;
+}
+
+Resolved resolve_all(const std::vector<std::string>& texts) {
+  Resolved all;
+  for (const std::string& text : texts) {
+    if (const auto found = resolve(text)) {
+      all.addresses.insert(all.addresses.end(), found->begin(), found->end());
+    } else {
+      all.problems.push_back(found.error());
+    }
+  }
+  return all;
 }
 
 void resolve_without_plugins() { __nss_configure_lookup("hosts", "files dns"); }

@@ -16,19 +16,6 @@
 namespace sc {
 namespace {
 
-// Every address of every seed that resolves.
-Result<std::vector<Address>> resolve_seeds(const Seeds& seeds) {
-  std::vector<Address> all;
-  std::string problem = "the configuration has no seeds";
-  for (const std::string& seed : seeds) {
-    const auto found = resolve(seed);
-    if (found) all.insert(all.end(), found->begin(), found->end());
-    if (!found) problem = found.error();
-  }
-  if (all.empty()) return tl::unexpected(problem);
-  return all;
-}
-
 // Differs once a file has been replaced or written to.
 using Edition = std::tuple<FileId, time_t, long>;
 
@@ -132,9 +119,10 @@ int spanclock_remote_open(const char* config, spanclock_remote** out, char* reas
   const auto loaded = sc::load_agent_config(config != nullptr ? config : sc::kDefaultAgentConfig);
   if (!loaded) return refuse(loaded.error());
   if (const auto keys = sc::load_host_keys(loaded->keys); !keys) return refuse(keys.error());
-  const auto seeds = sc::resolve_seeds(loaded->seeds);
-  if (!seeds) return refuse(seeds.error());
-  *out = new spanclock_remote{{*loaded, *seeds}};
+  const auto [seeds, problems] = sc::resolve_all(loaded->seeds);
+  if (seeds.empty())
+    return refuse(problems.empty() ? "the configuration has no seeds" : problems.back());
+  *out = new spanclock_remote{{*loaded, seeds}};
   return SPANCLOCK_OK;
 } catch (const std::exception&) {
   return SPANCLOCK_ERR_SYSTEM;

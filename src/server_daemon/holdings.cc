@@ -15,14 +15,9 @@ constexpr unsigned kMostDefaultThreads = 8;
 constexpr int kRequestQueueBytes = 1 << 20;
 
 std::vector<Address> resolve_seeds(const Seeds& seeds) {
-  std::vector<Address> addresses;
-  for (const std::string& seed : seeds) {
-    if (const auto found = resolve(seed)) {
-      addresses.insert(addresses.end(), found->begin(), found->end());
-    } else {
-      log(Level::warning, "going on without a seed: {}", found.error());
-    }
-  }
+  const auto [addresses, problems] = resolve_all(seeds);
+  for (const std::string& problem : problems)
+    log(Level::warning, "going on without a seed: {}", problem);
   return addresses;
 }
 

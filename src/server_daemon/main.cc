@@ -1,8 +1,6 @@
-#include <sodium.h>
 
 #include <CLI/CLI.hpp>
 
-#include "base/check.h"
 #include "config/key_files.h"
 #include "os/log.h"
 #include "server_daemon/daemon.h"
@@ -43,7 +41,6 @@ int run(int argc, char** argv) {
   if (check_only) return 0;
   if (!data_dir.empty()) config->data_dir = data_dir;
   if (!note_dir.empty()) config->note_dir = note_dir;
-  sc::check(sodium_init() >= 0, "libsodium starts");  // it picks the CPU's fastest code
   const auto outcome = sc::run_server(*config, *keys);
   if (!outcome) sc::write_log(sc::Level::error, outcome.error());
   return outcome ? 0 : kFailed;

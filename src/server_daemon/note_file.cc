@@ -1,10 +1,10 @@
 #include "server_daemon/note_file.h"
 
-#include <sodium.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/planted.h"
+#include "quorum/register.h"
 #include "wire/codec.h"
 
 namespace sc {
@@ -23,13 +23,6 @@ struct Pointer {
 };
 
 off_t offset_of(uint32_t slot) { return static_cast<off_t>(kPointerRoom + slot * kSlotRoom); }
-
-uint64_t checksum_of(ByteView bytes) {
-  const std::array<uint8_t, crypto_shorthash_KEYBYTES> no_key{};
-  std::array<uint8_t, crypto_shorthash_BYTES> sum{};
-  crypto_shorthash(sum.data(), bytes.data(), bytes.size(), no_key.data());
-  return std::bit_cast<uint64_t>(sum);
-}
 
 std::optional<Pointer> read_pointer(const Fd& file) {
   Pointer pointer;
@@ -77,7 +70,7 @@ std::optional<Memo> NoteFile::load() const {
   Bytes bytes(pointer->size);
   if (pread(file_.get(), bytes.data(), bytes.size(), offset_of(pointer->slot)) !=
           std::ssize(bytes) ||
-      checksum_of(bytes) != pointer->checksum) {
+      quorum::digest_of(bytes) != pointer->checksum) {
     return std::nullopt;
   }
   Memo memo;
@@ -96,7 +89,7 @@ Result<> NoteFile::store(const Memo& memo) {
   check(bytes.size() <= kSlotRoom, "a note fits its slot");
   const Pointer pointer{.slot = planted("note-written-in-place") ? slot_ : 1 - slot_,
                         .size = bytes.size(),
-                        .checksum = checksum_of(bytes)};
+                        .checksum = quorum::digest_of(bytes)};
   if (!write_at(file_, bytes.data(), bytes.size(), offset_of(pointer.slot)) ||
       !write_at(file_, &pointer, sizeof(pointer), 0)) {
     return fail("can't write {}: {}", path_.native(), last_error());

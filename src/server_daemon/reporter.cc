@@ -6,6 +6,8 @@
 #include <cstdio>
 #include <nlohmann/json.hpp>
 
+#include "clock/machine.h"
+
 namespace sc {
 namespace {
 
@@ -43,16 +45,10 @@ std::string sentence_of(const Event& event) {
   return event.text;
 }
 
-// The machine's own clocks, whatever the server runs on.
-int64_t machine_ns(clockid_t clock) {
-  timespec now{};
-  clock_gettime(clock, &now);
-  return now.tv_sec * 1'000'000'000 + now.tv_nsec;
-}
-
+// With the machine's own clocks, whatever the server runs on.
 std::string json_line(const std::string& server, const Event& event) {
-  const nlohmann::ordered_json object{{"raw_ns", machine_ns(CLOCK_MONOTONIC_RAW)},
-                                      {"monotonic_ns", machine_ns(CLOCK_MONOTONIC)},
+  const nlohmann::ordered_json object{{"raw_ns", system_clock(CLOCK_MONOTONIC_RAW).count()},
+                                      {"monotonic_ns", system_clock(CLOCK_MONOTONIC).count()},
                                       {"server", server},
                                       {"kind", wording_of(event.kind).name},
                                       {"epoch", event.epoch},

@@ -8,6 +8,8 @@
 
 namespace sc {
 
+// Nothing calls sodium_init, which a library shouldn't do for its host. It sets up randomness and
+// picks code by CPU, and SipHash, comparison and hex use neither.
 static_assert(crypto_shorthash_siphashx24_BYTES == kMacSize);
 static_assert(crypto_shorthash_siphashx24_KEYBYTES <= sizeof(Secret));
 
