@@ -89,7 +89,7 @@ TEST_F(Api, TheMonotonicCenterHoldsWhenThePlainOneGoesBack) {
   EXPECT_EQ(checked_read(clock, spanclock_now_monotonic), SPANCLOCK_OK);
 
   const spanclk::Clock strict(page);
-  host.sync(0ms, 2h, {1, 100, 150, 2h});
+  host.sync(0ms, 1h, {1, 100, 150, 1h});
   strict.now_monotonic();
   host.sync();
   EXPECT_EQ(checked_read(strict, spanclock_now_monotonic), SPANCLOCK_ERR_TOO_WIDE);
