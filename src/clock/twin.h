@@ -66,18 +66,12 @@ class Twin {
     }
   }
 
-  // `still_wanted` is asked at the last moment. Returns its answer.
-  bool store_if(const T& value, const auto& still_wanted) {
+  void store(const T& value) {
     const uint64_t next = generation_.load(std::memory_order_relaxed) + 1;
     const auto words = std::bit_cast<Words>(value);
     Copy& copy = copies_[index(next)];
     for (size_t i = 0; i < kWords; ++i) copy[i].store(words[i], std::memory_order_release);
-    if (!still_wanted()) return false;
     generation_.store(next, std::memory_order_release);
-    return true;
-  }
-  void store(const T& value) {
-    store_if(value, [] { return true; });
   }
 
  private:

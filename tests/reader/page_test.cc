@@ -83,12 +83,15 @@ TEST_F(Page, AnAgentKilledWhilePublishingBlocksAndMisleadsNobody) {
   }
 }
 
-TEST(Twin, AStoreThatStopsHalfwayLeavesTheOldValue) {
+TEST(Twin, AStoreNeverTouchesTheCurrentCopy) {
   using Pair = std::array<uint64_t, 2>;
   Twin<Pair> twin;
   twin.store({1, 2});
-  twin.store_if({3, 4}, [] { return false; });
-  EXPECT_EQ(twin.load().value, (Pair{1, 2}));
+  const Twin<Pair>::Look look(twin);
+  twin.store({3, 4});
+  EXPECT_EQ(look.whole(), (Pair{1, 2}));
+  EXPECT_FALSE(look.current());
+  EXPECT_EQ(twin.load().value, (Pair{3, 4}));
 }
 
 TEST_F(Page, ReadersFollowAPageThatWasDeletedAndMadeAnew) {
