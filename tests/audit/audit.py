@@ -34,7 +34,9 @@ SMALL_STORY: list[Episode] = [
     episodes.host_is_stranded, episodes.coordinator_crashes, episodes.stale_servers_meet,
     episodes.host_clocks_jump, episodes.server_clocks_lie, episodes.machines_reboot, episodes.storm]
 EPISODES = SMALL_STORY + [episodes.members_leave_and_return, episodes.majority_is_lost,
-                          episodes.everything_reboots, episodes.liar_in_a_storm]
+                          episodes.everything_reboots, episodes.liar_in_a_storm,
+                          episodes.liar_returns, episodes.wild_host_meets_reboot,
+                          episodes.every_disk_goes_back, episodes.change_meets_blackout]
 
 
 def draw_plan(seed: int) -> Plan:

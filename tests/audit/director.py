@@ -21,7 +21,8 @@ class Director:
         self.plan = cluster.plan
         self.random = random.Random(seed)
         self.status: Entry = {}
-        self.old_disks = {server: [cluster.saved_state(server)] for server in cluster.servers}
+        self.old_disks = {server: [cluster.saved_state(server)]
+                          for server in cluster.servers + cluster.spares}
         self.until_settled = contextlib.ExitStack()
 
     @property
@@ -58,10 +59,12 @@ class Director:
     def healthy(self) -> bool:
         self.status = self.cluster.status()
         reads = [self.cluster.latest_read(host) for host in self.cluster.hosts]
+        # With room for the drift until the next rounds.
+        limit = 4.5 * MS - 2 * self.plan.poll_ms * (self.status["drift_bound_ppm"] or 0)
         return bool(self.status["steerer"]) and all(
             state in ("steering", "following") and width is not None
             for state, width in self.status["members"].values()
-        ) and all(read and read.error == 0 and read.half_width < 4.5 * MS for read in reads)
+        ) and all(read and read.error == 0 and read.half_width < limit for read in reads)
 
     def wait_for(self, reached: Callable[[], bool], what: str) -> None:
         deadline = time.monotonic() + SETTLE_SECONDS
@@ -93,7 +96,7 @@ class Director:
             self.until_settled.callback(time.sleep, 1 + 5 * self.plan.poll_ms / 1000)
 
     def spoil_disk(self, server: Node, reboot: bool) -> None:
-        old = self.random.choice(self.old_disks.get(server, [None])) or b""
+        old = self.random.choice(self.old_disks[server]) or b""
         self.cluster.replace_disk(server, self.random.choice((old, old, None, old[:-9])))
         if reboot:
             self.cluster.power_off(server)
@@ -108,6 +111,15 @@ class Director:
         time.sleep(length / SECOND)
         self.cluster.bend(node, "all", -length)
         self.cluster.resume(node)
+
+    def losable_disks(self) -> list[Node]:
+        """So few that some disk that answers still has each acknowledged change."""
+        servers = self.cluster.servers
+        return self.random.sample(servers, (len(servers) - 1) // 2 - len(servers) // 8)
+
+    def recover(self) -> None:
+        with self.cluster.window("recover"):
+            self.wait_for(lambda: self.cluster.admin("recover", "--yes")[0] == 0, "the recovery")
 
     def toggle_spare(self, timeout: float) -> None:
         spare = self.random.choice(self.cluster.spares)

@@ -172,8 +172,7 @@ def majority_is_lost(director: Director) -> None:
         cluster.power_off(server)
         cluster.replace_disk(server, None)
     director.sleep(1, 3)
-    with cluster.window("recover"):
-        director.wait_for(lambda: cluster.admin("recover", "--yes")[0] == 0, "the recovery")
+    director.recover()
     director.sleep(0, 1)
     for server in lost:
         cluster.start(server)
@@ -210,3 +209,57 @@ def liar_in_a_storm(director: Director) -> None:
     if director.random.random() < 0.3:
         faults.restart(liar)
     faults.run(8)
+
+
+def liar_returns(director: Director) -> None:
+    """Its clocks go wrong while no peer can see it."""
+    cluster = director.cluster
+    liars = [each for each in cluster.servers if director.plan.sites[each.site] >= 3]
+    for liar in director.random.sample(liars, min(len(liars), 1)):
+        absence = director.random.choice((cluster.kill, cluster.pause, None, None))
+        if absence or not director.plan.relay_lan:
+            (absence or cluster.pause)(liar)
+        else:
+            cluster.cut([liar])
+        director.sleep(0, 1.5)
+        cluster.bend(liar, "all", director.jump(MS // 2, SECOND))
+        director.sleep(0, 0.5)
+
+
+def wild_host_meets_reboot(director: Director) -> None:
+    """Rebooted servers take their time from hosts, one of which is wrong."""
+    cluster = director.cluster
+    if director.plan.hosts_per_site < 3:
+        return
+    host = director.random.choice(cluster.hosts)
+    for node in director.random.choice((cluster.nodes, director.in_site(host.site))):
+        if not node.is_host:
+            cluster.power_off(node)
+    director.excuse("wild", host)
+    director.lie(host, 50 * MS)
+    director.sleep(0, 1)
+
+
+def every_disk_goes_back(director: Director) -> None:
+    """Either a change outlasts that, or the servers wait for an operator."""
+    cluster, rebooting = director.cluster, director.losable_disks()
+    director.toggle_spare(20)
+    for server in cluster.servers + cluster.spares:
+        cluster.kill(server)
+    for server in cluster.servers + cluster.spares:
+        cluster.replace_disk(server, director.random.choice(director.old_disks[server]))
+        if server in rebooting:
+            cluster.power_off(server)
+        cluster.start(server)
+    time.sleep(3)
+    if not cluster.status()["steerer"]:
+        director.recover()
+
+
+def change_meets_blackout(director: Director) -> None:
+    cluster = director.cluster
+    director.toggle_spare(20)
+    for server in cluster.servers + cluster.spares:
+        cluster.power_off(server)
+    for server in director.losable_disks():
+        director.spoil_disk(server, True)

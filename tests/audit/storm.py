@@ -14,8 +14,9 @@ class Storm:
         self.targets = targets
         self.spared = [node for node in self.cluster.nodes if node not in targets]
         servers = self.cluster.servers
-        # Some disk that answers must keep each acknowledged change.
-        self.fragile = self.random.sample(servers, (len(servers) - 1) // 2 - len(servers) // 8)
+        self.fragile = director.losable_disks()
+        # If both of a node's counters jumped between two checks, it would be a liar.
+        self.hand = self.random.choice(("counter", "witness"))
         # With nothing left that has the time, the cluster may wait minutes for a new era.
         self.keeper = self.random.choice(servers) if director.plan.seconds_to_refuse > 20 else None
         self.changer = threading.Thread()
@@ -64,7 +65,7 @@ class Storm:
         self.director.drift(node)
 
     def one_clock_jumps(self, node: Node) -> None:
-        hand = self.random.choice(("wall", "counter", "witness"))
+        hand = self.random.choice(("wall", self.hand, self.hand))
         if node is self.keeper:
             hand = "wall"
         elif node.is_host and hand != "wall":
