@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs a real cluster through faults, records what its clients get, and checks every promise.
 
-  small   one short run of each kind of episode, then a forged violation for each check
+  small   a fixed story on five servers, then a forged violation for each check
   large   for each seed, a random cluster and random episodes
   check   checks the record in --keep again
 
@@ -32,11 +32,12 @@ SMALL = Plan({"a": 3, "b": 1, "c": 1}, 1, 1000, 8, 100, relay_lan=True, wan_ms=2
 SMALL_STORY: list[Episode] = [
     episodes.walls_are_wrong, episodes.steerer_crashes, episodes.steerer_returns,
     episodes.host_is_stranded, episodes.coordinator_crashes, episodes.stale_servers_meet,
-    episodes.host_clocks_jump, episodes.server_clocks_lie, episodes.machines_reboot, episodes.storm]
-EPISODES = SMALL_STORY + [episodes.members_leave_and_return, episodes.majority_is_lost,
-                          episodes.everything_reboots, episodes.liar_in_a_storm,
-                          episodes.liar_returns, episodes.wild_host_meets_reboot,
-                          episodes.every_disk_goes_back, episodes.change_meets_blackout]
+    episodes.one_clock_jumps, episodes.host_clocks_jump, episodes.server_clocks_lie,
+    episodes.machines_reboot, episodes.storm]
+EPISODES = SMALL_STORY + [
+    episodes.members_leave_and_return, episodes.majority_is_lost, episodes.everything_reboots,
+    episodes.liar_in_a_storm, episodes.liar_returns, episodes.wild_host_meets_reboot,
+    episodes.every_disk_goes_back, episodes.change_meets_blackout]
 
 
 def draw_plan(seed: int) -> Plan:

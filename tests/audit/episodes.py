@@ -91,6 +91,16 @@ def stale_servers_meet(director: Director) -> None:
         cluster.status()
 
 
+def one_clock_jumps(director: Director) -> None:
+    """With the agent paused, only the library stands between the jump and a wrong answer."""
+    for host in director.cluster.hosts[1:]:
+        director.excuse("parted", host)
+        director.cluster.pause(host)
+        director.cluster.bend(host, director.random.choice(("counter", "witness")),
+                              director.jump(5 * MS, 8 * MS))
+    time.sleep(0.2)
+
+
 def host_clocks_jump(director: Director) -> None:
     host = director.random.choice(director.cluster.hosts)
     director.excuse("wild", host)
