@@ -3,8 +3,9 @@
 ## The problem
 
 The parts had their own tests, and the whole passed the written scenarios in the simulator at the first
-try. Of the first 1,500 drawn scenarios, 35 failed. None broke order. The table has every hole in the
-product that the swarm showed; each is now a file in `tests/sim/regressions/`.
+try. Of the first 1,500 drawn scenarios, 35 failed. None broke order. The table has the holes in the
+product that the swarm showed and that were closed; each is now a file in `tests/sim/regressions/`.
+[The measured runs](../docs/performance/simulator.md#the-swarm) list what still fails.
 
 | what happened | cause | fix |
 | --- | --- | --- |
@@ -19,6 +20,8 @@ product that the swarm showed; each is now a file in `tests/sim/regressions/`.
 | Hosts were up to 50 µs wrong after one server ran wild (5 of 20,000 seeds) | The error was below a local round trip, and some paths to a host had no slack to cover it | A margin for what no peer can see |
 | No frames after two sites jumped, though a third had the time | The anchor site kept asking the first site that answered | It searches the others |
 | Frames stalled for 1.5 s at each lost probe | Replayed replies counted as slow ones | Only first replies are timed |
+| A host was 13 µs wrong after its anchor slipped 70 µs (1 of 100,000) | A follower took the slip for drift since their last exchange, and two hops didn't cover that | Followers get a margin for it too |
+| Width of 5 ms took half a minute to go after an outage (2 of 100,000) | The anchor had rebooted, and kept its seat though only its peers held a link to its last pin | An anchor with such a link is preferred |
 
 ## What made it work
 
@@ -32,7 +35,7 @@ product that the swarm showed; each is now a file in `tests/sim/regressions/`.
   wild servers. The wrong spans at hosts showed only after that. Bugs that need one exact interleaving
   in an election are left to the quorum's own stories and its model.
 
-## What it was told not to draw
+## What it no longer asks
 
 Each of these failed first, and was then stated as a limit instead of being fixed.
 
@@ -40,6 +43,7 @@ Each of these failed first, and was then stated as a limit instead of being fixe
 | --- | --- |
 | A server whose rate is past the bound, but within three times it | It can be as close to its peers as a sound one. Hosts were up to 137 µs wrong |
 | A host that runs wild while every source is much wider than its span | No sync can show the error. One was 1.5 ms wrong 3 s later |
+| Narrow healthy hosts while a rebooted server and another outage leave no trusted majority | The rebooted one may hold an old disk, so the cluster waits |
 | Full narrowness 6 s after a majority or a whole site lost its oscillators | Lost frames count as steered, and that width goes only at the slew rate |
 
 A regression file replays exactly only as long as the product's timing stays the same. One passed by
