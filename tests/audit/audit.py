@@ -30,10 +30,10 @@ from record import COMMIT_WAIT, READ, Record
 Episode = Callable[[Director], None]
 SMALL = Plan({"a": 3, "b": 1, "c": 1}, 1, 1000, 8, 100, relay_lan=True, wan_ms=2)
 SMALL_STORY: list[Episode] = [
-    episodes.walls_are_wrong, episodes.steerer_crashes, episodes.steerer_returns,
-    episodes.host_is_stranded, episodes.coordinator_crashes, episodes.stale_servers_meet,
-    episodes.one_clock_jumps, episodes.host_clocks_jump, episodes.server_clocks_lie,
-    episodes.machines_reboot, episodes.storm]
+    episodes.walls_are_wrong, episodes.steerer_crashes, episodes.steerer_wakes,
+    episodes.steerer_returns, episodes.host_is_stranded, episodes.coordinator_crashes,
+    episodes.stale_servers_meet, episodes.one_clock_jumps, episodes.host_clocks_jump,
+    episodes.server_clocks_lie, episodes.machines_reboot, episodes.storm]
 EPISODES = SMALL_STORY + [
     episodes.members_leave_and_return, episodes.majority_is_lost, episodes.everything_reboots,
     episodes.liar_in_a_storm, episodes.liar_returns, episodes.wild_host_meets_reboot,

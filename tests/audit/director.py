@@ -59,8 +59,9 @@ class Director:
     def healthy(self) -> bool:
         self.status = self.cluster.status()
         reads = [self.cluster.latest_read(host) for host in self.cluster.hosts]
-        # With room for the drift until the next rounds.
-        limit = 4.5 * MS - 2 * self.plan.poll_ms * (self.status["drift_bound_ppm"] or 0)
+        # Leaves room for the drift until the next rounds, if the oscillators allow that at all.
+        drift_per_ms = self.status["drift_bound_ppm"] or 0
+        limit = max(4.5 * MS - 2 * self.plan.poll_ms * drift_per_ms, 500 * drift_per_ms)
         return bool(self.status["steerer"]) and all(
             state in ("steering", "following") and width is not None
             for state, width in self.status["members"].values()
@@ -72,6 +73,18 @@ class Director:
             if time.monotonic() > deadline:
                 raise Stuck(f"{what} did not come in {SETTLE_SECONDS} s: {self.status}")
             time.sleep(0.1)
+
+    def await_successor(self) -> Node:
+        former, latest = self.status, self.status
+
+        def replaced() -> bool:
+            nonlocal latest
+            latest = self.cluster.status()
+            return latest["steerer"] not in (None, former["steerer"])
+
+        self.wait_for(replaced, "a successor")
+        self.status = latest
+        return self.steerer
 
     def settle(self) -> None:
         cluster = self.cluster

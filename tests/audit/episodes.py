@@ -14,15 +14,21 @@ def steerer_crashes(director: Director) -> None:
         time.sleep(3.4)
 
 
-def steerer_returns(director: Director) -> None:
-    """It is paused or cut off until it has a successor, and then goes on where it was."""
-    cluster, former = director.cluster, director.steerer
-    if director.random.random() < 0.5 or not director.plan.relay_lan:
-        cluster.pause(former)
-    else:
-        cluster.cut([former], both=director.random.random() < 0.5)
-    director.wait_for(lambda: cluster.status()["steerer"] not in (None, former.name), "a successor")
+def steerer_wakes(director: Director) -> None:
+    director.cluster.pause(director.steerer)
+    director.await_successor()
     director.sleep(0, 0.5)
+
+
+def steerer_returns(director: Director) -> None:
+    """It comes back just as its successor stops, so only the followers can turn it away."""
+    cluster = director.cluster
+    if director.plan.relay_lan:
+        cluster.cut([director.steerer])
+        cluster.pause(director.await_successor())
+        cluster.cuts.clear()
+        cluster.apply_network()
+        time.sleep(0.4)
 
 
 def host_is_stranded(director: Director) -> None:
@@ -59,7 +65,7 @@ def coordinator_crashes(director: Director) -> None:
     cluster.power_off(director.steerer)
     if director.random.random() < 0.5:
         director.spoil_disk(director.random.choice(cluster.servers), True)
-    director.wait_for(lambda: bool(cluster.status()["steerer"]), "a successor")
+    director.await_successor()
 
 
 def stale_servers_meet(director: Director) -> None:
@@ -226,11 +232,12 @@ def liar_returns(director: Director) -> None:
     cluster = director.cluster
     liars = [each for each in cluster.servers if director.plan.sites[each.site] >= 3]
     for liar in director.random.sample(liars, min(len(liars), 1)):
-        absence = director.random.choice((cluster.kill, cluster.pause, None, None))
-        if absence or not director.plan.relay_lan:
-            (absence or cluster.pause)(liar)
-        else:
+        if director.plan.relay_lan and director.random.random() < 0.5:
             cluster.cut([liar])
+        elif director.random.random() < 0.5:
+            cluster.kill(liar)
+        else:
+            cluster.pause(liar)
         director.sleep(0, 1.5)
         cluster.bend(liar, "all", director.jump(MS // 2, SECOND))
         director.sleep(0, 0.5)

@@ -1,0 +1,29 @@
+# A second checker, on real processes
+
+**Problem.** The lab's oracle and the product grew up together, so a wrong belief could sit in both.
+The simulator also has no scheduler: a state machine's output takes effect at the instant of its input.
+
+**Choice.** A separate checker that sees only what clients see, records first and judges afterwards.
+Judging a record means that a violation of each kind can be forged into a copy of it, in a second, so
+every run of `small` shows that its checks can fail.
+
+Order alone is a weak check: a span that is wrong goes unseen unless another host's opposite edge is
+near. So the audit also asks whether any clock within the rate limits fits all spans. With the planted
+bug `wait-for-center`, one run broke commit wait's own promise 2 times and the rate check 3,167 times.
+
+**What it found.** The doubtful window ended when the reply that showed the jump arrived. Readers keep
+the wrong span until the page is written, and on a busy machine that was 3 ms later. Three of the first
+40 seeds had reads that were wrong and outside the window. No simulation could have shown it. The
+agent now publishes the window with no end, reads its clock, and then closes it.
+
+**Wrong guesses.**
+
+- A relay in Python was to be fast enough. With 14 servers on a loaded machine, two runs had no
+  frames for seconds, which looked like a failed election. That did not come back with a relay in C++.
+- A paused agent went on by itself. The audit had been left in an orphaned process group, to which
+  the kernel sends SIGHUP and SIGCONT.
+- The 5 ms limit was at first applied to every setting. At 6,666 ppm, spans grow by 23 ms a second,
+  and an ordinary late frame passes it.
+- Pausing a steerer was to test that its frames are rejected. But its successor's heartbeats wait in
+  its queue, so it steps down before it proposes, and the planted bug `no-epoch-check` passed. It is
+  now cut off instead, and comes back just as its successor is paused.
