@@ -49,6 +49,7 @@ Result<bool> give_verdict(const Arguments& arguments) {
     records.push_back(std::move(*record));
   }
   std::vector<Excused> excused;
+  excused.reserve(arguments.excused.size());
   for (const auto& [site, from, to] : arguments.excused) excused.push_back({site, from, to});
   const FleetVerdict verdict = judge_machines(records, excused, scaled(1ms, arguments.limit_ms));
   fmt::print("{}", verdict.text);
