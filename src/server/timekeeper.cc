@@ -17,6 +17,7 @@ constexpr Duration kCallerLifetime = 1s;
 constexpr Duration kHandbackFrom = 150ms;
 constexpr Duration kSearchFor = 5s;
 constexpr size_t kMostProbes = 16;
+constexpr uint64_t kMostHastyStarts = 3;
 constexpr size_t kMostReportedLinks = 2 * kMostAnchors;
 
 template <class T>
@@ -63,7 +64,10 @@ void Timekeeper::begin_oscillator(bool shaken) {
   unvouched_.clear();
   callers_.clear();
   probed_.clear();
-  anchor_until_ = next_round_ = ticks();
+  anchor_until_ = ticks();
+  // Each reply brings another reading, so clocks that part at every one would feed a flood.
+  next_round_ =
+      ticks() + (++hasty_starts_ > kMostHastyStarts && roster_ ? settings().frame_period : 0ns);
   last_round_ = ticks() - 1h;
 }
 
@@ -115,6 +119,7 @@ void Timekeeper::on_timer(Mail& out) {
     next_round_ = ticks() + 1s;
     return;
   }
+  if (ticks() - state_.began >= settings().frame_period) hasty_starts_ = 0;
   poll_round(out);
   // Jitter keeps a server's polls from meeting its anchor at the same busy moment every time.
   next_round_ =

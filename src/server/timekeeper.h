@@ -118,6 +118,7 @@ class Timekeeper {
   ServerId crossed_with_ = 0;
   std::vector<SiteId> disproved_floors_;
   uint64_t clock_faults_ = 0;
+  uint64_t hasty_starts_ = 0;  // oscillators begun since one lasted a round
 };
 
 }  // namespace sc

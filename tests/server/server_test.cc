@@ -37,5 +37,30 @@ TEST(Server, ItsNoteHoldsTheLargestRoster) {
   EXPECT_EQ(restarted.service().roster->settings, roster.settings);
 }
 
+// Each reply to a poll brings another reading, so a poll for each parting would feed itself.
+TEST(Server, ClocksThatPartAtEveryReadingCauseNoFlood) {
+  Roster roster = largest_roster();
+  roster.settings = {};
+  ServerSetup setup{.self = roster.members[0], .keys = {7, {Key{}}}, .random_seed = 1};
+  setup.disk = founding_record(setup.keys.cluster, roster);
+  Now now{{1, LocalTime{1s}}};
+  Server server(setup, now);
+  const auto polls_after = [&](int partings, Duration pause) {
+    Actions out;
+    now.instant.ticks += pause;
+    server.on_timer(now, out);
+    out = {};
+    for (int n = 0; n < partings; ++n) {
+      const Instant before = now.instant;
+      now.instant = {before.oscillator + 1, before.ticks + 20us};
+      server.on_parting({before, now.instant, 10us, 20us});
+      server.on_timer(now, out);
+    }
+    return std::ranges::count_if(out.sends, [](const Outgoing& sent) { return sent.tag != 0; });
+  };
+  EXPECT_LE(polls_after(1000, 0ms), 12);
+  EXPECT_GT(polls_after(1, 100ms), 0);
+}
+
 }  // namespace
 }  // namespace sc
