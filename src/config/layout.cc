@@ -27,7 +27,7 @@ Result<> write_server(const Layout& layout, const ServerKeys& keys, const Member
                       .http = Address::v4(0x7f000001, self.address.control().control().port)};
   if (options.adjust_server) options.adjust_server(config);
   auto done = make_folder(layout.server_folder(self.name), options.sync);
-  if (done) done = make_folder(config.data_dir, options.sync);
+  if (done) done = make_folder(config.data_dir, options.sync, kDataFolderMode);
   if (done) done = write_keys(config.keys, keys, options.sync);
   if (done && record) done = replace_file(state_file(config.data_dir), *record, options.sync);
   if (done) done = write_config(layout.server_config(self.name), config, options.sync);

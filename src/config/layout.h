@@ -13,6 +13,8 @@ namespace sc {
 
 // A server's stored record.
 inline Path state_file(const Path& data_dir) { return data_dir / "state"; }
+// The server locks that folder, and whoever may read it could take the lock first.
+inline constexpr mode_t kDataFolderMode = 0700;
 
 class Layout {
  public:

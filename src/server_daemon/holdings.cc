@@ -22,7 +22,7 @@ std::vector<Address> resolve_seeds(const Seeds& seeds) {
 }
 
 Result<Fd> lock_data(const Path& folder) {
-  if (const auto made = make_folder(folder, Sync::durable); !made) {
+  if (const auto made = make_folder(folder, Sync::durable, kDataFolderMode); !made) {
     return fail("{}; set data_dir to a writable folder", made.error());
   }
   auto lock = lock_file(folder, kLockPatience);

@@ -32,6 +32,7 @@ TEST_F(LaidOut, EachServerHasItsKeysSeedsAndFoundingRecord) {
   EXPECT_EQ(config.http.value_or(Address{}).text(), "127.0.0.1:7342");
   EXPECT_TRUE(load_server_keys(config.keys));
   EXPECT_GT(file_size(state_file(config.data_dir)), 0);
+  EXPECT_EQ(status(config.data_dir).permissions(), std::filesystem::perms::owner_all);
   EXPECT_FALSE(exists(layout.folder() / "s3"));
 }
 
