@@ -58,17 +58,19 @@ void disturb(Model& model, Random& random, int direction, std::vector<Model::Pac
 
 TEST(WallHistory, NoStepOrSlewMakesAStampTooGood) {
   int placed = 0;
-  for (uint64_t seed = 0; seed < 300; ++seed) {
+  for (uint64_t seed = 0; seed < 900; ++seed) {
     Random random(seed);
     Model model;
     WallHistory history;
     std::vector<Model::Packet> waiting;
-    int direction = 1;
+    // Hard slews make a history wary, so some runs have none, and some let that wear off.
+    int direction = seed % 3 == 0 ? 0 : 1;
+    const Duration turn = seed % 3 == 1 ? Duration{65s} : 600us;
     for (int round = 0; round < 400; ++round) {
       disturb(model, random, direction, waiting);
       model.sample(history);
       if (random.below(8) == 0) {  // a turn, with a sample that is kept on either side
-        model.pass(600us, 0);
+        model.pass(turn, 0);
         model.sample(history);
         direction = -direction;
       }
