@@ -21,11 +21,12 @@ def confine(pid: int, core: int) -> None:
         os.sched_setaffinity(int(thread.name), {core})
 
 
-def sample(cluster: Cluster, busy: list[int], seconds: float) -> list[float]:
-    """Runs one loop for each entry of `busy`, on that core and at the daemons' priority."""
+def sample(cluster: Cluster, busy: list[int], nice: int, seconds: float) -> list[float]:
+    """Runs one loop for each entry of `busy`, on that core."""
     with ExitStack() as stack:
         for core in busy:
-            confine(start(stack, ["sh", "-c", "while :; do :; done"]).pid, core)
+            loop = start(stack, ["nice", f"-n{nice}", "sh", "-c", "while :; do :; done"])
+            confine(loop.pid, core)
         time.sleep(SETTLING_S)
         widths: list[float] = []
         end = time.monotonic() + seconds
@@ -40,6 +41,7 @@ def main() -> int:
     parser.add_argument("--build", type=Path, default=Path("build"))
     parser.add_argument("--hosts", type=int, default=40)
     parser.add_argument("--loops", type=int, default=4, help="on each busy core")
+    parser.add_argument("--nice", type=int, default=0, help="of the loops, over the daemons'")
     parser.add_argument("--seconds", type=float, default=10, help="of each row")
     options = parser.parse_args()
     reader, *cores = sorted(os.sched_getaffinity(0))
@@ -58,7 +60,7 @@ def main() -> int:
         print("busy      median     p99   p99.9     max, us")
         figures = {}
         for name, busy in rows.items():
-            widths = sample(cluster, busy * options.loops, options.seconds)
+            widths = sample(cluster, busy * options.loops, options.nice, options.seconds)
             figures[name] = [quantile(widths, share) for share in SHARES]
             print(f"{name:8}" + "".join(f"{value:8.0f}" for value in figures[name]), flush=True)
         takeovers = cluster.administer("status")["epoch"] - epoch
