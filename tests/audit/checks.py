@@ -129,7 +129,7 @@ def center_rises(record: Record) -> Findings:
 
 
 def drift_bound(record: Record) -> float:
-    return float(record.statuses()[0]["drift_bound_ppm"]) / 1e6
+    return max((float(each["drift_bound_ppm"]) for each in record.statuses()), default=0) / 1e6
 
 
 def growth(record: Record) -> Findings:
