@@ -46,6 +46,9 @@ Contacts::Verdict Contacts::add(ServerId server, const Link& exchange, LocalTime
   contact.link.absorb(exchange, rates);
   const Duration trip = exchange.round_trip(rates);
   contact.round_trip = std::min(trip, contact.round_trip + contact.round_trip / 32 + 100ns);
+  // A stall is no jitter: the link keeps its better messages through it.
+  contact.usual_round_trip +=
+      (std::min(trip, 3 * contact.round_trip) - contact.usual_round_trip) / 16;
   contact.agreed = std::max(contact.agreed, exchange.out.sent);
   contact.proven |= contact.first_there < vouched_there;
   return contact.proven ? Verdict::usable : Verdict::unproven;
@@ -70,15 +73,16 @@ bool Contacts::sound(ServerId server, uint8_t rounds) const {
 }
 
 Unseen Contacts::unseen(SiteId site, Duration period, const Rates& rates) const {
-  std::array<Duration, 2> nearest{Duration::max(), Duration::max()};
+  std::vector<const Contact*> peers;
   for (const Contact& contact : contacts_) {
-    if (contact.link.site != site || contact.silence >= kLocalPatience) continue;
-    const Duration trip = contact.round_trip;
-    nearest = {std::min(nearest[0], trip), std::min(nearest[1], std::max(nearest[0], trip))};
+    if (contact.link.site == site && contact.silence < kLocalPatience) peers.push_back(&contact);
   }
-  if (nearest[1] == Duration::max() || planted("unseen-error-ignored")) return {};
-  return {std::max(nearest[1], 0ns),
-          rates.real_per_tick.most(2 * period) - rates.real_per_tick.least(2 * period)};
+  if (peers.size() < 2 || planted("unseen-error-ignored")) return {};
+  std::ranges::sort(peers, {}, &Contact::round_trip);
+  const Contact& second = *peers[1];
+  return {std::max(second.round_trip, 0ns),
+          rates.real_per_tick.most(2 * period) - rates.real_per_tick.least(2 * period),
+          std::max(second.usual_round_trip - second.round_trip, 0ns)};
 }
 
 void Contacts::vouch(SiteId site, LocalTime now) {

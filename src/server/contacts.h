@@ -21,6 +21,7 @@ struct Contact {
   LocalTime agreed;       // when the newest consistent exchange began
   // Of single exchanges, leaning to the fastest. The link's own shrinks by any unseen error.
   Duration round_trip{};
+  Duration usual_round_trip{};
   // The first exchange came before an instant that the peer's own peers vouched for. Until then,
   // all the exchanges might lie after a jump that it has yet to notice.
   bool proven = false;
@@ -28,18 +29,20 @@ struct Contact {
   uint8_t disagreements = 0;  // replies since the first contradiction
 
   void fields(auto& visit) {
-    visit(server, link, first_here, first_there, agreed, round_trip, proven, silence,
-          disagreements);
+    visit(server, link, first_here, first_there, agreed, round_trip, usual_round_trip, proven,
+          silence, disagreements);
   }
 };
 
 struct Unseen {
   Duration round_trip{};
   Duration drift{};
+  Duration jitter{};
 
   Duration total() const { return round_trip + drift; }
-  // What is left once a host's two local hops in each direction have covered their share.
-  Duration beyond_two_hops() const { return std::max(drift - round_trip, 0ns); }
+  // What is left once a host's two local hops in each direction have covered their share. Those
+  // may be the fastest ones, while the error hid in a usual one.
+  Duration beyond_two_hops() const { return std::max(drift + jitter - round_trip, 0ns); }
 };
 
 class Contacts {
