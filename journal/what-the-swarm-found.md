@@ -22,6 +22,7 @@ product that the swarm showed and that were closed; each is now a file in `tests
 | Frames stalled for 1.5 s at each lost probe | Replayed replies counted as slow ones | Only first replies are timed |
 | A host was 13 µs wrong after its anchor slipped 70 µs (1 of 100,000) | A follower took the slip for drift since their last exchange, and two hops didn't cover that | Followers get a margin for it too |
 | Width of 5 ms took half a minute to go after an outage (2 of 100,000) | The anchor had rebooted, and kept its seat though only its peers held a link to its last pin | An anchor with such a link is preferred |
+| A host was 24 µs wrong after its anchor jumped 126 µs (1 of 100,000) | The jump hid in a slow exchange, and the host's own hops happened to be quick | The followers' margin includes the LAN's jitter |
 
 ## What made it work
 
