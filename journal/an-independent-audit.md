@@ -16,6 +16,11 @@ the wrong span until the page is written, and on a busy machine that was 3 ms la
 40 seeds had reads that were wrong and outside the window. No simulation could have shown it. The
 agent now publishes the window with no end, reads its clock, and then closes it.
 
+Then, with the agent dead, a host's clocks went back 372 ms. Readers refused only behind the baseline,
+which may be a second older than the span, so they ran the span backward and answered. The next agent
+saw that the span lay in its future, dropped it, and so had no jump to report. Readers now refuse
+while both clocks are behind the span, which leaves nothing to report.
+
 **Wrong guesses.**
 
 - A relay in Python was to be fast enough. With 14 servers on a loaded machine, two runs had no

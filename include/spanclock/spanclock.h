@@ -27,7 +27,7 @@ enum spanclock_error {
   SPANCLOCK_OK = 0,
   SPANCLOCK_ERR_NOT_SYNCED = 1,  /* no agent has published a span in this boot */
   SPANCLOCK_ERR_TOO_WIDE = 2,    /* the half-width is past the refusal limit */
-  SPANCLOCK_ERR_CLOCK_BREAK = 3, /* suspended or migrated, and not yet synced again */
+  SPANCLOCK_ERR_CLOCK_BREAK = 3, /* suspended, migrated or set back, and not synced since */
   SPANCLOCK_ERR_TIMEOUT = 4,
   SPANCLOCK_ERR_NO_PAGE = 5,    /* the page does not exist */
   SPANCLOCK_ERR_PERMISSION = 6, /* the page may not be read */

@@ -45,7 +45,7 @@ enum class Refusal : uint8_t {
   none,
   not_synced,   // the agent has no span, or left this one in another boot
   too_wide,     // past the refusal limit
-  clock_break,  // a suspend or a hypervisor's warning since the span was made
+  clock_break,  // a suspend, a hypervisor's warning, or both clocks behind the span
 };
 
 struct SlotRead {
@@ -74,6 +74,9 @@ inline SlotRead read_slot(const Slot& slot, const RawReading& now,
   const Duration elapsed = now.counter - slot.estimate.as_of;
   if (std::chrono::abs(elapsed) > kLongestElapsed || gap.most() - gap.least() >= kLongestElapsed)
     return {Refusal::too_wide, {}};
+  // The baseline may be a second older than the span, so `broken` misses most steps back.
+  if (elapsed + gap.most() < -kReadMargin && !planted("span-runs-backward"))
+    return {Refusal::clock_break, {}};
   return widen(slot.estimate.span, slot.per_tick, elapsed + gap.least(), elapsed + gap.most(),
                std::min(limit, slot.era.refuse));
 }

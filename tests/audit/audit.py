@@ -37,7 +37,7 @@ SMALL_STORY: list[Episode] = [
 EPISODES = SMALL_STORY + [
     episodes.members_leave_and_return, episodes.majority_is_lost, episodes.everything_reboots,
     episodes.liar_in_a_storm, episodes.liar_returns, episodes.wild_host_meets_reboot,
-    episodes.every_disk_goes_back, episodes.change_meets_blackout]
+    episodes.every_disk_goes_back, episodes.change_meets_blackout, episodes.absent_host_jumps]
 
 
 def draw_plan(seed: int) -> Plan:

@@ -114,6 +114,14 @@ class Director:
         if reboot:
             self.cluster.power_off(server)
 
+    def take_away(self, node: Node) -> None:
+        if self.plan.relay_lan and self.random.random() < 0.5:
+            self.cluster.cut([node])
+        elif self.random.random() < 0.5:
+            self.cluster.kill(node)
+        else:
+            self.cluster.pause(node)
+
     def lie(self, node: Node, least_ns: int) -> None:
         """All its clocks jump, or stand still as under a hypervisor that tells nothing."""
         if self.random.random() < 0.6:

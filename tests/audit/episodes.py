@@ -232,12 +232,7 @@ def liar_returns(director: Director) -> None:
     cluster = director.cluster
     liars = [each for each in cluster.servers if director.plan.sites[each.site] >= 3]
     for liar in director.random.sample(liars, min(len(liars), 1)):
-        if director.plan.relay_lan and director.random.random() < 0.5:
-            cluster.cut([liar])
-        elif director.random.random() < 0.5:
-            cluster.kill(liar)
-        else:
-            cluster.pause(liar)
+        director.take_away(liar)
         director.sleep(0, 1.5)
         cluster.bend(liar, "all", director.jump(MS // 2, SECOND))
         director.sleep(0, 0.5)
@@ -280,3 +275,15 @@ def change_meets_blackout(director: Director) -> None:
         cluster.power_off(server)
     for server in director.losable_disks():
         director.spoil_disk(server, True)
+
+
+def absent_host_jumps(director: Director) -> None:
+    """The window must come even if the agent is dead, paused or cut off at the time."""
+    cluster, host = director.cluster, director.random.choice(director.cluster.hosts)
+    if director.plan.oscillator_ppm > 1000:
+        return  # drift would hide the jump
+    director.excuse("wild", host)
+    director.take_away(host)
+    director.sleep(0, 0.7)
+    cluster.bend(host, "all", director.jump(50 * MS, 2 * SECOND))
+    director.sleep(0, 0.7)

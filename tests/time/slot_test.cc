@@ -72,6 +72,17 @@ TEST(Slot, IsRightOrRefusesAfterAnyJumpOfOneClock) {
       }
 }
 
+TEST(Slot, RefusesWhileBothClocksAreBehindTheSpan) {
+  for (const Duration by : std::initializer_list<Duration>{20us, 1ms, 800ms, 2s}) {
+    Abandoned host(1);
+    host.node().pass(900ms);  // the span is renewed, but not the baseline
+    host.slot().estimate = {host.node().read().counter, {host.truth(), host.truth()}};
+    EXPECT_TRUE(host.holds_truth(host.read()));
+    host.node().clock().jump(Hand::all, -by);
+    EXPECT_EQ(host.read().refusal, Refusal::clock_break) << by.count();
+  }
+}
+
 TEST(Slot, ALimitCanBeLoweredButNotRaised) {
   Abandoned host(1);
   host.node().pass(10s);
