@@ -1,15 +1,20 @@
 #!/usr/bin/env python3
-"""Counts the takeovers of a healthy local cluster whose cores are shared with busy loops."""
+"""Counts the takeovers of a healthy local cluster whose cores are shared with busy loops.
+
+Other work on those cores changes the experiment, so it also reports how much of them the servers
+and the loops got. Leave the cores to it.
+"""
 
 import argparse
 import json
 import os
 import subprocess
 import sys
-import tempfile
 import time
 from contextlib import ExitStack
 from pathlib import Path
+
+PERIOD_S = 2
 
 
 def start(stack: ExitStack, argv: list[str]) -> "subprocess.Popen[str]":
@@ -18,38 +23,56 @@ def start(stack: ExitStack, argv: list[str]) -> "subprocess.Popen[str]":
     return process
 
 
-def epoch(program: str, folder: str) -> int:
-    config = json.loads((Path(folder) / "cluster.json").read_text())["admin_config"]
-    status = subprocess.run(
-        [program, "status", "--config", config, "--json"], stdout=subprocess.PIPE, check=False
-    )
-    return int(json.loads(status.stdout)["epoch"])
+def cpu_seconds(pids: list[int]) -> float:
+    stats = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
+    return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+
+
+def elections(logs: list[Path]) -> int:
+    return sum(log.read_text().count(" steering in epoch ") for log in logs)
+
+
+def watch(pids: list[int], logs: list[Path], options: argparse.Namespace) -> int:
+    first = seen = elections(logs)
+    began = then = time.monotonic()
+    at_start = used = cpu_seconds(pids)
+    least = 1.0
+    while then < began + options.seconds:
+        time.sleep(PERIOD_S)
+        now, total, count = time.monotonic(), cpu_seconds(pids), elections(logs)
+        share = (total - used) / (now - then) / options.cores
+        if count > seen:
+            print(f"{now - began:.0f} s: {count - seen} takeovers, on {share:.0%} of the cores",
+                  flush=True)
+        then, used, seen, least = now, total, count, min(least, share)
+    mean = (used - at_start) / (then - began) / options.cores
+    print(f"{seen - first} takeovers in {then - began:.0f} s, "
+          f"on {mean:.0%} of the cores and {least:.0%} at the least")
+    return seen - first
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("bin", type=Path, help="the folder with the programs, such as build/bin")
+    parser.add_argument("dir", type=Path, help="a new folder for the cluster; its logs stay there")
     parser.add_argument("--servers", type=int, default=50)
-    parser.add_argument("--cores", type=int, default=2)
+    parser.add_argument("--cores", type=int, default=2, help="the last so many that it may use")
     parser.add_argument("--loops", type=int, default=64)
     parser.add_argument("--seconds", type=float, default=1800)
     options = parser.parse_args()
-    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0), reverse=True)[:options.cores])
-    program = str(options.bin / "spanclock")
+    allowed = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(allowed, reverse=True)[:options.cores])
     with ExitStack() as stack:
-        folder = stack.enter_context(tempfile.TemporaryDirectory())
         size = ["--servers", str(options.servers), "--hosts", "1"]
-        cluster = start(stack, [program, "cluster", "up", "--dir", folder, *size])
+        program = str(options.bin / "spanclock")
+        cluster = start(stack, [program, "cluster", "up", "--dir", str(options.dir), *size])
         if not any(line.startswith("ready") for line in cluster.stdout or []):
             sys.exit("the cluster didn't start")
-        before = epoch(program, folder)
-        with ExitStack() as loops:
-            for _ in range(options.loops):
-                start(loops, ["sh", "-c", "while :; do :; done"])
-            time.sleep(options.seconds)
-        used = epoch(program, folder) - before
-    print(f"{used} epochs used in {options.seconds:.0f} s")
-    return 0 if used == 0 else 1
+        servers = json.loads((options.dir / "cluster.json").read_text())["servers"]
+        loops = [start(stack, ["sh", "-c", "while :; do :; done"]) for _ in range(options.loops)]
+        os.sched_setaffinity(0, allowed)
+        pids = [server["pid"] for server in servers] + [loop.pid for loop in loops]
+        return 1 if watch(pids, [Path(server["log"]) for server in servers], options) else 0
 
 
 if __name__ == "__main__":

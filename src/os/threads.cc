@@ -30,6 +30,10 @@ void lower_this_thread(int steps) {
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + steps);
 }
 
+void favour_this_thread() {
+  if (getpriority(PRIO_PROCESS, gettid()) == 0) lower_this_thread(-10);
+}
+
 void hasten_this_thread() {
   Scheduling scheduling;
   if (syscall(SYS_sched_getattr, 0, &scheduling, sizeof(scheduling), 0) != 0 ||

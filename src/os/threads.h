@@ -1,6 +1,6 @@
 #pragma once
 
-// How the kernel treats the calling thread. None of these needs a privilege.
+// How the kernel treats the calling thread.
 
 namespace sc {
 
@@ -12,5 +12,9 @@ void lower_this_thread(int steps);
 // Asks for short time slices, with which Linux 6.12 and later run a thread sooner after it wakes.
 // Its share of the CPU stays the same.
 void hasten_this_thread();
+
+// Asks for nine times an ordinary thread's share of a busy CPU, which takes a privilege or
+// RLIMIT_NICE. A nice value that somebody chose is left alone.
+void favour_this_thread();
 
 }  // namespace sc

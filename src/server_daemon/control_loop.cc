@@ -47,6 +47,7 @@ void ControlLoop::set_keys(const ServerKeys& keys) {
 Result<> ControlLoop::run() {
   name_this_thread("control");
   hasten_this_thread();
+  favour_this_thread();
   if (const auto sorted = held_.control_port.favour({}, 0); !sorted) {
     reporter_->say(Level::warning, sorted.error());
   }
