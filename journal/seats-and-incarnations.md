@@ -47,7 +47,7 @@ names them. The price is a second fsync for each change.
 - **"All members answer" is empty for a roster of one.** A cluster grows from one server, whose disk
   then goes back. It needs nobody's vote, and its new epoch would overwrite the others' register. It now
   listens twice as long, and takes any candidate's newer position as a reason to wait and ask. If it is
-  also cut off, nothing distinguishes it from a real cluster of one; that remains a stated limit.
+  also cut off, it goes on alone: see [strays](strays.md).
 - **A change that changes nothing must still be a change.** The simulator's swarm had a client give up
   on removing a server, then add it, which was acknowledged as already so. The late removal still
   matched the roster version, and undid that. Such a request now raises the version.

@@ -51,7 +51,7 @@ class Agent::Parts {
   Duration period();
   void ask(Source& source, Listing listing, Outbox& out);
   void send(const Address& to, HostRequest request, bool stamped, Outbox& out);
-  void receive(const HostReply& reply, LocalTime received, Outbox& out);
+  void receive(HostReply reply, LocalTime received, Outbox& out);
   void hear(Pool& pool, Source& source, const HostReply& reply, LocalTime received);
   void count_answers(Pool& pool, const Source& newest);
   size_t answers_wanted() const;
@@ -70,6 +70,8 @@ class Agent::Parts {
   LocalTime deadline_ = kNever;  // for the replies that the round still needs
   Duration usual_regret_ = kLeastRegret;
   uint32_t allowance_ = kFullAllowance;
+  uint32_t saved_changes_ = 0;           // the most that any server has reported
+  std::optional<uint32_t> era_changes_;  // those held by the last server that gave this era's time
   AgentState state_ = AgentState::searching;
   Tally tally_ = Tally::too_few;
   bool settled_ = false;   // this round has had its effect on the state
@@ -141,6 +143,11 @@ void Agent::Parts::start_round(Outbox& out) {
   tally_ = Tally::too_few;
   settled_ = false;
   keeper_.begin_round();
+  // Or a cluster that was restored whole from old disks would never be believed again.
+  const auto& held = keeper_.held();
+  if (!held || held->at(now_.ticks, keeper_.rates()).half_width() > keeper_.era().refuse) {
+    saved_changes_ = 0;
+  }
 
   for (const Inquiry& inquiry : finder_.turn_round(setup_->seeds, now_.ticks, random_)) {
     send(inquiry.to, {.nonce = inquiry.nonce, .listing = inquiry.listing}, false, out);
@@ -181,7 +188,7 @@ void Agent::Parts::send(const Address& to, HostRequest request, bool stamped, Ou
   ++counts_.requests;
 }
 
-void Agent::Parts::receive(const HostReply& reply, LocalTime received, Outbox& out) {
+void Agent::Parts::receive(HostReply reply, LocalTime received, Outbox& out) {
   Pool& pool = finder_.home().awaiting(reply.nonce) != nullptr ? finder_.home() : finder_.active();
   Source* source = pool.awaiting(reply.nonce);
   if (source == nullptr && planted("no-nonce-check")) {
@@ -192,6 +199,12 @@ void Agent::Parts::receive(const HostReply& reply, LocalTime received, Outbox& o
     return;
   }
   ++counts_.replies;
+  if (reply.changes.held < saved_changes_ && !planted("stray-serves-hosts")) {
+    // It is cut off, or on a disk that has gone back. In that case it must not be handed the time
+    // either, which an echo of its reply would do.
+    reply = {.nonce = reply.nonce, .server = reply.server, .offer = Offer::not_member};
+  }
+  saved_changes_ = std::max(saved_changes_, reply.changes.saved);
   if (source != nullptr) hear(pool, *source, reply, received);
   if (state_ == AgentState::searching) state_ = AgentState::waiting;
   const bool home_is_back = source != nullptr && source->fresh && &pool != &finder_.active();
@@ -220,7 +233,9 @@ void Agent::Parts::hear(Pool& pool, Source& source, const HostReply& reply, Loca
     source.sample.reset();
     return;
   }
-  if (reply.era.id < keeper_.era().id && !planted("era-goes-back")) {
+  // An era that began on old disks ends when a server turns up with a change that they lacked.
+  const bool era_strayed = era_changes_ && *era_changes_ < reply.changes.saved;
+  if (reply.era.id < keeper_.era().id && !era_strayed && !planted("era-goes-back")) {
     source.verdict = Verdict::old_era;
     return;
   }
@@ -230,6 +245,7 @@ void Agent::Parts::hear(Pool& pool, Source& source, const HostReply& reply, Loca
     tally_ = Tally::too_few;
     state_ = AgentState::waiting;
   }
+  era_changes_ = reply.changes.held;
   keeper_.sample(source, reply, received, pool);
   if (&pool == &finder_.active() && source.fresh) count_answers(pool, source);
 }
@@ -327,8 +343,8 @@ void Agent::set_setup(std::shared_ptr<const AgentSetup> setup) {
 
 void Agent::on_packet(const Incoming& packet, const Instant& now, Outbox& out) {
   parts_->observe(now);
-  if (const auto reply = open_reply(packet.bytes, parts_->setup_->keys)) {
-    parts_->receive(*reply, packet.received, out);
+  if (auto reply = open_reply(packet.bytes, parts_->setup_->keys)) {
+    parts_->receive(std::move(*reply), packet.received, out);
   } else {
     ++parts_->counts_.rejected;
   }

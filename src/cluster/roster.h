@@ -86,6 +86,14 @@ struct Settings {
   }
 };
 
+// How often the roster has changed, as one server knows it. Both counts saturate.
+struct ChangeCount {
+  uint32_t held = 0;
+  uint32_t saved = 0;  // on a majority of disks, so that every up-to-date server holds as many
+
+  void fields(auto& visit) { visit(held, saved); }
+};
+
 struct Roster {
   uint64_t version = 0;  // differs whenever the members or settings do
   Settings settings;

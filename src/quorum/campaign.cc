@@ -5,10 +5,6 @@
 namespace sc::quorum {
 namespace {
 
-// Servers that a forced recovery leaves behind may have gone on to epochs that nobody here has
-// heard of.
-constexpr Epoch kOrderedLeap = 1'000'000;
-
 // This many meet every majority.
 constexpr size_t blocking(size_t members) { return members - majority_of(members) + 1; }
 
@@ -37,8 +33,9 @@ void Campaign::enter(Stage stage) {
 void Campaign::canvass() {
   const Membership& membership = context_->membership();
   const Answers& answers = voting() ? votes_ : poll_;
+  const Head& head = context_->store.head();
   const Packed message(Canvass{round_, stage_, epoch_, candidacy_.rank, candidacy_.resigned,
-                               context_->store.head().position});
+                               head.position, head.lineage});
   std::vector<ServerId> relays;
   for (size_t seat = 0; seat < poll_.size(); ++seat) {
     if (poll_[seat] && seat != own_seat_) relays.push_back(membership.id(seat));
@@ -166,6 +163,15 @@ std::optional<Mandate> Campaign::mandate_in_poll() const {
   return std::nullopt;
 }
 
+// Servers that an order leaves behind, or that old disks don't know of, may be using the epochs
+// just above the ceiling. The leap is random, since the same ceiling may be recovered from twice.
+Epoch Campaign::leap() const {
+  const bool founding =
+      mandate_ == Mandate::disks && context_->store.head().lineage.resumed_in == 0;
+  if (mandate_ < Mandate::disks || founding || planted("no-leap")) return 1;
+  return kLeap + context_->random.below(kLeap);
+}
+
 void Campaign::consider_poll(bool rival) {
   const auto mandate = mandate_in_poll();
   if (!mandate) return;
@@ -184,7 +190,7 @@ void Campaign::consider_poll(bool rival) {
     const bool recovery = mandate_ != Mandate::majority && !planted("epoch-reused-in-recovery");
     epoch_ = std::max({epoch_, answer->promised, recovery ? answer->ceiling : 0});
   }
-  epoch_ = advanced(epoch_, mandate_ == Mandate::order ? kOrderedLeap : 1);
+  epoch_ = advanced(epoch_, leap());
   context_->store.reserve(epoch_);
   enter(Stage::vote);
 }

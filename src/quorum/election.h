@@ -72,6 +72,14 @@ class Election {
   void end_reign(Epoch epoch, bool successor_known);
   void step_down(std::string_view why);
 
+  // Whether a head from elsewhere and this server's own are of two histories. Then the sender is
+  // told, or this server stands down, and the message deserves nothing more.
+  bool confront(const Head& head, const Origin& origin);
+  void stand_down();
+  void leave_history();
+  void ask_strangers();
+
+  Ballot ballot_for(const Canvass& canvass, Verdict verdict) const;
   Verdict judge(const Canvass& canvass, const Origin& origin);
   Verdict vote(const Canvass& canvass, const Origin& origin);
   bool outranks_us(const Canvass& canvass, ServerId candidate) const;
@@ -109,6 +117,8 @@ class Election {
   std::optional<Census> census_;
   uint64_t inquiry_round_ = 0;
   LocalTime inquire_at_;
+  LocalTime ask_strangers_at_;
+  uint64_t histories_left_ = 0;
 };
 
 }  // namespace sc::quorum

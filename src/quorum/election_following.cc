@@ -19,6 +19,7 @@ Election::Election(Context& context, std::vector<Address> seeds)
 }
 
 void Election::on(const Heartbeat& heartbeat, const Origin& origin) {
+  if (confront(heartbeat.head, origin)) return;
   const Epoch epoch = heartbeat.head.position.epoch;
   if (office_) {
     if (epoch <= office_->epoch()) return;
@@ -90,6 +91,7 @@ void Election::notice_stranding(const Heartbeat& heartbeat) {
                                                     : context_->fresh_id());
     stranding_.reset();
     campaign_.reset();
+    resigned_ = std::min(resigned_, epoch - 1);
     context_->notice("the election that this server voted in failed, so it joins anew");
   }
 }
@@ -125,7 +127,8 @@ void Election::on(const Ack& ack, const Origin& origin) {
 }
 
 void Election::end_reign(Epoch epoch, bool successor_known) {
-  if (epoch <= resigned_) return;
+  // An epoch that this server has never met may be a stray's, far above all that will follow.
+  if (epoch <= resigned_ || epoch > context_->store.memory().promised) return;
   resigned_ = epoch;
   if (epoch != reign_.epoch || reign_.heard_until <= context_->now) return;
   reign_.heard_until = context_->now;

@@ -1,6 +1,7 @@
 // Election: whose turn it is, standing, and taking office.
 
 #include <array>
+#include <bit>
 
 #include "base/planted.h"
 #include "quorum/election.h"
@@ -11,6 +12,7 @@ namespace {
 // A server whose last attempt failed may be deaf, so all others go before it.
 constexpr uint32_t kRankAfterFailure = 4 * kMostServers;
 
+constexpr uint32_t kSingleTurns = 8;
 constexpr size_t kMostAsked = 4;
 
 constexpr std::array kMandateTexts{
@@ -19,6 +21,12 @@ constexpr std::array kMandateTexts{
     "by the servers' disks",
     "on an operator's order",
 };
+
+// How many turns a rank waits. After the first few, each turn is shared by twice as many servers as
+// the one before, so that even half the roster dead in a row costs little.
+uint32_t turns_before(uint32_t rank) {
+  return rank < kSingleTurns ? rank : kSingleTurns - 1 + std::bit_width(rank - kSingleTurns + 1);
+}
 
 // Calls `use` with up to kMostAsked of the numbers below `count`.
 void with_a_few(size_t count, Random& random, const auto& use) {
@@ -56,11 +64,13 @@ LocalTime Election::turn_at() const {
   if (!context_->store.on_roster()) return kNever;
   // Before the first turn, there is no need to work out the rank.
   if (context_->now < ordered_until_ || context_->now < turns_from_) return turns_from_;
-  return turns_from_ + context_->timing().turn() * (rank() % kRankAfterFailure);
+  const uint32_t place = rank() % kRankAfterFailure;
+  return turns_from_ + context_->timing().turn() * (failed_ ? place : turns_before(place));
 }
 
 void Election::advance() {
   learner_.on_timer();
+  if (histories_left_ != context_->store.histories_left()) leave_history();
   if (!context_->store.on_roster()) {
     inquire_at_ = std::min(inquire_at_, context_->now + context_->timing().takeover);
   }
@@ -68,6 +78,7 @@ void Election::advance() {
   if (!office_ && !campaign_ && context_->now >= turn_at()) stand();
   if (campaign_) run_campaign();
   if (!office_) return;
+  if (context_->now >= ask_strangers_at_) ask_strangers();
   office_->advance();
   if (office_->deserted()) resign(0, "a majority no longer answers");
 }
@@ -85,7 +96,8 @@ void Election::stand() {
 }
 
 Packed Election::inquiry() const {
-  return Packed(Canvass{.round = inquiry_round_, .held = context_->store.head().position});
+  const Head& head = context_->store.head();
+  return Packed(Canvass{.round = inquiry_round_, .held = head.position, .lineage = head.lineage});
 }
 
 // For a server that no steerer writes to, since it may have been removed. The members that it knows
@@ -106,6 +118,10 @@ void Election::inquire() {
 }
 
 void Election::on(const Ballot& ballot, const Origin& origin) {
+  if (ballot.newer && confront(*ballot.newer, origin)) return;
+  if (office_ && ballot.newer && ballot.newer->position.epoch > office_->epoch()) {
+    step_down("a later epoch has begun");
+  }
   if (office_) return;
   const bool inquired = ballot.stage == Stage::inquiry && ballot.round == inquiry_round_;
   if (inquired && ballot.steerer != 0) rumour_ = ballot.steerer;

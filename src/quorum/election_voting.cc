@@ -6,19 +6,31 @@
 namespace sc::quorum {
 
 void Election::on(const Canvass& canvass, const Origin& origin) {
-  if (!office_) end_reign(canvass.resigned, true);
-  if (alone() && !office_ && canvass.held > context_->store.head().position) {
-    turns_from_ = std::max(turns_from_, context_->now + context_->timing().patience());
+  const Head& own = context_->store.head();
+  const Head theirs{canvass.held, canvass.lineage};
+  Verdict verdict = Verdict::refused;
+  if (theirs.refutes(own) || (alone() && theirs.supersedes(own))) {
+    stand_down();
     context_->link.reply(origin, inquiry());
+  } else if (!own.refutes(theirs)) {
+    if (office_ && theirs.supersedes(own)) {
+      step_down("a later epoch has begun");
+      context_->link.reply(origin, inquiry());
+    }
+    if (!office_) end_reign(canvass.resigned, true);
+    verdict = judge(canvass, origin);
   }
-  const Verdict verdict = judge(canvass, origin);
+  context_->link.reply(origin, Packed(ballot_for(canvass, verdict)));
+}
+
+Ballot Election::ballot_for(const Canvass& canvass, Verdict verdict) const {
   const Store& store = context_->store;
   const Memory& own = store.memory();
   Ballot ballot{
       canvass.round, canvass.stage, verdict,       own.incarnation,
       own.promised,  own.ceiling,   own.testimony, office_ && office_->doubted() ? 0 : steerer()};
-  if (store.head().position > canvass.held) ballot.newer = store.head();
-  context_->link.reply(origin, Packed(ballot));
+  if (store.head().supersedes({canvass.held, canvass.lineage})) ballot.newer = store.head();
+  return ballot;
 }
 
 Verdict Election::judge(const Canvass& canvass, const Origin& origin) {

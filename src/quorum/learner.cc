@@ -8,7 +8,7 @@ namespace sc::quorum {
 bool Learner::is_news(const Head& head) const {
   const Head& held = context_->store.head();
   // The same position has another membership on a server that lost its seats with its disk.
-  return head.position > held.position ||
+  return head.supersedes(held) ||
          (head.position == held.position && head.membership != held.membership) ||
          (planted("no-epoch-check") && head.position.epoch < held.position.epoch);
 }
@@ -17,12 +17,12 @@ void Learner::offer(const Head& head, const Origin& origin) {
   if (!is_news(head)) return;
   Store& store = context_->store;
   if (store.membership() && head.membership == store.head().membership) {
-    store.adopt(head);
+    store.learn(head, nullptr);
     if (wanted_ && !is_news(wanted_->head)) wanted_.reset();
   } else if (wanted_ && wanted_->head.membership == head.membership) {
-    if (head.position > wanted_->head.position) wanted_->head = head;
+    if (head.supersedes(wanted_->head)) wanted_->head = head;
     wanted_->holder = origin;
-  } else if (!wanted_ || head.position > wanted_->head.position) {
+  } else if (!wanted_ || head.supersedes(wanted_->head)) {
     wanted_ = {head, origin};
     wanted_->give_up_at = context_->now + context_->timing().patience();
     context_->link.reply(origin, next_request());
@@ -44,7 +44,7 @@ bool Learner::on_fetched(const Fetched& fetched) {
   wanted_.reset();
   auto charter = decode<Charter>(whole);
   if (!charter || digest_of(whole) != head.membership || !is_news(head)) return false;
-  context_->store.adopt(std::move(head), share(std::move(*charter)));
+  context_->store.learn(std::move(head), share(std::move(*charter)));
   return true;
 }
 

@@ -49,8 +49,9 @@ struct Canvass {
   uint32_t rank = 0;   // the lower goes first
   Epoch resigned = 0;  // the last epoch whose steerer is known to have resigned
   Position held;
+  Lineage lineage;
 
-  void fields(auto& visit) { visit(round, stage, epoch, rank, resigned, held); }
+  void fields(auto& visit) { visit(round, stage, epoch, rank, resigned, held, lineage); }
   bool valid() const { return stage <= Stage::vote && epoch <= kLargestCounter; }
 };
 
@@ -70,7 +71,7 @@ struct Ballot {
   Epoch ceiling = 0;
   Testimony testimony;
   ServerId steerer = 0;       // one that the voter still hears
-  std::optional<Head> newer;  // the voter's, if the candidate's is older
+  std::optional<Head> newer;  // the voter's, if the candidate's is older or a stray
 
   void fields(auto& visit) {
     visit(round, stage, verdict, incarnation, promised, ceiling, testimony, steerer, newer);
@@ -100,9 +101,10 @@ struct Fetched {
 
 // A message of the layer above.
 struct Carried {
+  Lineage lineage;  // the sender's
   Bytes body;
 
-  void fields(auto& visit) { visit(body); }
+  void fields(auto& visit) { visit(lineage, body); }
 };
 
 // Where an administrator's request came from, and with which key.

@@ -25,6 +25,14 @@ Charter recovered_charter(const Membership& membership, const Victory& victory) 
   return charter;
 }
 
+// An operator's order outweighs whatever changes the absent servers have saved.
+Lineage resumed(Lineage lineage, const Victory& victory) {
+  if (victory.mandate == Mandate::order) lineage.changes = advanced(lineage.changes, kLeap);
+  lineage.resumed_in = victory.epoch;
+  lineage.resumed_from = lineage.changes;
+  return lineage;
+}
+
 }  // namespace
 
 Office::Office(Context& context, const Victory& victory)
@@ -41,6 +49,7 @@ Office::Office(Context& context, const Victory& victory)
     head.loss = std::max(head.loss, victory.loss);
     head.hosts_gone = false;  // hosts may have come since that was declared
   }
+  if (victory.mandate >= Mandate::disks) head.lineage = resumed(head.lineage, victory);
   // An unfinished save starts again under this epoch. Copies under the old one could lose, after a
   // power cut, to a rival value on a single disk.
   const bool durable = head.saving || charter;
@@ -52,6 +61,7 @@ Office::Office(Context& context, const Victory& victory)
 Head Office::successor() const {
   Head head = context_->store.head();
   head.position = {epoch_, advanced(head.position.sequence)};
+  if (roster_entry_ != 0 && saved_ >= roster_entry_) head.lineage.saved = head.lineage.changes;
   return head;
 }
 
@@ -222,7 +232,9 @@ void Office::change_roster(Charter charter) {
 }
 
 void Office::change(Charter charter) {
-  append(successor(), true, std::move(charter));
+  Head head = successor();
+  head.lineage.changes = advanced(head.lineage.changes);
+  append(std::move(head), true, std::move(charter));
   roster_entry_ = membership_entry_;
 }
 

@@ -55,7 +55,8 @@ class Node {
     std::visit(
         [&]<class T>(T& message) {
           if constexpr (std::is_same_v<T, Carried>) {
-            if (!is_member(origin.server)) return;
+            const bool stray = context.store.head().lineage.exposes(message.lineage);
+            if (stray || !is_member(origin.server)) return;
             delivery = {origin.server, std::move(message.body), origin.via != 0};
           } else if constexpr (std::is_same_v<T, ForwardedRequest>) {
             desk.on_request(message, origin);
@@ -140,7 +141,8 @@ void Quorum::send(ServerId to, ByteView body, Route route, uint64_t tag, LocalTi
                   Actions& out) {
   check(body.size() <= kLargestBody, "a body fits one datagram");
   quorum::Context& context = node_->context;
-  const quorum::Packed message(quorum::Carried{{body.begin(), body.end()}});
+  const quorum::Packed message(
+      quorum::Carried{context.store.head().lineage, {body.begin(), body.end()}});
   if (route == Route::direct) {
     context.link.send(to, message, 0, tag);
   } else {
@@ -156,6 +158,14 @@ void Quorum::send_status(const StatusQuery& query, const ServerStatus& status, A
 
 const std::shared_ptr<const Roster>& Quorum::roster() const {
   return node_->context.store.roster();
+}
+
+ChangeCount Quorum::changes() const {
+  const auto narrow = [](uint64_t count) {
+    return static_cast<uint32_t>(std::min<uint64_t>(count, std::numeric_limits<uint32_t>::max()));
+  };
+  const quorum::Lineage& lineage = node_->context.store.head().lineage;
+  return {narrow(lineage.changes), narrow(lineage.saved)};
 }
 
 Standing Quorum::standing() const {
@@ -180,6 +190,8 @@ std::optional<Wait> Quorum::wait(LocalTime now) const {
 }
 
 uint64_t Quorum::rejected_packets() const { return node_->context.link.rejected(); }
+
+uint64_t Quorum::histories_left() const { return node_->context.store.histories_left(); }
 
 const Bytes& Quorum::payload() const { return node_->context.store.head().payload; }
 

@@ -90,11 +90,15 @@ class Quorum {
 
   // Null until known. The pointer changes whenever the roster does.
   const std::shared_ptr<const Roster>& roster() const;
+  ChangeCount changes() const;
   Standing standing() const;
   Epoch epoch() const;
   ServerId steerer() const;
   std::optional<Wait> wait(LocalTime now) const;
   uint64_t rejected_packets() const;
+  // Rises when this server finds that the cluster's history is not the one that it had a seat in.
+  // Whatever it derived from the payloads until then is void.
+  uint64_t histories_left() const;
 
   // The newest payload that this server holds, committed or not. Empty in a new cluster.
   const Bytes& payload() const;

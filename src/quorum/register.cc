@@ -6,6 +6,8 @@
 #include <array>
 #include <bit>
 
+#include "base/planted.h"
+
 namespace sc::quorum {
 
 Digest digest_of(ByteView bytes) {
@@ -14,6 +16,12 @@ Digest digest_of(ByteView bytes) {
   std::array<uint8_t, crypto_shorthash_BYTES> hash{};
   crypto_shorthash(hash.data(), bytes.data(), bytes.size(), kKey.data());
   return std::max<Digest>(std::bit_cast<Digest>(hash), 1);
+}
+
+bool Head::refutes(const Head& other) const {
+  if (other.position <= position || planted("stray-believed")) return false;
+  // A stray's own changes raise its count, but not the count that it resumed from.
+  return other.lineage.changes < lineage.saved || lineage.exposes(other.lineage);
 }
 
 }  // namespace sc::quorum

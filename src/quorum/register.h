@@ -2,6 +2,7 @@
 
 // The replicated register, less its membership, which it names by digest.
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <limits>
@@ -62,8 +63,27 @@ struct Testimony {
   void fields(auto& visit) { visit(saved, roster_version, blank); }
 };
 
+// Enough of a register's ancestry to expose one that went on from disks that had gone back.
+struct Lineage {
+  uint64_t changes = 0;       // of the roster; adding or removing a member takes two
+  uint64_t saved = 0;         // those of them that are known to be on a majority of disks
+  Epoch resumed_in = 0;       // the last epoch that began by the disks, or on an order
+  uint64_t resumed_from = 0;  // `changes` at its start
+
+  // Whether `other` has been resumed since, from disks that lacked a change saved here.
+  bool exposes(const Lineage& other) const {
+    return resumed_in < other.resumed_in && other.resumed_from < saved;
+  }
+
+  void fields(auto& visit) { visit(changes, saved, resumed_in, resumed_from); }
+  bool valid() const {
+    return changes <= kLargestCounter && std::max(saved, resumed_from) <= changes;
+  }
+};
+
 struct Head {
   Position position;
+  Lineage lineage;
   Position durable;  // a disk that holds anything older is due a save
   Digest membership = 0;
   bool saving = false;         // `durable` isn't known to be on a majority of disks yet
@@ -72,8 +92,15 @@ struct Head {
   bool hosts_gone = false;
   Bytes payload;
 
+  // Whether a register that claims to be later lacks a saved change, and so is a stray.
+  bool refutes(const Head& other) const;
+  // Whether the holder of `other` should take this in its place.
+  bool supersedes(const Head& other) const {
+    return refutes(other) || (position > other.position && !other.refutes(*this));
+  }
+
   void fields(auto& visit) {
-    visit(position, durable, membership, saving, payload_waits, loss, hosts_gone, payload);
+    visit(position, lineage, durable, membership, saving, payload_waits, loss, hosts_gone, payload);
   }
   bool valid() const {
     return durable <= position && loss <= Loss::any && payload.size() <= kLargestPayload;

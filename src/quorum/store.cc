@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/planted.h"
+#include "base/random.h"
 #include "wire/codec.h"
 
 namespace sc::quorum {
@@ -178,6 +179,20 @@ void Store::adopt(Head head, SharedMembership membership) {
   note_due_ = true;
 }
 
+void Store::learn(Head head, SharedMembership membership) {
+  const bool strayed = head.refutes(memory_.head);
+  const bool counted = seated() && on_roster();
+  adopt(std::move(head), std::move(membership));
+  if (strayed) {
+    reincarnate(Random(memory_.incarnation)() | 1);
+    memory_.testimony = {.blank = true};
+    saved_.position = {};
+    if (under_way_) under_way_->position = {};
+  }
+  // A stray that is also behind shows only by having had a seat that the others never gave it.
+  if (strayed || (counted && !seated())) ++histories_left_;
+}
+
 void Store::reincarnate(Incarnation fresh) {
   memory_.incarnation = fresh;
   memory_.promised = head().position.epoch;
@@ -244,7 +259,8 @@ Bytes founding_record(ClusterId cluster, const Roster& roster, uint64_t first_co
   check(charter.valid(), "a founding roster has been validated");
   Memory memory{.promised = before, .ceiling = before};
   // Newer than an empty disk's, whatever the counters.
-  memory.head = {{before, std::max<uint64_t>(before, 1)}, {}, digest_of(encode(charter))};
+  memory.head = {.position = {before, std::max<uint64_t>(before, 1)},
+                 .membership = digest_of(encode(charter))};
   return wrap(kDiskLabel, DiskRecord{cluster, memory, charter});
 }
 

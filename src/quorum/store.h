@@ -78,6 +78,7 @@ class Store {
   // Whether this incarnation counts, as far as its own register says.
   bool seated() const;
   bool on_roster() const;
+  uint64_t histories_left() const { return histories_left_; }
 
   // What the start found, for the log.
   const std::string& account() const { return account_; }
@@ -93,6 +94,9 @@ class Store {
   void promise(Epoch epoch, uint64_t round);
   // `membership` may be left out if the head names the present one.
   void adopt(Head head, SharedMembership membership = nullptr);
+  // Takes over a register from another server. If that shows this one to be a stray, the server
+  // goes on as a new incarnation whose disk was empty.
+  void learn(Head head, SharedMembership membership);
   // Takes back all promises above the register's epoch, at the price of the seat.
   void reincarnate(Incarnation fresh);
 
@@ -116,6 +120,7 @@ class Store {
   std::string account_;
   std::optional<Wait> obstacle_;
 
+  uint64_t histories_left_ = 0;
   bool note_due_ = true;
   Saved saved_;
   std::optional<Saved> under_way_;

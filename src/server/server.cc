@@ -144,6 +144,9 @@ struct Server::Parts {
   }
 
   void follow_quorum() {
+    if (std::exchange(histories_left, quorum.histories_left()) != quorum.histories_left()) {
+      timekeeper.disown();
+    }
     if (quorum.roster() && quorum.roster() != roster) {
       roster = quorum.roster();
       timekeeper.set_roster(roster);
@@ -192,6 +195,7 @@ struct Server::Parts {
   void describe() {
     timekeeper.describe(service);
     if (service.roster != roster) service.roster = roster;
+    service.changes = quorum.changes();
     service.member =
         quorum.standing() != Standing::catching_up && quorum.standing() != Standing::removed;
   }
@@ -210,6 +214,7 @@ struct Server::Parts {
   Bytes payload;
   OscillatorId noted_oscillator = 0;
   LocalTime next_time_note;
+  uint64_t histories_left = 0;
   uint64_t alarms = 0;
   uint64_t frames_committed = 0;
 };

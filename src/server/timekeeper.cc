@@ -97,6 +97,12 @@ void Timekeeper::on_parting(const Parting& parting) {
   begin_oscillator(true);
 }
 
+void Timekeeper::disown() {
+  if (planted("stray-keeps-time")) return;
+  state_.time = {};
+  begin_oscillator(false);
+}
+
 void Timekeeper::set_roster(std::shared_ptr<const Roster> roster) {
   roster_ = std::move(roster);
   neighbours_.set_roster(*roster_, self_);

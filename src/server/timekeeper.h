@@ -27,6 +27,8 @@ class Timekeeper {
   // Before each event.
   void advance(const Now& now, Mail& out);
   void on_parting(const Parting& parting);
+  // Drops the time and its era, which came from frames that the cluster never had.
+  void disown();
   void set_roster(std::shared_ptr<const Roster> roster);
   // The newest frame, committed or not. It only says whom to poll.
   void set_frame(Frame frame);

@@ -14,7 +14,7 @@
 namespace sc {
 
 // Requests are padded to these sizes, and no reply is larger than its request.
-inline constexpr size_t kTimePacket = 156;
+inline constexpr size_t kTimePacket = 164;
 inline constexpr size_t kDirectoryPacket = 512;
 
 inline constexpr size_t kListedServers = 6;
@@ -84,6 +84,7 @@ struct HostReply {
   uint64_t nonce = 0;
   ServerId server = 0;
   uint64_t roster_version = 0;
+  ChangeCount changes;
   Offer offer = Offer::no_time;
   uint32_t pace_us = 0;    // if not 0, the server is busy and asks for this long between rounds
   Instant replied;         // no later than the reply left
@@ -94,8 +95,8 @@ struct HostReply {
   std::optional<Directory> directory;
 
   void fields(auto& visit) {
-    visit(nonce, server, roster_version, offer, pace_us, replied, queued_ns, era, answer, parts,
-          directory);
+    visit(nonce, server, roster_version, changes, offer, pace_us, replied, queued_ns, era, answer,
+          parts, directory);
   }
   bool valid() const {
     return offer <= Offer::not_member && (offer != Offer::time || era.id != 0) &&

@@ -87,6 +87,7 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
   HostReply reply{.nonce = host.nonce,
                   .server = service.server,
                   .roster_version = service.roster ? service.roster->version : 0,
+                  .changes = service.changes,
                   .pace_us = static_cast<uint32_t>(pace_ / 1us),
                   .replied = now,
                   .queued_ns = static_cast<uint32_t>(

@@ -25,6 +25,7 @@ struct Service {
   // error of this site's clocks that is too small for its servers to see.
   Duration unseen{};
   bool wants_handback = false;  // pass on the spans that hosts' requests carry
+  ChangeCount changes;
 };
 
 // A host's own span, which every request carries. It rebuilds time on servers that rebooted.

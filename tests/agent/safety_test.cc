@@ -225,6 +225,58 @@ TEST(Safety, AHostMovesToALaterEraAndNeverBack) {
   }
 }
 
+TEST(Safety, AServerThatLacksASavedChangeIsNeitherBelievedNorToldTheTime) {
+  Site site(3, 20);
+  for (FakeServer& server : site.servers) server.changes = {4, 4};
+  site.run(1s);
+  FakeServer& stray = site.servers[0];
+  stray.changes = {};
+  stray.era.id = 2;
+  stray.error = 1s;
+  stray.oscillator = 2;
+  stray.wants_handback = true;
+  EXPECT_TRUE(healthy(site.run(5s)));
+  site.servers[1].up = site.servers[2].up = false;
+  EXPECT_EQ(site.run(30s).wrong, 0);
+  ASSERT_FALSE(stray.handbacks.empty());
+  for (const Handback& handback : stray.handbacks) {
+    ASSERT_NE(handback.echo.value_or(Handback::Echo{}).replied.oscillator, stray.oscillator);
+  }
+}
+
+TEST(Safety, AHostLeavesTheEraOfServersThatLackedASavedChange) {
+  Site site(3, 5);
+  for (FakeServer& server : site.servers) server.era.id = 2;
+  site.run(1s);
+  ASSERT_EQ(site.hosts[0].agent.published().era.id, 2);
+  for (FakeServer& server : site.servers) {
+    server.era = kEra;
+    server.changes = {2, 2};
+  }
+  site.run(1s);
+  EXPECT_EQ(site.hosts[0].agent.published().era.id, 1);
+  EXPECT_TRUE(healthy(site.run(1s)));
+}
+
+TEST(Safety, AClusterRestoredWholeIsBelievedOnceTheSpanIsOfNoUse) {
+  Site site(3, 1);
+  for (FakeServer& server : site.servers) server.changes = {4, 4};
+  site.run(1s);
+  for (FakeServer& server : site.servers) server.changes = {};
+  site.run(700s);
+  EXPECT_EQ(site.hosts_in(AgentState::coasting), 1);
+  site.run(20s);
+  EXPECT_EQ(site.hosts_in(AgentState::synced), 1);
+}
+
+TEST(Safety, AChangeThatWasNeverSavedIsHeldAgainstNobody) {
+  Site site(3, 20);
+  site.servers[0].changes = {1, 0};
+  EXPECT_TRUE(healthy(site.run(2s)));
+  site.servers[0].up = false;
+  EXPECT_TRUE(healthy(site.run(5s)));
+}
+
 TEST(Safety, ANewOscillatorDropsTheSpanAndSyncsAtOnce) {
   Site site(3, 1);
   FakeHost& host = site.hosts[0];

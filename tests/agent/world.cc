@@ -176,6 +176,7 @@ void World::answer(const Packet& request, Duration arrived) {
         Estimate{LocalTime{now_}, Span{center, center}.padded(server.half_width), truth()};
   service.parts.geography = server.half_width;
   service.wants_handback = server.wants_handback;
+  service.changes = server.changes;
   ReplyBuffer buffer;
   const Response response = server.responder.respond(
       request.bytes, LocalTime{arrived}, {server.oscillator, LocalTime{now_}}, service, buffer);

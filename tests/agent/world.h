@@ -22,6 +22,7 @@ struct FakeServer {
   bool has_time = true;
   bool is_member = true;
   bool wants_handback = false;
+  ChangeCount changes;
   Era era = kEra;
   Duration error{};  // of its time
   Duration half_width = 20us;

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "quorum/membership.h"
 #include "story.h"
 
 namespace sc::test {
@@ -53,6 +54,31 @@ TEST(Takeover, IsNotHeldUpByTheLossOfTheFirstThirdOfALongRoster) {
   for (Index n = 0; n < 85; ++n) world.kill(n);
   EXPECT_LE(world.takeover_time(), 2 * kSilence);
   EXPECT_EQ(world.takeovers(), 1);
+}
+
+// The steerer dies with all who would stand next, short of a majority.
+TEST(Takeover, IsQuickAndSingleWhicheverMinorityDies) {
+  for (const size_t members : {51, 255}) {
+    for (const Duration round_trip : {Duration{200us}, Duration{16ms}, Duration{140ms}}) {
+      Story world({.members = members, .sites = 5});
+      world.delay = [&](Index, Index) {
+        return round_trip / 2 + Duration(world.random.below(round_trip.count() / 16));
+      };
+      world.run(500ms);
+      quorum::Charter charter;
+      for (Index n = 0; n < members; ++n) charter.seats.push_back({world[n].member});
+      const quorum::Membership membership(charter);
+      ASSERT_EQ(world.leader(), membership.succession().front());
+      for (size_t n = 0; n < members / 2; ++n) world.kill(membership.succession()[n]);
+      const uint64_t packets = world.packets;
+      const Duration taken = world.takeover_time();
+      fmt::print("{} of {} die, round trip {} us: {} ms, {} packets\n", members / 2, members,
+                 round_trip / 1us, taken / 1ms, world.packets - packets);
+      EXPECT_LE(taken, 3 * kSilence + 6 * round_trip);
+      world.run(1500ms);
+      EXPECT_EQ(world.takeovers(), 1);
+    }
+  }
 }
 
 struct Conditions {
@@ -183,7 +209,8 @@ TEST(Steerer, ThatTalksButCannotHearIsReplacedAndStepsDown) {
   Story world({.members = 5});
   world.passes = [](const Packet& packet) { return packet.to != 0; };
   EXPECT_LE(world.takeover_time(), 2 * kSilence + 130ms);
-  world.run(2s);
+  EXPECT_THAT(world.wait_of(0), HasSubstr("no majority answers"));
+  world.run(1500ms);
   EXPECT_NE(world.quorum(0).standing(), Standing::steering);
   world.run(5s);
   EXPECT_EQ(world.takeovers(), 1);
@@ -200,9 +227,13 @@ TEST(Steerer, IsNotKeptInOfficeByReplayedAnswers) {
   world.heal();
   world.kill(1);
   world.kill(2);
+  const LocalTime deserted = world.now();
   for (const Packet& packet : recorded) {
     world.run(30ms);
     world.deliver(packet);
+    if (world.now() > deserted + 2 * kSilence + 130ms && world.steerer()) {
+      ASSERT_THAT(world.wait_of(0), HasSubstr("no majority answers"));
+    }
   }
   EXPECT_EQ(world.steerer(), std::nullopt);
 }

@@ -92,6 +92,10 @@ TEST(RemovedServer, ThatMissedItsRemovalFindsOutAndUnseatsNobody) {
         world.run_until([&] { return world.quorum(1).standing() == Standing::removed; }, 1s));
     EXPECT_THAT(world.wait_of(1), HasSubstr("has been removed"));
 
+    world.reboot(1);  // before it has saved the news, so it must hear it again
+    EXPECT_EQ(world.quorum(1).standing(), Standing::catching_up);
+    EXPECT_TRUE(
+        world.run_until([&] { return world.quorum(1).standing() == Standing::removed; }, 1s));
     world.run(10ms);
     world.reboot(1);
     EXPECT_EQ(world.quorum(1).standing(), Standing::removed);

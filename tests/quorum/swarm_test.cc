@@ -36,7 +36,11 @@ class Swarm {
     }
     mend();
     ASSERT_TRUE(world_.calm_down(30s));
+    const size_t before_replays_end = world_.history.elections();
+    world_.run(5s);
+    ASSERT_TRUE(world_.calm_down());
     const size_t elections = world_.history.elections();
+    EXPECT_LE(elections, before_replays_end + 1);
     world_.run(2s);
     EXPECT_EQ(world_.history.elections(), elections);
     ASSERT_TRUE(world_.calm_down());
@@ -232,7 +236,7 @@ class Swarm {
       world_[n].disk_fails = false;
       world_[n].fsync = 2ms;
     }
-    world_.run(7s);  // until the last replay has arrived
+    world_.run(2s);
   }
 
   size_t members_;

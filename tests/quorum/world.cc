@@ -83,7 +83,11 @@ bool World::calm_down(Duration limit) {
              quorum(*leader).responsive(id, 250ms, now_);
     });
   };
-  return run_until(calm, limit) && (!proposing || commits(limit)) && run_until(calm, limit);
+  // The next proposal may follow a save at once, so that instant is caught where it happens.
+  const auto saved = [&] { return steerer() && saved_in_ == quorum(*steerer()).epoch(); };
+  if (!run_until(calm, limit)) return false;
+  saved_in_ = 0;
+  return run_until(saved, limit) && (!proposing || commits(limit)) && run_until(calm, limit);
 }
 
 bool World::commits(Duration limit) {
@@ -217,7 +221,9 @@ void World::steer(Index server, Actions& out) {
   Machine& machine = machines_[server];
   Quorum& quorum = *machine.quorum;
   if (!quorum.settled()) return;
-  history.on_settled(quorum);
+  const bool judged = quorum.roster()->members.size() > strays;
+  if (judged) history.on_settled(quorum);
+  if (quorum.payload_saved()) saved_in_ = std::max(saved_in_, quorum.epoch());
   if (!proposing || now_ < machine.propose_at) return;
   machine.propose_at = now_ + kFramePeriod;
   Durability durability = Durability::none;
@@ -225,7 +231,7 @@ void World::steer(Index server, Actions& out) {
   if (random.below(100) < durable_percent) durability = Durability::before_commit;
   durability = std::exchange(next_durability, std::nullopt).value_or(durability);
   quorum.propose(history.extend(quorum, durability), durability, now_, out);
-  if (quorum.settled()) history.on_settled(quorum);
+  if (judged && quorum.settled()) history.on_settled(quorum);
 }
 
 void World::carry_out(Index server, Actions& out) {

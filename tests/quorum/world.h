@@ -69,7 +69,8 @@ class World {
   void run(Duration span);
   // Runs until `done`, and says whether that came within `limit`.
   bool run_until(const std::function<bool()>& done, Duration limit = 10s);
-  // Until one server steers, has committed, and every running member follows it from a seat.
+  // Until one server steers, has committed and saved, and every running member follows it from a
+  // seat.
   bool calm_down(Duration limit = 10s);
   // Until another payload commits.
   bool commits(Duration limit = 10s);
@@ -111,6 +112,8 @@ class World {
   bool proposing = true;
   unsigned durable_percent = 0;  // of payloads; as many of the others are saved in the background
   std::optional<Durability> next_durability;  // overrides that once
+  // What a roster of no more than this many commits is a stray's, and no part of the history.
+  size_t strays = 0;
   uint64_t packets = 0;
   uint64_t bytes = 0;
   uint64_t saves = 0;
@@ -128,6 +131,7 @@ class World {
 
   std::vector<Machine> machines_;
   LocalTime now_;
+  Epoch saved_in_ = 0;  // of a steerer seen with nothing left to commit or save
   std::multimap<LocalTime, std::function<void()>> agenda_;
   std::map<uint64_t, std::function<void(const AdminReply&)>> askers_;
 };

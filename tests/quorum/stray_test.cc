@@ -1,0 +1,199 @@
+// Servers whose disks have all gone back to an earlier roster, and which go on by themselves.
+
+#include "story.h"
+
+namespace sc::test {
+namespace {
+
+using Disks = std::vector<std::optional<Bytes>>;
+
+Settings polling(Duration period) {
+  Settings settings;
+  settings.host_poll = period;
+  return settings;
+}
+
+// A cluster that grew from its first `founders` servers, whose disks were copied beforehand.
+class Grown : public Story {
+ public:
+  Grown(size_t founders, size_t members, uint64_t seed = 1)
+      : Story({.members = founders, .spares = members - founders, .seed = seed}) {
+    for (Index n = 0; n < founders; ++n) copies.push_back((*this)[n].disk);
+    for (Index n = founders; n < members; ++n) {
+      start(n);
+      EXPECT_THAT(add(*this, 0, n), kDone);
+      EXPECT_TRUE(calm_down());
+    }
+  }
+
+  // Reboots the founders on their copies, cut off from the rest, until they have a steerer.
+  void stray() {
+    std::vector<Index> founders;
+    for (Index n = 0; n < copies.size(); ++n) {
+      power_off(n);
+      (*this)[n].disk = copies[n];
+      founders.push_back(n);
+    }
+    isolate(founders);
+    strays = founders.size();
+    for (const Index n : founders) start(n);
+    run(3s);
+    EXPECT_NE(quorum(0).steerer(), 0);
+  }
+
+  void expect_one_cluster(const Roster& roster) {
+    run(3s);
+    EXPECT_TRUE(calm_down());
+    for (Index n = 0; n < size(); ++n) EXPECT_EQ(*quorum(n).roster(), roster) << "s" << n;
+  }
+
+  Disks copies;
+};
+
+TEST(Stray, StandsDownOnMeetingTheOthersWhoCarryOn) {
+  Grown world(1, 3);
+  ASSERT_THAT(change(world, 0, polling(123ms)), kDone);
+  const Roster roster = *world.quorum(0).roster();
+  world.stray();
+  const Epoch epoch = world.quorum(1).epoch();
+  ASSERT_GT(world.quorum(0).epoch(), epoch);
+  world.heal();
+  world.run(70ms);
+  EXPECT_EQ(*world.quorum(0).roster(), roster);
+  world.expect_one_cluster(roster);
+  EXPECT_EQ(world.quorum(0).epoch(), epoch);
+  EXPECT_EQ(world.quorum(0).histories_left(), 1);
+  EXPECT_EQ(world.quorum(1).histories_left(), 0);
+  world.kill(world.leader());  // it counts again
+  EXPECT_TRUE(world.calm_down());
+}
+
+TEST(Stray, YieldsToOneServerThatHasNoMajority) {
+  for (const bool rebooted : {false, true}) {
+    Grown world(1, 2);
+    const Roster roster = *world.quorum(0).roster();
+    if (rebooted) world.power_off(1);
+    world.stray();
+    world.start(1);
+    world.heal();
+    world.expect_one_cluster(roster);
+  }
+}
+
+TEST(Stray, YieldsThoughItHasMadeMoreChangesOfItsOwn) {
+  Grown world(1, 3);
+  const Roster roster = *world.quorum(0).roster();
+  world.stray();
+  for (int n = 1; n <= 8; ++n) ASSERT_THAT(change(world, 0, polling(100ms + 1ms * n)), kDone);
+  world.heal();
+  world.expect_one_cluster(roster);
+}
+
+TEST(Stray, ThatWasRemovedFindsOutThroughItsSeeds) {
+  Grown world(1, 3);
+  ASSERT_THAT(remove(world, 1, 0), kDone);
+  const Roster roster = *world.quorum(world.leader()).roster();
+  world.stray();
+  world.heal();
+  world.run(20s);
+  world.expect_one_cluster(roster);
+  EXPECT_EQ(world.quorum(0).standing(), Standing::removed);
+}
+
+TEST(Stray, UsesNoEpochThatTheOthersReach) {
+  Grown world(1, 3);
+  world.stray();
+  world.heal();
+  world.expect_one_cluster(*world.quorum(1).roster());
+  for (Index n = 0; n < 150; ++n) ASSERT_THAT(transfer(world, world.leader(), n % 3), kDone);
+  for (Index n = 0; n < world.size(); ++n) world.reboot(n);
+  EXPECT_TRUE(world.calm_down());
+}
+
+TEST(Stray, IsNotListenedToByTheLayerAbove) {
+  Grown world(2, 5);
+  world.stray();
+  world.isolate({0});
+  world.run(2s);
+  ASSERT_EQ(world.quorum(1).roster()->members.size(), 5);
+  world.passes = [](const Packet& packet) {
+    return (packet.from != 0 && packet.to != 0) || packet.as<quorum::Carried>();
+  };
+  world.send(0, 1, {7}, Route::direct);
+  world.send(2, 1, {8}, Route::direct);
+  world.run(10ms);
+  ASSERT_EQ(world[1].deliveries.size(), 1);
+  EXPECT_EQ(world[1].deliveries[0].body, Bytes{8});
+}
+
+// It repeats the founding, epoch and all, so only its roster gives it away.
+TEST(Stray, OnTheFoundingRecordYieldsToo) {
+  for (const Duration apart : {1s, 20s}) {  // its register ends up behind, or ahead
+    World world({.members = 1, .spares = 1});
+    const auto founding = world[0].disk;
+    world.start(1);
+    ASSERT_THAT(add(world, 0, 1), kDone);
+    ASSERT_TRUE(world.calm_down());
+    world.run(5s);
+    world.isolate({0});
+    world.power_off(0);
+    world[0].disk = founding;
+    world.start(0);
+    world.run(apart);
+    ASSERT_EQ(world.quorum(0).standing(), Standing::steering);
+    world.heal();
+    world.run(3s);
+    EXPECT_EQ(world.quorum(0).roster()->members.size(), 2);
+    EXPECT_EQ(world.quorum(0).histories_left(), 1);
+  }
+}
+
+TEST(Stray, WinsOnAnOperatorsOrder) {
+  Grown world(1, 3);
+  world.kill(1);
+  world.kill(2);
+  world[0].disk = world.copies[0];
+  world.kill(0);
+  world.start(0);  // its note shows what the disk has lost, so it waits
+  world.run(3s);
+  ASSERT_EQ(world.steerer(), std::nullopt);
+  ASSERT_THAT(recover(world, 0), kDone);
+  const Roster roster = *world.quorum(0).roster();
+  world.start(1);
+  world.start(2);
+  world.expect_one_cluster(roster);
+  EXPECT_EQ(world.quorum(1).standing(), Standing::removed);
+}
+
+// Both sides crash, reboot and lose packets, and the stray's packets keep arriving late.
+TEST(Stray, NeverUndoesAChangeWhateverElseHappens) {
+  for (uint64_t seed = 1; seed <= 200 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(~seed);
+    const size_t founders = 1 + random.below(3);
+    Grown world(founders, founders + 1 + random.below(4), seed);
+    const Roster roster = *world.quorum(0).roster();
+    world.stray();
+    bool apart = true;
+    world.passes = [&](const Packet& packet) {
+      if (random.below(20) == 0) {
+        world.after(1ms * random.below(4000), [&world, packet] { world.deliver(packet); });
+      }
+      return (!apart || (packet.from < founders) == (packet.to < founders)) && random.below(5) != 0;
+    };
+    for (int step = 0; step < 12; ++step) {
+      const Index victim = random.below(world.size());
+      if (random.below(2) == 0) world.power_off(victim);
+      world.kill(victim);
+      world.start(victim);
+      apart = random.below(3) != 0;
+      world.run(1ms * random.below(random.below(2) == 0 ? 30 : 1000));
+    }
+    world.heal();
+    world.run(4s);
+    world.expect_one_cluster(roster);
+  }
+}
+
+}  // namespace
+}  // namespace sc::test
