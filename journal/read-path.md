@@ -27,6 +27,12 @@ coarse clocks, which changes only at a step, and checks the slot's checksum. The
 this was itself wrong: it timed each call with `clock_gettime`, which warmed the caches for the
 baseline alone.
 
+**Why 32 threads cost more.** The guest reports no hardware threads, so the suspect was the handle's
+one written word. But a lone thread shows the whole rise whenever a run of no-ops, timed just before
+and after, goes at half speed. `clock_gettime` mostly waits for the cycle counter, and loses 13% to a
+neighbour on its core; a read's instructions compete with it, and lose 38%. The three clock reads alone
+then take 1.47 times `clock_gettime`, so reaching 1.7 would mean halving all the rest. It was not tried.
+
 **A center that never goes back** is a shared maximum, and 32 threads on one handle queue for its
 cache line. Rounding centers up to a few microseconds would make writes rare, but would widen spans
 and make distinct stamps tie. It was not built: a handle per thread avoids the queue.

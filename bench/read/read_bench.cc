@@ -1,11 +1,12 @@
 // Times libspanclock.so against clock_gettime in the same run, with a writer publishing ten times
-// a second. Usage: read_bench [reads|waits]
+// a second. Usage: read_bench [reads|waits|neighbours]
 
 #include <sched.h>
 
 #include <algorithm>
 #include <barrier>
 #include <functional>
+#include <map>
 #include <spanclock/spanclock.hpp>
 #include <thread>
 #include <vector>
@@ -108,6 +109,32 @@ void time_rare_reads(const spanclk::Clock& clock) {
              quantile(ours, 0.5) * cycle, quantile(plain, 0.5) * cycle);
 }
 
+// One thread alone, in rounds too short to be preempted. They are sorted by the speed of a run of
+// no-ops just then, which halves while another hardware thread uses the same core.
+void time_by_neighbour(const TempFolder& folder) {
+  constexpr int kShort = 2000;
+  const Publisher publisher(folder / "alone", 100us);
+  const spanclk::Clock clock(folder / "alone");
+  const auto no_ops = [] {
+    return ns_per_call(kShort, [] { asm volatile(".rept 120; nop; .endr"); });
+  };
+  std::map<int, std::vector<double>> ratios;
+  timespec time{};
+  spanclock_span span{};
+  for (int round = 0; round < 40'000; ++round) {
+    if (round % 100 == 0) std::this_thread::sleep_for(1ms);  // it may wake on another core
+    const auto before = static_cast<int>(no_ops());
+    const double plain = ns_per_call(kShort, [&] { clock_gettime(CLOCK_MONOTONIC, &time); });
+    const double ours = ns_per_call(kShort, [&] { spanclock_now(clock.handle(), &span); });
+    if (static_cast<int>(no_ops()) == before) ratios[before].push_back(ours / plain);
+  }
+  for (const auto& [ns, all] : ratios) {
+    if (all.size() >= 100)
+      fmt::print("120 no-ops in {} ns: ratio {:.2f} in {} rounds\n", ns, quantile(all, 0.5),
+                 all.size());
+  }
+}
+
 void reads(const TempFolder& folder) {
   cpu_set_t allowed;
   sched_getaffinity(0, sizeof allowed, &allowed);
@@ -156,12 +183,13 @@ int main(int argc, char** argv) try {
   using namespace std::chrono_literals;
   const std::string part = argc > 1 ? argv[1] : "";
   const sc::test::TempFolder folder;
-  if (part != "reads") {
+  if (part.empty() || part == "waits") {
     sc::test::time_waits(folder, 100us, 5000);
     sc::test::time_waits(folder, 1ms, 1500);
     sc::test::time_waits(folder, 4ms, 1000);
   }
-  if (part != "waits") sc::test::reads(folder);
+  if (part.empty() || part == "reads") sc::test::reads(folder);
+  if (part == "neighbours") sc::test::time_by_neighbour(folder);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 1;
