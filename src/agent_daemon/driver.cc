@@ -39,7 +39,7 @@ Result<std::unique_ptr<AgentDriver>> AgentDriver::open(const AgentConfig& config
   if (!keys) return tl::unexpected(keys.error());
   auto seeds = SeedList::of(config.seeds);
   if (!seeds) return tl::unexpected(seeds.error());
-  auto page = PageWriter::open(config.page);
+  auto page = PageWriter::open(config.page, kLockPatience);
   if (!page) return tl::unexpected(page.error());
   auto socket = UdpSocket::open(config.listen.value_or(kAnyAddress), {.stamps = true});
   if (!socket) return tl::unexpected(socket.error());

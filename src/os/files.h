@@ -43,6 +43,9 @@ Result<> make_folder(const Path& path, Sync sync = Sync::none, mode_t mode = 075
 // Makes the names in a folder durable.
 Result<> sync_folder(const Path& path);
 
+// How long a daemon waits for one that was just killed to let go of its files.
+inline constexpr Duration kLockPatience = 1s;
+
 // Locks a folder, or a file, which it creates if need be and opens for reading and writing. The
 // lock lasts until the descriptor closes or the process ends. It waits up to `patience` for it.
 Result<Fd> lock_file(const Path& path, Duration patience = 0s);

@@ -5,6 +5,7 @@
 
 #include <cerrno>
 #include <cstdlib>
+#include <thread>
 
 #include "base/check.h"
 #include "os/fd.h"
@@ -84,10 +85,12 @@ Result<> make_usable(int fd, const std::string& path) {
   return {};
 }
 
-Result<Fd> claim(const std::string& path) {
+Result<Fd> claim(const std::string& path, Duration patience) {
   Fd fd(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
   if (!fd && errno == ENOENT) return create(path);
   if (!fd) return fail("can't open the page {}: {}", path, last_error());
+  for (Duration waited{}; locked_by_a_writer(fd) && waited < patience; waited += 10ms)
+    std::this_thread::sleep_for(10ms);
   const bool locked = lock_for_writing(fd);
   if (!locked && errno != EAGAIN && errno != EACCES)
     return fail("can't lock the page {}: {}", path, last_error());
@@ -118,8 +121,8 @@ Result<PageContents> read_page(const std::string& path) {
 
 PageWriter::PageWriter(std::shared_ptr<Mapping> file) : file_(std::move(file)) {}
 
-Result<PageWriter> PageWriter::open(const std::string& path) {
-  const auto fd = claim(path);
+Result<PageWriter> PageWriter::open(const std::string& path, Duration patience) {
+  const auto fd = claim(path, patience);
   if (!fd) return tl::unexpected(fd.error());
   const auto file = Mapping::of(fd->get(), true);
   if (!file) return fail("can't map the page {}: {}", path, error_text(file.error()));

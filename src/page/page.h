@@ -35,8 +35,9 @@ class Mapping;
 class PageWriter {
  public:
   // Creates the page, or takes over the one that is there, in place. Fails if another writer holds
-  // it, or if the file is something else. Readers see no change until the first `publish`.
-  static Result<PageWriter> open(const std::string& path);
+  // it for `patience`, or if the file is something else. Readers see no change until the first
+  // `publish`.
+  static Result<PageWriter> open(const std::string& path, Duration patience = 0s);
 
   // What the last agent left, if anything. Give `slot.baseline` to Clock::open: `slot.estimate`
   // still holds if the first reading is on that baseline's oscillator.

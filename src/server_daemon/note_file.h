@@ -39,7 +39,4 @@ class NoteFile {
   uint32_t slot_ = 0;  // the one in use
 };
 
-// How long a new server waits for one that was just killed to let go of its files.
-inline constexpr Duration kLockPatience = 1s;
-
 }  // namespace sc

@@ -140,6 +140,15 @@ TEST_F(Daemon, PublishesARightSpanAndStopsOnASignal) {
   EXPECT_TRUE(reads_right());
 }
 
+TEST_F(Daemon, WaitsForADyingAgentToLetGoOfThePage) {
+  {
+    const PageWriter dying = must(PageWriter::open(config.page));
+    start();
+    std::this_thread::sleep_for(100ms);
+  }
+  EXPECT_TRUE(syncs_again()) << agent->err();
+}
+
 TEST_F(Daemon, ADeletedPageComesBack) {
   config.poll = 10ms;
   start();
