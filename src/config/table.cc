@@ -6,6 +6,7 @@
 
 // Compiled in, so that the agent links statically and servers need one library less.
 #define TOML_ENABLE_FORMATTERS 0
+#define TOML_MAX_NESTED_VALUES 8  // see kMostDots
 // Version 3.3 asserts, or under NDEBUG assumes, that no table header is like `[=`. Left to go on,
 // it reports such a header properly.
 #undef NDEBUG
@@ -67,6 +68,21 @@ struct Table::Document {
 
 namespace {
 
+// Each dot in a key nests a table, and the library recurses through those with no limit.
+constexpr size_t kMostDots = 4000;
+
+std::optional<size_t> line_with_too_many_dots(std::string_view content) {
+  size_t line = 1;
+  size_t dots = 0;
+  for (const char letter : content) {
+    if (letter == '.' && ++dots > kMostDots) return line;
+    if (letter != '\n') continue;
+    ++line;
+    dots = 0;
+  }
+  return std::nullopt;
+}
+
 std::optional<double> number_in(const toml::node& node, double least, double most) {
   if (!node.is_number()) return std::nullopt;
   const auto value = node.value<double>();
@@ -112,6 +128,9 @@ Result<Table> Table::parse(std::string_view content, const Path& file) {
   if (content.starts_with("\xff\xfe") || content.starts_with("\xfe\xff")) {
     return fail("{}: the file is UTF-16; save it as UTF-8", file.native());
   }
+  if (const auto line = line_with_too_many_dots(content))
+    return fail("{}:{}: the line has more than {} dots; break it up", file.native(), *line,
+                kMostDots);
   auto document = std::make_shared<Document>();
   document->file = file;
   try {

@@ -77,6 +77,19 @@ TEST(Table, ABrokenHeaderIsAnErrorLikeAnyOther) {
   }
 }
 
+TEST(Table, NoNestingOverflowsTheStack) {
+  const auto key = [](size_t dots) {
+    std::string text = "a";
+    while (text.size() < 2 * dots) text += ".a";
+    return text;
+  };
+  EXPECT_THAT(verdict("\n" + key(300'000) + " = 1"), HasSubstr("f.toml:2: the line has more"));
+  std::string nested = "[" + key(4000) + "]\n";
+  for (int level = 0; level < 200; ++level) nested += key(4000) + " = [\n{";
+  EXPECT_THAT(verdict(nested), HasSubstr("not valid TOML"));
+  EXPECT_THAT(verdict("[" + key(4000) + "]\n" + key(4000) + " = 1"), HasSubstr("unknown key"));
+}
+
 TEST(Table, ReadsAFileAsWindowsSavesIt) {
   EXPECT_EQ(verdict("\xef\xbb\xbfname = 'a'\r\n\r\n[inner] # x\r\n\twait_ms = 1 \r\n"),
             "(no error)");
