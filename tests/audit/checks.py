@@ -222,6 +222,22 @@ def epochs_are_new(record: Record) -> Findings:
         yield None if kept else f"at {record.when(status['start'])}, after {highest}: {status}"
 
 
+def rosters_are_new(record: Record) -> Findings:
+    """A version names one roster, and an acknowledged change leaves its old version for good."""
+    statuses = record.statuses()
+    rosters: dict[int, set[str]] = {}
+    for status in statuses:
+        rosters.setdefault(status["roster_version"], set(status["members"]))
+        yield None if rosters[status["roster_version"]] == set(status["members"]) else (
+            f"a version is reused at {record.when(status['start'])}: {status}")
+    for change in [each for each in record.of("change") if each["acknowledged"]]:
+        before = [each["roster_version"] for each in statuses if each["end"] < change["start"]
+                  and (change["node"] in each["members"]) != (change["verb"] == "add")]
+        for status in [each for each in statuses if each["start"] > change["end"]]:
+            yield None if status["roster_version"] > max(before, default=0) else (
+                f"a version is back at {record.when(status['start'])}: {status}")
+
+
 def changes_last(record: Record) -> Findings:
     changes = record.of("change")
     for change in changes:
@@ -263,5 +279,5 @@ def stays_up(record: Record) -> Findings:
 
 CHECKS: list[Callable[[Record], Findings]] = [
     order, commit_wait, one_timescale, doubt_is_reported, center_rises, healthy_width, growth,
-    recovery, never_too_wide, stranded_refuses, one_steerer, epochs_are_new, changes_last,
-    catches_up_first, stays_up]
+    recovery, never_too_wide, stranded_refuses, one_steerer, epochs_are_new, rosters_are_new,
+    changes_last, catches_up_first, stays_up]

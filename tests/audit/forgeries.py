@@ -73,6 +73,7 @@ def forged_steering(record: Record) -> Iterator[tuple[Check, Record]]:
     status = {**record.statuses()[-1], "start": after, "end": after}
     yield checks.epochs_are_new, with_entry(
         record, {**status, "epoch": first["epoch"], "steerer": first["server"]})
+    yield checks.rosters_are_new, with_entry(record, {**status, "members": {}})
     for change in [each for each in record.of("change")[-1:] if each["acknowledged"]]:
         undone = {} if change["verb"] == "add" else {change["node"]: None}
         yield checks.changes_last, with_entry(record, {**status, "members": undone})
