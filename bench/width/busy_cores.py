@@ -23,17 +23,17 @@ def confine(pid: int, core: int) -> None:
 
 def sample(cluster: Cluster, busy: list[int], nice: int, seconds: float) -> list[float]:
     """Runs one loop for each entry of `busy`, on that core."""
+    widths: list[float] = []
     with ExitStack() as stack:
         for core in busy:
             loop = start(stack, ["nice", f"-n{nice}", "sh", "-c", "while :; do :; done"])
             confine(loop.pid, core)
         time.sleep(SETTLING_S)
-        widths: list[float] = []
         end = time.monotonic() + seconds
         while time.monotonic() < end:
             widths += cluster.half_widths_us()
             time.sleep(0.002)
-        return widths
+    return widths
 
 
 def main() -> int:

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <set>
+#include <utility>
 
 #include "agent_daemon/driver.h"
 #include "base/check.h"
@@ -23,8 +24,12 @@ class Pack : public SlotKeeper {
   Result<> run() {
     Result<> done = obey();
     while (done) {
-      std::array<pollfd, 2> fds{{{sockets_.get(), POLLIN}, {signals_.fd(), POLLIN}}};
-      wait_for(fds, timers_.empty() ? 1h : std::max(timers_.begin()->first - true_now(), 0ns));
+      // It naps as the agent's own process does. A reply that woke it would cost its sender, a
+      // server on this machine, more than half as much again.
+      const Duration nap = std::exchange(nap_, 0ns);
+      std::array<pollfd, 2> fds{
+          {{nap > 0ns ? -1 : sockets_.get(), POLLIN}, {signals_.fd(), POLLIN}}};
+      wait_for(fds, nap > 0ns ? nap : until_timer());
       if (fds[1].revents != 0) {
         if (signals_.next() == SIGTERM) break;
         done = obey();
@@ -35,6 +40,7 @@ class Pack : public SlotKeeper {
       for (size_t n = 0; n < ready.size() && is_timer_due(); ++n) {
         step(timers_.begin()->second, &AgentDriver::on_timer);
       }
+      if (count == std::ssize(ready) || is_timer_due()) nap_ = 0ns;
     }
     return done;
   }
@@ -45,11 +51,15 @@ class Pack : public SlotKeeper {
     Duration due{};
   };
 
-  bool is_timer_due() const { return !timers_.empty() && timers_.begin()->first <= true_now(); }
+  Duration until_timer() const {
+    return timers_.empty() ? 1h : timers_.begin()->first - true_now();
+  }
+  bool is_timer_due() const { return until_timer() <= 0ns; }
 
   void step(size_t index, void (AgentDriver::*event)()) {
     Packed& agent = agents_[index];
     (*agent.driver.*event)();
+    nap_ = std::max(nap_, agent.driver->nap());
     timers_.erase({agent.due, index});
     agent.due = true_now() + agent.driver->until_timer();
     timers_.insert({agent.due, index});
@@ -94,6 +104,7 @@ class Pack : public SlotKeeper {
   Fd sockets_{epoll_create1(EPOLL_CLOEXEC)};  // of the agents that run
   std::vector<Packed> agents_{size()};
   std::set<std::pair<Duration, size_t>> timers_;
+  Duration nap_{};
 };
 
 }  // namespace
