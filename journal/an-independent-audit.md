@@ -21,6 +21,11 @@ which may be a second older than the span, so they ran the span backward and ans
 saw that the span lay in its future, dropped it, and so had no jump to report. Readers now refuse
 while both clocks are behind the span, which leaves nothing to report.
 
+Last, a `recover` that gave up a roster but removed nobody kept the old roster's version. The lost
+version would have been issued again, and the disks still testified to it, so after the next reboot
+of all servers they waited for an operator once more. It took two rare episodes in a row to show.
+Every ordered recovery now raises the version, and the audit checks versions directly.
+
 **Wrong guesses.**
 
 - A relay in Python was to be fast enough. With 14 servers on a loaded machine, two runs had no

@@ -20,8 +20,10 @@ Charter recovered_charter(const Membership& membership, const Victory& victory) 
   if (outnumbered) {
     charter.conclude_change();
     charter.forget_empty_anchor_sites();
-    charter.raise_version(victory.epoch);
   }
+  // An order may give up later rosters, whose versions hosts and witnesses still remember.
+  if (outnumbered || (victory.mandate == Mandate::order && !planted("lost-version-reused")))
+    charter.raise_version(victory.epoch);
   return charter;
 }
 

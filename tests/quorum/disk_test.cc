@@ -203,6 +203,23 @@ TEST(OldDisks, ThatAllLostAChangeWaitForTheOperator) {
   EXPECT_TRUE(world.calm_down());
 }
 
+TEST(OldDisks, ALostRostersVersionIsNotUsedAgainNorWaitedForTwice) {
+  Story world({.members = 3});
+  const Disks copies = copy_disks(world);
+  Settings settings;
+  settings.host_poll = 123ms;
+  ASSERT_THAT(change(world, 0, settings), kDone);
+  world.run(100ms);
+  const uint64_t lost = world.quorum(0).roster()->version;
+  restart_all_on(copies, world);
+  world.run(5s);
+  ASSERT_THAT(recover(world, 1), kDone);
+  ASSERT_TRUE(world.calm_down());
+  EXPECT_GT(world.quorum(0).roster()->version, lost);
+  for (Index n = 0; n < 3; ++n) world.reboot(n);
+  EXPECT_TRUE(world.calm_down());
+}
+
 TEST(OldDisks, FromWhenTheServerWasAloneFoundNoSecondCluster) {
   for (const bool others_can_elect : {true, false}) {
     Story world({.members = 1, .spares = 2});
