@@ -24,7 +24,9 @@ while both clocks are behind the span, which leaves nothing to report.
 Last, a `recover` that gave up a roster but removed nobody kept the old roster's version. The lost
 version would have been issued again, and the disks still testified to it, so after the next reboot
 of all servers they waited for an operator once more. It took two rare episodes in a row to show.
-Every ordered recovery now raises the version, and the audit checks versions directly.
+Every ordered recovery now raises the version, and the audit checks versions directly. That check
+then caught a second `recover`, on disks from before the first, being undone by a removed server: both
+orders had added the same million to the count of changes. An order now adds the epochs that have passed.
 
 **Wrong guesses.**
 

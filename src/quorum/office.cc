@@ -27,9 +27,12 @@ Charter recovered_charter(const Membership& membership, const Victory& victory) 
   return charter;
 }
 
-// An operator's order outweighs whatever changes the absent servers have saved.
+// An operator's order outweighs whatever changes the absent servers have saved. Those may include
+// earlier orders that this register has lost, and only the epochs have kept count of them.
 Lineage resumed(Lineage lineage, const Victory& victory) {
-  if (victory.mandate == Mandate::order) lineage.changes = advanced(lineage.changes, kLeap);
+  const uint64_t epochs = victory.epoch - std::min(victory.epoch, lineage.resumed_in);
+  const uint64_t leap = planted("fixed-leap") ? kLeap : std::max(kLeap, epochs);
+  if (victory.mandate == Mandate::order) lineage.changes = advanced(lineage.changes, leap);
   lineage.resumed_in = victory.epoch;
   lineage.resumed_from = lineage.changes;
   return lineage;

@@ -165,6 +165,25 @@ TEST(Stray, WinsOnAnOperatorsOrder) {
   EXPECT_EQ(world.quorum(1).standing(), Standing::removed);
 }
 
+TEST(Stray, WinsOnAnOrderThoughItsDiskHasLostAnEarlierOne) {
+  Grown world(1, 3);
+  const auto recover_on_the_copy = [&] {
+    for (Index n = 0; n < 3; ++n) world.kill(n);
+    world[0].disk = world.copies[0];
+    world.start(0);
+    world.run(3s);
+    EXPECT_THAT(recover(world, 0), kDone);
+    const Roster roster = *world.quorum(0).roster();
+    world.start(1);
+    world.start(2);
+    world.expect_one_cluster(roster);
+  };
+  recover_on_the_copy();
+  ASSERT_THAT(add(world, 0, 1), kDone);
+  ASSERT_TRUE(world.calm_down());
+  recover_on_the_copy();
+}
+
 // Both sides crash, reboot and lose packets, and the stray's packets keep arriving late.
 TEST(Stray, NeverUndoesAChangeWhateverElseHappens) {
   for (uint64_t seed = 1; seed <= 200 && !HasFailure(); ++seed) {
