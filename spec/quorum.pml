@@ -10,6 +10,9 @@
  *   - once the mark is committed, every later epoch begins with it. Going on by the disks is
  *     excused from that only for an entry that wasn't durable.
  *
+ * With STRAYS, the disk of a founder that was alone may go back, so that neither can hold. It then
+ * checks that no server gives up a change that it knows to be saved.
+ *
  * spec/check sets N and the budgets (CAMPAIGNS, ENTRIES, REBOOTS, CHANGES), and plants the faults.
  */
 
@@ -31,9 +34,27 @@ typedef Register {
   byte seats;
   unsigned old : 4; /* the members; the two sets differ during a change */
   unsigned new : 4;
+#ifdef STRAYS
+  byte changes, saved, resumed_in, resumed_from;
+#endif
   bit durable;
   bit marked
 }
+
+#ifdef STRAYS
+#define WITH_STRAYS(action) action
+#define WITHOUT_STRAYS(action) skip
+#ifdef STRAY_ONLY_COUNTED
+#define EXPOSES(a, b) false
+#else
+#define EXPOSES(a, b) (a.resumed_in < b.resumed_in && b.resumed_from < a.saved)
+#endif
+#define REFUTES(a, b) (b.position > a.position && (b.changes < a.saved || EXPOSES(a, b)))
+#else
+#define WITH_STRAYS(action) skip
+#define WITHOUT_STRAYS(action) action
+#define REFUTES(a, b) false
+#endif
 
 #define EPOCH(r) (r.position / 16)
 #define SAME_MEMBERSHIP(a, b) (a.seats == b.seats && a.old == b.old && a.new == b.new)
@@ -81,6 +102,9 @@ byte mark_committed_in;
 bit mark_made;
 bit mark_durable;
 bit mark_excused;
+#ifdef STRAYS
+byte marked_change = 255;
+#endif
 
 hidden byte k;
 
@@ -89,6 +113,8 @@ inline copy(to, from) {
   to.seats = from.seats;
   to.old = from.old;
   to.new = from.new;
+  WITH_STRAYS(to.changes = from.changes; to.saved = from.saved);
+  WITH_STRAYS(to.resumed_in = from.resumed_in; to.resumed_from = from.resumed_from);
   to.durable = from.durable;
   to.marked = from.marked
 }
@@ -98,12 +124,14 @@ inline found(r) {
   r.seats = FOUNDERS;
   r.old = MEMBERS;
   r.new = MEMBERS;
+  WITH_STRAYS(r.changes = 0; r.saved = 0; r.resumed_in = 0; r.resumed_from = 0);
   r.durable = 0;
   r.marked = 0
 }
 
 inline judge() {
-  assert(mark_committed_in == 0 || mark_excused || won_unmarked >> mark_committed_in + 1 == 0)
+  WITHOUT_STRAYS(
+    assert(mark_committed_in == 0 || mark_excused || won_unmarked >> mark_committed_in + 1 == 0))
 }
 
 inline retire(n) {
@@ -123,9 +151,12 @@ inline reserve(n, e) {
 #endif
 }
 
+#define KNOWS_MARK_SAVED(n) (held[n].marked && held[n].saved >= marked_change)
+
 inline learn(n, from) {
   if
-  :: held[from].position > held[n].position ->
+  :: held[from].position > held[n].position && !REFUTES(held[n], held[from]) ->
+     WITH_STRAYS(assert(held[from].marked || !KNOWS_MARK_SAVED(n)));
      if
      :: role[n] == STEERER || !SAME_MEMBERSHIP(held[n], held[from]) -> retire(n)
      :: else
@@ -164,6 +195,7 @@ inline recover(absent) {
 
 #define MAY_VOTE(n) \
   (role[me] == CANDIDATE && role[n] != STEERER && epoch[me] > promised[n] && \
+   !REFUTES(held[n], held[me]) && !REFUTES(held[me], held[n]) && \
    (polled[me] == 0 || AT(polled[me], n) == AT(incarnations, n)))
 
 inline vote(n) {
@@ -191,11 +223,16 @@ inline append(is_durable) {
 }
 
 inline win() {
-  assert((won & BIT(epoch[me])) == 0);
+  WITHOUT_STRAYS(assert((won & BIT(epoch[me])) == 0));
   won = won | BIT(epoch[me]);
   won_unmarked = won_unmarked | (held[me].marked -> 0 : BIT(epoch[me]));
   mark_excused = mark_excused || (BY_DISKS && !BY_WITNESSES && mark_made && !mark_durable);
   judge();
+  WITH_STRAYS(if
+              :: BY_DISKS && !BY_WITNESSES ->
+                 held[me].resumed_in = epoch[me]; held[me].resumed_from = held[me].changes
+              :: else
+              fi);
   promised[me] = epoch[me]; /* only now */
   reserve(me, epoch[me]);
   for (k : 0 .. N - 1) {
@@ -220,7 +257,9 @@ inline win() {
 #ifdef NO_EPOCH_CHECK
 #define MAY_FOLLOW(n) (role[me] == STEERER && !(counted[me] & BIT(n)))
 #else
-#define MAY_FOLLOW(n) (role[me] == STEERER && !(counted[me] & BIT(n)) && epoch[me] >= promised[n])
+#define MAY_FOLLOW(n) \
+  (role[me] == STEERER && !(counted[me] & BIT(n)) && epoch[me] >= promised[n] && \
+   !REFUTES(held[n], held[me]))
 #endif
 
 inline follow(n) {
@@ -280,7 +319,20 @@ inline add_or_remove(n) {
   entries--;
   changes--;
   append(1);
+  WITH_STRAYS(held[me].changes++);
   held[me].new = held[me].new ^ BIT(n)
+}
+
+inline mark_change() {
+  mark();
+  WITH_STRAYS(marked_change = (disk_may_go_bad -> held[me].changes : 255))
+}
+
+inline conclude() {
+  entries--;
+  append(1);
+  WITH_STRAYS(held[me].saved = held[me].changes; held[me].changes++);
+  held[me].old = held[me].new
 }
 
 /* Faults. */
@@ -301,15 +353,29 @@ inline reboot() {
   reincarnate()
 }
 
+/* A stray hears of a change that it lacks. */
+inline leave_for(n) {
+  WITH_STRAYS(assert(held[n].marked || !KNOWS_MARK_SAVED(me)));
+  copy(held[me], held[n]);
+  reincarnate()
+}
+
+#ifdef STRAYS
+#define DISK_MAY_GO_BACK (MEMBERS == BIT(me))
+#else
+#define DISK_MAY_GO_BACK (COUNT(MEMBERS) > 2) /* not if it is half of all there are */
+#endif
+
 #define STEP(guard, action) \
   :: d_step { (guard) -> printf("\nserver %d: ", me); printf(#action); action; commit() }
 
 #define STEPS_WITH(n) \
   STEP(MAY_VOTE(n), vote(n)) \
   STEP(MAY_FOLLOW(n), follow(n)) \
+  STEP(MAY_REBOOT && REFUTES(held[n], held[me]), leave_for(n)) \
   STEP(MAY_CHANGE && !SEATED(n, held[me]), reseat(n)) \
   STEP(MAY_ADD_OR_REMOVE, add_or_remove(n)) \
-  STEP(MAY_ADD_OR_REMOVE && !mark_made, add_or_remove(n); mark()) \
+  STEP(MAY_ADD_OR_REMOVE && !mark_made, add_or_remove(n); mark_change()) \
   STEP(MAY_STAND && incarnations != FOUNDERS && N > 2, recover(n))
 
 proctype server(byte me; byte second; byte third; byte fourth) {
@@ -321,12 +387,12 @@ end:
   STEP(MAY_WIN, win())
   STEP(COMMITTED && !mark_made, write(0))
   STEP(COMMITTED && !mark_made && REBOOTS > 0, write(1))
-  STEP(MAY_CHANGE && held[me].old != held[me].new, entries--; append(1); held[me].old = held[me].new)
+  STEP(MAY_CHANGE && held[me].old != held[me].new, conclude())
   STEP(held[me].durable && disk[me].position != held[me].position, copy(disk[me], held[me]))
   STEP(role[me] == STEERER && campaigns > 0, retire(me)) /* also a restart with the note */
   STEP(MAY_REBOOT, reboot())
-  /* One disk goes back to its founding state, unless it is half of all there are. */
-  STEP(MAY_REBOOT && disk_may_go_bad && COUNT(MEMBERS) > 2,
+  /* One disk goes back to its founding state. */
+  STEP(MAY_REBOOT && disk_may_go_bad && DISK_MAY_GO_BACK,
        disk_may_go_bad = 0; found(disk[me]); ceiling[me] = 1; reboot())
   /* A voter whose candidate failed takes its promise back. */
   STEP(MAY_REBOOT && promised[me] > EPOCH(held[me]), reincarnate())

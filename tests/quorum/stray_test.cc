@@ -148,6 +148,28 @@ TEST(Stray, OnTheFoundingRecordYieldsToo) {
   }
 }
 
+TEST(Stray, YieldsToTheEighthThatItWentOnWithout) {
+  World world({.members = 8});
+  ASSERT_TRUE(world.calm_down());
+  Disks copies;
+  for (Index n = 0; n < 7; ++n) copies.push_back(world[n].disk);
+  ASSERT_THAT(change(world, 0, polling(123ms)), kDone);
+  world.run(10ms);
+  world.kill(7);
+  for (Index n = 0; n < 7; ++n) {
+    world.power_off(n);
+    world[n].disk = copies[n];
+    world.start(n);
+  }
+  ASSERT_TRUE(world.calm_down());
+  world.proposing = false;
+  world.start(7);
+  world.run(3s);
+  ASSERT_TRUE(world.calm_down());
+  EXPECT_EQ(world.quorum(0).roster()->settings, polling(123ms));
+  EXPECT_TRUE(world.quorum(0).durable_payload_lost());
+}
+
 TEST(Stray, WinsOnAnOperatorsOrder) {
   Grown world(1, 3);
   world.kill(1);
