@@ -40,6 +40,10 @@ The stray used epoch 102, which the others reach after 100 takeovers. A fixed le
 both sides may leap from the same ceiling. It is random, so a repeat takes about one chance in a
 million for each epoch that both use.
 
+That was not enough, as seed 4,383 of the random stray test showed. A candidate stands one above the
+highest epoch that anyone polled has promised, and the stray had answered the poll. So the others
+landed on its very next epoch. A candidate that is led far beyond its register now leaps as well.
+
 ## Hosts
 
 Hosts outlive the disks, so they are the only witnesses that a stray can reach. Their roster version

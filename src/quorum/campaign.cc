@@ -166,9 +166,11 @@ std::optional<Mandate> Campaign::mandate_in_poll() const {
 // Servers that an order leaves behind, or that old disks don't know of, may be using the epochs
 // just above the ceiling. The leap is random, since the same ceiling may be recovered from twice.
 Epoch Campaign::leap() const {
-  const bool founding =
-      mandate_ == Mandate::disks && context_->store.head().lineage.resumed_in == 0;
-  if (mandate_ < Mandate::disks || founding || planted("no-leap")) return 1;
+  const Head& head = context_->store.head();
+  const bool founding = mandate_ == Mandate::disks && head.lineage.resumed_in == 0;
+  // A voter far ahead of the register may have its epoch from a stray, which counts on from there.
+  const bool foreign = epoch_ > advanced(head.position.epoch, 10 * kEpochReserve);
+  if (((mandate_ < Mandate::disks || founding) && !foreign) || planted("no-leap")) return 1;
   return kLeap + context_->random.below(kLeap);
 }
 

@@ -110,6 +110,25 @@ TEST(Stray, UsesNoEpochThatTheOthersReach) {
   EXPECT_TRUE(world.calm_down());
 }
 
+TEST(Stray, DoesNotLeadTheOthersIntoItsEpochs) {
+  Grown world(1, 3);
+  world.stray();
+  world.kill(0);
+  world.start(0);  // its next epoch reaches no disk
+  world.run(100ms);
+  world.power_off(0);
+  for (const Index n : {1, 2}) world.kill(n);
+  // It hears the others' polls, and answers first, but can't catch up yet.
+  world.passes = [](const Packet& packet) {
+    return packet.to != 0 || !packet.as<quorum::Fetched>();
+  };
+  world.delay = [](Index from, Index to) { return from == 0 || to == 0 ? 1ms : 5ms; };
+  for (Index n = 0; n < 3; ++n) world.start(n);
+  const uint64_t commits = world.history.commits();
+  world.run(2s);
+  EXPECT_GT(world.history.commits(), commits);
+}
+
 TEST(Stray, IsNotListenedToByTheLayerAbove) {
   Grown world(2, 5);
   world.stray();
