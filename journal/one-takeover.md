@@ -52,3 +52,23 @@ It first followed the roster, since anchors are taken from the roster's end. Kil
 255 servers then cost one turn for each: 2,347 ms to the next payload in simulation. Neighbours on a
 roster fail together. Now the first eight keep their order and the rest are scattered by a hash, which
 gives 447 ms.
+
+That only made the bad case unlikely. With the first 127 in the new order dead, a takeover still took
+3,401 ms. Now each turn after the eighth is shared by twice as many servers as the last, which gives
+601 ms. The price is a crowd of candidates in that case: at 140 ms round trips, 203,000 packets in
+place of 19,000. They still produce one takeover, since a poll binds nobody and rivals yield by rank.
+
+## A starved steerer
+
+Fifty servers and 64 busy loops on two cores ran for ten minutes with no takeover, and then had 14 in
+45 s, while other work had raised the machine's load. We expected to find the steerer stalled for
+250 ms. A watcher of the scheduler's counters showed no gap of even 150 ms for it before the first.
+
+It ran often enough, but too little. A steerer of 50 needs over 2% of a core, and its even share
+among the loops was about 3%, so it already spent 73% of its time waiting to run. The short time
+slices that it asks for make it run sooner, not more. With a smaller share it falls behind, and so
+does each successor; one took 25 s to learn that it had been replaced. More loops on reserved cores
+gave the same: 0, 2, 18 and 12 takeovers in 30 s with 128, 192, 256 and 512 loops.
+
+No timeout mends that, so the control thread now takes ten nice steps where it may. The same four runs
+then had none.

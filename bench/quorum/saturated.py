@@ -72,7 +72,8 @@ def main() -> int:
         loops = [start(stack, ["sh", "-c", "while :; do :; done"]) for _ in range(options.loops)]
         os.sched_setaffinity(0, allowed)
         pids = [server["pid"] for server in servers] + [loop.pid for loop in loops]
-        return 1 if watch(pids, [Path(server["log"]) for server in servers], options) else 0
+        takeovers = watch(pids, [Path(server["log"]) for server in servers], options)
+    return 1 if takeovers else 0
 
 
 if __name__ == "__main__":
