@@ -115,10 +115,10 @@ Outcome Desk::change(const AskChange& ask, Office& office) {
     return outcome(Kind::stale, "the roster has changed meanwhile");
   }
   if (!office.may_change()) return outcome(Kind::pending, "an earlier change is under way");
-  return begin(*change, office);
+  return begin(*change, ask.id, office);
 }
 
-Outcome Desk::begin(const Change& change, Office& office) {
+Outcome Desk::begin(const Change& change, uint64_t id, Office& office) {
   const Followers& followers = office.followers();
   Charter charter = amended(context_->membership().charter(), change, followers);
   if (const auto sound = validate(charter.roster()); !sound) {
@@ -142,12 +142,20 @@ Outcome Desk::begin(const Change& change, Office& office) {
                    "too few of the remaining members answer to make a majority; start the others, "
                    "or remove those that are down first");
   }
-  // The successor removes this server, when the client asks again.
-  if (next.find(context_->self)->tenure == Tenure::leaving) return hand_over(0, office);
+  if (next.find(context_->self)->tenure == Tenure::leaving) return make_way(id, office);
 
   context_->notice(describe(change));
   office.change_roster(std::move(charter));
   return outcome(Kind::pending, "a majority has yet to save it");
+}
+
+// The successor removes this server, when the client asks again. If it never does, the request
+// stays valid, and each copy of it would unseat this server anew.
+Outcome Desk::make_way(uint64_t id, const Office& office) {
+  if (id == left_for_) return outcome(Kind::stale, "this server has been elected again meanwhile");
+  Outcome result = hand_over(0, office);
+  if (!election_->office()) left_for_ = id;
+  return result;
 }
 
 Outcome Desk::transfer(const AskTransfer& ask, const Office& office) {

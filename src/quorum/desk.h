@@ -38,7 +38,8 @@ class Desk {
   Answer answer(const AdminRequest& request);
   Answer page(const AskRoster& ask);
   Outcome change(const AskChange& ask, Office& office);
-  Outcome begin(const Change& change, Office& office);
+  Outcome begin(const Change& change, uint64_t id, Office& office);
+  Outcome make_way(uint64_t id, const Office& office);
   Outcome transfer(const AskTransfer& ask, const Office& office);
   Answer offer_recovery();
   Outcome recover(const AskRecover& ask);
@@ -50,6 +51,7 @@ class Desk {
   Context* context_;
   Election* election_;
   std::deque<Errand> errands_;
+  uint64_t left_for_ = 0;  // the last request for its own removal that made this server resign
   std::optional<Ticket> ticket_;
 };
 

@@ -152,6 +152,18 @@ TEST(Requests, ThatWereGivenUpOnCannotUndoOneThatChangedNothing) {
   EXPECT_TRUE(world.is_member(3));
 }
 
+TEST(Requests, ToRemoveTheSteererUnseatItOnlyOnce) {
+  Story world({.members = 3});
+  const auto abandoned = asks_for(RemoveMember{"s0"}, 1, world.random);
+  ASSERT_THAT(std::get<Outcome>(call(world, 0, abandoned, 1ms)), kPending);
+  ASSERT_TRUE(world.calm_down());
+  ASSERT_THAT(transfer(world, world.leader(), 0), kDone);
+  ASSERT_TRUE(world.calm_down());
+  EXPECT_THAT(std::get<Outcome>(call(world, 0, abandoned)), kStale);
+  EXPECT_EQ(world.takeovers(), 2);
+  EXPECT_THAT(remove(world, 0, 0), kDone);
+}
+
 TEST(Requests, GetNoAssuranceFromASteererThatWasReplaced) {
   Story world({.members = 3, .spares = 1});
   world.pause(0);
