@@ -52,5 +52,15 @@ Padding every answer would have been simpler, and would add a local round trip t
 much again where hops dominate. As built, the cost falls only on sites without an anchor and on pins that
 rely on a chain: metro went from 0.629 to 0.659 ms in the simulator.
 
-One of the six can't be mended. A clock at 2.8ρ among peers near ρ is within 2ρ of them, as a sound one
+A hundred thousand seeds then showed that the two hops don't always suffice for a site's own hosts either.
+They cover the round trip, but not the drift between polls where that is the larger (13 µs wrong, at
+ρ = 500 ppm), nor an error that hid in a slow exchange and reached the host over fast ones (39 µs). The
+anchor now pads its followers by whatever of those two exceeds a round trip, which is usually nothing.
+
+What remains is an anchor whose *rate* is wild. Peers see only its excess over 3ρ, so its error can pass
+the margin before they do: 3 of 100,000 seeds, by 3 to 35 µs against the anchor's own earlier span. Padding
+every host by a further round trip should cover those three, but still not the rates nearer 3ρ. We left it,
+and list it among the exposures.
+
+One of the six can't be mended at all. A clock at 2.8ρ among peers near ρ is within 2ρ of them, as a sound one
 may be. Masking that would take a drift bound three times as large.
