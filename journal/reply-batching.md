@@ -32,7 +32,21 @@ down or move.
 - Eight cores first gave only 6.1 times one. Every sender had the same address, which no real hosts do,
   and with an address each it was 6.9. The two were measured in separate sittings.
 
-**Where it stops.** The aim was 1.15 times chronyd, and the median of the pairs is 1.14, with more noise
-than that between runs. With 92% of the time in the kernel, a faster responder can't add much. `io_uring`
+**A second attempt at 1.15 times chronyd.** The profile was flat: no function had more than 5%, and the top
+ones copy or free packets that another core wrote. Three changes were tried, side by side, with 30 pairs of
+runs against chronyd each.
+
+| version | times chronyd: median | quartiles |
+| --- | --- | --- |
+| as it is | 1.14 | 1.05 to 1.24 |
+| a receive queue a tenth the size, to keep packets in the cache | 1.16 | 1.12 to 1.22 |
+| a full batch of 64 in one send | 1.12 | 1.08 to 1.16 |
+| no kernel stamps on requests, only to see what they cost | 1.18 | 1.08 to 1.31 |
+
+The small queue passes the aim on paper, by less than the noise, and has no room for thousands of hosts that
+start at once. The full batch gained nothing and raised the lag from about 45 to about 165 µs. The stamps are
+what keeps a queue out of the width. None was adopted.
+
+**Where it stops.** With 92% of the time in the kernel, a faster responder can't add much. `io_uring`
 or XDP might, but the first is often forbidden in containers and the second needs privileges; neither was
 tried.

@@ -56,4 +56,4 @@ scattered. Those pages stay in the page cache anyway, so it was dropped.
 
 In the simulator one-site.toml has a median of 120 µs, of which two hops and the margin are about 70.
 It took `poll_ms = 125` and `frame_ms = 25` to get to 99 µs: 60% more requests and twice the frames.
-The defaults stayed, since real processes reach 78 µs.
+The defaults stayed, since real processes reached 78 µs. [More options](narrowing-one-site.md) came later.

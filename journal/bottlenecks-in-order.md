@@ -1,0 +1,37 @@
+# What broke as it grew, in order
+
+1. **Recovery, not throughput.** Before any code, measuring dclock-java showed that its limit was the time
+   to recover from a steerer's crash. That chose [pins over a lease](pins-not-leases.md), and kept hosts away
+   from the steerer, so that no takeover changes their traffic.
+2. **A key for every request, and a queue that feeds itself.** In the simulator, at a million hosts'
+   density, deriving a host's key took most of a reply's budget, and then hosts' retries kept a full queue
+   full: [shedding load](shedding-load.md).
+3. **The system call for each reply,** once there was a real server: [reply batching](reply-batching.md).
+4. **The scheduler, at 20,000 processes.** The lab's own relay starved first, and then the agents' cold
+   caches were most of the CPU: [twenty thousand processes](twenty-thousand-processes.md) and
+   [waking up](two-servers-a-round.md#waking-up).
+5. **The control port's one queue,** under a flood: [three queues](control-port-lanes.md).
+6. **Elections, among many or starved servers.** Starved followers made the steerer resign, and at 255
+   servers dead heirs cost a turn each: [one takeover](one-takeover.md).
+7. **Waking the receiver, at 62,500 hosts on three two-core servers.** Told below.
+8. **The network, at 100,000 hosts on separate machines:** [separate machines](separate-machines.md). This
+   one is not fixed.
+
+Steps 2 to 5 were worked on side by side. [Where the design stops](../docs/performance/limits.md) has what
+is left.
+
+## Holding servers to two cores
+
+A first run with 62,500 real agents had a headline of 285 µs, against an aim of 500. But its servers had three
+reply threads each on eight shared cores, and none was killed. With each really held to two cores and one
+killed for 6 s, three runs gave 523, 653 and 797 µs. The servers answered only 200,000 to 220,000 requests a
+second, at 20 µs each, where the benchmark of replies had said 5.4.
+
+The guess was that replies sent singly cost too many system calls, and that a server that is slowing its
+hosts should gather batches. The profile said no: entering and leaving the send was 5% of the time, and 37%
+was waking the receiver, which on loopback the sender pays for. A real agent naps for a millisecond after it
+asks, and no reply wakes it. The lab's packs of 500 agents left that out, and woke for every reply.
+
+So the fix was to the lab, and not to the server: a pack now naps as an agent does. A reply then cost 11 to
+12 µs, and six runs gave 245, 339, 445, 466, 480 and 511 µs. The file, its limit and the first three seeds
+were the same. One run still misses; in it the guest's CPUs also waited longest for their host.
