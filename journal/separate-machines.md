@@ -31,6 +31,7 @@ At 100,000 hosts we first kept the request rate as it was, with a poll a second.
 next poll. We then ran the default poll, five times the traffic, and all widths doubled. No takeover was
 false in either, although heartbeats shared the tunnels with the hosts.
 
-Two things follow, neither built yet. A host whose first reading is much wider than its server's own span
-should ask again at once. And shedding should watch hosts' round trips as well as a server's own load,
+The swarm found the same in three seeds, each a first answer from a late packet. A cold host now passes
+over up to two answers wider than 5 ms; that mends those seeds, and has not been tried on the machines.
+Not built: shedding should watch hosts' round trips as well as a server's own load,
 since a queue ahead of the kernel's stamp is invisible to the server.

@@ -12,9 +12,6 @@
 
 namespace sc {
 
-// A healthy half-width stays under this.
-inline constexpr Duration kPromisedHalfWidth = 5ms;
-
 struct ClusterView {
   Roster roster;
   std::map<ServerId, ServerStatus> statuses;  // of the members that answered

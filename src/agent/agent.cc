@@ -23,6 +23,9 @@ constexpr uint32_t kFullAllowance = 3 * kFollowUpCost;
 // loss is this large, and unusual for this host.
 constexpr Duration kLeastRegret = 15us;
 constexpr int kUnusualRegret = 3;
+// A first span has no older edges to fall back on, so one from a delayed packet would last a whole
+// poll. A cold host passes over a few unhealthy answers; if all are that wide, it is no accident.
+constexpr uint8_t kMostPassedOver = 2;
 
 Duration scaled(Duration length, double factor) {
   return std::chrono::duration_cast<Duration>(length * factor);
@@ -74,6 +77,7 @@ class Agent::Parts {
   std::optional<uint32_t> era_changes_;  // those held by the last server that gave this era's time
   AgentState state_ = AgentState::searching;
   Tally tally_ = Tally::too_few;
+  uint8_t passed_over_ = 0;
   bool settled_ = false;   // this round has had its effect on the state
   bool in_phase_ = false;  // rounds no longer start when those of hosts started alongside do
 };
@@ -247,6 +251,13 @@ void Agent::Parts::hear(Pool& pool, Source& source, const HostReply& reply, Loca
   }
   era_changes_ = reply.changes.held;
   keeper_.sample(source, reply, received, pool);
+  if (!keeper_.held() && source.sample && source.sample->span.half_width() > kPromisedHalfWidth &&
+      passed_over_ < kMostPassedOver) {
+    ++passed_over_;
+    source.verdict = Verdict::wide;
+    source.sample.reset();
+    source.fresh = false;
+  }
   if (&pool == &finder_.active() && source.fresh) count_answers(pool, source);
 }
 

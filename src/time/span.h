@@ -11,6 +11,8 @@ namespace sc {
 // Added to each edge once, where a span leaves the protocol for an application. It covers skew
 // between CPUs, and clock jumps too small for a witness or a peer to notice.
 inline constexpr Duration kReadMargin = 10us;
+// What a healthy host stays under.
+inline constexpr Duration kPromisedHalfWidth = 5ms;
 
 // Contains cluster time.
 struct Span {
