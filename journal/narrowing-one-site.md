@@ -30,7 +30,7 @@ The defaults stayed.
 - Polling the anchor twice gets nearly the same gain for a fifth more packets instead of twice as many. It
   was expected to halve the server's poll age, and took 4 of its 19 µs. One seed's headline rose by 34 µs,
   also untraced, and the headline is the figure that counts. It is kept as
-  `narrowing-one-site.anchor-twice.patch`.
+  `narrowing-one-site.anchor-twice.patch`, against commit fc2fa77.
 - The host's poll is the only large part, and it is the one that every host pays for: twice the requests
   halves the hosts that a server can carry at the full rate. A host that needs it can set its own `poll_ms`.
 
