@@ -83,11 +83,12 @@ TEST(Table, NoNestingOverflowsTheStack) {
     while (text.size() < 2 * dots) text += ".a";
     return text;
   };
-  EXPECT_THAT(verdict("\n" + key(300'000) + " = 1"), HasSubstr("f.toml:2: the line has more"));
-  std::string nested = "[" + key(4000) + "]\n";
+  EXPECT_THAT(verdict(fmt::format("\n{} = 1", key(300'000))),
+              HasSubstr("f.toml:2: the line has more"));
+  std::string nested = fmt::format("[{}]\n", key(4000));
   for (int level = 0; level < 200; ++level) nested += key(4000) + " = [\n{";
   EXPECT_THAT(verdict(nested), HasSubstr("not valid TOML"));
-  EXPECT_THAT(verdict("[" + key(4000) + "]\n" + key(4000) + " = 1"), HasSubstr("unknown key"));
+  EXPECT_THAT(verdict(fmt::format("[{0}]\n{0} = 1", key(4000))), HasSubstr("unknown key"));
 }
 
 TEST(Table, ReadsAFileAsWindowsSavesIt) {
