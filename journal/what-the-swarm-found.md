@@ -36,6 +36,10 @@ product that the swarm showed and that were closed; each is now a file in `tests
   wild servers. The wrong spans at hosts showed only after that. Bugs that need one exact interleaving
   in an election are left to the quorum's own stories and its model.
 
+Two runs of 100,000 seeds, before and after the last fixes, failed 7 and 6. The cold host that was 17 ms
+wide is gone from the second. What is left in it is all of one kind: a server whose clocks all go wrong by
+about as much as its peers can see (`outvoting-a-server.md`).
+
 ## What it no longer asks
 
 Each of these failed first, and was then stated as a limit instead of being fixed.
