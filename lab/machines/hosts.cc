@@ -2,10 +2,9 @@
 
 #include <unistd.h>
 
-#include "agent/report.h"
 #include "clock/software_clocks.h"
+#include "run/census.h"
 #include "run/true_clock.h"
-#include "wire/codec.h"
 
 namespace sc::lab {
 
@@ -23,7 +22,7 @@ Result<Era> MachineHosts::start(const MachineOptions& options) {
   if (!clocks) return tl::unexpected(clocks.error());
 
   for (size_t n = 0; n < options.hosts; ++n) {
-    const Path page = folder_ / std::to_string(n);
+    const FilePath page = folder_ / std::to_string(n);
     std::vector<std::string> argv{sibling_program("spanclock-agent"), "--config", options.config,
                                   "--page", page};
     if (options.drift_ppm > 0) {
@@ -60,9 +59,7 @@ std::optional<Span> MachineHosts::read(size_t host) const {
 uint64_t MachineHosts::new_requests() {
   uint64_t all = 0;
   for (const Host& host : hosts_) {
-    if (!host.view) continue;
-    const auto notes = host.view->notes();
-    const auto own = notes ? decode<AgentNotes>(notes->agent) : std::nullopt;
+    const auto own = host.view ? notes_on(*host.view) : std::nullopt;
     if (own) all += own->report.counts.requests;
   }
   const uint64_t before = std::exchange(requests_, std::max(requests_, all));

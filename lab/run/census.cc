@@ -15,12 +15,12 @@ constexpr Duration kSweepEvery = 100ms;
 constexpr size_t kPartsPerSweep = 200;  // hosts whose width parts are taken
 constexpr size_t kMappingsKeptFree = 1000;
 
+}  // namespace
+
 std::optional<AgentNotes> notes_on(const PageView& page) {
   const auto notes = page.notes();
   return notes ? decode<AgentNotes>(notes->agent) : std::nullopt;
 }
-
-}  // namespace
 
 std::string state_of(const Testbed& testbed, NodeId host) {
   const auto page = PageView::open(testbed.page(host));

@@ -6,11 +6,15 @@
 #include <thread>
 #include <vector>
 
+#include "agent/report.h"
 #include "judge/judge.h"
 #include "page/layout.h"
 #include "run/testbed.h"
 
 namespace sc::lab {
+
+// Nothing, until an agent has written the page.
+std::optional<AgentNotes> notes_on(const PageView& page);
 
 // How many more files this process may map.
 size_t spare_mappings();

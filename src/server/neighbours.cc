@@ -2,15 +2,13 @@
 
 #include <algorithm>
 
+#include "base/contains.h"
+
 namespace sc {
 namespace {
 
 constexpr uint8_t kRemotePatience = 10;
 constexpr size_t kTriesPerRound = 3;
-
-bool has(const std::vector<ServerId>& servers, ServerId server) {
-  return std::ranges::find(servers, server) != servers.end();
-}
 
 }  // namespace
 

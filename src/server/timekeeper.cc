@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/contains.h"
 #include "base/planted.h"
 #include "wire/codec.h"
 
@@ -19,11 +20,6 @@ constexpr Duration kSearchFor = 5s;
 constexpr size_t kMostProbes = 16;
 constexpr uint64_t kMostHastyStarts = 3;
 constexpr size_t kMostReportedLinks = 2 * kMostAnchors;
-
-template <class T>
-bool has(const std::vector<T>& values, const T& value) {
-  return std::ranges::find(values, value) != values.end();
-}
 
 ClusterTime believable(Duration wall) {
   return ClusterTime{std::clamp(wall, 0ns, kLargestDuration / 3 * 2)};
@@ -134,8 +130,9 @@ void Timekeeper::on_timer(Mail& out) {
 
 void Timekeeper::poll_round(Mail& out) {
   Contacts& contacts = state_.contacts;
+  const bool lacking = lacks_time();
   const bool looks_away =
-      frame_.row(site_) == nullptr || state_.time.home_is_stale(ticks()) || lacks_time();
+      frame_.row(site_) == nullptr || state_.time.home_is_stale(ticks()) || lacking;
   std::vector<ServerId> targets = is_anchor() ? anchors_ : std::vector<ServerId>{};
   for (const Row& row : frame_.rows) {
     if ((row.site == site_ || looks_away) && !has(targets, row.anchor))
@@ -143,7 +140,7 @@ void Timekeeper::poll_round(Mail& out) {
   }
   std::erase(targets, id_);
   neighbours_.add_local(contacts, targets);
-  if (looks_away && frame_.era.id != 0) neighbours_.add_remote(lacks_time(), contacts, targets);
+  if (looks_away && frame_.era.id != 0) neighbours_.add_remote(lacking, contacts, targets);
 
   if (ticks() - last_round_ >= settings().frame_period / 2) {
     last_round_ = ticks();
