@@ -3,7 +3,9 @@
 #include <linux/filter.h>
 #include <sys/socket.h>
 
+#include <thread>
 #include "os/socket_address.h"
+
 #include "wire/codec.h"
 
 namespace sc {
@@ -66,6 +68,11 @@ Result<std::vector<UdpSocket>> open_shared_port(const Address& local, size_t cou
   std::vector<UdpSocket> sockets;
   while (sockets.size() < count) {
     auto socket = UdpSocket::open(local, options);
+    // The trial socket keeps the port while any process has a copy, as one that inspects ours may.
+    for (int tries = 0; !socket && sockets.empty() && tries < 100; ++tries) {
+      std::this_thread::sleep_for(10ms);
+      socket = UdpSocket::open(local, options);
+    }
     if (!socket) return tl::unexpected(socket.error());
     sockets.push_back(std::move(*socket));
   }
