@@ -38,3 +38,10 @@ in the members' queue; the control thread then still runs its timers after at mo
 **A false alarm.** One run showed 32 replies to garbage. The garbage flood had begun right after a valid
 one, with new ports from the same range, and 32 is one sender's burst on one port. With a pause of 200 ms
 between floods, it has not appeared.
+
+**Keeping a second server out.** With `SO_REUSEPORT`, two servers of one user would split a port's
+traffic in silence. We first bound a trial socket without it, closed that, and then bound the real ones.
+A server once got "address in use" from its own trial; we infer that the lab's firewall held a copy of
+it. Retrying hid that, and left a gap in which two servers could both pass. Now the first real socket is
+bound unshared and gets the option afterwards, which Linux honours for those that join. A test for each
+flaw fails with the trial socket.

@@ -116,7 +116,8 @@ bool configure(const Fd& fd, const Address& local, bool ipv6, const UdpOptions& 
                SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE);
   }
   if (options.receive_bytes > 0) set_option(fd, SOL_SOCKET, SO_RCVBUF, options.receive_bytes);
-  if (options.shared && !set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1)) return false;
+  if (options.sharing == Sharing::further && !set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1))
+    return false;
   if (local.ip != Ip{} && local.ip != Address::v4(INADDR_ANY, 0).ip) return true;
   return ipv6 ? set_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0) &&
                     set_option(fd, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1)
@@ -173,7 +174,8 @@ Result<UdpSocket> UdpSocket::open(const Address& local, const UdpOptions& option
   }
   SocketAddress bound(local, ipv6);
   if (!fd || !configure(fd, local, ipv6, options) || bind(fd.get(), bound.raw(), bound.size) != 0 ||
-      getsockname(fd.get(), bound.raw(), &bound.size) != 0) {
+      getsockname(fd.get(), bound.raw(), &bound.size) != 0 ||
+      (options.sharing == Sharing::first && !set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1))) {
     return fail("can't listen on UDP {}: {}", local.text(), last_error());
   }
   return UdpSocket(std::move(fd), bound.address(), ipv6);

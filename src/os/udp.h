@@ -52,9 +52,16 @@ class ReceiveBuffer {
   std::unique_ptr<Slots> slots_;
 };
 
+// By SO_REUSEPORT.
+enum class Sharing : uint8_t {
+  none,
+  first,    // needs the port to be free, and lets others join once it has it
+  further,  // joins
+};
+
 struct UdpOptions {
-  bool stamps = false;    // stamp what arrives, and what is sent with a tag
-  bool shared = false;    // SO_REUSEPORT
+  bool stamps = false;  // stamp what arrives, and what is sent with a tag
+  Sharing sharing = Sharing::none;
   int receive_bytes = 0;  // the queue's size, up to net.core.rmem_max; 0: the default
 };
 

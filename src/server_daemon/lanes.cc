@@ -3,9 +3,7 @@
 #include <linux/filter.h>
 #include <sys/socket.h>
 
-#include <thread>
 #include "os/socket_address.h"
-
 #include "wire/codec.h"
 
 namespace sc {
@@ -62,17 +60,12 @@ void load_source(Program& program) {
 
 Result<std::vector<UdpSocket>> open_shared_port(const Address& local, size_t count,
                                                 UdpOptions options) {
-  options.shared = true;
-  // SO_REUSEPORT alone would let two servers split one port's traffic without a word.
-  if (const auto alone = UdpSocket::open(local); !alone) return tl::unexpected(alone.error());
   std::vector<UdpSocket> sockets;
   while (sockets.size() < count) {
+    // Were the first bound as shared too, two servers could split one port's traffic without a
+    // word.
+    options.sharing = sockets.empty() ? Sharing::first : Sharing::further;
     auto socket = UdpSocket::open(local, options);
-    // The trial socket keeps the port while any process has a copy, as one that inspects ours may.
-    for (int tries = 0; !socket && sockets.empty() && tries < 100; ++tries) {
-      std::this_thread::sleep_for(10ms);
-      socket = UdpSocket::open(local, options);
-    }
     if (!socket) return tl::unexpected(socket.error());
     sockets.push_back(std::move(*socket));
   }

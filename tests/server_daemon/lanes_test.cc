@@ -1,6 +1,12 @@
 #include "server_daemon/lanes.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+
+#include <atomic>
+#include <barrier>
+#include <future>
+#include <thread>
 
 #include "support/basics.h"
 
@@ -8,6 +14,7 @@ namespace sc::test {
 namespace {
 
 constexpr ClusterId kCluster = 0x0123456789abcdef;
+const Address kLoopback = Address::v4(0x7f000001, 0);
 
 Bytes packet_of(ClusterId cluster) { return seal(Channel::server, cluster, Key{}, {}); }
 
@@ -75,6 +82,39 @@ TEST_P(Lanes, OverflowingQueuesCostAMemberNothing) {
 
 TEST_P(Lanes, ASecondServerCannotShareThePort) {
   EXPECT_THAT(error_of(open_shared_port(lanes.front().local(), 1)), testing::HasSubstr("in use"));
+}
+
+// A child between fork and exec has such copies, and so has a process that inspects this one.
+TEST(SharedPort, OpensThoughEachNewSocketIsCopied) {
+  const auto ports = free_server_addresses(kLoopback, 50).value();
+  for (const Address& port : ports) {
+    const int next = Fd(dup(STDERR_FILENO)).get();
+    std::vector<Fd> copies;
+    std::atomic<bool> watching = false;
+    std::jthread copier([&](const std::stop_token& stop) {
+      while (!stop.stop_requested() && copies.empty()) {
+        watching = true;
+        if (Fd copy(fcntl(next, F_DUPFD_CLOEXEC, next + 100)); copy)
+          copies.push_back(std::move(copy));
+      }
+    });
+    while (!watching) std::this_thread::yield();
+    ASSERT_EQ(error_of(open_shared_port(port, kLanes)), "(no error)");
+  }
+}
+
+TEST(SharedPort, GoesToOneOfTwoServersThatStartTogether) {
+  const auto ports = free_server_addresses(kLoopback, 500).value();
+  for (const Address& port : ports) {
+    std::barrier start(2);
+    const auto open = [&] {
+      start.arrive_and_wait();
+      return open_shared_port(port, kLanes);
+    };
+    auto rival = std::async(std::launch::async, open);
+    const auto own = open();
+    ASSERT_FALSE(rival.get().has_value() && own.has_value());
+  }
 }
 
 }  // namespace
