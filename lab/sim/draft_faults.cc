@@ -153,6 +153,10 @@ class Episode {
     return true;
   }
 
+  void isolate(const std::string& keys) {
+    add("isolate", keys + fmt::format("direction = \"{}\"\n", dice_.one_of({"both", "in", "out"})));
+  }
+
   void outage() {
     ++outages_;
     upsets_ = true;
@@ -162,8 +166,7 @@ class Episode {
     if (kind <= 1) {
       add("pause", keys);
     } else if (kind <= 4) {
-      add("isolate",
-          keys + fmt::format("direction = \"{}\"\n", dice_.one_of({"both", "in", "out"})));
+      isolate(keys);
     } else {
       if (dice_.chance(0.5) && may_lose_disks(victims))
         keys += fmt::format("disk = \"{}\"\n",
@@ -208,13 +211,15 @@ class Episode {
     add("jump", fmt::format("{}clock = \"{}\"\nby_ms = {}\n", keys, clock, by_ms), false);
   }
 
-  void run_wild(const std::string& keys, int least_times_bound) {
-    if (dice_.chance(0.6)) {
+  void run_wild(const std::string& keys, double least_times_bound) {
+    if (dice_.chance(0.5)) {
       jump(keys, "all");
       return;
     }
+    // Rates near the bound are the hardest to tell from sound ones.
+    const double most = dice_.one_of({8.0 * shape_.oscillator_ppm, 200'000.0});
     const double ppm =
-        dice_.either_sign(dice_.magnitude(least_times_bound * shape_.oscillator_ppm, 200'000));
+        dice_.either_sign(dice_.magnitude(least_times_bound * shape_.oscillator_ppm, most));
     add("drift", fmt::format("{}ppm = {}\n", keys, ppm));
   }
 
@@ -270,8 +275,7 @@ class Episode {
     }
   }
 
-  // One server, in a site where two others can outvote it. Up to three times the bound, its rate
-  // could be as close to theirs as a sound one's.
+  // One server, in a site where two others can outvote it.
   void wild_server() {
     const Shape::Site* drawn = &any_site();
     if (drawn->servers < 3)
@@ -280,11 +284,21 @@ class Episode {
     if (site.servers < 3) return;
     wild_ = true;
     const bool anchor = site.anchored && dice_.chance(0.5);
-    run_wild(aim((anchor ? "anchor@" : "servers:1@") + site.name), 4);
-    if (site.servers > 3 && dice_.chance(0.5)) {
-      const char* action = dice_.one_of({"kill", "pause", "isolate"});
-      add(action, aim(dice_.one_of({"steerer", "servers:1"})));
+    const std::string wild = aim((anchor ? "anchor@" : "servers:1@") + site.name);
+    if (site.servers == 3 || dice_.chance(0.4)) {
+      run_wild(wild, 1.01);
+      return;
     }
+    // Another fault comes too, often to the same server, and either may come first.
+    const bool wild_first = dice_.chance(0.5);
+    if (wild_first) run_wild(wild, 1.01);
+    const std::string keys = dice_.chance(0.5) ? wild : aim(dice_.one_of({"steerer", "servers:1"}));
+    if (dice_.chance(0.5)) {
+      add(dice_.one_of({"kill", "pause"}), keys);
+    } else {
+      isolate(keys);
+    }
+    if (!wild_first) run_wild(wild, 1.01);
   }
 
   // Many servers lose power just after a change of membership, often with their disks behind.

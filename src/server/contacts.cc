@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <limits>
 #include <ranges>
 
 #include "base/planted.h"
@@ -13,12 +12,10 @@ namespace {
 constexpr size_t kMostContacts = 2 * kMostAnchors + 8;
 // A dispute that no third server settles in this many replies has no odd one out.
 constexpr uint8_t kLongestDispute = 20;
-constexpr uint8_t kGone = std::numeric_limits<uint8_t>::max();
-
 }  // namespace
 
-Contacts::Verdict Contacts::add(ServerId server, const Link& exchange, LocalTime vouched_there,
-                                const Frame& keep, const Rates& rates) {
+Contacts::Verdict Contacts::add(ServerId server, const Link& exchange, const Link& charged,
+                                LocalTime vouched_there, const Frame& keep, const Rates& rates) {
   for (Contact& contact : contacts_) {
     if (contact.server == server) contact.silence = kGone;
   }
@@ -31,7 +28,7 @@ Contacts::Verdict Contacts::add(ServerId server, const Link& exchange, LocalTime
       }));
     }
     found = contacts_.insert(contacts_.end(),
-                             {server, exchange, exchange.back.received, exchange.back.sent,
+                             {server, exchange, charged, exchange.back.received, exchange.back.sent,
                               exchange.out.sent, exchange.round_trip(rates)});
   }
   Contact& contact = *found;
@@ -44,6 +41,10 @@ Contacts::Verdict Contacts::add(ServerId server, const Link& exchange, LocalTime
     return Verdict::forgotten;
   }
   contact.link.absorb(exchange, rates);
+  contact.charged.charge_peer(charged.slip);
+  Link news = charged;
+  news.charge_peer(contact.charged.slip);
+  contact.charged.absorb(news, rates);
   const Duration trip = exchange.round_trip(rates);
   contact.round_trip = std::min(trip, contact.round_trip + contact.round_trip / 32 + 100ns);
   // A stall is no jitter: the link keeps its better messages through it.
@@ -52,6 +53,10 @@ Contacts::Verdict Contacts::add(ServerId server, const Link& exchange, LocalTime
   contact.agreed = std::max(contact.agreed, exchange.out.sent);
   contact.proven |= contact.first_there < vouched_there;
   return contact.proven ? Verdict::usable : Verdict::unproven;
+}
+
+void Contacts::charge(const Slip& more) {
+  for (Contact& contact : contacts_) contact.charged.charge_own(more);
 }
 
 void Contacts::count_round() {
@@ -80,9 +85,7 @@ Unseen Contacts::unseen(SiteId site, Duration period, const Rates& rates) const 
   if (peers.size() < 2 || planted("unseen-error-ignored")) return {};
   std::ranges::sort(peers, {}, &Contact::round_trip);
   const Contact& second = *peers[1];
-  return {std::max(second.round_trip, 0ns),
-          rates.real_per_tick.most(2 * period) - rates.real_per_tick.least(2 * period),
-          std::max(second.usual_round_trip - second.round_trip, 0ns)};
+  return {std::max(second.round_trip, 0ns), rates.parting(2 * period), second.jitter()};
 }
 
 void Contacts::vouch(SiteId site, LocalTime now) {
@@ -90,8 +93,11 @@ void Contacts::vouch(SiteId site, LocalTime now) {
   size_t witnesses = 0;
   size_t running = 0;
   bool disputed = false;
+  bool had_peers = false;
   for (const Contact& contact : contacts_) {
-    if (contact.link.site != site || contact.silence >= kLocalPatience) continue;
+    if (contact.link.site != site) continue;
+    had_peers = true;
+    if (contact.silence >= kLocalPatience) continue;
     ++running;
     disputed |= contact.disagreements > 0;
     // A peer first met after the last vouched instant could have missed a jump.
@@ -101,6 +107,7 @@ void Contacts::vouch(SiteId site, LocalTime now) {
               std::max(newest[1], std::min(newest[0], contact.agreed))};
   }
   unmasked_ = running < 2;
+  if (had_peers && running == 0) deserted_ = now;
   if (planted("no-corroboration") || (witnesses == 0 && !disputed)) {
     vouched_ = now;
   } else if (witnesses > 0) {

@@ -15,7 +15,8 @@ namespace sc {
 
 struct Contact {
   ServerId server = 0;
-  Link link;
+  Link link;              // as measured, to find contradictions
+  Link charged;           // with both counters' slips, to bound the time between instants
   LocalTime first_here;   // when the first exchange ended, on this counter
   LocalTime first_there;  // and on the peer's
   LocalTime agreed;       // when the newest consistent exchange began
@@ -28,9 +29,13 @@ struct Contact {
   uint8_t silence = 0;        // in rounds; a count, since a jump would spoil a time
   uint8_t disagreements = 0;  // replies since the first contradiction
 
+  Duration jitter() const { return std::max(usual_round_trip - round_trip, 0ns); }
+  // What no two messages are expected to beat.
+  Duration least_round_trip() const { return std::max(round_trip - jitter(), 0ns); }
+
   void fields(auto& visit) {
-    visit(server, link, first_here, first_there, agreed, round_trip, usual_round_trip, proven,
-          silence, disagreements);
+    visit(server, link, charged, first_here, first_there, agreed, round_trip, usual_round_trip,
+          proven, silence, disagreements);
   }
 };
 
@@ -39,7 +44,7 @@ struct Unseen {
   Duration drift{};
   Duration jitter{};
 
-  Duration total() const { return round_trip + drift; }
+  Duration total() const { return std::max(round_trip, jitter) + drift; }
   // What is left once a host's two local hops in each direction have covered their share. Those
   // may be the fastest ones, while the error hid in a usual one.
   Duration beyond_two_hops() const { return std::max(drift + jitter - round_trip, 0ns); }
@@ -49,9 +54,12 @@ class Contacts {
  public:
   enum class Verdict : uint8_t { usable, unproven, disagrees, forgotten };
 
-  // `keep` has the oscillators whose links must not be dropped.
-  Verdict add(ServerId server, const Link& exchange, LocalTime vouched_there, const Frame& keep,
-              const Rates& rates);
+  // `charged` is the exchange with the slips since. `keep` has the oscillators whose links must not
+  // be dropped.
+  Verdict add(ServerId server, const Link& exchange, const Link& charged, LocalTime vouched_there,
+              const Frame& keep, const Rates& rates);
+  // This server's counter has slipped by this much more.
+  void charge(const Slip& more);
   void count_round();
 
   // The contact with a server's present oscillator.
@@ -63,19 +71,25 @@ class Contacts {
   // Moves `vouched` up to the last instant that two peers in `site` corroborate, or as many as run.
   void vouch(SiteId site, LocalTime now);
   LocalTime vouched() const { return vouched_; }
+  // The last instant that it vouched for by itself because all its site peers had fallen silent. It
+  // may have been the one that was cut off.
+  std::optional<LocalTime> deserted() const { return deserted_; }
   // The largest error of this clock that the two nearest peers in `site` could fail to see, if
   // they are asked every `period`. Zero where fewer run: nothing is masked there anyway.
   Unseen unseen(SiteId site, Duration period, const Rates& rates) const;
   bool unmasked() const { return unmasked_; }
 
-  void fields(auto& visit) { visit(contacts_, vouched_); }
+  void fields(auto& visit) { visit(contacts_, vouched_, deserted_); }
 
   // A site peer that is silent for this many rounds no longer counts as running.
   static constexpr uint8_t kLocalPatience = 3;
+  // Where the count of silent rounds ends.
+  static constexpr uint8_t kGone = UINT8_MAX;
 
  private:
   std::vector<Contact> contacts_;  // the oldest first
   LocalTime vouched_;
+  std::optional<LocalTime> deserted_;
   bool unmasked_ = true;
 };
 

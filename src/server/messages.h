@@ -30,9 +30,10 @@ struct PollReply {
   Era era;
   std::optional<Answer> answer;
   WidthParts parts;
+  Slip slip;
 
   void fields(auto& visit) {
-    visit(nonce, oscillator, received, replied, vouched, era, answer, parts);
+    visit(nonce, oscillator, received, replied, vouched, era, answer, parts, slip);
   }
   bool valid() const {
     return plausible(received) && plausible(replied) &&
@@ -57,11 +58,12 @@ inline constexpr Duration kShakenFor = 3s;
 
 struct ProbeReply {
   uint64_t nonce = 0;
-  bool shaken = false;  // its clocks misbehaved lately, so another anchor would be better
+  bool shaken = false;    // its clocks misbehaved lately, so another anchor would be better
+  bool deserted = false;  // it lately heard no site peer, so a jump may have gone unseen
   Era era;
   Report report;
 
-  void fields(auto& visit) { visit(nonce, shaken, era, report); }
+  void fields(auto& visit) { visit(nonce, shaken, deserted, era, report); }
 };
 
 using TimeMessage = std::variant<Poll, PollReply, Probe, ProbeReply, Pin>;

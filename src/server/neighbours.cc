@@ -50,8 +50,10 @@ void Neighbours::Ring::add_tries(size_t rounds_each, std::vector<ServerId>& targ
 
 void Neighbours::add_local(const Contacts& contacts, std::vector<ServerId>& targets) {
   // Two corroborate; the third spares a wait when one of them fails.
-  if (!local_.add_running(3, Contacts::kLocalPatience, contacts, targets))
-    local_.add_tries(1, targets);
+  if (local_.add_running(3, Contacts::kLocalPatience, contacts, targets)) return;
+  // After a cut, only the peers from before it can say what this clock did meanwhile.
+  local_.add_running(3, Contacts::kGone, contacts, targets);
+  local_.add_tries(1, targets);
 }
 
 void Neighbours::add_remote(bool search, const Contacts& contacts, std::vector<ServerId>& targets) {

@@ -55,6 +55,13 @@ void OwnTime::forget() {
   pin_.reset();
 }
 
+void OwnTime::charge(const Slip& more) {
+  if (pin_) pin_->span = more.widen(pin_->span);
+  for (auto& held : held_) {
+    if (held) held->span = more.widen(held->span);
+  }
+}
+
 void OwnTime::carry_over(const Parting& parting) {
   pin_.reset();
   for (auto& held : held_) {

@@ -31,6 +31,8 @@ class OwnTime {
   // Takes in what the newest pin says of `now`.
   bool refresh(LocalTime now, Duration frame_period);
   void forget();
+  // The counter has slipped by this much more.
+  void charge(const Slip& more);
   // Moves what is held to the oscillator after a parting.
   void carry_over(const Parting& parting);
 

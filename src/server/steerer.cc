@@ -12,12 +12,27 @@ constexpr size_t kRoundsRemembered = 32;
 constexpr Duration kLongestPatience = 1500ms;
 // For this many frames a shaken anchor's reports wait for a better anchor to be found.
 constexpr uint32_t kHesitation = 3;
+// For this many frames an anchor that should have witnesses gets no pin without them.
+constexpr uint32_t kWaitForWitnesses = 8;
 
 // Without this its first pin would be as wide as its span, and narrow only slowly.
 bool tied_to_last_pin(const Report& report, const Frame& frame) {
   const Row* row = frame.row(report.site);
   return row == nullptr || row->at.oscillator == report.at.oscillator ||
          std::ranges::count(report.links, row->at.oscillator, &Link::peer) > 0;
+}
+
+// An anchor can't tell whether its peers are down or it was cut off, and must vouch for itself in
+// both cases. A steerer that hears a majority can.
+bool has_no_peers(const Report& report, const Quorum& quorum, Duration within, LocalTime now) {
+  const std::vector<Member>& members = quorum.roster()->members;
+  size_t heard = 0;
+  for (const Member& member : members) {
+    if (!quorum.responsive(member.id(), within, now)) continue;
+    if (member.site_id() == report.site && member.id() != report.anchor) return false;
+    ++heard;
+  }
+  return 2 * heard > members.size();
 }
 
 }  // namespace
@@ -97,9 +112,18 @@ void Steerer::conclude(const Round& round, Quorum& quorum, LocalTime now, Action
     aims.standing_in |= seat.stand_in;
   }
   std::vector<ProbeReply> replies = round.replies;
+  const Duration lately = patience_ + quorum.roster()->settings.takeover_after / 4;
   std::erase_if(replies, [&](const ProbeReply& reply) {
-    const Anchors::Seat* seat = anchors_.seat_of(reply.report.anchor);
-    return seat && seat->shaken && seat->passed_over < kHesitation;
+    Anchors::Seat* seat = anchors_.seat_of(reply.report.anchor);
+    if (!seat) return false;
+    if (!reply.deserted || has_no_peers(reply.report, quorum, lately, now) ||
+        planted("cut-off-anchor-trusted")) {
+      seat->distrusted = 0;
+    } else if (seat->distrusted < kWaitForWitnesses) {
+      ++seat->distrusted;
+      return true;
+    }
+    return seat->shaken && seat->passed_over < kHesitation;
   });
   auto proposal = framer_.build(frame_, replies, std::move(aims), quorum, now, out);
   for (const ProbeReply& reply : round.replies) {
@@ -122,7 +146,7 @@ void Steerer::announce(Mail& out) {
   announced_ = true;
   for (const Row& row : frame_.rows) {
     if (row.own.horizon != frame_.horizon) continue;
-    const Pin pin{frame_.era, row.at, row.pin, frame_.hold, frame_.horizon};
+    const Pin pin{frame_.era, row.at, row.pin, frame_.hold, frame_.horizon, row.slip};
     std::erase_if(pins_, [&](const auto& held) {
       return held.first == row.anchor || !frame_.pins(held.second.at.oscillator);
     });

@@ -11,19 +11,10 @@
 namespace sc {
 namespace {
 
-constexpr Duration kReplyLifetime = 3s;
-constexpr Duration kCallerLifetime = 1s;
-
 // A new oscillator looks to its peers first, and then for a while to its hosts.
 constexpr Duration kHandbackFrom = 150ms;
 constexpr Duration kSearchFor = 5s;
-constexpr size_t kMostProbes = 16;
 constexpr uint64_t kMostHastyStarts = 3;
-constexpr size_t kMostReportedLinks = 2 * kMostAnchors;
-
-ClusterTime believable(Duration wall) {
-  return ClusterTime{std::clamp(wall, 0ns, kLargestDuration / 3 * 2)};
-}
 
 }  // namespace
 
@@ -33,7 +24,7 @@ Timekeeper::Timekeeper(Member self, ByteView saved, uint64_t seed, const Now& no
       site_(self_.site_id()),
       random_(seed),
       now_(now),
-      anchor_until_(ticks()),
+      unmasked_news_(ticks() - 24h),
       last_round_(ticks() - 1h),
       next_round_(ticks()) {
   auto state = decode<State>(saved);
@@ -53,14 +44,14 @@ void Timekeeper::begin_oscillator(bool shaken) {
   state_.began = ticks();
   state_.shaken_until = ticks() + (shaken ? kShakenFor : 0ns);
   state_.contacts = {};
+  state_.gauge = {};
   state_.contacts.vouch(site_, ticks());
   clock_faults_ += shaken ? 1 : 0;
   handbacks_ = {};
-  asked_.clear();
-  unvouched_.clear();
-  callers_.clear();
-  probed_.clear();
-  anchor_until_ = ticks();
+  polls_ = {};
+  callers_ = {};
+  probes_ = {};
+  unmasked_news_ = ticks();
   // Each reply brings another reading, so clocks that part at every one would feed a flood.
   next_round_ =
       ticks() + (++hasty_starts_ > kMostHastyStarts && roster_ ? settings().frame_period : 0ns);
@@ -133,7 +124,8 @@ void Timekeeper::poll_round(Mail& out) {
   const bool lacking = lacks_time();
   const bool looks_away =
       frame_.row(site_) == nullptr || state_.time.home_is_stale(ticks()) || lacking;
-  std::vector<ServerId> targets = is_anchor() ? anchors_ : std::vector<ServerId>{};
+  std::vector<ServerId> targets =
+      probes_.is_anchor(ticks()) ? probes_.anchors() : std::vector<ServerId>{};
   for (const Row& row : frame_.rows) {
     if ((row.site == site_ || looks_away) && !has(targets, row.anchor))
       targets.push_back(row.anchor);
@@ -146,12 +138,11 @@ void Timekeeper::poll_round(Mail& out) {
     last_round_ = ticks();
     contacts.count_round();
   }
-  while (!asked_.empty() && ticks() - asked_.front().sent > kReplyLifetime) asked_.pop_front();
   for (const ServerId server : targets) {
     const Contact* contact = contacts.of(server);
     const Poll poll{random_() | 1, contact && contact->disagreements > 0 ? contact->link.peer : 0,
                     believable(now_.wall)};
-    asked_.push_back({poll.nonce, server, ticks()});
+    polls_.sent(poll.nonce, server, ticks(), state_.gauge.slip());
     out.letters.push_back({server, poll});
   }
   contacts.vouch(site_, ticks());
@@ -165,28 +156,31 @@ void Timekeeper::poll_round(Mail& out) {
   }
 }
 
-void Timekeeper::on_departure(const Departure& departure) {
-  const auto asked = std::ranges::find(asked_, departure.tag, &Asked::nonce);
-  if (asked != asked_.end()) asked->sent = std::max(asked->sent, departure.sent);
+// After a pause or a cut, the counter may have slipped for longer than the usual two rounds.
+Unseen Timekeeper::unseen() const {
+  Unseen unseen = unseen_;
+  if (const auto& complete = state_.gauge.complete(); complete && !planted("ungauged-time-given")) {
+    unseen.jitter += state_.gauge.hidden();
+    const Duration ungauged = ticks() - std::max(*complete, unmasked_news_);
+    unseen.drift = std::max(unseen.drift, state_.time.rates().parting(std::max(ungauged, 0ns)));
+  }
+  return unseen;
 }
 
 void Timekeeper::on_message(ServerId from, const Poll& poll, LocalTime received, Mail& out) {
-  std::erase_if(callers_, [&](const Caller& caller) {
-    return caller.server == from || ticks() - caller.heard > kCallerLifetime;
-  });
-  callers_.push_back({from, ticks(), poll.wall.time_since_epoch() - received.time_since_epoch(),
-                      poll.accused == state_.oscillator});
+  const bool local = neighbours_.site_of(from) == site_;
   const OscillatorId oscillator = state_.oscillator;
-  if (callers_.back().accuses) judge_own_clock(out);
+  callers_.on_poll(from, local, poll, oscillator, received, ticks());
+  if (poll.accused == oscillator) judge_own_clock(out);
   if (oscillator != state_.oscillator) return;
 
   const OwnTime& time = state_.time;
   state_.contacts.vouch(site_, ticks());
   PollReply reply{poll.nonce, oscillator, received, ticks(), state_.contacts.vouched(), time.era()};
-  const bool local = neighbours_.site_of(from) == site_;
+  reply.slip = state_.gauge.slip();
   if (auto given = local ? time.local(ticks()) : time.served(ticks())) {
     const bool follower = local && frame_.pins(oscillator);
-    given->span = given->span.padded(follower ? unseen_.beyond_two_hops() : unseen_.total());
+    given->span = given->span.padded(follower ? unseen().beyond_two_hops() : unseen().total());
     reply.answer = answer(*given, received, ticks(), time.rates());
     reply.parts = time.parts(given->at(ticks(), time.rates()).half_width());
   }
@@ -194,65 +188,53 @@ void Timekeeper::on_message(ServerId from, const Poll& poll, LocalTime received,
 }
 
 void Timekeeper::on_message(ServerId from, const PollReply& reply, LocalTime received, Mail& out) {
-  const auto asked = std::ranges::find(asked_, reply.nonce, &Asked::nonce);
-  if (asked == asked_.end() || asked->server != from || neighbours_.site_of(from) == 0) return;
-  const Link exchange{reply.oscillator,
-                      neighbours_.site_of(from),
-                      {asked->sent, reply.received},
-                      {reply.replied, received}};
-  asked_.erase(asked);
-  if (exchange.site == site_ || planted("unvouched-remote-answer")) {
-    use({from, reply, exchange}, reply.vouched, out);
-    return;
-  }
-  // A long round trip hides a jump that the server's own site would see, so wait for its word.
-  std::vector<Exchanged> vouched;
-  std::erase_if(unvouched_, [&](const Exchanged& held) {
-    const bool ripe =
-        held.reply.oscillator == reply.oscillator && held.reply.replied < reply.vouched;
-    if (ripe) vouched.push_back(held);
-    return ripe || ticks() - held.link.back.received > kReplyLifetime;
-  });
-  unvouched_.push_back({from, reply, exchange});
+  const SiteId site = neighbours_.site_of(from);
+  if (site == 0) return;
   const OscillatorId oscillator = state_.oscillator;
-  for (const Exchanged& held : vouched) {
-    if (oscillator == state_.oscillator) use(held, reply.vouched, out);
+  for (const Exchange& exchange : polls_.on_reply(from, site, site == site_, reply, received)) {
+    if (oscillator == state_.oscillator) use(exchange, reply, out);
   }
 }
 
-void Timekeeper::use(const Exchanged& exchanged, LocalTime vouched_there, Mail& out) {
-  const auto& [from, reply, exchange] = exchanged;
+// `latest` is the same server's reply that made the exchange usable.
+void Timekeeper::use(const Exchange& exchange, const PollReply& latest, Mail& out) {
+  const Link& link = exchange.link;
+  Contacts& contacts = state_.contacts;
   const Rates rates = frame_.era.id != 0 ? frame_.era.rates()
                                          : Rates{settings().oscillator_ppm, settings().slew_ppm};
   // A jump in the middle of an exchange can make it contradict itself.
-  if (exchange.contradicts(exchange, rates) && !state_.contacts.of(from)) return;
-  switch (state_.contacts.add(from, exchange, vouched_there, frame_, rates)) {
-    case Contacts::Verdict::usable:
-      learn_from(from, reply, exchange, out);
-      break;
-    case Contacts::Verdict::unproven:
-      break;
-    case Contacts::Verdict::disagrees:
-      judge_own_clock(out);
-      break;
-    case Contacts::Verdict::forgotten:
-      out.alarm("this server's clock and a peer's disagree, and no third one says which is wrong");
-      break;
+  if (link.contradicts(link, rates) && !contacts.of(exchange.server)) return;
+  Link charged = link;
+  charged.charge_own(state_.gauge.slip().since(exchange.own_slip));
+  charged.charge_peer(latest.slip);
+  const auto verdict = contacts.add(exchange.server, link, charged, latest.vouched, frame_, rates);
+  if (verdict == Contacts::Verdict::disagrees) {
+    judge_own_clock(out);
+  } else if (verdict == Contacts::Verdict::forgotten) {
+    out.alarm("this server's clock and a peer's disagree, and no third one says which is wrong");
+  } else if (link.site == site_) {
+    const auto more = state_.gauge.add(link, contacts.of(exchange.server)->least_round_trip(),
+                                       settings().frame_period, rates);
+    if (!more) {
+      start_afresh("these clocks have slipped over an hour against their site's", out);
+      return;
+    }
+    contacts.charge(*more);
+    state_.time.charge(*more);
   }
-  state_.contacts.vouch(site_, ticks());
+  if (verdict == Contacts::Verdict::usable) learn_from(exchange, latest, out);
+  contacts.vouch(site_, ticks());
   report_if_vouched(out);
 }
 
 // One wrong clock disagrees with every other, and a right one only with the wrong one.
 void Timekeeper::judge_own_clock(Mail& out) {
-  std::vector<ServerId> against;
+  std::vector<ServerId> against = callers_.accusers();
   for (const Contact& contact : state_.contacts.all()) {
-    if (contact.disagreements > 0 && contact.silence < Contacts::kLocalPatience) {
+    if (contact.disagreements > 0 && contact.silence < Contacts::kLocalPatience &&
+        !has(against, contact.server)) {
       against.push_back(contact.server);
     }
-  }
-  for (const Caller& caller : callers_) {
-    if (caller.accuses && !has(against, caller.server)) against.push_back(caller.server);
   }
   if (against.size() >= 2)
     start_afresh("two servers prove that these clocks jumped or ran wild", out);
@@ -267,15 +249,24 @@ Duration Timekeeper::floor_to(const Link& exchange, Mail& out) {
   return 0ns;
 }
 
-void Timekeeper::learn_from(ServerId from, const PollReply& reply, const Link& exchange,
-                            Mail& out) {
+void Timekeeper::learn_from(const Exchange& exchange, const PollReply& latest, Mail& out) {
+  const auto& [from, reply, link, own_slip] = exchange;
   OwnTime& time = state_.time;
   if (!reply.answer || reply.era.id < frame_.era.id || !time.enter(reply.era)) return;
-  const bool local = exchange.site == site_;
-  const Estimate news = learn(*reply.answer, exchange.out.sent, exchange.back.received,
-                              floor_to(exchange, out), time.rates());
+  const bool local = link.site == site_;
+  Estimate news =
+      learn(*reply.answer, link.out.sent, link.back.received, floor_to(link, out), time.rates());
   WidthParts parts = reply.parts;
-  if (!local) parts = {.geography = kLargestDuration};
+  if (local) {
+    // The peer may have leapt since it last gauged its own counter.
+    const Movement leap = state_.gauge.leap(link.peer);
+    news.span = {news.span.earliest - leap.behind, news.span.latest + leap.ahead};
+  } else {
+    news.span = latest.slip.since(reply.slip).widen(news.span);
+    news.span = state_.gauge.slip().since(own_slip).widen(news.span);
+    parts = {.geography = kLargestDuration};
+  }
+  if (state_.contacts.unmasked()) unmasked_news_ = std::max(unmasked_news_, link.out.sent);
   if (news.span.crossed() || time.learn(local ? Source::home : Source::away, news, parts)) {
     if (crossed_with_ == from) crossed_with_ = 0;
     return;
@@ -297,50 +288,37 @@ void Timekeeper::on_message(ServerId from, const Probe& probe, LocalTime receive
     start_afresh("the other sites' measurements contradict this server's", out);
   }
   if (probe.pin) on_message(from, *probe.pin, received, out);
-  anchors_ = probe.anchors;
-  anchor_until_ = ticks() + 4 * settings().takeover_after;
-  if (probed_.size() >= kMostProbes) probed_.erase(probed_.begin());
-  probed_.push_back({from, probe.nonce, ticks()});
+  probes_.add(from, probe, ticks(), 4 * settings().takeover_after);
   poll_round(out);
   next_round_ = ticks() + settings().frame_period * 3 / 2;
 }
 
 void Timekeeper::on_message(ServerId /*from*/, const Pin& pin, LocalTime /*received*/, Mail& out) {
-  if (roster_ && pin.at.oscillator == state_.oscillator &&
-      !state_.time.pin(pin, ticks(), settings().frame_period)) {
+  if (!roster_ || pin.at.oscillator != state_.oscillator) return;
+  if (state_.contacts.unmasked()) unmasked_news_ = std::max(unmasked_news_, pin.at.ticks);
+  Pin charged = pin;
+  charged.span = state_.gauge.slip().since(pin.slip).widen(pin.span);
+  if (!state_.time.pin(charged, ticks(), settings().frame_period)) {
     out.alarm("a committed pin crossed this server's span");
   }
 }
 
 void Timekeeper::report_if_vouched(Mail& out) {
-  const auto later = std::ranges::upper_bound(probed_, state_.contacts.vouched(), {}, &Probed::at);
-  if (later == probed_.begin()) return;
-  const Probed probed = *std::prev(later);
-  probed_.erase(probed_.begin(), later);
-  Report report{site_, id_, {state_.oscillator, probed.at}, state_.time.each(probed.at)};
-  for (const Contact& contact : state_.contacts.all()) {
-    const bool of_use =
-        (has(anchors_, contact.server) && state_.contacts.of(contact.server) == &contact) ||
-        frame_.pins(contact.link.peer);
-    if (contact.proven && of_use && report.links.size() < kMostReportedLinks) {
-      report.links.push_back(contact.link);
-    }
-  }
-  add_wall_clocks(report);
-  report.unseen = unseen_.total();
-  out.letters.push_back({probed.steerer, ProbeReply{probed.nonce, ticks() < state_.shaken_until,
-                                                    state_.time.era(), std::move(report)}});
-}
-
-void Timekeeper::add_wall_clocks(Report& report) const {
-  std::vector<Duration> walls{now_.wall - ticks().time_since_epoch()};
-  for (const Caller& caller : callers_) {
-    if (neighbours_.site_of(caller.server) == site_) walls.push_back(caller.wall_less_ticks);
-  }
-  const auto middle = walls.begin() + static_cast<ptrdiff_t>(walls.size() / 2);
-  std::ranges::nth_element(walls, middle);
-  report.wall = believable(*middle + report.at.ticks.time_since_epoch());
-  report.wall_count = static_cast<uint16_t>(walls.size());
+  const auto probed = probes_.take(state_.contacts.vouched());
+  if (!probed) return;
+  Report report{.site = site_,
+                .anchor = id_,
+                .at = {state_.oscillator, probed->at},
+                .estimates = state_.time.each(probed->at),
+                .links = probes_.links(state_.contacts, frame_),
+                .unseen = unseen_.total(),
+                .slip = state_.gauge.slip()};
+  callers_.add_wall_clocks(report, now_.wall - ticks().time_since_epoch());
+  const bool deserted =
+      state_.contacts.deserted() > ticks() - Contacts::kLocalPatience * settings().frame_period;
+  out.letters.push_back(
+      {probed->steerer, ProbeReply{probed->nonce, ticks() < state_.shaken_until, deserted,
+                                   state_.time.era(), std::move(report)}});
 }
 
 void Timekeeper::on_handback(const Handback& handback) {
@@ -379,7 +357,7 @@ void Timekeeper::describe(ServerStatus& status, LocalTime now) const {
   for (const Row& row : frame_.rows) {
     status.anchors.push_back({row.site, row.anchor});
     const Contact* contact = state_.contacts.of(row.anchor);
-    if (is_anchor() && row.site != site_ && contact) {
+    if (probes_.is_anchor(ticks()) && row.site != site_ && contact) {
       status.distances.push_back({row.site, contact->link.round_trip(frame_.era.rates())});
     }
   }

@@ -3,18 +3,21 @@
 // Keeps one server's time: polls its anchor and peers, answers their polls, and reports to the
 // steerer while it is an anchor. Times here are on the node's own counter.
 
-#include <deque>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "base/random.h"
+#include "server/callers.h"
 #include "server/contacts.h"
+#include "server/gauge.h"
 #include "server/handbacks.h"
 #include "server/messages.h"
 #include "server/neighbours.h"
 #include "server/now.h"
 #include "server/own_time.h"
+#include "server/polls.h"
+#include "server/probes.h"
 #include "wire/datagram.h"
 
 namespace sc {
@@ -37,7 +40,7 @@ class Timekeeper {
   void on_message(ServerId from, const PollReply& reply, LocalTime received, Mail& out);
   void on_message(ServerId from, const Probe& probe, LocalTime received, Mail& out);
   void on_message(ServerId from, const Pin& pin, LocalTime received, Mail& out);
-  void on_departure(const Departure& departure);
+  void on_departure(const Departure& departure) { polls_.on_departure(departure); }
   void on_handback(const Handback& handback);
   void on_timer(Mail& out);
   LocalTime next_timer() const { return next_round_; }
@@ -56,44 +59,24 @@ class Timekeeper {
     LocalTime shaken_until;
     OwnTime time;
     Contacts contacts;
+    Gauge gauge;
 
-    void fields(auto& visit) { visit(hardware, oscillator, began, shaken_until, time, contacts); }
-  };
-  struct Asked {
-    uint64_t nonce = 0;
-    ServerId server = 0;
-    LocalTime sent;
-  };
-  struct Exchanged {
-    ServerId server = 0;
-    PollReply reply;
-    Link link;
-  };
-  struct Probed {
-    ServerId steerer = 0;
-    uint64_t nonce = 0;
-    LocalTime at;
-  };
-  // What a server that polls this one said last.
-  struct Caller {
-    ServerId server = 0;
-    LocalTime heard;
-    Duration wall_less_ticks{};
-    bool accuses = false;
+    void fields(auto& visit) {
+      visit(hardware, oscillator, began, shaken_until, time, contacts, gauge);
+    }
   };
 
   LocalTime ticks() const { return now_.instant.ticks; }
   const Settings& settings() const { return roster_->settings; }
-  bool is_anchor() const { return ticks() < anchor_until_; }
   void begin_oscillator(bool shaken);
   void start_afresh(std::string_view why, Mail& out);
   void judge_own_clock(Mail& out);
   void poll_round(Mail& out);
-  void use(const Exchanged& exchanged, LocalTime vouched_there, Mail& out);
-  void learn_from(ServerId from, const PollReply& reply, const Link& exchange, Mail& out);
+  Unseen unseen() const;
+  void use(const Exchange& exchange, const PollReply& latest, Mail& out);
+  void learn_from(const Exchange& exchange, const PollReply& latest, Mail& out);
   Duration floor_to(const Link& exchange, Mail& out);
   void report_if_vouched(Mail& out);
-  void add_wall_clocks(Report& report) const;
   bool lacks_time() const;
   bool wants_handback() const;
 
@@ -107,13 +90,11 @@ class Timekeeper {
   Frame frame_;
   Neighbours neighbours_;
   Handbacks handbacks_;
+  Polls polls_;
+  Callers callers_;
+  Probes probes_;
 
-  std::deque<Asked> asked_;
-  std::vector<Exchanged> unvouched_;  // with other sites
-  std::vector<Caller> callers_;
-  std::vector<Probed> probed_;     // oldest first, each waiting for corroboration
-  std::vector<ServerId> anchors_;  // as the last probe named them
-  LocalTime anchor_until_;
+  LocalTime unmasked_news_;  // when time last came in while too few peers ran to gauge this counter
   LocalTime last_round_;
   LocalTime next_round_;
   Unseen unseen_;

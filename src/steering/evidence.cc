@@ -17,6 +17,7 @@ Evidence::Evidence(const Frame& last, std::vector<Report> reports, const Setting
   const auto add = [&](const auto& placed) {
     instants_.push_back(placed.at);
     sites_.push_back(placed.site);
+    slips_.push_back(placed.slip);
   };
   std::ranges::for_each(reports_, add);
   std::ranges::for_each(last.rows, add);
@@ -24,12 +25,14 @@ Evidence::Evidence(const Frame& last, std::vector<Report> reports, const Setting
   for (size_t a = 0; a < instants_.size(); ++a) {
     for (size_t b = 0; b < instants_.size(); ++b) {
       if (instants_[a].oscillator != instants_[b].oscillator) continue;
-      raise(a, b, rates_.real_per_tick.least(instants_[b].ticks - instants_[a].ticks));
+      raise(a, b,
+            rates_.real_per_tick.least(instants_[b].ticks - instants_[a].ticks) -
+                slips_[a].until(slips_[b]));
     }
   }
   for (const Report& report : reports_) {
     for (const Link& link : report.links) {
-      add_link(report.at.oscillator, link, floors ? floors->floor(report.site, link.site) : 0ns);
+      add_link(report, link, floors ? floors->floor(report.site, link.site) : 0ns);
     }
   }
   chain();
@@ -39,13 +42,17 @@ void Evidence::raise(size_t from, size_t to, Duration least) {
   if (std::chrono::abs(least) < kLongestGap) gap(from, to) = std::max(gap(from, to), least);
 }
 
-void Evidence::add_link(OscillatorId own, const Link& link, Duration floor) {
+void Evidence::add_link(const Report& report, const Link& link, Duration floor) {
   for (size_t a = 0; a < instants_.size(); ++a) {
-    if (instants_[a].oscillator != own) continue;
+    if (instants_[a].oscillator != report.at.oscillator) continue;
     for (size_t b = 0; b < instants_.size(); ++b) {
       if (instants_[b].oscillator != link.peer) continue;
-      raise(a, b, link.out.least_gap(instants_[a].ticks, instants_[b].ticks, rates_) + floor);
-      raise(b, a, link.back.least_gap(instants_[b].ticks, instants_[a].ticks, rates_) + floor);
+      raise(a, b,
+            link.out.least_gap(instants_[a].ticks, instants_[b].ticks, rates_) + floor -
+                slips_[a].until(report.slip) - link.slip.until(slips_[b]));
+      raise(b, a,
+            link.back.least_gap(instants_[b].ticks, instants_[a].ticks, rates_) + floor -
+                slips_[b].until(link.slip) - report.slip.until(slips_[a]));
     }
   }
 }

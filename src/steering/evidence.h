@@ -19,8 +19,11 @@ struct Report {
   ClusterTime wall;         // the median of its site's wall clocks at `at`
   uint16_t wall_count = 0;  // how many those are
   Duration unseen{};        // the largest error of a clock in its site that could go unnoticed
+  Slip slip;                // of its counter; the estimates and links have been charged with it
 
-  void fields(auto& visit) { visit(site, anchor, at, estimates, links, wall, wall_count, unseen); }
+  void fields(auto& visit) {
+    visit(site, anchor, at, estimates, links, wall, wall_count, unseen, slip);
+  }
   bool valid() const {
     return plausible(at.ticks) && plausible(wall) && unseen >= 0ns && unseen < 1h &&
            std::ranges::all_of(
@@ -48,13 +51,14 @@ class Evidence {
  private:
   Duration& gap(size_t from, size_t to) { return gaps_[from * instants_.size() + to]; }
   void raise(size_t from, size_t to, Duration least);
-  void add_link(OscillatorId own, const Link& link, Duration floor);
+  void add_link(const Report& report, const Link& link, Duration floor);
   void chain();
 
   std::vector<Report> reports_;
   Rates rates_;
   std::vector<Instant> instants_;
   std::vector<SiteId> sites_;  // of each instant
+  std::vector<Slip> slips_;
   std::vector<Duration> gaps_;
   bool contradictory_ = false;
 };

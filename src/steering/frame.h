@@ -53,9 +53,10 @@ struct Row {
   Bound own;                    // this pin, and the earlier ones on its oscillator
   std::optional<Bound> legacy;  // pins on oscillators that no row has any more
   Duration reserve{};           // the policy's half-width when every site last reported
+  Slip slip;                    // of the anchor's counter, at the instant
 
   bool operator==(const Row&) const = default;
-  void fields(auto& visit) { visit(site, anchor, at, pin, own, legacy, reserve); }
+  void fields(auto& visit) { visit(site, anchor, at, pin, own, legacy, reserve, slip); }
   bool valid() const {
     return plausible(at.ticks) && plausible(pin) && reserve >= 0ns && reserve < 24h;
   }
@@ -97,6 +98,7 @@ struct Pin {
   Span span;
   Duration hold{};
   ClusterTime horizon;
+  Slip slip;  // at the instant
 
   // What it says of an instant of its oscillator.
   Estimate estimate(LocalTime ticks, const Rates& rates) const {
@@ -107,7 +109,7 @@ struct Pin {
     return {ticks, aged(edges, rest, rest, rates), horizon};
   }
 
-  void fields(auto& visit) { visit(era, at, span, hold, horizon); }
+  void fields(auto& visit) { visit(era, at, span, hold, horizon, slip); }
   bool valid() const {
     return plausible(at.ticks) && plausible(span) && plausible(horizon) && !span.crossed() &&
            hold >= 0ns && hold <= kLongestHold;

@@ -77,8 +77,11 @@ Limit by_own_counter(const Row& row, const Evidence& evidence, const Instant& at
   const Duration ticks = same->at.ticks - row.at.ticks;
   const RateRange highest{rates.held_per_real.fast, rates.cluster_per_real.fast};
   const RateRange lowest{rates.cluster_per_real.slow, rates.held_per_real.slow};
-  return {row.own.limit.ceiling + rates.held_per_tick.fast.down(ticks) + highest.least(*least),
-          row.own.limit.floor + rates.held_per_tick.slow.up(ticks) + lowest.most(-*back)};
+  const Slip slip = same->slip.since(row.slip);
+  return {
+      row.own.limit.ceiling + rates.held_per_tick.fast.down(ticks - slip.gained()) +
+          highest.least(*least),
+      row.own.limit.floor + rates.held_per_tick.slow.up(ticks + slip.lost()) + lowest.most(-*back)};
 }
 
 // One of a row's bounds, moved to a report's instant.
@@ -113,7 +116,8 @@ Row repinned(const History& history, const Evidence& evidence, const Plan::Choic
           .at = report.at,
           .pin = choice.pin,
           .own = {{choice.pin.latest, choice.pin.earliest}, horizon},
-          .reserve = choice.reserve};
+          .reserve = choice.reserve,
+          .slip = report.slip};
   if (history.lost_until) {
     row.legacy = {by_estimates(report, *history.lost_until, evidence.rates()), *history.lost_until};
   }

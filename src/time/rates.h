@@ -47,6 +47,11 @@ struct Rates {
   // Both at most kLargestPpm.
   Rates(uint32_t oscillator_ppm, uint32_t slew_ppm);
 
+  // How far two sound counters can part while one of them advances by `ticks`.
+  Duration parting(Duration ticks) const {
+    return real_per_tick.most(ticks) - real_per_tick.least(ticks);
+  }
+
   RateRange real_per_tick;     // 1/(1+rho) to 1/(1-rho)
   RateRange cluster_per_real;  // SLOW = (1-rho)(1-beta) to FAST = (1+rho)(1+beta)
   RateRange cluster_per_tick;  // the product of the two: spans widen by this
