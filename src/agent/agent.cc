@@ -73,8 +73,9 @@ class Agent::Parts {
   LocalTime deadline_ = kNever;  // for the replies that the round still needs
   Duration usual_regret_ = kLeastRegret;
   uint32_t allowance_ = kFullAllowance;
-  uint32_t saved_changes_ = 0;           // the most that any server has reported
-  std::optional<uint32_t> era_changes_;  // those held by the last server that gave this era's time
+  Hearsay heard_;  // never forgotten, so that servers whose disks have gone back find out
+  uint64_t saved_changes_ = 0;           // the most that any server has reported
+  std::optional<uint64_t> era_changes_;  // those held by the last server that gave this era's time
   AgentState state_ = AgentState::searching;
   Tally tally_ = Tally::too_few;
   uint8_t passed_over_ = 0;
@@ -186,6 +187,7 @@ void Agent::Parts::ask(Source& source, Listing listing, Outbox& out) {
 
 void Agent::Parts::send(const Address& to, HostRequest request, bool stamped, Outbox& out) {
   request.host = host_;
+  request.heard = heard_;
   request.site = setup_->site;
   request.draw = finder_.draw();
   out.push_back({to, seal_request(request, setup_->keys), stamped ? request.nonce : 0});
@@ -209,6 +211,7 @@ void Agent::Parts::receive(HostReply reply, LocalTime received, Outbox& out) {
     reply = {.nonce = reply.nonce, .server = reply.server, .offer = Offer::not_member};
   }
   saved_changes_ = std::max(saved_changes_, reply.changes.saved);
+  heard_.add({reply.changes.saved, reply.offer == Offer::time ? reply.changes.epoch : 0});
   if (source != nullptr) hear(pool, *source, reply, received);
   if (state_ == AgentState::searching) state_ = AgentState::waiting;
   const bool home_is_back = source != nullptr && source->fresh && &pool != &finder_.active();

@@ -2,6 +2,7 @@
 
 // Who the servers are, where they stand, and the settings that they share.
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -86,12 +87,26 @@ struct Settings {
   }
 };
 
-// How often the roster has changed, as one server knows it. Both counts saturate.
+// How often the roster has changed, as one server knows it.
 struct ChangeCount {
-  uint32_t held = 0;
-  uint32_t saved = 0;  // on a majority of disks, so that every up-to-date server holds as many
+  uint64_t held = 0;
+  uint64_t saved = 0;  // on a majority of disks, so that every up-to-date server holds as many
+  Epoch epoch = 0;     // of that server's register
 
-  void fields(auto& visit) { visit(held, saved); }
+  void fields(auto& visit) { visit(held, saved, epoch); }
+};
+
+// The most that a node has heard of the cluster's past. It exposes disks that have gone back.
+struct Hearsay {
+  uint64_t changes = 0;  // that were saved
+  Epoch epoch = 0;       // in which a host was given the time
+
+  bool operator==(const Hearsay&) const = default;
+  void add(const Hearsay& more) {
+    changes = std::max(changes, more.changes);
+    epoch = std::max(epoch, more.epoch);
+  }
+  void fields(auto& visit) { visit(changes, epoch); }
 };
 
 struct Roster {

@@ -46,7 +46,7 @@ Seeds seeds_for(const std::string& site, const std::vector<Member>& members,
                 std::string_view except = {});
 
 struct LayoutOptions {
-  uint64_t first_counter = 1;
+  std::optional<uint64_t> first_counter;
   Sync sync = Sync::durable;
   // Each may change a configuration just before it is written.
   std::function<void(ServerConfig&)> adjust_server;

@@ -1,6 +1,7 @@
 #include "quorum/campaign.h"
 
 #include "base/planted.h"
+#include "quorum/leap.h"
 
 namespace sc::quorum {
 namespace {
@@ -69,6 +70,7 @@ void Campaign::on_ballot(const Ballot& ballot, const Origin& origin) {
   const auto seat = context_->membership().seat_of(origin.server);
   if (!seat) return;
   const Timing timing = context_->timing();
+  context_->store.hear({ballot.changes_heard});
   if (origin.via != 0) {
     context_->link.use_relay(origin.server, origin.via, context_->now + timing.patience());
   }
@@ -129,9 +131,9 @@ bool Campaign::qualifies(const Answers& answers, Mandate mandate) const {
 }
 
 bool Campaign::roster_lost() const {
-  return std::ranges::any_of(poll_, [&](const auto& answer) {
-    return answer && answer->testimony.roster_version > context_->store.roster()->version;
-  });
+  return context_->store.contradicted() || std::ranges::any_of(poll_, [&](const auto& answer) {
+           return answer && answer->testimony.roster_version > context_->store.roster()->version;
+         });
 }
 
 Loss Campaign::loss() const {
@@ -146,8 +148,11 @@ Loss Campaign::loss() const {
 }
 
 std::optional<Mandate> Campaign::mandate_in_poll() const {
-  if (qualifies(poll_, Mandate::majority)) {
-    return context_->store.seated() ? std::optional{Mandate::majority} : std::nullopt;
+  const Store& store = context_->store;
+  // Seats that came from going on by the disks are worth no more than those disks.
+  const bool seats_count = !store.contradicted() || !store.head().untried();
+  if (seats_count && qualifies(poll_, Mandate::majority)) {
+    return store.seated() ? std::optional{Mandate::majority} : std::nullopt;
   }
   bool all_answered = true;
   for (size_t seat = 0; seat < poll_.size(); ++seat) {
@@ -156,22 +161,22 @@ std::optional<Mandate> Campaign::mandate_in_poll() const {
   }
   // A worse mandate is taken only once the slower servers have had time to make up a better one.
   if (!all_answered && !ripe()) return std::nullopt;
-  if (qualifies(poll_, Mandate::witnesses)) return Mandate::witnesses;
-  if (qualifies(poll_, Mandate::disks) && !roster_lost()) return Mandate::disks;
+  if (seats_count && qualifies(poll_, Mandate::witnesses)) return Mandate::witnesses;
+  if (qualifies(poll_, Mandate::disks) && !roster_lost()) {
+    const bool listened = context_->now >= context_->listens_until || planted("deaf-resumption");
+    return listened ? std::optional{Mandate::disks} : std::nullopt;
+  }
   const bool waited = context_->now >= started_ + context_->timing().doubt();
   if (candidacy_.ordered && (all_answered || waited)) return Mandate::order;
   return std::nullopt;
 }
 
-// Servers that an order leaves behind, or that old disks don't know of, may be using the epochs
-// just above the ceiling. The leap is random, since the same ceiling may be recovered from twice.
-Epoch Campaign::leap() const {
+bool Campaign::leaps() const {
   const Head& head = context_->store.head();
   const bool founding = mandate_ == Mandate::disks && head.lineage.resumed_in == 0;
-  // A voter far ahead of the register may have its epoch from a stray, which counts on from there.
+  // An epoch far ahead of the register may be a stray's, which counts on from there.
   const bool foreign = epoch_ > advanced(head.position.epoch, 10 * kEpochReserve);
-  if (((mandate_ < Mandate::disks || founding) && !foreign) || planted("no-leap")) return 1;
-  return kLeap + context_->random.below(kLeap);
+  return (mandate_ >= Mandate::disks && !founding) || foreign;
 }
 
 void Campaign::consider_poll(bool rival) {
@@ -192,7 +197,10 @@ void Campaign::consider_poll(bool rival) {
     const bool recovery = mandate_ != Mandate::majority && !planted("epoch-reused-in-recovery");
     epoch_ = std::max({epoch_, answer->promised, recovery ? answer->ceiling : 0});
   }
-  epoch_ = advanced(epoch_, leap());
+  if (context_->store.head().untried() || mandate_ >= Mandate::disks) {
+    epoch_ = std::max(epoch_, context_->store.memory().heard.epoch);
+  }
+  epoch_ = leaps() ? leap(epoch_, context_->wall, context_->random) : advanced(epoch_);
   context_->store.reserve(epoch_);
   enter(Stage::vote);
 }

@@ -40,9 +40,6 @@ struct Candidacy {
   bool ordered = false;
 };
 
-// Further than any servers that a recovery doesn't hear will have counted, in epochs or in changes.
-inline constexpr uint64_t kLeap = 1'000'000;
-
 // How many members must answer for the cluster to go on by their disks.
 constexpr size_t nearly_all(size_t members) { return members - members / 8; }
 
@@ -87,7 +84,7 @@ class Campaign {
   bool roster_lost() const;
   Loss loss() const;
   std::optional<Mandate> mandate_in_poll() const;
-  Epoch leap() const;
+  bool leaps() const;
   void consider_poll(bool rival);
   std::optional<Victory> count_votes() const;
 

@@ -29,6 +29,8 @@ struct Timing {
   Duration abdication() const { return takeover * 8; }
   // The longest round trip that is waited for.
   Duration patience() const { return takeover * 4; }
+  // How long a server that hears nobody at all takes its network to be down.
+  Duration solitude() const { return takeover * 240; }
 };
 
 struct Context {
@@ -49,6 +51,9 @@ struct Context {
   void notice(std::string text) {
     events.push_back({Event::Kind::notice, store.head().position.epoch, 0, std::move(text)});
   }
+  // Any authentic packet shows that the network works, so that servers which the disk doesn't know
+  // of can make themselves heard from now on.
+  void note_contact() { listens_until = std::min(listens_until, now + timing().takeover); }
 
   ServerId self;
   Random random;
@@ -58,6 +63,8 @@ struct Context {
   // Counts only the time in which this process was running, so that its own pause isn't taken for
   // the silence of others.
   LocalTime now;
+  LocalTime listens_until = now + timing().solitude();  // before it may go on by the disks
+  Duration wall{};
 };
 
 }  // namespace sc::quorum

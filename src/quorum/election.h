@@ -22,6 +22,8 @@ class Election {
   void on(const Fetch& fetch, const Origin& origin) { learner_.on_fetch(fetch, origin); }
   void on(const Fetched& fetched, const Origin& origin);
   void on_saved();
+  // Whether a message for the layer above is from this server's history.
+  bool heeds(const Lineage& theirs, const Origin& origin);
   // Does whatever is due. It follows every event.
   void advance();
   LocalTime next_timer() const;
@@ -75,7 +77,9 @@ class Election {
   // Whether a head from elsewhere and this server's own are of two histories. Then the sender is
   // told, or this server stands down, and the message deserves nothing more.
   bool confront(const Head& head, const Origin& origin);
+  void take_hint(const Lineage& theirs, const Origin& origin);
   void stand_down();
+  void weigh_hearsay();
   void leave_history();
   void ask_strangers();
 
@@ -118,6 +122,7 @@ class Election {
   uint64_t inquiry_round_ = 0;
   LocalTime inquire_at_;
   LocalTime ask_strangers_at_;
+  LocalTime hint_at_;
   uint64_t histories_left_ = 0;
 };
 

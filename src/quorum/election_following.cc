@@ -14,6 +14,8 @@ Election::Election(Context& context, std::vector<Address> seeds)
   Duration listening = context.timing().takeover;
   if (alone()) listening = context.store.seated() ? 0ns : context.timing().doubt();
   turns_from_ = context.now + listening;
+  // A new cluster's first server may well be the only node that runs.
+  if (context.store.head().payload.empty() && context.store.roster()) context.note_contact();
   inquire_at_ = context.now + (context.store.on_roster() ? context.timing().beat() : 0ns);
   loyal_until_ = context.now + context.timing().loyalty();
 }
@@ -98,9 +100,9 @@ void Election::notice_stranding(const Heartbeat& heartbeat) {
 
 void Election::acknowledge(Epoch epoch, uint64_t beat, const Origin& origin) {
   const Store& store = context_->store;
-  context_->link.reply(
-      origin, Packed(Ack{epoch, beat, origin.via == 0, store.memory().incarnation,
-                         store.memory().promised, store.head().position, store.saved().position}));
+  context_->link.reply(origin, Packed(Ack{epoch, beat, origin.via == 0, store.memory().incarnation,
+                                          store.memory().promised, store.head().position,
+                                          store.saved().position, store.memory().heard}));
 }
 
 void Election::on(const Fetched& fetched, const Origin& /*origin*/) {

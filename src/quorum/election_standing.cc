@@ -77,6 +77,7 @@ void Election::advance() {
   if (!office_ && context_->now >= inquire_at_) inquire();
   if (!office_ && !campaign_ && context_->now >= turn_at()) stand();
   if (campaign_) run_campaign();
+  if (office_) weigh_hearsay();
   if (!office_) return;
   if (context_->now >= ask_strangers_at_) ask_strangers();
   office_->advance();

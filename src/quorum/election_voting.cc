@@ -17,6 +17,7 @@ void Election::on(const Canvass& canvass, const Origin& origin) {
       step_down("a later epoch has begun");
       context_->link.reply(origin, inquiry());
     }
+    take_hint(theirs.lineage, origin);
     if (!office_) end_reign(canvass.resigned, true);
     verdict = judge(canvass, origin);
   }
@@ -26,9 +27,9 @@ void Election::on(const Canvass& canvass, const Origin& origin) {
 Ballot Election::ballot_for(const Canvass& canvass, Verdict verdict) const {
   const Store& store = context_->store;
   const Memory& own = store.memory();
-  Ballot ballot{
-      canvass.round, canvass.stage, verdict,       own.incarnation,
-      own.promised,  own.ceiling,   own.testimony, office_ && office_->doubted() ? 0 : steerer()};
+  Ballot ballot{canvass.round,   canvass.stage,     verdict,
+                own.incarnation, own.promised,      std::max(own.ceiling, own.heard.epoch),
+                own.testimony,   own.heard.changes, office_ && office_->doubted() ? 0 : steerer()};
   if (store.head().supersedes({canvass.held, canvass.lineage})) ballot.newer = store.head();
   return ballot;
 }

@@ -35,8 +35,11 @@ struct Ack {
   Epoch promised = 0;
   Position held;
   Position saved;
+  Hearsay heard;
 
-  void fields(auto& visit) { visit(epoch, beat, straight, incarnation, promised, held, saved); }
+  void fields(auto& visit) {
+    visit(epoch, beat, straight, incarnation, promised, held, saved, heard);
+  }
 };
 
 // An inquiry only asks for news. A poll asks whether a vote would be granted, and binds nobody.
@@ -68,13 +71,15 @@ struct Ballot {
   Verdict verdict = Verdict::refused;
   Incarnation incarnation = 0;
   Epoch promised = 0;
-  Epoch ceiling = 0;
+  Epoch ceiling = 0;  // or any higher epoch that the voter has heard of
   Testimony testimony;
+  uint64_t changes_heard = 0;
   ServerId steerer = 0;       // one that the voter still hears
   std::optional<Head> newer;  // the voter's, if the candidate's is older or a stray
 
   void fields(auto& visit) {
-    visit(round, stage, verdict, incarnation, promised, ceiling, testimony, steerer, newer);
+    visit(round, stage, verdict, incarnation, promised, ceiling, testimony, changes_heard, steerer,
+          newer);
   }
   bool valid() const {
     return stage <= Stage::vote && verdict <= Verdict::cannot_save && promised <= kLargestCounter &&
@@ -101,7 +106,7 @@ struct Fetched {
 
 // A message of the layer above.
 struct Carried {
-  Lineage lineage;  // the sender's
+  Lineage lineage;  // the sender's, in brief
   Bytes body;
 
   void fields(auto& visit) { visit(lineage, body); }

@@ -27,14 +27,15 @@ Charter recovered_charter(const Membership& membership, const Victory& victory) 
   return charter;
 }
 
-// An operator's order outweighs whatever changes the absent servers have saved. Those may include
-// earlier orders that this register has lost, and only the epochs have kept count of them.
-Lineage resumed(Lineage lineage, const Victory& victory) {
-  const uint64_t epochs = victory.epoch - std::min(victory.epoch, lineage.resumed_in);
-  const uint64_t leap = planted("fixed-leap") ? kLeap : std::max(kLeap, epochs);
-  if (victory.mandate == Mandate::order) lineage.changes = advanced(lineage.changes, leap);
+// Hosts go by the count alone, so an order's must be above any that the absent servers have
+// reached, by earlier orders too. Its epoch is, since epochs leap much further than counts rise.
+Lineage resumed(Lineage lineage, const Victory& victory, const Hearsay& heard) {
   lineage.resumed_in = victory.epoch;
-  lineage.resumed_from = lineage.changes;
+  if (victory.mandate == Mandate::order) {
+    lineage.ordered_in = victory.epoch;
+    lineage.count_changes_up_to(
+        advanced(std::max({lineage.changes, heard.changes, victory.epoch})));
+  }
   return lineage;
 }
 
@@ -54,7 +55,8 @@ Office::Office(Context& context, const Victory& victory)
     head.loss = std::max(head.loss, victory.loss);
     head.hosts_gone = false;  // hosts may have come since that was declared
   }
-  if (victory.mandate >= Mandate::disks) head.lineage = resumed(head.lineage, victory);
+  if (victory.mandate >= Mandate::disks)
+    head.lineage = resumed(head.lineage, victory, context.store.memory().heard);
   // An unfinished save starts again under this epoch. Copies under the old one could lose, after a
   // power cut, to a rival value on a single disk.
   const bool durable = head.saving || charter;
@@ -91,6 +93,7 @@ void Office::on_ack(const Ack& ack, const Origin& origin) {
   const Seat* seat = context_->membership().find(origin.server);
   if (ack.beat > beat_ || (!seat && !is_guest)) return;
   followers_.on_ack(ack, origin);
+  if (context_->store.head().untried()) context_->store.hear(ack.heard);
   reseat_due_ = reseat_due_ || (seat != nullptr && seat->holder != ack.incarnation);
 }
 
@@ -238,7 +241,7 @@ void Office::change_roster(Charter charter) {
 
 void Office::change(Charter charter) {
   Head head = successor();
-  head.lineage.changes = advanced(head.lineage.changes);
+  head.lineage.count_changes_up_to(advanced(head.lineage.changes));
   append(std::move(head), true, std::move(charter));
   roster_entry_ = membership_entry_;
 }

@@ -55,8 +55,7 @@ class Node {
     std::visit(
         [&]<class T>(T& message) {
           if constexpr (std::is_same_v<T, Carried>) {
-            const bool stray = context.store.head().lineage.exposes(message.lineage);
-            if (stray || !is_member(origin.server)) return;
+            if (!election.heeds(message.lineage, origin) || !is_member(origin.server)) return;
             delivery = {origin.server, std::move(message.body), origin.via != 0};
           } else if constexpr (std::is_same_v<T, ForwardedRequest>) {
             desk.on_request(message, origin);
@@ -103,12 +102,14 @@ Upcall Quorum::on_packet(const Incoming& packet, LocalTime now, Actions& out) {
   Upcall upcall;
   if (const auto header = peek(packet.bytes); header && header->channel == Channel::admin_request) {
     const auto asked = link.open_admin(packet);
+    if (asked) node_->context.note_contact();
     if (asked && std::holds_alternative<AskStatus>(asked->request.ask)) {
       upcall.status_query = {packet.from, asked->request.nonce, asked->client.generation};
     } else if (asked) {
       node_->desk.on_request(*asked, std::nullopt);
     }
   } else if (auto received = link.open(packet); received && !node_->context.store.obstacle()) {
+    node_->context.note_contact();
     upcall.delivery = node_->dispatch(*received);
   }
   node_->finish(out);
@@ -136,13 +137,20 @@ LocalTime Quorum::next_timer() const { return node_->next_timer(); }
 
 void Quorum::set_keys(const ServerKeys& keys) { node_->context.link.set_keys(keys); }
 
+void Quorum::set_wall(Duration wall) { node_->context.wall = wall; }
+
+void Quorum::hear_host(const Hearsay& heard) {
+  node_->context.note_contact();
+  node_->context.store.hear(heard);
+}
+
 // This advances nothing, so that the caller's standing can't change under it.
 void Quorum::send(ServerId to, ByteView body, Route route, uint64_t tag, LocalTime /*now*/,
                   Actions& out) {
   check(body.size() <= kLargestBody, "a body fits one datagram");
   quorum::Context& context = node_->context;
   const quorum::Packed message(
-      quorum::Carried{context.store.head().lineage, {body.begin(), body.end()}});
+      quorum::Carried{context.store.head().lineage.brief(), {body.begin(), body.end()}});
   if (route == Route::direct) {
     context.link.send(to, message, 0, tag);
   } else {
@@ -161,11 +169,8 @@ const std::shared_ptr<const Roster>& Quorum::roster() const {
 }
 
 ChangeCount Quorum::changes() const {
-  const auto narrow = [](uint64_t count) {
-    return static_cast<uint32_t>(std::min<uint64_t>(count, std::numeric_limits<uint32_t>::max()));
-  };
   const quorum::Lineage& lineage = node_->context.store.head().lineage;
-  return {narrow(lineage.changes), narrow(lineage.saved)};
+  return {lineage.changes, lineage.saved, epoch()};
 }
 
 Standing Quorum::standing() const {
@@ -192,6 +197,10 @@ std::optional<Wait> Quorum::wait(LocalTime now) const {
 uint64_t Quorum::rejected_packets() const { return node_->context.link.rejected(); }
 
 uint64_t Quorum::histories_left() const { return node_->context.store.histories_left(); }
+
+bool Quorum::contradicted() const { return node_->context.store.contradicted(); }
+
+bool Quorum::hosts_had_time() const { return node_->context.store.memory().heard.epoch != 0; }
 
 const Bytes& Quorum::payload() const { return node_->context.store.head().payload; }
 

@@ -45,8 +45,10 @@ struct ServerSetup {
   uint64_t random_seed = 0;    // never the same for two starts
 };
 
-// What `init` puts on each founding server's disk. Counters start at `first_counter`.
-Bytes founding_record(ClusterId cluster, const Roster& roster, uint64_t first_counter = 1);
+// What `init` puts on each founding server's disk. A test may say where the counters start, but
+// then each founding from that record has the same epoch.
+Bytes founding_record(ClusterId cluster, const Roster& roster,
+                      std::optional<uint64_t> first_counter = std::nullopt);
 
 // A message of the layer above, carried between servers (relayed around cuts if need be).
 struct Delivery {
@@ -83,6 +85,10 @@ class Quorum {
   void on_saved(uint64_t serial, bool succeeded, LocalTime now, Actions& out);
   LocalTime next_timer() const;
   void set_keys(const ServerKeys& keys);
+  // Since the Unix epoch. It only helps to choose an epoch that no lost disk knew.
+  void set_wall(Duration wall);
+  // For each host's request, while this server has no time. The next event acts on it.
+  void hear_host(const Hearsay& heard);
 
   // Sends at most kLargestBody bytes to a member. By Route::any they may arrive twice.
   void send(ServerId to, ByteView body, Route route, uint64_t tag, LocalTime now, Actions& out);
@@ -99,6 +105,10 @@ class Quorum {
   // Rises when this server finds that the cluster's history is not the one that it had a seat in.
   // Whatever it derived from the payloads until then is void.
   uint64_t histories_left() const;
+  // Whether somebody knows of a saved change of roster that this server lacks.
+  bool contradicted() const;
+  // With an empty payload: whether there has been one, which the disks have lost.
+  bool hosts_had_time() const;
 
   // The newest payload that this server holds, committed or not. Empty in a new cluster.
   const Bytes& payload() const;

@@ -19,9 +19,7 @@ Digest digest_of(ByteView bytes) {
 }
 
 bool Head::refutes(const Head& other) const {
-  if (other.position <= position || planted("stray-believed")) return false;
-  // A stray's own changes raise its count, but not the count that it resumed from.
-  return other.lineage.changes < lineage.saved || lineage.exposes(other.lineage);
+  return other.position > position && lineage.prevails(other.lineage) && !planted("stray-believed");
 }
 
 }  // namespace sc::quorum

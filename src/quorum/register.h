@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "cluster/roster.h"
+#include "quorum/lineage.h"
 
 namespace sc {
 
@@ -32,9 +33,6 @@ using Digest = uint64_t;
 
 // Never 0.
 Digest digest_of(ByteView bytes);
-
-// Counters from outside are refused above this, which leaves room to count on from any of them.
-inline constexpr uint64_t kLargestCounter = uint64_t{1} << 62;
 
 inline uint64_t advanced(uint64_t counter, uint64_t by = 1) {
   check(by <= std::numeric_limits<uint64_t>::max() - counter, "a counter never wraps");
@@ -63,24 +61,6 @@ struct Testimony {
   void fields(auto& visit) { visit(saved, roster_version, blank); }
 };
 
-// Enough of a register's ancestry to expose one that went on from disks that had gone back.
-struct Lineage {
-  uint64_t changes = 0;       // of the roster; adding or removing a member takes two
-  uint64_t saved = 0;         // those of them that are known to be on a majority of disks
-  Epoch resumed_in = 0;       // the last epoch that began by the disks, or on an order
-  uint64_t resumed_from = 0;  // `changes` at its start
-
-  // Whether `other` has been resumed since, from disks that lacked a change saved here.
-  bool exposes(const Lineage& other) const {
-    return resumed_in < other.resumed_in && other.resumed_from < saved;
-  }
-
-  void fields(auto& visit) { visit(changes, saved, resumed_in, resumed_from); }
-  bool valid() const {
-    return changes <= kLargestCounter && std::max(saved, resumed_from) <= changes;
-  }
-};
-
 struct Head {
   Position position;
   Lineage lineage;
@@ -92,7 +72,10 @@ struct Head {
   bool hosts_gone = false;
   Bytes payload;
 
-  // Whether a register that claims to be later lacks a saved change, and so is a stray.
+  // Whether no payload has been proposed since the founding, or since a recovery that may have lost
+  // some. Until then nothing has shown that the disks were the newest.
+  bool untried() const { return loss != Loss::none || payload.empty(); }
+  // Whether a register that claims to be later is a stray.
   bool refutes(const Head& other) const;
   // Whether the holder of `other` should take this in its place.
   bool supersedes(const Head& other) const {

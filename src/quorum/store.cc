@@ -10,6 +10,8 @@ namespace sc::quorum {
 namespace {
 
 constexpr Duration kSaveRetry = 250ms;
+// No honest counter gets here, and a host must not be able to use up the rest.
+constexpr uint64_t kLargestHearsay = uint64_t{3} << 51;
 
 struct Label {
   std::array<char, 8> magic{};
@@ -18,8 +20,8 @@ struct Label {
   void fields(auto& visit) { visit(magic, version); }
 };
 
-constexpr Label kDiskLabel{{'S', 'P', 'A', 'N', 'D', 'I', 'S', 'K'}, 1};
-constexpr Label kNoteLabel{{'S', 'P', 'A', 'N', 'N', 'O', 'T', 'E'}, 1};
+constexpr Label kDiskLabel{{'S', 'P', 'A', 'N', 'D', 'I', 'S', 'K'}, 2};
+constexpr Label kNoteLabel{{'S', 'P', 'A', 'N', 'N', 'O', 'T', 'E'}, 2};
 
 template <class T>
 Bytes wrap(const Label& label, const T& value) {
@@ -175,22 +177,34 @@ void Store::adopt(Head head, SharedMembership membership) {
     testimony.roster_version = roster_->version;
   }
   testimony.blank = testimony.blank && !seated();
+  if (seated() && !head.untried()) memory_.heard = {};
   memory_.head = std::move(head);
   note_due_ = true;
 }
 
 void Store::learn(Head head, SharedMembership membership) {
-  const bool strayed = head.refutes(memory_.head);
+  const bool undone = head.lineage.undoes(memory_.head.lineage);
+  if (undone && !planted("undone-in-silence")) undone_ = roster_;
+  const bool strayed = undone || head.refutes(memory_.head);
   const bool counted = seated() && on_roster();
   adopt(std::move(head), std::move(membership));
   if (strayed) {
     reincarnate(Random(memory_.incarnation)() | 1);
     memory_.testimony = {.blank = true};
+    memory_.heard = {};
     saved_.position = {};
     if (under_way_) under_way_->position = {};
   }
   // A stray that is also behind shows only by having had a seat that the others never gave it.
   if (strayed || (counted && !seated())) ++histories_left_;
+}
+
+void Store::hear(const Hearsay& hearsay) {
+  if (std::max(hearsay.changes, hearsay.epoch) > kLargestHearsay || planted("hearsay-ignored"))
+    return;
+  const Hearsay before = memory_.heard;
+  memory_.heard.add(hearsay);
+  note_due_ = note_due_ || memory_.heard != before;
 }
 
 void Store::reincarnate(Incarnation fresh) {
@@ -251,9 +265,11 @@ void Store::flush(LocalTime now, Actions& out) {
 
 namespace sc {
 
-Bytes founding_record(ClusterId cluster, const Roster& roster, uint64_t first_counter) {
+Bytes founding_record(ClusterId cluster, const Roster& roster,
+                      std::optional<uint64_t> first_counter) {
   using namespace quorum;
-  const uint64_t before = std::clamp<uint64_t>(first_counter, 1, kLargestCounter / 2) - 1;
+  const uint64_t before =
+      std::clamp<uint64_t>(first_counter.value_or(1), 1, kLargestCounter / 2) - 1;
   Charter charter{std::max(roster.version, before + 1), before + 1, roster.settings, {}};
   for (const Member& member : roster.members) charter.seats.push_back({member});
   check(charter.valid(), "a founding roster has been validated");
@@ -261,6 +277,8 @@ Bytes founding_record(ClusterId cluster, const Roster& roster, uint64_t first_co
   // Newer than an empty disk's, whatever the counters.
   memory.head = {.position = {before, std::max<uint64_t>(before, 1)},
                  .membership = digest_of(encode(charter))};
+  // This record may be put back one day, so its first start leaps as if it had been used before.
+  if (!first_counter && !planted("founded-twice")) memory.head.lineage.resumed_in = 1;
   return wrap(kDiskLabel, DiskRecord{cluster, memory, charter});
 }
 

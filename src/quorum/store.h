@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "quorum/membership.h"
 #include "quorum/messages.h"
@@ -34,11 +35,12 @@ struct Memory {
   uint64_t round = 0;  // the attempt that was promised that epoch, if any
   Epoch ceiling = 0;   // no epoch above it ever got this server's vote
   Testimony testimony;
+  Hearsay heard;  // until this server has a seat in a cluster that commits payloads
   bool was_member = false;
   Head head;
 
   void fields(auto& visit) {
-    visit(incarnation, promised, round, ceiling, testimony, was_member, head);
+    visit(incarnation, promised, round, ceiling, testimony, heard, was_member, head);
   }
   bool valid() const { return promised <= kLargestCounter && ceiling <= kLargestCounter; }
 };
@@ -79,6 +81,8 @@ class Store {
   bool seated() const;
   bool on_roster() const;
   uint64_t histories_left() const { return histories_left_; }
+  // Whether somebody knows of a saved change of roster that this register lacks.
+  bool contradicted() const { return memory_.heard.changes > head().lineage.changes; }
 
   // What the start found, for the log.
   const std::string& account() const { return account_; }
@@ -97,6 +101,9 @@ class Store {
   // Takes over a register from another server. If that shows this one to be a stray, the server
   // goes on as a new incarnation whose disk was empty.
   void learn(Head head, SharedMembership membership);
+  // The roster that `learn` last gave up with a saved change or an order in it. It is given once.
+  std::shared_ptr<const Roster> take_undone() { return std::exchange(undone_, nullptr); }
+  void hear(const Hearsay& hearsay);
   // Takes back all promises above the register's epoch, at the price of the seat.
   void reincarnate(Incarnation fresh);
 
@@ -121,6 +128,7 @@ class Store {
   std::optional<Wait> obstacle_;
 
   uint64_t histories_left_ = 0;
+  std::shared_ptr<const Roster> undone_;
   bool note_due_ = true;
   Saved saved_;
   std::optional<Saved> under_way_;

@@ -31,7 +31,8 @@ Wait as_outsider(const Store& store) {
   return {"this server is not a member", "run `spanclock member add`"};
 }
 
-Wait without_steerer(const Census& census, const Membership& membership) {
+Wait without_steerer(const Census& census, const Context& context) {
+  const Membership& membership = context.membership();
   const size_t members = membership.seats().size();
   if (census.steerer != 0) {
     return {fmt::format("other servers hear the steerer {}, but this one doesn't",
@@ -40,6 +41,11 @@ Wait without_steerer(const Census& census, const Membership& membership) {
   }
   if (census.votes_unsaved) {
     return {"too few servers have saved their vote", "look for slow, full or failing disks"};
+  }
+  if (context.store.contradicted()) {
+    return {"hosts or servers know of a later roster than these disks have",
+            "start or reconnect the servers that joined since; if they are down for good, accept "
+            "the loss with `spanclock recover`"};
   }
   if (census.roster_lost && census.answering >= nearly_all(members)) {
     return {"the newest roster was on disks that have been emptied or rolled back",
@@ -83,7 +89,12 @@ std::optional<Wait> reason_to_wait(const Context& context, const Election& elect
     if (store.seated()) return std::nullopt;
     return Wait{"this server has started afresh, and the others have yet to admit it", "wait"};
   }
-  if (const auto census = election.census()) return without_steerer(*census, context.membership());
+  if (const Duration left = context.listens_until - context.now;
+      left > context.timing().takeover && !store.seated()) {
+    return Wait{"this server has started afresh, and has heard no other server and no host",
+                "check the network; with nobody else to hear, it goes on by its disk", 0ns, left};
+  }
+  if (const auto census = election.census()) return without_steerer(*census, context);
   return Wait{"no steerer is in office", "wait for the election"};
 }
 

@@ -29,9 +29,19 @@ Duration hold_for(const Era& era, const Settings& settings) {
                                            : std::min(2 * settings.takeover_after, kLongestHold);
 }
 
+Era era_of(uint64_t id, const Settings& settings) {
+  return {id, settings.oscillator_ppm, settings.slew_ppm, settings.refuse};
+}
+
+// An empty register alone doesn't show that: the disks may have gone back to the founding.
+bool never_had_time(const Frame& last, const Quorum& quorum) {
+  return last.era.id == 0 && (!quorum.hosts_had_time() || planted("first-era-twice"));
+}
+
 // The same from the last frame, as any counter within the limits would count it.
 Duration era_wait(const Frame& last, const Settings& settings) {
-  return (readable_for(last.era) + std::max(last.hold, hold_for(last.era, settings))) / 50 * 51;
+  const Era era = last.era.id != 0 ? last.era : era_of(0, settings);
+  return (readable_for(era) + std::max(last.hold, hold_for(era, settings))) / 50 * 51;
 }
 
 std::vector<Report> reports_in(const Era& era, const std::vector<ProbeReply>& replies) {
@@ -109,7 +119,8 @@ Evidence Framer::weigh(const Frame& last, const std::vector<Report>& reports, co
 
 bool Framer::may_begin_era(const Frame& last, const Quorum& quorum, LocalTime now) const {
   return idle_rounds_ >= kRoundsBeforeFounding &&
-         (last.era.id == 0 || quorum.hosts_declared_gone() || planted("new-era-at-once") ||
+         (never_had_time(last, quorum) || quorum.hosts_declared_gone() ||
+          planted("new-era-at-once") ||
           now - last_proposal_ >= era_wait(last, quorum.roster()->settings));
 }
 
@@ -140,8 +151,7 @@ std::optional<Framer::Proposal> Framer::build(const Frame& last,
           std::max(history.frame.saved_horizon, history.lost_until.value_or(ClusterTime{})) +
           old.rates().cluster_per_real.most(readable_for(old)) + old.refuse;
     }
-    history = {{.era = {std::max(quorum.epoch(), old.id + 1), settings.oscillator_ppm,
-                        settings.slew_ppm, settings.refuse}}};
+    history = {{.era = era_of(std::max(quorum.epoch(), old.id + 1), settings)}};
     plan = plan_on_history();
     if (!founding_since_) founding_since_ = now;
     if (plan.choices.size() < aims.sites.size() && now - *founding_since_ < kWaitForAllSites) {
@@ -169,7 +179,8 @@ std::optional<Framer::Proposal> Framer::build(const Frame& last,
 
 std::optional<Wait> Framer::wait(const Frame& last, const Settings& settings, LocalTime now) const {
   const Duration so_far = now - last_proposal_;
-  if (last.era.id == 0 || idle_rounds_ < kRoundsBeforeFounding || so_far < kHandbacksTake)
+  if ((last.era.id == 0 && founding_since_) || idle_rounds_ < kRoundsBeforeFounding ||
+      so_far < kHandbacksTake)
     return std::nullopt;
   return Wait{
       "no server or host that can be reached still has the time; a new era begins once every "

@@ -66,9 +66,9 @@ struct Server::Parts {
     advance(now);
     event();
     finish(out);
-    frames_committed += std::count_if(
-        out.events.begin() + static_cast<ptrdiff_t>(earlier), out.events.end(),
-        [](const Event& logged) { return logged.kind == Event::Kind::frame_committed; });
+    const auto logged = std::span(out.events).subspan(earlier);
+    frames_committed += std::ranges::count(logged, Event::Kind::frame_committed, &Event::kind);
+    alarms += std::ranges::count(logged, Event::Kind::alarm, &Event::kind);
   }
 
   void on_packet(const Incoming& packet, Actions& out) {
@@ -97,6 +97,7 @@ struct Server::Parts {
       steady += std::clamp(now.instant.ticks - last.ticks, 0ns, kLongestStep);
     }
     last = now.instant;
+    quorum.set_wall(now.wall);
     timekeeper.advance(now, mail);
   }
 
@@ -118,10 +119,7 @@ struct Server::Parts {
       if (steerer) steerer->step(quorum, steady, out, mail);
     } while (post(out));
     follow_quorum();
-    for (Event& event : mail.events) {
-      alarms += event.kind == Event::Kind::alarm ? 1 : 0;
-      out.events.push_back(std::move(event));
-    }
+    std::ranges::move(mail.events, std::back_inserter(out.events));
     mail.events.clear();
     write_note(out);
     describe();
@@ -241,7 +239,8 @@ void Server::on_departure(const Departure& departure, const Now& now) {
 }
 
 void Server::on_handback(const Handback& handback, const Now& /*now*/) {
-  parts_->timekeeper.on_handback(handback);
+  parts_->quorum.hear_host(handback.heard);
+  if (!parts_->quorum.contradicted()) parts_->timekeeper.on_handback(handback);
 }
 
 void Server::on_parting(const Parting& parting) { parts_->timekeeper.on_parting(parting); }

@@ -14,7 +14,7 @@
 namespace sc {
 
 // Requests are padded to these sizes, and no reply is larger than its request.
-inline constexpr size_t kTimePacket = 164;
+inline constexpr size_t kTimePacket = 180;
 inline constexpr size_t kDirectoryPacket = 512;
 
 inline constexpr size_t kListedServers = 6;
@@ -38,9 +38,10 @@ struct HostRequest {
   // An earlier reply of this server (oscillator 0: none), and the host's upper edge as it came.
   Instant echo_replied;
   ClusterTime echo_latest;
+  Hearsay heard;
 
   void fields(auto& visit) {
-    visit(nonce, host, site, listing, draw, era, span, basis, echo_replied, echo_latest);
+    visit(nonce, host, site, listing, draw, era, span, basis, echo_replied, echo_latest, heard);
   }
   bool valid() const { return listing <= Listing::servers_site; }
   size_t packet_size() const { return listing == Listing::none ? kTimePacket : kDirectoryPacket; }

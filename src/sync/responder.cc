@@ -22,6 +22,7 @@ Handback handback_of(const HostRequest& request, const Instant& received) {
   if (request.echo_replied.oscillator != 0) {
     handback.echo = Handback::Echo{request.echo_replied, request.echo_latest};
   }
+  handback.heard = request.heard;
   return handback;
 }
 
@@ -105,7 +106,7 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
   EncoderTo{room}(asked.header, reply);
   append(room, mac_of(room.filled(), asked.secret));
   Response response{room.filled()};
-  if (service.wants_handback && host.era.id != 0) {
+  if (service.wants_handback) {
     response.handback = handback_of(host, {now.oscillator, received});
   }
   return response;

@@ -44,6 +44,7 @@ struct Handback {
     ClusterTime latest_at_receipt;
   };
   std::optional<Echo> echo;
+  Hearsay heard;
 };
 
 }  // namespace sc

@@ -48,14 +48,14 @@ Key derive_host_key(const Key& master, uint64_t id);
 enum class Channel : uint8_t { host_request = 1, host_reply, server, admin_request, admin_reply };
 
 struct Header {
-  uint8_t version = 1;
+  uint8_t version = 2;
   Channel channel{};
   ClusterId cluster = 0;
   uint32_t generation = 0;
   uint64_t host_key = 0;  // HostKeys::id on the host channels, otherwise 0
 
   void fields(auto& visit) { visit(version, channel, cluster, generation, host_key); }
-  bool valid() const { return version == 1; }
+  bool valid() const { return version == 2; }
 };
 
 inline constexpr size_t kHeaderSize = 22;

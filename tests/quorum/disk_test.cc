@@ -323,10 +323,10 @@ TEST(ForeignDisk, IsLeftUntouched) {
   Story world({.members = 3});
   Bytes later_format = world[2].disk.value();
   later_format.erase(later_format.end() - sizeof(quorum::Digest), later_format.end());
-  later_format[8] = 2;
+  later_format[8] = 3;
   Encoder{later_format}(quorum::digest_of(later_format));
   const std::vector<std::pair<Bytes, std::string>> cases{
-      {later_format, "has format 2"},
+      {later_format, "has format 3"},
       {founding_record(world.keys.cluster + 1, *world.quorum(0).roster()), "another cluster"}};
   for (const auto& [disk, cause] : cases) {
     world.kill(2);

@@ -39,6 +39,7 @@ void History::on_event(const std::string& server, LocalTime now, const Event& ev
   }
   if (event.kind == Event::Kind::frame_committed || event.kind == Event::Kind::frame_proposed)
     return;
+  alarms_ += event.kind == Event::Kind::alarm ? 1 : 0;
   const bool elected = event.kind == Event::Kind::elected;
   if (elected && !elected_.emplace(event.epoch, server).second) {
     faults_.push_back(fmt::format("epoch {} was won twice", event.epoch));

@@ -26,6 +26,7 @@ class History {
 
   // Every broken promise. Empty in a sound run.
   std::vector<std::string> faults() const;
+  size_t alarms() const { return alarms_; }
   uint64_t commits() const { return commits_; }
   Epoch last_commit_epoch() const { return last_commit_epoch_; }
   size_t elections() const { return elected_.size(); }
@@ -57,6 +58,7 @@ class History {
   std::map<Epoch, std::string> elected_;
   std::map<uint64_t, Roster> rosters_;
   std::vector<std::string> faults_;
+  size_t alarms_ = 0;
   uint64_t commits_ = 0;
   Epoch last_commit_epoch_ = 0;
   std::string log_;

@@ -269,6 +269,7 @@ TEST(Swarm, KeepsEveryPromiseAndRecovers) {
     Swarm swarm(seed);
     swarm.run();
     EXPECT_THAT(swarm.history().faults(), testing::IsEmpty());
+    EXPECT_EQ(swarm.history().alarms(), 0);
     ASSERT_FALSE(HasFailure()) << swarm.report() << "seed " << seed;
     commits += swarm.history().commits();
     elections += swarm.history().elections();

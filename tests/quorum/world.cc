@@ -8,6 +8,7 @@ namespace {
 constexpr uint32_t kNetwork = 0x0a000000;
 constexpr uint16_t kPort = 7340;
 constexpr ClusterId kCluster = 7;
+constexpr Duration kFirstDate = 1'800'000'000s;
 constexpr Duration kFramePeriod = 50ms;
 
 Address address_of(Index server) { return Address::v4(kNetwork + server, kPort); }
@@ -101,6 +102,7 @@ void World::start(Index server) {
   ServerSetup setup{machine.member, keys, {}, machine.disk, machine.note, random()};
   for (Index n = 0; n < size() && !machine.seedless; ++n) setup.seeds.push_back(address_of(n));
   machine.quorum.emplace(setup, now_);
+  if (machine.host) machine.quorum->hear_host(*machine.host);
   arm(server);
 }
 
@@ -211,6 +213,7 @@ void World::drive(Index server, uint64_t process, const Step& step) {
     return;
   }
   Actions out;
+  machine.quorum->set_wall(kFirstDate + now_.time_since_epoch() + machine.wall_error);
   step(*machine.quorum, out);
   steer(server, out);
   carry_out(server, out);

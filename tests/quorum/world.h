@@ -40,6 +40,8 @@ struct Machine {
   Duration fsync = 2ms;
   bool disk_fails = false;
   bool seedless = false;
+  Duration wall_error{};
+  std::optional<Hearsay> host = Hearsay{};  // of one that it hears as it starts
   std::vector<Delivery> deliveries;
 
   uint64_t process = 0;
@@ -56,7 +58,7 @@ struct Layout {
   size_t sites = 1;   // servers are dealt to them in blocks
   size_t spares = 0;  // machines that are on no roster, and don't run
   uint64_t seed = 1;
-  uint64_t first_counter = 1;
+  std::optional<uint64_t> first_counter = 1;
   bool long_names = false;
 };
 

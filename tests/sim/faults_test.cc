@@ -116,20 +116,20 @@ TEST(Faults, OnlyAPlainRestartKeepsTheIncarnation) {
 
 // The judge fails this run, since two steerers commit for a while. That much can't be helped.
 TEST(Faults, AFounderOnItsFirstDiskDropsItsOwnEraOnMeetingTheOthers) {
-  const Outcome outcome = play(R"(duration_s = 60
+  const Outcome outcome = play(R"(duration_s = 120
     site = [{name = "a", servers = 1, hosts = 6, lan_delay_ms = 0.02}]
     settings = {refuse_ms = 10}
     clocks = {drift_ppm = 100, wall_error_ms = 50}
     load = {stamps_per_s = 100}
     fault = [{at_s = 1, do = "add-server", site = "a"}, {at_s = 2, do = "add-server", site = "a"},
-      {at_s = 8, do = "isolate", target = "steerer", for_s = 48},
+      {at_s = 8, do = "isolate", target = "steerer", for_s = 108},
       {at_s = 8, do = "kill", target = "steerer", for_s = 1, disk = "old", reboot = true}])");
   const size_t healed = outcome.trace.find("UNDO   isolate");
-  EXPECT_THAT(outcome.trace.substr(0, healed), ContainsRegex("era [0-9]{7} begins"));
+  EXPECT_THAT(outcome.trace.substr(0, healed), ContainsRegex("era [0-9]{16} begins"));
   EXPECT_THAT(outcome.trace.substr(healed),
               ContainsRegex("s1 +following epoch 2 steerer s2 roster 3 era 1 anchors s.\n"));
   EXPECT_EQ(outcome.report.order_violations, 0U);
-  EXPECT_LT(outcome.widest_ms(0, 59), 1);
+  EXPECT_LT(outcome.widest_ms(0, 119), 1);
 }
 
 TEST(Faults, HostsThatCannotSyncWidenAtTheDriftBound) {

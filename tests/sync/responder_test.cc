@@ -113,7 +113,9 @@ TEST_F(Responding, PassesHandbacksUpOnlyWhenWanted) {
   const Bytes packet = seal_request(request, host_keys());
   EXPECT_FALSE(respond(packet).handback);
   service = {.wants_handback = true};
-  EXPECT_FALSE(respond(seal_request({}, host_keys())).handback);
+  const HostRequest timeless{.heard = {3, 9}};
+  EXPECT_EQ(respond(seal_request(timeless, host_keys())).handback.value_or(Handback{}).heard,
+            timeless.heard);
   const Handback handback = respond(packet, 1ms).handback.value_or(Handback{});
   EXPECT_EQ(handback.host, 4);
   EXPECT_EQ(handback.span, request.span);

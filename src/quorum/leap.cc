@@ -1,0 +1,33 @@
+#include "quorum/leap.h"
+
+#include "base/planted.h"
+#include "quorum/register.h"
+
+namespace sc::quorum {
+namespace {
+
+// A clock before 2025 has been reset, and may read the same at every boot.
+constexpr Duration kEarliestWall = std::chrono::seconds{1'735'689'600};
+// In 2112. That leaves half of the integers that JSON and Prometheus can hold.
+constexpr Duration kLatestWall = std::chrono::microseconds{int64_t{1} << 52};
+
+// More takeovers than a stray will count. Twice this, in microseconds, is less than a server
+// listens before it goes on by the disks, so later starts stay in order.
+constexpr uint64_t kGap = 100'000;
+// A failed attempt leaves a floor a little ahead of the clock.
+constexpr uint64_t kSlack = 10 * kGap;
+constexpr uint64_t kWideRange = uint64_t{1} << 36;
+
+}  // namespace
+
+Epoch leap(Epoch floor, Duration wall, Random& random) {
+  if (planted("no-leap")) return advanced(floor);
+  const Epoch least = advanced(floor, kGap);
+  const bool plausible = wall >= kEarliestWall && wall <= kLatestWall && !planted("undated-leap");
+  const Epoch date = plausible ? static_cast<Epoch>(wall / 1us) : 0;
+  if (plausible && floor < date + kSlack)
+    return advanced(std::max(least, date), random.below(kGap));
+  return advanced(least, random.below(kWideRange));
+}
+
+}  // namespace sc::quorum

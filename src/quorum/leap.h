@@ -1,0 +1,15 @@
+#pragma once
+
+// The epoch in which a history is resumed. Servers that it doesn't hear, or an earlier start from
+// the same disks, may have used any epoch above those that the disks know.
+
+#include "base/random.h"
+#include "cluster/roster.h"
+
+namespace sc::quorum {
+
+// Always above `floor`. While the wall clock is plausible, it is about that time in microseconds,
+// and so above those of earlier starts too. Otherwise it is drawn from a wide range.
+Epoch leap(Epoch floor, Duration wall, Random& random);
+
+}  // namespace sc::quorum

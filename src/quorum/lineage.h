@@ -1,0 +1,54 @@
+#pragma once
+
+// Enough of a register's ancestry to tell whether another holds its saved changes of roster, and to
+// choose between two histories that have parted.
+//
+// Histories part only where one is resumed: by the disks, or on an operator's order. So a change is
+// named by its count and by the epoch in which its history had last been resumed.
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "cluster/roster.h"
+
+namespace sc::quorum {
+
+// Counters from outside are refused above this, which leaves room to count on from any of them.
+inline constexpr uint64_t kLargestCounter = uint64_t{1} << 62;
+
+// The changes after the `from`th, up to the next branch, were made since this resumption.
+struct Branch {
+  Epoch resumed_in = 0;
+  uint64_t from = 0;
+
+  void fields(auto& visit) { visit(resumed_in, from); }
+};
+
+// As many as fit a ballot with the largest payload.
+inline constexpr size_t kMostBranches = 3;
+
+struct Lineage {
+  uint64_t changes = 0;  // adding or removing a member takes two; an order leaps
+  uint64_t saved = 0;    // those of them that are known to be on a majority of disks
+  Epoch resumed_in = 0;
+  Epoch ordered_in = 0;          // the last resumption that was on an order
+  std::vector<Branch> branches;  // the last few that have a change, oldest first
+
+  void count_changes_up_to(uint64_t count);
+  // Whether `other` has a change that it knows to be saved, and that isn't here.
+  bool lacks(const Lineage& other) const;
+  // Whether taking this in place of `other` undoes a saved change or an order.
+  bool undoes(const Lineage& other) const;
+  // Whether this goes before `other`, whatever their epochs.
+  bool prevails(const Lineage& other) const;
+  // With the last branch alone, which is enough to expose a stray that is in office.
+  Lineage brief() const;
+
+  void fields(auto& visit) { visit(changes, saved, resumed_in, ordered_in, branches); }
+  bool valid() const {
+    return changes <= kLargestCounter && saved <= changes && branches.size() <= kMostBranches;
+  }
+};
+
+}  // namespace sc::quorum

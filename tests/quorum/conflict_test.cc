@@ -1,0 +1,116 @@
+// Two histories of one cluster, each with something acknowledged that the other lacks.
+
+#include "grown.h"
+
+namespace sc::test {
+namespace {
+
+void change_settings(World& world, Index server, int times) {
+  for (int n = 0; n < times; ++n) {
+    const Duration poll = world.quorum(server).roster()->settings.host_poll + 1ms;
+    ASSERT_THAT(change(world, server, polling(poll)), kDone);
+  }
+}
+
+void reboot(World& world, const std::vector<Index>& servers) {
+  for (const Index n : servers) world.reboot(n);
+  world.run(3s);
+}
+
+TEST(Conflict, WithAStraysChangesEndsForTheElderHistoryAndRaisesAnAlarm) {
+  for (uint64_t seed = 1; seed <= 64 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(~seed);
+    Grown world(1, 3, seed);
+    ASSERT_THAT(remove(world, 1, 0), kDone);
+    ASSERT_TRUE(world.calm_down());
+    world.stray();
+    change_settings(world, 0, 1 + static_cast<int>(random.below(12)));
+    for (int step = 0; step < 2; ++step) {
+      const bool on_stray = random.below(2) == 0;
+      reboot(world, on_stray ? std::vector<Index>{0} : std::vector<Index>{1, 2});
+      change_settings(world, on_stray ? 0 : 1, static_cast<int>(random.below(4)));
+    }
+    world.run(100ms);
+    const Roster roster = *world.quorum(1).roster();
+    world.heal();
+    world.run(10s);
+    world.expect_one_cluster(roster);
+    EXPECT_EQ(world.history.alarms(), 1);
+  }
+}
+
+// Each half is recovered in turn, on the word that the other is down.
+class TwoOrders : public World {
+ public:
+  TwoOrders(uint64_t seed, Duration clock_of_second) : World({.members = 4, .seed = seed}) {
+    EXPECT_TRUE(calm_down());
+    for (const Index n : {2, 3}) (*this)[n].wall_error = clock_of_second;
+    isolate({0, 1});
+    run(3s);
+    for (const Index n : {0, 2}) {
+      EXPECT_THAT(recover(*this, n), kDone);
+      change_settings(*this, n, static_cast<int>(random.below(3)));
+    }
+    run(100ms);
+    rosters = {*quorum(0).roster(), *quorum(2).roster()};
+    for (const Index n : {0, 2}) {
+      if (random.below(2) == 0) sc::test::reboot(*this, {n, n + 1});
+    }
+    heal();
+    run(20s);
+  }
+
+  std::array<Roster, 2> rosters;
+};
+
+TEST(Conflict, OfTwoOrdersEndsForTheLaterAndRaisesAnAlarm) {
+  for (uint64_t seed = 1; seed <= 32; ++seed) {
+    TwoOrders world(seed, 0s);
+    for (Index n = 0; n < 4; ++n) ASSERT_EQ(*world.quorum(n).roster(), world.rosters[1]) << seed;
+    EXPECT_EQ(world.history.alarms(), 2);
+  }
+}
+
+TEST(Conflict, OfTwoOrdersRaisesAnAlarmThoughTheClocksHideWhichWasLater) {
+  for (uint64_t seed = 1; seed <= 32; ++seed) {
+    TwoOrders world(seed, -1h);
+    for (Index n = 1; n < 4; ++n) ASSERT_EQ(*world.quorum(n).roster(), *world.quorum(0).roster());
+    EXPECT_EQ(world.history.alarms(), 2);
+  }
+}
+
+TEST(Conflict, OfAnOrderWithTheServersThatItDeclaredDownEndsForTheOrder) {
+  for (const int changes : {0, 3}) {
+    World world({.members = 5});
+    ASSERT_TRUE(world.calm_down());
+    world.isolate({3, 4});
+    world.run(3s);
+    ASSERT_THAT(recover(world, 4), kDone);
+    const Roster roster = *world.quorum(4).roster();
+    change_settings(world, 0, changes);
+    world.run(100ms);
+    for (const Index n : {3, 4}) world.reboot(n);
+    world.heal();
+    world.run(20s);
+    for (Index n = 0; n < 5; ++n) EXPECT_EQ(*world.quorum(n).roster(), roster);
+    EXPECT_EQ(world.history.alarms(), changes == 0 ? 0 : 3);
+  }
+}
+
+TEST(Conflict, DoesNotAriseFromOneOrderAfterAnother) {
+  Story world({.members = 7});
+  for (const Index left : {3, 1}) {
+    for (Index n = left; n < 7; ++n) world.kill(n);
+    world.run(3s);
+    ASSERT_THAT(recover(world, 0), kDone);
+    ASSERT_TRUE(world.calm_down());
+  }
+  for (Index n = 1; n < 7; ++n) world.start(n);
+  world.run(10s);
+  for (Index n = 1; n < 7; ++n) EXPECT_EQ(world.quorum(n).standing(), Standing::removed);
+  EXPECT_EQ(world.history.alarms(), 0);
+}
+
+}  // namespace
+}  // namespace sc::test

@@ -1,0 +1,192 @@
+// Going on by disks that may have gone back: in which epoch, how soon, and whether at all.
+
+#include <set>
+
+#include "grown.h"
+
+namespace sc::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Epoch kLargestExactInJson = Epoch{1} << 53;
+
+Disks disks_of(World& world) {
+  Disks disks;
+  for (Index n = 0; n < world.size(); ++n) disks.push_back(world[n].disk);
+  return disks;
+}
+
+// Reboots the first servers on these disks.
+void restore(World& world, const Disks& disks) {
+  for (Index n = 0; n < disks.size(); ++n) {
+    world.power_off(n);
+    world[n].disk = disks[n];
+  }
+  for (Index n = 0; n < disks.size(); ++n) world.start(n);
+}
+
+Epoch next_epoch(World& world, const Disks& disks) {
+  restore(world, disks);
+  EXPECT_TRUE(world.calm_down());
+  return world.history.last_commit_epoch();
+}
+
+TEST(Epochs, RiseThoughTheSameDisksComeBackAgainAndAgain) {
+  for (const size_t members : {1, 2, 3, 4}) {
+    World world({.members = members, .first_counter = std::nullopt});
+    const Disks founding = disks_of(world);
+    Epoch last = next_epoch(world, founding);
+    const Disks later = disks_of(world);
+    for (int round = 0; round < 20; ++round) {
+      const Epoch epoch = next_epoch(world, round % 4 < 2 ? founding : later);
+      ASSERT_GT(epoch, std::exchange(last, epoch)) << members << " servers, round " << round;
+    }
+    EXPECT_LT(last, kLargestExactInJson);
+  }
+}
+
+// A million draws would collide here 86 times in 100.
+TEST(Epochs, DoNotRepeatOnAClockThatIsResetAtEachBoot) {
+  for (const Duration error : {-57 * 8766h, 150 * 8766h}) {
+    World world({.members = 1, .first_counter = std::nullopt});
+    const Disks founding = disks_of(world);
+    std::set<Epoch> epochs;
+    for (int boot = 0; boot < 2000; ++boot) {
+      world[0].wall_error = error - world.now().time_since_epoch();
+      ASSERT_TRUE(epochs.insert(next_epoch(world, founding)).second);
+    }
+    EXPECT_LT(*epochs.rbegin(), kLargestExactInJson);
+  }
+}
+
+TEST(Epochs, RiseAboveTheHostsThoughTheClockIsSteppedBack) {
+  for (const bool late : {false, true}) {
+    World world({.members = 3});
+    ASSERT_TRUE(world.calm_down());
+    const Disks disks = disks_of(world);
+    const Hearsay heard{.epoch = next_epoch(world, disks)};
+    for (Index n = 0; n < 3; ++n) world[n].wall_error = -1h;
+    if (!late) world[2].host = heard;
+    world.proposing = false;
+    next_epoch(world, disks);
+    if (late) world.quorum(world.followers().front()).hear_host(heard);
+    world.run(500ms);
+    world.proposing = true;
+    ASSERT_TRUE(world.calm_down());
+    EXPECT_GT(world.history.last_commit_epoch(), heard.epoch);
+  }
+}
+
+TEST(Listening, OfAnHonestLoneServerIsShort) {
+  Story world({.members = 1});
+  world.reboot(0);
+  EXPECT_LT(world.takeover_time(), 600ms);
+}
+
+TEST(Listening, GoesOnWhileTheNetworkIsDown) {
+  Grown world(1, 3);
+  const Roster roster = *world.quorum(0).roster();
+  ASSERT_THAT(transfer(world, 0, 1), kDone);
+  const size_t elections = world.history.elections();
+  world[0].host.reset();
+  world.isolate({0});
+  restore(world, world.copies);
+  world.run(50s);
+  EXPECT_THAT(world.wait_of(0), HasSubstr("network"));
+  // A host is first to get through.
+  world.quorum(0).hear_host({});
+  world.run(150ms);
+  world.heal();
+  world.expect_one_cluster(roster);
+  EXPECT_EQ(world.history.elections(), elections);
+}
+
+TEST(Listening, EndsAfterAMinuteOrSoonAfterAnyoneAsks) {
+  Story world({.members = 1});
+  world[0].host.reset();
+  world.reboot(0);
+  world.run(59s);
+  EXPECT_EQ(world.steerer(), std::nullopt);
+  EXPECT_LT(world.takeover_time(), 1100ms);
+
+  world.reboot(0);
+  world.run(5s);
+  call(world, 0, {AskStatus{}});
+  EXPECT_LT(world.takeover_time(), 300ms);
+}
+
+// The others may be too few to steer, and may have rebooted too.
+TEST(Listening, KeepsFoundersFromGoingOnWhileTheNetworkWorks) {
+  for (uint64_t seed = 1; seed <= 200 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(~seed);
+    const size_t founders = 1 + random.below(4);
+    Grown world(founders, founders + 1 + random.below(2), seed);
+    const Roster roster = *world.quorum(0).roster();
+    world.delay = [way = 1ms * random.below(80)](Index, Index) { return way + 100us; };
+    for (Index n = 0; n < founders; ++n) world.power_off(n);
+    if (random.below(2) == 0) world.reboot(founders);
+    world.run(1ms * (1000 + random.below(2000)));
+    restore(world, world.copies);
+    const auto strays = [&] {
+      return world.steerer() && world.quorum(world.leader()).roster()->members.size() == founders;
+    };
+    EXPECT_FALSE(world.run_until(strays, 3s));
+    world.expect_one_cluster(roster);
+  }
+}
+
+TEST(Hearsay, OfOneHostKeepsFoundersFromGoingOn) {
+  for (const size_t founders : {1, 2, 3, 4}) {
+    Grown world(founders, founders + 1);
+    const Roster roster = *world.quorum(0).roster();
+    world[founders - 1].host = Hearsay{world.quorum(0).changes().saved};
+    world.isolate({founders});
+    restore(world, world.copies);
+    const size_t elections = world.history.elections();
+    world.run(20s);
+    EXPECT_EQ(world.history.elections(), elections);
+    for (Index n = 0; n < founders; ++n) EXPECT_THAT(world.wait_of(n), HasSubstr("later roster"));
+    world.heal();
+    world.expect_one_cluster(roster);
+  }
+}
+
+TEST(Hearsay, UnseatsAStrayThatHasNoPayloadYetUntilAnOperatorSpeaks) {
+  for (const size_t founders : {1, 3}) {
+    Grown world(founders, founders + 1);
+    const Hearsay heard{world.quorum(0).changes().saved};
+    world.proposing = false;
+    world.stray();
+    world.quorum(founders - 1).hear_host(heard);
+    world.run(200ms);
+    world.proposing = true;
+    EXPECT_FALSE(world.commits(5s));
+    world.kill(0);
+    world.start(0);
+    EXPECT_FALSE(world.commits(5s));
+    ASSERT_THAT(recover(world, 0), kDone);
+    EXPECT_TRUE(world.commits());
+    EXPECT_GT(world.quorum(0).changes().held, heard.changes);
+  }
+}
+
+TEST(Hearsay, CannotStopAClusterThatWorks) {
+  Story world({.members = 3});
+  for (Index n = 0; n < 3; ++n) world.quorum(n).hear_host({1'000'000, 1'000'000});
+  world.kill(world.leader());
+  EXPECT_LT(world.takeover_time(), 400ms);
+  EXPECT_EQ(world.history.last_epoch(), 2);
+}
+
+TEST(Hearsay, CannotUseUpTheEpochs) {
+  Story world({.members = 1});
+  world[0].host = Hearsay{.epoch = quorum::kLargestCounter};
+  world.reboot(0);
+  ASSERT_TRUE(world.calm_down());
+  EXPECT_LT(world.history.last_epoch(), kLargestExactInJson);
+}
+
+}  // namespace
+}  // namespace sc::test
