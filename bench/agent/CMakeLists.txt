@@ -3,5 +3,8 @@ add_executable(responder_bench responder_bench.cc)
 target_link_libraries(responder_bench PRIVATE spanclock_sync benchmark::benchmark_main)
 add_executable(polling_model polling_model.cc)
 target_link_libraries(polling_model PRIVATE spanclock_time)
-set_target_properties(responder_bench polling_model
+add_executable(wild_hosts wild_hosts.cc ${PROJECT_SOURCE_DIR}/tests/agent/world.cc)
+target_include_directories(wild_hosts PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(wild_hosts PRIVATE spanclock_agent)
+set_target_properties(responder_bench polling_model wild_hosts
                       PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)

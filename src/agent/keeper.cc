@@ -6,6 +6,16 @@
 namespace sc {
 namespace {
 
+// A clock that has just been caught may not be done, and even the exchange that caught it is
+// suspect.
+constexpr uint8_t kRoundsOnProbation = 4;
+// Doubtful windows that are closer than this become one.
+constexpr Duration kSameDoubt = 2s;
+// Sliding goes on for a few rounds, since late packets may have hidden a part of the slip.
+constexpr uint8_t kWaryRounds = 4;
+// The least round trip follows longer ones by this fraction, so that it adapts to a longer route.
+constexpr int kRoundTripMemory = 32;
+
 bool overlap(const Span& a, const Span& b) { return !intersect(a, b).crossed(); }
 
 // A round's fresh samples, all as of the latest one's arrival.
@@ -33,9 +43,12 @@ class Ballot {
     const auto agrees = [&](const Estimate& vote) { return overlap(vote.span, span(n)); };
     return std::ranges::count_if(votes(), agrees) > 1;
   }
-  int shifted(int8_t direction) const {
-    return static_cast<int>(std::ranges::count(std::span{voters_}.first(size_), direction,
-                                               [](const Source* voter) { return voter->shifted; }));
+  // The half-width that the second-best answer would have had, had no packet been late.
+  Duration prompt_half_width() const {
+    std::array<Duration, kListedServers> widths{};
+    for (size_t n = 0; n < size_; ++n) widths.at(n) = span(n).half_width() - voter(n).lateness / 2;
+    std::ranges::sort(std::span{widths}.first(size_));
+    return widths[1];
   }
 
  private:
@@ -50,25 +63,31 @@ void outvote(Source& source, AgentCounts& counts) {
   source.verdict = Verdict::disagrees;
 }
 
-// Two sound counters part at no more than twice the oscillator's error, whatever becomes of cluster
-// time. So this finds a jump or a wild rate far smaller than the span, which leaves the span wrong
-// but still overlapping. `earlier` is when the source's bounds held, if they do.
-void compare_counters(Source& source, const HostReply& reply, LocalTime received,
-                      std::optional<LocalTime> earlier, const Rates& rates) {
-  const auto drift = [&](Duration elapsed) {
-    const Duration length = std::chrono::abs(elapsed);
-    return rates.real_per_tick.most(rates.real_per_tick.most(length)) - length;
-  };
-  const Duration elapsed = received - source.sent;
-  source.round_trip = std::max(elapsed - Duration{reply.queued_ns}, 0ns);
+// `floor` is the link's. One that this very exchange disproves is left out.
+Lead lead_of(const Source& source, const HostReply& reply, LocalTime received, Duration floor,
+             const Rates& rates) {
+  const Duration flight =
+      2 * floor <= source.round_trip ? floor - counter_drift(floor, rates) : 0ns;
   const Duration least = reply.replied.ticks - received;
-  const Duration most = least + source.round_trip + drift(elapsed) + kReadMargin;
-  const Duration slack = earlier ? drift(received - *earlier) : 0ns;
-  if (earlier && least > source.most_lead + slack) source.shifted = 1;
-  if (earlier && most < source.least_lead - slack) source.shifted = -1;
-  const bool keep = earlier && source.shifted == 0;
-  source.least_lead = keep ? std::max(least, source.least_lead - slack) : least;
-  source.most_lead = keep ? std::min(most, source.most_lead + slack) : most;
+  const Duration most =
+      least + source.round_trip + counter_drift(received - source.sent, rates) + kReadMargin;
+  return {received, least + flight, most - flight};
+}
+
+// If a shift of this round matches another server's: when the host's counter last kept step.
+std::optional<LocalTime> own_shift(std::span<const Source> sources) {
+  std::optional<LocalTime> since;
+  for (const Source& source : sources) {
+    const auto& shift = source.watch.shift();
+    if (!source.fresh || !source.shifted || !shift) continue;
+    for (const Source& other : sources) {
+      const auto& second = other.watch.shift();
+      if (&other == &source || !second || !shift->matches(*second)) continue;
+      const auto [earlier, later] = std::minmax(shift->since, second->since);
+      since = std::min(since.value_or(kNever), shift->crept && second->crept ? earlier : later);
+    }
+  }
+  return since;
 }
 
 // As much of `news` as is no wider than `own`. It contains their intersection.
@@ -129,13 +148,21 @@ void Keeper::begin_round() {
   jumped_ = false;
   first_offset_.reset();
   regret_ = {};
+  probation_ -= probation_ > 0 ? 1 : 0;
+  wary_ -= wary_ > 0 ? 1 : 0;
   if (held_) confirmed_ = held_->span.earliest - kReadMargin;
 }
 
 void Keeper::report_jump(Duration jump, AgentCounts& counts) {
   if (jumped_) return;
   jumped_ = doubt_open_ = true;
-  doubt_ = {confirmed_, ClusterTime{kLargestDuration}, jump};
+  probation_ = kRoundsOnProbation;
+  // A wild rate is caught again and again, and only the latest window is kept.
+  const bool goes_on = counts.jumps > 0 && confirmed_ - doubt_.until <= kSameDoubt &&
+                       (jump > 0ns) == (doubt_.jump > 0ns);
+  if (goes_on && std::chrono::abs(doubt_.jump) > std::chrono::abs(jump)) jump = doubt_.jump;
+  doubt_ = {goes_on ? std::min(doubt_.from, confirmed_) : confirmed_, ClusterTime{kLargestDuration},
+            jump};
   ++counts.jumps;
 }
 
@@ -153,32 +180,44 @@ void Keeper::sample(Source& source, const HostReply& reply, LocalTime received,
     return;
   }
   const bool comparable = source.sample && !source.rebooted;
-  compare_counters(source, reply, received,
-                   comparable ? std::optional{source.sample->as_of} : std::nullopt, rates_);
+  if (!comparable) source.watch = {};
+  source.round_trip = std::max(received - source.sent - Duration{reply.queued_ns}, 0ns);
+  source.shifted = source.watch.add(lead_of(source, reply, received, pool.floor(), rates_), rates_);
   // A counter that jumps back during an exchange shortens its round trip, and so lowers its upper
   // edge. A shorter round trip therefore counts only from the next round on.
-  after.span.latest += std::max(pool.distance() - source.round_trip - kReadMargin, 0ns);
+  const Duration usual =
+      comparable ? std::min(pool.distance(), source.least_round_trip) : pool.distance();
+  const Duration round_trip = std::max(source.round_trip, usual - kReadMargin);
+  after.span.latest += round_trip - source.round_trip;
+  source.lateness = comparable ? std::max(round_trip - source.least_round_trip, 0ns) : 0ns;
+  source.least_round_trip = round_trip - source.lateness + source.lateness / kRoundTripMemory;
   source.sample = after;
   source.parts = reply.parts;
   source.fresh = true;
   source.verdict = Verdict::used;
 }
 
-void Keeper::take(const Estimate& news, const Source& typical, bool shaken) {
-  Estimate result = news;
-  bool narrower = true;
-  if (held_ && !planted("no-intersection")) {
-    result = narrowed(*held_, news, rates_);
-    const Span own = held_->at(result.as_of, rates_);
-    narrower = result.span != own;
-    // If an edge moves in further than drift moved both out, the host's counter may have slipped
-    // unnoticed. The other edge would then be wrong, so it gives way as far as the gain allows.
-    const Duration growth = own.half_width() - held_->span.half_width();
-    if (shaken || own.half_width() - result.span.half_width() > growth + kReadMargin) {
-      result.span = slid(own, news.at(result.as_of, rates_));
-      narrower = result.span != own;
-    }
+// A held edge may stand in for one that a late packet spoiled. If the held span cuts more than that
+// off the news, the host's counter may have slipped unnoticed. The edge would then be wrong, so it
+// gives way by all that the other one gains, and the span slides toward the news.
+Estimate Keeper::combined(const Estimate& held, const Estimate& news, Duration prompt_half_width) {
+  Estimate result = narrowed(held, news, rates_);
+  const Span offered = news.at(result.as_of, rates_);
+  const Duration left = result.span.half_width() + kReadMargin / 2;
+  if (probation_ > 0 && left < offered.half_width()) {
+    doubt_open_ = true;
+    return {result.as_of, offered, news.basis};
   }
+  if (result.span.half_width() < prompt_half_width && !planted("wrong-edge-kept"))
+    wary_ = kWaryRounds;
+  if (wary_ > 0) result.span = slid(held.at(result.as_of, rates_), offered);
+  return result;
+}
+
+void Keeper::take(const Estimate& news, const Source& typical, Duration prompt_half_width) {
+  const bool combine = held_ && !planted("no-intersection");
+  const Estimate result = combine ? combined(*held_, news, prompt_half_width) : news;
+  const bool narrower = !combine || result.span != held_->at(result.as_of, rates_);
   held_ = result;
   if (doubt_open_) doubt_.until = result.span.latest + kReadMargin;
   doubt_open_ = false;
@@ -193,11 +232,14 @@ void Keeper::take(const Estimate& news, const Source& typical, bool shaken) {
 }
 
 // Drops the span if the servers show that the host's clocks jumped.
-void Keeper::judge_own_clock(const Estimate& news, bool shifted, AgentCounts& counts) {
+void Keeper::judge_own_clock(const Estimate& news, std::optional<LocalTime> shifted_since,
+                             AgentCounts& counts) {
   if (!held_) return;
   const Span own = held_->at(news.as_of, rates_);
   if (!first_offset_) first_offset_ = own.center() - news.span.center();
-  if (overlap(own, news.span) && (!shifted || planted("host-jump-ignored"))) return;
+  if (overlap(own, news.span) && (!shifted_since || planted("host-jump-ignored"))) return;
+  if (shifted_since)
+    confirmed_ = std::min(confirmed_, held_->at(*shifted_since, rates_).earliest - kReadMargin);
   report_jump(*first_offset_, counts);
   drop();
 }
@@ -225,26 +267,31 @@ Tally Keeper::tally(std::span<Source> sources, AgentCounts& counts) {
     ballot.voter(agreeing[place]).verdict = place < 2 ? Verdict::used : Verdict::wide;
   }
 
-  const int shifted = std::max(ballot.shifted(1), ballot.shifted(-1));
-  judge_own_clock(second, shifted > 1, counts);
-  take(second, ballot.voter(agreeing[1]), shifted > 0);
+  const auto shifted_since = own_shift(sources);
+  const bool shifted = std::ranges::any_of(sources, &Source::shifted);
+  if (shifted) wary_ = kWaryRounds;
+  judge_own_clock(second, shifted_since, counts);
+  take(second, ballot.voter(agreeing[1]), ballot.prompt_half_width());
   const Span result = held_ ? held_->span : second.span;
   Span best = result;
   for (const size_t n : agreeing) best = intersect(best, ballot.span(n));
   regret_ = result.half_width() - best.half_width();
-  return shifted == 1 && ballot.size() == 2 ? Tally::suspect : Tally::agreed;
+  return shifted && !shifted_since && !jumped_ && ballot.size() == 2 ? Tally::suspect
+                                                                     : Tally::agreed;
 }
 
 bool Keeper::take_unmasked(const Source& source, AgentCounts& counts) {
   if (!source.sample) return false;
   // Either clock may be the one that jumped, so the window is doubtful in any case.
   const bool had_span = held_.has_value();
-  judge_own_clock(*source.sample, source.shifted != 0, counts);
+  const auto& shift = source.watch.shift();
+  judge_own_clock(*source.sample,
+                  source.shifted && shift ? std::optional{shift->since} : std::nullopt, counts);
   if (had_span && !held_) {
     give_up(counts);
     return false;
   }
-  take(*source.sample, source, false);
+  take(*source.sample, source, source.sample->span.half_width() - source.lateness / 2);
   return true;
 }
 
@@ -258,7 +305,8 @@ bool Keeper::break_tie(std::span<Source> sources, AgentCounts& counts) {
     const bool second = overlap(own, ballot.span(1));
     if (first != second) outvote(ballot.voter(first ? 1 : 0), counts);
     if (first || second) {
-      take(outvoted(ballot.votes(), ballot.ticks(), rates_), ballot.voter(first ? 0 : 1), false);
+      take(outvoted(ballot.votes(), ballot.ticks(), rates_), ballot.voter(first ? 0 : 1),
+           ballot.prompt_half_width());
       return true;
     }
   }

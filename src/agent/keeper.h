@@ -62,9 +62,12 @@ class Keeper {
   void give_up(AgentCounts& counts);
 
  private:
-  void take(const Estimate& news, const Source& typical, bool shaken);
+  // `prompt_half_width` is what `news` would have had, had no packet been late.
+  void take(const Estimate& news, const Source& typical, Duration prompt_half_width);
+  Estimate combined(const Estimate& held, const Estimate& news, Duration prompt_half_width);
   void drop();
-  void judge_own_clock(const Estimate& news, bool shifted, AgentCounts& counts);
+  void judge_own_clock(const Estimate& news, std::optional<LocalTime> shifted_since,
+                       AgentCounts& counts);
   void report_jump(Duration jump, AgentCounts& counts);
 
   Era era_;
@@ -77,6 +80,9 @@ class Keeper {
   ClusterTime confirmed_;  // before this, the host's clocks were sound as far as servers can tell
   Doubt doubt_;
   std::optional<Duration> first_offset_;  // of the span from this round's first tally
+  uint8_t probation_ =
+      0;              // rounds in which the span yields to any news, since its clock was caught
+  uint8_t wary_ = 0;  // rounds in which it slides toward the news
   bool away_ = false;
   bool doubt_open_ = false;  // its end is known only once there is a span again
   bool jumped_ = false;      // in this round

@@ -18,7 +18,7 @@ constexpr uint32_t kCountLimit = 1 << 30;
 int rank(const Source& source) {
   if (!source.asked) return 2;
   if (source.good())
-    return source.slow || source.shifted != 0 || source.verdict == Verdict::wide ? 1 : 0;
+    return source.slow || source.shifted || source.verdict == Verdict::wide ? 1 : 0;
   return source.rebooted && !source.fresh ? 1 : 3;
 }
 
@@ -104,8 +104,7 @@ void Pool::close_round() {
     if (source.nonce != 0) source.verdict = Verdict::silent;
 
     source.nonce = 0;
-    source.asked = source.fresh = source.slow = source.rebooted = false;
-    source.shifted = 0;
+    source.asked = source.fresh = source.slow = source.rebooted = source.shifted = false;
   }
 }
 
@@ -147,6 +146,7 @@ void Pool::forget() {
 void Pool::drop_samples(bool keep_fresh) {
   for (Source& source : sources_) {
     source.fresh = source.fresh && keep_fresh;
+    source.watch.dismiss();
     if (source.fresh) continue;
     source.sample.reset();
     source.replied = {};

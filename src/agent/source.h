@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "agent/counter_watch.h"
 #include "agent/report.h"
 #include "sync/messages.h"
 
@@ -17,9 +18,9 @@ struct Source {
   std::optional<Estimate> sample;  // from the last reply that gave time
   PackedParts parts;               // of the server's own span, in that reply
   Duration round_trip{};           // of that exchange, without the server's queue
-  // Bounds on the server's counter less the host's as of `sample`, from all exchanges so far.
-  Duration least_lead{};
-  Duration most_lead{};
+  Duration least_round_trip{};     // of late
+  Duration lateness{};             // what delays beyond that added to the width of `sample`
+  CounterWatch watch;              // as of `sample`
   uint32_t pace_us = 0;
   Verdict verdict = Verdict::unasked;
 
@@ -28,7 +29,7 @@ struct Source {
   bool fresh = false;     // `sample` is new, and not crossed
   bool slow = false;      // it took longer than the host was willing to wait
   bool rebooted = false;  // it replied from a new oscillator, and may need this host's echo
-  int8_t shifted = 0;     // its counter left those bounds: 1 ahead, -1 behind
+  bool shifted = false;   // `watch` found a shift
 
   // Gave time in this round, and was not outvoted.
   bool good() const { return fresh && verdict != Verdict::disagrees; }

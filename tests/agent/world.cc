@@ -8,6 +8,10 @@ namespace {
 constexpr ClusterTime kStart{1'800'000'000s};
 constexpr Duration kLongestQueue = 20ms;
 constexpr uint16_t kFirstPort = 1000;
+
+Duration at_rate(Duration real, double ppm) {
+  return real + Duration{std::llround(static_cast<double>(real.count()) * ppm * 1e-6)};
+}
 }  // namespace
 
 World::World()
@@ -72,17 +76,22 @@ void World::restart(FakeHost& host) {
   wake(host);
 }
 
+void World::set_rate(FakeHost& host, double ppm) {
+  const LocalTime before = instant(host).ticks;
+  host.ppm = ppm;
+  host.offset += before - instant(host).ticks;
+}
+
 void World::wake(FakeHost& host) {
   size_t index = hosts.size() - 1;
   while (&hosts[index] != &host) --index;
   at({}, [this, index] { happen(index, &Agent::on_timer); });
 }
 
-ClusterTime World::truth() const { return kStart + now_; }
+ClusterTime World::truth() const { return kStart + at_rate(now_, cluster_ppm); }
 
 Instant World::instant(const FakeHost& host) const {
-  const Duration drift{std::llround(static_cast<double>(now_.count()) * host.ppm * 1e-6)};
-  return {host.oscillator, LocalTime{now_ + drift + host.offset}};
+  return {host.oscillator, LocalTime{at_rate(now_, host.ppm) + host.offset}};
 }
 
 std::optional<Span> World::span(const FakeHost& host) const {
@@ -112,7 +121,10 @@ void World::check_span(const FakeHost& host) {
     ++seen_.blank;
     return;
   }
-  if (read->earliest > truth() || read->latest < truth()) ++seen_.wrong;
+  const Duration error = std::max(read->earliest - truth(), truth() - read->latest);
+  seen_.wrong += error > 0ns ? 1 : 0;
+  seen_.worst = std::max(seen_.worst, error);
+  if (error > kReadMargin) seen_.last_wrong = now_ - run_began_;
   seen_.widest = std::max(seen_.widest, read->half_width());
   seen_.oldest = std::max(seen_.oldest, now_ - host.narrowed_at);
 }
@@ -137,12 +149,13 @@ void World::happen(size_t index,
   });
 }
 
-Duration World::flight(const Packet& packet) {
+Duration World::flight(const Packet& packet, double share) {
   const std::pair sites{site_names_[hosts[packet.host].site], servers[packet.server].member.site};
   const Duration far = wan.contains(sites) ? wan[sites] : 5ms;
   const auto extra =
       std::chrono::duration_cast<Duration>(jitter * -std::log1p(-random_.fraction()));
-  return (sites.first == sites.second ? lan : far) + extra;
+  const Duration one_way = sites.first == sites.second ? lan : far;
+  return std::chrono::duration_cast<Duration>(2 * share * one_way) + extra;
 }
 
 void World::send(size_t host, const Outgoing& packet) {
@@ -154,7 +167,7 @@ void World::send(size_t host, const Outgoing& packet) {
     });
   }
   if (random_.fraction() >= loss)
-    at(send_delay + flight(request), [this, request] { arrive(request); });
+    at(send_delay + flight(request, outbound), [this, request] { arrive(request); });
 }
 
 void World::arrive(const Packet& request) {
@@ -170,21 +183,22 @@ void World::answer(const Packet& request, Duration arrived) {
   FakeServer& server = servers[request.server];
   Service service{server.member.id(), server.member.site_id(), roster_, server.is_member,
                   server.era,         server.oscillator};
+  const LocalTime ticks{at_rate(now_, servers_ppm)};
   const ClusterTime center = truth() + server.error;
   if (server.has_time)
-    service.estimate =
-        Estimate{LocalTime{now_}, Span{center, center}.padded(server.half_width), truth()};
+    service.estimate = Estimate{ticks, Span{center, center}.padded(server.half_width), truth()};
   service.parts.geography = server.half_width;
   service.wants_handback = server.wants_handback;
   service.changes = server.changes;
   ReplyBuffer buffer;
-  const Response response = server.responder.respond(
-      request.bytes, LocalTime{arrived}, {server.oscillator, LocalTime{now_}}, service, buffer);
+  const Response response =
+      server.responder.respond(request.bytes, LocalTime{at_rate(arrived, servers_ppm)},
+                               {server.oscillator, ticks}, service, buffer);
   if (response.handback) server.handbacks.push_back(*response.handback);
   if (response.reply.empty()) return;
   const Packet reply{request.host, request.server, {response.reply.begin(), response.reply.end()}};
   if (on_reply) on_reply(reply);
-  if (random_.fraction() >= loss) deliver(reply, flight(reply));
+  if (random_.fraction() >= loss) deliver(reply, flight(reply, 1 - outbound));
 }
 
 void World::deliver(const Packet& reply, Duration delay) {
@@ -205,6 +219,7 @@ void World::report_load() {
 
 Seen World::run(Duration length) {
   const Duration end = now_ + length;
+  run_began_ = now_;
   while (events_.begin()->first <= end) {
     auto event = events_.extract(events_.begin());
     now_ = event.key();

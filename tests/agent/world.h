@@ -52,6 +52,8 @@ struct Seen {
   uint64_t blank = 0;   // events before which a host had no span
   Duration widest{};    // without the margin
   Duration oldest{};
+  Duration worst{};       // by how much a span missed
+  Duration last_wrong{};  // how far into the run one last missed by more than the margin
 };
 
 class World {
@@ -72,6 +74,7 @@ class World {
   void add_hosts(const std::string& site, size_t count, Duration poll = {});
   void set_keys(const KeyRing& masters, bool on_hosts);
   void restart(FakeHost& host);
+  void set_rate(FakeHost& host, double ppm);
   // Tells the host's agent that its counter is no longer the same one.
   void wake(FakeHost& host);
   void deliver(const Packet& reply, Duration delay = {});
@@ -89,7 +92,11 @@ class World {
   Duration lan = 20us;
   Duration jitter = 5us;
   std::map<std::pair<std::string, std::string>, Duration>
-      wan;  // host's site, server's; default 5 ms
+      wan;                // host's site, server's; default 5 ms
+  double outbound = 0.5;  // the share of the least round trip that requests take
+  // Rates against real time. Set them before the first run.
+  double cluster_ppm = 0;
+  double servers_ppm = 0;
   double loss = 0;
   Duration send_delay{};                        // between an agent's reading and the departure
   std::function<void(const Packet&)> on_reply;  // as it is sent
@@ -102,11 +109,12 @@ class World {
   void answer(const Packet& request, Duration arrived);
   void report_load();
   void check_span(const FakeHost& host);
-  Duration flight(const Packet& packet);
+  Duration flight(const Packet& packet, double share);
   std::shared_ptr<const AgentSetup> setup(SiteId site, Duration poll) const;
 
   Random random_{7};
   Duration now_{};
+  Duration run_began_{};
   std::multimap<Duration, std::function<void()>> events_;
   std::shared_ptr<Roster> roster_;
   ServerKeys keys_;

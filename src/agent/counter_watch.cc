@@ -1,0 +1,102 @@
+#include "agent/counter_watch.h"
+
+#include <algorithm>
+#include <cstdlib>
+#include <utility>
+
+#include "sync/messages.h"
+
+namespace sc {
+namespace {
+
+constexpr Duration kRegularGap = 2 * kSlowestPace;
+constexpr int kStepsOfACreep = 3;
+// A slow creep needs several exchanges for each step.
+constexpr uint8_t kMostExchangesPerStep = 8;
+
+}  // namespace
+
+Duration counter_drift(Duration elapsed, const Rates& rates) {
+  const Duration length = std::chrono::abs(elapsed);
+  return rates.real_per_tick.most(rates.real_per_tick.most(length)) - length;
+}
+
+bool Shift::matches(const Shift& other) const {
+  if ((most > 0ns) != (other.most > 0ns) || since >= other.seen || other.since >= seen)
+    return false;
+  // A server that was not asked for long may have had a fault of its own meanwhile. Its word counts
+  // only if the host was cut off from both, and they tell the same story.
+  if (watched || other.watched) return watched && other.watched;
+  return std::chrono::abs(seen - other.seen) < kRegularGap && least <= other.most &&
+         other.least <= most;
+}
+
+bool CounterWatch::add(const Lead& lead, const Rates& rates) {
+  const Duration round_trip = lead.most - lead.least;
+  if (!bounds_) {
+    bounds_ = foothold_ = lead;
+    least_met_ = most_met_ = lead.at;
+    round_trip_ = round_trip;
+    return false;
+  }
+  const bool watched = lead.at - bounds_->at < kRegularGap;
+  jitter_ += (std::chrono::abs(round_trip - std::exchange(round_trip_, round_trip)) - jitter_) / 4;
+  std::optional<Shift> found = leap(lead, rates);
+  if (!found && watched) found = creep(lead, rates);
+  if (found || !watched) {
+    foothold_ = lead;
+    steps_ = 0;
+    since_foothold_ = 0;
+  }
+  if (!found) return false;
+  found->watched = watched;
+  if (shift_ && shift_->crept && found->crept && found->since <= shift_->seen &&
+      (shift_->most > 0ns) == (found->most > 0ns)) {
+    found->since = shift_->since;
+  }
+  shift_ = found;
+  bounds_ = lead;
+  least_met_ = most_met_ = lead.at;
+  return true;
+}
+
+void CounterWatch::dismiss() {
+  shift_.reset();
+  steps_ = 0;
+}
+
+std::optional<Shift> CounterWatch::leap(const Lead& lead, const Rates& rates) {
+  Lead& bounds = bounds_.value();
+  const Duration slack = counter_drift(lead.at - bounds.at, rates);
+  bounds = {lead.at, bounds.least - slack, bounds.most + slack};
+  const Duration least = lead.least - bounds.most;
+  const Duration most = lead.most - bounds.least;
+  if (least > 0ns) return Shift{most_met_, lead.at, least, most};
+  if (most < 0ns) return Shift{least_met_, lead.at, least, most};
+  if (lead.least + kReadMargin >= bounds.least) least_met_ = lead.at;
+  if (lead.most - kReadMargin <= bounds.most) most_met_ = lead.at;
+  bounds = {lead.at, std::max(lead.least, bounds.least), std::min(lead.most, bounds.most)};
+  return std::nullopt;
+}
+
+std::optional<Shift> CounterWatch::creep(const Lead& lead, const Rates& rates) {
+  const Duration back = lead.least - foothold_.least;
+  const Duration out = lead.most - foothold_.most;
+  const int way = back > 0ns ? 1 : -1;
+  const Duration step =
+      std::min(way * back, way * out) - counter_drift(lead.at - foothold_.at, rates);
+  const bool stepped = step > 2 * (jitter_ + kReadMargin) && std::chrono::abs(back - out) < step;
+  const bool under_way = step > 0ns || steps_ != 0;
+  if (!stepped && under_way && ++since_foothold_ < kMostExchangesPerStep) return std::nullopt;
+  if (!stepped || steps_ * way <= 0) {
+    steps_ = 0;
+    creeping_since_ = foothold_.at;
+  }
+  steps_ = static_cast<int8_t>(steps_ + (stepped ? way : 0));
+  foothold_ = lead;
+  since_foothold_ = 0;
+  if (std::abs(steps_) < kStepsOfACreep) return std::nullopt;
+  return Shift{creeping_since_, lead.at, way * step, way * step, true};
+}
+
+}  // namespace sc
