@@ -1,6 +1,7 @@
 #include "judge/hosts.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "judge/health.h"
 
@@ -9,10 +10,24 @@ namespace {
 
 // A read covers both of its host's clocks, and they are not read in the same instant.
 constexpr Duration kGrowthSlack = 2us;
+// A wild host is excused until this many syncs have narrowed it, of which the first may have been
+// under way. Jitter hides a slip of its own size, so with more than this it gets the whole grace.
+constexpr int kSyncsToHeal = 3;
+constexpr Duration kQuietJitter = 10us;
 
 // Holds `from` at the end of time while `cause` lasts, and lets it go a grace period later.
 void follow(std::atomic<RunTime>& from, bool cause, RunTime now) {
   if (cause != (from.load() == kEndOfTime)) from.store(cause ? kEndOfTime : now + kGrace);
+}
+
+// Whether `holds` is true of every path between a site's hosts and the servers that they may use.
+bool all_paths(const Scenario& scenario, SiteIndex site, const auto& holds) {
+  if (scenario.sites[site].servers > 0) return holds(site, site);
+  for (SiteIndex other = 0; other < scenario.sites.size(); ++other) {
+    if (scenario.sites[other].servers > 0 && !(holds(site, other) && holds(other, site)))
+      return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -22,19 +37,32 @@ HostCheck::HostCheck(const Scenario& scenario, const std::vector<Node>& nodes)
       nodes_(&nodes),
       drift_bound_(drift_bound_ppm(scenario.settings.oscillator_ppm, scenario.settings.slew_ppm) /
                    1e6),
+      calm_(calm_situation(scenario, nodes)),
       hosts_(nodes.size()) {
   for (NodeId id = 0; id < nodes.size(); ++id) hosts_[id].site = nodes[id].site;
 }
 
 void HostCheck::on_situation(RunTime now, const Situation& situation) {
   const std::vector<bool> afflicted = afflicted_hosts(situation, *scenario_);
+  const auto quiet = [&](SiteIndex from, SiteIndex to) {
+    return situation.path(from, to).jitter <= kQuietJitter;
+  };
+  const auto no_noisier = [&](SiteIndex from, SiteIndex to) {
+    return situation.path(from, to).jitter <= calm_.path(from, to).jitter;
+  };
   for (NodeId id = 0; id < hosts_.size(); ++id) {
     const NodeSituation& node = situation.nodes[id];
+    server_was_wild_ |= node.wild && !node.host;
     if (!node.host) continue;
     Host& host = hosts_[id];
+    host.was_bent |= node.bent;
     if (node.wild && !exposed(id, now)) host.exposed_since.store(now);
-    // A host finds out about its clocks at a sync, which an affliction may put off.
-    follow(host.trusted_from, node.wild || (afflicted[id] && exposed(id, now)), now);
+    if (node.wild || exposed(id, now)) {
+      // Only a sync as narrow as its span sets a host right, and a fault may put that off.
+      host.quiet_paths.store(all_paths(*scenario_, node.site, quiet));
+      follow(host.trusted_from,
+             node.wild || afflicted[id] || !all_paths(*scenario_, node.site, no_noisier), now);
+    }
     follow(host.steady_from, node.bent || (afflicted[id] && now < host.steady_from.load()), now);
     follow(host.healthy_from, afflicted[id], now);
   }
@@ -43,6 +71,7 @@ void HostCheck::on_situation(RunTime now, const Situation& situation) {
 void HostCheck::check(const Read& read, Tally& tally) {
   if (!read.span) return;
   const Duration half_width = read.span->half_width();
+  follow_exposure(read, half_width, hosts_[read.host]);
   check_growth(read, half_width, hosts_[read.host], tally);
   if (half_width > scenario_->settings.refuse) {
     tally.overwide.add([&] {
@@ -70,6 +99,21 @@ void HostCheck::measure(const Read& read, Tally& tally) {
   if (healthy_from == kEndOfTime) return;
   if (read.began >= scenario_->duration - 1s) count_in(tally.closing);
   if (healthy_from != -kEndOfTime) follow_recovery(read, healthy_from, host, tally);
+}
+
+// A read that is narrower than an earlier one shows a sync. A round may narrow a span twice.
+void HostCheck::follow_exposure(const Read& read, Duration half_width, Host& host) const {
+  RunTime trusted_from = host.trusted_from.load();
+  if (read.began >= trusted_from || trusted_from == kEndOfTime) return;
+  const Duration before = std::exchange(host.last_half_width, half_width);
+  if (std::exchange(host.synced_for, trusted_from) != trusted_from) {
+    host.syncs = 0;
+  } else if (half_width + kGrowthSlack < before &&
+             read.began >= host.synced_at + scenario_->settings.host_poll / 2) {
+    host.synced_at = read.began;
+    if (++host.syncs >= kSyncsToHeal && host.quiet_paths.load())
+      host.trusted_from.compare_exchange_strong(trusted_from, read.ended + 1ns);
+  }
 }
 
 // The host's clock was read somewhere within each call, so the longest possible time counts.

@@ -58,6 +58,8 @@ class HostCheck {
   bool healthy(NodeId host, RunTime at) const { return at >= hosts_[host].healthy_from.load(); }
   bool exposed(NodeId host, RunTime at) const { return at < hosts_[host].trusted_from.load(); }
   RunTime exposed_since(NodeId host) const { return hosts_[host].exposed_since.load(); }
+  // Whether any fault so far could make the host doubt its clocks.
+  bool may_doubt(NodeId host) const { return hosts_[host].was_bent || server_was_wild_; }
   uint64_t unrecovered() const;  // once all reads are in
 
  private:
@@ -67,21 +69,31 @@ class HostCheck {
     std::atomic<RunTime> steady_from{-kEndOfTime};  // its growth is checked
     std::atomic<RunTime> trusted_from{-kEndOfTime};
     std::atomic<RunTime> exposed_since{-kEndOfTime};
+    std::atomic<bool> quiet_paths{true};  // to its servers, so that every sync tells it much
+    // Syncs since its clocks were last wild, as its reads show them.
+    RunTime synced_for = -kEndOfTime;  // the `trusted_from` that they count toward
+    RunTime synced_at = -kEndOfTime;
+    Duration last_half_width{};
+    int syncs = 0;
     // The read from which the drift bound allows the least width now.
     RunTime base_at = -kEndOfTime;
     Duration base_half_width{};
     RunTime recovered_for = -kEndOfTime;  // the `healthy_from` that it has recovered for
     SiteIndex site = 0;
+    bool was_bent = false;
     bool wide = false;  // its last read, while it recovers
   };
 
+  void follow_exposure(const Read& read, Duration half_width, Host& host) const;
   void check_growth(const Read& read, Duration half_width, Host& host, Tally& tally) const;
   void follow_recovery(const Read& read, RunTime healthy_from, Host& host, Tally& tally) const;
 
   const Scenario* scenario_;
   const std::vector<Node>* nodes_;
   double drift_bound_;
+  Situation calm_;
   std::vector<Host> hosts_;
+  bool server_was_wild_ = false;
 };
 
 }  // namespace sc::lab

@@ -254,6 +254,10 @@ void Judge::on_members(const std::vector<NodeId>& members) {
 void Judge::on_doubt_reported(NodeId host) {
   const std::scoped_lock lock(state_->mutex);
   state_->doubting_hosts.insert(host);
+  if (!state_->hosts.may_doubt(host) && state_->failures.size() < kMostFailures) {
+    state_->failures.push_back(
+        fmt::format("a sound host reported a doubtful window: {}", state_->nodes[host].name));
+  }
 }
 
 void Judge::count_requests(RunTime at, uint64_t requests) {

@@ -244,7 +244,7 @@ class Episode {
                may_lose_clocks({.hosts = true})) {
       // Only a sync as narrow as its own span can set it right, so the servers are then left alone.
       wild_ = true;
-      run_wild(aim("hosts:1"), 2);
+      run_wild(aim("hosts:1"), 1.01);
     } else {
       const std::string keys = aim(servers().target);
       if (!wild_)

@@ -152,6 +152,25 @@ TEST_F(Judging, CountsAnExposedHostApartAndOnlyForAWhile) {
   EXPECT_EQ(report.exposure.longest, 200ms + 100ns);
 }
 
+TEST_F(Judging, ExcusesAnExposedHostForThreeSyncsOnly) {
+  afflict(1s, true, true);
+  afflict(1s, false);
+  for (RunTime at = 1100ms; at <= 1500ms; at += 200ms) {
+    read(kWest, at - 1ms, 1070us);
+    read(kEast, at - 500us, 1ms);
+    read(kWest, at, 1ms, -1s);
+  }
+  read(kWest, 1501ms, 1ms, -1s);
+  const Report report = finish();
+  EXPECT_EQ(report.exposure.wrong_reads, 3U);
+  EXPECT_EQ(report.order_violations, 1U);
+}
+
+TEST_F(Judging, FailsASoundHostThatDoubtsItsClocks) {
+  judge.on_doubt_reported(kEast);
+  EXPECT_THAT(finish().failures, ElementsAre(HasSubstr("a sound host reported")));
+}
+
 TEST_F(Judging, HeadlineIsTheWorstSiteInItsWorstSecond) {
   scenario.expect = {.max_half_width = 5ms, .headline_half_width = 1ms, .median_half_width = 2ms};
   for (RunTime at{}; at < 10s; at += 200us) {
