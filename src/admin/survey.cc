@@ -133,10 +133,10 @@ bool Survey::roster_current() const {
 }
 
 bool Survey::complete() const {
-  // A lone server that has rebooted may have been waiting to hear from anyone, and now goes on.
-  if (view_.roster.members.size() == 1 && view_.steerer() == nullptr) return false;
-  return roster_current() && (view_.statuses.size() == view_.roster.members.size() ||
-                              (scope_ == Scope::steerer && view_.steerer() != nullptr));
+  // Servers that have rebooted may have been waiting to hear from anyone, and now hold an election.
+  if (view_.steerer() == nullptr) return false;
+  return roster_current() &&
+         (view_.statuses.size() == view_.roster.members.size() || scope_ == Scope::steerer);
 }
 
 bool Survey::finished(LocalTime now) const {

@@ -71,6 +71,7 @@ void Campaign::on_ballot(const Ballot& ballot, const Origin& origin) {
   if (!seat) return;
   const Timing timing = context_->timing();
   context_->store.hear({ballot.changes_heard});
+  if (ballot.contacted) context_->note_contact();
   if (origin.via != 0) {
     context_->link.use_relay(origin.server, origin.via, context_->now + timing.patience());
   }

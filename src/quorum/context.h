@@ -29,7 +29,7 @@ struct Timing {
   Duration abdication() const { return takeover * 8; }
   // The longest round trip that is waited for.
   Duration patience() const { return takeover * 4; }
-  // How long a server that hears nobody at all takes its network to be down.
+  // How long servers that hear nobody else take their network to be down.
   Duration solitude() const { return takeover * 240; }
 };
 
@@ -51,9 +51,10 @@ struct Context {
   void notice(std::string text) {
     events.push_back({Event::Kind::notice, store.head().position.epoch, 0, std::move(text)});
   }
-  // Any authentic packet shows that the network works, so that servers which the disk doesn't know
-  // of can make themselves heard from now on.
-  void note_contact() { listens_until = std::min(listens_until, now + timing().takeover); }
+  // Going on by the disks is of use only to hosts and administrators. Until one is heard, the
+  // network may be down, and with it every witness that the disks are old.
+  bool contacted() const { return listens_until <= now + timing().doubt(); }
+  void note_contact() { listens_until = std::min(listens_until, now + timing().doubt()); }
 
   ServerId self;
   Random random;

@@ -14,8 +14,9 @@ Election::Election(Context& context, std::vector<Address> seeds)
   Duration listening = context.timing().takeover;
   if (alone()) listening = context.store.seated() ? 0ns : context.timing().doubt();
   turns_from_ = context.now + listening;
-  // A new cluster's first server may well be the only node that runs.
-  if (context.store.head().payload.empty() && context.store.roster()) context.note_contact();
+  // A new cluster's servers may well start before anything else.
+  if (context.store.head().payload.empty() && context.store.roster())
+    context.listens_until = turns_from_;
   inquire_at_ = context.now + (context.store.on_roster() ? context.timing().beat() : 0ns);
   loyal_until_ = context.now + context.timing().loyalty();
 }
@@ -70,6 +71,7 @@ void Election::stand_by(const Heartbeat& heartbeat) {
   loyal_until_ = reign_.heard_until - timing.takeover + timing.loyalty();
   rival_until_ = ordered_until_ = now;
   inquire_at_ = kNever;
+  context_->note_contact();
   rumour_ = 0;
   failed_ = false;
   census_.reset();

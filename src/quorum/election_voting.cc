@@ -27,9 +27,16 @@ void Election::on(const Canvass& canvass, const Origin& origin) {
 Ballot Election::ballot_for(const Canvass& canvass, Verdict verdict) const {
   const Store& store = context_->store;
   const Memory& own = store.memory();
-  Ballot ballot{canvass.round,   canvass.stage,     verdict,
-                own.incarnation, own.promised,      std::max(own.ceiling, own.heard.epoch),
-                own.testimony,   own.heard.changes, office_ && office_->doubted() ? 0 : steerer()};
+  Ballot ballot{canvass.round,
+                canvass.stage,
+                verdict,
+                own.incarnation,
+                own.promised,
+                std::max(own.ceiling, own.heard.epoch),
+                own.testimony,
+                own.heard.changes,
+                context_->contacted(),
+                office_ && office_->doubted() ? 0 : steerer()};
   if (store.head().supersedes({canvass.held, canvass.lineage})) ballot.newer = store.head();
   return ballot;
 }

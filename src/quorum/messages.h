@@ -74,12 +74,13 @@ struct Ballot {
   Epoch ceiling = 0;  // or any higher epoch that the voter has heard of
   Testimony testimony;
   uint64_t changes_heard = 0;
+  bool contacted = false;     // by a host or an administrator
   ServerId steerer = 0;       // one that the voter still hears
   std::optional<Head> newer;  // the voter's, if the candidate's is older or a stray
 
   void fields(auto& visit) {
-    visit(round, stage, verdict, incarnation, promised, ceiling, testimony, changes_heard, steerer,
-          newer);
+    visit(round, stage, verdict, incarnation, promised, ceiling, testimony, changes_heard,
+          contacted, steerer, newer);
   }
   bool valid() const {
     return stage <= Stage::vote && verdict <= Verdict::cannot_save && promised <= kLargestCounter &&

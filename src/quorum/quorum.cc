@@ -109,7 +109,6 @@ Upcall Quorum::on_packet(const Incoming& packet, LocalTime now, Actions& out) {
       node_->desk.on_request(*asked, std::nullopt);
     }
   } else if (auto received = link.open(packet); received && !node_->context.store.obstacle()) {
-    node_->context.note_contact();
     upcall.delivery = node_->dispatch(*received);
   }
   node_->finish(out);

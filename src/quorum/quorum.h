@@ -87,7 +87,8 @@ class Quorum {
   void set_keys(const ServerKeys& keys);
   // Since the Unix epoch. It only helps to choose an epoch that no lost disk knew.
   void set_wall(Duration wall);
-  // For each host's request, while this server has no time. The next event acts on it.
+  // For each host's request, while this server has no time; one that has it counts as a host that
+  // has heard nothing. The next event acts on it.
   void hear_host(const Hearsay& heard);
 
   // Sends at most kLargestBody bytes to a member. By Route::any they may arrive twice.

@@ -51,6 +51,11 @@ Wait without_steerer(const Census& census, const Context& context) {
     return {"the newest roster was on disks that have been emptied or rolled back",
             "put those disks back, or accept the loss with `spanclock recover`"};
   }
+  if (census.answering >= nearly_all(members) && !context.contacted()) {
+    return {"the servers have rebooted, and no host has reached them to confirm their disks",
+            "check the network; failing that, they go on by themselves", 0ns,
+            context.listens_until - context.now};
+  }
   if (census.silent.empty()) return {"the servers are electing a steerer", "wait"};
   const std::string remedy =
       fmt::format("start or reconnect {}; if they are down for good, run `spanclock recover`",
@@ -88,11 +93,6 @@ std::optional<Wait> reason_to_wait(const Context& context, const Election& elect
   if (election.steerer() != 0) {
     if (store.seated()) return std::nullopt;
     return Wait{"this server has started afresh, and the others have yet to admit it", "wait"};
-  }
-  if (const Duration left = context.listens_until - context.now;
-      left > context.timing().takeover && !store.seated()) {
-    return Wait{"this server has started afresh, and has heard no other server and no host",
-                "check the network; with nobody else to hear, it goes on by its disk", 0ns, left};
   }
   if (const auto census = election.census()) return without_steerer(*census, context);
   return Wait{"no steerer is in office", "wait for the election"};

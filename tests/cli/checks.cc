@@ -49,6 +49,15 @@ void await_sync(const TestCluster& cluster, const std::string& host) {
   if (!synced) throw std::runtime_error(host + " doesn't sync: " + why.out + why.err);
 }
 
+void add(TestCluster& cluster, const std::string& name) {
+  Running adding(cluster.admin_argv({"member", "add", name, "--site", "a", "--timeout", "60"}));
+  ASSERT_TRUE(eventually([&] { return exists(cluster.dir() / "servers" / name / "server.toml"); }))
+      << adding.err();
+  cluster.start(name);
+  ASSERT_TRUE(ended(adding.finish(), 0, "is a member"));
+  cluster.await_healthy();
+}
+
 OrderWatch::OrderWatch(const TestCluster& cluster) {
   Words pages;
   for (const auto& host : cluster.manifest().at("hosts")) pages.push_back(host.at("page"));

@@ -19,6 +19,9 @@ testing::AssertionResult ended(const Ran& ran, int code, std::string_view words 
 // Waits until the host's agent has synced afresh, which an old page alone can't show.
 void await_sync(const TestCluster& cluster, const std::string& host = "h1");
 
+// Lays a server out, starts it, and waits until it is a member that gives time.
+void add(TestCluster& cluster, const std::string& name);
+
 // Reads every host in turn until destroyed, and fails the test if a read is refused or two reads
 // contradict their real order.
 class OrderWatch {

@@ -1,4 +1,5 @@
 #include "checks.h"
+#include "config/layout.h"
 #include "os/entropy.h"
 #include "os/udp.h"
 
@@ -44,6 +45,34 @@ TEST_F(Init, ItsFilesRunAClusterAsTheyAre) {
         ended(spanclock({"member", "list", "--config", made["admin_config"]}), 0, address.text()));
   }
   remove_all(notes);
+}
+
+TEST_F(Init, ItsFilesCopiedToAMachineAgainRepeatNeitherEpochNorEra) {
+  const Address address = must(free_server_addresses(Address::v4(0x7f000001, 0), 1)).at(0);
+  const auto made =
+      spanclock({"init", "--json", "--dir", folder / "c", "--server", "one,x," + address.text()})
+          .json();
+  const Path state = state_file(Layout(folder / "c").data_dir("one"));
+  const std::string founding = must(read_file(state));
+  const Running agent({program("spanclock-agent"), "--config", made["sites"][0]["agent_config"],
+                       "--page", folder / "page"});
+  const auto boot = [&] {
+    must(replace_file(state, as_bytes(founding), Sync::none));
+    const TempFolder notes("/dev/shm");
+    const Running server({program("spanclock-server"), "--config", made["servers"][0]["config"],
+                          "--note-dir", notes.path()});
+    Ran status;
+    EXPECT_TRUE(eventually([&] {
+      status = spanclock({"status", "--check", "--json", "--config", made["admin_config"]});
+      return status.code == 0;
+    })) << server.err();
+    EXPECT_TRUE(ended(spanclock({"wait", "--timeout", "60", "--page", folder / "page"}), 0));
+    return status.json();
+  };
+  const nlohmann::json first = boot();
+  const nlohmann::json second = boot();
+  EXPECT_GT(second.at("epoch"), first.at("epoch"));
+  EXPECT_EQ(second.at("era"), first.at("era"));
 }
 
 TEST_F(Init, NeverOverwrites) {

@@ -3,15 +3,6 @@
 namespace sc::test {
 namespace {
 
-void add(TestCluster& cluster, const std::string& name) {
-  Running adding(cluster.admin_argv({"member", "add", name, "--site", "a", "--timeout", "60"}));
-  ASSERT_TRUE(eventually([&] { return exists(cluster.dir() / "servers" / name / "server.toml"); }))
-      << adding.err();
-  cluster.start(name);
-  ASSERT_TRUE(ended(adding.finish(), 0, "is a member"));
-  cluster.await_healthy();
-}
-
 void remove(const TestCluster& cluster, const std::string& name) {
   ASSERT_TRUE(ended(cluster.admin({"member", "remove", name, "--timeout", "60"}), 0));
 }

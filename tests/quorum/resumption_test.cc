@@ -32,6 +32,11 @@ Epoch next_epoch(World& world, const Disks& disks) {
   return world.history.last_commit_epoch();
 }
 
+bool strays_steer(Grown& world) {
+  return world.steerer() &&
+         world.quorum(world.leader()).roster()->members.size() == world.copies.size();
+}
+
 TEST(Epochs, RiseThoughTheSameDisksComeBackAgainAndAgain) {
   for (const size_t members : {1, 2, 3, 4}) {
     World world({.members = members, .first_counter = std::nullopt});
@@ -84,22 +89,28 @@ TEST(Listening, OfAnHonestLoneServerIsShort) {
   EXPECT_LT(world.takeover_time(), 600ms);
 }
 
-TEST(Listening, GoesOnWhileTheNetworkIsDown) {
-  Grown world(1, 3);
-  const Roster roster = *world.quorum(0).roster();
-  ASSERT_THAT(transfer(world, 0, 1), kDone);
-  const size_t elections = world.history.elections();
-  world[0].host.reset();
-  world.isolate({0});
-  restore(world, world.copies);
-  world.run(50s);
-  EXPECT_THAT(world.wait_of(0), HasSubstr("network"));
-  // A host is first to get through.
-  world.quorum(0).hear_host({});
-  world.run(150ms);
-  world.heal();
-  world.expect_one_cluster(roster);
-  EXPECT_EQ(world.history.elections(), elections);
+TEST(Listening, GoesOnWhileTheFoundersHearOnlyEachOther) {
+  for (const size_t founders : {1, 2, 3, 4}) {
+    Grown world(founders, founders + 1);
+    const Roster roster = *world.quorum(0).roster();
+    for (Index n = 0; n < founders; ++n) world[n].host.reset();
+    world.isolate({founders});
+    restore(world, world.copies);
+    EXPECT_FALSE(world.run_until([&] { return strays_steer(world); }, 50s));
+    EXPECT_THAT(world.wait_of(0), HasSubstr("network"));
+    // A host is first to get through.
+    world.quorum(0).hear_host({});
+    world.after(150ms, [&] { world.heal(); });
+    EXPECT_FALSE(world.run_until([&] { return strays_steer(world); }, 1s));
+    world.expect_one_cluster(roster);
+  }
+}
+
+TEST(Listening, EndsOnceAHostReachesAnyOfTheServers) {
+  Story world({.members = 12});
+  for (Index n = 0; n < 11; ++n) world[n].host.reset();
+  for (Index n = 0; n < 12; ++n) world.reboot(n);
+  EXPECT_LT(world.takeover_time(), 1s);
 }
 
 TEST(Listening, EndsAfterAMinuteOrSoonAfterAnyoneAsks) {
@@ -113,7 +124,7 @@ TEST(Listening, EndsAfterAMinuteOrSoonAfterAnyoneAsks) {
   world.reboot(0);
   world.run(5s);
   call(world, 0, {AskStatus{}});
-  EXPECT_LT(world.takeover_time(), 300ms);
+  EXPECT_LT(world.takeover_time(), 550ms);
 }
 
 // The others may be too few to steer, and may have rebooted too.
@@ -129,10 +140,7 @@ TEST(Listening, KeepsFoundersFromGoingOnWhileTheNetworkWorks) {
     if (random.below(2) == 0) world.reboot(founders);
     world.run(1ms * (1000 + random.below(2000)));
     restore(world, world.copies);
-    const auto strays = [&] {
-      return world.steerer() && world.quorum(world.leader()).roster()->members.size() == founders;
-    };
-    EXPECT_FALSE(world.run_until(strays, 3s));
+    EXPECT_FALSE(world.run_until([&] { return strays_steer(world); }, 3s));
     world.expect_one_cluster(roster);
   }
 }
