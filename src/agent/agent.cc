@@ -73,9 +73,7 @@ class Agent::Parts {
   LocalTime deadline_ = kNever;  // for the replies that the round still needs
   Duration usual_regret_ = kLeastRegret;
   uint32_t allowance_ = kFullAllowance;
-  Hearsay heard_;  // never forgotten, so that servers whose disks have gone back find out
-  uint64_t saved_changes_ = 0;           // the most that any server has reported
-  std::optional<uint64_t> era_changes_;  // those held by the last server that gave this era's time
+  AgentMemory memory_;
   AgentState state_ = AgentState::searching;
   Tally tally_ = Tally::too_few;
   uint8_t passed_over_ = 0;
@@ -151,7 +149,7 @@ void Agent::Parts::start_round(Outbox& out) {
   // Or a cluster that was restored whole from old disks would never be believed again.
   const auto& held = keeper_.held();
   if (!held || held->at(now_.ticks, keeper_.rates()).half_width() > keeper_.era().refuse) {
-    saved_changes_ = 0;
+    memory_.saved_changes = 0;
   }
 
   for (const Inquiry& inquiry : finder_.turn_round(setup_->seeds, now_.ticks, random_)) {
@@ -187,7 +185,7 @@ void Agent::Parts::ask(Source& source, Listing listing, Outbox& out) {
 
 void Agent::Parts::send(const Address& to, HostRequest request, bool stamped, Outbox& out) {
   request.host = host_;
-  request.heard = heard_;
+  request.heard = memory_.heard;
   request.site = setup_->site;
   request.draw = finder_.draw();
   out.push_back({to, seal_request(request, setup_->keys), stamped ? request.nonce : 0});
@@ -205,13 +203,13 @@ void Agent::Parts::receive(HostReply reply, LocalTime received, Outbox& out) {
     return;
   }
   ++counts_.replies;
-  if (reply.changes.held < saved_changes_ && !planted("stray-serves-hosts")) {
+  if (reply.changes.held < memory_.saved_changes && !planted("stray-serves-hosts")) {
     // It is cut off, or on a disk that has gone back. In that case it must not be handed the time
     // either, which an echo of its reply would do.
     reply = {.nonce = reply.nonce, .server = reply.server, .offer = Offer::not_member};
   }
-  saved_changes_ = std::max(saved_changes_, reply.changes.saved);
-  heard_.add({reply.changes.saved, reply.offer == Offer::time ? reply.changes.epoch : 0});
+  memory_.saved_changes = std::max(memory_.saved_changes, reply.changes.saved);
+  memory_.heard.add({reply.changes.saved, reply.offer == Offer::time ? reply.changes.epoch : 0});
   if (source != nullptr) hear(pool, *source, reply, received);
   if (state_ == AgentState::searching) state_ = AgentState::waiting;
   const bool home_is_back = source != nullptr && source->fresh && &pool != &finder_.active();
@@ -241,7 +239,8 @@ void Agent::Parts::hear(Pool& pool, Source& source, const HostReply& reply, Loca
     return;
   }
   // An era that began on old disks ends when a server turns up with a change that they lacked.
-  const bool era_strayed = era_changes_ && *era_changes_ < reply.changes.saved;
+  const bool era_strayed =
+      memory_.era == keeper_.era().id && memory_.era_changes < reply.changes.saved;
   if (reply.era.id < keeper_.era().id && !era_strayed && !planted("era-goes-back")) {
     source.verdict = Verdict::old_era;
     return;
@@ -252,7 +251,8 @@ void Agent::Parts::hear(Pool& pool, Source& source, const HostReply& reply, Loca
     tally_ = Tally::too_few;
     state_ = AgentState::waiting;
   }
-  era_changes_ = reply.changes.held;
+  memory_.era = reply.era.id;
+  memory_.era_changes = reply.changes.held;
   keeper_.sample(source, reply, received, pool);
   if (!keeper_.held() && source.sample && source.sample->span.half_width() > kPromisedHalfWidth &&
       passed_over_ < kMostPassedOver) {
@@ -346,6 +346,7 @@ Agent& Agent::operator=(Agent&&) noexcept = default;
 Agent::~Agent() = default;
 
 void Agent::resume(const Published& left) {
+  if (!planted("restart-forgets-changes")) parts_->memory_ = left.memory;
   if (left.oscillator != parts_->now_.oscillator || !left.estimate) return;
   if (left.estimate->as_of > parts_->now_.ticks) return;
   parts_->keeper_.resume(left.era, *left.estimate);
@@ -397,7 +398,7 @@ bool Agent::awaits_replies() const { return parts_->deadline_ != kNever; }
 bool Agent::lost() const { return parts_->finder_.fruitless_rounds() >= kRoundsUntilLost; }
 
 Published Agent::published() const {
-  return {parts_->keeper_.era(), parts_->now_.oscillator, parts_->keeper_.held()};
+  return {parts_->keeper_.era(), parts_->now_.oscillator, parts_->keeper_.held(), parts_->memory_};
 }
 
 const AgentCounts& Agent::counts() const { return parts_->counts_; }

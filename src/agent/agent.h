@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "agent/report.h"
+#include "cluster/roster.h"
 #include "time/span.h"
 #include "wire/datagram.h"
 #include "wire/keys.h"
@@ -21,11 +22,23 @@ struct AgentSetup {
   Duration poll{};             // between rounds; 0: the cluster's Settings::host_poll
 };
 
+// What a host has learnt of the changes of membership, by which it knows a stray server.
+struct AgentMemory {
+  Hearsay heard;  // never forgotten, so that servers whose disks have gone back find out
+  uint64_t saved_changes = 0;  // the most that any server has reported, while the span is readable
+  uint64_t era = 0;            // of the last server that gave time; 0: none has
+  uint64_t era_changes = 0;    // those that it held
+
+  bool operator==(const AgentMemory&) const = default;
+  void fields(auto& visit) { visit(heard, saved_changes, era, era_changes); }
+};
+
 // What belongs on the page.
 struct Published {
   Era era;
   OscillatorId oscillator = 0;
   std::optional<Estimate> estimate;  // without kReadMargin; absent: reads must fail
+  AgentMemory memory;
 
   bool operator==(const Published&) const = default;
 };
@@ -42,8 +55,8 @@ class Agent {
   Agent& operator=(Agent&& other) noexcept;
   ~Agent();
 
-  // Before the first event: what an earlier agent of this cluster left on the page. It is taken up
-  // only if the oscillator is the same.
+  // Before the first event: what an earlier agent of this cluster left on the page. The span is
+  // taken up only if the oscillator is the same.
   void resume(const Published& left);
   // New keys, seeds or poll. The cluster and the site stay the same.
   void set_setup(std::shared_ptr<const AgentSetup> setup);

@@ -72,8 +72,10 @@ void AgentDriver::resume(const PageContents& left) {
   const auto notes = decode<AgentNotes>(left.notes);
   if (!notes || notes->cluster != setup_->keys.cluster) return;
   inherited_ = left.slot.doubtful;
-  if (left.slot.era.id != 0)
-    agent_.resume({left.slot.era, left.slot.baseline.oscillator, left.slot.estimate});
+  Published published{left.slot.era, left.slot.baseline.oscillator};
+  if (left.slot.era.id != 0) published.estimate = left.slot.estimate;
+  Decoder{left.memory}(published.memory);
+  agent_.resume(published);
   for (const SourceReport& source : notes->report.sources) {
     if (source.id != 0) remembered_.push_back(source.address);
   }
@@ -216,10 +218,13 @@ void AgentDriver::publish(bool anew) {
   doubt.until = std::max(doubt.until, doubt_lasted_);
   if (changed) publish_slot(notes.report, doubt);
   // After the slot, so that a page never pairs this cluster's id with another cluster's span.
-  std::array<uint8_t, kLargestNotes> memory;
-  Room room{memory};
+  std::array<uint8_t, kLargestNotes> encoded;
+  Room room{encoded};
   EncoderTo{room}(notes);
-  page_.write_notes(room.filled());
+  PageMemory memory{};
+  Room memory_room{memory};
+  EncoderTo{memory_room}(published_.memory);
+  page_.write_notes(room.filled(), memory);
   if (on_report) on_report(notes.report);
 }
 

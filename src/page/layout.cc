@@ -51,6 +51,7 @@ tl::expected<Notes, PageFault> PageView::notes() const {
     return tl::unexpected(PageFault::damaged);
   auto notes = decode<Notes>(ByteView(record.bytes).first(record.size));
   if (!notes) return tl::unexpected(PageFault::damaged);
+  notes->memory = record.memory;
   return std::move(*notes);
 }
 
@@ -58,7 +59,8 @@ tl::expected<PageContents, PageFault> PageView::contents() const {
   const auto [record, generation] = layout_->slot.load();
   if (generation != 0 && !intact(record)) return tl::unexpected(PageFault::damaged);
   return notes().map([&slot = record.slot, published = generation != 0](Notes notes) {
-    return PageContents{published ? slot : Slot{}, std::move(notes.clock), std::move(notes.agent)};
+    return PageContents{published ? slot : Slot{}, std::move(notes.clock), std::move(notes.agent),
+                        notes.memory};
   });
 }
 

@@ -23,13 +23,15 @@ struct SlotRecord {
 
 struct NotesRecord {
   uint64_t size = 0;
-  std::array<uint8_t, 1744> bytes{};  // an encoded `Notes`
+  std::array<uint8_t, 1680> bytes{};  // an encoded `Notes`
+  PageMemory memory{};
   uint64_t checksum = 0;
 };
 
 struct Notes {
   ClockOptions clock;
   Bytes agent;
+  PageMemory memory{};  // lies beside the encoded part
 
   void fields(auto& visit) { visit(clock, agent); }
 };

@@ -140,7 +140,8 @@ Result<> PageWriter::name_clock(const ClockOptions& clock) {
     return fail("the paths of the software clock and the VMClock may be 458 bytes long in all");
   encoded_clock_ = encode(clock);
   clock_key_ = clock_key_of(clock);
-  write_notes(found_ ? found_->notes : Bytes{});
+  const PageContents left = found_.value_or(PageContents{});
+  write_notes(left.notes, left.memory);
   return {};
 }
 
@@ -151,12 +152,12 @@ void PageWriter::publish(const Slot& slot) {
   file_->at<PageLayout>()->slot.store(record);
 }
 
-void PageWriter::write_notes(ByteView notes) {
+void PageWriter::write_notes(ByteView notes, const PageMemory& memory) {
   check(clock_key_ != 0, "the clock is named before notes are written");
   check(notes.size() <= kLargestNotes, "the notes fit the page");
   // As `encode(Notes)` would, but an agent does this every round, so it allocates nothing.
   const auto count = std::bit_cast<std::array<uint8_t, 2>>(static_cast<uint16_t>(notes.size()));
-  NotesRecord record;
+  NotesRecord record{.memory = memory};
   for (const ByteView part : {ByteView(encoded_clock_), ByteView(count), notes}) {
     std::ranges::copy(part, record.bytes.begin() + record.size);
     record.size += part.size();

@@ -2,6 +2,7 @@
 
 // The shared-memory page from an agent to its readers. docs/formats/page.md has the layout.
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <string>
@@ -14,8 +15,10 @@
 namespace sc {
 
 inline constexpr const char* kDefaultPage = "/run/spanclock/page";
-// The agent's notes: its diagnostics and whatever it needs after a restart, in its own encoding.
-inline constexpr size_t kLargestNotes = 1280;
+// The agent's notes: its diagnostics, in its own encoding.
+inline constexpr size_t kLargestNotes = 1216;
+// What the agent leaves for its successor alone. Zeros until one has written it.
+using PageMemory = std::array<uint8_t, 64>;
 
 // `path`, or if that is empty $SPANCLOCK_PAGE, or else the default.
 std::string page_path(const std::string& path);
@@ -24,6 +27,7 @@ struct PageContents {
   Slot slot;
   ClockOptions clock;
   Bytes notes;
+  PageMemory memory{};
 };
 
 // One consistent copy of each part, for tools. It is an error if no agent has written the page.
@@ -51,7 +55,7 @@ class PageWriter {
   // A few stores, and no system call. Publish again whenever the oscillator changes.
   void publish(const Slot& slot);
   // At most kLargestNotes bytes.
-  void write_notes(ByteView notes);
+  void write_notes(ByteView notes, const PageMemory& memory = {});
 
  private:
   explicit PageWriter(std::shared_ptr<Mapping> file);

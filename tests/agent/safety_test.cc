@@ -258,6 +258,34 @@ TEST(Safety, AHostLeavesTheEraOfServersThatLackedASavedChange) {
   EXPECT_TRUE(healthy(site.run(1s)));
 }
 
+TEST(Safety, ARestartedAgentStillShunsAStrayAndTellsItWhy) {
+  Site site(3, 5);
+  for (FakeServer& server : site.servers) server.changes = {4, 4};
+  site.run(1s);
+  for (FakeServer& server : site.servers) {
+    server.changes = {};
+    server.error = 1s;
+    server.wants_handback = true;
+  }
+  for (FakeHost& host : site.hosts) site.restart(host);
+  EXPECT_TRUE(healthy(site.run(3s), 2ms));
+  ASSERT_FALSE(site.servers[0].handbacks.empty());
+  EXPECT_EQ(site.servers[0].handbacks.front().heard.changes, 4);
+}
+
+TEST(Safety, ARestartedAgentStillLeavesTheEraOfStrays) {
+  Site site(3, 5);
+  for (FakeServer& server : site.servers) server.era.id = 2;
+  site.run(1s);
+  for (FakeServer& server : site.servers) {
+    server.era = kEra;
+    server.changes = {2, 2};
+  }
+  for (FakeHost& host : site.hosts) site.restart(host);
+  site.run(1s);
+  EXPECT_EQ(site.hosts[0].agent.published().era.id, 1);
+}
+
 TEST(Safety, AClusterRestoredWholeIsBelievedOnceTheSpanIsOfNoUse) {
   Site site(3, 1);
   for (FakeServer& server : site.servers) server.changes = {4, 4};

@@ -54,7 +54,8 @@ class Servers {
     before_reply_ = std::move(action);
   }
 
-  std::atomic<size_t> dead = 0;  // the first so many
+  std::atomic<size_t> dead = 0;       // the first so many
+  std::atomic<uint64_t> changes = 0;  // of membership, all saved
 
  private:
   void serve() {
@@ -67,9 +68,10 @@ class Servers {
       for (const Received& request : sockets_[n].receive(buffer_)) {
         const LocalTime now{counter()};
         const ClusterTime time{kEpoch + now.time_since_epoch()};
-        const Service service{
+        Service service{
             roster_->members[n].id(),   id_of("a"), roster_, true, Era{1, 100, 150, 250ms}, 1,
             Estimate{now, {time, time}}};
+        service.changes = {changes, changes};
         ReplyBuffer reply;
         const ByteView bytes =
             responder_.respond(request.bytes, now, {1, now}, service, reply).reply;
@@ -189,6 +191,23 @@ TEST_F(Daemon, ARestartKeepsTheSpanAndNeedsNoSeed) {
   ASSERT_TRUE(eventually([&] { return report().counts.syncs == 0; }));
   EXPECT_TRUE(reads_right());
   servers.dead = 1;
+  EXPECT_TRUE(syncs_again());
+}
+
+TEST_F(Daemon, ARestartRemembersWhatExposesAStray) {
+  servers.changes = 4;
+  start();
+  ASSERT_TRUE(syncs_again());
+  servers.changes = 0;
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    start();
+    ASSERT_TRUE(
+        eventually([&] { return report().counts.syncs == 0 && report().counts.replies > 2; }));
+    ASSERT_TRUE(eventually([&] { return report().counts.rounds > 4; }));
+    EXPECT_EQ(report().counts.syncs, 0);
+    EXPECT_TRUE(reads_right());
+  }
+  servers.changes = 4;
   EXPECT_TRUE(syncs_again());
 }
 
