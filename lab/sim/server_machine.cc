@@ -229,7 +229,7 @@ void ServerMachine::on_request(const Arrival& arrival) {
   if (from_storm && storm_request_.empty())
     storm_request_ = seal_request({}, host_keys_of(keys_, kStormKey));
   ReplyBuffer buffer;
-  const Response response =
+  Response response =
       process_->responder.respond(from_storm ? storm_request_ : arrival.packet.bytes,
                                   received(arrival, now.ticks), now, service(), buffer);
   if (!from_storm && !response.reply.empty()) {
@@ -237,6 +237,7 @@ void ServerMachine::on_request(const Arrival& arrival) {
                          {response.reply.begin(), response.reply.end()}, cost);
   }
   if (!response.handback) return;
+  response.handback->from = arrival.packet.from;
   const Now later = begin_batch();
   process_->server.on_handback(*response.handback, later);
   end_batch(later);

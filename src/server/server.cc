@@ -155,6 +155,9 @@ struct Server::Parts {
       payload = quorum.payload();
       timekeeper.set_frame(newest());
     }
+    // One that is still catching up doesn't know yet.
+    timekeeper.set_frames_lost(quorum.standing() != Standing::catching_up &&
+                               (quorum.payload_incomplete() || payload.empty()));
     if (quorum.standing() != Standing::steering) {
       steerer.reset();
     } else if (!steerer || steerer->epoch() != quorum.epoch()) {

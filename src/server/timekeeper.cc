@@ -82,6 +82,7 @@ void Timekeeper::on_parting(const Parting& parting) {
   state_.time.carry_over(parting);
   now_.instant = parting.after;
   begin_oscillator(true);
+  parted_ = true;
 }
 
 void Timekeeper::disown() {
@@ -149,11 +150,22 @@ void Timekeeper::poll_round(Mail& out) {
   unseen_ = contacts.unseen(site_, settings().frame_period, state_.time.rates());
   report_if_vouched(out);
 
-  if (const auto agreed = handbacks_.take(ticks(), !state_.time.readable(ticks()));
-      agreed && wants_handback() && agreed->era.id >= frame_.era.id &&
-      state_.time.enter(agreed->era)) {
-    state_.time.learn(Source::hosts, agreed->estimate, {});
+  take_handbacks();
+}
+
+void Timekeeper::take_handbacks() {
+  OwnTime& time = state_.time;
+  const auto own = time.readable(ticks());
+  const Row* row = frame_.row(site_);
+  parted_ &= !own || own->span.half_width() > kPromisedHalfWidth + (row ? row->reserve : 0ns);
+  if (!wants_handback()) {
+    handbacks_ = {};
+    return;
   }
+  const auto agreed = handbacks_.take(
+      ticks(), {&frame_, frames_lost_, site_, own ? std::optional{own->span} : std::nullopt,
+                time.era(), parted_});
+  if (agreed && time.enter(agreed->era)) time.learn(Source::hosts, agreed->estimate, {});
 }
 
 // After a pause or a cut, the counter may have slipped for longer than the usual two rounds.
@@ -325,12 +337,14 @@ void Timekeeper::on_handback(const Handback& handback) {
   if (wants_handback()) handbacks_.add(handback, now_.instant, state_.began);
 }
 
-// True with no readable span, or for a while on a new oscillator with a needlessly wide one.
+// True with no readable span, with one that a parting made wide, or for a while on a new oscillator
+// with a needlessly wide one.
 bool Timekeeper::lacks_time() const {
   const auto served = state_.time.readable(ticks());
   const Row* row = frame_.row(site_);
-  return !served || (ticks() - state_.began < kSearchFor && row != nullptr &&
-                     served->span.half_width() > row->reserve + 500us);
+  return !served || parted_ ||
+         (ticks() - state_.began < kSearchFor && row != nullptr &&
+          served->span.half_width() > row->reserve + 500us);
 }
 
 bool Timekeeper::wants_handback() const {

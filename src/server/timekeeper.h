@@ -35,6 +35,8 @@ class Timekeeper {
   void set_roster(std::shared_ptr<const Roster> roster);
   // The newest frame, committed or not. It only says whom to poll.
   void set_frame(Frame frame);
+  // Whether later frames may have been committed, and be on no disk.
+  void set_frames_lost(bool lost) { frames_lost_ = lost; }
 
   void on_message(ServerId from, const Poll& poll, LocalTime received, Mail& out);
   void on_message(ServerId from, const PollReply& reply, LocalTime received, Mail& out);
@@ -76,6 +78,7 @@ class Timekeeper {
   void use(const Exchange& exchange, const PollReply& latest, Mail& out);
   void learn_from(const Exchange& exchange, const PollReply& latest, Mail& out);
   Duration floor_to(const Link& exchange, Mail& out);
+  void take_handbacks();
   void report_if_vouched(Mail& out);
   bool lacks_time() const;
   bool wants_handback() const;
@@ -90,6 +93,8 @@ class Timekeeper {
   Frame frame_;
   Neighbours neighbours_;
   Handbacks handbacks_;
+  bool frames_lost_ = false;
+  bool parted_ = false;  // and the span has been unhealthily wide ever since
   Polls polls_;
   Callers callers_;
   Probes probes_;

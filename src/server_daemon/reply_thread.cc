@@ -95,9 +95,12 @@ void ReplyThread::answer(std::span<const Received> group, const Instant& arrived
   size_t count = 0;
   for (const Received& request : group) {
     const LocalTime received = request.stamp ? clock_.received(*request.stamp) : arrived_by.ticks;
-    const Response response =
+    Response response =
         responder_.respond(request.bytes, received, *now, briefing.service, replies_[count]);
-    if (response.handback) handbacks_.push(*response.handback);
+    if (response.handback) {
+      response.handback->from = request.from;
+      handbacks_.push(*response.handback);
+    }
     if (!response.reply.empty()) sendings[count++] = {request.from, response.reply, request.to};
   }
   counts_.unsent += count - socket_.send({sendings.data(), count});

@@ -17,8 +17,8 @@ constexpr double kTargetLoad = 0.7;
 constexpr double kRisingGain = 0.4;
 constexpr double kFallingGain = 0.25;
 
-Handback handback_of(const HostRequest& request, const Instant& received) {
-  Handback handback{request.host, request.site, request.era, request.span, request.basis, received};
+Handback handback_of(const HostRequest& request, uint64_t key, const Instant& received) {
+  Handback handback{key, {}, request.site, request.era, request.span, request.basis, received};
   if (request.echo_replied.oscillator != 0) {
     handback.echo = Handback::Echo{request.echo_replied, request.echo_latest};
   }
@@ -107,7 +107,7 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
   append(room, mac_of(room.filled(), asked.secret));
   Response response{room.filled()};
   if (service.wants_handback) {
-    response.handback = handback_of(host, {now.oscillator, received});
+    response.handback = handback_of(host, asked.header.host_key, {now.oscillator, received});
   }
   return response;
 }

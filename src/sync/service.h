@@ -30,8 +30,9 @@ struct Service {
 
 // A host's own span, which every request carries. It rebuilds time on servers that rebooted.
 struct Handback {
-  uint64_t host = 0;  // differs between hosts
-  SiteId site = 0;    // the host's
+  uint64_t key = 0;  // the id of the host key that signed it
+  Address from;      // set by whoever has the socket
+  SiteId site = 0;   // the host's
   Era era;
   // The host's span as it sent the request. Only the lower edge still holds on arrival.
   Span span;

@@ -118,12 +118,12 @@ TEST(Sites, RebootedServersGetBothEdgesBackFromHostsThatAreAway) {
   server.oscillator = 2;
   const ClusterTime start = world.truth() - 6s;  // where the servers' counters read zero
   world.run(2200ms);                             // three probes, and the round that echoes the last
-  std::set<uint64_t> echoed;
+  std::set<Address> echoed;
   for (const Handback& handback : server.handbacks) {
     EXPECT_LE(handback.span.earliest, start + handback.received.ticks.time_since_epoch());
     EXPECT_TRUE(handback.basis > start && handback.basis <= start + 1s);  // from this site alone
     if (!handback.echo || handback.echo->replied.oscillator != 2) continue;
-    echoed.insert(handback.host);
+    echoed.insert(handback.from);
     const ClusterTime replied = start + handback.echo->replied.ticks.time_since_epoch();
     const Duration slack = handback.echo->latest_at_receipt - replied;
     // Since the last sync at home, the edge has gained the drift bound and its counter's error.

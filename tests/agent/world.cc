@@ -191,10 +191,13 @@ void World::answer(const Packet& request, Duration arrived) {
   service.wants_handback = server.wants_handback;
   service.changes = server.changes;
   ReplyBuffer buffer;
-  const Response response =
+  Response response =
       server.responder.respond(request.bytes, LocalTime{at_rate(arrived, servers_ppm)},
                                {server.oscillator, ticks}, service, buffer);
-  if (response.handback) server.handbacks.push_back(*response.handback);
+  if (response.handback) {
+    response.handback->from = Address::v4(request.host, kFirstPort);
+    server.handbacks.push_back(*response.handback);
+  }
   if (response.reply.empty()) return;
   const Packet reply{request.host, request.server, {response.reply.begin(), response.reply.end()}};
   if (on_reply) on_reply(reply);

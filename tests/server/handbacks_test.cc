@@ -6,40 +6,216 @@ namespace sc {
 namespace {
 
 constexpr Era kEra{3, 100, 150, 250ms};
+constexpr Era kLaterEra{4, 100, 150, 250ms};
 constexpr Instant kNow{9, LocalTime{10s}};
 constexpr ClusterTime kTrue{1000h};
+constexpr SiteId kSite = 1;
 
 // A host whose span is 1 ms to each side of the true time, plus `error`.
-Handback from_host(uint64_t host, Duration error = 0ns) {
-  const Span span{kTrue + error - 1ms, kTrue + error + 1ms};
-  return {host, 1, kEra, span, kTrue - 1s, kNow, Handback::Echo{kNow, span.latest}};
+Handback from_host(uint32_t ip, Duration error = 0ns, const Era& era = kEra,
+                   Duration half_width = 1ms) {
+  const Span span = Span{kTrue + error, kTrue + error}.padded(half_width);
+  return {.key = 1,
+          .from = Address::v4(ip, 1000),
+          .era = era,
+          .span = span,
+          .basis = kTrue + std::min(error, 0ns) - 1s,
+          .received = kNow,
+          .echo = Handback::Echo{kNow, span.latest}};
 }
 
-TEST(Handbacks, AMinorityOfWrongHostsIsOutvoted) {
-  Handbacks handbacks;
-  for (uint64_t host = 0; host < 15; ++host) {
-    handbacks.add(from_host(host, host < 7 ? 1h : 0h), kNow, {});
+// A server that has rebooted, two seconds after its last frame.
+class HandingBack : public testing::Test {
+ protected:
+  void add(const Handback& handback) { handbacks.add(handback, kNow, {}); }
+  void add_hosts(uint32_t count, Duration error = 0ns, const Era& era = kEra,
+                 Duration half_width = 1ms) {
+    for (uint32_t n = 0; n < count; ++n) add(from_host(++last_ip, error, era, half_width));
   }
-  const auto agreed = handbacks.take(kNow.ticks, false).value_or(Handbacks::Agreed{});
-  EXPECT_EQ(agreed.era, kEra);
-  EXPECT_EQ(agreed.estimate.span, (Span{kTrue - 1ms, kTrue + 1ms}));
+  std::optional<Handbacks::Agreed> take(Duration after = 1s) {
+    return handbacks.take(kNow.ticks + after, known);
+  }
+  // Whether the hosts give the true time of `era`, as narrowly as honest ones know it.
+  bool truth_wins(const Era& era = kEra, Duration after = 1s) {
+    const auto agreed = take(after);
+    const Span honest = aged(Span{kTrue, kTrue}.padded(1ms), after, after, era.rates());
+    return agreed && agreed->era == era && agreed->estimate.span == honest &&
+           agreed->estimate.basis == kTrue - 1s;
+  }
+
+  Frame frame{.era = kEra,
+              .horizon = kTrue - 1s,
+              .saved_horizon = kTrue + 3s,
+              .rows = {{.site = kSite, .pin = {kTrue - 2s, kTrue - 2s + 2ms}, .reserve = 1ms}}};
+  Handbacks::Known known{.frame = &frame, .site = kSite};
+  Handbacks handbacks;
+  uint32_t last_ip = 100;
+};
+
+TEST_F(HandingBack, AMinorityOfWrongHostsIsOutvoted) {
+  add_hosts(7, 1h);
+  add_hosts(8);
+  EXPECT_TRUE(truth_wins());
 }
 
-TEST(Handbacks, OneHostCountsOnceAndOnlyAsALastResort) {
-  Handbacks handbacks;
-  for (int n = 0; n < 20; ++n) handbacks.add(from_host(1), kNow, {});
-  EXPECT_FALSE(handbacks.take(kNow.ticks + 500ms, true));
-  EXPECT_FALSE(handbacks.take(kNow.ticks + 2s, false));
-  EXPECT_TRUE(handbacks.take(kNow.ticks + 2s, true));
+TEST_F(HandingBack, OneHostCountsOnceAndOnlyAsALastResort) {
+  for (int n = 0; n < 20; ++n) add(from_host(1));
+  EXPECT_FALSE(take(500ms));
+  known.span = Span{kTrue, kTrue + 2s}.padded(20ms);
+  known.era = kEra;
+  EXPECT_FALSE(take());
+  known.parted = true;
+  EXPECT_TRUE(truth_wins());
+  known = {.frame = &frame};
+  add(from_host(1));
+  EXPECT_TRUE(truth_wins());
 }
 
-TEST(Handbacks, AnEchoOfAnotherOscillatorOrFromBeforeAJumpProvesNothing) {
-  Handbacks handbacks;
+TEST_F(HandingBack, AnEchoOfAnotherOscillatorOrFromBeforeAJumpProvesNothing) {
   Handback stale = from_host(1);
   stale.echo = {{8, kNow.ticks}, kTrue};
-  handbacks.add(stale, kNow, {});
+  add(stale);
   handbacks.add(from_host(2), kNow, kNow.ticks + 1ns);
-  EXPECT_FALSE(handbacks.take(kNow.ticks + 2s, true));
+  EXPECT_FALSE(take(5s));
+}
+
+TEST_F(HandingBack, AnAddressHasOneVoteHoweverManyPortsAndKeysItUses) {
+  for (uint16_t n = 0; n < 100; ++n) {
+    Handback forged = from_host(1, 500ms);
+    forged.from.port = n;
+    forged.key = n;
+    add(forged);
+  }
+  EXPECT_FALSE(take(0s));
+  add_hosts(2);
+  EXPECT_TRUE(truth_wins());
+}
+
+TEST_F(HandingBack, HostsBehindOneAddressOutvoteEachOther) {
+  for (uint16_t port = 0; port < 3; ++port) {
+    Handback handback = from_host(1, port == 1 ? 0ms : port * 250ms - 250ms);
+    handback.from.port = port;
+    handback.basis = kTrue - 1s;
+    add(handback);
+  }
+  EXPECT_TRUE(truth_wins());
+}
+
+TEST_F(HandingBack, OneKeyCannotCrowdOutOrOutweighOthersWithForgedAddresses) {
+  add_hosts(1000, 500ms);
+  EXPECT_FALSE(take(0s));
+  for (uint32_t ip = 1; ip <= 16; ++ip) {
+    Handback honest = from_host(ip);
+    honest.key = 2 + ip % 2;
+    add(honest);
+  }
+  EXPECT_TRUE(truth_wins());
+}
+
+TEST_F(HandingBack, TheFirstHostDoesNotWinWhileOthersHaveYetToEcho) {
+  add_hosts(1, 500ms);
+  for (const uint32_t ip : {1, 2}) {
+    Handback first = from_host(ip);
+    first.echo.reset();
+    add(first);
+  }
+  EXPECT_FALSE(take(1500ms));
+  for (const uint32_t ip : {1, 2}) add(from_host(ip));
+  EXPECT_TRUE(truth_wins(kEra, 1500ms));
+}
+
+TEST_F(HandingBack, ThreeHostsOfTheSiteMayNarrowWhatFarOnesSayButNotOverruleThem) {
+  const auto add_near = [&](uint32_t count, Duration error) {
+    for (uint32_t ip = 1; ip <= count; ++ip) {
+      Handback near = from_host(ip, error);
+      near.site = kSite;
+      add(near);
+    }
+    add_hosts(5, 0ns, kEra, 20ms);
+  };
+  add_near(3, 0ns);
+  EXPECT_TRUE(truth_wins());
+  for (const auto& [count, error] : {std::pair{2, 10ms}, std::pair{3, 500ms}}) {
+    add_near(count, error);
+    EXPECT_GE(take().value_or(Handbacks::Agreed{}).estimate.span.half_width(), 20ms);
+  }
+}
+
+TEST_F(HandingBack, OneHostOfAnotherEraEvictsNobody) {
+  known.frames_lost = true;
+  for (const Era& odd : {kLaterEra, Era{2, 100, 150, 250ms}, Era{3, 1, 1, 250ms}}) {
+    add_hosts(2);
+    add_hosts(1, 1h, odd);
+    add_hosts(1);
+    EXPECT_TRUE(truth_wins());
+  }
+}
+
+TEST_F(HandingBack, AnOutvotedHostDoesNotRaiseTheBasis) {
+  known.frames_lost = true;
+  add_hosts(3);
+  Handback wild = from_host(1, 1h);
+  wild.basis = wild.span.earliest;
+  add(wild);
+  Handback forged = from_host(2);
+  forged.basis = kTrue + 1h;
+  add(forged);
+  EXPECT_TRUE(truth_wins());
+}
+
+TEST_F(HandingBack, AnUnknownEraIsTakenOnlyIfFramesMayBeLost) {
+  add_hosts(15, 0ns, kLaterEra);
+  EXPECT_FALSE(take());
+  known.frames_lost = true;
+  add_hosts(15, 0ns, kLaterEra);
+  EXPECT_TRUE(truth_wins(kLaterEra));
+  frame = {};
+  add_hosts(15);
+  EXPECT_TRUE(truth_wins());
+}
+
+TEST_F(HandingBack, NobodyChangesTheLimitsOfAKnownEraOrUsesUpTheIds) {
+  known.frames_lost = true;
+  for (const Era& forged : {Era{3, 1, 1, 250ms}, Era{~uint64_t{0}, 100, 150, 250ms}}) {
+    add_hosts(15, 0ns, forged);
+    EXPECT_FALSE(take());
+  }
+}
+
+TEST_F(HandingBack, HostsLeftBehindInAnEndedEraDoNotHoldBackTheNext) {
+  known.frames_lost = true;
+  add_hosts(10, 0ns, kEra, 400ms);
+  add_hosts(2, 0ns, kLaterEra);
+  EXPECT_TRUE(truth_wins(kLaterEra));
+}
+
+TEST_F(HandingBack, TimeNeverGoesBackPastASavedPin) {
+  known.frames_lost = true;
+  add_hosts(15, -1min);
+  EXPECT_FALSE(take());
+}
+
+TEST_F(HandingBack, ASpanLongAfterTheLastFrameMustBeWide) {
+  add_hosts(15, 5min);
+  EXPECT_FALSE(take());
+  add_hosts(15, 5min, kEra, 75ms);
+  EXPECT_TRUE(take());
+}
+
+TEST_F(HandingBack, HostsNeitherOverruleServersNorNarrowASitePastItsOwnWidth) {
+  known.span = Span{kTrue, kTrue}.padded(8ms);
+  known.era = kEra;
+  known.frames_lost = true;
+  add_hosts(15, 20ms);
+  EXPECT_FALSE(take(0s));
+  add_hosts(15, 0ns, kLaterEra);
+  EXPECT_FALSE(take(0s));
+  add_hosts(15, 5ms, kEra, 10us);
+  EXPECT_FALSE(take(0s));
+  add_hosts(15, 8900us);
+  EXPECT_FALSE(take(0s));
+  add_hosts(15);
+  EXPECT_TRUE(truth_wins(kEra, 0s));
 }
 
 }  // namespace

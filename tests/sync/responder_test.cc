@@ -117,7 +117,7 @@ TEST_F(Responding, PassesHandbacksUpOnlyWhenWanted) {
   EXPECT_EQ(respond(seal_request(timeless, host_keys())).handback.value_or(Handback{}).heard,
             timeless.heard);
   const Handback handback = respond(packet, 1ms).handback.value_or(Handback{});
-  EXPECT_EQ(handback.host, 4);
+  EXPECT_EQ(handback.key, host_keys().id);
   EXPECT_EQ(handback.span, request.span);
   EXPECT_EQ(handback.received.ticks, kNow.ticks - 1ms);
   EXPECT_EQ(handback.echo.value_or(Handback::Echo{}).replied, kNow);
