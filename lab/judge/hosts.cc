@@ -47,8 +47,10 @@ void HostCheck::on_situation(RunTime now, const Situation& situation) {
   const auto quiet = [&](SiteIndex from, SiteIndex to) {
     return situation.path(from, to).jitter <= kQuietJitter;
   };
-  const auto no_noisier = [&](SiteIndex from, SiteIndex to) {
-    return situation.path(from, to).jitter <= calm_.path(from, to).jitter;
+  const auto as_good = [&](SiteIndex from, SiteIndex to) {
+    const Path& path = situation.path(from, to);
+    const Path& calm = calm_.path(from, to);
+    return path.jitter <= calm.jitter && (path.loss < 1 || calm.loss >= 1);
   };
   for (NodeId id = 0; id < hosts_.size(); ++id) {
     const NodeSituation& node = situation.nodes[id];
@@ -61,7 +63,7 @@ void HostCheck::on_situation(RunTime now, const Situation& situation) {
       // Only a sync as narrow as its span sets a host right, and a fault may put that off.
       host.quiet_paths.store(all_paths(*scenario_, node.site, quiet));
       follow(host.trusted_from,
-             node.wild || afflicted[id] || !all_paths(*scenario_, node.site, no_noisier), now);
+             node.wild || afflicted[id] || !all_paths(*scenario_, node.site, as_good), now);
     }
     follow(host.steady_from, node.bent || (afflicted[id] && now < host.steady_from.load()), now);
     follow(host.healthy_from, afflicted[id], now);
