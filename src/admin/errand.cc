@@ -123,12 +123,14 @@ std::vector<Errand::Ask> Errand::asks_for(const ClusterView& view) {
 }
 
 std::vector<Errand::Ask> Errand::change_asks(const Change& change, const ClusterView& view) {
+  // A new request would be a new change, so one that outlasts a turn could never be confirmed.
+  if (std::exchange(change_epoch_, view.epoch()) != view.epoch()) change_.clear();
+  if (!change_.empty()) return change_;
   const uint64_t id = random_();
-  std::vector<Ask> asks;
   for (Piece& piece : cut_into_pieces(encode(change))) {
-    asks.emplace_back(AskChange{id, view.roster.version, std::move(piece)});
+    change_.emplace_back(AskChange{id, view.roster.version, std::move(piece)});
   }
-  return asks;
+  return change_;
 }
 
 std::vector<Errand::Ask> Errand::transfer_asks(const Transfer& transfer, const ClusterView& view) {
@@ -181,6 +183,7 @@ void Errand::on_answer(const AdminReply& reply, LocalTime now) {
       result_ = tl::unexpected(AdminError{AdminError::Kind::refused, outcome->text});
       break;
     case Outcome::Kind::stale:
+      change_.clear();
       asking_->give_up = asking_->next_repeat;
       break;
     case Outcome::Kind::pending:

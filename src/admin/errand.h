@@ -99,6 +99,8 @@ class Errand {
   LocalTime deadline_;
   Survey survey_;
   std::optional<Asking> asking_;
+  std::vector<Ask> change_;  // until it is found stale, or the epoch ends
+  Epoch change_epoch_ = 0;
   ServerId first_steerer_ = 0;
   std::set<Epoch> transfer_epochs_;
   bool asked_ = false;

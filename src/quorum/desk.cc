@@ -102,10 +102,13 @@ Outcome Desk::change(const AskChange& ask, Office& office) {
   if (!change) return outcome(Kind::refused, "the request is malformed; use a matching release");
 
   const Roster& roster = *context_->store.roster();
+  // No change begins until the last is saved.
+  if (at_hand.version != 0 && at_hand.version != roster.version && !planted("rival-changes-race"))
+    return outcome(Kind::done);
   if (is_made(*change, roster)) {
     // An opposite request against this version may still be on its way, and must find it stale.
-    if (ask.against == roster.version && office.may_change()) {
-      office.change_roster(context_->membership().charter());
+    if (ask.against == roster.version && office.roster_saved()) {
+      return carry_out(context_->membership().charter(), at_hand, office);
     }
     // A steerer that has been replaced unawares must not vouch for its roster.
     const bool sure = office.roster_saved() && office.confirmed_after(at_hand.beat);
@@ -114,11 +117,12 @@ Outcome Desk::change(const AskChange& ask, Office& office) {
   if (ask.against != roster.version && !planted("replay-accepted")) {
     return outcome(Kind::stale, "the roster has changed meanwhile");
   }
-  if (!office.may_change()) return outcome(Kind::pending, "an earlier change is under way");
-  return begin(*change, ask.id, office);
+  if (!office.roster_saved())
+    return outcome(Kind::pending, "a majority has yet to save an earlier change");
+  return begin(*change, at_hand, office);
 }
 
-Outcome Desk::begin(const Change& change, uint64_t id, Office& office) {
+Outcome Desk::begin(const Change& change, Errand& errand, Office& office) {
   const Followers& followers = office.followers();
   Charter charter = amended(context_->membership().charter(), change, followers);
   if (const auto sound = validate(charter.roster()); !sound) {
@@ -142,10 +146,15 @@ Outcome Desk::begin(const Change& change, uint64_t id, Office& office) {
                    "too few of the remaining members answer to make a majority; start the others, "
                    "or remove those that are down first");
   }
-  if (next.find(context_->self)->tenure == Tenure::leaving) return make_way(id, office);
+  if (next.find(context_->self)->tenure == Tenure::leaving) return make_way(errand.id, office);
 
   context_->notice(describe(change));
+  return carry_out(std::move(charter), errand, office);
+}
+
+Outcome Desk::carry_out(Charter charter, Errand& errand, Office& office) {
   office.change_roster(std::move(charter));
+  errand.version = context_->store.roster()->version;
   return outcome(Kind::pending, "a majority has yet to save it");
 }
 

@@ -25,6 +25,7 @@ class Desk {
     Epoch epoch = 0;
     uint64_t beat = 0;  // when it was first seen
     Assembly assembly;
+    uint64_t version = 0;  // that it gave the roster, once it has begun
   };
   struct Ticket {
     uint64_t value = 0;
@@ -38,7 +39,8 @@ class Desk {
   Answer answer(const AdminRequest& request);
   Answer page(const AskRoster& ask);
   Outcome change(const AskChange& ask, Office& office);
-  Outcome begin(const Change& change, uint64_t id, Office& office);
+  Outcome begin(const Change& change, Errand& errand, Office& office);
+  Outcome carry_out(Charter charter, Errand& errand, Office& office);
   Outcome make_way(uint64_t id, const Office& office);
   Outcome transfer(const AskTransfer& ask, const Office& office);
   Answer offer_recovery();

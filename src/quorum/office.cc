@@ -230,8 +230,9 @@ void Office::declare_hosts_gone() {
   append(std::move(head), false);
 }
 
-bool Office::may_change() const {
-  return committed_ >= membership_entry_ && !context_->membership().changing();
+bool Office::roster_saved() const {
+  return committed_ >= membership_entry_ && !context_->membership().changing() &&
+         saved_ >= roster_entry_;
 }
 
 void Office::change_roster(Charter charter) {

@@ -39,11 +39,9 @@ class Office {
   void declare_hosts_gone();
   bool declaration_committed() const { return committed_ >= declaration_entry_; }
 
-  // Whether the last change of membership is committed, so that another may begin.
-  bool may_change() const;
   // Whether the roster is on the disks of a majority of the old and of the new members.
-  bool roster_saved() const { return may_change() && saved_ >= roster_entry_; }
-  // Gives it a new version.
+  bool roster_saved() const;
+  // Needs `roster_saved()`. Gives it a new version.
   void change_roster(Charter charter);
   // Sends heartbeats to a server that isn't a member yet, for a while.
   void court(const Member& member);

@@ -40,6 +40,16 @@ TEST(Conflict, WithAStraysChangesEndsForTheElderHistoryAndRaisesAnAlarm) {
   }
 }
 
+TEST(Requests, ThatOpposeEachOtherAreEachConfirmed) {
+  Story world({.members = 3});
+  const auto first = asks_for(polling(111ms), world.quorum(0).roster()->version, world.random);
+  ASSERT_THAT(std::get<Outcome>(call(world, 0, first, 1ms)), kPending);
+  world.run(1ms);
+  ASSERT_THAT(change(world, 0, polling(222ms)), kDone);
+  EXPECT_THAT(std::get<Outcome>(call(world, 0, first)), kDone);
+  EXPECT_EQ(world.quorum(0).roster()->settings, polling(222ms));
+}
+
 // Each half is recovered in turn, on the word that the other is down.
 class TwoOrders : public World {
  public:

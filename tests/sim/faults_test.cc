@@ -132,6 +132,16 @@ TEST(Faults, AFounderOnItsFirstDiskDropsItsOwnEraOnMeetingTheOthers) {
   EXPECT_LT(outcome.widest_ms(0, 119), 1);
 }
 
+TEST(Faults, ChangesAreConfirmedOnceThoughEachSaveTakesASecond) {
+  const Outcome outcome = play(R"(duration_s = 24
+    site = [{name = "a", servers = 3, hosts = 2}]
+    fault = [{at_s = 1, do = "slow-disk", target = "all-servers", fsync_ms = 500},
+      {at_s = 2, do = "add-server", site = "a"}, {at_s = 12, do = "remove-server", target = "servers:1"}])");
+  EXPECT_THAT(outcome.report.failures, IsEmpty());
+  EXPECT_EQ(outcome.report.acknowledged_changes, 2U);
+  EXPECT_THAT(outcome.trace, Not(HasSubstr("roster 5")));
+}
+
 TEST(Faults, HostsThatCannotSyncWidenAtTheDriftBound) {
   for (const char* how : {"'kill', target = 'hosts:1@b'", "'pause', target = 'hosts:1@b'",
                           "'isolate', target = 'hosts:1@b'", "'isolate', target = 'site:b'"}) {
