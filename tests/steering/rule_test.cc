@@ -100,6 +100,32 @@ TEST_F(Check, RefusesAPinThatSlewsTooFast) {
   }
 }
 
+TEST_F(Check, ASlipTakesAsMuchOffTheSlewInItsDirection) {
+  const auto first = next_frame(empty, two_sites(empty.frame, 0s), {{{0, {kPinned, kPinned}}}});
+  ASSERT_TRUE(first);
+  const auto limit_after = [&](const Slip& slip) {
+    std::vector<Report> reports = two_sites(*first, 1s).reports();
+    reports[0].slip = slip;
+    return allowed({*first}, {*first, reports, nullptr}, reports[0]).value_or(Limit{});
+  };
+  const Limit plain = limit_after({});
+  const Limit slipped = limit_after({.gained_us = 100, .lost_us = 30});
+  EXPECT_EQ(std::chrono::round<std::chrono::microseconds>(plain.ceiling - slipped.ceiling), 100us);
+  EXPECT_EQ(std::chrono::round<std::chrono::microseconds>(slipped.floor - plain.floor), 30us);
+}
+
+TEST_F(Check, APeersSlipSinceALinkWasMeasuredLoosensIt) {
+  std::vector<Report> reports = two_sites(empty.frame, 0s).reports();
+  const auto gaps = [&] {
+    const Evidence evidence(empty.frame, reports, nullptr);
+    return std::pair{evidence.least_gap(reports[0].at, reports[1].at).value_or(1h),
+                     evidence.least_gap(reports[1].at, reports[0].at).value_or(1h)};
+  };
+  const auto [there, back] = gaps();
+  reports[1].slip = {.gained_us = 100, .lost_us = 30};
+  EXPECT_EQ(gaps(), std::pair(there - 100us, back - 30us));
+}
+
 TEST_F(Check, RefusesAMessageThatArrivedBeforeItLeft) {
   Settings settings{.floors = {{"a", "b", 2ms}}};
   std::vector<Report> reports = two_sites(empty.frame, 0s).reports();
