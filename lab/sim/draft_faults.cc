@@ -36,7 +36,7 @@ class Episode {
   double draw() {
     const int kind = dice_.from(0, 19);
     if (kind == 0) return blackout();
-    if (kind <= 4) wild_server();
+    if (kind <= 4) wild_servers();
     if (kind >= 17) power_cut();
     for (int left = dice_.from(1, 7); left > 0; --left) {
       if (wild_ || dice_.chance(0.3)) {
@@ -275,14 +275,35 @@ class Episode {
     }
   }
 
-  // One server, in a site where two others can outvote it.
-  void wild_server() {
+  // In one site where two servers can outvote a third. Anything may befall the other sites.
+  void wild_servers() {
     const Shape::Site* drawn = &any_site();
     if (drawn->servers < 3)
       drawn = &*std::ranges::max_element(shape_.sites, {}, &Shape::Site::servers);
-    const Shape::Site& site = *drawn;
-    if (site.servers < 3) return;
+    if (drawn->servers < 3) return;
     wild_ = true;
+    if (dice_.chance(0.5)) {
+      wild_server(*drawn, dice_.one_of({"steerer", "servers:1"}));
+      return;
+    }
+    wild_server(*drawn, "servers:1@" + drawn->name);
+    for (const Shape::Site& site : shape_.sites) {
+      if (&site == drawn || site.servers == 0 || dice_.chance(0.6)) continue;
+      if (site.servers >= 3 && dice_.chance(0.6)) {
+        wild_server(site, "servers:1@" + site.name);
+      } else {
+        ++outages_;
+        ordeal_.mild = false;
+        stop(aim(dice_.one_of({"site:", "servers:100%@", "servers:1@"}) + site.name));
+      }
+    }
+  }
+
+  void stop(const std::string& keys) {
+    dice_.chance(0.5) ? add(dice_.one_of({"kill", "pause"}), keys) : isolate(keys);
+  }
+
+  void wild_server(const Shape::Site& site, const std::string& bystander) {
     const bool anchor = site.anchored && dice_.chance(0.5);
     const std::string wild = aim((anchor ? "anchor@" : "servers:1@") + site.name);
     if (site.servers == 3 || dice_.chance(0.4)) {
@@ -292,12 +313,7 @@ class Episode {
     // Another fault comes too, often to the same server, and either may come first.
     const bool wild_first = dice_.chance(0.5);
     if (wild_first) run_wild(wild, 1.01);
-    const std::string keys = dice_.chance(0.5) ? wild : aim(dice_.one_of({"steerer", "servers:1"}));
-    if (dice_.chance(0.5)) {
-      add(dice_.one_of({"kill", "pause"}), keys);
-    } else {
-      isolate(keys);
-    }
+    stop(dice_.chance(0.5) ? wild : aim(bystander));
     if (!wild_first) run_wild(wild, 1.01);
   }
 

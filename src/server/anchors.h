@@ -23,7 +23,7 @@ class Anchors {
     LocalTime spared_until;
     bool shaken = false;
     uint32_t passed_over = 0;  // frames in a row in which its report was of no use
-    uint32_t distrusted = 0;   // reports in a row that lacked the witnesses it should have
+    uint64_t distrusted = 0;   // reports in a row that lacked the witnesses it should have
   };
 
   // `patience` is how long a report may take.

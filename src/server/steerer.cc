@@ -13,7 +13,7 @@ constexpr Duration kLongestPatience = 1500ms;
 // For this many frames a shaken anchor's reports wait for a better anchor to be found.
 constexpr uint32_t kHesitation = 3;
 // For this many frames an anchor that should have witnesses gets no pin without them.
-constexpr uint32_t kWaitForWitnesses = 8;
+constexpr uint64_t kWaitForWitnesses = 8;
 
 // Without this its first pin would be as wide as its span, and narrow only slowly.
 bool tied_to_last_pin(const Report& report, const Frame& frame) {
@@ -22,17 +22,19 @@ bool tied_to_last_pin(const Report& report, const Frame& frame) {
          std::ranges::count(report.links, row->at.oscillator, &Link::peer) > 0;
 }
 
-// An anchor can't tell whether its peers are down or it was cut off, and must vouch for itself in
-// both cases. A steerer that hears a majority can.
-bool has_no_peers(const Report& report, const Quorum& quorum, Duration within, LocalTime now) {
+// An anchor can't tell whether its peers are down or it was cut off, and vouches for itself in both
+// cases. A steerer can tell, unless it hears no majority: then it may be that very anchor.
+bool lacks_witnesses(Anchors::Seat& seat, const Quorum& quorum, Duration within, LocalTime now) {
   const std::vector<Member>& members = quorum.roster()->members;
   size_t heard = 0;
+  bool peer_runs = false;
   for (const Member& member : members) {
     if (!quorum.responsive(member.id(), within, now)) continue;
-    if (member.site_id() == report.site && member.id() != report.anchor) return false;
     ++heard;
+    peer_runs |= member.site_id() == seat.site && member.id() != seat.server;
   }
-  return 2 * heard > members.size();
+  if (2 * heard <= members.size()) return true;
+  return peer_runs && ++seat.distrusted <= kWaitForWitnesses;
 }
 
 }  // namespace
@@ -116,11 +118,9 @@ void Steerer::conclude(const Round& round, Quorum& quorum, LocalTime now, Action
   std::erase_if(replies, [&](const ProbeReply& reply) {
     Anchors::Seat* seat = anchors_.seat_of(reply.report.anchor);
     if (!seat) return false;
-    if (!reply.deserted || has_no_peers(reply.report, quorum, lately, now) ||
-        planted("cut-off-anchor-trusted")) {
+    if (!reply.deserted || planted("cut-off-anchor-trusted")) {
       seat->distrusted = 0;
-    } else if (seat->distrusted < kWaitForWitnesses) {
-      ++seat->distrusted;
+    } else if (lacks_witnesses(*seat, quorum, lately, now)) {
       return true;
     }
     return seat->shaken && seat->passed_over < kHesitation;
