@@ -31,9 +31,10 @@ struct PollReply {
   std::optional<Answer> answer;
   WidthParts parts;
   Slip slip;
+  bool deserted = false;  // it lately heard no site peer, and so vouched for itself
 
   void fields(auto& visit) {
-    visit(nonce, oscillator, received, replied, vouched, era, answer, parts, slip);
+    visit(nonce, oscillator, received, replied, vouched, era, answer, parts, slip, deserted);
   }
   bool valid() const {
     return plausible(received) && plausible(replied) &&
@@ -58,8 +59,8 @@ inline constexpr Duration kShakenFor = 3s;
 
 struct ProbeReply {
   uint64_t nonce = 0;
-  bool shaken = false;    // its clocks misbehaved lately, so another anchor would be better
-  bool deserted = false;  // it lately heard no site peer, so a jump may have gone unseen
+  bool shaken = false;  // its clocks misbehaved lately, so another anchor would be better
+  bool deserted = false;
   Era era;
   Report report;
 

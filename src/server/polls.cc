@@ -33,8 +33,10 @@ std::vector<Exchange> Polls::on_reply(ServerId from, SiteId site, bool local,
 
   std::vector<Exchange> vouched;
   std::erase_if(unvouched_, [&](const Exchange& held) {
-    const bool ripe =
-        held.reply.oscillator == reply.oscillator && held.reply.replied < reply.vouched;
+    const bool same = held.reply.oscillator == reply.oscillator;
+    // A cut may have come between this exchange and its peers' verdict.
+    if (same && reply.deserted && !held.reply.deserted) return true;
+    const bool ripe = same && held.reply.replied < reply.vouched;
     if (ripe) vouched.push_back(held);
     return ripe || received - held.link.back.received > kReplyLifetime;
   });

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/contains.h"
 #include "base/planted.h"
@@ -26,6 +27,7 @@ Timekeeper::Timekeeper(Member self, ByteView saved, uint64_t seed, const Now& no
       now_(now),
       unmasked_news_(ticks() - 24h),
       last_round_(ticks() - 1h),
+      round_before_(last_round_),
       next_round_(ticks()) {
   auto state = decode<State>(saved);
   if (state && state->hardware == now.instant.oscillator && state->contacts.vouched() <= ticks()) {
@@ -55,7 +57,7 @@ void Timekeeper::begin_oscillator(bool shaken) {
   // Each reply brings another reading, so clocks that part at every one would feed a flood.
   next_round_ =
       ticks() + (++hasty_starts_ > kMostHastyStarts && roster_ ? settings().frame_period : 0ns);
-  last_round_ = ticks() - 1h;
+  last_round_ = round_before_ = ticks() - 1h;
 }
 
 void Timekeeper::start_afresh(std::string_view why, Mail& out) {
@@ -136,7 +138,7 @@ void Timekeeper::poll_round(Mail& out) {
   if (looks_away && frame_.era.id != 0) neighbours_.add_remote(lacking, contacts, targets);
 
   if (ticks() - last_round_ >= settings().frame_period / 2) {
-    last_round_ = ticks();
+    round_before_ = std::exchange(last_round_, ticks());
     contacts.count_round();
   }
   for (const ServerId server : targets) {
@@ -168,6 +170,11 @@ void Timekeeper::take_handbacks() {
   if (agreed && time.enter(agreed->era)) time.learn(Source::hosts, agreed->estimate, {});
 }
 
+bool Timekeeper::deserted() const {
+  return roster_ &&
+         state_.contacts.deserted() > ticks() - Contacts::kLocalPatience * settings().frame_period;
+}
+
 // After a pause or a cut, the counter may have slipped for longer than the usual two rounds.
 Unseen Timekeeper::unseen() const {
   Unseen unseen = unseen_;
@@ -190,6 +197,9 @@ void Timekeeper::on_message(ServerId from, const Poll& poll, LocalTime received,
   state_.contacts.vouch(site_, ticks());
   PollReply reply{poll.nonce, oscillator, received, ticks(), state_.contacts.vouched(), time.era()};
   reply.slip = state_.gauge.slip();
+  reply.deserted = deserted();
+  // If it was cut off, its peers must have a round in which to speak.
+  if (reply.deserted) reply.vouched = std::min(reply.vouched, round_before_);
   if (auto given = local ? time.local(ticks()) : time.served(ticks())) {
     const bool follower = local && frame_.pins(oscillator);
     given->span = given->span.padded(follower ? unseen().beyond_two_hops() : unseen().total());
@@ -326,10 +336,8 @@ void Timekeeper::report_if_vouched(Mail& out) {
                 .unseen = unseen_.total(),
                 .slip = state_.gauge.slip()};
   callers_.add_wall_clocks(report, now_.wall - ticks().time_since_epoch());
-  const bool deserted =
-      state_.contacts.deserted() > ticks() - Contacts::kLocalPatience * settings().frame_period;
   out.letters.push_back(
-      {probed->steerer, ProbeReply{probed->nonce, ticks() < state_.shaken_until, deserted,
+      {probed->steerer, ProbeReply{probed->nonce, ticks() < state_.shaken_until, deserted(),
                                    state_.time.era(), std::move(report)}});
 }
 

@@ -74,6 +74,7 @@ class Timekeeper {
   void start_afresh(std::string_view why, Mail& out);
   void judge_own_clock(Mail& out);
   void poll_round(Mail& out);
+  bool deserted() const;
   Unseen unseen() const;
   void use(const Exchange& exchange, const PollReply& latest, Mail& out);
   void learn_from(const Exchange& exchange, const PollReply& latest, Mail& out);
@@ -101,6 +102,7 @@ class Timekeeper {
 
   LocalTime unmasked_news_;  // when time last came in while too few peers ran to gauge this counter
   LocalTime last_round_;
+  LocalTime round_before_;
   LocalTime next_round_;
   Unseen unseen_;
   ServerId crossed_with_ = 0;
