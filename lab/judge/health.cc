@@ -5,11 +5,6 @@
 namespace sc::lab {
 namespace {
 
-bool passes(const Situation& situation, NodeId from, NodeId to) {
-  return !situation.blocked(from, to) &&
-         situation.path(situation.nodes[from].site, situation.nodes[to].site).loss < 1;
-}
-
 // Which of `servers` a packet from the one at `start` can reach, or with `backward` come from.
 std::vector<bool> reached(const Situation& situation, const std::vector<NodeId>& servers,
                           size_t start, bool backward) {
@@ -27,26 +22,31 @@ std::vector<bool> reached(const Situation& situation, const std::vector<NodeId>&
   return seen;
 }
 
-// The running servers that all have routes to each other, if they are a majority of the members.
-std::vector<NodeId> connected_majority(const Situation& situation,
-                                       const std::vector<NodeId>& running, size_t members) {
-  std::vector<bool> placed(running.size());
-  for (size_t start = 0; start < running.size(); ++start) {
-    if (placed[start]) continue;
-    const auto there = reached(situation, running, start, false);
-    const auto back = reached(situation, running, start, true);
-    std::vector<NodeId> group;
-    for (size_t i = 0; i < running.size(); ++i) {
-      if (!there[i] || !back[i]) continue;
-      placed[i] = true;
-      group.push_back(running[i]);
-    }
-    if (2 * group.size() > members) return group;
-  }
-  return {};
+}  // namespace
+
+bool passes(const Situation& situation, NodeId from, NodeId to) {
+  return !situation.blocked(from, to) &&
+         situation.path(situation.nodes[from].site, situation.nodes[to].site).loss < 1;
 }
 
-}  // namespace
+std::vector<NodeId> largest_connected(const Situation& situation,
+                                      const std::vector<NodeId>& servers) {
+  std::vector<bool> placed(servers.size());
+  std::vector<NodeId> largest;
+  for (size_t start = 0; start < servers.size(); ++start) {
+    if (placed[start]) continue;
+    const auto there = reached(situation, servers, start, false);
+    const auto back = reached(situation, servers, start, true);
+    std::vector<NodeId> group;
+    for (size_t i = 0; i < servers.size(); ++i) {
+      if (!there[i] || !back[i]) continue;
+      placed[i] = true;
+      group.push_back(servers[i]);
+    }
+    if (group.size() > largest.size()) largest = std::move(group);
+  }
+  return largest;
+}
 
 std::vector<bool> afflicted_hosts(const Situation& situation, const Scenario& scenario) {
   std::vector<NodeId> running;
@@ -62,7 +62,8 @@ std::vector<bool> afflicted_hosts(const Situation& situation, const Scenario& sc
     running.push_back(id);
     site_stopped[node.site] = false;
   }
-  const auto majority = connected_majority(situation, running, members);
+  std::vector<NodeId> majority = largest_connected(situation, running);
+  if (2 * majority.size() <= members) majority.clear();
 
   // Hosts that no fault targets fare alike within a site.
   std::vector<std::optional<bool>> cut_off(scenario.sites.size());

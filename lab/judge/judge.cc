@@ -177,9 +177,15 @@ Feed::~Feed() {
   state_->flush();
 }
 
-void Feed::record(const Read& read) {
+void Feed::record(const Read& read, Duration leeway) {
   record_probe(read);
-  state_->judge.hosts.measure(read, state_->tally);
+  Read counted = read;
+  if (leeway > 0ns) {
+    const Duration whole =
+        read.span ? read.span->half_width() : state_->judge.scenario.settings.refuse;
+    counted.span = Span{}.padded(std::max(whole - leeway, 0ns));
+  }
+  state_->judge.hosts.measure(counted, state_->tally);
 }
 
 void Feed::record_probe(const Read& read) {

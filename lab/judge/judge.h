@@ -25,7 +25,8 @@ class Feed {
   ~Feed();
 
   // Call it right after the read. All of a host's `record`s go to the same feed.
-  void record(const Read& read);
+  // `leeway` is taken off its half-width; given any, a refusal counts as just past the limit.
+  void record(const Read& read, Duration leeway = {});
   // As `record`, for a read at a chosen instant, which would bias the widths.
   void record_probe(const Read& read);
   // Checks order alone, so any feed may take any host.

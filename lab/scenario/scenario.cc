@@ -126,7 +126,9 @@ Expect read_expect(const Table& table) {
           read_ms(table, "recovered_ms").value_or(Expect{}.recovered),
           read_ms(table, "final_half_width_ms"),
           read_ms(table, "max_utc_offset_ms"),
-          table.flag("settled").value_or(false)};
+          table.flag("settled").value_or(false),
+          table.duration("max_stall_s", 1s, 0, kLongestRunSeconds),
+          table.flag("leeway").value_or(false)};
 }
 
 void read_faults(const Table& top, Scenario& scenario) {

@@ -156,6 +156,10 @@ struct Expect {
   // At the end frames commit, every running member serves, and every change is acknowledged
   // (`sim`).
   bool settled = false;
+  // The longest time without a frame, while nothing stands in the way of one (`sim`).
+  std::optional<Duration> max_stall;
+  // Widths count only beyond what the faults force on any safe system of this design (`sim`).
+  bool leeway = false;
 };
 
 struct Scenario {

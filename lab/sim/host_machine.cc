@@ -58,7 +58,7 @@ Read HostMachine::look() {
 std::optional<Span> HostMachine::read() {
   if (asleep()) return std::nullopt;
   const Read got = look();
-  world().feed->record(got);
+  world().feed->record(got, world().scenario.expect.leeway ? world().leeway.of(id()) : 0ns);
   return got.span;
 }
 

@@ -70,6 +70,7 @@ class Simulation : public Stage, public Audience, public Actor {
       applications.begin();
       while (!over_) world_.agenda.step();
       if (world_.scenario.expect.settled) require_settled();
+      if (const auto limit = world_.scenario.expect.max_stall) require_frames(*limit);
     } else {
       world_.judge.on_failure(fmt::format("after {} s, only {} of {} hosts had read the time",
                                           kLongestWarmUp / 1s, world_.hosts_ready, hosts_.size()));
@@ -124,6 +125,7 @@ class Simulation : public Stage, public Audience, public Actor {
     if (const uint64_t requests = std::exchange(world_.counts.host_requests, 0); requests > 0)
       world_.judge.count_requests(world_.run_time(), requests);
     world_.agenda.after(kTick, *this, kBookkeeping);
+    if (world_.measuring()) follow_leeway();
     if (world_.options.progress == nullptr) return;
     const auto now = std::chrono::steady_clock::now();
     if (now - last_progress_ < kProgressEvery) return;
@@ -132,6 +134,25 @@ class Simulation : public Stage, public Audience, public Actor {
                                                     : fmt::format("{} hosts have read the time",
                                                                   world_.hosts_ready))
                              << '\n';
+  }
+
+  void follow_leeway() {
+    Leeway& leeway = world_.leeway;
+    const RunTime now = world_.run_time();
+    leeway.advance(now, operator_.awaits_change());
+    if (std::exchange(obstacle_, leeway.obstacle()) != obstacle_)
+      world_.trace("leeway", obstacle_.empty() ? "frames are due" : obstacle_);
+    if (!obstacle_.empty()) excused_ += kTick;
+    const Duration stall =
+        std::min(leeway.unhindered_for(), world_.now() - world_.last_commit.value_or(RealTime{}));
+    if (stall > longest_stall_.first) longest_stall_ = {stall, now};
+  }
+
+  void require_frames(Duration limit) {
+    const auto [stall, until] = longest_stall_;
+    if (stall <= limit) return;
+    world_.judge.on_failure(fmt::format("max_stall_s = {:g}, but the run had {:g}, up to {:.2f} s",
+                                        to_seconds(limit), to_seconds(stall), to_seconds(until)));
   }
 
   // At uneven times, so as not to keep step with the frames.
@@ -195,7 +216,9 @@ class Simulation : public Stage, public Audience, public Actor {
                    {"control_packets_per_s", per_s(counts.control_packets)},
                    {"replies_per_s", per_s(counts.replies)},
                    {"queue_drops_per_s", per_s(counts.queue_drops)},
-                   {"saves_per_s", per_s(counts.saves)}};
+                   {"saves_per_s", per_s(counts.saves)},
+                   {"longest_stall_s", to_seconds(longest_stall_.first)},
+                   {"hindered_s", to_seconds(excused_)}};
     if (world_.worst_excess > 0ns)
       found.costs.push_back({"worst_excess_ms", to_ms(world_.worst_excess)});
     if (sampled_share < 1) {
@@ -264,6 +287,7 @@ class Simulation : public Stage, public Audience, public Actor {
   void on_strike(size_t number, const Strike& strike) override {
     if (strike.ended != strike.began) world_.trace(strike.ended ? "UNDO" : "FAULT", strike.text);
     world_.judge.on_strike(number, strike);
+    world_.leeway.on_strike(number, strike);
   }
 
   World world_;
@@ -274,6 +298,9 @@ class Simulation : public Stage, public Audience, public Actor {
   std::deque<ServerMachine> servers_;
   std::deque<HostMachine> hosts_;
   uint64_t unborn_ = 0;
+  std::string_view obstacle_;
+  Duration excused_{};
+  std::pair<Duration, RunTime> longest_stall_;  // and its end
   bool over_ = false;
   std::chrono::steady_clock::time_point last_progress_ = std::chrono::steady_clock::now();
 };

@@ -35,12 +35,17 @@ struct Verdict {
   void fields(auto& visit) { visit(failure, counts); }
 };
 
+uint64_t hindered_seconds(const Report& report) {
+  return std::llround(std::ranges::find(report.costs, "hindered_s", &Figure::name)->value);
+}
+
 Verdict play(const Draft& draft) {
   const auto scenario = parse_scenario(draft.text(), "drawn.toml");
   if (!scenario) return {scenario.error()};
   const Report report = simulate(*scenario);
   Verdict verdict{report.passed() ? "" : report.failures.front(),
                   {{"simulated seconds", static_cast<uint64_t>(report.duration / 1s)},
+                   {"simulated seconds in which no frame was due", hindered_seconds(report)},
                    {"reads", report.reads_checked},
                    {"frames", report.frames},
                    {"takeovers", report.takeovers.size()},

@@ -30,6 +30,7 @@ World::World(const Scenario& to_play, const SimOptions& chosen)
       network(agenda, calm_situation(scenario, nodes), random_for(scenario.seed, "network")),
       judge(scenario, nodes),
       feed(judge.open_feed()),
+      leeway(scenario, nodes),
       margin_(margin_for(scenario)) {}
 
 Duration World::date() const { return kFirstDate + now(); }
@@ -71,6 +72,7 @@ void World::on_situation(const Situation& situation) {
   server_was_wild_ |= std::ranges::any_of(
       situation.nodes, [](const NodeSituation& node) { return node.wild && !node.host; });
   judge.on_situation(run_time(), situation);
+  leeway.on_situation(run_time(), situation);
 }
 
 void World::on_served(NodeId node, const Era& era, const Span& span) {

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "judge/judge.h"
+#include "sim/leeway.h"
 #include "sim/network.h"
 #include "sim/rate_check.h"
 #include "sim/simulation.h"
@@ -57,6 +58,7 @@ class World {
   Network network;
   Judge judge;
   std::unique_ptr<Feed> feed;
+  Leeway leeway;
   Counts counts;
   uint64_t hosts_ready = 0;
   Duration worst_excess{};  // of a span over the rate check

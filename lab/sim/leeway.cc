@@ -1,0 +1,264 @@
+#include "sim/leeway.h"
+
+#include <algorithm>
+#include <functional>
+#include <span>
+#include <utility>
+
+#include "judge/health.h"
+#include "time/rates.h"
+
+namespace sc::lab {
+namespace {
+
+// The design's figures are written out here, so that a change to the product can't move its limits.
+constexpr Duration kAdmission = 1s;       // of a server that started afresh
+constexpr Duration kRelearning = 2s;      // of the time, by a node that lost it
+constexpr Duration kLeastAhead = 2400ms;  // the saved horizon, of the newest frame's
+constexpr Duration kMostAhead = 5500ms;   // the same, with that frame's hold
+constexpr int kFsyncsPerSave = 2;
+// One that is under way, then the epoch, the register and the first frame.
+constexpr int kSavesToRecover = 4;
+// Beyond this, even the quickest of a second's packets is late by more than the drift.
+constexpr Duration kHeavyJitter = 10ms;
+// Beyond this, chance alone can keep a host from any answer for seconds.
+constexpr double kHeavyLoss = 0.2;
+
+size_t majority(size_t members) { return members / 2 + 1; }
+size_t half(size_t members) { return (members + 1) / 2; }
+size_t nearly_all(size_t members) { return members - members / 8; }
+
+bool loses_time(const Fault& fault, const Settings& settings) {
+  return fault.reboot || fault.action == Action::suspend ||
+         (fault.action == Action::jump && fault.clock != WhichClock::wall) ||
+         (fault.action == Action::drift && std::abs(fault.ppm) > settings.oscillator_ppm);
+}
+
+bool disturbs(const Fault& fault) {
+  return fault.action != Action::storm && fault.action != Action::slow_disk &&
+         fault.action != Action::bad_disk && fault.action != Action::rotate_keys &&
+         (fault.action != Action::jump || fault.clock != WhichClock::wall);
+}
+
+Duration longest_round_trip(const Scenario& scenario) {
+  Duration longest{};
+  for (const Link& link : scenario.links)
+    longest = std::max(longest, link.paths[0].delay + link.paths[1].delay);
+  return longest;
+}
+
+}  // namespace
+
+Leeway::Leeway(const Scenario& scenario, const std::vector<Node>& nodes)
+    : scenario_(&scenario), situation_(calm_situation(scenario, nodes)), nodes_(nodes.size()) {
+  for (NodeId id = 0; id < nodes.size() && !nodes[id].is_host(); ++id) {
+    nodes_[id].seated = nodes_[id].has_time = situation_.nodes[id].member;
+    ++servers_;
+  }
+  survey();
+}
+
+void Leeway::on_situation(RunTime now, const Situation& situation) {
+  for (NodeId id = 0; id < servers_; ++id) {
+    if (situation.nodes[id].member == situation_.nodes[id].member) continue;
+    nodes_[id].in_doubt = true;
+    if (situation.nodes[id].member) nodes_[id].joined_at = now;
+    nodes_[id].seated &= !situation.nodes[id].member;
+  }
+  situation_ = situation;
+  noisy_ = false;
+  for (Path& path : situation_.paths) {
+    noisy_ |= path.loss < 1 && (path.jitter >= kHeavyJitter || path.loss >= kHeavyLoss);
+    if (path.loss >= kHeavyLoss) path.loss = 1;
+  }
+  survey();
+}
+
+void Leeway::survey() {
+  std::vector<NodeId> running;
+  for (NodeId id = 0; id < servers_; ++id) {
+    const NodeSituation& node = situation_.nodes[id];
+    if (node.running() && (node.member || nodes_[id].in_doubt)) running.push_back(id);
+  }
+  const std::vector<NodeId> group = largest_connected(situation_, running);
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    const bool in_touch = std::ranges::any_of(group, [&](NodeId server) {
+      if (id < servers_) return id == server;
+      // A host knows only the servers that were members when it was last in touch.
+      return nodes_[server].joined_at + kRelearning <= nodes_[id].informed_at &&
+             passes(situation_, id, server) && passes(situation_, server, id);
+    });
+    Standing& node = nodes_[id];
+    if (!node.present) node.sound_since = now_;
+    node.present = in_touch && situation_.nodes[id].running();
+  }
+}
+
+void Leeway::on_strike(size_t /*number*/, const Strike& strike) {
+  const Fault& fault = *strike.fault;
+  if (disturbs(fault)) disturbed_at_ = strike.ended.value_or(strike.began);
+  hosts_declared_gone_ |= fault.no_host_survived;
+  for (const NodeId id : strike.targets) on_node_struck(strike, nodes_[id]);
+}
+
+void Leeway::on_node_struck(const Strike& strike, Standing& node) {
+  const Fault& fault = *strike.fault;
+  const bool forgets = fault.reboot || fault.disk != DiskFate::kept;
+  const bool timeless = loses_time(fault, scenario_->settings);
+  node.seated &= !forgets;
+  node.has_time &= !timeless;
+  node.blank |= timeless;
+  if (forgets || timeless) node.sound_since = now_;
+  if (fault.action == Action::bad_disk) node.failing_disks += strike.ended ? -1 : 1;
+  if (fault.action == Action::slow_disk && !strike.ended) {
+    if (now_ >= node.slow_until) node.slow_save = 0ns;
+    node.slow_save = std::max(node.slow_save, kFsyncsPerSave * fault.fsync);
+    node.slow_until =
+        std::max(node.slow_until, strike.began + fault.lasts.value_or(scenario_->duration) +
+                                      kFsyncsPerSave * fault.fsync);
+  }
+}
+
+// The worst roster has each doubtful member that fails the test, and none that passes.
+bool Leeway::enough(const auto& test, size_t (*needed)(size_t)) const {
+  size_t members = 0;
+  size_t passed = 0;
+  for (NodeId id = 0; id < servers_; ++id) {
+    const Standing& node = nodes_[id];
+    const bool good = node.present && std::invoke(test, node);
+    if (node.in_doubt ? good : !situation_.nodes[id].member) continue;
+    ++members;
+    passed += good ? 1 : 0;
+  }
+  return passed > 0 && passed >= needed(members);
+}
+
+std::string_view Leeway::find_obstacle() {
+  const auto any = [](const Standing& /*node*/) { return true; };
+  const bool witnessed = enough(&Standing::seated, half);
+  std::string_view obstacle;
+  if (!enough(any, majority)) {
+    obstacle = "no majority is connected";
+  } else if (!witnessed && !enough(any, nearly_all)) {
+    obstacle = "too few servers can vouch for their disks";
+  }
+  if (!obstacle.empty()) {
+    saving_since_ = timeless_since_ = kEndOfTime;
+    return obstacle;
+  }
+  frames_lost_ |= !witnessed;
+  obstacle = wait_for_disks(!enough(&Standing::seated, majority));
+  return obstacle.empty() ? wait_for_time() : obstacle;
+}
+
+Duration Leeway::save_takes() const {
+  const auto quick = [&](const Standing& node) { return node.saves() && now_ >= node.slow_until; };
+  Duration longest{};
+  for (const Standing& node : nodes_) {
+    if (now_ < node.slow_until) longest = std::max(longest, node.slow_save);
+  }
+  return longest == 0ns || enough(quick, majority) ? 0ns : longest;
+}
+
+std::string_view Leeway::wait_for_disks(bool recovering) {
+  const bool failing = !enough(&Standing::saves, majority);
+  const Duration save = save_takes();
+  disks_troubled_ |= failing || save > 0ns;
+  const bool must_save = recovering || now_ > horizon_;
+  saving_since_ = must_save && !failing ? std::min(saving_since_, now_) : kEndOfTime;
+  if (!must_save) return {};
+  if (failing) return "a majority of the disks fail";
+  return now_ - saving_since_ < kSavesToRecover * save ? "slow disks must save first" : "";
+}
+
+std::string_view Leeway::wait_for_time() {
+  const Settings& settings = scenario_->settings;
+  const auto holds = [](const Standing& node) { return node.has_time && node.present; };
+  if (std::ranges::none_of(std::span{nodes_}.first(servers_), holds)) {
+    // Hosts in another site hand back a span that has crossed the link twice.
+    if (!std::exchange(from_hosts_, true))
+      residue_ += longest_round_trip(*scenario_) + drift_over(staleness());
+  } else {
+    from_hosts_ = false;
+  }
+  era_due_ |= std::ranges::none_of(nodes_, &Standing::has_time) ||
+              (frames_lost_ && residue_ + drift_over(now_ - steered_at_ + staleness()) +
+                                       scenario_->expect.final_half_width.value_or(0ns) >=
+                                   settings.refuse);
+  if (!era_due_)
+    return std::ranges::any_of(nodes_, holds) ? "" : "no node that has the time is in reach";
+  timeless_since_ = std::max(std::min(timeless_since_, now_), disturbed_at_);
+  const Duration wait =
+      scaled(settings.refuse, 1.05e6 / (settings.oscillator_ppm + settings.slew_ppm));
+  for (Standing& node : nodes_) {
+    node.has_time = false;
+    node.blank = true;
+  }
+  if (!hosts_declared_gone_ && now_ - timeless_since_ < wait) return "old spans may still be read";
+  era_due_ = hosts_declared_gone_ = frames_lost_ = false;
+  timeless_since_ = kEndOfTime;
+  for (NodeId id = 0; id < servers_; ++id) nodes_[id].has_time |= nodes_[id].present;
+  return {};
+}
+
+void Leeway::advance(RunTime now, bool changing) {
+  const Duration step = now - std::exchange(now_, now);
+  if (!changing && std::ranges::any_of(nodes_, &Standing::in_doubt)) {
+    for (Standing& node : nodes_) node.in_doubt = false;
+    survey();
+  }
+  obstacle_ = find_obstacle();
+  if (!obstacle_.empty() || frames_lost_ || noisy_) widening_until_ = now + kGrace;
+  if (obstacle_.empty()) {
+    heal(step);
+  } else {
+    hindered_at_ = now;
+  }
+}
+
+void Leeway::heal(Duration step) {
+  if (enough(&Standing::saves, majority))
+    horizon_ = now_ + std::max(kLeastAhead - save_takes(), kLeastAhead / 10);
+  for (Standing& node : nodes_) {
+    const Duration calm = node.present ? std::min(unhindered_for(), now_ - node.sound_since) : 0ns;
+    node.seated |= calm >= kAdmission;
+    node.has_time |= calm >= kRelearning;
+    if (node.present && now_ > std::max(widening_until_, node.sound_since + kGrace)) {
+      node.informed_at = now_;
+      node.blank = false;
+    }
+  }
+  if (frames_lost_ && enough(&Standing::seated, majority)) {
+    // Lost frames count as steered up to the saved horizon.
+    const Duration outage = now_ + kGrace - steered_at_;
+    residue_ += drift_over(staleness() + (disks_troubled_ ? outage : std::min(outage, kMostAhead)));
+    frames_lost_ = false;
+  }
+  if (now_ <= widening_until_) return;
+  steered_at_ = now_;
+  // An anchor that runs apart from its peers has only what the slew leaves over.
+  const Settings& settings = scenario_->settings;
+  const double spare_ppm = std::max(1.0 * settings.slew_ppm - settings.oscillator_ppm, 0.0);
+  residue_ = std::max(residue_ - scaled(step, spare_ppm / 1e6), 0ns);
+}
+
+Duration Leeway::drift_over(Duration time) const {
+  const Settings& settings = scenario_->settings;
+  return scaled(time, drift_bound_ppm(settings.oscillator_ppm, settings.slew_ppm) / 1e6);
+}
+
+Duration Leeway::staleness() const {
+  Duration most{};
+  for (const Standing& node : nodes_) {
+    if (node.has_time && !node.blank) most = std::max(most, steered_at_ - node.informed_at);
+  }
+  return most;
+}
+
+Duration Leeway::of(NodeId host) const {
+  const Standing& node = nodes_[host];
+  if (node.blank) return scenario_->settings.refuse;
+  return residue_ + drift_over(now_ - node.informed_at);
+}
+
+}  // namespace sc::lab

@@ -1,0 +1,85 @@
+#pragma once
+
+// What the faults force on any cluster that keeps the design's rules of safety: when no frame can
+// commit, and how much wider than usual a host may then be. It is worked out from the faults, not
+// from what the servers do, so that their own slowness excuses nothing. docs/simulator.md has the
+// rules.
+
+#include <string_view>
+#include <vector>
+
+#include "scenario/director.h"
+
+namespace sc::lab {
+
+class Leeway : public Audience {
+ public:
+  // `scenario` must outlive it.
+  Leeway(const Scenario& scenario, const std::vector<Node>& nodes);
+
+  void on_situation(RunTime now, const Situation& situation) override;
+  void on_strike(size_t number, const Strike& strike) override;
+  // Every few milliseconds. `changing`: a change of members has yet to be acknowledged.
+  void advance(RunTime now, bool changing);
+
+  // Why no frame is due; empty if one is.
+  std::string_view obstacle() const { return obstacle_; }
+  // Since the last obstacle, or the last fault that can unseat a steerer or an anchor.
+  Duration unhindered_for() const { return now_ - std::max(hindered_at_, disturbed_at_); }
+  // The half-width that a host may have beyond the usual.
+  Duration of(NodeId host) const;
+
+ private:
+  struct Standing {
+    bool in_doubt = false;  // it may or may not be a member
+    bool present = true;    // it runs, with routes to and from the largest group of servers
+    bool seated = true;
+    bool has_time = true;
+    bool blank = false;  // it lost the time, and hasn't been informed since
+    RunTime joined_at = -kEndOfTime;
+    RunTime sound_since = -kEndOfTime;  // present, with its memory and clocks undisturbed
+    RunTime informed_at{};              // when its width was last due to be the usual one
+    int failing_disks = 0;              // faults in force
+    Duration slow_save{};
+    RunTime slow_until{};
+
+    bool saves() const { return failing_disks == 0; }
+  };
+
+  void survey();
+  void on_node_struck(const Strike& strike, Standing& node);
+  // Whether enough members of each roster that may be in force are present, and pass `test`.
+  bool enough(const auto& test, size_t (*needed)(size_t)) const;
+  std::string_view find_obstacle();
+  std::string_view wait_for_disks(bool recovering);
+  std::string_view wait_for_time();
+  Duration save_takes() const;  // on a majority; 0 if they are quick
+  void heal(Duration step);
+  Duration drift_over(Duration time) const;
+  // How long before the outage the nodes that can give the time back had last been informed.
+  Duration staleness() const;
+
+  const Scenario* scenario_;
+  Situation situation_;
+  std::vector<Standing> nodes_;
+  size_t servers_ = 0;  // they come first
+  bool noisy_ = false;  // some link has heavy loss or jitter
+
+  RunTime now_{};
+  std::string_view obstacle_;
+  RunTime hindered_at_ = -kEndOfTime;
+  RunTime steered_at_{};  // the last time with no obstacle, nor the grace after one
+  RunTime widening_until_ = -kEndOfTime;
+  RunTime disturbed_at_{};
+  RunTime horizon_{};  // frames can go on until then without a save
+  RunTime saving_since_ = kEndOfTime;
+  RunTime timeless_since_ = kEndOfTime;
+  bool disks_troubled_ = false;  // ever; the saved horizon may then run further ahead
+  bool frames_lost_ = false;     // in this outage
+  bool from_hosts_ = false;      // no server has the time
+  bool era_due_ = false;
+  bool hosts_declared_gone_ = false;
+  Duration residue_{};  // width that only the slew can take away
+};
+
+}  // namespace sc::lab
