@@ -15,7 +15,20 @@ constexpr size_t kRacers = 3;            // when a whole site's hosts fall back 
 // 4, 8 rounds and so on, up to this.
 constexpr uint32_t kRoundsPerRematch = 64;
 
-bool clearly_nearer(Duration distance, Duration than) { return distance < than - than / 8; }
+constexpr Duration kLeastWidening = 200us;  // that is worth a race
+// Widths vary by this much with the age of a server's own last poll.
+constexpr Duration kWidthNoise = 50us;
+
+bool clearly_narrower(Duration width, Duration than) {
+  return width + kWidthNoise < than - than / 8;
+}
+
+// The first tries come in a row, since one lost packet would otherwise cost seconds.
+bool search_due(uint32_t dry_rounds) {
+  return dry_rounds >= kDryRoundsBeforeSearch &&
+         (dry_rounds < kDryRoundsBeforeSearch + kRoundsPerSearch - 1 ||
+          dry_rounds % kRoundsPerSearch == kDryRoundsBeforeSearch);
+}
 
 bool failing(const Pool& pool) {
   return pool.empty() || pool.dry_rounds() >= kDryRoundsBeforeSearch;
@@ -28,6 +41,17 @@ bool supersedes(const HostReply& reply, const Pool& pool) {
 
 }  // namespace
 
+void Finder::measure_away() {
+  Duration least = kLargestDuration;
+  for (const Source& source : away_.sources()) {
+    if (source.good() && source.sample)
+      least = std::min(least, 2 * source.sample->span.half_width());
+  }
+  if (least == kLargestDuration) return;
+  away_width_ = least;
+  settled_width_ = std::min(settled_width_, least);
+}
+
 void Finder::choose_pool() {
   if (!failing(home_) || (failing(away_) && !home_.empty())) away_ = Pool{};
   is_away_ = !away_.empty();
@@ -37,6 +61,7 @@ void Finder::choose_pool() {
 
 std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, LocalTime now,
                                         Random& random) {
+  measure_away();
   home_.close_round();
   away_.close_round();
   choose_pool();
@@ -44,12 +69,13 @@ std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, LocalTim
   if (home_.wants_others() || away_.wants_others()) draw_ = random();
 
   const bool search =
-      active().empty() || active().dry_rounds() % kRoundsPerSearch == kDryRoundsBeforeSearch;
+      active().empty() || search_due(active().dry_rounds()) || (second_look_ && failing(home_));
+  looked_before_ = std::exchange(second_look_, false);
   std::vector<Inquiry> inquiries;
   for (const Address& racer : racers(search)) {
     if (inquiries.empty()) race_nonce_ = random() | 1;
     inquiries.push_back({racer, race_nonce_, Listing::servers_site});
-    raced_distance_ = search ? kLargestDuration : away_.distance();
+    raced_width_ = search ? kLargestDuration : away_width_;
   }
   if (search && !seeds.empty()) {
     // The nonce lasts until a seed answers, so that a far one isn't outrun by the retries.
@@ -62,20 +88,25 @@ std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, LocalTim
 }
 
 std::vector<Address> Finder::racers(bool search) {
-  if (!search && (!home_.empty() || away_.distance() == 0ns)) return {};
-  const bool rematch = away_rounds_ % kRoundsPerRematch == 0 ||
-                       (away_rounds_ < kRoundsPerRematch && std::has_single_bit(away_rounds_));
+  if (!search && (!is_away_ || away_width_ == 0ns)) return {};
+  const bool rematch =
+      home_.empty() && (away_rounds_ % kRoundsPerRematch == 0 ||
+                        (away_rounds_ < kRoundsPerRematch && std::has_single_bit(away_rounds_)));
+  // A site that is cut off from the majority goes on answering, ever wider.
+  const bool widened = !search && clearly_narrower(settled_width_ + kLeastWidening, away_width_);
   std::vector<Address> racers;
-  if (search || rematch) {
-    const bool first = home_.empty() && nearest_.site == 0 && empty_rounds_ <= 2;
+  if (search || rematch || widened) {
+    const bool first = home_.empty() && best_.site == 0 && empty_rounds_ <= 2;
     racers.resize(std::min(contacts_.size(), first ? kListedContacts : kRacers));
     for (Address& racer : racers) racer = contacts_[next_contact_++ % contacts_.size()];
+    if (!search) settled_width_ = away_width_;
   }
-  if (search || away_.dry_rounds() > 0) return racers;
-  if (nearest_.site == away_.site() || !clearly_nearer(nearest_.distance, away_.distance())) {
-    nearest_ = {away_.site(), away_.distance(), away_.sources().front().server.address};
+  if (search || away_.dry_rounds() > 0 || !home_.empty()) return racers;
+  if (best_.site == away_.site() || !clearly_narrower(best_.width, away_width_)) {
+    const Duration before = best_.site == away_.site() ? best_.width : kLargestDuration;
+    best_ = {away_.site(), std::min(before, away_width_), away_.sources().front().server.address};
   } else if (away_rounds_ % kRoundsPerProbe == 0) {
-    racers.push_back(nearest_.server);
+    racers.push_back(best_.server);
   }
   return racers;
 }
@@ -132,16 +163,27 @@ bool Finder::adopt_home(const HostReply& reply, const Directory& directory) {
 
 bool Finder::adopt_away(const HostReply& reply, const Directory& directory, LocalTime received) {
   const bool racing = reply.nonce == race_nonce_;
-  const bool first = racing && raced_distance_ == kLargestDuration;
+  const bool first = racing && raced_width_ == kLargestDuration;
   if (racing) {
     if (reply.offer != Offer::time || directory.servers.empty() || !failing(home_)) return false;
-    // The round trip without the server's queue, which is long when many hosts race at once.
-    const Duration distance = received - inquired_at_ - Duration{reply.queued_ns};
-    if (!clearly_nearer(distance, raced_distance_)) return false;
-    raced_distance_ = distance;
+    // The edges cross by the time in the server's queue, which is long when many hosts race.
+    const Duration width = reply.answer.latest_at_receipt - reply.answer.earliest_at_reply +
+                           (received - inquired_at_) - 2 * directory.floor;
+    // Servers that answer without time mostly get it a moment after other sites, as at the start.
+    if (!is_away_ && !home_.empty() && home_.mute_rounds() == 0 && !looked_before_ &&
+        width > 2 * kPromisedHalfWidth) {
+      second_look_ = true;
+      return false;
+    }
+    // So the probes end, if that site stays wider than it was.
+    if (directory.site == best_.site) best_.width += (width - best_.width) / 32;
+    if (!clearly_narrower(width, raced_width_)) return false;
+    raced_width_ = width;
     if (!first && directory.site == away_.site()) return false;
     away_ = Pool{};
     away_rounds_ = 0;
+    away_width_ = 0ns;
+    settled_width_ = kLargestDuration;
     away_.adopt(directory, reply.roster_version);
     away_.time_reply(received - inquired_at_);
   } else {

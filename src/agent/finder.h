@@ -1,7 +1,7 @@
 #pragma once
 
-// Finds a host's servers: those of its own site through the seeds, and those of the nearest other
-// site by a race, for when its own has none that work.
+// Finds a host's servers: those of its own site through the seeds, and for when that has none that
+// work, by a race, those of the other site that gives the narrowest span.
 
 #include <vector>
 
@@ -54,12 +54,13 @@ class Finder {
 
  private:
   // The best site that a host with none of its own has used. It goes back there after an outage.
-  struct Nearest {
+  struct Best {
     SiteId site = 0;
-    Duration distance = kLargestDuration;
+    Duration width = kLargestDuration;
     Address server;
   };
 
+  void measure_away();
   void choose_pool();
   std::vector<Address> racers(bool search);
   bool adopt_home(const HostReply& reply, const Directory& directory);
@@ -70,19 +71,24 @@ class Finder {
   Pool home_;
   Pool away_;
   std::vector<Address> contacts_;
-  Nearest nearest_;
+  Best best_;
   Duration host_poll_{};
   uint64_t heard_version_ = 0;   // the newest roster that this round's replies named
   uint64_t newest_version_ = 0;  // and the last round's
   uint64_t seed_nonce_ = 0;
   uint64_t race_nonce_ = 0;
   LocalTime inquired_at_;
-  Duration raced_distance_{};  // of the site that is winning the race
+  // Whole widths of the spans that sites give this host: their servers' own, and the round trip.
+  Duration away_width_{};     // in the last round that it answered; 0 until then
+  Duration settled_width_{};  // its least since the last race
+  Duration raced_width_{};    // of the site that is winning the race
   uint32_t next_seed_;
   uint32_t next_contact_ = 0;
   uint32_t empty_rounds_ = 0;
   uint32_t away_rounds_ = 0;
   bool is_away_ = false;
+  bool second_look_ = false;    // a far site has time; the next round asks again
+  bool looked_before_ = false;  // this is that round
 };
 
 }  // namespace sc

@@ -57,6 +57,18 @@ TEST(Sites, HostsFindTheNearestSiteDespiteLossAndReturnToItAfterAnOutage) {
   EXPECT_LT(world.run(20s).requests, 21'000);  // they go on, but probes end
 }
 
+TEST(Sites, HostsLeaveTheNearestSiteWhileItIsWiderThanAnother) {
+  Sites world("edge");
+  world.wan[{"edge", "c"}] = 2ms;
+  world.run(20s);
+  for (size_t n = 3; n < 6; ++n) world.servers[n].half_width = 30ms;
+  world.run(1s);
+  EXPECT_TRUE(healthy(world.run(5s), 2ms + kHealthyWidth));
+  for (size_t n = 3; n < 6; ++n) world.servers[n].half_width = 20us;
+  world.run(1s);
+  EXPECT_TRUE(healthy(world.run(1s), 1ms + kHealthyWidth));
+}
+
 TEST(Sites, AFloorNarrowsBothEdges) {
   Sites world("edge");
   world.change_settings([](Settings& settings) { settings.floors = {{"edge", "b", 900us}}; });
