@@ -30,13 +30,14 @@ void merge(std::optional<Bound>& into, const Bound& more) {
       into ? Bound{tighter(into->limit, more.limit), std::max(into->horizon, more.horizon)} : more;
 }
 
-// Proof by a span, which contains every valid T. If it derives from no frame past `horizon`, its
-// lower edge also shows how long ago those frames ended, and C and F have been parting since.
+// Proof by a span, which contains every valid T. Its lower edge also shows how long ago the frames
+// ended that it derives from, and those up to `horizon`. C and F have been parting since.
 Limit by_estimates(const Report& report, ClusterTime horizon, const Rates& rates) {
   Limit best = kNothingProved;
   for (const Estimate& estimate : report.estimates) {
-    const bool older = estimate.basis <= horizon || planted("credit-for-any-span");
-    const Duration unsteered = older ? std::max(estimate.span.earliest - horizon, 0ns) : 0ns;
+    const ClusterTime last =
+        planted("credit-for-any-span") ? horizon : std::max(horizon, estimate.basis);
+    const Duration unsteered = std::max(estimate.span.earliest - last, 0ns);
     const Duration parted = std::max(
         rates.cluster_per_real.fast.down(unsteered) - rates.cluster_per_real.slow.up(unsteered),
         0ns);

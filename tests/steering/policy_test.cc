@@ -73,6 +73,17 @@ TEST_P(Regional, AFarSiteThatRebootedReturnsOnAHostsSpan) {
   EXPECT_THAT(widest(5s), Each(Lt(4400)));
 }
 
+TEST_P(Regional, AFormerAnchorsPinsEarnCreditForAGapToo) {
+  world.kill_anchor(0);
+  world.run(5s);
+  world.steering = false;
+  world.run(60s);
+  for (size_t site = 0; site < 4; ++site) world.reboot(site);
+  world.steering = true;
+  world.run(200ms);
+  EXPECT_THAT(widest(5s), Each(Lt(4400)));
+}
+
 TEST_P(Regional, TimeFollowsTheWallClocks) {
   world.wall_error = 5ms;
   // Catching up at full lean may cost 0.1 ms; keeping up costs nothing.
