@@ -6,6 +6,8 @@
 #include <tuple>
 #include <utility>
 
+#include "base/contains.h"
+
 namespace sc {
 namespace {
 
@@ -32,17 +34,20 @@ const Member* successor(const Anchors::Seat& seat, const Quorum& quorum, ServerI
   return last_resort;
 }
 
+bool is_chosen(const Member& member, const Roster& roster) {
+  const auto is_named = [&](const Member& any) {
+    return has(roster.settings.anchor_sites, any.site);
+  };
+  return is_named(member) || std::ranges::none_of(roster.members, is_named);
+}
+
 }  // namespace
 
 void Anchors::choose_sites(const Roster& roster, const Frame& frame) {
-  const auto is_named = [&](const Member& member) {
-    return std::ranges::count(roster.settings.anchor_sites, member.site) > 0;
-  };
-  const bool all = std::ranges::none_of(roster.members, is_named);
   std::vector<Seat> seats;
   for (const Member& member : roster.members) {
     const SiteId site = member.site_id();
-    const bool stand_in = !all && !is_named(member);
+    const bool stand_in = !is_chosen(member, roster);
     if ((stand_in && !standing_in_) || std::ranges::count(seats, site, &Seat::site) > 0) continue;
     const auto held = std::ranges::find(seats_, site, &Seat::site);
     const Row* row = frame.row(site);
@@ -59,15 +64,38 @@ void Anchors::choose_sites(const Roster& roster, const Frame& frame) {
   seats_ = std::move(seats);
 }
 
+// Anchors that can't measure each other widen for as long as that lasts, unless others link them.
+bool Anchors::chosen_are_split(LocalTime since) const {
+  std::vector<const Seat*> seats;
+  for (const Seat& seat : seats_) {
+    if (!seat.stand_in && seat.answered && *seat.answered >= since) seats.push_back(&seat);
+  }
+  if (seats.empty()) return false;
+  auto linked_end = seats.begin() + 1;
+  for (auto linked = seats.begin(); linked != linked_end; ++linked) {
+    linked_end = std::partition(linked_end, seats.end(), [from = *linked](const Seat* to) {
+      return has(from->hears, to->site) || has(to->hears, from->site);
+    });
+  }
+  return linked_end != seats.end();
+}
+
 void Anchors::review_sites(const Quorum& quorum, const Frame& frame, Duration patience,
                            LocalTime now) {
   if (!roster_) chosen_heard_ = now;
   for (const Seat& seat : seats_) {
     if (!seat.stand_in && seat.reported) chosen_heard_ = std::max(chosen_heard_, *seat.reported);
   }
-  const bool lost = frame.era.id != 0 &&
-                    now - chosen_heard_ > patience + 2 * quorum.roster()->settings.takeover_after;
-  if (lost) stand_in_until_ = now + kHandOver;
+  const Duration limit = patience + 2 * quorum.roster()->settings.takeover_after;
+  if (!roster_ || !chosen_are_split(now - limit)) chosen_joined_ = now;
+  const bool needed = now - chosen_heard_ > limit || now - chosen_joined_ > 2 * limit;
+  // A row that is retired before the others are linked to it leaves them wide.
+  const bool moving =
+      (!roster_ || roster_->settings.anchor_sites != quorum.roster()->settings.anchor_sites) &&
+      std::ranges::any_of(quorum.roster()->members, [&](const Member& member) {
+        return !is_chosen(member, *quorum.roster()) && frame.row(member.site_id());
+      });
+  if ((needed || moving) && frame.era.id != 0) stand_in_until_ = now + kHandOver;
   const bool standing_in = now < stand_in_until_;
   if (std::exchange(standing_in_, standing_in) != standing_in || roster_ != quorum.roster()) {
     choose_sites(*quorum.roster(), frame);

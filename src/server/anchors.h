@@ -16,11 +16,12 @@ class Anchors {
   struct Seat {
     SiteId site = 0;
     ServerId server = 0;    // 0: none of the site's servers has been heard from
-    bool stand_in = false;  // its site is anchored only while all of `anchor_sites` are lost
+    bool stand_in = false;  // its site is anchored only while `anchor_sites` are lost or split
     std::optional<LocalTime> reported;  // or was appointed
     std::optional<LocalTime> answered;  // when the newest probe that it answered was sent
     std::optional<LocalTime> doubted_since;
     LocalTime spared_until;
+    std::vector<SiteId> hears;  // the sites that it has lately exchanged polls with
     bool shaken = false;
     uint32_t passed_over = 0;  // frames in a row in which its report was of no use
     uint64_t distrusted = 0;   // reports in a row that lacked the witnesses it should have
@@ -34,11 +35,13 @@ class Anchors {
 
  private:
   void review_sites(const Quorum& quorum, const Frame& frame, Duration patience, LocalTime now);
+  bool chosen_are_split(LocalTime since) const;
   void choose_sites(const Roster& roster, const Frame& frame);
 
   std::vector<Seat> seats_;
   std::shared_ptr<const Roster> roster_;
-  LocalTime chosen_heard_;  // an anchor that is no stand-in
+  LocalTime chosen_heard_;   // an anchor that is no stand-in
+  LocalTime chosen_joined_;  // when those that report were last linked among themselves
   LocalTime stand_in_until_;
   bool standing_in_ = false;
 };

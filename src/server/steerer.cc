@@ -14,6 +14,8 @@ constexpr Duration kLongestPatience = 1500ms;
 constexpr uint32_t kHesitation = 3;
 // For this many frames an anchor that should have witnesses gets no pin without them.
 constexpr uint64_t kWaitForWitnesses = 8;
+// A link keeps its best messages. While newer ones arrive, one beats them sooner than this.
+constexpr Duration kLinkLifetime = 2s;
 
 // Without this its first pin would be as wide as its span, and narrow only slowly.
 bool tied_to_last_pin(const Report& report, const Frame& frame) {
@@ -35,6 +37,15 @@ bool lacks_witnesses(Anchors::Seat& seat, const Quorum& quorum, Duration within,
   }
   if (2 * heard <= members.size()) return true;
   return peer_runs && ++seat.distrusted <= kWaitForWitnesses;
+}
+
+std::vector<SiteId> sites_heard(const Report& report) {
+  std::vector<SiteId> sites;
+  for (const Link& link : report.links) {
+    if (report.at.ticks - std::max(link.out.sent, link.back.received) < kLinkLifetime)
+      sites.push_back(link.site);
+  }
+  return sites;
 }
 
 }  // namespace
@@ -60,6 +71,7 @@ void Steerer::on_reply(ServerId from, const ProbeReply& reply, LocalTime now) {
   const Duration took = now - asked;
   slowest_reply_ = std::max(slowest_reply_, std::min(took, patience_));
   seat->reported = now;
+  seat->hears = sites_heard(reply.report);
   seat->shaken = reply.shaken || !tied_to_last_pin(reply.report, frame_);
   // Only a reply to this round's probe is known to be later than every pin so far.
   if (current) round_->replies.push_back(reply);
