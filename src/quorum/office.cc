@@ -61,7 +61,7 @@ Office::Office(Context& context, const Victory& victory)
   // power cut, to a rival value on a single disk.
   const bool durable = head.saving || charter;
   payload_entry_ = membership_entry_ = head.position.sequence;
-  if (durable) roster_entry_ = head.position.sequence;
+  if (durable) saving_entry_ = roster_entry_ = head.position.sequence;
   append(std::move(head), durable, std::move(charter));
 }
 
@@ -220,6 +220,7 @@ void Office::propose(Bytes payload, Durability durability) {
   frame_pending_ = true;
   context_->events.push_back({Event::Kind::frame_proposed, epoch_, payload_entry_});
   const bool durable = head.payload_waits || durability == Durability::soon;
+  if (durable) saving_entry_ = payload_entry_;
   append(std::move(head), durable);
 }
 

@@ -26,6 +26,7 @@ class Office {
 
   Epoch epoch() const { return epoch_; }
   bool settled() const;
+  bool payload_saved() const { return saved_ >= saving_entry_; }
   bool responsive(ServerId server, Duration within) const;
   const Followers& followers() const { return followers_; }
   uint64_t beat() const { return beat_; }
@@ -70,6 +71,7 @@ class Office {
   uint64_t committed_ = 0;
   uint64_t saved_ = 0;
   uint64_t payload_entry_ = 0;
+  uint64_t saving_entry_ = 0;  // the last with a payload that has to be saved
   uint64_t membership_entry_ = 0;
   uint64_t roster_entry_ = 0;
   uint64_t declaration_entry_ = 0;

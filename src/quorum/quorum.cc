@@ -224,7 +224,10 @@ void Quorum::propose(Bytes payload, Durability durability, LocalTime now, Action
   node_->finish(out);
 }
 
-bool Quorum::payload_saved() const { return !node_->context.store.head().saving; }
+bool Quorum::payload_saved() const {
+  const quorum::Office* office = node_->election.office();
+  return office != nullptr && office->payload_saved();
+}
 
 bool Quorum::responsive(ServerId server, Duration within, LocalTime now) const {
   const quorum::Office* office = node_->election.office();

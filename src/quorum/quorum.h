@@ -128,7 +128,7 @@ class Quorum {
   // Needs `settled()`. A cluster's first payload is always saved before it commits. The wish for a
   // save travels with its payload, so no successor can inherit one without the other.
   void propose(Bytes payload, Durability durability, LocalTime now, Actions& out);
-  // Whether every save asked for so far, by any steerer, is done.
+  // Whether every save that a proposal has asked for so far, under any steerer, is done.
   bool payload_saved() const;
   // Whether a member is caught up, and was heard from within `within`. True of the steerer itself.
   bool responsive(ServerId server, Duration within, LocalTime now) const;

@@ -9,10 +9,6 @@
 namespace sc {
 namespace {
 
-// The horizon on disk runs this far ahead, and is renewed in the background before it is reached.
-// After a majority reboots, this much of the outage counts as steered.
-constexpr Duration kSavedAhead = 5s;
-constexpr Duration kRenewBefore = 2s;
 // An era's first pins take many seconds to reshape, so they wait for good links and for all sites.
 constexpr uint32_t kRoundsBeforeFounding = 8;
 constexpr Duration kWaitForAllSites = 3s;
@@ -127,6 +123,9 @@ bool Framer::may_begin_era(const Frame& last, const Quorum& quorum, LocalTime no
 std::optional<Framer::Proposal> Framer::build(const Frame& last,
                                               const std::vector<ProbeReply>& replies, Aims aims,
                                               const Quorum& quorum, LocalTime now, Mail& out) {
+  if (!quorum.payload_incomplete())
+    saved_horizon_.observe(last, quorum.payload_saved(), quorum.roster()->settings.frame_period,
+                           now);
   if (replies.empty()) return std::nullopt;
   const Roster& roster = *quorum.roster();
   const Settings& settings = roster.settings;
@@ -165,16 +164,16 @@ std::optional<Framer::Proposal> Framer::build(const Frame& last,
     return std::nullopt;
   }
   if (founding) out.notice(fmt::format("era {} begins", frame->era.id));
-  if (quorum.payload_saved()) on_disk_ = last.saved_horizon;
-  const bool durable =
-      founding || history.lost_until || quorum.hosts_declared_gone() || frame->horizon > on_disk_;
-  const bool renews = frame->horizon + kRenewBefore > frame->saved_horizon;
-  if (renews) frame->saved_horizon = frame->horizon + kSavedAhead;
+  const bool durable = founding || history.lost_until || quorum.hosts_declared_gone();
+  const auto durability = saved_horizon_.cover(*frame, durable);
+  if (!durability) {
+    idle_rounds_ = 0;
+    return std::nullopt;
+  }
   last_proposal_ = now;
   idle_rounds_ = 0;
   founding_since_.reset();
-  if (durable) return Proposal{std::move(*frame), Durability::before_commit};
-  return Proposal{std::move(*frame), renews ? Durability::soon : Durability::none};
+  return Proposal{std::move(*frame), *durability};
 }
 
 std::optional<Wait> Framer::wait(const Frame& last, const Settings& settings, LocalTime now) const {

@@ -8,6 +8,7 @@
 
 #include "quorum/quorum.h"
 #include "server/messages.h"
+#include "server/saved_horizon.h"
 #include "steering/policy.h"
 
 namespace sc {
@@ -35,7 +36,7 @@ class Framer {
   bool may_begin_era(const Frame& last, const Quorum& quorum, LocalTime now) const;
 
   LocalTime last_proposal_;  // or the start of the term
-  ClusterTime on_disk_;      // the saved horizon that a majority is known to have saved
+  SavedHorizon saved_horizon_;
   uint32_t idle_rounds_ = 0;
   std::optional<LocalTime> founding_since_;
   std::optional<uint64_t> floors_disproved_in_;  // a roster version
