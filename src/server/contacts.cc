@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMostContacts = 2 * kMostAnchors + 8;
 // A dispute that no third server settles in this many replies has no odd one out.
 constexpr uint8_t kLongestDispute = 20;
+
+OscillatorId oscillator_of(const Contact& contact) { return contact.link.peer; }
 }  // namespace
 
 Contacts::Verdict Contacts::add(ServerId server, const Link& exchange, const Link& charged,
@@ -19,8 +21,7 @@ Contacts::Verdict Contacts::add(ServerId server, const Link& exchange, const Lin
   for (Contact& contact : contacts_) {
     if (contact.server == server) contact.silence = kGone;
   }
-  auto found = std::ranges::find(contacts_, exchange.peer,
-                                 [](const Contact& contact) { return contact.link.peer; });
+  auto found = std::ranges::find(contacts_, exchange.peer, oscillator_of);
   if (found == contacts_.end()) {
     if (contacts_.size() >= kMostContacts) {
       contacts_.erase(std::ranges::max_element(contacts_, {}, [&](const Contact& contact) {
@@ -86,6 +87,13 @@ Unseen Contacts::unseen(SiteId site, Duration period, const Rates& rates) const 
   std::ranges::sort(peers, {}, &Contact::round_trip);
   const Contact& second = *peers[1];
   return {std::max(second.round_trip, 0ns), rates.parting(2 * period), second.jitter()};
+}
+
+Duration Contacts::blind_spot(const Link& exchange, Duration period, const Rates& rates) const {
+  const auto known = std::ranges::find(contacts_, exchange.peer, oscillator_of);
+  if (known == contacts_.end() || planted("blind-spot-ignored")) return 0ns;
+  // The check allows for parting one way, while the two may have parted the other.
+  return 2 * rates.parting(std::max(exchange.out.sent - known->agreed - period * 3 / 2, 0ns));
 }
 
 void Contacts::vouch(SiteId site, LocalTime now) {

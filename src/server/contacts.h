@@ -77,6 +77,8 @@ class Contacts {
   // The largest error of this clock that the two nearest peers in `site` could fail to see, if
   // they are asked every `period`. Zero where fewer run: nothing is masked there anyway.
   Unseen unseen(SiteId site, Duration period, const Rates& rates) const;
+  // How much more of a peer's error an exchange can miss because the one before is unusually old.
+  Duration blind_spot(const Link& exchange, Duration period, const Rates& rates) const;
   bool unmasked() const { return unmasked_; }
 
   void fields(auto& visit) { visit(contacts_, vouched_, deserted_); }

@@ -226,7 +226,11 @@ void Timekeeper::use(const Exchange& exchange, const PollReply& latest, Mail& ou
                                          : Rates{settings().oscillator_ppm, settings().slew_ppm};
   // A jump in the middle of an exchange can make it contradict itself.
   if (link.contradicts(link, rates) && !contacts.of(exchange.server)) return;
+  const Duration blind =
+      link.site == site_ ? contacts.blind_spot(link, settings().frame_period, rates) : 0ns;
   Link charged = link;
+  charged.out.received += blind;
+  charged.back.sent -= blind;
   charged.charge_own(state_.gauge.slip().since(exchange.own_slip));
   charged.charge_peer(latest.slip);
   const auto verdict = contacts.add(exchange.server, link, charged, latest.vouched, frame_, rates);
@@ -244,7 +248,7 @@ void Timekeeper::use(const Exchange& exchange, const PollReply& latest, Mail& ou
     contacts.charge(*more);
     state_.time.charge(*more);
   }
-  if (verdict == Contacts::Verdict::usable) learn_from(exchange, latest, out);
+  if (verdict == Contacts::Verdict::usable) learn_from(exchange, latest, blind, out);
   contacts.vouch(site_, ticks());
   report_if_vouched(out);
 }
@@ -271,7 +275,8 @@ Duration Timekeeper::floor_to(const Link& exchange, Mail& out) {
   return 0ns;
 }
 
-void Timekeeper::learn_from(const Exchange& exchange, const PollReply& latest, Mail& out) {
+void Timekeeper::learn_from(const Exchange& exchange, const PollReply& latest, Duration blind,
+                            Mail& out) {
   const auto& [from, reply, link, own_slip] = exchange;
   OwnTime& time = state_.time;
   if (!reply.answer || reply.era.id < frame_.era.id || !time.enter(reply.era)) return;
@@ -282,7 +287,7 @@ void Timekeeper::learn_from(const Exchange& exchange, const PollReply& latest, M
   if (local) {
     // The peer may have leapt since it last gauged its own counter.
     const Movement leap = state_.gauge.leap(link.peer);
-    news.span = {news.span.earliest - leap.behind, news.span.latest + leap.ahead};
+    news.span = Span{news.span.earliest - leap.behind, news.span.latest + leap.ahead}.padded(blind);
   } else {
     news.span = latest.slip.since(reply.slip).widen(news.span);
     news.span = state_.gauge.slip().since(own_slip).widen(news.span);

@@ -77,7 +77,7 @@ class Timekeeper {
   bool deserted() const;
   Unseen unseen() const;
   void use(const Exchange& exchange, const PollReply& latest, Mail& out);
-  void learn_from(const Exchange& exchange, const PollReply& latest, Mail& out);
+  void learn_from(const Exchange& exchange, const PollReply& latest, Duration blind, Mail& out);
   Duration floor_to(const Link& exchange, Mail& out);
   void take_handbacks();
   void report_if_vouched(Mail& out);
