@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kRegularGap = 2 * kSlowestPace;
 constexpr int kStepsOfACreep = 3;
+constexpr uint8_t kExchangesToKnowAPath = 16;
 // A slow creep needs several exchanges for each step.
 constexpr uint8_t kMostExchangesPerStep = 8;
 
@@ -22,13 +23,14 @@ Duration counter_drift(Duration elapsed, const Rates& rates) {
 }
 
 bool Shift::matches(const Shift& other) const {
-  if ((most > 0ns) != (other.most > 0ns) || since >= other.seen || other.since >= seen)
+  if ((most > 0ns) != (other.most > 0ns) || since >= other.seen || other.since >= seen ||
+      std::chrono::abs(seen - other.seen) >= kRegularGap) {
     return false;
+  }
   // A server that was not asked for long may have had a fault of its own meanwhile. Its word counts
   // only if the host was cut off from both, and they tell the same story.
   if (watched || other.watched) return watched && other.watched;
-  return std::chrono::abs(seen - other.seen) < kRegularGap && least <= other.most &&
-         other.least <= most;
+  return least <= other.most && other.least <= most;
 }
 
 bool CounterWatch::add(const Lead& lead, const Rates& rates) {
@@ -40,7 +42,9 @@ bool CounterWatch::add(const Lead& lead, const Rates& rates) {
     return false;
   }
   const bool watched = lead.at - bounds_->at < kRegularGap;
-  jitter_ += (std::chrono::abs(round_trip - std::exchange(round_trip_, round_trip)) - jitter_) / 4;
+  const Duration change = std::chrono::abs(round_trip - std::exchange(round_trip_, round_trip));
+  jitter_ += (change - jitter_) / (change > jitter_ ? 4 : 16);
+  exchanges_ += exchanges_ < kExchangesToKnowAPath ? 1 : 0;
   std::optional<Shift> found = leap(lead, rates);
   if (!found && watched) found = creep(lead, rates);
   if (found || !watched) {
@@ -58,6 +62,10 @@ bool CounterWatch::add(const Lead& lead, const Rates& rates) {
   bounds_ = lead;
   least_met_ = most_met_ = lead.at;
   return true;
+}
+
+bool CounterWatch::conclusive() const {
+  return shift_ && (!shift_->crept || exchanges_ == kExchangesToKnowAPath);
 }
 
 void CounterWatch::dismiss() {
@@ -85,7 +93,9 @@ std::optional<Shift> CounterWatch::creep(const Lead& lead, const Rates& rates) {
   const int way = back > 0ns ? 1 : -1;
   const Duration step =
       std::min(way * back, way * out) - counter_drift(lead.at - foothold_.at, rates);
-  const bool stepped = step > 2 * (jitter_ + kReadMargin) && std::chrono::abs(back - out) < step;
+  // One direction has become faster, by more than it can have been late before.
+  const bool stepped =
+      step > foothold_.lateness + jitter_ + 2 * kReadMargin && std::chrono::abs(back - out) < step;
   const bool under_way = step > 0ns || steps_ != 0;
   if (!stepped && under_way && ++since_foothold_ < kMostExchangesPerStep) return std::nullopt;
   if (!stepped || steps_ * way <= 0) {

@@ -17,6 +17,7 @@ struct Lead {
   LocalTime at;  // the reply's arrival
   Duration least{};
   Duration most{};
+  Duration lateness{};  // of its packets together, against the least round trip
 };
 
 // One of the two counters jumped or ran wild.
@@ -38,6 +39,8 @@ class CounterWatch {
   bool add(const Lead& lead, const Rates& rates);
   // The latest, until the host has taken the blame.
   const std::optional<Shift>& shift() const { return shift_; }
+  // Whether that needs no second server. Until a path's jitter is known, it can pass for a creep.
+  bool conclusive() const;
   void dismiss();
 
  private:
@@ -53,10 +56,11 @@ class CounterWatch {
   Lead foothold_;  // where the next step is measured from
   LocalTime creeping_since_;
   Duration round_trip_{};  // the last
-  Duration jitter_{};      // its mean change
+  Duration jitter_{};      // its change of late, quick to rise and slow to fall
   std::optional<Shift> shift_;
   int8_t steps_ = 0;  // in a row; negative if the server fell behind
   uint8_t since_foothold_ = 0;
+  uint8_t exchanges_ = 0;
 };
 
 // The most that two sound counters part in `elapsed`.

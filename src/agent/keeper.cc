@@ -71,7 +71,7 @@ Lead lead_of(const Source& source, const HostReply& reply, LocalTime received, D
   const Duration least = reply.replied.ticks - received;
   const Duration most =
       least + source.round_trip + counter_drift(received - source.sent, rates) + kReadMargin;
-  return {received, least + flight, most - flight};
+  return {received, least + flight, most - flight, source.lateness};
 }
 
 // If a shift of this round matches another server's: when the host's counter last kept step.
@@ -131,6 +131,7 @@ void Keeper::distrust_counter(Duration by, AgentCounts& counts) {
   if (!held_) return;
   begin_round();
   report_jump(by, counts);
+  probation_ = kRoundsOnProbation;
   drop();
 }
 
@@ -156,7 +157,6 @@ void Keeper::begin_round() {
 void Keeper::report_jump(Duration jump, AgentCounts& counts) {
   if (jumped_) return;
   jumped_ = doubt_open_ = true;
-  probation_ = kRoundsOnProbation;
   // A wild rate is caught again and again, and only the latest window is kept.
   const bool goes_on = counts.jumps > 0 && confirmed_ - doubt_.until <= kSameDoubt &&
                        (jump > 0ns) == (doubt_.jump > 0ns);
@@ -182,7 +182,6 @@ void Keeper::sample(Source& source, const HostReply& reply, LocalTime received,
   const bool comparable = source.sample && !source.rebooted;
   if (!comparable) source.watch = {};
   source.round_trip = std::max(received - source.sent - Duration{reply.queued_ns}, 0ns);
-  source.shifted = source.watch.add(lead_of(source, reply, received, pool.floor(), rates_), rates_);
   // A counter that jumps back during an exchange shortens its round trip, and so lowers its upper
   // edge. A shorter round trip therefore counts only from the next round on.
   const Duration usual =
@@ -191,6 +190,7 @@ void Keeper::sample(Source& source, const HostReply& reply, LocalTime received,
   after.span.latest += round_trip - source.round_trip;
   source.lateness = comparable ? std::max(round_trip - source.least_round_trip, 0ns) : 0ns;
   source.least_round_trip = round_trip - source.lateness + source.lateness / kRoundTripMemory;
+  source.shifted = source.watch.add(lead_of(source, reply, received, pool.floor(), rates_), rates_);
   source.sample = after;
   source.parts = reply.parts;
   source.fresh = true;
@@ -231,9 +231,10 @@ void Keeper::take(const Estimate& news, const Source& typical, Duration prompt_h
   }
 }
 
-// Drops the span if the servers show that the host's clocks jumped.
-void Keeper::judge_own_clock(const Estimate& news, std::optional<LocalTime> shifted_since,
-                             AgentCounts& counts) {
+// Reports a jump of the host's clocks, and drops the span unless the last syncs bear it out. That
+// spares a host that has healed since.
+void Keeper::judge_own_clock(const Estimate& news, Duration prompt_half_width,
+                             std::optional<LocalTime> shifted_since, AgentCounts& counts) {
   if (!held_) return;
   const Span own = held_->at(news.as_of, rates_);
   if (!first_offset_) first_offset_ = own.center() - news.span.center();
@@ -241,6 +242,10 @@ void Keeper::judge_own_clock(const Estimate& news, std::optional<LocalTime> shif
   if (shifted_since)
     confirmed_ = std::min(confirmed_, held_->at(*shifted_since, rates_).earliest - kReadMargin);
   report_jump(*first_offset_, counts);
+  const Span both = intersect(own, news.span);
+  if (!both.crossed() && both.half_width() >= prompt_half_width && wary_ == 0 && probation_ == 0)
+    return;
+  probation_ = kRoundsOnProbation;
   drop();
 }
 
@@ -269,8 +274,7 @@ Tally Keeper::tally(std::span<Source> sources, AgentCounts& counts) {
 
   const auto shifted_since = own_shift(sources);
   const bool shifted = std::ranges::any_of(sources, &Source::shifted);
-  if (shifted) wary_ = kWaryRounds;
-  judge_own_clock(second, shifted_since, counts);
+  judge_own_clock(second, ballot.prompt_half_width(), shifted_since, counts);
   take(second, ballot.voter(agreeing[1]), ballot.prompt_half_width());
   const Span result = held_ ? held_->span : second.span;
   Span best = result;
@@ -285,13 +289,15 @@ bool Keeper::take_unmasked(const Source& source, AgentCounts& counts) {
   // Either clock may be the one that jumped, so the window is doubtful in any case.
   const bool had_span = held_.has_value();
   const auto& shift = source.watch.shift();
-  judge_own_clock(*source.sample,
-                  source.shifted && shift ? std::optional{shift->since} : std::nullopt, counts);
+  const bool shifted = source.shifted && shift && source.watch.conclusive();
+  const Duration prompt_half_width = source.sample->span.half_width() - source.lateness / 2;
+  judge_own_clock(*source.sample, prompt_half_width,
+                  shifted ? std::optional{shift->since} : std::nullopt, counts);
   if (had_span && !held_) {
     give_up(counts);
     return false;
   }
-  take(*source.sample, source, source.sample->span.half_width() - source.lateness / 2);
+  take(*source.sample, source, prompt_half_width);
   return true;
 }
 

@@ -66,8 +66,8 @@ class Keeper {
   void take(const Estimate& news, const Source& typical, Duration prompt_half_width);
   Estimate combined(const Estimate& held, const Estimate& news, Duration prompt_half_width);
   void drop();
-  void judge_own_clock(const Estimate& news, std::optional<LocalTime> shifted_since,
-                       AgentCounts& counts);
+  void judge_own_clock(const Estimate& news, Duration prompt_half_width,
+                       std::optional<LocalTime> shifted_since, AgentCounts& counts);
   void report_jump(Duration jump, AgentCounts& counts);
 
   Era era_;
