@@ -35,7 +35,8 @@ typedef Register {
   unsigned old : 4; /* the members; the two sets differ during a change */
   unsigned new : 4;
 #ifdef STRAYS
-  byte changes, saved, resumed_in, resumed_from;
+  byte changes, saved, resumed_in;
+  byte branches; /* `resumed_in` as of each change: two bits each, the first at the top */
 #endif
   bit durable;
   bit marked
@@ -45,11 +46,13 @@ typedef Register {
 #define WITH_STRAYS(action) action
 #define WITHOUT_STRAYS(action) skip
 #ifdef STRAY_ONLY_COUNTED
-#define EXPOSES(a, b) false
+#define LACKS(a, b) (a.changes < b.saved)
 #else
-#define EXPOSES(a, b) (a.resumed_in < b.resumed_in && b.resumed_from < a.saved)
+#define LACKS(a, b) (a.changes < b.saved || (a.branches ^ b.branches) >> 8 - 2 * b.saved != 0)
 #endif
-#define REFUTES(a, b) (b.position > a.position && (b.changes < a.saved || EXPOSES(a, b)))
+#define PREVAILS(a, b) (LACKS(b, a) && (!LACKS(a, b) || a.branches < b.branches))
+#define REFUTES(a, b) (b.position > a.position && PREVAILS(a, b))
+#define COUNT_CHANGE(r) r.changes++; r.branches = r.branches | r.resumed_in << 8 - 2 * r.changes
 #else
 #define WITH_STRAYS(action) skip
 #define WITHOUT_STRAYS(action) action
@@ -104,6 +107,7 @@ bit mark_durable;
 bit mark_excused;
 #ifdef STRAYS
 byte marked_change = 255;
+byte resumptions; /* stands for the wall clock, which puts them in order */
 #endif
 
 hidden byte k;
@@ -114,7 +118,7 @@ inline copy(to, from) {
   to.old = from.old;
   to.new = from.new;
   WITH_STRAYS(to.changes = from.changes; to.saved = from.saved);
-  WITH_STRAYS(to.resumed_in = from.resumed_in; to.resumed_from = from.resumed_from);
+  WITH_STRAYS(to.resumed_in = from.resumed_in; to.branches = from.branches);
   to.durable = from.durable;
   to.marked = from.marked
 }
@@ -124,7 +128,7 @@ inline found(r) {
   r.seats = FOUNDERS;
   r.old = MEMBERS;
   r.new = MEMBERS;
-  WITH_STRAYS(r.changes = 0; r.saved = 0; r.resumed_in = 0; r.resumed_from = 0);
+  WITH_STRAYS(r.changes = 0; r.saved = 0; r.resumed_in = 0; r.branches = 0);
   r.durable = 0;
   r.marked = 0
 }
@@ -230,7 +234,7 @@ inline win() {
   judge();
   WITH_STRAYS(if
               :: BY_DISKS && !BY_WITNESSES ->
-                 held[me].resumed_in = epoch[me]; held[me].resumed_from = held[me].changes
+                 resumptions++; held[me].resumed_in = resumptions
               :: else
               fi);
   promised[me] = epoch[me]; /* only now */
@@ -319,8 +323,15 @@ inline add_or_remove(n) {
   entries--;
   changes--;
   append(1);
-  WITH_STRAYS(held[me].changes++);
+  WITH_STRAYS(COUNT_CHANGE(held[me]));
   held[me].new = held[me].new ^ BIT(n)
+}
+
+inline change_settings() {
+  entries--;
+  changes--;
+  append(1);
+  WITH_STRAYS(held[me].saved = held[me].changes; COUNT_CHANGE(held[me]))
 }
 
 inline mark_change() {
@@ -331,7 +342,7 @@ inline mark_change() {
 inline conclude() {
   entries--;
   append(1);
-  WITH_STRAYS(held[me].saved = held[me].changes; held[me].changes++);
+  WITH_STRAYS(held[me].saved = held[me].changes; COUNT_CHANGE(held[me]));
   held[me].old = held[me].new
 }
 
@@ -390,6 +401,9 @@ end:
   STEP(MAY_CHANGE && held[me].old != held[me].new, conclude())
   STEP(held[me].durable && disk[me].position != held[me].position, copy(disk[me], held[me]))
   STEP(role[me] == STEERER && campaigns > 0, retire(me)) /* also a restart with the note */
+#ifdef STRAYS
+  STEP(MAY_ADD_OR_REMOVE && !disk_may_go_bad, change_settings())
+#endif
   STEP(MAY_REBOOT, reboot())
   /* One disk goes back to its founding state. */
   STEP(MAY_REBOOT && disk_may_go_bad && DISK_MAY_GO_BACK,
