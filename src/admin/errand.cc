@@ -203,8 +203,12 @@ AdminError Errand::expiry() const {
                     waiting_for_.empty() ? "" : ": ", waiting_for_)};
   }
   if (survey_.heard_any()) {
-    return {AdminError::Kind::no_answer,
-            "the servers that answer know no roster; start one that has kept its disk"};
+    std::string text = "the servers that answer know no roster";
+    if (const auto wait = survey_.any_wait()) {
+      text +=
+          fmt::format(". After {} s, one says: {}; {}", wait->so_far / 1s, wait->why, wait->remedy);
+    }
+    return {AdminError::Kind::no_answer, text};
   }
   return {AdminError::Kind::no_answer,
           "no server answers. They may be down or unreachable, or this key may not be theirs: "

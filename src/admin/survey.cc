@@ -127,6 +127,13 @@ const Survey::Answer* Survey::best_informed() const {
                                                                            : &best->second;
 }
 
+std::optional<Wait> Survey::any_wait() const {
+  for (const auto& [server, answer] : answers_) {
+    if (answer.status.wait) return answer.status.wait;
+  }
+  return std::nullopt;
+}
+
 bool Survey::roster_current() const {
   const Answer* source = best_informed();
   return source != nullptr && source->status.roster_version == view_.roster.version;

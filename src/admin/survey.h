@@ -39,6 +39,8 @@ class Survey {
   // That, or the rest is overdue. Never true while no server has given a roster.
   bool finished(LocalTime now) const;
   bool heard_any() const { return !answers_.empty(); }
+  // What one of those that answered waits for.
+  std::optional<Wait> any_wait() const;
   const ClusterView& view() const { return view_; }
   // Where a member of `view().statuses` answered.
   Address address_of(ServerId server) const {

@@ -25,6 +25,7 @@ void explain(const ClusterView& view, const RecoverOptions& options) {
       note(fmt::format("These must be DOWN, not just cut off, or stamps can be wrong: {}",
                        fmt::join(silent, ", ")));
     }
+    note("Any change of members or settings that none of them has kept is lost.");
     if (view.statuses.size() < view.majority()) note("They will be removed from the cluster.");
   }
   if (options.no_host_survived) {

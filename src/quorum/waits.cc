@@ -22,7 +22,8 @@ std::string list(const std::vector<ServerId>& servers, const Membership& members
 Wait as_outsider(const Store& store) {
   if (!store.membership()) {
     return {"this server has no stored state, and no member has answered it",
-            "check its seeds and keys; only `spanclock init` founds a cluster"};
+            "start one that has kept its disk, and check the seeds and keys; if none has, put back "
+            "the `state` files that `spanclock init` wrote, or any later copies"};
   }
   if (store.memory().was_member) {
     return {"this server has been removed from the cluster",

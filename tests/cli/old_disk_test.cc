@@ -79,5 +79,23 @@ TEST_P(OldDisks, GoOnWithoutTheNewcomerOnAnOrderAndServeTheHostsAtOnce) {
   EXPECT_EQ(cluster.members(), founders);
 }
 
+TEST(DamagedDisks, OfEveryServerAreNamedAndAnOldCopyBringsTheClusterBack) {
+  TestCluster cluster({.servers = 1});
+  const OrderWatch watch(cluster);
+  const Path state = state_file(Layout(cluster.dir()).data_dir("s1"));
+  const std::string copy = must(read_file(state));
+  const auto restart_on = [&](std::string_view disk) {
+    cluster.kill("s1");
+    must(replace_file(state, as_bytes(disk), Sync::none));
+    cluster.start("s1");
+  };
+  restart_on("torn");
+  EXPECT_TRUE(eventually(
+      [&] { return ended(cluster.admin({"status"}), 3, "put back the `state` files"); }));
+  restart_on(copy);
+  cluster.await_healthy();
+  await_sync(cluster);
+}
+
 }  // namespace
 }  // namespace sc::test

@@ -133,14 +133,16 @@ TEST(Listening, KeepsFoundersFromGoingOnWhileTheNetworkWorks) {
     SCOPED_TRACE(seed);
     Random random(~seed);
     const size_t founders = 1 + random.below(4);
-    Grown world(founders, founders + 1 + random.below(2), seed);
+    Grown world(founders, founders + 1 + random.below(4), seed);
     const Roster roster = *world.quorum(0).roster();
     world.delay = [way = 1ms * random.below(80)](Index, Index) { return way + 100us; };
     for (Index n = 0; n < founders; ++n) world.power_off(n);
     if (random.below(2) == 0) world.reboot(founders);
+    for (Index n = founders + 1; n < world.size(); ++n) world.kill(n);
     world.run(1ms * (1000 + random.below(2000)));
     restore(world, world.copies);
     EXPECT_FALSE(world.run_until([&] { return strays_steer(world); }, 3s));
+    for (Index n = 0; n < world.size(); ++n) world.start(n);
     world.expect_one_cluster(roster);
   }
 }
