@@ -32,7 +32,10 @@ void Election::on(const Heartbeat& heartbeat, const Origin& origin) {
   if (epoch >= context_->store.memory().promised || planted("no-epoch-check")) {
     follow(heartbeat, origin);
   }
-  learner_.offer(heartbeat.head, origin);
+  // A steerer that this server stands against may be deaf, and then no fetch from it would end.
+  const bool doubted = campaign_ && context_->store.seated() && !context_->store.head().untried() &&
+                       heartbeat.head.membership != context_->store.head().membership;
+  if (!doubted || planted("fetch-from-the-deaf")) learner_.offer(heartbeat.head, origin);
   acknowledge(epoch, heartbeat.beat, origin);
 }
 

@@ -33,6 +33,23 @@ TEST(Admission, NeverMovesASeatStraightToANewIncarnation) {
   EXPECT_TRUE(world.calm_down());
 }
 
+TEST(Admission, ByASteererThatThenGoesDeafDelaysNoTakeover) {
+  Story world({.members = 5});
+  world.delay = [](Index, Index) { return 30ms; };
+  const Index deaf = world.leader();
+  const Index rebooted = world.followers().back();
+  world.reboot(rebooted);
+  // It hears the new incarnation once, and so vacates the seat, but nobody can fetch that.
+  bool heard = false;
+  world.passes = [&](const Packet& packet) {
+    if (packet.to != deaf) return true;
+    const bool was_deaf = heard;
+    heard = heard || (packet.from == rebooted && packet.as<quorum::Ack>());
+    return !was_deaf;
+  };
+  EXPECT_LT(world.takeover_time(), 1300ms);
+}
+
 TEST(Recovery, ByTheDisksTakesSevenEighths) {
   Story world({.members = 16});
   for (Index n = 0; n < world.size(); ++n) world.power_off(n);
