@@ -29,7 +29,7 @@ median and worst of 50 seeds. Option 1 is the same code with `kEpochReserve = 0`
 | 2 s | 2,297, 2,325 ms | 296, 326 ms |
 
 On good disks it gains nothing worth having. It is for the bad day. The cost is that epochs jump by
-about 100 after a recovery.
+about 100 after a recovery, and [further](strays.md#epochs) by the disks.
 
 ## The same idea for other writes
 

@@ -51,3 +51,6 @@ names them. The price is a second fsync for each change.
 - **A change that changes nothing must still be a change.** The simulator's swarm had a client give up
   on removing a server, then add it, which was acknowledged as already so. The late removal still
   matched the roster version, and undid that. Such a request now raises the version.
+  That in turn kept any change from being confirmed on slow disks, since the client made a new request
+  every 500 ms: with 1 s for each fsync, one `add` and one `remove` reached roster version 96 in 40 s.
+  The client now keeps its request, and no change begins until the last is saved.

@@ -15,12 +15,18 @@ since the stray can't tell. But the others can.
 | compare roster versions | A version is the count of changes plus the epoch, so one change on the stray puts it ahead. |
 | leap the epoch at each change of members | Position alone would then decide, but every change would cost a takeover. Not built. |
 | keep a log of ancestors in the charter | Exact, but a heartbeat couldn't be judged before a fetch. Not built. |
-| four counters in the head | Built. |
+| four counters in the head | Built first. They held the count from which the register last went on by the disks, so a stray that made a change and rebooted again covered its tracks. Spin finds that loss in 1.3 million states. |
+| the last three branches in the head | Built. The same search holds. |
 
-A later epoch always holds every saved change, so a register that is later and has fewer is a stray.
-The stray's own changes would defeat that, so the head also says from which count it last went on by
-the disks. The count must be of saved changes, not committed ones, or an honest power cut would look
-like a stray.
+Histories part only where one is resumed, by the disks or by `recover`. So a change is named by its count
+and the last resumption before it, and a few such branches give the exact ancestry. Three is what fits:
+a ballot with the largest frame then has 1,228 of 1,232 bytes. The count must be of saved changes, not
+committed ones, or an honest power cut would look like a stray.
+
+When each side has something acknowledged, one must lose it. We considered refusing to merge. That
+leaves two timescales running, or none, until an operator comes, and order matters more than a roster
+that can be typed again. So the later `recover` wins, else the unbroken history, and the loser raises an
+alarm.
 
 The stray then becomes an empty disk with a new incarnation, which the protocol already knew how to
 admit. The others need no election.
@@ -37,10 +43,19 @@ admit. The others need no election.
 ## Epochs
 
 The stray used epoch 102, which the others reach after 100 takeovers. A fixed leap is no cure, since
-both sides may leap from the same ceiling. It is random, so a repeat takes about one chance in a
-million for each epoch that both use.
+both sides may leap from the same ceiling.
 
-That was not enough, as seed 4,383 of the random stray test showed. A candidate stands one above the
+| option | outcome |
+| --- | --- |
+| one to two million, at random | Built first. One chance in a million of a repeat. Worse, a disk that came back twice gave a lower epoch the second time in half the cases, so the later of two `recover`s could lose. The founding didn't leap, and used epoch 1 again. |
+| tell a founding from a restored founding record | Not possible: the disk is the same, and neither has a note. |
+| a wide random leap alone | No repeats, but no order either. |
+| the wall clock in microseconds, above what the hosts report | Built, with a leap of up to 2^36 where the clock is plainly wrong. The price is epochs of 16 digits. |
+
+The clock only chooses among epochs that are all above the disks' ceilings, so it takes an old disk and a
+wrong clock together to do harm. The range can't be much wider, since JSON holds integers only to 2^53.
+
+A leap in recoveries was not enough, as seed 4,383 of the random stray test showed. A candidate stands one above the
 highest epoch that anyone polled has promised, and the stray had answered the poll. So the others
 landed on its very next epoch. A candidate that is led far beyond its register now leaps as well.
 
@@ -48,5 +63,33 @@ landed on its very next epoch. A candidate that is led far beyond its register n
 
 Hosts outlive the disks, so they are the only witnesses that a stray can reach. Their roster version
 won't do as evidence: it may be of a change that was never committed, and a host would then shun a
-sound cluster. Replies now carry the saved count, for 8 more bytes a packet. A host forgets it when its
-span is no longer readable; otherwise a cluster that was restored whole could never serve it again.
+sound cluster. Replies carry the saved count.
+
+At first a host only shunned a stray, which steered on, and after 17 minutes began an era. Now requests
+carry the count and the epoch back, and one host stops the stray before its first frame. A stray has no
+time but what hosts hand it, so it always hears from them first. Servers listen to this only until that
+frame. Otherwise any holder of a host's key could stop a working cluster.
+
+A founder that hears nobody is most likely on a machine whose network isn't up. An election is of no use
+to anyone then, so it waits for a host or an administrator. We first took any packet as proof of a
+network, but founders that were cut off together proved it to each other. Listening for 250 ms was too
+short as well: servers with no majority canvass only every 200 ms, with longer gaps between attempts. From
+the restart of all servers to the first frame, in the simulator, median and worst of nine seeds:
+
+| servers | before | with the wait for a host, and 500 ms |
+| --- | --- | --- |
+| 1 | 1,090 and 1,222 ms | 1,068 and 1,222 ms |
+| 3 | 1,010 and 1,126 ms | 1,043 and 1,128 ms |
+| 12 | 1,126 and 1,375 ms | 1,112 and 1,422 ms |
+
+The handbacks take that long anyway.
+
+## What can't be closed
+
+- **A stray among hosts that never heard of the change.** Take a run in which the change was never made,
+  the founders reboot on their newest disks, and all else is down. Founders and hosts hold and receive the
+  same in both runs. That one must go on, or a small cluster would never survive a reboot.
+- **Changes acknowledged on both sides.** By the same argument the stray must accept a change, and a half
+  that was told to recover must too. Two rosters can't both stand.
+- **The order of two starts from one disk.** If the clock went back and no witness is left, the second
+  start sees nothing that the first didn't. Only chance can tell them apart, and it gives no order.
