@@ -164,7 +164,9 @@ std::optional<Mandate> Campaign::mandate_in_poll() const {
   if (!all_answered && !ripe()) return std::nullopt;
   if (seats_count && qualifies(poll_, Mandate::witnesses)) return Mandate::witnesses;
   if (qualifies(poll_, Mandate::disks) && !roster_lost()) {
-    const bool listened = context_->now >= context_->listens_until || planted("deaf-resumption");
+    const bool listened = context_->now >= context_->listens_until ||
+                          (poll_.size() == 1 && store.head().payload.empty()) ||
+                          planted("deaf-resumption");
     return listened ? std::optional{Mandate::disks} : std::nullopt;
   }
   const bool waited = context_->now >= started_ + context_->timing().doubt();

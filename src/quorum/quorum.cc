@@ -199,7 +199,11 @@ uint64_t Quorum::histories_left() const { return node_->context.store.histories_
 
 bool Quorum::contradicted() const { return node_->context.store.contradicted(); }
 
-bool Quorum::hosts_had_time() const { return node_->context.store.memory().heard.epoch != 0; }
+bool Quorum::hosts_may_have_time() const {
+  const quorum::Context& context = node_->context;
+  return context.store.memory().heard.epoch != 0 ||
+         (context.now < context.listens_until && !planted("deaf-founding"));
+}
 
 const Bytes& Quorum::payload() const { return node_->context.store.head().payload; }
 

@@ -108,8 +108,8 @@ class Quorum {
   uint64_t histories_left() const;
   // Whether somebody knows of a saved change of roster that this server lacks.
   bool contradicted() const;
-  // With an empty payload: whether there has been one, which the disks have lost.
-  bool hosts_had_time() const;
+  // With an empty payload: whether there may have been one, which the disks have lost.
+  bool hosts_may_have_time() const;
 
   // The newest payload that this server holds, committed or not. Empty in a new cluster.
   const Bytes& payload() const;

@@ -31,7 +31,7 @@ Era era_of(uint64_t id, const Settings& settings) {
 
 // An empty register alone doesn't show that: the disks may have gone back to the founding.
 bool never_had_time(const Frame& last, const Quorum& quorum) {
-  return last.era.id == 0 && (!quorum.hosts_had_time() || planted("first-era-twice"));
+  return last.era.id == 0 && (!quorum.hosts_may_have_time() || planted("first-era-twice"));
 }
 
 // The same from the last frame, as any counter within the limits would count it.

@@ -127,6 +127,21 @@ TEST(Listening, EndsAfterAMinuteOrSoonAfterAnyoneAsks) {
   EXPECT_LT(world.takeover_time(), 550ms);
 }
 
+TEST(Listening, HoldsBackTheFirstEraOfALoneFounderThatHearsNobody) {
+  for (const bool reached : {false, true}) {
+    World world({.members = 1, .first_counter = std::nullopt});
+    world.proposing = false;
+    world[0].host.reset();
+    world.reboot(0);
+    world.run(5s);
+    EXPECT_EQ(world.steerer(), 0);
+    EXPECT_TRUE(world.quorum(0).hosts_may_have_time());
+    if (reached) world.quorum(0).hear_host({});
+    world.run(reached ? 600ms : 5100ms);
+    EXPECT_FALSE(world.quorum(0).hosts_may_have_time());
+  }
+}
+
 // The others may be too few to steer, and may have rebooted too.
 TEST(Listening, KeepsFoundersFromGoingOnWhileTheNetworkWorks) {
   for (uint64_t seed = 1; seed <= 200 && !HasFailure(); ++seed) {
