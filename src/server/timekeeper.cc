@@ -84,7 +84,7 @@ void Timekeeper::on_parting(const Parting& parting) {
   state_.time.carry_over(parting);
   now_.instant = parting.after;
   begin_oscillator(true);
-  parted_ = true;
+  state_.parted = true;
 }
 
 void Timekeeper::disown() {
@@ -159,14 +159,14 @@ void Timekeeper::take_handbacks() {
   OwnTime& time = state_.time;
   const auto own = time.readable(ticks());
   const Row* row = frame_.row(site_);
-  parted_ &= !own || own->span.half_width() > kPromisedHalfWidth + (row ? row->reserve : 0ns);
+  state_.parted &= !own || own->span.half_width() > kPromisedHalfWidth + (row ? row->reserve : 0ns);
   if (!wants_handback()) {
     handbacks_ = {};
     return;
   }
   const auto agreed = handbacks_.take(
       ticks(), {&frame_, frames_lost_, site_, own ? std::optional{own->span} : std::nullopt,
-                time.era(), parted_});
+                time.era(), state_.parted});
   if (agreed && time.enter(agreed->era)) time.learn(Source::hosts, agreed->estimate, {});
 }
 
@@ -355,7 +355,7 @@ void Timekeeper::on_handback(const Handback& handback) {
 bool Timekeeper::lacks_time() const {
   const auto served = state_.time.readable(ticks());
   const Row* row = frame_.row(site_);
-  return !served || parted_ ||
+  return !served || state_.parted ||
          (ticks() - state_.began < kSearchFor && row != nullptr &&
           served->span.half_width() > row->reserve + 500us);
 }

@@ -62,9 +62,10 @@ class Timekeeper {
     OwnTime time;
     Contacts contacts;
     Gauge gauge;
+    bool parted = false;  // and the span has been unhealthily wide ever since
 
     void fields(auto& visit) {
-      visit(hardware, oscillator, began, shaken_until, time, contacts, gauge);
+      visit(hardware, oscillator, began, shaken_until, time, contacts, gauge, parted);
     }
   };
 
@@ -95,7 +96,6 @@ class Timekeeper {
   Neighbours neighbours_;
   Handbacks handbacks_;
   bool frames_lost_ = false;
-  bool parted_ = false;  // and the span has been unhealthily wide ever since
   Polls polls_;
   Callers callers_;
   Probes probes_;
