@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/planted.h"
 
@@ -165,13 +166,14 @@ std::optional<Framer::Proposal> Framer::build(const Frame& last,
   }
   if (founding) out.notice(fmt::format("era {} begins", frame->era.id));
   const bool durable = founding || history.lost_until || quorum.hosts_declared_gone();
+  // A steerer that wakes from a pause may have no majority. Its frame could still reach the disks,
+  // and after a power cut the whole pause would count as steered. So it repeats the last one first.
+  const bool after_gap = !durable && frame->horizon > frame->saved_horizon;
+  if (!std::exchange(repeated_, after_gap) && after_gap) return Proposal{last};
   const auto durability = saved_horizon_.cover(*frame, durable);
-  if (!durability) {
-    idle_rounds_ = 0;
-    return std::nullopt;
-  }
-  last_proposal_ = now;
   idle_rounds_ = 0;
+  if (!durability) return std::nullopt;
+  last_proposal_ = now;
   founding_since_.reset();
   return Proposal{std::move(*frame), *durability};
 }

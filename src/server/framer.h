@@ -28,6 +28,8 @@ class Framer {
 
   // The oscillator of a report that contradicted all the others, or 0.
   OscillatorId doubted() const { return doubted_; }
+  // Whether the last reports were of use, even if their frame has to wait for the disks.
+  bool reports_served() const { return idle_rounds_ == 0; }
   std::optional<Wait> wait(const Frame& last, const Settings& settings, LocalTime now) const;
 
  private:
@@ -37,6 +39,7 @@ class Framer {
 
   LocalTime last_proposal_;  // or the start of the term
   SavedHorizon saved_horizon_;
+  bool repeated_ = false;  // the last frame, after a gap
   uint32_t idle_rounds_ = 0;
   std::optional<LocalTime> founding_since_;
   std::optional<uint64_t> floors_disproved_in_;  // a roster version

@@ -45,7 +45,8 @@ std::optional<Durability> SavedHorizon::cover(Frame& next, bool durable) {
   // Two in a row: the first took longer to save than it had run ahead.
   if (std::exchange(waited_, durable || beyond) && beyond) adapt(since_observed_);
   if (waited_) {
-    next.saved_horizon = std::max(next.saved_horizon, next.horizon + 2 * step_);
+    // Just short of two steps, which a successor would take for one longer step.
+    next.saved_horizon = std::max(next.saved_horizon, next.horizon + 2 * step_ - 1ns);
     on_disk_ = next.saved_horizon;  // by the time that it is committed
     return Durability::before_commit;
   }

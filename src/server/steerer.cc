@@ -138,6 +138,7 @@ void Steerer::conclude(const Round& round, Quorum& quorum, LocalTime now, Action
     return seat->shaken && seat->passed_over < kHesitation;
   });
   auto proposal = framer_.build(frame_, replies, std::move(aims), quorum, now, out);
+  if (!proposal && !replies.empty() && framer_.reports_served()) return;
   for (const ProbeReply& reply : round.replies) {
     Anchors::Seat* seat = anchors_.seat_of(reply.report.anchor);
     const Row* row = proposal ? proposal->frame.row(reply.report.site) : nullptr;

@@ -91,6 +91,15 @@ TEST(SavedHorizon, SteeringBeginsOnDisksThatAreSlowerThanTheFirstHorizon) {
   EXPECT_EQ(steering.run(300s), 0ns);
 }
 
+TEST(SavedHorizon, OnQuickDisksItStaysWithinFiveSecondsOverTakeovers) {
+  Steering steering;
+  for (int frame = 0; frame < 300; ++frame) {
+    steering.horizon = {};
+    steering.run(kPeriod);
+    ASSERT_LE(steering.ahead(), 5s) << frame;
+  }
+}
+
 TEST(SavedHorizon, ASuccessorDoesNotWaitForARenewalThatIsUnderWay) {
   Steering steering;
   steering.run(10s);
