@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <span>
 #include <utility>
 
 #include "judge/health.h"
@@ -12,10 +11,11 @@ namespace sc::lab {
 namespace {
 
 // The design's figures are written out here, so that a change to the product can't move its limits.
-constexpr Duration kAdmission = 1s;       // of a server that started afresh
-constexpr Duration kRelearning = 2s;      // of the time, by a node that lost it
+constexpr Duration kCatchUp = 2s;         // of a node that lost its seat or the time
 constexpr Duration kLeastAhead = 2400ms;  // the saved horizon, of the newest frame's
 constexpr Duration kMostAhead = 5500ms;   // the same, with that frame's hold
+constexpr Duration kUnhealthy = 5ms;
+constexpr size_t kFewestHosts = 3;  // that can narrow a span which came from elsewhere
 constexpr int kFsyncsPerSave = 2;
 // One that is under way, then the epoch, the register and the first frame.
 constexpr int kSavesToRecover = 4;
@@ -40,17 +40,26 @@ bool disturbs(const Fault& fault) {
          (fault.action != Action::jump || fault.clock != WhichClock::wall);
 }
 
-Duration longest_round_trip(const Scenario& scenario) {
+// With what heavy jitter adds to the quickest of a few exchanges.
+Duration longest_round_trip(const Situation& situation) {
   Duration longest{};
-  for (const Link& link : scenario.links)
-    longest = std::max(longest, link.paths[0].delay + link.paths[1].delay);
+  for (SiteIndex b = 0; b < situation.sites; ++b) {
+    for (SiteIndex a = 0; a < b; ++a) {
+      const Path& there = situation.path(a, b);
+      const Duration jitter = there.jitter >= kHeavyJitter ? there.jitter : 0ns;
+      longest = std::max(longest, there.delay + situation.path(b, a).delay + jitter);
+    }
+  }
   return longest;
 }
 
 }  // namespace
 
 Leeway::Leeway(const Scenario& scenario, const std::vector<Node>& nodes)
-    : scenario_(&scenario), situation_(calm_situation(scenario, nodes)), nodes_(nodes.size()) {
+    : scenario_(&scenario),
+      situation_(calm_situation(scenario, nodes)),
+      nodes_(nodes.size()),
+      borrowed_(scenario.sites.size()) {
   for (NodeId id = 0; id < nodes.size() && !nodes[id].is_host(); ++id) {
     nodes_[id].seated = nodes_[id].has_time = situation_.nodes[id].member;
     ++servers_;
@@ -74,21 +83,22 @@ void Leeway::on_situation(RunTime now, const Situation& situation) {
   survey();
 }
 
+// A server that may be no member relays nothing.
 void Leeway::survey() {
   std::vector<NodeId> running;
   for (NodeId id = 0; id < servers_; ++id) {
     const NodeSituation& node = situation_.nodes[id];
-    if (node.running() && (node.member || nodes_[id].in_doubt)) running.push_back(id);
+    if (node.running() && node.member && !nodes_[id].in_doubt) running.push_back(id);
   }
   const std::vector<NodeId> group = largest_connected(situation_, running);
   for (NodeId id = 0; id < nodes_.size(); ++id) {
-    const bool in_touch = std::ranges::any_of(group, [&](NodeId server) {
-      if (id < servers_) return id == server;
-      // A host knows only the servers that were members when it was last in touch.
-      return nodes_[server].joined_at + kRelearning <= nodes_[id].informed_at &&
-             passes(situation_, id, server) && passes(situation_, server, id);
-    });
     Standing& node = nodes_[id];
+    const bool in_touch = std::ranges::any_of(group, [&](NodeId server) {
+      if (id < servers_ && !node.in_doubt) return id == server;
+      // A host knows only the servers that were members when it was last in touch.
+      const bool known = id < servers_ || nodes_[server].joined_at + kCatchUp <= node.informed_at;
+      return known && passes(situation_, id, server) && passes(situation_, server, id);
+    });
     if (!node.present) node.sound_since = now_;
     node.present = in_touch && situation_.nodes[id].running();
   }
@@ -108,6 +118,7 @@ void Leeway::on_node_struck(const Strike& strike, Standing& node) {
   node.seated &= !forgets;
   node.has_time &= !timeless;
   node.blank |= timeless;
+  if (timeless && fault.action == Action::jump) node.jumped += std::chrono::abs(fault.by);
   if (forgets || timeless) node.sound_since = now_;
   if (fault.action == Action::bad_disk) node.failing_disks += strike.ended ? -1 : 1;
   if (fault.action == Action::slow_disk && !strike.ended) {
@@ -164,29 +175,26 @@ std::string_view Leeway::wait_for_disks(bool recovering) {
   const bool failing = !enough(&Standing::saves, majority);
   const Duration save = save_takes();
   disks_troubled_ |= failing || save > 0ns;
-  const bool must_save = recovering || now_ > horizon_;
+  // A renewal of the horizon may have to queue behind the saves of a change, or of a takeover.
+  const bool queued = (save > 0ns && std::ranges::any_of(nodes_, &Standing::in_doubt)) ||
+                      (2 * save > kLeastAhead && now_ - disturbed_at_ < kSavesToRecover * save);
+  if (recovering) horizon_ = -kEndOfTime;
+  const bool must_save = now_ > horizon_;
   saving_since_ = must_save && !failing ? std::min(saving_since_, now_) : kEndOfTime;
-  if (!must_save) return {};
-  if (failing) return "a majority of the disks fail";
-  return now_ - saving_since_ < kSavesToRecover * save ? "slow disks must save first" : "";
+  if (must_save && failing) return "a majority of the disks fail";
+  const bool waits = queued || (must_save && now_ - saving_since_ < kSavesToRecover * save);
+  return waits ? "slow disks must save first" : "";
 }
 
 std::string_view Leeway::wait_for_time() {
   const Settings& settings = scenario_->settings;
-  const auto holds = [](const Standing& node) { return node.has_time && node.present; };
-  if (std::ranges::none_of(std::span{nodes_}.first(servers_), holds)) {
-    // Hosts in another site hand back a span that has crossed the link twice.
-    if (!std::exchange(from_hosts_, true))
-      residue_ += longest_round_trip(*scenario_) + drift_over(staleness());
-  } else {
-    from_hosts_ = false;
-  }
   era_due_ |= std::ranges::none_of(nodes_, &Standing::has_time) ||
-              (frames_lost_ && residue_ + drift_over(now_ - steered_at_ + staleness()) +
+              (frames_lost_ && residue_ + drift_over(now_ - stopped_at_ + staleness()) +
                                        scenario_->expect.final_half_width.value_or(0ns) >=
                                    settings.refuse);
   if (!era_due_)
-    return std::ranges::any_of(nodes_, holds) ? "" : "no node that has the time is in reach";
+    return std::ranges::any_of(nodes_, &Standing::tells) ? ""
+                                                         : "no node that has the time is in reach";
   timeless_since_ = std::max(std::min(timeless_since_, now_), disturbed_at_);
   const Duration wait =
       scaled(settings.refuse, 1.05e6 / (settings.oscillator_ppm + settings.slew_ppm));
@@ -201,13 +209,17 @@ std::string_view Leeway::wait_for_time() {
   return {};
 }
 
-void Leeway::advance(RunTime now, bool changing) {
+void Leeway::advance(RunTime now, RunTime last_frame, bool changing) {
   const Duration step = now - std::exchange(now_, now);
   if (!changing && std::ranges::any_of(nodes_, &Standing::in_doubt)) {
     for (Standing& node : nodes_) node.in_doubt = false;
     survey();
   }
+  const bool was_lost = frames_lost_;
   obstacle_ = find_obstacle();
+  if (!obstacle_.empty() || (frames_lost_ && !was_lost))
+    stopped_at_ = std::max(stopped_at_, last_frame);
+  for (SiteIndex site = 0; site < borrowed_.size(); ++site) follow_site(site, last_frame);
   if (!obstacle_.empty() || frames_lost_ || noisy_) widening_until_ = now + kGrace;
   if (obstacle_.empty()) {
     heal(step);
@@ -216,26 +228,57 @@ void Leeway::advance(RunTime now, bool changing) {
   }
 }
 
+// A site whose servers all lost the time starts from the spans of others. Those may be old, or have
+// crossed a link, and a host that is cut off could still hold one as wide.
+void Leeway::follow_site(SiteIndex site, RunTime last_frame) {
+  bool lost = false;
+  bool kept = false;
+  size_t hosts = 0;
+  Duration jumped{};
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    const NodeSituation& node = situation_.nodes[id];
+    if (node.site != site) continue;
+    if (node.host) hosts += nodes_[id].tells() ? 1 : 0;
+    if (!node.member && !nodes_[id].in_doubt) continue;
+    lost |= !nodes_[id].has_time;
+    kept |= nodes_[id].tells();
+    jumped = std::max(jumped, nodes_[id].jumped);
+  }
+  std::optional<Duration>& borrowed = borrowed_[site];
+  if (!lost || kept) {
+    borrowed.reset();
+    return;
+  }
+  if (!borrowed) stopped_at_ = std::max(stopped_at_, last_frame);
+  Duration cost = drift_over(staleness());
+  if (hosts < kFewestHosts) cost += longest_round_trip(situation_);
+  // The servers carry their span over a jump of one clock, and go on steering with it. Few hosts
+  // are believed only while that span is unhealthy.
+  cost += std::min(jumped / 2, kUnhealthy);
+  residue_ += std::max(cost - borrowed.value_or(0ns), 0ns);
+  borrowed = std::max(borrowed.value_or(0ns), cost);
+}
+
 void Leeway::heal(Duration step) {
-  if (enough(&Standing::saves, majority))
+  if (enough(&Standing::saves, majority) && (now_ <= horizon_ || now_ - hindered_at_ >= kGrace))
     horizon_ = now_ + std::max(kLeastAhead - save_takes(), kLeastAhead / 10);
   for (Standing& node : nodes_) {
     const Duration calm = node.present ? std::min(unhindered_for(), now_ - node.sound_since) : 0ns;
-    node.seated |= calm >= kAdmission;
-    node.has_time |= calm >= kRelearning;
+    node.seated |= calm >= kCatchUp;
+    node.has_time |= calm >= kCatchUp;
     if (node.present && now_ > std::max(widening_until_, node.sound_since + kGrace)) {
       node.informed_at = now_;
       node.blank = false;
+      node.jumped = 0ns;
     }
   }
   if (frames_lost_ && enough(&Standing::seated, majority)) {
     // Lost frames count as steered up to the saved horizon.
-    const Duration outage = now_ + kGrace - steered_at_;
+    const Duration outage = now_ + kGrace - stopped_at_;
     residue_ += drift_over(staleness() + (disks_troubled_ ? outage : std::min(outage, kMostAhead)));
     frames_lost_ = false;
   }
   if (now_ <= widening_until_) return;
-  steered_at_ = now_;
   // An anchor that runs apart from its peers has only what the slew leaves over.
   const Settings& settings = scenario_->settings;
   const double spare_ppm = std::max(1.0 * settings.slew_ppm - settings.oscillator_ppm, 0.0);
@@ -250,7 +293,7 @@ Duration Leeway::drift_over(Duration time) const {
 Duration Leeway::staleness() const {
   Duration most{};
   for (const Standing& node : nodes_) {
-    if (node.has_time && !node.blank) most = std::max(most, steered_at_ - node.informed_at);
+    if (node.has_time && !node.blank) most = std::max(most, stopped_at_ - node.informed_at);
   }
   return most;
 }

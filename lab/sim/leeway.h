@@ -5,6 +5,7 @@
 // from what the servers do, so that their own slowness excuses nothing. docs/simulator.md has the
 // rules.
 
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -20,7 +21,7 @@ class Leeway : public Audience {
   void on_situation(RunTime now, const Situation& situation) override;
   void on_strike(size_t number, const Strike& strike) override;
   // Every few milliseconds. `changing`: a change of members has yet to be acknowledged.
-  void advance(RunTime now, bool changing);
+  void advance(RunTime now, RunTime last_frame, bool changing);
 
   // Why no frame is due; empty if one is.
   std::string_view obstacle() const { return obstacle_; }
@@ -39,10 +40,12 @@ class Leeway : public Audience {
     RunTime joined_at = -kEndOfTime;
     RunTime sound_since = -kEndOfTime;  // present, with its memory and clocks undisturbed
     RunTime informed_at{};              // when its width was last due to be the usual one
+    Duration jumped{};                  // since then
     int failing_disks = 0;              // faults in force
     Duration slow_save{};
     RunTime slow_until{};
 
+    bool tells() const { return has_time && present; }
     bool saves() const { return failing_disks == 0; }
   };
 
@@ -54,6 +57,7 @@ class Leeway : public Audience {
   std::string_view wait_for_disks(bool recovering);
   std::string_view wait_for_time();
   Duration save_takes() const;  // on a majority; 0 if they are quick
+  void follow_site(SiteIndex site, RunTime last_frame);
   void heal(Duration step);
   Duration drift_over(Duration time) const;
   // How long before the outage the nodes that can give the time back had last been informed.
@@ -62,21 +66,22 @@ class Leeway : public Audience {
   const Scenario* scenario_;
   Situation situation_;
   std::vector<Standing> nodes_;
+  std::vector<std::optional<Duration>>
+      borrowed_;        // by site: what the present loss of its time has cost
   size_t servers_ = 0;  // they come first
   bool noisy_ = false;  // some link has heavy loss or jitter
 
   RunTime now_{};
   std::string_view obstacle_;
   RunTime hindered_at_ = -kEndOfTime;
-  RunTime steered_at_{};  // the last time with no obstacle, nor the grace after one
+  RunTime stopped_at_{};  // the last frame before the newest obstacle or loss
   RunTime widening_until_ = -kEndOfTime;
-  RunTime disturbed_at_{};
-  RunTime horizon_{};  // frames can go on until then without a save
+  RunTime disturbed_at_ = -kEndOfTime;
+  RunTime horizon_ = kEndOfTime;  // frames can go on until then without a save
   RunTime saving_since_ = kEndOfTime;
   RunTime timeless_since_ = kEndOfTime;
   bool disks_troubled_ = false;  // ever; the saved horizon may then run further ahead
   bool frames_lost_ = false;     // in this outage
-  bool from_hosts_ = false;      // no server has the time
   bool era_due_ = false;
   bool hosts_declared_gone_ = false;
   Duration residue_{};  // width that only the slew can take away

@@ -139,12 +139,12 @@ class Simulation : public Stage, public Audience, public Actor {
   void follow_leeway() {
     Leeway& leeway = world_.leeway;
     const RunTime now = world_.run_time();
-    leeway.advance(now, operator_.awaits_change());
+    const Duration frameless = world_.now() - world_.last_commit.value_or(RealTime{});
+    leeway.advance(now, now - frameless, operator_.awaits_change());
     if (std::exchange(obstacle_, leeway.obstacle()) != obstacle_)
       world_.trace("leeway", obstacle_.empty() ? "frames are due" : obstacle_);
     if (!obstacle_.empty()) excused_ += kTick;
-    const Duration stall =
-        std::min(leeway.unhindered_for(), world_.now() - world_.last_commit.value_or(RealTime{}));
+    const Duration stall = std::min(leeway.unhindered_for(), frameless);
     if (stall > longest_stall_.first) longest_stall_ = {stall, now};
   }
 
