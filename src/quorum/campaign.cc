@@ -59,7 +59,7 @@ void Campaign::canvass() {
 void Campaign::cast_own_ballot() {
   const Store& store = context_->store;
   const Memory& own = store.memory();
-  Verdict verdict = Verdict::granted;
+  Verdict verdict = store.verdict_in_poll();
   if (voting()) verdict = own.promised < epoch_ ? store.verdict_on(epoch_) : Verdict::refused;
   (voting() ? votes_ : poll_)[own_seat_] = {verdict, own.incarnation, own.promised, own.ceiling,
                                             {},      own.testimony};
@@ -245,7 +245,7 @@ Census Campaign::census() const {
     ++census.answering;
     if (membership.seated_at(seat, poll_[seat]->incarnation)) ++census.seated;
     if (poll_[seat]->steerer != 0) census.steerer = poll_[seat]->steerer;
-    if (votes_[seat] && votes_[seat]->verdict > Verdict::granted) census.votes_unsaved = true;
+    if (votes_[seat].value_or(*poll_[seat]).verdict > Verdict::granted) census.votes_unsaved = true;
   }
   return census;
 }

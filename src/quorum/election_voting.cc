@@ -9,7 +9,10 @@ void Election::on(const Canvass& canvass, const Origin& origin) {
   const Head& own = context_->store.head();
   const Head theirs{canvass.held, canvass.lineage};
   Verdict verdict = Verdict::refused;
-  if (theirs.refutes(own) || (alone() && theirs.supersedes(own))) {
+  // Later payloads alone are no reason to wait: going on by the disks allows for their loss.
+  const bool later_roster =
+      theirs.lineage.changes > own.lineage.changes || planted("wait-for-any-news");
+  if (theirs.refutes(own) || (alone() && later_roster && theirs.supersedes(own))) {
     stand_down();
     context_->link.reply(origin, inquiry());
   } else if (!own.refutes(theirs)) {
@@ -57,7 +60,7 @@ Verdict Election::judge(const Canvass& canvass, const Origin& origin) {
   if (canvass.stage == Stage::poll) {
     if (voting) return Verdict::refused;
     if (ahead) rival_until_ = context_->now + context_->timing().patience();
-    return Verdict::granted;
+    return store.verdict_in_poll();
   }
   const Epoch lowest = store.memory().promised + (planted("two-votes") ? 0 : 1);
   if (canvass.epoch < lowest) return Verdict::refused;

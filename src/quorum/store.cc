@@ -156,6 +156,11 @@ Verdict Store::verdict_on(Epoch epoch) const {
   return failing_since_ ? Verdict::cannot_save : Verdict::saving;
 }
 
+Verdict Store::verdict_in_poll() const {
+  const bool unable = verdict_on(advanced(memory_.promised)) == Verdict::cannot_save;
+  return unable && !planted("failing-disk-polled") ? Verdict::cannot_save : Verdict::granted;
+}
+
 void Store::promise(Epoch epoch, uint64_t round) {
   reserve(epoch);
   if (epoch <= memory_.promised && !planted("no-epoch-check")) return;

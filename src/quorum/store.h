@@ -95,6 +95,8 @@ class Store {
   void reserve(Epoch epoch);
   // Whether a promise of this epoch amounts to a vote yet.
   Verdict verdict_on(Epoch epoch) const;
+  // Says so if no vote could be saved, so that the candidate looks for a majority without it.
+  Verdict verdict_in_poll() const;
   void promise(Epoch epoch, uint64_t round);
   // `membership` may be left out if the head names the present one.
   void adopt(Head head, SharedMembership membership = nullptr);

@@ -78,6 +78,26 @@ TEST(Recovery, WithHalfTheServersSeatedLosesNothing) {
   EXPECT_EQ(world.history.lossy_epochs(), 0);
 }
 
+TEST(Recovery, GoesAroundASeatedServerThatCanSaveNoVote) {
+  Story world({.members = 6});
+  world[5].disk_fails = true;
+  world.reboot(5);
+  ASSERT_TRUE(world.run_until([&] { return world.quorum(5).standing() == Standing::following; }));
+  world.run(300ms);
+  world.kill(1);
+  world.reboot(world.leader());
+  EXPECT_LT(world.takeover_time(), 1500ms);
+}
+
+TEST(Recovery, OfALoneServerWaitsForNoPayloadsThatARemovedOneHolds) {
+  Story world({.members = 2});
+  ASSERT_THAT(remove(world, 0, 1), kDone);
+  world.run(2s);
+  world.passes = [](const Packet& packet) { return packet.from != 0; };
+  world.reboot(0);
+  EXPECT_LT(world.takeover_time(), 1s);
+}
+
 TEST(Recovery, OnOrderDropsTheAbsentWhoLearnOfItOnReturning) {
   Story world({.members = 5});
   for (Index n = 0; n < 3; ++n) world.kill(n);
