@@ -10,6 +10,7 @@ namespace sc {
 namespace {
 
 constexpr Duration kRegularGap = 2 * kSlowestPace;
+constexpr Duration kSameRound = 100ms;
 constexpr int kStepsOfACreep = 3;
 constexpr uint8_t kExchangesToKnowAPath = 16;
 // A slow creep needs several exchanges for each step.
@@ -23,49 +24,60 @@ Duration counter_drift(Duration elapsed, const Rates& rates) {
 }
 
 bool Shift::matches(const Shift& other) const {
+  const Duration apart = std::chrono::abs(seen - other.seen);
   if ((most > 0ns) != (other.most > 0ns) || since >= other.seen || other.since >= seen ||
-      std::chrono::abs(seen - other.seen) >= kRegularGap) {
+      apart >= kRegularGap) {
     return false;
   }
-  // A server that was not asked for long may have had a fault of its own meanwhile. Its word counts
-  // only if the host was cut off from both, and they tell the same story.
-  if (watched || other.watched) return watched && other.watched;
-  return least <= other.most && other.least <= most;
+  if (sustained && other.sustained) return true;
+  // Two servers' small faults, at any two times, may each take seconds to show.
+  const bool sudden = std::max(seen - since, other.seen - other.since) < kRegularGap;
+  return (sudden || apart < kSameRound) && least <= other.most && other.least <= most;
 }
 
-bool CounterWatch::add(const Lead& lead, const Rates& rates) {
+bool CounterWatch::add(const Lead& lead, LocalTime synced, const Rates& rates) {
   const Duration round_trip = lead.most - lead.least;
   if (!bounds_) {
-    bounds_ = foothold_ = lead;
-    least_met_ = most_met_ = lead.at;
     round_trip_ = round_trip;
+    restart(lead);
     return false;
   }
-  const bool watched = lead.at - bounds_->at < kRegularGap;
   const Duration change = std::chrono::abs(round_trip - std::exchange(round_trip_, round_trip));
   jitter_ += (change - jitter_) / (change > jitter_ ? 4 : 16);
   exchanges_ += exchanges_ < kExchangesToKnowAPath ? 1 : 0;
-  std::optional<Shift> found = leap(lead, rates);
-  if (!found && watched) found = creep(lead, rates);
-  if (found || !watched) {
-    foothold_ = lead;
-    steps_ = 0;
-    since_foothold_ = 0;
+  // Other servers have vouched for the host since, so a shift would be old news or this server's.
+  if (synced - bounds_->at >= kRegularGap) {
+    restart(lead);
+    return false;
   }
+  if (lead.at - bounds_->at >= kRegularGap) gain_foothold(lead, 0);
+  std::optional<Shift> found = leap(lead, rates);
+  if (!found) found = creep(lead, rates);
   if (!found) return false;
-  found->watched = watched;
-  if (shift_ && shift_->crept && found->crept && found->since <= shift_->seen &&
+  if (shift_ && found->since - shift_->seen < kRegularGap &&
       (shift_->most > 0ns) == (found->most > 0ns)) {
-    found->since = shift_->since;
+    found->since = std::min(found->since, shift_->since);
+    found->sustained = true;
   }
   shift_ = found;
-  bounds_ = lead;
-  least_met_ = most_met_ = lead.at;
+  restart(lead);
   return true;
 }
 
+void CounterWatch::restart(const Lead& lead) {
+  bounds_ = lead;
+  least_met_ = most_met_ = lead.at;
+  gain_foothold(lead, 0);
+}
+
+void CounterWatch::gain_foothold(const Lead& lead, int steps) {
+  foothold_ = lead;
+  since_foothold_ = 0;
+  steps_ = static_cast<int8_t>(steps);
+}
+
 bool CounterWatch::conclusive() const {
-  return shift_ && (!shift_->crept || exchanges_ == kExchangesToKnowAPath);
+  return shift_ && (shift_->proven || exchanges_ == kExchangesToKnowAPath);
 }
 
 void CounterWatch::dismiss() {
@@ -79,8 +91,8 @@ std::optional<Shift> CounterWatch::leap(const Lead& lead, const Rates& rates) {
   bounds = {lead.at, bounds.least - slack, bounds.most + slack};
   const Duration least = lead.least - bounds.most;
   const Duration most = lead.most - bounds.least;
-  if (least > 0ns) return Shift{most_met_, lead.at, least, most};
-  if (most < 0ns) return Shift{least_met_, lead.at, least, most};
+  if (least > 0ns) return Shift{most_met_, lead.at, least, most, true};
+  if (most < 0ns) return Shift{least_met_, lead.at, least, most, true};
   if (lead.least + kReadMargin >= bounds.least) least_met_ = lead.at;
   if (lead.most - kReadMargin <= bounds.most) most_met_ = lead.at;
   bounds = {lead.at, std::max(lead.least, bounds.least), std::min(lead.most, bounds.most)};
@@ -98,15 +110,11 @@ std::optional<Shift> CounterWatch::creep(const Lead& lead, const Rates& rates) {
       step > foothold_.lateness + jitter_ + 2 * kReadMargin && std::chrono::abs(back - out) < step;
   const bool under_way = step > 0ns || steps_ != 0;
   if (!stepped && under_way && ++since_foothold_ < kMostExchangesPerStep) return std::nullopt;
-  if (!stepped || steps_ * way <= 0) {
-    steps_ = 0;
-    creeping_since_ = foothold_.at;
-  }
-  steps_ = static_cast<int8_t>(steps_ + (stepped ? way : 0));
-  foothold_ = lead;
-  since_foothold_ = 0;
+  const bool goes_on = stepped && steps_ * way > 0;
+  if (!goes_on) creeping_since_ = foothold_.at;
+  gain_foothold(lead, (goes_on ? steps_ : 0) + (stepped ? way : 0));
   if (std::abs(steps_) < kStepsOfACreep) return std::nullopt;
-  return Shift{creeping_since_, lead.at, way * step, way * step, true};
+  return Shift{creeping_since_, lead.at, way * step, way * step, false, true};
 }
 
 }  // namespace sc

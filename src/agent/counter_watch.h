@@ -26,8 +26,8 @@ struct Shift {
   LocalTime seen;
   Duration least{};  // the server's gain beyond drift; both have the same sign
   Duration most{};
-  bool crept = false;    // in steps, so it began no later than `since`
-  bool watched = false;  // exchanges were regular, so it is no old news
+  bool proven = false;     // whatever the network did
+  bool sustained = false;  // seen again and again, so it began no later than `since`
 
   // Whether a single fault of the host's counter explains this and another server's shift.
   bool matches(const Shift& other) const;
@@ -35,8 +35,9 @@ struct Shift {
 
 class CounterWatch {
  public:
-  // True if this exchange shows a new shift.
-  bool add(const Lead& lead, const Rates& rates);
+  // True if this exchange shows a new shift. The host's last sync before this round was at
+  // `synced`.
+  bool add(const Lead& lead, LocalTime synced, const Rates& rates);
   // The latest, until the host has taken the blame.
   const std::optional<Shift>& shift() const { return shift_; }
   // Whether that needs no second server. Until a path's jitter is known, it can pass for a creep.
@@ -44,6 +45,8 @@ class CounterWatch {
   void dismiss();
 
  private:
+  void restart(const Lead& lead);
+  void gain_foothold(const Lead& lead, int steps);
   // An exchange that lies outside what all earlier ones allow. That is a proof.
   std::optional<Shift> leap(const Lead& lead, const Rates& rates);
   // Exchanges that move one way again and again, with the round trip unchanged. One such step may

@@ -84,7 +84,8 @@ std::optional<LocalTime> own_shift(std::span<const Source> sources) {
       const auto& second = other.watch.shift();
       if (&other == &source || !second || !shift->matches(*second)) continue;
       const auto [earlier, later] = std::minmax(shift->since, second->since);
-      since = std::min(since.value_or(kNever), shift->crept && second->crept ? earlier : later);
+      since =
+          std::min(since.value_or(kNever), shift->sustained && second->sustained ? earlier : later);
     }
   }
   return since;
@@ -119,6 +120,7 @@ void Keeper::enter(const Era& era) {
 }
 
 void Keeper::change_oscillator(const Parting* parting) {
+  synced_ = LocalTime{-kLargestTicks};
   if (held_ && parting != nullptr) {
     held_ = carried(*held_, *parting, rates_);
     from_home_.reset();
@@ -151,7 +153,9 @@ void Keeper::begin_round() {
   regret_ = {};
   probation_ -= probation_ > 0 ? 1 : 0;
   wary_ -= wary_ > 0 ? 1 : 0;
-  if (held_) confirmed_ = held_->span.earliest - kReadMargin;
+  if (!held_) return;
+  confirmed_ = held_->span.earliest - kReadMargin;
+  synced_ = held_->as_of;
 }
 
 void Keeper::report_jump(Duration jump, AgentCounts& counts) {
@@ -190,7 +194,8 @@ void Keeper::sample(Source& source, const HostReply& reply, LocalTime received,
   after.span.latest += round_trip - source.round_trip;
   source.lateness = comparable ? std::max(round_trip - source.least_round_trip, 0ns) : 0ns;
   source.least_round_trip = round_trip - source.lateness + source.lateness / kRoundTripMemory;
-  source.shifted = source.watch.add(lead_of(source, reply, received, pool.floor(), rates_), rates_);
+  source.shifted =
+      source.watch.add(lead_of(source, reply, received, pool.floor(), rates_), synced_, rates_);
   source.sample = after;
   source.parts = reply.parts;
   source.fresh = true;

@@ -9,6 +9,7 @@
 
 #include "agent/agent.h"
 #include "agent/pool.h"
+#include "time/oscillator.h"
 
 namespace sc {
 
@@ -78,6 +79,7 @@ class Keeper {
   Duration hop_{};
   Duration regret_{};
   ClusterTime confirmed_;  // before this, the host's clocks were sound as far as servers can tell
+  LocalTime synced_{-kLargestTicks};  // the last time before this round
   Doubt doubt_;
   std::optional<Duration> first_offset_;  // of the span from this round's first tally
   uint8_t probation_ =
