@@ -43,6 +43,7 @@ class CounterWatch {
   // Whether that needs no second server. Until a path's jitter is known, it can pass for a creep.
   bool conclusive() const;
   void dismiss();
+  Duration jitter() const { return jitter_; }
 
  private:
   void restart(const Lead& lead);

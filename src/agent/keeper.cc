@@ -238,7 +238,7 @@ void Keeper::take(const Estimate& news, const Source& typical, Duration prompt_h
 
 // Reports a jump of the host's clocks, and drops the span unless the last syncs bear it out. That
 // spares a host that has healed since.
-void Keeper::judge_own_clock(const Estimate& news, Duration prompt_half_width,
+void Keeper::judge_own_clock(const Estimate& news, Duration prompt_half_width, Duration jitter,
                              std::optional<LocalTime> shifted_since, AgentCounts& counts) {
   if (!held_) return;
   const Span own = held_->at(news.as_of, rates_);
@@ -248,8 +248,10 @@ void Keeper::judge_own_clock(const Estimate& news, Duration prompt_half_width,
     confirmed_ = std::min(confirmed_, held_->at(*shifted_since, rates_).earliest - kReadMargin);
   report_jump(*first_offset_, counts);
   const Span both = intersect(own, news.span);
-  if (!both.crossed() && both.half_width() >= prompt_half_width && wary_ == 0 && probation_ == 0)
-    return;
+  const bool old = shifted_since && news.as_of - *shifted_since > kSameDoubt;
+  const bool borne_out = old ? both.half_width() + jitter >= prompt_half_width
+                             : both.half_width() >= prompt_half_width && wary_ == 0;
+  if (!both.crossed() && borne_out && probation_ == 0) return;
   probation_ = kRoundsOnProbation;
   drop();
 }
@@ -279,7 +281,8 @@ Tally Keeper::tally(std::span<Source> sources, AgentCounts& counts) {
 
   const auto shifted_since = own_shift(sources);
   const bool shifted = std::ranges::any_of(sources, &Source::shifted);
-  judge_own_clock(second, ballot.prompt_half_width(), shifted_since, counts);
+  judge_own_clock(second, ballot.prompt_half_width(), ballot.voter(agreeing[1]).watch.jitter(),
+                  shifted_since, counts);
   take(second, ballot.voter(agreeing[1]), ballot.prompt_half_width());
   const Span result = held_ ? held_->span : second.span;
   Span best = result;
@@ -296,7 +299,7 @@ bool Keeper::take_unmasked(const Source& source, AgentCounts& counts) {
   const auto& shift = source.watch.shift();
   const bool shifted = source.shifted && shift && source.watch.conclusive();
   const Duration prompt_half_width = source.sample->span.half_width() - source.lateness / 2;
-  judge_own_clock(*source.sample, prompt_half_width,
+  judge_own_clock(*source.sample, prompt_half_width, source.watch.jitter(),
                   shifted ? std::optional{shift->since} : std::nullopt, counts);
   if (had_span && !held_) {
     give_up(counts);

@@ -67,7 +67,7 @@ class Keeper {
   void take(const Estimate& news, const Source& typical, Duration prompt_half_width);
   Estimate combined(const Estimate& held, const Estimate& news, Duration prompt_half_width);
   void drop();
-  void judge_own_clock(const Estimate& news, Duration prompt_half_width,
+  void judge_own_clock(const Estimate& news, Duration prompt_half_width, Duration jitter,
                        std::optional<LocalTime> shifted_since, AgentCounts& counts);
   void report_jump(Duration jump, AgentCounts& counts);
 
