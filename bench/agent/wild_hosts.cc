@@ -67,11 +67,8 @@ void sweep(const Path& path, double size, const std::function<Seen(World&, doubl
     all.worst = std::max(all.worst, outcome.worst);
     all.lasts = std::max(all.lasts, outcome.lasts);
   }
-  fmt::print(" {:.{}f} | {:.3f} | {:.2f} |", size,
-             size < 1     ? 2
-             : size < 100 ? 1
-                          : 0,
-             ms(all.worst), ms(all.lasts) / 1000);
+  fmt::print(" {:.{}f} | {:.3f} | {:.2f} |", size, size < 100 ? 2 : 0, ms(all.worst),
+             ms(all.lasts) / 1000);
 }
 
 Seen jump(World& world, double by_ms) {

@@ -76,7 +76,7 @@ void World::restart(FakeHost& host) {
   wake(host);
 }
 
-void World::set_rate(FakeHost& host, double ppm) {
+void World::set_rate(FakeHost& host, double ppm) const {
   const LocalTime before = instant(host).ticks;
   host.ppm = ppm;
   host.offset += before - instant(host).ticks;

@@ -74,7 +74,7 @@ class World {
   void add_hosts(const std::string& site, size_t count, Duration poll = {});
   void set_keys(const KeyRing& masters, bool on_hosts);
   void restart(FakeHost& host);
-  void set_rate(FakeHost& host, double ppm);
+  void set_rate(FakeHost& host, double ppm) const;
   // Tells the host's agent that its counter is no longer the same one.
   void wake(FakeHost& host);
   void deliver(const Packet& reply, Duration delay = {});

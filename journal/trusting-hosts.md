@@ -1,0 +1,42 @@
+# How far a server trusts its hosts
+
+## The problem
+
+After every server reboots, only hosts know the time. The first version took the median of 15 of them,
+told apart by an id that each chose itself, and threw all away on seeing a higher era. So one packet
+evicted the honest hosts, one process could be all 15, and the era that it made up spread to a running
+cluster through the next frame. We found this by reading the code, not by a failure.
+
+## Who votes
+
+| unit | why not, or why |
+| --- | --- |
+| key | A site's hosts usually share one, so one wild host with its own key would tie with thousands |
+| address and port | One process opens as many as it likes |
+| **IP address, and 15 for each key** | Chosen. Ports share their address's vote, so hosts behind one address still outvote each other |
+
+An honest host needs two rounds to give an echo, and may have backed off to 600 ms. The old wait of 1 s
+could thus end with only the first host counted. A server now waits for hosts that it has heard.
+
+## What the frames can veto
+
+A span holds every valid T, and those part at the rate limits once frames end. So a span minutes after the
+last saved horizon must be tens of milliseconds wide. We hoped to apply that after a full reboot, where it
+matters most. It can't be: an old disk looks like a good one, and the hosts of such a cluster are right. The
+upper bound and the era are therefore checked only while no frame can be missing. The lower bound always is.
+
+Votes are counted first and the result is vetoed, rather than each handback. Otherwise a server with an old
+frame would discard the honest majority, and keep the one stale host that agrees with it.
+
+## What we left in
+
+Hosts may still narrow the span that other sites give a rebooted site. Without that, the site takes 12 to
+42 s to get under 5 ms in the design's model. The harm is bounded by the other sites' span.
+
+The swarm showed two ways in which distrust cost minutes:
+
+- One clock of every server jumped, and left them a readable span of 130 ms. With three hosts for five
+  servers none heard three, and after 5 s they stopped asking. Such a server now settles for fewer, as one with no
+  span does, and asks until it is narrow.
+- Five far hosts outvoted three near ones, and the median was a round trip too wide. Three hosts of the
+  server's own site may now narrow what all say, but not overrule it.
