@@ -57,10 +57,23 @@ They cover the round trip, but not the drift between polls where that is the lar
 ρ = 500 ppm), nor an error that hid in a slow exchange and reached the host over fast ones (39 µs). The
 anchor now pads its followers by whatever of those two exceeds a round trip, which is usually nothing.
 
-What remains is an anchor whose *rate* is wild. Peers see only its excess over 3ρ, so its error can pass
-the margin before they do: 3 of 100,000 seeds, by 3 to 35 µs against the anchor's own earlier span. Padding
-every host by a further round trip should cover those three, but still not the rates nearer 3ρ. We left it,
-and list it among the exposures.
+What remained was an anchor whose *rate* is wild, which no fixed margin covers: see [slip](slip.md).
 
-One of the six can't be mended at all. A clock at 2.8ρ among peers near ρ is within 2ρ of them, as a sound one
-may be. Masking that would take a drift bound three times as large.
+## A server that was cut off
+
+"As many peers as run" had a hole that 100,000 seeds had missed. An anchor that is cut off for three
+rounds concludes that its peers are down, and vouches for itself. If it also jumped, and the cut heals
+before it is replaced, its next report is pinned: spans were 17 ms out of order. It took 30,000 seeds
+that all had a wild server to find it.
+
+| attempt | outcome |
+| --- | --- |
+| count a silent round only if someone else was heard | Not built. An anchor that hears but can't talk still gets probes. |
+| wait a few milliseconds for the peers at each probe | Not built. The cut can heal within that wait. |
+| the steerer holds the pin back while it hears a peer of that site, for eight frames | Kept, but failed: a deaf steerer made *itself* the anchor, sat out the eight, and its frame committed when it could hear again. It now never trusts such a report without a majority. |
+| the same, and nothing for other sites | Failed by 3 ms. Two of their polls came before the anchor's own next round, so the second reply vouched for the first. Its word now lags by a round, and what was held from before the cut is dropped. |
+
+The lesson was about the swarm. It drew the second fault at a random server, so it seldom hit the wild
+one. A generator that always did, twelve times a run, found one more within 3,000 runs: a follower that
+wakes from a pause has a blind spot of 4ρ times the pause, and took a 0.36 ms jump of its anchor as news.
+It now widens that one answer by as much. The next 6,000 runs found no wrong span.

@@ -83,10 +83,11 @@ Unseen Contacts::unseen(SiteId site, Duration period, const Rates& rates) const 
   for (const Contact& contact : contacts_) {
     if (contact.link.site == site && contact.silence < kLocalPatience) peers.push_back(&contact);
   }
-  if (peers.size() < 2 || planted("unseen-error-ignored")) return {};
+  if (peers.size() < 2) return {};
   std::ranges::sort(peers, {}, &Contact::round_trip);
   const Contact& second = *peers[1];
-  return {std::max(second.round_trip, 0ns), rates.parting(2 * period), second.jitter()};
+  return {std::max(second.round_trip, 0ns), rates.parting(2 * period), second.jitter(), 0ns,
+          std::max(second.round_trip, 0ns)};
 }
 
 Duration Contacts::blind_spot(const Link& exchange, Duration period, const Rates& rates) const {

@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "server/unseen.h"
 #include "steering/frame.h"
 
 namespace sc {
@@ -30,24 +31,11 @@ struct Contact {
   uint8_t disagreements = 0;  // replies since the first contradiction
 
   Duration jitter() const { return std::max(usual_round_trip - round_trip, 0ns); }
-  // What no two messages are expected to beat.
-  Duration least_round_trip() const { return std::max(round_trip - jitter(), 0ns); }
 
   void fields(auto& visit) {
     visit(server, link, charged, first_here, first_there, agreed, round_trip, usual_round_trip,
           proven, silence, disagreements);
   }
-};
-
-struct Unseen {
-  Duration round_trip{};
-  Duration drift{};
-  Duration jitter{};
-
-  Duration total() const { return std::max(round_trip, jitter) + drift; }
-  // What is left once a host's two local hops in each direction have covered their share. Those
-  // may be the fastest ones, while the error hid in a usual one.
-  Duration beyond_two_hops() const { return std::max(drift + jitter - round_trip, 0ns); }
 };
 
 class Contacts {

@@ -2,106 +2,86 @@
 
 #include <algorithm>
 #include <limits>
-#include <utility>
 
 #include "base/planted.h"
 
 namespace sc {
 namespace {
 
-// A new peer knows nothing of the time before, so it judges only once those that do have had their
-// turn.
+// A new peer knows nothing of the time before, so those that do must have their turn first.
 constexpr uint8_t kExchangesOfAJudge = 4;
 constexpr int kRoundsRemembered = 4;
 
+bool judges(const Lead& lead, LocalTime from) {
+  return lead.asked() >= from && lead.exchanges() >= kExchangesOfAJudge;
+}
+
 }  // namespace
 
-void Gauge::Peer::add(const Lead& lead, Duration parted) {
-  exchanges = std::min<uint8_t>(exchanges + 1, kExchangesOfAJudge);
-  newest = lead;
-  shown = {std::min(std::max(shown.least, lead.least), lead.most - least_round_trip),
-           std::max(std::min(shown.most, lead.most), lead.least + least_round_trip)};
-  in_step = {std::max(in_step.least, lead.least), std::min(in_step.most, lead.most)};
-  sound = {std::max(sound.least - parted, lead.least), std::min(sound.most + parted, lead.most)};
-}
-
-bool Gauge::Peer::judges(LocalTime from) const {
-  return asked >= from && exchanges == kExchangesOfAJudge;
-}
-
-Movement Gauge::Peer::between(const Lead& before, const Lead& after) const {
-  return {after.least - before.most + least_round_trip,
-          before.least - after.most + least_round_trip};
-}
-
-std::optional<Slip> Gauge::add(const Link& exchange, Duration least_round_trip, Duration period,
-                               const Rates& rates) {
+std::optional<Slip> Gauge::add(const Link& exchange, Duration period, const Rates& rates) {
   const LocalTime asked = exchange.out.sent;
-  const Lead lead{asked - exchange.out.received, exchange.back.received - exchange.back.sent};
   const LocalTime known = complete_.value_or(asked);
-  std::erase_if(peers_,
-                [&](const Peer& peer) { return known - peer.asked > kRoundsRemembered * period; });
-  auto peer = std::ranges::find(peers_, exchange.peer, &Peer::oscillator);
-  if (peer == peers_.end()) {
-    peer = peers_.insert(peer, {exchange.peer, asked, least_round_trip, 0, lead, lead, lead, lead});
+  std::erase_if(
+      leads_, [&](const Lead& lead) { return known - lead.asked() > kRoundsRemembered * period; });
+  const auto lead = std::ranges::find(leads_, exchange.peer, &Lead::peer);
+  if (lead == leads_.end()) {
+    if (leads_.empty()) uncharged_.reset();
+    leads_.emplace_back(exchange, uncharged_);
+    return Slip{};
   }
-  if (asked < peer->asked) return Slip{};  // overtaken
-  peer->least_round_trip = least_round_trip;
-  peer->add(lead, rates.parting(asked - std::exchange(peer->asked, asked)));
+  if (asked < lead->asked()) return Slip{};  // overtaken
+  lead->add(exchange, rates);
 
   // This reaches back to the round before, whose peers may be about to answer again.
   const LocalTime from = asked - period * 7 / 4;
-  const Movement moved = planted("slow-slip-ignored")
-                             ? Movement{}
-                             : least_of_judges(from, &Peer::moved).value_or(Movement{});
-  const Movement leapt = planted("small-leap-ignored") ? Movement{} : seconded_leap(from);
+  LocalTime oldest = kNever;
+  for (const Lead& each : leads_) {
+    if (judges(each, from)) oldest = std::min(oldest, each.asked());
+  }
+  if (oldest != kNever) {
+    complete_ = std::max(known, oldest);
+    allowance_ += rates.parting(*complete_ - known) * 5 / 4;
+  }
+  const Movement leapt = seconded_leap(from);
+  const Movement crept = due(from, leapt);
   // What is left of a microsecond falls due later.
-  const int64_t gained = slip_.gained_us + std::max(moved.ahead, leapt.ahead) / 1us;
-  const int64_t lost = slip_.lost_us + std::max(moved.behind, leapt.behind) / 1us;
+  const int64_t gained = slip_.gained_us + (leapt.ahead + crept.ahead) / 1us;
+  const int64_t lost = slip_.lost_us + (leapt.behind + crept.behind) / 1us;
   if (std::max(gained, lost) > std::numeric_limits<uint32_t>::max()) return std::nullopt;
   const Slip total{static_cast<uint32_t>(gained), static_cast<uint32_t>(lost)};
   const Slip more = total.since(slip_);
   slip_ = total;
-  for (Peer& each : peers_) {
-    for (Lead* expected : {&each.in_step, &each.sound}) {
-      *expected = {expected->least - more.lost(), expected->most + more.gained()};
-    }
-  }
+  const Duration spent = std::max(more.gained() - leapt.ahead, more.lost() - leapt.behind);
+  const Duration saved_at_most = rates.parting(kRoundsRemembered * period) + 1us;
+  allowance_ = std::min(allowance_ - std::max(spent, 0ns), saved_at_most);
+
+  for (Lead& each : leads_) each.charge(more);
   forgive(period / 4);
-  if (const auto at_most = least_of_judges(from, &Peer::at_most)) {
-    hidden_ = std::max(at_most->ahead, at_most->behind);
-    LocalTime oldest = asked;
-    for (const Peer& each : peers_) {
-      if (each.judges(from)) oldest = std::min(oldest, each.asked);
-    }
-    complete_ = std::max(known, oldest);
-  }
+  if (const auto at_most = least_of_judges(from, &Lead::at_most)) uncharged_ = at_most;
   return more;
 }
 
 // If this counter is wrong then every peer's is right, so the one that it moved least against
 // counts.
 std::optional<Movement> Gauge::least_of_judges(LocalTime from,
-                                               Movement (Peer::*measure)() const) const {
+                                               Movement (Lead::*measure)() const) const {
   std::optional<Movement> least;
-  for (const Peer& peer : peers_) {
-    if (!peer.judges(from)) continue;
-    const Movement moved = (peer.*measure)();
-    least =
-        least ? Movement{std::min(least->ahead, moved.ahead), std::min(least->behind, moved.behind)}
-              : moved;
+  for (const Lead& lead : leads_) {
+    if (!judges(lead, from)) continue;
+    const Movement moved = (lead.*measure)();
+    least = Movement{std::min(least.value_or(moved).ahead, moved.ahead),
+                     std::min(least.value_or(moved).behind, moved.behind)};
   }
   return least;
 }
 
-// Two peers are enough to corroborate an instant, so a leap can't wait for the third. Never
-// negative.
+// Two peers are enough to corroborate an instant, so a leap can't wait for the third.
 Movement Gauge::seconded_leap(LocalTime from) const {
   Movement first;
   Movement second;
-  for (const Peer& peer : peers_) {
-    if (peer.asked < from) continue;
-    const Movement leapt = peer.leapt();
+  for (const Lead& lead : leads_) {
+    if (lead.asked() < from) continue;
+    const Movement leapt = leap(lead.peer());
     second = {std::max(second.ahead, std::min(first.ahead, leapt.ahead)),
               std::max(second.behind, std::min(first.behind, leapt.behind))};
     first = {std::max(first.ahead, leapt.ahead), std::max(first.behind, leapt.behind)};
@@ -109,25 +89,43 @@ Movement Gauge::seconded_leap(LocalTime from) const {
   return second;
 }
 
+// The movement besides the leap. It is charged little faster than it can arise, which steering can
+// make up for: a round trip's worth may come to light at once, when the fastest peer leaves.
+Movement Gauge::due(LocalTime from, const Movement& leapt) const {
+  const auto moved = least_of_judges(from, &Lead::moved);
+  if (!moved || planted("slow-slip-ignored")) return {};
+  return {std::clamp(moved->ahead - leapt.ahead, 0ns, allowance_),
+          std::clamp(moved->behind - leapt.behind, 0ns, allowance_)};
+}
+
 // Or all that this counter ever gained on a slow peer would fall due when a fast one leaves.
 void Gauge::forgive(Duration same_round) {
-  for (const Peer& judge : peers_) {
-    if (judge.exchanges < kExchangesOfAJudge) continue;
-    const Movement at_most = judge.at_most();
-    for (Peer& peer : peers_) {
-      if (std::chrono::abs(peer.asked - judge.asked) > same_round) continue;
-      const Movement moved = peer.moved();
-      peer.in_step.most += std::max(moved.ahead - at_most.ahead, 0ns);
-      peer.in_step.least -= std::max(moved.behind - at_most.behind, 0ns);
+  for (const Lead& judge : leads_) {
+    for (Lead& lead : leads_) {
+      if (judges(judge, lead.asked() - same_round) && judge.asked() <= lead.asked() + same_round) {
+        lead.forgive_beyond(judge.at_most());
+      }
     }
   }
 }
 
+Unseen Gauge::completed(Unseen unseen, LocalTime now, const Rates& rates) const {
+  if (!complete_ || leads_.empty()) return unseen;
+  // After a pause or a cut, that is longer ago than the usual two rounds.
+  unseen.drift = std::max(unseen.drift, rates.parting(std::max(now - *complete_, 0ns)));
+  if (uncharged_) unseen.uncharged = std::max(uncharged_->ahead, uncharged_->behind);
+  unseen.fastest = std::ranges::min(leads_, {}, &Lead::fastest).fastest();
+  return unseen;
+}
+
+void Gauge::waive(LocalTime until) {
+  if (complete_) complete_ = std::max(*complete_, until);
+}
+
 Movement Gauge::leap(OscillatorId peer) const {
-  const auto found = std::ranges::find(peers_, peer, &Peer::oscillator);
-  if (found == peers_.end() || planted("small-leap-ignored")) return {};
-  const Movement leapt = found->leapt();
-  return {std::max(leapt.ahead, 0ns), std::max(leapt.behind, 0ns)};
+  const auto lead = std::ranges::find(leads_, peer, &Lead::peer);
+  if (lead == leads_.end() || planted("small-leap-ignored")) return {};
+  return {std::max(lead->leapt().ahead, 0ns), std::max(lead->leapt().behind, 0ns)};
 }
 
 }  // namespace sc

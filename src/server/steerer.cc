@@ -73,6 +73,7 @@ void Steerer::on_reply(ServerId from, const ProbeReply& reply, LocalTime now) {
   seat->reported = now;
   seat->hears = sites_heard(reply.report);
   seat->shaken = reply.shaken || !tied_to_last_pin(reply.report, frame_);
+  if (!seat->shaken) seat->spared_until = now;
   // Only a reply to this round's probe is known to be later than every pin so far.
   if (current) round_->replies.push_back(reply);
 }

@@ -25,7 +25,6 @@ Timekeeper::Timekeeper(Member self, ByteView saved, uint64_t seed, const Now& no
       site_(self_.site_id()),
       random_(seed),
       now_(now),
-      unmasked_news_(ticks() - 24h),
       last_round_(ticks() - 1h),
       round_before_(last_round_),
       next_round_(ticks()) {
@@ -53,7 +52,6 @@ void Timekeeper::begin_oscillator(bool shaken) {
   polls_ = {};
   callers_ = {};
   probes_ = {};
-  unmasked_news_ = ticks();
   // Each reply brings another reading, so clocks that part at every one would feed a flood.
   next_round_ =
       ticks() + (++hasty_starts_ > kMostHastyStarts && roster_ ? settings().frame_period : 0ns);
@@ -175,15 +173,9 @@ bool Timekeeper::deserted() const {
          state_.contacts.deserted() > ticks() - Contacts::kLocalPatience * settings().frame_period;
 }
 
-// After a pause or a cut, the counter may have slipped for longer than the usual two rounds.
 Unseen Timekeeper::unseen() const {
-  Unseen unseen = unseen_;
-  if (const auto& complete = state_.gauge.complete(); complete && !planted("ungauged-time-given")) {
-    unseen.jitter += state_.gauge.hidden();
-    const Duration ungauged = ticks() - std::max(*complete, unmasked_news_);
-    unseen.drift = std::max(unseen.drift, state_.time.rates().parting(std::max(ungauged, 0ns)));
-  }
-  return unseen;
+  if (planted("unseen-error-ignored")) return {};
+  return state_.gauge.completed(unseen_, ticks(), state_.time.rates());
 }
 
 void Timekeeper::on_message(ServerId from, const Poll& poll, LocalTime received, Mail& out) {
@@ -239,8 +231,7 @@ void Timekeeper::use(const Exchange& exchange, const PollReply& latest, Mail& ou
   } else if (verdict == Contacts::Verdict::forgotten) {
     out.alarm("this server's clock and a peer's disagree, and no third one says which is wrong");
   } else if (link.site == site_) {
-    const auto more = state_.gauge.add(link, contacts.of(exchange.server)->least_round_trip(),
-                                       settings().frame_period, rates);
+    const auto more = state_.gauge.add(link, settings().frame_period, rates);
     if (!more) {
       start_afresh("these clocks have slipped over an hour against their site's", out);
       return;
@@ -293,7 +284,7 @@ void Timekeeper::learn_from(const Exchange& exchange, const PollReply& latest, D
     news.span = state_.gauge.slip().since(own_slip).widen(news.span);
     parts = {.geography = kLargestDuration};
   }
-  if (state_.contacts.unmasked()) unmasked_news_ = std::max(unmasked_news_, link.out.sent);
+  if (state_.contacts.unmasked()) state_.gauge.waive(link.out.sent);
   if (news.span.crossed() || time.learn(local ? Source::home : Source::away, news, parts)) {
     if (crossed_with_ == from) crossed_with_ = 0;
     return;
@@ -322,7 +313,7 @@ void Timekeeper::on_message(ServerId from, const Probe& probe, LocalTime receive
 
 void Timekeeper::on_message(ServerId /*from*/, const Pin& pin, LocalTime /*received*/, Mail& out) {
   if (!roster_ || pin.at.oscillator != state_.oscillator) return;
-  if (state_.contacts.unmasked()) unmasked_news_ = std::max(unmasked_news_, pin.at.ticks);
+  if (state_.contacts.unmasked()) state_.gauge.waive(pin.at.ticks);
   Pin charged = pin;
   charged.span = state_.gauge.slip().since(pin.slip).widen(pin.span);
   if (!state_.time.pin(charged, ticks(), settings().frame_period)) {
@@ -338,7 +329,7 @@ void Timekeeper::report_if_vouched(Mail& out) {
                 .at = {state_.oscillator, probed->at},
                 .estimates = state_.time.each(probed->at),
                 .links = probes_.links(state_.contacts, frame_),
-                .unseen = unseen_.total(),
+                .unseen = unseen().total(),
                 .slip = state_.gauge.slip()};
   callers_.add_wall_clocks(report, now_.wall - ticks().time_since_epoch());
   out.letters.push_back(
@@ -371,7 +362,7 @@ void Timekeeper::describe(Service& service) const {
   service.oscillator = state_.hardware;
   service.estimate = state_.time.served(ticks());
   service.parts = state_.time.parts(service.estimate ? service.estimate->span.half_width() : 0ns);
-  service.unseen = unseen_.total();
+  service.unseen = unseen().total();
   service.wants_handback = wants_handback();
 }
 

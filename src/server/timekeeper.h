@@ -100,7 +100,6 @@ class Timekeeper {
   Callers callers_;
   Probes probes_;
 
-  LocalTime unmasked_news_;  // when time last came in while too few peers ran to gauge this counter
   LocalTime last_round_;
   LocalTime round_before_;
   LocalTime next_round_;

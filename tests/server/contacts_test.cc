@@ -20,7 +20,8 @@ class Witnesses : public testing::Test {
   Verdict exchange(ServerId peer, Duration ahead = 0ns, Duration vouched_ago = 1ms) {
     const LocalTime there = now + 20us + ahead;
     const Link link{peer, kSite, {now, there}, {there, now + 40us}};
-    const Verdict verdict = contacts.add(peer, link, link, there - vouched_ago, {}, Rates{100, 150});
+    const Verdict verdict =
+        contacts.add(peer, link, link, there - vouched_ago, {}, Rates{100, 150});
     contacts.vouch(kSite, now + 40us);
     return verdict;
   }

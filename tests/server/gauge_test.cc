@@ -38,9 +38,10 @@ class Gauged : public testing::Test {
     const Duration back = there + flight();
     const LocalTime turned = read(peers.at(n), there);
     const Link link{n + 1, 1, {read(own, 0ns), turned}, {turned, read(own, back)}};
-    return gauge.add(link, 2 * kDelay, kPeriod, Rates{100, 150});
+    return gauge.add(link, kPeriod, Rates{100, 150});
   }
 
+  Unseen unseen() const { return gauge.completed({}, read(own, 0ns), Rates{100, 150}); }
   Duration flight() { return kDelay + Duration{random.below(jitter.count() + 1)}; }
   LocalTime read(const Counter& counter, Duration after) const {
     return LocalTime{real + after + Duration{std::llround(counter.error_ns)}};
@@ -69,7 +70,7 @@ TEST_F(Gauged, ChargesWhatItGainsOnTheFastestPeer) {
   run(100s);
   EXPECT_NEAR(gauge.slip().gained_us, 18'000, 20);
   EXPECT_EQ(gauge.slip().lost_us, 0);
-  EXPECT_LE(gauge.hidden(), 30us);
+  EXPECT_LE(unseen().uncharged, 30us);
 }
 
 TEST_F(Gauged, ChargesWhatItLosesOnTheSlowestPeer) {
@@ -104,20 +105,31 @@ TEST_F(Gauged, NothingOldFallsDueWhenTheFastPeerLeaves) {
   run(1h);
   peers[0].answers = false;
   run(1s);
-  EXPECT_NEAR(gauge.slip().gained_us, 100, 20);
+  EXPECT_LE(gauge.slip().gained(), 100us + 2 * kDelay + 2 * jitter)
+      << "a second's, and a round trip";
+}
+
+TEST_F(Gauged, APeerThatReturnsDoesNotReopenWhatWasWaived) {
+  run(1s);
+  own.ppm = 200;
+  for (Counter& peer : peers) peer.answers = false;
+  run(1h);
+  gauge.waive(read(own, 0ns));
+  peers[1].answers = true;
+  run(1s);
+  EXPECT_LE(gauge.slip().gained(), 200us);
 }
 
 TEST_F(Gauged, ChargesAGapOnceAnOldPeerAnswers) {
   run(1s);
-  const auto before = gauge.complete();
   own.ppm = 200;
   for (Counter& peer : peers) peer.answers = false;
   run(10s);
-  EXPECT_EQ(gauge.complete(), before);
+  EXPECT_GE(unseen().total(), 2ms);
   peers[1].answers = true;
   run(kPeriod);
   EXPECT_NEAR(gauge.slip().gained_us, 2'010, 20);
-  EXPECT_GT(gauge.complete(), before);
+  EXPECT_LE(unseen().total(), 50us);
 }
 
 TEST_F(Gauged, SaysWhenTheTotalNoLongerFits) {
