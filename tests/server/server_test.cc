@@ -37,6 +37,32 @@ TEST(Server, ItsNoteHoldsTheLargestRoster) {
   EXPECT_EQ(restarted.service().roster->settings, roster.settings);
 }
 
+// Its disk may be far behind, so for all it knows the cluster runs on in another era.
+TEST(Server, TakesNoEraFromHostsBeforeItHasCaughtUp) {
+  Roster roster = largest_roster();
+  roster.members.resize(3);
+  roster.settings = {};
+  ServerSetup setup{.self = roster.members[0], .keys = {7, {Key{}}}, .random_seed = 1};
+  setup.disk = founding_record(setup.keys.cluster, roster);
+  Now now{{1, LocalTime{1s}}};
+  Server server(setup, now);
+  for (uint32_t step = 0; step < 300; ++step) {
+    now.instant.ticks += 10ms;
+    Actions out;
+    server.on_timer(now, out);
+    const Span span = Span{ClusterTime{1000h}, ClusterTime{1000h}}.padded(100ms);
+    server.on_handback({.from = Address::v4(step, 1),
+                        .era = {99, 100, 150, 250ms},
+                        .span = span,
+                        .received = now.instant,
+                        .echo = Handback::Echo{now.instant, span.latest}},
+                       now);
+  }
+  ASSERT_FALSE(server.service().member);
+  EXPECT_TRUE(server.service().wants_handback);
+  EXPECT_EQ(server.service().era.id, 0);
+}
+
 // Each reply to a poll brings another reading, so a poll for each parting would feed itself.
 TEST(Server, ClocksThatPartAtEveryReadingCauseNoFlood) {
   Roster roster = largest_roster();
