@@ -26,7 +26,7 @@ class Drafter {
     }
     write_machines();
     const Ordeal ordeal = draw_faults(shape_, dice_);
-    write_expectations(ordeal);
+    write_expectations();
     return {fmt::format("name = \"swarm-{0}\"\nduration_s = {1}\nseed = {0}\n{2}", seed_,
                         std::ceil(ordeal.healed_s + kCalmEndSeconds), text_),
             ordeal.faults};
@@ -125,18 +125,16 @@ class Drafter {
   }
 
   // A host may be two links from an anchor, and a second of drift from its last news.
-  void write_expectations(const Ordeal& ordeal) {
+  void write_expectations() {
     const double drift_ms =
         drift_bound_ppm(shape_.oscillator_ppm, shape_.oscillator_ppm * 3 / 2) / 1000;
     const double usual_ms =
         std::ceil((shape_.links.empty() ? 0 : longest_trip_ms_) + drift_ms + 0.6);
     table("[expect]");
     key("settled", true);
-    // A site that lost all its oscillators starts again from another site's span.
-    const double unlinked_ms = ordeal.unlinked_s > 0 ? longest_trip_ms_ / 2 : 0;
-    if (ordeal.narrows)
-      key("final_half_width_ms", usual_ms + std::ceil(unlinked_ms + drift_ms * ordeal.unlinked_s));
-    if (!ordeal.mild || shape_.oscillator_ppm > 100 || shape_.era_wait_s < 100) return;
+    key("leeway", true);
+    key("max_stall_s", 3);
+    key("final_half_width_ms", usual_ms);
     key("recovered_ms", std::max(5.0, usual_ms + 2));
     key("max_recovery_s", 3);
     key("max_half_width_ms", usual_ms + 2);

@@ -43,11 +43,9 @@ struct Shape {
 struct Ordeal {
   std::vector<std::string> faults;
   double healed_s = 0;  // by then all are undone
-  // For so many seconds a majority may have lost its frames, or a site every oscillator that its
-  // pins were tied to. What spans grow in that time is worked off only at the slew rate.
-  double unlinked_s = 0;
-  bool narrows = true;  // by the end
-  bool mild = true;     // nothing excuses a slow recovery or a wide healthy host
+  // A majority may have lost its frames, or a site every oscillator that its pins were tied to.
+  // Spans may then be wide for the rest of the run.
+  bool unlinked = false;
 };
 
 Ordeal draw_faults(const Shape& shape, Dice& dice);

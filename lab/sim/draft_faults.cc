@@ -49,21 +49,14 @@ class Episode {
   }
 
  private:
-  // Notes what the episode excuses, and returns when it is over.
+  // Returns when the episode is over.
   double conclude() {
     const int members = shape_.servers - removed_;
     const int untrusted = lost_clocks_ + lost_disks_;
-    // Hosts count as healthy by the members asked for, which an outage may keep from taking office.
-    ordeal_.mild &= outages_ == 0 || (!added_ && removed_ == 0);
-    // A server that can't vouch for its disk makes no majority, so the rest may have to wait.
-    ordeal_.mild &= 2 * untrusted < members && (untrusted == 0 || outages_ < 2);
-    // A jump's width goes at once only if some server is spared, or they soon hear enough hosts.
-    ordeal_.narrows &=
-        !(jumped_ && lost_clocks_ >= members && (outages_ > 0 || shape_.sites.size() > 1));
     const bool unlinked = lost_clocks_ > 0 && (2 * untrusted >= members ||
                                                lost_clocks_ >= fewest_in_a_site() - removed_);
-    if (unlinked) ordeal_.unlinked_s += length_ + kCalmSeconds;
-    // Under a low refusal limit, that width alone may be too much to go on from.
+    ordeal_.unlinked |= unlinked;
+    // Under a low refusal limit, the width that this costs may be too much to go on from.
     return begins_ + length_ + (unlinked && waits_are_short() ? era_wait() : 0);
   }
 
@@ -158,7 +151,6 @@ class Episode {
   }
 
   void outage() {
-    ++outages_;
     upsets_ = true;
     const Victims victims = anyone();
     std::string keys = aim(victims.target);
@@ -182,12 +174,10 @@ class Episode {
     const Victims victims = kind <= 3 ? anyone() : servers();
     const std::string keys = aim(victims.target);
     if (kind <= 2 && may_lose_clocks(victims)) {
-      jumped_ |= victims.servers > 0;
       jump(keys, lone_clock_);
     } else if (kind == 3 && may_lose_clocks(victims)) {
       add("suspend", keys);
     } else if (kind == 4) {
-      ordeal_.mild = false;
       add("bad-disk", keys);
     } else if (kind == 5) {
       add("transfer", aim("servers:1"), false);
@@ -233,15 +223,13 @@ class Episode {
     } else if (kind == 5) {
       add("storm", aim(servers().target) + "requests_per_s = 2000\n");
     } else if (kind == 6) {
-      ordeal_.mild = false;
       const std::string keys = aim(servers().target);
       add("slow-disk", fmt::format("{}fsync_ms = {}\n", keys, dice_.one_of({50, 300, 1000})));
     } else if (kind == 7 && shape_.sites.size() > 1 && dice_.chance(0.6)) {
       move_anchors();
     } else if (kind == 7) {
       add("rotate-keys", "", false);
-    } else if (kind == 8 && ordeal_.unlinked_s == 0 && !upsets_ &&
-               may_lose_clocks({.hosts = true})) {
+    } else if (kind == 8 && !ordeal_.unlinked && !upsets_ && may_lose_clocks({.hosts = true})) {
       // Only a sync as narrow as its own span can set it right, so the servers are then left alone.
       wild_ = true;
       run_wild(aim("hosts:1"), 1.01);
@@ -252,13 +240,11 @@ class Episode {
     }
   }
 
-  // A site that gains an anchor has to work off its width at the slew rate.
   void move_anchors() {
     std::vector<std::string> sites;
     for (const Shape::Site& site : shape_.sites) {
       if (site.servers > 0 && dice_.chance(0.4)) sites.push_back(site.name);
     }
-    ordeal_.mild = false;
     add("anchor-sites", fmt::format("sites = {}\n", sites));
   }
 
@@ -270,7 +256,6 @@ class Episode {
     } else if (kind == 2) {
       add("link", fmt::format("{}delay_ms = {}\n", keys, draw_delays(link, dice_)));
     } else {
-      ordeal_.mild = false;
       add("link", keys + dice_.one_of({"loss_percent = 40\n", "jitter_ms = 50\n"}));
     }
   }
@@ -292,8 +277,6 @@ class Episode {
       if (site.servers >= 3 && dice_.chance(0.6)) {
         wild_server(site, "servers:1@" + site.name);
       } else {
-        ++outages_;
-        ordeal_.mild = false;
         stop(aim(dice_.one_of({"site:", "servers:100%@", "servers:1@"}) + site.name));
       }
     }
@@ -334,13 +317,11 @@ class Episode {
     add_at(begins_, length_ + 1, added_ ? "add-server" : "remove-server",
            added_ ? fmt::format("site = \"{}\"\n", any_site().name) : aim("servers:1"));
     lost_clocks_ += hit;
-    ordeal_.mild = false;
     add_at(begins_ + cut, back, "kill", aim(fmt::format("servers:{}", hit)) + "reboot = true\n");
   }
 
   // Every machine loses power. Then the cluster waits out all old spans, or the operator vouches.
   double blackout() {
-    ordeal_.mild = false;
     const auto first = std::ssize(ordeal_.faults);
     for (const Shape::Site& site : shape_.sites)
       add_at(begins_, dice_.between(0.1, 1), "kill", aim("site:" + site.name) + "reboot = true\n");
@@ -366,8 +347,6 @@ class Episode {
   bool hosts_lost_clocks_ = false;
   bool added_ = false;
   bool wild_ = false;
-  bool jumped_ = false;  // one clock of a server
-  int outages_ = 0;
   bool upsets_ = false;  // of servers, outages among them
 };
 

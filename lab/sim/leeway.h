@@ -27,6 +27,8 @@ class Leeway : public Audience {
   std::string_view obstacle() const { return obstacle_; }
   // Since the last obstacle, or the last fault that can unseat a steerer or an anchor.
   Duration unhindered_for() const { return now_ - std::max(hindered_at_, disturbed_at_); }
+  // Whether even a host that no fault has hit gets some.
+  bool general() const { return residue_ > 0ns || now_ <= widening_until_; }
   // The half-width that a host may have beyond the usual.
   Duration of(NodeId host) const;
 

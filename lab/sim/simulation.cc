@@ -125,7 +125,7 @@ class Simulation : public Stage, public Audience, public Actor {
     if (const uint64_t requests = std::exchange(world_.counts.host_requests, 0); requests > 0)
       world_.judge.count_requests(world_.run_time(), requests);
     world_.agenda.after(kTick, *this, kBookkeeping);
-    if (world_.measuring()) follow_leeway();
+    if (world_.measuring() && uses_leeway()) follow_leeway();
     if (world_.options.progress == nullptr) return;
     const auto now = std::chrono::steady_clock::now();
     if (now - last_progress_ < kProgressEvery) return;
@@ -136,6 +136,10 @@ class Simulation : public Stage, public Audience, public Actor {
                              << '\n';
   }
 
+  bool uses_leeway() const {
+    return world_.scenario.expect.leeway || world_.scenario.expect.max_stall;
+  }
+
   void follow_leeway() {
     Leeway& leeway = world_.leeway;
     const RunTime now = world_.run_time();
@@ -143,7 +147,8 @@ class Simulation : public Stage, public Audience, public Actor {
     leeway.advance(now, now - frameless, operator_.awaits_change());
     if (std::exchange(obstacle_, leeway.obstacle()) != obstacle_)
       world_.trace("leeway", obstacle_.empty() ? "frames are due" : obstacle_);
-    if (!obstacle_.empty()) excused_ += kTick;
+    if (!obstacle_.empty()) hindered_ += kTick;
+    if (leeway.general()) loosened_ += kTick;
     const Duration stall = std::min(leeway.unhindered_for(), frameless);
     if (stall > longest_stall_.first) longest_stall_ = {stall, now};
   }
@@ -216,9 +221,12 @@ class Simulation : public Stage, public Audience, public Actor {
                    {"control_packets_per_s", per_s(counts.control_packets)},
                    {"replies_per_s", per_s(counts.replies)},
                    {"queue_drops_per_s", per_s(counts.queue_drops)},
-                   {"saves_per_s", per_s(counts.saves)},
-                   {"longest_stall_s", to_seconds(longest_stall_.first)},
-                   {"hindered_s", to_seconds(excused_)}};
+                   {"saves_per_s", per_s(counts.saves)}};
+    if (uses_leeway()) {
+      found.costs.insert(found.costs.end(), {{"longest_stall_s", to_seconds(longest_stall_.first)},
+                                             {"hindered_s", to_seconds(hindered_)},
+                                             {"leeway_s", to_seconds(loosened_)}});
+    }
     if (world_.worst_excess > 0ns)
       found.costs.push_back({"worst_excess_ms", to_ms(world_.worst_excess)});
     if (sampled_share < 1) {
@@ -299,7 +307,8 @@ class Simulation : public Stage, public Audience, public Actor {
   std::deque<HostMachine> hosts_;
   uint64_t unborn_ = 0;
   std::string_view obstacle_;
-  Duration excused_{};
+  Duration hindered_{};
+  Duration loosened_{};
   std::pair<Duration, RunTime> longest_stall_;  // and its end
   bool over_ = false;
   std::chrono::steady_clock::time_point last_progress_ = std::chrono::steady_clock::now();

@@ -35,22 +35,25 @@ struct Verdict {
   void fields(auto& visit) { visit(failure, counts); }
 };
 
-uint64_t hindered_seconds(const Report& report) {
-  return std::llround(std::ranges::find(report.costs, "hindered_s", &Figure::name)->value);
+uint64_t seconds_of(std::string_view cost, const Report& report) {
+  const auto found = std::ranges::find(report.costs, cost, &Figure::name);
+  return found == report.costs.end() ? 0 : std::llround(found->value);
 }
 
 Verdict play(const Draft& draft) {
   const auto scenario = parse_scenario(draft.text(), "drawn.toml");
   if (!scenario) return {scenario.error()};
   const Report report = simulate(*scenario);
-  Verdict verdict{report.passed() ? "" : report.failures.front(),
-                  {{"simulated seconds", static_cast<uint64_t>(report.duration / 1s)},
-                   {"simulated seconds in which no frame was due", hindered_seconds(report)},
-                   {"reads", report.reads_checked},
-                   {"frames", report.frames},
-                   {"takeovers", report.takeovers.size()},
-                   {"acknowledged changes", report.acknowledged_changes},
-                   {"faults", report.faults.size()}}};
+  Verdict verdict{
+      report.passed() ? "" : report.failures.front(),
+      {{"simulated seconds", static_cast<uint64_t>(report.duration / 1s)},
+       {"simulated seconds in which no frame was due", seconds_of("hindered_s", report)},
+       {"simulated seconds with leeway on width", seconds_of("leeway_s", report)},
+       {"reads", report.reads_checked},
+       {"frames", report.frames},
+       {"takeovers", report.takeovers.size()},
+       {"acknowledged changes", report.acknowledged_changes},
+       {"faults", report.faults.size()}}};
   for (const FaultReport& fault : report.faults) verdict.counts.push_back({"  " + fault.action, 1});
   return verdict;
 }
