@@ -15,7 +15,7 @@ constexpr Duration kCatchUp = 2s;         // of a node that lost its seat or the
 constexpr Duration kLeastAhead = 2400ms;  // the saved horizon, of the newest frame's
 constexpr Duration kMostAhead = 5500ms;   // the same, with that frame's hold
 constexpr Duration kUnhealthy = 5ms;
-constexpr size_t kFewestHosts = 3;  // that can narrow a span which came from elsewhere
+constexpr int64_t kFewestHosts = 3;  // that can narrow a span which came from elsewhere
 constexpr int kFsyncsPerSave = 2;
 // One that is under way, then the epoch, the register and the first frame.
 constexpr int kSavesToRecover = 4;
@@ -233,13 +233,15 @@ void Leeway::advance(RunTime now, RunTime last_frame, bool changing) {
 void Leeway::follow_site(SiteIndex site, RunTime last_frame) {
   bool lost = false;
   bool kept = false;
-  size_t hosts = 0;
+  int64_t hosts = 0;
+  int64_t servers = 0;
   Duration jumped{};
   for (NodeId id = 0; id < nodes_.size(); ++id) {
     const NodeSituation& node = situation_.nodes[id];
     if (node.site != site) continue;
     if (node.host) hosts += nodes_[id].tells() ? 1 : 0;
     if (!node.member && !nodes_[id].in_doubt) continue;
+    ++servers;
     lost |= !nodes_[id].has_time;
     kept |= nodes_[id].tells();
     jumped = std::max(jumped, nodes_[id].jumped);
@@ -252,6 +254,9 @@ void Leeway::follow_site(SiteIndex site, RunTime last_frame) {
   if (!borrowed) stopped_at_ = std::max(stopped_at_, last_frame);
   Duration cost = drift_over(staleness());
   if (hosts < kFewestHosts) cost += longest_round_trip(situation_);
+  // Each host asks two servers. The others get its span from peer to peer.
+  const Path& lan = situation_.path(site, site);
+  cost += servers / (2 * std::max<int64_t>(hosts, 1)) * 2 * (lan.delay + lan.jitter);
   // The servers carry their span over a jump of one clock, and go on steering with it. Few hosts
   // are believed only while that span is unhealthy.
   cost += std::min(jumped / 2, kUnhealthy);
