@@ -49,6 +49,7 @@ Contacts::Verdict Contacts::add(ServerId server, const Link& exchange, const Lin
   const Duration trip = exchange.round_trip(rates);
   contact.round_trip = std::min(trip, contact.round_trip + contact.round_trip / 32 + 100ns);
   // A stall is no jitter: the link keeps its better messages through it.
+  contact.usual_round_trip = std::min(contact.usual_round_trip, 3 * contact.round_trip + 1ms);
   contact.usual_round_trip +=
       (std::min(trip, 3 * contact.round_trip) - contact.usual_round_trip) / 16;
   contact.agreed = std::max(contact.agreed, exchange.out.sent);
