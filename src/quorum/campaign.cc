@@ -81,7 +81,8 @@ void Campaign::on_ballot(const Ballot& ballot, const Origin& origin) {
                       ballot.ceiling,
                       ballot.newer ? ballot.newer->position : Position{},
                       ballot.testimony,
-                      ballot.steerer};
+                      ballot.steerer,
+                      ballot.seated};
   if (!voting()) {
     poll_[*seat] = answer;
     return;
@@ -163,6 +164,10 @@ std::optional<Mandate> Campaign::mandate_in_poll() const {
   // A worse mandate is taken only once the slower servers have had time to make up a better one.
   if (!all_answered && !ripe()) return std::nullopt;
   if (seats_count && qualifies(poll_, Mandate::witnesses)) return Mandate::witnesses;
+  // This register may have lost its seats with its disk. Those who kept theirs lose no frames.
+  const auto keeps_seat = [&](size_t seat) { return poll_[seat] && poll_[seat]->seated; };
+  if (seats_count && !candidacy_.ordered && context_->membership().enough(keeps_seat))
+    return std::nullopt;
   if (qualifies(poll_, Mandate::disks) && !roster_lost()) {
     const bool listened = context_->now >= context_->listens_until ||
                           (poll_.size() == 1 && store.head().payload.empty()) ||

@@ -73,6 +73,7 @@ class Campaign {
     Position held;  // 0 unless newer than the candidate's was
     Testimony testimony;
     ServerId steerer = 0;
+    bool seated = false;  // by its own register
   };
   using Answers = std::vector<std::optional<Answer>>;
 

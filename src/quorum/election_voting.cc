@@ -41,6 +41,7 @@ Ballot Election::ballot_for(const Canvass& canvass, Verdict verdict) const {
                 context_->contacted(),
                 office_ && office_->doubted() ? 0 : steerer()};
   if (store.head().supersedes({canvass.held, canvass.lineage})) ballot.newer = store.head();
+  ballot.seated = store.seated();
   return ballot;
 }
 

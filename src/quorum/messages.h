@@ -77,10 +77,11 @@ struct Ballot {
   bool contacted = false;     // by a host or an administrator
   ServerId steerer = 0;       // one that the voter still hears
   std::optional<Head> newer;  // the voter's, if the candidate's is older or a stray
+  bool seated = false;        // by its own register
 
   void fields(auto& visit) {
     visit(round, stage, verdict, incarnation, promised, ceiling, testimony, changes_heard,
-          contacted, steerer, newer);
+          contacted, seated, steerer, newer);
   }
   bool valid() const {
     return stage <= Stage::vote && verdict <= Verdict::cannot_save && promised <= kLargestCounter &&
