@@ -55,7 +55,8 @@ Duration longest_round_trip(const Situation& situation) {
 
 }  // namespace
 
-Leeway::Leeway(const Scenario& scenario, const std::vector<Node>& nodes)
+Leeway::Leeway(const Scenario& scenario, const std::vector<Node>& nodes,
+               const std::vector<NodeId>& seeds)
     : scenario_(&scenario),
       situation_(calm_situation(scenario, nodes)),
       nodes_(nodes.size()),
@@ -64,6 +65,7 @@ Leeway::Leeway(const Scenario& scenario, const std::vector<Node>& nodes)
     nodes_[id].seated = nodes_[id].has_time = situation_.nodes[id].member;
     ++servers_;
   }
+  for (const NodeId id : seeds) nodes_[id].seed = true;
   survey();
 }
 
@@ -95,8 +97,11 @@ void Leeway::survey() {
     Standing& node = nodes_[id];
     const bool in_touch = std::ranges::any_of(group, [&](NodeId server) {
       if (id < servers_ && !node.in_doubt) return id == server;
-      // A host knows only the servers that were members when it was last in touch.
-      const bool known = id < servers_ || nodes_[server].joined_at + kCatchUp <= node.informed_at;
+      // A host knows only its seeds, or the servers that were members when it was last in touch.
+      const Standing& other = nodes_[server];
+      const bool known =
+          id < servers_ ||
+          (node.restarted ? other.seed : other.joined_at + kCatchUp <= node.informed_at);
       return known && passes(situation_, id, server) && passes(situation_, server, id);
     });
     if (!node.present) node.sound_since = now_;
@@ -118,6 +123,7 @@ void Leeway::on_node_struck(const Strike& strike, Standing& node) {
   node.seated &= !forgets;
   node.has_time &= !timeless;
   node.blank |= timeless;
+  node.restarted |= fault.action == Action::kill;
   if (timeless && fault.action == Action::jump) node.jumped += std::chrono::abs(fault.by);
   if (forgets || timeless) node.sound_since = now_;
   if (fault.action == Action::bad_disk) node.failing_disks += strike.ended ? -1 : 1;
@@ -273,7 +279,7 @@ void Leeway::heal(Duration step) {
     node.has_time |= calm >= kCatchUp;
     if (node.present && now_ > std::max(widening_until_, node.sound_since + kGrace)) {
       node.informed_at = now_;
-      node.blank = false;
+      node.blank = node.restarted = false;
       node.jumped = 0ns;
     }
   }

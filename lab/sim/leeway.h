@@ -16,7 +16,8 @@ namespace sc::lab {
 class Leeway : public Audience {
  public:
   // `scenario` must outlive it.
-  Leeway(const Scenario& scenario, const std::vector<Node>& nodes);
+  Leeway(const Scenario& scenario, const std::vector<Node>& nodes,
+         const std::vector<NodeId>& seeds);
 
   void on_situation(RunTime now, const Situation& situation) override;
   void on_strike(size_t number, const Strike& strike) override;
@@ -36,6 +37,8 @@ class Leeway : public Audience {
   struct Standing {
     bool in_doubt = false;  // it may or may not be a member
     bool present = true;    // it runs, with routes to and from the largest group of servers
+    bool seed = false;
+    bool restarted = false;  // since it was last informed
     bool seated = true;
     bool has_time = true;
     bool blank = false;  // it lost the time, and hasn't been informed since

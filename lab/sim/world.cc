@@ -20,6 +20,16 @@ Duration margin_for(const Scenario& scenario) {
   return bent ? kReadMargin : 0ns;
 }
 
+// The first few founding servers of each site.
+std::vector<NodeId> seeds_among(const std::vector<Node>& nodes, size_t sites) {
+  std::vector<NodeId> seeds;
+  std::vector<size_t> taken(sites);
+  for (NodeId id = 0; id < nodes.size() && nodes[id].role == Node::Role::server; ++id) {
+    if (taken[nodes[id].site]++ < kSeedsPerSite) seeds.push_back(id);
+  }
+  return seeds;
+}
+
 }  // namespace
 
 World::World(const Scenario& to_play, const SimOptions& chosen)
@@ -30,7 +40,7 @@ World::World(const Scenario& to_play, const SimOptions& chosen)
       network(agenda, calm_situation(scenario, nodes), random_for(scenario.seed, "network")),
       judge(scenario, nodes),
       feed(judge.open_feed()),
-      leeway(scenario, nodes),
+      leeway(scenario, nodes, seeds_among(nodes, scenario.sites.size())),
       margin_(margin_for(scenario)) {}
 
 Duration World::date() const { return kFirstDate + now(); }
@@ -57,10 +67,8 @@ std::vector<NodeId> World::members_of(const Roster& roster) const {
 
 std::vector<Address> World::seeds_for(SiteIndex site) const {
   std::vector<Address> seeds;
-  std::vector<size_t> taken(scenario.sites.size());
-  for (NodeId id = 0; id < nodes.size() && nodes[id].role == Node::Role::server; ++id) {
+  for (const NodeId id : seeds_among(nodes, scenario.sites.size())) {
     const bool local = nodes[id].site == site;
-    if (taken[nodes[id].site]++ >= kSeedsPerSite) continue;
     seeds.push_back(local ? Network::local_address(id) : Network::wide_address(id));
   }
   return seeds;

@@ -57,7 +57,7 @@ class Model {
   Scenario scenario_ = scenario_with("");
   std::vector<Node> nodes_ = draw_nodes(scenario_);
   Situation situation_ = calm_situation(scenario_, nodes_);
-  Leeway leeway_{scenario_, nodes_};
+  Leeway leeway_{scenario_, nodes_, {0, 1, 2}};
   RunTime now_{};
   RunTime last_frame_{};
 };
