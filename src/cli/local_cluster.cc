@@ -128,16 +128,20 @@ Result<std::vector<Member>> LocalCluster::members() const {
   const auto keys = load_server_keys(layout_.cluster_keys());
   if (!servers || !keys) return tl::unexpected(servers ? keys.error() : servers.error());
   std::optional<quorum::Store> newest;
+  std::string cause;
   for (const Member& server : *servers) {
     const auto disk = read_file_if_present(state_file(layout_.data_dir(server.name)));
     quorum::Store store({.self = server, .keys = *keys, .disk = disk.value_or(std::nullopt)}, 1);
+    if (const auto& obstacle = store.obstacle()) cause = obstacle->why;
     if (store.membership() != nullptr &&
         (!newest || store.head().position > newest->head().position)) {
       newest = std::move(store);
     }
   }
-  if (!newest)
-    return fail("no server in {} has kept its state; use a new folder", layout_.folder().native());
+  if (!newest) {
+    return fail("can't carry on in {}: {}; use a new folder", layout_.folder().native(),
+                cause.empty() ? "no server has kept its state" : cause);
+  }
   const quorum::Membership& listed = *newest->membership();
   std::erase_if(*servers,
                 [&](const Member& server) { return listed.find(server.id()) == nullptr; });

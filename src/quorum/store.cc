@@ -10,8 +10,10 @@ namespace sc::quorum {
 namespace {
 
 constexpr Duration kSaveRetry = 250ms;
-// No honest counter gets here, and a host must not be able to use up the rest.
-constexpr uint64_t kLargestHearsay = uint64_t{3} << 51;
+// No honest epoch gets here, and a host must not be able to use up the rest.
+constexpr Epoch kLargestEpochHeard = Epoch{3} << 51;
+// An order raises the count past any that was heard of, forged or not. So this limit moves with it.
+constexpr uint64_t kMostChangesMissed = uint64_t{1} << 53;
 
 struct Label {
   std::array<char, 8> magic{};
@@ -81,7 +83,9 @@ std::optional<DiskRecord> Store::read_disk(const std::optional<Bytes>& bytes) {
   if (found && found->version != kDiskLabel.version) {
     obstacle_ = {fmt::format("the stored state has format {}, and this program reads format {}",
                              found->version, kDiskLabel.version),
-                 "run the release that wrote it, or empty the data directory and restart"};
+                 found->version < kDiskLabel.version
+                     ? "run the release that wrote it, or take the upgrade step in the changelog"
+                     : "run the release that wrote it, or empty the data directory and restart"};
     return std::nullopt;
   }
   auto disk = found ? decode<DiskRecord>(found->body) : std::nullopt;
@@ -205,10 +209,11 @@ void Store::learn(Head head, SharedMembership membership) {
 }
 
 void Store::hear(const Hearsay& hearsay) {
-  if (std::max(hearsay.changes, hearsay.epoch) > kLargestHearsay || planted("hearsay-ignored"))
-    return;
+  if (planted("hearsay-ignored")) return;
   const Hearsay before = memory_.heard;
-  memory_.heard.add(hearsay);
+  const uint64_t most = std::min(head().lineage.changes + kMostChangesMissed, kLargestCounter / 2);
+  memory_.heard.add({hearsay.changes <= most ? hearsay.changes : 0,
+                     hearsay.epoch <= kLargestEpochHeard ? hearsay.epoch : 0});
   note_due_ = note_due_ || memory_.heard != before;
 }
 

@@ -1,4 +1,6 @@
 #include "checks.h"
+#include "quorum/register.h"
+#include "wire/codec.h"
 
 namespace sc::test {
 namespace {
@@ -80,6 +82,18 @@ TEST(ClusterUp, WideDriftRaisesTheBound) {
   const OrderWatch watch(cluster);
   EXPECT_GE(cluster.status().at("drift_bound_ppm"), 3500);
   await_sync(cluster);
+}
+
+TEST(ClusterUp, AFolderOfAnEarlierFormatIsRefusedAsSuch) {
+  TestCluster cluster({.servers = 1});
+  cluster.down();
+  const Path state = cluster.dir() / "servers/s1/data/state";
+  const std::string kept = must(read_file(state));
+  Bytes disk(kept.begin(), kept.end() - sizeof(quorum::Digest));
+  disk[8] = 1;
+  Encoder{disk}(quorum::digest_of(disk));
+  must(replace_file(state, disk, Sync::none));
+  EXPECT_TRUE(ended(spanclock({"cluster", "up", "--dir", cluster.dir()}), 1, "has format 1"));
 }
 
 TEST(ClusterUp, ANodeThatCannotStartIsNamed) {

@@ -321,12 +321,16 @@ TEST(DamagedDisk, CountsAsEmptyWhereverTheDamageIs) {
 
 TEST(ForeignDisk, IsLeftUntouched) {
   Story world({.members = 3});
-  Bytes later_format = world[2].disk.value();
-  later_format.erase(later_format.end() - sizeof(quorum::Digest), later_format.end());
-  later_format[8] = 3;
-  Encoder{later_format}(quorum::digest_of(later_format));
+  const auto in_format = [&](uint8_t version) {
+    Bytes disk = world[2].disk.value();
+    disk.erase(disk.end() - sizeof(quorum::Digest), disk.end());
+    disk[8] = version;
+    Encoder{disk}(quorum::digest_of(disk));
+    return disk;
+  };
   const std::vector<std::pair<Bytes, std::string>> cases{
-      {later_format, "has format 3"},
+      {in_format(3), "has format 3"},
+      {in_format(1), "upgrade step"},
       {founding_record(world.keys.cluster + 1, *world.quorum(0).roster()), "another cluster"}};
   for (const auto& [disk, cause] : cases) {
     world.kill(2);

@@ -213,5 +213,41 @@ TEST(Hearsay, CannotUseUpTheEpochs) {
   EXPECT_LT(world.history.last_epoch(), kLargestExactInJson);
 }
 
+TEST(Hearsay, CannotUseUpTheCountOfChanges) {
+  Story world({.members = 1});
+  world[0].host = Hearsay{.changes = quorum::kLargestCounter};
+  world.reboot(0);
+  EXPECT_TRUE(world.calm_down());
+}
+
+// The forgery becomes the cluster's own counter, and honest hosts then repeat it for good.
+TEST(Hearsay, StillExposesOldDisksAfterAForgeryAtTheLimit) {
+  constexpr uint64_t kLimit = uint64_t{3} << 51;
+  for (const Hearsay forged : {Hearsay{.epoch = kLimit}, Hearsay{.changes = kLimit}}) {
+    Story world({.members = 1, .spares = 1});
+    world[0].host = forged;
+    world.reboot(0);
+    world.run(1s);
+    if (forged.changes != 0) {
+      ASSERT_THAT(recover(world, 0), kDone);
+    }
+    ASSERT_TRUE(world.calm_down());
+    const Disks alone{world[0].disk};
+    world.start(1);
+    ASSERT_THAT(add(world, 0, 1), kDone);
+    ASSERT_TRUE(world.calm_down());
+
+    const ChangeCount told = world.quorum(0).changes();
+    world[0].host = Hearsay{told.saved, told.epoch};
+    world.kill(1);
+    world.strays = 1;
+    const size_t elections = world.history.elections();
+    restore(world, alone);
+    world.run(5s);
+    EXPECT_EQ(world.history.elections(), elections);
+    EXPECT_THAT(world.wait_of(0), HasSubstr("later roster"));
+  }
+}
+
 }  // namespace
 }  // namespace sc::test
