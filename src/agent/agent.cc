@@ -24,7 +24,8 @@ constexpr uint32_t kFullAllowance = 3 * kFollowUpCost;
 constexpr Duration kLeastRegret = 15us;
 constexpr int kUnusualRegret = 3;
 // A first span has no older edges to fall back on, so one from a delayed packet would last a whole
-// poll. A cold host passes over a few unhealthy answers; if all are that wide, it is no accident.
+// poll. A cold host passes over a few unhealthy answers; if all are that wide, it is no accident,
+// and it goes on only with those that came late.
 constexpr uint8_t kMostPassedOver = 2;
 
 Duration scaled(Duration length, double factor) {
@@ -255,7 +256,7 @@ void Agent::Parts::hear(Pool& pool, Source& source, const HostReply& reply, Loca
   memory_.era_changes = reply.changes.held;
   keeper_.sample(source, reply, received, pool);
   if (!keeper_.held() && source.sample && source.sample->span.half_width() > kPromisedHalfWidth &&
-      passed_over_ < kMostPassedOver) {
+      passed_over_ < (source.slow ? 2 * kMostPassedOver : kMostPassedOver)) {
     ++passed_over_;
     source.verdict = Verdict::wide;
     source.sample.reset();
