@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <span>
 #include <utility>
 
 #include "judge/health.h"
@@ -11,7 +12,8 @@ namespace sc::lab {
 namespace {
 
 // The design's figures are written out here, so that a change to the product can't move its limits.
-constexpr Duration kCatchUp = 2s;         // of a node that lost its seat or the time
+constexpr Duration kCatchUp = 2s;  // of a node that lost its seat or the time
+constexpr Duration kSecondOpinion = 1s;
 constexpr Duration kLeastAhead = 2400ms;  // the saved horizon, of the newest frame's
 constexpr Duration kMostAhead = 5500ms;   // the same, with that frame's hold
 constexpr Duration kUnhealthy = 5ms;
@@ -227,6 +229,11 @@ void Leeway::advance(RunTime now, RunTime last_frame, bool changing) {
     stopped_at_ = std::max(stopped_at_, last_frame);
   for (SiteIndex site = 0; site < borrowed_.size(); ++site) follow_site(site, last_frame);
   if (!obstacle_.empty() || frames_lost_ || noisy_) widening_until_ = now + kGrace;
+  if (std::ranges::none_of(std::span{nodes_}.first(servers_), &Standing::tells)) {
+    // Servers wait for a second opinion before they believe one host, which may outlast the grace.
+    hosts_asked_until_ = now - kCatchUp + kSecondOpinion;
+    widening_until_ = std::max(widening_until_, hosts_asked_until_ + kGrace);
+  }
   if (obstacle_.empty()) {
     heal(step);
   } else {
@@ -295,6 +302,8 @@ void Leeway::heal(Duration step) {
   const double spare_ppm = std::max(1.0 * settings.slew_ppm - settings.oscillator_ppm, 0.0);
   residue_ = std::max(residue_ - scaled(step, spare_ppm / 1e6), 0ns);
 }
+
+Duration Leeway::due_for() const { return std::min(unhindered_for(), now_ - hosts_asked_until_); }
 
 Duration Leeway::drift_over(Duration time) const {
   const Settings& settings = scenario_->settings;

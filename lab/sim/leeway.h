@@ -26,8 +26,8 @@ class Leeway : public Audience {
 
   // Why no frame is due; empty if one is.
   std::string_view obstacle() const { return obstacle_; }
-  // Since the last obstacle, or the last fault that can unseat a steerer or an anchor.
-  Duration unhindered_for() const { return now_ - std::max(hindered_at_, disturbed_at_); }
+  // For how long a frame has been due, with no fault that can unseat a steerer or an anchor.
+  Duration due_for() const;
   // Whether even a host that no fault has hit gets some.
   bool general() const { return residue_ > 0ns || now_ <= widening_until_; }
   // The half-width that a host may have beyond the usual.
@@ -54,6 +54,7 @@ class Leeway : public Audience {
     bool saves() const { return failing_disks == 0; }
   };
 
+  Duration unhindered_for() const { return now_ - std::max(hindered_at_, disturbed_at_); }
   void survey();
   void on_node_struck(const Strike& strike, Standing& node);
   // Whether enough members of each roster that may be in force are present, and pass `test`.
@@ -79,7 +80,8 @@ class Leeway : public Audience {
   RunTime now_{};
   std::string_view obstacle_;
   RunTime hindered_at_ = -kEndOfTime;
-  RunTime stopped_at_{};  // the last frame before the newest obstacle or loss
+  RunTime stopped_at_{};                     // the last frame before the newest obstacle or loss
+  RunTime hosts_asked_until_ = -kEndOfTime;  // while no server has the time
   RunTime widening_until_ = -kEndOfTime;
   RunTime disturbed_at_ = -kEndOfTime;
   RunTime horizon_ = kEndOfTime;  // frames can go on until then without a save

@@ -149,7 +149,7 @@ class Simulation : public Stage, public Audience, public Actor {
       world_.trace("leeway", obstacle_.empty() ? "frames are due" : obstacle_);
     if (!obstacle_.empty()) hindered_ += kTick;
     if (leeway.general()) loosened_ += kTick;
-    const Duration stall = std::min(leeway.unhindered_for(), frameless);
+    const Duration stall = std::min(leeway.due_for(), frameless);
     if (stall > longest_stall_.first) longest_stall_ = {stall, now};
   }
 
