@@ -32,6 +32,8 @@ earns nothing.
 
 - A server keeps what it has from its own site, from other sites and from hosts apart. Intersecting
   them would raise the basis and lose the credit.
+- The gap counts from the later of a span's basis and the pins' own horizon. At first a newer basis earned
+  nothing, so the pins of any former anchor blocked all credit.
 - When a majority reboots, frames are lost, and the horizon that was saved ahead on disk takes the last
   frame's place. That costs the 5 s that it runs ahead, under 2 ms. After `spanclock recover` not even
   that can be trusted, and there is no credit.

@@ -48,8 +48,9 @@ Each of these failed first, and was then stated as a limit instead of being fixe
 | --- | --- |
 | A server whose rate is past the bound, but within three times it | It can be as close to its peers as a sound one. Hosts were up to 137 µs wrong |
 | A host that runs wild while every source is much wider than its span | No sync can show the error. One was 1.5 ms wrong 3 s later |
-| Narrow healthy hosts while a rebooted server and another outage leave no trusted majority | The rebooted one may hold an old disk, so the cluster waits |
-| Full narrowness 6 s after a majority or a whole site lost its oscillators | Lost frames count as steered, and that width goes only at the slew rate |
+
+Waits and widths that a loss forces were first waived for the whole run. They now have
+[computed bounds](leeway.md).
 
 A regression file replays exactly only as long as the product's timing stays the same. One passed by
 chance before its hole was closed, so they are no substitute for fresh seeds.
