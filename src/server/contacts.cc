@@ -87,8 +87,7 @@ Unseen Contacts::unseen(SiteId site, Duration period, const Rates& rates) const 
   if (peers.size() < 2) return {};
   std::ranges::sort(peers, {}, &Contact::round_trip);
   const Contact& second = *peers[1];
-  return {std::max(second.round_trip, 0ns), rates.parting(2 * period), second.jitter(), 0ns,
-          std::max(second.round_trip, 0ns)};
+  return {std::max(second.round_trip, 0ns), rates.parting(2 * period), second.jitter()};
 }
 
 Duration Contacts::blind_spot(const Link& exchange, Duration period, const Rates& rates) const {

@@ -21,8 +21,11 @@ bool judges(const Lead& lead, LocalTime from) {
 std::optional<Slip> Gauge::add(const Link& exchange, Duration period, const Rates& rates) {
   const LocalTime asked = exchange.out.sent;
   const LocalTime known = complete_.value_or(asked);
-  std::erase_if(
-      leads_, [&](const Lead& lead) { return known - lead.asked() > kRoundsRemembered * period; });
+  std::erase_if(leads_, [&](const Lead& lead) {
+    // A judge is kept through a gap of this server's own, which it can then account for.
+    const LocalTime last = lead.exchanges() >= kExchangesOfAJudge ? known : asked;
+    return last - lead.asked() > kRoundsRemembered * period;
+  });
   const auto lead = std::ranges::find(leads_, exchange.peer, &Lead::peer);
   if (lead == leads_.end()) {
     if (leads_.empty()) uncharged_.reset();
@@ -111,15 +114,17 @@ void Gauge::forgive(Duration same_round) {
 
 Unseen Gauge::completed(Unseen unseen, LocalTime now, const Rates& rates) const {
   if (!complete_ || leads_.empty()) return unseen;
-  // After a pause or a cut, that is longer ago than the usual two rounds.
-  unseen.drift = std::max(unseen.drift, rates.parting(std::max(now - *complete_, 0ns)));
-  if (uncharged_) unseen.uncharged = std::max(uncharged_->ahead, uncharged_->behind);
+  const Duration since = rates.parting(std::max(now - *complete_, 0ns));
+  const Movement then = uncharged_.value_or(Movement{});
+  unseen.uncharged = {then.ahead + since, then.behind + since};
   unseen.fastest = std::ranges::min(leads_, {}, &Lead::fastest).fastest();
   return unseen;
 }
 
-void Gauge::waive(LocalTime until) {
+void Gauge::waive(LocalTime until, Duration period) {
   if (complete_) complete_ = std::max(*complete_, until);
+  std::erase_if(
+      leads_, [&](const Lead& lead) { return until - lead.asked() > kRoundsRemembered * period; });
 }
 
 Movement Gauge::leap(OscillatorId peer) const {

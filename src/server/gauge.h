@@ -19,7 +19,7 @@ class Gauge {
   // adds. Nothing, if the total would no longer fit.
   std::optional<Slip> add(const Link& exchange, Duration period, const Rates& rates);
   // Time has been taken on trust up to here, for want of peers. One that returns doesn't reopen it.
-  void waive(LocalTime until);
+  void waive(LocalTime until, Duration period);
 
   const Slip& slip() const { return slip_; }
   // Adds what the slip may lack at `now`.

@@ -194,7 +194,8 @@ void Timekeeper::on_message(ServerId from, const Poll& poll, LocalTime received,
   if (reply.deserted) reply.vouched = std::min(reply.vouched, round_before_);
   if (auto given = local ? time.local(ticks()) : time.served(ticks())) {
     const bool follower = local && frame_.pins(oscillator);
-    given->span = given->span.padded(follower ? unseen().beyond_two_hops() : unseen().total());
+    given->span =
+        follower ? unseen().for_followers(given->span) : given->span.padded(unseen().total());
     reply.answer = answer(*given, received, ticks(), time.rates());
     reply.parts = time.parts(given->at(ticks(), time.rates()).half_width());
   }
@@ -233,7 +234,8 @@ void Timekeeper::use(const Exchange& exchange, const PollReply& latest, Mail& ou
   } else if (link.site == site_) {
     const auto more = state_.gauge.add(link, settings().frame_period, rates);
     if (!more) {
-      start_afresh("these clocks have slipped over an hour against their site's", out);
+      begin_oscillator(
+          false);  // whose slip starts at zero; the counter and the span are as good as ever
       return;
     }
     contacts.charge(*more);
@@ -284,7 +286,7 @@ void Timekeeper::learn_from(const Exchange& exchange, const PollReply& latest, D
     news.span = state_.gauge.slip().since(own_slip).widen(news.span);
     parts = {.geography = kLargestDuration};
   }
-  if (state_.contacts.unmasked()) state_.gauge.waive(link.out.sent);
+  if (state_.contacts.unmasked()) state_.gauge.waive(link.out.sent, settings().frame_period);
   if (news.span.crossed() || time.learn(local ? Source::home : Source::away, news, parts)) {
     if (crossed_with_ == from) crossed_with_ = 0;
     return;
@@ -313,7 +315,7 @@ void Timekeeper::on_message(ServerId from, const Probe& probe, LocalTime receive
 
 void Timekeeper::on_message(ServerId /*from*/, const Pin& pin, LocalTime /*received*/, Mail& out) {
   if (!roster_ || pin.at.oscillator != state_.oscillator) return;
-  if (state_.contacts.unmasked()) state_.gauge.waive(pin.at.ticks);
+  if (state_.contacts.unmasked()) state_.gauge.waive(pin.at.ticks, settings().frame_period);
   Pin charged = pin;
   charged.span = state_.gauge.slip().since(pin.slip).widen(pin.span);
   if (!state_.time.pin(charged, ticks(), settings().frame_period)) {

@@ -4,22 +4,30 @@
 
 #include <algorithm>
 
-#include "time/units.h"
+#include "server/lead.h"
+#include "time/span.h"
 
 namespace sc {
 
 struct Unseen {
+  // A jump can hide in these three.
   Duration round_trip{};  // to a site peer, at the best of late
-  Duration drift{};       // since the clocks were last compared
+  Duration drift{};       // between two polls
   Duration jitter{};
-  Duration uncharged{};  // the most that the slip can lack
-  Duration fastest{};    // the least round trip in a long time
 
-  Duration total() const { return std::max(round_trip, jitter + uncharged) + drift; }
-  // What is left once a host's two local hops in each direction have covered their share. Those
-  // may be the fastest ones, while the error hid in a usual one.
-  Duration beyond_two_hops() const {
-    return std::max({drift + jitter - round_trip, drift + uncharged - fastest, Duration{}});
+  Movement uncharged;  // the most that the slip can lack
+  Duration fastest{};  // the least round trip in a long time
+
+  Duration total() const {
+    return std::max({std::max(round_trip, jitter) + drift, uncharged.ahead, uncharged.behind});
+  }
+  // Adds what is left once a host's margin, and its two local hops in each direction, have covered
+  // their share. Those may be the fastest ones, while the error hid in a usual one.
+  Span for_followers(const Span& span) const {
+    const auto left = [&](Duration slip) {
+      return std::max(std::max(drift + jitter - round_trip, slip - fastest) - kReadMargin, 0ns);
+    };
+    return {span.earliest - left(uncharged.ahead), span.latest + left(uncharged.behind)};
   }
 };
 

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/random.h"
+#include "wire/codec.h"
 
 namespace sc {
 namespace {
@@ -70,7 +71,7 @@ TEST_F(Gauged, ChargesWhatItGainsOnTheFastestPeer) {
   run(100s);
   EXPECT_NEAR(gauge.slip().gained_us, 18'000, 20);
   EXPECT_EQ(gauge.slip().lost_us, 0);
-  EXPECT_LE(unseen().uncharged, 30us);
+  EXPECT_LE(unseen().uncharged.ahead, 30us);
 }
 
 TEST_F(Gauged, ChargesWhatItLosesOnTheSlowestPeer) {
@@ -114,7 +115,7 @@ TEST_F(Gauged, APeerThatReturnsDoesNotReopenWhatWasWaived) {
   own.ppm = 200;
   for (Counter& peer : peers) peer.answers = false;
   run(1h);
-  gauge.waive(read(own, 0ns));
+  gauge.waive(read(own, 0ns), kPeriod);
   peers[1].answers = true;
   run(1s);
   EXPECT_LE(gauge.slip().gained(), 200us);
@@ -139,6 +140,29 @@ TEST_F(Gauged, SaysWhenTheTotalNoLongerFits) {
   EXPECT_FALSE(overflowed);
   run(1h);
   EXPECT_TRUE(overflowed);
+}
+
+TEST_F(Gauged, PeersWhoseOscillatorsKeepChangingDoNotFillTheNote) {
+  run(1s);
+  // Two peers' clocks part at every reading, so each reply names a new oscillator.
+  for (OscillatorId fresh = 100; fresh < 2'500; ++fresh) {
+    real += kPeriod / 2;
+    const LocalTime now = read(own, 0ns);
+    gauge.add({fresh, 1, {now, now + kDelay}, {now + kDelay, now + 2 * kDelay}}, kPeriod,
+              Rates{100, 150});
+  }
+  EXPECT_LT(encode(gauge).size(), 4'096);
+}
+
+TEST_F(Gauged, TheLastReplyOfADeadPeerDoesNotWidenALoneServerForGood) {
+  peers[1].answers = peers[2].answers = false;
+  run(1s);
+  real += kPeriod;
+  const LocalTime now = read(own, 0ns);
+  gauge.add({1, 1, {now, now + kDelay}, {now + kDelay, now + 40ms}}, kPeriod, Rates{100, 150});
+  real += 1h;
+  gauge.waive(read(own, 0ns), kPeriod);
+  EXPECT_LE(unseen().total(), 100us);
 }
 
 }  // namespace
