@@ -22,7 +22,7 @@ them. We had never counted how often. Of 6,000 seeds:
 | final width looser; not checked | 60%; 11% |
 
 With all of them removed, 234 seeds failed: 152 had a blackout, 80 more might lose half their servers' clocks
-or disks, and 2 had failing disks. So most waivers excused almost nothing that was needed. And a limit of
+or disks, and 2 had failing disks. So nearly every waived run would have passed. And a limit of
 2 ms over the usual width can't see a stall of under 6 s at the default drift.
 
 ## Options
@@ -62,9 +62,9 @@ as the product's, and changed the model only where we could name the rule that f
 
 ## What is still excused
 
-- A frame is not due for 17% of the simulated time, and there is some leeway on width for 59%. Most of
-  the second is what a loss leaves behind, which fades at only 50 ppm in the model.
+- A frame is not due for 17% of the simulated time, and there is some leeway on width for 59%. That
+  includes what a loss leaves behind, which at the default rates fades at only 50 ppm in the model.
 - Three allowances are for our design, not for physics: a second for a lone host's span to be believed (one
   seed needed 3.1 s in all), a local round trip for each peer that passes on a host's span (50 servers with 4
-  hosts ended 1.2 ms over), and saves that queue on slow disks (up to 7 s without a frame).
+  hosts ended 0.4 ms over their limit), and saves that queue on slow disks (up to 7 s without a frame).
 - A site that loses its time is allowed the longest round trip even where it has no anchor.
