@@ -149,6 +149,12 @@ Loss Campaign::loss() const {
   return head.payload.empty() ? Loss::none : Loss::unsaved;
 }
 
+// This register may have lost its seats with its disk. A majority that kept theirs loses no frames.
+bool Campaign::others_kept_seats() const {
+  const auto seated = [&](size_t seat) { return poll_[seat] && poll_[seat]->seated; };
+  return !candidacy_.ordered && context_->membership().enough(seated);
+}
+
 std::optional<Mandate> Campaign::mandate_in_poll() const {
   const Store& store = context_->store;
   // Seats that came from going on by the disks are worth no more than those disks.
@@ -164,10 +170,7 @@ std::optional<Mandate> Campaign::mandate_in_poll() const {
   // A worse mandate is taken only once the slower servers have had time to make up a better one.
   if (!all_answered && !ripe()) return std::nullopt;
   if (seats_count && qualifies(poll_, Mandate::witnesses)) return Mandate::witnesses;
-  // This register may have lost its seats with its disk. Those who kept theirs lose no frames.
-  const auto keeps_seat = [&](size_t seat) { return poll_[seat] && poll_[seat]->seated; };
-  if (seats_count && !candidacy_.ordered && context_->membership().enough(keeps_seat))
-    return std::nullopt;
+  if (seats_count && others_kept_seats()) return std::nullopt;
   if (qualifies(poll_, Mandate::disks) && !roster_lost()) {
     const bool listened = context_->now >= context_->listens_until ||
                           (poll_.size() == 1 && store.head().payload.empty()) ||

@@ -84,6 +84,7 @@ class Campaign {
   bool qualifies(const Answers& answers, Mandate mandate) const;
   bool roster_lost() const;
   Loss loss() const;
+  bool others_kept_seats() const;
   std::optional<Mandate> mandate_in_poll() const;
   bool leaps() const;
   void consider_poll(bool rival);
