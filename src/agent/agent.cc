@@ -58,6 +58,7 @@ class Agent::Parts {
   void receive(HostReply reply, LocalTime received, Outbox& out);
   void hear(Pool& pool, Source& source, const HostReply& reply, LocalTime received);
   void count_answers(Pool& pool, const Source& newest);
+  void trust_alone(const Source& source);
   size_t answers_wanted() const;
   void pursue(bool timed_out, Outbox& out);
   void end_pursuit();
@@ -271,11 +272,20 @@ void Agent::Parts::count_answers(Pool& pool, const Source& newest) {
   if (tally_ == Tally::suspect || tally_ == Tally::agreed) {
     mark(AgentState::synced);
   } else if (tally_ == Tally::too_few && pool.alone(newest)) {
-    mark(keeper_.take_unmasked(newest, counts_) ? AgentState::unmasked : AgentState::no_majority);
+    // Before it doubts itself on one server's word, the host tries the silent ones once more.
+    if (keeper_.disputes(newest) && pool.sources().size() > 1 && deadline_ != kNever) {
+      tally_ = Tally::disputed;
+    } else {
+      trust_alone(newest);
+    }
   } else if (tally_ == Tally::split && deadline_ == kNever) {
     end_pursuit();
   }
   if (keeper_.jumped()) finder_.drop_samples(/*keep_fresh=*/true);
+}
+
+void Agent::Parts::trust_alone(const Source& source) {
+  mark(keeper_.take_unmasked(source, counts_) ? AgentState::unmasked : AgentState::no_majority);
 }
 
 void Agent::Parts::mark(AgentState state) {
@@ -294,7 +304,7 @@ void Agent::Parts::mark(AgentState state) {
 
 size_t Agent::Parts::answers_wanted() const {
   const Pool& pool = finder_.active();
-  if (tally_ == Tally::split || tally_ == Tally::suspect) return 1;
+  if (tally_ == Tally::split || tally_ == Tally::suspect || tally_ == Tally::disputed) return 1;
   if (tally_ == Tally::too_few) {
     // Where the last round found nothing either, the rounds themselves go through the servers.
     const bool hopeless = settled_ || (pool.dry_rounds() > 0 && pool.good() == 0);
@@ -331,6 +341,10 @@ void Agent::Parts::end_pursuit() {
   if (tally_ == Tally::split) {
     tally_ = Tally::too_few;
     if (!keeper_.break_tie(pool.sources(), counts_)) mark(AgentState::no_majority);
+  } else if (tally_ == Tally::disputed) {
+    tally_ = Tally::too_few;
+    const auto lone = std::ranges::find_if(pool.sources(), &Source::fresh);
+    if (lone != pool.sources().end()) trust_alone(*lone);
   } else if (!settled_ && impossible > 0 &&
              impossible >= std::min<size_t>(2, pool.sources().size())) {
     // With no floor to blame, the host's counter lost time during the exchange.

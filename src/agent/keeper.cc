@@ -292,6 +292,11 @@ Tally Keeper::tally(std::span<Source> sources, AgentCounts& counts) {
                                                                      : Tally::agreed;
 }
 
+bool Keeper::disputes(const Source& source) const {
+  if (!held_ || !source.sample) return false;
+  return source.shifted || !overlap(held_->at(source.sample->as_of, rates_), source.sample->span);
+}
+
 bool Keeper::take_unmasked(const Source& source, AgentCounts& counts) {
   if (!source.sample) return false;
   // Either clock may be the one that jumped, so the window is doubtful in any case.

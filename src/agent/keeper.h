@@ -16,8 +16,9 @@ namespace sc {
 // What a round's answers amount to so far.
 enum class Tally : uint8_t {
   too_few,
-  split,    // they contradict each other, and one more could settle it
-  suspect,  // used, but a clock seems to have moved; one more could tell whose
+  disputed,  // the only one contradicts the host, and a second could tell who is wrong
+  split,     // they contradict each other, and one more could settle it
+  suspect,   // used, but a clock seems to have moved; one more could tell whose
   agreed,
 };
 
@@ -55,6 +56,8 @@ class Keeper {
   void sample(Source& source, const HostReply& reply, LocalTime received, const Pool& pool) const;
   // Uses the round's fresh samples if two or more agree, and marks any that is outvoted.
   Tally tally(std::span<Source> sources, AgentCounts& counts);
+  // Whether a sample says that either its server's clocks or the host's have jumped.
+  bool disputes(const Source& source) const;
   // Uses one sample, with nothing to outvote it. False if it contradicts the span.
   bool take_unmasked(const Source& source, AgentCounts& counts);
   // No more answers will come to end a split. False if the span had to go.

@@ -154,6 +154,17 @@ TEST(Safety, AHostIsUnmaskedOnlyWhileOneServerRuns) {
   EXPECT_EQ(site.hosts_in(AgentState::synced), 50);
 }
 
+TEST(Safety, AnUnmaskedHostAsksTheOthersBeforeItDoubtsItself) {
+  Site site(3, 50);
+  site.servers[0].up = site.servers[1].up = false;
+  site.run(2s);
+  ASSERT_EQ(site.hosts_in(AgentState::unmasked), 50);
+  site.servers[0].up = site.servers[1].up = true;
+  site.servers[2].error = 1s;
+  EXPECT_EQ(site.run(1s).wrong, 0);
+  for (const auto& host : site.hosts) EXPECT_EQ(host.agent.counts().jumps, 0);
+}
+
 TEST(Safety, TheFirstReplyAfterAnOutageIsNotTrustedAlone) {
   Site site(3, 50);
   site.loss = 1;
