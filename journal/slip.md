@@ -43,6 +43,13 @@ Each of these passed the swarm's short runs, or would have. What exposed most wa
 | a new peer starts at zero | It forgot the 90 µs that jitter was holding back. One run in four was wrong by up to 43 µs. We first blamed the margin, twice, and found it only by printing the true error beside the gauge. | It inherits that amount. |
 | a lone server's gap is charged when a peer returns | 6 ms after 30 s. | Time that was pinned unmasked is waived. |
 
+The margin for what the slip still lacks cost nothing in the simulator, whose hops cover it. On real processes
+a hop takes a few microseconds, and one site's median went from 85 to 92 µs, to 97 to 121, which failed its
+limit. The margin was on both edges, though a slip has a direction, and it ignored the 10 µs that every read
+gets for just such errors. Taking those off left too little where jitter is ten times the delay: 29 of 3,000
+variants of one trap failed, since the exchange that a slip is measured from was late too. With the jitter
+added, none does.
+
 ## The cost
 
 `spanclock-lab sim --scale 0.02`, three seeds, half-widths in µs. Clocks are at the ends of their bound, which

@@ -46,7 +46,7 @@ Each of these failed first, and was then stated as a limit instead of being fixe
 
 | case | why no fix |
 | --- | --- |
-| A server whose rate is past the bound, but within three times it | It can be as close to its peers as a sound one. Hosts were up to 137 µs wrong |
+| A server whose rate is past the bound, but within three times it | It can be as close to its peers as a sound one. Hosts were up to 137 µs wrong. We were wrong that there is no fix: see [slip](slip.md), and the swarm now asks |
 | A host that runs wild while every source is much wider than its span | No sync can show the error. One was 1.5 ms wrong 3 s later |
 
 Waits and widths that a loss forces were first waived for the whole run. They now have

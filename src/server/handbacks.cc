@@ -93,6 +93,8 @@ Span agreed_span(std::vector<Vote> votes, SiteId site) {
   return near.crossed() ? all : near;
 }
 
+ClusterTime end_of(const Frame& frame) { return std::max(frame.horizon, frame.saved_horizon); }
+
 // A span contains every valid T. Those never go back, and part at the rate limits once the last
 // frame has ended, so a late span must be wide.
 bool frames_allow(const Handbacks::Known& known, const Handbacks::Agreed& agreed) {
@@ -104,11 +106,10 @@ bool frames_allow(const Handbacks::Known& known, const Handbacks::Agreed& agreed
     return false;
   }
   if (known.frames_lost) return true;
-  const ClusterTime ended = std::max(frame.horizon, frame.saved_horizon);
-  const Duration unsteered = std::max(span.earliest - ended, 0ns);
+  const Duration unsteered = std::max(span.earliest - end_of(frame), 0ns);
   const RateRange rate = frame.era.rates().cluster_per_real;
   const Duration parted = rate.most(unsteered) - rate.least(unsteered);
-  return agreed.estimate.basis <= ended && span.half_width() >= parted / 4;
+  return span.half_width() >= parted / 4;
 }
 
 // Hosts may give a site back the width that it had, and no more.
@@ -190,7 +191,10 @@ std::optional<Handbacks::Agreed> Handbacks::take(LocalTime now, const Known& kno
 
   const auto era = leading_era(votes);
   if (!era) return std::nullopt;
-  std::erase_if(votes, [&](const Vote& vote) { return vote.era != *era; });
+  std::erase_if(votes, [&](const Vote& vote) {
+    return vote.era != *era || (!known.frames_lost && vote.basis > end_of(*known.frame));
+  });
+  if (votes.empty()) return std::nullopt;
   const Span median = agreed_span(votes, known.site);
   if (median.crossed()) return std::nullopt;
   Agreed agreed{*era, {now, median, ClusterTime::min()}};
@@ -198,6 +202,7 @@ std::optional<Handbacks::Agreed> Handbacks::take(LocalTime now, const Known& kno
     if (!intersect(vote.span, median).crossed())
       agreed.estimate.basis = std::max(agreed.estimate.basis, vote.basis);
   }
+  agreed.estimate.basis = std::min(agreed.estimate.basis, median.latest + kFarthestBasis);
   const bool allowed = frames_allow(known, agreed) && servers_allow(known, agreed);
   return allowed || planted("handbacks-unchecked") ? std::optional{agreed} : std::nullopt;
 }

@@ -15,17 +15,18 @@ struct Unseen {
   Duration drift{};       // between two polls
   Duration jitter{};
 
-  Movement uncharged;  // the most that the slip can lack
+  Movement uncharged;  // the most that the slip can lack, but for the jitter of its baseline
   Duration fastest{};  // the least round trip in a long time
 
   Duration total() const {
-    return std::max({std::max(round_trip, jitter) + drift, uncharged.ahead, uncharged.behind});
+    return std::max(std::max(round_trip, jitter) + drift,
+                    std::max(uncharged.ahead, uncharged.behind) + jitter);
   }
   // Adds what is left once a host's margin, and its two local hops in each direction, have covered
   // their share. Those may be the fastest ones, while the error hid in a usual one.
   Span for_followers(const Span& span) const {
     const auto left = [&](Duration slip) {
-      return std::max(std::max(drift + jitter - round_trip, slip - fastest) - kReadMargin, 0ns);
+      return std::max(std::max(drift - round_trip, slip - fastest) + jitter - kReadMargin, 0ns);
     };
     return {span.earliest - left(uncharged.ahead), span.latest + left(uncharged.behind)};
   }

@@ -163,6 +163,22 @@ TEST_F(HandingBack, AnOutvotedHostDoesNotRaiseTheBasis) {
   EXPECT_TRUE(truth_wins());
 }
 
+// The upper edge that a request carries plays no part in the vote, so it can be anything.
+TEST_F(HandingBack, OneHostThatClaimsAWideSpanNeitherRaisesTheBasisNorVetoes) {
+  for (const bool frames_lost : {false, true}) {
+    known.frames_lost = frames_lost;
+    add_hosts(14);
+    Handback forged = from_host(1);
+    forged.basis = forged.span.latest = kTrue + 8766h;
+    add(forged);
+    const auto agreed = take();
+    EXPECT_TRUE(agreed) << frames_lost;
+    if (agreed) {
+      EXPECT_LT(agreed->estimate.basis - kTrue, 2min) << frames_lost;
+    }
+  }
+}
+
 TEST_F(HandingBack, AnUnknownEraIsTakenOnlyIfFramesMayBeLost) {
   add_hosts(15, 0ns, kLaterEra);
   EXPECT_FALSE(take());
