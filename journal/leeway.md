@@ -67,4 +67,5 @@ as the product's, and changed the model only where we could name the rule that f
 - Three allowances are for our design, not for physics: a second for a lone host's span to be believed (one
   seed needed 3.1 s in all), a local round trip for each peer that passes on a host's span (50 servers with 4
   hosts ended 0.4 ms over their limit), and saves that queue on slow disks (up to 7 s without a frame).
-- A site that loses its time is allowed the longest round trip even where it has no anchor.
+- What an anchored site's loss costs is allowed to the hosts of every site, and far more is allowed than is
+  needed. A fault that widens hosts after such a loss can hide in that.

@@ -5,6 +5,7 @@
 #include <span>
 #include <utility>
 
+#include "base/contains.h"
 #include "judge/health.h"
 #include "time/rates.h"
 
@@ -67,6 +68,7 @@ Leeway::Leeway(const Scenario& scenario, const std::vector<Node>& nodes,
     nodes_[id].seated = nodes_[id].has_time = situation_.nodes[id].member;
     ++servers_;
   }
+  anchors_anywhere_ = scenario.settings.anchor_sites.empty();
   for (const NodeId id : seeds) nodes_[id].seed = true;
   survey();
 }
@@ -113,7 +115,12 @@ void Leeway::survey() {
 
 void Leeway::on_strike(size_t /*number*/, const Strike& strike) {
   const Fault& fault = *strike.fault;
-  if (disturbs(fault)) disturbed_at_ = strike.ended.value_or(strike.began);
+  // Hosts bear on frames only while the servers need their spans.
+  const bool hosts_only = fault.target.kind == Target::Kind::hosts && !servers_lack_time();
+  anchors_anywhere_ |= fault.action == Action::anchor_sites ||
+                       (scenario_->settings.anchor_sites.size() > 1 &&
+                        (fault.action == Action::cut || fault.action == Action::link));
+  if (disturbs(fault) && !hosts_only) disturbed_at_ = strike.ended.value_or(strike.began);
   hosts_declared_gone_ |= fault.no_host_survived;
   for (const NodeId id : strike.targets) on_node_struck(strike, nodes_[id]);
 }
@@ -229,7 +236,7 @@ void Leeway::advance(RunTime now, RunTime last_frame, bool changing) {
     stopped_at_ = std::max(stopped_at_, last_frame);
   for (SiteIndex site = 0; site < borrowed_.size(); ++site) follow_site(site, last_frame);
   if (!obstacle_.empty() || frames_lost_ || noisy_) widening_until_ = now + kGrace;
-  if (std::ranges::none_of(std::span{nodes_}.first(servers_), &Standing::tells)) {
+  if (servers_lack_time()) {
     // Servers wait for a second opinion before they believe one host, which may outlast the grace.
     hosts_asked_until_ = now - kCatchUp + kSecondOpinion;
     widening_until_ = std::max(widening_until_, hosts_asked_until_ + kGrace);
@@ -256,11 +263,14 @@ void Leeway::follow_site(SiteIndex site, RunTime last_frame) {
     if (!node.member && !nodes_[id].in_doubt) continue;
     ++servers;
     lost |= !nodes_[id].has_time;
-    kept |= nodes_[id].tells();
+    kept |= nodes_[id].tells() && node.member;
     jumped = std::max(jumped, nodes_[id].jumped);
   }
+  // Other sites stand in for a named one that is lost. Until then, nothing is pinned there.
+  const bool named = has(scenario_->settings.anchor_sites, scenario_->sites[site].name);
+  anchors_anywhere_ |= named && !kept;
   std::optional<Duration>& borrowed = borrowed_[site];
-  if (!lost || kept) {
+  if (!lost || kept || !(named || anchors_anywhere_)) {
     borrowed.reset();
     return;
   }
@@ -301,6 +311,10 @@ void Leeway::heal(Duration step) {
   const Settings& settings = scenario_->settings;
   const double spare_ppm = std::max(1.0 * settings.slew_ppm - settings.oscillator_ppm, 0.0);
   residue_ = std::max(residue_ - scaled(step, spare_ppm / 1e6), 0ns);
+}
+
+bool Leeway::servers_lack_time() const {
+  return std::ranges::none_of(std::span{nodes_}.first(servers_), &Standing::tells);
 }
 
 Duration Leeway::due_for() const { return std::min(unhindered_for(), now_ - hosts_asked_until_); }

@@ -55,6 +55,7 @@ class Leeway : public Audience {
   };
 
   Duration unhindered_for() const { return now_ - std::max(hindered_at_, disturbed_at_); }
+  bool servers_lack_time() const;
   void survey();
   void on_node_struck(const Strike& strike, Standing& node);
   // Whether enough members of each roster that may be in force are present, and pass `test`.
@@ -87,8 +88,9 @@ class Leeway : public Audience {
   RunTime horizon_ = kEndOfTime;  // frames can go on until then without a save
   RunTime saving_since_ = kEndOfTime;
   RunTime timeless_since_ = kEndOfTime;
-  bool disks_troubled_ = false;  // ever; the saved horizon may then run further ahead
-  bool frames_lost_ = false;     // in this outage
+  bool disks_troubled_ = false;    // ever; the saved horizon may then run further ahead
+  bool frames_lost_ = false;       // in this outage
+  bool anchors_anywhere_ = false;  // ever, and not only in `anchor_sites`
   bool era_due_ = false;
   bool hosts_declared_gone_ = false;
   Duration residue_{};  // width that only the slew can take away

@@ -121,6 +121,19 @@ TEST(Leeway, RebootedServersMakeNoMajority) {
   EXPECT_THAT(model.obstacle(), HasSubstr("vouch"));
 }
 
+// The slow polls stand for a fault that widens the anchored site's hosts.
+TEST(Leeway, ALossInASiteWithoutAnAnchorExcusesNoOther) {
+  const Report report = simulate(parse_scenario(R"(duration_s = 60
+    site = [{name = "a", servers = 5, hosts = 4}, {name = "b", servers = 1}]
+    link = [{between = ["a", "b"], delay_ms = 8}]
+    settings = {anchor_sites = ["a"], poll_ms = 30000}
+    expect = {leeway = true, max_half_width_ms = 5}
+    fault = [{at_s = 1, do = "kill", target = "servers:1@b", reboot = true, for_s = 1}])",
+                                                "test.toml")
+                                     .value());
+  EXPECT_THAT(report.failures, Contains(HasSubstr("max_half_width_ms")));
+}
+
 // A product that is slow to take over, as this setting makes it, has no excuse.
 TEST(Leeway, ASlowTakeoverFailsTheRun) {
   const auto failures = [](int takeover_ms) {
