@@ -22,6 +22,8 @@ from pathlib import Path
 
 import episodes
 import forgeries
+import old_disks
+import wild_clocks
 from checks import CHECKS
 from cluster import Cluster, Plan
 from director import Director, Stuck
@@ -33,11 +35,16 @@ SMALL_STORY: list[Episode] = [
     episodes.walls_are_wrong, episodes.steerer_crashes, episodes.steerer_wakes,
     episodes.steerer_returns, episodes.host_is_stranded, episodes.coordinator_crashes,
     episodes.stale_servers_meet, episodes.one_clock_jumps, episodes.host_clocks_jump,
-    episodes.server_clocks_lie, episodes.machines_reboot, episodes.storm]
+    episodes.server_clocks_lie, wild_clocks.unheard_server_jumps, wild_clocks.far_host_jumps,
+    episodes.machines_reboot, episodes.storm]
 EPISODES = SMALL_STORY + [
     episodes.members_leave_and_return, episodes.majority_is_lost, episodes.everything_reboots,
     episodes.liar_in_a_storm, episodes.liar_returns, episodes.wild_host_meets_reboot,
-    episodes.every_disk_goes_back, episodes.change_meets_blackout, episodes.absent_host_jumps]
+    episodes.every_disk_goes_back, episodes.change_meets_blackout, episodes.absent_host_jumps,
+    wild_clocks.server_creeps, wild_clocks.unheard_server_keeps_jumping,
+    wild_clocks.far_host_creeps, old_disks.founders_return, old_disks.founders_return_late,
+    old_disks.founders_recover, old_disks.same_disks_return_twice, old_disks.two_recoveries,
+    episodes.changes_oppose]
 
 
 def draw_plan(seed: int) -> Plan:
@@ -50,7 +57,7 @@ def draw_plan(seed: int) -> Plan:
                 refuse_ms, poll_ms, relay_lan=draw.random() < 0.5,
                 wan_ms=draw.choice((0.2, 1, 2) if ppm > 1000 or 0 in counts else (0.2, 2, 5)),
                 floor_ms=draw.choice((0, 0, 1, 8)), anchor_sites=draw.choice(((), (), ("a",))),
-                burst=200)
+                burst=200, founders=draw.choice((None, None, 1, 3)))
 
 
 def draw_episodes(seed: int, seconds: float, names: list[str]) -> Iterator[Episode]:
@@ -63,7 +70,8 @@ def draw_episodes(seed: int, seconds: float, names: list[str]) -> Iterator[Episo
 
 def use_commands(cluster: Cluster, done: threading.Event) -> None:
     while not done.wait(0.2):
-        cluster.status()
+        with cluster.commanding:
+            cluster.status()
         host = random.choice(cluster.hosts)
         cluster.ask(READ, host.name, "now", "--page", cluster.page(host))
         cluster.ask(COMMIT_WAIT, host.name, "wait", "--page", cluster.page(host), "--timeout", 0.1)
@@ -80,6 +88,7 @@ def run(cluster: Cluster, seed: int, story: Iterable[Episode]) -> None:
         cluster.start_clients()
         commands = threads.submit(use_commands, cluster, done)
         try:
+            director.found()
             director.settle()
             for episode in story:
                 cluster.enter("episode", name=episode.__name__)

@@ -3,9 +3,10 @@
 import bisect
 import itertools
 import math
+import re
 from collections.abc import Callable, Iterator
 
-from record import (COMMIT_WAIT, DOUBT, MONOTONIC, MS, REMOTE, SECOND, Entry, Record, Row)
+from record import (COMMIT_WAIT, DOUBT, MONOTONIC, MS, READ, REMOTE, SECOND, Entry, Record, Row)
 
 # None where the promise was kept.
 Findings = Iterator[str | None]
@@ -26,7 +27,7 @@ def touches(row: Row, windows: list[Entry]) -> bool:
 
 def answers(record: Record) -> tuple[list[Row], list[Row]]:
     """The answers that must be right, and those from hosts whose clocks were all wild."""
-    wild = record.of("wild")
+    wild = record.of("wild") + record.of("astray")
     split: tuple[list[Row], list[Row]] = [], []
     for client, rows in record.rows.items():
         own = [window for window in wild if client in (window["node"], "command")]
@@ -89,14 +90,10 @@ def beyond_rates(record: Record, earlier: list[Row],
 
 
 def eras(record: Record) -> Iterator[tuple[int, int]]:
-    """The stretches of real time that certainly lie within one era."""
-    start = record.plan["start"]
-    seen = [status for status in record.statuses() if status["era"]]
-    for before, after in itertools.pairwise(seen):
-        if before["era"] != after["era"]:
-            yield start, before["start"]
-            start = after["end"]
-    yield start, 2 ** 63
+    """The stretches of real time that lie within one era."""
+    begun = [event["raw_ns"] for event in record.events_of("notice")
+             if re.fullmatch(r"era \d+ begins", event["text"])]
+    return itertools.pairwise([record.plan["start"], *begun, 2 ** 63])
 
 
 def one_timescale(record: Record) -> Findings:
@@ -120,6 +117,27 @@ def doubt_is_reported(record: Record) -> Findings:
                 yield None if covered else f"no window has {row}, at {record.when(row.start)}"
 
 
+def no_false_doubt(record: Record) -> Findings:
+    """Only a host whose own clocks all went wrong reports a window."""
+    wild = record.of("wild") + record.of("astray")
+    for host in record.hosts:
+        for row in record.rows[host]:
+            if row.kind == DOUBT:
+                yield None if touches(row, wild) else f"at {record.when(row.start)}: {row}"
+
+
+def wild_host_heals(record: Record) -> Findings:
+    """An error that fits in the round trip goes with the next syncs, and doesn't add up."""
+    sound, suspect = answers(record)
+    for window in record.of("healed"):
+        if stalled(record, window):
+            continue
+        near = [row for row in sound if window["start"] - SECOND < row.start < window["end"]]
+        own = [row for row in suspect if touches(row, [window]) and row.kind == READ]
+        yield from tell(record, ((one, two, excess - window["error_ns"])
+                                 for one, two, excess in beyond_rates(record, near, own)))
+
+
 def center_rises(record: Record) -> Findings:
     for host in record.hosts:
         rows = [row for row in record.rows[host] if row.kind == MONOTONIC and row.error == 0]
@@ -135,7 +153,7 @@ def drift_bound(record: Record) -> float:
 def growth(record: Record) -> Findings:
     """No faster than the drift bound, unless the host's own clocks misbehave or it reboots."""
     bound = drift_bound(record)
-    excused = record.of("wild") + record.of("parted") + [
+    excused = record.of("wild") + record.of("astray") + record.of("parted") + [
         bend for bend in record.of("bend") if bend["verb"] in ("reboot", "suspend")]
     for host in record.hosts:
         own = [window for window in excused if window["node"] == host]
@@ -199,9 +217,13 @@ def one_steerer(record: Record) -> Findings:
     """A frame that is proposed after a later epoch's election is never committed."""
     proposed: dict[tuple[int, int], bool] = {}
     newest = 0
+    # A founder is elected before it hears of the later roster. That epoch must never take effect.
+    void = {event["epoch"] for event in record.events_of("elected")
+            for window in record.of("contradicted")
+            if window["start"] < event["raw_ns"] < window["end"]}
     for event in record.events:
         frame = event["epoch"], event["sequence"]
-        if event["kind"] == "elected":
+        if event["kind"] == "elected" and event["epoch"] not in void:
             newest = max(newest, event["epoch"])
         elif event["kind"] == "frame_proposed":
             proposed.setdefault(frame, event["epoch"] == newest)
@@ -213,6 +235,7 @@ def epochs_are_new(record: Record) -> Findings:
     winners: dict[int, str] = {}
     for event in record.events_of("elected"):
         yield f"a second election: {event}" if event["epoch"] in winners else None
+        yield f"too large for JSON: {event}" if event["epoch"] >= 2 ** 53 else None
         winners[event["epoch"]] = event["server"]
     statuses = record.statuses()
     for status in statuses:
@@ -242,7 +265,7 @@ def changes_last(record: Record) -> Findings:
     changes = record.of("change")
     for change in changes:
         until = min((each["start"] for each in changes if each["node"] == change["node"]
-                     and each["verb"] != change["verb"] and each["start"] > change["start"]),
+                     and each["verb"] != change["verb"] and each["end"] > change["start"]),
                     default=2 ** 63)
         # A recovery removes members, and may lose what only they had saved.
         until = min([until] + [each["start"] for each in record.of("recover")
@@ -271,6 +294,29 @@ def catches_up_first(record: Record) -> Findings:
         yield f"a stale server answered: {answered[0]}" if answered else None
 
 
+def strays_wait(record: Record) -> Findings:
+    """Servers on disks from before a change that the hosts know of commit no frame."""
+    for window in record.of("contradicted"):
+        frames = [event for event in record.events_of("frame_committed")
+                  if window["start"] < event["raw_ns"] < window["end"]]
+        yield f"at {record.when(frames[0]['raw_ns'])}: {frames[0]}" if frames else None
+
+
+def last_recovery_wins(record: Record) -> Findings:
+    """Servers that return with another history join this one, and say what that undoes."""
+    for window in record.of("meeting"):
+        for status in record.statuses():
+            if window["start"] < status["start"] and status["end"] < window["end"]:
+                kept = set(window["winners"]) <= set(status["members"]) and not (
+                    set(window["absent"]) & set(status["members"]))
+                yield None if kept else f"at {record.when(status['start'])}: {status}"
+        alarmed = {event["server"] for event in record.events_of("alarm")
+                   if window["start"] < event["raw_ns"] < window["end"]
+                   and "undone" in event["text"]}
+        yield None if alarmed & set(window["losers"]) else (
+            f"no alarm from {window['losers']} by {record.when(window['end'])}")
+
+
 def stays_up(record: Record) -> Findings:
     """No program ended by itself, and the cluster was healthy again after each episode."""
     yield from (None for _ in record.of("calm"))
@@ -278,6 +324,7 @@ def stays_up(record: Record) -> Findings:
 
 
 CHECKS: list[Callable[[Record], Findings]] = [
-    order, commit_wait, one_timescale, doubt_is_reported, center_rises, healthy_width, growth,
-    recovery, never_too_wide, stranded_refuses, one_steerer, epochs_are_new, rosters_are_new,
-    changes_last, catches_up_first, stays_up]
+    order, commit_wait, one_timescale, doubt_is_reported, no_false_doubt, wild_host_heals,
+    center_rises, healthy_width, growth, recovery, never_too_wide, stranded_refuses, one_steerer,
+    epochs_are_new, rosters_are_new, changes_last, catches_up_first, strays_wait,
+    last_recovery_wins, stays_up]

@@ -10,6 +10,7 @@ import signal
 import subprocess
 import tempfile
 import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -32,6 +33,7 @@ class Plan:
     floor_ms: float = 0
     anchor_sites: tuple[str, ...] = ()
     burst: int = 20
+    founders: int | None = None  # all servers, or so many; the others are added at the start
 
     @property
     def slew_ppm(self) -> int:
@@ -74,10 +76,14 @@ class Cluster:
         sites += [sites[0], sites[-1]]
         everyone = [Node(f"s{n}", site, n) for n, site in enumerate(sites, 1)]
         self.servers, self.spares = everyone[:-SPARES], everyone[-SPARES:]
+        self.founders = self.servers[:plan.founders]
         self.hosts = [Node(f"h{n}", site, len(sites) + n)
                       for n, site in enumerate(list(plan.sites) * plan.hosts_per_site, 1)]
         self.nodes = everyone + self.hosts
         self.delays: dict[tuple[str, str], float] = {}
+        self.detours: dict[tuple[int, int], float] = {}  # more delay between two nodes
+        self.walls = dict.fromkeys(self.nodes, 0)  # how far each wall clock is from the date
+        self.commanding = threading.Lock()
         self.cuts: set[tuple[int, int]] = set()
         self.weather = {"loss": 0.0, "jitter": 0.0, "replay": 0.0}
 
@@ -114,7 +120,7 @@ class Cluster:
             "oscillator_ppm": plan.oscillator_ppm, "slew_ppm": plan.slew_ppm,
             "refuse_ms": plan.refuse_ms, "poll_ms": plan.poll_ms,
             **({"anchor_sites": plan.anchor_sites} if plan.anchor_sites else {})})
-        for server in self.servers:
+        for server in self.founders:
             text += "[[server]]\n" + toml(self.member(server))
         for site in plan.sites:
             text += "[[site]]\n" + toml({"name": site})
@@ -155,6 +161,8 @@ class Cluster:
             self.site_config(site).write_text(toml({
                 "site": site, "keys": "host.keys",
                 "seeds": [self.address(server, site) for server in nearest]}))
+        (self.folder / "files/admin.toml").write_text(toml({
+            "keys": "admin.keys", "seeds": [self.address(server, "") for server in self.servers]}))
         for node in self.nodes:
             self.configure(node)
         self.help("bend", self.build / "tests/audit_bend", self.memory / "clocks", 256)
@@ -226,6 +234,12 @@ class Cluster:
     def bend(self, node: Node, verb: str, amount: int = 0) -> None:
         with self.window("bend", node=node.name, verb=verb, amount=amount):
             self.tell("bend", f"{node.number} {verb} {amount}")
+        if verb in ("wall", "all"):
+            self.walls[node] += amount
+
+    def set_walls(self, date: int) -> None:
+        for server in self.servers + self.spares:
+            self.bend(server, "wall", date - time.time_ns() - self.walls[server])
 
     def power_off(self, node: Node) -> None:
         self.kill(node)
@@ -250,6 +264,7 @@ class Cluster:
             for two in self.nodes:
                 delay = 0.0 if one.site == two.site else (
                     self.plan.floor_ms + self.delays.get((one.site, two.site), 0))
+                delay += self.detours.get((one.number, two.number), 0)
                 loss = 1 if (one.number, two.number) in self.cuts else self.weather["loss"]
                 links.append(f"{one.number} {two.number} {delay * MS} {loss}")
             # A remote reader claims a site, so it too must not beat a floor.
@@ -266,6 +281,16 @@ class Cluster:
                 if both:
                     self.cuts.add((two.number, one.number))
         self.apply_network()
+
+    @contextlib.contextmanager
+    def only_hosts_call(self) -> Iterator[None]:
+        """Commands and remote readers end a rebooted server's wait, but know of no change."""
+        remote = [helper for name, helper in self.helpers.items() if name.startswith("remote")]
+        with self.commanding, contextlib.ExitStack() as stack:
+            for helper in remote:
+                helper.send_signal(signal.SIGSTOP)
+                stack.callback(helper.send_signal, signal.SIGCONT)
+            yield
 
     def command(self, *words: object) -> tuple[int, Entry]:
         done = subprocess.run([self.build / "bin/spanclock", *map(str, words), "--json"],
@@ -285,6 +310,7 @@ class Cluster:
                   ("steerer", "epoch", "era", "roster_version", "drift_bound_ppm", "waits")}
         status["members"] = {member["name"]: [member["state"], member.get("half_width_ns")]
                              for member in answer.get("members", [])}
+        status["anchors"] = [site["anchor"] for site in answer.get("sites", [])]
         self.enter("status", start, **status)
         return status
 

@@ -21,8 +21,11 @@ class Director:
         self.plan = cluster.plan
         self.random = random.Random(seed)
         self.status: Entry = {}
-        self.old_disks = {server: [cluster.saved_state(server)]
-                          for server in cluster.servers + cluster.spares}
+        self.first_disks = {server: cluster.saved_state(server)
+                            for server in cluster.servers + cluster.spares}
+        # A few founders make a majority of their first roster, so random faults never go that far.
+        self.old_disks = {server: [disk if cluster.founders == cluster.servers else None]
+                          for server, disk in self.first_disks.items()}
         self.until_settled = contextlib.ExitStack()
 
     @property
@@ -36,6 +39,13 @@ class Director:
 
     def in_site(self, site: str) -> list[Node]:
         return [node for node in self.cluster.nodes if node.site == site]
+
+    def maskable(self) -> list[Node]:
+        """Servers whose site can outvote them. Mostly those that do the most harm."""
+        servers = [each for each in self.members if self.plan.sites[each.site] >= 3]
+        anchors = [each for each in servers if each.name in self.status["anchors"]]
+        steerer = [each for each in servers if each is self.steerer]
+        return self.random.choice((anchors, anchors, steerer, servers)) or anchors or servers
 
     def sleep(self, least: float, most: float) -> None:
         time.sleep(self.random.uniform(least, most))
@@ -86,9 +96,23 @@ class Director:
         self.status = latest
         return self.steerer
 
+    def await_steerer(self) -> None:
+        self.wait_for(lambda: bool(self.cluster.status()["steerer"]), "a steerer")
+
+    def add(self, server: Node) -> None:
+        self.cluster.start(server)
+        self.wait_for(lambda: self.cluster.change("add", server), f"a seat for {server.name}")
+
+    def found(self) -> None:
+        for node in self.cluster.founders + self.cluster.hosts:
+            self.cluster.start(node)
+        for server in self.cluster.servers[len(self.cluster.founders):]:
+            self.add(server)
+
     def settle(self) -> None:
         cluster = self.cluster
         cluster.cuts.clear()
+        cluster.detours.clear()
         cluster.weather = dict.fromkeys(cluster.weather, 0.0)
         cluster.apply_network()
         for node in cluster.nodes:
@@ -105,7 +129,7 @@ class Director:
     def excuse(self, what: str, node: Node) -> None:
         """Opens a window that lasts until the cluster has been healthy for some rounds."""
         self.until_settled.enter_context(self.cluster.window(what, node=node.name))
-        if what == "wild":
+        if what in ("wild", "astray"):
             self.until_settled.callback(time.sleep, 1 + 5 * self.plan.poll_ms / 1000)
 
     def spoil_disk(self, server: Node, reboot: bool) -> None:

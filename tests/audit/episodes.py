@@ -1,5 +1,6 @@
 """Faults, within the documented assumptions. Each episode starts from a healthy cluster."""
 
+import concurrent.futures
 import threading
 import time
 
@@ -66,6 +67,14 @@ def coordinator_crashes(director: Director) -> None:
     if director.random.random() < 0.5:
         director.spoil_disk(director.random.choice(cluster.servers), True)
     director.await_successor()
+
+
+def changes_oppose(director: Director) -> None:
+    """Both must be acknowledged, in either order."""
+    cluster, spare = director.cluster, director.random.choice(director.cluster.spares)
+    with concurrent.futures.ThreadPoolExecutor() as threads:
+        if not all(threads.map(lambda verb: cluster.change(verb, spare, 20), ("add", "remove"))):
+            cluster.enter("failure", text=f"opposite changes of {spare.name} did not both succeed")
 
 
 def stale_servers_meet(director: Director) -> None:
@@ -203,7 +212,7 @@ def everything_reboots(director: Director) -> None:
         cluster.bend(node, "wall", by)
     for node in cluster.nodes:
         cluster.start(node)
-    director.wait_for(lambda: bool(cluster.status()["steerer"]), "a steerer")
+    director.await_steerer()
     cluster.admin("recover", "--no-host-survived", "--yes")
 
 

@@ -43,6 +43,7 @@ def forged_reads(record: Record) -> Iterator[tuple[Check, Record]]:
             (checks.commit_wait, echo(wait, wait.earliest, wait.latest)),
             (checks.one_timescale, echo(read, read.latest + MS, read.latest + 2 * MS)),
             (checks.center_rises, echo(steady, steady.earliest - 2, steady.latest, MONOTONIC)),
+            (checks.no_false_doubt, echo(read, read.earliest, read.latest, DOUBT)),
             (checks.growth, echo(read, read.earliest - MS // 10, read.latest)),
             (checks.never_too_wide, echo(read, read.earliest, read.earliest + 2 * limit + 1))):
         yield check, with_row(record, row)
@@ -56,6 +57,10 @@ def forged_reads(record: Record) -> Iterator[tuple[Check, Record]]:
     for window in record.of("mute")[:1]:
         yield checks.catches_up_first, with_row(
             record, Row(window["start"], window["start"], 0, 0, REMOTE, 0, "command"))
+    for window in [each for each in record.of("healed") if not checks.stalled(record, each)][:1]:
+        healed = read_in(record, window, host=window["node"])
+        ahead = healed.latest + 2 * window["error_ns"]
+        yield checks.wild_host_heals, with_row(record, echo(healed, ahead, ahead))
     if any(True for _ in checks.doubt_is_reported(record)):
         silent = {client: [row for row in rows if row.kind != DOUBT]
                   for client, rows in record.rows.items()}
@@ -68,6 +73,14 @@ def forged_steering(record: Record) -> Iterator[tuple[Check, Record]]:
     yield checks.one_steerer, with_event(record, {**late, "kind": "frame_proposed"},
                                          {**late, "kind": "frame_committed"})
     yield checks.epochs_are_new, with_event(record, late)
+    yield checks.epochs_are_new, with_event(record, {**late, "epoch": 2 ** 53})
+    around = {"start": after - 1, "end": after + 1}
+    contradicted = with_entry(record, {"what": "contradicted", **around})
+    yield checks.strays_wait, with_event(contradicted, {**late, "kind": "frame_committed"})
+    void = {**late, "epoch": 2 ** 52}
+    yield checks.one_steerer, with_event(contradicted, void, *(
+        {**void, "kind": kind, "raw_ns": after + SECOND}
+        for kind in ("frame_proposed", "frame_committed")))
     for window in record.of("stale")[:1]:
         yield checks.catches_up_first, with_event(record, {**late, "raw_ns": window["end"] - 1})
     status = {**record.statuses()[-1], "start": after, "end": after}
@@ -77,6 +90,11 @@ def forged_steering(record: Record) -> Iterator[tuple[Check, Record]]:
     for change in [each for each in record.of("change")[-1:] if each["acknowledged"]]:
         undone = {} if change["verb"] == "add" else {change["node"]: None}
         yield checks.changes_last, with_entry(record, {**status, "members": undone})
+    meeting = {"what": "meeting", **around, "losers": [late["server"]], "winners": ["gone"],
+               "absent": []}
+    yield checks.last_recovery_wins, with_entry(record, meeting)
+    alarmed = with_event(record, {**late, "kind": "alarm", "text": "undone"})
+    yield checks.last_recovery_wins, with_entry(with_entry(alarmed, meeting), status)
     yield checks.stays_up, with_entry(record, {**status, "what": "failure", "text": "forged"})
 
 
