@@ -41,6 +41,8 @@ Each of these passed the swarm's short runs, or would have. What exposed most wa
 | forgiveness by the guessed least delay | The guess's errors added up, by up to 16 ppm: 48 ms wrong after 3,000 s. | Only by what is proved, which leaves up to a round trip on the account. |
 | that round trip charged at once, and the least delay taken from the last few rounds | On a LAN of 2.4 ms with 0.6 ms of jitter, sound hosts went from 2.8 to 5.2 ms. | Charged at 2.5ρ at most, which steering makes up for, and the least delay is that of minutes. |
 | a new peer starts at zero | It forgot the 90 µs that jitter was holding back. One run in four was wrong by up to 43 µs. We first blamed the margin, twice, and found it only by printing the true error beside the gauge. | It inherits that amount. |
+| it inherits a round trip more, to be safe | Each new peer inherited the last one's debt. With a restart every 3 s on a 2 ms LAN, sound hosts reached 46 ms. A review found it; no swarm LAN is that slow. | It inherits the tightest bound of recent rounds, and an absent peer is remembered for 30 s. Without that memory, 16 of 135 wild runs under loss or pauses went wrong. |
+| a chain of messages pays the margin of the site that it passes | Only if that site had reported, and an anchor that has just been outvoted hasn't: 2 µs wrong. | Rows keep the margin. |
 | a lone server's gap is charged when a peer returns | 6 ms after 30 s. | Time that was pinned unmasked is waived. |
 
 The margin for what the slip still lacks cost nothing in the simulator, whose hops cover it. On real processes
@@ -62,6 +64,9 @@ is the worst case.
 | harrowgate | 3,686 to 4,137 | 3,686 to 4,153 | 4,260 to 4,342 | 4,293 to 4,325 |
 
 With the anchor killed every 2 s, the widest read went from 260 to 280 µs, to 300 to 360.
+
+Where anchors change faster than their cost is worked off, the slower narrowing shows. With 20% loss on a 2 ms
+LAN they change every 7 s, and the widest read went from 4.7 to 12.9 ms. At 10% it is 2.9 either way.
 
 Slower narrowing also exposed an older fault. With the anchor jumping every 2 s, widths crept to 1.4 ms in two
 minutes, and with slip to 5 ms. A successor was spared replacement for 3 s even after it had reported soundly,

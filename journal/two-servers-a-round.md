@@ -57,3 +57,9 @@ scattered. Those pages stay in the page cache anyway, so it was dropped.
 In the simulator one-site.toml has a median of 120 µs, of which two hops and the margin are about 70.
 It took `poll_ms = 125` and `frame_ms = 25` to get to 99 µs: 60% more requests and twice the frames.
 The defaults stayed, since real processes reached 78 µs. [More options](narrowing-one-site.md) came later.
+
+## Going on unmasked
+
+A host first trusted a lone server after two rounds without a second answer. At 10% loss each way that
+happens by chance, and with a wild anchor 3 of 15 runs of 150 s had a wrong span. With three rounds none
+did. A host whose other servers are really down widens by 70 µs more.

@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kShortestTimeout = 5ms;
 constexpr uint64_t kRoundsPerTrial = 32;
 constexpr uint64_t kPacedRoundsPerTrial = 6;  // a host that was slowed down looks harder for room
-constexpr uint32_t kLeanRoundsBeforeUnmasked = 2;
+constexpr uint32_t kLeanRoundsBeforeUnmasked = 3;
 constexpr uint32_t kMostMissesBeforeUnmasked = 12;
 constexpr uint32_t kCountLimit = 1 << 30;
 

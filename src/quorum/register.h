@@ -14,7 +14,7 @@
 
 namespace sc {
 
-inline constexpr size_t kLargestPayload = 960;
+inline constexpr size_t kLargestPayload = 970;
 
 // When a majority must have a payload, or a later one, on disk.
 enum class Durability : uint8_t {

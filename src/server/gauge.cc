@@ -10,7 +10,12 @@ namespace {
 
 // A new peer knows nothing of the time before, so those that do must have their turn first.
 constexpr uint8_t kExchangesOfAJudge = 4;
-constexpr int kRoundsRemembered = 4;
+// For this long it takes over what the others still hold back. More than that would compound.
+constexpr uint8_t kExchangesOfAnHeir = 8;
+// A peer that returns is worth more than a new one, which has to guess what is owed.
+constexpr int kRoundsRemembered = 600;
+constexpr int kFewRounds = 4;
+constexpr size_t kMostLeads = 24;
 
 bool judges(const Lead& lead, LocalTime from) {
   return lead.asked() >= from && lead.exchanges() >= kExchangesOfAJudge;
@@ -23,17 +28,21 @@ std::optional<Slip> Gauge::add(const Link& exchange, Duration period, const Rate
   const LocalTime known = complete_.value_or(asked);
   std::erase_if(leads_, [&](const Lead& lead) {
     // A judge is kept through a gap of this server's own, which it can then account for.
-    const LocalTime last = lead.exchanges() >= kExchangesOfAJudge ? known : asked;
-    return last - lead.asked() > kRoundsRemembered * period;
+    return lead.exchanges() >= kExchangesOfAJudge
+               ? known - lead.asked() > kRoundsRemembered * period
+               : asked - lead.asked() > kFewRounds * period;
   });
   const auto lead = std::ranges::find(leads_, exchange.peer, &Lead::peer);
   if (lead == leads_.end()) {
-    if (leads_.empty()) uncharged_.reset();
-    leads_.emplace_back(exchange, uncharged_);
+    if (leads_.empty()) uncharged_ = owed_ = {};
+    if (leads_.size() >= kMostLeads)
+      leads_.erase(std::ranges::min_element(leads_, {}, &Lead::asked));
+    leads_.emplace_back(exchange).inherit(owed_);
     return Slip{};
   }
   if (asked < lead->asked()) return Slip{};  // overtaken
   lead->add(exchange, rates);
+  if (lead->exchanges() <= kExchangesOfAnHeir) lead->inherit(owed_);
 
   // This reaches back to the round before, whose peers may be about to answer again.
   const LocalTime from = asked - period * 7 / 4;
@@ -41,10 +50,9 @@ std::optional<Slip> Gauge::add(const Link& exchange, Duration period, const Rate
   for (const Lead& each : leads_) {
     if (judges(each, from)) oldest = std::min(oldest, each.asked());
   }
-  if (oldest != kNever) {
-    complete_ = std::max(known, oldest);
-    allowance_ += rates.parting(*complete_ - known) * 5 / 4;
-  }
+  if (oldest != kNever) complete_ = std::max(known, oldest);
+  const Duration parted = rates.parting(complete_.value_or(known) - known);
+  allowance_ += parted * 5 / 4;
   const Movement leapt = seconded_leap(from);
   const Movement crept = due(from, leapt);
   // What is left of a microsecond falls due later.
@@ -55,13 +63,19 @@ std::optional<Slip> Gauge::add(const Link& exchange, Duration period, const Rate
   const Slip more = total.since(slip_);
   slip_ = total;
   const Duration spent = std::max(more.gained() - leapt.ahead, more.lost() - leapt.behind);
-  const Duration saved_at_most = rates.parting(kRoundsRemembered * period) + 1us;
+  const Duration saved_at_most = rates.parting(kFewRounds * period) + 1us;
   allowance_ = std::min(allowance_ - std::max(spent, 0ns), saved_at_most);
 
   for (Lead& each : leads_) each.charge(more);
   forgive(period / 4);
-  if (const auto at_most = least_of_judges(from, &Lead::at_most)) uncharged_ = at_most;
+  take_stock(from, parted, more);
   return more;
+}
+
+void Gauge::take_stock(LocalTime from, Duration parted, const Slip& charged) {
+  uncharged_ = least_of_judges(from, &Lead::at_most).value_or(uncharged_);
+  owed_ = {std::clamp(owed_.ahead + parted - charged.gained(), 0ns, uncharged_.ahead),
+           std::clamp(owed_.behind + parted - charged.lost(), 0ns, uncharged_.behind)};
 }
 
 // If this counter is wrong then every peer's is right, so the one that it moved least against
@@ -115,16 +129,15 @@ void Gauge::forgive(Duration same_round) {
 Unseen Gauge::completed(Unseen unseen, LocalTime now, const Rates& rates) const {
   if (!complete_ || leads_.empty()) return unseen;
   const Duration since = rates.parting(std::max(now - *complete_, 0ns));
-  const Movement then = uncharged_.value_or(Movement{});
-  unseen.uncharged = {then.ahead + since, then.behind + since};
+  unseen.uncharged = {uncharged_.ahead + since, uncharged_.behind + since};
   unseen.fastest = std::ranges::min(leads_, {}, &Lead::fastest).fastest();
   return unseen;
 }
 
 void Gauge::waive(LocalTime until, Duration period) {
   if (complete_) complete_ = std::max(*complete_, until);
-  std::erase_if(
-      leads_, [&](const Lead& lead) { return until - lead.asked() > kRoundsRemembered * period; });
+  const auto gone = [&](const Lead& lead) { return until - lead.asked() > kFewRounds * period; };
+  if (std::ranges::all_of(leads_, gone)) leads_.clear();
 }
 
 Movement Gauge::leap(OscillatorId peer) const {

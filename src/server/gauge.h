@@ -27,19 +27,21 @@ class Gauge {
   // By how much the newest exchange with a peer moved further than two sound counters can.
   Movement leap(OscillatorId peer) const;
 
-  void fields(auto& visit) { visit(leads_, slip_, complete_, uncharged_, allowance_); }
+  void fields(auto& visit) { visit(leads_, slip_, complete_, uncharged_, owed_, allowance_); }
 
  private:
   std::optional<Movement> least_of_judges(LocalTime from, Movement (Lead::*measure)() const) const;
   Movement seconded_leap(LocalTime from) const;
   Movement due(LocalTime from, const Movement& leapt) const;
+  void take_stock(LocalTime from, Duration parted, const Slip& charged);
   void forgive(Duration same_round);
 
   std::vector<Lead> leads_;
   Slip slip_;
   std::optional<LocalTime> complete_;  // up to when the slip is known, once it has been measured
-  std::optional<Movement> uncharged_;  // the most that it lacked then
-  Duration allowance_{};               // how much may be charged besides leaps
+  Movement uncharged_;                 // the most that it lacked then, by the newest exchanges
+  Movement owed_;         // the same by all exchanges, which leaves out most of the jitter
+  Duration allowance_{};  // how much may be charged besides leaps
 };
 
 }  // namespace sc

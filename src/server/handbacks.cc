@@ -1,6 +1,7 @@
 #include "server/handbacks.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 #include <utility>
 
@@ -191,15 +192,17 @@ std::optional<Handbacks::Agreed> Handbacks::take(LocalTime now, const Known& kno
 
   const auto era = leading_era(votes);
   if (!era) return std::nullopt;
-  std::erase_if(votes, [&](const Vote& vote) {
-    return vote.era != *era || (!known.frames_lost && vote.basis > end_of(*known.frame));
-  });
-  if (votes.empty()) return std::nullopt;
+  std::erase_if(votes, [&](const Vote& vote) { return vote.era != *era; });
+  // A few that claim a later frame than this server's are wrong. If most do, its frame is old.
+  const auto later = [&](const Vote& vote) {
+    return !known.frames_lost && vote.basis > end_of(*known.frame);
+  };
+  if (weight_of(votes, later) >= weight_of(votes, std::not_fn(later))) return std::nullopt;
   const Span median = agreed_span(votes, known.site);
   if (median.crossed()) return std::nullopt;
   Agreed agreed{*era, {now, median, ClusterTime::min()}};
   for (const Vote& vote : votes) {
-    if (!intersect(vote.span, median).crossed())
+    if (!intersect(vote.span, median).crossed() && !later(vote))
       agreed.estimate.basis = std::max(agreed.estimate.basis, vote.basis);
   }
   agreed.estimate.basis = std::min(agreed.estimate.basis, median.latest + kFarthestBasis);

@@ -15,7 +15,7 @@ Lead::Bounds Lead::bounds_of(const Link& exchange) {
   return {exchange.out.sent - exchange.out.received, exchange.back.received - exchange.back.sent};
 }
 
-Lead::Lead(const Link& exchange, const std::optional<Movement>& uncharged)
+Lead::Lead(const Link& exchange)
     : peer_(exchange.peer),
       asked_(exchange.out.sent),
       exchanges_(1),
@@ -24,7 +24,6 @@ Lead::Lead(const Link& exchange, const std::optional<Movement>& uncharged)
       in_step_(newest_),
       sound_(newest_) {
   fastest_ = usual_ = std::max(newest_.most - newest_.least, 0ns);
-  if (uncharged) in_step_ = {newest_.most + uncharged->behind, newest_.least - uncharged->ahead};
 }
 
 void Lead::add(const Link& exchange, const Rates& rates) {
@@ -69,6 +68,11 @@ void Lead::charge(const Slip& more) {
   for (Bounds* bounds : {&in_step_, &sound_}) {
     *bounds = {bounds->least - more.lost(), bounds->most + more.gained()};
   }
+}
+
+void Lead::inherit(const Movement& uncharged) {
+  in_step_ = {std::max(in_step_.least, newest_.least + uncharged.behind),
+              std::min(in_step_.most, newest_.most - uncharged.ahead)};
 }
 
 // Only by what is proved: the least round trip is a guess, whose errors would add up here.

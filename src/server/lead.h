@@ -7,7 +7,6 @@
 // route changed instead, the movement is false, and costs only width.
 
 #include <algorithm>
-#include <optional>
 
 #include "steering/link.h"
 
@@ -24,12 +23,13 @@ struct Movement {
 class Lead {
  public:
   Lead() = default;
-  // The counter may already be off by `uncharged`, if other peers have measured it.
-  Lead(const Link& exchange, const std::optional<Movement>& uncharged);
+  explicit Lead(const Link& exchange);
   // The exchange must be newer than the last.
   void add(const Link& exchange, const Rates& rates);
   // The server has widened by this much, which no longer counts as movement.
   void charge(const Slip& more);
+  // Other peers have shown that the counter may be off by this much already.
+  void inherit(const Movement& uncharged);
   // Another peer has shown that the counter is off by no more than `limit`.
   void forgive_beyond(const Movement& limit);
 

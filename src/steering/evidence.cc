@@ -21,6 +21,13 @@ Evidence::Evidence(const Frame& last, std::vector<Report> reports, const Setting
   };
   std::ranges::for_each(reports_, add);
   std::ranges::for_each(last.rows, add);
+  for (const Report& report : reports_) unseen_.push_back(report.unseen);
+  for (const Row& row : last.rows) {
+    // An anchor that has just been outvoted sends no report, but others still hold links to it.
+    const auto report = std::ranges::find(reports_, row.site, &Report::site);
+    unseen_.push_back(std::max<Duration>(std::chrono::microseconds{row.unseen_us},
+                                         report == reports_.end() ? 0ns : report->unseen));
+  }
   gaps_.assign(instants_.size() * instants_.size(), kUnknown);
   for (size_t a = 0; a < instants_.size(); ++a) {
     for (size_t b = 0; b < instants_.size(); ++b) {
@@ -62,14 +69,12 @@ void Evidence::add_link(const Report& report, const Link& link, Duration floor) 
 void Evidence::chain() {
   const size_t count = instants_.size();
   for (size_t via = 0; via < count; ++via) {
-    const auto report = std::ranges::find(reports_, sites_[via], &Report::site);
-    const Duration unseen = report == reports_.end() ? 0ns : report->unseen;
     for (size_t a = 0; a < count; ++a) {
       if (a == via || gap(a, via) == kUnknown) continue;
       for (size_t b = 0; b < count; ++b) {
         if (b == via || gap(via, b) == kUnknown) continue;
         const bool third = sites_[via] != sites_[a] && sites_[via] != sites_[b];
-        raise(a, b, gap(a, via) + gap(via, b) - (third ? unseen : 0ns));
+        raise(a, b, gap(a, via) + gap(via, b) - (third ? unseen_[via] : 0ns));
       }
     }
   }

@@ -59,6 +59,7 @@ class Evidence {
   std::vector<Instant> instants_;
   std::vector<SiteId> sites_;  // of each instant
   std::vector<Slip> slips_;
+  std::vector<Duration> unseen_;
   std::vector<Duration> gaps_;
   bool contradictory_ = false;
 };

@@ -54,9 +54,10 @@ struct Row {
   std::optional<Bound> legacy;  // pins on oscillators that no row has any more
   Duration reserve{};           // the policy's half-width when every site last reported
   Slip slip;                    // of the anchor's counter, at the instant
+  uint16_t unseen_us = 0;       // as its report had it, up to 65 ms
 
   bool operator==(const Row&) const = default;
-  void fields(auto& visit) { visit(site, anchor, at, pin, own, legacy, reserve, slip); }
+  void fields(auto& visit) { visit(site, anchor, at, pin, own, legacy, reserve, slip, unseen_us); }
   bool valid() const {
     return plausible(at.ticks) && plausible(pin) && reserve >= 0ns && reserve < 24h;
   }

@@ -118,7 +118,8 @@ Row repinned(const History& history, const Evidence& evidence, const Plan::Choic
           .pin = choice.pin,
           .own = {{choice.pin.latest, choice.pin.earliest}, horizon},
           .reserve = choice.reserve,
-          .slip = report.slip};
+          .slip = report.slip,
+          .unseen_us = static_cast<uint16_t>(std::min<int64_t>(report.unseen / 1us, UINT16_MAX))};
   if (history.lost_until) {
     row.legacy = {by_estimates(report, *history.lost_until, evidence.rates()), *history.lost_until};
   }

@@ -245,6 +245,13 @@ TEST(LargestRoster, IsChangedSpreadAndReadUnderTheMtu) {
   world.takeover_time();
 }
 
+TEST(LargestPayload, FitsTheBallotThatCarriesIt) {
+  const quorum::Ballot ballot{.newer = quorum::Head{.payload = Bytes(kLargestPayload)}};
+  EXPECT_LE(kHeaderSize + encode(quorum::Envelope{}).size() +
+                encode(quorum::Message{ballot}).size() + kMacSize,
+            kLargestDatagram);
+}
+
 TEST(Note, HoldsNoRosterOnceTheDiskDoes) {
   Story world({.members = 50, .long_names = true});
   EXPECT_LT(world[7].note->size(), 256);

@@ -179,6 +179,16 @@ TEST_F(HandingBack, OneHostThatClaimsAWideSpanNeitherRaisesTheBasisNorVetoes) {
   }
 }
 
+TEST_F(HandingBack, OneStaleHostDoesNotDecideForAServerWhoseFrameIsOld) {
+  frame.horizon = frame.saved_horizon = kTrue - 5s;  // as its disk had it before a reboot
+  frame.rows.front().pin = {kTrue - 6s, kTrue - 6s + 2ms};
+  add_hosts(14);
+  Handback wild = from_host(1, 500ms);
+  wild.basis = kTrue - 6s;
+  add(wild);
+  EXPECT_FALSE(take());
+}
+
 TEST_F(HandingBack, AnUnknownEraIsTakenOnlyIfFramesMayBeLost) {
   add_hosts(15, 0ns, kLaterEra);
   EXPECT_FALSE(take());

@@ -126,6 +126,16 @@ TEST_F(Check, APeersSlipSinceALinkWasMeasuredLoosensIt) {
   EXPECT_EQ(gaps(), std::pair(there - 100us, back - 30us));
 }
 
+TEST_F(Check, AChainThroughAnAbsentAnchorPaysForWhatItsSiteCouldMiss) {
+  const LocalTime now{1s};
+  const Link to_third{3, 30, {now, now}, {now, now}};
+  const std::vector<Report> reports{{10, 1, {1, now}, {}, {to_third}},
+                                    {20, 2, {2, now}, {}, {to_third}}};
+  Frame last = empty.frame;
+  last.rows.push_back({.site = 30, .at = {3, now}, .unseen_us = 70});
+  EXPECT_EQ(Evidence(last, reports, nullptr).least_gap(reports[0].at, reports[1].at), -70us);
+}
+
 TEST_F(Check, RefusesAMessageThatArrivedBeforeItLeft) {
   Settings settings{.floors = {{"a", "b", 2ms}}};
   std::vector<Report> reports = two_sites(empty.frame, 0s).reports();
