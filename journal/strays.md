@@ -20,7 +20,7 @@ since the stray can't tell. But the others can.
 
 Histories part only where one is resumed, by the disks or by `recover`. So a change is named by its count
 and the last resumption before it, and a few such branches give the exact ancestry. Three is what fits:
-a ballot with the largest frame then has 1,228 of 1,232 bytes. The count must be of saved changes, not
+a ballot with the largest frame then has all 1,232 bytes. The count must be of saved changes, not
 committed ones, or an honest power cut would look like a stray.
 
 When each side has something acknowledged, one must lose it. We considered refusing to merge. That

@@ -70,7 +70,8 @@ void Campaign::on_ballot(const Ballot& ballot, const Origin& origin) {
   const auto seat = context_->membership().seat_of(origin.server);
   if (!seat) return;
   const Timing timing = context_->timing();
-  context_->store.hear({ballot.changes_heard});
+  if (const auto* heard = std::get_if<ChangesHeard>(&ballot.heard))
+    context_->store.hear({heard->changes});
   if (ballot.contacted) context_->note_contact();
   if (origin.via != 0) {
     context_->link.use_relay(origin.server, origin.via, context_->now + timing.patience());
@@ -81,7 +82,7 @@ void Campaign::on_ballot(const Ballot& ballot, const Origin& origin) {
                       ballot.ceiling,
                       ballot.newer ? ballot.newer->position : Position{},
                       ballot.testimony,
-                      ballot.steerer,
+                      ballot.steerer(),
                       ballot.seated};
   if (!voting()) {
     poll_[*seat] = answer;

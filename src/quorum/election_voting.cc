@@ -30,16 +30,10 @@ void Election::on(const Canvass& canvass, const Origin& origin) {
 Ballot Election::ballot_for(const Canvass& canvass, Verdict verdict) const {
   const Store& store = context_->store;
   const Memory& own = store.memory();
-  Ballot ballot{canvass.round,
-                canvass.stage,
-                verdict,
-                own.incarnation,
-                own.promised,
-                std::max(own.ceiling, own.heard.epoch),
-                own.testimony,
-                own.heard.changes,
-                context_->contacted(),
-                office_ && office_->doubted() ? 0 : steerer()};
+  Ballot ballot{canvass.round,   canvass.stage,         verdict,
+                own.incarnation, own.promised,          std::max(own.ceiling, own.heard.epoch),
+                own.testimony,   context_->contacted(), ChangesHeard{own.heard.changes}};
+  if (steerer() != 0 && !(office_ && office_->doubted())) ballot.heard = SteererHeard{steerer()};
   if (store.head().supersedes({canvass.held, canvass.lineage})) ballot.newer = store.head();
   ballot.seated = store.seated();
   return ballot;

@@ -65,6 +65,19 @@ enum class Verdict : uint8_t {
   cannot_save,  // the same, and the last try failed
 };
 
+// A ballot has room for one of these two. A voter that hears a steerer tells that one its hearsay.
+struct SteererHeard {
+  ServerId steerer = 0;
+
+  void fields(auto& visit) { visit(steerer); }
+};
+
+struct ChangesHeard {
+  uint64_t changes = 0;
+
+  void fields(auto& visit) { visit(changes); }
+};
+
 struct Ballot {
   uint64_t round = 0;
   Stage stage = Stage::inquiry;
@@ -73,15 +86,20 @@ struct Ballot {
   Epoch promised = 0;
   Epoch ceiling = 0;  // or any higher epoch that the voter has heard of
   Testimony testimony;
-  uint64_t changes_heard = 0;
-  bool contacted = false;     // by a host or an administrator
-  ServerId steerer = 0;       // one that the voter still hears
+  bool contacted = false;  // by a host or an administrator
+  std::variant<ChangesHeard, SteererHeard> heard;
   std::optional<Head> newer;  // the voter's, if the candidate's is older or a stray
   bool seated = false;        // by its own register
 
+  // One that the voter still hears, or 0.
+  ServerId steerer() const {
+    const auto* known = std::get_if<SteererHeard>(&heard);
+    return known != nullptr ? known->steerer : 0;
+  }
+
   void fields(auto& visit) {
-    visit(round, stage, verdict, incarnation, promised, ceiling, testimony, changes_heard,
-          contacted, seated, steerer, newer);
+    visit(round, stage, verdict, incarnation, promised, ceiling, testimony, contacted, seated,
+          heard, newer);
   }
   bool valid() const {
     return stage <= Stage::vote && verdict <= Verdict::cannot_save && promised <= kLargestCounter &&

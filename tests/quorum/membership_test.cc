@@ -246,7 +246,9 @@ TEST(LargestRoster, IsChangedSpreadAndReadUnderTheMtu) {
 }
 
 TEST(LargestPayload, FitsTheBallotThatCarriesIt) {
-  const quorum::Ballot ballot{.newer = quorum::Head{.payload = Bytes(kLargestPayload)}};
+  quorum::Head head{.payload = Bytes(kLargestPayload)};
+  head.lineage.branches.resize(quorum::kMostBranches);
+  const quorum::Ballot ballot{.newer = head};
   EXPECT_LE(kHeaderSize + encode(quorum::Envelope{}).size() +
                 encode(quorum::Message{ballot}).size() + kMacSize,
             kLargestDatagram);
