@@ -88,16 +88,21 @@ void Pool::close_round() {
   const auto replied = [](const Source& source) { return source.asked && source.nonce == 0; };
   count_if_else_reset(dry_rounds_, answers == 0);
   count_if_else_reset(mute_rounds_, std::ranges::none_of(sources_, replied));
-  if (!sources_.front().good()) lean_rounds_ = misses_ = 0;
-  count_if_else_reset(lean_rounds_, answers == 1);
-  count_if_else_reset(misses_, answers == 1, asked - 1);
+  // One lost packet doesn't send a host that has only one server back to the start.
+  const bool excused = dry_rounds_ == 1 && alone(sources_.front());
+  if (!excused) {
+    if (!sources_.front().good()) lean_rounds_ = misses_ = 0;
+    count_if_else_reset(lean_rounds_, answers == 1);
+    count_if_else_reset(misses_, answers == 1, asked - 1);
+  }
   untroubled_ = answers == 2 && asked == 2;
   measure_distance();
   asked_again_ = false;
 
   // An insertion sort: it is stable, and allocates nothing.
-  for (auto next = sources_.begin(); next != sources_.end(); ++next) {
-    const auto place = std::ranges::upper_bound(sources_.begin(), next, rank(*next), {}, rank);
+  const auto first = sources_.begin() + (excused ? 1 : 0);
+  for (auto next = first; next != sources_.end(); ++next) {
+    const auto place = std::ranges::upper_bound(first, next, rank(*next), {}, rank);
     std::rotate(place, next, next + 1);
   }
   for (Source& source : sources_) {

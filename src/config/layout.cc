@@ -1,6 +1,7 @@
 #include "config/layout.h"
 
 #include <algorithm>
+#include <chrono>
 #include <map>
 
 #include "os/entropy.h"
@@ -120,7 +121,8 @@ Result<> lay_out_cluster(const Layout& layout, const Description& description,
     return fail("{} holds a cluster already; choose an empty folder", layout.folder().native());
   }
   const ServerKeys keys = generate_keys();
-  const Bytes record = founding_record(keys.cluster, description.roster, options.first_counter);
+  const Bytes record = founding_record(keys.cluster, description.roster, options.first_counter,
+                                       std::chrono::system_clock::now().time_since_epoch());
   auto done = make_folder(layout.folder(), options.sync);
   if (done) done = write_keys(layout.cluster_keys(), keys, options.sync);
   for (const Member& member : members) {

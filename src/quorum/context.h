@@ -2,9 +2,11 @@
 
 // What the parts of one server's quorum share.
 
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "base/planted.h"
 #include "base/random.h"
 #include "quorum/link.h"
 #include "quorum/store.h"
@@ -33,6 +35,10 @@ struct Timing {
   Duration solitude() const { return takeover * 240; }
 };
 
+// Hosts that have long had no reply reach a server again within this time. A founding record that
+// is younger can't have had hosts, and a reboot since.
+inline constexpr Duration kHostsReturnIn = 3s;
+
 struct Context {
   explicit Context(const ServerSetup& setup)
       : self(setup.self.id()),
@@ -56,6 +62,19 @@ struct Context {
   bool contacted() const { return listens_until <= now + timing().doubt(); }
   void note_contact() { listens_until = std::min(listens_until, now + timing().doubt()); }
 
+  void set_wall(Duration reading) {
+    wall = reading;
+    if (hosts_back_at) return;
+    const Duration founded = store.memory().founded;
+    const bool old = founded != 0ns && std::chrono::abs(wall - founded) > kHostsReturnIn &&
+                     !planted("old-record-trusted");
+    hosts_back_at = now + (old ? kHostsReturnIn : 0ns);
+  }
+  // Until then, hosts may yet say that they have had this cluster's time.
+  LocalTime founds_from() const {
+    return std::max(listens_until, hosts_back_at.value_or(listens_until));
+  }
+
   ServerId self;
   Random random;
   Store store;
@@ -65,6 +84,7 @@ struct Context {
   // the silence of others.
   LocalTime now;
   LocalTime listens_until = now + timing().solitude();  // before it may go on by the disks
+  std::optional<LocalTime> hosts_back_at;
   Duration wall{};
 };
 

@@ -136,7 +136,7 @@ LocalTime Quorum::next_timer() const { return node_->next_timer(); }
 
 void Quorum::set_keys(const ServerKeys& keys) { node_->context.link.set_keys(keys); }
 
-void Quorum::set_wall(Duration wall) { node_->context.wall = wall; }
+void Quorum::set_wall(Duration wall) { node_->context.set_wall(wall); }
 
 void Quorum::hear_host(const Hearsay& heard) {
   node_->context.note_contact();
@@ -202,7 +202,7 @@ bool Quorum::contradicted() const { return node_->context.store.contradicted(); 
 bool Quorum::hosts_may_have_time() const {
   const quorum::Context& context = node_->context;
   return context.store.memory().heard.epoch != 0 ||
-         (context.now < context.listens_until && !planted("deaf-founding"));
+         (context.now < context.founds_from() && !planted("deaf-founding"));
 }
 
 const Bytes& Quorum::payload() const { return node_->context.store.head().payload; }

@@ -46,9 +46,10 @@ struct ServerSetup {
 };
 
 // What `init` puts on each founding server's disk. A test may say where the counters start, but
-// then each founding from that record has the same epoch.
+// then each founding from that record has the same epoch. With `wall`, servers can tell that the
+// record is old enough to have been used before.
 Bytes founding_record(ClusterId cluster, const Roster& roster,
-                      std::optional<uint64_t> first_counter = std::nullopt);
+                      std::optional<uint64_t> first_counter = std::nullopt, Duration wall = {});
 
 // A message of the layer above, carried between servers (relayed around cuts if need be).
 struct Delivery {

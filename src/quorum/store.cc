@@ -276,14 +276,14 @@ void Store::flush(LocalTime now, Actions& out) {
 namespace sc {
 
 Bytes founding_record(ClusterId cluster, const Roster& roster,
-                      std::optional<uint64_t> first_counter) {
+                      std::optional<uint64_t> first_counter, Duration wall) {
   using namespace quorum;
   const uint64_t before =
       std::clamp<uint64_t>(first_counter.value_or(1), 1, kLargestCounter / 2) - 1;
   Charter charter{std::max(roster.version, before + 1), before + 1, roster.settings, {}};
   for (const Member& member : roster.members) charter.seats.push_back({member});
   check(charter.valid(), "a founding roster has been validated");
-  Memory memory{.promised = before, .ceiling = before};
+  Memory memory{.promised = before, .ceiling = before, .founded = wall};
   // Newer than an empty disk's, whatever the counters.
   memory.head = {.position = {before, std::max<uint64_t>(before, 1)},
                  .membership = digest_of(encode(charter))};

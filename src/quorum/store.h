@@ -37,10 +37,11 @@ struct Memory {
   Testimony testimony;
   Hearsay heard;  // until this server has a seat in a cluster that commits payloads
   bool was_member = false;
+  Duration founded{};  // the wall clock when the founding record was made, or 0
   Head head;
 
   void fields(auto& visit) {
-    visit(incarnation, promised, round, ceiling, testimony, heard, was_member, head);
+    visit(incarnation, promised, round, ceiling, testimony, heard, was_member, founded, head);
   }
   bool valid() const { return promised <= kLargestCounter && ceiling <= kLargestCounter; }
 };

@@ -154,6 +154,18 @@ TEST(Safety, AHostIsUnmaskedOnlyWhileOneServerRuns) {
   EXPECT_EQ(site.hosts_in(AgentState::synced), 50);
 }
 
+TEST(Safety, AnUnmaskedHostSyncsAgainRightAfterALostRound) {
+  Site site(5, 50);
+  for (size_t n = 0; n < 4; ++n) site.servers[n].up = false;
+  site.run(4s);
+  ASSERT_EQ(site.hosts_in(AgentState::unmasked), 50);
+  site.loss = 1;
+  site.run(150ms);
+  site.loss = 0;
+  site.run(350ms);
+  EXPECT_EQ(site.hosts_in(AgentState::unmasked), 50);
+}
+
 TEST(Safety, AnUnmaskedHostAsksTheOthersBeforeItDoubtsItself) {
   Site site(3, 50);
   site.servers[0].up = site.servers[1].up = false;

@@ -142,6 +142,24 @@ TEST(Listening, HoldsBackTheFirstEraOfALoneFounderThatHearsNobody) {
   }
 }
 
+TEST(Listening, WaitsForBackedOffHostsOnAFoundingRecordThatIsNotNew) {
+  for (const Duration age : {Duration{1s}, Duration{1h}}) {
+    World world({.members = 3, .first_counter = std::nullopt});
+    world.proposing = false;
+    const Bytes record = founding_record(world.keys.cluster, *world.quorum(0).roster(),
+                                         std::nullopt, kFirstDate - age);
+    for (Index n = 0; n < world.size(); ++n) {
+      world.power_off(n);
+      world[n].disk = record;
+      world.start(n);
+    }
+    world.run(2500ms);
+    EXPECT_EQ(world.quorum(world.leader()).hosts_may_have_time(), age == 1h);
+    world.run(1s);
+    EXPECT_FALSE(world.quorum(world.leader()).hosts_may_have_time());
+  }
+}
+
 // The others may be too few to steer, and may have rebooted too.
 TEST(Listening, KeepsFoundersFromGoingOnWhileTheNetworkWorks) {
   for (uint64_t seed = 1; seed <= 200 && !HasFailure(); ++seed) {

@@ -8,7 +8,6 @@ namespace {
 constexpr uint32_t kNetwork = 0x0a000000;
 constexpr uint16_t kPort = 7340;
 constexpr ClusterId kCluster = 7;
-constexpr Duration kFirstDate = 1'800'000'000s;
 constexpr Duration kFramePeriod = 50ms;
 
 Address address_of(Index server) { return Address::v4(kNetwork + server, kPort); }

@@ -16,6 +16,8 @@
 
 namespace sc::test {
 
+inline constexpr Duration kFirstDate = 1'800'000'000s;
+
 using Index = size_t;
 
 // A datagram between two servers, as a test may look at it.
