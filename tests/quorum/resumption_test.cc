@@ -154,9 +154,9 @@ TEST(Listening, WaitsForBackedOffHostsOnAFoundingRecordThatIsNotNew) {
       world.start(n);
     }
     world.run(2500ms);
-    EXPECT_EQ(world.quorum(world.leader()).hosts_may_have_time(), age == 1h);
+    EXPECT_EQ(world.quorum(0).hosts_may_have_time(), age == 1h);
     world.run(1s);
-    EXPECT_FALSE(world.quorum(world.leader()).hosts_may_have_time());
+    EXPECT_FALSE(world.quorum(0).hosts_may_have_time());
   }
 }
 

@@ -84,9 +84,14 @@ TEST_P(Lanes, ASecondServerCannotShareThePort) {
   EXPECT_THAT(error_of(open_shared_port(lanes.front().local(), 1)), testing::HasSubstr("in use"));
 }
 
+// Other tests run meanwhile, and would take ports on 127.0.0.1 that were free a moment ago.
+Address own_loopback() {
+  return Address::v4(127U << 24U | 1U << 23U | static_cast<uint32_t>(getpid()), 0);
+}
+
 // A child between fork and exec has such copies, and so has a process that inspects this one.
 TEST(SharedPort, OpensThoughEachNewSocketIsCopied) {
-  const auto ports = free_server_addresses(kLoopback, 50).value();
+  const auto ports = free_server_addresses(own_loopback(), 50).value();
   for (const Address& port : ports) {
     const int next = Fd(dup(STDERR_FILENO)).get();
     std::vector<Fd> copies;
@@ -104,7 +109,7 @@ TEST(SharedPort, OpensThoughEachNewSocketIsCopied) {
 }
 
 TEST(SharedPort, GoesToOneOfTwoServersThatStartTogether) {
-  const auto ports = free_server_addresses(kLoopback, 500).value();
+  const auto ports = free_server_addresses(own_loopback(), 500).value();
   for (const Address& port : ports) {
     std::barrier start(2);
     const auto open = [&] {
