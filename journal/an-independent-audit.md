@@ -39,3 +39,7 @@ orders had added the same million to the count of changes. An order now adds the
 - Pausing a steerer was to test that its frames are rejected. But its successor's heartbeats wait in
   its queue, so it steps down before it proposes, and the planted bug `no-epoch-check` passed. It is
   now cut off instead, and comes back just as its successor is paused.
+- A far host's clocks first crept at up to 10 times the bound. At 100 ppm that passed even with both of
+  the agent's defences switched off: widening and the other spans' slack hid it, with over 1 ms to
+  spare. The rate now uses up most of a round trip in 6 s, and the same build errs by 20 ms. Either
+  defence alone keeps the span within the limit, so the episode also demands a window.

@@ -3,7 +3,6 @@
 import bisect
 import itertools
 import math
-import re
 from collections.abc import Callable, Iterator
 
 from record import (COMMIT_WAIT, DOUBT, MONOTONIC, MS, READ, REMOTE, SECOND, Entry, Record, Row)
@@ -91,8 +90,9 @@ def beyond_rates(record: Record, earlier: list[Row],
 
 def eras(record: Record) -> Iterator[tuple[int, int]]:
     """The stretches of real time that lie within one era."""
-    begun = [event["raw_ns"] for event in record.events_of("notice")
-             if re.fullmatch(r"era \d+ begins", event["text"])]
+    # The notice comes with the proposal. An era that no majority ever had excuses nothing.
+    notices = {f"era {status['era']} begins" for status in record.statuses()}
+    begun = [event["raw_ns"] for event in record.events_of("notice") if event["text"] in notices]
     return itertools.pairwise([record.plan["start"], *begun, 2 ** 63])
 
 
@@ -136,6 +136,15 @@ def wild_host_heals(record: Record) -> Findings:
         own = [row for row in suspect if touches(row, [window]) and row.kind == READ]
         yield from tell(record, ((one, two, excess - window["error_ns"])
                                  for one, two, excess in beyond_rates(record, near, own)))
+
+
+def creep_is_reported(record: Record) -> Findings:
+    """A rate far past the bound gives a window, even if the span slides along and stays right."""
+    for window in record.of("creep"):
+        if not stalled(record, window):
+            rows = during(record.rows[window["node"]], window["start"], window["end"])
+            yield None if any(row.kind == DOUBT for row in rows) else (
+                f"no window from {window['node']} by {record.when(window['end'])}")
 
 
 def center_rises(record: Record) -> Findings:
@@ -262,18 +271,24 @@ def rosters_are_new(record: Record) -> Findings:
 
 
 def changes_last(record: Record) -> Findings:
-    changes = record.of("change")
-    for change in changes:
-        until = min((each["start"] for each in changes if each["node"] == change["node"]
-                     and each["verb"] != change["verb"] and each["end"] > change["start"]),
-                    default=2 ** 63)
+    """Of opposite changes that overlap either may come last, but the outcome must then stay."""
+    changes, statuses = record.of("change"), record.statuses()
+    for change in [each for each in changes if each["acknowledged"]]:
+        others = [each for each in changes if each is not change
+                  and each["node"] == change["node"] and each["end"] > change["start"]]
+        opposite = [each for each in others if each["verb"] != change["verb"]]
+        rivals = [each for each in opposite
+                  if each["acknowledged"] and each["start"] < change["end"]]
+        undoing = [each for each in others if each not in rivals] if rivals else opposite
         # A recovery removes members, and may lose what only they had saved.
-        until = min([until] + [each["start"] for each in record.of("recover")
-                               if each["start"] > change["start"]])
-        for status in record.statuses():
-            if change["acknowledged"] and change["end"] < status["start"] and status["end"] < until:
-                kept = (change["node"] in status["members"]) == (change["verb"] == "add")
-                yield None if kept else f"{change} is undone at {record.when(status['start'])}"
+        undoing += [each for each in record.of("recover") if each["start"] > change["start"]]
+        since = max(each["end"] for each in [change, *rivals])
+        until = min((each["start"] for each in undoing), default=2 ** 63)
+        seen = [(status["start"], change["node"] in status["members"]) for status in statuses
+                if since < status["start"] and status["end"] < until]
+        for instant, member in seen:
+            kept = member == (seen[0][1] if rivals else change["verb"] == "add")
+            yield None if kept else f"{change} is undone at {record.when(instant)}"
 
 
 def catches_up_first(record: Record) -> Findings:
@@ -325,6 +340,6 @@ def stays_up(record: Record) -> Findings:
 
 CHECKS: list[Callable[[Record], Findings]] = [
     order, commit_wait, one_timescale, doubt_is_reported, no_false_doubt, wild_host_heals,
-    center_rises, healthy_width, growth, recovery, never_too_wide, stranded_refuses, one_steerer,
-    epochs_are_new, rosters_are_new, changes_last, catches_up_first, strays_wait,
-    last_recovery_wins, stays_up]
+    creep_is_reported, center_rises, healthy_width, growth, recovery, never_too_wide,
+    stranded_refuses, one_steerer, epochs_are_new, rosters_are_new, changes_last, catches_up_first,
+    strays_wait, last_recovery_wins, stays_up]

@@ -61,6 +61,14 @@ def forged_reads(record: Record) -> Iterator[tuple[Check, Record]]:
         healed = read_in(record, window, host=window["node"])
         ahead = healed.latest + 2 * window["error_ns"]
         yield checks.wild_host_heals, with_row(record, echo(healed, ahead, ahead))
+    leap = echo(read, read.latest + MS, read.latest + 2 * MS)
+    stillborn = {**record.events[0], "kind": "notice", "text": "era 1 begins", "raw_ns": leap.start}
+    cut = {client: [row for row in rows if row.end <= read.end]
+           for client, rows in record.rows.items()}
+    yield checks.one_timescale, with_event(
+        with_row(Record(cut, record.events, record.entries), leap), stillborn)
+    yield checks.creep_is_reported, with_entry(
+        record, {"what": "creep", "node": read.client, "start": read.start, "end": read.start})
     if any(True for _ in checks.doubt_is_reported(record)):
         silent = {client: [row for row in rows if row.kind != DOUBT]
                   for client, rows in record.rows.items()}
@@ -90,6 +98,12 @@ def forged_steering(record: Record) -> Iterator[tuple[Check, Record]]:
     for change in [each for each in record.of("change")[-1:] if each["acknowledged"]]:
         undone = {} if change["verb"] == "add" else {change["node"]: None}
         yield checks.changes_last, with_entry(record, {**status, "members": undone})
+    opposed = [{"what": "change", **around, "node": "new", "verb": verb, "acknowledged": True}
+               for verb in ("add", "remove")]
+    flips = [{**status, "start": after + later, "end": after + later, "members": members}
+             for later, members in ((2, {**status["members"], "new": None}),
+                                    (3, status["members"]))]
+    yield checks.changes_last, Record(record.rows, record.events, record.entries + opposed + flips)
     meeting = {"what": "meeting", **around, "losers": [late["server"]], "winners": ["gone"],
                "absent": []}
     yield checks.last_recovery_wins, with_entry(record, meeting)

@@ -94,9 +94,13 @@ def far_host_creeps(director: Director) -> None:
         return
     plan, way = director.plan, director.random.choice((-1, 1))
     host, round_trip = send_host_afar(director, way)
-    ppm = int(director.random.uniform(1.05, 10) * plan.oscillator_ppm)
+    # Widening covers 3.5 times the bound. Left alone, the rest must add up to most of a round trip,
+    # or it would vanish in the slack of the spans that it is compared with.
+    seconds, error = 6, director.random.uniform(0.6, 0.95) * round_trip
+    ppm = 5 * plan.oscillator_ppm + int(error / (seconds * SECOND) * 1e6)
     allowed = MS + ppm * 2 * (plan.poll_ms + round_trip // MS)
-    with director.cluster.window("healed", node=host.name, error_ns=allowed):
+    with (director.cluster.window("healed", node=host.name, error_ns=allowed),
+          director.cluster.window("creep", node=host.name)):
         director.cluster.bend(host, "rate", way * ppm)
-        time.sleep(6)
+        time.sleep(seconds)
     director.drift(host)
