@@ -63,7 +63,8 @@ Leeway::Leeway(const Scenario& scenario, const std::vector<Node>& nodes,
     : scenario_(&scenario),
       situation_(calm_situation(scenario, nodes)),
       nodes_(nodes.size()),
-      borrowed_(scenario.sites.size()) {
+      borrowed_(scenario.sites.size()),
+      self_reliant_(scenario.sites.size(), scenario.settings.anchor_sites.empty()) {
   for (NodeId id = 0; id < nodes.size() && !nodes[id].is_host(); ++id) {
     nodes_[id].seated = nodes_[id].has_time = situation_.nodes[id].member;
     ++servers_;
@@ -121,6 +122,7 @@ void Leeway::on_strike(size_t /*number*/, const Strike& strike) {
                        (scenario_->settings.anchor_sites.size() > 1 &&
                         (fault.action == Action::cut || fault.action == Action::link));
   if (disturbs(fault) && !hosts_only) disturbed_at_ = strike.ended.value_or(strike.began);
+  if (fault.action == Action::anchor_sites) self_reliant_.assign(self_reliant_.size(), false);
   hosts_declared_gone_ |= fault.no_host_survived;
   for (const NodeId id : strike.targets) on_node_struck(strike, nodes_[id]);
 }
@@ -266,6 +268,7 @@ void Leeway::follow_site(SiteIndex site, RunTime last_frame) {
     kept |= nodes_[id].tells() && node.member;
     jumped = std::max(jumped, nodes_[id].jumped);
   }
+  if (!kept) self_reliant_[site] = false;
   // Other sites stand in for a named one that is lost. Until then, nothing is pinned there.
   const bool named = has(scenario_->settings.anchor_sites, scenario_->sites[site].name);
   anchors_anywhere_ |= named && !kept;
@@ -303,14 +306,18 @@ void Leeway::heal(Duration step) {
   if (frames_lost_ && enough(&Standing::seated, majority)) {
     // Lost frames count as steered up to the saved horizon.
     const Duration outage = now_ + kGrace - stopped_at_;
-    residue_ += drift_over(staleness() + (disks_troubled_ ? outage : std::min(outage, kMostAhead)));
+    const Duration cost =
+        drift_over(staleness() + (disks_troubled_ ? outage : std::min(outage, kMostAhead)));
+    residue_ += cost;
+    shared_residue_ += cost;
     frames_lost_ = false;
   }
   if (now_ <= widening_until_) return;
   // An anchor that runs apart from its peers has only what the slew leaves over.
   const Settings& settings = scenario_->settings;
   const double spare_ppm = std::max(1.0 * settings.slew_ppm - settings.oscillator_ppm, 0.0);
-  residue_ = std::max(residue_ - scaled(step, spare_ppm / 1e6), 0ns);
+  for (Duration* residue : {&residue_, &shared_residue_})
+    *residue = std::max(*residue - scaled(step, spare_ppm / 1e6), 0ns);
 }
 
 bool Leeway::servers_lack_time() const {
@@ -335,7 +342,8 @@ Duration Leeway::staleness() const {
 Duration Leeway::of(NodeId host) const {
   const Standing& node = nodes_[host];
   if (node.blank) return scenario_->settings.refuse;
-  return residue_ + drift_over(now_ - node.informed_at);
+  const Duration residue = self_reliant_[situation_.nodes[host].site] ? shared_residue_ : residue_;
+  return residue + drift_over(now_ - node.informed_at);
 }
 
 }  // namespace sc::lab

@@ -74,7 +74,9 @@ class Leeway : public Audience {
   Situation situation_;
   std::vector<Standing> nodes_;
   std::vector<std::optional<Duration>>
-      borrowed_;        // by site: what the present loss of its time has cost
+      borrowed_;  // by site: what the present loss of its time has cost
+  // By site: it has always had an anchor with the time, so no other site's loss reaches its hosts.
+  std::vector<bool> self_reliant_;
   size_t servers_ = 0;  // they come first
   bool noisy_ = false;  // some link has heavy loss or jitter
 
@@ -93,7 +95,8 @@ class Leeway : public Audience {
   bool anchors_anywhere_ = false;  // ever, and not only in `anchor_sites`
   bool era_due_ = false;
   bool hosts_declared_gone_ = false;
-  Duration residue_{};  // width that only the slew can take away
+  Duration residue_{};         // width that only the slew can take away
+  Duration shared_residue_{};  // the part of it that lost frames put on every site
 };
 
 }  // namespace sc::lab

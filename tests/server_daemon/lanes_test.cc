@@ -14,7 +14,6 @@ namespace sc::test {
 namespace {
 
 constexpr ClusterId kCluster = 0x0123456789abcdef;
-const Address kLoopback = Address::v4(0x7f000001, 0);
 
 Bytes packet_of(ClusterId cluster) { return seal(Channel::server, cluster, Key{}, {}); }
 
