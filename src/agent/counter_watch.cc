@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kRegularGap = 2 * kSlowestPace;
 constexpr Duration kSameRound = 100ms;
+constexpr Duration kPlainShift = 5ms;  // more than drift can hide
 constexpr int kStepsOfACreep = 3;
 constexpr uint8_t kExchangesToKnowAPath = 16;
 // A slow creep needs several exchanges for each step.
@@ -66,7 +67,7 @@ bool CounterWatch::add(const Lead& lead, LocalTime synced, const Rates& rates) {
 
 void CounterWatch::restart(const Lead& lead) {
   bounds_ = lead;
-  least_met_ = most_met_ = lead.at;
+  unbroken_since_ = least_met_ = most_met_ = lead.at;
   gain_foothold(lead, 0);
 }
 
@@ -78,6 +79,12 @@ void CounterWatch::gain_foothold(const Lead& lead, int steps) {
 
 bool CounterWatch::conclusive() const {
   return shift_ && (shift_->proven || exchanges_ == kExchangesToKnowAPath);
+}
+
+bool CounterWatch::clears(const Shift& other) const {
+  const Duration size = std::min(std::chrono::abs(other.least), std::chrono::abs(other.most));
+  return bounds_ && unbroken_since_ <= other.since && bounds_->at > other.seen &&
+         size > 2 * round_trip_ + kPlainShift;
 }
 
 void CounterWatch::dismiss() {

@@ -42,6 +42,8 @@ class CounterWatch {
   const std::optional<Shift>& shift() const { return shift_; }
   // Whether that needs no second server. Until a path's jitter is known, it can pass for a creep.
   bool conclusive() const;
+  // Whether this watch has run unbroken through another server's shift, and so would have seen it.
+  bool clears(const Shift& other) const;
   void dismiss();
   Duration jitter() const { return jitter_; }
 
@@ -55,7 +57,8 @@ class CounterWatch {
   std::optional<Shift> creep(const Lead& lead, const Rates& rates);
 
   std::optional<Lead> bounds_;  // from all exchanges since the last shift
-  LocalTime least_met_;         // when an exchange last came close to each
+  LocalTime unbroken_since_;
+  LocalTime least_met_;  // when an exchange last came close to each
   LocalTime most_met_;
   Lead foothold_;  // where the next step is measured from
   LocalTime creeping_since_;

@@ -9,6 +9,9 @@ namespace {
 
 constexpr uint32_t kDryRoundsBeforeSearch = 3;
 constexpr uint32_t kRoundsPerSearch = 4;
+// A host that knows no server asks one seed a round at first, and then all within a few rounds.
+constexpr uint32_t kPatientRounds = 6;
+constexpr size_t kRoundsPerTurn = 4;
 constexpr uint32_t kRoundsPerProbe = 3;  // of the host's own site, while that is silent
 constexpr size_t kRacers = 3;            // when a whole site's hosts fall back at once
 // A lost packet may let a farther site win, so a host with no site of its own races again: after 2,
@@ -81,7 +84,12 @@ std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, LocalTim
     // The nonce lasts until a seed answers, so that a far one isn't outrun by the retries.
     if (seed_nonce_ == 0) seed_nonce_ = random() | 1;
     if (empty_rounds_ > 1) draw_ = random();
-    inquiries.push_back({seeds[next_seed_++ % seeds.size()], seed_nonce_, Listing::hosts_site});
+    // Servers on old disks listen for only a few seconds, and this host may know better than they.
+    const bool hurried = empty_rounds_ > kPatientRounds;
+    for (size_t left = hurried ? (seeds.size() + kRoundsPerTurn - 1) / kRoundsPerTurn : 1; left > 0;
+         --left) {
+      inquiries.push_back({seeds[next_seed_++ % seeds.size()], seed_nonce_, Listing::hosts_site});
+    }
   }
   if (!inquiries.empty()) inquired_at_ = now;
   return inquiries;

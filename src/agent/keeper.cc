@@ -91,6 +91,16 @@ std::optional<LocalTime> own_shift(std::span<const Source> sources) {
   return since;
 }
 
+// A shift that two other servers didn't see was that server's own, and must match no later one.
+void dismiss_cleared(std::span<Source> sources) {
+  for (Source& source : sources) {
+    const auto shift = source.watch.shift();
+    const auto clears = [&](const Source& other) { return other.watch.clears(*shift); };
+    if (shift && !source.shifted && std::ranges::count_if(sources, clears) >= 2)
+      source.watch.dismiss();
+  }
+}
+
 // As much of `news` as is no wider than `own`. It contains their intersection.
 Span slid(const Span& own, const Span& news) {
   const Span both = intersect(own, news);
@@ -279,6 +289,7 @@ Tally Keeper::tally(std::span<Source> sources, AgentCounts& counts) {
     ballot.voter(agreeing[place]).verdict = place < 2 ? Verdict::used : Verdict::wide;
   }
 
+  dismiss_cleared(sources);
   const auto shifted_since = own_shift(sources);
   const bool shifted = std::ranges::any_of(sources, &Source::shifted);
   judge_own_clock(second, ballot.prompt_half_width(), ballot.voter(agreeing[1]).watch.jitter(),

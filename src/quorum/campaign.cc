@@ -176,7 +176,8 @@ std::optional<Mandate> Campaign::mandate_in_poll() const {
     const bool listened = context_->now >= context_->listens_until ||
                           (poll_.size() == 1 && store.head().payload.empty()) ||
                           planted("deaf-resumption");
-    return listened ? std::optional{Mandate::disks} : std::nullopt;
+    const bool hosts_due = store.head().payload.empty() && context_->now < context_->hosts_back_at;
+    return listened && !hosts_due ? std::optional{Mandate::disks} : std::nullopt;
   }
   const bool waited = context_->now >= started_ + context_->timing().doubt();
   if (candidacy_.ordered && (all_answered || waited)) return Mandate::order;

@@ -51,7 +51,9 @@ Verdict Election::judge(const Canvass& canvass, const Origin& origin) {
   const bool loyal = context_->now < loyal_until_ && origin.server != loyal_to_;
   if (office_ ? !office_->doubted() : loyal && !planted("no-loyalty")) return Verdict::refused;
   const bool ahead = outranks_us(canvass, origin.server);
-  const bool voting = campaign_ && campaign_->voting();
+  // A candidate that can't save its own vote must not hold the others up.
+  const bool voting = campaign_ && campaign_->voting() &&
+                      store.verdict_on(campaign_->epoch()) != Verdict::cannot_save;
   if (canvass.stage == Stage::poll) {
     if (voting) return Verdict::refused;
     if (ahead) rival_until_ = context_->now + context_->timing().patience();

@@ -126,6 +126,14 @@ void Gauge::forgive(Duration same_round) {
   }
 }
 
+Slip Gauge::unsure() const {
+  const auto beyond_margin = [](Duration lack) {
+    return static_cast<uint32_t>(std::clamp<Duration>(lack - kReadMargin, 0ns, 1s) / 1us);
+  };
+  return leads_.empty() ? Slip{}
+                        : Slip{beyond_margin(uncharged_.ahead), beyond_margin(uncharged_.behind)};
+}
+
 Unseen Gauge::completed(Unseen unseen, LocalTime now, const Rates& rates) const {
   if (!complete_ || leads_.empty()) return unseen;
   const Duration since = rates.parting(std::max(now - *complete_, 0ns));

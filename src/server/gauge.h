@@ -22,6 +22,8 @@ class Gauge {
   void waive(LocalTime until, Duration period);
 
   const Slip& slip() const { return slip_; }
+  // What it may have lacked at the newest exchanges, beyond the margin of a read.
+  Slip unsure() const;
   // Adds what the slip may lack at `now`.
   Unseen completed(Unseen unseen, LocalTime now, const Rates& rates) const;
   // By how much the newest exchange with a peer moved further than two sound counters can.

@@ -72,8 +72,11 @@ void Steerer::on_reply(ServerId from, const ProbeReply& reply, LocalTime now) {
   slowest_reply_ = std::max(slowest_reply_, std::min(took, patience_));
   seat->reported = now;
   seat->hears = sites_heard(reply.report);
-  seat->shaken = reply.shaken || !tied_to_last_pin(reply.report, frame_);
-  if (!seat->shaken) seat->spared_until = now;
+  // A server that has just joined may have no time to be pinned by, while its peers do.
+  const bool timeless = frame_.era.id != 0 && reply.report.estimates.empty();
+  seat->shaken = reply.shaken || !tied_to_last_pin(reply.report, frame_) ||
+                 (timeless && seat->passed_over > kHesitation);
+  if (!seat->shaken && !timeless) seat->spared_until = now;
   // Only a reply to this round's probe is known to be later than every pin so far.
   if (current) round_->replies.push_back(reply);
 }

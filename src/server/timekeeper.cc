@@ -332,7 +332,8 @@ void Timekeeper::report_if_vouched(Mail& out) {
                 .estimates = state_.time.each(probed->at),
                 .links = probes_.links(state_.contacts, frame_),
                 .unseen = unseen().total(),
-                .slip = state_.gauge.slip()};
+                .slip = state_.gauge.slip(),
+                .unsure = state_.gauge.unsure()};
   callers_.add_wall_clocks(report, now_.wall - ticks().time_since_epoch());
   out.letters.push_back(
       {probed->steerer, ProbeReply{probed->nonce, ticks() < state_.shaken_until, deserted(),

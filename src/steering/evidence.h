@@ -20,9 +20,10 @@ struct Report {
   uint16_t wall_count = 0;  // how many those are
   Duration unseen{};        // the largest error of a clock in its site that could go unnoticed
   Slip slip;                // of its counter; the estimates and links have been charged with it
+  Slip unsure;              // what that may still lack, beyond the margin of a read
 
   void fields(auto& visit) {
-    visit(site, anchor, at, estimates, links, wall, wall_count, unseen, slip);
+    visit(site, anchor, at, estimates, links, wall, wall_count, unseen, slip, unsure);
   }
   bool valid() const {
     return plausible(at.ticks) && plausible(wall) && unseen >= 0ns && unseen < 1h &&

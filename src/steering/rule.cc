@@ -85,12 +85,22 @@ Limit by_own_counter(const Row& row, const Evidence& evidence, const Instant& at
       row.own.limit.floor + rates.held_per_tick.slow.up(ticks + slip.lost()) + lowest.most(-*back)};
 }
 
+// A site's own hosts have the slack to cover what its anchor's slip lacks. Another site's may not.
+Limit less_unsure(Limit limit, const Row& row, const Evidence& evidence) {
+  const auto same = std::ranges::find(evidence.reports(), row.site, &Report::site);
+  if (same == evidence.reports().end()) return limit;
+  if (limit.ceiling != kNothingProved.ceiling) limit.ceiling -= same->unsure.gained();
+  if (limit.floor != kNothingProved.floor) limit.floor += same->unsure.lost();
+  return limit;
+}
+
 // One of a row's bounds, moved to a report's instant.
 Bound moved(const Bound& bound, const Row& row, const Frame& last, const Evidence& evidence,
             const Report& report) {
-  Limit best = looser(by_estimates(report, bound.horizon, evidence.rates()),
-                      by_gap(bound.limit, row, bound.horizon, evidence, report.at));
+  Limit best = by_gap(bound.limit, row, bound.horizon, evidence, report.at);
   if (&bound == &row.own) best = looser(best, by_own_counter(row, evidence, report.at));
+  if (row.site != report.site) best = less_unsure(best, row, evidence);
+  best = looser(best, by_estimates(report, bound.horizon, evidence.rates()));
   const Row* own = last.row(report.site);
   if (own && (own->own.horizon >= bound.horizon || planted("slew-from-unchecked-pin"))) {
     // The site's last pin was checked against these pins, so it is safe to slew from there.
