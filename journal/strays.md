@@ -93,3 +93,17 @@ The handbacks take that long anyway.
   that was told to recover must too. Two rosters can't both stand.
 - **The order of two starts from one disk.** If the clock went back and no witness is left, the second
   start sees nothing that the first didn't. Only chance can tell them apart, and it gives no order.
+
+## The record from `init`
+
+It is the one old disk that needs no host to get the time: it begins an era. We first waited 250 ms for hosts
+that knew better, but hosts without replies back off, and the audit saw the first arrive after 1.7 s.
+
+| option | outcome |
+| --- | --- |
+| always wait 3 s | Every local cluster and test would start that much later. Not built. |
+| wait only if the record is over 3 s old by the wall clock | Built. A wrong wall clock loses only this defence. |
+| delay the era, but elect at once | Failed: `status` showed the old roster, under an epoch above the next real one. |
+
+A restarted host also asked one seed a round, which took 5 s for nine, and a founder began an era in 8 of 28
+tries. It now gets through all its seeds in four rounds.

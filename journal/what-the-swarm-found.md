@@ -40,6 +40,18 @@ Two runs of 100,000 seeds, before and after the last fixes, failed 7 and 6. The 
 wide is gone from the second. What is left in it is all of one kind: a server whose clocks all go wrong by
 about as much as its peers can see (`outvoting-a-server.md`).
 
+With [slip](slip.md), no waivers and harder draws, three more runs of 100,000 fresh seeds failed 1, 4 and 0.
+
+| found | cause |
+| --- | --- |
+| a host passed 5 ms with one server left | Each lost packet sent it back to the start of its wait for a second. |
+| no frame for 3.1 and 3.5 s | A server that had just joined stood in as the anchor, with no time, for 40 frames. |
+| no steerer for 8 s | A candidate on a failing disk couldn't finish its own vote, and refused all other polls meanwhile. |
+| a span 4 µs wrong | What jitter hid of an anchor's jump loosened the limits on another site's pin. The fix needs all of the anchor's peers to have answered since, so with four servers or more one report may still lack it. |
+
+So a clean run bounds the rate of such faults, at a few in 100,000, and doesn't show that none is left. The worst
+ones came from narrower generators: seeds that all had a wild server, and runs of an hour at one fault.
+
 ## What it no longer asks
 
 Each of these failed first, and was then stated as a limit instead of being fixed.
