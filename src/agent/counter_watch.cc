@@ -36,7 +36,7 @@ bool Shift::matches(const Shift& other) const {
   return (sudden || apart < kSameRound) && least <= other.most && other.least <= most;
 }
 
-bool CounterWatch::add(const Lead& lead, LocalTime synced, const Rates& rates) {
+bool CounterWatch::add(const LeadBounds& lead, LocalTime synced, const Rates& rates) {
   const Duration round_trip = lead.most - lead.least;
   if (!bounds_) {
     round_trip_ = round_trip;
@@ -65,13 +65,13 @@ bool CounterWatch::add(const Lead& lead, LocalTime synced, const Rates& rates) {
   return true;
 }
 
-void CounterWatch::restart(const Lead& lead) {
+void CounterWatch::restart(const LeadBounds& lead) {
   bounds_ = lead;
   unbroken_since_ = least_met_ = most_met_ = lead.at;
   gain_foothold(lead, 0);
 }
 
-void CounterWatch::gain_foothold(const Lead& lead, int steps) {
+void CounterWatch::gain_foothold(const LeadBounds& lead, int steps) {
   foothold_ = lead;
   since_foothold_ = 0;
   steps_ = static_cast<int8_t>(steps);
@@ -92,8 +92,8 @@ void CounterWatch::dismiss() {
   steps_ = 0;
 }
 
-std::optional<Shift> CounterWatch::leap(const Lead& lead, const Rates& rates) {
-  Lead& bounds = bounds_.value();
+std::optional<Shift> CounterWatch::leap(const LeadBounds& lead, const Rates& rates) {
+  LeadBounds& bounds = bounds_.value();
   const Duration slack = counter_drift(lead.at - bounds.at, rates);
   bounds = {lead.at, bounds.least - slack, bounds.most + slack};
   const Duration least = lead.least - bounds.most;
@@ -106,7 +106,7 @@ std::optional<Shift> CounterWatch::leap(const Lead& lead, const Rates& rates) {
   return std::nullopt;
 }
 
-std::optional<Shift> CounterWatch::creep(const Lead& lead, const Rates& rates) {
+std::optional<Shift> CounterWatch::creep(const LeadBounds& lead, const Rates& rates) {
   const Duration back = lead.least - foothold_.least;
   const Duration out = lead.most - foothold_.most;
   const int way = back > 0ns ? 1 : -1;

@@ -13,7 +13,7 @@
 namespace sc {
 
 // What one exchange says of the server's counter less the host's.
-struct Lead {
+struct LeadBounds {
   LocalTime at;  // the reply's arrival
   Duration least{};
   Duration most{};
@@ -37,7 +37,7 @@ class CounterWatch {
  public:
   // True if this exchange shows a new shift. The host's last sync before this round was at
   // `synced`.
-  bool add(const Lead& lead, LocalTime synced, const Rates& rates);
+  bool add(const LeadBounds& lead, LocalTime synced, const Rates& rates);
   // The latest, until the host has taken the blame.
   const std::optional<Shift>& shift() const { return shift_; }
   // Whether that needs no second server. Until a path's jitter is known, it can pass for a creep.
@@ -48,19 +48,19 @@ class CounterWatch {
   Duration jitter() const { return jitter_; }
 
  private:
-  void restart(const Lead& lead);
-  void gain_foothold(const Lead& lead, int steps);
+  void restart(const LeadBounds& lead);
+  void gain_foothold(const LeadBounds& lead, int steps);
   // An exchange that lies outside what all earlier ones allow. That is a proof.
-  std::optional<Shift> leap(const Lead& lead, const Rates& rates);
+  std::optional<Shift> leap(const LeadBounds& lead, const Rates& rates);
   // Exchanges that move one way again and again, with the round trip unchanged. One such step may
   // be a change of route, but no network keeps speeding one direction up as it slows the other.
-  std::optional<Shift> creep(const Lead& lead, const Rates& rates);
+  std::optional<Shift> creep(const LeadBounds& lead, const Rates& rates);
 
-  std::optional<Lead> bounds_;  // from all exchanges since the last shift
+  std::optional<LeadBounds> bounds_;  // from all exchanges since the last shift
   LocalTime unbroken_since_;
   LocalTime least_met_;  // when an exchange last came close to each
   LocalTime most_met_;
-  Lead foothold_;  // where the next step is measured from
+  LeadBounds foothold_;  // where the next step is measured from
   LocalTime creeping_since_;
   Duration round_trip_{};  // the last
   Duration jitter_{};      // its change of late, quick to rise and slow to fall

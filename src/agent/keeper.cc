@@ -64,8 +64,8 @@ void outvote(Source& source, AgentCounts& counts) {
 }
 
 // `floor` is the link's. One that this very exchange disproves is left out.
-Lead lead_of(const Source& source, const HostReply& reply, LocalTime received, Duration floor,
-             const Rates& rates) {
+LeadBounds lead_of(const Source& source, const HostReply& reply, LocalTime received, Duration floor,
+                   const Rates& rates) {
   const Duration flight =
       2 * floor <= source.round_trip ? floor - counter_drift(floor, rates) : 0ns;
   const Duration least = reply.replied.ticks - received;

@@ -7,7 +7,7 @@
 
 namespace sc {
 
-void History::add(const ServerSnapshot& snapshot, Duration now) {
+void WidthHistory::add(const ServerSnapshot& snapshot, Duration now) {
   if (points_.empty() || now - points_.back().at >= kStep) points_.push_back({now});
   if (const auto& span = snapshot.status.span) {
     points_.back().widest = std::max(points_.back().widest.value_or(0ns), span->half_width());
@@ -17,7 +17,7 @@ void History::add(const ServerSnapshot& snapshot, Duration now) {
   while (!marks_.empty() && now - marks_.front().at > kKept) marks_.pop_front();
 }
 
-void History::add_marks(const ServerSnapshot& snapshot, Duration now) {
+void WidthHistory::add_marks(const ServerSnapshot& snapshot, Duration now) {
   const ServerStatus& status = snapshot.status;
   const Member* steerer = snapshot.roster ? snapshot.roster->find(status.steerer) : nullptr;
   if (steerer != nullptr) {
@@ -33,7 +33,7 @@ void History::add_marks(const ServerSnapshot& snapshot, Duration now) {
   }
 }
 
-Json History::json(Duration now) const {
+Json WidthHistory::json(Duration now) const {
   Json points = Json::array();
   for (const auto& [at, widest] : points_) {
     points.push_back({in_seconds(at - now), widest ? Json(in_seconds(*widest) * 1e3) : Json()});

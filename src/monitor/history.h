@@ -11,7 +11,7 @@
 
 namespace sc {
 
-class History {
+class WidthHistory {
  public:
   static constexpr Duration kKept = 5min;
   static constexpr Duration kStep = 500ms;

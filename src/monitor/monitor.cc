@@ -89,7 +89,7 @@ class Monitor::Parts {
 
   HttpReply history() const {
     std::unique_lock lock(published_mutex_);
-    const History copy = history_;  // the control thread must not wait for the JSON
+    const WidthHistory copy = history_;  // the control thread must not wait for the JSON
     lock.unlock();
     return {200, json_text(copy.json(Steady::now().time_since_epoch())), "application/json"};
   }
@@ -124,7 +124,7 @@ class Monitor::Parts {
 
   mutable std::mutex published_mutex_;
   std::shared_ptr<const Published> published_;
-  History history_;
+  WidthHistory history_;
   std::mutex survey_mutex_;
   bool surveying_ = false;
   Steady::time_point surveyed_at_;

@@ -15,7 +15,7 @@ bool OwnTime::enter(const Era& era) {
   return era.id != 0 && era == era_;
 }
 
-bool OwnTime::learn(Source source, const Estimate& news, const WidthParts& parts) {
+bool OwnTime::learn(Provenance source, const Estimate& news, const WidthParts& parts) {
   const auto before = served(news.as_of);
   const Span after = before ? intersect(before->span, news.span) : news.span;
   if (after.crossed()) return false;
@@ -43,10 +43,10 @@ bool OwnTime::refresh(LocalTime now, Duration frame_period) {
   const WidthParts parts{.geography = pin.span.half_width(),
                          .frame_age = usual - pin.span.half_width(),
                          .takeover = kLargestDuration};
-  if (learn(Source::home, estimate, parts)) return true;
+  if (learn(Provenance::home, estimate, parts)) return true;
   forget();
   pin_ = pin;
-  learn(Source::home, estimate, parts);
+  learn(Provenance::home, estimate, parts);
   return false;
 }
 
@@ -70,7 +70,7 @@ void OwnTime::carry_over(const Parting& parting) {
 }
 
 std::optional<Estimate> OwnTime::served(LocalTime now) const {
-  return combined({Source::home, Source::away, Source::hosts}, now);
+  return combined({Provenance::home, Provenance::away, Provenance::hosts}, now);
 }
 
 std::optional<Estimate> OwnTime::readable(LocalTime now) const {
@@ -79,13 +79,13 @@ std::optional<Estimate> OwnTime::readable(LocalTime now) const {
 }
 
 std::optional<Estimate> OwnTime::local(LocalTime now) const {
-  return combined({Source::home, Source::hosts}, now);
+  return combined({Provenance::home, Provenance::hosts}, now);
 }
 
-std::optional<Estimate> OwnTime::combined(std::initializer_list<Source> sources,
+std::optional<Estimate> OwnTime::combined(std::initializer_list<Provenance> sources,
                                           LocalTime now) const {
   std::optional<Estimate> all;
-  for (const Source source : sources) {
+  for (const Provenance source : sources) {
     const auto& held = from(source);
     if (!held) continue;
     const Estimate present{now, held->at(now, rates_), held->basis};
@@ -103,7 +103,7 @@ std::vector<Estimate> OwnTime::each(LocalTime at) const {
 }
 
 bool OwnTime::home_is_stale(LocalTime now) const {
-  const auto& home = from(Source::home);
+  const auto& home = from(Provenance::home);
   return !home || home->at(now, rates_).earliest > home->basis + 500ms;
 }
 

@@ -15,7 +15,7 @@
 
 namespace sc {
 
-enum class Source : uint8_t { home, away, hosts };
+enum class Provenance : uint8_t { home, away, hosts };
 
 class OwnTime {
  public:
@@ -25,7 +25,7 @@ class OwnTime {
   bool enter(const Era& era);
 
   // Returns false, and learns nothing, if the news crosses what is held.
-  bool learn(Source source, const Estimate& news, const WidthParts& parts);
+  bool learn(Provenance source, const Estimate& news, const WidthParts& parts);
   // A committed pin on this oscillator. Returns false if it had to overrule what was held.
   bool pin(const Pin& pin, LocalTime now, Duration frame_period);
   // Takes in what the newest pin says of `now`.
@@ -36,7 +36,7 @@ class OwnTime {
   // Moves what is held to the oscillator after a parting.
   void carry_over(const Parting& parting);
 
-  const std::optional<Estimate>& from(Source source) const {
+  const std::optional<Estimate>& from(Provenance source) const {
     return held_[static_cast<size_t>(source)];
   }
   std::optional<Estimate> served(LocalTime now) const;
@@ -54,7 +54,7 @@ class OwnTime {
   void restore() { rates_ = era_.rates(); }
 
  private:
-  std::optional<Estimate> combined(std::initializer_list<Source> sources, LocalTime now) const;
+  std::optional<Estimate> combined(std::initializer_list<Provenance> sources, LocalTime now) const;
 
   Era era_;
   Rates rates_;

@@ -165,7 +165,7 @@ void Timekeeper::take_handbacks() {
   const auto agreed = handbacks_.take(
       ticks(), {&frame_, frames_lost_, site_, own ? std::optional{own->span} : std::nullopt,
                 time.era(), state_.parted});
-  if (agreed && time.enter(agreed->era)) time.learn(Source::hosts, agreed->estimate, {});
+  if (agreed && time.enter(agreed->era)) time.learn(Provenance::hosts, agreed->estimate, {});
 }
 
 bool Timekeeper::deserted() const {
@@ -287,7 +287,7 @@ void Timekeeper::learn_from(const Exchange& exchange, const PollReply& latest, D
     parts = {.geography = kLargestDuration};
   }
   if (state_.contacts.unmasked()) state_.gauge.waive(link.out.sent, settings().frame_period);
-  if (news.span.crossed() || time.learn(local ? Source::home : Source::away, news, parts)) {
+  if (news.span.crossed() || time.learn(local ? Provenance::home : Provenance::away, news, parts)) {
     if (crossed_with_ == from) crossed_with_ = 0;
     return;
   }

@@ -39,11 +39,11 @@ TEST(Metrics, AServerWithNoTimeHasNoWidth) {
   EXPECT_THAT(text, testing::ContainsRegex("spanclock_server_replies_total\\{[^\n]*\\} 12\n"));
 }
 
-TEST(History, KeepsEachStepsWidestAndTheTakeoversForFiveMinutes) {
+TEST(WidthHistory, KeepsEachStepsWidestAndTheTakeoversForFiveMinutes) {
   ServerSnapshot snapshot = serving();
   snapshot.roster = std::make_shared<Roster>(Roster{.members = {{"s2", "a"}}});
   snapshot.status.steerer = id_of("s2");
-  History history;
+  WidthHistory history;
   for (const Epoch epoch : {1, 1, 2}) {
     snapshot.status.epoch = epoch;
     history.add(snapshot, 0s);
