@@ -1,6 +1,7 @@
 """Episodes in which all of a node's clocks go wrong where that is hardest to see."""
 
 import time
+from contextlib import AbstractContextManager, nullcontext
 
 from cluster import Node
 from director import Director
@@ -98,9 +99,11 @@ def far_host_creeps(director: Director) -> None:
     # or it would vanish in the slack of the spans that it is compared with.
     seconds, error = 6, director.random.uniform(0.6, 0.95) * round_trip
     ppm = 5 * plan.oscillator_ppm + int(error / (seconds * SECOND) * 1e6)
+    reported: AbstractContextManager[object] = director.cluster.window("creep", node=host.name)
+    if director.random.random() < 0.3:  # a rate near the bound must heal, but may go unreported
+        ppm, reported = int(director.random.uniform(1.05, 10) * plan.oscillator_ppm), nullcontext()
     allowed = MS + ppm * 2 * (plan.poll_ms + round_trip // MS)
-    with (director.cluster.window("healed", node=host.name, error_ns=allowed),
-          director.cluster.window("creep", node=host.name)):
+    with director.cluster.window("healed", node=host.name, error_ns=allowed), reported:
         director.cluster.bend(host, "rate", way * ppm)
         time.sleep(seconds)
     director.drift(host)
