@@ -156,6 +156,14 @@ bool Campaign::others_kept_seats() const {
   return !candidacy_.ordered && context_->membership().enough(seated);
 }
 
+// For hosts and servers that could show the disks to be old.
+bool Campaign::has_listened() const {
+  const bool founding = context_->store.head().payload.empty();
+  if (founding && context_->now < context_->hosts_back_at) return false;
+  return context_->now >= context_->listens_until || (poll_.size() == 1 && founding) ||
+         planted("deaf-resumption");
+}
+
 std::optional<Mandate> Campaign::mandate_in_poll() const {
   const Store& store = context_->store;
   // Seats that came from going on by the disks are worth no more than those disks.
@@ -173,11 +181,7 @@ std::optional<Mandate> Campaign::mandate_in_poll() const {
   if (seats_count && qualifies(poll_, Mandate::witnesses)) return Mandate::witnesses;
   if (seats_count && others_kept_seats()) return std::nullopt;
   if (qualifies(poll_, Mandate::disks) && !roster_lost()) {
-    const bool listened = context_->now >= context_->listens_until ||
-                          (poll_.size() == 1 && store.head().payload.empty()) ||
-                          planted("deaf-resumption");
-    const bool hosts_due = store.head().payload.empty() && context_->now < context_->hosts_back_at;
-    return listened && !hosts_due ? std::optional{Mandate::disks} : std::nullopt;
+    return has_listened() ? std::optional{Mandate::disks} : std::nullopt;
   }
   const bool waited = context_->now >= started_ + context_->timing().doubt();
   if (candidacy_.ordered && (all_answered || waited)) return Mandate::order;
@@ -185,6 +189,7 @@ std::optional<Mandate> Campaign::mandate_in_poll() const {
 }
 
 bool Campaign::leaps() const {
+  if (planted("epoch-reused-in-recovery")) return false;  // a leap would hide a forgotten ceiling
   const Head& head = context_->store.head();
   const bool founding = mandate_ == Mandate::disks && head.lineage.resumed_in == 0;
   // An epoch far ahead of the register may be a stray's, which counts on from there.

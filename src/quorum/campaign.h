@@ -83,6 +83,7 @@ class Campaign {
   bool backs(const Answers& answers, size_t seat) const;
   bool qualifies(const Answers& answers, Mandate mandate) const;
   bool roster_lost() const;
+  bool has_listened() const;
   Loss loss() const;
   bool others_kept_seats() const;
   std::optional<Mandate> mandate_in_poll() const;
