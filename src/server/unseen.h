@@ -25,8 +25,10 @@ struct Unseen {
   // Adds what is left once a host's margin, and its two local hops in each direction, have covered
   // their share. Those may be the fastest ones, while the error hid in a usual one.
   Span for_followers(const Span& span) const {
+    // Large jitter has a tail that the margin doesn't cover.
+    const Duration late = jitter + std::max(jitter - kReadMargin, 0ns);
     const auto left = [&](Duration slip) {
-      return std::max(std::max(drift - round_trip, slip - fastest) + jitter - kReadMargin, 0ns);
+      return std::max(std::max(drift - round_trip, slip - fastest) + late - kReadMargin, 0ns);
     };
     return {span.earliest - left(uncharged.ahead), span.latest + left(uncharged.behind)};
   }
