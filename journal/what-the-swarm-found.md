@@ -49,6 +49,8 @@ With [slip](slip.md), no waivers and harder draws, three more runs of 100,000 fr
 | no steerer for 8 s | A candidate on a failing disk couldn't finish its own vote, and refused all other polls meanwhile. |
 | a span 4 µs wrong | What jitter hid of an anchor's jump loosened the limits on another site's pin. The fix needs all of the anchor's peers to have answered since, so with four servers or more one report may still lack it. |
 
+A fourth run failed four again, and docs/performance/simulator.md lists them.
+
 So a clean run bounds the rate of such faults, at a few in 100,000, and doesn't show that none is left. The worst
 ones came from narrower generators: seeds that all had a wild server, and runs of an hour at one fault.
 
