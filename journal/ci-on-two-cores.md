@@ -32,7 +32,8 @@ The large stages, in two runs with more and with less competition for the cores:
 
 With about 15 minutes of tests that run one at a time, that suggests 60 to 80 minutes on two cores.
 Held to two vCPUs with a cold cache, beside other work, commit 8f9040d took 71 minutes: lint 18, the three
-builds 25, and the tests under ASan 11.
+builds 25, and the tests under ASan 11. Commit 52db4d3, with 126 more tests and a busier machine, took 82.
+That leaves little room: lint is the first place to look.
 It is an estimate: the whole has not been run on such a machine.
 
 ## What fuzzing found
