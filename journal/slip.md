@@ -55,13 +55,13 @@ added, none does.
 ## The cost
 
 `spanclock-lab sim --scale 0.02`, three seeds, half-widths in µs. Clocks are at the ends of their bound, which
-is the worst case.
+is the worst case. "Before" is commit 8f9040d and "after" is 6729bab.
 
 | | median before | after | headline before | after |
 | --- | --- | --- | --- | --- |
-| one-site | 122 to 125 | 126 to 127 | 198 to 223 | 207 to 211 |
-| metro | 300 to 561 | 302 to 571 | 674 to 707 | 676 to 719 |
-| harrowgate | 3,686 to 4,137 | 3,686 to 4,153 | 4,260 to 4,342 | 4,293 to 4,325 |
+| one-site | 122 to 125 | 124 to 125 | 198 to 223 | 197 to 206 |
+| metro | 300 to 561 | 294 to 569 | 674 to 707 | 678 to 707 |
+| harrowgate | 3,686 to 4,137 | 3,686 to 4,145 | 4,260 to 4,342 | 4,276 to 4,339 |
 
 With the anchor killed every 2 s, the widest read went from 260 to 280 µs, to 300 to 360.
 
