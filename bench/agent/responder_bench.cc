@@ -23,7 +23,7 @@ Service busy_service() {
           true,
           Era{1, 100, 150, 250ms},
           1,
-          Estimate{{}, {noon, noon + 40us}, noon}};
+          {{ScopeTime{kClusterScope, Estimate{{}, {noon, noon + 40us}, noon}}}}};
 }
 
 // The argument is the number of distinct host keys.

@@ -182,9 +182,10 @@ void ServerMachine::end_batch(const Now& now) {
   set_timer(server.next_timer(), now.instant.ticks);
 
   const Service& served = server.service();
-  if (served.estimate && served.member && served.oscillator == now.instant.oscillator) {
+  if (served.times.cluster().estimate && served.member &&
+      served.oscillator == now.instant.oscillator) {
     if (served.era != era_) rates_ = (era_ = served.era).rates();
-    world().on_served(id(), era_, served.estimate->at(now.instant.ticks, rates_));
+    world().on_served(id(), era_, served.times.cluster().estimate->at(now.instant.ticks, rates_));
   }
   if (world().tracing()) trace_state();
 }

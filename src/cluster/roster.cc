@@ -15,4 +15,16 @@ const Member* Roster::find(ServerId id) const {
   return found == members.end() ? nullptr : &*found;
 }
 
+const Region* Settings::region_of(SiteId site) const {
+  const auto found = std::ranges::find_if(regions, [&](const Region& region) {
+    return std::ranges::count(region.sites, site, id_of) > 0;
+  });
+  return found == regions.end() ? nullptr : &*found;
+}
+
+PerScope<ScopeId> Settings::scopes_of(SiteId site) const {
+  const Region* region = region_of(site);
+  return {{kClusterScope, region ? id_of(region->name) : 0, site}};
+}
+
 }  // namespace sc

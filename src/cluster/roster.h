@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "time/scope.h"
 #include "time/units.h"
 #include "wire/address.h"
 
@@ -64,6 +65,15 @@ struct DeclaredFloor {
   void fields(auto& visit) { visit(site_a, site_b, floor); }
 };
 
+// Sites that share a scope. A site is in one region at most.
+struct Region {
+  std::string name;
+  std::vector<std::string> sites;
+
+  bool operator==(const Region&) const = default;
+  void fields(auto& visit) { visit(name, sites); }
+};
+
 struct Settings {
   // These three are fixed when an era begins.
   uint32_t oscillator_ppm = 100;
@@ -76,14 +86,19 @@ struct Settings {
   std::vector<std::string> anchor_sites;  // empty: all
   std::vector<Place> places;
   std::vector<DeclaredFloor> floors;
+  std::vector<Region> regions;
+  uint32_t anchors_per_site = 3;  // how many of a site's servers are pinned
 
   // The least one-way delay between two sites; 0 within a site, or where nothing is declared.
   Duration floor(SiteId a, SiteId b) const;
+  // Null if the site is in none.
+  const Region* region_of(SiteId site) const;
+  PerScope<ScopeId> scopes_of(SiteId site) const;
 
   bool operator==(const Settings&) const = default;
   void fields(auto& visit) {
     visit(oscillator_ppm, slew_ppm, refuse, frame_period, takeover_after, host_poll, anchor_sites,
-          places, floors);
+          places, floors, regions, anchors_per_site);
   }
 };
 

@@ -34,6 +34,17 @@ struct WidthParts {
   void fields(auto& visit) { visit(geography, frame_age, takeover, hop, poll_age); }
 };
 
+// A server's time in a scope other than the cluster's.
+struct ScopeStatus {
+  Scope scope = Scope::site;
+  ScopeId id = 0;
+  Span span;
+  WidthParts parts;
+
+  void fields(auto& visit) { visit(scope, id, span, parts); }
+  bool valid() const { return scope <= Scope::site; }
+};
+
 enum class Standing : uint8_t { catching_up, following, candidate, steering, removed };
 
 struct SiteAnchor {
@@ -60,7 +71,8 @@ struct ServerStatus {
   Era era;
   std::optional<Span> span;  // absent while it answers no host
   WidthParts parts;
-  std::vector<SiteAnchor> anchors;
+  std::vector<ScopeStatus> scopes;      // those in which it has a span
+  std::vector<SiteAnchor> anchors;      // several to a site
   std::vector<SiteDistance> distances;  // measured by anchors only
   bool unmasked = false;                // too few servers run in its site to outvote a bad clock
   std::optional<Wait> wait;
@@ -70,8 +82,8 @@ struct ServerStatus {
   uint64_t rejected_packets = 0;
 
   void fields(auto& visit) {
-    visit(id, standing, epoch, steerer, roster_version, era, span, parts, anchors, distances,
-          unmasked, wait, frames_committed, clock_faults, alarms, rejected_packets);
+    visit(id, standing, epoch, steerer, roster_version, era, span, parts, scopes, anchors,
+          distances, unmasked, wait, frames_committed, clock_faults, alarms, rejected_packets);
   }
 };
 

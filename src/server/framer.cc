@@ -11,35 +11,7 @@ namespace sc {
 namespace {
 
 // An era's first pins take many seconds to reshape, so they wait for good links and for all sites.
-constexpr uint32_t kRoundsBeforeFounding = 8;
 constexpr Duration kWaitForAllSites = 3s;
-constexpr Duration kHandbacksTake = 2s;
-
-// How long after the last hold a read can still succeed. Nodes that sync with each other but get no
-// pin widen at rho + beta.
-Duration readable_for(const Era& era) {
-  return era.refuse * 1'000'000 / std::max<uint32_t>(era.oscillator_ppm + era.slew_ppm, 1);
-}
-
-Duration hold_for(const Era& era, const Settings& settings) {
-  return era.slew_ppm < era.oscillator_ppm ? 0ns
-                                           : std::min(2 * settings.takeover_after, kLongestHold);
-}
-
-Era era_of(uint64_t id, const Settings& settings) {
-  return {id, settings.oscillator_ppm, settings.slew_ppm, settings.refuse};
-}
-
-// An empty register alone doesn't show that: the disks may have gone back to the founding.
-bool never_had_time(const Frame& last, const Quorum& quorum) {
-  return last.era.id == 0 && (!quorum.hosts_may_have_time() || planted("first-era-twice"));
-}
-
-// The same from the last frame, as any counter within the limits would count it.
-Duration era_wait(const Frame& last, const Settings& settings) {
-  const Era era = last.era.id != 0 ? last.era : era_of(0, settings);
-  return (readable_for(era) + std::max(last.hold, hold_for(era, settings))) / 50 * 51;
-}
 
 std::vector<Report> reports_in(const Era& era, const std::vector<ProbeReply>& replies) {
   std::vector<Report> reports;
@@ -48,34 +20,6 @@ std::vector<Report> reports_in(const Era& era, const std::vector<ProbeReply>& re
     if (reply.era != era) reports.back().estimates.clear();
   }
   return reports;
-}
-
-// Frames may be missing from `last`, so only spans can say what they allow.
-History with_lost_frames(Frame last, const std::vector<Report>& reports, bool saved_horizon_holds,
-                         Duration hold) {
-  ClusterTime until = last.horizon;
-  for (const Report& report : reports) {
-    for (const Estimate& estimate : report.estimates) {
-      until =
-          std::max({until, estimate.basis, estimate.span.latest + 2 * std::max(hold, last.hold)});
-      saved_horizon_holds &= estimate.basis <= last.saved_horizon;
-    }
-  }
-  if (saved_horizon_holds) until = std::min(until, last.saved_horizon);
-  last.rows.clear();
-  return {std::move(last), until};
-}
-
-History history_of(const Frame& last, const std::vector<ProbeReply>& replies,
-                   const Quorum& quorum) {
-  Era era = last.era;
-  for (const ProbeReply& reply : replies) {
-    if (reply.era.id > era.id && !reply.report.estimates.empty()) era = reply.era;
-  }
-  const Duration hold = hold_for(era, quorum.roster()->settings);
-  if (era != last.era) return with_lost_frames({era}, reports_in(era, replies), false, hold);
-  if (!quorum.payload_incomplete() || planted("lost-frames-ignored")) return {last};
-  return with_lost_frames(last, reports_in(era, replies), !quorum.durable_payload_lost(), hold);
 }
 
 }  // namespace
@@ -114,13 +58,6 @@ Evidence Framer::weigh(const Frame& last, const std::vector<Report>& reports, co
   return {last, {}, nullptr};
 }
 
-bool Framer::may_begin_era(const Frame& last, const Quorum& quorum, LocalTime now) const {
-  return idle_rounds_ >= kRoundsBeforeFounding &&
-         (never_had_time(last, quorum) || quorum.hosts_declared_gone() ||
-          planted("new-era-at-once") ||
-          now - last_proposal_ >= era_wait(last, quorum.roster()->settings));
-}
-
 std::optional<Framer::Proposal> Framer::build(const Frame& last,
                                               const std::vector<ProbeReply>& replies, Aims aims,
                                               const Quorum& quorum, LocalTime now, Mail& out) {
@@ -131,7 +68,7 @@ std::optional<Framer::Proposal> Framer::build(const Frame& last,
   const Roster& roster = *quorum.roster();
   const Settings& settings = roster.settings;
   ++idle_rounds_;
-  History history = history_of(last, replies, quorum);
+  History history = eras_.history(last, replies, quorum);
   aims.lean = settings.frame_period * 2 * settings.slew_ppm / 1'000'000;
   std::optional<Evidence> evidence;
   const auto plan_on_history = [&] {
@@ -144,14 +81,9 @@ std::optional<Framer::Proposal> Framer::build(const Frame& last,
   Plan plan = history.frame.era.id == 0 ? Plan{} : plan_on_history();
   const bool founding = plan.choices.empty();
   if (founding) {
-    if (!may_begin_era(history.frame, quorum, now)) return std::nullopt;
-    const Era& old = history.frame.era;
-    if (old.id != 0) {
-      aims.not_before =
-          std::max(history.frame.saved_horizon, history.lost_until.value_or(ClusterTime{})) +
-          old.rates().cluster_per_real.most(readable_for(old)) + old.refuse;
-    }
-    history = {{.era = era_of(std::max(quorum.epoch(), old.id + 1), settings)}};
+    auto fresh = eras_.begin(history, replies, quorum, now);
+    if (!fresh) return std::nullopt;
+    history = std::move(*fresh);
     plan = plan_on_history();
     if (!founding_since_) founding_since_ = now;
     if (plan.choices.size() < aims.sites.size() && now - *founding_since_ < kWaitForAllSites) {
@@ -172,23 +104,10 @@ std::optional<Framer::Proposal> Framer::build(const Frame& last,
   if (!std::exchange(repeated_, after_gap) && after_gap) return Proposal{last};
   const auto durability = saved_horizon_.cover(*frame, durable);
   idle_rounds_ = 0;
+  eras_.on_frame(now);
   if (!durability) return std::nullopt;
-  last_proposal_ = now;
   founding_since_.reset();
   return Proposal{std::move(*frame), *durability};
-}
-
-std::optional<Wait> Framer::wait(const Frame& last, const Settings& settings, LocalTime now) const {
-  const Duration so_far = now - last_proposal_;
-  if ((last.era.id == 0 && founding_since_) || idle_rounds_ < kRoundsBeforeFounding ||
-      so_far < kHandbacksTake)
-    return std::nullopt;
-  return Wait{
-      "no server or host that can be reached still has the time; a new era begins once every "
-      "older span must be past the refusal limit",
-      "reconnect a host or server that kept running or, if no host survived, run `spanclock "
-      "recover --no-host-survived`",
-      so_far, std::max(era_wait(last, settings) - so_far, 0ns)};
 }
 
 }  // namespace sc

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "quorum/quorum.h"
+#include "server/eras.h"
 #include "server/messages.h"
 #include "server/saved_horizon.h"
 #include "steering/policy.h"
@@ -20,7 +21,7 @@ class Framer {
     Durability durability = Durability::none;
   };
 
-  explicit Framer(LocalTime now) : last_proposal_(now) {}
+  explicit Framer(LocalTime now) : eras_(now) {}
 
   // `aims` says which sites should have a row.
   std::optional<Proposal> build(const Frame& last, const std::vector<ProbeReply>& replies,
@@ -30,14 +31,15 @@ class Framer {
   OscillatorId doubted() const { return doubted_; }
   // Whether the last reports were of use, even if their frame has to wait for the disks.
   bool reports_served() const { return idle_rounds_ == 0; }
-  std::optional<Wait> wait(const Frame& last, const Settings& settings, LocalTime now) const;
+  std::optional<Wait> wait(const Frame& last, const Settings& settings, LocalTime now) const {
+    return eras_.wait(last, settings, now);
+  }
 
  private:
   Evidence weigh(const Frame& last, const std::vector<Report>& reports, const Roster& roster,
                  Mail& out);
-  bool may_begin_era(const Frame& last, const Quorum& quorum, LocalTime now) const;
 
-  LocalTime last_proposal_;  // or the start of the term
+  Eras eras_;
   SavedHorizon saved_horizon_;
   bool repeated_ = false;  // the last frame, after a gap
   uint32_t idle_rounds_ = 0;

@@ -99,7 +99,7 @@ struct Server::Parts {
     last = now.instant;
     quorum.set_wall(now.wall);
     timekeeper.advance(now, mail);
-    if (service.estimate) quorum.hear_host({});
+    if (service.times.cluster().estimate) quorum.hear_host({});
   }
 
   void deliver(ServerId from, const TimeMessage& message, LocalTime received) {

@@ -363,8 +363,9 @@ void Timekeeper::describe(Service& service) const {
   service.site = site_;
   service.era = state_.time.era();
   service.oscillator = state_.hardware;
-  service.estimate = state_.time.served(ticks());
-  service.parts = state_.time.parts(service.estimate ? service.estimate->span.half_width() : 0ns);
+  const auto served = state_.time.served(ticks());
+  service.times.cluster() = {kClusterScope, served,
+                             state_.time.parts(served ? served->span.half_width() : 0ns)};
   service.unseen = unseen().total();
   service.wants_handback = wants_handback();
 }

@@ -94,7 +94,7 @@ ClusterTime choose_origin(const History& history, const Group& group,
   if (history.frame.rows.empty() && !history.lost_until) {
     ClusterTime origin = wall;
     for (const Band& band : shape) {
-      origin = std::max(origin, aims.not_before - band.center + band.half_width);
+      origin = std::max(origin, history.not_before - band.center + band.half_width);
     }
     return origin;
   }

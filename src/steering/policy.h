@@ -15,7 +15,6 @@ struct Aims {
   Duration hold{};
   // How much narrowing one frame may give up to lean toward the wall clocks.
   Duration lean{};
-  ClusterTime not_before;  // for the first frame of an era
 };
 
 // Pins as many of the reporting sites as can be related to each other, the widest one as narrowly

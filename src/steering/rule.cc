@@ -149,6 +149,8 @@ Result<> check_pins(const History& history, const Evidence& evidence, const Plan
     const Report& report = evidence.reports().at(choice.report);
     const auto limit = allowed(history, evidence, report);
     if (!limit) return fail("a report is unrelated to the earlier pins");
+    if (history.not_before != ClusterTime{} && choice.pin.earliest < history.not_before)
+      return fail("a pin lies within an earlier era");
     if (choice.pin.crossed()) return fail("a pin's edges cross");
     if (choice.pin.earliest > limit->ceiling || choice.pin.latest < limit->floor) {
       return fail("a pin is out of reach of the earlier ones");

@@ -16,6 +16,8 @@ struct History {
   Frame frame;
   // Set, in place of any rows, when frames may have been lost: a horizon that none of them passed.
   std::optional<ClusterTime> lost_until;
+  // For an era's first frame: above all that a read of an earlier era can give.
+  ClusterTime not_before;
 };
 
 struct Plan {

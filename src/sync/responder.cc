@@ -61,14 +61,17 @@ void Responder::tell_time(const Service& service, SiteId asker, LocalTime receiv
                           const Instant& now, HostReply& reply) const {
   reply.offer = service.member ? Offer::no_time : Offer::not_member;
   const bool same_oscillator = service.oscillator == now.oscillator || planted("stale-oscillator");
-  if (!service.member || !service.estimate || service.era.id == 0 || !same_oscillator) return;
+  if (!service.member || !service.times.cluster().estimate || service.era.id == 0 ||
+      !same_oscillator)
+    return;
   reply.offer = Offer::time;
   reply.era = service.era;
-  Estimate given = *service.estimate;
+  Estimate given = *service.times.cluster().estimate;
   if (asker != service.site) given.span = given.span.padded(service.unseen);
   reply.answer = answer(given, received, now.ticks, rates_);
-  WidthParts parts = service.parts;
-  parts.poll_age += service.estimate->at(now.ticks, rates_).half_width() - parts.total();
+  WidthParts parts = service.times.cluster().parts;
+  parts.poll_age +=
+      service.times.cluster().estimate->at(now.ticks, rates_).half_width() - parts.total();
   reply.parts = PackedParts::of(parts);
 }
 

@@ -11,6 +11,13 @@
 
 namespace sc {
 
+// What a server knows of the time in one of its scopes.
+struct ScopeTime {
+  ScopeId id = 0;
+  std::optional<Estimate> estimate;  // absent: no time to give
+  WidthParts parts;                  // as of the estimate
+};
+
 // All that a reply to a host is made from.
 struct Service {
   ServerId server = 0;
@@ -19,8 +26,9 @@ struct Service {
   bool member = false;                   // caught up and not removed
   Era era;
   OscillatorId oscillator = 0;
-  std::optional<Estimate> estimate;  // on `oscillator`; absent: no time to give
-  WidthParts parts;                  // as of the estimate
+  PerScope<ScopeTime> times;  // on `oscillator`
+  // The servers that are pinned, in all sites. They are a hop narrower than the others.
+  std::vector<ServerId> anchors;
   // Added to each edge for a host of another site, whose own hop may have no slack to cover an
   // error of this site's clocks that is too small for its servers to see.
   Duration unseen{};

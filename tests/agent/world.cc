@@ -186,8 +186,9 @@ void World::answer(const Packet& request, Duration arrived) {
   const LocalTime ticks{at_rate(now_, servers_ppm)};
   const ClusterTime center = truth() + server.error;
   if (server.has_time)
-    service.estimate = Estimate{ticks, Span{center, center}.padded(server.half_width), truth()};
-  service.parts.geography = server.half_width;
+    service.times.cluster().estimate =
+        Estimate{ticks, Span{center, center}.padded(server.half_width), truth()};
+  service.times.cluster().parts.geography = server.half_width;
   service.wants_handback = server.wants_handback;
   service.changes = server.changes;
   ReplyBuffer buffer;

@@ -68,9 +68,13 @@ class Servers {
       for (const Received& request : sockets_[n].receive(buffer_)) {
         const LocalTime now{counter()};
         const ClusterTime time{kEpoch + now.time_since_epoch()};
-        Service service{
-            roster_->members[n].id(),   id_of("a"), roster_, true, Era{1, 100, 150, 250ms}, 1,
-            Estimate{now, {time, time}}};
+        Service service{roster_->members[n].id(),
+                        id_of("a"),
+                        roster_,
+                        true,
+                        Era{1, 100, 150, 250ms},
+                        1,
+                        {{ScopeTime{kClusterScope, Estimate{now, {time, time}}}}}};
         service.changes = {changes, changes};
         ReplyBuffer reply;
         const ByteView bytes =

@@ -57,7 +57,8 @@ class Remote : public testing::Test {
     const Instant instant{1, LocalTime{now.time_since_epoch()}};
     const Member& self = roster_->members[server];
     const Estimate estimate{instant.ticks, Span{now, now}.padded(half_width)};
-    const Service service{self.id(), self.site_id(), roster_, true, kEra, 1, estimate};
+    const Service service{
+        self.id(), self.site_id(), roster_, true, kEra, 1, {{ScopeTime{kClusterScope, estimate}}}};
     ReplyBuffer buffer;
     const auto response =
         responder_.respond(request.bytes, instant.ticks, instant, service, buffer);

@@ -36,7 +36,8 @@ inline Service service_of(const std::shared_ptr<const Roster>& roster, size_t se
           true,
           Era{1, 100, 150, 250ms},
           kNow.oscillator,
-          Estimate{kNow.ticks, Span{kNoon, kNoon}.padded(20us), kNoon + 1s}};
+          {{ScopeTime{kClusterScope,
+                      Estimate{kNow.ticks, Span{kNoon, kNoon}.padded(20us), kNoon + 1s}}}}};
 }
 
 }  // namespace sc::test

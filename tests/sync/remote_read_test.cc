@@ -32,7 +32,7 @@ class Remote : public testing::Test {
     time += 30us;
     Service service = service_of(roster, request.to.port);
     const ClusterTime told = time + (request.to.port == 0 ? error : 0ns);
-    service.estimate = Estimate{kNow.ticks, Span{told, told}.padded(5us)};
+    service.times.cluster().estimate = Estimate{kNow.ticks, Span{told, told}.padded(5us)};
     ReplyBuffer buffer;
     const ByteView reply =
         responder.respond(request.bytes, kNow.ticks, kNow, service, buffer).reply;

@@ -55,7 +55,7 @@ TEST_F(Responding, SaysWhyItHasNoTime) {
   service.member = false;
   EXPECT_EQ(ask({}).offer, Offer::not_member);
   service.member = true;
-  service.estimate.reset();
+  service.times.cluster().estimate.reset();
   EXPECT_EQ(ask({}).offer, Offer::no_time);
   service = {};
   EXPECT_FALSE(ask({.listing = Listing::hosts_site}).directory);
