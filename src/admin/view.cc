@@ -158,11 +158,9 @@ std::vector<std::string> summarize_warnings(const ClusterView& view) {
 }
 
 NamedParts named_parts(const WidthParts& parts) {
-  return {{"geography", parts.geography},
-          {"frame_age", parts.frame_age},
-          {"takeover", parts.takeover},
-          {"hop", parts.hop},
-          {"poll_age", parts.poll_age}};
+  return {{"geography", parts.geography}, {"frame_age", parts.frame_age},
+          {"takeover", parts.takeover},   {"hop", parts.hop},
+          {"poll_age", parts.poll_age},   {"recovery", parts.recovery}};
 }
 
 const char* name_of(Standing standing) {

@@ -25,7 +25,7 @@ std::string summary_text(const ClusterView& view) {
 
 std::string sites_text(const ClusterView& view) {
   std::vector<Row> rows{{"SITE", "ANCHOR", "SERVING", "HALF-WIDTH", "= GEOGRAPHY", "+ FRAME AGE",
-                         "+ TAKEOVER", "+ HOP", "+ POLL AGE"}};
+                         "+ TAKEOVER", "+ HOP", "+ POLL AGE", "+ RECOVERY"}};
   for (const SiteSummary& site : summarize_sites(view)) {
     Row& row =
         rows.emplace_back(Row{site.name, site.anchor != nullptr ? site.anchor->name : "-",

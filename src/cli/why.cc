@@ -18,6 +18,7 @@ const char* meaning_of(std::string_view part) {
       {"takeover", "drift while no frame came: see `spanclock status`"},
       {"hop", "the round trip from the server to its anchor"},
       {"poll_age", "drift since the server asked its anchor"},
+      {"recovery", "left by an outage or a recovery, and being slewed away"},
       {"host_hop", "the round trip from this host to its servers"},
       {"host_poll_age", "drift since this host's last sync; poll_ms sets it"},
       {"margin", "fixed, for skew between CPUs"}};

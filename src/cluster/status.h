@@ -29,9 +29,12 @@ struct WidthParts {
   Duration takeover{};   // growth at the anchor beyond that, while no frame came
   Duration hop{};        // the exchange with the anchor
   Duration poll_age{};   // growth since that exchange
+  // What the pin has beyond the site's geography: left by an outage or a recovery, and being slewed
+  // away.
+  Duration recovery{};
 
-  Duration total() const { return geography + frame_age + takeover + hop + poll_age; }
-  void fields(auto& visit) { visit(geography, frame_age, takeover, hop, poll_age); }
+  Duration total() const { return geography + frame_age + takeover + hop + poll_age + recovery; }
+  void fields(auto& visit) { visit(geography, frame_age, takeover, hop, poll_age, recovery); }
 };
 
 // A server's time in a scope other than the cluster's.
