@@ -14,16 +14,17 @@ constexpr unsigned kFewestCoresToDivide = 16;
 constexpr size_t kFewestHostsToDivide = 2000;
 constexpr size_t kServersPerCore = 6;
 
-Work work_of_core(unsigned index, unsigned cores) {
+Work work_of_core(unsigned index, unsigned cores, bool relays_lans) {
   if (index == 0) return Work::relay;
   if (index <= cores / 16) return Work::lab;
   if (index <= cores * 5 / 16) return Work::servers;
-  return index <= cores * 7 / 16 ? Work::stampers : Work::agents;
+  if (index <= cores * 7 / 16) return Work::stampers;
+  return relays_lans && index <= cores * 9 / 16 ? Work::host_relay : Work::agents;
 }
 
 }  // namespace
 
-Placement::Placement(size_t servers, size_t hosts, unsigned server_cores)
+Placement::Placement(size_t servers, size_t hosts, unsigned server_cores, bool relays_lans)
     : cores_(usable_cores()),
       server_cores_(server_cores),
       divided_(cores_ >= kFewestCoresToDivide && hosts >= kFewestHostsToDivide),
@@ -38,13 +39,16 @@ Placement::Placement(size_t servers, size_t hosts, unsigned server_cores)
     if (from_last < reserved) {
       CPU_SET(core, &of_server_[from_last / server_cores]);
     } else if (divided_) {
-      const Work work = work_of_core(index, cores_);
+      const Work work = work_of_core(index, cores_, relays_lans);
       const bool spare = work == Work::servers && reserved > 0;
       CPU_SET(core, &sets_[static_cast<size_t>(spare ? Work::agents : work)]);
     } else {
       for (cpu_set_t& set : sets_) CPU_SET(core, &set);
     }
     ++index;
+  }
+  if (cores_for(Work::host_relay) == 0) {
+    sets_[static_cast<size_t>(Work::host_relay)] = sets_[static_cast<size_t>(Work::lab)];
   }
 }
 
@@ -54,7 +58,8 @@ unsigned Placement::cores_for(Work work) const {
 
 int Placement::nice(Work work) const {
   const int of_servers = crowded_ ? 10 : 0;
-  if (work == Work::relay || (work == Work::stampers && divided_)) return 0;
+  if (work == Work::relay || work == Work::host_relay) return 0;
+  if (work == Work::stampers && divided_) return 0;
   return work == Work::servers ? of_servers : of_servers + 3;
 }
 

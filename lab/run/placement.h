@@ -11,13 +11,14 @@
 
 namespace sc::lab {
 
-enum class Work : uint8_t { relay, lab, servers, stampers, agents };
+enum class Work : uint8_t { relay, host_relay, lab, servers, stampers, agents };
 
 class Placement {
  public:
   // Divides the cores only for a large run. Small ones stay free to dodge other programs.
   // With `server_cores`, each server has that many to itself, and the rest is for other work.
-  Placement(size_t servers, size_t hosts, unsigned server_cores = 0);
+  // With `relays_lans`, every host's packets pass the relay, which then needs cores for them.
+  Placement(size_t servers, size_t hosts, unsigned server_cores = 0, bool relays_lans = false);
 
   unsigned cores() const { return cores_; }
   bool divided() const { return divided_; }
@@ -38,7 +39,7 @@ class Placement {
   bool divided_;
   bool crowded_;  // with so many servers that they would hold up the relay
   cpu_set_t usable_{};
-  std::array<cpu_set_t, 5> sets_{};
+  std::array<cpu_set_t, 6> sets_{};
   std::vector<cpu_set_t> of_server_;
 };
 

@@ -60,9 +60,9 @@ class Relay::Lane {
   void add_to(RelayCounts& counts) const {
     (control_ ? counts.control_packets : counts.host_packets) += delivered_;
     counts.dropped += dropped_;
-    if (!control_) return;
-    counts.median_excess = excess_quantile(0.5);
-    counts.p99_excess = excess_quantile(0.99);
+    Excess& excess = control_ ? counts.control_excess : counts.host_excess;
+    excess.median = std::max(excess.median, excess_quantile(0.5));
+    excess.p99 = std::max(excess.p99, excess_quantile(0.99));
   }
 
  private:
@@ -229,14 +229,15 @@ void Relay::start(uint64_t seed, const Placement& placement) {
   Random seeds = random_for(seed, "relay");
   // On a core of its own the control lane never sleeps while it holds a packet.
   const Duration shared_spin = placement.cores() >= 8 ? 150us : 30us;
-  const unsigned host_lanes = placement.divided() ? 2 : 1;
+  const unsigned host_lanes =
+      placement.divided() ? std::max(placement.cores_for(Work::host_relay), 2U) : 1;
   for (unsigned lane = 0; lane <= host_lanes; ++lane) {
     const bool control = lane == 0;
     const Duration spin = control && placement.divided() ? 1s : shared_spin;
     lanes_.push_back(std::make_unique<Lane>(*this, control, Random{seeds()}, spin));
     threads_.emplace_back(
         [&placement, control, own = lanes_.back().get()](const std::stop_token& stop) {
-          placement.enter(control ? Work::relay : Work::lab);
+          placement.enter(control ? Work::relay : Work::host_relay);
           set_up_thread(control ? "relay-control" : "relay-hosts");
           own->run(stop);
         });

@@ -1,6 +1,7 @@
 #pragma once
 
-// The wide-area network of a run. Every server's `wan_address` leads here.
+// The network of a run. Every server's `wan_address` leads here, and so does its `address` in a
+// site whose own network is slower than loopback.
 
 #include <atomic>
 #include <memory>
@@ -15,13 +16,18 @@
 
 namespace sc::lab {
 
+// How much longer than their drawn delays packets were held.
+struct Excess {
+  Duration median{};
+  Duration p99{};
+};
+
 struct RelayCounts {
   uint64_t control_packets = 0;  // between servers, and of administration
   uint64_t host_packets = 0;
   uint64_t dropped = 0;
-  // How much longer than its drawn delay a control packet was held.
-  Duration median_excess{};
-  Duration p99_excess{};
+  Excess control_excess;
+  Excess host_excess;  // of the thread that did worst
 };
 
 // A packet from node A to B's WAN address waits out its path's delay, and then reaches B from A's

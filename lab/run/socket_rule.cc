@@ -13,6 +13,7 @@
 #include <tuple>
 
 #include "run/addresses.h"
+#include "run/lan.h"
 
 namespace sc::lab {
 namespace {
@@ -138,7 +139,7 @@ std::vector<SocketRule> socket_rules(const Scenario& scenario, const Situation& 
   for (NodeId id = 0; id < rules.size(); ++id) {
     const NodeSituation& node = situation.nodes[id];
     const SiteView& site = sites[node.site];
-    if (site.servers.empty()) continue;
+    if (site.servers.empty() || has_relayed_lan(scenario.sites[node.site])) continue;
     // Only a whole site is isolated with both kinds of node, and they still reach each other.
     const uint64_t parts_of_site = ~(site.on_servers & site.on_hosts);
     const bool deaf = (node.deaf & parts_of_site) != 0;

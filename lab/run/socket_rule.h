@@ -34,7 +34,7 @@ struct SocketRule {
   bool operator==(const SocketRule&) const = default;
 };
 
-// One for each node. Traffic between sites is left to the relay.
+// One for each node. Traffic that passes the relay is left to it.
 std::vector<SocketRule> socket_rules(const Scenario& scenario, const Situation& situation);
 
 // Changes a socket that is under the rule `before`.

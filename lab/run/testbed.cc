@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "run/lan.h"
+
 namespace sc::lab {
 namespace {
 
@@ -14,7 +16,7 @@ Testbed::Testbed(const Scenario& scenario, const Workspace& workspace, unsigned 
       workspace_(workspace),
       nodes_(draw_nodes(scenario)),
       first_host_(std::ranges::find_if(nodes_, &Node::is_host) - nodes_.begin()),
-      placement_(first_host_, hosts(), server_cores),
+      placement_(first_host_, hosts(), server_cores, relays_a_lan(scenario)),
       layout_(workspace.disk() / "cluster"),
       // A daemon that logs to a busy disk would stall.
       logs_((workspace.kept() ? workspace.disk() : workspace.memory()) / "logs") {}
@@ -31,7 +33,9 @@ FilePath Testbed::config(NodeId id) const {
 }
 
 Member Testbed::member(NodeId server, const Addresses& addresses) const {
-  return {nodes_[server].name, site_name(server), addresses.lan(server), addresses.wan(server)};
+  const bool relayed = has_relayed_lan(scenario_.sites[nodes_[server].site]);
+  return {nodes_[server].name, site_name(server),
+          relayed ? addresses.wan(server) : addresses.lan(server), addresses.wan(server)};
 }
 
 Result<SoftwareClocks> Testbed::make_clocks() const {
@@ -54,6 +58,7 @@ Result<> Testbed::lay_out_servers(const Addresses& addresses, const SoftwareCloc
   LayoutOptions options{.first_counter = scenario_.first_counter, .sync = Sync::none};
   options.adjust_server = [&](ServerConfig& config) {
     const NodeId id = server_named(config.self.name).value_or(0);
+    config.listen = addresses.lan(id);
     config.note_dir = note_dir(id);
     config.reply_threads = placement_.server_cores() != 0
                                ? placement_.server_cores()

@@ -87,6 +87,22 @@ TEST_F(Lab, ASiteWithoutServersFeelsEachChangeOfItsLink) {
   EXPECT_GT(figure("/costs/wan_host_packets_per_s"), 0);
 }
 
+// Half of the least round trip is a floor under any honest width, however quiet the machine is.
+TEST_F(Lab, HostsMeetTheirOwnSitesDelayJitterAndFaults) {
+  ASSERT_EQ(
+      run(std::string("duration_s = 5\n") + kFastDrift + site("quick", 3, 2) + site("slow", 3, 2) +
+          "lan_delay_ms = 20\n" + site("jittery", 1, 2) + "lan_jitter_ms = 20\n" +
+          link("quick", "slow", 0.1) + link("quick", "jittery", 0.1) +
+          link("slow", "jittery", 0.1) + fault(1, "isolate", "target = \"hosts:1@slow\"")),
+      0)
+      << output();
+  const double quick = figure("/sites/quick/series/median/3");
+  EXPECT_LT(quick, 20);
+  EXPECT_GT(figure("/sites/slow/series/median/0"), 20);
+  EXPECT_GT(figure("/sites/jittery/series/median/3"), quick + 1);
+  EXPECT_GT(figure("/sites/slow/series/max_of_all/4"), 100);
+}
+
 TEST_F(Lab, ClockFaultsReachTheReaders) {
   ASSERT_EQ(run("duration_s = 3\n" + site("a", 3, 1) + site("b", 0, 1) + link("a", "b", 0.1) +
                 fault(0, "pause", "target = \"hosts:1@a\"") +
