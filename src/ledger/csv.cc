@@ -19,10 +19,15 @@ size_t closing_quote(std::string_view text, size_t open) {
 }
 
 // A quote opens a cell only at the cell's start. Elsewhere it is text, as in: 5" disk.
-bool opens_cell(std::string_view text, size_t quote, char separator) {
+// Returns where the text after it starts to count again: past the closing quote, or past the cell.
+size_t past_quote(std::string_view text, size_t quote, char separator) {
+  const auto ends_cell = [separator](char c) { return c == separator || c == '\n'; };
   size_t start = quote;
-  while (start > 0 && text[start - 1] != separator && text[start - 1] != '\n') --start;
-  return is_blank(text.substr(start, quote - start));
+  while (start > 0 && !ends_cell(text[start - 1])) --start;
+  if (!is_blank(text.substr(start, quote - start)))
+    return std::find_if(text.begin() + quote, text.end(), ends_cell) - text.begin();
+  const size_t close = closing_quote(text, quote);
+  return close == kNone ? kNone : close + 1;
 }
 
 Result<CsvHeader> checked(CsvHeader header, const FieldNames& names) {
@@ -75,9 +80,8 @@ size_t whole_csv_records(std::string_view text, char separator) {
     const size_t line_end = text.substr(from, quote - from).rfind('\n');
     if (line_end != kNone) whole = from + line_end + 1;
     if (quote == kNone) return whole;
-    const size_t last = opens_cell(text, quote, separator) ? closing_quote(text, quote) : quote;
-    if (last == kNone) return whole;
-    from = last + 1;
+    from = past_quote(text, quote, separator);
+    if (from == kNone) return whole;
   }
 }
 

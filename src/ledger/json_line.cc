@@ -4,15 +4,56 @@
 #include <simdjson.h>
 
 #include <bitset>
+#include <charconv>
 #include <deque>
 
 namespace sc::ledger {
 
 static_assert(kPadding >= simdjson::SIMDJSON_PADDING);
 
+namespace {
+
+// Whether this is a number that may be beyond a 64-bit integer or a double.
+bool is_large_number(std::string_view token) {
+  constexpr size_t kDigitsThatFit = 18;
+  double value = 0;
+  const auto [end, error] = std::from_chars(token.begin(), token.end(), value);
+  return end == token.end() &&
+         (error == std::errc::result_out_of_range ||
+          (token.size() > kDigitsThatFit && token.find_first_of(".eE") == std::string_view::npos));
+}
+
+// JSON sets no limit on numbers, but simdjson does. Any field may be written as text instead.
+void quote_large_numbers(std::string_view line, std::string& out) {
+  const auto in_number = [](char c) {
+    return (c >= '0' && c <= '9') || c == '-' || c == '+' || c == '.' || c == 'e' || c == 'E';
+  };
+  out.clear();
+  for (bool in_text = false; !line.empty();) {
+    const size_t digits = in_text ? 0 : std::ranges::find_if_not(line, in_number) - line.begin();
+    const std::string_view token =
+        line.substr(0, std::max<size_t>(digits, line.front() == '\\' ? 2 : 1));
+    if (token == "\"") in_text = !in_text;
+    const std::string_view quote = digits > 0 && is_large_number(token) ? "\"" : "";
+    out.append(quote).append(token).append(quote);
+    line.remove_prefix(token.size());
+  }
+}
+
+}  // namespace
+
 struct JsonLine::Parser {
   simdjson::dom::parser dom;
   std::deque<std::string> numbers;  // the text of ids that are written as numbers
+  std::string quoted;
+
+  simdjson::error_code parse(std::string_view line, simdjson::dom::object& object) {
+    const auto error = dom.parse(line.data(), line.size(), false).get(object);
+    if (error != simdjson::NUMBER_ERROR) return error;
+    quote_large_numbers(line, quoted);
+    quoted.reserve(quoted.size() + kPadding);
+    return dom.parse(quoted).get(object);
+  }
 
   Result<> set(Field field, simdjson::dom::element value, EventBuilder& builder) {
     using Type = simdjson::dom::element_type;
@@ -59,9 +100,8 @@ Result<const Event*> JsonLine::event(std::string_view line, EventBuilder& builde
   line = trimmed(line);
   if (line.empty()) return nullptr;
   simdjson::dom::object object;
-  const auto error = parser_->dom.parse(line.data(), line.size(), false).get(object);
-  if (error == simdjson::NUMBER_ERROR)
-    return fail("{} has a number that is malformed or does not fit in 64 bits", shown(line));
+  const auto error = parser_->parse(line, object);
+  if (error == simdjson::NUMBER_ERROR) return fail("{} has a malformed number", shown(line));
   if (error == simdjson::UTF8_ERROR) return fail("this line is not UTF-8. Save the file as UTF-8");
   if (error != simdjson::SUCCESS)
     return fail("{} is not one valid JSON object. Is it cut short, or spread over several lines?",

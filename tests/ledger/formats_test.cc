@@ -66,6 +66,29 @@ TEST_F(Formats, ErrorsNameTheLineAndTheCause) {
     EXPECT_THAT(outcome_of(text), AllOf(HasSubstr("/0:4: "), HasSubstr(cause)));
 }
 
+TEST_F(Formats, ANumberOfAnySizeMayStandWhereNoIntegerIsNeeded) {
+  EXPECT_EQ(
+      outcome_of(
+          R"({"id":"\"99999999999999999999\\","x":[-1e999,true],"earliest_ns":1,"latest_ns":2})"
+          "\n"
+          R"({"id":99999999999999999999,"earliest_ns":1800000000000000001,)"
+          R"("wei":123456789012345678901234567890,"latest_ns":1800000000000000001})"),
+      "1/0/0");
+  const auto pair = check_pair(options, R"("99999999999999999999\)", "99999999999999999999");
+  ASSERT_TRUE(pair) << pair.error();
+  EXPECT_EQ(pair->distance_ns, 1'799'999'999'999'999'999);
+  EXPECT_THAT(outcome_of(R"({"x":99999999999999999999-,"earliest_ns":1,"latest_ns":2})"),
+              HasSubstr("malformed"));
+}
+
+// Work that is quadratic in a cell's quotes would take an hour here.
+TEST_F(Formats, ACellMayBeFullOfQuotes) {
+  std::string text = "payload\tearliest_ns\tlatest_ns\n";
+  for (int i = 0; i < 20; ++i)
+    text += fmt::format("x{}\t{}\t{}\n", std::string(900'001, '"'), 3 * i, 3 * i + 1);
+  EXPECT_EQ(outcome_of(text), "19/0/0");
+}
+
 TEST_F(Formats, FilesOfOtherKindsAreNamed) {
   EXPECT_THAT(outcome_of(std::string("\xFF\xFEi\0d\0", 6)), HasSubstr("UTF-16"));
   EXPECT_THAT(outcome_of("[{\"earliest_ns\":1}]"), HasSubstr("JSON array"));
