@@ -1,0 +1,41 @@
+#pragma once
+
+// Why a server has no fresh time to give. It is small enough for every reply to a host.
+
+#include <cstdint>
+#include <string_view>
+
+namespace sc {
+
+struct Outage {
+  enum class Cause : uint8_t {
+    none,
+    no_steerer,
+    unfounded,  // the disks hold no era
+    time_lost,  // nobody in reach has kept the era's time
+    few_hosts,  // one or two hosts have, and the disks and wall clocks don't bear them out
+  };
+  Cause cause = Cause::none;
+  uint32_t seconds_left = 0;  // until it ends by itself; 0: not known
+
+  std::string_view why() const {
+    switch (cause) {
+      case Cause::no_steerer:
+        return "the servers have no steerer";
+      case Cause::unfounded:
+        return "the servers' disks hold no era: the cluster is new, or they are old copies";
+      case Cause::time_lost:
+        return "no server or host that can be reached still has the time";
+      case Cause::few_hosts:
+        return "too few hosts still have the time, and the servers' wall clocks contradict them";
+      default:
+        return "";
+    }
+  }
+
+  bool operator==(const Outage&) const = default;
+  void fields(auto& visit) { visit(cause, seconds_left); }
+  bool valid() const { return cause <= Cause::few_hosts; }
+};
+
+}  // namespace sc
