@@ -119,6 +119,14 @@
                [name, bar(site), ...parts.map((part) => width(site.parts_ms[part]))]));
   }
 
+  function showScopes() {
+    for (const [kind, scope] of Object.entries(report.scopes ?? {})) {
+      addTable(`In the ${kind}'s scope`, ["site", "median", "headline", "widest"],
+               Object.entries(scope.sites).map(([name, {half_width_ms: w}]) =>
+                 [name, ...[w.median, w.headline, w.max].map(width)]));
+    }
+  }
+
   function showEvents() {
     addTable("Faults", ["from", "until", "fault"],
              report.faults.map((f) => [seconds(f.at_s), seconds(f.end_s), f.text]));
@@ -140,5 +148,6 @@
   showPlot();
   showChecks();
   showSites();
+  showScopes();
   showEvents();
 })();

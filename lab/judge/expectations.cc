@@ -1,5 +1,7 @@
 #include "judge/expectations.h"
 
+#include "judge/read.h"
+
 namespace sc::lab {
 
 void check_expectations(const Expect& expect, Report& report) {
@@ -15,6 +17,17 @@ void check_expectations(const Expect& expect, Report& report) {
     if (limit) at_most(key, to_ms(*limit), reached);
   };
   in_ms("max_half_width_ms", expect.max_half_width, report.half_width.max);
+  for (const ScopeReport& scope : report.scopes) {
+    const std::string_view kind = kind_name(scope.kind);
+    if (!scope.sites.empty()) {
+      in_ms(fmt::format("in a {}'s scope, max_half_width_ms", kind), expect.max_half_width,
+            scope.half_width.max);
+    }
+    in_ms(fmt::format("{}_headline_half_width_ms", kind),
+          scope.kind == Scope::site ? expect.site_headline_half_width
+                                    : expect.region_headline_half_width,
+          scope.half_width.headline);
+  }
   in_ms("headline_half_width_ms", expect.headline_half_width, report.half_width.headline);
   in_ms("median_half_width_ms", expect.median_half_width, report.half_width.median);
   in_ms("final_half_width_ms", expect.final_half_width, report.final_half_width_ms);

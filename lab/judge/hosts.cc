@@ -32,6 +32,20 @@ bool all_paths(const Scenario& scenario, SiteIndex site, const auto& holds) {
 
 }  // namespace
 
+Tally empty_tally(const Scenario& scenario) {
+  Tally tally;
+  for (const Scope scope : kScopes) {
+    if (scope == Scope::cluster || scenario.load.scopes)
+      tally.sites[scope].resize(scenario.sites.size());
+  }
+  return tally;
+}
+
+std::string name_in_scope(const Node& host, Scope scope) {
+  if (scope == Scope::cluster) return host.name;
+  return fmt::format("{} ({} scope)", host.name, kind_name(scope));
+}
+
 HostCheck::HostCheck(const Scenario& scenario, const std::vector<Node>& nodes)
     : scenario_(&scenario),
       nodes_(&nodes),
@@ -73,12 +87,13 @@ void HostCheck::on_situation(RunTime now, const Situation& situation) {
 void HostCheck::check(const Read& read, Tally& tally) {
   if (!read.span) return;
   const Duration half_width = read.span->half_width();
-  follow_exposure(read, half_width, hosts_[read.host]);
+  if (read.scope == Scope::cluster) follow_exposure(read, half_width, hosts_[read.host]);
   check_growth(read, half_width, hosts_[read.host], tally);
   if (half_width > scenario_->settings.refuse) {
     tally.overwide.add([&] {
-      return fmt::format("{} answered with {:.3f} ms at {:.6f} s", (*nodes_)[read.host].name,
-                         to_ms(half_width), to_seconds(read.ended));
+      return fmt::format("{} answered with {:.3f} ms at {:.6f} s",
+                         name_in_scope((*nodes_)[read.host], read.scope), to_ms(half_width),
+                         to_seconds(read.ended));
     });
   }
 }
@@ -87,12 +102,12 @@ void HostCheck::measure(const Read& read, Tally& tally) {
   if (read.began < 0s || read.ended > scenario_->duration) return;
   Host& host = hosts_[read.host];
   const Duration half_width = read.span ? read.span->half_width() : Duration{};
-  ++tally.measured_reads;
+  tally.measured_reads += read.scope == Scope::cluster ? 1 : 0;
   const auto count_in = [&](Histogram& histogram) {
     read.span ? histogram.add(half_width) : histogram.add_infinite();
   };
   const RunTime healthy_from = host.healthy_from.load();
-  SiteTally& site = tally.sites[host.site];
+  SiteTally& site = tally.sites[read.scope].at(host.site);
   site.widest = std::max(site.widest, half_width);
   if (read.began >= healthy_from) {
     count_in(site.healthy);
@@ -100,7 +115,8 @@ void HostCheck::measure(const Read& read, Tally& tally) {
   }
   if (healthy_from == kEndOfTime) return;
   if (read.began >= scenario_->duration - 1s) count_in(tally.closing);
-  if (healthy_from != -kEndOfTime) follow_recovery(read, healthy_from, host, tally);
+  if (healthy_from != -kEndOfTime)
+    follow_recovery(read, healthy_from, host.tracks[read.scope], tally);
 }
 
 // A read that is narrower than an earlier one shows a sync. A round may narrow a span twice.
@@ -121,39 +137,44 @@ void HostCheck::follow_exposure(const Read& read, Duration half_width, Host& hos
 // The host's clock was read somewhere within each call, so the longest possible time counts.
 void HostCheck::check_growth(const Read& read, Duration half_width, Host& host,
                              Tally& tally) const {
+  Track& track = host.tracks[read.scope];
   const auto allowed_at = [&](RunTime at) {
-    return host.base_half_width + scaled(at - host.base_at, drift_bound_);
+    return track.base_half_width + scaled(at - track.base_at, drift_bound_);
   };
-  const bool comparable = host.base_at > host.steady_from.load();
+  const bool same_timescale = std::exchange(track.region, read.region) == read.region;
+  const bool comparable = same_timescale && track.base_at > host.steady_from.load();
   const bool too_fast = comparable && half_width > allowed_at(read.ended) + kGrowthSlack;
   if (too_fast) {
     tally.growth.add([&] {
       return fmt::format("{} went from {:.4f} ms at {:.6f} s to {:.4f} ms at {:.6f} s",
-                         (*nodes_)[read.host].name, to_ms(host.base_half_width),
-                         to_seconds(host.base_at), to_ms(half_width), to_seconds(read.ended));
+                         name_in_scope((*nodes_)[read.host], read.scope),
+                         to_ms(track.base_half_width), to_seconds(track.base_at), to_ms(half_width),
+                         to_seconds(read.ended));
     });
   }
   if (too_fast || !comparable || half_width < allowed_at(read.began)) {
-    host.base_at = read.began;
-    host.base_half_width = half_width;
+    track.base_at = read.began;
+    track.base_half_width = half_width;
   }
 }
 
 // A host has recovered at its first narrow read, unless it turns wide again within the grace.
-void HostCheck::follow_recovery(const Read& read, RunTime healthy_from, Host& host,
+void HostCheck::follow_recovery(const Read& read, RunTime healthy_from, Track& track,
                                 Tally& tally) const {
   const RunTime fault_ended = healthy_from - kGrace;
-  const bool recovered = host.recovered_for == healthy_from;
+  const bool recovered = track.recovered_for == healthy_from;
   if (read.began < fault_ended || (recovered && read.began >= healthy_from)) return;
-  host.wide = !read.span || read.span->half_width() >= scenario_->expect.recovered;
-  if (recovered && !host.wide) return;
+  track.wide = !read.span || read.span->half_width() >= scenario_->expect.recovered;
+  if (recovered && !track.wide) return;
   tally.recovery = std::max(tally.recovery, read.ended - fault_ended);
-  host.recovered_for = host.wide ? -kEndOfTime : healthy_from;
+  track.recovered_for = track.wide ? -kEndOfTime : healthy_from;
 }
 
 uint64_t HostCheck::unrecovered() const {
-  return std::ranges::count_if(
-      hosts_, [](const Host& host) { return host.wide && host.healthy_from.load() != kEndOfTime; });
+  return std::ranges::count_if(hosts_, [](const Host& host) {
+    return std::ranges::any_of(host.tracks.all, &Track::wide) &&
+           host.healthy_from.load() != kEndOfTime;
+  });
 }
 
 }  // namespace sc::lab

@@ -33,8 +33,8 @@ struct SiteTally {
 
 // What one feed found since it last handed in.
 struct Tally {
-  std::vector<SiteTally> sites;
-  Histogram commit_waits;
+  PerScope<std::vector<SiteTally>> sites;  // empty for a kind of scope that isn't read
+  PerScope<Histogram> commit_waits;
   Histogram closing;  // half-widths in the last second, of hosts that nothing afflicts
   uint64_t reads = 0;
   uint64_t measured_reads = 0;
@@ -42,8 +42,13 @@ struct Tally {
   uint64_t healthy_refusals = 0;
   Violations growth;
   Violations overwide;
+  Violations strays;  // answers of no known timescale
   Duration recovery{};
 };
+
+Tally empty_tally(const Scenario& scenario);
+// Such as "h3", or "h3 (site scope)".
+std::string name_in_scope(const Node& host, Scope scope);
 
 class HostCheck {
  public:
@@ -63,6 +68,16 @@ class HostCheck {
   uint64_t unrecovered() const;  // once all reads are in
 
  private:
+  // A host's reads in one scope.
+  struct Track {
+    ScopeId region = 0;
+    // The read from which the drift bound allows the least width now.
+    RunTime base_at = -kEndOfTime;
+    Duration base_half_width{};
+    RunTime recovered_for = -kEndOfTime;  // the `healthy_from` that it has recovered for
+    bool wide = false;                    // its last read, while it recovers
+  };
+
   struct alignas(64) Host {
     // Each is kEndOfTime while its cause lasts.
     std::atomic<RunTime> healthy_from{-kEndOfTime};
@@ -75,18 +90,14 @@ class HostCheck {
     RunTime synced_at = -kEndOfTime;
     Duration last_half_width{};
     int syncs = 0;
-    // The read from which the drift bound allows the least width now.
-    RunTime base_at = -kEndOfTime;
-    Duration base_half_width{};
-    RunTime recovered_for = -kEndOfTime;  // the `healthy_from` that it has recovered for
     SiteIndex site = 0;
     bool was_bent = false;
-    bool wide = false;  // its last read, while it recovers
+    PerScope<Track> tracks;
   };
 
   void follow_exposure(const Read& read, Duration half_width, Host& host) const;
   void check_growth(const Read& read, Duration half_width, Host& host, Tally& tally) const;
-  void follow_recovery(const Read& read, RunTime healthy_from, Host& host, Tally& tally) const;
+  void follow_recovery(const Read& read, RunTime healthy_from, Track& track, Tally& tally) const;
 
   const Scenario* scenario_;
   const std::vector<Node>* nodes_;

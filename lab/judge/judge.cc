@@ -11,6 +11,7 @@
 #include "judge/hosts.h"
 #include "judge/order.h"
 #include "judge/timeline.h"
+#include "judge/timescales.h"
 
 namespace sc::lab {
 namespace {
@@ -22,6 +23,10 @@ constexpr size_t kMostFailures = 20;
 
 int64_t second_of(RunTime at) { return std::chrono::floor<std::chrono::seconds>(at).count(); }
 
+CommitWaits commit_waits_of(const Histogram& waits) {
+  return {waits.quantile_ms(0.5), waits.quantile_ms(0.99), waits.quantile_ms(0.999)};
+}
+
 }  // namespace
 
 struct Judge::State {
@@ -29,16 +34,25 @@ struct Judge::State {
       : scenario(scenario_to_judge),
         nodes(its_nodes),
         hosts(scenario, nodes),
-        order([this](const Stamp& blamed, const Stamp& other) { on_disorder(blamed, other); }),
+        timescales(scenario),
         epochs(nodes),
-        timeline(scenario),
+        timelines{{Timeline(scenario), Timeline(scenario), Timeline(scenario)}},
         sample_hosts(scenario.sites.size()) {
     for (NodeId id = 0; id < nodes.size(); ++id) {
       if (nodes[id].is_host()) sample_hosts[nodes[id].site] = id;
     }
+    for (size_t i = 0; i < timescales.size(); ++i) {
+      orders.emplace_back(
+          [this, scope = timescales.kind(i)](const Stamp& blamed, const Stamp& other) {
+            on_disorder(scope, blamed, other);
+          });
+    }
   }
 
-  void on_disorder(const Stamp& blamed, const Stamp& other) {
+  // All reads that ended before this are judged.
+  RunTime watermark() const { return orders.front().watermark(); }
+
+  void on_disorder(Scope scope, const Stamp& blamed, const Stamp& other) {
     if (blamed.exposed) {
       ++exposure.wrong_reads;
       exposure.longest =
@@ -49,15 +63,17 @@ struct Judge::State {
     disorder.add([&] {
       return fmt::format(
           "{}'s upper bound at {:.6f} s was {} ns below {}'s lower bound at {:.6f} s",
-          nodes[blamed.host].name, to_seconds(blamed.began),
+          name_in_scope(nodes[blamed.host], scope), to_seconds(blamed.began),
           (other.span.earliest - blamed.span.latest).count(), nodes[other.host].name,
           to_seconds(other.ended));
     });
   }
 
   void take(int64_t second, const Tally& tally) {
-    timeline.add(second, tally.sites);
-    total.commit_waits.merge(tally.commit_waits);
+    for (const Scope scope : kScopes) {
+      timelines[scope].add(second, tally.sites[scope]);
+      total.commit_waits[scope].merge(tally.commit_waits[scope]);
+    }
     total.closing.merge(tally.closing);
     total.reads += tally.reads;
     total.measured_reads += tally.measured_reads;
@@ -65,6 +81,7 @@ struct Judge::State {
     total.healthy_refusals += tally.healthy_refusals;
     total.growth.merge(tally.growth);
     total.overwide.merge(tally.overwide);
+    total.strays.merge(tally.strays);
     total.recovery = std::max(total.recovery, tally.recovery);
   }
 
@@ -91,6 +108,7 @@ struct Judge::State {
     report.overwide_reads = count(total.overwide, "overwide_reads");
     report.epoch_violations =
         count({misrule.size(), misrule.empty() ? "" : misrule.back()}, "epoch_violations");
+    count(total.strays, "answers in a scope that the scenario never had");
     report.lost_changes = count(lost, "lost_changes");
     if (!facts.members && !settled_changes.empty())
       report.notes.emplace_back("no steerer was in office at the end, so no change was looked for");
@@ -102,15 +120,30 @@ struct Judge::State {
         wrong_hosts, [this](NodeId host) { return doubting_hosts.contains(host); });
   }
 
+  void fill_widths(Report& report) {
+    for (Timeline& timeline : timelines.all) timeline.close_before(kEndOfTime);
+    timelines.cluster().fill(report, steerer_crashes);
+    report.commit_wait = commit_waits_of(total.commit_waits.cluster());
+    if (!scenario.load.scopes) return;
+    for (const Scope scope : {Scope::region, Scope::site}) {
+      ScopeReport& added = report.scopes.emplace_back(timelines[scope].widths());
+      added.kind = scope;
+      added.commit_wait = commit_waits_of(total.commit_waits[scope]);
+      std::erase_if(added.sites,
+                    [](const SiteReport& site) { return std::isnan(site.half_width.max); });
+    }
+  }
+
   const Scenario& scenario;
   const std::vector<Node>& nodes;
   HostCheck hosts;
+  const Timescales timescales;
 
   mutable std::mutex mutex;  // guards all below
   std::condition_variable backlog_shrank;
-  OrderCheck order;
+  std::vector<OrderCheck> orders;  // by timescale; a feed has the same lane in each
   EpochCheck epochs;
-  Timeline timeline;
+  PerScope<Timeline> timelines;
   Tally total;
   Violations disorder;
   Violations lost;
@@ -135,11 +168,15 @@ struct Feed::State {
     if (!read.span) return;
     const bool exposed = judge.hosts.exposed(read.host, read.began);
     tally.exposed_reads += exposed ? 1 : 0;
-    stamps.push_back({read.began, read.ended, *read.span, read.host, exposed});
+    if (const auto timescale = judge.timescales.of(read, judge.nodes[read.host].site)) {
+      stamps[*timescale].push_back({read.began, read.ended, *read.span, read.host, exposed});
+    } else {
+      tally.strays.add([&] { return name_in_scope(judge.nodes[read.host], read.scope); });
+    }
   }
 
   void advance(RunTime now) {
-    if (now >= second_ends || stamps.size() >= kBatch) {
+    if (now >= second_ends || tally.reads >= kBatch) {
       flush();
       second_ends = (second_of(now) + 1) * 1s;
     }
@@ -149,22 +186,24 @@ struct Feed::State {
   void flush() {
     std::unique_lock lock(judge.mutex);
     judge.take(second_ends / 1s - 1, tally);
-    judge.order.add(lane, stamps, watermark);
-    judge.timeline.close_before(judge.order.watermark());
+    for (size_t i = 0; i < stamps.size(); ++i) judge.orders[i].add(lane, stamps[i], watermark);
+    for (Timeline& timeline : judge.timelines.all) timeline.close_before(judge.watermark());
     judge.backlog_shrank.notify_all();
     judge.backlog_shrank.wait(lock, [this] {
-      return judge.order.backlog(lane) < kLongestBacklog || judge.order.watermark() >= watermark;
+      size_t backlog = 0;
+      for (const OrderCheck& order : judge.orders) backlog += order.backlog(lane);
+      return backlog < kLongestBacklog || judge.watermark() >= watermark;
     });
     lock.unlock();
     flushed = watermark;
-    stamps.clear();
-    tally = {.sites = std::vector<SiteTally>(tally.sites.size())};
+    for (std::vector<Stamp>& handed_in : stamps) handed_in.clear();
+    tally = empty_tally(judge.scenario);
   }
 
   Judge::State& judge;
-  size_t lane;
+  size_t lane = 0;
   Tally tally;
-  std::vector<Stamp> stamps;
+  std::vector<std::vector<Stamp>> stamps;  // by timescale
   RunTime watermark = -kEndOfTime;
   RunTime flushed = -kEndOfTime;
   RunTime second_ends = -kEndOfTime;  // the second that `tally` belongs to
@@ -195,9 +234,10 @@ void Feed::record_probe(const Read& read) {
 
 void Feed::record_order(const Read& read) { state_->note(read); }
 
-void Feed::record_commit_wait(NodeId host, Duration took) {
+void Feed::record_commit_wait(NodeId host, Duration took, Scope scope) {
   const RunTime began = state_->watermark - took;
-  if (began >= 0s && state_->judge.hosts.healthy(host, began)) state_->tally.commit_waits.add(took);
+  if (began >= 0s && state_->judge.hosts.healthy(host, began))
+    state_->tally.commit_waits[scope].add(took);
 }
 
 void Feed::idle(RunTime now) {
@@ -211,9 +251,10 @@ Judge::~Judge() = default;
 
 std::unique_ptr<Feed> Judge::open_feed() {
   const std::scoped_lock lock(state_->mutex);
-  Tally empty{.sites = std::vector<SiteTally>(state_->scenario.sites.size())};
-  return std::unique_ptr<Feed>(new Feed(
-      std::make_unique<Feed::State>(Feed::State{*state_, state_->order.open_lane(), empty})));
+  Feed::State feed{.judge = *state_, .tally = empty_tally(state_->scenario)};
+  for (OrderCheck& order : state_->orders) feed.lane = order.open_lane();
+  feed.stamps.resize(state_->orders.size());
+  return std::unique_ptr<Feed>(new Feed(std::make_unique<Feed::State>(std::move(feed))));
 }
 
 void Judge::on_situation(RunTime now, const Situation& situation) {
@@ -268,14 +309,14 @@ void Judge::on_doubt_reported(NodeId host) {
 
 void Judge::count_requests(RunTime at, uint64_t requests) {
   const std::scoped_lock lock(state_->mutex);
-  state_->timeline.add_requests(at, requests);
+  state_->timelines.cluster().add_requests(at, requests);
 }
 
-void Judge::on_width_parts(SiteIndex site, const WidthParts& parts) {
+void Judge::on_width_parts(SiteIndex site, const WidthParts& parts, Scope scope) {
   const std::scoped_lock lock(state_->mutex);
   const std::optional<NodeId> host = state_->sample_hosts[site];
-  if (host && state_->hosts.healthy(*host, state_->order.watermark()))
-    state_->timeline.add_parts(site, parts);
+  if (host && state_->hosts.healthy(*host, state_->watermark()))
+    state_->timelines[scope].add_parts(site, parts);
 }
 
 void Judge::on_failure(std::string what) {
@@ -287,7 +328,7 @@ bool Judge::exposed(NodeId host, RunTime at) const { return state_->hosts.expose
 
 std::vector<Moment> Judge::last_second() const {
   const std::scoped_lock lock(state_->mutex);
-  return state_->timeline.last_second();
+  return state_->timelines.cluster().last_second();
 }
 
 std::string Judge::progress(RunTime now) const {
@@ -333,15 +374,11 @@ Report Judge::finish(const RunFacts& facts) {
   report.recovery = total.recovery;
   report.unrecovered_hosts = state.hosts.unrecovered();
   report.final_half_width_ms = total.closing.quantile_ms(1);
-  report.commit_wait_median_ms = total.commit_waits.quantile_ms(0.5);
-  report.commit_wait_p99_ms = total.commit_waits.quantile_ms(0.99);
-  report.commit_wait_p999_ms = total.commit_waits.quantile_ms(0.999);
   report.stamps_per_s = facts.stamps_per_s.value_or(static_cast<double>(total.measured_reads) /
                                                     to_seconds(scenario.duration));
   report.faults = state.faults;
   report.takeovers = state.epochs.takeovers();
-  state.timeline.close_before(kEndOfTime);
-  state.timeline.fill(report, state.steerer_crashes);
+  state.fill_widths(report);
   check_expectations(scenario.expect, report);
   return report;
 }

@@ -24,14 +24,15 @@ class Feed {
   Feed& operator=(const Feed&) = delete;
   ~Feed();
 
-  // Call it right after the read. All of a host's `record`s go to the same feed.
+  // Call it right after the read. All of a host's `record`s go to the same feed. Reads in other
+  // scopes than the cluster's need `[load] scopes`.
   // `leeway` is taken off its half-width; given any, a refusal counts as just past the limit.
   void record(const Read& read, Duration leeway = {});
   // As `record`, for a read at a chosen instant, which would bias the widths.
   void record_probe(const Read& read);
   // Checks order alone, so any feed may take any host.
   void record_order(const Read& read);
-  void record_commit_wait(NodeId host, Duration took);
+  void record_commit_wait(NodeId host, Duration took, Scope scope = Scope::cluster);
   // No later read of this feed begins before `now`.
   void idle(RunTime now);
 
@@ -78,7 +79,7 @@ class Judge : public Audience {
   // Hosts' requests, without those of storms.
   void count_requests(RunTime at, uint64_t requests);
   // A sample of a running server's status, about once a second.
-  void on_width_parts(SiteIndex site, const WidthParts& parts);
+  void on_width_parts(SiteIndex site, const WidthParts& parts, Scope scope = Scope::cluster);
   // A failure that only the runner can see, such as a daemon that crashed. It fails the run.
   void on_failure(std::string what);
 

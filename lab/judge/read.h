@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string_view>
 
 #include "scenario/nodes.h"
 #include "time/span.h"
@@ -13,6 +14,12 @@ struct Read {
   RunTime began{};
   RunTime ended{};
   std::optional<Span> span;  // absent: refused
+  Scope scope = Scope::cluster;
+  ScopeId region = 0;  // of an answer in a region's scope: which region's time it is
 };
+
+inline std::string_view kind_name(Scope scope) {
+  return PerScope<std::string_view>{{"cluster", "region", "site"}}[scope];
+}
 
 }  // namespace sc::lab

@@ -4,6 +4,8 @@
 #include <fstream>
 #include <map>
 
+#include "judge/read.h"
+
 namespace sc::lab {
 namespace {
 
@@ -50,7 +52,12 @@ std::string width_table(const Report& report) {
       text += fmt::format("  {} {}", part.name, in_ms(part.value));
     text += '\n';
   }
-  return report.sites.size() > 1 ? text + row("all sites", report.half_width) + "\n" : text;
+  if (report.sites.size() > 1) text += row("all sites", report.half_width) + "\n";
+  for (const ScopeReport& scope : report.scopes) {
+    if (!scope.sites.empty()) text += fmt::format("in its {}'s scope\n", kind_name(scope.kind));
+    for (const SiteReport& site : scope.sites) text += row(site.name, site.half_width) + "\n";
+  }
+  return text;
 }
 
 std::string figures(const Report& report) {
@@ -78,9 +85,15 @@ std::string figures(const Report& report) {
                     exposure.hosts, exposure.wrong_reads, exposure.hosts_wrong,
                     to_seconds(exposure.longest), exposure.hosts_reported));
   }
-  line("commit wait",
-       fmt::format("median {} ms, p99 {}, p99.9 {}", in_ms(report.commit_wait_median_ms),
-                   in_ms(report.commit_wait_p99_ms), in_ms(report.commit_wait_p999_ms)));
+  const auto waits = [](const CommitWaits& wait) {
+    return fmt::format("median {} ms, p99 {}, p99.9 {}", in_ms(wait.median), in_ms(wait.p99),
+                       in_ms(wait.p999));
+  };
+  line("commit wait", waits(report.commit_wait));
+  for (const ScopeReport& scope : report.scopes) {
+    if (!scope.sites.empty())
+      line(fmt::format("  in a {}", kind_name(scope.kind)), waits(scope.commit_wait));
+  }
   line("load", fmt::format("{:.0f} stamps/s; hosts' requests {:.0f}/s, peak {:.0f}",
                            report.stamps_per_s, report.requests_mean, report.requests_peak));
   if (report.utc_offset)

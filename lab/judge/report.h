@@ -40,6 +40,21 @@ struct SiteReport {
   std::vector<Moment> series;
 };
 
+// On healthy hosts, in ms.
+struct CommitWaits {
+  double median = 0;
+  double p99 = 0;
+  double p999 = 0;
+};
+
+// All the sites' own scopes, or all the regions'.
+struct ScopeReport {
+  Scope kind = Scope::site;
+  Widths half_width;
+  CommitWaits commit_wait;
+  std::vector<SiteReport> sites;  // those whose hosts were measured in such a scope
+};
+
 struct FaultReport {
   std::string action;
   std::string text;
@@ -92,9 +107,7 @@ struct Report {
   double final_half_width_ms = 0;
   std::optional<double> crash_added_ms;  // the most that killing the steerer added to a site's max
   std::optional<Duration> utc_offset;
-  double commit_wait_median_ms = 0;
-  double commit_wait_p99_ms = 0;
-  double commit_wait_p999_ms = 0;
+  CommitWaits commit_wait;
   double stamps_per_s = 0;
   double requests_mean = 0;
   double requests_peak = 0;
@@ -102,6 +115,7 @@ struct Report {
   Duration step = 1s;  // of the series: longer in long runs
   std::vector<double> requests_series;
   std::vector<SiteReport> sites;
+  std::vector<ScopeReport> scopes;  // beside the cluster's, if they were read
   std::vector<FaultReport> faults;
   std::vector<Takeover> takeovers;
   std::vector<Figure> costs;

@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "judge/read.h"
 #include "judge/report.h"
 
 namespace sc::lab {
@@ -25,6 +26,11 @@ Json json_of(const Widths& widths) {
   return {{"median", number(widths.median)},
           {"headline", number(widths.headline)},
           {"max", number(widths.max)}};
+}
+
+Json json_of(const CommitWaits& waits) {
+  return {
+      {"median", number(waits.median)}, {"p99", number(waits.p99)}, {"p999", number(waits.p999)}};
 }
 
 Json json_of(const std::vector<Figure>& figures) {
@@ -54,6 +60,25 @@ Json json_of(const SiteReport& site) {
             {"max_of_all", series(&Moment::max_of_all)}}}};
 }
 
+Json json_of(const std::vector<SiteReport>& sites) {
+  Json json = Json::object();
+  for (const SiteReport& site : sites) {
+    json[site.name] = json_of(site);
+    json[site.name].update(json_of(site.half_width));
+  }
+  return json;
+}
+
+Json json_of(const std::vector<ScopeReport>& scopes) {
+  Json json = Json::object();
+  for (const ScopeReport& scope : scopes) {
+    json[kind_name(scope.kind)] = {{"half_width_ms", json_of(scope.half_width)},
+                                   {"commit_wait_ms", json_of(scope.commit_wait)},
+                                   {"sites", json_of(scope.sites)}};
+  }
+  return json;
+}
+
 Json json_of(const Exposure& exposure) {
   return {{"hosts", exposure.hosts},
           {"reads", exposure.reads},
@@ -81,11 +106,6 @@ Json json_of_takeover(const Takeover& takeover) {
 }  // namespace
 
 std::string to_json(const Report& report) {
-  Json sites = Json::object();
-  for (const SiteReport& site : report.sites) {
-    sites[site.name] = json_of(site);
-    sites[site.name].update(json_of(site.half_width));
-  }
   const Json json = {
       {"name", report.name},
       {"runner", report.runner},
@@ -114,10 +134,7 @@ std::string to_json(const Report& report) {
       {"final_half_width_ms", number(report.final_half_width_ms)},
       {"crash_added_ms", number(report.crash_added_ms)},
       {"utc_offset_ms", in_ms(report.utc_offset)},
-      {"commit_wait_ms",
-       {{"median", number(report.commit_wait_median_ms)},
-        {"p99", number(report.commit_wait_p99_ms)},
-        {"p999", number(report.commit_wait_p999_ms)}}},
+      {"commit_wait_ms", json_of(report.commit_wait)},
       {"stamps_per_s", number(report.stamps_per_s)},
       {"requests_per_s",
        {{"mean", number(report.requests_mean)}, {"peak", number(report.requests_peak)}}},
@@ -127,7 +144,8 @@ std::string to_json(const Report& report) {
       {"takeover_events", list_of(report.takeovers, json_of_takeover)},
       {"step_s", report.step / 1s},
       {"requests_series", report.requests_series},
-      {"sites", sites}};
+      {"sites", json_of(report.sites)},
+      {"scopes", json_of(report.scopes)}};
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 

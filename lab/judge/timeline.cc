@@ -74,9 +74,10 @@ std::vector<Moment> Timeline::last_second() const {
   return moments;
 }
 
-void Timeline::fill(Report& report, const std::vector<RunTime>& crashes) const {
-  const int64_t step = (seconds_ + kLongestSeries - 1) / kLongestSeries;
-  report.step = step * 1s;
+int64_t Timeline::step() const { return (seconds_ + kLongestSeries - 1) / kLongestSeries; }
+
+ScopeReport Timeline::widths() const {
+  ScopeReport report;
   Histogram everywhere;
   double headline = kNoReads;
   for (size_t i = 0; i < sites_.size(); ++i) {
@@ -86,12 +87,20 @@ void Timeline::fill(Report& report, const std::vector<RunTime>& crashes) const {
     report.sites.push_back({site.name, site.servers, site.hosts,
                             Widths{record.healthy.quantile_ms(0.5), overall.p999, overall.max},
                             parts_of(record)});
-    for (int64_t first = 0; first < seconds_; first += step)
-      report.sites.back().series.push_back(worst(record.seconds, first, first + step));
+    for (int64_t first = 0; first < seconds_; first += step())
+      report.sites.back().series.push_back(worst(record.seconds, first, first + step()));
     everywhere.merge(record.healthy);
     headline = std::fmax(headline, overall.p999);
   }
   report.half_width = {everywhere.quantile_ms(0.5), headline, everywhere.quantile_ms(1)};
+  return report;
+}
+
+void Timeline::fill(Report& report, const std::vector<RunTime>& crashes) const {
+  ScopeReport found = widths();
+  report.step = step() * 1s;
+  report.sites = std::move(found.sites);
+  report.half_width = found.half_width;
   report.crash_added_ms = added_by(crashes);
   fill_requests(report);
 }
@@ -132,10 +141,9 @@ void Timeline::fill_requests(Report& report) const {
   };
   std::vector<double> by_second(seconds_);
   for (int64_t i = 0; i < seconds_; ++i) by_second[i] = in_tenths(i * 10, 10);
-  const int64_t step = report.step / 1s;
-  for (int64_t first = 0; first < seconds_; first += step) {
+  for (int64_t first = 0; first < seconds_; first += step()) {
     report.requests_series.push_back(*std::max_element(
-        by_second.begin() + first, by_second.begin() + std::min(first + step, seconds_)));
+        by_second.begin() + first, by_second.begin() + std::min(first + step(), seconds_)));
   }
   report.requests_mean = in_tenths(0, seconds_ * 10) / to_seconds(scenario_->duration);
   std::ranges::sort(by_second);

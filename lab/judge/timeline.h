@@ -1,6 +1,6 @@
 #pragma once
 
-// Widths and requests, second by second.
+// Widths in one kind of scope, and requests, second by second.
 
 #include <map>
 #include <vector>
@@ -21,6 +21,7 @@ class Timeline {
   void add_parts(SiteIndex site, const WidthParts& parts);
 
   std::vector<Moment> last_second() const;  // by site; empty before the first is complete
+  ScopeReport widths() const;               // of every site
   // The widths, the request rates, and what `crashes` and the report's takeovers did to them.
   void fill(Report& report, const std::vector<RunTime>& crashes) const;
 
@@ -32,6 +33,7 @@ class Timeline {
     int64_t parts_samples = 0;
   };
 
+  int64_t step() const;  // of the series, in seconds
   void fill_requests(Report& report) const;
   static std::vector<Figure> parts_of(const SiteRecord& site);
   std::optional<double> added_by(const std::vector<RunTime>& crashes) const;

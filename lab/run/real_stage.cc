@@ -111,8 +111,8 @@ void RealStage::apply_extra(const Fault& fault, std::optional<NodeId> node, bool
   if (fault.action == Action::bad_disk && on_server) {
     parts_.disks.switches(*node).broken = (conditions_[*node].bad_disks += begins ? 1 : -1) > 0;
   }
-  if (fault.action == Action::anchor_sites) {
-    parts_.administrator.ask(EditSettings{anchor_edit(fault, parts_.testbed.scenario(), begins)});
+  if (auto edit = settings_edit(fault, parts_.testbed.scenario(), begins)) {
+    parts_.administrator.ask(EditSettings{std::move(edit)});
   }
   if (!begins) return;
   if (fault.action == Action::transfer && on_server) {

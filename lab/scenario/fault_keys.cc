@@ -3,16 +3,17 @@
 #include <algorithm>
 #include <span>
 
+#include "config/fields.h"
 #include "config/suggest.h"
 #include "scenario/targets.h"
 
 namespace sc::lab {
 namespace {
 
-constexpr std::array<std::string_view, 17> kActions{
+constexpr std::array<std::string_view, 18> kActions{
     "kill",     "pause",    "isolate",     "cut",          "link",          "jump",
     "drift",    "storm",    "slow-disk",   "add-server",   "remove-server", "suspend",
-    "bad-disk", "transfer", "rotate-keys", "anchor-sites", "recover"};
+    "bad-disk", "transfer", "rotate-keys", "anchor-sites", "regions",       "recover"};
 
 constexpr std::array<std::string_view, 5> kDiskFates{"kept", "empty", "old", "torn", "corrupt"};
 constexpr std::array<std::string_view, 3> kDirections{"both", "in", "out"};
@@ -102,6 +103,10 @@ void read_details(const Table& table, const Scenario& scenario, Fault& fault) {
       table.require({"sites"});
       fault.anchor_sites = table.texts("sites").value_or(fault.anchor_sites);
       for (const std::string& site : fault.anchor_sites) site_named(table, "sites", site, scenario);
+      fault.anchors_per_site = table.integer("anchors_per_site", 1, kMostServers);
+      break;
+    case Action::regions:
+      fault.regions = read_regions(table, scenario);
       break;
     case Action::recover:
       fault.no_host_survived = table.flag("no_host_survived").value_or(false);
@@ -135,10 +140,22 @@ std::string details_of(const Fault& fault) {
   return text;
 }
 
-std::function<void(Settings&)> anchor_edit(const Fault& fault, const Scenario& scenario,
-                                           bool begins) {
-  return [sites = begins ? fault.anchor_sites : scenario.settings.anchor_sites](
-             Settings& settings) { settings.anchor_sites = sites; };
+std::function<void(Settings&)> settings_edit(const Fault& fault, const Scenario& scenario,
+                                             bool begins) {
+  const Settings& usual = scenario.settings;
+  if (fault.action == Action::regions) {
+    return [regions = begins ? fault.regions : usual.regions](Settings& settings) {
+      settings.regions = regions;
+    };
+  }
+  if (fault.action != Action::anchor_sites) return {};
+  return
+      [sites = begins ? fault.anchor_sites : usual.anchor_sites,
+       count = (begins ? fault.anchors_per_site : std::nullopt).value_or(usual.anchors_per_site)](
+          Settings& settings) {
+        settings.anchor_sites = sites;
+        settings.anchors_per_site = count;
+      };
 }
 
 uint64_t most_at_once(const Fault& fault, Duration duration) {
@@ -177,6 +194,25 @@ std::array<SiteIndex, 2> read_between(const Table& table, const Scenario& scenar
   }
   table.reject("between", R"(must name two different sites, such as ["east", "west"])");
   return {};
+}
+
+std::vector<Region> read_regions(const Table& table, const Scenario& scenario) {
+  std::vector<Region> regions;
+  std::vector<bool> taken(scenario.sites.size() + 1);
+  for (const Table& entry : table.tables("region")) {
+    entry.require({"name", "sites"});
+    const Region region{read_name(entry, "name"),
+                        entry.texts("sites").value_or(std::vector<std::string>{})};
+    if (std::ranges::count(regions, region.name, &Region::name) != 0)
+      entry.reject("name", "is that of an earlier region; give each its own");
+    for (const std::string& site : region.sites) {
+      const SiteIndex index = site_named(entry, "sites", site, scenario);
+      if (taken[index]) entry.reject("sites", "repeats a site; each is in one region at most");
+      taken[index] = true;
+    }
+    regions.push_back(region);
+  }
+  return regions;
 }
 
 std::optional<std::array<Duration, 2>> read_delays(const Table& table) {

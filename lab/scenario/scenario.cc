@@ -99,9 +99,9 @@ Clocks read_clocks(const Table& table) {
 }
 
 Load read_load(const Table& table) {
-  return {table.number("stamps_per_s", 0, 1e10).value_or(0),
-          table.number("zipf", 0, 100).value_or(0),
-          read_percent(table, "commit_wait_percent").value_or(0)};
+  return {
+      table.number("stamps_per_s", 0, 1e10).value_or(0), table.number("zipf", 0, 100).value_or(0),
+      read_percent(table, "commit_wait_percent").value_or(0), table.flag("scopes").value_or(false)};
 }
 
 Machines read_machines(const Table& table) {
@@ -117,7 +117,11 @@ Machines read_machines(const Table& table) {
           table.number("sampled_stamps_per_s", 0, 1e10).value_or(usual.sampled_stamps_per_s)};
 }
 
-Expect read_expect(const Table& table) {
+Expect read_expect(const Table& table, const Scenario& scenario) {
+  for (const char* key : {"site_headline_half_width_ms", "region_headline_half_width_ms"}) {
+    if (table.has(key) && !scenario.load.scopes)
+      table.reject(key, "needs reads in that scope; add `scopes = true` to [load]");
+  }
   return {read_ms(table, "max_half_width_ms"),
           read_ms(table, "headline_half_width_ms"),
           read_ms(table, "median_half_width_ms"),
@@ -128,7 +132,9 @@ Expect read_expect(const Table& table) {
           read_ms(table, "max_utc_offset_ms"),
           table.flag("settled").value_or(false),
           table.duration("max_stall_s", 1s, 0, kLongestRunSeconds),
-          table.flag("leeway").value_or(false)};
+          table.flag("leeway").value_or(false),
+          read_ms(table, "site_headline_half_width_ms"),
+          read_ms(table, "region_headline_half_width_ms")};
 }
 
 void read_faults(const Table& top, Scenario& scenario) {
@@ -152,11 +158,12 @@ Result<Scenario> read_scenario(const Table& top, const std::string& file_name) {
   const std::vector<Table> site_tables = top.tables("site");
   read_sites(top, site_tables, scenario);
   read_cluster_settings(top.table("settings"), scenario);
+  scenario.settings.regions = read_regions(top, scenario);
   for (const Table& table : top.tables("link")) read_link(table, scenario);
   scenario.clocks = read_clocks(top.table("clocks"));
   scenario.load = read_load(top.table("load"));
   scenario.machines = read_machines(top.table("machines"));
-  scenario.expect = read_expect(top.table("expect"));
+  scenario.expect = read_expect(top.table("expect"), scenario);
   read_faults(top, scenario);
   // A misspelt [[link]] is better reported as that.
   if (top.finish()) require_links(site_tables, scenario);
@@ -164,6 +171,12 @@ Result<Scenario> read_scenario(const Table& top, const std::string& file_name) {
 }
 
 }  // namespace
+
+// A site without servers asks those of other sites, which need not be in its region.
+PerScope<ScopeId> stamped_scopes(const Scenario& scenario, SiteIndex site) {
+  if (!scenario.load.scopes || scenario.sites[site].servers == 0) return {{kClusterScope}};
+  return scenario.settings.scopes_of(id_of(scenario.sites[site].name));
+}
 
 Result<Scenario> load_scenario(const std::string& path) {
   return Table::load(path).and_then([&](const Table& top) { return read_scenario(top, path); });

@@ -63,6 +63,7 @@ struct Load {
   double stamps_per_s = 0;
   double zipf = 0;
   double commit_wait = 0;  // a share
+  bool scopes = false;     // in every scope that a host has, not only in the cluster's
 };
 
 // What the simulator assumes of the machines. `run` has the real ones instead.
@@ -110,7 +111,8 @@ enum class Action : uint8_t {
   bad_disk,      // every save fails, as on a full or broken disk
   transfer,      // `spanclock steer transfer` to the target
   rotate_keys,   // all three kinds, in steps
-  anchor_sites,  // changes that setting
+  anchor_sites,  // changes that setting, and perhaps anchors_per_site
+  regions,       // changes that setting
   recover,       // `spanclock recover`
 };
 
@@ -141,6 +143,8 @@ struct Fault {
   Duration fsync{};                    // slow-disk
   SiteIndex site = 0;                  // add-server
   std::vector<std::string> anchor_sites;
+  std::optional<uint32_t> anchors_per_site;
+  std::vector<Region> regions;
   bool no_host_survived = false;  // recover
 };
 
@@ -160,13 +164,15 @@ struct Expect {
   std::optional<Duration> max_stall;
   // Widths count only beyond what the faults force on any safe system of this design (`sim`).
   bool leeway = false;
+  std::optional<Duration> site_headline_half_width;    // the worst among the sites' own scopes
+  std::optional<Duration> region_headline_half_width;  // and among the regions'
 };
 
 struct Scenario {
   std::string name;
   Duration duration{};
   uint64_t seed = 1;
-  Settings settings;  // with the links' floors
+  Settings settings;  // with the links' floors, and the regions
   uint64_t first_counter = 1;
   std::vector<Site> sites;
   std::vector<Link> links;  // one for each pair of sites
@@ -182,9 +188,11 @@ Result<Scenario> load_scenario(const std::string& path);
 Result<Scenario> parse_scenario(std::string_view text, const std::string& file_name);
 
 std::string_view name_of(Action action);  // as `do` spells it
-// What an `anchor-sites` fault does to the settings as it begins or ends.
-std::function<void(Settings&)> anchor_edit(const Fault& fault, const Scenario& scenario,
-                                           bool begins);
+// What a fault does to the settings as it begins or ends; empty if nothing.
+std::function<void(Settings&)> settings_edit(const Fault& fault, const Scenario& scenario,
+                                             bool begins);
+// The scopes in which a site's hosts stamp from the start, and must be answered. 0: none.
+PerScope<ScopeId> stamped_scopes(const Scenario& scenario, SiteIndex site);
 // How many firings of a fault can be in force together.
 uint64_t most_at_once(const Fault& fault, Duration duration);
 

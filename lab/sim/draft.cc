@@ -157,6 +157,19 @@ std::string draw_delays(const Shape::Link& link, Dice& dice) {
   return fmt::format("[{:g}, {:g}]", there, std::max(link.round_trip_ms - there, 0.0));
 }
 
+std::string draw_regions(const Shape& shape, Dice& dice) {
+  std::array<std::vector<std::string>, 3> members;  // of each region, then of none
+  for (const Shape::Site& site : shape.sites) {
+    if (site.servers > 0) members.at(dice.one_of({0, 0, 0, 1, 1, 2})).push_back(site.name);
+  }
+  std::vector<std::string> regions;
+  for (size_t i = 0; i + 1 < members.size(); ++i) {
+    if (!members.at(i).empty())
+      regions.push_back(fmt::format(R"({{name = "r{}", sites = {}}})", i + 1, members.at(i)));
+  }
+  return fmt::format("[{}]", fmt::join(regions, ", "));
+}
+
 Draft draw_scenario(uint64_t seed) { return Drafter(seed).draw(); }
 
 }  // namespace sc::lab

@@ -50,6 +50,9 @@ struct Ordeal {
 
 Ordeal draw_faults(const Shape& shape, Dice& dice);
 
+// A TOML list of regions. The few names recur, so that a change often moves a region's borders.
+std::string draw_regions(const Shape& shape, Dice& dice);
+
 // The delays of a link with this round trip, as a TOML list. Often all that the floor leaves free
 // lies in one direction.
 std::string draw_delays(const Shape::Link& link, Dice& dice);

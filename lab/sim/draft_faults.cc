@@ -228,7 +228,7 @@ class Episode {
     } else if (kind == 7 && shape_.sites.size() > 1 && dice_.chance(0.6)) {
       move_anchors();
     } else if (kind == 7) {
-      add("rotate-keys", "", false);
+      dice_.chance(0.5) ? add("rotate-keys", "", false) : change_regions();
     } else if (kind == 8 && !ordeal_.unlinked && !upsets_ && may_lose_clocks({.hosts = true})) {
       // Only a sync as narrow as its own span can set it right, so the servers are then left alone.
       wild_ = true;
@@ -246,6 +246,10 @@ class Episode {
       if (site.servers > 0 && dice_.chance(0.4)) sites.push_back(site.name);
     }
     add("anchor-sites", fmt::format("sites = {}\n", sites));
+  }
+
+  void change_regions() {
+    add("regions", fmt::format("region = {}\n", draw_regions(shape_, dice_)));
   }
 
   void trouble_link(const Shape::Link& link) {

@@ -279,9 +279,8 @@ class Simulation : public Stage, public Audience, public Actor {
   void apply_extra(const Fault& fault, std::optional<NodeId> node, bool begins) override {
     if (node && fault.action == Action::suspend) machine(*node).set_asleep(begins);
     if (node && fault.action == Action::bad_disk) servers_[*node].set_disk_failing(begins);
-    if (fault.action == Action::anchor_sites) {
-      operator_.run(EditSettings{anchor_edit(fault, world_.scenario, begins)});
-    }
+    if (auto edit = settings_edit(fault, world_.scenario, begins))
+      operator_.run(EditSettings{std::move(edit)});
     if (!begins) return;
     if (node && fault.action == Action::transfer)
       operator_.run(Transfer{id_of(world_.nodes[*node].name)});

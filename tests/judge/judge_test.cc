@@ -18,7 +18,12 @@ constexpr NodeId kEast = 3;  // a host, after three servers
 constexpr NodeId kWest = 4;
 
 Scenario two_hosts() {
-  return {.name = "two", .duration = 20s, .sites = {{"east", 2, 1}, {"west", 1, 1}}};
+  return {.name = "two",
+          .duration = 20s,
+          .settings = {.regions = {{"both", {"east", "west"}}}},
+          .sites = {{"east", 2, 1}, {"west", 1, 1}},
+          .load = {.scopes = true},
+          .faults = {{.action = Action::regions, .regions = {{"other", {"west"}}}}}};
 }
 
 class Judging : public testing::Test {
@@ -29,6 +34,11 @@ class Judging : public testing::Test {
   }
   void read(NodeId host, RunTime at, Duration half_width, Duration error = 0ns) {
     feed->record(read_of(host, at, half_width, error));
+  }
+  void read_in(Scope scope, Read read, std::string_view region = "both") {
+    read.scope = scope;
+    if (scope == Scope::region) read.region = id_of(region);
+    feed->record(read);
   }
   void refuse(NodeId host, RunTime at) { feed->record({host, at, at, std::nullopt}); }
   void event(NodeId server, RunTime at, Kind kind, Epoch epoch, uint64_t sequence = 0) {
@@ -214,6 +224,64 @@ TEST_F(Judging, AHostThatNeverRecoversFailsTheRun) {
 TEST_F(Judging, AnExpectationWithNoReadsFails) {
   scenario.expect.median_half_width = 5ms;
   EXPECT_THAT(finish().failures, ElementsAre(HasSubstr("can't be judged")));
+}
+
+TEST_F(Judging, ComparesReadsWithinEachScopeAndNeverAcross) {
+  read(kEast, 1s, 1ms, 9s);
+  read_in(Scope::site, read_of(kEast, 2s, 1ms, 6s));
+  read_in(Scope::region, read_of(kEast, 3s, 1ms, 3s));
+  read_in(Scope::site, read_of(kWest, 4s, 1ms));
+  read_in(Scope::region, read_of(kWest, 5s, 1ms), "other");
+  read_in(Scope::region, read_of(kWest, 5100ms, 1ms));  // wrong
+  read_in(Scope::site, read_of(kEast, 5200ms, 1ms));    // wrong
+  const Report report = finish();
+  EXPECT_EQ(report.order_violations, 2U);
+  EXPECT_THAT(report.failures, ElementsAre(HasSubstr("h1 (site scope)")));
+}
+
+TEST_F(Judging, ChecksGrowthAndTheRefusalLimitInEachScope) {
+  read(kEast, 1s, 4ms);
+  read_in(Scope::site, read_of(kEast, 2s, 100us));
+  read(kEast, 3s, 4ms);
+  read_in(Scope::site, read_of(kEast, 4s, 1ms));
+  read_in(Scope::region, read_of(kWest, 5s, 1ms));
+  read_in(Scope::region, read_of(kWest, 6s, 251ms), "other");
+  const Report report = finish();
+  EXPECT_EQ(report.growth_violations, 1U);
+  EXPECT_EQ(report.overwide_reads, 1U);
+}
+
+TEST_F(Judging, FailsAnAnswerInARegionThatNeverWas) {
+  read_in(Scope::region, read_of(kEast, 1s, 1ms), "nowhere");
+  EXPECT_THAT(finish().failures, ElementsAre(HasSubstr("never had")));
+}
+
+TEST_F(Judging, ReportsEachKindOfScopeApart) {
+  scenario.expect = {.max_half_width = 4ms,
+                     .site_headline_half_width = 150us,
+                     .region_headline_half_width = 500us};
+  read(kEast, 1s, 4ms);
+  read_in(Scope::site, read_of(kEast, 2s, 100us));
+  read_in(Scope::site, read_of(kWest, 3s, 200us));
+  read_in(Scope::region, read_of(kEast, 4s, 500us));
+  feed->record_commit_wait(kEast, 200us, Scope::site);
+  const Report report = finish();
+  EXPECT_THAT(report.failures, ElementsAre(HasSubstr("site_headline_half_width_ms = 0.15")));
+  const auto json = nlohmann::json::parse(to_json(report));
+  EXPECT_EQ(json["half_width_ms"]["headline"], 4);
+  EXPECT_EQ(json["scopes"]["site"]["half_width_ms"]["headline"], 0.2);
+  EXPECT_EQ(json["scopes"]["site"]["sites"]["east"]["half_width_ms"]["max"], 0.1);
+  EXPECT_EQ(json["scopes"]["site"]["commit_wait_ms"]["median"], 0.2);
+  EXPECT_EQ(json["scopes"]["region"]["sites"].size(), 1U);
+}
+
+TEST_F(Judging, ARefusalInAnyScopeCountsAgainstAHealthyHost) {
+  scenario.expect.max_half_width = 5ms;
+  read(kEast, 1s, 1ms);
+  read_in(Scope::site, {kEast, 2s, 2s, std::nullopt});
+  const Report report = finish();
+  EXPECT_EQ(report.healthy_refusals, 1U);
+  EXPECT_THAT(report.failures, ElementsAre(HasSubstr("in a site's scope, max_half_width_ms")));
 }
 
 TEST_F(Judging, WritesEveryKeyOfTheReport) {

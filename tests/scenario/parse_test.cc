@@ -77,6 +77,26 @@ until_s = 50)")
   EXPECT_EQ(most_at_once(fault, 60s), 3U);
 }
 
+TEST(ScenarioFile, ReadsRegionsAndChangesOfThem) {
+  const Scenario scenario = parsed(R"([load]
+scopes = true
+[[region]]
+name = "all"
+sites = ["east", "west"]
+[[fault]]
+at_s = 1
+do = "regions"
+region = [{name = "near", sites = ["east"]}])");
+  EXPECT_EQ(stamped_scopes(scenario, 0).all,
+            (std::array{kClusterScope, id_of("all"), id_of("east")}));
+  EXPECT_EQ(stamped_scopes(scenario, 1), PerScope<ScopeId>{{kClusterScope}});  // it has no servers
+  Settings settings = scenario.settings;
+  settings_edit(scenario.faults.at(0), scenario, true)(settings);
+  EXPECT_EQ(settings.regions, (std::vector<Region>{{"near", {"east"}}}));
+  settings_edit(scenario.faults.at(0), scenario, false)(settings);
+  EXPECT_EQ(settings, scenario.settings);
+}
+
 TEST(ScenarioFile, ErrorsNameFileLineAndRemedy) {
   const std::string fault = "[[fault]]\nat_s = 1\n";
   const std::vector<std::array<std::string, 3>> cases{
@@ -85,6 +105,10 @@ TEST(ScenarioFile, ErrorsNameFileLineAndRemedy) {
       {"[settings]\noscilator_ppm = 5", "a.toml:13", "oscillator_ppm"},
       {"[settings]\nanchor_sites = ['west']", "a.toml:13", "no servers"},
       {"[clocks]\npattern = 'flop'", "a.toml:13", "flip"},
+      {"[[region]]\nname = 'r'\nsites = ['east', 'wets']", "a.toml:14", "west"},
+      {"[[region]]\nname = 'r'\nsites = ['east']\n[[region]]\nname = 's'\nsites = ['east']",
+       "a.toml:17", "one region"},
+      {"[expect]\nsite_headline_half_width_ms = 1", "a.toml:13", "scopes = true"},
       {"[[site]]\nname = 'north'", "a.toml:12", "add a [[link]]"},
       {"[[site]]\nname = 'east'", "a.toml:13", "its own"},
       {"[[link]]\nbetween = ['west', 'east']\ndelay_ms = 1", "a.toml:13", "keep one"},

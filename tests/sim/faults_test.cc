@@ -61,7 +61,7 @@ TEST(Simulation, ACalmClusterKeepsItsSteererAndWaitsOutItsWidth) {
   EXPECT_THAT(report.takeovers, IsEmpty());
   EXPECT_GT(report.frames, 100U);
   EXPECT_GE(report.half_width.median, 0.1);  // a quarter of the round trip
-  EXPECT_NEAR(report.commit_wait_median_ms, 2 * report.half_width.median, 0.1);
+  EXPECT_NEAR(report.commit_wait.median, 2 * report.half_width.median, 0.1);
   EXPECT_NEAR(report.stamps_per_s, 1000, 50);
 }
 
