@@ -35,9 +35,7 @@ void Errand::look_again(LocalTime now) {
 
 void Errand::on_packet(ByteView packet, LocalTime now, std::vector<Outgoing>& out) {
   if (result_) return;
-  const auto opened =
-      open_sealed(packet, Channel::admin_reply, target_.keys.cluster, target_.keys.ring);
-  const auto reply = opened ? decode<AdminReply>(opened->body) : std::nullopt;
+  const auto reply = replies_.open(packet, target_.keys);
   if (!reply) return;
   if (asking_) {
     if (reply->nonce == asking_->nonce) on_answer(*reply, now);

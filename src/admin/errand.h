@@ -12,6 +12,7 @@
 
 #include "admin/survey.h"
 #include "base/random.h"
+#include "quorum/admin_replies.h"
 #include "wire/datagram.h"
 #include "wire/keys.h"
 
@@ -97,6 +98,7 @@ class Errand {
   Goal goal_;
   Random random_;
   LocalTime deadline_;
+  AdminReplies replies_;
   Survey survey_;
   std::optional<Asking> asking_;
   std::vector<Ask> change_;  // until it is found stale, or the epoch ends

@@ -117,7 +117,8 @@ struct AdminRequest {
 
 struct AdminReply {
   uint64_t nonce = 0;
-  std::variant<Outcome, ServerStatus, RosterPage, RecoveryOffer> answer;
+  // A `Fragment` is of the encoded reply; see admin_replies.h.
+  std::variant<Outcome, ServerStatus, RosterPage, RecoveryOffer, Fragment> answer;
 
   void fields(auto& visit) { visit(nonce, answer); }
 };

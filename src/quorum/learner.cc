@@ -14,7 +14,7 @@ bool Learner::is_news(const Head& head) const {
 }
 
 void Learner::offer(const Head& head, const Origin& origin) {
-  if (!is_news(head)) return;
+  if (head.payload_missing || !is_news(head)) return;
   Store& store = context_->store;
   if (store.membership() && head.membership == store.head().membership) {
     store.learn(head, nullptr);

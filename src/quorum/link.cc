@@ -2,11 +2,37 @@
 
 #include <iterator>
 
+#include "quorum/admin_replies.h"
 #include "wire/codec.h"
 
 namespace sc::quorum {
+namespace {
 
-Packed::Packed(const Message& message) : bytes(encode(message)) {}
+constexpr size_t kMessageRoom = kLargestDatagram - kHeaderSize - sizeof(Envelope) - kMacSize;
+
+// The one field of a message that may be too large for a datagram. Null if it has none.
+Bytes* bulk_of(Message& message) {
+  if (auto* heartbeat = std::get_if<Heartbeat>(&message)) return &heartbeat->head.payload;
+  if (auto* carried = std::get_if<Carried>(&message)) return &carried->body;
+  auto* ballot = std::get_if<Ballot>(&message);
+  return ballot != nullptr && ballot->newer ? &ballot->newer->payload : nullptr;
+}
+
+}  // namespace
+
+Packed::Packed(Message message) {
+  if (Bytes whole = encode(message); whole.size() <= kMessageRoom) {
+    datagrams.push_back(std::move(whole));
+    return;
+  }
+  Bytes* field = bulk_of(message);
+  check(field != nullptr, "only a payload or a body outgrows a datagram");
+  const Bytes bulk = std::exchange(*field, {});
+  const Bytes rest = encode(message);
+  for (const Fragment& fragment : cut_into_fragments(bulk, kMessageRoom - rest.size())) {
+    Encoder{datagrams.emplace_back(rest)}(fragment);
+  }
+}
 
 Link::Link(const ServerSetup& setup, const Store& store)
     : store_(&store), self_(setup.self.id()), site_(setup.self.site_id()), keys_(setup.keys) {}
@@ -22,12 +48,30 @@ std::optional<Received> Link::open(const Incoming& packet) {
     return std::nullopt;
   }
   if (sound && envelope.from == self_) return std::nullopt;  // it is among its own seeds
-  auto message = decode<Message>(decoder.rest());
-  if (!sound || !message || (envelope.to != self_ && envelope.to != 0)) {
+  Message message;
+  decoder(message);
+  const auto fragment = decode<Fragment>(decoder.rest());
+  const bool formed =
+      decoder.ok() && (fragment ? bulk_of(message) != nullptr : decoder.rest().empty());
+  if (!sound || !formed || (envelope.to != self_ && envelope.to != 0)) {
     ++rejected_;
     return std::nullopt;
   }
-  return Received{{envelope.from, envelope.via, packet.from}, std::move(*message)};
+  if (fragment && !make_whole(envelope.from, message, *fragment)) return std::nullopt;
+  return Received{{envelope.from, envelope.via, packet.from}, std::move(message)};
+}
+
+// A heartbeat shows that the steerer lives even without its payload. Its last datagram always
+// counts, so that a large payload makes a takeover no likelier than a small one.
+bool Link::make_whole(ServerId sender, Message& message, const Fragment& fragment) {
+  if (const Bytes* whole = reassembly_.add(sender, fragment)) {
+    *bulk_of(message) = *whole;
+    return whole->size() <= kLargestPayload;
+  }
+  auto* heartbeat = std::get_if<Heartbeat>(&message);
+  if (heartbeat == nullptr) return false;
+  heartbeat->head.payload_missing = true;
+  return fragment.is_last();
 }
 
 std::optional<ForwardedRequest> Link::open_admin(const Incoming& packet) {
@@ -42,7 +86,7 @@ std::optional<ForwardedRequest> Link::open_admin(const Incoming& packet) {
 
 void Link::send(ServerId to, const Packed& message, ServerId via, uint64_t tag) {
   if (const auto port = port_of(via != 0 ? via : to)) {
-    post(*port, {self_, to, via}, message.bytes, tag);
+    post(*port, {self_, to, via}, message, tag);
   }
 }
 
@@ -52,19 +96,20 @@ void Link::send_any(ServerId to, const Packed& message, LocalTime now) {
 }
 
 void Link::send_at(const Address& port, ServerId to, const Packed& message) {
-  post(port, {self_, to, 0}, message.bytes);
+  post(port, {self_, to, 0}, message);
 }
 
 void Link::reply(const Origin& origin, const Packed& message) {
   const auto port = port_of(origin.via != 0 ? origin.via : origin.server);
-  post(port.value_or(origin.source), {self_, origin.server, origin.via}, message.bytes);
+  post(port.value_or(origin.source), {self_, origin.server, origin.via}, message);
 }
 
 void Link::reply_admin(const Client& client, const AdminReply& reply) {
   const auto key = std::ranges::find(keys_.admin, client.generation, &Key::generation);
   if (key == keys_.admin.end()) return;
-  outbox_.push_back(
-      {client.address, seal(Channel::admin_reply, keys_.cluster, *key, encode(reply))});
+  for (Bytes& datagram : seal_admin_reply(reply, keys_.cluster, *key)) {
+    outbox_.push_back({client.address, std::move(datagram)});
+  }
 }
 
 ServerId Link::relay(ServerId to, LocalTime now) const {
@@ -82,10 +127,17 @@ std::optional<Address> Link::port_of(ServerId server) const {
   return seat ? std::optional{port_of(seat->member)} : std::nullopt;
 }
 
-void Link::post(const Address& port, const Envelope& envelope, ByteView message, uint64_t tag) {
+void Link::post(const Address& port, const Envelope& envelope, const Packed& message,
+                uint64_t tag) {
+  for (const Bytes& datagram : message.datagrams) {
+    post(port, envelope, datagram, std::exchange(tag, 0));
+  }
+}
+
+void Link::post(const Address& port, const Envelope& envelope, ByteView datagram, uint64_t tag) {
   if (keys_.server.empty()) return;
   Bytes body = encode(envelope);
-  body.insert(body.end(), message.begin(), message.end());
+  append(body, datagram);
   outbox_.push_back({port, seal(Channel::server, keys_.cluster, keys_.server.front(), body), tag});
 }
 

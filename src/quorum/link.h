@@ -23,10 +23,11 @@ struct Received {
   Message message;
 };
 
-// A message in its wire form, so that a broadcast encodes it once.
+// A message in its wire form, so that a broadcast encodes it once. If it is too large for one
+// datagram, each of several has the message without its payload or body, and a fragment of that.
 struct Packed {
-  explicit Packed(const Message& message);
-  Bytes bytes;
+  explicit Packed(Message message);
+  std::vector<Bytes> datagrams;
 };
 
 class Link {
@@ -36,7 +37,8 @@ class Link {
   void set_keys(const ServerKeys& keys) { keys_ = keys; }
   uint64_t rejected() const { return rejected_; }
 
-  // These give nothing for a packet that is bad, or that was only to be passed on.
+  // These give nothing for a packet that is bad, or that was only to be passed on, or that leaves
+  // its message incomplete.
   std::optional<Received> open(const Incoming& packet);
   std::optional<ForwardedRequest> open_admin(const Incoming& packet);
 
@@ -63,13 +65,16 @@ class Link {
   };
 
   std::optional<Address> port_of(ServerId server) const;
-  void post(const Address& port, const Envelope& envelope, ByteView message, uint64_t tag = 0);
+  bool make_whole(ServerId sender, Message& message, const Fragment& fragment);
+  void post(const Address& port, const Envelope& envelope, const Packed& message, uint64_t tag = 0);
+  void post(const Address& port, const Envelope& envelope, ByteView datagram, uint64_t tag = 0);
 
   const Store* store_;
   ServerId self_;
   SiteId site_;
   ServerKeys keys_;
   std::map<ServerId, Relay> relays_;
+  Reassembly reassembly_;
   std::vector<Outgoing> outbox_;
   uint64_t rejected_ = 0;
 };

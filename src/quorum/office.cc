@@ -210,7 +210,7 @@ std::optional<LocalTime> Office::waiting_for_disks() const {
 
 void Office::propose(Bytes payload, Durability durability) {
   check(settled(), "a proposal builds on a committed payload");
-  check(payload.size() <= kLargestPayload, "a payload fits one datagram");
+  check(payload.size() <= kLargestPayload, "a payload is within its limit");
   Head head = successor();
   head.payload_waits = durability == Durability::before_commit || head.payload.empty();
   head.payload = std::move(payload);

@@ -3,9 +3,19 @@
 // Values too large for one datagram travel in pieces, in any order.
 
 #include <cstdint>
+#include <list>
 #include <vector>
 
 #include "base/bytes.h"
+
+namespace sc::quorum {
+
+using Digest = uint64_t;
+
+// Never 0. It guards against accidents alone.
+Digest digest_of(ByteView bytes);
+
+}  // namespace sc::quorum
 
 namespace sc {
 
@@ -23,8 +33,8 @@ struct Piece {
   }
 };
 
-// `whole` must not be empty.
-std::vector<Piece> cut_into_pieces(ByteView whole);
+// `whole` must not be empty. The cuts depend only on its size and the number of pieces.
+std::vector<Piece> cut_into_pieces(ByteView whole, size_t largest = kPieceSize);
 
 // Collects the pieces of one value.
 class Assembly {
@@ -38,6 +48,46 @@ class Assembly {
 
  private:
   std::vector<Bytes> pieces_;
+};
+
+inline constexpr uint32_t kMostFragments = 48;
+
+// A piece that is sent unasked. It names its value, so that pieces from several attempts add up.
+struct Fragment {
+  quorum::Digest whole = 0;
+  Piece piece;
+
+  bool is_last() const { return piece.index + 1 == piece.count; }
+
+  void fields(auto& visit) { visit(whole, piece); }
+  bool valid() const { return piece.count <= kMostFragments; }
+};
+
+// Each encodes to `room` bytes at most.
+std::vector<Fragment> cut_into_fragments(ByteView whole, size_t room);
+
+// Collects the fragments of the values that were most lately heard of: 12 MiB of them at most.
+class Reassembly {
+ public:
+  static constexpr size_t kValuesPerSender = 4;
+  static constexpr size_t kMostValues = 256;
+
+  // The value, if this fragment completes it, or is the last of a repeat of it. Otherwise null.
+  // It lasts until the next call.
+  const Bytes* add(uint64_t sender, const Fragment& fragment);
+  size_t values() const { return values_.size(); }
+
+ private:
+  struct Value {
+    uint64_t sender = 0;
+    quorum::Digest digest = 0;
+    Assembly assembly;
+    Bytes whole;  // empty until it is complete
+  };
+
+  Value& touch(uint64_t sender, quorum::Digest digest);
+
+  std::list<Value> values_;  // from the stalest to the freshest
 };
 
 }  // namespace sc

@@ -146,7 +146,7 @@ void Quorum::hear_host(const Hearsay& heard) {
 // This advances nothing, so that the caller's standing can't change under it.
 void Quorum::send(ServerId to, ByteView body, Route route, uint64_t tag, LocalTime /*now*/,
                   Actions& out) {
-  check(body.size() <= kLargestBody, "a body fits one datagram");
+  check(body.size() <= kLargestBody, "a body is within its limit");
   quorum::Context& context = node_->context;
   const quorum::Packed message(
       quorum::Carried{context.store.head().lineage.brief(), {body.begin(), body.end()}});

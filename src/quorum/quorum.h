@@ -20,7 +20,7 @@ namespace quorum {
 class Node;
 }
 
-inline constexpr size_t kLargestBody = 1100;
+inline constexpr size_t kLargestBody = size_t{8} << 10;
 
 // A record to put on disk in place of the last one, with fsync, and then report by its serial.
 struct Save {
@@ -93,6 +93,8 @@ class Quorum {
   void hear_host(const Hearsay& heard);
 
   // Sends at most kLargestBody bytes to a member. By Route::any they may arrive twice.
+  // More than about 1,100 take several datagrams, and arrive only if all of those do; fragments
+  // from repeats of the same bytes add up. `tag` goes with the first datagram.
   void send(ServerId to, ByteView body, Route route, uint64_t tag, LocalTime now, Actions& out);
   void send_status(const StatusQuery& query, const ServerStatus& status, Actions& out);
 

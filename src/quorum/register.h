@@ -11,10 +11,11 @@
 #include "base/check.h"
 #include "cluster/roster.h"
 #include "quorum/lineage.h"
+#include "quorum/pieces.h"
 
 namespace sc {
 
-inline constexpr size_t kLargestPayload = 970;
+inline constexpr size_t kLargestPayload = size_t{32} << 10;
 
 // When a majority must have a payload, or a later one, on disk.
 enum class Durability : uint8_t {
@@ -29,10 +30,6 @@ namespace sc::quorum {
 
 // One unbroken memory of a server. It is random, since a counter would repeat on an old disk.
 using Incarnation = uint64_t;
-using Digest = uint64_t;
-
-// Never 0.
-Digest digest_of(ByteView bytes);
 
 inline uint64_t advanced(uint64_t counter, uint64_t by = 1) {
   check(by <= std::numeric_limits<uint64_t>::max() - counter, "a counter never wraps");
@@ -71,6 +68,8 @@ struct Head {
   Loss loss = Loss::none;
   bool hosts_gone = false;
   Bytes payload;
+  // Never sent: some of the payload's fragments have yet to arrive, so the head can't be adopted.
+  bool payload_missing = false;
 
   // Whether no payload has been proposed since the founding, or since a recovery that may have lost
   // some. Until then nothing has shown that the disks were the newest.

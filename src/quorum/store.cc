@@ -176,6 +176,7 @@ void Store::promise(Epoch epoch, uint64_t round) {
 void Store::adopt(Head head, SharedMembership membership) {
   if (membership) set_membership(std::move(membership));
   check(membership_ && membership_->digest() == head.membership, "a head has its membership");
+  check(!head.payload_missing, "a head has its payload");
   if (head.position.epoch > memory_.promised) {
     memory_.promised = head.position.epoch;
     memory_.round = 0;

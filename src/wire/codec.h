@@ -3,14 +3,16 @@
 // The one encoding of packets and stored state: fields in order, little-endian, no padding.
 // A struct takes part through `void fields(auto& visit) { visit(a, b, c); }`, and may add
 // `bool valid() const`, which decoding enforces. Lists and strings have a 16-bit count, optionals
-// a flag byte, and variants an index byte.
+// a flag byte, and variants an index byte. A struct that may grow ends in `later(...)`.
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstring>
 #include <limits>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <type_traits>
 #include <variant>
 #include <vector>
@@ -27,6 +29,36 @@ template <class T>
 concept Number = (std::is_integral_v<T> || std::is_enum_v<T>) && !std::is_same_v<T, bool>;
 template <class T>
 concept List = requires(T list) { list.resize(1); };
+template <class T>
+concept ByteList = List<T> && Number<typename T::value_type> && sizeof(typename T::value_type) == 1;
+
+// The fields that a struct has gained since its format was released: `visit(a, b, later(c, d))`,
+// and `later()` until there are any. They follow a 16-bit count of their bytes. A reader skips
+// those that it doesn't know, and leaves blank (empty, absent or zero) those that weren't sent. So
+// new fields go at the end, and blank must mean "as before".
+//
+// Blank fields at the end aren't written. A value that uses no new field therefore has the same
+// bytes, and the same digest, in every release.
+template <class... T>
+struct Later {
+  std::tuple<T&...> fields;
+};
+
+template <class... T>
+Later<T...> later(T&... fields) {
+  return {{fields...}};
+}
+
+template <class T>
+bool is_blank(const T& value) {
+  if constexpr (List<T>) {
+    return value.empty();
+  } else if constexpr (requires { value.has_value(); }) {
+    return !value.has_value();
+  } else {
+    return value == T{};
+  }
+}
 
 // Memory of a fixed size to encode into, where an allocation would cost too much.
 struct Room {
@@ -37,13 +69,17 @@ struct Room {
 };
 
 inline void append(Bytes& out, ByteView bytes) {
-  for (const uint8_t byte : bytes) out.push_back(byte);
+  const size_t used = out.size();
+  out.resize(used + bytes.size());
+  std::ranges::copy(bytes, out.data() + used);
 }
 inline void append(Room& out, ByteView bytes) {
   check(bytes.size() <= out.memory.size() - out.used, "a message fits its room");
-  std::memcpy(out.memory.data() + out.used, bytes.data(), bytes.size());
+  std::ranges::copy(bytes, out.memory.data() + out.used);
   out.used += bytes.size();
 }
+inline std::span<uint8_t> written(Bytes& out) { return out; }
+inline std::span<uint8_t> written(Room& out) { return out.filled(); }
 
 template <class Out>
 class EncoderTo {
@@ -74,7 +110,26 @@ class EncoderTo {
   void put(const T& values) {
     check(values.size() <= std::numeric_limits<uint16_t>::max(), "a list fits its count");
     put(static_cast<uint16_t>(values.size()));
-    for (const auto& value : values) put(value);
+    if constexpr (ByteList<T>) {
+      append(*out_, {reinterpret_cast<const uint8_t*>(values.data()), values.size()});
+    } else {
+      for (const auto& value : values) put(value);
+    }
+  }
+  template <class... T>
+  void put(const Later<T...>& tail) {
+    put(uint16_t{0});
+    const size_t start = written(*out_).size();
+    std::apply([this](const auto&... values) { this->put_until_blank(values...); }, tail.fields);
+    const size_t size = written(*out_).size() - start;
+    check(size <= std::numeric_limits<uint16_t>::max(), "later fields fit their count");
+    std::memcpy(&written(*out_)[start - sizeof(uint16_t)], &size, sizeof(uint16_t));
+  }
+  void put_until_blank() {}
+  void put_until_blank(const auto& first, const auto&... others) {
+    if (is_blank(first) && (is_blank(others) && ...)) return;
+    put(first);
+    put_until_blank(others...);
   }
   template <class T>
   void put(const std::optional<T>& value) {
@@ -102,7 +157,7 @@ class Decoder {
   explicit Decoder(ByteView in) : in_(in) {}
 
   template <class... T>
-  void operator()(T&... values) {
+  void operator()(T&&... values) {
     (get(values), ...);
   }
   bool ok() const { return ok_; }
@@ -140,7 +195,22 @@ class Decoder {
     const auto count = take<uint16_t>();
     require(count <= in_.size());
     values.resize(ok_ ? count : 0);
-    for (auto& value : values) get(value);
+    if constexpr (ByteList<T>) {
+      std::ranges::copy(in_.first(values.size()), reinterpret_cast<uint8_t*>(values.data()));
+      in_ = in_.subspan(values.size());
+    } else {
+      for (auto& value : values) get(value);
+    }
+  }
+  template <class... T>
+  void get(Later<T...>& tail) {
+    const auto size = take<uint16_t>();
+    require(size <= in_.size());
+    if (!ok_) return;
+    const ByteView after = in_.subspan(size);
+    in_ = in_.first(size);
+    std::apply([&](T&... values) { ((values = in_.empty() ? T{} : take<T>()), ...); }, tail.fields);
+    in_ = after;
   }
   template <class T>
   void get(std::optional<T>& value) {

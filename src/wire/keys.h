@@ -45,7 +45,15 @@ struct AdminKeys {
 
 Key derive_host_key(const Key& master, uint64_t id);
 
-enum class Channel : uint8_t { host_request = 1, host_reply, server, admin_request, admin_reply };
+enum class Channel : uint8_t {
+  host_request = 1,
+  host_reply,
+  server,
+  admin_request,
+  admin_reply,
+  fleet_request,
+  fleet_reply
+};
 
 struct Header {
   uint8_t version = 2;

@@ -245,15 +245,6 @@ TEST(LargestRoster, IsChangedSpreadAndReadUnderTheMtu) {
   world.takeover_time();
 }
 
-TEST(LargestPayload, FitsTheBallotThatCarriesIt) {
-  quorum::Head head{.payload = Bytes(kLargestPayload)};
-  head.lineage.branches.resize(quorum::kMostBranches);
-  const quorum::Ballot ballot{.newer = head};
-  EXPECT_LE(kHeaderSize + encode(quorum::Envelope{}).size() +
-                encode(quorum::Message{ballot}).size() + kMacSize,
-            kLargestDatagram);
-}
-
 TEST(Note, HoldsNoRosterOnceTheDiskDoes) {
   Story world({.members = 50, .long_names = true});
   EXPECT_LT(world[7].note->size(), 256);

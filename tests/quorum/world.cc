@@ -249,8 +249,9 @@ void World::carry_out(Index server, Actions& out) {
 void World::transmit(Index server, Outgoing datagram) {
   check(datagram.bytes.size() <= kLargestDatagram, "every datagram fits the MTU");
   if (datagram.to == admin_address()) {
-    const auto opened = open_sealed(datagram.bytes, Channel::admin_reply, kCluster, keys.admin);
-    after(100us, [this, reply = decode<AdminReply>(opened.value().body).value()] {
+    auto whole = replies_.open(datagram.bytes, {kCluster, keys.admin});
+    if (!whole) return;
+    after(100us, [this, reply = std::move(*whole)] {
       const auto asker = askers_.at(reply.nonce);
       asker(reply);
     });

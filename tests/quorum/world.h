@@ -11,6 +11,7 @@
 
 #include "base/random.h"
 #include "history.h"
+#include "quorum/admin_replies.h"
 #include "quorum/messages.h"
 #include "quorum/quorum.h"
 
@@ -138,6 +139,7 @@ class World {
   Epoch saved_in_ = 0;  // of a steerer seen with nothing left to commit or save
   std::multimap<LocalTime, std::function<void()>> agenda_;
   std::map<uint64_t, std::function<void(const AdminReply&)>> askers_;
+  AdminReplies replies_;
 };
 
 }  // namespace sc::test

@@ -1,0 +1,1 @@
+spanclock_test(wire spanclock_wire)
