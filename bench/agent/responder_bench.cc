@@ -48,8 +48,8 @@ void respond(benchmark::State& state, Load load) {
     if (rest.empty()) rest = packets;
     now.ticks += 1us;
     const Response response =
-        responder.respond(rest.first(request.packet_size()), now.ticks - 5us, now, service, buffer);
-    rest = rest.subspan(request.packet_size());
+        responder.respond(rest.first(request.least_size()), now.ticks - 5us, now, service, buffer);
+    rest = rest.subspan(request.least_size());
     if (response.reply.empty() != (load == Load::forged)) state.SkipWithError("wrong outcome");
   }
 }

@@ -80,8 +80,8 @@ uint64_t Census::sweep() {
     requests += count < before ? count : count - before;  // a restarted agent counts from zero
     const bool synced = report.state == AgentState::synced || report.state == AgentState::unmasked;
     if (++turn % turns == 0 && synced && count != before) {
-      judge_.on_width_parts(testbed_.node(sample.host).site, report.width.server);
-      hops_ += report.width.hop;
+      judge_.on_width_parts(testbed_.node(sample.host).site, report.width.cluster().server);
+      hops_ += report.width.cluster().hop;
       ++hop_count_;
     }
   }

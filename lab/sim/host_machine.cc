@@ -129,11 +129,12 @@ void HostMachine::end_batch(Agent& agent, const Instant& now) {
 // A span is at its widest just before a publication, and at its narrowest just after.
 void HostMachine::publish(const Published& published) {
   probe();
-  if (published.estimate && published.era == slot_.era) {
+  const auto& estimate = published.times.cluster().estimate;
+  if (estimate && published.era == slot_.era) {
     slot_.baseline = baseline();  // spares working out the rates again
-    slot_.estimate = *published.estimate;
+    slot_.estimate = *estimate;
   } else {
-    slot_ = Slot(baseline(), published.era, published.estimate);
+    slot_ = Slot(baseline(), published.era, estimate);
   }
   published_ = published;
   probe();
@@ -142,9 +143,10 @@ void HostMachine::publish(const Published& published) {
 void HostMachine::trace_state(const Agent& agent) {
   const AgentReport report = agent.report();
   if (std::exchange(traced_, report.state) == report.state) return;
-  world().trace(
-      name(), fmt::format("{}, {:.3f} ms; jumps {}, alarms {}", wording(report.state).name,
-                          to_ms(report.width.total()), report.counts.jumps, report.counts.alarms));
+  world().trace(name(),
+                fmt::format("{}, {:.3f} ms; jumps {}, alarms {}", wording(report.state).name,
+                            to_ms(report.width.cluster().total()), report.counts.jumps,
+                            report.counts.alarms));
 }
 
 }  // namespace sc::lab

@@ -76,6 +76,11 @@ class Agent::Parts {
   Duration usual_regret_ = kLeastRegret;
   uint32_t allowance_ = kFullAllowance;
   AgentMemory memory_;
+  std::string region_;
+  Outage outage_;
+  LocalTime outage_heard_;
+  bool unknown_site_ = false;
+  std::optional<HostCard> card_;
   AgentState state_ = AgentState::searching;
   Tally tally_ = Tally::too_few;
   uint8_t passed_over_ = 0;
@@ -177,10 +182,19 @@ void Agent::Parts::ask(Source& source, Listing listing, Outbox& out) {
   const bool own_site = finder_.home().awaiting(source.nonce) != nullptr;
   if (const auto& held = keeper_.handback(own_site)) {
     request.era = keeper_.era();
-    request.span = held->at(now_.ticks, keeper_.rates());
-    request.basis = held->basis;
     request.echo_replied = source.replied;
-    request.echo_latest = held->at(source.heard, keeper_.rates()).latest;
+    PerScope<HeldTime> times = keeper_.times();
+    times.cluster() = {kClusterScope, held};
+    for (const Scope scope : kScopes) {
+      const auto& [id, estimate] = times[scope];
+      if (!estimate) continue;
+      request.times[scope] = {id, estimate->at(now_.ticks, keeper_.rates()), estimate->basis,
+                              estimate->at(source.heard, keeper_.rates()).latest};
+    }
+  }
+  if (card_ && now_.ticks - source.introduced >= kCardPeriod) {
+    source.introduced = now_.ticks;
+    request.card = card_;
   }
   send(source.server.address, request, true, out);
 }
@@ -210,8 +224,15 @@ void Agent::Parts::receive(HostReply reply, LocalTime received, Outbox& out) {
     // either, which an echo of its reply would do.
     reply = {.nonce = reply.nonce, .server = reply.server, .offer = Offer::not_member};
   }
+  outage_ = reply.outage;
+  outage_heard_ = received;
   memory_.saved_changes = std::max(memory_.saved_changes, reply.changes.saved);
   memory_.heard.add({reply.changes.saved, reply.offer == Offer::time ? reply.changes.epoch : 0});
+  if (reply.directory && reply.roster_version >= pool.version()) {
+    keeper_.set_scopes(reply.directory->scopes(setup_->site));
+    region_ = reply.directory->region;
+    unknown_site_ = !reply.directory->site_known;
+  }
   if (source != nullptr) hear(pool, *source, reply, received);
   if (state_ == AgentState::searching) state_ = AgentState::waiting;
   const bool home_is_back = source != nullptr && source->fresh && &pool != &finder_.active();
@@ -270,6 +291,7 @@ void Agent::Parts::count_answers(Pool& pool, const Source& newest) {
   if (finder_.is_away()) keeper_.leave_home();
   tally_ = keeper_.tally(pool.sources(), counts_);
   if (tally_ == Tally::suspect || tally_ == Tally::agreed) {
+    keeper_.take_scopes(pool, 2);
     mark(AgentState::synced);
   } else if (tally_ == Tally::too_few && pool.alone(newest)) {
     // Before it doubts itself on one server's word, the host tries the silent ones once more.
@@ -286,6 +308,7 @@ void Agent::Parts::count_answers(Pool& pool, const Source& newest) {
 
 void Agent::Parts::trust_alone(const Source& source) {
   mark(keeper_.take_unmasked(source, counts_) ? AgentState::unmasked : AgentState::no_majority);
+  keeper_.take_scopes(finder_.active(), 1);
 }
 
 void Agent::Parts::mark(AgentState state) {
@@ -362,14 +385,17 @@ Agent::~Agent() = default;
 
 void Agent::resume(const Published& left) {
   if (!planted("restart-forgets-changes")) parts_->memory_ = left.memory;
-  if (left.oscillator != parts_->now_.oscillator || !left.estimate) return;
-  if (left.estimate->as_of > parts_->now_.ticks) return;
-  parts_->keeper_.resume(left.era, *left.estimate);
+  const auto& estimate = left.times.cluster().estimate;
+  if (left.oscillator != parts_->now_.oscillator || !estimate) return;
+  if (estimate->as_of > parts_->now_.ticks) return;
+  parts_->keeper_.resume(left.era, left.times);
 }
 
 void Agent::set_setup(std::shared_ptr<const AgentSetup> setup) {
   parts_->setup_ = std::move(setup);
 }
+
+void Agent::set_card(HostCard card) { parts_->card_ = std::move(card); }
 
 void Agent::on_packet(const Incoming& packet, const Instant& now, Outbox& out) {
   parts_->observe(now);
@@ -413,7 +439,7 @@ bool Agent::awaits_replies() const { return parts_->deadline_ != kNever; }
 bool Agent::lost() const { return parts_->finder_.fruitless_rounds() >= kRoundsUntilLost; }
 
 Published Agent::published() const {
-  return {parts_->keeper_.era(), parts_->now_.oscillator, parts_->keeper_.held(), parts_->memory_};
+  return {parts_->keeper_.era(), parts_->now_.oscillator, parts_->keeper_.times(), parts_->memory_};
 }
 
 const AgentCounts& Agent::counts() const { return parts_->counts_; }
@@ -424,6 +450,10 @@ AgentReport Agent::report() const {
                      .other_site = static_cast<uint8_t>(finder.is_away()),
                      .poll = std::max(parts_->poll(), finder.active().pace()),
                      .width = parts_->keeper_.width(),
+                     .region = parts_->region_,
+                     .unknown_site = parts_->unknown_site_,
+                     .outage = parts_->outage_,
+                     .outage_heard = parts_->outage_heard_,
                      .doubt = parts_->keeper_.doubt(),
                      .counts = parts_->counts_};
   const bool round_over = parts_->deadline_ == kNever;

@@ -8,6 +8,7 @@
 
 #include "agent/report.h"
 #include "cluster/roster.h"
+#include "sync/messages.h"
 #include "time/span.h"
 #include "wire/datagram.h"
 #include "wire/keys.h"
@@ -33,11 +34,19 @@ struct AgentMemory {
   void fields(auto& visit) { visit(heard, saved_changes, era, era_changes); }
 };
 
+// A host's time in one of its scopes.
+struct HeldTime {
+  ScopeId id = 0;                    // 0: it has no scope of this kind, or no server has said yet
+  std::optional<Estimate> estimate;  // without kReadMargin; absent: reads must fail
+
+  bool operator==(const HeldTime&) const = default;
+};
+
 // What belongs on the page.
 struct Published {
   Era era;
   OscillatorId oscillator = 0;
-  std::optional<Estimate> estimate;  // without kReadMargin; absent: reads must fail
+  PerScope<HeldTime> times;
   AgentMemory memory;
 
   bool operator==(const Published&) const = default;
@@ -60,6 +69,8 @@ class Agent {
   void resume(const Published& left);
   // New keys, seeds or poll. The cluster and the site stay the same.
   void set_setup(std::shared_ptr<const AgentSetup> setup);
+  // What to tell servers about this host. Until the first call, nothing.
+  void set_card(HostCard card);
 
   void on_packet(const Incoming& packet, const Instant& now, Outbox& out);
   // Of use only before the reply's `on_packet`.

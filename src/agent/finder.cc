@@ -175,7 +175,8 @@ bool Finder::adopt_away(const HostReply& reply, const Directory& directory, Loca
   if (racing) {
     if (reply.offer != Offer::time || directory.servers.empty() || !failing(home_)) return false;
     // The edges cross by the time in the server's queue, which is long when many hosts race.
-    const Duration width = reply.answer.latest_at_receipt - reply.answer.earliest_at_reply +
+    const Duration width = reply.times.cluster().answer.latest_at_receipt -
+                           reply.times.cluster().answer.earliest_at_reply +
                            (received - inquired_at_) - 2 * directory.floor;
     // Servers that answer without time mostly get it a moment after other sites, as at the start.
     if (!is_away_ && !home_.empty() && home_.mute_rounds() == 0 && !looked_before_ &&

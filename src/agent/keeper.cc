@@ -110,17 +110,56 @@ Span slid(const Span& own, const Span& news) {
 
 }  // namespace
 
-HostWidth Keeper::width() const {
+PerScope<HostWidth> Keeper::width() const {
   if (!held_) return {};
-  HostWidth width{held_->as_of, server_parts_.unpacked(), hop_, {}, kReadMargin};
+  PerScope<HostWidth> widths = scope_widths_;
+  HostWidth& width =
+      widths.cluster() = {held_->as_of, server_parts_.unpacked(), hop_, {}, kReadMargin};
   width.poll_age = held_->span.half_width() - width.server.total() - hop_;
-  return width;
+  return widths;
 }
 
-void Keeper::resume(const Era& era, const Estimate& left) {
-  if (era.id == 0 || !era.valid() || left.span.crossed()) return;
+PerScope<HeldTime> Keeper::times() const {
+  PerScope<HeldTime> times = scopes_;
+  times.cluster().estimate = held_;
+  return times;
+}
+
+void Keeper::set_scopes(const PerScope<ScopeId>& ids) {
+  for (const Scope scope : kScopes) {
+    if (scopes_[scope].id != ids[scope]) scopes_[scope] = {ids[scope]};
+  }
+}
+
+void Keeper::take_scopes(const Pool& pool, size_t fewest) {
+  for (const Scope scope : {Scope::region, Scope::site}) {
+    auto& [id, held] = scopes_[scope];
+    std::vector<Estimate> votes;
+    WidthParts parts;
+    for (const Source& source : pool.sources()) {
+      if (!held_ || !source.good() || id == 0 || source.times[scope].id != id) continue;
+      votes.push_back(
+          learn(source.times[scope].answer, source.sent, source.heard, pool.floor(), rates_));
+      parts = source.times[scope].parts.unpacked();
+    }
+    if (!held_ || votes.size() < fewest) continue;
+    const Estimate news = votes.size() == 1 ? votes[0] : outvoted(votes, held_->as_of, rates_);
+    held = held && probation_ == 0 && wary_ == 0 ? narrowed(*held, news, rates_) : news;
+    scope_widths_[scope] = {
+        held->as_of, parts, held->span.half_width() - parts.total(), {}, kReadMargin};
+    if (held->span.crossed()) held.reset();
+  }
+}
+
+void Keeper::resume(const Era& era, const PerScope<HeldTime>& left) {
+  const auto crossed = [](const HeldTime& time) {
+    return time.estimate && time.estimate->span.crossed();
+  };
+  if (era.id == 0 || !era.valid() || std::ranges::any_of(left.all, crossed)) return;
   enter(era);
-  held_ = left;
+  held_ = left.cluster().estimate;
+  scopes_ = left;
+  scopes_.cluster().estimate.reset();
 }
 
 void Keeper::enter(const Era& era) {
@@ -134,6 +173,9 @@ void Keeper::change_oscillator(const Parting* parting) {
   if (held_ && parting != nullptr) {
     held_ = carried(*held_, *parting, rates_);
     from_home_.reset();
+    for (HeldTime& time : scopes_.all) {
+      if (time.estimate) time.estimate = carried(*time.estimate, *parting, rates_);
+    }
   } else if (!planted("span-outlives-oscillator")) {
     drop();
   }
@@ -149,6 +191,7 @@ void Keeper::distrust_counter(Duration by, AgentCounts& counts) {
 
 void Keeper::drop() {
   held_.reset();
+  for (HeldTime& time : scopes_.all) time.estimate.reset();
   from_home_.reset();
 }
 
@@ -187,7 +230,7 @@ void Keeper::give_up(AgentCounts& counts) {
 
 void Keeper::sample(Source& source, const HostReply& reply, LocalTime received,
                     const Pool& pool) const {
-  Estimate after = learn(reply.answer, source.sent, received, pool.floor(), rates_);
+  Estimate after = learn(reply.times.cluster().answer, source.sent, received, pool.floor(), rates_);
   if (after.span.crossed() || received < source.sent) {
     source.verdict = Verdict::impossible;
     source.sample.reset();
@@ -207,7 +250,7 @@ void Keeper::sample(Source& source, const HostReply& reply, LocalTime received,
   source.shifted =
       source.watch.add(lead_of(source, reply, received, pool.floor(), rates_), synced_, rates_);
   source.sample = after;
-  source.parts = reply.parts;
+  source.times = reply.times;
   source.fresh = true;
   source.verdict = Verdict::used;
 }
@@ -238,7 +281,7 @@ void Keeper::take(const Estimate& news, const Source& typical, Duration prompt_h
   doubt_open_ = false;
   if (!narrower) return;
   // The edges come from several answers, so one of them stands for all, trimmed to fit.
-  server_parts_ = typical.parts;
+  server_parts_ = typical.times.cluster().parts;
   hop_ = result.span.half_width();
   for (int32_t& part : server_parts_.nanoseconds) {
     part = static_cast<int32_t>(std::clamp<int64_t>(part, 0, std::max(hop_, 0ns).count()));

@@ -33,12 +33,16 @@ class Keeper {
     return own_site && from_home_ ? from_home_ : held_;
   }
   const Doubt& doubt() const { return doubt_; }
-  HostWidth width() const;
+  PerScope<HostWidth> width() const;
+  PerScope<HeldTime> times() const;
+  void set_scopes(const PerScope<ScopeId>& ids);
+  // Takes the other scopes' time from the round's samples, of which there must be `fewest`.
+  void take_scopes(const Pool& pool, size_t fewest);
   bool jumped() const { return jumped_; }  // in this round
   // How much narrower the last tally would have left the span, had it trusted the best edges.
   Duration regret() const { return regret_; }
 
-  void resume(const Era& era, const Estimate& left);
+  void resume(const Era& era, const PerScope<HeldTime>& left);
   // Drops the span, since eras are never intersected.
   void enter(const Era& era);
   // The counter was replaced. The span goes with it, unless `parting` bridges the two.
@@ -78,6 +82,8 @@ class Keeper {
   Rates rates_;
   std::optional<Estimate> held_;
   std::optional<Estimate> from_home_;
+  PerScope<HeldTime> scopes_;  // but for the cluster's
+  PerScope<HostWidth> scope_widths_;
   PackedParts server_parts_;  // these two add up to the half-width when it last narrowed
   Duration hop_{};
   Duration regret_{};

@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <string>
 #include <string_view>
 
+#include "cluster/outage.h"
 #include "cluster/status.h"
 #include "wire/address.h"
 #include "wire/keys.h"
@@ -136,24 +138,31 @@ struct AgentCounts {
 // The sources of the host's own site come first.
 struct AgentReport {
   AgentState state = AgentState::searching;
-  uint8_t other_site = 0;  // 1 while its time comes from another site's servers
-  Duration poll{};         // between rounds, at present
-  HostWidth width;         // zero while there is no span
-  Doubt doubt;             // the latest, if counts.jumps > 0
+  uint8_t other_site = 0;     // 1 while its time comes from another site's servers
+  Duration poll{};            // between rounds, at present
+  PerScope<HostWidth> width;  // zero while there is no span
+  std::string region;         // the name of the host's; empty if it is in none
+  bool unknown_site = false;  // the roster names the host's site nowhere, so it may be mistyped
+  Outage outage;              // as the last server to reply saw it
+  LocalTime outage_heard;
+  Doubt doubt;  // the latest, if counts.jumps > 0
   AgentCounts counts;
   std::array<SourceReport, 12> sources{};
 
-  void fields(auto& visit) { visit(state, other_site, poll, width, doubt, counts, sources); }
+  void fields(auto& visit) {
+    visit(state, other_site, poll, width, region, unknown_site, outage, outage_heard, doubt, counts,
+          sources);
+  }
 };
 
 // The page's notes: `decode<AgentNotes>(read_page(path)->notes)`.
 struct AgentNotes {
-  uint8_t version = 1;
+  uint8_t version = 2;
   ClusterId cluster = 0;
   AgentReport report;
 
   void fields(auto& visit) { visit(version, cluster, report); }
-  bool valid() const { return version == 1; }
+  bool valid() const { return version == 2; }
 };
 
 }  // namespace sc

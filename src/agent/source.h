@@ -5,6 +5,7 @@
 #include "agent/counter_watch.h"
 #include "agent/report.h"
 #include "sync/messages.h"
+#include "time/oscillator.h"
 
 namespace sc {
 
@@ -13,14 +14,15 @@ struct Source {
   ListedServer server;
   uint64_t nonce = 0;  // of the request that awaits its reply; 0: none does
   LocalTime sent;
-  LocalTime heard;                 // the last reply's arrival
-  Instant replied;                 // and its departure, on the server's oscillator
-  std::optional<Estimate> sample;  // from the last reply that gave time
-  PackedParts parts;               // of the server's own span, in that reply
-  Duration round_trip{};           // of that exchange, without the server's queue
-  Duration least_round_trip{};     // of late
-  Duration lateness{};             // what delays beyond that added to the width of `sample`
-  CounterWatch watch;              // as of `sample`
+  LocalTime heard;                       // the last reply's arrival
+  Instant replied;                       // and its departure, on the server's oscillator
+  std::optional<Estimate> sample;        // from the last reply that gave time
+  PerScope<ScopeAnswer> times;           // in that reply
+  LocalTime introduced{-kLargestTicks};  // when it was last sent the host's card
+  Duration round_trip{};                 // of that exchange, without the server's queue
+  Duration least_round_trip{};           // of late
+  Duration lateness{};                   // what delays beyond that added to the width of `sample`
+  CounterWatch watch;                    // as of `sample`
   uint32_t pace_us = 0;
   Verdict verdict = Verdict::unasked;
 

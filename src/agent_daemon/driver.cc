@@ -73,7 +73,7 @@ void AgentDriver::resume(const PageContents& left) {
   if (!notes || notes->cluster != setup_->keys.cluster) return;
   inherited_ = left.slot.doubtful;
   Published published{left.slot.era, left.slot.baseline.oscillator};
-  if (left.slot.era.id != 0) published.estimate = left.slot.estimate;
+  if (left.slot.era.id != 0) published.times.cluster().estimate = left.slot.estimate;
   Decoder{left.memory}(published.memory);
   agent_.resume(published);
   for (const SourceReport& source : notes->report.sources) {
@@ -172,7 +172,7 @@ void AgentDriver::step(bool receive) {
 void AgentDriver::publish_slot(const AgentReport& report, const Doubt& doubt) {
   const Span stamps = doubt.stamps();
   const DoubtfulWindow own{inherited_.count + report.counts.jumps, stamps.earliest, stamps.latest};
-  page_.publish(Slot(published_baseline_, published_.era, published_.estimate,
+  page_.publish(Slot(published_baseline_, published_.era, published_.times.cluster().estimate,
                      report.counts.jumps > 0 ? own : inherited_));
 }
 
@@ -181,12 +181,13 @@ void AgentDriver::publish_slot(const AgentReport& report, const Doubt& doubt) {
 void AgentDriver::close_doubt(const AgentReport& report) {
   doubt_closed_ = report.doubt.until;
   doubt_lasted_ = {};
-  if (!published_.estimate || planted("doubt-ends-at-the-reply")) return;
+  const auto& estimate = published_.times.cluster().estimate;
+  if (!estimate || planted("doubt-ends-at-the-reply")) return;
   const ClusterTime never{kLargestDuration};
   publish_slot(report, {report.doubt.from, never, report.doubt.jump});
   const Instant now = read_clock();
   if (now.oscillator != published_.oscillator) return;
-  doubt_lasted_ = published_.estimate->at(now.ticks, published_.era.rates()).latest + kReadMargin;
+  doubt_lasted_ = estimate->at(now.ticks, published_.era.rates()).latest + kReadMargin;
 }
 
 // Until this works, readers that have the old file are still served.

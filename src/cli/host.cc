@@ -59,7 +59,7 @@ bool HostState::agent_silent() const {
 
 NamedParts HostState::parts() const {
   if (!span) return {};
-  const HostWidth& width = report.width;
+  const HostWidth& width = report.width.cluster();
   NamedParts parts = named_parts(width.server);
   parts.insert(parts.end(), {{"host_hop", width.hop},
                              {"host_poll_age",

@@ -125,25 +125,25 @@ bool servers_allow(const Handbacks::Known& known, const Handbacks::Agreed& agree
 }  // namespace
 
 void Handbacks::add(const Handback& handback, const Instant& now, LocalTime not_before) {
+  const HandedTime& time = handback.times.cluster();
   if (handback.era.id == 0 || handback.era.id > quorum::kLargestCounter ||
-      handback.received.oscillator != now.oscillator || !plausible(handback.span) ||
-      !plausible(handback.basis) || handback.basis - handback.span.latest > kFarthestBasis) {
+      handback.received.oscillator != now.oscillator || !plausible(time.span) ||
+      !plausible(time.basis) || time.basis - time.span.latest > kFarthestBasis) {
     return;
   }
-  const Handback::Echo echo = handback.echo.value_or(Handback::Echo{});
+  const Instant echo = handback.echo_replied.value_or(Instant{});
   const Address ip{handback.from.ip};
   std::erase(awaited_, ip);
-  if (!handback.echo || echo.replied.oscillator != now.oscillator ||
-      echo.replied.ticks < not_before || echo.replied.ticks > handback.received.ticks ||
-      !plausible(echo.latest_at_receipt)) {
+  if (!handback.echo_replied || echo.oscillator != now.oscillator || echo.ticks < not_before ||
+      echo.ticks > handback.received.ticks || !plausible(time.echo_latest)) {
     const auto same = [&](const Entry& entry) { return entry.from.ip == ip.ip; };
     if (awaited_.size() < kAddressesPerKey && std::ranges::none_of(entries_, same))
       awaited_.push_back(ip);
     return;
   }
   const Entry entry{handback.key, handback.from, handback.site, handback.era,
-                    learn({echo.latest_at_receipt, handback.span.earliest, handback.basis},
-                          echo.replied.ticks, handback.received.ticks, 0ns, handback.era.rates())};
+                    learn({time.echo_latest, time.span.earliest, time.basis}, echo.ticks,
+                          handback.received.ticks, 0ns, handback.era.rates())};
   if (entry.estimate.span.crossed()) return;
   if (entries_.empty()) first_ = now.ticks;
   const auto known = std::ranges::find_if(entries_, [&](const Entry& other) {

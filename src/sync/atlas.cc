@@ -5,14 +5,35 @@
 #include "base/random.h"
 
 namespace sc {
+namespace {
 
-Atlas::Atlas(std::shared_ptr<const Roster> roster) : roster_(std::move(roster)) {
+bool names_site(const Settings& settings, SiteId site) {
+  const auto placed = [site](const Place& place) { return id_of(place.site) == site; };
+  const auto linked = [site](const DeclaredFloor& floor) {
+    return id_of(floor.site_a) == site || id_of(floor.site_b) == site;
+  };
+  return settings.region_of(site) != nullptr || std::ranges::any_of(settings.places, placed) ||
+         std::ranges::any_of(settings.floors, linked);
+}
+
+}  // namespace
+
+Atlas::Atlas(std::shared_ptr<const Roster> roster, std::vector<ServerId> anchors)
+    : roster_(std::move(roster)), anchors_(std::move(anchors)) {
   if (!roster_) return;
   for (const Member& member : roster_->members) {
     auto site = std::ranges::find(sites_, member.site_id(), &Site::id);
     if (site == sites_.end()) site = sites_.insert(site, Site{member.site_id()});
-    site->servers.push_back({member.id(), &member});
+    site->servers.push_back({member.id(), &member, std::ranges::count(anchors_, member.id()) > 0});
   }
+}
+
+uint32_t Atlas::anchors_digest(SiteId site) const {
+  uint64_t digest = 0;
+  const auto found = std::ranges::find(sites_, site, &Site::id);
+  if (found == sites_.end()) return 0;
+  for (const Entry& entry : found->servers) digest += entry.anchor ? Random{entry.id}() : 0;
+  return static_cast<uint32_t>(digest);
 }
 
 // Rendezvous hashing: the servers that score lowest for this draw.
@@ -21,8 +42,9 @@ std::vector<const Atlas::Entry*> Atlas::drawn(const Site& site, uint64_t draw, s
   entries.reserve(site.servers.size());
   for (const Entry& entry : site.servers) entries.push_back(&entry);
   const auto end = entries.begin() + static_cast<ptrdiff_t>(std::min(most, entries.size()));
-  std::ranges::partial_sort(entries, end, {},
-                            [draw](const Entry* entry) { return Random{draw ^ entry->id}(); });
+  std::ranges::partial_sort(entries, end, {}, [draw](const Entry* entry) {
+    return std::pair{!entry->anchor, Random{draw ^ entry->id}()};
+  });
   entries.erase(end, entries.end());
   return entries;
 }
@@ -37,7 +59,10 @@ void Atlas::sort_sites_by_floor(SiteId from) {
 
 Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw) {
   sort_sites_by_floor(hosts_site);
-  Directory directory{.site = listed, .host_poll = roster_->settings.host_poll};
+  Directory directory{
+      .site = listed, .anchors = anchors_digest(listed), .host_poll = roster_->settings.host_poll};
+  if (const Region* region = roster_->settings.region_of(hosts_site))
+    directory.region = region->name;
   std::vector<Address> reserves;
   for (const Site& site : sites_) {
     const auto entries = drawn(site, draw, site.id == listed ? kListedServers : 2);
@@ -47,12 +72,17 @@ Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw) {
     if (site.id == listed) {
       directory.site_servers = static_cast<uint16_t>(site.servers.size());
       directory.floor = site.floor;
-      for (const Entry* entry : entries) directory.servers.push_back({entry->id, address(entry)});
+      for (const Entry* entry : entries)
+        directory.servers.push_back({entry->id, address(entry), entry->anchor});
     }
-    if (site.id == hosts_site) continue;
+    if (site.id == hosts_site) {
+      directory.site_scope = true;
+      continue;
+    }
     directory.contacts.push_back(address(entries[0]));
     if (entries.size() > 1) reserves.push_back(address(entries[1]));
   }
+  directory.site_known = directory.site_scope || names_site(roster_->settings, hosts_site);
   auto& contacts = directory.contacts;
   // With more sites than fit and no floors to rank them, each draw offers different ones.
   if (contacts.size() > kListedContacts && sites_.back().floor == 0ns) {

@@ -13,13 +13,13 @@ PackedParts PackedParts::of(const WidthParts& parts) {
         part.count(), std::numeric_limits<int32_t>::min(), std::numeric_limits<int32_t>::max()));
   };
   return {{packed(parts.geography), packed(parts.frame_age), packed(parts.takeover),
-           packed(parts.hop), packed(parts.poll_age)}};
+           packed(parts.hop), packed(parts.poll_age), packed(parts.recovery)}};
 }
 
 WidthParts PackedParts::unpacked() const {
-  const auto& [geography, frame_age, takeover, hop, poll_age] = nanoseconds;
-  return {Duration{geography}, Duration{frame_age}, Duration{takeover}, Duration{hop},
-          Duration{poll_age}};
+  const auto& [geography, frame_age, takeover, hop, poll_age, recovery] = nanoseconds;
+  return {Duration{geography}, Duration{frame_age}, Duration{takeover},
+          Duration{hop},       Duration{poll_age},  Duration{recovery}};
 }
 
 Bytes seal_request(const HostRequest& request, const HostKeys& keys) {
@@ -27,8 +27,9 @@ Bytes seal_request(const HostRequest& request, const HostKeys& keys) {
   std::array<uint8_t, kDirectoryPacket> body{};
   Room room{body};
   EncoderTo{room}(request);
-  return seal(Channel::host_request, keys.cluster, keys.ring.front(),
-              ByteView{body}.first(request.packet_size() - kHeaderSize - kMacSize), keys.id);
+  const size_t size = std::max(room.used, request.least_size() - kHeaderSize - kMacSize);
+  return seal(Channel::host_request, keys.cluster, keys.ring.front(), ByteView{body}.first(size),
+              keys.id);
 }
 
 std::optional<HostReply> open_reply(ByteView packet, const HostKeys& keys) {

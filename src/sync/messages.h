@@ -2,20 +2,24 @@
 
 // What a host and a server say to each other. See docs/formats/host-messages.md.
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "cluster/roster.h"
 #include "cluster/status.h"
+#include "sync/card.h"
+#include "sync/service.h"
 #include "time/exchange.h"
 #include "wire/keys.h"
 
 namespace sc {
 
-// Requests are padded to these sizes, and no reply is larger than its request.
-inline constexpr size_t kTimePacket = 180;
-inline constexpr size_t kDirectoryPacket = 512;
+// Requests are padded to these sizes at least, and no reply is larger than its request.
+inline constexpr size_t kTimePacket = 320;
+inline constexpr size_t kDirectoryPacket = 1024;
 
 inline constexpr size_t kListedServers = 6;
 inline constexpr size_t kListedContacts = 8;
@@ -28,51 +32,61 @@ enum class Listing : uint8_t { none, hosts_site, servers_site };
 
 struct HostRequest {
   uint64_t nonce = 0;
-  uint64_t host = 0;  // differs between hosts
+  uint64_t host = 0;  // differs between hosts; 0: a remote read
   SiteId site = 0;
   Listing listing = Listing::none;
   uint64_t draw = 0;  // chooses which servers a directory lists
   Era era;            // id 0: the host holds no span
-  Span span;
-  ClusterTime basis;
-  // An earlier reply of this server (oscillator 0: none), and the host's upper edge as it came.
-  Instant echo_replied;
-  ClusterTime echo_latest;
+  PerScope<HandedTime> times;
+  Instant echo_replied;  // from an earlier reply of this server; oscillator 0: none
   Hearsay heard;
+  std::optional<HostCard> card;  // now and then
 
   void fields(auto& visit) {
-    visit(nonce, host, site, listing, draw, era, span, basis, echo_replied, echo_latest, heard);
+    visit(nonce, host, site, listing, draw, era, times, echo_replied, heard, card);
   }
   bool valid() const { return listing <= Listing::servers_site; }
-  size_t packet_size() const { return listing == Listing::none ? kTimePacket : kDirectoryPacket; }
+  size_t least_size() const { return listing == Listing::none ? kTimePacket : kDirectoryPacket; }
 };
 
 struct ListedServer {
   ServerId id = 0;
   Address address;
+  bool anchor = false;
 
-  void fields(auto& visit) { visit(id, address); }
+  void fields(auto& visit) { visit(id, address, anchor); }
 };
 
 struct Directory {
   SiteId site = 0;
   uint16_t site_servers = 0;  // how many it has in all
+  uint32_t anchors = 0;       // a digest of its anchors
   Duration floor{};           // between the host's site and this one
   Duration host_poll{};
-  std::vector<ListedServer> servers;
-  std::vector<Address> contacts;  // servers of every site but the host's, taking turns
+  std::vector<ListedServer> servers;  // anchors first
+  std::vector<Address> contacts;      // servers of every site but the host's, taking turns
+  // The rest is of the host's site.
+  std::string region;       // empty: it is in none
+  bool site_scope = false;  // it has servers
+  bool site_known = false;  // the roster names it somewhere
 
-  void fields(auto& visit) { visit(site, site_servers, floor, host_poll, servers, contacts); }
+  PerScope<ScopeId> scopes(SiteId hosts_site) const {
+    return {{kClusterScope, region.empty() ? 0 : id_of(region), site_scope ? hosts_site : 0}};
+  }
+  void fields(auto& visit) {
+    visit(site, site_servers, anchors, floor, host_poll, servers, contacts, region, site_scope,
+          site_known);
+  }
   bool valid() const {
     return servers.size() <= kListedServers && servers.size() <= site_servers &&
            contacts.size() <= kListedContacts && floor >= 0ns && floor <= 1min && host_poll > 0ns &&
-           host_poll <= 24h;
+           host_poll <= 24h && region.size() <= kLongestName;
   }
 };
 
 // WidthParts in 32-bit nanoseconds, which saturate at two seconds.
 struct PackedParts {
-  std::array<int32_t, 5> nanoseconds{};
+  std::array<int32_t, 6> nanoseconds{};
 
   static PackedParts of(const WidthParts& parts);
   WidthParts unpacked() const;
@@ -81,31 +95,44 @@ struct PackedParts {
 
 enum class Offer : uint8_t { time, no_time, not_member };
 
-struct HostReply {
-  uint64_t nonce = 0;
-  ServerId server = 0;
-  uint64_t roster_version = 0;
-  ChangeCount changes;
-  Offer offer = Offer::no_time;
-  uint32_t pace_us = 0;    // if not 0, the server is busy and asks for this long between rounds
-  Instant replied;         // no later than the reply left
-  uint32_t queued_ns = 0;  // at least this long before that, the request arrived
-  Era era;                 // these three only with Offer::time
+// A server's time in one of its scopes.
+struct ScopeAnswer {
+  ScopeId id = 0;  // 0: it has no time in a scope of this kind
   Answer answer;
   PackedParts parts;
-  std::optional<Directory> directory;
 
-  void fields(auto& visit) {
-    visit(nonce, server, roster_version, changes, offer, pace_us, replied, queued_ns, era, answer,
-          parts, directory);
-  }
+  void fields(auto& visit) { visit(id, answer, parts); }
   bool valid() const {
-    return offer <= Offer::not_member && (offer != Offer::time || era.id != 0) &&
-           plausible(answer.earliest_at_reply) && plausible(answer.latest_at_receipt);
+    return plausible(answer.earliest_at_reply) && plausible(answer.latest_at_receipt);
   }
   // Sums and differences of such times can't overflow.
   static bool plausible(ClusterTime time) {
     return time >= ClusterTime{-24h} && time <= ClusterTime{kLargestDuration / 8 * 7};
+  }
+};
+
+struct HostReply {
+  uint64_t nonce = 0;
+  ServerId server = 0;
+  uint64_t roster_version = 0;
+  uint32_t anchors = 0;  // a digest of those of the server's site
+  ChangeCount changes;
+  Offer offer = Offer::no_time;  // in the cluster's scope
+  Outage outage;
+  uint32_t pace_us = 0;    // if not 0, the server is busy and asks for this long between rounds
+  Instant replied;         // no later than the reply left
+  uint32_t queued_ns = 0;  // at least this long before that, the request arrived
+  Era era;                 // these two only with Offer::time
+  PerScope<ScopeAnswer> times;
+  std::optional<Directory> directory;
+
+  void fields(auto& visit) {
+    visit(nonce, server, roster_version, anchors, changes, offer, outage, pace_us, replied,
+          queued_ns, era, times, directory);
+  }
+  bool valid() const {
+    return offer <= Offer::not_member &&
+           (offer != Offer::time || (era.id != 0 && times.cluster().id == kClusterScope));
   }
 };
 

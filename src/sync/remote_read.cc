@@ -72,6 +72,7 @@ void RemoteRead::adopt(const HostReply& reply, const Directory& directory,
                        std::vector<Outgoing>& out) {
   const bool first_contacts = contacts_.empty() && !directory.contacts.empty();
   contacts_ = directory.contacts;
+  scopes_ = directory.scopes(site_);
   if (directory.servers.empty()) {
     if (first_contacts) search(out);
     return;
@@ -107,7 +108,9 @@ void RemoteRead::hear(Source& source, const HostReply& reply) {
     for (Source& other : sources_) other.told.reset();
   }
   // The lower edge holds at the read's end and the upper at its start, so they may be crossed.
-  source.told = Span{reply.answer.earliest_at_reply, reply.answer.latest_at_receipt};
+  const Answer& answer = reply.times.cluster().answer;
+  source.told = Span{answer.earliest_at_reply, answer.latest_at_receipt};
+  source.times = reply.times;
 }
 
 void RemoteRead::on_packet(ByteView packet, std::vector<Outgoing>& out) {
@@ -162,6 +165,19 @@ void RemoteRead::conclude(bool patience_over) {
   // Answers from different instants may cross. Each edge still holds when moved outward.
   const auto [earliest, latest] = std::minmax(span.earliest, span.latest);
   result_ = RemoteSpan{Span{earliest, latest}.padded(kReadMargin), era_, alone};
+  for (const Scope scope : kScopes) {
+    told.clear();
+    for (const Source& source : sources_) {
+      const ScopeAnswer& time = source.times[scope];
+      if (!source.told || time.id == 0 || time.id != scopes_[scope]) continue;
+      told.push_back({.span = {time.answer.earliest_at_reply, time.answer.latest_at_receipt}});
+    }
+    result_->scopes[scope].id = scopes_[scope];
+    if (told.size() < (alone ? 1U : 2U)) continue;
+    const Span edges = alone ? told[0].span : outvoted(told, {}, Rates{}).span;
+    const auto [low, high] = std::minmax(edges.earliest, edges.latest);
+    result_->scopes[scope].span = Span{low, high}.padded(kReadMargin);
+  }
 }
 
 }  // namespace sc

@@ -13,10 +13,16 @@
 
 namespace sc {
 
+struct ScopedSpan {
+  ScopeId id = 0;            // 0: the site has no scope of this kind
+  std::optional<Span> span;  // absent: too few of the servers that answered have time in it
+};
+
 struct RemoteSpan {
-  Span span;  // with kReadMargin; the caller refuses it past era.refuse
+  Span span;  // the cluster's, with kReadMargin; the caller refuses it past era.refuse
   Era era;
   bool unmasked = false;  // only one server runs in the site
+  PerScope<ScopedSpan> scopes;
 };
 
 class RemoteRead {
@@ -43,6 +49,7 @@ class RemoteRead {
     uint64_t nonce = 0;  // 0: not asked in this read
     bool answered = false;
     std::optional<Span> told;
+    PerScope<ScopeAnswer> times;
   };
 
   void search(std::vector<Outgoing>& out);
@@ -59,6 +66,7 @@ class RemoteRead {
   std::vector<Source> sources_;
   std::vector<Address> home_;  // of the own site; each read that goes elsewhere probes one
   SiteId listed_site_ = 0;     // that of `sources_`
+  PerScope<ScopeId> scopes_;
   size_t site_servers_ = 0;
   uint64_t roster_version_ = 0;
   bool stale_ = false;  // a server has a newer roster

@@ -18,10 +18,8 @@ constexpr double kRisingGain = 0.4;
 constexpr double kFallingGain = 0.25;
 
 Handback handback_of(const HostRequest& request, uint64_t key, const Instant& received) {
-  Handback handback{key, {}, request.site, request.era, request.span, request.basis, received};
-  if (request.echo_replied.oscillator != 0) {
-    handback.echo = Handback::Echo{request.echo_replied, request.echo_latest};
-  }
+  Handback handback{key, {}, request.site, request.era, request.times, received};
+  if (request.echo_replied.oscillator != 0) handback.echo_replied = request.echo_replied;
   handback.heard = request.heard;
   return handback;
 }
@@ -33,7 +31,7 @@ Responder::Responder(ServerKeys keys) : keys_(std::move(keys)) {}
 void Responder::set_keys(ServerKeys keys) { keys_ = std::move(keys); }
 
 bool Responder::open(ByteView packet, Asked& asked) const {
-  if (packet.size() != kTimePacket && packet.size() != kDirectoryPacket) return false;
+  if (packet.size() < kTimePacket) return false;
   Decoder decoder(packet);
   decoder(asked.header);
   const Header& header = asked.header;
@@ -45,12 +43,15 @@ bool Responder::open(ByteView packet, Asked& asked) const {
   asked.secret = derive_host_key(*master, header.host_key).secret;
   if (!verify(packet, asked.secret) && !planted("no-request-mac")) return false;
   decoder(asked.request);
-  return decoder.ok() && packet.size() == asked.request.packet_size();
+  return decoder.ok() && packet.size() >= asked.request.least_size();
 }
 
 // Both take far longer to make than a reply does.
 void Responder::follow(const Service& service) {
-  if (service.roster != atlas_.roster()) atlas_ = Atlas(service.roster);
+  if (service.roster != atlas_.roster() || service.anchors != atlas_.anchors()) {
+    atlas_ = Atlas(service.roster, service.anchors);
+    anchors_digest_ = atlas_.anchors_digest(service.site);
+  }
   if (service.era != era_) {
     era_ = service.era;
     rates_ = era_.rates();
@@ -66,13 +67,16 @@ void Responder::tell_time(const Service& service, SiteId asker, LocalTime receiv
     return;
   reply.offer = Offer::time;
   reply.era = service.era;
-  Estimate given = *service.times.cluster().estimate;
-  if (asker != service.site) given.span = given.span.padded(service.unseen);
-  reply.answer = answer(given, received, now.ticks, rates_);
-  WidthParts parts = service.times.cluster().parts;
-  parts.poll_age +=
-      service.times.cluster().estimate->at(now.ticks, rates_).half_width() - parts.total();
-  reply.parts = PackedParts::of(parts);
+  for (const Scope scope : kScopes) {
+    const ScopeTime& time = service.times[scope];
+    if (!time.estimate) continue;
+    Estimate given = *time.estimate;
+    if (asker != service.site) given.span = given.span.padded(service.unseen);
+    WidthParts parts = time.parts;
+    parts.poll_age += time.estimate->at(now.ticks, rates_).half_width() - parts.total();
+    reply.times[scope] = {time.id, answer(given, received, now.ticks, rates_),
+                          PackedParts::of(parts)};
+  }
 }
 
 Response Responder::respond(ByteView request, LocalTime received, const Instant& now,
@@ -91,7 +95,9 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
   HostReply reply{.nonce = host.nonce,
                   .server = service.server,
                   .roster_version = service.roster ? service.roster->version : 0,
+                  .anchors = anchors_digest_,
                   .changes = service.changes,
+                  .outage = service.outage,
                   .pace_us = static_cast<uint32_t>(pace_ / 1us),
                   .replied = now,
                   .queued_ns = static_cast<uint32_t>(
@@ -104,11 +110,17 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
     ++counts_.directories;
   }
 
-  Room room{std::span{buffer}.first(request.size())};
+  Room room{std::span{buffer}.first(std::min(request.size(), buffer.size()))};
   asked.header.channel = Channel::host_reply;
   EncoderTo{room}(asked.header, reply);
   append(room, mac_of(room.filled(), asked.secret));
   Response response{room.filled()};
+  if (host.card) {
+    response.sighting = {*host.card, host.site, asked.header.generation};
+    const Span& span = host.times.cluster().span;
+    const bool sane = ScopeAnswer::plausible(span.earliest) && ScopeAnswer::plausible(span.latest);
+    if (host.era.id != 0 && sane) response.sighting->half_width = span.half_width();
+  }
   if (service.wants_handback) {
     response.handback = handback_of(host, asked.header.host_key, {now.oscillator, received});
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 // Turns a host's request into its reply. It keeps nothing per host, and allocates only for a
-// directory. Each thread that answers hosts has its own.
+// directory or a host's name. Each thread that answers hosts has its own.
 
 #include <array>
 #include <optional>
@@ -17,6 +17,7 @@ using ReplyBuffer = std::array<uint8_t, kDirectoryPacket>;
 struct Response {
   ByteView reply;                    // in the caller's buffer; empty: send nothing
   std::optional<Handback> handback;  // for Server::on_handback
+  std::optional<Sighting> sighting;  // if the request carried a card
 };
 
 struct ResponderCounts {
@@ -62,6 +63,7 @@ class Responder {
 
   ServerKeys keys_;
   Atlas atlas_;
+  uint32_t anchors_digest_ = 0;
   Era era_;
   Rates rates_;
   Duration pace_{};

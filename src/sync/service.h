@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "cluster/outage.h"
 #include "cluster/roster.h"
 #include "cluster/status.h"
 #include "time/span.h"
@@ -34,25 +35,30 @@ struct Service {
   Duration unseen{};
   bool wants_handback = false;  // pass on the spans that hosts' requests carry
   ChangeCount changes;
+  Outage outage;
 };
 
-// A host's own span, which every request carries. It rebuilds time on servers that rebooted.
+// A host's own time in one of its scopes.
+struct HandedTime {
+  ScopeId id = 0;  // 0: it holds no span in a scope of this kind
+  Span span;       // as it sent the request. Only the lower edge still holds on arrival
+  ClusterTime basis;
+  // The upper edge needs the opposite direction: this is the host's as the echoed reply arrived.
+  ClusterTime echo_latest;
+
+  bool operator==(const HandedTime&) const = default;
+  void fields(auto& visit) { visit(id, span, basis, echo_latest); }
+};
+
+// A host's own spans, which every request carries. They rebuild time on servers that rebooted.
 struct Handback {
   uint64_t key = 0;  // the id of the host key that signed it
   Address from;      // set by whoever has the socket
   SiteId site = 0;   // the host's
   Era era;
-  // The host's span as it sent the request. Only the lower edge still holds on arrival.
-  Span span;
-  ClusterTime basis;
+  PerScope<HandedTime> times;
   Instant received;
-  // The upper edge needs the opposite direction: the host echoes when an earlier reply of this
-  // server left, and gives its own upper edge as that reply arrived.
-  struct Echo {
-    Instant replied;
-    ClusterTime latest_at_receipt;
-  };
-  std::optional<Echo> echo;
+  std::optional<Instant> echo_replied;  // when an earlier reply of this server left
   Hearsay heard;
 };
 

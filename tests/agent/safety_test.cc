@@ -263,7 +263,7 @@ TEST(Safety, AServerThatLacksASavedChangeIsNeitherBelievedNorToldTheTime) {
   EXPECT_EQ(site.run(30s).wrong, 0);
   ASSERT_FALSE(stray.handbacks.empty());
   for (const Handback& handback : stray.handbacks) {
-    ASSERT_NE(handback.echo.value_or(Handback::Echo{}).replied.oscillator, stray.oscillator);
+    ASSERT_NE(handback.echo_replied.value_or(Instant{}).oscillator, stray.oscillator);
   }
 }
 
@@ -394,9 +394,10 @@ TEST(Report, ThePartsAddUpAndEachSourceHasItsVerdict) {
   site.run(60s);
   const FakeHost& host = site.hosts[0];
   const auto notes = decode<AgentNotes>(encode(AgentNotes{.report = host.agent.report()}));
-  const HostWidth width = notes.value_or(AgentNotes{}).report.width;
+  const HostWidth width = notes.value_or(AgentNotes{}).report.width.cluster();
   EXPECT_EQ(width.total(),
-            host.agent.published().estimate.value_or(Estimate{}).span.half_width() + kReadMargin);
+            host.agent.published().times.cluster().estimate.value_or(Estimate{}).span.half_width() +
+                kReadMargin);
   EXPECT_EQ(width.server.geography, 20us);
   EXPECT_TRUE(width.hop >= 20us && width.hop < 50us);
   EXPECT_EQ(verdict_on(site.servers[0], host), Verdict::no_time);

@@ -132,14 +132,15 @@ TEST(Sites, RebootedServersGetBothEdgesBackFromHostsThatAreAway) {
   world.run(2200ms);                             // three probes, and the round that echoes the last
   std::set<Address> echoed;
   for (const Handback& handback : server.handbacks) {
-    EXPECT_LE(handback.span.earliest, start + handback.received.ticks.time_since_epoch());
-    EXPECT_TRUE(handback.basis > start && handback.basis <= start + 1s);  // from this site alone
-    if (!handback.echo || handback.echo->replied.oscillator != 2) continue;
+    const HandedTime& time = handback.times.cluster();
+    EXPECT_LE(time.span.earliest, start + handback.received.ticks.time_since_epoch());
+    EXPECT_TRUE(time.basis > start && time.basis <= start + 1s);  // from this site alone
+    if (!handback.echo_replied || handback.echo_replied->oscillator != 2) continue;
     echoed.insert(handback.from);
-    const ClusterTime replied = start + handback.echo->replied.ticks.time_since_epoch();
-    const Duration slack = handback.echo->latest_at_receipt - replied;
+    const ClusterTime replied = start + handback.echo_replied->ticks.time_since_epoch();
+    const Duration slack = time.echo_latest - replied;
     // Since the last sync at home, the edge has gained the drift bound and its counter's error.
-    const Duration drift = (replied - handback.basis) * (350 + 100) / 1'000'000;
+    const Duration drift = (replied - time.basis) * (350 + 100) / 1'000'000;
     EXPECT_TRUE(slack >= 0ns && slack < kHealthyWidth + drift) << slack.count();
   }
   EXPECT_EQ(echoed.size(), world.hosts.size());

@@ -88,16 +88,20 @@ void World::wake(FakeHost& host) {
   at({}, [this, index] { happen(index, &Agent::on_timer); });
 }
 
-ClusterTime World::truth() const { return kStart + at_rate(now_, cluster_ppm); }
+// The scopes are far apart, so that a span in the wrong one can't pass.
+ClusterTime World::truth(Scope scope) const {
+  return kStart + static_cast<int>(scope) * 1h + at_rate(now_, cluster_ppm);
+}
 
 Instant World::instant(const FakeHost& host) const {
   return {host.oscillator, LocalTime{at_rate(now_, host.ppm) + host.offset}};
 }
 
-std::optional<Span> World::span(const FakeHost& host) const {
+std::optional<Span> World::span(const FakeHost& host, Scope scope) const {
   const Published page = host.agent.published();
-  if (!page.estimate || page.oscillator != host.oscillator) return std::nullopt;
-  return page.estimate->at(instant(host).ticks, page.era.rates());
+  const auto& estimate = page.times[scope].estimate;
+  if (!estimate || page.oscillator != host.oscillator) return std::nullopt;
+  return estimate->at(instant(host).ticks, page.era.rates());
 }
 
 size_t World::hosts_in(AgentState state) const {
@@ -121,7 +125,11 @@ void World::check_span(const FakeHost& host) {
     ++seen_.blank;
     return;
   }
-  const Duration error = std::max(read->earliest - truth(), truth() - read->latest);
+  Duration error = -kLargestDuration;
+  for (const Scope scope : kScopes) {
+    if (const auto own = span(host, scope))
+      error = std::max({error, own->earliest - truth(scope), truth(scope) - own->latest});
+  }
   seen_.wrong += error > 0ns ? 1 : 0;
   seen_.worst = std::max(seen_.worst, error);
   if (error > kReadMargin) seen_.last_wrong = now_ - run_began_;
@@ -184,11 +192,18 @@ void World::answer(const Packet& request, Duration arrived) {
   Service service{server.member.id(), server.member.site_id(), roster_, server.is_member,
                   server.era,         server.oscillator};
   const LocalTime ticks{at_rate(now_, servers_ppm)};
-  const ClusterTime center = truth() + server.error;
-  if (server.has_time)
-    service.times.cluster().estimate =
-        Estimate{ticks, Span{center, center}.padded(server.half_width), truth()};
-  service.times.cluster().parts.geography = server.half_width;
+  const PerScope<ScopeId> ids = roster_->settings.scopes_of(service.site);
+  for (const Scope scope : kScopes) {
+    if (!server.has_time || ids[scope] == 0) continue;
+    const ClusterTime center = truth(scope) + server.error;
+    service.times[scope] = {
+        ids[scope],
+        Estimate{ticks, Span{center, center}.padded(server.half_width), truth()},
+        {server.half_width}};
+  }
+  for (const FakeServer& other : servers) {
+    if (other.anchor) service.anchors.push_back(other.member.id());
+  }
   service.wants_handback = server.wants_handback;
   service.changes = server.changes;
   ReplyBuffer buffer;

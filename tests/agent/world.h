@@ -21,6 +21,7 @@ struct FakeServer {
   bool up = true;
   bool has_time = true;
   bool is_member = true;
+  bool anchor = false;
   bool wants_handback = false;
   ChangeCount changes;
   Era era = kEra;
@@ -81,9 +82,9 @@ class World {
 
   Seen run(Duration length);
 
-  ClusterTime truth() const;
+  ClusterTime truth(Scope scope = Scope::cluster) const;
   Instant instant(const FakeHost& host) const;
-  std::optional<Span> span(const FakeHost& host) const;
+  std::optional<Span> span(const FakeHost& host, Scope scope = Scope::cluster) const;
   size_t hosts_in(AgentState state) const;
   uint64_t total(uint64_t AgentCounts::* count) const;
 

@@ -15,13 +15,13 @@ constexpr SiteId kSite = 1;
 Handback from_host(uint32_t ip, Duration error = 0ns, const Era& era = kEra,
                    Duration half_width = 1ms) {
   const Span span = Span{kTrue + error, kTrue + error}.padded(half_width);
-  return {.key = 1,
-          .from = Address::v4(ip, 1000),
-          .era = era,
-          .span = span,
-          .basis = kTrue + std::min(error, 0ns) - 1s,
-          .received = kNow,
-          .echo = Handback::Echo{kNow, span.latest}};
+  return {
+      .key = 1,
+      .from = Address::v4(ip, 1000),
+      .era = era,
+      .times = {{HandedTime{kClusterScope, span, kTrue + std::min(error, 0ns) - 1s, span.latest}}},
+      .received = kNow,
+      .echo_replied = kNow};
 }
 
 // A server that has rebooted, two seconds after its last frame.
@@ -73,7 +73,7 @@ TEST_F(HandingBack, OneHostCountsOnceAndOnlyAsALastResort) {
 
 TEST_F(HandingBack, AnEchoOfAnotherOscillatorOrFromBeforeAJumpProvesNothing) {
   Handback stale = from_host(1);
-  stale.echo = {{8, kNow.ticks}, kTrue};
+  stale.echo_replied = {8, kNow.ticks};
   add(stale);
   handbacks.add(from_host(2), kNow, kNow.ticks + 1ns);
   EXPECT_FALSE(take(5s));
@@ -95,7 +95,7 @@ TEST_F(HandingBack, HostsBehindOneAddressOutvoteEachOther) {
   for (uint16_t port = 0; port < 3; ++port) {
     Handback handback = from_host(1, port == 1 ? 0ms : port * 250ms - 250ms);
     handback.from.port = port;
-    handback.basis = kTrue - 1s;
+    handback.times.cluster().basis = kTrue - 1s;
     add(handback);
   }
   EXPECT_TRUE(truth_wins());
@@ -116,7 +116,7 @@ TEST_F(HandingBack, TheFirstHostDoesNotWinWhileOthersHaveYetToEcho) {
   add_hosts(1, 500ms);
   for (const uint32_t ip : {1, 2}) {
     Handback first = from_host(ip);
-    first.echo.reset();
+    first.echo_replied.reset();
     add(first);
   }
   EXPECT_FALSE(take(1500ms));
@@ -155,10 +155,10 @@ TEST_F(HandingBack, AnOutvotedHostDoesNotRaiseTheBasis) {
   known.frames_lost = true;
   add_hosts(3);
   Handback wild = from_host(1, 1h);
-  wild.basis = wild.span.earliest;
+  wild.times.cluster().basis = wild.times.cluster().span.earliest;
   add(wild);
   Handback forged = from_host(2);
-  forged.basis = kTrue + 1h;
+  forged.times.cluster().basis = kTrue + 1h;
   add(forged);
   EXPECT_TRUE(truth_wins());
 }
@@ -169,7 +169,7 @@ TEST_F(HandingBack, OneHostThatClaimsAWideSpanNeitherRaisesTheBasisNorVetoes) {
     known.frames_lost = frames_lost;
     add_hosts(14);
     Handback forged = from_host(1);
-    forged.basis = forged.span.latest = kTrue + 8766h;
+    forged.times.cluster().basis = forged.times.cluster().span.latest = kTrue + 8766h;
     add(forged);
     const auto agreed = take();
     EXPECT_TRUE(agreed) << frames_lost;
@@ -184,7 +184,7 @@ TEST_F(HandingBack, OneStaleHostDoesNotDecideForAServerWhoseFrameIsOld) {
   frame.rows.front().pin = {kTrue - 6s, kTrue - 6s + 2ms};
   add_hosts(14);
   Handback wild = from_host(1, 500ms);
-  wild.basis = kTrue - 6s;
+  wild.times.cluster().basis = kTrue - 6s;
   add(wild);
   EXPECT_FALSE(take());
 }

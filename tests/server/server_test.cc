@@ -53,9 +53,9 @@ TEST(Server, TakesNoEraFromHostsBeforeItHasCaughtUp) {
     const Span span = Span{ClusterTime{1000h}, ClusterTime{1000h}}.padded(100ms);
     server.on_handback({.from = Address::v4(step, 1),
                         .era = {99, 100, 150, 250ms},
-                        .span = span,
+                        .times = {{HandedTime{kClusterScope, span, {}, span.latest}}},
                         .received = now.instant,
-                        .echo = Handback::Echo{now.instant, span.latest}},
+                        .echo_replied = now.instant},
                        now);
   }
   ASSERT_FALSE(server.service().member);

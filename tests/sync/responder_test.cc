@@ -34,10 +34,10 @@ TEST_F(Responding, EachEdgeBelongsToItsOwnDirection) {
   EXPECT_EQ(reply.nonce, 42);
   EXPECT_EQ(reply.offer, Offer::time);
   EXPECT_EQ(reply.roster_version, 3);
-  EXPECT_EQ(reply.answer.earliest_at_reply, kNoon - 20us);
-  EXPECT_NEAR((reply.answer.latest_at_receipt - kNoon) / 1.0ns, -979'650, 10);
-  EXPECT_EQ(reply.answer.basis, kNoon + 1s);
-  EXPECT_EQ(reply.parts.unpacked().total(), 20us);
+  EXPECT_EQ(reply.times.cluster().answer.earliest_at_reply, kNoon - 20us);
+  EXPECT_NEAR((reply.times.cluster().answer.latest_at_receipt - kNoon) / 1.0ns, -979'650, 10);
+  EXPECT_EQ(reply.times.cluster().answer.basis, kNoon + 1s);
+  EXPECT_EQ(reply.times.cluster().parts.unpacked().total(), 20us);
 }
 
 TEST_F(Responding, GivesNoTimeFromAnotherOscillator) {
@@ -97,8 +97,10 @@ TEST_F(Responding, GivesNoDirectoryForAnUnpaddedRequest) {
 TEST_F(Responding, TheLargestDirectoryFitsItsRequest) {
   std::vector<std::pair<std::string, int>> sites;
   sites.reserve(kMostSites);
-  for (size_t n = 0; n < kMostSites; ++n) sites.emplace_back(std::to_string(n), 8);
-  service = service_of(roster_of(sites));
+  for (size_t n = 0; n < kMostSites; ++n) sites.emplace_back(std::to_string(n), n == 0 ? 30 : 7);
+  const auto roster = roster_of(sites);
+  roster->settings.regions = {{std::string(kLongestName, 'r'), {"0"}}};
+  service = service_of(roster);
   const Directory directory = list("0", 1);
   EXPECT_EQ(directory.servers.size(), kListedServers);
   EXPECT_EQ(directory.contacts.size(), kListedContacts);
@@ -107,9 +109,10 @@ TEST_F(Responding, TheLargestDirectoryFitsItsRequest) {
 TEST_F(Responding, PassesHandbacksUpOnlyWhenWanted) {
   const HostRequest request{.host = 4,
                             .era = service.era,
-                            .span = {kNoon, kNoon + 1ms},
-                            .echo_replied = kNow,
-                            .echo_latest = kNoon};
+                            .times = {{HandedTime{kClusterScope, {kNoon, kNoon + 1ms}, {}, kNoon},
+                                       {},
+                                       HandedTime{7, {kNoon, kNoon + 2ms}, {}, kNoon}}},
+                            .echo_replied = kNow};
   const Bytes packet = seal_request(request, host_keys());
   EXPECT_FALSE(respond(packet).handback);
   service = {.wants_handback = true};
@@ -118,9 +121,9 @@ TEST_F(Responding, PassesHandbacksUpOnlyWhenWanted) {
             timeless.heard);
   const Handback handback = respond(packet, 1ms).handback.value_or(Handback{});
   EXPECT_EQ(handback.key, host_keys().id);
-  EXPECT_EQ(handback.span, request.span);
+  EXPECT_EQ(handback.times, request.times);
   EXPECT_EQ(handback.received.ticks, kNow.ticks - 1ms);
-  EXPECT_EQ(handback.echo.value_or(Handback::Echo{}).replied, kNow);
+  EXPECT_EQ(handback.echo_replied, kNow);
 }
 
 TEST_F(Responding, ListsAddressesAndFloorsAsTheHostNeedsThem) {
@@ -137,6 +140,44 @@ TEST_F(Responding, ListsAddressesAndFloorsAsTheHostNeedsThem) {
   EXPECT_EQ(away.servers.at(0).address.ip, Address::v4(2, 0).ip);
   EXPECT_EQ(away.floor, 3ms);
   EXPECT_TRUE(list("nowhere", 1).servers.empty());
+}
+
+TEST_F(Responding, ListsAnchorsFirstAndSaysWhenTheyChange) {
+  service.anchors = {id_of("s7"), id_of("s9"), id_of("s12")};
+  const Directory directory = list("a", 1);
+  for (size_t n = 0; n < directory.servers.size(); ++n)
+    EXPECT_EQ(directory.servers[n].anchor, n < 2);
+  EXPECT_EQ(ask({}).anchors, directory.anchors);
+  service.anchors = {id_of("s13"), id_of("s9"), id_of("s7")};  // the same in this site
+  EXPECT_EQ(ask({}).anchors, directory.anchors);
+  service.anchors = {id_of("s7"), id_of("s8")};
+  EXPECT_NE(ask({}).anchors, directory.anchors);
+}
+
+TEST_F(Responding, TellsAHostItsScopesAndWhetherItsSiteIsKnown) {
+  auto roster = roster_of({{"a", 3}});
+  roster->settings.regions = {{"east", {"a", "office"}}};
+  service = service_of(roster);
+  const auto scopes = [&](const std::string& site) {
+    return list(site, 1).scopes(id_of(site)).all;
+  };
+  EXPECT_EQ(scopes("a"), (std::array{kClusterScope, id_of("east"), id_of("a")}));
+  EXPECT_EQ(scopes("office"), (std::array{kClusterScope, id_of("east"), ScopeId{}}));
+  EXPECT_TRUE(list("office", 1).site_known);
+  EXPECT_FALSE(list("ofice", 1).site_known);
+}
+
+TEST_F(Responding, PassesOnAHostsCard) {
+  const HostCard card{1, std::string(kLongestName, 'h'),
+                      std::string(HostCard::kLongestVersion, '1')};
+  HostRequest request{.site = 4, .era = service.era};
+  request.times.cluster().span = {kNoon, kNoon + 2ms};
+  EXPECT_FALSE(respond(seal_request(request, host_keys())).sighting);
+  request.card = card;
+  const Sighting seen = respond(seal_request(request, host_keys())).sighting.value_or(Sighting{});
+  EXPECT_EQ(seen.card, card);
+  EXPECT_EQ(seen.site, 4);
+  EXPECT_EQ(seen.half_width, 1ms);
 }
 
 TEST_F(Responding, DrawsEachServerFirstEquallyOften) {

@@ -73,8 +73,9 @@ std::optional<HostReply> Rig::ask(size_t server, const HostKeys& keys, Duration 
   if (!reply || reply->nonce != request.nonce) return std::nullopt;
   if (reply->offer == Offer::time) {
     ++answers_;
-    if (reply->answer.latest_at_receipt < highest_lower_edge_) ++misordered_;
-    highest_lower_edge_ = std::max(highest_lower_edge_, reply->answer.earliest_at_reply);
+    if (reply->times.cluster().answer.latest_at_receipt < highest_lower_edge_) ++misordered_;
+    highest_lower_edge_ =
+        std::max(highest_lower_edge_, reply->times.cluster().answer.earliest_at_reply);
   }
   return reply;
 }
