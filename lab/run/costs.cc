@@ -11,6 +11,7 @@ namespace sc::lab {
 namespace {
 
 constexpr double kCloseEnough = 0.95;
+constexpr Duration kTolerableExcess = 100us;
 constexpr double kDisturbingShare = 0.1;  // of all cores
 
 double to_us(Duration d) { return to_ms(d) * 1000; }
@@ -26,6 +27,11 @@ void note_shortfalls(const Usage& usage, const Scenario& scenario, RunFacts& fac
       kCloseEnough * static_cast<double>(usage.storm.asked)) {
     facts.notes.push_back(fmt::format("only {} of the storms' {} requests could be sent",
                                       usage.storm.sent, usage.storm.asked));
+  }
+  if (const Duration late = usage.after.relay.host_excess.median; late > kTolerableExcess) {
+    facts.notes.push_back(fmt::format(
+        "the relay fell behind, and held hosts' packets {:.2f} ms too long as a rule; try --scale",
+        to_ms(late)));
   }
   if (usage.stampers.longest_gap > kLongestReadGap) {
     facts.notes.push_back(

@@ -19,7 +19,7 @@ Work work_of_core(unsigned index, unsigned cores, bool relays_lans) {
   if (index <= cores / 16) return Work::lab;
   if (index <= cores * 5 / 16) return Work::servers;
   if (index <= cores * 7 / 16) return Work::stampers;
-  return relays_lans && index <= cores * 9 / 16 ? Work::host_relay : Work::agents;
+  return relays_lans && index <= cores * 11 / 16 ? Work::host_relay : Work::agents;
 }
 
 }  // namespace
@@ -47,6 +47,7 @@ Placement::Placement(size_t servers, size_t hosts, unsigned server_cores, bool r
     }
     ++index;
   }
+  if (divided_) taken_for_lans_ = cores_for(Work::host_relay);
   if (cores_for(Work::host_relay) == 0) {
     sets_[static_cast<size_t>(Work::host_relay)] = sets_[static_cast<size_t>(Work::lab)];
   }

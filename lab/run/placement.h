@@ -21,6 +21,7 @@ class Placement {
   Placement(size_t servers, size_t hosts, unsigned server_cores = 0, bool relays_lans = false);
 
   unsigned cores() const { return cores_; }
+  unsigned cores_beside_lans() const { return cores_ - taken_for_lans_; }
   bool divided() const { return divided_; }
   unsigned server_cores() const { return server_cores_; }
   bool uses(unsigned core) const { return CPU_ISSET(core, &usable_); }
@@ -36,6 +37,7 @@ class Placement {
  private:
   unsigned cores_;
   unsigned server_cores_;
+  unsigned taken_for_lans_ = 0;
   bool divided_;
   bool crowded_;  // with so many servers that they would hold up the relay
   cpu_set_t usable_{};

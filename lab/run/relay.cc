@@ -1,13 +1,13 @@
 #include "run/relay.h"
 
 #include <netinet/in.h>
-#include <sys/socket.h>
 
 #include <algorithm>
 #include <map>
 #include <numeric>
 
 #include "os/entropy.h"
+#include "run/socket_rule.h"
 #include "run/true_clock.h"
 
 namespace sc::lab {
@@ -20,14 +20,32 @@ constexpr size_t kExcessBuckets = 100'000;  // of a microsecond each
 constexpr uint16_t kLowestPort = 10000;
 constexpr uint16_t kPortBlocks = 2000;
 
-// A wildcard socket answers for every WAN address at once. Its device keeps it off other networks.
-Result<UdpSocket> open_on_loopback(uint16_t port) {
-  auto socket =
-      UdpSocket::open(Address::v4(INADDR_ANY, port), {.stamps = true, .receive_bytes = 64 << 20});
-  if (socket && setsockopt(socket->fd(), SOL_SOCKET, SO_BINDTODEVICE, "lo", 2) != 0) {
-    return fail("can't tie a socket to the loopback device: {}", last_error());
+// A wildcard socket answers for every WAN address at once.
+Result<UdpSocket> open_on_loopback(uint16_t port, Sharing sharing) {
+  return UdpSocket::open(Address::v4(INADDR_ANY, port),
+                         {.stamps = true, .sharing = sharing, .receive_bytes = 64 << 20})
+      .and_then([](UdpSocket&& socket) {
+        return hear_only_loopback(socket.fd()).map([&] { return std::move(socket); });
+      });
+}
+
+// The control lane's socket, and then one for each lane of hosts: on a shared one, every packet
+// would wake them all.
+Result<std::vector<UdpSocket>> open_lanes(const Addresses& addresses, unsigned host_lanes) {
+  // The servers will bind these two.
+  for (const int port : {addresses.lan_port() + 0, addresses.lan_port() + 1}) {
+    if (auto tried = open_on_loopback(port, Sharing::none); !tried)
+      return tl::unexpected(tried.error());
   }
-  return socket;
+  std::vector<UdpSocket> sockets;
+  for (unsigned lane = 0; lane <= host_lanes; ++lane) {
+    auto socket = lane == 0 ? open_on_loopback(addresses.wan_port() + 1, Sharing::none)
+                            : open_on_loopback(addresses.wan_port(),
+                                               lane == 1 ? Sharing::first : Sharing::further);
+    if (!socket) return tl::unexpected(socket.error());
+    sockets.push_back(std::move(*socket));
+  }
+  return sockets;
 }
 
 // The wall clock less the true one; rather too low than too high.
@@ -42,9 +60,9 @@ Duration wall_offset() {
 class Relay::Lane {
  public:
   // A thread that sleeps wakes late, so it spins for the last `spin` before a packet is due.
-  Lane(Relay& relay, bool control, Random random, Duration spin)
+  Lane(Relay& relay, UdpSocket socket, bool control, Random random, Duration spin)
       : relay_(relay),
-        socket_(control ? relay.control_ : relay.hosts_),
+        socket_(std::move(socket)),
         control_(control),
         random_(random),
         spin_(spin) {}
@@ -173,7 +191,7 @@ class Relay::Lane {
   }
 
   Relay& relay_;
-  const UdpSocket& socket_;
+  UdpSocket socket_;
   bool control_;
   Random random_;
   Duration spin_;
@@ -190,33 +208,26 @@ class Relay::Lane {
 
 Result<std::unique_ptr<Relay>> Relay::open(const Situation& situation, uint64_t seed,
                                            const Placement& placement) {
+  const unsigned host_lanes =
+      placement.divided() ? std::max(placement.cores_for(Work::host_relay), 2U) : 1;
   std::string last_refusal;
   for (int attempt = 0; attempt < 100; ++attempt) {
-    const auto first =
-        static_cast<uint16_t>(kLowestPort + random_u64() % kPortBlocks * Addresses::kPorts);
-    // The upper two are only tried: the servers will bind them.
-    std::vector<UdpSocket> sockets;
-    for (uint16_t port = first; port < first + Addresses::kPorts; ++port) {
-      auto socket = open_on_loopback(port);
-      if (!socket) {
-        last_refusal = socket.error();
-        break;
-      }
-      sockets.push_back(std::move(*socket));
+    const Addresses addresses(
+        static_cast<uint16_t>(kLowestPort + random_u64() % kPortBlocks * Addresses::kPorts));
+    auto sockets = open_lanes(addresses, host_lanes);
+    if (!sockets) {
+      last_refusal = sockets.error();
+      continue;
     }
-    if (sockets.size() < Addresses::kPorts) continue;
-    std::unique_ptr<Relay> relay(
-        new Relay(std::move(sockets[0]), std::move(sockets[1]), situation));
-    relay->start(seed, placement);
+    std::unique_ptr<Relay> relay(new Relay(addresses, situation));
+    relay->start(std::move(*sockets), seed, placement);
     return relay;
   }
   return fail("found no free ports for the relay: {}", last_refusal);
 }
 
-Relay::Relay(UdpSocket hosts, UdpSocket control, const Situation& situation)
-    : addresses_(hosts.local().port),
-      hosts_(std::move(hosts)),
-      control_(std::move(control)),
+Relay::Relay(const Addresses& addresses, const Situation& situation)
+    : addresses_(addresses),
       host_ports_(situation.nodes.size()),
       situation_(std::make_shared<Situation>(situation)) {}
 
@@ -225,16 +236,15 @@ Relay::~Relay() {
   stopping_.wake();
 }
 
-void Relay::start(uint64_t seed, const Placement& placement) {
+void Relay::start(std::vector<UdpSocket> sockets, uint64_t seed, const Placement& placement) {
   Random seeds = random_for(seed, "relay");
   // On a core of its own the control lane never sleeps while it holds a packet.
   const Duration shared_spin = placement.cores() >= 8 ? 150us : 30us;
-  const unsigned host_lanes =
-      placement.divided() ? std::max(placement.cores_for(Work::host_relay), 2U) : 1;
-  for (unsigned lane = 0; lane <= host_lanes; ++lane) {
-    const bool control = lane == 0;
+  for (UdpSocket& socket : sockets) {
+    const bool control = lanes_.empty();
     const Duration spin = control && placement.divided() ? 1s : shared_spin;
-    lanes_.push_back(std::make_unique<Lane>(*this, control, Random{seeds()}, spin));
+    lanes_.push_back(
+        std::make_unique<Lane>(*this, std::move(socket), control, Random{seeds()}, spin));
     threads_.emplace_back(
         [&placement, control, own = lanes_.back().get()](const std::stop_token& stop) {
           placement.enter(control ? Work::relay : Work::host_relay);

@@ -49,12 +49,10 @@ class Relay {
  private:
   class Lane;
 
-  Relay(UdpSocket hosts, UdpSocket control, const Situation& situation);
-  void start(uint64_t seed, const Placement& placement);
+  Relay(const Addresses& addresses, const Situation& situation);
+  void start(std::vector<UdpSocket> sockets, uint64_t seed, const Placement& placement);
 
   Addresses addresses_;
-  UdpSocket hosts_;
-  UdpSocket control_;
   std::vector<std::atomic<uint16_t>> host_ports_;  // from which each host last sent
   std::mutex mutex_;
   std::shared_ptr<const Situation> situation_;

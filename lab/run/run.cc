@@ -64,10 +64,10 @@ class Run : private Audience {
         signals_(signals),
         spectator_(spectator),
         notes_(options.notes),
-        hosts_per_process_(
-            options.hosts_per_process != 0
-                ? options.hosts_per_process
-                : fitting_hosts_per_process(testbed.hosts(), testbed.placement().cores())),
+        hosts_per_process_(options.hosts_per_process != 0
+                               ? options.hosts_per_process
+                               : fitting_hosts_per_process(
+                                     testbed.hosts(), testbed.placement().cores_beside_lans())),
         judge_(testbed.scenario(), testbed.nodes()),
         own_(std::move(equipment)),
         fleet_(testbed, own_.disks, crew, hosts_per_process_),

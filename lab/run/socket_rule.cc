@@ -1,6 +1,7 @@
 #include "run/socket_rule.h"
 
 #include <linux/filter.h>
+#include <net/if_arp.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -24,6 +25,7 @@ constexpr uint32_t kAccept = UINT32_MAX;  // a filter returns how many bytes to 
 constexpr uint32_t kDrop = 0;
 constexpr auto kSourceField = static_cast<uint32_t>(SKF_NET_OFF + 12);
 constexpr auto kTtlField = static_cast<uint32_t>(SKF_NET_OFF + 8);
+constexpr auto kDeviceTypeField = static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_HATYPE);
 constexpr auto kRandomField = static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_RANDOM);
 
 class Program {
@@ -168,6 +170,15 @@ Result<> apply_rule(int socket, const SocketRule& before, const SocketRule& rule
   if (!rule.same_filter(before) && !compile(rule).attach(socket)) {
     return fail("can't attach a socket filter: {}", last_error());
   }
+  return {};
+}
+
+Result<> hear_only_loopback(int socket) {
+  Program program;
+  program.load(BPF_W, kDeviceTypeField);
+  program.give_if(BPF_JEQ, ARPHRD_LOOPBACK, kAccept);
+  program.give(kDrop);
+  if (!program.attach(socket)) return fail("can't attach a socket filter: {}", last_error());
   return {};
 }
 

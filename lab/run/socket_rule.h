@@ -40,6 +40,10 @@ std::vector<SocketRule> socket_rules(const Scenario& scenario, const Situation& 
 // Changes a socket that is under the rule `before`.
 Result<> apply_rule(int socket, const SocketRule& before, const SocketRule& rule);
 
+// For a socket of the lab's own that is bound to every address. SO_BINDTODEVICE would take it out
+// of its SO_REUSEPORT group.
+Result<> hear_only_loopback(int socket);
+
 struct BorrowedSocket {
   Fd fd;  // ours, for the same socket
   NodeId node = 0;
