@@ -3,8 +3,8 @@
 
 declare -A packages=(
   [build]="g++ cmake ninja-build pkgconf libsodium-dev libfmt-dev libexpected-dev libcli11-dev
-           libtomlplusplus-dev nlohmann-json3-dev libcpp-httplib-dev libsimdjson-dev"
-  [test]="libgtest-dev libgmock-dev libbenchmark-dev librapidcheck-dev python3
+           libtomlplusplus-dev nlohmann-json3-dev libmicrohttpd-dev libsimdjson-dev"
+  [test]="libgtest-dev libgmock-dev libbenchmark-dev librapidcheck-dev libcpp-httplib-dev python3
           python3-dev python3-pip python3-setuptools python3-wheel golang-go"
   [lint]="git clang-format-19 clang-tidy-19 libclang-rt-19-dev shellcheck flake8 mypy
           golang-go libpq-dev"

@@ -92,15 +92,19 @@ void AgentDriver::set_seeds() {
 }
 
 Result<> AgentDriver::reload(const AgentConfig& config) {
-  auto keys = load_host_keys(config.keys);
-  if (!keys) return tl::unexpected(keys.error());
-  if (keys->cluster != setup_->keys.cluster || id_of(config.site) != setup_->site) {
+  return load_host_keys(config.keys).and_then([&](HostKeys keys) {
+    return reload(config, std::move(keys));
+  });
+}
+
+Result<> AgentDriver::reload(const AgentConfig& config, HostKeys keys) {
+  if (keys.cluster != setup_->keys.cluster || id_of(config.site) != setup_->site) {
     return fail("the cluster or the site has changed, which takes a restart");
   }
   auto seeds = SeedList::of(config.seeds);
   if (!seeds) return tl::unexpected(seeds.error());
   seeds_ = std::move(*seeds);
-  setup_ = std::make_shared<AgentSetup>(setup_of(config, std::move(*keys)));
+  setup_ = std::make_shared<AgentSetup>(setup_of(config, std::move(keys)));
   set_seeds();
   return {};
 }
@@ -152,7 +156,10 @@ void AgentDriver::step(bool receive) {
   } else {
     now_ = read_clock();
   }
+  const uint64_t round = agent_.counts().rounds;
   agent_.on_timer(now_, out);
+  // As a round begins, no reply that still counts is on its way to the old port.
+  if (agent_.counts().rounds != round && std::exchange(port_worn_, false)) socket_.change_port();
   for (const Outgoing& packet : out) {
     const bool sent = socket_.send(packet.to, packet.bytes, packet.tag);
     if (sent && packet.tag != 0) sent_.at(sends_++ % sent_.size()) = {packet.tag, now_};
@@ -226,6 +233,7 @@ void AgentDriver::publish(bool anew) {
   Room memory_room{memory};
   EncoderTo{memory_room}(published_.memory);
   page_.write_notes(room.filled(), memory);
+  if (port_watch_.wants_new_port(notes.report)) port_worn_ = true;
   if (on_report) on_report(notes.report);
 }
 

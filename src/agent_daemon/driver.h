@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "agent/agent.h"
+#include "agent_daemon/port_watch.h"
 #include "agent_daemon/seeds.h"
 #include "clock/clock.h"
 #include "config/node_config.h"
@@ -21,6 +22,8 @@ class AgentDriver {
   static Result<std::unique_ptr<AgentDriver>> open(const AgentConfig& config);
 
   // Takes up new keys, seeds and poll. After an error the old ones stay.
+  Result<> reload(const AgentConfig& config, HostKeys keys);
+  // The same, but it waits for the key file.
   Result<> reload(const AgentConfig& config);
 
   // Both POLLIN and POLLERR call for `on_readable`, which also does what `on_timer` would.
@@ -57,6 +60,8 @@ class AgentDriver {
   PageWriter page_;
   Clock clock_;
   UdpSocket socket_;
+  PortWatch port_watch_;
+  bool port_worn_ = false;  // change it before the next round
   SeedList seeds_;
   std::vector<Address> remembered_;  // the last agent's servers, in case the seeds are gone
   std::shared_ptr<const AgentSetup> setup_;

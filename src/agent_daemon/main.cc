@@ -7,6 +7,8 @@
 
 #include "agent_daemon/driver.h"
 #include "agent_daemon/narrator.h"
+#include "config/key_files.h"
+#include "os/background.h"
 #include "os/process.h"
 #include "os/resolve.h"
 #include "os/signals.h"
@@ -19,6 +21,7 @@ constexpr int kBadInput = 2;
 // Lets the kernel serve timers with interrupts that it takes anyway. Two late wake-ups in a round
 // add 0.7 µs to the half-width.
 constexpr Duration kTimerSlack = 1ms;
+constexpr Duration kReadingCheck = 20ms;
 
 constexpr const char* kHelp = R"(Keeps this host's Spanclock page up to date.
 
@@ -105,9 +108,22 @@ Result<AgentConfig> load(const Options& options) {
   });
 }
 
-void reload(AgentDriver& driver, const Options& options) {
+struct Files {
+  AgentConfig config;
+  HostKeys keys;
+};
+
+Result<Files> read_files(const Options& options) {
+  return load(options).and_then([](const AgentConfig& config) {
+    return load_host_keys(config.keys).map([&](const HostKeys& keys) {
+      return Files{config, keys};
+    });
+  });
+}
+
+void reload(AgentDriver& driver, const Result<Files>& files) {
   const auto done =
-      load(options).and_then([&](const AgentConfig& config) { return driver.reload(config); });
+      files.and_then([&](const Files& read) { return driver.reload(read.config, read.keys); });
   if (done) {
     log(Level::info, "reloaded the keys, the seeds and the poll");
   } else {
@@ -122,13 +138,16 @@ void serve(AgentDriver& driver, const Signals& signals, const Options& options) 
   };
   std::array<pollfd, 2> fds{{{driver.fd(), POLLIN, 0}, {signals.fd(), POLLIN, 0}}};
   auto& [socket, signal] = fds;
+  Background<Result<Files>> reading;  // their disk may hang
   while (true) {
     socket.revents = signal.revents = 0;
-    wait_for(fds, driver.until_timer());
+    wait_for(fds, reading.running() ? std::min(driver.until_timer(), kReadingCheck)
+                                    : driver.until_timer());
     if (signal.revents != 0) {
       if (signals.next() != SIGHUP) return;
-      reload(driver, options);
+      reading.start([options] { return read_files(options); });
     }
+    if (const auto files = reading.collect()) reload(driver, *files);
     if (socket.revents != 0) {
       driver.on_readable();
     } else {

@@ -1,7 +1,5 @@
 #include "agent_daemon/seeds.h"
 
-#include <thread>
-
 #include "os/log.h"
 #include "os/resolve.h"
 #include "time/units.h"
@@ -31,19 +29,18 @@ std::vector<Address> SeedList::addresses() const {
 }
 
 void SeedList::look_up() {
-  if (names_.empty() || running_.valid()) return;
-  std::packaged_task<Found()> task([names = names_] {
+  if (names_.empty() || look_up_.running()) return;
+  look_up_.start([names = names_] {
     Found found;
     for (const Name& name : names) found.push_back(resolve(name.text));
     return found;
   });
-  running_ = task.get_future();
-  std::thread(std::move(task)).detach();
 }
 
 bool SeedList::collect() {
-  if (!running_.valid() || running_.wait_for(0s) != std::future_status::ready) return false;
-  const Found found = running_.get();
+  const auto ended = look_up_.collect();
+  if (!ended) return false;
+  const Found& found = *ended;
   for (size_t n = 0; n < names_.size(); ++n) {
     Name& name = names_[n];
     if (found[n]) {

@@ -1,13 +1,13 @@
 #pragma once
 
-// The addresses behind a list of seeds. Names are looked up on a thread that lasts only as long as
-// the look-up, so a slow name server never holds up a round.
+// The addresses behind a list of seeds. Names are looked up in the background, so a slow name
+// server never holds up a round.
 
-#include <future>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
+#include "os/background.h"
 #include "wire/address.h"
 
 namespace sc {
@@ -33,7 +33,7 @@ class SeedList {
 
   std::vector<Address> numbers_;
   std::vector<Name> names_;
-  std::future<Found> running_;
+  Background<Found> look_up_;
 };
 
 }  // namespace sc

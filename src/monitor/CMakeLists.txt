@@ -1,4 +1,4 @@
-pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
-spanclock_part(monitor spanclock_admin spanclock_chart PkgConfig::httplib Threads::Threads)
+pkg_check_modules(microhttpd REQUIRED IMPORTED_TARGET libmicrohttpd)
+spanclock_part(monitor spanclock_admin spanclock_chart PkgConfig::microhttpd Threads::Threads)
 spanclock_embed(spanclock_monitor status_page_html status_page.html)
 spanclock_embed(spanclock_monitor status_page_script status_page.js)

@@ -1,83 +1,123 @@
 #include "monitor/http.h"
 
-#include <httplib.h>
+#include <microhttpd.h>
 
-#include <atomic>
+#include <list>
+#include <mutex>
 #include <thread>
 
 #include "os/fd.h"
-#include "os/resolve.h"
+#include "os/socket_address.h"
+#include "os/threads.h"
 
 namespace sc {
 namespace {
 
-constexpr size_t kThreads = 4;
+constexpr unsigned kIdleSeconds = 5;
+constexpr size_t kRequestBytes = size_t{32} << 10;
+// With those that were told to end, and whose threads have not run yet.
+constexpr unsigned kMostSockets = 4 * kHttpConnections;
+constexpr int kNiceSteps = 5;
+
+Result<std::pair<Fd, Address>> open_listener(const Address& address) {
+  SocketAddress bound(address, !address.is_v4());
+  Fd fd(socket(bound.raw()->sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const int on = 1;
+  if (!fd || setsockopt(fd.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) != 0 ||
+      bind(fd.get(), bound.raw(), bound.size) != 0 || listen(fd.get(), SOMAXCONN) != 0 ||
+      getsockname(fd.get(), bound.raw(), &bound.size) != 0) {
+    return fail("can't listen for HTTP on {}: {}", address.text(), last_error());
+  }
+  return std::pair{std::move(fd), bound.address()};
+}
+
+MHD_Result send_reply(MHD_Connection* connection, HttpReply reply) {
+  const std::unique_ptr<MHD_Response, decltype(&MHD_destroy_response)> response(
+      MHD_create_response_from_buffer(reply.body.size(), reply.body.data(), MHD_RESPMEM_MUST_COPY),
+      MHD_destroy_response);
+  if (!response) return MHD_NO;
+  for (const auto& [name, value] : std::initializer_list<std::pair<const char*, const char*>>{
+           {"Content-Type", reply.type},
+           {"Connection", "close"},
+           {"Cache-Control", "no-store"},
+           {"X-Content-Type-Options", "nosniff"},
+           {"Content-Security-Policy",
+            "default-src 'none'; script-src 'self'; connect-src 'self'; style-src "
+            "'unsafe-inline'"}}) {
+    MHD_add_response_header(response.get(), name, value);
+  }
+  return MHD_queue_response(connection, reply.status, response.get());
+}
 
 class LibraryServer final : public HttpServer {
  public:
-  explicit LibraryServer(HttpRoutes routes) : routes_(std::move(routes)) {
-    server_.new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
-    // A connection holds a thread, so none may linger.
-    server_.set_keep_alive_max_count(1).set_keep_alive_timeout(1);
-    server_.set_read_timeout(1s).set_write_timeout(1s);
-    // The library's default, SO_REUSEPORT, would let two servers share a port unawares.
-    server_.set_socket_options([](int fd) {
-      const int on = 1;
-      setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-    });
-    server_.set_default_headers(
-        {{"Cache-Control", "no-store"},
-         {"X-Content-Type-Options", "nosniff"},
-         {"Content-Security-Policy",
-          "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'unsafe-inline'"}});
-    // This comes before the library would read a request's body.
-    server_.set_pre_routing_handler([this](const auto& request, auto& response) {
-      const HttpReply reply = answer(request);
-      response.status = reply.status;
-      response.set_content(reply.body, reply.type);
-      return httplib::Server::HandlerResponse::Handled;
-    });
+  LibraryServer(HttpRoutes routes, Fd listener, const Address& address)
+      : routes_(std::move(routes)), listener_(std::move(listener)), address_(address) {
+    // The library's threads inherit the priority of the one that starts it.
+    std::thread([this] {
+      name_this_thread("http");
+      lower_this_thread(kNiceSteps);
+      daemon_ = MHD_start_daemon(
+          MHD_USE_POLL_INTERNAL_THREAD | MHD_USE_THREAD_PER_CONNECTION | MHD_USE_ITC, 0, nullptr,
+          nullptr, &on_request, this,                          //
+          MHD_OPTION_LISTEN_SOCKET, listener_.get(),           //
+          MHD_OPTION_NOTIFY_CONNECTION, &on_connection, this,  //
+          MHD_OPTION_CONNECTION_LIMIT, kMostSockets,           //
+          MHD_OPTION_CONNECTION_TIMEOUT, kIdleSeconds,         //
+          MHD_OPTION_CONNECTION_MEMORY_LIMIT, kRequestBytes, MHD_OPTION_END);
+    }).join();
   }
 
   ~LibraryServer() override {
-    if (!thread_.joinable()) return;
-    // `stop` does nothing until the thread has begun to listen.
-    while (!server_.is_running() && !ended_) std::this_thread::yield();
-    server_.stop();
-    thread_.join();
+    if (!started()) return;
+    MHD_quiesce_daemon(daemon_);  // or it would close `listener_` too
+    MHD_stop_daemon(daemon_);
   }
 
-  Result<> listen(const Address& address) {
-    const std::string host = split_host(Address{address.ip, kDefaultPort}.text())->host;
-    int port = address.port;
-    if (port == 0) {
-      port = server_.bind_to_any_port(host);
-    } else if (!server_.bind_to_port(host, port)) {
-      port = -1;
-    }
-    if (port < 0) return fail("can't listen for HTTP on {}: {}", address.text(), last_error());
-    address_ = {address.ip, static_cast<uint16_t>(port)};
-    thread_ = std::thread([this] {
-      server_.listen_after_bind();
-      ended_ = true;
-    });
-    return {};
-  }
-
+  bool started() const { return daemon_ != nullptr; }
   Address address() const override { return address_; }
 
  private:
-  HttpReply answer(const httplib::Request& request) const {
-    if (request.method != "GET" && request.method != "HEAD") return {405, "this is read-only\n"};
-    const auto route = routes_.find(request.path);
+  // It answers as soon as the headers are in, so no body is ever read.
+  static MHD_Result on_request(void* self, MHD_Connection* connection, const char* path,
+                               const char* method, const char* /*version*/, const char* /*body*/,
+                               size_t* /*body_size*/, void** /*state*/) {
+    try {
+      return send_reply(connection, static_cast<LibraryServer*>(self)->answer(method, path));
+    } catch (const std::exception& error) {
+      return send_reply(connection, {500, fmt::format("{}\n", error.what())});
+    }
+  }
+
+  // The library closes a connection's socket only after it has reported the end here.
+  static void on_connection(void* self, MHD_Connection* connection, void** /*state*/,
+                            MHD_ConnectionNotificationCode event) {
+    auto& server = *static_cast<LibraryServer*>(self);
+    const int fd =
+        MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd;
+    const std::lock_guard lock(server.mutex_);
+    if (event == MHD_CONNECTION_NOTIFY_CLOSED) {
+      server.sockets_.remove(fd);
+      return;
+    }
+    server.sockets_.push_back(fd);
+    if (server.sockets_.size() <= kHttpConnections) return;
+    shutdown(server.sockets_.front(), SHUT_RDWR);
+    server.sockets_.pop_front();
+  }
+
+  HttpReply answer(std::string_view method, const std::string& path) const {
+    if (method != "GET" && method != "HEAD") return {405, "this is read-only\n"};
+    const auto route = routes_.find(path);
     return route == routes_.end() ? HttpReply{404, "no such page\n"} : route->second();
   }
 
   HttpRoutes routes_;
-  httplib::Server server_;
+  Fd listener_;
   Address address_;
-  std::atomic<bool> ended_ = false;
-  std::thread thread_;
+  std::mutex mutex_;
+  std::list<int> sockets_;  // the oldest first
+  MHD_Daemon* daemon_ = nullptr;
 };
 
 }  // namespace
@@ -87,8 +127,11 @@ HttpReply verdict_reply(const Result<>& verdict) {
 }
 
 Result<std::unique_ptr<HttpServer>> HttpServer::start(const Address& listen, HttpRoutes routes) {
-  auto server = std::make_unique<LibraryServer>(std::move(routes));
-  if (auto listening = server->listen(listen); !listening) return tl::unexpected(listening.error());
+  auto listener = open_listener(listen);
+  if (!listener) return tl::unexpected(listener.error());
+  auto server = std::make_unique<LibraryServer>(std::move(routes), std::move(listener->first),
+                                                listener->second);
+  if (!server->started()) return fail("can't serve HTTP on {}", listen.text());
   return server;
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
-// A small HTTP server that answers GET and HEAD on fixed paths, and nothing else.
+// A small HTTP server that answers GET and HEAD on fixed paths, and nothing else. What clients
+// can take is bounded: a connection has 32 KiB for its request, and each one past kHttpConnections
+// ends the oldest. So slow or idle clients can't keep out a health check, or use up descriptors.
 
 #include <functional>
 #include <map>
@@ -11,6 +13,8 @@
 #include "wire/address.h"
 
 namespace sc {
+
+inline constexpr size_t kHttpConnections = 64;
 
 struct HttpReply {
   int status = 200;
@@ -26,7 +30,7 @@ using HttpRoutes = std::map<std::string, std::function<HttpReply()>>;
 
 class HttpServer {
  public:
-  // Serves on threads of its own until destroyed. Port 0 picks a free one.
+  // Serves on threads of its own, at a low priority, until destroyed. Port 0 picks a free one.
   static Result<std::unique_ptr<HttpServer>> start(const Address& listen, HttpRoutes routes);
 
   HttpServer() = default;

@@ -1,1 +1,1 @@
-spanclock_part(os spanclock_wire)
+spanclock_part(os spanclock_wire Threads::Threads)

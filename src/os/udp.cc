@@ -181,6 +181,17 @@ Result<UdpSocket> UdpSocket::open(const Address& local, const UdpOptions& option
   return UdpSocket(std::move(fd), bound.address(), ipv6);
 }
 
+// Dissolving the association gives up a port that the kernel picked, and keeps one that was asked
+// for, in which case `bind` fails. Should `bind` find none free, the next send picks one.
+void UdpSocket::change_port() {
+  const sockaddr nobody{.sa_family = AF_UNSPEC};
+  SocketAddress bound({local_.ip, 0}, ipv6_);
+  if (connect(fd(), &nobody, sizeof(nobody)) == 0 && bind(fd(), bound.raw(), bound.size) == 0 &&
+      getsockname(fd(), bound.raw(), &bound.size) == 0) {
+    local_ = bound.address();
+  }
+}
+
 std::span<const Received> UdpSocket::receive(ReceiveBuffer& buffer) const {
   auto& room = *buffer.slots_;
   const auto count = static_cast<size_t>(

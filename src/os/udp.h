@@ -73,6 +73,10 @@ class UdpSocket {
   int fd() const { return fd_.get(); }
   const Address& local() const { return local_; }  // with the port that was picked
 
+  // Moves to another port that the kernel picks, unless `open` was given one. A NAT or a firewall
+  // whose entry for the old port has gone bad then starts afresh. Replies on their way are lost.
+  void change_port();
+
   // What has arrived, as much as fits. It stays valid until the buffer's next use.
   std::span<const Received> receive(ReceiveBuffer& buffer) const;
 

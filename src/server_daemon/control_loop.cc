@@ -1,6 +1,7 @@
 #include "server_daemon/control_loop.h"
 
 #include "config/key_files.h"
+#include "os/log.h"
 #include "os/threads.h"
 
 namespace sc {
@@ -49,7 +50,7 @@ Result<> ControlLoop::run() {
   hasten_this_thread();
   favour_this_thread();
   if (const auto sorted = held_.control_port.favour({}, 0); !sorted) {
-    reporter_->say(Level::warning, sorted.error());
+    write_log(Level::warning, sorted.error());
   }
   while (!stopping_ && outcome_) {
     take_keys();
@@ -131,8 +132,8 @@ void ControlLoop::take_saved() {
   if (!saved) return;
   const std::string error = saved->outcome ? "" : saved->outcome.error();
   if (error != save_error_) {
-    reporter_->say(saved->outcome ? Level::info : Level::error,
-                   saved->outcome ? "the disk takes writes again" : error);
+    write_log(saved->outcome ? Level::info : Level::error,
+              saved->outcome ? "the disk takes writes again" : error);
   }
   save_error_ = error;
   ++(saved->outcome ? counts_.saves : counts_.failed_saves);
@@ -194,7 +195,7 @@ void ControlLoop::follow_roster() {
   if (!roster || roster == favoured_) return;
   favoured_ = roster;
   const auto sorted = held_.control_port.favour(roster->members, held_.setup.self.site_id());
-  if (!sorted) reporter_->say(Level::warning, sorted.error());
+  if (!sorted) write_log(Level::warning, sorted.error());
 }
 
 ServerSnapshot ControlLoop::snapshot(const Now& now) {

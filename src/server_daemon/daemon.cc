@@ -1,6 +1,7 @@
 #include "server_daemon/daemon.h"
 
 #include "config/key_files.h"
+#include "os/log.h"
 #include "os/process.h"
 #include "os/signals.h"
 #include "server_daemon/control_loop.h"
@@ -47,15 +48,13 @@ Result<> run_server(const ServerConfig& config, const ServerKeys& keys) {
     ended.wake();
   });
   notify_systemd("READY=1");
-  std::array<pollfd, 3> fds{
-      {{signals.fd(), POLLIN}, {reporter.fd(), POLLIN}, {ended.fd(), POLLIN}}};
+  std::array<pollfd, 2> fds{{{signals.fd(), POLLIN}, {ended.fd(), POLLIN}}};
   while (fds.back().revents == 0) {
     wait_for(fds, std::nullopt);
     while (const auto signal = signals.next()) {
       if (*signal == SIGHUP) reload_keys(config.keys, keys.cluster, loop);
       if (*signal == SIGINT || *signal == SIGTERM) loop.stop();
     }
-    reporter.write_log_lines();
   }
   notify_systemd("STOPPING=1");
   control.join();

@@ -3,10 +3,10 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <cstdio>
 #include <nlohmann/json.hpp>
 
 #include "clock/machine.h"
+#include "os/log.h"
 
 namespace sc {
 namespace {
@@ -68,25 +68,12 @@ Result<> Reporter::append_events_to(const Path& file) {
 void Reporter::report(std::span<const Event> events) {
   std::string json;
   for (const Event& event : events) {
-    if (const auto level = wording_of(event.kind).level) say(*level, sentence_of(event));
+    if (const auto level = wording_of(event.kind).level) write_log(*level, sentence_of(event));
     if (events_) json += json_line(server_, event);
   }
   if (!json.empty() && write(events_.get(), json.data(), json.size()) != std::ssize(json)) {
-    say(Level::error, "the events file took no more; events are no longer recorded");
+    write_log(Level::error, "the events file took no more; events are no longer recorded");
     events_ = Fd();
-  }
-}
-
-void Reporter::say(Level level, std::string_view text) {
-  if (!lines_.push(log_line(level, text))) ++dropped_;
-  pending_.wake();
-}
-
-void Reporter::write_log_lines() {
-  pending_.clear();
-  while (const auto line = lines_.pop()) std::fputs(line->c_str(), stderr);
-  if (const uint64_t dropped = dropped_.exchange(0); dropped != 0) {
-    log(Level::warning, "{} log lines were dropped, because the log didn't keep up", dropped);
   }
 }
 

@@ -56,6 +56,8 @@ class Servers {
 
   std::atomic<size_t> dead = 0;       // the first so many
   std::atomic<uint64_t> changes = 0;  // of membership, all saved
+  std::atomic<uint16_t> last_port = 0;
+  std::atomic<uint16_t> dead_port = 0;  // gets no replies
 
  private:
   void serve() {
@@ -80,7 +82,9 @@ class Servers {
         const ByteView bytes =
             responder_.respond(request.bytes, now, {1, now}, service, reply).reply;
         if (before_reply_) before_reply_();
-        if (n >= dead && !bytes.empty()) sockets_[n].send(request.from, bytes);
+        last_port = request.from.port;
+        if (n >= dead && !bytes.empty() && request.from.port != dead_port)
+          sockets_[n].send(request.from, bytes);
       }
     }
   }
@@ -168,6 +172,14 @@ TEST_F(Daemon, OutlivesTheReaderOfItsLog) {
   ASSERT_TRUE(syncs_again());
   agent->child().signal(SIGPIPE);
   EXPECT_TRUE(syncs_again());
+}
+
+TEST_F(Daemon, LeavesAPortWhoseRepliesAreSwallowed) {
+  start();
+  ASSERT_TRUE(syncs_again());
+  servers.dead_port = servers.last_port.load();
+  EXPECT_TRUE(syncs_again());
+  EXPECT_NE(servers.last_port, servers.dead_port);
 }
 
 TEST_F(Daemon, FindsASeedByName) {

@@ -5,6 +5,7 @@
 #include "monitor/history.h"
 #include "monitor/http.h"
 #include "monitor/server_metrics.h"
+#include "os/socket_address.h"
 #include "support/http_client.h"
 #include "support/test_cluster.h"
 
@@ -67,6 +68,59 @@ TEST(Http, IsReadOnlyAndKeepsItsPortToItself) {
   const auto second = HttpServer::start(server->address(), {});
   ASSERT_FALSE(second);
   EXPECT_THAT(second.error(), HasSubstr("in use"));
+}
+
+Fd connect_to(const Address& address) {
+  SocketAddress to(address, false);
+  Fd fd(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  EXPECT_EQ(connect(fd.get(), to.raw(), to.size), 0);
+  return fd;
+}
+
+bool send_text(const Fd& fd, std::string_view text) {
+  return send(fd.get(), text.data(), text.size(), MSG_NOSIGNAL) > 0;
+}
+
+TEST(Http, NewClientsPushOutThoseThatTrickle) {
+  const auto server = must(
+      HttpServer::start(Address::v4(0x7f000001, 0), {{"/x", [] { return HttpReply{200, "x"}; }}}));
+  std::vector<Fd> slow;
+  for (size_t n = 0; n < 3 * kHttpConnections; ++n) slow.push_back(connect_to(server->address()));
+  const auto still_open = [&] {
+    return static_cast<size_t>(
+        std::ranges::count_if(slow, [](const Fd& fd) { return send_text(fd, "x"); }));
+  };
+  EXPECT_TRUE(eventually([&] { return still_open() == kHttpConnections; }));
+  EXPECT_EQ(http_get(fmt::format("http://{}/x", server->address().text())).body, "x");
+}
+
+TEST(Http, ALineWithNoEndIsCutOff) {
+  const auto server = must(HttpServer::start(Address::v4(0x7f000001, 0), {}));
+  const Fd client = connect_to(server->address());
+  const std::string mebibyte(size_t{1} << 20, 'a');
+  int sent = 0;
+  while (sent < 100 && send_text(client, mebibyte)) ++sent;
+  EXPECT_LT(sent, 100);
+}
+
+TEST(Http, ASlowPageHoldsUpNoOther) {
+  std::atomic<int> waiting = 0;
+  std::atomic<bool> released = false;
+  const auto slow = [&] {
+    ++waiting;
+    released.wait(false);
+    return HttpReply{};
+  };
+  const auto server = must(HttpServer::start(
+      Address::v4(0x7f000001, 0), {{"/slow", slow}, {"/x", [] { return HttpReply{200, "x"}; }}}));
+  std::vector<Fd> clients;
+  for (int n = 0; n < 20; ++n) {
+    send_text(clients.emplace_back(connect_to(server->address())), "GET /slow HTTP/1.0\r\n\r\n");
+  }
+  EXPECT_TRUE(eventually([&] { return waiting == 20; }));
+  EXPECT_EQ(http_get(fmt::format("http://{}/x", server->address().text())).body, "x");
+  released = true;
+  released.notify_all();
 }
 
 TEST(Monitor, ReadinessFollowsTheServerAndHealthItsControlThread) {

@@ -127,6 +127,26 @@ TEST_P(Udp, ATakenPortIsNamed) {
   EXPECT_THAT(error_of(UdpSocket::open(first.local())), HasSubstr(first.local().text()));
 }
 
+TEST(Udp, ChangesOnlyAPortThatTheKernelPicked) {
+  UdpSocket server = must(UdpSocket::open(must(free_server_addresses(at("127.0.0.1:0"), 1)).at(0)));
+  const Address fixed = server.local();
+  for (const Address& local : {kAnyAddress, at("127.0.0.9:0")}) {
+    UdpSocket client = must(UdpSocket::open(local));
+    std::set<uint16_t> ports;
+    for (int n = 0; n < 5; ++n) {
+      client.change_port();
+      server.change_port();
+      client.send(fixed, as_bytes("ping"));
+      const Address from = receive(server, 1).at(0).from;
+      EXPECT_EQ(from, (Address{local == kAnyAddress ? fixed.ip : local.ip, client.local().port}));
+      server.send(from, as_bytes("pong"));
+      EXPECT_EQ(receive(client, 1).at(0).text, "pong");
+      ports.insert(from.port);
+    }
+    EXPECT_GT(ports.size(), 2);
+  }
+}
+
 TEST(UdpWildcard, AReplyLeavesFromTheAddressThatWasAsked) {
   for (const Address& wildcard : {at("0.0.0.0:0"), kAnyAddress}) {
     UdpSocket server = UdpSocket::open(wildcard).value();
