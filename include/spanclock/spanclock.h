@@ -2,7 +2,8 @@
  *
  * A span contains cluster time: nanoseconds since the Unix epoch, on a timescale that only rises.
  * If one read ends before another starts, on any two hosts of a cluster, the first's earliest_ns
- * is at most the second's latest_ns.
+ * is at most the second's latest_ns. The same holds within each narrower scope, a site or a region,
+ * for that scope's own time. Stamps of different timescales prove nothing about each other.
  *
  * Each int result is 0 or a spanclock_error. On an error nothing is written to `out`.
  * A handle is safe to share between threads and across fork, and holds no file descriptor.
@@ -32,16 +33,23 @@ enum spanclock_error {
   SPANCLOCK_ERR_NO_PAGE = 5,    /* the page does not exist */
   SPANCLOCK_ERR_PERMISSION = 6, /* the page may not be read */
   SPANCLOCK_ERR_BAD_PAGE = 7,   /* the file is truncated, damaged or something else */
-  SPANCLOCK_ERR_VERSION = 8,    /* the page's format is not this library's */
+  SPANCLOCK_ERR_VERSION = 8,    /* the page's format is too new, or too old for this call */
   SPANCLOCK_ERR_NO_CLOCK = 9,   /* a clock that the page names can't be opened */
   SPANCLOCK_ERR_ARGUMENT = 10,
-  SPANCLOCK_ERR_SYSTEM = 11, /* out of memory, mappings or descriptors */
-  SPANCLOCK_ERR_CONFIG = 12  /* remote reads: the configuration or its key can't be used */
+  SPANCLOCK_ERR_SYSTEM = 11,       /* out of memory, mappings or descriptors */
+  SPANCLOCK_ERR_CONFIG = 12,       /* remote reads: the configuration or its key can't be used */
+  SPANCLOCK_ERR_NO_SCOPE = 13,     /* this host is in no such scope */
+  SPANCLOCK_ERR_LEFT_SCOPE = 14,   /* it has left the scope that this handle has read */
+  SPANCLOCK_ERR_OTHER_CLUSTER = 15 /* its agent has left the cluster that this handle has read */
 };
 
 /* With `page` NULL: $SPANCLOCK_PAGE, or else /run/spanclock/page. The page's folder must exist.
  * The page itself may come later, and reads fail until it does. */
 int spanclock_open(const char* page, spanclock** out);
+/* `scope` is "cluster" or NULL, "site", or the name of this host's region. Every call on the handle
+ * then works in that scope. If the agent has not yet learnt its scopes, an unknown one is an error
+ * of later calls. A handle stays with the cluster and the scope of its first span. */
+int spanclock_open_scope(const char* page, const char* scope, spanclock** out);
 /* No other call on the handle may be running. NULL is allowed. */
 void spanclock_close(spanclock* clock);
 /* A static string that names the cause. */
@@ -63,9 +71,73 @@ int spanclock_until_past(spanclock* clock, int64_t time_ns, int64_t* out_ns);
 /* Makes this handle refuse past a half-width of limit_ns. The cluster's limit applies as well. */
 int spanclock_set_limit(spanclock* clock, int64_t limit_ns);
 
-enum spanclock_order { SPANCLOCK_BEFORE = -1, SPANCLOCK_UNCERTAIN = 0, SPANCLOCK_AFTER = 1 };
+enum spanclock_order {
+  SPANCLOCK_BEFORE = -1,
+  SPANCLOCK_UNCERTAIN = 0,
+  SPANCLOCK_AFTER = 1,
+  SPANCLOCK_UNRELATED = 2 /* only from spanclock_compare_readings */
+};
 /* Whether `a` was provably read before `b`, or after it. Spans that touch are uncertain. */
 enum spanclock_order spanclock_compare(spanclock_span a, spanclock_span b);
+
+/* Ids: the way to stamp an event. They are ordered by (time_ns, unique). No two are equal, and each
+ * thread's rise within a scope. time_ns is at least the latest_ns of a read made in the call, so
+ * commit wait on it puts ids in real order. `unique` is random, and below 2^54. */
+typedef struct {
+  int64_t time_ns;
+  uint64_t unique;
+} spanclock_id;
+int spanclock_next_id(spanclock* clock, spanclock_id* out);
+/* `count` rising ids from one read, at most SPANCLOCK_LARGEST_BATCH. They share one time_ns. */
+enum { SPANCLOCK_LARGEST_BATCH = 1 << 24 };
+int spanclock_next_ids(spanclock* clock, spanclock_id* out, uint64_t count);
+/* The same, with a time_ns above after_ns. For tasks that move between threads, such as coroutines:
+ * their ids rise if each passes the time of its last. */
+int spanclock_next_ids_after(spanclock* clock, int64_t after_ns, spanclock_id* out, uint64_t count);
+/* Negative, zero or positive, as `a` is below, equal to or above `b`. */
+int spanclock_id_compare(spanclock_id a, spanclock_id b);
+
+/* Both forms lose nothing, and sort byte by byte as the ids do. Whatever is no id, or no id's form,
+ * gives SPANCLOCK_ERR_ARGUMENT. Text is "2027-01-06T05:04:56.123456789Z-0123456789abcd", with a
+ * final zero; it is read in either case. A UUID is of version 7, in network order. */
+enum { SPANCLOCK_ID_TEXT_SIZE = 46, SPANCLOCK_UUID_SIZE = 16 };
+int spanclock_id_to_text(spanclock_id id, char out[SPANCLOCK_ID_TEXT_SIZE]);
+int spanclock_id_from_text(const char* text, spanclock_id* out);
+int spanclock_id_to_uuid(spanclock_id id, uint8_t out[SPANCLOCK_UUID_SIZE]);
+int spanclock_id_from_uuid(const uint8_t uuid[SPANCLOCK_UUID_SIZE], spanclock_id* out);
+
+/* From the widest to the narrowest. */
+enum spanclock_scope {
+  SPANCLOCK_SCOPE_CLUSTER = 0,
+  SPANCLOCK_SCOPE_REGION = 1,
+  SPANCLOCK_SCOPE_SITE = 2
+};
+enum { SPANCLOCK_SCOPES = 3, SPANCLOCK_NAME_SIZE = 64 };
+/* Two stamps can be compared only if all four numbers are equal. */
+typedef struct {
+  uint64_t cluster;  /* its id */
+  uint64_t era;      /* rises when the cluster has lost its time and begins anew */
+  uint64_t scope;    /* a spanclock_scope */
+  uint64_t scope_id; /* tells sites, or regions, apart; never 0 for a span */
+} spanclock_timescale;
+typedef struct {
+  spanclock_span span;
+  spanclock_timescale timescale;
+} spanclock_reading;
+/* As spanclock_now, with the span's timescale. */
+int spanclock_read(spanclock* clock, spanclock_reading* out);
+/* A reading in each of the host's scopes, indexed by spanclock_scope. It fails if the handle's own
+ * scope does. Another that the host lacks, or that is refused, is all zeros. */
+int spanclock_read_all(spanclock* clock, spanclock_reading out[SPANCLOCK_SCOPES]);
+/* As spanclock_compare, but SPANCLOCK_UNRELATED unless both are of one timescale. */
+enum spanclock_order spanclock_compare_readings(const spanclock_reading* a,
+                                                const spanclock_reading* b);
+/* "CLUSTER/ERA/cluster", or with "region:ID" or "site:ID" last. Equal timescales have equal texts.
+ */
+int spanclock_timescale_to_text(const spanclock_timescale* timescale,
+                                char out[SPANCLOCK_NAME_SIZE]);
+/* The name of this host's site or region, or "cluster". `scope` is a spanclock_scope. */
+int spanclock_scope_name(spanclock* clock, int scope, char out[SPANCLOCK_NAME_SIZE]);
 
 /* If all of a host's clocks jump together, its reads are wrong until the agent's next sync shows
  * it. `count` says how often that has happened. The latest time, reads whose spans touch `window`

@@ -13,6 +13,8 @@
 #include <optional>
 #include <string>
 #include <system_error>
+#include <tuple>
+#include <vector>
 
 #include "spanclock.h"
 
@@ -48,6 +50,39 @@ enum class Order : std::int8_t {
   before = SPANCLOCK_BEFORE,
   uncertain = SPANCLOCK_UNCERTAIN,
   after = SPANCLOCK_AFTER,
+  unrelated = SPANCLOCK_UNRELATED,  // of different timescales
+};
+
+enum class Scope : std::uint8_t {
+  cluster = SPANCLOCK_SCOPE_CLUSTER,
+  region = SPANCLOCK_SCOPE_REGION,
+  site = SPANCLOCK_SCOPE_SITE,
+};
+
+// Two stamps can be compared only if these are equal.
+struct TimescaleId {
+  std::uint64_t cluster;
+  std::uint64_t era;
+  Scope scope;
+  std::uint64_t scope_id;
+
+  std::string text() const {
+    const spanclock_timescale numbers{cluster, era, static_cast<std::uint8_t>(scope), scope_id};
+    std::array<char, SPANCLOCK_NAME_SIZE> out{};
+    spanclock_timescale_to_text(&numbers, out.data());
+    return out.data();
+  }
+
+  friend bool operator==(const TimescaleId& a, const TimescaleId& b) {
+    return std::tie(a.cluster, a.era, a.scope, a.scope_id) ==
+           std::tie(b.cluster, b.era, b.scope, b.scope_id);
+  }
+  friend bool operator!=(const TimescaleId& a, const TimescaleId& b) { return !(a == b); }
+};
+
+struct Reading {
+  Span span;
+  TimescaleId timescale;
 };
 
 struct Doubt {
@@ -61,6 +96,11 @@ inline std::int64_t to_c(Time time) { return time.time_since_epoch().count(); }
 inline spanclock_span to_c(const Span& span) { return {to_c(span.earliest), to_c(span.latest)}; }
 inline Span from_c(const spanclock_span& span) {
   return {Time{Duration{span.earliest_ns}}, Time{Duration{span.latest_ns}}};
+}
+inline Reading from_c(const spanclock_reading& reading) {
+  const spanclock_timescale& scale = reading.timescale;
+  return {from_c(reading.span),
+          {scale.cluster, scale.era, static_cast<Scope>(scale.scope), scale.scope_id}};
 }
 // As elsewhere in std::chrono, a negative timeout has already run out.
 inline std::int64_t timeout_ns(Duration timeout) {
@@ -82,16 +122,104 @@ inline Order compare(const Span& a, const Span& b) {
   return static_cast<Order>(spanclock_compare(detail::to_c(a), detail::to_c(b)));
 }
 
+inline Order compare(const Reading& a, const Reading& b) {
+  return a.timescale == b.timescale ? compare(a.span, b.span) : Order::unrelated;
+}
+
+// A unique stamp. Its text and its UUID sort as it does.
+struct Id {
+  using Uuid = std::array<std::uint8_t, SPANCLOCK_UUID_SIZE>;
+
+  Time time;
+  std::uint64_t unique = 0;
+
+  Id() = default;
+  explicit Id(spanclock_id id) : time(Duration{id.time_ns}), unique(id.unique) {}
+  spanclock_id to_c() const { return {detail::to_c(time), unique}; }
+
+  static Id from_text(const std::string& text) {
+    spanclock_id id{};
+    detail::require(text.size() + 1 == SPANCLOCK_ID_TEXT_SIZE
+                        ? spanclock_id_from_text(text.c_str(), &id)
+                        : SPANCLOCK_ERR_ARGUMENT);
+    return Id(id);
+  }
+  static Id from_uuid(const Uuid& uuid) {
+    spanclock_id id{};
+    detail::require(spanclock_id_from_uuid(uuid.data(), &id));
+    return Id(id);
+  }
+  std::string text() const {
+    std::array<char, SPANCLOCK_ID_TEXT_SIZE> out{};
+    detail::require(spanclock_id_to_text(to_c(), out.data()));
+    return out.data();
+  }
+  Uuid uuid() const {
+    Uuid out{};
+    detail::require(spanclock_id_to_uuid(to_c(), out.data()));
+    return out;
+  }
+
+  friend bool operator<(const Id& a, const Id& b) {
+    return std::tie(a.time, a.unique) < std::tie(b.time, b.unique);
+  }
+  friend bool operator==(const Id& a, const Id& b) {
+    return a.time == b.time && a.unique == b.unique;
+  }
+  friend bool operator!=(const Id& a, const Id& b) { return !(a == b); }
+  friend bool operator>(const Id& a, const Id& b) { return b < a; }
+  friend bool operator<=(const Id& a, const Id& b) { return !(b < a); }
+  friend bool operator>=(const Id& a, const Id& b) { return !(a < b); }
+};
+
 // Safe to share between threads, and across fork.
 class Clock {
  public:
-  // By default $SPANCLOCK_PAGE, or else /run/spanclock/page.
-  explicit Clock(const char* page = nullptr) {
+  // By default $SPANCLOCK_PAGE, or else /run/spanclock/page. `scope` is "cluster", which is the
+  // default, "site", or the name of this host's region.
+  explicit Clock(const char* page = nullptr, const char* scope = nullptr) {
     spanclock* handle = nullptr;
-    detail::require(spanclock_open(page, &handle));
+    detail::require(spanclock_open_scope(page, scope, &handle));
     handle_.reset(handle);
   }
   explicit Clock(const std::string& page) : Clock(page.c_str()) {}
+  Clock(const std::string& page, const std::string& scope) : Clock(page.c_str(), scope.c_str()) {}
+
+  // Above this thread's earlier ids. Commit wait on its `time` puts ids in real order.
+  Id next_id() const {
+    spanclock_id id{};
+    detail::require(spanclock_next_id(handle(), &id));
+    return Id(id);
+  }
+  // Rising ids from one read. They share one time.
+  std::vector<Id> next_ids(std::size_t count) const {
+    if (count > SPANCLOCK_LARGEST_BATCH) detail::require(SPANCLOCK_ERR_ARGUMENT);
+    std::vector<spanclock_id> ids(count);
+    detail::require(spanclock_next_ids(handle(), ids.data(), count));
+    return std::vector<Id>(ids.begin(), ids.end());
+  }
+
+  // A span with its timescale.
+  Reading read() const {
+    spanclock_reading reading{};
+    detail::require(spanclock_read(handle(), &reading));
+    return detail::from_c(reading);
+  }
+  // One in each of the host's scopes that has a span, from the widest to the narrowest.
+  std::vector<Reading> read_all() const {
+    std::array<spanclock_reading, SPANCLOCK_SCOPES> all{};
+    detail::require(spanclock_read_all(handle(), all.data()));
+    std::vector<Reading> readings;
+    for (const spanclock_reading& reading : all) {
+      if (reading.timescale.scope_id != 0) readings.push_back(detail::from_c(reading));
+    }
+    return readings;
+  }
+  std::string scope_name(Scope scope) const {
+    std::array<char, SPANCLOCK_NAME_SIZE> name{};
+    detail::require(spanclock_scope_name(handle(), static_cast<int>(scope), name.data()));
+    return name.data();
+  }
 
   Span now() const {
     spanclock_span span{};

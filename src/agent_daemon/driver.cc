@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "agent_daemon/inheritance.h"
 #include "base/planted.h"
 #include "config/key_files.h"
 #include "os/entropy.h"
@@ -23,12 +24,22 @@ AgentSetup setup_of(const AgentConfig& config, HostKeys keys) {
   return {std::move(keys), id_of(config.site), {}, config.poll.value_or(0ns)};
 }
 
+// A window is found in cluster time. A narrower scope's time stays within the cluster's spans, so
+// the widest of those that the default limit allows is added.
+DoubtfulWindow in_scope(DoubtfulWindow window, Scope scope) {
+  constexpr Duration kWidest = 500ms;
+  if (scope == Scope::cluster || window.count == 0) return window;
+  return {window.count, window.from - kWidest,
+          std::min(window.to + kWidest, ClusterTime{kLargestDuration})};
+}
+
 }  // namespace
 
 struct AgentDriver::Opened {
   AgentSetup setup;
   SeedList seeds;
   UdpSocket socket;
+  std::string site;
   std::string page_path;
   PageWriter page;
   Clock clock;
@@ -51,11 +62,12 @@ Result<std::unique_ptr<AgentDriver>> AgentDriver::open(const AgentConfig& config
     return tl::unexpected(named.error());
   return std::unique_ptr<AgentDriver>(
       new AgentDriver({setup_of(config, std::move(*keys)), std::move(*seeds), std::move(*socket),
-                       config.page, std::move(*page), std::move(*clock)}));
+                       config.site, config.page, std::move(*page), std::move(*clock)}));
 }
 
 AgentDriver::AgentDriver(Opened&& opened)
-    : page_path_(std::move(opened.page_path)),
+    : site_(std::move(opened.site)),
+      page_path_(std::move(opened.page_path)),
       page_(std::move(opened.page)),
       clock_(std::move(opened.clock)),
       socket_(std::move(opened.socket)),
@@ -69,16 +81,11 @@ AgentDriver::AgentDriver(Opened&& opened)
 }
 
 void AgentDriver::resume(const PageContents& left) {
-  const auto notes = decode<AgentNotes>(left.notes);
-  if (!notes || notes->cluster != setup_->keys.cluster) return;
-  inherited_ = left.slot.doubtful;
-  Published published{left.slot.era, left.slot.baseline.oscillator};
-  if (left.slot.era.id != 0) published.times.cluster().estimate = left.slot.estimate;
-  Decoder{left.memory}(published.memory);
-  agent_.resume(published);
-  for (const SourceReport& source : notes->report.sources) {
-    if (source.id != 0) remembered_.push_back(source.address);
-  }
+  auto inheritance = inherit(left, setup_->keys.cluster, setup_->site);
+  if (!inheritance) return;
+  inherited_ = inheritance->doubtful;
+  remembered_ = std::move(inheritance->servers);
+  agent_.resume(inheritance->published);
 }
 
 void AgentDriver::set_seeds() {
@@ -179,8 +186,17 @@ void AgentDriver::step(bool receive) {
 void AgentDriver::publish_slot(const AgentReport& report, const Doubt& doubt) {
   const Span stamps = doubt.stamps();
   const DoubtfulWindow own{inherited_.count + report.counts.jumps, stamps.earliest, stamps.latest};
-  page_.publish(Slot(published_baseline_, published_.era, published_.times.cluster().estimate,
-                     report.counts.jumps > 0 ? own : inherited_));
+  const DoubtfulWindow window = report.counts.jumps > 0 ? own : inherited_;
+  PageScopes scopes{setup_->keys.cluster, {}, {{"", report.region, site_}}};
+  PerScope<Slot> slots;
+  for (const Scope scope : kScopes) {
+    scopes.ids[scope] = published_.times[scope].id;
+    slots[scope] = Slot(published_baseline_, published_.era, published_.times[scope].estimate,
+                        in_scope(window, scope));
+  }
+  // A host may learn its region's id before its name.
+  if (id_of(report.region) != scopes.ids[Scope::region]) scopes.names[Scope::region].clear();
+  page_.publish(scopes, slots);
 }
 
 // Readers have the wrong span until the page has another, which may be long after the reply that

@@ -56,6 +56,7 @@ class AgentDriver {
   void renew_page();
   void publish(bool anew = false);
 
+  std::string site_;
   std::string page_path_;
   PageWriter page_;
   Clock clock_;

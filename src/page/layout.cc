@@ -12,6 +12,12 @@ uint64_t clock_key_of(const ClockOptions& clock) {
   return key | 1;
 }
 
+uint64_t ScopesRecord::key(Scope scope) const {
+  const uint64_t kind = static_cast<uint8_t>(scope);
+  return (std::rotl(cluster * 0x9e3779b97f4a7c15, 23) + id(scope)) * 0x9e3779b97f4a7c15 << 2 |
+         (kind + 1);
+}
+
 tl::expected<PageView, PageFault> PageView::open(const std::string& path) {
   auto file = Mapping::read_only(path);
   if (file) return of(std::move(*file));
@@ -36,16 +42,25 @@ tl::expected<PageView, PageFault> PageView::of(std::shared_ptr<const Mapping> fi
   if (file->size() < sizeof(PageHeader)) return tl::unexpected(PageFault::truncated);
   const PageHeader& header = *file->at<const PageHeader>();
   if (header.magic != kPageMagic) return tl::unexpected(PageFault::foreign);
-  if (header.version != kPageVersion) return tl::unexpected(PageFault::version);
-  if (file->size() < sizeof(PageLayout)) return tl::unexpected(PageFault::truncated);
+  if (header.oldest_version != kOldestPageVersion) return tl::unexpected(PageFault::version);
+  if (file->size() < std::max<size_t>(header.size, sizeof(FirstPart)))
+    return tl::unexpected(PageFault::truncated);
   PageView view;
-  view.layout_ = file->at<const PageLayout>();
   view.file_ = std::move(file);
   return view;
 }
 
+tl::expected<ScopesRecord, PageFault> PageView::scopes() const {
+  if (!has_scopes()) return ScopesRecord{};
+  auto [record, generation] = file_->at<const PageLayout>()->second.scopes.load();
+  if (generation == 0) return ScopesRecord{};
+  if (record.checksum != checksum_of(record)) return tl::unexpected(PageFault::damaged);
+  for (ScopesRecord::Name& name : record.names.all) name.back() = '\0';
+  return record;
+}
+
 tl::expected<Notes, PageFault> PageView::notes() const {
-  const auto [record, generation] = layout_->notes.load();
+  const auto [record, generation] = file_->at<const FirstPart>()->notes.load();
   if (generation == 0) return Notes{};
   if (record.checksum != checksum_of(record) || record.size > record.bytes.size())
     return tl::unexpected(PageFault::damaged);
@@ -56,12 +71,27 @@ tl::expected<Notes, PageFault> PageView::notes() const {
 }
 
 tl::expected<PageContents, PageFault> PageView::contents() const {
-  const auto [record, generation] = layout_->slot.load();
-  if (generation != 0 && !intact(record)) return tl::unexpected(PageFault::damaged);
-  return notes().map([&slot = record.slot, published = generation != 0](Notes notes) {
-    return PageContents{published ? slot : Slot{}, std::move(notes.clock), std::move(notes.agent),
-                        notes.memory};
-  });
+  const auto [first, generation] = slot(Scope::cluster).load();
+  if (generation != 0 && !intact(first)) return tl::unexpected(PageFault::damaged);
+  auto written = notes();
+  if (!written) return tl::unexpected(written.error());
+  const auto named = scopes();
+  if (!named) return tl::unexpected(named.error());
+
+  PageContents contents{generation != 0 ? first.slot : Slot{}, std::move(written->clock),
+                        std::move(written->agent), written->memory};
+  contents.slots.cluster() = contents.slot;
+  // An agent of format 1 leaves the second part as it finds it.
+  if (!has_scopes() || first.scope_key != named->key(Scope::cluster)) return contents;
+  contents.scopes = {named->cluster, named->ids};
+  for (const Scope scope : {Scope::region, Scope::site}) {
+    contents.scopes.names[scope] = named->names[scope].data();
+    const SlotRecord record = slot(scope).load().value;
+    if (intact(record) && record.scope_key == named->key(scope) &&
+        record.slot.baseline.oscillator == first.slot.baseline.oscillator)
+      contents.slots[scope] = record.slot;
+  }
+  return contents;
 }
 
 }  // namespace sc

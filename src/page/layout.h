@@ -12,13 +12,31 @@
 namespace sc {
 
 inline constexpr uint64_t kPageMagic = 0x4b434c434e415053;  // "SPANCLCK"
-inline constexpr uint32_t kPageVersion = 1;
+inline constexpr uint32_t kPageVersion = 2;
+// A later format only adds to the page, so a library that knows this one can still read it.
+inline constexpr uint32_t kOldestPageVersion = 1;
 
 struct SlotRecord {
   Slot slot;
   uint64_t clock_key = 0;  // of the ClockOptions whose readings these are
-  uint64_t spare = 0;
+  uint64_t scope_key = 0;  // ScopesRecord::key of its scope; 0 from an agent of format 1
   uint64_t checksum = 0;
+};
+
+struct ScopesRecord {
+  using Name = std::array<char, 64>;  // ends in a zero
+
+  uint64_t cluster = 0;
+  PerScope<ScopeId> ids;
+  PerScope<Name> names;
+  std::array<uint64_t, 3> spare{};
+  uint64_t checksum = 0;
+
+  bool operator==(const ScopesRecord&) const = default;
+  bool known() const { return ids.cluster() != 0; }
+  ScopeId id(Scope scope) const { return scope == Scope::cluster ? kClusterScope : ids[scope]; }
+  // One word for the cluster and the scope, which ties a slot to this record. Never 0.
+  uint64_t key(Scope scope) const;
 };
 
 struct NotesRecord {
@@ -38,24 +56,45 @@ struct Notes {
 
 struct PageHeader {
   uint64_t magic = kPageMagic;
-  uint32_t version = kPageVersion;
-  uint32_t size = 4096;
+  uint32_t oldest_version = kOldestPageVersion;
+  uint32_t size = 8192;
+  uint64_t version = kPageVersion;  // 0 in format 1
 };
 
-struct PageLayout {
+// All of format 1.
+struct FirstPart {
   PageHeader header;
-  Twin<SlotRecord> slot;
+  Twin<SlotRecord> slot;  // the cluster's
   Twin<NotesRecord> notes;
 };
 
-static_assert(sizeof(SlotRecord) == 192 && sizeof(PageLayout) == PageHeader{}.size);
+// What format 2 adds.
+struct SecondPart {
+  Twin<ScopesRecord> scopes;
+  Twin<SlotRecord> region;
+  Twin<SlotRecord> site;
+  std::array<uint8_t, 2624> spare;
+};
 
-// Over every word but the last, which holds it. The version is mixed in, so that a reader with the
-// page already mapped notices an upgrade.
+struct PageLayout {
+  FirstPart first;
+  SecondPart second;
+};
+
+static_assert(sizeof(SlotRecord) == 192 && sizeof(FirstPart) == 4096 &&
+              sizeof(PageLayout) == PageHeader{}.size);
+
+// Where in the file a scope's slot lies.
+inline constexpr PerScope<size_t> kSlotOffsets{{offsetof(PageLayout, first.slot),
+                                                offsetof(PageLayout, second.region),
+                                                offsetof(PageLayout, second.site)}};
+
+// Over every word but the last, which holds it. The oldest version is mixed in, so that a reader
+// with the page already mapped notices a format that it can't read.
 template <class Record>
 uint64_t checksum_of(const Record& record) {
   const auto words = std::bit_cast<std::array<uint64_t, sizeof(Record) / 8>>(record);
-  uint64_t sum = kPageMagic + kPageVersion;
+  uint64_t sum = kPageMagic + kOldestPageVersion;
   for (size_t i = 0; i + 1 < words.size(); ++i)
     sum = std::rotl(sum, 23) + words[i] * 0x9e3779b97f4a7c15;
   return sum;
@@ -76,14 +115,18 @@ class PageView {
   static tl::expected<PageView, PageFault> open(const std::string& path);
   static tl::expected<PageView, PageFault> of(std::shared_ptr<const Mapping> file);
 
-  const PageLayout& layout() const { return *layout_; }
   FileId id() const { return file_->id(); }
-  // Both give empty values until an agent has written them.
+  // False if the page was of format 1 when it was mapped. Only the cluster has a slot then.
+  bool has_scopes() const { return file_->size() >= sizeof(PageLayout); }
+  const Twin<SlotRecord>& slot(Scope scope) const {
+    return *file_->at<const Twin<SlotRecord>>(kSlotOffsets[scope]);
+  }
+  // These give empty values until an agent has written them.
+  tl::expected<ScopesRecord, PageFault> scopes() const;
   tl::expected<Notes, PageFault> notes() const;
   tl::expected<PageContents, PageFault> contents() const;
 
  private:
-  const PageLayout* layout_ = nullptr;
   std::shared_ptr<const Mapping> file_;
 };
 

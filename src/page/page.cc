@@ -36,11 +36,14 @@ const char* wording(PageFault fault) {
 }
 
 // Writing, unlike growing the file, makes a full disk an error now and not a SIGBUS later.
-bool write_blank_page(int fd) {
-  std::array<uint8_t, sizeof(PageLayout)> bytes{};
-  std::ranges::copy(std::bit_cast<std::array<uint8_t, sizeof(PageHeader)>>(PageHeader{}),
-                    bytes.begin());
-  return std::cmp_equal(pwrite(fd, bytes.data(), bytes.size(), 0), bytes.size());
+// The first `kept` bytes stay, but for the header. That comes last, so that it never claims more
+// than the file has.
+bool write_blank_page(int fd, size_t kept) {
+  const Bytes zeros(sizeof(PageLayout) - kept);
+  const PageHeader header;
+  return std::cmp_equal(pwrite(fd, zeros.data(), zeros.size(), static_cast<off_t>(kept)),
+                        zeros.size()) &&
+         std::cmp_equal(pwrite(fd, &header, sizeof header, 0), sizeof header);
 }
 
 // The lock belongs to the open file, which the mapping keeps open. Unlike `flock`, it has a kind
@@ -61,27 +64,29 @@ Result<Fd> create(const std::string& path) {
   Fd fd(mkostemp(draft.data(), O_CLOEXEC));
   if (!fd) return fail("can't create the page {}: {}", path, last_error());
   Result<> made;
-  if (!lock_for_writing(fd) || fchmod(fd.get(), 0644) != 0 || !write_blank_page(fd.get()) ||
+  if (!lock_for_writing(fd) || fchmod(fd.get(), 0644) != 0 || !write_blank_page(fd.get(), 0) ||
       link(draft.c_str(), path.c_str()) != 0)
     made = fail("can't create the page {}: {}", path, last_error());
   unlink(draft.c_str());
   return made.map([&] { return std::move(fd); });
 }
 
-// Makes a blank page of one that is cut short or of another version, of an empty file, or of the
-// zeros that a power cut can leave. Anything else may be someone's data.
+// Extends a page of format 1. Makes a blank page of one that is cut short or of a format that can't
+// be read, of an empty file, or of the zeros that a power cut can leave. Anything else may be
+// someone's data.
 Result<> make_usable(int fd, const std::string& path) {
   struct stat status{};
   std::array<uint64_t, sizeof(PageLayout) / 8> words{};
   if (fstat(fd, &status) != 0 || !S_ISREG(status.st_mode) ||
       pread(fd, words.data(), sizeof words, 0) < 0)
     return fail("{} is not an ordinary file, so it can't be the page", path);
-  const bool whole = std::cmp_greater_equal(status.st_size, sizeof(PageLayout));
   const bool ours = words[0] == kPageMagic;
-  if (ours && whole && static_cast<uint32_t>(words[1]) == kPageVersion) return {};
+  const bool readable = ours && static_cast<uint32_t>(words[1]) == kOldestPageVersion &&
+                        std::cmp_greater_equal(status.st_size, sizeof(FirstPart));
   if (!ours && (words != decltype(words){} || std::cmp_greater(status.st_size, sizeof words)))
     return fail("{} is not a Spanclock page; move it away or choose another path", path);
-  if (!write_blank_page(fd)) return fail("can't write the page {}: {}", path, last_error());
+  const size_t kept = readable ? std::min<size_t>(status.st_size, sizeof(PageLayout)) : 0;
+  if (!write_blank_page(fd, kept)) return fail("can't write the page {}: {}", path, last_error());
   return {};
 }
 
@@ -145,11 +150,20 @@ Result<> PageWriter::name_clock(const ClockOptions& clock) {
   return {};
 }
 
-void PageWriter::publish(const Slot& slot) {
+void PageWriter::publish(const PageScopes& scopes, const PerScope<Slot>& slots) {
   check(clock_key_ != 0, "the clock is named before a slot is published");
-  SlotRecord record{slot, clock_key_};
-  record.checksum = checksum_of(record);
-  file_->at<PageLayout>()->slot.store(record);
+  ScopesRecord named{scopes.cluster, scopes.ids};
+  for (const Scope scope : kScopes)
+    scopes.names[scope].copy(named.names[scope].data(), sizeof(ScopesRecord::Name) - 1);
+  named.checksum = checksum_of(named);
+  // Before the slots, so that a reader who finds a new key in one can look it up.
+  Twin<ScopesRecord>& twin = file_->at<PageLayout>()->second.scopes;
+  if (twin.load().value != named) twin.store(named);
+  for (const Scope scope : kScopes) {
+    SlotRecord record{slots[scope], clock_key_, named.key(scope)};
+    record.checksum = checksum_of(record);
+    file_->at<Twin<SlotRecord>>(kSlotOffsets[scope])->store(record);
+  }
 }
 
 void PageWriter::write_notes(ByteView notes, const PageMemory& memory) {
@@ -163,7 +177,7 @@ void PageWriter::write_notes(ByteView notes, const PageMemory& memory) {
     record.size += part.size();
   }
   record.checksum = checksum_of(record);
-  file_->at<PageLayout>()->notes.store(record);
+  file_->at<FirstPart>()->notes.store(record);
 }
 
 }  // namespace sc

@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "clock/options.h"
+#include "time/scope.h"
 #include "time/slot.h"
 
 namespace sc {
@@ -23,11 +24,23 @@ using PageMemory = std::array<uint8_t, 64>;
 // `path`, or if that is empty $SPANCLOCK_PAGE, or else the default.
 std::string page_path(const std::string& path);
 
+// Whose time the slots hold.
+struct PageScopes {
+  uint64_t cluster = 0;  // its id; 0 on a page of format 1
+  // All 0 until a server has told the agent. After that, 0 means that the host has no such scope.
+  PerScope<ScopeId> ids;
+  PerScope<std::string> names;  // for people; the page keeps 63 bytes of each
+
+  bool operator==(const PageScopes&) const = default;
+};
+
 struct PageContents {
-  Slot slot;
+  Slot slot;  // the cluster's
   ClockOptions clock;
   Bytes notes;
   PageMemory memory{};
+  PageScopes scopes;
+  PerScope<Slot> slots;
 };
 
 // One consistent copy of each part, for tools. It is an error if no agent has written the page.
@@ -53,7 +66,7 @@ class PageWriter {
   // Names the clocks (Clock::options()). Call it once, before `publish`.
   Result<> name_clock(const ClockOptions& clock);
   // A few stores, and no system call. Publish again whenever the oscillator changes.
-  void publish(const Slot& slot);
+  void publish(const PageScopes& scopes, const PerScope<Slot>& slots);
   // At most kLargestNotes bytes.
   void write_notes(ByteView notes, const PageMemory& memory = {});
 

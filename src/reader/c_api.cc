@@ -1,9 +1,12 @@
 // The C interface for reads from the page. No C++ type or exception crosses it.
 
+#include <fmt/core.h>
+
 #include <filesystem>
 #include <memory>
 
 #include "reader/c_types.h"
+#include "reader/ids.h"
 #include "reader/reader.h"
 #include "reader/waits.h"
 
@@ -16,15 +19,21 @@ using sc::Duration;
 
 extern "C" {
 
-int spanclock_open(const char* page, spanclock** out) try {
-  if (out == nullptr || (page != nullptr && *page == '\0')) return SPANCLOCK_ERR_ARGUMENT;
+int spanclock_open(const char* page, spanclock** out) {
+  return spanclock_open_scope(page, nullptr, out);
+}
+
+int spanclock_open_scope(const char* page, const char* scope, spanclock** out) try {
+  if (out == nullptr || (page != nullptr && *page == '\0') || (scope != nullptr && *scope == '\0'))
+    return SPANCLOCK_ERR_ARGUMENT;
   // Absolute, because the page may be opened again after the process has changed directory.
   const auto path = std::filesystem::absolute(sc::page_path(page != nullptr ? page : ""));
-  auto clock = std::make_unique<spanclock>(path);
+  auto clock = std::make_unique<spanclock>(path, scope != nullptr ? scope : "cluster");
   const int error = clock->attach();
   std::error_code ignored;
   const bool may_come = error == SPANCLOCK_ERR_NO_PAGE && is_directory(path.parent_path(), ignored);
   if (error != SPANCLOCK_OK && !may_come) return error;
+  if (clock->find_scope() == SPANCLOCK_ERR_NO_SCOPE) return SPANCLOCK_ERR_NO_SCOPE;
   *out = clock.release();
   return SPANCLOCK_OK;
 } catch (const std::exception&) {
@@ -48,6 +57,81 @@ int spanclock_now_monotonic(spanclock* clock, spanclock_span* out) {
   const int error = clock->read_monotonic(span);
   if (error == SPANCLOCK_OK) *out = to_c(span);
   return error;
+}
+
+int spanclock_next_id(spanclock* clock, spanclock_id* out) {
+  if (clock == nullptr || out == nullptr) [[unlikely]]
+    return SPANCLOCK_ERR_ARGUMENT;
+  return next_id(*clock, ClusterTime::min(), *out);
+}
+
+int spanclock_next_ids(spanclock* clock, spanclock_id* out, uint64_t count) {
+  return spanclock_next_ids_after(clock, 0, out, count);
+}
+
+int spanclock_next_ids_after(spanclock* clock, int64_t after_ns, spanclock_id* out,
+                             uint64_t count) {
+  if (clock == nullptr || (out == nullptr && count > 0) || count > SPANCLOCK_LARGEST_BATCH ||
+      Duration{after_ns} > sc::kLargestDuration) [[unlikely]]
+    return SPANCLOCK_ERR_ARGUMENT;
+  spanclock_id first{};
+  const int error = next_id(*clock, ClusterTime{Duration{after_ns}}, first);
+  if (error != SPANCLOCK_OK) return error;
+  for (spanclock_id& id : std::span(out, count)) id = {first.time_ns, first.unique++};
+  return SPANCLOCK_OK;
+}
+
+int spanclock_read(spanclock* clock, spanclock_reading* out) {
+  if (clock == nullptr || out == nullptr) return SPANCLOCK_ERR_ARGUMENT;
+  sc::PerScope<spanclock_reading> readings;
+  const int error = clock->read_named(readings, /*all=*/false);
+  if (error == SPANCLOCK_OK) *out = readings[clock->scope()];
+  return error;
+}
+
+int spanclock_read_all(spanclock* clock, spanclock_reading* out) {
+  if (clock == nullptr || out == nullptr) return SPANCLOCK_ERR_ARGUMENT;
+  sc::PerScope<spanclock_reading> readings;
+  const int error = clock->read_named(readings, /*all=*/true);
+  if (error == SPANCLOCK_OK) std::ranges::copy(readings.all, out);
+  return error;
+}
+
+spanclock_order spanclock_compare_readings(const spanclock_reading* a, const spanclock_reading* b) {
+  const auto numbers = [](const spanclock_timescale& scale) {
+    return std::tie(scale.cluster, scale.era, scale.scope, scale.scope_id);
+  };
+  if (a == nullptr || b == nullptr || a->timescale.scope_id == 0 ||
+      numbers(a->timescale) != numbers(b->timescale))
+    return SPANCLOCK_UNRELATED;
+  return spanclock_compare(a->span, b->span);
+}
+
+int spanclock_timescale_to_text(const spanclock_timescale* timescale, char* out) {
+  if (timescale == nullptr || out == nullptr || timescale->scope >= SPANCLOCK_SCOPES)
+    return SPANCLOCK_ERR_ARGUMENT;
+  char* end = fmt::format_to(out, "{:016x}/{}/", timescale->cluster, timescale->era);
+  if (timescale->scope == SPANCLOCK_SCOPE_CLUSTER) {
+    end = fmt::format_to(end, "cluster");
+  } else {
+    const char* kind = timescale->scope == SPANCLOCK_SCOPE_SITE ? "site" : "region";
+    end = fmt::format_to(end, "{}:{:016x}", kind, timescale->scope_id);
+  }
+  *end = '\0';
+  return SPANCLOCK_OK;
+}
+
+int spanclock_scope_name(spanclock* clock, int scope, char* out) {
+  if (clock == nullptr || out == nullptr || scope < 0 || scope >= SPANCLOCK_SCOPES)
+    return SPANCLOCK_ERR_ARGUMENT;
+  sc::ScopesRecord scopes;
+  if (const int error = clock->scopes(scopes); error != SPANCLOCK_OK) return error;
+  scopes.names.cluster() = {"cluster"};
+  const auto kind = static_cast<sc::Scope>(scope);
+  if (scopes.id(kind) == 0)
+    return scopes.known() ? SPANCLOCK_ERR_NO_SCOPE : SPANCLOCK_ERR_NOT_SYNCED;
+  std::ranges::copy(scopes.names[kind], out);
+  return SPANCLOCK_OK;
 }
 
 int spanclock_wait_ready(spanclock* clock, int64_t timeout_ns) {
@@ -106,7 +190,7 @@ const char* spanclock_strerror(int error) {
     case SPANCLOCK_ERR_BAD_PAGE:
       return "the file is not a Spanclock page, or is truncated or damaged";
     case SPANCLOCK_ERR_VERSION:
-      return "the page's format is of another version than this library's";
+      return "the page's format is too new for this library, or the agent too old for this call";
     case SPANCLOCK_ERR_NO_CLOCK:
       return "can't open a clock that the agent uses: /proc, its VMClock or its software clock";
     case SPANCLOCK_ERR_ARGUMENT:
@@ -115,6 +199,14 @@ const char* spanclock_strerror(int error) {
       return "out of memory, mappings or file descriptors";
     case SPANCLOCK_ERR_CONFIG:
       return "the configuration or its key can't be used";
+    case SPANCLOCK_ERR_NO_SCOPE:
+      return "this host is in no such scope; a scope is \"cluster\", \"site\" if the host's site "
+             "has "
+             "servers, or the name of the host's region";
+    case SPANCLOCK_ERR_LEFT_SCOPE:
+      return "this host has left the site or region whose time this handle has read";
+    case SPANCLOCK_ERR_OTHER_CLUSTER:
+      return "the agent now serves another cluster than the one whose time this handle has read";
     default:
       return "unknown error";
   }

@@ -2,6 +2,8 @@
 
 #include <memory>
 
+#include "reader/c_types.h"
+
 namespace sc {
 namespace {
 
@@ -48,6 +50,7 @@ int Reader::attach() try {
   Attachment* current = attachment_.load(std::memory_order_acquire);
   auto page = PageView::open(path_);
   if (!page) return error_of(page.error());
+  if (scope() != Scope::cluster && !page->has_scopes()) return SPANCLOCK_ERR_VERSION;
   const auto notes = page->notes();
   if (!notes) return error_of(notes.error());
   auto source = ClockSource::open(notes->clock);
@@ -55,10 +58,11 @@ int Reader::attach() try {
 
   const uint64_t key = clock_key_of(notes->clock);
   if (current != nullptr && current->page.id() == page->id() && current->clock_key == key &&
-      current->source.same_as(*source))
+      current->page.has_scopes() == page->has_scopes() && current->source.same_as(*source))
     return SPANCLOCK_OK;
+  const Twin<SlotRecord>* slot = &page->slot(scope());
   auto fresh =
-      std::make_unique<Attachment>(std::move(*page), 0, 0, std::move(*source), key, current);
+      std::make_unique<Attachment>(std::move(*page), slot, 0, 0, std::move(*source), key, current);
   // If this fails, another thread has just done the same.
   if (attachment_.compare_exchange_strong(current, fresh.get(), std::memory_order_acq_rel))
     std::ignore = fresh.release();
@@ -67,18 +71,19 @@ int Reader::attach() try {
   return SPANCLOCK_ERR_SYSTEM;
 }
 
-// An intact slot, and an attachment with the clocks that it was made on.
-int Reader::load(Attachment*& attachment, Twin<SlotRecord>::Loaded& loaded) {
-  for (bool attached = false;; attached = true) {
-    attachment = attachment_.load(std::memory_order_acquire);
+int Reader::load(Loaded& out, bool attached) {
+  for (;; attached = true) {
+    Attachment* attachment = attachment_.load(std::memory_order_acquire);
     int error = SPANCLOCK_ERR_NOT_SYNCED;
     if (attachment != nullptr) {
-      loaded = attachment->page.layout().slot.load();
-      if (loaded.generation == 0) {
+      const auto [record, generation] = attachment->slot->load();
+      if (generation == 0) {
         if (attached || !may_look_again()) return error;
-      } else if (!intact(loaded.value)) {
+      } else if (!intact(record)) {
         error = SPANCLOCK_ERR_BAD_PAGE;
-      } else if (loaded.value.clock_key == attachment->clock_key) {
+      } else if (record.clock_key == attachment->clock_key &&
+                 (record.scope_key == 0 || attachment->page.has_scopes())) {
+        out = {attachment, record, generation};
         return SPANCLOCK_OK;
       }
     }
@@ -87,13 +92,40 @@ int Reader::load(Attachment*& attachment, Twin<SlotRecord>::Loaded& loaded) {
   }
 }
 
+// Whether the slot is of the handle's timescale. An agent of format 1 doesn't say.
+int Reader::admit(const Loaded& loaded, bool for_good) {
+  const uint64_t key = loaded.record.scope_key;
+  if (key == 0 || key == choice_.key()) return SPANCLOCK_OK;
+  const auto scopes = loaded.attachment->page.scopes();
+  if (!scopes) return error_of(scopes.error());
+  if (const int error = choice_.find_in(*scopes); error != SPANCLOCK_OK) return error;
+  if (key != scopes->key(scope())) return SPANCLOCK_ERR_NOT_SYNCED;  // its slot is yet to come
+  return for_good ? choice_.settle_on(*scopes) : SPANCLOCK_OK;
+}
+
+int Reader::find_scope() {
+  Loaded loaded;
+  const int error = load(loaded, /*attached=*/true);
+  return error != SPANCLOCK_OK ? error : admit(loaded, false);
+}
+
+int Reader::scopes(ScopesRecord& out) {
+  Loaded loaded;
+  if (const int error = load(loaded); error != SPANCLOCK_OK) return error;
+  if (loaded.record.scope_key == 0) return SPANCLOCK_ERR_VERSION;
+  const auto scopes = loaded.attachment->page.scopes();
+  if (!scopes) return error_of(scopes.error());
+  out = *scopes;
+  return choice_.find_in(out);
+}
+
 bool Reader::confirm(Attachment& attachment, Look look, LocalTime counter,
                      Duration coarse_wall) const {
   const SlotRecord record = look.whole();
   const Slot& slot = record.slot;
   const uint64_t checked = attachment.checked.load(std::memory_order_relaxed);
   if (!look.current() || !intact(record) || slot.era.id == 0 ||
-      record.clock_key != attachment.clock_key ||
+      record.clock_key != attachment.clock_key || record.scope_key != choice_.key() ||
       (counter - slot.estimate.as_of > kIdle && look_is_due(coarse_wall)) ||
       steps_mark(coarse_wall) + slot.baseline.oscillator != checked)
     return false;
@@ -101,17 +133,24 @@ bool Reader::confirm(Attachment& attachment, Look look, LocalTime counter,
   return true;
 }
 
-int Reader::read_in_full(Span& out) {
+int Reader::read_in_full(Span& out, uint64_t& edition) {
+  FullRead read;
+  const int error = read_in_full(read);
+  out = read.span;
+  edition = read.edition;
+  return error;
+}
+
+int Reader::read_in_full(FullRead& out) {
   for (;;) {
-    Attachment* attachment = nullptr;
-    Twin<SlotRecord>::Loaded loaded;
-    if (const int error = load(attachment, loaded); error != SPANCLOCK_OK) return error;
-    const Slot& slot = loaded.value.slot;
+    if (const int error = load(out.from); error != SPANCLOCK_OK) return error;
+    Attachment* attachment = out.from.attachment;
+    const Slot& slot = out.from.record.slot;
     const ClockSource& source = attachment->source;
 
     // Before the checks, so that a suspend after them changes it.
-    const int64_t steps =
-        source.is_software() ? 0 : steps_mark(system_clock(CLOCK_REALTIME_COARSE));
+    const Duration coarse_wall = system_clock(CLOCK_REALTIME_COARSE);
+    const int64_t steps = source.is_software() ? 0 : steps_mark(coarse_wall);
     const RawReading now = source.read();
     const SlotRead result = read_slot(slot, now, limit_.load(std::memory_order_relaxed));
     const bool on_course = slot.baseline.instant(now).has_value();
@@ -123,11 +162,51 @@ int Reader::read_in_full(Span& out) {
         attachment_.load() != attachment)
       continue;
 
+    if (const int error = admit(out.from, result.refusal == Refusal::none); error != SPANCLOCK_OK)
+      return error;
     if (on_course && !source.is_software())
       attachment->checked.store(steps + slot.baseline.oscillator, std::memory_order_relaxed);
-    out = result.span;
+    out.span = result.span;
+    out.edition = coarse_wall.count() + out.from.generation;
     return error_of(result.refusal);
   }
+}
+
+int Reader::read_named(PerScope<spanclock_reading>& out, bool all) {
+  FullRead own;
+  if (const int error = read_in_full(own); error != SPANCLOCK_OK) return error;
+  if (own.from.record.scope_key == 0) return SPANCLOCK_ERR_VERSION;
+  const Attachment& attachment = *own.from.attachment;
+  const auto scopes = attachment.page.scopes();
+  if (!scopes) return error_of(scopes.error());
+  if (const int error = choice_.find_in(*scopes); error != SPANCLOCK_OK) return error;
+
+  const auto note = [&](Scope kind, const Span& span, const Era& era) {
+    out[kind] = {to_c(span),
+                 {scopes->cluster, era.id, static_cast<uint8_t>(kind), scopes->id(kind)}};
+  };
+  note(scope(), own.span, own.from.record.slot.era);
+  if (!all) return SPANCLOCK_OK;
+  PerScope<SlotRecord> records;
+  for (const Scope kind : kScopes) {
+    if (kind != scope()) records[kind] = attachment.page.slot(kind).load().value;
+  }
+  const RawReading now = attachment.source.read();
+  for (const Scope kind : kScopes) {
+    const SlotRecord& record = records[kind];
+    if (record.scope_key != scopes->key(kind) || scopes->id(kind) == 0 ||
+        record.clock_key != attachment.clock_key || !intact(record))
+      continue;
+    const SlotRead other = read_slot(record.slot, now, limit_.load(std::memory_order_relaxed));
+    if (other.refusal == Refusal::none) note(kind, other.span, record.slot.era);
+  }
+  return SPANCLOCK_OK;
+}
+
+Duration Reader::limit() {
+  Loaded loaded;
+  return load(loaded) == SPANCLOCK_OK ? std::min(limit_.load(), loaded.record.slot.era.refuse)
+                                      : 0ns;
 }
 
 bool Reader::look_is_due(Duration coarse_wall) const {
@@ -151,12 +230,8 @@ int Reader::read_monotonic(Span& out) {
   ClusterTime highest = highest_.center.load(std::memory_order_acquire);
   if (const int error = read(out); error != SPANCLOCK_OK) return error;
   if (out.center() < highest && !planted("center-goes-back")) {
-    Attachment* attachment = nullptr;
-    Twin<SlotRecord>::Loaded loaded;
-    if (const int error = load(attachment, loaded); error != SPANCLOCK_OK) return error;
     const Duration half_width = highest - out.earliest;
-    if (half_width > std::min(limit_.load(), loaded.value.slot.era.refuse))
-      return SPANCLOCK_ERR_TOO_WIDE;
+    if (half_width > limit()) return SPANCLOCK_ERR_TOO_WIDE;
     out.latest = highest + half_width;
   }
   while (highest < out.center() && !highest_.center.compare_exchange_weak(highest, out.center())) {
@@ -177,10 +252,10 @@ int Reader::until_past(ClusterTime time, Duration& out) {
 }
 
 int Reader::doubtful(DoubtfulWindow& out) {
-  Attachment* attachment = nullptr;
-  Twin<SlotRecord>::Loaded loaded;
-  if (const int error = load(attachment, loaded); error != SPANCLOCK_OK) return error;
-  out = loaded.value.slot.doubtful;
+  Loaded loaded;
+  if (const int error = load(loaded); error != SPANCLOCK_OK) return error;
+  if (const int error = admit(loaded, false); error != SPANCLOCK_OK) return error;
+  out = loaded.record.slot.doubtful;
   return SPANCLOCK_OK;
 }
 

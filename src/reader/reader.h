@@ -7,6 +7,7 @@
 
 #include "clock/source.h"
 #include "page/layout.h"
+#include "reader/scope_choice.h"
 #include "spanclock/spanclock.h"
 
 namespace sc {
@@ -14,7 +15,7 @@ namespace sc {
 // Thread-safe without locks, and so safe across fork. Results are spanclock_error values.
 class Reader {
  public:
-  explicit Reader(std::string path) : path_(std::move(path)) {}
+  Reader(std::string path, std::string_view scope) : choice_(scope), path_(std::move(path)) {}
   Reader(const Reader&) = delete;
   Reader& operator=(const Reader&) = delete;
   ~Reader();
@@ -22,12 +23,28 @@ class Reader {
   // Maps the page and opens its clocks, unless that would change nothing.
   int attach();
 
-  [[gnu::always_inline]] int read(Span& out);
+  Scope scope() const { return choice_.scope(); }
+  // Names the cluster and the scope, once a read has succeeded. 0 under an agent of format 1.
+  uint64_t scope_key() const { return choice_.key(); }
+  // Whether the page has the handle's scope. Call it after `attach`.
+  int find_scope();
+  int scopes(ScopesRecord& out);
+
+  // `edition` changes with each new slot, and at each tick of the coarse clock.
+  [[gnu::always_inline]] int read(Span& out, uint64_t& edition);
+  [[gnu::always_inline]] int read(Span& out) {
+    uint64_t edition = 0;
+    return read(out, edition);
+  }
+  // In the handle's scope, and if `all` is set, in the others that have a span.
+  int read_named(PerScope<spanclock_reading>& out, bool all);
   int read_monotonic(Span& out);
   // How long, by the machine's timers, until a read should be past `time`. Zero if it is.
   int until_past(ClusterTime time, Duration& out);
   int doubtful(DoubtfulWindow& out);
   void set_limit(Duration limit) { limit_.store(limit, std::memory_order_relaxed); }
+  // The lower of the handle's and the cluster's.
+  Duration limit();
 
  private:
   // A slot this old, or a refusal, may mean that the page was deleted and made anew. The reader
@@ -40,6 +57,7 @@ class Reader {
   // kept.
   struct Attachment {
     PageView page;
+    const Twin<SlotRecord>* slot = nullptr;  // of the handle's scope
     // The full checks passed when `steps_mark` plus the oscillator's id was this. They hold until
     // either changes: an oscillator has one boot and one set of markers, and a suspend is a step.
     std::atomic<uint64_t> checked = 0;
@@ -51,11 +69,26 @@ class Reader {
     Attachment* replaced = nullptr;
   };
 
-  [[gnu::always_inline]] bool read_quickly(Attachment& attachment, Span& out) const;
+  // An intact slot of the handle's scope, and an attachment with the clocks that it was made on.
+  struct Loaded {
+    Attachment* attachment = nullptr;
+    SlotRecord record;
+    uint64_t generation = 0;
+  };
+  struct FullRead {
+    Loaded from;
+    Span span;
+    uint64_t edition = 0;
+  };
+
+  [[gnu::always_inline]] bool read_quickly(Attachment& attachment, Span& out,
+                                           uint64_t& edition) const;
   [[gnu::noinline]] bool confirm(Attachment& attachment, Look look, LocalTime counter,
                                  Duration coarse_wall) const;
-  [[gnu::noinline]] int read_in_full(Span& out);
-  int load(Attachment*& attachment, Twin<SlotRecord>::Loaded& loaded);
+  [[gnu::noinline]] int read_in_full(Span& out, uint64_t& edition);
+  int read_in_full(FullRead& out);
+  int load(Loaded& out, bool attached = false);  // `attached`: just now, so don't try again
+  int admit(const Loaded& loaded, bool for_good);
   bool look_is_due(Duration coarse_wall) const;
   bool may_look_again();
   bool page_was_replaced(const Attachment& attachment) const;
@@ -67,17 +100,21 @@ class Reader {
   std::atomic<Attachment*> attachment_ = nullptr;
   std::atomic<Duration> limit_ = kLargestDuration;
   std::atomic<Duration> last_look_ = 0ns;
+  ScopeChoice choice_;
   const std::string path_;
 };
 
-inline int Reader::read(Span& out) {
+inline int Reader::read(Span& out, uint64_t& edition) {
   Attachment* attachment = attachment_.load(std::memory_order_acquire);
-  if (attachment != nullptr && !attachment->source.is_software() && read_quickly(*attachment, out))
-      [[likely]]
+  if (attachment != nullptr && !attachment->source.is_software() &&
+      read_quickly(*attachment, out, edition)) [[likely]]
     return SPANCLOCK_OK;
-  Span span;  // apart from `out`, which can then stay in registers
-  const int error = read_in_full(span);
+  // Apart from the results, which can then stay in registers.
+  Span span;
+  uint64_t slow_edition = 0;
+  const int error = read_in_full(span, slow_edition);
   out = span;
+  edition = slow_edition;
   return error;
 }
 
@@ -88,13 +125,13 @@ inline int Reader::read(Span& out) {
 // publication and whatever the caller has seen. The markers come after the clocks, and
 // ClockSource::read says why that needs no fence. The CPU may read the witness, or start the
 // caller's next loads, a few hundred nanoseconds out of turn, which kReadMargin covers.
-inline bool Reader::read_quickly(Attachment& attachment, Span& out) const {
-  const Look look(attachment.page.layout().slot);
+inline bool Reader::read_quickly(Attachment& attachment, Span& out, uint64_t& edition) const {
+  const Look look(*attachment.slot);
   const LocalTime counter{attachment.source.machine().counter()};
   const uint64_t witness = cycles();
   const Duration coarse_wall = system_clock(CLOCK_REALTIME_COARSE);
-  if (coarse_wall.count() + look.generation() !=
-          attachment.confirmed.load(std::memory_order_relaxed) &&
+  edition = coarse_wall.count() + look.generation();
+  if (edition != attachment.confirmed.load(std::memory_order_relaxed) &&
       !confirm(attachment, look, counter, coarse_wall)) [[unlikely]]
     return false;
 

@@ -21,8 +21,9 @@ Record drawn_record(FuzzedDataProvider& input) {
 Bytes drawn_page(FuzzedDataProvider& input) {
   if (input.ConsumeBool()) return input.ConsumeRemainingBytes<uint8_t>();
   PageLayout page{};
-  page.slot.store(drawn_record<SlotRecord>(input));
-  if (input.remaining_bytes() > 0) page.notes.store(drawn_record<NotesRecord>(input));
+  page.first.slot.store(drawn_record<SlotRecord>(input));
+  if (input.remaining_bytes() > 0) page.first.notes.store(drawn_record<NotesRecord>(input));
+  if (input.remaining_bytes() > 0) page.second.scopes.store(drawn_record<ScopesRecord>(input));
   const auto* bytes = reinterpret_cast<const uint8_t*>(&page);
   return {bytes, bytes + sizeof page};
 }

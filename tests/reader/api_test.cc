@@ -131,7 +131,7 @@ TEST_F(Api, TheDoubtfulWindowIsPassedOn) {
   const spanclk::Clock clock(page);
   host.sync();
   EXPECT_FALSE(clock.doubtful());
-  host.page().publish(
+  host.publish(
       {host.clock().baseline(), kEra, std::nullopt, {2, ClusterTime{5s}, ClusterTime{6s}}});
   const spanclk::Doubt doubt = clock.doubtful().value_or(spanclk::Doubt{});
   EXPECT_EQ(doubt.count, 2);
@@ -168,9 +168,9 @@ TEST_F(Api, NullArgumentsAreErrorsAndEveryErrorHasItsOwnText) {
         spanclock_remote_now(nullptr, 0, &span)})
     EXPECT_EQ(error, SPANCLOCK_ERR_ARGUMENT);
   std::set<std::string> texts;
-  for (int error = -1; error <= SPANCLOCK_ERR_CONFIG; ++error)
+  for (int error = -1; error <= SPANCLOCK_ERR_OTHER_CLUSTER; ++error)
     texts.insert(spanclock_strerror(error));
-  EXPECT_EQ(texts.size(), SPANCLOCK_ERR_CONFIG + 2);
+  EXPECT_EQ(texts.size(), SPANCLOCK_ERR_OTHER_CLUSTER + 2);
 }
 
 }  // namespace

@@ -39,7 +39,7 @@ TEST_F(ClockFaults, SoDoesOneOfTheMachinesCounter) {
     EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
     slot.baseline.reading.counter -= by;
     slot.estimate.as_of -= by;
-    host.page().publish(slot);
+    host.publish(slot);
     EXPECT_EQ(settled_read(clock),
               std::chrono::abs(by) > 1s ? SPANCLOCK_ERR_TOO_WIDE : SPANCLOCK_OK);
   }
@@ -67,7 +67,7 @@ TEST_F(ClockFaults, ASlotFromBeforeASuspendOfTheMachineIsDropped) {
   EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
   slot.baseline.oscillator += 2;
   slot.baseline.reading.markers.suspended -= 1ms;
-  host.page().publish(slot);
+  host.publish(slot);
   EXPECT_EQ(settled_read(clock), SPANCLOCK_ERR_CLOCK_BREAK);
 }
 

@@ -7,6 +7,7 @@
 
 #include "clock/clock.h"
 #include "clock/machine.h"
+#include "cluster/roster.h"
 #include "page/page.h"
 #include "support/basics.h"
 
@@ -39,11 +40,31 @@ class Host {
       const ClusterTime after = true_time();
       if (after - before > 20us) continue;
       const Slot slot(clock_.baseline(), era, Estimate{now.ticks, {before - below, after + above}});
-      page_.publish(slot);
+      publish(slot);
       return slot;
     }
   }
   Slot sync(Duration half_width = 0ns) { return sync(half_width, half_width); }
+
+  // Each narrower scope that the host has gets the same span, moved by its `lead`.
+  void publish(const Slot& slot) {
+    PerScope<Slot> slots;
+    for (const Scope scope : kScopes) {
+      slots[scope] = slot;
+      slots[scope].estimate.span.earliest += leads[scope];
+      slots[scope].estimate.span.latest += leads[scope];
+      if (scope != Scope::cluster && scopes.ids[scope] == 0) slots[scope].era = {};
+    }
+    page_.publish(scopes, slots);
+  }
+  void move_to(const std::string& region, const std::string& site) {
+    scopes.ids = {
+        {kClusterScope, region.empty() ? 0 : id_of(region), site.empty() ? 0 : id_of(site)}};
+    scopes.names = {{"", region, site}};
+  }
+
+  PageScopes scopes{.cluster = 7};
+  PerScope<Duration> leads;
 
   PageWriter& page() { return page_; }
   Clock& clock() { return clock_; }

@@ -31,7 +31,7 @@ TEST_F(Page, AReaderMayStartBeforeTheAgent) {
   EXPECT_THAT(error_of(read_page(page)), HasSubstr("no agent has written"));
 
   Host host(page, {clocks.name(0)});
-  host.page().publish({host.clock().baseline(), kEra, std::nullopt});
+  host.publish({host.clock().baseline(), kEra, std::nullopt});
   EXPECT_EQ(settled_read(clock), SPANCLOCK_ERR_NOT_SYNCED);
   const std::jthread agent([&] { host.sync(); });
   EXPECT_TRUE(clock.wait_ready(30s));
@@ -70,13 +70,13 @@ TEST_F(Page, AnAgentKilledWhilePublishingBlocksAndMisleadsNobody) {
   const PageView view = PageView::open(page).value();
   for (int round = 0; round < 60 && !HasFailure(); ++round) {
     {
-      const uint64_t start = view.layout().slot.load().generation;
+      const uint64_t start = view.slot(Scope::cluster).load().generation;
       const Child agent([&] {
         Host host(page);
-        for (Random random(round);;) host.page().publish(slots[random.below(2)]);
+        for (Random random(round);;) host.publish(slots[random.below(2)]);
         return 0;
       });
-      ASSERT_TRUE(eventually([&] { return view.layout().slot.load().generation != start; }));
+      ASSERT_TRUE(eventually([&] { return view.slot(Scope::cluster).load().generation != start; }));
       for (int i = 0; i < 200; ++i) ASSERT_EQ(checked_read(clock), SPANCLOCK_OK);
     }
     ASSERT_EQ(settled_read(clock), SPANCLOCK_OK);
@@ -135,7 +135,7 @@ TEST_F(Page, OneFromAnotherBootGivesNoSpan) {
   Host host(page);
   Slot slot = host.sync();
   ++slot.baseline.reading.markers.boot;
-  host.page().publish(slot);
+  host.publish(slot);
   EXPECT_EQ(settled_read(spanclk::Clock(page)), SPANCLOCK_ERR_NOT_SYNCED);
 }
 
@@ -156,7 +156,7 @@ TEST_F(Page, OtherFilesAreNamedAndLeftAlone) {
 }
 
 TEST_F(Page, ATruncatedOneIsRefusedUntilAnAgentMendsIt) {
-  for (const int size : {4095, 100, 8, 0}) {
+  for (const int size : {8191, 4096, 4095, 100, 8, 0}) {
     Host(page).sync();
     EXPECT_EQ(settled_read(spanclk::Clock(page)), SPANCLOCK_OK);
     std::filesystem::resize_file(page, size);
@@ -167,13 +167,66 @@ TEST_F(Page, ATruncatedOneIsRefusedUntilAnAgentMendsIt) {
 TEST_F(Page, AnotherVersionIsRefusedAndUpgradedInPlace) {
   Host(page).sync();
   const spanclk::Clock clock(page);
-  overwrite(page, offsetof(PageHeader, version), "\x02");
+  overwrite(page, offsetof(PageHeader, oldest_version), "\x03");
   EXPECT_EQ(open_error(page), SPANCLOCK_ERR_VERSION);
   Host host(page);
   EXPECT_FALSE(host.page().found());
   EXPECT_EQ(settled_read(clock), SPANCLOCK_ERR_NOT_SYNCED);
   host.sync();
   EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
+}
+
+// Makes what an agent of format 1 would leave: the first part, with no version and no scope key.
+void cut_to_format_1(const std::string& page) {
+  {
+    const Fd fd(open(page.c_str(), O_RDWR | O_CLOEXEC));
+    const auto file = Mapping::of(fd.get(), true).value();
+    FirstPart& part = *file->at<FirstPart>();
+    part.header = {.size = sizeof part, .version = 0};
+    SlotRecord record = part.slot.load().value;
+    record.scope_key = 0;
+    record.checksum = checksum_of(record);
+    part.slot.store(record);
+  }
+  std::filesystem::resize_file(page, sizeof(FirstPart));
+}
+
+TEST_F(Page, OneOfFormat1IsReadAndThenExtendedWithoutAGap) {
+  const Slot last = Host(page).sync();
+  cut_to_format_1(page);
+  const spanclk::Clock clock(page);
+  EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
+  spanclock_id id{};
+  spanclock_reading reading{};
+  spanclock* site = nullptr;
+  EXPECT_EQ(spanclock_next_id(clock.handle(), &id), SPANCLOCK_ERR_VERSION);
+  EXPECT_EQ(spanclock_read(clock.handle(), &reading), SPANCLOCK_ERR_VERSION);
+  EXPECT_EQ(spanclock_open_scope(page.c_str(), "site", &site), SPANCLOCK_ERR_VERSION);
+
+  Host host(page);
+  EXPECT_EQ(host.page().found().value_or(PageContents{}).slot.estimate, last.estimate);
+  EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
+  host.move_to("", "aurora");
+  host.sync();
+  EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
+  EXPECT_EQ(clock.read_all().size(), 2);
+}
+
+// These are what a library of format 1 goes by.
+TEST_F(Page, TheFirstPartStaysAsFormat1HasIt) {
+  const Slot slot = Host(page).sync(1ms);
+  std::array<uint64_t, 64> words{};
+  std::ifstream(page).read(reinterpret_cast<char*>(words.data()), sizeof words);
+  EXPECT_EQ(static_cast<uint32_t>(words[1]), 1);
+  EXPECT_EQ(words[64 / 8], 1);
+  const auto record = std::span(words).subspan(320 / 8);
+  EXPECT_EQ(record[8 / 8], slot.baseline.reading.counter.time_since_epoch().count());
+  EXPECT_EQ(record[88 / 8], kEra.refuse.count());
+  EXPECT_EQ(record[112 / 8], slot.estimate.span.latest.time_since_epoch().count());
+  uint64_t sum = words[0] + 1;
+  for (const uint64_t word : record.first(23)) sum = std::rotl(sum, 23) + word * 0x9e3779b97f4a7c15;
+  EXPECT_EQ(record[23], sum);
+  EXPECT_EQ(kReadMargin, 10us);
 }
 
 TEST_F(Page, NoDamagedByteGivesAWrongSpan) {

@@ -1,0 +1,22 @@
+#pragma once
+
+// What an agent takes over from the page that the last one left.
+
+#include <optional>
+#include <vector>
+
+#include "agent/agent.h"
+#include "page/page.h"
+
+namespace sc {
+
+struct Inheritance {
+  Published published;
+  DoubtfulWindow doubtful;
+  std::vector<Address> servers;
+};
+
+// Nothing, if the page was another cluster's. Only the cluster's time comes from another site's.
+std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, SiteId site);
+
+}  // namespace sc
