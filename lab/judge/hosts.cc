@@ -34,16 +34,13 @@ bool all_paths(const Scenario& scenario, SiteIndex site, const auto& holds) {
 
 Tally empty_tally(const Scenario& scenario) {
   Tally tally;
-  for (const Scope scope : kScopes) {
-    if (scope == Scope::cluster || scenario.load.scopes)
-      tally.sites[scope].resize(scenario.sites.size());
-  }
+  for (const Scope scope : scopes_read(scenario)) tally.sites[scope].resize(scenario.sites.size());
   return tally;
 }
 
-std::string name_in_scope(const Node& host, Scope scope) {
-  if (scope == Scope::cluster) return host.name;
-  return fmt::format("{} ({} scope)", host.name, kind_name(scope));
+std::string name_in_scope(const Node& node, Scope scope) {
+  if (scope == Scope::cluster) return node.name;
+  return fmt::format("{} ({} scope)", node.name, kind_name(scope));
 }
 
 HostCheck::HostCheck(const Scenario& scenario, const std::vector<Node>& nodes)

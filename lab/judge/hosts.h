@@ -48,7 +48,7 @@ struct Tally {
 
 Tally empty_tally(const Scenario& scenario);
 // Such as "h3", or "h3 (site scope)".
-std::string name_in_scope(const Node& host, Scope scope);
+std::string name_in_scope(const Node& node, Scope scope);
 
 class HostCheck {
  public:

@@ -263,6 +263,10 @@ void Judge::on_situation(RunTime now, const Situation& situation) {
   for (NodeId id = 0; id < situation.nodes.size(); ++id) {
     if (situation.nodes[id].host && situation.nodes[id].wild) state_->exposed_hosts.insert(id);
   }
+  // `recover` may give up a server whose addition was acknowledged.
+  std::erase_if(state_->settled_changes, [&](const std::pair<const NodeId, bool>& change) {
+    return change.second && !situation.nodes[change.first].member;
+  });
 }
 
 void Judge::on_strike(size_t number, const Strike& strike) {

@@ -7,6 +7,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/contains.h"
 #include "scenario/fault_keys.h"
 #include "scenario/targets.h"
 
@@ -67,7 +68,8 @@ class Director::Play {
         flips_random_(random_for(scenario.seed, "flips")),
         calm_(calm_situation(scenario, nodes)),
         state_{calm_, std::vector<Orders>(nodes.size())},
-        comebacks_(nodes.size()) {
+        comebacks_(nodes.size()),
+        given_up_(nodes.size()) {
     for (size_t i = 0; i < scenario.faults.size(); ++i) plan(scenario.faults[i].at, Step::fire, i);
     for (const Node& node : nodes) own_drift_.push_back(node.drift_ppm);
     if (scenario.clocks.pattern == DriftPattern::flip) plan(0s, Step::flip, 0);
@@ -85,6 +87,14 @@ class Director::Play {
       if (job.step == Step::fire || job.step == Step::retry) fire(index, job.due, now);
       if (job.step == Step::flip) flip(job.due);
     }
+  }
+
+  void on_recovered(RunTime now, const std::vector<NodeId>& members) {
+    for (NodeId id = 0; id < nodes_.size(); ++id) {
+      const bool gone = state_.situation.nodes[id].member && !has(members, id);
+      if (gone || (given_up_[id] && has(members, id))) set_given_up(id, gone);
+    }
+    audience_.on_situation(now, state_.situation);
   }
 
  private:
@@ -120,6 +130,7 @@ class Director::Play {
         in_force_[number] = {&fault, now, {}, *targets, describe(fault, *targets)};
     for (const NodeId id : strike.targets) remember(fault, id);
     audience_.on_strike(number, strike);
+    if (fault.action == Action::recover && !fault.no_host_survived) give_up_the_dead();
     State wanted = derive();
     audience_.on_situation(now, wanted.situation);
     reconcile(std::move(wanted));
@@ -151,9 +162,28 @@ class Director::Play {
     });
   }
 
+  // The cluster makes this change by itself, so the stage is not asked for it.
+  void set_given_up(NodeId id, bool given_up) {
+    given_up_[id] = given_up;
+    state_.situation.nodes[id].member = !given_up;
+  }
+
+  void give_up_the_dead() {
+    std::vector<NodeId> dead;
+    size_t alive = 0;
+    for (NodeId id = 0; id < nodes_.size(); ++id) {
+      const NodeSituation& node = state_.situation.nodes[id];
+      if (node.member && !node.up) dead.push_back(id);
+      if (node.member && node.up) ++alive;
+    }
+    if (alive == 0 || alive > dead.size()) return;
+    for (const NodeId id : dead) set_given_up(id, true);
+  }
+
   // What outlasts the strike.
   void remember(const Fault& fault, NodeId id) {
     Comeback& comeback = comebacks_[id];
+    if (fault.action == Action::add_server) given_up_[id] = false;
     if (fault.action == Action::add_server && !std::exchange(calm_.nodes[id].up, true))
       comeback.disk = DiskFate::empty;
     if (fault.action != Action::kill) return;
@@ -173,6 +203,11 @@ class Director::Play {
     }
     for (const auto& [number, strike] : in_force_) {  // a cut outranks any change of the link
       if (strike.fault->action == Action::cut) impose_on_link(*strike.fault, state.situation);
+    }
+    for (NodeId id = 0; id < nodes_.size(); ++id) {
+      NodeSituation& node = state.situation.nodes[id];
+      node.member &= !given_up_[id];
+      node.powered = node.up || !comebacks_[id].reboot;
     }
     return state;
   }
@@ -294,6 +329,7 @@ class Director::Play {
   Situation calm_;
   State state_;
   std::vector<Comeback> comebacks_;
+  std::vector<bool> given_up_;  // by `recover`
   std::vector<double> own_drift_;
   std::multiset<Job> agenda_;
   std::map<size_t, Strike> in_force_;
@@ -306,6 +342,9 @@ Director::Director(const Scenario& scenario, const std::vector<Node>& nodes, Sta
 Director::~Director() = default;
 RunTime Director::next_due() const { return play_->next_due(); }
 void Director::advance(RunTime now) { play_->advance(now); }
+void Director::on_recovered(RunTime now, const std::vector<NodeId>& members) {
+  play_->on_recovered(now, members);
+}
 const Situation& Director::situation() const { return play_->situation(); }
 
 }  // namespace sc::lab

@@ -18,7 +18,7 @@ class Stage {
   virtual ~Stage() = default;
 
   virtual std::optional<NodeId> steerer() = 0;  // in office; otherwise the fault waits for one
-  virtual std::optional<NodeId> anchor(SiteIndex site) = 0;
+  virtual std::optional<NodeId> anchor(SiteIndex site) = 0;  // the first of its anchors that runs
 
   virtual void kill(NodeId node) = 0;  // it may be paused
   // Also a spare's first start, with an empty disk. Hosts have no disk.
@@ -65,6 +65,9 @@ class Director {
 
   RunTime next_due() const;  // kEndOfTime: nothing is left
   void advance(RunTime now);
+  // The members that the cluster has once a `recover` is done. If the servers that it gives up are
+  // all down, that is known beforehand, and they are no members from the moment it is run.
+  void on_recovered(RunTime now, const std::vector<NodeId>& members);
   const Situation& situation() const;
 
  private:

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -191,6 +192,10 @@ std::string_view name_of(Action action);  // as `do` spells it
 // What a fault does to the settings as it begins or ends; empty if nothing.
 std::function<void(Settings&)> settings_edit(const Fault& fault, const Scenario& scenario,
                                              bool begins);
+// The kinds of scope that are read at all.
+inline std::span<const Scope> scopes_read(const Scenario& scenario) {
+  return std::span(kScopes).first(scenario.load.scopes ? kScopes.size() : 1);
+}
 // The scopes in which a site's hosts stamp from the start, and must be answered. 0: none.
 PerScope<ScopeId> stamped_scopes(const Scenario& scenario, SiteIndex site);
 // How many firings of a fault can be in force together.

@@ -13,6 +13,7 @@ struct NodeSituation {
   bool host = false;
   bool member = false;    // or asked to be one
   bool up = true;         // its process exists
+  bool powered = true;    // false until a reboot ends: nothing on the machine can read
   bool frozen = false;    // paused or suspended
   bool targeted = false;  // by a fault that makes a host unhealthy
   bool bent = false;      // a counter of its own misbehaves, so its width may leap

@@ -36,23 +36,27 @@ void Applications::wake(uint32_t reason, uint32_t detail) {
   if (reason == kStamp) stamp();
   if (reason != kWait) return;
   const Wait waiting = waits_.collect(detail);
-  if (const auto span = hosts_[waiting.host].probe()) wait(waiting, *span);
+  if (const auto span = hosts_[waiting.host].probe(waiting.scope)) wait(waiting, *span);
 }
 
 // Reads every host in turn, a slice at a time.
 void Applications::sweep(uint32_t slice) {
   const size_t end = hosts_.size() * (slice + 1) / slices_;
-  for (size_t host = hosts_.size() * slice / slices_; host < end; ++host) hosts_[host].read();
+  for (size_t host = hosts_.size() * slice / slices_; host < end; ++host) {
+    for (const Scope scope : scopes_read(world_.scenario)) hosts_[host].read(scope);
+  }
   world_.agenda.after(kLongestReadGap / slices_, *this, kSweep, (slice + 1) % slices_);
 }
 
 void Applications::stamp() {
   const auto found = std::ranges::lower_bound(load_below_, random_.fraction() * load_below_.back());
   const auto host = static_cast<size_t>(found - load_below_.begin());
-  const auto span = hosts_[host].read();
+  const bool waits = random_.fraction() < world_.scenario.load.commit_wait;
   ++world_.counts.stamps;
-  if (span && random_.fraction() < world_.scenario.load.commit_wait)
-    wait({host, span->latest, world_.now()}, *span);
+  for (const Scope scope : scopes_read(world_.scenario)) {
+    const auto span = hosts_[host].read(scope);
+    if (span && waits) wait({host, scope, span->latest, world_.now()}, *span);
+  }
   const Duration mean_gap = std::max(scaled(1s, 1 / std::max(stamps_per_s_, 1e-3)), 1ns);
   world_.agenda.after(exponential(random_, mean_gap), *this, kStamp);
 }
@@ -60,7 +64,7 @@ void Applications::stamp() {
 void Applications::wait(const Wait& wait, const Span& span) {
   HostMachine& host = hosts_[wait.host];
   if (span.earliest > wait.until) {
-    world_.feed->record_commit_wait(host.id(), world_.now() - wait.began);
+    world_.feed->record_commit_wait(host.id(), world_.now() - wait.began, wait.scope);
     return;
   }
   const Duration missing = std::min<Duration>(wait.until - span.earliest + 1ns, 1s);

@@ -21,6 +21,7 @@ class Applications : public Actor {
   enum Reason : uint8_t { kSweep, kStamp, kWait };
   struct Wait {
     size_t host = 0;
+    Scope scope = Scope::cluster;
     ClusterTime until;
     RealTime began{};
   };

@@ -26,7 +26,7 @@ HostMachine::HostMachine(World& world, NodeId id, HostCommons& commons, const Se
 
 // The page and the port stay, even over a reboot: the harder case for readers and for late replies.
 void HostMachine::start(DiskFate /*disk*/, bool reboot) {
-  open_clock(reboot, oscillator_ != 0 ? std::optional(slot_.baseline) : std::nullopt);
+  open_clock(reboot, oscillator_ != 0 ? std::optional(slots_.cluster().baseline) : std::nullopt);
   const Instant now = observe().instant;
   oscillator_ = now.oscillator;
   agent_.emplace(setup_, world().random(), now).resume(published_);
@@ -45,28 +45,36 @@ void HostMachine::set_keys(const ServerKeys& keys) {
   if (agent_) agent_->set_setup(setup_);
 }
 
-Read HostMachine::look() {
+Read HostMachine::look(Scope scope) {
   const RunTime now = world().run_time();
-  const SlotRead got = read_slot(slot_, raw());
-  if (got.refusal != Refusal::none) return {id(), now, now, std::nullopt};
+  const Slot& slot = slots_[scope];
+  const SlotRead got = read_slot(slot, raw());
+  if (got.refusal != Refusal::none) return {id(), now, now, std::nullopt, scope};
+  const ScopeId scope_id = scope == Scope::cluster ? kClusterScope : published_.times[scope].id;
   if (!was_wild() || !world().judge.exposed(id(), now))
-    world().on_served(id(), slot_.era, got.span.padded(-kReadMargin));
-  if (!std::exchange(ready_, true)) ++world().hosts_ready;
-  return {id(), now, now, got.span};
+    world().on_served(id(), {slot.era, scope, scope_id}, got.span.padded(-kReadMargin));
+  return {id(), now, now, got.span, scope, scope == Scope::region ? scope_id : 0};
 }
 
-std::optional<Span> HostMachine::read() {
-  if (asleep()) return std::nullopt;
-  const Read got = look();
+std::optional<Span> HostMachine::read(Scope scope) {
+  if (!can_read() || !world().owes(id(), scope)) return probe(scope);
+  const Read got = look(scope);
   world().feed->record(got, world().scenario.expect.leeway ? world().leeway.of(id()) : 0ns);
   return got.span;
 }
 
-std::optional<Span> HostMachine::probe() {
-  if (asleep()) return std::nullopt;
-  const Read got = look();
+std::optional<Span> HostMachine::probe(Scope scope) {
+  if (!can_read()) return std::nullopt;
+  const Read got = look(scope);
   world().feed->record_probe(got);
   return got.span;
+}
+
+void HostMachine::probe_all() {
+  bool complete = true;
+  for (const Scope scope : scopes_read(world().scenario))
+    complete &= probe(scope) || !world().owes(id(), scope);
+  if (complete && !std::exchange(ready_, true)) ++world().hosts_ready;
 }
 
 void HostMachine::wake(uint32_t /*reason*/, uint32_t /*detail*/) {
@@ -128,16 +136,19 @@ void HostMachine::end_batch(Agent& agent, const Instant& now) {
 
 // A span is at its widest just before a publication, and at its narrowest just after.
 void HostMachine::publish(const Published& published) {
-  probe();
-  const auto& estimate = published.times.cluster().estimate;
-  if (estimate && published.era == slot_.era) {
-    slot_.baseline = baseline();  // spares working out the rates again
-    slot_.estimate = *estimate;
-  } else {
-    slot_ = Slot(baseline(), published.era, estimate);
+  probe_all();
+  for (const Scope scope : scopes_read(world().scenario)) {
+    Slot& slot = slots_[scope];
+    const auto& estimate = published.times[scope].estimate;
+    if (estimate && published.era == slot.era) {
+      slot.baseline = baseline();  // spares working out the rates again
+      slot.estimate = *estimate;
+    } else {
+      slot = Slot(baseline(), published.era, estimate);
+    }
   }
   published_ = published;
-  probe();
+  probe_all();
 }
 
 void HostMachine::trace_state(const Agent& agent) {

@@ -37,19 +37,22 @@ class HostMachine : public Machine {
   void kill() override;
   void set_keys(const ServerKeys& keys) override;
 
-  using Machine::asleep;
+  void set_powered(bool powered) { powered_ = powered; }
+
   using Machine::clock;
   // What an application gets from the page now. The judge hears of it.
-  std::optional<Span> read();
+  std::optional<Span> read(Scope scope);
   // The same at a telling instant, for the safety checks alone.
-  std::optional<Span> probe();
+  std::optional<Span> probe(Scope scope);
+  void probe_all();
 
  private:
   void wake(uint32_t reason, uint32_t detail) override;
   void receive(Packet packet) override;
   void thaw() override;
 
-  Read look();
+  bool can_read() const { return powered_ && !asleep(); }
+  Read look(Scope scope);
   void drain(Agent& agent);
   Instant begin_batch(Agent& agent);
   void end_batch(Agent& agent, const Instant& now);
@@ -62,10 +65,11 @@ class HostMachine : public Machine {
   std::optional<Agent> agent_;
   OscillatorId oscillator_ = 0;
   Published published_;
-  Slot slot_;
+  PerScope<Slot> slots_;
   std::vector<Arrival> waiting_;  // while the agent is paused
   AgentState traced_ = AgentState::searching;
-  bool ready_ = false;
+  bool powered_ = true;
+  bool ready_ = false;  // it has read in each scope that it has from the start
   bool doubted_ = false;
 };
 

@@ -124,6 +124,9 @@ void Leeway::on_strike(size_t /*number*/, const Strike& strike) {
   if (disturbs(fault) && !hosts_only) disturbed_at_ = strike.ended.value_or(strike.began);
   if (fault.action == Action::anchor_sites) self_reliant_.assign(self_reliant_.size(), false);
   hosts_declared_gone_ |= fault.no_host_survived;
+  // Survivors that don't meet every majority can't know that nobody steered without them.
+  if (fault.action == Action::recover && !strike.ended && !enough(&Standing::seated, half))
+    frames_lost_ = horizon_unknown_ = true;
   for (const NodeId id : strike.targets) on_node_struck(strike, nodes_[id]);
 }
 
@@ -307,10 +310,11 @@ void Leeway::heal(Duration step) {
     // Lost frames count as steered up to the saved horizon.
     const Duration outage = now_ + kGrace - stopped_at_;
     const Duration cost =
-        drift_over(staleness() + (disks_troubled_ ? outage : std::min(outage, kMostAhead)));
+        drift_over(staleness() +
+                   (disks_troubled_ || horizon_unknown_ ? outage : std::min(outage, kMostAhead)));
     residue_ += cost;
     shared_residue_ += cost;
-    frames_lost_ = false;
+    frames_lost_ = horizon_unknown_ = false;
   }
   if (now_ <= widening_until_) return;
   // An anchor that runs apart from its peers has only what the slew leaves over.

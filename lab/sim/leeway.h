@@ -32,6 +32,8 @@ class Leeway : public Audience {
   bool general() const { return residue_ > 0ns || now_ <= widening_until_; }
   // The half-width that a host may have beyond the usual.
   Duration of(NodeId host) const;
+  // When its width was last due to be the usual one.
+  RunTime informed_at(NodeId host) const { return nodes_[host].informed_at; }
 
  private:
   struct Standing {
@@ -92,6 +94,7 @@ class Leeway : public Audience {
   RunTime timeless_since_ = kEndOfTime;
   bool disks_troubled_ = false;    // ever; the saved horizon may then run further ahead
   bool frames_lost_ = false;       // in this outage
+  bool horizon_unknown_ = false;   // in this outage: the servers that saved it were given up
   bool anchors_anywhere_ = false;  // ever, and not only in `anchor_sites`
   bool era_due_ = false;
   bool hosts_declared_gone_ = false;

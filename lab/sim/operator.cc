@@ -104,6 +104,7 @@ void Operator::conclude(uint16_t port, const AdminResult& result) {
                   : "command";
   world_.trace("admin", fmt::format("{}: {}", what, result ? "done" : result.error().text));
   if (result) known_ = result->roster;
+  recovered_ |= result && std::holds_alternative<Recover>(task.goal);
   if (result && task.server) world_.judge.on_change_acknowledged(*task.server, adds);
   if (result || !task.server) {
     tasks_.erase(port);

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <utility>
 
 #include "admin/errand.h"
 #include "sim/world.h"
@@ -19,6 +20,8 @@ class Operator : public Actor, public Endpoint {
   // Asks until the cluster acknowledges, or until the next call for that server.
   void set_member(NodeId server, bool member);
   bool awaits_change() const;
+  // Whether a `recover` has been done since the last call.
+  bool take_recovered() { return std::exchange(recovered_, false); }
   // One try, as the command makes.
   void run(Goal goal);
   // Unless a rotation is under way.
@@ -50,6 +53,7 @@ class Operator : public Actor, public Endpoint {
   uint16_t next_port_ = 0;
   std::vector<Outgoing> outbox_;
   bool rotating_ = false;
+  bool recovered_ = false;
 };
 
 }  // namespace sc::lab

@@ -182,10 +182,11 @@ void ServerMachine::end_batch(const Now& now) {
   set_timer(server.next_timer(), now.instant.ticks);
 
   const Service& served = server.service();
-  if (served.times.cluster().estimate && served.member &&
-      served.oscillator == now.instant.oscillator) {
+  for (const Scope scope : scopes_read(world().scenario)) {
+    const ScopeTime& time = served.times[scope];
+    if (!time.estimate || !served.member || served.oscillator != now.instant.oscillator) continue;
     if (served.era != era_) rates_ = (era_ = served.era).rates();
-    world().on_served(id(), era_, served.times.cluster().estimate->at(now.instant.ticks, rates_));
+    world().on_served(id(), {era_, scope, time.id}, time.estimate->at(now.instant.ticks, rates_));
   }
   if (world().tracing()) trace_state();
 }
@@ -270,7 +271,9 @@ void ServerMachine::on_commit(Epoch epoch) {
   world().last_commit = world().now();
   const Roster& roster = *service().roster;
   const std::pair seen(epoch, roster.version);
-  if (epoch == world().highest_epoch && std::exchange(roster_seen_, seen) != seen)
+  if (epoch != world().highest_epoch) return;
+  world().on_frame(roster);
+  if (std::exchange(roster_seen_, seen) != seen)
     world().judge.on_members(world().members_of(roster));
 }
 

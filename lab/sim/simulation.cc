@@ -125,6 +125,11 @@ class Simulation : public Stage, public Audience, public Actor {
     if (const uint64_t requests = std::exchange(world_.counts.host_requests, 0); requests > 0)
       world_.judge.count_requests(world_.run_time(), requests);
     world_.agenda.after(kTick, *this, kBookkeeping);
+    if (const auto holder = steerer();
+        holder && !operator_.awaits_change() && operator_.take_recovered()) {
+      director_.on_recovered(world_.run_time(),
+                             world_.members_of(*servers_[*holder].service().roster));
+    }
     if (world_.measuring() && uses_leeway()) follow_leeway();
     if (world_.options.progress == nullptr) return;
     const auto now = std::chrono::steady_clock::now();
@@ -165,8 +170,11 @@ class Simulation : public Stage, public Audience, public Actor {
     world_.feed->idle(world_.run_time());
     for (const ServerMachine& server : servers_) {
       const auto status = server.running() ? server.status() : std::nullopt;
-      if (status && status->span && world_.measuring())
-        world_.judge.on_width_parts(world_.nodes[server.id()].site, status->parts);
+      if (!status || !status->span || !world_.measuring()) continue;
+      const SiteIndex site = world_.nodes[server.id()].site;
+      world_.judge.on_width_parts(site, status->parts);
+      for (const ScopeStatus& scope : status->scopes)
+        world_.judge.on_width_parts(site, scope.parts, scope.scope);
     }
     world_.agenda.after(scaled(1s, 0.5 + world_.random.fraction()), *this, kSample);
   }
@@ -254,9 +262,12 @@ class Simulation : public Stage, public Audience, public Actor {
     const auto holder = steerer();
     const auto status = holder ? servers_[*holder].status() : std::nullopt;
     if (!status) return std::nullopt;
-    const auto found = std::ranges::find(status->anchors, id_of(world_.scenario.sites[site].name),
-                                         &SiteAnchor::site);
-    return found == status->anchors.end() ? std::nullopt : world_.server_by_id(found->anchor);
+    for (const SiteAnchor& listed : status->anchors) {
+      const auto server = world_.server_by_id(listed.anchor);
+      if (server && world_.nodes[*server].site == site && servers_[*server].running())
+        return server;
+    }
+    return std::nullopt;
   }
 
   void kill(NodeId node) override { machine(node).kill(); }
@@ -267,7 +278,7 @@ class Simulation : public Stage, public Audience, public Actor {
   void set_network(const Situation& situation) override { world_.network.set_situation(situation); }
   void jump(NodeId node, WhichClock clock, Duration by) override {
     machine(node).jump(clock, by);
-    if (node >= servers_.size()) hosts_[node - servers_.size()].probe();
+    if (node >= servers_.size()) hosts_[node - servers_.size()].probe_all();
   }
   void set_drift(NodeId node, double ppm) override { machine(node).set_drift(ppm); }
   void set_storm(NodeId server, double rate) override { servers_[server].set_storm(rate); }
@@ -290,6 +301,7 @@ class Simulation : public Stage, public Audience, public Actor {
 
   void on_situation(RunTime /*now*/, const Situation& situation) override {
     world_.on_situation(situation);
+    for (HostMachine& host : hosts_) host.set_powered(situation.nodes[host.id()].powered);
   }
   void on_strike(size_t number, const Strike& strike) override {
     if (strike.ended != strike.began) world_.trace(strike.ended ? "UNDO" : "FAULT", strike.text);

@@ -4,6 +4,9 @@
 #include <ostream>
 #include <utility>
 
+#include "judge/health.h"
+#include "judge/hosts.h"
+
 namespace sc::lab {
 namespace {
 
@@ -18,6 +21,11 @@ Duration margin_for(const Scenario& scenario) {
             std::abs(fault.ppm) > scenario.settings.oscillator_ppm);
   });
   return bent ? kReadMargin : 0ns;
+}
+
+Region region_of(const Site& site, const Settings& settings) {
+  const Region* region = settings.region_of(id_of(site.name));
+  return region != nullptr ? *region : Region{};
 }
 
 // The first few founding servers of each site.
@@ -41,7 +49,12 @@ World::World(const Scenario& to_play, const SimOptions& chosen)
       judge(scenario, nodes),
       feed(judge.open_feed()),
       leeway(scenario, nodes, seeds_among(nodes, scenario.sites.size())),
-      margin_(margin_for(scenario)) {}
+      margin_(margin_for(scenario)) {
+  for (SiteIndex site = 0; site < scenario.sites.size(); ++site) {
+    first_scopes_.push_back(stamped_scopes(scenario, site));
+    placements_.push_back({region_of(scenario.sites[site], scenario.settings)});
+  }
+}
 
 Duration World::date() const { return kFirstDate + now(); }
 
@@ -83,15 +96,34 @@ void World::on_situation(const Situation& situation) {
   leeway.on_situation(run_time(), situation);
 }
 
-void World::on_served(NodeId node, const Era& era, const Span& span) {
+void World::on_frame(const Roster& roster) {
+  for (SiteIndex site = 0; site < placements_.size(); ++site) {
+    Placement& placement = placements_[site];
+    if (Region region = region_of(scenario.sites[site], roster.settings);
+        region != placement.region)
+      placement = {std::move(region), run_time()};
+    placement.settled = run_time() >= placement.since + kGrace;
+  }
+}
+
+bool World::owes(NodeId host, Scope scope) const {
+  const SiteIndex site = nodes[host].site;
+  if (scope != Scope::region) return first_scopes_[site][scope] != 0;
+  const Placement& placement = placements_[site];
+  return owes(host, Scope::site) && !placement.region.name.empty() && placement.settled &&
+         (!scenario.expect.leeway || leeway.informed_at(host) >= placement.since);
+}
+
+void World::on_served(NodeId node, const Timescale& timescale, const Span& span) {
   if (server_was_wild_ && !nodes[node].is_host()) return;
-  const auto conflict = rate_check_.add(era, now(), span.padded(margin_), node);
+  const auto conflict = rate_checks_[timescale.scope][timescale.id].add(timescale.era, now(),
+                                                                        span.padded(margin_), node);
   if (!conflict) return;
   if (std::exchange(worst_excess, std::max(worst_excess, conflict->excess)) > 0ns) return;
   const std::string text = fmt::format(
       "no cluster time passes through all spans: that of {} at {:.6f} s is {} ns too {} for that "
       "of {} at {:.6f} s",
-      nodes[node].name, to_seconds(run_time()), conflict->excess.count(),
+      name_in_scope(nodes[node], timescale.scope), to_seconds(run_time()), conflict->excess.count(),
       conflict->too_high ? "high" : "low", nodes[conflict->other].name,
       to_seconds(run_time_of(conflict->other_at)));
   trace("FAILED", text);

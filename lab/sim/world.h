@@ -2,6 +2,7 @@
 
 // What all the actors of one simulation share.
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -27,6 +28,12 @@ struct Counts {
   uint64_t saves = 0;
 };
 
+struct Timescale {
+  const Era& era;
+  Scope scope = Scope::cluster;
+  ScopeId id = kClusterScope;
+};
+
 class World {
  public:
   World(const Scenario& to_play, const SimOptions& chosen);
@@ -44,8 +51,11 @@ class World {
   std::vector<Address> seeds_for(SiteIndex site) const;
 
   void on_situation(const Situation& situation);
+  void on_frame(const Roster& roster);  // of the newest epoch
+  // Whether a host must by now be answered in its scope of this kind, if it is healthy.
+  bool owes(NodeId host, Scope scope) const;
   // `span` is without kReadMargin.
-  void on_served(NodeId node, const Era& era, const Span& span);
+  void on_served(NodeId node, const Timescale& timescale, const Span& span);
 
   bool tracing() const { return options.trace != nullptr; }
   void trace(std::string_view who, std::string_view what) const;
@@ -69,8 +79,17 @@ class World {
   // The judge's clock is far below 0 during the warm-up, whose length is not known ahead.
   RunTime run_time_of(RealTime time) const { return time - origin_.value_or(2 * kLongestWarmUp); }
 
+  // A site's region, by the newest frame.
+  struct Placement {
+    Region region;
+    RunTime since = -kEndOfTime;
+    bool settled = true;  // frames have gone on for a while since
+  };
+
   std::optional<RealTime> origin_;
-  RateCheck rate_check_;
+  std::vector<PerScope<ScopeId>> first_scopes_;  // by site, as is the next
+  std::vector<Placement> placements_;
+  PerScope<std::map<ScopeId, RateCheck>> rate_checks_;
   Duration margin_;
   bool server_was_wild_ = false;
 };

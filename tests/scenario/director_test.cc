@@ -29,6 +29,7 @@ class Rehearsal : public Stage, public Audience {
     while (director_.next_due() <= end) director_.advance(now_ = director_.next_due());
     return std::exchange(calls_, {});
   }
+  void recovered(const std::vector<NodeId>& members) { director_.on_recovered(now_, members); }
   const Situation& situation() const { return director_.situation(); }
 
   std::optional<NodeId> in_office = 0;
@@ -70,6 +71,36 @@ class Rehearsal : public Stage, public Audience {
   RunTime now_{};
   std::vector<std::string> calls_;
 };
+
+TEST(Director, ServersThatRecoverGivesUpAreNoMembersThoughNobodyIsAskedToRemoveThem) {
+  Rehearsal run(R"(fault = [{at_s = 1, do = "kill", target = "servers:2@a", for_s = 3},
+    {at_s = 2, do = "recover"}])");
+  run.play_until(1s);
+  EXPECT_THAT(run.play_until(5s),
+              ElementsAre("2: recover 99 true", "4: start 0 0", "4: start 1 0"));
+  EXPECT_FALSE(run.situation().nodes[0].member || run.situation().nodes[1].member);
+  run.recovered({0, 2});
+  EXPECT_TRUE(run.situation().nodes[0].member);
+  EXPECT_FALSE(run.situation().nodes[1].member);
+}
+
+TEST(Director, RecoverGivesUpNobodyWhileAMajorityIsUpUntilTheClusterSaysSo) {
+  Rehearsal run(
+      R"(fault = [{at_s = 1, do = "kill", target = "site:b"}, {at_s = 2, do = "recover"}])");
+  run.play_until(3s);
+  EXPECT_TRUE(run.situation().nodes[2].member);
+  run.recovered({0, 1});
+  EXPECT_FALSE(run.situation().nodes[2].member);
+}
+
+TEST(Director, AMachineIsOffUntilItsRebootEnds) {
+  Rehearsal run(R"(fault = [{at_s = 1, do = "kill", target = "site:b", for_s = 9},
+    {at_s = 2, do = "kill", target = "site:b", reboot = true, for_s = 1}])");
+  for (const auto& [at, powered] : {std::pair{1s, true}, {2s, false}, {5s, false}, {10s, true}}) {
+    run.play_until(at);
+    EXPECT_EQ(run.situation().nodes[5].powered, powered) << at.count();
+  }
+}
 
 TEST(Director, RepeatsAndUndoes) {
   Rehearsal run(R"(fault = [

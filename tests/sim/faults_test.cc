@@ -231,6 +231,25 @@ TEST(Faults, ALoneAnchorSiteIsNarrowAtTheOthersCost) {
   EXPECT_GT(outcome.widest_ms(0, 7), outcome.widest_ms(0, 1) + 0.04);
 }
 
+TEST(Faults, NothingReadsOnAMachineThatIsOff) {
+  const auto reads_stop = [](const std::string& keys) {
+    return std::isnan(
+        survive("do = 'kill', target = 'hosts:100%@b', for_s = 4" + keys).widest_ms(1, 4));
+  };
+  EXPECT_TRUE(reads_stop(", reboot = true"));
+  EXPECT_FALSE(reads_stop(""));
+}
+
+TEST(Faults, HostsAreJudgedAgainAfterRecover) {
+  const Report report = play(R"(duration_s = 20
+    site = [{name = "a", servers = 1, hosts = 3}, {name = "b", servers = 3}]
+    link = [{between = ["a", "b"], delay_ms = 8}]
+    expect = {max_half_width_ms = 1}
+    fault = [{at_s = 0, do = "kill", target = "site:b"}, {at_s = 10, do = "recover"}])")
+                            .report;
+  EXPECT_THAT(report.failures, Contains(HasSubstr("max_half_width_ms = 1, but")));
+}
+
 TEST(Faults, AfterABlackoutOnlyTheOperatorCanSkipTheWait) {
   const std::string blackout = R"(duration_s = 8
     site = [{name = "a", servers = 3, hosts = 2}]
