@@ -63,6 +63,8 @@ Json place_json(const Place& place) {
           {"radius_m", place.radius_m}};
 }
 
+Json region_json(const Region& region) { return {{"name", region.name}, {"sites", region.sites}}; }
+
 Json floor_json(const DeclaredFloor& floor) {
   return {{"between", Json::array({floor.site_a, floor.site_b})},
           {"floor_ns", floor.floor.count()}};
@@ -91,6 +93,8 @@ Json settings_json(const Settings& settings) {
           {"takeover_after_ns", settings.takeover_after.count()},
           {"host_poll_ns", settings.host_poll.count()},
           {"anchor_sites", settings.anchor_sites},
+          {"anchors_per_site", settings.anchors_per_site},
+          {"regions", array_of(settings.regions, region_json)},
           {"places", array_of(settings.places, place_json)},
           {"floors", array_of(settings.floors, floor_json)}};
 }

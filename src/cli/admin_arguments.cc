@@ -102,7 +102,8 @@ in two, and stamps can be wrong. It shows what it would do, and asks first.)");
 }
 
 void add_settings(CLI::App& app, int& exit_code) {
-  auto& family = add_family(app, "settings", "Show or change floors, coordinates and timing");
+  auto& family =
+      add_family(app, "settings", "Show or change regions, floors, coordinates and timing");
   auto& show = add_verb(family, "show", "Show the cluster's settings");
   add_admin_options(show, bind(show, run_settings_show, exit_code));
 
@@ -118,6 +119,7 @@ Prefer --place, which derives floors from the speed of light. Example:
       ->excludes("--anchor-sites");
   set.add_option("--no-place", flags.no_places, "Forget a site's coordinates")->type_name("SITE");
   set.add_option("--no-floor", flags.no_floors, "Forget a declared floor")->type_name("SITE,SITE");
+  set.add_option("--no-region", flags.no_regions, "End a region")->type_name("NAME");
   add_admin_options(set, options);
 }
 
@@ -131,6 +133,13 @@ void add_settings_flags(CLI::App& command, SettingsFlags& flags) {
   command.add_option("--anchor-sites", flags.anchor_sites, "Anchor only these sites")
       ->type_name("SITE,SITE")
       ->delimiter(',');
+  command
+      .add_option("--anchors-per-site", flags.anchors_per_site,
+                  "How many servers of a site are pinned [3]")
+      ->type_name("N")
+      ->check(between(kFewestAnchorsPerSite, kMostAnchorsPerSite));
+  command.add_option("--region", flags.regions, "Sites that share a timescale of their own")
+      ->type_name("NAME,SITE[,SITE...]");
   add_duration(command, "--frame-ms", flags.frame_period, 1ms, "Between steering frames");
   add_duration(command, "--takeover-ms", flags.takeover_after, 1ms,
                "The silence after which a steerer or anchor is replaced");

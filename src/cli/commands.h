@@ -92,10 +92,13 @@ struct SettingsFlags {
   std::optional<Duration> host_poll;
   std::vector<std::string> anchor_sites;
   bool anchor_all_sites = false;
-  std::vector<std::string> places;     // SITE,LATITUDE,LONGITUDE[,RADIUS_M]
-  std::vector<std::string> floors;     // SITE,SITE,MS
-  std::vector<std::string> no_places;  // SITE
-  std::vector<std::string> no_floors;  // SITE,SITE
+  std::optional<uint32_t> anchors_per_site;
+  std::vector<std::string> regions;     // NAME,SITE[,SITE...]
+  std::vector<std::string> no_regions;  // NAME
+  std::vector<std::string> places;      // SITE,LATITUDE,LONGITUDE[,RADIUS_M]
+  std::vector<std::string> floors;      // SITE,SITE,MS
+  std::vector<std::string> no_places;   // SITE
+  std::vector<std::string> no_floors;   // SITE,SITE
 
   bool operator==(const SettingsFlags&) const = default;
 };

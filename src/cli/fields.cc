@@ -76,6 +76,17 @@ Result<DeclaredFloor> parse_no_floor(const std::string& text) {
   return fields.finish(DeclaredFloor{fields.text(0), fields.text(1)});
 }
 
+Result<Region> parse_region(const std::string& text) {
+  const Fields fields("--region", text,
+                      fmt::format("NAME,SITE[,SITE...], with up to {} sites", kMostSites), 2,
+                      1 + kMostSites);
+  Region region{fields.text(0)};
+  for (size_t n = 1; n <= kMostSites && !fields.text(n).empty(); ++n) {
+    region.sites.push_back(fields.text(n));
+  }
+  return fields.finish(region);
+}
+
 template <class T>
 Result<> parse_each(const std::vector<std::string>& texts, Result<T> (*parse)(const std::string&),
                     std::vector<T>& values) {
@@ -97,6 +108,7 @@ void apply_numbers(const SettingsFlags& flags, Settings& settings) {
   settings.frame_period = flags.frame_period.value_or(settings.frame_period);
   settings.takeover_after = flags.takeover_after.value_or(settings.takeover_after);
   settings.host_poll = flags.host_poll.value_or(settings.host_poll);
+  settings.anchors_per_site = flags.anchors_per_site.value_or(settings.anchors_per_site);
 }
 
 void erase_floor(Settings& settings, const DeclaredFloor& link) {
@@ -107,6 +119,10 @@ void erase_floor(Settings& settings, const DeclaredFloor& link) {
 
 void erase_place(Settings& settings, const std::string& site) {
   std::erase_if(settings.places, [&](const Place& place) { return place.site == site; });
+}
+
+void erase_region(Settings& settings, const std::string& name) {
+  std::erase_if(settings.regions, [&](const Region& region) { return region.name == name; });
 }
 
 }  // namespace
@@ -143,7 +159,9 @@ Result<SettingsEdit> parse_settings(const SettingsFlags& flags) {
   std::vector<Place> places;
   std::vector<DeclaredFloor> floors;
   std::vector<DeclaredFloor> no_floors;
+  std::vector<Region> regions;
   auto parsed = parse_each(flags.places, parse_place, places);
+  if (parsed) parsed = parse_each(flags.regions, parse_region, regions);
   if (parsed) parsed = parse_each(flags.floors, parse_floor, floors);
   if (parsed) parsed = parse_each(flags.no_floors, parse_no_floor, no_floors);
   if (!parsed) return tl::unexpected(parsed.error());
@@ -151,6 +169,9 @@ Result<SettingsEdit> parse_settings(const SettingsFlags& flags) {
   SettingsEdit edit{.sites = flags.anchor_sites};
   edit.sites.insert(edit.sites.end(), flags.no_places.begin(), flags.no_places.end());
   for (const Place& place : places) edit.sites.push_back(place.site);
+  for (const Region& region : regions) {
+    edit.sites.insert(edit.sites.end(), region.sites.begin(), region.sites.end());
+  }
   for (const auto* links : {&floors, &no_floors}) {
     for (const auto& link : *links) edit.sites.insert(edit.sites.end(), {link.site_a, link.site_b});
   }
@@ -164,6 +185,9 @@ Result<SettingsEdit> parse_settings(const SettingsFlags& flags) {
     for (const DeclaredFloor& link : no_floors) erase_floor(settings, link);
     for (const DeclaredFloor& link : floors) erase_floor(settings, link);
     settings.floors.insert(settings.floors.end(), floors.begin(), floors.end());
+    for (const std::string& name : flags.no_regions) erase_region(settings, name);
+    for (const Region& region : regions) erase_region(settings, region.name);
+    settings.regions.insert(settings.regions.end(), regions.begin(), regions.end());
   };
   return edit;
 }

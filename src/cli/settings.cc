@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/text.h"
+#include "base/contains.h"
 #include "cli/advice.h"
 #include "cli/fields.h"
 #include "cli/session.h"
@@ -27,9 +28,13 @@ void show(const Settings& settings, bool json) {
       {"frame_ms", in_ms(settings.frame_period)},
       {"takeover_ms", in_ms(settings.takeover_after)},
       {"poll_ms", in_ms(settings.host_poll)},
+      {"anchors_per_site", std::to_string(settings.anchors_per_site)},
       {"anchor_sites", settings.anchor_sites.empty()
                            ? "(all)"
                            : fmt::format("{}", fmt::join(settings.anchor_sites, ", "))}};
+  for (const auto& [name, sites] : settings.regions) {
+    rows.push_back({"region", fmt::format("{}: {}", name, fmt::join(sites, ", "))});
+  }
   for (const Place& place : settings.places) {
     rows.push_back(
         {"place", fmt::format("{}: {}, {}, within {} m", place.site, place.latitude / 1e6,
@@ -47,6 +52,23 @@ void warn_of_unknown(std::vector<std::string> sites, const Roster& roster) {
     if (std::ranges::count(roster.members, site, &Member::site) > 0) continue;
     warn(fmt::format("no server is in site '{}'; unless it has hosts, check the spelling", site));
   }
+}
+
+// A misspelt site would be left out of its region in silence.
+Result<> check_region_sites(const Roster& wanted, const Settings& before) {
+  std::vector<std::string> known;
+  for (const Member& member : wanted.members) known.push_back(member.site);
+  for (const Place& place : wanted.settings.places) known.push_back(place.site);
+  for (const auto& [name, sites] : wanted.settings.regions) {
+    for (const std::string& site : sites) {
+      if (has(known, site) || before.region_of(id_of(site)) != nullptr) continue;
+      return fail(
+          "region '{}' names '{}', which has no server; check the spelling, or if it has only "
+          "hosts, give its --place too",
+          name, site);
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -69,8 +91,14 @@ ExitCode run_settings_set(const SettingsOptions& options) {
       options, Survey::Scope::everyone, [&](Session& session, const ClusterView& view) {
         Roster wanted = view.roster;
         edit->apply(wanted.settings);
-        if (const auto sound = validate(wanted); !sound)
-          return complain(ExitCode::bad_input, sound.error());
+        auto sound = validate(wanted);
+        if (sound) sound = check_region_sites(wanted, view.roster.settings);
+        if (!sound) return complain(ExitCode::bad_input, sound.error());
+        for (const std::string& name : options.flags.no_regions) {
+          if (std::ranges::count(view.roster.settings.regions, name, &Region::name) == 0) {
+            warn(fmt::format("no region is named '{}'", name));
+          }
+        }
         // Only floors that rise are judged, so that wrong ones can be taken back one at a time.
         auto raised = measured_pairs(view);
         std::erase_if(raised, [&](const SitePair& pair) {

@@ -24,6 +24,9 @@ inline constexpr size_t kMostServers = 256;
 inline constexpr size_t kMostSites = 32;
 inline constexpr size_t kMostAnchors = 8;  // a frame must fit one datagram
 inline constexpr size_t kLongestName = 63;
+// Of `Settings::anchors_per_site`. It takes three to outvote a bad clock.
+inline constexpr uint32_t kFewestAnchorsPerSite = 3;
+inline constexpr uint32_t kMostAnchorsPerSite = 16;
 
 // Servers and sites go by a hash of their name. It is never 0.
 uint64_t id_of(std::string_view name);
@@ -137,5 +140,6 @@ struct Roster {
 
 // Names the first thing that makes a roster impossible, with its remedy.
 Result<> validate(const Roster& roster);
+Result<> validate(const std::vector<Region>& regions);
 
 }  // namespace sc

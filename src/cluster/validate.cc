@@ -127,10 +127,12 @@ Result<> validate_floors(const std::vector<DeclaredFloor>& floors, Names& sites)
   return {};
 }
 
-Result<> validate_anchor_sites(const Roster& roster, Names& sites) {
+Result<> validate_anchors(const Roster& roster, Names& sites) {
   const auto& chosen = roster.settings.anchor_sites;
-  if (chosen.size() > kMostAnchors) {
-    return fail("anchor_sites names {} sites; the limit is {}", chosen.size(), kMostAnchors);
+  if (const uint32_t each = roster.settings.anchors_per_site;
+      each < kFewestAnchorsPerSite || each > kMostAnchorsPerSite) {
+    return fail("anchors_per_site is {}; use {} to {}", each, kFewestAnchorsPerSite,
+                kMostAnchorsPerSite);
   }
   for (const std::string& site : chosen) {
     if (auto named = sites.add(site); !named) return named;
@@ -145,7 +147,37 @@ Result<> validate_anchor_sites(const Roster& roster, Names& sites) {
   return {};
 }
 
+Result<> validate_regions(const std::vector<Region>& regions, Names& sites) {
+  Names names("region");
+  std::map<std::string, std::string> region_of;
+  for (const auto& [name, members] : regions) {
+    const size_t before = names.size();
+    if (auto named = names.add(name); !named) return named;
+    if (names.size() == before) {
+      return fail("two regions are named '{}'; give each its own name", name);
+    }
+    if (name == "cluster" || name == "site") {
+      return fail("a region can't be named '{}', which is another scope's name; rename it", name);
+    }
+    if (members.empty()) return fail("region '{}' has no site; give it one, or remove it", name);
+    for (const std::string& site : members) {
+      if (auto named = sites.add(site); !named) return named;
+      const auto [holder, first] = region_of.emplace(site, name);
+      if (first) continue;
+      if (holder->second == name) return fail("region '{}' names '{}' twice; keep one", name, site);
+      return fail("site '{}' is in the regions '{}' and '{}'; keep it in one", site, holder->second,
+                  name);
+    }
+  }
+  return {};
+}
+
 }  // namespace
+
+Result<> validate(const std::vector<Region>& regions) {
+  Names sites("site");
+  return validate_regions(regions, sites);
+}
 
 Result<> validate(const Roster& roster) {
   Names sites("site");
@@ -153,7 +185,8 @@ Result<> validate(const Roster& roster) {
   if (sound) sound = validate_rates(roster.settings);
   if (sound) sound = validate_places(roster.settings.places, sites);
   if (sound) sound = validate_floors(roster.settings.floors, sites);
-  if (sound) sound = validate_anchor_sites(roster, sites);
+  if (sound) sound = validate_anchors(roster, sites);
+  if (sound) sound = validate_regions(roster.settings.regions, sites);
   if (sound && sites.size() > kMostSites) {
     return fail("{} sites are too many; the limit is {}", sites.size(), kMostSites);
   }

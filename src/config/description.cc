@@ -84,7 +84,26 @@ Settings read_settings(const Table& table, const std::vector<std::string>& sites
   settings.host_poll = table.duration("poll_ms", 1ms, 1, 60'000).value_or(settings.host_poll);
   settings.anchor_sites = table.texts("anchor_sites").value_or(settings.anchor_sites);
   check_sites(table, "anchor_sites", settings.anchor_sites, sites);
+  settings.anchors_per_site =
+      table.integer("anchors_per_site", kFewestAnchorsPerSite, kMostAnchorsPerSite)
+          .value_or(settings.anchors_per_site);
   return settings;
+}
+
+std::vector<Region> read_regions(const Table& top, const std::vector<std::string>& sites) {
+  std::vector<Region> regions;
+  for (const Table& entry : top.tables("region")) {
+    entry.require({"name", "sites"});
+    Region region{read_name(entry, "name")};
+    region.sites = entry.texts("sites").value_or(region.sites);
+    check_sites(entry, "sites", region.sites, sites);
+    regions.push_back(std::move(region));
+    if (const auto sound = validate(regions); !sound) {
+      entry.reject("", sound.error());
+      break;
+    }
+  }
+  return regions;
 }
 
 Result<Description> load_description(const Path& file) {
@@ -110,6 +129,7 @@ Result<Description> load_description(const Path& file) {
   Settings settings = read_settings(table, description.sites);
   settings.places = std::move(roster.settings.places);
   settings.floors = std::move(roster.settings.floors);
+  settings.regions = read_regions(*top, description.sites);
   roster.settings = std::move(settings);
   check_so_far(table, roster);
   return top->finish(std::move(description));

@@ -17,6 +17,9 @@ inline uint32_t usual_slew_ppm(uint32_t oscillator_ppm) { return (oscillator_ppm
 // `sites` are those that `anchor_sites` may name. Errors come out of `Table::finish`.
 Settings read_settings(const Table& table, const std::vector<std::string>& sites);
 
+// Reads the [[region]] tables of `top`, which may name `sites`.
+std::vector<Region> read_regions(const Table& top, const std::vector<std::string>& sites);
+
 struct Description {
   Roster roster;
   std::vector<std::string> sites;  // all that have hosts, with or without servers

@@ -55,6 +55,7 @@ Result<AgentConfig> read_agent(const Table& top) {
   top.require({"site"});
   AgentConfig config{
       .site = read_name(top, "site"), .seeds = read_seeds(top, true), .keys = read_keys_path(top)};
+  config.name = read_name(top, "name");
   config.page = top.path("page").value_or(config.page);
   config.poll = top.duration("poll_ms", 1ms, 1, 60'000);
   config.listen = read_address(top, "listen");
@@ -138,6 +139,7 @@ Result<> write_config(const Path& file, const ServerConfig& config, Sync sync) {
 
 Result<> write_config(const Path& file, const AgentConfig& config, Sync sync) {
   Writer out(file);
+  if (!config.name.empty()) out.text("name", config.name);
   out.text("site", config.site);
   out.seeds(config.seeds);
   out.path("keys", config.keys);

@@ -44,6 +44,7 @@ struct AgentConfig {
   std::optional<Duration> poll;   // instead of the cluster's `poll_ms`
   std::optional<Address> listen;  // what to bind, if not any address and port
   std::string vmclock;            // as in ClockOptions
+  std::string name;               // what `spanclock hosts` calls it; empty: the machine's hostname
   // [testing]
   Path software_clock;
 

@@ -38,6 +38,10 @@ TEST(Description, ReadsServersSitesFloorsAndSettings) {
       takeover_ms = 300
       poll_ms = 62.5
       anchor_sites = ["east"]
+      anchors_per_site = 5
+      [[region]]
+      name = "coast"
+      sites = ["east", "office"]
       [[site]]
       name = "east"
       latitude = 40.5826
@@ -62,7 +66,9 @@ TEST(Description, ReadsServersSitesFloorsAndSettings) {
                                        .host_poll = 62500us,
                                        .anchor_sites = {"east"},
                                        .places = {{"east", 40'582'600, -74'243'800, 200}},
-                                       .floors = {{"east", "west", 3800us}}}));
+                                       .floors = {{"east", "west", 3800us}},
+                                       .regions = {{"coast", {"east", "office"}}},
+                                       .anchors_per_site = 5}));
 }
 
 TEST(Description, TheSlewFollowsTheOscillatorsUnlessItIsGiven) {
@@ -77,6 +83,10 @@ TEST(Description, WhatIsImpossibleNamesItsLineAndRemedy) {
       {"[settings]\nframe_sm = 5", "c.toml:12: unknown key `frame_sm` in [settings]; did you"},
       {"[settings]\nanchor_sites = ['eats']", "c.toml:12: `anchor_sites` names the unknown site"},
       {"[[site]]\nname = 'x'\n[settings]\nanchor_sites = ['x']", "c.toml:13: anchor_sites names"},
+      {"[settings]\nanchors_per_site = 2", "c.toml:12: `anchors_per_site` must be a whole number"},
+      {"[[region]]\nname = 'r'\nsites = ['wset']", "c.toml:13: `sites` names the unknown site"},
+      {"[[region]]\nname = 'site'\nsites = ['east']", "c.toml:11: a region can't be named"},
+      {"[[region]]\nname = 'r'", "c.toml:11: [[region]] lacks `sites`"},
       {"[[site]]\nname = 'east'\nlatitude = 1", "c.toml:11: [[site]] lacks `longitude`"},
       {"[[site]]\nname = 'East '", "c.toml:12: `name` is \"East \", but an earlier entry has"},
       {"[[floor]]\nbetween = ['east']\nfloor_ms = 1", "c.toml:12: `between` must name two"},

@@ -229,9 +229,10 @@ TEST(LargestRoster, IsChangedSpreadAndReadUnderTheMtu) {
   std::vector<std::string> sites;
   for (Index n = 0; n < world.size(); n += 8) sites.push_back(world[n].member.site);
   Settings settings;
-  settings.anchor_sites.assign(sites.begin(), sites.begin() + kMostAnchors);
+  settings.anchor_sites = sites;
   for (size_t a = 0; a < sites.size(); ++a) {
     settings.places.push_back({sites[a]});
+    settings.regions.push_back({sites[a], {sites[a]}});
     for (size_t b = 0; b < a; ++b) settings.floors.push_back({sites[a], sites[b], 1ms});
   }
   world.passes = [&](const Packet&) { return world.random.below(100) != 0; };
