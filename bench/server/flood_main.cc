@@ -126,6 +126,7 @@ int run(int argc, char** argv) {
            .software_clocks = false,
            .adjust = [](ServerConfig& config) { config.reply_threads = 1; }});
   for (unsigned n = 0; n < kServers; ++n) on_cores({n}, [&] { rig.start(n); });
+  rig.found();
   check(eventually([&] { return rig.all_serve(); }), "the cluster comes up");
   std::optional<Hosts> hosts;
   on_cores({kServers}, [&] { hosts.emplace(rig); });

@@ -85,6 +85,7 @@ Throughput run_spanclock(unsigned cores, const Options& options) {
              config.events.clear();
            }});
   on_cores({0, cores}, [&] { rig.start(0); });
+  rig.found();
   check(eventually([&] { return rig.serves(0); }), "the server comes up");
   const Address& address = rig.member(0).address;
   LagProbe lag(address, host_keys_of(rig.keys(), 1));

@@ -18,6 +18,11 @@ constexpr Duration kFinalTimeout = 5s;
 Administrator::Administrator(const Testbed& testbed, const Addresses& addresses, Judge& judge)
     : testbed_(testbed), addresses_(addresses), judge_(judge) {}
 
+Result<> Administrator::found() {
+  const AdminResult result = run(Found{}, kTurn);
+  return result ? Result<>{} : tl::unexpected(result.error().text);
+}
+
 void Administrator::start() {
   for (const auto body : {&Administrator::watch, &Administrator::work}) {
     threads_.emplace_back([this, body](const std::stop_token& stop) {

@@ -19,6 +19,7 @@ class Administrator {
   // `testbed` and `judge` must outlive it.
   Administrator(const Testbed& testbed, const Addresses& addresses, Judge& judge);
 
+  Result<> found();
   void start();
   std::optional<NodeId> anchor(SiteIndex site);  // as of a moment ago
   // Asks until the cluster acknowledges, or until the next call for that server.

@@ -149,6 +149,9 @@ class Run : private Audience {
         fleet_.start_keepers().and_then([&] { return start_nodes(founders); }).and_then([this] {
           return await([this] { return stage_.steerer() ? "" : "no server is elected yet"; });
         });
+    if (done) {
+      done = await([this] { return administrator_.found() ? "" : "no era has begun yet"; });
+    }
     if (done) done = start_nodes(ids_from(testbed_.first_host(), testbed_.end()));
     return done.and_then([this] { return await([this] { return unready(); }); });
   }

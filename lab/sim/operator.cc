@@ -106,7 +106,7 @@ void Operator::conclude(uint16_t port, const AdminResult& result) {
   if (result) known_ = result->roster;
   recovered_ |= result && std::holds_alternative<Recover>(task.goal);
   if (result && task.server) world_.judge.on_change_acknowledged(*task.server, adds);
-  if (result || !task.server) {
+  if (result || (!task.server && !std::holds_alternative<Found>(task.goal))) {
     tasks_.erase(port);
     return;
   }

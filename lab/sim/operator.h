@@ -22,7 +22,7 @@ class Operator : public Actor, public Endpoint {
   bool awaits_change() const;
   // Whether a `recover` has been done since the last call.
   bool take_recovered() { return std::exchange(recovered_, false); }
-  // One try, as the command makes.
+  // One try, as the command makes. Founding goes on until it is done.
   void run(Goal goal);
   // Unless a rotation is under way.
   void rotate_keys();

@@ -60,6 +60,7 @@ class Simulation : public Stage, public Audience, public Actor {
     world_.agenda.after(0ns, *this, kSample);
     if (world_.tracing()) world_.agenda.after(0ns, *this, kTrace);
     world_.agenda.after(kTick, *this, kBookkeeping);
+    operator_.run(Found{});
     const auto warm = [this] {
       return unborn_ == 0 && world_.last_commit && world_.hosts_ready == hosts_.size();
     };
@@ -295,7 +296,8 @@ class Simulation : public Stage, public Audience, public Actor {
     if (!begins) return;
     if (node && fault.action == Action::transfer)
       operator_.run(Transfer{id_of(world_.nodes[*node].name)});
-    if (fault.action == Action::recover) operator_.run(Recover{fault.no_host_survived});
+    if (fault.action == Action::recover)
+      operator_.run(Recover{fault.no_host_survived ? Word::hosts_gone : Word::none});
     if (fault.action == Action::rotate_keys) operator_.rotate_keys();
   }
 

@@ -19,6 +19,12 @@ Survey::Scope scope_of(const Goal& goal) {
   return look != nullptr ? look->scope : Survey::Scope::steerer;
 }
 
+// Nothing, unless the goal takes a ticket.
+std::optional<Word> word_of(const Goal& goal) {
+  if (const auto* recover = std::get_if<Recover>(&goal)) return recover->word;
+  return std::holds_alternative<Found>(goal) ? std::optional{Word::never_ran} : std::nullopt;
+}
+
 }  // namespace
 
 Errand::Errand(AdminTarget target, Goal goal, uint64_t random_seed, LocalTime now, Duration timeout)
@@ -108,9 +114,8 @@ std::vector<Errand::Ask> Errand::asks_for(const ClusterView& view) {
   if (const auto* add = std::get_if<AddMember>(&goal_)) return change_asks(*add, view);
   if (const auto* remove = std::get_if<RemoveMember>(&goal_)) return change_asks(*remove, view);
   if (const auto* transfer = std::get_if<Transfer>(&goal_)) return transfer_asks(*transfer, view);
-  if (const auto* recover = std::get_if<Recover>(&goal_)) {
-    return {AskRecover{0, recover->no_host_survived}};
-  }
+  if (std::holds_alternative<Found>(goal_) && view.steerer() == nullptr) return {};
+  if (word_of(goal_)) return {AskRecover{}};
   if (const auto* settings = std::get_if<EditSettings>(&goal_)) {
     Settings edited = view.roster.settings;
     settings->edit(edited);
@@ -153,20 +158,30 @@ std::vector<Errand::Ask> Errand::transfer_asks(const Transfer& transfer, const C
   return {AskTransfer{transfer.to, view.epoch()}};
 }
 
-void Errand::on_answer(const AdminReply& reply, LocalTime now) {
-  if (!asking_) return;
-  if (const auto* recover = std::get_if<Recover>(&goal_)) {
-    const auto* offer = std::get_if<RecoveryOffer>(&reply.answer);
-    if (offer != nullptr && offer->needed && offer->answering < recover->least_answering) {
-      waiting_for_ = fmt::format("the servers that answer don't all hear each other ({} of {})",
-                                 offer->answering, recover->least_answering);
-      return;
-    }
-    if (offer != nullptr) {
-      begin_asking(asking_->server, {AskRecover{offer->ticket, recover->no_host_survived}}, now);
-    }
+void Errand::on_offer(const RecoveryOffer& offer, LocalTime now) {
+  const auto* recover = std::get_if<Recover>(&goal_);
+  const auto* found = std::get_if<Found>(&goal_);
+  if (recover != nullptr && offer.needed && offer.answering < recover->least_answering) {
+    waiting_for_ = fmt::format("the servers that answer don't all hear each other ({} of {})",
+                               offer.answering, recover->least_answering);
+  } else if (found != nullptr && found->ran_before && !offer.founded) {
+    result_ = tl::unexpected(AdminError{
+        AdminError::Kind::refused,
+        "this cluster has run before, so its servers' disks are old copies. They take the time "
+        "back from the hosts; if no host survived, run `spanclock recover --no-host-survived`"});
+  } else if (const auto word = word_of(goal_); word && asking_) {
+    begin_asking(asking_->server, {AskRecover{offer.ticket, *word}}, now);
     asking_->give_up = now + kRecoverySilence;
   }
+}
+
+void Errand::on_answer(const AdminReply& reply, LocalTime now) {
+  if (!asking_) return;
+  if (const auto* offer = std::get_if<RecoveryOffer>(&reply.answer)) {
+    on_offer(*offer, now);
+    return;
+  }
+  if (word_of(goal_)) asking_->give_up = now + kRecoverySilence;
   const auto* outcome = std::get_if<Outcome>(&reply.answer);
   if (outcome == nullptr) return;
   switch (outcome->kind) {

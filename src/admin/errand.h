@@ -32,11 +32,16 @@ struct Transfer {
 };
 
 struct Recover {
-  bool no_host_survived = false;
+  Word word = Word::none;
   size_t least_answering = 0;  // don't begin while the server that we ask hears fewer members
 };
 
-using Goal = std::variant<Look, AddMember, RemoveMember, EditSettings, Transfer, Recover>;
+// Begins the first era, on the word that the cluster has never run. Done if it has an era already.
+struct Found {
+  bool ran_before = false;  // as the caller knows; then disks with no era are old ones
+};
+
+using Goal = std::variant<Look, AddMember, RemoveMember, EditSettings, Transfer, Recover, Found>;
 
 struct AdminError {
   enum class Kind : uint8_t {
@@ -87,6 +92,7 @@ class Errand {
   void advance(LocalTime now, std::vector<Outgoing>& out);
   void on_surveyed(LocalTime now);
   void on_answer(const AdminReply& reply, LocalTime now);
+  void on_offer(const RecoveryOffer& offer, LocalTime now);
   void begin_asking(const Address& server, const std::vector<Ask>& asks, LocalTime now);
   std::vector<Ask> asks_for(const ClusterView& view);
   std::vector<Ask> change_asks(const Change& change, const ClusterView& view);

@@ -86,6 +86,16 @@ void add_steer(CLI::App& app, int& exit_code) {
   add_admin_options(command, options);
 }
 
+void add_found(CLI::App& app, int& exit_code) {
+  auto& command =
+      *app.add_subcommand("found", "Begin the time of a new cluster, once its servers run")
+           ->group(kGroup)
+           ->footer(
+               R"(It takes your word that the cluster has never run: the servers can't tell the files
+from `init` from old copies. It waits for the servers, and is safe to repeat.)");
+  add_admin_options(command, bind(command, run_found, exit_code));
+}
+
 void add_recover(CLI::App& app, int& exit_code) {
   auto& command =
       *app.add_subcommand("recover", "Go on after a majority of servers is lost for good")
@@ -147,7 +157,7 @@ void add_settings_flags(CLI::App& command, SettingsFlags& flags) {
 }
 
 void add_admin_commands(CLI::App& app, int& exit_code) {
-  for (const auto add : {add_status, add_member, add_steer, add_settings, add_recover}) {
+  for (const auto add : {add_found, add_status, add_member, add_steer, add_settings, add_recover}) {
     add(app, exit_code);
   }
 }

@@ -36,13 +36,14 @@ class Launch {
   Launch(const LocalCluster& cluster, Supervisor& supervisor, Duration timeout)
       : cluster_(cluster), supervisor_(supervisor), deadline_(began_ + timeout) {}
 
-  // `no_host_survived`: time may be lost, and nobody is left who could read the old one.
-  Result<> run(bool no_host_survived) {
+  // `word` is what the folder shows of the time before.
+  Result<> run(Word word) {
     auto done = start_servers();
     if (done) done = await([&] { return steering(); });
     if (done) dismiss_former_members();
     if (done) done = cluster_.reseed(view_.roster.members);
-    if (done && no_host_survived) done = await([&] { return time_restarted(); });
+    if (done && word == Word::never_ran) done = await([&] { return achieved(Found{}); });
+    if (done && word == Word::hosts_gone) done = await([&] { return time_restarted(); });
     for (const LocalNode& host : cluster_.hosts()) {
       if (done) done = start(host, hosts_);
     }
@@ -122,8 +123,12 @@ class Launch {
   Result<> time_restarted() {
     if (auto steered = steering(); !steered) return steered;
     if (std::ranges::any_of(summarize_sites(view_), &SiteSummary::serving)) return {};
-    const AdminResult declared = client_.run(Recover{.no_host_survived = true}, 3 * kLookFor);
-    return declared ? Result<>{} : tl::unexpected(declared.error().text);
+    return achieved(Recover{Word::hosts_gone});
+  }
+
+  Result<> achieved(const Goal& goal) {
+    const AdminResult result = client_.run(goal, kLookFor);
+    return result ? Result<>{} : tl::unexpected(result.error().text);
   }
 
   Result<> serving() {
@@ -208,7 +213,9 @@ Result<> run_cluster(const ClusterUpOptions& options, Supervisor& supervisor,
   // The old file names processes that are gone.
   std::filesystem::remove(layout.folder() / "cluster.json");
   Launch launch(*cluster, supervisor, options.timeout);
-  if (auto ready = launch.run(used && !cluster->any_host_reads()); !ready) return ready;
+  Word word = used ? Word::hosts_gone : Word::never_ran;
+  if (cluster->any_host_reads()) word = Word::none;
+  if (auto ready = launch.run(word); !ready) return ready;
   launch.announce();
   while (!supervisor.interrupted()) {
     for (const std::string& ending : supervisor.wait(std::nullopt)) note(ending);

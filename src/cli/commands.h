@@ -112,6 +112,7 @@ ExitCode run_member_list(const AdminOptions& options);
 ExitCode run_member_add(const MemberOptions& options);
 ExitCode run_member_remove(const MemberOptions& options);
 ExitCode run_transfer(const TransferOptions& options);
+ExitCode run_found(const AdminOptions& options);
 ExitCode run_recover(const RecoverOptions& options);
 ExitCode run_settings_show(const AdminOptions& options);
 ExitCode run_settings_set(const SettingsOptions& options);

@@ -104,7 +104,8 @@ void print_next_steps(const Layout& layout, const Description& description,
       "  1. Copy each server's folder to its machine, and run: spanclock-server --config "
       "server.toml\n"
       "  2. Copy each site's folder to its hosts, and run: spanclock-agent --config agent.toml\n"
-      "  3. Check: spanclock status --config {}",
+      "  3. Begin its time: spanclock found --config {0}\n"
+      "  4. Check: spanclock status --config {0}",
       shell_word(layout.admin_config().native()));
 }
 

@@ -75,7 +75,9 @@ ExitCode run_recover(const RecoverOptions& options) {
                      }
                      session.restart_timeout();
                      const AdminResult after =
-                         session.run(Recover{options.no_host_survived, view.statuses.size()})
+                         session
+                             .run(Recover{options.no_host_survived ? Word::hosts_gone : Word::none,
+                                          view.statuses.size()})
                              .and_then([&](const auto& /*before*/) {
                                return session.run(Look{Survey::Scope::steerer});
                              });

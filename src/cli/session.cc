@@ -52,11 +52,11 @@ Session::Seen Session::load_seen(const Path& config, ClusterId cluster) {
     const auto texts = table->texts(key).value_or(std::vector<std::string>{});
     return std::set(texts.begin(), texts.end());
   };
-  return {set_of("names"), set_of("addresses")};
+  return {set_of("names"), set_of("addresses"), table->flag("era").value_or(false)};
 }
 
-void Session::remember(const std::vector<Member>& members) {
-  Seen seen{seen_.names};
+void Session::remember(const std::vector<Member>& members, bool era) {
+  Seen seen{.names = seen_.names, .era = seen_.era || era};
   for (const Member& member : members) {
     seen.names.insert(member.name);
     seen.addresses.insert({member.address.text(), member.wan_address.text()});
@@ -65,20 +65,25 @@ void Session::remember(const std::vector<Member>& members) {
   seen_ = std::move(seen);
   const auto only_writer = lock_file(config_);
   if (!only_writer) return;
-  seen_.names.merge(load_seen(config_, cluster_).names);
+  Seen stored = load_seen(config_, cluster_);
+  seen_.names.merge(stored.names);
+  seen_.era |= stored.era;
   const std::string text = fmt::format(
       "# The servers that `spanclock` has seen. It is a cache, and may be deleted.\n"
-      "version = {}\ncluster = \"{}\"\nnames = {}\naddresses = {}\n",
-      kSeenVersion, cluster_text(cluster_), toml_list(seen_.names), toml_list(seen_.addresses));
+      "version = {}\ncluster = \"{}\"\nnames = {}\naddresses = {}\nera = {}\n",
+      kSeenVersion, cluster_text(cluster_), toml_list(seen_.names), toml_list(seen_.addresses),
+      seen_.era);
   std::ignore = replace_file(seen_file(config_), as_bytes(text), Sync::none);
 }
 
 AdminResult Session::run(Goal goal) {
+  const bool founds = std::holds_alternative<Found>(goal);
   AdminResult view = client_.run(
       std::move(goal), std::max<Duration>(deadline_ - std::chrono::steady_clock::now(), 0ns));
   // A view with no steerer may rest on an old roster, which must not displace a newer one.
   if (view && (view->steerer() != nullptr || seen_.addresses.empty())) {
-    remember(view->roster.members);
+    const ServerStatus* freshest = view->freshest();
+    remember(view->roster.members, founds || (freshest != nullptr && freshest->era.id != 0));
   } else if (view) {
     for (const Member& member : view->roster.members) seen_.names.insert(member.name);
   }

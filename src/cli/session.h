@@ -21,13 +21,15 @@ class Session {
   ClusterId cluster() const { return cluster_; }
   // Whether a server of this name was a member at any look through this configuration.
   bool has_seen(const std::string& name) const { return seen_.names.contains(name); }
+  bool has_seen_an_era() const { return seen_.era; }
   // Notes servers, if the folder may be written.
-  void remember(const std::vector<Member>& members);
+  void remember(const std::vector<Member>& members, bool era = false);
 
  private:
   struct Seen {
     std::set<std::string> names;
     std::set<std::string> addresses;  // of the latest members
+    bool era = false;
 
     bool operator==(const Seen&) const = default;
   };

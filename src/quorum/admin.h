@@ -12,6 +12,7 @@
 #include "cluster/roster.h"
 #include "cluster/status.h"
 #include "quorum/pieces.h"
+#include "quorum/word.h"
 
 namespace sc {
 
@@ -73,14 +74,15 @@ struct AskTransfer {
 
 // Goes on with the servers that answer, on the operator's word that the others are down. If they
 // are no majority, the others are removed from the roster. A cluster with a steerer is left as it
-// is, apart from `no_host_survived`.
+// is, apart from the `word`. With Word::never_ran, it only waits for a steerer and the first era.
 // Ask first with no ticket, to get a `RecoveryOffer`; then keep asking the same server with its
 // ticket, for an `Outcome`.
 struct AskRecover {
   uint64_t ticket = 0;
-  bool no_host_survived = false;
+  Word word = Word::none;
 
-  void fields(auto& visit) { visit(ticket, no_host_survived); }
+  void fields(auto& visit) { visit(ticket, word); }
+  bool valid() const { return word <= Word::never_ran; }
 };
 
 struct RecoveryOffer {
@@ -88,8 +90,9 @@ struct RecoveryOffer {
   bool needed = false;     // false: a steerer is in office
   uint32_t answering = 0;  // members that this server hears, itself included
   uint32_t members = 0;
+  bool founded = false;  // the disks hold an era
 
-  void fields(auto& visit) { visit(ticket, needed, answering, members); }
+  void fields(auto& visit) { visit(ticket, needed, answering, members, founded); }
 };
 
 struct Outcome {

@@ -158,10 +158,7 @@ bool Campaign::others_kept_seats() const {
 
 // For hosts and servers that could show the disks to be old.
 bool Campaign::has_listened() const {
-  const bool founding = context_->store.head().payload.empty();
-  if (founding && context_->now < context_->hosts_back_at) return false;
-  return context_->now >= context_->listens_until || (poll_.size() == 1 && founding) ||
-         planted("deaf-resumption");
+  return context_->now >= context_->listens_until || planted("deaf-resumption");
 }
 
 std::optional<Mandate> Campaign::mandate_in_poll() const {

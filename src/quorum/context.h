@@ -66,13 +66,9 @@ struct Context {
     wall = reading;
     if (hosts_back_at) return;
     const Duration founded = store.memory().founded;
-    const bool old = founded != 0ns && std::chrono::abs(wall - founded) > kHostsReturnIn &&
-                     !planted("old-record-trusted");
-    hosts_back_at = now + (old ? kHostsReturnIn : 0ns);
-  }
-  // Until then, hosts may yet say that they have had this cluster's time.
-  LocalTime founds_from() const {
-    return std::max(listens_until, hosts_back_at.value_or(listens_until));
+    const bool is_new = store.head().payload.empty() &&
+                        (founded == 0ns || std::chrono::abs(wall - founded) <= kHostsReturnIn);
+    hosts_back_at = now + (is_new ? 0ns : kHostsReturnIn);
   }
 
   ServerId self;
@@ -84,7 +80,7 @@ struct Context {
   // the silence of others.
   LocalTime now;
   LocalTime listens_until = now + timing().solitude();  // before it may go on by the disks
-  std::optional<LocalTime> hosts_back_at;
+  std::optional<LocalTime> hosts_back_at;               // until then, their silence proves nothing
   Duration wall{};
 };
 

@@ -66,7 +66,11 @@ void Desk::on_request(const ForwardedRequest& request, const std::optional<Origi
 Desk::Answer Desk::answer(const AdminRequest& request) {
   if (const auto* ask = std::get_if<AskRoster>(&request.ask)) return page(*ask);
   if (const auto* ask = std::get_if<AskRecover>(&request.ask)) {
-    return ask->ticket == 0 ? offer_recovery() : recover(*ask);
+    if (ask->ticket == 0) return offer_recovery();
+    if (!ticket_ || ticket_->value != ask->ticket || context_->now >= ticket_->expires) {
+      return outcome(Kind::stale, "the offer to recover has expired");
+    }
+    return ask->word == Word::never_ran ? found() : recover(*ask);
   }
   Office* office = election_->office();
   if (!office) {
@@ -210,7 +214,8 @@ Desk::Answer Desk::offer_recovery() {
                    "this server is on no roster that it knows; ask one that kept its disk");
   }
   const auto members = static_cast<uint32_t>(store.roster()->members.size());
-  RecoveryOffer offer{.needed = election_->office() == nullptr, .members = members};
+  RecoveryOffer offer{
+      .needed = election_->office() == nullptr, .members = members, .founded = founded()};
   if (const Office* office = election_->office()) {
     for (const Member& member : store.roster()->members) {
       if (office->followers().heard_within(member.id(), context_->timing().takeover)) {
@@ -232,10 +237,31 @@ Desk::Answer Desk::offer_recovery() {
   return offer;
 }
 
-Outcome Desk::recover(const AskRecover& ask) {
-  if (!ticket_ || ticket_->value != ask.ticket || context_->now >= ticket_->expires) {
-    return outcome(Kind::stale, "the offer to recover has expired");
+bool Desk::founded() const {
+  const Head& head = context_->store.head();
+  return !head.payload.empty() && !head.payload_waits;
+}
+
+Outcome Desk::found() {
+  if (founded()) return outcome(Kind::done);
+  Office* office = election_->office();
+  if (!office) return outcome(Kind::stale, "the steerer has changed");
+  const Store& store = context_->store;
+  if (store.head().payload.empty() && store.head().word != Word::never_ran) {
+    if (store.memory().heard.epoch != 0) {
+      return outcome(
+          Kind::refused,
+          "this cluster has run before: hosts have had its time; see `spanclock status`");
+    }
+    if (context_->now < context_->hosts_back_at) {
+      return outcome(Kind::pending, "listening for hosts that have had this cluster's time");
+    }
+    office->declare(Word::never_ran);
   }
+  return outcome(Kind::pending, "the first frame has yet to be saved");
+}
+
+Outcome Desk::recover(const AskRecover& ask) {
   Office* office = election_->office();
   if (!office) {
     if (!ticket_->needed || ticket_->signs_of_life != election_->signs_of_life()) {
@@ -245,9 +271,7 @@ Outcome Desk::recover(const AskRecover& ask) {
     return outcome(Kind::pending, "electing a steerer from the servers that answer");
   }
   if (!office->roster_saved()) return outcome(Kind::pending, "a majority has yet to save it");
-  if (ask.no_host_survived && !std::exchange(ticket_->declared, true)) {
-    office->declare_hosts_gone();
-  }
+  if (ask.word != Word::none && !std::exchange(ticket_->declared, true)) office->declare(ask.word);
   return office->declaration_committed()
              ? outcome(Kind::done)
              : outcome(Kind::pending, "a majority has yet to hear of it");

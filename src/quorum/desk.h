@@ -44,6 +44,8 @@ class Desk {
   Outcome make_way(uint64_t id, const Office& office);
   Outcome transfer(const AskTransfer& ask, const Office& office);
   Answer offer_recovery();
+  bool founded() const;
+  Outcome found();
   Outcome recover(const AskRecover& ask);
 
   Errand& errand(uint64_t id, const Office& office);

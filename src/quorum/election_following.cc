@@ -14,11 +14,6 @@ Election::Election(Context& context, std::vector<Address> seeds)
   Duration listening = context.timing().takeover;
   if (alone()) listening = context.store.seated() ? 0ns : context.timing().doubt();
   turns_from_ = context.now + listening;
-  // A new cluster's servers may well start before anything else, so they elect a steerer at once.
-  // A lone one has no sign that its network works, and its first payload waits a little for one.
-  if (context.store.head().payload.empty() && context.store.roster()) {
-    context.listens_until = context.now + (alone() ? context.timing().solitude() / 6 : listening);
-  }
   inquire_at_ = context.now + (context.store.on_roster() ? context.timing().beat() : 0ns);
   loyal_until_ = context.now + context.timing().loyalty();
 }

@@ -53,7 +53,7 @@ Office::Office(Context& context, const Victory& victory)
   if (victory.mandate != Mandate::majority) {
     charter = recovered_charter(context.membership(), victory);
     head.loss = std::max(head.loss, victory.loss);
-    head.hosts_gone = false;  // hosts may have come since that was declared
+    head.word = Word::none;  // hosts may have come since it was given
   }
   if (victory.mandate >= Mandate::disks)
     head.lineage = resumed(head.lineage, victory, context.store.memory().heard);
@@ -215,7 +215,7 @@ void Office::propose(Bytes payload, Durability durability) {
   head.payload_waits = durability == Durability::before_commit || head.payload.empty();
   head.payload = std::move(payload);
   head.loss = Loss::none;
-  head.hosts_gone = head.hosts_gone && durability == Durability::none;
+  if (head.payload_waits || durability != Durability::none) head.word = Word::none;
   payload_entry_ = head.position.sequence;
   frame_pending_ = true;
   context_->events.push_back({Event::Kind::frame_proposed, epoch_, payload_entry_});
@@ -224,9 +224,9 @@ void Office::propose(Bytes payload, Durability durability) {
   append(std::move(head), durable);
 }
 
-void Office::declare_hosts_gone() {
+void Office::declare(Word word) {
   Head head = successor();
-  head.hosts_gone = true;
+  head.word = word;
   declaration_entry_ = head.position.sequence;
   append(std::move(head), false);
 }

@@ -37,7 +37,7 @@ class Office {
   std::optional<LocalTime> waiting_for_disks() const;
 
   void propose(Bytes payload, Durability durability);
-  void declare_hosts_gone();
+  void declare(Word word);
   bool declaration_committed() const { return committed_ >= declaration_entry_; }
 
   // Whether the roster is on the disks of a majority of the old and of the new members.

@@ -199,12 +199,6 @@ uint64_t Quorum::histories_left() const { return node_->context.store.histories_
 
 bool Quorum::contradicted() const { return node_->context.store.contradicted(); }
 
-bool Quorum::hosts_may_have_time() const {
-  const quorum::Context& context = node_->context;
-  return context.store.memory().heard.epoch != 0 ||
-         (context.now < context.founds_from() && !planted("deaf-founding"));
-}
-
 const Bytes& Quorum::payload() const { return node_->context.store.head().payload; }
 
 bool Quorum::payload_incomplete() const {
@@ -215,7 +209,7 @@ bool Quorum::durable_payload_lost() const {
   return node_->context.store.head().loss == quorum::Loss::any;
 }
 
-bool Quorum::hosts_declared_gone() const { return node_->context.store.head().hosts_gone; }
+Word Quorum::word() const { return node_->context.store.head().word; }
 
 bool Quorum::settled() const {
   const quorum::Office* office = node_->election.office();

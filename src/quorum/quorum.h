@@ -111,8 +111,6 @@ class Quorum {
   uint64_t histories_left() const;
   // Whether somebody knows of a saved change of roster that this server lacks.
   bool contradicted() const;
-  // With an empty payload: whether there may have been one, which the disks have lost.
-  bool hosts_may_have_time() const;
 
   // The newest payload that this server holds, committed or not. Empty in a new cluster.
   const Bytes& payload() const;
@@ -122,8 +120,8 @@ class Quorum {
   // True while `payload_incomplete()` may have cost durable ones too: after `spanclock recover`,
   // or with a majority of the disks emptied or seen to have gone back.
   bool durable_payload_lost() const;
-  // True once an operator has declared that no host survived, until the next durable proposal.
-  bool hosts_declared_gone() const;
+  // What an operator has vouched for, until the next durable proposal.
+  Word word() const;
 
   // These are for the steerer alone.
   // Whether `payload()` is committed in this epoch, so that the next may be proposed.

@@ -12,6 +12,7 @@
 #include "cluster/roster.h"
 #include "quorum/lineage.h"
 #include "quorum/pieces.h"
+#include "quorum/word.h"
 
 namespace sc {
 
@@ -66,7 +67,7 @@ struct Head {
   bool saving = false;         // `durable` isn't known to be on a majority of disks yet
   bool payload_waits = false;  // the payload isn't committed until it is
   Loss loss = Loss::none;
-  bool hosts_gone = false;
+  Word word = Word::none;  // until the next durable payload
   Bytes payload;
   // Never sent: some of the payload's fragments have yet to arrive, so the head can't be adopted.
   bool payload_missing = false;
@@ -82,10 +83,11 @@ struct Head {
   }
 
   void fields(auto& visit) {
-    visit(position, lineage, durable, membership, saving, payload_waits, loss, hosts_gone, payload);
+    visit(position, lineage, durable, membership, saving, payload_waits, loss, word, payload);
   }
   bool valid() const {
-    return durable <= position && loss <= Loss::any && payload.size() <= kLargestPayload;
+    return durable <= position && loss <= Loss::any && word <= Word::never_ran &&
+           payload.size() <= kLargestPayload;
   }
 };
 

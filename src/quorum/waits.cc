@@ -86,10 +86,6 @@ std::optional<Wait> reason_to_wait(const Context& context, const Election& elect
     if (office->doubted()) {
       return Wait{"no majority answers this steerer", "check the other servers and the network"};
     }
-    if (store.head().payload.empty() && context.now < context.founds_from()) {
-      return Wait{"the time begins once hosts could have said that they have it already", "wait",
-                  0ns, context.founds_from() - context.now};
-    }
     const auto since = office->waiting_for_disks();
     if (!since || context.now - *since < context.timing().patience()) return std::nullopt;
     return Wait{"too few servers have saved the latest change",

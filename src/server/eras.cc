@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/planted.h"
+#include "cluster/outage.h"
 
 namespace sc {
 namespace {
@@ -13,11 +14,6 @@ constexpr Duration kHandbacksTake = 2s;
 
 Era era_of(uint64_t id, const Settings& settings) {
   return {id, settings.oscillator_ppm, settings.slew_ppm, settings.refuse};
-}
-
-// An empty register alone doesn't show that: the disks may have gone back to the founding.
-bool never_had_time(const Frame& last, const Quorum& quorum) {
-  return last.era.id == 0 && (!quorum.hosts_may_have_time() || planted("first-era-twice"));
 }
 
 // The same from the last frame, as any counter within the limits would count it.
@@ -72,8 +68,7 @@ std::optional<History> Eras::begin(const History& old, const std::vector<ProbeRe
                                    const Quorum& quorum, LocalTime now) {
   const Frame& last = old.frame;
   const Settings& settings = quorum.roster()->settings;
-  const bool unread = never_had_time(last, quorum) || quorum.hosts_declared_gone() ||
-                      planted("new-era-at-once") ||
+  const bool unread = ends_old_spans(quorum.word()) || planted("new-era-at-once") ||
                       now - last_proposal_ >= era_wait(last, settings);
   if (idle_rounds_ < kRoundsBeforeFounding || !unread) return std::nullopt;
   founding_ = true;
@@ -93,12 +88,17 @@ std::optional<Wait> Eras::wait(const Frame& last, const Settings& settings, Loca
   if ((last.era.id == 0 && founding_) || idle_rounds_ < kRoundsBeforeFounding ||
       so_far < kHandbacksTake)
     return std::nullopt;
+  const Duration left = std::max(era_wait(last, settings) - so_far, 0ns);
+  if (last.era.id == 0) {
+    return Wait{std::string(Outage{Outage::Cause::unfounded}.why()),
+                "if it has never run, run `spanclock found`", so_far, left};
+  }
   return Wait{
       "no server or host that can be reached still has the time; a new era begins once every "
       "older span must be past the refusal limit",
       "reconnect a host or server that kept running or, if no host survived, run `spanclock "
       "recover --no-host-survived`",
-      so_far, std::max(era_wait(last, settings) - so_far, 0ns)};
+      so_far, left};
 }
 
 }  // namespace sc

@@ -97,7 +97,7 @@ std::optional<Framer::Proposal> Framer::build(const Frame& last,
     return std::nullopt;
   }
   if (founding) out.notice(fmt::format("era {} begins", frame->era.id));
-  const bool durable = founding || history.lost_until || quorum.hosts_declared_gone();
+  const bool durable = founding || history.lost_until || quorum.word() != Word::none;
   // A steerer that wakes from a pause may have no majority. Its frame could still reach the disks,
   // and after a power cut the whole pause would count as steered. So it repeats the last one first.
   const bool after_gap = !durable && frame->horizon > frame->saved_horizon;

@@ -106,6 +106,7 @@ class Director:
     def found(self) -> None:
         for node in self.cluster.founders + self.cluster.hosts:
             self.cluster.start(node)
+        self.wait_for(lambda: self.cluster.admin("found")[0] == 0, "the founding")
         for server in self.cluster.servers[len(self.cluster.founders):]:
             self.add(server)
 

@@ -39,6 +39,7 @@ TEST_F(Init, ItsFilesRunAClusterAsTheyAre) {
                           "--note-dir", notes});
     const Running agent({program("spanclock-agent"), "--config", made["sites"][0]["agent_config"],
                          "--page", folder / "page"});
+    EXPECT_TRUE(ended(spanclock({"found", "--config", made["admin_config"]}), 0));
     EXPECT_TRUE(ended(spanclock({"wait", "--timeout", "60", "--page", folder / "page"}), 0))
         << server.err();
     EXPECT_TRUE(
@@ -56,11 +57,14 @@ TEST_F(Init, ItsFilesCopiedToAMachineAgainRepeatNeitherEpochNorEra) {
   const std::string founding = must(read_file(state));
   const Running agent({program("spanclock-agent"), "--config", made["sites"][0]["agent_config"],
                        "--page", folder / "page"});
-  const auto boot = [&] {
+  const auto boot = [&](bool first) {
     must(replace_file(state, as_bytes(founding), Sync::none));
     const TempFolder notes("/dev/shm");
     const Running server({program("spanclock-server"), "--config", made["servers"][0]["config"],
                           "--note-dir", notes.path()});
+    if (first) {
+      EXPECT_TRUE(ended(spanclock({"found", "--config", made["admin_config"]}), 0));
+    }
     Ran status;
     EXPECT_TRUE(eventually([&] {
       status = spanclock({"status", "--check", "--json", "--config", made["admin_config"]});
@@ -69,8 +73,8 @@ TEST_F(Init, ItsFilesCopiedToAMachineAgainRepeatNeitherEpochNorEra) {
     EXPECT_TRUE(ended(spanclock({"wait", "--timeout", "60", "--page", folder / "page"}), 0));
     return status.json();
   };
-  const nlohmann::json first = boot();
-  const nlohmann::json second = boot();
+  const nlohmann::json first = boot(true);
+  const nlohmann::json second = boot(false);
   EXPECT_GT(second.at("epoch"), first.at("epoch"));
   EXPECT_EQ(second.at("era"), first.at("era"));
 }

@@ -9,7 +9,7 @@ function(spanclock_fuzzer name)
   target_link_libraries(fuzz_${name} PRIVATE ${ARGN})
 endfunction()
 
-spanclock_fuzzer(cluster spanclock_server spanclock_agent spanclock_config)
+spanclock_fuzzer(cluster spanclock_admin spanclock_server spanclock_agent spanclock_config)
 spanclock_fuzzer(config spanclock_config)
 target_link_options(fuzz_config PRIVATE -Wl,--wrap=getaddrinfo)
 spanclock_fuzzer(ledger spanclock_ledger)

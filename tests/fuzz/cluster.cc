@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "admin/errand.h"
 #include "agent/agent.h"
 #include "config/key_files.h"
 #include "quorum/store.h"
@@ -17,6 +18,7 @@ namespace {
 
 constexpr size_t kServers = 3;
 constexpr size_t kHost = kServers;
+constexpr size_t kAdmin = kHost + 1;
 
 Address address_of(size_t node) { return Address::v4(0x7f000001 + node, 7340); }
 
@@ -106,9 +108,9 @@ class World {
     }
   }
 
-  void send_from_host(Outbox sends) {
+  void send_from(size_t node, auto sends) {
     for (Outgoing& send : sends)
-      flying_.push_back({address_of(kHost), send.to, std::move(send.bytes)});
+      flying_.push_back({address_of(node), send.to, std::move(send.bytes)});
   }
 
   void run_timers() {
@@ -123,7 +125,10 @@ class World {
     }
     Outbox sends;
     agent_.on_timer({1, time_}, sends);
-    send_from_host(std::move(sends));
+    send_from(kHost, std::move(sends));
+    std::vector<Outgoing> asks;
+    founding_.on_timer(time_, asks);
+    send_from(kAdmin, std::move(asks));
   }
 
   void answer_host(Node& node, const Packet& request) {
@@ -142,8 +147,13 @@ class World {
     if (packet.to == address_of(kHost)) {
       Outbox sends;
       agent_.on_packet(incoming, {1, time_}, sends);
-      send_from_host(std::move(sends));
+      send_from(kHost, std::move(sends));
       agent_.report();
+    }
+    if (packet.to == address_of(kAdmin)) {
+      std::vector<Outgoing> asks;
+      founding_.on_packet(packet.bytes, time_, asks);
+      send_from(kAdmin, std::move(asks));
     }
     for (Node& node : nodes_) {
       if (packet.to == node.setup.self.address) answer_host(node, packet);
@@ -163,6 +173,7 @@ class World {
   Responder responder_{keys_};
   Agent agent_{std::make_shared<AgentSetup>(AgentSetup{host_keys_, id_of("a"), {address_of(0)}}), 1,
                Instant{1, time_}};
+  Errand founding_{{admin_keys_of(keys_), {address_of(0)}}, Found{}, 1, time_, 1min};
   std::deque<Packet> flying_;
 };
 

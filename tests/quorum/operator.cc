@@ -57,11 +57,11 @@ Outcome transfer(World& world, Index server, Index heir, Duration limit) {
   return std::get<Outcome>(call(world, server, {ask}, limit));
 }
 
-Outcome recover(World& world, Index server, bool no_host_survived) {
+Outcome recover(World& world, Index server, Word word) {
   const Answer answer = call(world, server, {AskRecover{}});
   const auto* offer = std::get_if<RecoveryOffer>(&answer);
   if (!offer) return std::get<Outcome>(answer);
-  return std::get<Outcome>(call(world, server, {AskRecover{offer->ticket, no_host_survived}}));
+  return std::get<Outcome>(call(world, server, {AskRecover{offer->ticket, word}}));
 }
 
 }  // namespace sc::test

@@ -20,6 +20,6 @@ Outcome change(World& world, Index server, const Change& wanted, Duration limit 
 Outcome add(World& world, Index server, Index newcomer, Duration limit = 10s);
 Outcome remove(World& world, Index server, Index leaver, Duration limit = 10s);
 Outcome transfer(World& world, Index server, Index heir, Duration limit = 10s);
-Outcome recover(World& world, Index server, bool no_host_survived = false);
+Outcome recover(World& world, Index server, Word word = Word::none);
 
 }  // namespace sc::test

@@ -107,16 +107,16 @@ TEST(Recovery, OnOrderDropsTheAbsentWhoLearnOfItOnReturning) {
   EXPECT_EQ(offer.answering, 2);
   EXPECT_EQ(offer.members, 5);
   world.proposing = false;
-  ASSERT_THAT(recover(world, 4, true), kDone);
+  ASSERT_THAT(recover(world, 4, Word::hosts_gone), kDone);
   EXPECT_EQ(world.quorum(3).roster()->members.size(), 2);
   EXPECT_TRUE(world.quorum(3).durable_payload_lost());
-  EXPECT_TRUE(world.quorum(3).hosts_declared_gone());
+  EXPECT_EQ(world.quorum(3).word(), Word::hosts_gone);
 
   world.proposing = true;
   world.durable_percent = 100;
   for (Index n = 0; n < 3; ++n) world.start(n);
   world.run(3s);
-  EXPECT_FALSE(world.quorum(3).hosts_declared_gone());
+  EXPECT_EQ(world.quorum(3).word(), Word::none);
   for (Index n = 0; n < 3; ++n) EXPECT_EQ(world.quorum(n).standing(), Standing::removed);
   EXPECT_EQ(world.takeovers(), 1);
 }

@@ -127,39 +127,6 @@ TEST(Listening, EndsAfterAMinuteOrSoonAfterAnyoneAsks) {
   EXPECT_LT(world.takeover_time(), 550ms);
 }
 
-TEST(Listening, HoldsBackTheFirstEraOfALoneFounderThatHearsNobody) {
-  for (const bool reached : {false, true}) {
-    World world({.members = 1, .first_counter = std::nullopt});
-    world.proposing = false;
-    world[0].host.reset();
-    world.reboot(0);
-    world.run(5s);
-    EXPECT_EQ(world.steerer(), 0);
-    EXPECT_TRUE(world.quorum(0).hosts_may_have_time());
-    if (reached) world.quorum(0).hear_host({});
-    world.run(reached ? 600ms : 5100ms);
-    EXPECT_FALSE(world.quorum(0).hosts_may_have_time());
-  }
-}
-
-TEST(Listening, WaitsForBackedOffHostsOnAFoundingRecordThatIsNotNew) {
-  for (const Duration age : {Duration{1s}, Duration{1h}}) {
-    World world({.members = 3, .first_counter = std::nullopt});
-    world.proposing = false;
-    const Bytes record = founding_record(world.keys.cluster, *world.quorum(0).roster(),
-                                         std::nullopt, kFirstDate - age);
-    for (Index n = 0; n < world.size(); ++n) {
-      world.power_off(n);
-      world[n].disk = record;
-      world.start(n);
-    }
-    world.run(2500ms);
-    EXPECT_EQ(world.quorum(0).hosts_may_have_time(), age == 1h);
-    world.run(1s);
-    EXPECT_FALSE(world.quorum(0).hosts_may_have_time());
-  }
-}
-
 // The others may be too few to steer, and may have rebooted too.
 TEST(Listening, KeepsFoundersFromGoingOnWhileTheNetworkWorks) {
   for (uint64_t seed = 1; seed <= 200 && !HasFailure(); ++seed) {

@@ -127,6 +127,7 @@ TEST_F(Serving, ALogThatNobodyReadsHoldsNothingUp) {
   while (write(pipe.get(), block.data(), 1) > 0) continue;
   rig->process(0).signal(SIGHUP);  // one more line, which can't be written
 
+  rig->found();
   expect_all_to_serve();
   const size_t joiner = rig->lay_out_joiner();
   rig->start(joiner);
@@ -148,6 +149,7 @@ TEST_F(Serving, SystemdHearsWhenTheServerIsReady) {
   std::array<char, 64> message{};
   EXPECT_GT(read(systemd.get(), message.data(), message.size() - 1), 0);
   EXPECT_STREQ(message.data(), "READY=1");
+  rig->found();
   expect_all_to_serve();
 }
 

@@ -59,6 +59,11 @@ void Rig::start(size_t server) {
 
 void Rig::start_all() {
   for (size_t server = 0; server < size(); ++server) start(server);
+  if (!std::exchange(founded_, true)) found();
+}
+
+void Rig::found() const {
+  must(administer(Found{}).map_error([](const AdminError& error) { return error.text; }));
 }
 
 std::optional<HostReply> Rig::ask(size_t server, const HostKeys& keys, Duration patience) {

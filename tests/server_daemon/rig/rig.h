@@ -45,7 +45,9 @@ class Rig {
   // Lays out one more server, which is no member yet. Returns its index.
   size_t lay_out_joiner();
   void start(size_t server);
+  // The first time, it also founds the cluster.
   void start_all();
+  void found() const;
   void kill(size_t server) { processes_.at(server) = Child(); }
   Child& process(size_t server) { return processes_.at(server); }
 
@@ -78,6 +80,7 @@ class Rig {
   std::vector<Member> members_;
   std::vector<Child> processes_;
   ClusterTime highest_lower_edge_;
+  bool founded_ = false;
   size_t answers_ = 0;
   size_t misordered_ = 0;
 };
