@@ -12,7 +12,8 @@ include(cmake/dependencies.cmake)
 
 # Each folder under src/ is one part, and names the parts that it uses.
 if(SPANCLOCK_PROGRAMS)
-  file(GLOB parts CONFIGURE_DEPENDS src/*/CMakeLists.txt lab/CMakeLists.txt examples/CMakeLists.txt)
+  file(GLOB parts CONFIGURE_DEPENDS src/*/CMakeLists.txt lab/CMakeLists.txt examples/CMakeLists.txt
+       postgres/CMakeLists.txt)
 else()
   set(parts base time wire cluster quorum os config clock page sync reader)
   list(TRANSFORM parts REPLACE ".+" "src/\\0/CMakeLists.txt")

@@ -7,9 +7,9 @@ declare -A packages=(
   [test]="libgtest-dev libgmock-dev libbenchmark-dev librapidcheck-dev libcpp-httplib-dev python3
           python3-dev python3-pip python3-setuptools python3-wheel golang-go"
   [lint]="git clang-format-19 clang-tidy-19 libclang-rt-19-dev shellcheck flake8 mypy
-          golang-go libpq-dev"
+          golang-go"
   [package]="dpkg-dev file"
-  [ledger]="postgresql-15 libpq-dev python3"
+  [ledger]="postgresql-15 postgresql-server-dev-15 python3-psycopg"
   [ci]="clang-19 llvm-19 spin systemd chromium"
 )
 

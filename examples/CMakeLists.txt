@@ -11,9 +11,3 @@ target_link_libraries(stamp_c PRIVATE spanclock::spanclock)
 
 add_executable(stamp_cc stamp.cc)
 target_link_libraries(stamp_cc PRIVATE spanclock::spanclock)
-
-find_package(PostgreSQL QUIET)
-if(PostgreSQL_FOUND)
-  add_executable(teller ledger/teller.cc)
-  target_link_libraries(teller PRIVATE spanclock::spanclock PostgreSQL::PostgreSQL)
-endif()

@@ -1,155 +1,118 @@
-#!/usr/bin/env python3
-"""Commits to two separate PostgreSQL servers from four hosts while the steerer is killed.
+#!/usr/bin/python3
+"""Moves money between two PostgreSQL servers, and audits it meanwhile, while the steerer is killed.
 
-A customer makes one entry after another, each at a host drawn at random, so the entries' real
-order is known. It does that twice: with Spanclock's stamps and commit wait, and with wall clocks.
+Each audit adds up both servers twice: in a snapshot at one time, and with plain queries. One
+customer makes one transfer after another, so the real order of those is known, and is checked too.
 """
 
 import argparse
-import json
-import os
+import itertools
 import random
-import shutil
-import signal
 import subprocess
 import sys
-import tempfile
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Callable
 
-BUILD = Path(__file__).resolve().parents[2] / "build"
-# The hosts share this machine's wall clock, so each is given an error of its own.
-WALL_ERRORS_MS = [-4, 3, 1, -2]
-ENTRIES = 500  # before the crash, and again after the takeover
+import bank
+from servers import BUILD, Cluster, Connection, Postgres, install_extension, value, wait_until
 
-
-def start(cleanup: ExitStack, command: list[Any], **options: Any) -> "subprocess.Popen[str]":
-    process = cleanup.enter_context(subprocess.Popen(command, text=True, **options))
-    cleanup.callback(process.send_signal, signal.SIGINT)
-    return process
+CUSTOMERS = 4
+AUDITORS = 2
+MONEY = 2 * bank.ACCOUNTS * bank.OPENING_BALANCE
+STAGE_SECONDS = 2  # before the crash, and again after the takeover
 
 
-def repeat(step: Callable[[], object], until: Callable[[], bool], what: str) -> None:
-    deadline = time.monotonic() + 60
-    while not until():
-        if time.monotonic() > deadline:
-            sys.exit(f"Gave up waiting for {what}.")
-        step()
+@dataclass
+class Audit:
+    at_ns: int
+    totals: list[int]
+    plain_total: int
 
 
-class Database:
-    """A PostgreSQL server of its own, reached only through a socket in its folder."""
+def make_transfers(servers: list[Connection], customer: int, stop: threading.Event) -> int:
+    def account() -> tuple[Connection, int]:
+        return random.choice(servers), random.randint(1, bank.ACCOUNTS)
 
-    def __init__(self, cleanup: ExitStack, name: str) -> None:
-        self.name = name
-        self.tools = Path(subprocess.check_output(["pg_config", "--bindir"], text=True).strip())
-        folder = cleanup.enter_context(tempfile.TemporaryDirectory())
-        owner: dict[str, Any] = {"cwd": folder, "stdout": subprocess.DEVNULL}
-        if os.geteuid() == 0:  # PostgreSQL refuses to run as root
-            shutil.chown(folder, "postgres")
-            owner.update(user="postgres", group="postgres", extra_groups=[])
-        subprocess.run([self.tools / "initdb", "--no-sync", "--no-locale", "-A", "trust",
-                        "-U", "bank", folder], check=True, **owner)
-        start(cleanup, [self.tools / "postgres", "-D", folder, "-k", folder, "-p", "5432",
-                        "-c", "listen_addresses=", "-c", "log_min_messages=panic"], **owner)
-        self.conninfo = f"host={folder} port=5432 user=bank dbname=postgres"
-        ready = [str(self.tools / "pg_isready"), "-q", "-d", self.conninfo]
-        repeat(lambda: time.sleep(0.1), lambda: subprocess.call(ready) == 0, "PostgreSQL")
-        self.sql("CREATE TABLE ledger (seq bigint PRIMARY KEY, host text, stamp_ns bigint)")
-
-    def sql(self, statement: str) -> str:
-        return subprocess.check_output(
-            [self.tools / "psql", "-Xq", "--csv", self.conninfo, "-c", statement], text=True)
-
-
-class Cluster:
-    def __init__(self, cleanup: ExitStack, spanclock: Path, folder: Path) -> None:
-        self.spanclock = spanclock
-        up = start(cleanup, [spanclock, "cluster", "up", "--dir", folder, "--servers", "5",
-                             "--hosts", str(len(WALL_ERRORS_MS)), "--drift-ppm", "100"],
-                   stdout=subprocess.PIPE)
-        assert up.stdout is not None
-        if not any(line.startswith("ready") for line in up.stdout):
-            sys.exit("The cluster did not start.")
-        self.nodes = json.loads((folder / "cluster.json").read_text())
-
-    def steerer(self) -> Any:
-        status = subprocess.run(
-            [self.spanclock, "status", "--config", self.nodes["admin_config"], "--json"],
-            stdout=subprocess.PIPE, check=False)
-        return json.loads(status.stdout)["steerer"]
-
-    def kill(self, name: str) -> None:
-        os.kill(next(s["pid"] for s in self.nodes["servers"] if s["name"] == name), signal.SIGKILL)
-
-
-def make_entries(teller: Path, cluster: Cluster, databases: list[Database], wall: bool) -> int:
-    with ExitStack() as cleanup:
-        tellers = [
-            start(cleanup, [teller, host["name"], databases[i % 2].conninfo,
-                            *([str(WALL_ERRORS_MS[i])] if wall else [])],
-                  env={**os.environ, "SPANCLOCK_PAGE": host["page"]},
-                  stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-            for i, host in enumerate(cluster.nodes["hosts"])]
-        made = 0
-
-        def enter() -> None:
-            nonlocal made
-            for chosen in random.choices(tellers, k=ENTRIES):
-                assert chosen.stdin is not None and chosen.stdout is not None
-                made += 1
-                print(made, file=chosen.stdin, flush=True)
-                if chosen.stdout.readline() != f"{made}\n":
-                    sys.exit(f"Entry {made} was not committed.")
-
-        enter()
-        repeat(enter, lambda: cluster.steerer() is not None, "a steerer")
-        killed = cluster.steerer()
-        cluster.kill(killed)
-        print(f"Killed the steerer, {killed}, after entry {made}.")
-        enter()
-        repeat(enter, lambda: cluster.steerer() not in (None, killed), "a takeover")
-        print(f"{cluster.steerer()} steers by entry {made}.", flush=True)
-        enter()
+    made = 0
+    while not stop.is_set():
+        bank.transfer(made * CUSTOMERS + customer, account(), account(), random.randint(1, 100))
+        made += 1
     return made
 
 
-def check(spanclock: Path, databases: list[Database], folder: Path, entries: int) -> int:
-    """Empties both ledgers into files, and returns the exit code of `spanclock order`."""
-    rows = 0
-    for database in databases:
-        text = database.sql("DELETE FROM ledger RETURNING *")
-        (folder / f"{database.name}.csv").write_text(text)
-        rows += len(text.splitlines()) - 1
-    if rows != entries:
-        sys.exit(f"{entries} entries were acknowledged, but the ledgers hold {rows}.")
-    return subprocess.call([spanclock, "order", "--stamp-field", "stamp_ns", "--examples", "1",
-                            *(f"{database.name}.csv" for database in databases)], cwd=folder)
+def make_audits(servers: list[Connection], stop: threading.Event) -> list[Audit]:
+    audits = []
+    while not stop.wait(0.01):
+        at_ns = value(random.choice(servers), "SELECT latest_ns FROM spanclock.now()")
+        audits.append(Audit(at_ns, [bank.total_at(server, at_ns) for server in servers],
+                            sum(map(bank.total_now, servers))))
+    return audits
+
+
+def crash_steerer(cluster: Cluster) -> None:
+    time.sleep(STAGE_SECONDS)
+    wait_until(cluster.steerer, "a steerer")
+    killed = cluster.steerer()
+    cluster.kill(killed)
+    print(f"Killed the steerer, {killed}.", flush=True)
+    wait_until(lambda: cluster.steerer() not in (None, killed), "a takeover")
+    print(f"{cluster.steerer()} has taken over.", flush=True)
+    time.sleep(STAGE_SECONDS)
+
+
+def stamps_are_in_real_order(cluster: Cluster, servers: list[Connection]) -> bool:
+    rows = itertools.chain.from_iterable(server.execute(
+        """SELECT transfer, stamp_ns FROM entries JOIN spanclock.commits USING (txn)
+           WHERE mod(transfer, %s) = 0""", [CUSTOMERS]) for server in servers)
+    ledger = "seq,stamp_ns\n" + "".join(f"{seq},{stamp}\n" for seq, stamp in rows)
+    print("\nThe first customer's entries, against the order in which they were made:", flush=True)
+    return subprocess.run([cluster.program, "order", "--stamp-field", "stamp_ns"], input=ledger,
+                          text=True, check=False).returncode == 0
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--spanclock", type=Path, default=BUILD / "bin/spanclock")
-    parser.add_argument("--teller", type=Path, default=BUILD / "examples/teller")
+    parser.add_argument("--build", type=Path, default=BUILD)
+    parser.add_argument("--scope", choices=["cluster", "site"], default="cluster")
     args = parser.parse_args()
-    spanclock = args.spanclock.resolve()
 
     with ExitStack() as cleanup:
-        folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
-        databases = [Database(cleanup, name) for name in ("east", "west")]
-        cluster = Cluster(cleanup, spanclock, folder / "cluster")
-        codes = []
-        for wall, title in ((False, "Spanclock's stamps, with commit wait"),
-                            (True, f"Wall clocks that are off by {WALL_ERRORS_MS} ms")):
-            print(f"\n== {title}")
-            entries = make_entries(args.teller, cluster, databases, wall)
-            codes.append(check(spanclock, databases, folder, entries))
-    if codes != [0, 1]:
-        sys.exit("\nThe first order should have been proved, and the second contradicted.")
-    print("\nSpanclock's stamps agree with the real order. The wall clocks' stamps do not.")
-    return 0
+        cluster = Cluster(cleanup, args.build, "--servers=5", "--hosts=2", "--drift-ppm=100")
+        program = install_extension(cleanup, args.build)
+        databases = [Postgres(cleanup, program, page) for page in cluster.pages]
+
+        def connect() -> list[Connection]:
+            return [cleanup.enter_context(database.connect()) for database in databases]
+
+        servers = connect()
+        for server in servers:
+            bank.create(server, args.scope)
+        stop = threading.Event()
+        with ThreadPoolExecutor(CUSTOMERS + AUDITORS) as pool:
+            try:
+                customers = [pool.submit(make_transfers, connect(), customer, stop)
+                             for customer in range(CUSTOMERS)]
+                auditors = [pool.submit(make_audits, connect(), stop) for _ in range(AUDITORS)]
+                crash_steerer(cluster)
+            finally:
+                stop.set()
+        audits = [audit for auditor in auditors for audit in auditor.result()]
+        unbalanced = sum(sum(audit.totals) != MONEY for audit in audits)
+        changed = sum([bank.total_at(server, audit.at_ns) for server in servers] != audit.totals
+                      for audit in audits)
+        plain = sum(audit.plain_total != MONEY for audit in audits)
+        print(f"\n{sum(customer.result() for customer in customers)} transfers, "
+              f"and {len(audits)} audits meanwhile.\n"
+              f"Snapshots:     {unbalanced} did not balance; {changed} changed when read again.\n"
+              f"Plain queries: {plain} did not balance.")
+        ordered = stamps_are_in_real_order(cluster, servers)
+    if plain == 0:
+        sys.exit("No audit met a transfer under way, so this run shows nothing.")
+    return 0 if ordered and unbalanced == changed == 0 else 1
 
 
 if __name__ == "__main__":

@@ -1,0 +1,52 @@
+# Snapshots that never change, in PostgreSQL
+
+**Problem.** The first example stamped a row in the application, committed, and waited. That orders
+acknowledgements, but a ledger also wants to ask "what did we hold at T?". The obvious query (wait
+until T is past, select `stamp <= T`) gave another answer when repeated: 30 of 500 times with the
+wait after the commit, and 200 of 500 with the wait before it. A writer that has read the clock but
+not yet committed is invisible, and no amount of waiting on the clock bounds how long that lasts.
+The reader has to know who is in that state, and only the database can tell it.
+
+## Finding the writers in flight
+
+| option | why not, or why |
+| --- | --- |
+| Wait for every running transaction, as `pg_current_snapshot` lists them | Not built. One long unrelated transaction would stall all audits. |
+| An array of pending stamps in shared memory | Not built. It needs `shared_preload_libraries` and a restart, a way to sleep and be cancelled, and its own state file, since prepared transactions outlive a crash. |
+| A lock that writers share and a reader takes exclusively | Not built. New writers queue behind the reader, so each audit stalls commits for a whole wait. |
+| Writers share a lock; the reader lists its holders and waits for each | Chosen. |
+
+The last is `WaitForLockers`, which `CREATE INDEX CONCURRENTLY` uses. A weak lock on a table takes
+PostgreSQL's fast path, so writers don't contend for it. Prepared transactions, crash recovery,
+cancels, timeouts and deadlock detection all come with it. The price is that a reader also waits for
+writers whose stamps are above T: one commit wait at most, or until a prepared transaction is resolved.
+
+The lock is on the one-row table that names the scope, and not on the table of stamps. A reader
+would wait for a vacuum of that table too, which can take hours.
+
+## Where the stamp goes
+
+| option | why not, or why |
+| --- | --- |
+| Update each new row at commit | Not built. It writes every row twice, and must follow rows through savepoints and partitions. |
+| PostgreSQL's own commit timestamps | They are microseconds of the wall clock, and vacuum forgets them. |
+| One row for each transaction, keyed by its transaction id | Those ids start again after a dump and restore. |
+| The same, keyed by a sequence | Chosen. The insert happens during the wait. |
+
+The wait is in the pre-commit callback. In the commit callback it would overlap the flush, but the
+rows are visible by then, and there is no hook between the two.
+
+## What nearly went wrong
+
+- `read_at` as a function invites `WHERE stamp <= read_at(T)`, whose view of the database is older
+  than the wait. As a procedure it can't be written there. `REPEATABLE READ` has the same flaw, and is refused.
+- A lock taken under a savepoint is released by `ROLLBACK TO`, while the stamp would have stayed.
+  The lock now belongs to the whole transaction.
+- With `synchronous_commit = off`, a crash takes back a commit that a snapshot has shown.
+- Two servers that each stamp their half of a transfer are each consistent, and an audit between
+  the two stamps still loses money. Hence `propose` and `commit_at`.
+- A scope as a session's setting would mix timescales in one table. It is a row in the database,
+  and changing it waits until the new time has passed the old.
+
+Removing the reader's wait, the lock's ownership or the forced flush fails five, one and one of the
+tests. In one run of the example, 0 of 315 snapshot audits were off, and 74 of the same audits by plain queries.

@@ -1,0 +1,25 @@
+# The PostgreSQL extension, built where the server's headers are. It is installed into that server:
+#   cmake --install build --component postgres
+find_program(PG_CONFIG pg_config)
+foreach(folder includedir-server pkglibdir sharedir)
+  execute_process(COMMAND ${PG_CONFIG} --${folder} OUTPUT_VARIABLE pg_${folder}
+                  OUTPUT_STRIP_TRAILING_WHITESPACE)
+endforeach()
+# A server can't load a module that was built with a sanitizer.
+if(SPANCLOCK_SANITIZE OR NOT EXISTS ${pg_includedir-server}/postgres.h)
+  return()
+endif()
+
+# In C, because PostgreSQL's errors unwind with longjmp, which skips destructors.
+add_library(spanclock_postgres MODULE clock.c commit.c module.c snapshot.c)
+target_include_directories(spanclock_postgres SYSTEM PRIVATE ${pg_includedir-server})
+target_compile_definitions(spanclock_postgres PRIVATE _GNU_SOURCE)
+target_compile_options(spanclock_postgres PRIVATE -fno-strict-aliasing -fwrapv -Wno-unused-parameter)
+target_link_libraries(spanclock_postgres PRIVATE spanclock_static)
+target_link_options(spanclock_postgres PRIVATE LINKER:--exclude-libs,ALL,--gc-sections,--as-needed)
+set_target_properties(spanclock_postgres PROPERTIES OUTPUT_NAME spanclock PREFIX ""
+                      LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+
+install(TARGETS spanclock_postgres DESTINATION ${pg_pkglibdir} COMPONENT postgres EXCLUDE_FROM_ALL)
+install(FILES spanclock.control spanclock--1.sql DESTINATION ${pg_sharedir}/extension
+        COMPONENT postgres EXCLUDE_FROM_ALL)

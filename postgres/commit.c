@@ -1,0 +1,133 @@
+/* Stamps a transaction as it commits. With all its writes done, and their locks held, it
+ *
+ *   1. takes the committers' lock, which they all share, and keeps it until it has ended;
+ *   2. reads the clock, and takes the latest edge for its stamp, or a later time;
+ *   3. adds the stamp to spanclock.commits;
+ *   4. waits until the stamp is past.
+ *
+ * Only then does PostgreSQL write its commit or prepare record. So an error at any step aborts it
+ * like any other error, and no crash can cut the wait short and leave the rows. Whoever sees the
+ * rows, or hears of the commit, does so after the stamp, and so gets a higher one.
+ * snapshot.c says why step 1 comes before step 2. */
+
+#include "commit.h"
+
+#include <access/table.h>
+#include <access/tableam.h>
+#include <access/xact.h>
+#include <commands/sequence.h>
+#include <executor/executor.h>
+#include <executor/spi.h>
+#include <utils/snapmgr.h>
+
+#include "clock.h"
+
+/* It belongs to the whole transaction: rolling back to a savepoint undoes none of it. */
+static struct Pending {
+  int64 txn; /* 0: no stamp is wanted */
+  bool proposed;
+  int64 stamp_ns;
+  CommandId writes; /* as counted at the proposal */
+} pending;
+
+bool has_proposed(void) { return pending.proposed; }
+
+static int64 txn_number(void) {
+  if (pending.txn == 0)
+    pending.txn = nextval_internal(extension_relation("txn_numbers", NoLock), false);
+  return pending.txn;
+}
+
+/* PostgreSQL counts the commands that may write or lock rows. */
+static CommandId writes_so_far(void) {
+  CommandCounterIncrement();
+  return GetCurrentCommandId(false);
+}
+
+/* As a lock of the whole transaction, which outlasts a savepoint. If this fails, the abort puts
+ * CurrentResourceOwner right. */
+static void join_committers(void) {
+  ResourceOwner owner = CurrentResourceOwner;
+  CurrentResourceOwner = TopTransactionResourceOwner;
+  extension_relation("timescale", RowExclusiveLock);
+  CurrentResourceOwner = owner;
+}
+
+static void propose(void) {
+  join_committers();
+  lock_timescale(RowExclusiveLock);
+  pending.stamp_ns = read_clock().latest_ns;
+  pending.writes = writes_so_far();
+  pending.proposed = true;
+}
+
+/* Not through SQL, so that nobody needs the right to write stamps. */
+static void record_stamp(void) {
+  Relation table = table_open(extension_relation("commits", RowExclusiveLock), NoLock);
+  EState* executor = CreateExecutorState();
+  ResultRelInfo target;
+  InitResultRelInfo(&target, table, 0, NULL, 0);
+  ExecOpenIndices(&target, false);
+  TupleTableSlot* row = ExecStoreAllNullTuple(table_slot_create(table, &executor->es_tupleTable));
+  row->tts_values[0] = Int64GetDatum(pending.txn);
+  row->tts_values[1] = Int64GetDatum(pending.stamp_ns);
+  row->tts_isnull[0] = row->tts_isnull[1] = false;
+  PushActiveSnapshot(GetTransactionSnapshot());
+  ExecSimpleRelationInsert(&target, executor, row);
+  PopActiveSnapshot();
+  ExecCloseIndices(&target);
+  ExecResetTupleTable(executor->es_tupleTable, false);
+  FreeExecutorState(executor);
+  table_close(table, NoLock);
+}
+
+static void stamp_and_wait(void) {
+  if (!pending.proposed)
+    propose();
+  else if (writes_so_far() == pending.writes)
+    lock_timescale(RowExclusiveLock);
+  else /* It may have overwritten a commit with a higher stamp. */
+    ereport(ERROR, errcode(ERRCODE_INVALID_TRANSACTION_STATE),
+            errmsg("this transaction wrote or locked rows after spanclock.propose"),
+            errhint("Call spanclock.propose after the last write, or call it again."));
+  record_stamp();
+  /* A commit that a snapshot has shown must outlive a crash, even with synchronous_commit off. */
+  ForceSyncCommit();
+  wait_past(pending.stamp_ns);
+}
+
+static void on_transaction_event(XactEvent event, void* unused) {
+  if ((event == XACT_EVENT_PRE_COMMIT || event == XACT_EVENT_PRE_PREPARE) && pending.txn != 0)
+    stamp_and_wait();
+  if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_PREPARE || event == XACT_EVENT_ABORT)
+    pending = (struct Pending){0};
+}
+
+void watch_commits(void) { RegisterXactCallback(on_transaction_event, NULL); }
+
+PG_FUNCTION_INFO_V1(sql_txn);
+Datum sql_txn(PG_FUNCTION_ARGS) { PG_RETURN_INT64(txn_number()); }
+
+PG_FUNCTION_INFO_V1(sql_propose);
+Datum sql_propose(PG_FUNCTION_ARGS) {
+  txn_number();
+  /* Deferred triggers may write and lock too, so they must run before the clock is read. */
+  SPI_connect();
+  SPI_execute("SET CONSTRAINTS ALL IMMEDIATE", false, 0);
+  SPI_finish();
+  propose();
+  return result_row(fcinfo, (Datum[]){Int64GetDatum(pending.stamp_ns)});
+}
+
+PG_FUNCTION_INFO_V1(sql_commit_at);
+Datum sql_commit_at(PG_FUNCTION_ARGS) {
+  if (!pending.proposed)
+    ereport(ERROR, errcode(ERRCODE_INVALID_TRANSACTION_STATE),
+            errmsg("spanclock.commit_at must follow spanclock.propose in the same transaction"));
+  if (PG_ARGISNULL(0) || PG_GETARG_INT64(0) < pending.stamp_ns)
+    ereport(ERROR, errcode(ERRCODE_INVALID_PARAMETER_VALUE),
+            errmsg("this transaction's stamp must be at least " INT64_FORMAT, pending.stamp_ns),
+            errhint("Give the highest of all the servers' proposals."));
+  pending.stamp_ns = PG_GETARG_INT64(0);
+  PG_RETURN_VOID();
+}

@@ -1,0 +1,9 @@
+#pragma once
+
+#include <postgres.h>
+
+/* From now on, each transaction of this backend that asks for a stamp gets one as it commits. */
+void watch_commits(void);
+
+/* Whether this transaction has read the clock for its stamp. */
+bool has_proposed(void);
