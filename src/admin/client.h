@@ -18,6 +18,7 @@ class AdminClient {
 
   // Blocks for `timeout` at most. For example: run(Look{}, 2s), run(RemoveMember{"s3"}, 10s).
   AdminResult run(Goal goal, Duration timeout);
+  const AdminKeys& keys() const { return target_.keys; }
 
  private:
   AdminTarget target_;

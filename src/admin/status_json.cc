@@ -1,5 +1,6 @@
 #include "admin/status_json.h"
 
+#include <functional>
 #include <nlohmann/json.hpp>
 
 namespace sc {
@@ -15,15 +16,33 @@ Json array_of(const Range& range, Convert convert) {
   return array;
 }
 
+Json width_json(std::optional<Duration> half_width, const WidthParts& parts) {
+  return {{"half_width_ns", ns_or_null(half_width)},
+          {"parts", half_width ? parts_json(named_parts(parts)) : Json()}};
+}
+
+Json serving_json(const Serving& sum, const Era& era) {
+  Json json{{"servers", sum.servers}, {"serving", sum.serving}};
+  json.update(width_json(sum.half_width, sum.parts));
+  json["cause"] = sum.half_width ? Json(cause_text(named_parts(sum.parts), era)) : Json();
+  json["recovery_left_ns"] =
+      sum.half_width ? Json(time_to_slew(sum.parts.recovery, era).count()) : Json();
+  return json;
+}
+
 Json server_json(const ClusterView& view, const Member& member) {
   Json json = member_json(member);
   const ServerStatus* status = view.status_of(member.id());
   json["state"] = status != nullptr ? name_of(status->standing) : "unreachable";
-  json["anchor"] = view.anchor_of(member.site_id()) == &member;
+  json["anchor"] = view.is_anchor(member);
   if (status == nullptr) return json;
   json["epoch"] = status->epoch;
-  json["half_width_ns"] = status->span ? Json(status->span->half_width().count()) : Json();
-  json["parts"] = status->span ? parts_json(named_parts(status->parts)) : Json();
+  json.update(width_json(status->span ? std::optional(status->span->half_width()) : std::nullopt,
+                         status->parts));
+  json["scopes"] = Json::object();
+  for (const ScopeStatus& time : status->scopes) {
+    json["scopes"][name_of(time.scope)] = width_json(time.span.half_width(), time.parts);
+  }
   json["frames_committed"] = status->frames_committed;
   json["clock_faults"] = status->clock_faults;
   json["alarms"] = status->alarms;
@@ -31,14 +50,21 @@ Json server_json(const ClusterView& view, const Member& member) {
   return json;
 }
 
-Json site_json(const SiteSummary& site) {
-  return {{"name", site.name},
-          {"anchor", name_or_null(site.anchor)},
-          {"servers", site.servers},
-          {"serving", site.serving},
-          {"half_width_ns", ns_or_null(site.half_width)},
-          {"parts", site.half_width ? parts_json(named_parts(site.parts)) : Json()},
-          {"unmasked", site.unmasked}};
+Json site_json(const ClusterView& view, const SiteSummary& site) {
+  const Region* region = view.roster.settings.region_of(id_of(site.name));
+  Json json{{"name", site.name},
+            {"region", region != nullptr ? Json(region->name) : Json()},
+            {"anchor", name_or_null(view.anchor_of(id_of(site.name)))},
+            {"anchors", array_of(site.anchors, name_or_null)},
+            {"unmasked", site.unmasked}};
+  json.update(serving_json(site, view.era()));
+  return json;
+}
+
+Json scope_json(const ClusterView& view, const ScopeSummary& scope) {
+  Json json{{"name", scope.name}, {"kind", name_of(scope.kind)}, {"sites", scope.sites}};
+  json.update(serving_json(scope, view.era()));
+  return json;
 }
 
 Json pair_json(const SitePair& pair) {
@@ -100,22 +126,22 @@ Json settings_json(const Settings& settings) {
 }
 
 Json status_json(const ClusterView& view) {
-  const ServerStatus* freshest = view.freshest();
-  const bool has_era = freshest != nullptr && freshest->era.id != 0;
-  return {{"steerer", name_or_null(view.steerer())},
-          {"epoch", view.epoch()},
-          {"era", has_era ? Json(freshest->era.id) : Json()},
-          {"drift_bound_ppm", view.drift_bound_ppm()},
-          {"roster_version", view.roster.version},
-          {"answered", view.statuses.size()},
-          {"majority", view.majority()},
-          {"waits", array_of(summarize_waits(view), wait_json)},
-          {"warnings", summarize_warnings(view)},
-          {"sites", array_of(summarize_sites(view), site_json)},
-          {"links", array_of(measured_pairs(view), pair_json)},
-          {"members", array_of(view.roster.members,
-                               [&](const Member& member) { return server_json(view, member); })},
-          {"settings", settings_json(view.roster.settings)}};
+  return {
+      {"steerer", name_or_null(view.steerer())},
+      {"epoch", view.epoch()},
+      {"era", view.era().id != 0 ? Json(view.era().id) : Json()},
+      {"drift_bound_ppm", view.drift_bound_ppm()},
+      {"roster_version", view.roster.version},
+      {"answered", view.statuses.size()},
+      {"majority", view.majority()},
+      {"waits", array_of(summarize_waits(view), wait_json)},
+      {"warnings", summarize_warnings(view)},
+      {"sites", array_of(summarize_sites(view), std::bind_front(site_json, std::cref(view)))},
+      {"scopes", array_of(summarize_scopes(view), std::bind_front(scope_json, std::cref(view)))},
+      {"links", array_of(measured_pairs(view), pair_json)},
+      {"members", array_of(view.roster.members,
+                           [&](const Member& member) { return server_json(view, member); })},
+      {"settings", settings_json(view.roster.settings)}};
 }
 
 std::string json_text(const Json& value) {

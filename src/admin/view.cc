@@ -5,16 +5,42 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/contains.h"
+
 namespace sc {
 namespace {
 
-void add_server(SiteSummary& site, const ServerStatus& status) {
-  site.unmasked = site.unmasked || status.unmasked;
-  if (!status.span) return;
-  ++site.serving;
-  if (!site.half_width || status.span->half_width() > *site.half_width) {
-    site.half_width = status.span->half_width();
-    site.parts = status.parts;
+void add_server(Serving& sum, const ServerStatus* status, Scope scope, ScopeId id) {
+  ++sum.servers;
+  const auto time = status != nullptr ? time_in(*status, scope) : std::nullopt;
+  if (!time || time->id != id) return;
+  ++sum.serving;
+  if (time->span.half_width() > sum.half_width) {
+    sum.half_width = time->span.half_width();
+    sum.parts = time->parts;
+  }
+}
+
+ScopeSummary summarize_scope(const ClusterView& view, Scope kind, const Region& scope) {
+  ScopeSummary summary{{}, kind, scope.name, scope.sites};
+  for (const Member& member : view.roster.members) {
+    if (has(scope.sites, member.site))
+      add_server(summary, view.status_of(member.id()), kind, id_of(scope.name));
+  }
+  return summary;
+}
+
+void add_site_warnings(const SiteSummary& site, const Era& era,
+                       std::vector<std::string>& warnings) {
+  if (site.half_width >= kPromisedHalfWidth) {
+    warnings.push_back(fmt::format("site {} is wider than the promised 5 ms: {}", site.name,
+                                   cause_text(named_parts(site.parts), era)));
+  } else if (const std::string left = recovery_text(site.parts, era); !left.empty()) {
+    warnings.push_back(fmt::format("in site {}, {}", site.name, left));
+  }
+  if (site.unmasked) {
+    warnings.push_back(fmt::format(
+        "site {} is unmasked: it takes three running servers to outvote a bad clock", site.name));
   }
 }
 
@@ -71,22 +97,72 @@ const ServerStatus* ClusterView::freshest() const {
   return best == statuses.end() ? nullptr : &best->second;
 }
 
-const Member* ClusterView::anchor_of(SiteId site) const {
+Era ClusterView::era() const {
   const ServerStatus* status = freshest();
-  if (status == nullptr) return nullptr;
-  const auto found = std::ranges::find(status->anchors, site, &SiteAnchor::site);
-  return found == status->anchors.end() ? nullptr : roster.find(found->anchor);
+  return status != nullptr ? status->era : Era{};
+}
+
+std::vector<const Member*> ClusterView::anchors_of(SiteId site) const {
+  std::vector<const Member*> anchors;
+  const ServerStatus* status = freshest();
+  if (status == nullptr) return anchors;
+  for (const SiteAnchor& pinned : status->anchors) {
+    const Member* member = pinned.site == site ? roster.find(pinned.anchor) : nullptr;
+    if (member != nullptr) anchors.push_back(member);
+  }
+  return anchors;
+}
+
+const Member* ClusterView::anchor_of(SiteId site) const {
+  const auto anchors = anchors_of(site);
+  return anchors.empty() ? nullptr : anchors.front();
+}
+
+bool ClusterView::is_anchor(const Member& member) const {
+  return has(anchors_of(member.site_id()), &member);
+}
+
+std::set<std::string> sites_of(const Roster& roster) {
+  const Settings& settings = roster.settings;
+  std::set<std::string> sites;
+  for (const Member& member : roster.members) sites.insert(member.site);
+  for (const Place& place : settings.places) sites.insert(place.site);
+  for (const DeclaredFloor& floor : settings.floors) sites.insert({floor.site_a, floor.site_b});
+  for (const Region& region : settings.regions)
+    sites.insert(region.sites.begin(), region.sites.end());
+  return sites;
+}
+
+std::optional<ScopeStatus> time_in(const ServerStatus& status, Scope scope) {
+  if (scope == Scope::cluster && status.span)
+    return ScopeStatus{scope, kClusterScope, *status.span, status.parts};
+  const auto found = std::ranges::find(status.scopes, scope, &ScopeStatus::scope);
+  return found != status.scopes.end() ? std::optional(*found) : std::nullopt;
+}
+
+std::vector<ScopeSummary> summarize_scopes(const ClusterView& view) {
+  std::vector<ScopeSummary> scopes;
+  for (const Region& region : view.roster.settings.regions) {
+    scopes.push_back(summarize_scope(view, Scope::region, region));
+  }
+  for (const std::string& site : sites_of(view.roster)) {
+    scopes.push_back(summarize_scope(view, Scope::site, {site, {site}}));
+  }
+  std::erase_if(scopes, [](const ScopeSummary& scope) { return scope.servers == 0; });
+  return scopes;
 }
 
 std::vector<SiteSummary> summarize_sites(const ClusterView& view) {
   std::map<std::string, SiteSummary> by_name;
   for (const Member& member : view.roster.members) {
     SiteSummary& site = by_name[member.site];
-    if (site.servers++ == 0) {
+    if (site.servers == 0) {
       site.name = member.site;
-      site.anchor = view.anchor_of(member.site_id());
+      site.anchors = view.anchors_of(member.site_id());
     }
-    if (const ServerStatus* status = view.status_of(member.id())) add_server(site, *status);
+    const ServerStatus* status = view.status_of(member.id());
+    add_server(site, status, Scope::cluster, kClusterScope);
+    site.unmasked = site.unmasked || (status != nullptr && status->unmasked);
   }
   std::vector<SiteSummary> sites;
   sites.reserve(by_name.size());
@@ -145,22 +221,13 @@ std::vector<std::string> summarize_warnings(const ClusterView& view) {
   }
   if (!silent.empty())
     warnings.push_back(fmt::format("no answer from {}", fmt::join(silent, ", ")));
-  for (const SiteSummary& site : summarize_sites(view)) {
-    if (site.half_width >= kPromisedHalfWidth) {
-      warnings.push_back(fmt::format("site {} is wider than the promised 5 ms", site.name));
-    }
-    if (site.unmasked) {
-      warnings.push_back(fmt::format(
-          "site {} is unmasked: it takes three running servers to outvote a bad clock", site.name));
-    }
-  }
+  for (const SiteSummary& site : summarize_sites(view))
+    add_site_warnings(site, view.era(), warnings);
   return warnings;
 }
 
-NamedParts named_parts(const WidthParts& parts) {
-  return {{"geography", parts.geography}, {"frame_age", parts.frame_age},
-          {"takeover", parts.takeover},   {"hop", parts.hop},
-          {"poll_age", parts.poll_age},   {"recovery", parts.recovery}};
+const char* name_of(Scope scope) {
+  return std::array{"cluster", "region", "site"}.at(static_cast<size_t>(scope));
 }
 
 const char* name_of(Standing standing) {

@@ -4,9 +4,11 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "admin/width.h"
 #include "cluster/roster.h"
 #include "cluster/status.h"
 
@@ -24,21 +26,44 @@ struct ClusterView {
   double drift_bound_ppm() const;
   // The status that speaks for the cluster: the steerer's, or else the most advanced. May be null.
   const ServerStatus* freshest() const;
-  const Member* anchor_of(SiteId site) const;
+  Era era() const;  // id 0: none
+  std::vector<const Member*> anchors_of(SiteId site) const;
+  const Member* anchor_of(SiteId site) const;  // the first of those, or null
+  bool is_anchor(const Member& member) const;
 };
 
-struct SiteSummary {
-  std::string name;
-  const Member* anchor = nullptr;
+// Every site that the roster names, with servers or without.
+std::set<std::string> sites_of(const Roster& roster);
+
+// A server's time in its scope of one kind, if it has any.
+std::optional<ScopeStatus> time_in(const ServerStatus& status, Scope scope);
+
+// What some servers give in one scope.
+struct Serving {
   size_t servers = 0;
   size_t serving = 0;                  // those that answered, and have time to give
-  std::optional<Duration> half_width;  // of its widest server
+  std::optional<Duration> half_width;  // of the widest
   WidthParts parts;                    // of that server
+};
+
+// In the cluster's scope.
+struct SiteSummary : Serving {
+  std::string name;
+  std::vector<const Member*> anchors;
   bool unmasked = false;
 };
 
 // In order of name.
 std::vector<SiteSummary> summarize_sites(const ClusterView& view);
+
+struct ScopeSummary : Serving {
+  Scope kind = Scope::site;
+  std::string name;
+  std::vector<std::string> sites;
+};
+
+// The regions and then the sites, in their own scopes. One with no server has none.
+std::vector<ScopeSummary> summarize_scopes(const ClusterView& view);
 
 struct SitePair {
   std::string site_a;
@@ -46,7 +71,7 @@ struct SitePair {
   Duration round_trip{};
   Duration floor{};
 
-  // Two anchored sites share what the floors leave unknown, so one of them is at least this wide.
+  // Two sites share what the floors leave unknown, so one of them is at least this wide.
   Duration least_half_width() const { return std::max(round_trip - 2 * floor, 0ns) / 4; }
 };
 
@@ -65,8 +90,6 @@ std::vector<SharedWait> summarize_waits(const ClusterView& view);
 std::vector<std::string> summarize_warnings(const ClusterView& view);
 
 const char* name_of(Standing standing);
-
-using NamedParts = std::vector<std::pair<std::string_view, Duration>>;
-NamedParts named_parts(const WidthParts& parts);
+const char* name_of(Scope scope);
 
 }  // namespace sc

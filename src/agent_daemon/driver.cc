@@ -38,6 +38,7 @@ DoubtfulWindow in_scope(DoubtfulWindow window, Scope scope) {
 struct AgentDriver::Opened {
   AgentSetup setup;
   SeedList seeds;
+  CardKeeper card;
   UdpSocket socket;
   std::string site;
   std::string page_path;
@@ -60,9 +61,9 @@ Result<std::unique_ptr<AgentDriver>> AgentDriver::open(const AgentConfig& config
   if (!clock) return tl::unexpected(clock.error());
   if (const auto named = page->name_clock(clock->options()); !named)
     return tl::unexpected(named.error());
-  return std::unique_ptr<AgentDriver>(
-      new AgentDriver({setup_of(config, std::move(*keys)), std::move(*seeds), std::move(*socket),
-                       config.site, config.page, std::move(*page), std::move(*clock)}));
+  return std::unique_ptr<AgentDriver>(new AgentDriver(
+      {setup_of(config, std::move(*keys)), std::move(*seeds), CardKeeper(config),
+       std::move(*socket), config.site, config.page, std::move(*page), std::move(*clock)}));
 }
 
 AgentDriver::AgentDriver(Opened&& opened)
@@ -72,6 +73,7 @@ AgentDriver::AgentDriver(Opened&& opened)
       clock_(std::move(opened.clock)),
       socket_(std::move(opened.socket)),
       seeds_(std::move(opened.seeds)),
+      card_(std::move(opened.card)),
       setup_(std::make_shared<AgentSetup>(std::move(opened.setup))),
       now_(clock_.read().instant),
       agent_(setup_, random_u64(), now_) {
@@ -226,6 +228,14 @@ void AgentDriver::renew_page() {
   publish(/*anew=*/true);
 }
 
+void AgentDriver::update_card(const AgentReport& report) {
+  const ClusterTime doubted = report.counts.jumps > 0 ? report.doubt.until : inherited_.to;
+  const auto& estimate = published_.times.cluster().estimate;
+  const bool doubtful = report.counts.jumps + inherited_.count > 0 && estimate &&
+                        estimate->span.earliest - kDoubtfulFor < doubted;
+  if (const HostCard* card = card_.update(report, setup_->keys, doubtful)) agent_.set_card(*card);
+}
+
 void AgentDriver::publish(bool anew) {
   const Published fresh = agent_.published();
   // A newer baseline of the same oscillator can wait for the replies.
@@ -250,6 +260,7 @@ void AgentDriver::publish(bool anew) {
   EncoderTo{memory_room}(published_.memory);
   page_.write_notes(room.filled(), memory);
   if (port_watch_.wants_new_port(notes.report)) port_worn_ = true;
+  update_card(notes.report);
   if (on_report) on_report(notes.report);
 }
 

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "agent/agent.h"
+#include "agent_daemon/card_keeper.h"
 #include "agent_daemon/port_watch.h"
 #include "agent_daemon/seeds.h"
 #include "clock/clock.h"
@@ -54,6 +55,7 @@ class AgentDriver {
   void publish_slot(const AgentReport& report, const Doubt& doubt);
   void close_doubt(const AgentReport& report);
   void renew_page();
+  void update_card(const AgentReport& report);
   void publish(bool anew = false);
 
   std::string site_;
@@ -64,6 +66,7 @@ class AgentDriver {
   PortWatch port_watch_;
   bool port_worn_ = false;  // change it before the next round
   SeedList seeds_;
+  CardKeeper card_;
   std::vector<Address> remembered_;  // the last agent's servers, in case the seeds are gone
   std::shared_ptr<const AgentSetup> setup_;
   Instant now_;

@@ -28,7 +28,8 @@ constexpr const char* kHelp = R"(Keeps this host's Spanclock page up to date.
 Usage: spanclock-agent [OPTIONS]
 
   --config FILE           default: /etc/spanclock/agent.toml
-  --site NAME             these four override the file, so that agents can share one
+  --site NAME             these five override the file, so that agents can share one
+  --name NAME             what `spanclock hosts` calls this host; default: its hostname
   --page FILE
   --listen ADDRESS:PORT   what to bind; port 0 takes any
   --software-clock FILE   for tests: run on this software clock
@@ -43,6 +44,7 @@ Exit status: 0 stopped by a signal, 1 could not start, 2 bad usage or configurat
 struct Options {
   std::string config = kDefaultAgentConfig;
   std::optional<std::string> site;
+  std::optional<std::string> name;
   std::optional<std::string> page;
   std::optional<Address> listen;
   std::optional<std::string> software_clock;
@@ -50,9 +52,10 @@ struct Options {
 };
 
 Result<Options> parse_options(int argc, char** argv) {
-  static constexpr std::array<option, 8> kOptions{
+  static constexpr std::array<option, 9> kOptions{
       {{"config", required_argument, nullptr, 'c'},
        {"site", required_argument, nullptr, 's'},
+       {"name", required_argument, nullptr, 'n'},
        {"page", required_argument, nullptr, 'p'},
        {"listen", required_argument, nullptr, 'l'},
        {"software-clock", required_argument, nullptr, 'k'},
@@ -69,6 +72,9 @@ Result<Options> parse_options(int argc, char** argv) {
         break;
       case 's':
         options.site = optarg;
+        break;
+      case 'n':
+        options.name = optarg;
         break;
       case 'p':
         options.page = optarg;
@@ -101,6 +107,7 @@ Result<Options> parse_options(int argc, char** argv) {
 Result<AgentConfig> load(const Options& options) {
   return load_agent_config(options.config).map([&](AgentConfig config) {
     config.site = options.site.value_or(config.site);
+    config.name = options.name.value_or(config.name);
     if (options.page) config.page = *options.page;
     if (options.listen) config.listen = options.listen;
     if (options.software_clock) config.software_clock = *options.software_clock;

@@ -9,3 +9,4 @@ target_include_directories(spanclock_base PUBLIC ${PROJECT_SOURCE_DIR}/src ${PRO
 if(SPANCLOCK_PLANTED_BUGS)
   target_compile_definitions(spanclock_base PUBLIC SPANCLOCK_PLANTED_BUGS)
 endif()
+set_property(SOURCE version.cc PROPERTY COMPILE_DEFINITIONS SPANCLOCK_VERSION="${PROJECT_VERSION}")

@@ -34,10 +34,35 @@ void add_status(CLI::App& app, int& exit_code) {
   add_duration(command, "--interval", options.interval, 1s, "Between repeats")
       ->check(between(0.05, 3600))
       ->needs(watch);
-  command
-      .add_flag("--check", options.check,
-                "Exit 4 unless one server steers and all give time under 5 ms")
-      ->excludes(watch);
+  auto* check = command
+                    .add_flag("--check", options.check,
+                              "Exit 4 unless one server steers, and all servers and hosts have "
+                              "time under 5 ms")
+                    ->excludes(watch);
+  command.add_flag("--servers-only", options.servers_only, "Leave hosts out of the check")
+      ->needs(check);
+}
+
+void add_hosts(CLI::App& app, int& exit_code) {
+  auto& command = *app.add_subcommand("hosts", "List the hosts in trouble")
+                       ->group(kGroup)
+                       ->footer(R"(A host's state is the gravest of:
+  silent       no word for 20 s: its agent is dead or cut off
+  refusing     it has no time to give
+  wide         its half-width is not under 5 ms
+  not_syncing  its agent gets no time, or the cluster doesn't know its site
+  doubtful     its clocks jumped in the last 15 minutes
+  old_key      it is a step behind in a rotation of keys
+  old_version  its agent is older than a server
+The first four fail `status --check`. Exits 3 if the list was cut short.)");
+  auto& options = bind(command, run_hosts, exit_code);
+  auto* all = command.add_flag("--all", options.all, "List the healthy ones too");
+  auto* named = command.add_option("--forget", options.forget, "Forget retired hosts, once silent")
+                    ->type_name("NAME")
+                    ->excludes(all);
+  command.add_flag("--forget-silent", options.forget_silent, "Forget every silent host")
+      ->excludes(all, named);
+  add_admin_options(command, options);
 }
 
 void add_member_add(CLI::App& family, int& exit_code) {
@@ -157,7 +182,8 @@ void add_settings_flags(CLI::App& command, SettingsFlags& flags) {
 }
 
 void add_admin_commands(CLI::App& app, int& exit_code) {
-  for (const auto add : {add_found, add_status, add_member, add_steer, add_settings, add_recover}) {
+  for (const auto add :
+       {add_found, add_status, add_hosts, add_member, add_steer, add_settings, add_recover}) {
     add(app, exit_code);
   }
 }

@@ -15,6 +15,7 @@ namespace sc::cli {
 
 struct HostOptions {
   std::string page;  // empty: $SPANCLOCK_PAGE, or else the default
+  std::string scope = "cluster";
   bool json = false;
 };
 
@@ -60,6 +61,13 @@ struct StatusOptions {
   bool watch = false;
   Duration interval = 1s;
   bool check = false;
+  bool servers_only = false;
+};
+
+struct HostsOptions : AdminOptions {
+  bool all = false;
+  std::vector<std::string> forget;  // names
+  bool forget_silent = false;
 };
 
 struct MemberOptions : AdminOptions {
@@ -108,6 +116,7 @@ struct SettingsOptions : AdminOptions {
 };
 
 ExitCode run_status(const StatusOptions& options);
+ExitCode run_hosts(const HostsOptions& options);
 ExitCode run_member_list(const AdminOptions& options);
 ExitCode run_member_add(const MemberOptions& options);
 ExitCode run_member_remove(const MemberOptions& options);

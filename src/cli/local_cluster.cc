@@ -170,7 +170,8 @@ std::vector<LocalNode> LocalCluster::hosts() const {
     LocalNode& host =
         nodes.emplace_back(LocalNode{fmt::format("h{}", n + 1), site_name(n % shape_.sites)});
     host.store = runtime_dir() / (host.name + ".page");
-    host.argv = {program, "--config", layout_.agent_config(host.site), "--page", host.store};
+    host.argv = {program,  "--config", layout_.agent_config(host.site), "--page", host.store,
+                 "--name", host.name};
     if (shape_.drift_ppm) host.argv.insert(host.argv.end(), {"--software-clock", clock_name(n)});
   }
   return nodes;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "admin/client.h"
+#include "admin/hosts.h"
 #include "cli/commands.h"
 
 namespace sc::cli {
@@ -17,6 +18,11 @@ class Session {
   // All errands share the command's one timeout, until `restart_timeout`.
   AdminResult run(Goal goal);
   void restart_timeout() { deadline_ = std::chrono::steady_clock::now() + timeout_; }
+
+  // With a timeout of its own.
+  CensusTarget census_target(const ClusterView& view) const {
+    return sc::census_target(view, client_.keys(), timeout_);
+  }
 
   ClusterId cluster() const { return cluster_; }
   // Whether a server of this name was a member at any look through this configuration.

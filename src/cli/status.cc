@@ -19,14 +19,28 @@ bool healthy(const ClusterView& view) {
          });
 }
 
-void show(const AdminResult& view, bool json) {
-  if (view && json) {
-    print_json(status_json(*view));
-  } else if (view) {
-    print(status_text(*view));
-  } else if (json) {
-    print_json({{"steerer", nullptr}, {"error", view.error().text}});
+bool healthy(const Census& census) {
+  return std::ranges::none_of(census.hosts,
+                              [](const HostRecord& host) { return host.verdict.troubles.acute(); });
+}
+
+ExitCode look_and_show(Session& session, const StatusOptions& options, const char* prelude = "") {
+  const bool json = options.admin.json;
+  const AdminResult view = session.run(Look{});
+  const auto census = view ? take_census(session.census_target(*view)) : Census{};
+  std::fputs(prelude, stdout);
+  if (!view || !census) {
+    const std::string& error = view ? census.error() : view.error().text;
+    if (json) print_json({{"steerer", nullptr}, {"error", error}});
+    return view ? complain(ExitCode::failed, error) : complain(view.error());
   }
+  if (json) {
+    print_json(status_json(*view, *census));
+  } else {
+    print(status_text(*view, *census));
+  }
+  const bool well = healthy(*view) && (options.servers_only || healthy(*census));
+  return options.check && !well ? ExitCode::unhealthy : ExitCode::ok;
 }
 
 [[noreturn]] void watch(Session& session, const StatusOptions& options) {
@@ -34,10 +48,7 @@ void show(const AdminResult& view, bool json) {
   while (true) {
     const auto next = std::chrono::steady_clock::now() + options.interval;
     session.restart_timeout();
-    const AdminResult view = session.run(Look{});
-    if (redraw) std::fputs("\x1b[H\x1b[2J", stdout);
-    show(view, options.admin.json);
-    if (!view) complain(view.error());
+    look_and_show(session, options, redraw ? "\x1b[H\x1b[2J" : "");
     if (!options.admin.json) print("\n");
     std::this_thread::sleep_until(next);
   }
@@ -49,10 +60,7 @@ ExitCode run_status(const StatusOptions& options) {
   auto session = Session::open(options.admin);
   if (!session) return complain(ExitCode::bad_input, session.error());
   if (options.watch) watch(*session, options);
-  const AdminResult view = session->run(Look{});
-  show(view, options.admin.json);
-  if (!view) return complain(view.error());
-  return options.check && !healthy(*view) ? ExitCode::unhealthy : ExitCode::ok;
+  return look_and_show(*session, options);
 }
 
 }  // namespace sc::cli

@@ -14,6 +14,7 @@ std::string summary_text(const ClusterView& view) {
       {"steerer",
        steerer != nullptr ? fmt::format("{} in site {}", steerer->name, steerer->site) : "NONE"},
       {"epoch", std::to_string(view.epoch())},
+      {"era", view.era().id != 0 ? std::to_string(view.era().id) : "NONE"},
       {"servers", fmt::format("{} of {} answer; a majority is {}", view.statuses.size(),
                               view.roster.members.size(), view.majority())},
       {"drift bound", fmt::format("{:.0f} ppm", view.drift_bound_ppm())}};
@@ -23,17 +24,56 @@ std::string summary_text(const ClusterView& view) {
   return table_text(rows);
 }
 
-std::string sites_text(const ClusterView& view) {
-  std::vector<Row> rows{{"SITE", "ANCHOR", "SERVING", "HALF-WIDTH", "= GEOGRAPHY", "+ FRAME AGE",
-                         "+ TAKEOVER", "+ HOP", "+ POLL AGE", "+ RECOVERY"}};
-  for (const SiteSummary& site : summarize_sites(view)) {
-    Row& row =
-        rows.emplace_back(Row{site.name, site.anchor != nullptr ? site.anchor->name : "-",
-                              fmt::format("{} of {}", site.serving, site.servers),
-                              site.half_width ? duration_text(*site.half_width) : "no time"});
-    if (!site.half_width) continue;
-    for (const auto& [name, part] : named_parts(site.parts))
+// A table of half-widths and their parts, after two columns of its own.
+class WidthTable {
+ public:
+  WidthTable(std::string first, std::string second)
+      : rows_{{std::move(first), std::move(second), "SERVING", "HALF-WIDTH", "= GEOGRAPHY",
+               "+ FRAME AGE", "+ TAKEOVER", "+ HOP", "+ POLL AGE", "+ RECOVERY"}} {}
+
+  void add(std::string first, std::string second, const Serving& sum) {
+    Row& row = rows_.emplace_back(Row{std::move(first), std::move(second),
+                                      fmt::format("{} of {}", sum.serving, sum.servers),
+                                      sum.half_width ? duration_text(*sum.half_width) : "no time"});
+    if (!sum.half_width) return;
+    for (const auto& [name, part] : named_parts(sum.parts))
       row.push_back("  " + duration_text(part));
+  }
+  std::string text() const { return table_text(rows_); }
+
+ private:
+  std::vector<Row> rows_;
+};
+
+std::string sites_text(const ClusterView& view) {
+  WidthTable table("SITE", "ANCHORS");
+  for (const SiteSummary& site : summarize_sites(view)) {
+    table.add(site.name, std::to_string(site.anchors.size()), site);
+  }
+  return table.text();
+}
+
+std::string scopes_text(const ClusterView& view) {
+  WidthTable table("SCOPE", "KIND");
+  for (const ScopeSummary& scope : summarize_scopes(view)) {
+    table.add(scope.name, name_of(scope.kind), scope);
+  }
+  return table.text();
+}
+
+std::string hosts_text(const ClusterView& view, const Census& census) {
+  std::vector<Row> rows{{"HOSTS IN", "HEARD", "MEDIAN", "90%", "99%", "WIDEST", "IN TROUBLE"}};
+  for (const auto& [name, spread, troubled] : summarize_hosts(census, view.roster)) {
+    Row& row = rows.emplace_back(Row{name, std::to_string(spread.hosts)});
+    for (const uint32_t us : spread.half_width_us) {
+      row.push_back(spread.hosts > 0 ? duration_text(us * 1us) : "-");
+    }
+    std::vector<std::string> troubles;
+    for (size_t n = 0; n < troubled.size(); ++n) {
+      if (troubled.at(n) > 0)
+        troubles.push_back(fmt::format("{} {}", troubled.at(n), kTroubleNames.at(n)));
+    }
+    row.push_back(troubles.empty() ? "none" : fmt::format("{}", fmt::join(troubles, ", ")));
   }
   return table_text(rows);
 }
@@ -42,7 +82,7 @@ std::string state_text(const ClusterView& view, const Member& member) {
   const ServerStatus* status = view.status_of(member.id());
   std::string state = status != nullptr ? name_of(status->standing) : "UNREACHABLE";
   std::ranges::replace(state, '_', ' ');
-  return view.anchor_of(member.site_id()) == &member ? state + ", anchor" : state;
+  return view.is_anchor(member) ? state + ", anchor" : state;
 }
 
 std::string servers_text(const ClusterView& view) {
@@ -82,10 +122,12 @@ std::string limit_text(const SitePair& pair) {
                      duration_text(pair.least_half_width()));
 }
 
-std::string status_text(const ClusterView& view) {
-  std::string text = fmt::format("{}{}\n{}\n{}", summary_text(view), waits_text(view),
-                                 sites_text(view), servers_text(view));
-  const auto warnings = summarize_warnings(view);
+std::string status_text(const ClusterView& view, const Census& census) {
+  std::string text =
+      fmt::format("{}{}\n{}\n{}\n{}\n{}", summary_text(view), waits_text(view), sites_text(view),
+                  scopes_text(view), servers_text(view), hosts_text(view, census));
+  auto warnings = summarize_warnings(view);
+  std::ranges::move(host_warnings(census), std::back_inserter(warnings));
   if (!warnings.empty()) text += fmt::format("\nwarning: {}\n", fmt::join(warnings, "\nwarning: "));
   return text;
 }

@@ -2,12 +2,12 @@
 
 #include <string>
 
-#include "admin/view.h"
+#include "admin/hosts.h"
 
 namespace sc::cli {
 
 // What `spanclock status` prints.
-std::string status_text(const ClusterView& view);
+std::string status_text(const ClusterView& view, const Census& census);
 
 // Its part on why the cluster waits. Empty if it doesn't.
 std::string waits_text(const ClusterView& view);

@@ -9,6 +9,7 @@
 
 #include "cluster/roster.h"
 #include "time/span.h"
+#include "wire/codec.h"
 
 namespace sc {
 
@@ -86,7 +87,8 @@ struct ServerStatus {
 
   void fields(auto& visit) {
     visit(id, standing, epoch, steerer, roster_version, era, span, parts, scopes, anchors,
-          distances, unmasked, wait, frames_committed, clock_faults, alarms, rejected_packets);
+          distances, unmasked, wait, frames_committed, clock_faults, alarms, rejected_packets,
+          later());
   }
 };
 

@@ -42,6 +42,10 @@ void Exposition::begin_gauge(std::string_view name, std::string_view help) {
   begin(name, "gauge", help);
 }
 
+void Exposition::begin_quantiles(std::string_view name, std::string_view help) {
+  begin(name, "summary", help);
+}
+
 void Exposition::sample(const Labels& labels, double value) {
   std::vector<std::string> all = common_;
   for (const auto& [name, text] : labels) all.push_back(label(name, text));
@@ -49,8 +53,12 @@ void Exposition::sample(const Labels& labels, double value) {
                        : fmt::format("{}{{{}}} {}\n", name_, fmt::join(all, ","), value);
 }
 
-void Exposition::sample(const NamedParts& parts) {
-  for (const auto& [name, part] : parts) sample({{"part", name}}, in_seconds(part));
+void Exposition::sample(const NamedParts& parts, Labels labels) {
+  labels.emplace_back();
+  for (const auto& [name, part] : parts) {
+    labels.back() = {"part", name};
+    sample(labels, in_seconds(part));
+  }
 }
 
 }  // namespace sc

@@ -24,8 +24,9 @@ class Exposition {
   void gauge(std::string_view name, std::string_view help, double value);
   // A gauge with several samples, which follow.
   void begin_gauge(std::string_view name, std::string_view help);
+  void begin_quantiles(std::string_view name, std::string_view help);  // each with a `quantile`
   void sample(const Labels& labels, double value);
-  void sample(const NamedParts& parts);
+  void sample(const NamedParts& parts, Labels labels = {});
 
   const std::string& text() const { return text_; }
 

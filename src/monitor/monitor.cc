@@ -1,12 +1,14 @@
 #include "monitor/monitor.h"
 
+#include <atomic>
 #include <mutex>
 #include <nlohmann/json.hpp>
 
 #include "admin/client.h"
-#include "admin/status_json.h"
+#include "admin/hosts.h"
 #include "admin/text.h"
 #include "chart/chart.h"
+#include "monitor/census_thread.h"
 #include "monitor/exposition.h"
 #include "monitor/history.h"
 #include "monitor/http.h"
@@ -23,6 +25,8 @@ constexpr Duration kStuckAfter = 3s;
 // However many watch, this server surveys the cluster no more often than this.
 constexpr Duration kSurveyEvery = 200ms;
 constexpr Duration kSurveyTimeout = 1500ms;
+constexpr Duration kCensusTimeout = 3s;
+constexpr Duration kWatchedFor = 10s;
 
 struct Published {
   ServerSnapshot snapshot;
@@ -51,6 +55,9 @@ Result<> readiness(const Published& published) {
 
 class Monitor::Parts {
  public:
+  explicit Parts(ServerSnapshot first)
+      : published_(std::make_shared<const Published>(Published{std::move(first)})) {}
+
   void publish(ServerSnapshot snapshot) {
     auto fresh = std::make_shared<const Published>(Published{std::move(snapshot)});
     const std::lock_guard lock(published_mutex_);
@@ -84,7 +91,19 @@ class Monitor::Parts {
 
   HttpReply metrics() const {
     const auto latest = published();
-    return {200, server_metrics(latest->snapshot, latest->age()), kExpositionType};
+    const ServerSnapshot& own = latest->snapshot;
+    const auto census = own.status.standing == Standing::steering ? census_.latest() : nullptr;
+    return {200, server_metrics(own, latest->age(), census.get()), kExpositionType};
+  }
+
+  // The steerer takes one for the whole cluster's metrics, and any server for its page.
+  std::optional<CensusTarget> census_target() const {
+    const auto latest = published();
+    const ServerSnapshot& own = latest->snapshot;
+    const bool wanted =
+        own.status.standing == Standing::steering || Steady::now() < watched_until_.load();
+    if (!wanted || !own.roster) return std::nullopt;
+    return CensusTarget{own.admin, own.roster->members, kCensusTimeout};
   }
 
   HttpReply history() const {
@@ -94,19 +113,13 @@ class Monitor::Parts {
     return {200, json_text(copy.json(Steady::now().time_since_epoch())), "application/json"};
   }
 
-  // Watchers that come during a survey get the one before, so that they hold up no health check.
   HttpReply cluster_status() {
-    std::unique_lock lock(survey_mutex_);
-    if (!surveying_ && Steady::now() - surveyed_at_ >= kSurveyEvery) {
-      surveying_ = true;
-      lock.unlock();
-      HttpReply fresh = survey();
-      lock.lock();
-      surveying_ = false;
+    const auto asked = Steady::now();
+    watched_until_ = asked + kWatchedFor;
+    const std::lock_guard lock(survey_mutex_);
+    if (asked - surveyed_at_ >= kSurveyEvery) {
+      surveyed_ = survey();
       surveyed_at_ = Steady::now();
-      surveyed_ = std::move(fresh);
-    } else if (Steady::now() - surveyed_at_ > 2 * kSurveyTimeout) {
-      return {503, "the first survey is under way; ask again\n"};
     }
     return surveyed_;
   }
@@ -117,7 +130,8 @@ class Monitor::Parts {
     AdminClient client({own.admin, {own.self.address}, own.roster ? *own.roster : Roster{}});
     const AdminResult view = client.run(Look{}, kSurveyTimeout);
     if (!view) return {503, view.error().text + "\n"};
-    Json json = status_json(*view);
+    const auto census = census_.latest();
+    Json json = census ? status_json(*view, *census) : status_json(*view);
     json["seen_from"] = own.self.name;
     return {200, json_text(json), "application/json"};
   }
@@ -126,15 +140,15 @@ class Monitor::Parts {
   std::shared_ptr<const Published> published_;
   WidthHistory history_;
   std::mutex survey_mutex_;
-  bool surveying_ = false;
   Steady::time_point surveyed_at_;
   HttpReply surveyed_;
+  std::atomic<Steady::time_point> watched_until_;
+  CensusThread census_{[this] { return census_target(); }};
   std::unique_ptr<HttpServer> http_;  // last, so that its threads end first
 };
 
 Result<std::unique_ptr<Monitor>> Monitor::start(const Address& listen, ServerSnapshot first) {
-  auto parts = std::make_unique<Parts>();
-  parts->publish(std::move(first));
+  auto parts = std::make_unique<Parts>(std::move(first));
   if (auto listening = parts->listen(listen); !listening) return tl::unexpected(listening.error());
   return std::unique_ptr<Monitor>(new Monitor(std::move(parts)));
 }

@@ -1,7 +1,10 @@
 #include "monitor/server_metrics.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
+#include "admin/hosts.h"
 #include "monitor/exposition.h"
 
 namespace sc {
@@ -17,7 +20,7 @@ void add_roles(Exposition& out, const ServerSnapshot& snapshot) {
     out.sample({{"state", name_of(standing)}}, flag(standing == status.standing));
   }
   out.gauge("has_steerer", "1 while it knows of a steerer in office.", flag(status.steerer != 0));
-  out.gauge("anchor", "1 while it is the anchor of its site.",
+  out.gauge("anchor", "1 while it is an anchor of its site.",
             flag(std::ranges::count(status.anchors, status.id, &SiteAnchor::anchor) > 0));
   out.gauge("epoch", "The steering epoch. It rises with each election.",
             static_cast<double>(status.epoch));
@@ -39,7 +42,7 @@ void add_widths(Exposition& out, const ServerSnapshot& snapshot) {
     out.sample(named_parts(status.parts));
   }
   if (!snapshot.roster || status.distances.empty()) return;
-  out.begin_gauge("site_round_trip_seconds", "From this anchor to that of another site.");
+  out.begin_gauge("site_round_trip_seconds", "From this anchor to those of another site.");
   const auto& members = snapshot.roster->members;
   for (const SiteDistance& distance : status.distances) {
     const auto far = std::ranges::find(members, distance.site, &Member::site_id);
@@ -47,9 +50,58 @@ void add_widths(Exposition& out, const ServerSnapshot& snapshot) {
   }
 }
 
+void add_scopes(Exposition& out, const ServerSnapshot& snapshot) {
+  struct Own {
+    Exposition::Labels labels;
+    std::optional<ScopeStatus> time;
+  };
+  const auto own = [&](Scope scope, std::string_view name) {
+    return Own{{{"kind", name_of(scope)}, {"scope", name}}, time_in(snapshot.status, scope)};
+  };
+  std::vector<Own> scopes{own(Scope::site, snapshot.self.site)};
+  const auto& roster = snapshot.roster;
+  if (const Region* region =
+          roster ? roster->settings.region_of(snapshot.self.site_id()) : nullptr) {
+    scopes.push_back(own(Scope::region, region->name));
+  }
+  out.begin_gauge("scope_serving", "1 while it has time to give in its site's or region's scope.");
+  for (const auto& [labels, time] : scopes) out.sample(labels, flag(time.has_value()));
+  if (snapshot.status.scopes.empty()) return;
+  out.begin_gauge("scope_half_width_seconds", "Half the width of its span in that scope.");
+  for (const auto& [labels, time] : scopes) {
+    if (time) out.sample(labels, in_seconds(time->span.half_width()));
+  }
+  out.begin_gauge("scope_half_width_part_seconds", "The parts that add up to that half-width.");
+  for (const auto& [labels, time] : scopes) {
+    if (time) out.sample(named_parts(time->parts), labels);
+  }
+}
+
+void add_hosts(Exposition& out, const Census& census, const Roster& roster) {
+  const auto sites = summarize_hosts(census, roster);
+  out.begin_gauge("hosts_heard", "A site's hosts with a span, at the server that hears most.");
+  for (const SiteHosts& site : sites) out.sample({{"host_site", site.name}}, site.spread.hosts);
+  out.begin_quantiles("hosts_half_width_seconds", "The half-widths of a site's hosts.");
+  for (const SiteHosts& site : sites) {
+    for (size_t n = 0; n < Spread::kQuantiles.size() && site.spread.hosts > 0; ++n) {
+      out.sample({{"host_site", site.name}, {"quantile", fmt::to_string(Spread::kQuantiles.at(n))}},
+                 in_seconds(site.spread.half_width_us.at(n) * 1us));
+    }
+  }
+  out.begin_gauge("hosts_in_trouble", "A site's hosts that `spanclock hosts` lists, by trouble.");
+  for (const SiteHosts& site : sites) {
+    for (size_t n = 0; n < kTroubleNames.size(); ++n) {
+      out.sample({{"host_site", site.name}, {"trouble", kTroubleNames.at(n)}},
+                 static_cast<double>(site.troubled.at(n)));
+    }
+  }
+  out.gauge("hosts_table_full", "1 while some server has no room for new hosts.",
+            flag(!census.full.empty()));
+}
+
 }  // namespace
 
-std::string server_metrics(const ServerSnapshot& snapshot, Duration age) {
+std::string server_metrics(const ServerSnapshot& snapshot, Duration age, const Census* census) {
   const std::string cluster = fmt::format("{:016x}", snapshot.admin.cluster);
   Exposition out(
       "spanclock_server_",
@@ -58,6 +110,8 @@ std::string server_metrics(const ServerSnapshot& snapshot, Duration age) {
             in_seconds(age));
   add_roles(out, snapshot);
   add_widths(out, snapshot);
+  add_scopes(out, snapshot);
+  if (census != nullptr && snapshot.roster) add_hosts(out, *census, *snapshot.roster);
   const ServerStatus& status = snapshot.status;
   out.counter("frames_committed", "Steering frames committed.", status.frames_committed);
   out.counter("clock_faults", "Times that its own clocks misbehaved.", status.clock_faults);

@@ -2,11 +2,13 @@
 
 #include <string>
 
+#include "fleet/census.h"
 #include "monitor/monitor.h"
 
 namespace sc {
 
 // `age` is the time since the control thread took the snapshot.
-std::string server_metrics(const ServerSnapshot& snapshot, Duration age);
+std::string server_metrics(const ServerSnapshot& snapshot, Duration age,
+                           const Census* census = nullptr);
 
 }  // namespace sc

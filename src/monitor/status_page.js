@@ -115,14 +115,31 @@ function showSummary(status) {
                                   ...status.warnings.map((text) => element("p", text, "warn")));
 }
 
-function showTables(status) {
-  const parts = ["geography", "frame_age", "takeover", "hop", "poll_age"];
-  fillTable("sites", ["site", "anchor", "serving", "half-width", ...parts.map((p) => p.replace("_", " "))],
-            status.sites.map((site) => ({
-              cells: [site.name, site.anchor ?? "–", `${site.serving} of ${site.servers}`,
-                      width(site.half_width_ns), ...parts.map((p) => width(site.parts?.[`${p}_ns`]))],
-              tone: site.serving ? "" : "bad",
+// `lead` gives the cells under `headings`; the half-width and its parts follow.
+function fillWidths(id, headings, groups, lead) {
+  const parts = ["geography", "frame_age", "takeover", "hop", "poll_age", "recovery"];
+  fillTable(id, [...headings, "serving", "half-width", ...parts.map((p) => p.replace("_", " "))],
+            groups.map((group) => ({
+              cells: [...lead(group), `${group.serving} of ${group.servers}`, width(group.half_width_ns),
+                      ...parts.map((p) => width(group.parts?.[`${p}_ns`]))],
+              tone: group.serving ? "" : "bad",
             })));
+}
+
+function hostsRow(site) {
+  const troubles = Object.entries(site.troubles).filter(([, count]) => count > 0);
+  return {
+    cells: [site.name, site.heard, ...["p50", "p90", "p99", "max"].map((q) => width(site.half_width?.[`${q}_ns`])),
+            troubles.map(([name, count]) => `${count} ${name.replace("_", " ")}`).join(", ") || "none"],
+    tone: troubles.length ? "warn" : "",
+  };
+}
+
+function showTables(status) {
+  fillWidths("sites", ["site", "anchors"], status.sites, (site) => [site.name, site.anchors.length]);
+  fillWidths("scopes", ["scope", "kind"], status.scopes, (scope) => [scope.name, scope.kind]);
+  fillTable("hosts", ["site", "heard", "median", "90%", "99%", "widest", "in trouble"],
+            (status.hosts?.sites ?? []).map(hostsRow));
   fillTable("servers", ["server", "site", "address", "state", "half-width"], status.members.map((m) => ({
     cells: [m.name, m.site, m.address, m.state.replace("_", " ") + (m.anchor ? ", anchor" : ""), width(m.half_width_ns)],
     tone: {unreachable: "bad", steering: "good", following: ""}[m.state] ?? "warn",

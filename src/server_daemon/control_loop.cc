@@ -21,10 +21,13 @@ ControlLoop::ControlLoop(Holdings holdings, Reporter& reporter)
       server_(held_.setup, first_reading()),
       briefing_{.baseline = held_.clock.baseline(),
                 .keys = std::make_shared<ServerKeys>(held_.setup.keys)},
-      disk_(held_.state_file, waker_) {
+      disk_(held_.state_file, waker_),
+      fleet_(held_.setup.self.id(), briefing_.keys, held_.control_port.side_socket(),
+             held_.host_sockets.size()) {
   new_keys_.put(briefing_.keys);
   for (UdpSocket& socket : held_.host_sockets) {
-    repliers_.emplace_back(std::move(socket), held_.clock.for_thread(), briefing_, waker_);
+    repliers_.emplace_back(std::move(socket), held_.clock.for_thread(), briefing_, waker_,
+                           fleet_.inlet(repliers_.size()));
   }
 }
 
@@ -118,6 +121,7 @@ void ControlLoop::take_stamps() {
 void ControlLoop::take_packets(std::span<const Received> batch) {
   take_stamps();  // first, since the batch may hold the answers to those datagrams
   for (const Received& packet : batch) {
+    if (fleet_.take(packet)) continue;
     const Now now = read_clock();
     const LocalTime received =
         packet.stamp ? held_.clock.received(*packet.stamp) : now.instant.ticks;
@@ -157,6 +161,7 @@ void ControlLoop::take_keys() {
   if (keys == briefing_.keys) return;
   briefing_.keys = keys;
   server_.set_keys(*keys);
+  fleet_.set_keys(keys);
 }
 
 // Once this fails, nothing more leaves: the next process would not know that it had.
@@ -215,6 +220,7 @@ ServerSnapshot ControlLoop::snapshot(const Now& now) {
         sum.responder.expired},
        {"unclocked_requests", "Requests dropped while the clocks were in doubt.", sum.unclocked},
        {"unsent_replies", "Replies to hosts that the kernel refused.", sum.unsent},
+       {"dropped_cards", "Hosts' cards dropped because their queue was full.", sum.dropped_cards},
        {"reply_busy_seconds", "Time that the reply threads worked, all together.",
         static_cast<uint64_t>(sum.busy / 1s)},
        {"control_received", "Datagrams read from the control port.", counts_.received},

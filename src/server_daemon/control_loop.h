@@ -18,7 +18,7 @@ namespace sc {
 
 class ControlLoop {
  public:
-  // Starts the disk and reply threads. `reporter` must outlive this.
+  // Starts the disk, fleet and reply threads. `reporter` must outlive this.
   ControlLoop(Holdings holdings, Reporter& reporter);
 
   // Before `run`.
@@ -75,6 +75,7 @@ class ControlLoop {
   std::chrono::steady_clock::time_point next_snapshot_;
 
   DiskThread disk_;
+  FleetThread fleet_;
   std::deque<ReplyThread> repliers_;
   std::unique_ptr<Monitor> monitor_;
 };

@@ -41,6 +41,9 @@ class ControlPort {
   // `before` was read before this call. `from` is as in Sending.
   bool send(const Outgoing& datagram, const Instant& before, const Ip& from);
 
+  // For another thread to send from. Its queue is not the one that heartbeats leave through.
+  const UdpSocket& side_socket() const { return lanes_[static_cast<size_t>(Lane::strangers)]; }
+
   struct Stamped {
     uint64_t tag = 0;
     Instant before;

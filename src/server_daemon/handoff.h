@@ -40,10 +40,10 @@ class Latest {
 template <class T, size_t kCapacity>
 class BoundedQueue {
  public:
-  bool push(const T& value) {
+  bool push(T value) {
     const size_t end = end_.load(std::memory_order_relaxed);
     if (end - begin_.load(std::memory_order_acquire) == kCapacity) return false;
-    slots_[end % kCapacity] = value;
+    slots_[end % kCapacity] = std::move(value);
     end_.store(end + 1, std::memory_order_release);
     return true;
   }

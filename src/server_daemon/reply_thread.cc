@@ -22,13 +22,15 @@ ReplyCounts& ReplyCounts::operator+=(const ReplyCounts& other) {
   responder.expired += other.responder.expired;
   unsent += other.unsent;
   unclocked += other.unclocked;
+  dropped_cards += other.dropped_cards;
   busy += other.busy;
   return *this;
 }
 
 ReplyThread::ReplyThread(UdpSocket socket, ThreadClock clock, const Briefing& first,
-                         const Waker& control)
+                         const Waker& control, FleetThread::Inlet& fleet)
     : control_(&control),
+      fleet_(&fleet),
       socket_(std::move(socket)),
       clock_(std::move(clock)),
       keys_(first.keys),
@@ -100,6 +102,10 @@ void ReplyThread::answer(std::span<const Received> group, const Instant& arrived
     if (response.handback) {
       response.handback->from = request.from;
       handbacks_.push(*response.handback);
+    }
+    if (response.sighting) {
+      response.sighting->from = request.from;
+      if (!fleet_->put(std::move(*response.sighting))) ++counts_.dropped_cards;
     }
     if (!response.reply.empty()) sendings[count++] = {request.from, response.reply, request.to};
   }

@@ -8,6 +8,7 @@
 
 #include "clock/clock.h"
 #include "os/udp.h"
+#include "server_daemon/fleet_thread.h"
 #include "server_daemon/handoff.h"
 #include "sync/responder.h"
 
@@ -24,6 +25,7 @@ struct ReplyCounts {
   ResponderCounts responder;
   uint64_t unsent = 0;     // replies that the kernel refused
   uint64_t unclocked = 0;  // requests dropped while the clocks were in doubt
+  uint64_t dropped_cards = 0;
   Duration busy{};
 
   ReplyCounts& operator+=(const ReplyCounts& other);
@@ -33,8 +35,9 @@ class ReplyThread {
  public:
   static constexpr size_t kQueuedHandbacks = 64;
 
-  // `control` is woken when the clocks leave the baseline, and must outlive this.
-  ReplyThread(UdpSocket socket, ThreadClock clock, const Briefing& first, const Waker& control);
+  // `control` is woken when the clocks leave the baseline. It and `fleet` must outlive this.
+  ReplyThread(UdpSocket socket, ThreadClock clock, const Briefing& first, const Waker& control,
+              FleetThread::Inlet& fleet);
   ReplyThread(const ReplyThread&) = delete;
   ReplyThread& operator=(const ReplyThread&) = delete;
   ~ReplyThread();
@@ -58,6 +61,7 @@ class ReplyThread {
   BoundedQueue<Handback, kQueuedHandbacks> handbacks_;
   Latest<ReplyCounts> published_counts_;
   const Waker* control_;
+  FleetThread::Inlet* fleet_;
   Waker stop_;
   std::atomic<bool> stopping_ = false;
 

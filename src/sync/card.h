@@ -8,6 +8,7 @@
 #include <string>
 
 #include "cluster/roster.h"
+#include "wire/codec.h"
 
 namespace sc {
 
@@ -15,19 +16,26 @@ namespace sc {
 inline constexpr Duration kCardPeriod = 4s;
 
 struct HostCard {
-  uint64_t id = 0;          // the same after a restart of the agent or the machine
-  std::string name;         // any bytes
+  uint64_t id = 0;   // the same after a restart of the agent or the machine
+  std::string name;  // any bytes
+  std::string site;
   std::string version;      // of the agent
   uint32_t newest_key = 0;  // the highest generation that it accepts
   uint32_t poll_ms = 0;     // between its rounds
   bool syncing = false;
+  bool wide = false;      // not under the promised half-width
   bool doubtful = false;  // its clocks have lately jumped
 
   static constexpr size_t kLongestVersion = 15;
 
   bool operator==(const HostCard&) const = default;
-  void fields(auto& visit) { visit(id, name, version, newest_key, poll_ms, syncing, doubtful); }
-  bool valid() const { return name.size() <= kLongestName && version.size() <= kLongestVersion; }
+  void fields(auto& visit) {
+    visit(id, name, site, version, newest_key, poll_ms, syncing, wide, doubtful, later());
+  }
+  bool valid() const {
+    return name.size() <= kLongestName && site.size() <= kLongestName &&
+           version.size() <= kLongestVersion;
+  }
 };
 
 // A card with the facts of the request that carried it.

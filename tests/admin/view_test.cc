@@ -32,7 +32,7 @@ TEST(View, ASiteIsAsWideAsItsWidestServer) {
   const SiteSummary east = summarize_sites(view).at(0);
   EXPECT_EQ(east.half_width, 6ms);
   EXPECT_EQ(east.parts.hop, 2ms);
-  EXPECT_EQ(east.anchor->name, "e1");
+  EXPECT_EQ(east.anchors.at(0)->name, "e1");
   EXPECT_THAT(summarize_warnings(view), ElementsAre(HasSubstr("site east is wider")));
 }
 

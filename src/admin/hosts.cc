@@ -1,0 +1,128 @@
+#include "admin/hosts.h"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <nlohmann/json.hpp>
+
+namespace sc {
+namespace {
+
+constexpr size_t kNamedHosts = 3;
+constexpr std::array<const char*, Spread::kQuantiles.size()> kQuantileKeys{"p50_ns", "p90_ns",
+                                                                           "p99_ns", "max_ns"};
+
+Json site_json(const SiteHosts& site) {
+  Json widths;
+  for (size_t n = 0; n < kQuantileKeys.size() && site.spread.hosts > 0; ++n) {
+    widths[kQuantileKeys.at(n)] = Duration{site.spread.half_width_us.at(n) * 1us}.count();
+  }
+  Json troubled;
+  for (size_t n = 0; n < kTroubleNames.size(); ++n) {
+    troubled[std::string(kTroubleNames.at(n))] = site.troubled.at(n);
+  }
+  return {{"name", site.name},
+          {"heard", site.spread.hosts},
+          {"half_width", widths},
+          {"troubles", troubled}};
+}
+
+}  // namespace
+
+CensusTarget census_target(const ClusterView& view, const AdminKeys& keys, Duration timeout) {
+  CensusTarget target{keys, view.roster.members, timeout};
+  std::erase_if(target.servers,
+                [&](const Member& member) { return view.status_of(member.id()) == nullptr; });
+  return target;
+}
+
+std::optional<Duration> half_width_of(const HostRecord& host, const ClusterView& view) {
+  const auto& last = host.last.half_width;
+  if (!last || !host.verdict.troubles.has(Trouble::silent)) return last;
+  return *last + std::chrono::ceil<Duration>(host.verdict.age * (view.drift_bound_ppm() / 1e6));
+}
+
+std::vector<SiteHosts> summarize_hosts(const Census& census, const Roster& roster) {
+  // Hosts may claim any site, and each would be a row and a metric's label.
+  constexpr SiteId kOthers = 0;
+  std::map<SiteId, SiteHosts> by_id;
+  for (const std::string& site : sites_of(roster)) by_id[id_of(site)].name = site;
+  const auto row_of = [&](SiteId site) -> SiteHosts& {
+    const auto known = by_id.find(site);
+    return known != by_id.end() ? known->second
+                                : by_id.try_emplace(kOthers, SiteHosts{"(unknown)"}).first->second;
+  };
+  for (const Spread& spread : census.spreads) row_of(spread.site).spread.widen_to(spread);
+  for (const HostRecord& host : census.hosts) {
+    auto& troubled = row_of(host.last.site).troubled;
+    for (size_t n = 0; n < troubled.size(); ++n) {
+      troubled.at(n) += host.verdict.troubles.has(static_cast<Trouble>(n)) ? 1 : 0;
+    }
+  }
+  std::vector<SiteHosts> sites;
+  sites.reserve(by_id.size());
+  for (auto& [id, site] : by_id) sites.push_back(std::move(site));
+  std::ranges::sort(sites, {}, &SiteHosts::name);
+  return sites;
+}
+
+std::vector<std::string> census_warnings(const Census& census) {
+  std::vector<std::string> warnings;
+  if (!census.unanswered.empty()) {
+    warnings.push_back(
+        fmt::format("no full list of hosts from {}, so some may be missed or misjudged",
+                    fmt::join(census.unanswered, ", ")));
+  }
+  if (!census.full.empty()) {
+    warnings.push_back(fmt::format(
+        "no room for more hosts at {}; forget retired ones with `spanclock hosts --forget`",
+        fmt::join(census.full, ", ")));
+  }
+  return warnings;
+}
+
+std::vector<std::string> host_warnings(const Census& census) {
+  std::vector<std::string> warnings = census_warnings(census);
+  for (size_t n = 0; n < kTroubleNames.size(); ++n) {
+    size_t count = 0;
+    std::vector<std::string_view> named;
+    for (const HostRecord& host : census.hosts) {
+      if (host.verdict.troubles.has(static_cast<Trouble>(n)) && ++count <= kNamedHosts)
+        named.emplace_back(host.last.card.name);
+    }
+    if (count == 0) continue;
+    warnings.push_back(fmt::format("{}: {} host(s), {}{}; see `spanclock hosts`",
+                                   kTroubleNames.at(n), count,
+                                   count > kNamedHosts ? "such as " : "", fmt::join(named, ", ")));
+  }
+  return warnings;
+}
+
+Json host_json(const HostRecord& host, const ClusterView& view) {
+  const HostCard& card = host.last.card;
+  const auto troubles = host.verdict.troubles.names();
+  const auto half_width = half_width_of(host, view);
+  return {{"name", card.name},
+          {"site", card.site},
+          {"address", host.last.from.text()},
+          {"half_width_ns", half_width ? Json(half_width->count()) : Json()},
+          {"state", troubles.empty() ? "ok" : troubles.front()},
+          {"troubles", troubles},
+          {"heard_ago_ns", host.verdict.age.count()},
+          {"version", card.version},
+          {"key_generation", host.last.key},
+          {"newest_key_generation", card.newest_key},
+          {"id", fmt::format("{:016x}", card.id)}};
+}
+
+Json status_json(const ClusterView& view, const Census& census) {
+  Json json = status_json(view);
+  for (const std::string& warning : host_warnings(census)) json["warnings"].push_back(warning);
+  Json sites = Json::array();
+  for (const SiteHosts& site : summarize_hosts(census, view.roster))
+    sites.push_back(site_json(site));
+  json["hosts"] = {{"in_trouble", census.hosts.size()}, {"sites", sites}};
+  return json;
+}
+
+}  // namespace sc

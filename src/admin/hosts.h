@@ -1,0 +1,35 @@
+#pragma once
+
+// A census of hosts, as `status`, the status page and the metrics sum it up.
+
+#include "admin/status_json.h"
+#include "admin/view.h"
+#include "fleet/census.h"
+
+namespace sc {
+
+// The members that gave their status, so that a dead one is not waited for again.
+CensusTarget census_target(const ClusterView& view, const AdminKeys& keys, Duration timeout);
+
+// A silent host's has grown at the drift bound since its last card. Absent: it held no span.
+std::optional<Duration> half_width_of(const HostRecord& host, const ClusterView& view);
+
+struct SiteHosts {
+  std::string name;
+  Spread spread;
+  std::array<size_t, kTroubleNames.size()> troubled{};  // a host may count under several
+};
+
+// Each site that has servers or hosts, in order of name.
+std::vector<SiteHosts> summarize_hosts(const Census& census, const Roster& roster);
+
+// One for each kind of trouble, and for each gap in the census.
+std::vector<std::string> host_warnings(const Census& census);
+// The gaps alone.
+std::vector<std::string> census_warnings(const Census& census);
+
+Json host_json(const HostRecord& host, const ClusterView& view);
+// `status_json`, with the hosts' summary and warnings.
+Json status_json(const ClusterView& view, const Census& census);
+
+}  // namespace sc

@@ -1,0 +1,50 @@
+#include "agent_daemon/card_keeper.h"
+
+#include <unistd.h>
+
+#include "base/version.h"
+
+namespace sc {
+namespace {
+
+// Without a sync. A lost packet or two is no trouble.
+constexpr uint64_t kPatientRounds = 8;
+
+std::string machine_name() {
+  std::array<char, 256> name{};
+  gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
+}  // namespace
+
+CardKeeper::CardKeeper(const AgentConfig& config)
+    : card_{.name = (config.name.empty() ? machine_name() : config.name).substr(0, kLongestName),
+            .site = config.site,
+            .version = std::string(version().substr(0, HostCard::kLongestVersion))} {
+  // Machines may share a name, and agents a machine. Were two taken for one, the live one would
+  // hide the other's death.
+  card_.id = id_of(fmt::format("{}\n{}\n{}", card_.name, config.page.native(),
+                               read_file("/etc/machine-id").value_or("")));
+}
+
+const HostCard* CardKeeper::update(const AgentReport& report, const HostKeys& keys, bool doubtful) {
+  const AgentCounts& counts = report.counts;
+  if (std::exchange(syncs_, counts.syncs) != counts.syncs) synced_in_round_ = counts.rounds;
+  const bool in_touch = counts.rounds < synced_in_round_ + kPatientRounds;
+  if (counts.syncs == 0 && in_touch) return nullptr;
+
+  bool changed = !std::exchange(issued_, true);
+  const auto set = [&]<class T>(T& field, T value) {
+    changed |= std::exchange(field, value) != value;
+  };
+  set(card_.newest_key, std::ranges::max(keys.ring, {}, &Key::generation).generation);
+  set(card_.poll_ms,
+      static_cast<uint32_t>(std::chrono::ceil<std::chrono::seconds>(report.poll) / 1ms));
+  set(card_.syncing, in_touch);
+  set(card_.wide, report.width.cluster().total() >= kPromisedHalfWidth);
+  set(card_.doubtful, doubtful);
+  return changed ? &card_ : nullptr;
+}
+
+}  // namespace sc

@@ -1,0 +1,103 @@
+#include "admin/hosts.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "admin/text.h"
+#include "base/contains.h"
+#include "cli/session.h"
+
+namespace sc::cli {
+namespace {
+
+// One host at a time, since a million of them as one JSON value would take gigabytes.
+void print_hosts_json(const Census& census, const ClusterView& view,
+                      const std::vector<std::string>& warnings) {
+  std::string text = R"({"hosts":[)";
+  for (const HostRecord& host : census.hosts) {
+    if (&host != &census.hosts.front()) text += ',';
+    text += json_text(host_json(host, view));
+  }
+  say(R"({}],"warnings":{}}})", text, json_text(warnings));
+}
+
+std::string hosts_text(const Census& census, const ClusterView& view) {
+  std::vector<Row> rows{
+      {"HOST", "SITE", "ADDRESS", "HALF-WIDTH", "HEARD", "VERSION", "KEY", "STATE"}};
+  for (const auto& host : census.hosts) {
+    const auto half_width = half_width_of(host, view);
+    const auto troubles = host.verdict.troubles.names();
+    rows.push_back({host.last.card.name, host.last.card.site, host.last.from.text(),
+                    half_width ? duration_text(*half_width) : "no time",
+                    duration_text(host.verdict.age) + " ago", host.last.card.version,
+                    std::to_string(host.last.key),
+                    troubles.empty() ? "ok" : fmt::format("{}", fmt::join(troubles, ", "))});
+  }
+  return table_text(rows);
+}
+
+// Leaves in `census` only the hosts that were forgotten.
+ExitCode forget(const HostsOptions& options, const CensusTarget& target, Census& census) {
+  const auto is_silent = [](const HostRecord& host) {
+    return host.verdict.troubles.has(Trouble::silent);
+  };
+  std::erase_if(census.hosts, std::not_fn(is_silent));
+  for (const std::string& name : options.forget) {
+    if (std::ranges::any_of(census.hosts,
+                            [&](const auto& host) { return host.last.card.name == name; }))
+      continue;
+    return complain(ExitCode::failed,
+                    fmt::format("no silent host is named '{}', so nothing was forgotten; a host is "
+                                "silent 20 s after its agent stops",
+                                name));
+  }
+  std::erase_if(census.hosts, [&](const HostRecord& host) {
+    return !options.forget_silent && !has(options.forget, host.last.card.name);
+  });
+  std::vector<uint64_t> ids(census.hosts.size());
+  std::ranges::transform(census.hosts, ids.begin(),
+                         [](const auto& host) { return host.last.card.id; });
+  const auto unanswered = forget_hosts(target, ids);
+  if (!unanswered) return complain(ExitCode::failed, unanswered.error());
+  if (unanswered->empty()) return ExitCode::ok;
+  return complain(ExitCode::unavailable,
+                  fmt::format("no answer from {}; repeat this", fmt::join(*unanswered, ", ")));
+}
+
+ExitCode list(const HostsOptions& options, const Session& session, const ClusterView& view) {
+  const CensusTarget target = session.census_target(view);
+  auto census = take_census(target, options.all);
+  if (!census) return complain(ExitCode::failed, census.error());
+  const bool cut_short = !census->unanswered.empty();
+  for (const Member& member : view.roster.members) {
+    if (view.status_of(member.id()) == nullptr) census->unanswered.push_back(member.name);
+  }
+  const bool forgetting = options.forget_silent || !options.forget.empty();
+  if (const ExitCode code = forgetting ? forget(options, target, *census) : ExitCode::ok;
+      code != ExitCode::ok) {
+    return code;
+  }
+  const auto warnings = census_warnings(*census);
+  if (options.json) {
+    print_hosts_json(*census, view, warnings);
+  } else if (forgetting) {
+    say("Forgot {} host(s).", census->hosts.size());
+  } else if (census->hosts.empty()) {
+    print(options.all ? "No host has been heard.\n" : "No host is in trouble.\n");
+  } else {
+    print(hosts_text(*census, view));
+  }
+  for (const std::string& warning : warnings) warn(warning);
+  return cut_short ? ExitCode::unavailable : ExitCode::ok;
+}
+
+}  // namespace
+
+ExitCode run_hosts(const HostsOptions& options) {
+  return with_view(
+      options, Survey::Scope::everyone,
+      [&](Session& session, const ClusterView& view) { return list(options, session, view); });
+}
+
+}  // namespace sc::cli

@@ -1,0 +1,1 @@
+spanclock_part(fleet spanclock_sync spanclock_os)

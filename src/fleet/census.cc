@@ -1,0 +1,173 @@
+#include "fleet/census.h"
+
+#include <algorithm>
+#include <map>
+#include <unordered_map>
+
+#include "fleet/caller.h"
+
+namespace sc {
+namespace {
+
+using Time = FleetCaller::Time;
+using Answer = FleetCaller::Answer;
+
+constexpr int kQueueBytes = 1 << 20;
+// A listing that outgrows one page is fetched in this many ranges of ids at once.
+constexpr uint64_t kRanges = 64;
+
+Result<FleetCaller> open_caller(const CensusTarget& target) {
+  return UdpSocket::open(kAnyAddress, {.receive_bytes = kQueueBytes}).map([&](UdpSocket socket) {
+    return FleetCaller(std::move(socket), target.keys, target.servers,
+                       std::chrono::steady_clock::now() + target.timeout);
+  });
+}
+
+std::vector<std::string> unanswered(const FleetCaller& caller, const CensusTarget& target) {
+  std::vector<std::string> names;
+  for (size_t n = 0; n < target.servers.size(); ++n) {
+    if (!caller.answered(n)) names.push_back(target.servers[n].name);
+  }
+  return names;
+}
+
+using TakeVerdict = std::function<void(uint64_t host, const HostVerdict&, Time received)>;
+
+// Asks every server about each of `hosts`.
+void ask_verdicts(FleetCaller& caller, std::span<const uint64_t> hosts, bool forget,
+                  const TakeVerdict& take) {
+  while (!hosts.empty()) {
+    const auto some = hosts.first(std::min(hosts.size(), kMostAskedHosts));
+    hosts = hosts.subspan(some.size());
+    caller.ask_all(AskVerdicts{{some.begin(), some.end()}, forget},
+                   [some, &take](Answer& answer, Time received) {
+                     const auto& verdicts = std::get<Verdicts>(answer).hosts;
+                     for (size_t n = 0; n < std::min(some.size(), verdicts.size()); ++n) {
+                       if (const auto& verdict = verdicts[n]) take(some[n], *verdict, received);
+                     }
+                   });
+  }
+  caller.run();
+}
+
+void ask_to_forget(FleetCaller& caller, std::span<const uint64_t> hosts) {
+  ask_verdicts(caller, hosts, /*forget=*/true, [](const auto&... /*verdict*/) {});
+}
+
+class CensusTaker {
+ public:
+  CensusTaker(FleetCaller caller, const CensusTarget& target, bool all)
+      : caller_(std::move(caller)), target_(&target), all_(all) {}
+
+  Census take() {
+    for (size_t server = 0; server < target_->servers.size(); ++server) {
+      ask_spreads(server);
+      list(server, {.all = all_}, /*split=*/true);
+    }
+    caller_.run();
+    // A server at which a host is well has not listed it.
+    ask_verdicts(caller_, ids([](const Host& host) { return host.record.verdict.troubles.any(); }),
+                 /*forget=*/false, [this](uint64_t id, const HostVerdict& verdict, Time received) {
+                   hosts_.at(id).hear(verdict, received);
+                 });
+    ask_to_forget(caller_, ids([](const Host& host) {
+                    return host.left_a_server && !host.record.verdict.troubles.has(Trouble::silent);
+                  }));
+    return finish();
+  }
+
+ private:
+  struct Host {
+    HostRecord record;
+    Time heard = Time::min();
+    bool left_a_server = false;
+    // Servers differ on these during a rotation or an upgrade. The most advanced one counts.
+    bool old_key = false;
+    bool old_version = false;
+
+    // Returns whether this is the freshest word.
+    bool hear(const HostVerdict& verdict, Time received) {
+      left_a_server = left_a_server || verdict.troubles.has(Trouble::silent);
+      old_key = old_key || verdict.troubles.has(Trouble::old_key);
+      old_version = old_version || verdict.troubles.has(Trouble::old_version);
+      if (received - verdict.age <= heard) return false;
+      heard = received - verdict.age;
+      record.verdict = verdict;
+      return true;
+    }
+  };
+
+  void ask_spreads(size_t server) {
+    caller_.ask(server, AskSpreads{}, [this, server](Answer& answer, Time /*received*/) {
+      const auto& [sites, full] = std::get<Spreads>(answer);
+      if (full) census_.full.push_back(target_->servers[server].name);
+      for (const Spread& spread : sites) {
+        spreads_.try_emplace(spread.site, spread).first->second.widen_to(spread);
+      }
+    });
+  }
+
+  void list(size_t server, const AskHosts& range, bool split) {
+    caller_.ask(server, range, [=, this](Answer& answer, Time received) {
+      auto& [records, next] = std::get<HostPage>(answer);
+      for (HostRecord& record : records) {
+        Host& host = hosts_[record.last.card.id];
+        if (host.hear(record.verdict, received)) host.record.last = std::move(record.last);
+      }
+      if (!next || *next <= range.first || *next > range.last) return;
+      uint64_t first = *next;
+      const uint64_t step = split ? (range.last - first) / kRanges : 0;
+      for (uint64_t n = 1; step > 0 && n < kRanges; ++n, first += step) {
+        list(server, {first, first + step - 1, all_}, /*split=*/false);
+      }
+      list(server, {first, range.last, all_}, /*split=*/false);
+    });
+  }
+
+  std::vector<uint64_t> ids(bool (*wanted)(const Host&)) const {
+    std::vector<uint64_t> ids;
+    for (const auto& [id, host] : hosts_) {
+      if (wanted(host)) ids.push_back(id);
+    }
+    return ids;
+  }
+
+  Census finish() {
+    for (auto& [id, host] : hosts_) {
+      Troubles& troubles = host.record.verdict.troubles;
+      troubles.add(Trouble::old_key, host.old_key);
+      troubles.add(Trouble::old_version, host.old_version);
+      if (all_ || troubles.any()) census_.hosts.push_back(std::move(host.record));
+    }
+    std::ranges::sort(census_.hosts, {}, [](const HostRecord& host) {
+      return std::tie(host.last.card.site, host.last.card.name, host.last.card.id);
+    });
+    for (const auto& [site, spread] : spreads_) census_.spreads.push_back(spread);
+    census_.unanswered = unanswered(caller_, *target_);
+    return std::move(census_);
+  }
+
+  FleetCaller caller_;
+  const CensusTarget* target_;
+  bool all_;
+  std::unordered_map<uint64_t, Host> hosts_;
+  std::map<SiteId, Spread> spreads_;
+  Census census_;
+};
+
+}  // namespace
+
+Result<Census> take_census(const CensusTarget& target, bool all) {
+  return open_caller(target).map(
+      [&](FleetCaller caller) { return CensusTaker(std::move(caller), target, all).take(); });
+}
+
+Result<std::vector<std::string>> forget_hosts(const CensusTarget& target,
+                                              const std::vector<uint64_t>& hosts) {
+  return open_caller(target).map([&](FleetCaller caller) {
+    ask_to_forget(caller, hosts);
+    return unanswered(caller, target);
+  });
+}
+
+}  // namespace sc

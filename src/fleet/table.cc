@@ -1,0 +1,124 @@
+#include "fleet/table.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+
+#include "time/span.h"
+#include "wire/datagram.h"
+
+namespace sc {
+namespace {
+
+// What a reply's frame and its own fields leave for records.
+constexpr size_t kPageBytes = kLargestDatagram - kHeaderSize - kMacSize - 32;
+// A millisecond or two of work, so that cards don't pile up behind one request.
+constexpr size_t kMostScanned = 16'384;
+
+bool silent(const HostCard& card, Duration age) {
+  return age > std::max<Duration>(kSilentAfter, card.poll_ms * 3ms + kCardPeriod);
+}
+
+Spread spread_of(SiteId site, std::vector<uint32_t>& widths) {
+  Spread spread{site, static_cast<uint32_t>(widths.size())};
+  for (size_t n = 0; n < Spread::kQuantiles.size(); ++n) {
+    const double rank = std::ceil(Spread::kQuantiles.at(n) * static_cast<double>(widths.size()));
+    const auto nth = widths.begin() + static_cast<ptrdiff_t>(rank) - 1;
+    std::ranges::nth_element(widths, nth);
+    spread.half_width_us.at(n) = *nth;
+  }
+  return spread;
+}
+
+}  // namespace
+
+void HostTable::add(Sighting sighting, Duration now) {
+  const uint64_t id = sighting.card.id;
+  if (hosts_.size() >= capacity_ && !hosts_.contains(id)) {
+    turned_away_ = now;
+  } else {
+    hosts_[id] = {std::move(sighting), now};
+  }
+}
+
+HostVerdict HostTable::judge(const Entry& entry, Duration now) const {
+  const HostCard& card = entry.last.card;
+  HostVerdict verdict{now - entry.heard};
+  Troubles& troubles = verdict.troubles;
+  if (silent(card, verdict.age)) {
+    troubles.add(Trouble::silent);
+    return verdict;
+  }
+  const KeyRing& ring = keys_.host_master;
+  troubles.add(Trouble::refusing, !entry.last.half_width);
+  troubles.add(Trouble::wide, card.wide || entry.last.half_width >= kPromisedHalfWidth);
+  troubles.add(Trouble::not_syncing, !card.syncing);
+  troubles.add(Trouble::doubtful, card.doubtful);
+  troubles.add(Trouble::old_key,
+               entry.last.key < ring.front().generation ||
+                   card.newest_key < std::ranges::max(ring, {}, &Key::generation).generation);
+  troubles.add(Trouble::old_version, strverscmp(card.version.c_str(), version_.c_str()) < 0);
+  return verdict;
+}
+
+HostPage HostTable::answer_to(const AskHosts& ask, Duration now) const {
+  HostPage page;
+  size_t bytes = 0;
+  size_t scanned = 0;
+  for (auto host = hosts_.lower_bound(ask.first); host != hosts_.end() && host->first <= ask.last;
+       ++host) {
+    const HostVerdict verdict = judge(host->second, now);
+    std::optional<HostRecord> record;
+    if (ask.all || verdict.troubles.any()) {
+      record = {host->second.last, verdict};
+      bytes += encode(*record).size();
+    }
+    if (bytes > kPageBytes || ++scanned > kMostScanned) {
+      page.next = host->first;
+      break;
+    }
+    if (record) page.hosts.push_back(std::move(*record));
+  }
+  return page;
+}
+
+Verdicts HostTable::answer_to(const AskVerdicts& ask, Duration now) {
+  Verdicts verdicts;
+  for (const uint64_t id : ask.hosts) {
+    auto& verdict = verdicts.hosts.emplace_back();
+    const auto host = hosts_.find(id);
+    if (host == hosts_.end()) continue;
+    verdict = judge(host->second, now);
+    if (ask.forget && verdict->troubles.has(Trouble::silent)) hosts_.erase(host);
+  }
+  return verdicts;
+}
+
+FleetReply HostTable::answer(const FleetRequest& request, Duration now) {
+  FleetReply reply{request.nonce};
+  std::visit([&](const auto& ask) { reply.answer = answer_to(ask, now); }, request.ask);
+  return reply;
+}
+
+std::optional<Bytes> HostTable::respond(ByteView packet, Duration now) {
+  const auto opened = open_sealed(packet, Channel::fleet_request, keys_.cluster, keys_.admin);
+  const auto request = opened ? decode<FleetRequest>(opened->body) : std::nullopt;
+  if (!opened || !request || request->server != self_) return std::nullopt;
+  return seal(Channel::fleet_reply, keys_.cluster, *opened->key, encode(answer(*request, now)));
+}
+
+void HostTable::measure(Duration now) {
+  std::map<SiteId, std::vector<uint32_t>> widths;
+  for (const auto& [id, entry] : hosts_) {
+    const Sighting& last = entry.last;
+    if (!last.half_width || silent(last.card, now - entry.heard)) continue;
+    const Duration width = std::clamp<Duration>(*last.half_width, 0s, 1h);
+    widths[last.site].push_back(std::chrono::ceil<std::chrono::microseconds>(width).count());
+  }
+  spreads_ = {.full = turned_away_ && now - *turned_away_ < kSilentAfter};
+  for (auto& [site, all] : widths) spreads_.sites.push_back(spread_of(site, all));
+  std::ranges::stable_sort(spreads_.sites, std::greater{}, &Spread::hosts);
+  spreads_.sites.resize(std::min(spreads_.sites.size(), kMostSpreads));
+}
+
+}  // namespace sc

@@ -1,0 +1,67 @@
+// The view of the fleet, with real servers and agents.
+
+#include "checks.h"
+#include "clock/software_clocks.h"
+#include "support/http_client.h"
+
+namespace sc::test {
+namespace {
+
+Words states(const TestCluster& cluster, const Words& command = {"hosts", "--json"}) {
+  Words lines;
+  const auto listed = cluster.admin(command).json();
+  for (const auto& host : listed.at("hosts")) {
+    lines.push_back(fmt::format("{} {}", host.at("name").get<std::string>(),
+                                host.at("state").get<std::string>()));
+  }
+  return lines;
+}
+
+TEST(Hosts, ADeadAgentFailsTheCheckUntilItIsBackOrForgotten) {
+  TestCluster cluster({.hosts = 3});
+  ASSERT_TRUE(eventually([&] {
+    return states(cluster, {"hosts", "--json", "--all"}) == Words{"h1 ok", "h2 ok", "h3 ok"};
+  }));
+  EXPECT_TRUE(ended(cluster.admin({"hosts"}), 0, "No host is in trouble"));
+  EXPECT_TRUE(ended(cluster.admin({"hosts", "--forget", "h1"}), 1, "no silent host"));
+
+  cluster.kill("h1");
+  cluster.kill("h2");
+  ASSERT_TRUE(eventually([&] { return states(cluster) == Words{"h1 silent", "h2 silent"}; }));
+  const auto host = cluster.admin({"hosts", "--json"}).json().at("hosts").at(0);
+  EXPECT_EQ(host.at("site"), "a");
+  EXPECT_THAT(host.at("address").get<std::string>(), testing::StartsWith("127."));
+  EXPECT_GT(host.at("half_width_ns"), Duration{5ms}.count())
+      << "it has widened since its last card";
+  EXPECT_TRUE(ended(cluster.admin({"status", "--check"}), 4, "silent: 2 host(s), h1, h2"));
+  EXPECT_TRUE(
+      eventually([&] { return cluster.admin({"status", "--check", "--servers-only"}).code == 0; }));
+  EXPECT_TRUE(eventually([&] {
+    const std::string url = cluster.node(cluster.steerer()).at("status_page");
+    return http_get(url + "metrics").body.find(R"(host_site="a",trouble="silent"} 2)") !=
+           std::string::npos;
+  }));
+
+  cluster.start("h1");
+  EXPECT_TRUE(ended(cluster.admin({"hosts", "--forget", "h2"}), 0, "Forgot 1 host"));
+  cluster.await_healthy();
+  EXPECT_THAT(states(cluster, {"hosts", "--json", "--all"}), ElementsAre("h1 ok", "h3 ok"));
+}
+
+TEST(Hosts, AJumpIsListedAndANameStaysText) {
+  const TestCluster cluster({.drift_ppm = 0});
+  const Running odd({program("spanclock-agent"), "--config", cluster.dir() / "hosts/a/agent.toml",
+                     "--page", cluster.dir() / "page", "--name", "\x1b[2J\n\"\xff"});
+  const Path clocks = Path(cluster.manifest().at("runtime_dir")) / "clocks";
+  must(SoftwareClocks::open_or_create(clocks, 1 + 256)).jump(0, Hand::all, 1s);
+  EXPECT_TRUE(eventually([&] {
+    return states(cluster, {"hosts", "--json", "--all"}) ==
+           Words{"\x1b[2J\n\"\ufffd ok", "h1 doubtful"};
+  }));
+  EXPECT_TRUE(ended(cluster.admin({"hosts", "--all"}), 0, R"(\x1b[2J\x0a"\xff  a)"));
+  EXPECT_TRUE(
+      eventually([&] { return cluster.status().at("hosts").at("sites").at(0).at("heard") == 2; }));
+}
+
+}  // namespace
+}  // namespace sc::test

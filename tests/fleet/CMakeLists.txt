@@ -1,0 +1,1 @@
+spanclock_test(fleet spanclock_fleet spanclock_config spanclock_test_support)

@@ -1,0 +1,127 @@
+#include "fleet/census.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <mutex>
+
+#include "base/random.h"
+#include "hosts.h"
+#include "os/udp.h"
+#include "support/basics.h"
+
+namespace sc::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Three tables behind real sockets. Their time stands still at kNow.
+class Servers : public testing::Test {
+ public:
+  static constexpr Duration kNow = 1h;
+
+  Servers() {
+    for (const char* name : {"s0", "s1", "s2"}) {
+      Address address =
+          sockets_.emplace_back(must(UdpSocket::open(Address::v4(0x7f000001, 0)))).local();
+      --address.port;
+      target.servers.push_back({name, "a", address, address});
+      tables_.emplace_back(id_of(name), "1.10.0", keys);
+    }
+    thread_ = std::jthread([this](const std::stop_token& stop) {
+      while (!stop.stop_requested()) serve();
+    });
+  }
+
+  void hear(size_t server, const Sighting& host, Duration ago = 0s) {
+    const std::scoped_lock lock(mutex_);
+    tables_[server].add(host, kNow - ago);
+  }
+  size_t size(size_t server) {
+    const std::scoped_lock lock(mutex_);
+    return tables_[server].size();
+  }
+  std::vector<std::string> listed(bool all = false) const {
+    std::vector<std::string> lines;
+    for (const HostRecord& host : must(take_census(target, all)).hosts) {
+      lines.push_back(
+          fmt::format("{}:{}", host.last.card.name, fmt::join(host.verdict.troubles.names(), ",")));
+    }
+    return lines;
+  }
+
+  ServerKeys keys = generate_keys();
+  CensusTarget target{admin_keys_of(keys), {}, kPatience};
+  std::atomic<size_t> dead = 0;  // the first so many
+  std::atomic<uint64_t> loss_percent = 0;
+
+ private:
+  void serve() {
+    std::array<pollfd, 3> fds{};
+    for (size_t n = 0; n < fds.size(); ++n) fds.at(n) = {sockets_[n].fd(), POLLIN};
+    wait_for(fds, 10ms);
+    const std::scoped_lock lock(mutex_);
+    for (size_t n = 0; n < sockets_.size(); ++n) {
+      for (const Received& request : sockets_[n].receive(buffer_)) {
+        const auto reply = tables_[n].respond(request.bytes, kNow);
+        if (reply && n >= dead && random_() % 100 >= loss_percent)
+          sockets_[n].send(request.from, *reply);
+      }
+    }
+  }
+
+  std::vector<UdpSocket> sockets_;
+  std::vector<HostTable> tables_;
+  ReceiveBuffer buffer_{64};
+  Random random_{1};
+  std::mutex mutex_;
+  std::jthread thread_;
+};
+
+TEST_F(Servers, TheFreshestCardDecides) {
+  hear(0, sighting("dead", keys), 1min);
+  hear(1, sighting("dead", keys, 2ms), 30s);
+  hear(0, sighting("healed", keys, 9ms), 10s);
+  hear(1, sighting("healed", keys));
+  hear(0, sighting("moved", keys), 1min);
+  hear(2, sighting("moved", keys));
+  hear(0, sighting("sick", keys), 10s);
+  hear(1, sighting("sick", keys, 9ms));
+  EXPECT_THAT(listed(), ElementsAre("dead:silent", "sick:wide"));
+  EXPECT_EQ(size(0), 3) << "the server that a host has left forgets it";
+  EXPECT_THAT(listed(true), ElementsAre("dead:silent", "healed:", "moved:", "sick:wide"));
+  EXPECT_EQ(must(take_census(target)).hosts.at(0).last.half_width, 2ms);
+}
+
+TEST_F(Servers, ARetiredHostIsForgottenEverywhere) {
+  for (size_t server = 0; server < 3; ++server) hear(server, sighting("retired", keys), 1min);
+  EXPECT_THAT(must(forget_hosts(target, {id_of("retired")})), IsEmpty());
+  EXPECT_THAT(listed(true), IsEmpty());
+}
+
+TEST_F(Servers, NamesAServerThatDoesNotAnswer) {
+  hear(1, sighting("dead", keys), 1min);
+  dead = 1;
+  const Census census = must(take_census(target));
+  EXPECT_THAT(census.unanswered, ElementsAre("s0"));
+  EXPECT_EQ(census.hosts.size(), 1);
+}
+
+TEST_F(Servers, ListsEachOfTwentyThousandHostsOnceThroughLoss) {
+  std::vector<std::string> expected;
+  for (size_t n = 0; n < 20'000; ++n) {
+    const Sighting host = sighting(fmt::format("host-{:05}", n), keys);
+    hear(n % 3, host, 1min);
+    if (n % 4 == 0) {
+      hear((n + 1) % 3, host);
+    } else {
+      expected.push_back(host.card.name + ":silent");
+    }
+  }
+  loss_percent = 5;
+  EXPECT_TRUE(listed() == expected);
+}
+
+}  // namespace
+}  // namespace sc::test

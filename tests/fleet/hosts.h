@@ -1,0 +1,24 @@
+#pragma once
+
+#include "config/key_files.h"
+#include "fleet/table.h"
+
+namespace sc::test {
+
+// A healthy host of site "a", for a server of version 1.10.0 with `keys`.
+inline Sighting sighting(const std::string& name, const ServerKeys& keys,
+                         Duration half_width = 1ms) {
+  const uint32_t key = keys.host_master.front().generation;
+  return {{.id = id_of(name),
+           .name = name,
+           .site = "a",
+           .version = "1.10.0",
+           .newest_key = key,
+           .poll_ms = 1000,
+           .syncing = true},
+          id_of("a"),
+          key,
+          half_width};
+}
+
+}  // namespace sc::test

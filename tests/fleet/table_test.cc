@@ -1,0 +1,139 @@
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "hosts.h"
+#include "support/basics.h"
+#include "wire/datagram.h"
+
+namespace sc::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Table : public testing::Test {
+ public:
+  template <class Answer, class Ask>
+  Answer ask(const Ask& what, Duration now = 0s) {
+    const Bytes packet = seal(Channel::fleet_request, keys.cluster, keys.admin.front(),
+                              encode(FleetRequest{7, 1, what}));
+    EXPECT_LE(packet.size(), kLargestDatagram);
+    const Bytes reply = table.respond(packet, now).value_or(Bytes{});
+    EXPECT_LE(reply.size(), kLargestDatagram);
+    const auto opened = open_sealed(reply, Channel::fleet_reply, keys.cluster, keys.admin);
+    return std::get<Answer>(
+        decode<FleetReply>(opened.value_or(Opened{}).body).value_or(FleetReply{}).answer);
+  }
+  std::vector<std::string_view> troubles(const Sighting& host, Duration age = 0s) {
+    table.add(host, 0s);
+    return ask<HostPage>(AskHosts{.all = true}, age).hosts.at(0).verdict.troubles.names();
+  }
+
+  ServerKeys keys = generate_keys();
+  HostTable table{1, "1.10.0", keys, 50'000};
+};
+
+TEST_F(Table, NamesEachTrouble) {
+  const auto with = [&](auto change) {
+    Sighting host = sighting("h", keys);
+    change(host);
+    return troubles(host);
+  };
+  EXPECT_THAT(troubles(sighting("h", keys, 5ms - 1ns), kSilentAfter), IsEmpty());
+  EXPECT_THAT(troubles(sighting("h", keys, 5ms)), ElementsAre("wide"));
+  EXPECT_THAT(troubles(sighting("h", keys, 5ms), kSilentAfter + 1ns), ElementsAre("silent"));
+  EXPECT_THAT(with([](Sighting& host) { host.half_width.reset(); }), ElementsAre("refusing"));
+  EXPECT_THAT(with([](Sighting& host) { host.card.syncing = false; }), ElementsAre("not_syncing"));
+  EXPECT_THAT(with([](Sighting& host) { host.card.doubtful = true; }), ElementsAre("doubtful"));
+  EXPECT_THAT(with([](Sighting& host) { host.card.version = "1.9.7"; }),
+              ElementsAre("old_version"));
+  EXPECT_THAT(with([](Sighting& host) { host.card.version = "1.11.0"; }), IsEmpty());
+}
+
+TEST_F(Table, AHostThatPollsSeldomIsGivenLonger) {
+  Sighting host = sighting("h", keys);
+  host.card.poll_ms = 60'000;
+  EXPECT_THAT(troubles(host, 3min), IsEmpty());
+  EXPECT_THAT(troubles(host, 4min), ElementsAre("silent"));
+}
+
+TEST_F(Table, AHostIsOnAnOldKeyUntilItTakesEachStep) {
+  Sighting host = sighting("h", keys);
+  table.set_keys(keys = must(rotated(keys, RotationStep::add)));
+  EXPECT_THAT(troubles(host), ElementsAre("old_key"));
+  ++host.card.newest_key;
+  EXPECT_THAT(troubles(host), IsEmpty());
+  table.set_keys(keys = must(rotated(keys, RotationStep::use)));
+  EXPECT_THAT(troubles(host), ElementsAre("old_key"));
+  ++host.key;
+  EXPECT_THAT(troubles(host), IsEmpty());
+}
+
+TEST_F(Table, PagesOfTheLongestCardsFitADatagramAndMissNoHost) {
+  std::set<uint64_t> wide;
+  for (int n = 0; n < 50'000; ++n) {
+    Sighting host = sighting(fmt::format("{:63}", n), keys, n < 100 ? 9ms : 1ms);
+    host.card.site = host.card.name;
+    host.card.version = "1000.1000.10000";
+    if (n < 100) wide.insert(host.card.id);
+    table.add(host, 0s);
+  }
+  std::vector<uint64_t> listed;
+  for (std::optional<uint64_t> next = 0; next;) {
+    const auto page = ask<HostPage>(AskHosts{.first = *next});
+    for (const HostRecord& host : page.hosts) listed.push_back(host.last.card.id);
+    next = page.next;
+  }
+  EXPECT_THAT(listed, testing::ElementsAreArray(wide));
+  listed.resize(kMostAskedHosts);
+  EXPECT_EQ(ask<Verdicts>(AskVerdicts{listed}).hosts.size(), kMostAskedHosts);
+}
+
+TEST_F(Table, AFullTableSaysSoAndKeepsItsHosts) {
+  table = {1, "1.10.0", keys, 1};
+  table.add(sighting("old", keys), 0s);
+  table.add(sighting("new", keys), 1h);
+  table.measure(1h);
+  EXPECT_TRUE(ask<Spreads>(AskSpreads{}).full);
+  EXPECT_EQ(ask<HostPage>(AskHosts{.all = true}, 1h).hosts.at(0).last.card.name, "old");
+  table.add(sighting("old", keys), 2h);
+  table.measure(2h);
+  EXPECT_FALSE(ask<Spreads>(AskSpreads{}).full);
+  EXPECT_THAT(ask<HostPage>(AskHosts{}, 2h).hosts, IsEmpty());
+}
+
+TEST_F(Table, ForgetsOnlySilentHosts) {
+  table.add(sighting("gone", keys), 0s);
+  table.add(sighting("here", keys), 1min);
+  ask<Verdicts>(AskVerdicts{{id_of("gone"), id_of("here"), 5}, true}, 1min);
+  const auto left = ask<HostPage>(AskHosts{.all = true}, 1min).hosts;
+  ASSERT_EQ(left.size(), 1);
+  EXPECT_EQ(left[0].last.card.name, "here");
+}
+
+TEST_F(Table, SpreadsLeaveOutSilentHostsAndKeepTheLargestSites) {
+  table.add(sighting("gone", keys, 200ms), 0s);
+  for (int n = 1; n <= 200; ++n) {
+    table.add(sighting(std::to_string(n), keys, n * 10us - 1ns), 1min);
+    Sighting stray = sighting(fmt::format("stray {}", n), keys);
+    stray.site = n;
+    table.add(stray, 1min);
+  }
+  table.measure(1min);
+  EXPECT_EQ(ask<Spreads>(AskSpreads{}).sites.at(0),
+            (Spread{id_of("a"), 200, {1000, 1800, 1980, 2000}}));
+}
+
+TEST_F(Table, AnswersOnlyAnAdministratorWhoAsksThisServer) {
+  const auto answers = [&](const Key& key, ServerId server) {
+    const Bytes body = encode(FleetRequest{7, server, AskSpreads{}});
+    return table.respond(seal(Channel::fleet_request, keys.cluster, key, body), 0s).has_value();
+  };
+  EXPECT_TRUE(answers(keys.admin.front(), 1));
+  EXPECT_FALSE(answers(keys.admin.front(), 2));
+  EXPECT_FALSE(answers(host_keys_of(keys, 0).ring.front(), 1));
+}
+
+}  // namespace
+}  // namespace sc::test
