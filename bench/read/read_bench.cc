@@ -1,12 +1,11 @@
 // Times libspanclock.so against clock_gettime in the same run, with a writer publishing ten times
-// a second. Usage: read_bench [reads|waits|neighbours]
+// a second. Usage: read_bench [reads|waits]
 
 #include <sched.h>
 
 #include <algorithm>
 #include <barrier>
 #include <functional>
-#include <map>
 #include <spanclock/spanclock.hpp>
 #include <thread>
 #include <vector>
@@ -38,6 +37,7 @@ class Publisher {
  public:
   Publisher(const std::string& page, Duration half_width, const ClockOptions& options = {})
       : host_(page, options) {
+    host_.move_to("region", "site");
     host_.sync(half_width);
     thread_ = std::jthread([this, half_width](const std::stop_token& stop) {
       for (; !stop.stop_requested(); std::this_thread::sleep_for(100ms)) host_.sync(half_width);
@@ -49,16 +49,23 @@ class Publisher {
   std::jthread thread_;
 };
 
-// The clock reads that `spanclock_now` makes, and nothing else: the least that it could cost.
+// The clock reads that `spanclock_now` makes on the TSC, inline: the least that it could cost.
 int clocks_alone(spanclock* /*clock*/, spanclock_span* out) {
-  out->earliest_ns = system_clock(CLOCK_MONOTONIC_RAW).count();
-  out->earliest_ns += static_cast<int64_t>(cycles() >> 1);
+  out->earliest_ns = static_cast<int64_t>(cycles_in_order());
   out->latest_ns = system_clock(CLOCK_REALTIME_COARSE).count();
   return SPANCLOCK_OK;
 }
 
+using Batch = std::array<spanclock_id, 16>;
+int next_batch(spanclock* clock, Batch* out) {
+  return spanclock_next_ids(clock, out->data(), out->size());
+}
+
+using Readings = std::array<spanclock_reading, SPANCLOCK_SCOPES>;
+int read_all(spanclock* clock, Readings* out) { return spanclock_read_all(clock, out->data()); }
+
 // All threads share the handle. Rounds of clock_gettime and of the read alternate.
-template <int (*Read)(spanclock*, spanclock_span*)>
+template <auto Read, class Result = spanclock_span>
 void time_reads(const char* what, const spanclk::Clock& clock, int threads) {
   std::vector<double> plain(static_cast<size_t>(kRounds) * threads);
   std::vector<double> ours(plain.size());
@@ -66,7 +73,7 @@ void time_reads(const char* what, const spanclk::Clock& clock, int threads) {
   std::barrier together(threads);
   const auto work = [&](size_t first) {
     timespec time{};
-    spanclock_span span{};
+    Result span{};
     for (size_t i = first; i < first + kRounds; ++i) {
       together.arrive_and_wait();
       plain[i] = ns_per_call(kCalls, [&] { clock_gettime(CLOCK_MONOTONIC, &time); });
@@ -80,15 +87,13 @@ void time_reads(const char* what, const spanclk::Clock& clock, int threads) {
     workers.reserve(threads);
     for (int i = 0; i < threads; ++i) workers.emplace_back(work, i * kRounds);
   }
-  fmt::print(
-      "{:<15}{:>3} threads: {:6.1f} ns, clock_gettime {:5.1f} ns, ratio {:.2f} (p90 {:.2f})\n",
-      what, threads, quantile(ours, 0.5), quantile(plain, 0.5), quantile(ratios, 0.5),
-      quantile(ratios, 0.9));
+  fmt::print("| {} | {} | {:.1f} | {:.1f} | {:.2f} |\n", what, threads, quantile(ours, 0.5),
+             quantile(plain, 0.5), quantile(ratios, 0.5));
 }
 
 // One call at a time, with a sleep before it, as on a host that stamps little. It is timed by the
 // cycle counter, because a clock_gettime just before would warm the caches for both.
-void time_rare_reads(const spanclk::Clock& clock) {
+void time_rare(const char* what, const auto& read) {
   const auto cycles_of = [](const auto& call) {
     std::this_thread::sleep_for(5ms);
     const uint64_t start = cycles_in_order();
@@ -101,38 +106,13 @@ void time_rare_reads(const spanclk::Clock& clock) {
   std::vector<double> ours;
   for (int i = 0; i < 200; ++i) {
     plain.push_back(cycles_of([] { system_clock(CLOCK_MONOTONIC); }));
-    ours.push_back(cycles_of([&] { clock.now(); }));
+    ours.push_back(cycles_of(read));
   }
   const double cycle = static_cast<double>((true_time() - start).count()) /
                        static_cast<double>(cycles() - first_cycle);
-  fmt::print("now, after 5 ms asleep:    {:6.0f} ns, clock_gettime {:5.0f} ns\n",
-             quantile(ours, 0.5) * cycle, quantile(plain, 0.5) * cycle);
-}
-
-// One thread alone, in rounds too short to be preempted. They are sorted by the speed of a run of
-// no-ops just then, which halves while another hardware thread uses the same core.
-void time_by_neighbour(const TempFolder& folder) {
-  constexpr int kShort = 2000;
-  const Publisher publisher(folder / "alone", 100us);
-  const spanclk::Clock clock(folder / "alone");
-  const auto no_ops = [] {
-    return ns_per_call(kShort, [] { asm volatile(".rept 120; nop; .endr"); });
-  };
-  std::map<int, std::vector<double>> ratios;
-  timespec time{};
-  spanclock_span span{};
-  for (int round = 0; round < 40'000; ++round) {
-    if (round % 100 == 0) std::this_thread::sleep_for(1ms);  // it may wake on another core
-    const auto before = static_cast<int>(no_ops());
-    const double plain = ns_per_call(kShort, [&] { clock_gettime(CLOCK_MONOTONIC, &time); });
-    const double ours = ns_per_call(kShort, [&] { spanclock_now(clock.handle(), &span); });
-    if (static_cast<int>(no_ops()) == before) ratios[before].push_back(ours / plain);
-  }
-  for (const auto& [ns, all] : ratios) {
-    if (all.size() >= 100)
-      fmt::print("120 no-ops in {} ns: ratio {:.2f} in {} rounds\n", ns, quantile(all, 0.5),
-                 all.size());
-  }
+  fmt::print("| {}, after 5 ms asleep | 1 | {:.0f} | {:.0f} | {:.2f} |\n", what,
+             quantile(ours, 0.5) * cycle, quantile(plain, 0.5) * cycle,
+             quantile(ours, 0.5) / quantile(plain, 0.5));
 }
 
 void reads(const TempFolder& folder) {
@@ -144,15 +124,24 @@ void reads(const TempFolder& folder) {
   const Publisher software(folder / "software", 100us, {clocks.name(0)});
   const spanclk::Clock clock(folder / "real");
 
-  fmt::print("open and close: {:.1f} us\n",
-             ns_per_call(1000, [&] { const spanclk::Clock other(folder / "real"); }) / 1e3);
-  time_rare_reads(clock);
-  time_reads<spanclock_now>("software clock", spanclk::Clock(folder / "software"), 1);
-  for (const int threads : {1, cores})
-    time_reads<spanclock_now_monotonic>("now_monotonic", clock, threads);
-  for (const int threads : {1, cores}) time_reads<clocks_alone>("clocks alone", clock, threads);
-  for (const int threads : {cores, (cores + 1) / 2, 1})
-    time_reads<spanclock_now>("now", clock, threads);
+  fmt::print(
+      "| call | threads | ns a call | `clock_gettime` | ratio |\n"
+      "| --- | --- | --- | --- | --- |\n");
+  for (const int threads : {1, cores}) {
+    time_reads<spanclock_now>("`spanclock_now`", clock, threads);
+    time_reads<spanclock_next_id, spanclock_id>("`spanclock_next_id`", clock, threads);
+    time_reads<clocks_alone>("their two clock reads alone, inline", clock, threads);
+    time_reads<spanclock_now_monotonic>("`spanclock_now_monotonic`", clock, threads);
+  }
+  time_reads<next_batch, Batch>("`spanclock_next_ids`, for 16", clock, 1);
+  time_reads<spanclock_read, spanclock_reading>("`spanclock_read`", clock, 1);
+  time_reads<read_all, Readings>("`spanclock_read_all`, for three scopes", clock, 1);
+  time_reads<spanclock_now>("`spanclock_now` on a software clock",
+                            spanclk::Clock(folder / "software"), 1);
+  time_rare("`spanclock_now`", [&] { clock.now(); });
+  time_rare("`spanclock_next_id`", [&] { clock.next_id(); });
+  fmt::print("| `spanclock_open` and `spanclock_close` | 1 | {:.0f} | | |\n",
+             ns_per_call(1000, [&] { const spanclk::Clock other(folder / "real"); }));
 }
 
 // How much longer a commit wait takes than the stamp is wide.
@@ -170,10 +159,9 @@ void time_waits(const TempFolder& folder, Duration half_width, int count) {
     excess.push_back(static_cast<double>((end - start - (stamp.latest - stamp.earliest)).count()) /
                      1e3);
   }
-  fmt::print(
-      "half-width {:>4} us: excess p50 {:5.1f}, p99 {:5.1f}, p99.9 {:6.1f} us; CPU {} us a wait\n",
-      half_width / 1us, quantile(excess, 0.5), quantile(excess, 0.99), quantile(excess, 0.999),
-      (system_clock(CLOCK_THREAD_CPUTIME_ID) - cpu_before) / count / 1us);
+  fmt::print("| {} µs | {:.1f} µs | {:.0f} µs | {:.0f} µs | {} µs |\n", half_width / 1us,
+             quantile(excess, 0.5), quantile(excess, 0.99), quantile(excess, 0.999),
+             (system_clock(CLOCK_THREAD_CPUTIME_ID) - cpu_before) / count / 1us);
 }
 
 }  // namespace
@@ -184,12 +172,14 @@ int main(int argc, char** argv) try {
   const std::string part = argc > 1 ? argv[1] : "";
   const sc::test::TempFolder folder;
   if (part.empty() || part == "waits") {
+    fmt::print(
+        "| half-width | median excess | p99 | p99.9 | CPU a wait |\n"
+        "| --- | --- | --- | --- | --- |\n");
     sc::test::time_waits(folder, 100us, 5000);
     sc::test::time_waits(folder, 1ms, 1500);
     sc::test::time_waits(folder, 4ms, 1000);
   }
   if (part.empty() || part == "reads") sc::test::reads(folder);
-  if (part == "neighbours") sc::test::time_by_neighbour(folder);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 1;

@@ -143,16 +143,20 @@ int run(int argc, char** argv) {
 
   fmt::print("server     cores  offered/s  replies/s  per core  wrong  lag p50 / p99, us\n");
   uint64_t wrong = 0;
-  std::string ratios;
+  std::vector<double> ratios;
   for (unsigned round = 0; round < options.rounds; ++round) {
     const double peer = options.chronyd.empty() ? 0 : run_chronyd(options).answered;
     for (const unsigned cores : options.cores) {
       const Throughput ours = run_spanclock(cores, options);
       wrong += ours.wrong;
-      if (cores == 1 && peer > 0) ratios += fmt::format(" {:.2f}", ours.answered / peer);
+      if (cores == 1 && peer > 0) ratios.push_back(ours.answered / peer);
     }
   }
-  if (!ratios.empty()) fmt::print("spanclock over chronyd, on one core:{}\n", ratios);
+  if (!ratios.empty()) {
+    std::ranges::sort(ratios);
+    fmt::print("on one core, from {:.2f} to {:.2f}, and at the median {:.2f} times chronyd\n",
+               ratios.front(), ratios.back(), ratios[(ratios.size() - 1) / 2]);
+  }
   return wrong == 0 && !options.cores.empty() ? 0 : 1;
 }
 

@@ -167,6 +167,8 @@ void AgentDriver::step(bool receive) {
   }
   const uint64_t round = agent_.counts().rounds;
   agent_.on_timer(now_, out);
+  note_sync();
+  if (agent_.counts().rounds != round) wall_steps_ = clock_.wall_steps();
   // As a round begins, no reply that still counts is on its way to the old port.
   if (agent_.counts().rounds != round && std::exchange(port_worn_, false)) socket_.change_port();
   for (const Outgoing& packet : out) {
@@ -181,8 +183,16 @@ void AgentDriver::step(bool receive) {
   }
   if (agent_.counts().rounds >= next_page_check_) {
     next_page_check_ = agent_.counts().rounds + kRoundsPerPageCheck;
+    if (clock_.adopt_vmclock() && page_.name_clock(clock_.options())) publish(/*anew=*/true);
     if (!page_.is_at(page_path_)) renew_page();
   }
+}
+
+void AgentDriver::note_sync() {
+  // One round may be lost, and the next be slow.
+  constexpr int kRoundsOfGrace = 3;
+  if (std::exchange(syncs_noted_, agent_.counts().syncs) == agent_.counts().syncs) return;
+  page_.note_sync({wall_steps_, now_.ticks + kRoundsOfGrace * agent_.report().poll});
 }
 
 void AgentDriver::publish_slot(const AgentReport& report, const Doubt& doubt) {

@@ -23,6 +23,8 @@ class BentClock {
   LocalTime counter(Duration real) const { return LocalTime{phase(real) + counter_offset_}; }
   // Add this to the true date for the node's wall clock, which is well kept and doesn't drift.
   Duration wall_error() const { return wall_error_; }
+  // By how much jumps have moved the wall clock against the counter.
+  Duration wall_steps() const { return wall_error_ - counter_offset_; }
   // The real time in which the counter advances by at least `ticks`, at the newest rate.
   Duration real_duration(Duration ticks) const;
   // When the newest rate takes, or took, effect.

@@ -56,13 +56,13 @@ LocalTime ThreadClock::sent(Duration stamp, LocalTime before_send) const {
   return std::max(before_send, std::min(source_->from_machine(*left), noted_.ticks));
 }
 
-Clock::Clock(std::shared_ptr<const ClockSource> source, const OscillatorGuard& guard)
-    : own_(std::move(source)), guard_(guard) {}
+Clock::Clock(std::shared_ptr<ClockSource> source, const OscillatorGuard& guard)
+    : source_(std::move(source)), own_(source_), guard_(guard) {}
 
 Result<Clock> Clock::open(const ClockOptions& options, const std::optional<Baseline>& saved) {
   auto opened = ClockSource::open(options);
   if (!opened) return tl::unexpected(opened.error());
-  auto source = std::make_shared<const ClockSource>(std::move(*opened));
+  auto source = std::make_shared<ClockSource>(std::move(*opened));
   if (saved && saved->oscillator != 0 && saved->valid() && !saved->broken(source->read()))
     return Clock(std::move(source), OscillatorGuard(*saved, random_u64()));
   const auto guard = new_guard(*source);
@@ -71,22 +71,36 @@ Result<Clock> Clock::open(const ClockOptions& options, const std::optional<Basel
 }
 
 Clock::Reading Clock::read() {
-  const ClockSource& source = *own_.source_;
+  const ClockSource& source = *source_;
   const WallSample sample = source.machine().sample_wall();
-  const auto seen = guard_.observe(source.read());
+  const RawReading raw = source.read();
+  // Every copy restored from one snapshot would otherwise draw the same id for its next oscillator.
+  if (raw.markers.vm != baseline().reading.markers.vm)
+    guard_ = OscillatorGuard(baseline(), random_u64() ^ raw.witness);
+  const auto seen = guard_.observe(raw);
   own_.note(sample, seen.instant);
   return {seen.instant, seen.parting, sample.wall + source.wall_error()};
 }
 
-uint64_t Clock::boot() const { return own_.source_->read().markers.boot; }
+bool Clock::adopt_vmclock() {
+  if (!source_->adopt_vmclock()) return false;
+  Baseline baseline = guard_.baseline();
+  baseline.reading.markers.vm = source_->vm_marker();
+  guard_ = OscillatorGuard(baseline, random_u64());
+  return true;
+}
+
+Duration Clock::wall_steps() const { return source_->wall_steps(); }
+
+uint64_t Clock::boot() const { return source_->read().markers.boot; }
 
 Duration Clock::until(LocalTime deadline) const {
-  const ClockSource& source = *own_.source_;
+  const ClockSource& source = *source_;
   const LocalTime now = source.from_machine(source.machine().counter());
   if (deadline <= now) return 0ns;
   return std::min<Duration>(source.machine_duration(std::min(deadline, now + 1h) - now), 1h);
 }
 
-const ClockOptions& Clock::options() const { return own_.source_->options(); }
+const ClockOptions& Clock::options() const { return source_->options(); }
 
 }  // namespace sc

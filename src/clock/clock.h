@@ -59,6 +59,11 @@ class Clock {
   Reading read();
   const Baseline& baseline() const { return guard_.baseline(); }
 
+  // Call it every few seconds. It starts to watch a VMClock that has become usable since `open`,
+  // and then returns true. The oscillator goes on, but `options` and `baseline` have changed, and
+  // older baselines no longer hold.
+  bool adopt_vmclock();
+
   // As in ThreadClock, as of the last `read`.
   LocalTime received(Duration stamp) const { return own_.received(stamp); }
   LocalTime sent(Duration stamp, LocalTime before_send) const {
@@ -66,6 +71,8 @@ class Clock {
   }
 
   ThreadClock for_thread() const { return ThreadClock(own_.source_); }
+  // The sum of the wall clock's steps against the counter. Only its changes mean anything.
+  Duration wall_steps() const;
   // The node's boot id; a software clock has its own.
   uint64_t boot() const;
   // How long to sleep, by the machine's timers, from now until the counter reads `deadline`.
@@ -75,8 +82,9 @@ class Clock {
   const ClockOptions& options() const;
 
  private:
-  Clock(std::shared_ptr<const ClockSource> source, const OscillatorGuard& guard);
+  Clock(std::shared_ptr<ClockSource> source, const OscillatorGuard& guard);
 
+  std::shared_ptr<ClockSource> source_;
   ThreadClock own_;
   OscillatorGuard guard_;
 };

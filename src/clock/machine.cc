@@ -1,9 +1,14 @@
 #include "clock/machine.h"
 
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
 #include <algorithm>
+#include <atomic>
 #include <charconv>
 #include <cstdlib>
 
+#include "clock/mapping.h"
 #include "os/files.h"
 
 namespace sc {
@@ -12,6 +17,7 @@ namespace {
 // Reads that should be simultaneous are repeated until they fit in this, or this often.
 constexpr Duration kTight = 1us;
 constexpr int kTries = 16;
+constexpr const char* kBootId = "/proc/sys/kernel/random/boot_id";
 
 template <class T>
 struct Bracketed {
@@ -36,13 +42,13 @@ auto bracketed(clockid_t clock, const auto& read) {
 
 // The boot id is a random UUID, so its first 16 digits will do.
 Result<uint64_t> boot_id() {
-  auto text = read_file("/proc/sys/kernel/random/boot_id");
+  auto text = read_file(kBootId);
   if (!text) return fail("{}; /proc must be mounted", text.error());
   std::erase(*text, '-');
   uint64_t id = 0;
   if (text->size() < 16 ||
       std::from_chars(text->data(), text->data() + 16, id, 16).ec != std::errc{})
-    return fail("/proc/sys/kernel/random/boot_id holds no boot id");
+    return fail("{} holds no boot id", kBootId);
   return id;
 }
 
@@ -55,17 +61,48 @@ Duration namespace_offset(const std::string& table, std::string_view clock) {
   return seconds + Duration{std::strtoll(rest, nullptr, 10)};
 }
 
+// The offsets of this process's time namespace; empty for the machine's own.
+//
+// A process's `timens_offsets` shows the namespace that its children will get, which is another
+// once it has called `unshare`. The offsets are then taken from an ancestor that hands ours down.
+Result<std::string> namespace_offsets() {
+  constexpr ino_t kFirstNamespace = 0xeffffffa;  // the kernel's PROC_TIME_INIT_INO
+  const auto own = FileId::at("/proc/self/ns/time");
+  if (!own || own->inode == kFirstNamespace) return "";  // older kernels have no namespaces
+  for (Path process = "/proc/self";;) {
+    if (FileId::at(process / "ns/time_for_children") == own)
+      return read_file(process / "timens_offsets");
+    constexpr std::string_view kParent = "\nPPid:";
+    const std::string status = read_file(process / "status").value_or("");
+    const size_t at = status.find(kParent);
+    if (at == std::string::npos)
+      return fail("no process shows the offsets of this one's time namespace");
+    process = fmt::format("/proc/{}", std::strtol(&status[at + kParent.size()], nullptr, 10));
+  }
+}
+
 }  // namespace
+
+bool counter_is_cycles() {
+  static std::atomic<bool> answer = false;
+  static std::atomic<Duration> expiry = Duration::min();
+  if (const Duration now = system_clock(CLOCK_MONOTONIC_COARSE); now >= expiry.load()) {
+    answer =
+        read_file("/sys/devices/system/clocksource/clocksource0/current_clocksource") == "tsc\n";
+    expiry = now + 1s;
+  }
+  return answer;
+}
 
 Result<Machine> Machine::identify() {
   const auto boot = boot_id();
   if (!boot) return tl::unexpected(boot.error());
-  // A kernel without time namespaces has no such file.
-  const auto table = read_file_if_present("/proc/self/timens_offsets");
-  if (!table) return tl::unexpected(table.error());
-  if (!*table) return Machine{*boot};
-  const std::string text(as_text(**table));
-  return Machine{*boot, namespace_offset(text, "monotonic"), namespace_offset(text, "boottime")};
+  const auto offsets = namespace_offsets();
+  if (!offsets) return tl::unexpected(offsets.error());
+  struct statfs filesystem{};
+  const bool hidden = statfs(kBootId, &filesystem) == 0 && filesystem.f_type != PROC_SUPER_MAGIC;
+  return Machine{*boot, namespace_offset(*offsets, "monotonic"),
+                 namespace_offset(*offsets, "boottime"), hidden};
 }
 
 RawReading Machine::read() const {
@@ -78,6 +115,14 @@ RawReading Machine::read() const {
           witness.value,
           witness.width() / 2 + 1ns,
           {boot, suspended, 0}};
+}
+
+Duration Machine::wall_steps() const {
+  for (;;) {
+    const Duration coarse_wall = system_clock(CLOCK_REALTIME_COARSE);
+    const Duration steps{steps_mark(coarse_wall)};
+    if (coarse_wall == system_clock(CLOCK_REALTIME_COARSE)) return steps + monotonic_offset;
+  }
 }
 
 WallSample Machine::sample_wall() const {

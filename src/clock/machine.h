@@ -46,12 +46,17 @@ inline uint64_t cycles_in_order() {
   return cycles();
 }
 
+// Whether the kernel's clock source is the TSC. The counter is then the cycle counter, scaled, so
+// the witness is no second clock. The answer may be a second old.
+bool counter_is_cycles();
+
 // A process outlives these values only if it is checkpointed and restored, or forked into another
 // time namespace. Its counter then parts from the witness, and it asks again.
 struct Machine {
   uint64_t boot = 0;
   Duration monotonic_offset{};  // of this process's time namespace
   Duration boottime_offset{};
+  bool boot_hidden = false;  // a container has mounted a boot id of its own over the kernel's
 
   static Result<Machine> identify();
 
@@ -59,6 +64,8 @@ struct Machine {
   // With all markers but the hypervisor's.
   RawReading read() const;
   WallSample sample_wall() const;
+  // The sum of the wall clock's steps, from an origin that all processes share.
+  Duration wall_steps() const;
 
   bool operator==(const Machine&) const = default;
 };

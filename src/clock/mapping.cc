@@ -1,7 +1,9 @@
 #include "clock/mapping.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/mman.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -25,7 +27,9 @@ Mapping::OrError Mapping::of(int fd, bool writable) {
   if (size > 0)
     data = mmap(nullptr, size, PROT_READ | (writable ? PROT_WRITE : 0), MAP_SHARED, fd, 0);
   if (data == MAP_FAILED) return tl::unexpected(errno);
-  return std::make_shared<Mapping>(data, size, FileId::of(status));
+  struct statfs filesystem{};
+  const bool in_memory = fstatfs(fd, &filesystem) == 0 && filesystem.f_type == TMPFS_MAGIC;
+  return std::make_shared<Mapping>(data, size, FileId::of(status), in_memory);
 }
 
 Mapping::OrError Mapping::read_only(const std::string& path) {

@@ -29,13 +29,16 @@ class Mapping {
   static OrError of(int fd, bool writable);
   static OrError read_only(const std::string& path);
 
-  Mapping(void* data, size_t size, FileId id) : data_(data), size_(size), id_(id) {}
+  Mapping(void* data, size_t size, FileId id, bool in_memory)
+      : data_(data), size_(size), id_(id), in_memory_(in_memory) {}
   Mapping(const Mapping&) = delete;
   Mapping& operator=(const Mapping&) = delete;
   ~Mapping();
 
   size_t size() const { return size_; }
   FileId id() const { return id_; }
+  // The file is on a tmpfs, so it was written in this boot.
+  bool in_memory() const { return in_memory_; }
   template <class T>
   T* at(size_t offset = 0) const {
     return reinterpret_cast<T*>(static_cast<char*>(data_) + offset);
@@ -45,6 +48,7 @@ class Mapping {
   void* data_;
   size_t size_;
   FileId id_;
+  bool in_memory_;
 };
 
 }  // namespace sc

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 namespace sc {
@@ -14,5 +15,9 @@ struct ClockOptions {
   bool operator==(const ClockOptions&) const = default;
   void fields(auto& visit) { visit(software_clock, vmclock); }
 };
+
+// A sentence with the remedy, if the machine has a VMClock and these options, as a Clock or a page
+// gives them, watch none.
+std::optional<std::string> unused_vmclock(const ClockOptions& in_use);
 
 }  // namespace sc

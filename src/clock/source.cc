@@ -36,6 +36,16 @@ ClockOptions settled(ClockOptions options) {
 
 }  // namespace
 
+std::optional<std::string> unused_vmclock(const ClockOptions& in_use) {
+  if (in_use != ClockOptions{"", kNoVmClock} || !FileId::at(kVmClockDevice)) return std::nullopt;
+  const char* cause = everyone_may_read(kVmClockDevice)
+                          ? "it is turned off in the configuration, or this process can't use it"
+                          : "not everyone may read it; give it mode 0444, as the udev rule does";
+  return fmt::format(
+      "the VMClock {} is not watched, so a migration or a restore goes unnoticed: {}",
+      kVmClockDevice, cause);
+}
+
 Result<ClockSource> ClockSource::open(const ClockOptions& options) {
   const auto machine = Machine::identify();
   if (!machine) return tl::unexpected(machine.error());
@@ -47,12 +57,21 @@ Result<ClockSource> ClockSource::open(const ClockOptions& options) {
     if (!software) return tl::unexpected(software.error());
     source.software_ = std::move(*software);
   }
-  if (const auto opened = source.open_vmclock(); !opened) return tl::unexpected(opened.error());
+  if (const auto opened = source.open_vmclock(source.options_.vmclock); !opened)
+    return tl::unexpected(opened.error());
+  source.wants_default_vmclock_ = options == ClockOptions{};
   return source;
 }
 
-Result<> ClockSource::open_vmclock() {
-  const std::string& path = options_.vmclock;
+bool ClockSource::adopt_vmclock() {
+  if (!wants_default_vmclock_ || options_.vmclock != kNoVmClock ||
+      !everyone_may_read(kVmClockDevice) || !open_vmclock(kVmClockDevice))
+    return false;
+  options_.vmclock = kVmClockDevice;
+  return true;
+}
+
+Result<> ClockSource::open_vmclock(const std::string& path) {
   if (path == kNoVmClock) return {};
   const auto file = Mapping::read_only(path);
   if (!file) return fail("can't open the VMClock {}: {}", path, error_text(file.error()));
@@ -62,11 +81,11 @@ Result<> ClockSource::open_vmclock() {
   if (const uint16_t version = *vmclock_->at<uint16_t>(kVersionAt); version != 1)
     return fail("{} has VMClock version {}, and only 1 is known", path, version);
   if (planted("no-vmclock")) return {};
-  disruptions_ = vmclock_->at<std::atomic<uint64_t>>(kDisruptionMarkerAt);
+  std::atomic_ref{disruptions_} = vmclock_->at<std::atomic<uint64_t>>(kDisruptionMarkerAt);
   // A hypervisor that doesn't count restores leaves that field constant.
   if (std::min<size_t>(vmclock_->size(), *vmclock_->at<uint32_t>(kSizeAt)) >=
       kGenerationCounterAt + 8)
-    restores_ = vmclock_->at<std::atomic<uint64_t>>(kGenerationCounterAt);
+    std::atomic_ref{restores_} = vmclock_->at<std::atomic<uint64_t>>(kGenerationCounterAt);
   return {};
 }
 
@@ -92,6 +111,10 @@ LocalTime ClockSource::from_machine(Duration machine_counter) const {
 
 Duration ClockSource::machine_duration(Duration ticks) const {
   return software_ ? software_->state().real_duration(ticks) : ticks;
+}
+
+Duration ClockSource::wall_steps() const {
+  return machine_.wall_steps() + (software_ ? software_->state().wall_steps() : 0ns);
 }
 
 Duration ClockSource::wall_error() const {

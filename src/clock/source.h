@@ -12,7 +12,7 @@
 
 namespace sc {
 
-// It never changes once open, so any thread may use it.
+// Any thread may read it, also while one calls `adopt_vmclock`.
 class ClockSource {
  public:
   static Result<ClockSource> open(const ClockOptions& options);
@@ -20,15 +20,17 @@ class ClockSource {
   RawReading read() const;
   uint64_t vm_marker() const {
     // Each counter takes a new value at every disruption, and so does their mix.
-    return disruptions_->load(std::memory_order_acquire) ^
-           (restores_->load(std::memory_order_acquire) * 0x9e3779b97f4a7c15);
+    return count_at(disruptions_) ^ (count_at(restores_) * 0x9e3779b97f4a7c15);
   }
+  // Starts to watch the default device, if that was wanted and has only now become usable.
+  bool adopt_vmclock();
 
   // The node's counter when the machine's read `machine_counter`, which is recent.
   LocalTime from_machine(Duration machine_counter) const;
   // The other way, for a duration.
   Duration machine_duration(Duration ticks) const;
   Duration wall_error() const;
+  Duration wall_steps() const;  // as in Machine
 
   // Whether both read the same machine and the same files.
   bool same_as(const ClockSource& other) const;
@@ -38,13 +40,20 @@ class ClockSource {
   const ClockOptions& options() const { return options_; }
 
  private:
+  using Counter = const std::atomic<uint64_t>*;
   static constexpr std::atomic<uint64_t> kUndisturbed{0};
 
-  Result<> open_vmclock();
+  static uint64_t count_at(Counter& counter) {
+    return std::atomic_ref(counter)
+        .load(std::memory_order_acquire)
+        ->load(std::memory_order_acquire);
+  }
+  Result<> open_vmclock(const std::string& path);
 
   Machine machine_;
-  const std::atomic<uint64_t>* disruptions_ = &kUndisturbed;
-  const std::atomic<uint64_t>* restores_ = &kUndisturbed;
+  mutable Counter disruptions_ = &kUndisturbed;
+  mutable Counter restores_ = &kUndisturbed;
+  bool wants_default_vmclock_ = false;
   std::optional<SoftwareClock> software_;
   std::shared_ptr<const Mapping> vmclock_;
   ClockOptions options_;

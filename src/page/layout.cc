@@ -59,6 +59,13 @@ tl::expected<ScopesRecord, PageFault> PageView::scopes() const {
   return record;
 }
 
+std::optional<LastSync> PageView::last_sync() const {
+  if (!has_scopes()) return std::nullopt;
+  const auto [sync, generation] = file_->at<const PageLayout>()->second.last_sync.load();
+  if (generation == 0) return std::nullopt;
+  return LastSync{std::clamp(sync.wall_steps, -kLargestDuration, kLargestDuration), sync.next_due};
+}
+
 tl::expected<Notes, PageFault> PageView::notes() const {
   const auto [record, generation] = file_->at<const FirstPart>()->notes.load();
   if (generation == 0) return Notes{};

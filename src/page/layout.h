@@ -73,7 +73,9 @@ struct SecondPart {
   Twin<ScopesRecord> scopes;
   Twin<SlotRecord> region;
   Twin<SlotRecord> site;
-  std::array<uint8_t, 2624> spare;
+  std::atomic<uint64_t> counter_is_cycles;  // 1 if the agent last found that to be so
+  Twin<LastSync> last_sync;
+  std::array<uint8_t, 2432> spare;
 };
 
 struct PageLayout {
@@ -121,6 +123,13 @@ class PageView {
   const Twin<SlotRecord>& slot(Scope scope) const {
     return *file_->at<const Twin<SlotRecord>>(kSlotOffsets[scope]);
   }
+  bool in_memory() const { return file_->in_memory(); }
+  bool counter_is_cycles() const {
+    return has_scopes() && file_->at<const PageLayout>()->second.counter_is_cycles.load(
+                               std::memory_order_relaxed) == 1;
+  }
+  // Nothing before the agent's first.
+  std::optional<LastSync> last_sync() const;
   // These give empty values until an agent has written them.
   tl::expected<ScopesRecord, PageFault> scopes() const;
   tl::expected<Notes, PageFault> notes() const;

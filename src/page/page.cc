@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "clock/machine.h"
 #include "os/fd.h"
 #include "page/layout.h"
 #include "wire/codec.h"
@@ -124,6 +125,11 @@ Result<PageContents> read_page(const std::string& path) {
   return std::move(*contents);
 }
 
+bool has_writer(const std::string& path) {
+  const Fd fd(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
+  return fd && locked_by_a_writer(fd);
+}
+
 PageWriter::PageWriter(std::shared_ptr<Mapping> file) : file_(std::move(file)) {}
 
 Result<PageWriter> PageWriter::open(const std::string& path, Duration patience) {
@@ -145,7 +151,8 @@ Result<> PageWriter::name_clock(const ClockOptions& clock) {
     return fail("the paths of the software clock and the VMClock may be 458 bytes long in all");
   encoded_clock_ = encode(clock);
   clock_key_ = clock_key_of(clock);
-  const PageContents left = found_.value_or(PageContents{});
+  const PageContents left =
+      PageView::of(file_).and_then(&PageView::contents).value_or(PageContents{});
   write_notes(left.notes, left.memory);
   return {};
 }
@@ -159,11 +166,17 @@ void PageWriter::publish(const PageScopes& scopes, const PerScope<Slot>& slots) 
   // Before the slots, so that a reader who finds a new key in one can look it up.
   Twin<ScopesRecord>& twin = file_->at<PageLayout>()->second.scopes;
   if (twin.load().value != named) twin.store(named);
+  file_->at<PageLayout>()->second.counter_is_cycles.store(counter_is_cycles() ? 1 : 0,
+                                                          std::memory_order_relaxed);
   for (const Scope scope : kScopes) {
     SlotRecord record{slots[scope], clock_key_, named.key(scope)};
     record.checksum = checksum_of(record);
     file_->at<Twin<SlotRecord>>(kSlotOffsets[scope])->store(record);
   }
+}
+
+void PageWriter::note_sync(const LastSync& sync) {
+  file_->at<PageLayout>()->second.last_sync.store(sync);
 }
 
 void PageWriter::write_notes(ByteView notes, const PageMemory& memory) {

@@ -34,6 +34,13 @@ struct PageScopes {
   bool operator==(const PageScopes&) const = default;
 };
 
+// A machine that was frozen with all its clocks shows it when something sets its wall clock right.
+// So readers cover any step forward since the last sync, unless the next one will soon tell.
+struct LastSync {
+  Duration wall_steps{};  // Clock::wall_steps before its requests left
+  LocalTime next_due;     // after this, the host counts as not syncing
+};
+
 struct PageContents {
   Slot slot;  // the cluster's
   ClockOptions clock;
@@ -45,6 +52,9 @@ struct PageContents {
 
 // One consistent copy of each part, for tools. It is an error if no agent has written the page.
 Result<PageContents> read_page(const std::string& path);
+
+// Whether a process, running or stopped, holds the page as its writer.
+bool has_writer(const std::string& path);
 
 class Mapping;
 
@@ -63,10 +73,13 @@ class PageWriter {
   // False once the file has been deleted or replaced, so that no new reader would find it.
   bool is_at(const std::string& path) const;
 
-  // Names the clocks (Clock::options()). Call it once, before `publish`.
+  // Names the clocks (Clock::options()). Call it before `publish`, and when they change.
   Result<> name_clock(const ClockOptions& clock);
-  // A few stores, and no system call. Publish again whenever the oscillator changes.
+  // A few stores, and once a second a look at the clock source. Publish again whenever the
+  // oscillator changes.
   void publish(const PageScopes& scopes, const PerScope<Slot>& slots);
+  // Before the slots that the sync gave.
+  void note_sync(const LastSync& sync);
   // At most kLargestNotes bytes.
   void write_notes(ByteView notes, const PageMemory& memory = {});
 

@@ -83,16 +83,13 @@ int spanclock_next_ids_after(spanclock* clock, int64_t after_ns, spanclock_id* o
 
 int spanclock_read(spanclock* clock, spanclock_reading* out) {
   if (clock == nullptr || out == nullptr) return SPANCLOCK_ERR_ARGUMENT;
-  sc::PerScope<spanclock_reading> readings;
-  const int error = clock->read_named(readings, /*all=*/false);
-  if (error == SPANCLOCK_OK) *out = readings[clock->scope()];
-  return error;
+  return clock->read_named(*out);
 }
 
 int spanclock_read_all(spanclock* clock, spanclock_reading* out) {
   if (clock == nullptr || out == nullptr) return SPANCLOCK_ERR_ARGUMENT;
   sc::PerScope<spanclock_reading> readings;
-  const int error = clock->read_named(readings, /*all=*/true);
+  const int error = clock->read_all(readings);
   if (error == SPANCLOCK_OK) std::ranges::copy(readings.all, out);
   return error;
 }

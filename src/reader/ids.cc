@@ -49,7 +49,9 @@ int renew(IdStream& stream, uint64_t scope_key, uint64_t edition) try {
   const uint64_t mark = mark_process();
   if (mark == 0) return SPANCLOCK_ERR_SYSTEM;
   if (scope_key != stream.scope_key) change_timescale(stream, scope_key);
-  stream.unique = random_u64() % ((uint64_t{1} << kUniqueBits) - SPANCLOCK_LARGEST_BATCH);
+  // The kernel's own generator is copied too, unless the hypervisor tells it of the restore.
+  stream.unique =
+      (random_u64() ^ cycles()) % ((uint64_t{1} << kUniqueBits) - SPANCLOCK_LARGEST_BATCH);
   stream.drawn_at = edition + mark;
   return SPANCLOCK_OK;
 } catch (const std::bad_alloc&) {

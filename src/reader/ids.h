@@ -26,7 +26,8 @@ struct IdStream {
 };
 
 // Apart for each scope, or the cluster's wide spans would push the ids of a site ahead.
-extern constinit thread_local PerScope<IdStream> id_streams;
+// The default model of thread-local storage would cost each id a call into the dynamic linker.
+[[gnu::tls_model("initial-exec")]] extern constinit thread_local PerScope<IdStream> id_streams;
 // Points to a word that differs between a process and its forked child.
 extern constinit std::atomic<std::atomic<uint64_t>*> process_mark;
 

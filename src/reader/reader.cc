@@ -61,8 +61,8 @@ int Reader::attach() try {
       current->page.has_scopes() == page->has_scopes() && current->source.same_as(*source))
     return SPANCLOCK_OK;
   const Twin<SlotRecord>* slot = &page->slot(scope());
-  auto fresh =
-      std::make_unique<Attachment>(std::move(*page), slot, 0, 0, std::move(*source), key, current);
+  auto fresh = std::make_unique<Attachment>(std::move(*page), slot, 0, 0, 0, std::move(*source),
+                                            key, current);
   // If this fails, another thread has just done the same.
   if (attachment_.compare_exchange_strong(current, fresh.get(), std::memory_order_acq_rel))
     std::ignore = fresh.release();
@@ -133,26 +133,90 @@ bool Reader::confirm(Attachment& attachment, Look look, LocalTime counter,
   return true;
 }
 
-int Reader::read_in_full(Span& out, uint64_t& edition) {
-  FullRead read;
-  const int error = read_in_full(read);
-  out = read.span;
-  edition = read.edition;
-  return error;
+// Lets `read_cycles` serve the rest of this edition, if the agent vouches for the clock source.
+void Reader::calibrate(Attachment& attachment, Look look, uint64_t edition) {
+  // Longer, and the thread was held up between the clocks, which would make `lead` coarse.
+  constexpr uint64_t kLongestNs = 250;
+  // A live agent moves the baseline once a second, or at each round if those are slower.
+  constexpr Duration kAgentGone = 10s;
+
+  uint64_t calibration = 0;
+  if (attachment.page.counter_is_cycles() && look.field(offsetof(SlotRecord, scope_key)) != 0) {
+    const uint64_t before = witnessed_ns(look, cycles_in_order());
+    const Duration counted = LocalTime{attachment.source.machine().counter()} -
+                             look.field<LocalTime>(offsetof(Slot, baseline.reading.counter));
+    const uint64_t took = witnessed_ns(look, cycles_in_order()) - before;
+    if (took > kLongestNs) return;
+    const Duration lead{static_cast<int64_t>(counted.count() - before - took / 2)};
+    if (counted < kAgentGone && lead >= -kWitnessTolerance && lead <= kWitnessTolerance &&
+        look.current())
+      calibration = (edition << kLeadBits) + (lead.count() + kNoLead);
+  }
+  if (attachment.calibration.load(std::memory_order_relaxed) != calibration)
+    attachment.calibration.store(calibration, std::memory_order_relaxed);
 }
 
-int Reader::read_in_full(FullRead& out) {
+// Reads the counter, the witness and the hypervisor's marker, and learns from the coarse wall clock
+// that the other markers can't have changed. The order is as in `read_cycles`: the kernel's read of
+// the counter waits for all earlier loads.
+int Reader::read_both_clocks(Span& out, uint64_t& edition) {
+  Attachment* attachment = attachment_.load(std::memory_order_acquire);
+  if (attachment != nullptr && !attachment->source.is_software()) {
+    const Look look(*attachment->slot);
+    const LocalTime counter{attachment->source.machine().counter()};
+    const uint64_t witness = cycles();
+    const Duration coarse_wall = system_clock(CLOCK_REALTIME_COARSE);
+    edition = coarse_wall.count() + look.generation();
+    const Baseline baseline{0,
+                            {look.field<LocalTime>(offsetof(Slot, baseline.reading.counter)),
+                             look.field(offsetof(Slot, baseline.reading.witness))},
+                            {look.field<int64_t>(offsetof(Slot, baseline.scale.per_cycle))}};
+    const bool confirmed = edition == attachment->confirmed.load(std::memory_order_relaxed);
+    if ((confirmed || confirm(*attachment, look, counter, coarse_wall)) && look.current() &&
+        baseline.in_step(counter, witness) && span_at(counter, *attachment, look, out)) {
+      // Not at the first read of an edition, which on a host that reads little is the only one.
+      if (confirmed) calibrate(*attachment, look, edition);
+      return SPANCLOCK_OK;
+    }
+  }
+  return read_in_full(out, edition);
+}
+
+// With every check.
+Reader::Checked Reader::read_record(const Attachment& attachment, const SlotRecord& record) const {
+  const ClockSource& source = attachment.source;
+  const Slot& slot = record.slot;
+  RawReading now = source.read();
+  // The boot id is there to expose a page from another boot, and one in memory is from this.
+  if (source.machine().boot_hidden && attachment.page.in_memory() && !source.is_software())
+    now.markers.boot = slot.baseline.reading.markers.boot;
+  const Duration limit = std::min(limit_.load(std::memory_order_relaxed), slot.era.refuse);
+  SlotRead result = read_slot(slot, now, limit);
+
+  const auto sync = record.scope_key != 0 ? attachment.page.last_sync() : std::nullopt;
+  const Duration step = sync ? source.wall_steps() - sync->wall_steps : 0ns;
+  if (!sync || step <= 0ns) return {result, now};
+  if (result.refusal == Refusal::none && (now.counter > sync->next_due || !has_writer(path_))) {
+    // The counter may have lost that much. What the witness gained on it is covered already.
+    const Duration lost = std::clamp(step - slot.baseline.gap(now).most(), 0ns, kLongestElapsed);
+    result.span.latest += slot.per_tick.most(lost);
+    if (result.span.half_width() > limit) result.refusal = Refusal::too_wide;
+  }
+  return {result, now, true};
+}
+
+int Reader::read_in_full(Span& out, uint64_t& edition) {
   for (;;) {
-    if (const int error = load(out.from); error != SPANCLOCK_OK) return error;
-    Attachment* attachment = out.from.attachment;
-    const Slot& slot = out.from.record.slot;
+    Loaded loaded;
+    if (const int error = load(loaded); error != SPANCLOCK_OK) return error;
+    Attachment* attachment = loaded.attachment;
+    const Slot& slot = loaded.record.slot;
     const ClockSource& source = attachment->source;
 
     // Before the checks, so that a suspend after them changes it.
     const Duration coarse_wall = system_clock(CLOCK_REALTIME_COARSE);
     const int64_t steps = source.is_software() ? 0 : steps_mark(coarse_wall);
-    const RawReading now = source.read();
-    const SlotRead result = read_slot(slot, now, limit_.load(std::memory_order_relaxed));
+    const auto [result, now, stepped] = read_record(*attachment, loaded.record);
     const bool on_course = slot.baseline.instant(now).has_value();
 
     // Clocks off course may mean that this process has moved to another namespace or machine.
@@ -162,43 +226,50 @@ int Reader::read_in_full(FullRead& out) {
         attachment_.load() != attachment)
       continue;
 
-    if (const int error = admit(out.from, result.refusal == Refusal::none); error != SPANCLOCK_OK)
+    if (const int error = admit(loaded, result.refusal == Refusal::none); error != SPANCLOCK_OK)
       return error;
-    if (on_course && !source.is_software())
+    if (on_course && !stepped && !source.is_software())
       attachment->checked.store(steps + slot.baseline.oscillator, std::memory_order_relaxed);
-    out.span = result.span;
-    out.edition = coarse_wall.count() + out.from.generation;
+    out = result.span;
+    edition = coarse_wall.count() + loaded.generation;
     return error_of(result.refusal);
   }
 }
 
-int Reader::read_named(PerScope<spanclock_reading>& out, bool all) {
-  FullRead own;
-  if (const int error = read_in_full(own); error != SPANCLOCK_OK) return error;
-  if (own.from.record.scope_key == 0) return SPANCLOCK_ERR_VERSION;
-  const Attachment& attachment = *own.from.attachment;
+// The era is that of the span if the slot stayed the same throughout the read.
+int Reader::read_named(spanclock_reading& out) {
+  for (;;) {
+    const Attachment* attachment = attachment_.load(std::memory_order_acquire);
+    const auto look = attachment != nullptr ? std::optional(Look(*attachment->slot)) : std::nullopt;
+    Span span;
+    if (const int error = read(span); error != SPANCLOCK_OK) return error;
+    if (!look || attachment != attachment_.load(std::memory_order_acquire)) continue;
+    const uint64_t era = look->field(offsetof(Slot, era.id));
+    const uint64_t key = look->field(offsetof(SlotRecord, scope_key));
+    if (!look->current()) continue;
+    if (key == 0) return SPANCLOCK_ERR_VERSION;
+    out = {to_c(span), {choice_.cluster(), era, static_cast<uint8_t>(scope()), choice_.id()}};
+    return SPANCLOCK_OK;
+  }
+}
+
+int Reader::read_all(PerScope<spanclock_reading>& out) {
+  if (const int error = read_named(out[scope()]); error != SPANCLOCK_OK) return error;
+  const Attachment& attachment = *attachment_.load(std::memory_order_acquire);
   const auto scopes = attachment.page.scopes();
   if (!scopes) return error_of(scopes.error());
   if (const int error = choice_.find_in(*scopes); error != SPANCLOCK_OK) return error;
-
-  const auto note = [&](Scope kind, const Span& span, const Era& era) {
-    out[kind] = {to_c(span),
-                 {scopes->cluster, era.id, static_cast<uint8_t>(kind), scopes->id(kind)}};
-  };
-  note(scope(), own.span, own.from.record.slot.era);
-  if (!all) return SPANCLOCK_OK;
-  PerScope<SlotRecord> records;
   for (const Scope kind : kScopes) {
-    if (kind != scope()) records[kind] = attachment.page.slot(kind).load().value;
-  }
-  const RawReading now = attachment.source.read();
-  for (const Scope kind : kScopes) {
-    const SlotRecord& record = records[kind];
-    if (record.scope_key != scopes->key(kind) || scopes->id(kind) == 0 ||
-        record.clock_key != attachment.clock_key || !intact(record))
+    if (kind == scope() || scopes->id(kind) == 0) continue;
+    const SlotRecord record = attachment.page.slot(kind).load().value;
+    if (record.scope_key != scopes->key(kind) || record.clock_key != attachment.clock_key ||
+        !intact(record))
       continue;
-    const SlotRead other = read_slot(record.slot, now, limit_.load(std::memory_order_relaxed));
-    if (other.refusal == Refusal::none) note(kind, other.span, record.slot.era);
+    const SlotRead other = read_record(attachment, record).result;
+    if (other.refusal != Refusal::none) continue;
+    out[kind] = {
+        to_c(other.span),
+        {scopes->cluster, record.slot.era.id, static_cast<uint8_t>(kind), scopes->id(kind)}};
   }
   return SPANCLOCK_OK;
 }

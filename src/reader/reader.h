@@ -36,8 +36,9 @@ class Reader {
     uint64_t edition = 0;
     return read(out, edition);
   }
-  // In the handle's scope, and if `all` is set, in the others that have a span.
-  int read_named(PerScope<spanclock_reading>& out, bool all);
+  int read_named(spanclock_reading& out);
+  // In the handle's scope, and in the others that have a span.
+  int read_all(PerScope<spanclock_reading>& out);
   int read_monotonic(Span& out);
   // How long, by the machine's timers, until a read should be past `time`. Zero if it is.
   int until_past(ClusterTime time, Duration& out);
@@ -51,9 +52,12 @@ class Reader {
   // then looks, but no more often than this.
   static constexpr Duration kIdle = 1s;
 
+  static constexpr int kLeadBits = 16;
+  static constexpr int64_t kNoLead = 1 << (kLeadBits - 1);
+
   using Look = Twin<SlotRecord>::Look;
 
-  // Constant but for its two marks. Threads may still be using one that was replaced, so all are
+  // Constant but for its marks. Threads may still be using one that was replaced, so all are
   // kept.
   struct Attachment {
     PageView page;
@@ -64,6 +68,10 @@ class Reader {
     // `checked` was found to hold, and the slot to be intact, when the coarse wall clock plus the
     // generation was this. A step changes that clock, so this spares most reads a second one.
     std::atomic<uint64_t> confirmed = 0;
+    // Not 0 where the counter is the cycle counter, scaled, so that reading one is reading both. It
+    // has the low 48 bits of `confirmed`, and then, plus kNoLead, by how much the counter led the
+    // baseline's idea of it. One word, so that threads need no lock to set it.
+    std::atomic<uint64_t> calibration = 0;
     ClockSource source;
     uint64_t clock_key = 0;
     Attachment* replaced = nullptr;
@@ -75,18 +83,31 @@ class Reader {
     SlotRecord record;
     uint64_t generation = 0;
   };
-  struct FullRead {
-    Loaded from;
-    Span span;
-    uint64_t edition = 0;
-  };
 
-  [[gnu::always_inline]] bool read_quickly(Attachment& attachment, Span& out,
-                                           uint64_t& edition) const;
-  [[gnu::noinline]] bool confirm(Attachment& attachment, Look look, LocalTime counter,
-                                 Duration coarse_wall) const;
-  [[gnu::noinline]] int read_in_full(Span& out, uint64_t& edition);
-  int read_in_full(FullRead& out);
+  // From the quickest way to read to the slowest. Each leaves anything unusual to the next.
+  [[gnu::always_inline]] bool read_cycles(const Attachment& attachment, Span& out,
+                                          uint64_t& edition) const;
+  [[gnu::noinline]] int read_both_clocks(Span& out, uint64_t& edition);
+  int read_in_full(Span& out, uint64_t& edition);
+
+  [[gnu::always_inline]] bool span_at(LocalTime counter, const Attachment& attachment, Look look,
+                                      Span& out) const;
+  // From the baseline to the witness's reading `now`. It wraps, and means nothing, if that is
+  // absurd.
+  static uint64_t witnessed_ns(Look look, uint64_t now) {
+    const auto counted =
+        static_cast<int64_t>(now - look.field(offsetof(Slot, baseline.reading.witness)));
+    const auto per_cycle = look.field<int64_t>(offsetof(Slot, baseline.scale.per_cycle));
+    return static_cast<uint64_t>((__int128_t{counted} * per_cycle) >> WitnessScale::kShift);
+  }
+  static void calibrate(Attachment& attachment, Look look, uint64_t edition);
+  bool confirm(Attachment& attachment, Look look, LocalTime counter, Duration coarse_wall) const;
+  struct Checked {
+    SlotRead result;
+    RawReading now;
+    bool stepped = false;  // the wall clock, forward, since the last sync
+  };
+  Checked read_record(const Attachment& attachment, const SlotRecord& record) const;
   int load(Loaded& out, bool attached = false);  // `attached`: just now, so don't try again
   int admit(const Loaded& loaded, bool for_good);
   bool look_is_due(Duration coarse_wall) const;
@@ -105,41 +126,42 @@ class Reader {
 };
 
 inline int Reader::read(Span& out, uint64_t& edition) {
-  Attachment* attachment = attachment_.load(std::memory_order_acquire);
-  if (attachment != nullptr && !attachment->source.is_software() &&
-      read_quickly(*attachment, out, edition)) [[likely]]
+  const Attachment* attachment = attachment_.load(std::memory_order_acquire);
+  if (attachment != nullptr && read_cycles(*attachment, out, edition)) [[likely]]
     return SPANCLOCK_OK;
   // Apart from the results, which can then stay in registers.
   Span span;
   uint64_t slow_edition = 0;
-  const int error = read_in_full(span, slow_edition);
+  const int error = read_both_clocks(span, slow_edition);
   out = span;
   edition = slow_edition;
   return error;
 }
 
-// Reads the counter, the witness and the hypervisor's marker every time, and learns from the coarse
-// wall clock that the other markers can't have changed. Anything unusual is left to `read_in_full`.
+// Where the kernel works the counter out from the cycle counter, this does so itself, between two
+// ticks of the coarse clock. Comparing the two at every read would compare a clock with itself.
 //
-// Order: the kernel's read of the counter waits for all earlier loads, so it follows the slot's
-// publication and whatever the caller has seen. The markers come after the clocks, and
-// ClockSource::read says why that needs no fence. The CPU may read the witness, or start the
-// caller's next loads, a few hundred nanoseconds out of turn, which kReadMargin covers.
-inline bool Reader::read_quickly(Attachment& attachment, Span& out, uint64_t& edition) const {
+// Order: the cycle counter is read after all earlier loads, so it follows the slot's publication
+// and whatever the caller has seen. The markers come after it, and ClockSource::read says why that
+// needs no fence. The CPU may start the caller's next loads a few hundred nanoseconds out of turn,
+// which kReadMargin covers.
+inline bool Reader::read_cycles(const Attachment& attachment, Span& out, uint64_t& edition) const {
+  const uint64_t calibration = attachment.calibration.load(std::memory_order_relaxed);
+  if (calibration == 0) return false;
   const Look look(*attachment.slot);
-  const LocalTime counter{attachment.source.machine().counter()};
-  const uint64_t witness = cycles();
-  const Duration coarse_wall = system_clock(CLOCK_REALTIME_COARSE);
-  edition = coarse_wall.count() + look.generation();
-  if (edition != attachment.confirmed.load(std::memory_order_relaxed) &&
-      !confirm(attachment, look, counter, coarse_wall)) [[unlikely]]
+  const uint64_t now = cycles_in_order();
+  edition = system_clock(CLOCK_REALTIME_COARSE).count() + look.generation();
+  const uint64_t lead = calibration - (edition << kLeadBits);
+  if (lead >> kLeadBits != 0) [[unlikely]]
     return false;
+  const Duration counted{static_cast<int64_t>(witnessed_ns(look, now) + lead - kNoLead)};
+  return span_at(look.field<LocalTime>(offsetof(Slot, baseline.reading.counter)) + counted,
+                 attachment, look, out);
+}
 
-  // Only the words that are needed, straight from the page.
-  const Baseline baseline{0,
-                          {look.field<LocalTime>(offsetof(Slot, baseline.reading.counter)),
-                           look.field(offsetof(Slot, baseline.reading.witness))},
-                          {look.field<int64_t>(offsetof(Slot, baseline.scale.per_cycle))}};
+// Takes only the words that are needed, straight from the page.
+inline bool Reader::span_at(LocalTime counter, const Attachment& attachment, Look look,
+                            Span& out) const {
   const uint64_t vm = look.field(offsetof(Slot, baseline.reading.markers.vm));
   const auto as_of = look.field<LocalTime>(offsetof(Slot, estimate.as_of));
   const Span estimate{look.field<ClusterTime>(offsetof(Slot, estimate.span.earliest)),
@@ -147,10 +169,10 @@ inline bool Reader::read_quickly(Attachment& attachment, Span& out, uint64_t& ed
   const RateRange per_tick{look.field<Scale>(offsetof(Slot, per_tick.slow)),
                            look.field<Scale>(offsetof(Slot, per_tick.fast))};
   const auto refuse = look.field<Duration>(offsetof(Slot, era.refuse));
+  if (!look.current() || vm != attachment.source.vm_marker()) [[unlikely]]
+    return false;
   const Duration elapsed = counter - as_of;
-  if (!look.current() || vm != attachment.source.vm_marker() ||
-      !baseline.in_step(counter, witness) || elapsed <= 0ns || elapsed > kLongestElapsed)
-      [[unlikely]]
+  if (elapsed <= 0ns || elapsed > kLongestElapsed) [[unlikely]]
     return false;
 
   const Duration limit = std::min(refuse, limit_.load(std::memory_order_relaxed));

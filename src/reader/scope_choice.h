@@ -18,7 +18,10 @@ class ScopeChoice {
 
   Scope scope() const { return scope_; }
   // The `scope_key` of the slots that the handle reads. 0 until it has given a span.
-  uint64_t key() const { return key_.load(std::memory_order_relaxed); }
+  uint64_t key() const { return key_.load(std::memory_order_acquire); }
+  // These two are set by then.
+  uint64_t cluster() const { return cluster_.load(); }
+  ScopeId id() const { return id_.load(); }
 
   // Whether a page with these scopes has the handle's.
   int find_in(const ScopesRecord& scopes) const;
@@ -28,6 +31,7 @@ class ScopeChoice {
  private:
   std::atomic<uint64_t> key_ = 0;
   std::atomic<uint64_t> cluster_ = 0;
+  std::atomic<ScopeId> id_ = 0;
   Scope scope_ = Scope::region;
   ScopeId region_ = 0;
 };

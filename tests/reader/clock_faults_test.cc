@@ -1,9 +1,11 @@
 // Clocks that misbehave under a reader whose agent has not noticed.
 
 #include <sched.h>
+#include <sys/mount.h>
 
 #include <fstream>
 
+#include "clock/mapping.h"
 #include "clock/software_clocks.h"
 #include "fixture.h"
 
@@ -43,6 +45,47 @@ TEST_F(ClockFaults, SoDoesOneOfTheMachinesCounter) {
     EXPECT_EQ(settled_read(clock),
               std::chrono::abs(by) > 1s ? SPANCLOCK_ERR_TOO_WIDE : SPANCLOCK_OK);
   }
+}
+
+// The machine is frozen with counter and witness, and then its wall clock is set right.
+TEST_F(ClockFaults, AStepForwardOfTheWallClockWidensOnlyAHostThatIsNotSyncing) {
+  std::optional<Host> host(std::in_place, page, ClockOptions{clocks.name(0)});
+  const spanclk::Clock clock(page);
+  const auto sync = [&](Duration next_in) {
+    host->page().note_sync(
+        {host->clock().wall_steps(), host->clock().read().instant.ticks + next_in});
+    host->sync();
+  };
+  sync(1h);
+  clocks.jump(0, Hand::wall, 1h);
+  EXPECT_LT(clock.now().half_width(), 10ms);
+  sync(0s);
+  clocks.jump(0, Hand::wall, -1h);
+  EXPECT_LT(clock.now().half_width(), 10ms);
+
+  for (const bool dead : {false, true}) {
+    sync(dead ? 1h : 0h);
+    if (dead) host.reset();
+    std::this_thread::sleep_for(60ms);
+    clocks.jump(0, Hand::all, -50ms);
+    clocks.jump(0, Hand::wall, 50ms);
+    EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
+    EXPECT_GT(clock.now().half_width(), 25ms);
+    clocks.jump(0, Hand::wall, 1s);
+    EXPECT_EQ(settled_read(clock), SPANCLOCK_ERR_TOO_WIDE);
+  }
+}
+
+// The machine's wall clock can't be stepped, but to a reader it is the same if the page's mark is.
+TEST_F(ClockFaults, SoDoesOneOfTheMachinesWallClock) {
+  Host host(page);
+  host.page().note_sync({host.clock().wall_steps() - 100ms, LocalTime{}});
+  host.sync();
+  const spanclk::Clock clock(page);
+  for (int i = 0; i < 5; ++i) EXPECT_GT(clock.now().half_width(), 50ms);
+  host.page().note_sync({host.clock().wall_steps(), LocalTime{}});
+  host.sync();
+  EXPECT_LT(clock.now().half_width(), 10ms);
 }
 
 TEST_F(ClockFaults, ASuspendOrARebootDropsTheSpan) {
@@ -88,7 +131,10 @@ TEST_F(ClockFaults, AHypervisorsWarningDropsTheSpanAtOnce) {
       ++words.at(counter);
       write();
       EXPECT_EQ(settled_read(clock), SPANCLOCK_ERR_CLOCK_BREAK);
-      EXPECT_NE(host.sync().baseline.oscillator, before);
+      Clock copy = host.clock();  // as another restore of the same snapshot would be
+      const OscillatorId after = host.sync().baseline.oscillator;
+      EXPECT_NE(after, before);
+      EXPECT_NE(after, copy.read().instant.oscillator);
     }
   }
   std::filesystem::remove(device);
@@ -129,6 +175,115 @@ TEST_F(ClockFaults, AReaderInAnotherTimeNamespaceReadsTheSameTime) {
     });
     if (code == kNotPermitted) GTEST_SKIP() << "this user may not make a time namespace";
     EXPECT_EQ(code, 0) << offsets;
+  }
+}
+
+TEST_F(ClockFaults, SoDoesOneThatMadeATimeNamespaceForItsChildren) {
+  Host(page).sync(1ms);
+  const spanclk::Span before = spanclk::Clock(page).now();
+  const auto make_one_and_read = [&] {
+    if (unshare(CLONE_NEWTIME) != 0 && unshare(CLONE_NEWUSER | CLONE_NEWTIME) != 0)
+      return kNotPermitted;
+    if (!(std::ofstream("/proc/self/timens_offsets") << "monotonic 900 0\n" << std::flush))
+      return kNotPermitted;
+    const spanclk::Span span = spanclk::Clock(page).now();
+    EXPECT_THAT(span.center() - before.center(), testing::AllOf(testing::Gt(0s), testing::Lt(60s)));
+    return 0;
+  };
+  const int code = Child(make_one_and_read).wait();
+  if (code == kNotPermitted) GTEST_SKIP() << "this user may not make a time namespace";
+  EXPECT_EQ(code, 0);
+  EXPECT_EQ(in_time_namespace("monotonic 300 0\n", make_one_and_read), 0);
+}
+
+// Runs `body` in a child with mounts of its own, and an empty tmpfs on `folder`.
+int with_own_tmpfs(const std::string& folder, const std::function<int()>& body) {
+  return Child([&] {
+           if (unshare(CLONE_NEWNS) != 0 ||
+               mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+               mount("none", folder.c_str(), "tmpfs", 0, nullptr) != 0)
+             return kNotPermitted;
+           return body();
+         })
+      .wait();
+}
+
+TEST_F(ClockFaults, AContainerWithABootIdOfItsOwnReadsAPageInMemory) {
+  const std::string id = folder / "id";
+  const std::string memory = folder / "memory";
+  std::ofstream(id) << "01234567-89ab-4def-8123-456789abcdef\n";
+  std::filesystem::create_directory(memory);
+  Host(page).sync();
+  const int code = with_own_tmpfs(memory, [&] {
+    Host(memory + "/page").sync();
+    EXPECT_EQ(mount(id.c_str(), "/proc/sys/kernel/random/boot_id", nullptr, MS_BIND, nullptr), 0);
+    EXPECT_EQ(settled_read(spanclk::Clock(memory + "/page")), SPANCLOCK_OK);
+    // One on a disk could be from any boot.
+    if (!Mapping::read_only(page).value()->in_memory()) {
+      EXPECT_EQ(settled_read(spanclk::Clock(page)), SPANCLOCK_ERR_NOT_SYNCED);
+    }
+    return 0;
+  });
+  if (code == kNotPermitted) GTEST_SKIP() << "this user may not make a mount namespace";
+  EXPECT_EQ(code, 0);
+}
+
+TEST_F(ClockFaults, AnUnreadableVmClockIsNamedAndWatchedOnceItIsReadable) {
+  const int code = with_own_tmpfs("/dev", [&] {
+    Host host(page);
+    EXPECT_FALSE(unused_vmclock(host.clock().options()));
+    std::array<uint64_t, 512> words{0x4b4c4356 | uint64_t{4096} << 32, 1, 5};
+    std::ofstream mock("/dev/vmclock0");
+    const auto write = [&] {
+      mock.seekp(0).write(reinterpret_cast<const char*>(words.data()), sizeof words).flush();
+    };
+    write();
+    chmod("/dev/vmclock0", 0600);
+    EXPECT_FALSE(host.clock().adopt_vmclock());
+    EXPECT_THAT(unused_vmclock(host.clock().options()),
+                testing::Optional(testing::HasSubstr("0444")));
+    const OscillatorId oscillator = host.sync().baseline.oscillator;
+    const spanclk::Clock clock(page);
+    EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
+
+    chmod("/dev/vmclock0", 0444);
+    EXPECT_FALSE(must(Clock::open({"", "none"})).adopt_vmclock());
+    const ThreadClock other_thread = host.clock().for_thread();
+    EXPECT_TRUE(host.clock().adopt_vmclock());
+    EXPECT_FALSE(unused_vmclock(host.clock().options()));
+    EXPECT_TRUE(other_thread.now(host.clock().baseline()));
+    must(host.page().name_clock(host.clock().options()));
+    EXPECT_EQ(host.sync().baseline.oscillator, oscillator);
+    EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
+    ++words[2];
+    write();
+    EXPECT_EQ(settled_read(clock), SPANCLOCK_ERR_CLOCK_BREAK);
+    return 0;
+  });
+  if (code == kNotPermitted) GTEST_SKIP() << "this user may not make a mount namespace";
+  EXPECT_EQ(code, 0);
+}
+
+// Where the clock source is the TSC, most reads work the counter out for themselves. A scale that
+// is 20 ppm off makes the baseline's idea of it err by up to the tolerance, and they must not
+// follow.
+TEST_F(ClockFaults, EveryWayOfReadingKeepsToTheCounter) {
+  Host host(page);
+  const spanclk::Clock clock(page);
+  Slot slot = host.sync();
+  slot.baseline.scale.per_cycle += slot.baseline.scale.per_cycle / 50'000;
+  slot.baseline.scale.error += slot.baseline.scale.per_cycle / 50'000;
+  host.publish(slot);
+  const Machine machine = must(Machine::identify());
+  const auto earliest_at = [&](Duration counter) {
+    return (slot.estimate.at(LocalTime{counter}, kEra.rates()).earliest - kReadMargin)
+        .time_since_epoch();
+  };
+  for (const Duration end = machine.counter() + 120ms; machine.counter() < end;) {
+    const Duration before = machine.counter();
+    const Duration earliest = clock.now().earliest.time_since_epoch();
+    ASSERT_LE(earliest, earliest_at(machine.counter()) + 1us);
+    ASSERT_GE(earliest, earliest_at(before) - 1us);
   }
 }
 
