@@ -120,6 +120,8 @@ Json settings_json(const Settings& settings) {
           {"host_poll_ns", settings.host_poll.count()},
           {"anchor_sites", settings.anchor_sites},
           {"anchors_per_site", settings.anchors_per_site},
+          {"feature_level", settings.feature_level},
+          {"host_sites", settings.host_sites},
           {"regions", array_of(settings.regions, region_json)},
           {"places", array_of(settings.places, place_json)},
           {"floors", array_of(settings.floors, floor_json)}};

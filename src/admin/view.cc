@@ -124,7 +124,7 @@ bool ClusterView::is_anchor(const Member& member) const {
 
 std::set<std::string> sites_of(const Roster& roster) {
   const Settings& settings = roster.settings;
-  std::set<std::string> sites;
+  std::set<std::string> sites(settings.host_sites.begin(), settings.host_sites.end());
   for (const Member& member : roster.members) sites.insert(member.site);
   for (const Place& place : settings.places) sites.insert(place.site);
   for (const DeclaredFloor& floor : settings.floors) sites.insert({floor.site_a, floor.site_b});

@@ -154,6 +154,11 @@ Prefer --place, which derives floors from the speed of light. Example:
       ->excludes("--anchor-sites");
   set.add_option("--no-place", flags.no_places, "Forget a site's coordinates")->type_name("SITE");
   set.add_option("--no-floor", flags.no_floors, "Forget a declared floor")->type_name("SITE,SITE");
+  set.add_option("--feature-level", flags.feature_level,
+                 "Finish an upgrade; there is no rolling back after it")
+      ->type_name("N")
+      ->check(between(1, kFeatureLevel));
+  set.add_option("--no-host-site", flags.no_host_sites, "Forget such a site")->type_name("SITE");
   set.add_option("--no-region", flags.no_regions, "End a region")->type_name("NAME");
   add_admin_options(set, options);
 }
@@ -161,6 +166,8 @@ Prefer --place, which derives floors from the speed of light. Example:
 }  // namespace
 
 void add_settings_flags(CLI::App& command, SettingsFlags& flags) {
+  command.add_option("--host-site", flags.host_sites, "A site with hosts but no server")
+      ->type_name("SITE");
   command.add_option("--place", flags.places, "A site's coordinates, in degrees")
       ->type_name("SITE,LAT,LON[,RADIUS_M]");
   command.add_option("--floor", flags.floors, "The least one-way delay between two sites")

@@ -101,6 +101,9 @@ struct SettingsFlags {
   std::vector<std::string> anchor_sites;
   bool anchor_all_sites = false;
   std::optional<uint32_t> anchors_per_site;
+  std::optional<uint32_t> feature_level;
+  std::vector<std::string> host_sites;
+  std::vector<std::string> no_host_sites;
   std::vector<std::string> regions;     // NAME,SITE[,SITE...]
   std::vector<std::string> no_regions;  // NAME
   std::vector<std::string> places;      // SITE,LATITUDE,LONGITUDE[,RADIUS_M]
@@ -131,8 +134,7 @@ ExitCode run_settings_set(const SettingsOptions& options);
 struct InitOptions {
   std::string dir;
   std::string description;
-  std::vector<std::string> servers;  // NAME,SITE,ADDRESS[,WAN_ADDRESS]
-  std::vector<std::string> host_sites;
+  std::vector<std::string> servers;      // NAME,SITE,ADDRESS[,WAN_ADDRESS]
   std::vector<std::string> round_trips;  // SITE,SITE,MS
   SettingsFlags settings;
   bool json = false;

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "base/contains.h"
 #include "config/description.h"
 #include "os/resolve.h"
 
@@ -109,6 +110,7 @@ void apply_numbers(const SettingsFlags& flags, Settings& settings) {
   settings.takeover_after = flags.takeover_after.value_or(settings.takeover_after);
   settings.host_poll = flags.host_poll.value_or(settings.host_poll);
   settings.anchors_per_site = flags.anchors_per_site.value_or(settings.anchors_per_site);
+  settings.feature_level = flags.feature_level.value_or(settings.feature_level);
 }
 
 void erase_floor(Settings& settings, const DeclaredFloor& link) {
@@ -185,6 +187,10 @@ Result<SettingsEdit> parse_settings(const SettingsFlags& flags) {
     for (const DeclaredFloor& link : no_floors) erase_floor(settings, link);
     for (const DeclaredFloor& link : floors) erase_floor(settings, link);
     settings.floors.insert(settings.floors.end(), floors.begin(), floors.end());
+    for (const std::string& site : flags.no_host_sites) std::erase(settings.host_sites, site);
+    for (const std::string& site : flags.host_sites) {
+      if (!has(settings.host_sites, site)) settings.host_sites.push_back(site);
+    }
     for (const std::string& name : flags.no_regions) erase_region(settings, name);
     for (const Region& region : regions) erase_region(settings, region.name);
     settings.regions.insert(settings.regions.end(), regions.begin(), regions.end());

@@ -20,8 +20,7 @@ Result<> check_known(const std::vector<std::string>& named, const Description& d
 
 Result<Description> describe(const InitOptions& options) {
   if (!options.description.empty()) {
-    if (!options.servers.empty() || !options.host_sites.empty() ||
-        options.settings != SettingsFlags{}) {
+    if (!options.servers.empty() || options.settings != SettingsFlags{}) {
       return fail("--from excludes the flags for servers and settings; put those in the file");
     }
     return load_description(options.description);
@@ -29,7 +28,7 @@ Result<Description> describe(const InitOptions& options) {
   if (options.servers.empty()) {
     return fail("name the servers, with --server NAME,SITE,HOST for each, or with --from FILE");
   }
-  Description description{.sites = options.host_sites};
+  Description description{.sites = options.settings.host_sites};
   for (const std::string& text : options.servers) {
     const auto member = parse_server(text);
     if (!member) return tl::unexpected(member.error());
@@ -42,9 +41,6 @@ Result<Description> describe(const InitOptions& options) {
   if (!edit) return tl::unexpected(edit.error());
   edit->apply(description.roster.settings);
   auto sound = check_known(edit->sites, description);
-  for (const std::string& site : options.host_sites) {
-    if (sound) sound = check_name(site);
-  }
   if (sound) sound = validate(description.roster);
   return sound.map([&] { return description; });
 }

@@ -28,10 +28,12 @@ void show(const Settings& settings, bool json) {
       {"frame_ms", in_ms(settings.frame_period)},
       {"takeover_ms", in_ms(settings.takeover_after)},
       {"poll_ms", in_ms(settings.host_poll)},
+      {"feature_level", std::to_string(settings.feature_level)},
       {"anchors_per_site", std::to_string(settings.anchors_per_site)},
       {"anchor_sites", settings.anchor_sites.empty()
                            ? "(all)"
                            : fmt::format("{}", fmt::join(settings.anchor_sites, ", "))}};
+  for (const std::string& site : settings.host_sites) rows.push_back({"host_site", site});
   for (const auto& [name, sites] : settings.regions) {
     rows.push_back({"region", fmt::format("{}: {}", name, fmt::join(sites, ", "))});
   }
@@ -46,17 +48,19 @@ void show(const Settings& settings, bool json) {
   print(table_text(rows));
 }
 
-// The roster lists no site that has only hosts, so an unknown name can't be an error.
+// The roster need not list a site that has only hosts, so an unknown name can't be an error.
 void warn_of_unknown(std::vector<std::string> sites, const Roster& roster) {
   for (const std::string& site : std::set(sites.begin(), sites.end())) {
-    if (std::ranges::count(roster.members, site, &Member::site) > 0) continue;
+    if (std::ranges::count(roster.members, site, &Member::site) > 0 ||
+        has(roster.settings.host_sites, site))
+      continue;
     warn(fmt::format("no server is in site '{}'; unless it has hosts, check the spelling", site));
   }
 }
 
 // A misspelt site would be left out of its region in silence.
 Result<> check_region_sites(const Roster& wanted, const Settings& before) {
-  std::vector<std::string> known;
+  std::vector<std::string> known = wanted.settings.host_sites;
   for (const Member& member : wanted.members) known.push_back(member.site);
   for (const Place& place : wanted.settings.places) known.push_back(place.site);
   for (const auto& [name, sites] : wanted.settings.regions) {
@@ -64,7 +68,7 @@ Result<> check_region_sites(const Roster& wanted, const Settings& before) {
       if (has(known, site) || before.region_of(id_of(site)) != nullptr) continue;
       return fail(
           "region '{}' names '{}', which has no server; check the spelling, or if it has only "
-          "hosts, give its --place too",
+          "hosts, give its --host-site too",
           name, site);
     }
   }
@@ -89,6 +93,12 @@ ExitCode run_settings_set(const SettingsOptions& options) {
   if (!edit) return complain(ExitCode::bad_input, edit.error());
   return with_view(
       options, Survey::Scope::everyone, [&](Session& session, const ClusterView& view) {
+        // Settings are sent whole, so those that this release doesn't know would be lost.
+        if (view.roster.settings.feature_level > kFeatureLevel) {
+          return complain(
+              ExitCode::failed,
+              "the cluster has settings that this release of `spanclock` doesn't know; upgrade it");
+        }
         Roster wanted = view.roster;
         edit->apply(wanted.settings);
         auto sound = validate(wanted);

@@ -16,8 +16,6 @@ void add_init(CLI::App& app, int& exit_code) {
   auto& flags = *command.add_option_group("Instead of --from");
   flags.add_option("--server", options.servers, "A founding server; repeat it for each")
       ->type_name("NAME,SITE,HOST[:PORT][,WAN_HOST[:PORT]]");
-  flags.add_option("--host-site", options.host_sites, "A site with hosts but no server")
-      ->type_name("SITE");
   add_settings_flags(flags, options.settings);
   flags
       .add_option("--oscillator-ppm", options.settings.oscillator_ppm,

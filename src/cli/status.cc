@@ -13,7 +13,7 @@ namespace sc::cli {
 namespace {
 
 bool healthy(const ClusterView& view) {
-  return view.steerer() != nullptr &&
+  return view.steerer() != nullptr && summarize_waits(view).empty() &&
          std::ranges::all_of(summarize_sites(view), [](const SiteSummary& site) {
            return site.serving == site.servers && site.half_width < kPromisedHalfWidth;
          });

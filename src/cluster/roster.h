@@ -13,6 +13,7 @@
 #include "time/scope.h"
 #include "time/units.h"
 #include "wire/address.h"
+#include "wire/later.h"
 
 namespace sc {
 
@@ -22,11 +23,17 @@ using Epoch = uint64_t;
 
 inline constexpr size_t kMostServers = 256;
 inline constexpr size_t kMostSites = 32;
+inline constexpr size_t kMostHostSites = 256;
 inline constexpr size_t kMostAnchors = 8;  // a frame must fit one datagram
 inline constexpr size_t kLongestName = 63;
 // Of `Settings::anchors_per_site`. It takes three to outvote a bad clock.
 inline constexpr uint32_t kFewestAnchorsPerSite = 3;
 inline constexpr uint32_t kMostAnchorsPerSite = 16;
+
+// The highest feature level that this release offers. A release that adds something which its
+// predecessor can't merely skip raises this, and uses it only once `Settings::feature_level` has
+// been raised to match. Any later field of the roster is such a thing.
+inline constexpr uint32_t kFeatureLevel = 1;
 
 // Servers and sites go by a hash of their name. It is never 0.
 uint64_t id_of(std::string_view name);
@@ -44,7 +51,7 @@ struct Member {
   }
 
   bool operator==(const Member&) const = default;
-  void fields(auto& visit) { visit(name, site, address, wan_address); }
+  void fields(auto& visit) { visit(name, site, address, wan_address, later()); }
 };
 
 // Where a site stands, in millionths of a degree. All its machines lie within `radius_m` of that.
@@ -90,7 +97,9 @@ struct Settings {
   std::vector<Place> places;
   std::vector<DeclaredFloor> floors;
   std::vector<Region> regions;
-  uint32_t anchors_per_site = 3;  // how many of a site's servers are pinned
+  uint32_t anchors_per_site = 3;           // how many of a site's servers are pinned
+  std::vector<std::string> host_sites;     // sites that have hosts, and need have no server
+  uint32_t feature_level = kFeatureLevel;  // it never falls
 
   // The least one-way delay between two sites; 0 within a site, or where nothing is declared.
   Duration floor(SiteId a, SiteId b) const;
@@ -101,7 +110,7 @@ struct Settings {
   bool operator==(const Settings&) const = default;
   void fields(auto& visit) {
     visit(oscillator_ppm, slew_ppm, refuse, frame_period, takeover_after, host_poll, anchor_sites,
-          places, floors, regions, anchors_per_site);
+          places, floors, regions, anchors_per_site, host_sites, feature_level, later());
   }
 };
 
@@ -135,7 +144,7 @@ struct Roster {
   const Member* find(ServerId id) const;
 
   bool operator==(const Roster&) const = default;
-  void fields(auto& visit) { visit(version, settings, members); }
+  void fields(auto& visit) { visit(version, settings, members, later()); }
 };
 
 // Names the first thing that makes a roster impossible, with its remedy.

@@ -9,7 +9,7 @@
 
 #include "cluster/roster.h"
 #include "time/span.h"
-#include "wire/codec.h"
+#include "wire/keys.h"
 
 namespace sc {
 
@@ -84,11 +84,14 @@ struct ServerStatus {
   uint64_t clock_faults = 0;
   uint64_t alarms = 0;
   uint64_t rejected_packets = 0;
+  std::string version;         // of the program
+  uint32_t feature_level = 0;  // the highest that it offers
+  KeyStage keys;
 
   void fields(auto& visit) {
     visit(id, standing, epoch, steerer, roster_version, era, span, parts, scopes, anchors,
           distances, unmasked, wait, frames_committed, clock_faults, alarms, rejected_packets,
-          later());
+          version, feature_level, keys, later());
   }
 };
 

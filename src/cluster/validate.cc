@@ -172,6 +172,18 @@ Result<> validate_regions(const std::vector<Region>& regions, Names& sites) {
   return {};
 }
 
+Result<> validate_host_sites(const std::vector<std::string>& host_sites) {
+  if (host_sites.size() > kMostHostSites) {
+    return fail("{} sites with only hosts are too many; the limit is {}", host_sites.size(),
+                kMostHostSites);
+  }
+  Names names("site");
+  for (const std::string& site : host_sites) {
+    if (auto named = names.add(site); !named) return named;
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> validate(const std::vector<Region>& regions) {
@@ -187,6 +199,7 @@ Result<> validate(const Roster& roster) {
   if (sound) sound = validate_floors(roster.settings.floors, sites);
   if (sound) sound = validate_anchors(roster, sites);
   if (sound) sound = validate_regions(roster.settings.regions, sites);
+  if (sound) sound = validate_host_sites(roster.settings.host_sites);
   if (sound && sites.size() > kMostSites) {
     return fail("{} sites are too many; the limit is {}", sites.size(), kMostSites);
   }

@@ -130,6 +130,10 @@ Result<Description> load_description(const Path& file) {
   settings.places = std::move(roster.settings.places);
   settings.floors = std::move(roster.settings.floors);
   settings.regions = read_regions(*top, description.sites);
+  for (const std::string& site : description.sites) {
+    if (std::ranges::count(roster.members, site, &Member::site) == 0)
+      settings.host_sites.push_back(site);
+  }
   roster.settings = std::move(settings);
   check_so_far(table, roster);
   return top->finish(std::move(description));

@@ -18,7 +18,7 @@ namespace sc {
 
 // Answered with that server's own `ServerStatus`.
 struct AskStatus {
-  void fields(auto& /*visit*/) {}
+  void fields(auto& visit) { visit(later()); }
 };
 
 // Answered with a `RosterPage`, or with an `Outcome` by a server that knows no roster yet.
@@ -26,7 +26,7 @@ struct AskStatus {
 struct AskRoster {
   uint32_t index = 0;
 
-  void fields(auto& visit) { visit(index); }
+  void fields(auto& visit) { visit(index, later()); }
 };
 
 // The pieces of `encode(Roster)`. If the version changes, start again. An index past the end gets
@@ -35,20 +35,20 @@ struct RosterPage {
   uint64_t version = 0;
   Piece piece;
 
-  void fields(auto& visit) { visit(version, piece); }
+  void fields(auto& visit) { visit(version, piece, later()); }
 };
 
 struct AddMember {
   Member member;
 
-  void fields(auto& visit) { visit(member); }
+  void fields(auto& visit) { visit(member, later()); }
 };
 
 // Removing one that is no member succeeds, as a retry must; look for a misspelt name first.
 struct RemoveMember {
   std::string name;
 
-  void fields(auto& visit) { visit(name); }
+  void fields(auto& visit) { visit(name, later()); }
 };
 
 using Change = std::variant<AddMember, RemoveMember, Settings>;
@@ -61,7 +61,7 @@ struct AskChange {
   uint64_t against = 0;  // the roster version that the client looked at
   Piece piece;
 
-  void fields(auto& visit) { visit(id, against, piece); }
+  void fields(auto& visit) { visit(id, against, piece, later()); }
 };
 
 // Answered with an `Outcome`, which is `done` once the new steerer is in office.
@@ -69,7 +69,7 @@ struct AskTransfer {
   ServerId to = 0;    // 0: the next in the order of succession
   Epoch against = 0;  // the epoch that the client saw
 
-  void fields(auto& visit) { visit(to, against); }
+  void fields(auto& visit) { visit(to, against, later()); }
 };
 
 // Goes on with the servers that answer, on the operator's word that the others are down. If they
@@ -81,7 +81,7 @@ struct AskRecover {
   uint64_t ticket = 0;
   Word word = Word::none;
 
-  void fields(auto& visit) { visit(ticket, word); }
+  void fields(auto& visit) { visit(ticket, word, later()); }
   bool valid() const { return word <= Word::never_ran; }
 };
 
@@ -92,7 +92,7 @@ struct RecoveryOffer {
   uint32_t members = 0;
   bool founded = false;  // the disks hold an era
 
-  void fields(auto& visit) { visit(ticket, needed, answering, members, founded); }
+  void fields(auto& visit) { visit(ticket, needed, answering, members, founded, later()); }
 };
 
 struct Outcome {
@@ -107,7 +107,7 @@ struct Outcome {
   uint64_t roster_version = 0;
   Epoch epoch = 0;
 
-  void fields(auto& visit) { visit(kind, text, roster_version, epoch); }
+  void fields(auto& visit) { visit(kind, text, roster_version, epoch, later()); }
   bool valid() const { return kind <= Kind::refused; }
 };
 

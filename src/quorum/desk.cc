@@ -39,6 +39,25 @@ Charter amended(Charter charter, const Change& change, const Followers& follower
   return charter;
 }
 
+// A member that doesn't offer the level would have to stop, and a silent one may not offer it.
+Result<> check_level(uint32_t level, const Context& context, const Followers& followers) {
+  const Roster& roster = *context.store.roster();
+  if (level == roster.settings.feature_level) return {};
+  if (level < roster.settings.feature_level) {
+    return fail("the feature level is {}, and never falls", roster.settings.feature_level);
+  }
+  for (const Member& member : roster.members) {
+    if (!followers.heard_within(member.id(), context.timing().takeover)) {
+      return fail("{} doesn't answer, so it may not offer feature level {}; start it or remove it",
+                  member.name, level);
+    }
+    if (followers.find(member.id()).feature_level < level) {
+      return fail("{} doesn't offer feature level {}; upgrade it first", member.name, level);
+    }
+  }
+  return {};
+}
+
 std::string describe(const Change& change) {
   if (const auto* add = std::get_if<AddMember>(&change)) return "adding " + add->member.name;
   if (const auto* remove = std::get_if<RemoveMember>(&change)) return "removing " + remove->name;
@@ -131,6 +150,10 @@ Outcome Desk::begin(const Change& change, Errand& errand, Office& office) {
   Charter charter = amended(context_->membership().charter(), change, followers);
   if (const auto sound = validate(charter.roster()); !sound) {
     return outcome(Kind::refused, sound.error());
+  }
+  if (const auto offered = check_level(charter.settings.feature_level, *context_, followers);
+      !offered) {
+    return outcome(Kind::refused, offered.error());
   }
   // A change that too few could acknowledge would stop all commits.
   const Membership next(charter);

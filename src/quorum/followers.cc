@@ -42,6 +42,7 @@ void Followers::on_ack(const Ack& ack, const Origin& origin) {
   if (ack.beat <= follower.beat) return;
   follower.beat = ack.beat;
   follower.heard = now;
+  follower.feature_level = ack.feature_level;
   if (origin.via != 0) context_->link.use_relay(origin.server, origin.via, now + timing.detour());
 }
 

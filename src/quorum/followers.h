@@ -17,6 +17,7 @@ struct Follower {
   uint64_t saved = 0;           //
   LocalTime heard;              // the start of the epoch at the earliest
   LocalTime heard_straight;     //
+  uint32_t feature_level = kFeatureLevel;
 };
 
 class Followers {

@@ -44,6 +44,7 @@ bool Learner::on_fetched(const Fetched& fetched) {
   wanted_.reset();
   auto charter = decode<Charter>(whole);
   if (!charter || digest_of(whole) != head.membership || !is_news(head)) return false;
+  if (!context_->store.admit_level(*charter) || encode(*charter) != whole) return false;
   context_->store.learn(std::move(head), share(std::move(*charter)));
   return true;
 }

@@ -35,6 +35,7 @@ class Link {
   Link(const ServerSetup& setup, const Store& store);
 
   void set_keys(const ServerKeys& keys) { keys_ = keys; }
+  KeyStage key_stage() const { return KeyStage::of(keys_.server); }
   uint64_t rejected() const { return rejected_; }
 
   // These give nothing for a packet that is bad, or that was only to be passed on, or that leaves

@@ -22,7 +22,7 @@ struct Seat {
   Incarnation holder = 0;  // 0: vacant
   Tenure tenure = Tenure::staying;
 
-  void fields(auto& visit) { visit(member, holder, tenure); }
+  void fields(auto& visit) { visit(member, holder, tenure, later()); }
   bool valid() const { return tenure <= Tenure::leaving; }
 };
 
@@ -40,7 +40,7 @@ struct Charter {
   void conclude_change();
   void forget_empty_anchor_sites();
 
-  void fields(auto& visit) { visit(version, made_in, settings, seats); }
+  void fields(auto& visit) { visit(version, made_in, settings, seats, later()); }
   bool valid() const;
 };
 

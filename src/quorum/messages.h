@@ -23,7 +23,7 @@ struct Heartbeat {
   std::vector<ServerId> heirs;  // the start of the order of succession
   Head head;
 
-  void fields(auto& visit) { visit(beat, confirmed, resigning, chosen, heirs, head); }
+  void fields(auto& visit) { visit(beat, confirmed, resigning, chosen, heirs, head, later()); }
   bool valid() const { return heirs.size() <= kMostHeirs; }
 };
 
@@ -36,9 +36,10 @@ struct Ack {
   Position held;
   Position saved;
   Hearsay heard;
+  uint32_t feature_level = kFeatureLevel;  // the highest that it offers
 
   void fields(auto& visit) {
-    visit(epoch, beat, straight, incarnation, promised, held, saved, heard);
+    visit(epoch, beat, straight, incarnation, promised, held, saved, heard, feature_level, later());
   }
 };
 
@@ -54,7 +55,7 @@ struct Canvass {
   Position held;
   Lineage lineage;
 
-  void fields(auto& visit) { visit(round, stage, epoch, rank, resigned, held, lineage); }
+  void fields(auto& visit) { visit(round, stage, epoch, rank, resigned, held, lineage, later()); }
   bool valid() const { return stage <= Stage::vote && epoch <= kLargestCounter; }
 };
 
@@ -99,7 +100,7 @@ struct Ballot {
 
   void fields(auto& visit) {
     visit(round, stage, verdict, incarnation, promised, ceiling, testimony, contacted, seated,
-          heard, newer);
+          heard, newer, later());
   }
   bool valid() const {
     return stage <= Stage::vote && verdict <= Verdict::cannot_save && promised <= kLargestCounter &&
@@ -114,14 +115,14 @@ struct Fetch {
   Digest membership = 0;
   uint32_t first = 0;
 
-  void fields(auto& visit) { visit(membership, first); }
+  void fields(auto& visit) { visit(membership, first, later()); }
 };
 
 struct Fetched {
   Digest membership = 0;
   Piece piece;
 
-  void fields(auto& visit) { visit(membership, piece); }
+  void fields(auto& visit) { visit(membership, piece, later()); }
 };
 
 // A message of the layer above.
@@ -129,7 +130,7 @@ struct Carried {
   Lineage lineage;  // the sender's, in brief
   Bytes body;
 
-  void fields(auto& visit) { visit(lineage, body); }
+  void fields(auto& visit) { visit(lineage, body, later()); }
 };
 
 // Where an administrator's request came from, and with which key.
@@ -144,14 +145,14 @@ struct ForwardedRequest {
   Client client;
   AdminRequest request;
 
-  void fields(auto& visit) { visit(client, request); }
+  void fields(auto& visit) { visit(client, request, later()); }
 };
 
 struct ForwardedReply {
   Client client;
   AdminReply reply;
 
-  void fields(auto& visit) { visit(client, reply); }
+  void fields(auto& visit) { visit(client, reply, later()); }
 };
 
 using Message = std::variant<Heartbeat, Ack, Canvass, Ballot, Fetch, Fetched, Carried,

@@ -16,8 +16,7 @@ class Node {
         desk(context, election),
         last_event_(now),
         content_at_(now) {
-    const auto& obstacle = context.store.obstacle();
-    context.notice(obstacle ? obstacle->why : context.store.account());
+    if (!context.store.obstacle()) context.notice(context.store.account());
   }
 
   // Time past the timer that was asked for is time in which this process didn't run.
@@ -34,6 +33,10 @@ class Node {
   void finish(Actions& out) {
     Store& store = context.store;
     if (!store.obstacle()) election.advance();
+    if (store.obstacle() && !std::exchange(obstacle_told_, true)) {
+      if (election.office()) election.resign(0, store.obstacle()->why);
+      context.notice(store.obstacle()->why);
+    }
     store.flush(context.now, out);
     context.link.flush(out);
     std::ranges::move(context.events, std::back_inserter(out.events));
@@ -86,6 +89,7 @@ class Node {
   LocalTime last_event_;
   LocalTime content_at_;  // when it last had a seat and a steerer
   Duration sleep_{};
+  bool obstacle_told_ = false;
 };
 
 }  // namespace quorum
@@ -174,6 +178,7 @@ ChangeCount Quorum::changes() const {
 
 Standing Quorum::standing() const {
   const quorum::Store& store = node_->context.store;
+  if (store.obstacle()) return Standing::catching_up;
   if (node_->election.office()) return Standing::steering;
   if (!store.on_roster()) {
     const bool removed = store.roster() && store.memory().was_member;
@@ -185,7 +190,17 @@ Standing Quorum::standing() const {
 
 Epoch Quorum::epoch() const { return node_->context.store.head().position.epoch; }
 
-ServerId Quorum::steerer() const { return node_->election.steerer(); }
+ServerId Quorum::steerer() const {
+  return node_->context.store.obstacle() ? 0 : node_->election.steerer();
+}
+
+KeyStage Quorum::key_stage() const { return node_->context.link.key_stage(); }
+
+void Quorum::obstruct(Wait why, LocalTime now, Actions& out) {
+  node_->begin(now);
+  node_->context.store.obstruct(std::move(why));
+  node_->finish(out);
+}
 
 std::optional<Wait> Quorum::wait(LocalTime now) const {
   auto wait = reason_to_wait(node_->context, node_->election);

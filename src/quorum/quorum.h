@@ -92,6 +92,10 @@ class Quorum {
   // has heard nothing. The next event acts on it.
   void hear_host(const Hearsay& heard);
 
+  // For a payload that can't be decoded. The server resigns, takes no more part until it restarts,
+  // and leaves its disk as it is.
+  void obstruct(Wait why, LocalTime now, Actions& out);
+
   // Sends at most kLargestBody bytes to a member. By Route::any they may arrive twice.
   // More than about 1,100 take several datagrams, and arrive only if all of those do; fragments
   // from repeats of the same bytes add up. `tag` goes with the first datagram.
@@ -106,6 +110,7 @@ class Quorum {
   ServerId steerer() const;
   std::optional<Wait> wait(LocalTime now) const;
   uint64_t rejected_packets() const;
+  KeyStage key_stage() const;
   // Rises when this server finds that the cluster's history is not the one that it had a seat in.
   // Whatever it derived from the payloads until then is void.
   uint64_t histories_left() const;

@@ -83,7 +83,8 @@ struct Head {
   }
 
   void fields(auto& visit) {
-    visit(position, lineage, durable, membership, saving, payload_waits, loss, word, payload);
+    visit(position, lineage, durable, membership, saving, payload_waits, loss, word, payload,
+          later());
   }
   bool valid() const {
     return durable <= position && loss <= Loss::any && word <= Word::never_ran &&

@@ -1,7 +1,5 @@
 #include "quorum/store.h"
 
-#include <array>
-
 #include "base/planted.h"
 #include "base/random.h"
 #include "wire/codec.h"
@@ -15,59 +13,18 @@ constexpr Epoch kLargestEpochHeard = Epoch{3} << 51;
 // An order raises the count past any that was heard of, forged or not. So this limit moves with it.
 constexpr uint64_t kMostChangesMissed = uint64_t{1} << 53;
 
-struct Label {
-  std::array<char, 8> magic{};
-  uint32_t version = 0;
-
-  void fields(auto& visit) { visit(magic, version); }
-};
-
-constexpr Label kDiskLabel{{'S', 'P', 'A', 'N', 'D', 'I', 'S', 'K'}, 2};
-constexpr Label kNoteLabel{{'S', 'P', 'A', 'N', 'N', 'O', 'T', 'E'}, 2};
-
-template <class T>
-Bytes wrap(const Label& label, const T& value) {
-  Bytes bytes;
-  Encoder encoder{bytes};
-  encoder(label, value);
-  encoder(digest_of(bytes));
-  return bytes;
-}
-
-struct Unwrapped {
-  uint32_t version = 0;
-  ByteView body;
-};
-
-std::optional<Unwrapped> unwrap(const Label& expected, const std::optional<Bytes>& bytes) {
-  if (!bytes || bytes->size() < sizeof(Digest)) return std::nullopt;
-  const ByteView covered = ByteView(*bytes).first(bytes->size() - sizeof(Digest));
-  const bool intact = decode<Digest>(ByteView(*bytes).last(sizeof(Digest))) == digest_of(covered);
-  if (!intact && !planted("no-checksum")) return std::nullopt;
-  Label label;
-  Decoder decoder(covered);
-  decoder(label);
-  if (!decoder.ok() || label.magic != expected.magic) return std::nullopt;
-  return Unwrapped{label.version, decoder.rest()};
-}
-
-std::optional<Note> read_note(const std::optional<Bytes>& bytes) {
-  const auto found = unwrap(kNoteLabel, bytes);
-  if (!found || found->version != kNoteLabel.version) return std::nullopt;
-  return decode<Note>(found->body);
-}
-
-Digest digest_of_charter(const std::optional<Charter>& charter) {
-  return charter ? digest_of(encode(*charter)) : 0;
-}
-
 }  // namespace
 
 Store::Store(const ServerSetup& setup, Incarnation fresh)
     : cluster_(setup.keys.cluster), self_(setup.self.id()) {
-  auto disk = read_disk(setup.disk).value_or(DiskRecord{});
-  auto note = read_note(setup.note);
+  Stored stored = read_stored(setup.disk.value_or(Bytes{}), setup.note.value_or(Bytes{}));
+  obstacle_ = stored.obstacle;
+  damaged_ = stored.disk_damaged;
+  check_disk(stored.disk);
+  auto& note = stored.note;
+  if (note && note->charter) admit_level(*note->charter);
   if (obstacle_) return;
+  DiskRecord disk = std::move(stored.disk).value_or(DiskRecord{});
   // A later incarnation on the disk shows that the note was out of use for a while.
   const bool outdated = note && disk.memory.incarnation != note->memory.incarnation &&
                         disk.memory.head.position > note->memory.head.position;
@@ -78,27 +35,26 @@ Store::Store(const ServerSetup& setup, Incarnation fresh)
   }
 }
 
-std::optional<DiskRecord> Store::read_disk(const std::optional<Bytes>& bytes) {
-  const auto found = unwrap(kDiskLabel, bytes);
-  if (found && found->version != kDiskLabel.version) {
-    obstacle_ = {fmt::format("the stored state has format {}, and this program reads format {}",
-                             found->version, kDiskLabel.version),
-                 found->version < kDiskLabel.version
-                     ? "run the release that wrote it, or take the upgrade step in the changelog"
-                     : "run the release that wrote it, or empty the data directory and restart"};
-    return std::nullopt;
-  }
-  auto disk = found ? decode<DiskRecord>(found->body) : std::nullopt;
-  if (!disk || disk->memory.head.membership != digest_of_charter(disk->charter)) {
-    account_ = bytes && !bytes->empty() ? "the stored state is damaged" : "the disk is empty";
-    return std::nullopt;
-  }
-  if (disk->cluster != cluster_) {
+void Store::check_disk(std::optional<DiskRecord>& disk) {
+  if (disk && disk->cluster != cluster_) {
     obstacle_ = {"the data directory belongs to another cluster than the keys do",
                  "correct the configuration, or empty the data directory, and restart"};
-    return std::nullopt;
   }
-  return disk;
+  // The digest of a later level's charter covers fields that this release has skipped.
+  if (disk && disk->charter) admit_level(*disk->charter);
+  if (disk && disk->memory.head.membership != digest_of_charter(disk->charter)) {
+    damaged_ = true;
+    disk.reset();
+  }
+  if (!disk) account_ = damaged_ ? "the stored state is damaged" : "the disk is empty";
+}
+
+bool Store::admit_level(const Charter& charter) {
+  if (charter.settings.feature_level <= kFeatureLevel) return true;
+  obstacle_ = {fmt::format("the cluster is at feature level {}, and this release offers {}",
+                           charter.settings.feature_level, kFeatureLevel),
+               "upgrade this server"};
+  return false;
 }
 
 void Store::start_from_disk(DiskRecord disk, Incarnation fresh) {
@@ -242,6 +198,7 @@ void Store::on_saved(uint64_t serial, bool succeeded, LocalTime now) {
   if (succeeded || planted("failed-save-ignored")) {
     saved_ = *under_way_;
     failing_since_.reset();
+    damaged_ = false;
   } else {
     failing_since_ = failing_since_.value_or(now);
     retry_at_ = now + kSaveRetry;
@@ -260,7 +217,7 @@ void Store::flush(LocalTime now, Actions& out) {
     // From here on the disk may hold either membership.
     if (saved_.membership != head().membership) saved_.membership = 0;
     serial_ = advanced(serial_);
-    out.save = {serial_, wrap(kDiskLabel, DiskRecord{cluster_, memory_, charter()})};
+    out.save = {serial_, written(DiskRecord{cluster_, memory_, charter()})};
   }
   if (!std::exchange(note_due_, false)) return;
   Note note{cluster_, self_, memory_, saved_};
@@ -269,7 +226,7 @@ void Store::flush(LocalTime now, Actions& out) {
     note.changing = membership_->changing();
   }
   if (saved_.membership != head().membership) note.charter = charter();
-  out.note = wrap(kNoteLabel, note);
+  out.note = written(note);
 }
 
 }  // namespace sc::quorum
@@ -290,7 +247,7 @@ Bytes founding_record(ClusterId cluster, const Roster& roster,
                  .membership = digest_of(encode(charter))};
   // This record may be put back one day, so its first start leaps as if it had been used before.
   if (!first_counter && !planted("founded-twice")) memory.head.lineage.resumed_in = 1;
-  return wrap(kDiskLabel, DiskRecord{cluster, memory, charter});
+  return written(DiskRecord{cluster, memory, charter});
 }
 
 }  // namespace sc

@@ -13,60 +13,12 @@
 #include "quorum/membership.h"
 #include "quorum/messages.h"
 #include "quorum/quorum.h"
+#include "quorum/records.h"
 
 namespace sc::quorum {
 
 // How many epochs are reserved on disk ahead of their use, so that a takeover waits for no disk.
 inline constexpr Epoch kEpochReserve = 100;
-
-// What is known to have been synced.
-struct Saved {
-  Position position;
-  Digest membership = 0;
-  Epoch ceiling = 0;
-
-  void fields(auto& visit) { visit(position, membership, ceiling); }
-};
-
-// The part that the note and the disk share.
-struct Memory {
-  Incarnation incarnation = 0;
-  Epoch promised = 0;  // no lower epoch is acknowledged, and none as low gets a vote
-  uint64_t round = 0;  // the attempt that was promised that epoch, if any
-  Epoch ceiling = 0;   // no epoch above it ever got this server's vote
-  Testimony testimony;
-  Hearsay heard;  // until this server has a seat in a cluster that commits payloads
-  bool was_member = false;
-  Duration founded{};  // the wall clock when the founding record was made, or 0
-  Head head;
-
-  void fields(auto& visit) {
-    visit(incarnation, promised, round, ceiling, testimony, heard, was_member, founded, head);
-  }
-  bool valid() const { return promised <= kLargestCounter && ceiling <= kLargestCounter; }
-};
-
-struct DiskRecord {
-  ClusterId cluster = 0;
-  Memory memory;
-  std::optional<Charter> charter;
-
-  void fields(auto& visit) { visit(cluster, memory, charter); }
-};
-
-struct Note {
-  ClusterId cluster = 0;
-  ServerId server = 0;
-  Memory memory;
-  Saved saved;
-  uint64_t roster_version = 0;
-  bool changing = false;
-  std::optional<Charter> charter;  // only until it is on disk
-
-  void fields(auto& visit) {
-    visit(cluster, server, memory, saved, roster_version, changing, charter);
-  }
-};
 
 class Store {
  public:
@@ -87,8 +39,13 @@ class Store {
 
   // What the start found, for the log.
   const std::string& account() const { return account_; }
-  // Set if the disk belongs to something else. Then the server must do nothing at all.
+  // Whether the file on the disk is still one that failed its checksum.
+  bool damaged() const { return damaged_; }
+  // Set if the state belongs to another cluster or release. Then the server must do nothing at all.
   const std::optional<Wait>& obstacle() const { return obstacle_; }
+  void obstruct(Wait obstacle) { obstacle_ = std::move(obstacle); }
+  // Whether this release offers the charter's feature level. If not, that becomes an obstacle.
+  bool admit_level(const Charter& charter);
   // When saves began to fail, if the last one did.
   std::optional<LocalTime> failing_since() const { return failing_since_; }
 
@@ -116,7 +73,7 @@ class Store {
   LocalTime next_timer() const { return save_due() && !under_way_ ? retry_at_ : kNever; }
 
  private:
-  std::optional<DiskRecord> read_disk(const std::optional<Bytes>& bytes);
+  void check_disk(std::optional<DiskRecord>& disk);
   void start_from_disk(DiskRecord disk, Incarnation fresh);
   void start_from_note(Note note, DiskRecord disk, Incarnation fresh);
   void set_membership(SharedMembership membership);
@@ -129,6 +86,7 @@ class Store {
   std::shared_ptr<const Roster> roster_;
   std::string account_;
   std::optional<Wait> obstacle_;
+  bool damaged_ = false;
 
   uint64_t histories_left_ = 0;
   std::shared_ptr<const Roster> undone_;

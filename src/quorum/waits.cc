@@ -21,7 +21,8 @@ std::string list(const std::vector<ServerId>& servers, const Membership& members
 
 Wait as_outsider(const Store& store) {
   if (!store.membership()) {
-    return {"this server has no stored state, and no member has answered it",
+    return {store.damaged() ? "this server's stored state is damaged, and no member has answered it"
+                            : "this server has no stored state, and no member has answered it",
             "start one that has kept its disk, and check the seeds and keys; if none has, put back "
             "the `state` files that `spanclock init` wrote, or any later copies"};
   }
@@ -81,6 +82,10 @@ std::optional<Wait> reason_to_wait(const Context& context, const Election& elect
   if (const auto since = store.failing_since()) {
     return Wait{"this server can't write to its disk, so it acknowledges nothing as saved",
                 "free space in its data directory, or replace the disk", context.now - *since};
+  }
+  if (store.damaged()) {
+    return Wait{"the state on this server's disk is damaged, and has yet to be replaced",
+                "it is, once the server has caught up; then look for the cause"};
   }
   if (const Office* office = election.office()) {
     if (office->doubted()) {

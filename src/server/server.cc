@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <type_traits>
 
+#include "base/version.h"
 #include "server/steerer.h"
 #include "server/timekeeper.h"
 #include "wire/codec.h"
@@ -135,7 +136,10 @@ struct Server::Parts {
                         .wait = quorum.wait(steady),
                         .frames_committed = frames_committed,
                         .alarms = alarms,
-                        .rejected_packets = quorum.rejected_packets()};
+                        .rejected_packets = quorum.rejected_packets(),
+                        .version = std::string(version()),
+                        .feature_level = kFeatureLevel,
+                        .keys = quorum.key_stage()};
     timekeeper.describe(status, now);
     if (!service.member) status.span.reset();
     if (!status.wait && steerer) status.wait = steerer->wait(roster->settings, steady);

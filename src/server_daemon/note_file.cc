@@ -10,7 +10,8 @@
 namespace sc {
 namespace {
 
-constexpr uint32_t kVersion = 1;
+constexpr uint32_t kVersion = 2;
+constexpr uint32_t kVersionWithoutLater = 1;  // of release 0.1.0
 constexpr size_t kPointerRoom = 4096;
 constexpr size_t kSlotRoom = size_t{1} << 20;  // only what is written takes memory
 
@@ -27,7 +28,8 @@ off_t offset_of(uint32_t slot) { return static_cast<off_t>(kPointerRoom + slot *
 std::optional<Pointer> read_pointer(const Fd& file) {
   Pointer pointer;
   if (pread(file.get(), &pointer, sizeof(pointer), 0) != sizeof(pointer) ||
-      pointer.version != kVersion || pointer.slot > 1 || pointer.size > kSlotRoom) {
+      (pointer.version != kVersion && pointer.version != kVersionWithoutLater) ||
+      pointer.slot > 1 || pointer.size > kSlotRoom) {
     return std::nullopt;
   }
   return pointer;
@@ -77,6 +79,7 @@ std::optional<Memo> NoteFile::load() const {
   bool has_note = false;
   Decoder decoder(bytes);
   decoder(memo.boot, memo.baseline, has_note);
+  if (pointer->version != kVersionWithoutLater) decoder(later());
   if (!decoder.ok()) return std::nullopt;
   if (has_note) memo.note.emplace(decoder.rest().begin(), decoder.rest().end());
   return memo;
@@ -84,7 +87,7 @@ std::optional<Memo> NoteFile::load() const {
 
 Result<> NoteFile::store(const Memo& memo) {
   Bytes bytes;
-  Encoder{bytes}(memo.boot, memo.baseline, memo.note.has_value());
+  Encoder{bytes}(memo.boot, memo.baseline, memo.note.has_value(), later());
   if (memo.note) bytes.insert(bytes.end(), memo.note->begin(), memo.note->end());
   check(bytes.size() <= kSlotRoom, "a note fits its slot");
   const Pointer pointer{.slot = planted("note-written-in-place") ? slot_ : 1 - slot_,

@@ -12,7 +12,8 @@ bool names_site(const Settings& settings, SiteId site) {
   const auto linked = [site](const DeclaredFloor& floor) {
     return id_of(floor.site_a) == site || id_of(floor.site_b) == site;
   };
-  return settings.region_of(site) != nullptr || std::ranges::any_of(settings.places, placed) ||
+  return std::ranges::count(settings.host_sites, site, id_of) > 0 ||
+         settings.region_of(site) != nullptr || std::ranges::any_of(settings.places, placed) ||
          std::ranges::any_of(settings.floors, linked);
 }
 

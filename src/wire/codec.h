@@ -20,6 +20,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "time/units.h"
+#include "wire/later.h"
 
 namespace sc {
 
@@ -31,23 +32,6 @@ template <class T>
 concept List = requires(T list) { list.resize(1); };
 template <class T>
 concept ByteList = List<T> && Number<typename T::value_type> && sizeof(typename T::value_type) == 1;
-
-// The fields that a struct has gained since its format was released: `visit(a, b, later(c, d))`,
-// and `later()` until there are any. They follow a 16-bit count of their bytes. A reader skips
-// those that it doesn't know, and leaves blank (empty, absent or zero) those that weren't sent. So
-// new fields go at the end, and blank must mean "as before".
-//
-// Blank fields at the end aren't written. A value that uses no new field therefore has the same
-// bytes, and the same digest, in every release.
-template <class... T>
-struct Later {
-  std::tuple<T&...> fields;
-};
-
-template <class... T>
-Later<T...> later(T&... fields) {
-  return {{fields...}};
-}
 
 template <class T>
 bool is_blank(const T& value) {

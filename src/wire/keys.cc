@@ -13,6 +13,12 @@ namespace sc {
 static_assert(crypto_shorthash_siphashx24_BYTES == kMacSize);
 static_assert(crypto_shorthash_siphashx24_KEYBYTES <= sizeof(Secret));
 
+KeyStage KeyStage::of(const KeyRing& ring) {
+  if (ring.empty()) return {};
+  const auto [oldest, newest] = std::ranges::minmax(ring, {}, &Key::generation);
+  return {ring.front().generation, oldest.generation, newest.generation};
+}
+
 Mac mac_of(ByteView bytes, const Secret& secret) {
   Mac mac;
   crypto_shorthash_siphashx24(mac.data(), bytes.data(), bytes.size(), secret.data());

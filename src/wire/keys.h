@@ -25,6 +25,17 @@ struct Key {
 // A reply uses the key of its request.
 using KeyRing = std::vector<Key>;
 
+// How far through a rotation a ring is.
+struct KeyStage {
+  uint32_t sends_with = 0;
+  uint32_t oldest = 0;  // that it accepts
+  uint32_t newest = 0;  //
+
+  static KeyStage of(const KeyRing& ring);
+  bool operator==(const KeyStage&) const = default;
+  void fields(auto& visit) { visit(sends_with, oldest, newest); }
+};
+
 struct ServerKeys {
   ClusterId cluster = 0;
   KeyRing server;
@@ -55,15 +66,18 @@ enum class Channel : uint8_t {
   fleet_reply
 };
 
+// Releases that only add later fields and messages keep it.
+inline constexpr uint8_t kWireVersion = 3;
+
 struct Header {
-  uint8_t version = 2;
+  uint8_t version = kWireVersion;
   Channel channel{};
   ClusterId cluster = 0;
   uint32_t generation = 0;
   uint64_t host_key = 0;  // HostKeys::id on the host channels, otherwise 0
 
   void fields(auto& visit) { visit(version, channel, cluster, generation, host_key); }
-  bool valid() const { return version == 2; }
+  bool valid() const { return version == kWireVersion; }
 };
 
 inline constexpr size_t kHeaderSize = 22;

@@ -68,7 +68,8 @@ TEST(Description, ReadsServersSitesFloorsAndSettings) {
                                        .places = {{"east", 40'582'600, -74'243'800, 200}},
                                        .floors = {{"east", "west", 3800us}},
                                        .regions = {{"coast", {"east", "office"}}},
-                                       .anchors_per_site = 5}));
+                                       .anchors_per_site = 5,
+                                       .host_sites = {"office"}}));
 }
 
 TEST(Description, TheSlewFollowsTheOscillatorsUnlessItIsGiven) {

@@ -1,0 +1,105 @@
+#include "quorum/format2.h"
+
+#include "wire/codec.h"
+
+namespace sc::quorum {
+namespace {
+
+// Each of these holds a present value, and lists the fields that format 2 had of it.
+
+struct OldSeat {
+  Seat now;
+
+  void fields(auto& visit) {
+    Member& member = now.member;
+    visit(member.name, member.site, member.address, member.wan_address, now.holder, now.tenure);
+  }
+  bool valid() const { return now.valid(); }
+};
+
+struct OldCharter {
+  Charter now{.settings = {.feature_level = 1}};
+  std::vector<OldSeat> seats;
+
+  Charter converted() const {
+    Charter charter = now;
+    for (const OldSeat& seat : seats) charter.seats.push_back(seat.now);
+    return charter;
+  }
+
+  void fields(auto& visit) {
+    Settings& settings = now.settings;
+    visit(now.version, now.made_in, settings.oscillator_ppm, settings.slew_ppm, settings.refuse,
+          settings.frame_period, settings.takeover_after, settings.host_poll, settings.anchor_sites,
+          settings.places, settings.floors, seats);
+  }
+  bool valid() const { return converted().valid(); }
+};
+
+struct OldMemory {
+  Memory now;
+  bool no_host_survived = false;  // dropped, since hosts may have come during the upgrade
+
+  void fields(auto& visit) {
+    Head& head = now.head;
+    visit(now.incarnation, now.promised, now.round, now.ceiling, now.testimony, now.heard,
+          now.was_member, now.founded, head.position, head.lineage, head.durable, head.membership,
+          head.saving, head.payload_waits, head.loss, no_host_survived, head.payload);
+  }
+  bool valid() const { return now.valid() && now.head.valid(); }
+};
+
+struct OldDisk {
+  DiskRecord now;
+  OldMemory memory;
+  std::optional<OldCharter> charter;
+
+  void fields(auto& visit) { visit(now.cluster, memory, charter); }
+};
+
+struct OldNote {
+  Note now;
+  OldMemory memory;
+  std::optional<OldCharter> charter;
+
+  void fields(auto& visit) {
+    visit(now.cluster, now.server, memory, now.saved, now.roster_version, now.changing, charter);
+  }
+};
+
+// Also enters the charter's old and new digests in `digests`.
+template <class Old>
+std::optional<decltype(Old::now)> convert(ByteView body, std::map<Digest, Digest>& digests) {
+  auto old = decode<Old>(body);
+  if (!old) return std::nullopt;
+  old->now.memory = std::move(old->memory.now);
+  if (old->charter) {
+    old->now.charter = old->charter->converted();
+    digests[digest_of(encode(*old->charter))] = digest_of_charter(old->now.charter);
+  }
+  return std::move(old->now);
+}
+
+}  // namespace
+
+std::optional<DiskRecord> Format2::disk(ByteView body) {
+  auto disk = convert<OldDisk>(body, digests_);
+  if (disk) disk->memory.head.membership = renamed(disk->memory.head.membership);
+  return disk;
+}
+
+std::optional<Note> Format2::note(ByteView body) {
+  auto note = convert<OldNote>(body, digests_);
+  if (!note) return std::nullopt;
+  note->memory.head.membership = renamed(note->memory.head.membership);
+  note->saved.membership = renamed(note->saved.membership);
+  return note;
+}
+
+// One whose charter is lost stays as it is, and so still names no charter at hand.
+Digest Format2::renamed(Digest old) const {
+  const auto found = digests_.find(old);
+  return found != digests_.end() ? found->second : old;
+}
+
+}  // namespace sc::quorum

@@ -1,0 +1,27 @@
+#pragma once
+
+// Reads the disk and the note of release 0.1.0. The payload passes through as it is.
+
+#include <map>
+#include <optional>
+
+#include "quorum/records.h"
+
+namespace sc::quorum {
+
+class Format2 {
+ public:
+  static constexpr uint32_t kFormat = 2;
+
+  // The disk goes first, since the note names the disk's charter by its digest.
+  std::optional<DiskRecord> disk(ByteView body);
+  std::optional<Note> note(ByteView body);
+
+ private:
+  // A charter's digest changes with its encoding, alike on every server.
+  Digest renamed(Digest old) const;
+
+  std::map<Digest, Digest> digests_;
+};
+
+}  // namespace sc::quorum

@@ -1,0 +1,79 @@
+#pragma once
+
+// What goes onto the disk and into the note. docs/formats/disk.md has the byte layout.
+
+#include <optional>
+
+#include "cluster/status.h"
+#include "quorum/membership.h"
+#include "wire/keys.h"
+
+namespace sc::quorum {
+
+// What is known to have been synced.
+struct Saved {
+  Position position;
+  Digest membership = 0;
+  Epoch ceiling = 0;
+
+  void fields(auto& visit) { visit(position, membership, ceiling); }
+};
+
+// The part that the note and the disk share.
+struct Memory {
+  Incarnation incarnation = 0;
+  Epoch promised = 0;  // no lower epoch is acknowledged, and none as low gets a vote
+  uint64_t round = 0;  // the attempt that was promised that epoch, if any
+  Epoch ceiling = 0;   // no epoch above it ever got this server's vote
+  Testimony testimony;
+  Hearsay heard;  // until this server has a seat in a cluster that commits payloads
+  bool was_member = false;
+  Duration founded{};  // the wall clock when the founding record was made, or 0
+  Head head;
+
+  void fields(auto& visit) {
+    visit(incarnation, promised, round, ceiling, testimony, heard, was_member, founded, head,
+          later());
+  }
+  bool valid() const { return promised <= kLargestCounter && ceiling <= kLargestCounter; }
+};
+
+struct DiskRecord {
+  ClusterId cluster = 0;
+  Memory memory;
+  std::optional<Charter> charter;
+
+  void fields(auto& visit) { visit(cluster, memory, charter, later()); }
+};
+
+struct Note {
+  ClusterId cluster = 0;
+  ServerId server = 0;
+  Memory memory;
+  Saved saved;
+  uint64_t roster_version = 0;
+  bool changing = false;
+  std::optional<Charter> charter;  // only until it is on disk
+
+  void fields(auto& visit) {
+    visit(cluster, server, memory, saved, roster_version, changing, charter, later());
+  }
+};
+
+Bytes written(const DiskRecord& record);
+Bytes written(const Note& note);
+
+// What a start finds, in the present format whichever it was written in.
+struct Stored {
+  std::optional<DiskRecord> disk;
+  std::optional<Note> note;
+  bool disk_damaged = false;     // it fails its checksum, and is as good as empty
+  std::optional<Wait> obstacle;  // it is intact but unreadable, and must be left as it is
+};
+
+Stored read_stored(ByteView disk, ByteView note);
+
+// 0 for none.
+Digest digest_of_charter(const std::optional<Charter>& charter);
+
+}  // namespace sc::quorum
