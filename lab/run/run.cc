@@ -145,10 +145,7 @@ class Run : private Audience {
     stage_.set_network(director_.situation());
     std::vector<NodeId> founders = ids_from(0, testbed_.first_host());
     std::erase_if(founders, [&](NodeId id) { return testbed_.node(id).role == Node::Role::spare; });
-    Result<> done =
-        fleet_.start_keepers().and_then([&] { return start_nodes(founders); }).and_then([this] {
-          return await([this] { return stage_.steerer() ? "" : "no server is elected yet"; });
-        });
+    Result<> done = fleet_.start_keepers().and_then([&] { return start_nodes(founders); });
     if (done) {
       done = await([this] { return administrator_.found() ? "" : "no era has begun yet"; });
     }
