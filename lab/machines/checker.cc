@@ -1,6 +1,19 @@
 #include "machines/checker.h"
 
 namespace sc::lab {
+namespace {
+
+std::vector<Step> take_steps(Histogram& histogram) {
+  std::vector<Step> steps;
+  histogram.each([&](Duration top, uint64_t count) {
+    steps.push_back(
+        {static_cast<uint32_t>(std::min<Duration>(top, 4s).count()), static_cast<uint32_t>(count)});
+  });
+  histogram.clear();
+  return steps;
+}
+
+}  // namespace
 
 MachineChecker::MachineChecker(const Era& era) : loose_era_(era) {
   loose_era_.oscillator_ppm = 2 * era.oscillator_ppm + 1;
@@ -29,14 +42,14 @@ void MachineChecker::on_chain(ClusterTime highest) {
   highest_ = std::max(highest_, highest);
 }
 
-void MachineChecker::end_second(uint64_t requests) {
-  MachineRecord::Second second{.refusals = std::exchange(refusals_, 0), .requests = requests};
-  widths_.each([&](Duration top, uint64_t reads) {
-    second.steps.push_back(
-        {static_cast<uint32_t>(std::min<Duration>(top, 4s).count()), static_cast<uint32_t>(reads)});
-  });
-  widths_.clear();
-  record_.seconds.push_back(std::move(second));
+void MachineChecker::on_commit_wait(ClusterTime stamp, Duration took) {
+  highest_ = std::max(highest_, stamp + 1ns);
+  commit_waits_.add(took);
+}
+
+void MachineChecker::end_second() {
+  record_.seconds.push_back(
+      {take_steps(widths_), take_steps(commit_waits_), std::exchange(refusals_, 0)});
 }
 
 }  // namespace sc::lab

@@ -1,6 +1,7 @@
 #pragma once
 
-// Checks one machine's reads, which one thread makes in turn, with no clock shared with others.
+// Checks one machine's reads in one scope, which one thread makes in turn, with no clock shared
+// with others.
 
 #include <optional>
 
@@ -17,13 +18,15 @@ class MachineChecker {
 
   // `began` and `ended` are on the machine's own clock. No span: the read was refused.
   void on_read(Duration began, Duration ended, const std::optional<Span>& span);
+  // The library has said that `stamp` is past, `took` after it was made.
+  void on_commit_wait(ClusterTime stamp, Duration took);
   // Another machine's `highest()`, which it sent before now.
   void on_chain(ClusterTime highest);
   // The highest lower edge of any read that is known to have ended, here or elsewhere.
   ClusterTime highest() const { return highest_; }
 
-  void end_second(uint64_t requests);
-  MachineRecord& record() { return record_; }
+  void end_second();
+  const ScopeRecord& record() const { return record_; }
 
  private:
   Era loose_era_;
@@ -31,8 +34,9 @@ class MachineChecker {
   ClusterTime highest_;
   std::optional<ClusterTime> just_heard_;
   Histogram widths_;
+  Histogram commit_waits_;
   uint64_t refusals_ = 0;
-  MachineRecord record_;
+  ScopeRecord record_;
 };
 
 }  // namespace sc::lab

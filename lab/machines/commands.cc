@@ -1,6 +1,7 @@
 #include "machines/commands.h"
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <memory>
 #include <tuple>
 
@@ -31,7 +32,7 @@ int exit_code_of(const Result<bool>& passed) {
 Result<bool> record_machine(const Arguments& arguments) {
   const auto save = [&](const MachineRecord& record) {
     return replace_file(arguments.record, encode(record), Sync::none).map([&] {
-      return record.order_violations + record.rate_violations == 0;
+      return std::ranges::all_of(record.scopes.all, &ScopeRecord::sound);
     });
   };
   // A misspelt folder should not cost a whole run.
@@ -45,7 +46,7 @@ Result<bool> give_verdict(const Arguments& arguments) {
     if (!content) return tl::unexpected(content.error());
     auto record = decode<MachineRecord>(as_bytes(*content));
     if (!record) return fail("{} is no record of `spanclock-lab machine`", path);
-    if (record->seconds.empty()) return fail("{} is from a machine that never finished", path);
+    if (record->requests.empty()) return fail("{} is from a machine that never finished", path);
     records.push_back(std::move(*record));
   }
   std::vector<Excused> excused;
@@ -72,6 +73,10 @@ void add_machine_commands(CLI::App& app, int& exit_code) {
   machine.add_option("--hosts", options.hosts, "Agent processes")->check(CLI::Range(1, 10'000));
   machine.add_option("--stamps-per-s", options.stamps_per_s, "Over this machine's hosts")
       ->check(CLI::Range(0.0, 5e6));
+  machine.add_option("--commit-wait-percent", options.commit_wait_percent, "Of the stamps")
+      ->check(CLI::Range(0.0, 100.0));
+  machine.add_flag("--site-scope", options.site_scope, "Stamp in the site's scope too");
+  machine.add_option("--region", options.region, "Stamp in this region's scope too");
   machine.add_option("--zipf", options.zipf, "How unevenly hosts are loaded")
       ->check(CLI::Range(0.0, 10.0));
   machine

@@ -35,11 +35,14 @@ Result<Era> MachineHosts::start(const MachineOptions& options) {
   }
   const Duration deadline = true_now() + std::chrono::seconds{options.ready_s};
   for (Host& host : hosts_) {
-    spanclock* clock = nullptr;
-    int error = spanclock_open(host.page.c_str(), &clock);
-    host.clock.reset(clock);
-    if (error == 0)
-      error = spanclock_wait_ready(clock, std::max(deadline - true_now(), 0ns).count());
+    auto clock = HostClock::open(host.page, options.scopes());
+    if (!clock) return tl::unexpected(clock.error());
+    host.clock = std::move(*clock);
+    int error = 0;
+    for (const Scope scope : kScopes) {
+      if (spanclock* handle = host.clock.handle(scope); handle != nullptr && error == 0)
+        error = spanclock_wait_ready(handle, std::max(deadline - true_now(), 0ns).count());
+    }
     auto view = PageView::open(host.page);
     if (error != 0 || !view) {
       const std::string log = read_file(folder_ / "log").value_or("");
@@ -48,12 +51,6 @@ Result<Era> MachineHosts::start(const MachineOptions& options) {
     host.view = std::move(*view);
   }
   return read_page(hosts_.front().page).map([](const PageContents& page) { return page.slot.era; });
-}
-
-std::optional<Span> MachineHosts::read(size_t host) const {
-  spanclock_span span{};
-  if (spanclock_now(hosts_[host].clock.get(), &span) != 0) return std::nullopt;
-  return Span{ClusterTime{Duration{span.earliest_ns}}, ClusterTime{Duration{span.latest_ns}}};
 }
 
 uint64_t MachineHosts::new_requests() {

@@ -2,15 +2,13 @@
 
 // Agent processes on this machine, each with its own page and software clock.
 
-#include <spanclock/spanclock.h>
-
-#include <memory>
 #include <optional>
 #include <vector>
 
 #include "machines/machine.h"
 #include "os/process.h"
 #include "page/layout.h"
+#include "run/host_clock.h"
 
 namespace sc::lab {
 
@@ -21,9 +19,9 @@ class MachineHosts {
   MachineHosts& operator=(const MachineHosts&) = delete;
   ~MachineHosts();
 
-  // Returns the era, once every host has a reading.
+  // Returns the era, once every host has a reading in each scope.
   Result<Era> start(const MachineOptions& options);
-  std::optional<Span> read(size_t host) const;
+  const HostClock& clock(size_t host) const { return hosts_[host].clock; }
   // Of all agents, since the last call.
   uint64_t new_requests();
 
@@ -31,7 +29,7 @@ class MachineHosts {
   struct Host {
     Path page;
     Child agent;
-    std::unique_ptr<spanclock, decltype(&spanclock_close)> clock{nullptr, spanclock_close};
+    HostClock clock;
     std::optional<PageView> view;
   };
 

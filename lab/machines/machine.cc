@@ -1,6 +1,7 @@
 #include "machines/machine.h"
 
 #include <cmath>
+#include <map>
 #include <random>
 #include <thread>
 
@@ -11,6 +12,7 @@
 #include "os/resolve.h"
 #include "os/signals.h"
 #include "os/udp.h"
+#include "run/placement.h"
 #include "run/true_clock.h"
 #include "wire/codec.h"
 
@@ -24,9 +26,10 @@ constexpr int64_t kLeastReadsPerSecond = 10;
 // Chains carry no key: they belong to the test, and a false one can only make it fail.
 struct Chain {
   uint64_t era = 0;
-  ClusterTime highest;
+  PerScope<ScopeId> scopes;  // 0 where the sender stamps in none
+  PerScope<ClusterTime> highest;
 
-  void fields(auto& visit) { visit(era, highest); }
+  void fields(auto& visit) { visit(era, scopes, highest); }
 };
 
 std::discrete_distribution<size_t> zipf_over(size_t hosts, double exponent) {
@@ -42,37 +45,81 @@ class MachineLoad {
       : options_(options),
         hosts_(hosts),
         era_(era.id),
-        checker_(era),
+        checkers_{{MachineChecker(era), MachineChecker(era), MachineChecker(era)}},
         socket_(std::move(socket)),
         peers_(std::move(peers)),
-        busiest_(zipf_over(options.hosts, options.zipf)) {}
+        busiest_(zipf_over(options.hosts, options.zipf)) {
+    for (const Scope scope : kScopes) {
+      if (!options.scopes()[scope].empty()) scopes_.push_back(scope);
+    }
+  }
 
   MachineRecord run(const Signals& stop) {
     const auto first = std::chrono::ceil<std::chrono::seconds>(read_clock(CLOCK_REALTIME));
     std::this_thread::sleep_for(first - read_clock(CLOCK_REALTIME));
     origin_ = true_now();
     hosts_.new_requests();
-    MachineRecord& record = checker_.record();
-    record.first_second = first.count();
-    while (record.seconds.size() < options_.seconds && !stop.next()) {
+    MachineRecord record{.first_second = first.count()};
+    while (record.requests.size() < options_.seconds && !stop.next()) {
       const Duration elapsed = true_now() - origin_;
-      if (elapsed >= std::chrono::seconds{record.seconds.size() + 1}) {
-        checker_.end_second(hosts_.new_requests());
+      if (elapsed >= std::chrono::seconds{record.requests.size() + 1}) {
+        record.requests.push_back(hosts_.new_requests());
+        for (const Scope scope : scopes_) checkers_[scope].end_second();
         continue;
       }
       take_chains();
       read_until(elapsed);
       if (elapsed >= next_chain_) send_chain(elapsed);
-      wait_readable(socket_.fd(), kTick);
+      wait_readable(socket_.fd(), finish_waits());
+    }
+    for (const Scope scope : scopes_) {
+      record.scopes[scope] = checkers_[scope].record();
+      record.scopes[scope].id = scope_ids_[scope];
     }
     return record;
   }
 
  private:
-  void read(size_t host) {
+  struct CommitWait {
+    size_t host = 0;
+    Scope scope{};
+    ClusterTime stamp;
+    Duration began{};
+  };
+
+  PerScope<Answer> read(size_t host) {
     const Duration began = true_now() - origin_;
-    const auto span = hosts_.read(host);
-    checker_.on_read(began, true_now() - origin_, span);
+    const PerScope<Answer> answers = hosts_.clock(host).read(scopes_.size() > 1);
+    const Duration ended = true_now() - origin_;
+    for (const Scope scope : scopes_) {
+      checkers_[scope].on_read(began, ended, answers[scope].span);
+      if (answers[scope].span) scope_ids_[scope] = answers[scope].scope;
+    }
+    return answers;
+  }
+
+  void stamp(size_t host) {
+    const PerScope<Answer> answers = read(host);
+    if (random_.fraction() * 100 >= options_.commit_wait_percent) return;
+    const Duration now = true_now();
+    for (const Scope scope : scopes_) {
+      if (const auto& span = answers[scope].span)
+        waits_.emplace(now, CommitWait{host, scope, span->latest, now});
+    }
+  }
+
+  // Returns how long it may sleep. A wait on a host that refuses is given up.
+  Duration finish_waits() {
+    while (!waits_.empty() && waits_.begin()->first <= true_now()) {
+      const CommitWait wait = waits_.extract(waits_.begin()).mapped();
+      const auto left = hosts_.clock(wait.host).until_past(wait.scope, wait.stamp);
+      if (left == 0ns) {
+        checkers_[wait.scope].on_commit_wait(wait.stamp, true_now() - wait.began);
+      } else if (left) {
+        waits_.emplace(true_now() + *left, wait);
+      }
+    }
+    return waits_.empty() ? kTick : std::clamp(waits_.begin()->first - true_now(), 0ns, kTick);
   }
 
   void read_until(Duration elapsed) {
@@ -80,14 +127,17 @@ class MachineLoad {
     const auto watches = static_cast<uint64_t>(seconds * kLeastReadsPerSecond * options_.hosts);
     const auto stamps = static_cast<uint64_t>(seconds * options_.stamps_per_s);
     for (; watched_ < watches; ++watched_) read(watched_ % options_.hosts);
-    for (; stamped_ < stamps; ++stamped_) read(busiest_(random_));
+    for (; stamped_ < stamps; ++stamped_) stamp(busiest_(random_));
   }
 
   void take_chains() {
     for (const Received& packet : socket_.receive(buffer_)) {
       const auto chain = decode<Chain>(packet.bytes);
       if (!chain || chain->era != era_) continue;
-      checker_.on_chain(chain->highest);
+      for (const Scope scope : scopes_) {
+        if (chain->scopes[scope] != 0 && chain->scopes[scope] == scope_ids_[scope])
+          checkers_[scope].on_chain(chain->highest[scope]);
+      }
       read(random_.below(options_.hosts));
     }
   }
@@ -96,13 +146,18 @@ class MachineLoad {
     next_chain_ = elapsed + kChainEvery;
     if (peers_.empty()) return;
     read(random_.below(options_.hosts));
-    socket_.send(peers_[random_.below(peers_.size())], encode(Chain{era_, checker_.highest()}));
+    Chain chain{era_, scope_ids_};
+    for (const Scope scope : scopes_) chain.highest[scope] = checkers_[scope].highest();
+    socket_.send(peers_[random_.below(peers_.size())], encode(chain));
   }
 
   const MachineOptions& options_;
   MachineHosts& hosts_;
   uint64_t era_;
-  MachineChecker checker_;
+  std::vector<Scope> scopes_;  // in which it stamps
+  PerScope<ScopeId> scope_ids_;
+  PerScope<MachineChecker> checkers_;
+  std::multimap<Duration, CommitWait> waits_;  // by when to look again
   UdpSocket socket_;
   ReceiveBuffer buffer_{16};
   std::vector<Address> peers_;
@@ -133,6 +188,7 @@ Result<MachineRecord> run_machine(const MachineOptions& options) {
   MachineHosts hosts;
   const auto era = hosts.start(options);
   if (!era) return tl::unexpected(era.error());
+  set_up_thread("machine");
   const Signals stop{SIGINT, SIGTERM};
   MachineRecord record =
       MachineLoad(options, hosts, *era, std::move(*socket), std::move(peers)).run(stop);

@@ -11,7 +11,7 @@ constexpr Duration kLookEvery = 100ms;
 constexpr Duration kLookTimeout = 500ms;
 constexpr Duration kTurn = 2s;  // of one task, before the next has a try
 constexpr Duration kPauseAfterFailure = 100ms;
-constexpr Duration kFinalTimeout = 5s;
+constexpr Duration kMembersTimeout = 5s;
 
 }  // namespace
 
@@ -93,7 +93,12 @@ void Administrator::work(const std::stop_token& stop) {
     lock.lock();
     if (tasks_.front().number != task.number) continue;  // a newer one has replaced it
     tasks_.pop_front();
-    if (result && task.server) {
+    if (result && std::holds_alternative<Recover>(task.goal)) {
+      lock.unlock();
+      auto members = ask_for_members();
+      lock.lock();
+      recovered_ = std::move(members);
+    } else if (result && task.server) {
       judge_.on_change_acknowledged(*task.server, std::holds_alternative<AddMember>(task.goal));
     } else if (!result && (task.server || result.error().kind != AdminError::Kind::refused)) {
       tasks_.push_back(task);
@@ -102,11 +107,19 @@ void Administrator::work(const std::stop_token& stop) {
   }
 }
 
+std::optional<std::vector<NodeId>> Administrator::take_recovered() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(recovered_, std::nullopt);
+}
+
 std::optional<std::vector<NodeId>> Administrator::final_members() {
   for (std::jthread& thread : threads_) thread.request_stop();
   threads_.clear();
-  if (!membership_touched_) return std::nullopt;
-  for (const Duration deadline = true_now() + kFinalTimeout; true_now() < deadline;) {
+  return membership_touched_ ? ask_for_members() : std::nullopt;
+}
+
+std::optional<std::vector<NodeId>> Administrator::ask_for_members() {
+  for (const Duration deadline = true_now() + kMembersTimeout; true_now() < deadline;) {
     const AdminResult view = run(Look{Survey::Scope::steerer}, kLookTimeout);
     const Member* steerer = view ? view->steerer() : nullptr;
     if (steerer == nullptr ||

@@ -24,7 +24,9 @@ class Administrator {
   std::optional<NodeId> anchor(SiteIndex site);  // as of a moment ago
   // Asks until the cluster acknowledges, or until the next call for that server.
   void set_member(NodeId server, bool member);
-  void ask(Goal goal);  // until it is done or refused
+  void ask(Goal goal);
+  // The members that a `recover` left, once for each that is done.
+  std::optional<std::vector<NodeId>> take_recovered();  // until it is done or refused
   // Stops all that, and asks the steerer who the members are, if any change was asked for.
   std::optional<std::vector<NodeId>> final_members();
 
@@ -38,6 +40,7 @@ class Administrator {
   AdminResult run(const Goal& goal, Duration timeout);
   void watch(const std::stop_token& stop);
   void work(const std::stop_token& stop);
+  std::optional<std::vector<NodeId>> ask_for_members();  // by the steerer's own roster
   void enqueue(Goal goal, std::optional<NodeId> server);
 
   const Testbed& testbed_;
@@ -48,6 +51,7 @@ class Administrator {
   ClusterView view_;
   std::deque<Task> tasks_;
   uint64_t last_task_ = 0;
+  std::optional<std::vector<NodeId>> recovered_;
   bool membership_touched_ = false;
   std::vector<std::jthread> threads_;
 };

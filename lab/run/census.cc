@@ -80,7 +80,11 @@ uint64_t Census::sweep() {
     requests += count < before ? count : count - before;  // a restarted agent counts from zero
     const bool synced = report.state == AgentState::synced || report.state == AgentState::unmasked;
     if (++turn % turns == 0 && synced && count != before) {
-      judge_.on_width_parts(testbed_.node(sample.host).site, report.width.cluster().server);
+      const SiteIndex site = testbed_.node(sample.host).site;
+      const PerScope<ScopeId> stamped = stamped_scopes(testbed_.scenario(), site);
+      for (const Scope scope : kScopes) {
+        if (stamped[scope] != 0) judge_.on_width_parts(site, report.width[scope].server, scope);
+      }
       hops_ += report.width.cluster().hop;
       ++hop_count_;
     }

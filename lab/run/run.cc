@@ -33,11 +33,11 @@ struct Equipment {
 };
 
 Result<Equipment> equip(const Testbed& testbed, Crew& crew) {
-  if (testbed.hosts() > spare_mappings()) {
+  if (const size_t needed = Stampers::mappings(testbed); needed > spare_mappings()) {
     return fail(
-        "one process can map the pages of {} hosts here (vm.max_map_count), not of {}; "
+        "one process can map {} pages here (vm.max_map_count), and the hosts' scopes need {}; "
         "use --scale, or `sim`",
-        spare_mappings(), testbed.hosts());
+        spare_mappings(), needed);
   }
   auto clocks = testbed.make_clocks();
   if (!clocks) return tl::unexpected(clocks.error());
@@ -92,6 +92,7 @@ class Run : private Audience {
 
   void on_situation(RunTime at, const Situation& situation) override {
     judge_.on_situation(at, situation);
+    own_.stampers->set(situation);
   }
   void on_strike(size_t number, const Strike& strike) override {
     judge_.on_strike(number, strike);
@@ -107,6 +108,8 @@ class Run : private Audience {
       judge_.on_failure(std::move(death));
     }
     follow_events();
+    if (const auto members = administrator_.take_recovered())
+      director_.on_recovered(now(), *members);
     return stage_.catch_up();
   }
 
@@ -155,7 +158,7 @@ class Run : private Audience {
 
   std::string unready() {
     if (const auto host = own_.stampers->first_unready()) {
-      return fmt::format("{} has no reading yet ({})", testbed_.node(*host).name,
+      return fmt::format("{} lacks a reading in one of its scopes ({})", testbed_.node(*host).name,
                          state_of(testbed_, *host));
     }
     return firewall_.settled() ? "" : "a node has opened no socket yet";

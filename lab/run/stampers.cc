@@ -38,6 +38,24 @@ class Pace {
   double owed_ = 0;
 };
 
+// A region that a fault changes or ends owes a host no answer.
+PerScope<ScopeId> owed_scopes(const Scenario& scenario, SiteIndex site) {
+  PerScope<ScopeId> scopes = stamped_scopes(scenario, site);
+  if (std::ranges::count(scenario.faults, Action::regions, &Fault::action) > 0)
+    scopes[Scope::region] = 0;
+  return scopes;
+}
+
+PerScope<std::string> scope_names(const Scenario& scenario, SiteIndex site) {
+  const PerScope<ScopeId> scopes = stamped_scopes(scenario, site);
+  PerScope<std::string> names;
+  if (scopes[Scope::site] != 0) names[Scope::site] = "site";
+  for (const Region& region : scenario.settings.regions) {
+    if (id_of(region.name) == scopes[Scope::region]) names[Scope::region] = region.name;
+  }
+  return names;
+}
+
 }  // namespace
 
 // One thread, with its share of the hosts. It is an event loop, so commit waits hold up nothing.
@@ -46,10 +64,11 @@ class Stampers::Stamper {
   Stamper(Judge& judge, const Scenario& scenario, Duration origin, Random random)
       : feed_(judge.open_feed()), scenario_(scenario), origin_(origin), random_(random) {}
 
-  void adopt(NodeId id, spanclock* clock, double stamps_per_s) {
-    hosts_.push_back({id, clock});
-    weights_.push_back(stamps_per_s);
-    stamps_per_s_ += stamps_per_s;
+  void adopt(NodeId id, const Node& node, const HostClock& clock,
+             const std::atomic<bool>& powered_off) {
+    hosts_.push_back({id, &clock, &powered_off, owed_scopes(scenario_, node.site)});
+    weights_.push_back(node.stamps_per_s);
+    stamps_per_s_ += node.stamps_per_s;
   }
   double reads_per_s() const { return stamps_per_s_ + watch_per_s(); }
 
@@ -85,14 +104,17 @@ class Stampers::Stamper {
  private:
   struct Host {
     NodeId id = 0;
-    spanclock* clock = nullptr;
+    const HostClock* clock = nullptr;
+    const std::atomic<bool>* powered_off = nullptr;
+    PerScope<ScopeId> owed;
     RunTime watched{};
   };
   struct CommitWait {
     RunTime due;
     RunTime began;
     const Host* host = nullptr;
-    int64_t latest_ns = 0;
+    Scope scope{};
+    ClusterTime latest;
 
     bool operator>(const CommitWait& other) const { return due > other.due; }
   };
@@ -102,16 +124,22 @@ class Stampers::Stamper {
   }
   RunTime look_at_clock() { return now_ = true_now() - origin_; }
 
-  std::optional<spanclock_span> read(const Host& host) {
-    spanclock_span span{};
+  PerScope<Answer> read(const Host& host) {
     const RunTime began = look_at_clock();
-    const bool answered = spanclock_now(host.clock, &span) == SPANCLOCK_OK;
-    Read read{host.id, began, look_at_clock()};
-    if (answered) {
-      read.span = {ClusterTime{Duration{span.earliest_ns}}, ClusterTime{Duration{span.latest_ns}}};
+    if (*host.powered_off) return {};
+    const PerScope<Answer> answers = host.clock->read(scenario_.load.scopes);
+    look_at_clock();
+    for (const Scope scope : kScopes) {
+      const Answer& answer = answers[scope];
+      const Read read{host.id,     began, now_,
+                      answer.span, scope, scope == Scope::region ? answer.scope : 0};
+      if (host.owed[scope] != 0 || (answer.span && host.clock->handle(scope) != nullptr)) {
+        feed_->record(read);
+      } else if (answer.span) {
+        feed_->record_probe(read);
+      }
     }
-    feed_->record(read);
-    return answered ? std::optional{span} : std::nullopt;
+    return answers;
   }
 
   void keep_watch(Host& host) {
@@ -121,11 +149,14 @@ class Stampers::Stamper {
   }
 
   void stamp(const Host& host) {
-    const auto span = read(host);
-    if (!span) return;
+    const PerScope<Answer> answers = read(host);
+    if (!answers.cluster().span) return;
     ++counts_.stamps;
     if (random_.fraction() < scenario_.load.commit_wait) {
-      waits_.push({now_, now_, &host, span->latest_ns});
+      for (const Scope scope : kScopes) {
+        if (answers[scope].span && host.clock->handle(scope) != nullptr)
+          waits_.push({now_, now_, &host, scope, answers[scope].span->latest});
+      }
     }
     finish_waits();
   }
@@ -135,12 +166,12 @@ class Stampers::Stamper {
     for (const RunTime until = now_; !waits_.empty() && waits_.top().due <= until;) {
       CommitWait wait = waits_.top();
       waits_.pop();
-      int64_t left_ns = 0;
-      if (spanclock_until_past(wait.host->clock, wait.latest_ns, &left_ns) != SPANCLOCK_OK)
-        continue;
-      wait.due = look_at_clock() + Duration{left_ns};
-      if (left_ns == 0 || wait.due - wait.began > kLongestCommitWait) {
-        feed_->record_commit_wait(wait.host->id, wait.due - wait.began);
+      if (*wait.host->powered_off) continue;
+      const auto left = wait.host->clock->until_past(wait.scope, wait.latest);
+      if (!left) continue;
+      wait.due = look_at_clock() + *left;
+      if (*left == 0ns || wait.due - wait.began > kLongestCommitWait) {
+        feed_->record_commit_wait(wait.host->id, wait.due - wait.began, wait.scope);
       } else {
         waits_.push(wait);
       }
@@ -159,26 +190,33 @@ class Stampers::Stamper {
   Counts counts_;
 };
 
-Stampers::Stampers(const Testbed& testbed) : testbed_(testbed), unready_(testbed.first_host()) {}
+Stampers::Stampers(const Testbed& testbed)
+    : testbed_(testbed), powered_off_(testbed.end()), unready_(testbed.first_host()) {}
 Stampers::~Stampers() = default;
+
+size_t Stampers::mappings(const Testbed& testbed) {
+  size_t count = 0;
+  for (NodeId host = testbed.first_host(); host < testbed.end(); ++host) {
+    const PerScope<ScopeId> scopes = stamped_scopes(testbed.scenario(), testbed.node(host).site);
+    count += kScopes.size() - std::ranges::count(scopes.all, 0);
+  }
+  return count;
+}
 
 Result<std::unique_ptr<Stampers>> Stampers::open(const Testbed& testbed) {
   std::unique_ptr<Stampers> stampers(new Stampers(testbed));
   for (NodeId host = testbed.first_host(); host < testbed.end(); ++host) {
-    spanclock* clock = nullptr;
-    if (const int error = spanclock_open(testbed.page(host).c_str(), &clock)) {
-      return fail("can't open {}: {}", testbed.page(host).string(), spanclock_strerror(error));
-    }
-    stampers->clocks_.emplace_back(clock);
+    auto clock = HostClock::open(testbed.page(host),
+                                 scope_names(testbed.scenario(), testbed.node(host).site));
+    if (!clock) return tl::unexpected(clock.error());
+    stampers->clocks_.push_back(std::move(*clock));
   }
   return stampers;
 }
 
 std::optional<NodeId> Stampers::first_unready() {
-  spanclock_span span{};
-  while (unready_ < testbed_.end() && spanclock_now(clock_of(unready_), &span) == SPANCLOCK_OK) {
+  while (unready_ < testbed_.end() && clocks_[unready_ - testbed_.first_host()].is_ready())
     ++unready_;
-  }
   return unready_ < testbed_.end() ? std::optional{unready_} : std::nullopt;
 }
 
@@ -189,7 +227,8 @@ void Stampers::start(Judge& judge, Duration origin) {
       scenario.load.stamps_per_s + static_cast<double>(testbed_.hosts()) / to_seconds(kWatchPeriod);
   const unsigned room =
       placement.divided() ? placement.cores_for(Work::stampers) : (placement.cores() + 1) / 2;
-  const unsigned threads = std::min(1 + static_cast<unsigned>(reads_per_s / kReadsPerThread), room);
+  const double spans_per_s = reads_per_s * (scenario.load.scopes ? kScopes.size() : 1);
+  const unsigned threads = std::min(1 + static_cast<unsigned>(spans_per_s / kReadsPerThread), room);
   Random seeds = random_for(scenario.seed, "stamps");
   for (unsigned n = 0; n < threads; ++n) {
     stampers_.push_back(std::make_unique<Stamper>(judge, scenario, origin, Random{seeds()}));
@@ -202,7 +241,8 @@ void Stampers::start(Judge& judge, Duration origin) {
   std::ranges::sort(hosts, std::greater{}, rate);
   for (const NodeId host : hosts) {
     (*std::ranges::min_element(stampers_, {}, &Stamper::reads_per_s))
-        ->adopt(host, clock_of(host), rate(host));
+        ->adopt(host, testbed_.node(host), clocks_[host - testbed_.first_host()],
+                powered_off_[host]);
   }
   for (const auto& stamper : stampers_) {
     threads_.emplace_back([&placement, own = stamper.get()](const std::stop_token& stop) {
@@ -211,6 +251,11 @@ void Stampers::start(Judge& judge, Duration origin) {
       own->run(stop);
     });
   }
+}
+
+void Stampers::set(const Situation& situation) {
+  for (NodeId id = 0; id < powered_off_.size(); ++id)
+    powered_off_[id] = !situation.nodes[id].powered;
 }
 
 Stampers::Counts Stampers::stop() {

@@ -2,13 +2,13 @@
 
 // The applications on the hosts. They use nothing but libspanclock's public C interface.
 
-#include <spanclock/spanclock.h>
-
+#include <atomic>
 #include <memory>
 #include <thread>
 #include <vector>
 
 #include "judge/judge.h"
+#include "run/host_clock.h"
 #include "run/testbed.h"
 
 namespace sc::lab {
@@ -21,30 +21,32 @@ class Stampers {
     Duration cpu{};
   };
 
+  // How many they need: one for each scope of each host.
+  static size_t mappings(const Testbed& testbed);
   // Opens every host's page, which need not exist yet. `testbed` must outlive it.
   static Result<std::unique_ptr<Stampers>> open(const Testbed& testbed);
   Stampers(const Stampers&) = delete;
   Stampers& operator=(const Stampers&) = delete;
   ~Stampers();
 
-  spanclock* clock_of(NodeId host) const { return clocks_[host - testbed_.first_host()].get(); }
-  // The first host that has never had a reading, if there is one.
+  spanclock* clock_of(NodeId host) const { return clocks_[host - testbed_.first_host()].handle(); }
+  // The first host that has never had a reading in each scope that it stamps in, if there is one.
   std::optional<NodeId> first_unready();
 
   // They stamp until the scenario's end. `origin` is the true time at which RunTime is zero.
   void start(Judge& judge, Duration origin);
   Counts stop();
+  // Nothing reads on a machine that is powered off.
+  void set(const Situation& situation);
 
  private:
   class Stamper;
-  struct Closer {
-    void operator()(spanclock* clock) const { spanclock_close(clock); }
-  };
 
   explicit Stampers(const Testbed& testbed);
 
   const Testbed& testbed_;
-  std::vector<std::unique_ptr<spanclock, Closer>> clocks_;
+  std::vector<HostClock> clocks_;
+  std::vector<std::atomic<bool>> powered_off_;  // by node
   NodeId unready_;
   std::vector<std::unique_ptr<Stamper>> stampers_;
   std::vector<std::jthread> threads_;

@@ -38,22 +38,60 @@ TEST(MachineChecker, CatchesTimeThatOutrunsTheMachinesClock) {
   EXPECT_EQ(checker.record().order_violations, 0);
 }
 
-TEST(Verdict, AWideOrRefusingSiteFailsUnlessAFaultExcusesIt) {
-  for (const auto& bad : {std::optional{around(1s, 6ms)}, std::optional<Span>{}}) {
-    MachineChecker checker(kEra);
-    checker.on_read(0s, 1us, around(0s));
-    checker.end_second(0);
-    checker.on_read(1s, 1s + 1us, bad);
-    checker.end_second(0);
-    MachineRecord record = checker.record();
-    record.site = "east";
-    record.first_second = 100;
-    EXPECT_FALSE(judge_machines({record}, {}, 5ms).passed);
-    EXPECT_FALSE(judge_machines({record}, {{"west", 101, 101}}, 5ms).passed);
-    EXPECT_TRUE(judge_machines({record}, {{"east", 101, 101}}, 5ms).passed);
-    EXPECT_FALSE(judge_machines({record, record}, {{"east", 101, 101}}, 5ms).passed)
-        << "machines that exchanged no message prove no order";
+TEST(MachineChecker, CatchesAReadThatIsNotAboveAStampWhoseWaitHasEnded) {
+  MachineChecker checker(kEra);
+  checker.on_commit_wait(kStart + 1ms, 2ms);
+  checker.on_read(0s, 1us, around(0s));
+  EXPECT_EQ(checker.record().order_violations, 1);
+}
+
+// Two seconds, with a sound read in the first.
+ScopeRecord ending_with(const std::optional<Span>& span) {
+  MachineChecker checker(kEra);
+  checker.on_read(0s, 1us, around(0s));
+  checker.end_second();
+  checker.on_read(1s, 1s + 1us, span);
+  checker.end_second();
+  return checker.record();
+}
+
+MachineRecord sound_machine() {
+  return {.site = "east",
+          .first_second = 100,
+          .requests = {0, 0},
+          .scopes = {{ending_with(around(1s))}}};
+}
+
+TEST(Verdict, AWideOrRefusingSiteFailsInAnyScopeUnlessAFaultExcusesIt) {
+  for (const Scope scope : kScopes) {
+    for (const auto& bad : {std::optional{around(1s, 6ms)}, std::optional<Span>{}}) {
+      MachineRecord record = sound_machine();
+      record.scopes[scope] = ending_with(bad);
+      EXPECT_FALSE(judge_machines({record}, {}, 5ms).passed);
+      EXPECT_FALSE(judge_machines({record}, {{"west", 101, 101}}, 5ms).passed);
+      EXPECT_TRUE(judge_machines({record}, {{"east", 101, 101}}, 5ms).passed);
+      EXPECT_FALSE(judge_machines({record, record}, {{"east", 101, 101}}, 5ms).passed)
+          << "machines that exchanged no message prove no order";
+    }
   }
+}
+
+TEST(Verdict, DisorderInANarrowerScopeCountsUnderTheSameKeyAndIsNeverExcused) {
+  MachineRecord record = sound_machine();
+  record.scopes[Scope::site] = ending_with(around(-1s));
+  const FleetVerdict verdict = judge_machines({record}, {{"east", 100, 101}}, 5ms);
+  EXPECT_FALSE(verdict.passed);
+  EXPECT_THAT(verdict.json, HasSubstr(R"("order_violations":1)"));
+}
+
+TEST(Verdict, OnlyMachinesThatShareAScopeMustExchangeMessagesInIt) {
+  MachineRecord one = sound_machine();
+  one.scopes.cluster().chains = 1;
+  one.scopes[Scope::site] = ending_with(around(1s));
+  MachineRecord two = one;
+  EXPECT_FALSE(judge_machines({one, two}, {}, 5ms).passed);
+  ++two.scopes[Scope::site].id;
+  EXPECT_TRUE(judge_machines({one, two}, {}, 5ms).passed);
 }
 
 TEST(Machines, TwoOfThemRunOnALiveCluster) {
@@ -91,6 +129,7 @@ TEST(Machines, TwoOfThemRunOnALiveCluster) {
       test::run({lab, "verdict", folder / "0", folder / "1", "--max-half-width-ms", "250"});
   EXPECT_EQ(verdict.code, 0) << verdict;
   EXPECT_THAT(verdict.out, HasSubstr("cleared by"));
+  EXPECT_THAT(verdict.out, HasSubstr("commit wait: median"));
 }
 
 }  // namespace

@@ -89,18 +89,15 @@ TEST_F(Lab, ASiteWithoutServersFeelsEachChangeOfItsLink) {
 
 // Half of the least round trip is a floor under any honest width, however quiet the machine is.
 TEST_F(Lab, HostsMeetTheirOwnSitesDelayJitterAndFaults) {
-  ASSERT_EQ(
-      run(std::string("duration_s = 5\n") + kFastDrift + site("quick", 3, 2) + site("slow", 3, 2) +
-          "lan_delay_ms = 20\n" + site("jittery", 1, 2) + "lan_jitter_ms = 20\n" +
-          link("quick", "slow", 0.1) + link("quick", "jittery", 0.1) +
-          link("slow", "jittery", 0.1) + fault(1, "isolate", "target = \"hosts:1@slow\"")),
-      0)
+  const std::string scenario = std::string("duration_s = 4\n") + kFastDrift + site("a", 3, 2);
+  ASSERT_EQ(run(scenario + "lan_delay_ms = 20\n" + fault(0, "isolate", "target = \"hosts:1\"")), 0)
       << output();
-  const double quick = figure("/sites/quick/series/median/3");
-  EXPECT_LT(quick, 20);
-  EXPECT_GT(figure("/sites/slow/series/median/0"), 20);
-  EXPECT_GT(figure("/sites/jittery/series/median/3"), quick + 1);
-  EXPECT_GT(figure("/sites/slow/series/max_of_all/4"), 100);
+  EXPECT_GT(figure("/half_width_ms/median"), 20);
+  EXPECT_GT(figure("/sites/a/series/max_of_all/3"), 90);
+  ASSERT_EQ(run(scenario + "lan_jitter_ms = 20\n"), 0) << output();
+  EXPECT_GT(figure("/costs/host_hop_us"), 1000);
+  ASSERT_EQ(run(scenario), 0) << output();
+  EXPECT_EQ(figure("/costs/wan_host_packets_per_s"), 0) << "a quick site is left to loopback";
 }
 
 TEST_F(Lab, ClockFaultsReachTheReaders) {
@@ -122,6 +119,25 @@ TEST_F(Lab, ARebootedHostKnowsNothingUntilItSyncs) {
   EXPECT_GT(figure("/sites/a/series/max_of_all/1"), 0.3);
   ASSERT_EQ(run(scenario + "reboot = true"), 0) << output();
   EXPECT_TRUE(report["sites"]["a"]["series"]["max_of_all"][1].is_null()) << "no read is answered";
+}
+
+TEST_F(Lab, NothingReadsOnAHostThatIsPoweredOff) {
+  const std::string scenario = "duration_s = 2\n" + site("a", 1, 1) +
+                               "[load]\nstamps_per_s = 1000\n" +
+                               fault(0.1, "kill", "target = \"hosts:1\"\nreboot = true");
+  ASSERT_EQ(run(scenario), 0) << output();
+  EXPECT_LT(figure("/reads_checked"), 1000);
+  EXPECT_TRUE(report["sites"]["a"]["series"]["max_of_all"][1].is_null());
+}
+
+// The servers that it gives up are only paused, so the director can't know beforehand who is left.
+TEST_F(Lab, HostsAreJudgedAgainAfterARecovery) {
+  ASSERT_EQ(run("duration_s = 12\n" + site("a", 3, 2) + site("b", 3, 0) + link("a", "b", 0.1) +
+                fault(0, "pause", "target = \"servers:3@b\"") + fault(2, "recover", "")),
+            0)
+      << output();
+  EXPECT_TRUE(report["sites"]["a"]["series"]["median"][1].is_null());
+  EXPECT_FALSE(report["sites"]["a"]["series"]["median"][11].is_null()) << output();
 }
 
 TEST_F(Lab, ServersComeAndGoInAStormWhileKeysRotate) {
