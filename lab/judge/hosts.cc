@@ -76,7 +76,9 @@ void HostCheck::on_situation(RunTime now, const Situation& situation) {
       follow(host.trusted_from,
              node.wild || afflicted[id] || !all_paths(*scenario_, node.site, as_good), now);
     }
-    follow(host.steady_from, node.bent || (afflicted[id] && now < host.steady_from.load()), now);
+    // A host that doesn't sync must take a forward step of its wall clock for time that it lost.
+    const bool leaps = node.bent || (node.wall_leaps && (afflicted[id] || !healthy(id, now)));
+    follow(host.steady_from, leaps || (afflicted[id] && now < host.steady_from.load()), now);
     follow(host.healthy_from, afflicted[id], now);
   }
 }

@@ -18,6 +18,9 @@ Result<Disks> Disks::open(const Testbed& testbed, const FilePath& shim) {
     auto switches = map_shared<DiskSwitches>(disks.switch_file(server));
     if (!switches) return tl::unexpected(switches.error());
     disks.switches_.push_back(*switches);
+    auto first = read_file_if_present(state_file(disks.data_dir(server)));
+    if (!first) return tl::unexpected(first.error());
+    disks.first_records_.push_back(std::move(*first));
   }
   return disks;
 }
@@ -61,6 +64,7 @@ Result<> Disks::impose(NodeId server, DiskFate fate) {
   auto found = read_file_if_present(state_file(folder));
   if (!found) return tl::unexpected(found.error());
   std::optional<Bytes> record = fate == DiskFate::old ? copies_[server] : *found;
+  if (fate == DiskFate::init) record = first_records_[server];
   if (fate == DiskFate::empty) record.reset();
   if (record && !record->empty()) {
     const size_t place = random_.below(record->size());

@@ -35,6 +35,7 @@ class Disks {
   Random random_;
   std::vector<std::shared_ptr<DiskSwitches>> switches_;
   std::vector<std::optional<Bytes>> copies_;
+  std::vector<std::optional<Bytes>> first_records_;  // as `init` wrote them
 };
 
 }  // namespace sc::lab

@@ -120,7 +120,7 @@ class Director::Play {
     const Fault& fault = scenario_.faults[index];
     auto targets = fault.action == Action::add_server
                        ? free_spare(fault.site)
-                       : choose_targets(fault, state_.situation, stage_, targets_random_);
+                       : choose_targets(fault, state_.situation, stage_, targets_random_, liars_);
     if (!targets) {
       if (now + kRetryAfter <= fault.until) plan(now + kRetryAfter, Step::retry, index);
       return;
@@ -214,7 +214,10 @@ class Director::Play {
 
   void impose(const Strike& strike, uint64_t bit, NodeSituation& node, Orders& orders) const {
     const Fault& fault = *strike.fault;
-    if (fault.action == Action::jump && fault.clock == WhichClock::wall) return;
+    if (fault.action == Action::jump && fault.clock == WhichClock::wall) {
+      node.wall_leaps |= fault.by > 0ns || fault.lasts;
+      return;
+    }
     node.targeted = true;
     switch (fault.action) {
       case Action::kill:
@@ -326,6 +329,7 @@ class Director::Play {
   Audience& audience_;
   Random targets_random_;
   Random flips_random_;
+  Liars liars_;
   Situation calm_;
   State state_;
   std::vector<Comeback> comebacks_;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <span>
 
-#include "config/fields.h"
+#include "config/description.h"
 #include "config/suggest.h"
 #include "scenario/targets.h"
 
@@ -15,7 +15,8 @@ constexpr std::array<std::string_view, 18> kActions{
     "drift",    "storm",    "slow-disk",   "add-server",   "remove-server", "suspend",
     "bad-disk", "transfer", "rotate-keys", "anchor-sites", "regions",       "recover"};
 
-constexpr std::array<std::string_view, 5> kDiskFates{"kept", "empty", "old", "torn", "corrupt"};
+constexpr std::array<std::string_view, 6> kDiskFates{"kept", "empty",   "old",
+                                                     "torn", "corrupt", "init"};
 constexpr std::array<std::string_view, 3> kDirections{"both", "in", "out"};
 constexpr std::array<std::string_view, 4> kClocks{"wall", "counter", "witness", "all"};
 
@@ -41,10 +42,11 @@ Target read_target(const Table& table, Action action, const Scenario& scenario) 
   if (!text) return {};
   const auto target = parse_target(*text, scenario);
   if (!target) {
-    table.reject("target", fmt::format("can't be {}; use steerer, steerer-site, all-servers, "
-                                       "anchor@SITE, site:SITE, or servers: or hosts: with N, N% "
-                                       "or N@SITE, where SITE is the name of a [[site]]",
-                                       toml_string(*text)));
+    table.reject("target",
+                 fmt::format("can't be {}; use steerer, steerer-site, all-servers, "
+                             "anchor@SITE, liar@SITE, site:SITE, or servers: or hosts: with N, N% "
+                             "or N@SITE, where SITE is the name of a [[site]]",
+                             toml_string(*text)));
     return {};
   }
   if (target->kind == Target::Kind::hosts && hits_only_servers(action))
@@ -103,10 +105,11 @@ void read_details(const Table& table, const Scenario& scenario, Fault& fault) {
       table.require({"sites"});
       fault.anchor_sites = table.texts("sites").value_or(fault.anchor_sites);
       for (const std::string& site : fault.anchor_sites) site_named(table, "sites", site, scenario);
-      fault.anchors_per_site = table.integer("anchors_per_site", 1, kMostServers);
+      fault.anchors_per_site =
+          table.integer("anchors_per_site", kFewestAnchorsPerSite, kMostAnchorsPerSite);
       break;
     case Action::regions:
-      fault.regions = read_regions(table, scenario);
+      fault.regions = read_regions(table, site_names(scenario));
       break;
     case Action::recover:
       fault.no_host_survived = table.flag("no_host_survived").value_or(false);
@@ -194,25 +197,6 @@ std::array<SiteIndex, 2> read_between(const Table& table, const Scenario& scenar
   }
   table.reject("between", R"(must name two different sites, such as ["east", "west"])");
   return {};
-}
-
-std::vector<Region> read_regions(const Table& table, const Scenario& scenario) {
-  std::vector<Region> regions;
-  std::vector<bool> taken(scenario.sites.size() + 1);
-  for (const Table& entry : table.tables("region")) {
-    entry.require({"name", "sites"});
-    const Region region{read_name(entry, "name"),
-                        entry.texts("sites").value_or(std::vector<std::string>{})};
-    if (std::ranges::count(regions, region.name, &Region::name) != 0)
-      entry.reject("name", "is that of an earlier region; give each its own");
-    for (const std::string& site : region.sites) {
-      const SiteIndex index = site_named(entry, "sites", site, scenario);
-      if (taken[index]) entry.reject("sites", "repeats a site; each is in one region at most");
-      taken[index] = true;
-    }
-    regions.push_back(region);
-  }
-  return regions;
 }
 
 std::optional<std::array<Duration, 2>> read_delays(const Table& table) {

@@ -12,7 +12,6 @@ inline constexpr double kLongestRunSeconds = 1e6;
 // Each reads keys of one table, against the sites of `scenario`. Errors come out of Table::finish.
 Fault read_fault(const Table& table, const Scenario& scenario);
 std::array<SiteIndex, 2> read_between(const Table& table, const Scenario& scenario);
-std::vector<Region> read_regions(const Table& table, const Scenario& scenario);
 // `delay_ms`: one way in each direction, or one number for both.
 std::optional<std::array<Duration, 2>> read_delays(const Table& table);
 std::optional<Duration> read_ms(const Table& table, std::string_view key);

@@ -133,6 +133,7 @@ Expect read_expect(const Table& table, const Scenario& scenario) {
           table.flag("settled").value_or(false),
           table.duration("max_stall_s", 1s, 0, kLongestRunSeconds),
           table.flag("leeway").value_or(false),
+          table.number("calm_width_factor", 0, 1e9),
           read_ms(table, "site_headline_half_width_ms"),
           read_ms(table, "region_headline_half_width_ms")};
 }
@@ -158,7 +159,7 @@ Result<Scenario> read_scenario(const Table& top, const std::string& file_name) {
   const std::vector<Table> site_tables = top.tables("site");
   read_sites(top, site_tables, scenario);
   read_cluster_settings(top.table("settings"), scenario);
-  scenario.settings.regions = read_regions(top, scenario);
+  scenario.settings.regions = read_regions(top, site_names(scenario));
   for (const Table& table : top.tables("link")) read_link(table, scenario);
   scenario.clocks = read_clocks(top.table("clocks"));
   scenario.load = read_load(top.table("load"));

@@ -84,6 +84,7 @@ struct Target {
     steerer,
     steerer_site,
     anchor,
+    liar,
     site,
     servers,
     hosts,
@@ -117,7 +118,7 @@ enum class Action : uint8_t {
   recover,       // `spanclock recover`
 };
 
-enum class DiskFate : uint8_t { kept, empty, old, torn, corrupt };
+enum class DiskFate : uint8_t { kept, empty, old, torn, corrupt, init };
 enum class Direction : uint8_t { both, in, out };
 enum class WhichClock : uint8_t { wall, counter, witness, all };
 
@@ -165,6 +166,8 @@ struct Expect {
   std::optional<Duration> max_stall;
   // Widths count only beyond what the faults force on any safe system of this design (`sim`).
   bool leeway = false;
+  // In calm stretches, the most that widths may be over what the network allows (`sim`).
+  std::optional<double> calm_width_factor;
   std::optional<Duration> site_headline_half_width;    // the worst among the sites' own scopes
   std::optional<Duration> region_headline_half_width;  // and among the regions'
 };

@@ -38,6 +38,17 @@ Nodes counted(const Target& target, const Situation& situation, Random& random) 
   return pool;
 }
 
+// Mostly an anchor, since a lie there does the most harm.
+std::optional<Nodes> liar_of(SiteIndex site, const Situation& situation, Stage& stage,
+                             Random& random, Liars& liars) {
+  if (!liars.contains(site)) {
+    const Nodes any = counted({Kind::servers, 1, false, site}, situation, random);
+    if (any.empty()) return std::nullopt;
+    liars[site] = random.below(2) == 0 ? any.front() : stage.anchor(site).value_or(any.front());
+  }
+  return Nodes{liars[site]};
+}
+
 std::optional<Nodes> choose(const Target& target, const Situation& situation, Stage& stage,
                             Random& random) {
   switch (target.kind) {
@@ -85,7 +96,9 @@ std::optional<Target> parse_count(Kind kind, std::string_view text, const Scenar
 }  // namespace
 
 std::optional<Nodes> choose_targets(const Fault& fault, const Situation& situation, Stage& stage,
-                                    Random& random) {
+                                    Random& random, Liars& liars) {
+  if (fault.target.kind == Kind::liar)
+    return liar_of(fault.target.site.value_or(0), situation, stage, random, liars);
   auto chosen = choose(fault.target, situation, stage, random);
   if (chosen && hits_only_servers(fault.action))
     std::erase_if(*chosen, [&](NodeId id) { return situation.nodes[id].host; });
@@ -100,6 +113,7 @@ std::optional<Target> parse_target(std::string_view text, const Scenario& scenar
   const std::string_view head = text.substr(0, split);
   const std::string_view rest = text.substr(split);
   if (head == "anchor@") return at_site({.kind = Kind::anchor}, rest, scenario);
+  if (head == "liar@") return at_site({.kind = Kind::liar}, rest, scenario);
   if (head == "site:") return at_site({.kind = Kind::site}, rest, scenario);
   if (head == "servers:") return parse_count(Kind::servers, rest, scenario);
   if (head == "hosts:") return parse_count(Kind::hosts, rest, scenario);
@@ -117,6 +131,8 @@ std::string to_text(const Target& target, const Scenario& scenario) {
       return "steerer-site";
     case Kind::anchor:
       return "anchor@" + site;
+    case Kind::liar:
+      return "liar@" + site;
     case Kind::site:
       return "site:" + site;
     case Kind::all_servers:

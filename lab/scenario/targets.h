@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -8,9 +9,12 @@
 
 namespace sc::lab {
 
+// By site: the server that `liar@SITE` stands for, once a fault has aimed at it.
+using Liars = std::map<SiteIndex, NodeId>;
+
 // The nodes that a fault hits now. Nothing: it must wait for a steerer or an anchor.
 std::optional<std::vector<NodeId>> choose_targets(const Fault& fault, const Situation& situation,
-                                                  Stage& stage, Random& random);
+                                                  Stage& stage, Random& random, Liars& liars);
 
 // "steerer", "servers:3@east" and so on, as in a scenario file.
 std::string to_text(const Target& target, const Scenario& scenario);

@@ -15,6 +15,7 @@ const std::optional<Bytes>& Disk::mount(DiskFate fate, bool power_lost, Random& 
   if (power_lost && random.below(2) == 0) visible_ = durable_;
   if (fate == DiskFate::empty) visible_.reset();
   if (fate == DiskFate::old) visible_ = backup_;
+  if (fate == DiskFate::init) visible_ = from_init_;
   if (visible_ && !visible_->empty()) {
     if (fate == DiskFate::torn) visible_->resize(random.below(visible_->size()));
     if (fate == DiskFate::corrupt) {

@@ -14,7 +14,9 @@ namespace sc::lab {
 // outlast the next loss of power.
 class Disk {
  public:
-  explicit Disk(std::optional<Bytes> record) : visible_(record), durable_(std::move(record)) {}
+  // `from_init` is what DiskFate::init puts back.
+  explicit Disk(std::optional<Bytes> record, std::optional<Bytes> from_init = std::nullopt)
+      : from_init_(std::move(from_init)), visible_(record), durable_(std::move(record)) {}
 
   void begin_save(Bytes record) { pending_ = std::move(record); }
   void complete_save();
@@ -25,6 +27,7 @@ class Disk {
   const std::optional<Bytes>& mount(DiskFate fate, bool power_lost, Random& random);
 
  private:
+  std::optional<Bytes> from_init_;
   std::optional<Bytes> visible_;
   std::optional<Bytes> durable_;
   std::optional<Bytes> pending_;

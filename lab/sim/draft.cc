@@ -3,8 +3,10 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "scenario/nodes.h"
+#include "steering/frame.h"
 #include "time/rates.h"
 
 namespace sc::lab {
@@ -27,8 +29,9 @@ class Drafter {
     write_machines();
     const Ordeal ordeal = draw_faults(shape_, dice_);
     write_expectations();
-    return {fmt::format("name = \"swarm-{0}\"\nduration_s = {1}\nseed = {0}\n{2}", seed_,
-                        std::ceil(ordeal.healed_s + kCalmEndSeconds), text_),
+    const std::string regions = draw_regions(shape_, dice_);
+    return {fmt::format("name = \"swarm-{0}\"\nduration_s = {1}\nseed = {0}\nregion = {2}\n{3}",
+                        seed_, std::ceil(ordeal.healed_s + kCalmEndSeconds), regions, text_),
             ordeal.faults};
   }
 
@@ -48,9 +51,13 @@ class Drafter {
     for (int i = 0; i < sites; ++i)
       shape_.sites.push_back({std::string(1, static_cast<char>('a' + i)), 0, dice_.from(1, 3)});
     shape_.sites[0].hosts += 2;
+    for (const Shape::Site& site : shape_.sites) shape_.hosts += site.hosts;
     const bool even = dice_.chance(0.5);
+    shape_.accident_prone = dice_.chance(0.2);
+    // Hosts that outlive every server make the hardest accidents.
+    const int served = shape_.accident_prone && sites > 1 && dice_.chance(0.5) ? sites - 1 : sites;
     for (int i = 0; i < shape_.servers; ++i)
-      ++shape_.sites[even ? i % sites : dice_.from(0, sites - 1)].servers;
+      ++shape_.sites[even ? i % served : dice_.from(0, served - 1)].servers;
     longest_trip_ms_ = dice_.one_of({0.2, 2.0, 2.0, 8.0, 16.0, 60.0});
   }
 
@@ -59,17 +66,18 @@ class Drafter {
     shape_.oscillator_ppm = dice_.one_of({100, 100, 100, 20, 500});
     key("oscillator_ppm", shape_.oscillator_ppm);
     // A low limit makes refusals, and the wait for a new era, happen within seconds.
-    const bool low_limit =
-        longest_trip_ms_ <= 2 && shape_.oscillator_ppm >= 100 && dice_.chance(0.2);
+    const bool low_limit = longest_trip_ms_ <= 2 && shape_.oscillator_ppm >= 100 &&
+                           dice_.chance(shape_.accident_prone ? 0.8 : 0.15);
     const double refuse_ms = low_limit ? 3 + shape_.oscillator_ppm / 100.0 : 250;
     if (low_limit) key("refuse_ms", refuse_ms);
-    shape_.era_wait_s = refuse_ms * 1000 / (2.5 * shape_.oscillator_ppm);
+    shape_.readable_s = refuse_ms * 1000 / (2.5 * shape_.oscillator_ppm);
     if (dice_.chance(0.5)) {
       const int bits = dice_.one_of({15, 16, 31, 32});
       key("first_counter", (int64_t{1} << bits) - dice_.one_of({1, 2, 3, 5, 100}));
     }
     key_at_times(0.15, "frame_ms", {20, 100});
     key_at_times(0.15, "poll_ms", {50, 400});
+    key_at_times(0.3, "anchors_per_site", {3, 4, 5, 12});
     const bool all = dice_.chance(0.7);
     std::vector<std::string> anchored;
     for (Shape::Site& site : shape_.sites) {
@@ -102,7 +110,11 @@ class Drafter {
     table("[[link]]");
     key("between", link.between);
     key("delay_ms", draw_delays(link, dice_));
-    if (link.floor_ms > 0) key("floor_ms", fmt::format("{:g}", link.floor_ms));
+    link.disproved = dice_.chance(0.03) && ahead("floors");
+    // Beyond the jitter too, which would hide it from a round trip.
+    const double declared_ms =
+        link.disproved ? link.round_trip_ms * dice_.one_of({0.5, 1.0, 5.0}) + 5 : link.floor_ms;
+    if (declared_ms > 0) key("floor_ms", fmt::format("{:g}", declared_ms));
     key_at_times(0.5, "jitter_ms", {0.01, 0.1, 0.3});
     write_odds("");
     shape_.links.push_back(link);
@@ -117,6 +129,7 @@ class Drafter {
     key("stamps_per_s", 200);
     key("zipf", 1.1);
     key("commit_wait_percent", 5);
+    key("scopes", dice_.chance(0.8) && ahead("scopes"));
     table("[machines]");
     key("reply_us", dice_.one_of({0, 4}));
     key("control_us", dice_.one_of({0, 5, 30}));
@@ -134,6 +147,7 @@ class Drafter {
     key("settled", true);
     key("leeway", true);
     key("max_stall_s", 3);
+    if (ahead("calm")) key("calm_width_factor", 2);
     key("final_half_width_ms", usual_ms);
     key("recovered_ms", std::max(5.0, usual_ms + 2));
     key("max_recovery_s", 3);
@@ -150,6 +164,28 @@ class Drafter {
 }  // namespace
 
 std::string Draft::text() const { return fmt::format("{}{}", head, fmt::join(faults, "")); }
+
+double Shape::era_wait() const { return 1.05 * (readable_s + to_seconds(kLongestHold)); }
+
+bool ahead(std::string_view name) {
+  const char* asked = std::getenv("SWARM_AHEAD");  // NOLINT(concurrency-mt-unsafe): nobody sets it
+  const std::string_view names = asked != nullptr ? asked : "";
+  return names == "all" || names.find(name) != std::string_view::npos;
+}
+
+// One that waits for a steerer must not spill into the calm.
+std::string fault_text(double at, double lasts, std::string_view action, const std::string& keys) {
+  return fmt::format("\n[[fault]]\nat_s = {:.3f}\ndo = \"{}\"\n{}{}until_s = {:.3f}\n", at, action,
+                     keys, lasts < 0 ? "" : fmt::format("for_s = {:.3f}\n", lasts), at + 0.5);
+}
+
+std::string aim(const std::string& target) { return fmt::format("target = \"{}\"\n", target); }
+
+std::string jump_keys(std::string_view clock, Dice& dice) {
+  const double largest_ms = dice.one_of({1.0, 3'600'000.0});
+  const double by_ms = dice.either_sign(dice.magnitude(0.01, largest_ms));
+  return fmt::format("clock = \"{}\"\nby_ms = {}\n", clock, by_ms);
+}
 
 std::string draw_delays(const Shape::Link& link, Dice& dice) {
   const double slack = link.round_trip_ms - 2 * link.floor_ms;

@@ -4,6 +4,7 @@
 // product must keep every promise in it.
 
 #include <array>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,12 +33,18 @@ struct Shape {
     std::string between;  // as a TOML list
     double round_trip_ms = 0;
     double floor_ms = 0;
+    bool disproved = false;  // its declared floor is wrong, as every round trip shows
   };
   std::vector<Site> sites;
   std::vector<Link> links;
   int servers = 0;
+  int hosts = 0;
   int oscillator_ppm = 100;
-  double era_wait_s = 0;  // for every old span to pass the refusal limit
+  bool accident_prone = false;
+  double readable_s = 0;  // until an old span must have passed the refusal limit
+
+  bool waits_are_short() const { return readable_s < 30; }
+  double era_wait() const;
 };
 
 struct Ordeal {
@@ -46,9 +53,24 @@ struct Ordeal {
   // A majority may have lost its frames, or a site every oscillator that its pins were tied to.
   // Spans may then be wide for the rest of the run.
   bool unlinked = false;
+  bool roster_changed = false;  // so that an old disk would lack something
+  // Sites in which a server's clocks went wrong by so little that it may never be caught. No other
+  // server may lie there afterwards.
+  std::set<std::string> subtle_liars;
 };
 
 Ordeal draw_faults(const Shape& shape, Dice& dice);
+// Adds one to the ordeal, and returns when it is over. Only the `last` may leave servers down.
+double draw_accident(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins, bool last);
+
+// Whether $SWARM_AHEAD asks for a draw that the product can't pass yet: by its name, or `all`.
+bool ahead(std::string_view name);
+
+// A [[fault]] table. With `lasts` below 0 it is never undone.
+std::string fault_text(double at, double lasts, std::string_view action, const std::string& keys);
+std::string aim(const std::string& target);
+// A jump of any size, from 10 us to an hour.
+std::string jump_keys(std::string_view clock, Dice& dice);
 
 // A TOML list of regions. The few names recur, so that a change often moves a region's borders.
 std::string draw_regions(const Shape& shape, Dice& dice);

@@ -4,17 +4,14 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <numeric>
 
 #include "scenario/scenario.h"
 #include "sim/draft.h"
-#include "steering/frame.h"
 
 namespace sc::lab {
 namespace {
 
 constexpr double kCalmSeconds = 3;
-constexpr double kLongestEraWaitSeconds = 30;
 
 struct Victims {
   std::string target;
@@ -35,8 +32,7 @@ class Episode {
   // Returns when it is over.
   double draw() {
     const int kind = dice_.from(0, 19);
-    if (kind == 0) return blackout();
-    if (kind <= 4) wild_servers();
+    if (kind <= 5) wild_servers();
     if (kind >= 17) power_cut();
     for (int left = dice_.from(1, 7); left > 0; --left) {
       if (wild_ || dice_.chance(0.3)) {
@@ -57,14 +53,13 @@ class Episode {
                                                lost_clocks_ >= fewest_in_a_site() - removed_);
     ordeal_.unlinked |= unlinked;
     // Under a low refusal limit, the width that this costs may be too much to go on from.
-    return begins_ + length_ + (unlinked && waits_are_short() ? era_wait() : 0);
+    return begins_ + length_ + (unlinked && shape_.waits_are_short() ? shape_.era_wait() : 0);
   }
 
   void add_at(double at, double lasts, std::string_view action, const std::string& keys) {
-    std::string text = fmt::format("\n[[fault]]\nat_s = {:.3f}\ndo = \"{}\"\n{}", at, action, keys);
-    if (lasts >= 0) text += fmt::format("for_s = {:.3f}\n", lasts);
-    // One that waits for a steerer must not spill into the calm.
-    ordeal_.faults.push_back(text + fmt::format("until_s = {:.3f}\n", at + 0.5));
+    ordeal_.faults.push_back(fault_text(at, lasts, action, keys));
+    ordeal_.roster_changed |=
+        action.ends_with("-server") || action == "anchor-sites" || action == "regions";
   }
 
   // Many begin just after the one before, while the cluster is still busy with that.
@@ -76,14 +71,8 @@ class Episode {
     add_at(begins_ + last_, lasting ? lasts : -1, action, keys);
   }
 
-  static std::string aim(const std::string& target) {
-    return fmt::format("target = \"{}\"\n", target);
-  }
   const Shape::Site& any_site() { return shape_.sites[dice_.from(0, count(shape_.sites) - 1)]; }
   static int count(const auto& items) { return static_cast<int>(items.size()); }
-
-  bool waits_are_short() const { return shape_.era_wait_s < kLongestEraWaitSeconds; }
-  double era_wait() const { return 1.05 * (shape_.era_wait_s + to_seconds(kLongestHold)); }
 
   int fewest_in_a_site() const {
     int fewest = shape_.servers;
@@ -196,9 +185,7 @@ class Episode {
   }
 
   void jump(const std::string& keys, std::string_view clock) {
-    const double largest_ms = dice_.one_of({1.0, 3'600'000.0});
-    const double by_ms = dice_.either_sign(dice_.magnitude(0.01, largest_ms));
-    add("jump", fmt::format("{}clock = \"{}\"\nby_ms = {}\n", keys, clock, by_ms), false);
+    add("jump", keys + jump_keys(clock, dice_), false);
   }
 
   void run_wild(const std::string& keys, double least_times_bound) {
@@ -245,7 +232,9 @@ class Episode {
     for (const Shape::Site& site : shape_.sites) {
       if (site.servers > 0 && dice_.chance(0.4)) sites.push_back(site.name);
     }
-    add("anchor-sites", fmt::format("sites = {}\n", sites));
+    const std::string count =
+        dice_.one_of({"", "anchors_per_site = 3\n", "anchors_per_site = 5\n"});
+    add("anchor-sites", fmt::format("sites = {}\n{}", sites, count));
   }
 
   void change_regions() {
@@ -255,7 +244,7 @@ class Episode {
   void trouble_link(const Shape::Link& link) {
     const std::string keys = fmt::format("between = {}\n", link.between);
     const int kind = dice_.from(0, 3);
-    if (kind <= 1) {
+    if (kind <= 1 || link.disproved) {
       add("cut", fmt::format("{}one_way = {}\n", keys, dice_.chance(0.4)));
     } else if (kind == 2) {
       add("link", fmt::format("{}delay_ms = {}\n", keys, draw_delays(link, dice_)));
@@ -264,21 +253,22 @@ class Episode {
     }
   }
 
-  // In one site where two servers can outvote a third. Anything may befall the other sites.
+  // One liar to a site, in one site or several. Anything may befall the sites without one.
   void wild_servers() {
     const Shape::Site* drawn = &any_site();
-    if (drawn->servers < 3)
+    if (drawn->servers < fewest_)
       drawn = &*std::ranges::max_element(shape_.sites, {}, &Shape::Site::servers);
-    if (drawn->servers < 3) return;
+    if (drawn->servers < fewest_) return;
     wild_ = true;
-    if (dice_.chance(0.5)) {
+    if (dice_.chance(0.4)) {
       wild_server(*drawn, dice_.one_of({"steerer", "servers:1"}));
       return;
     }
     wild_server(*drawn, "servers:1@" + drawn->name);
+    const double share = dice_.one_of({0.4, 1.0});
     for (const Shape::Site& site : shape_.sites) {
-      if (&site == drawn || site.servers == 0 || dice_.chance(0.6)) continue;
-      if (site.servers >= 3 && dice_.chance(0.6)) {
+      if (&site == drawn || site.servers == 0 || !dice_.chance(share)) continue;
+      if (site.servers >= fewest_ && dice_.chance(0.7)) {
         wild_server(site, "servers:1@" + site.name);
       } else {
         stop(aim(dice_.one_of({"site:", "servers:100%@", "servers:1@"}) + site.name));
@@ -291,17 +281,23 @@ class Episode {
   }
 
   void wild_server(const Shape::Site& site, const std::string& bystander) {
-    const bool anchor = site.anchored && dice_.chance(0.5);
-    const std::string wild = aim((anchor ? "anchor@" : "servers:1@") + site.name);
-    if (site.servers == 3 || dice_.chance(0.4)) {
-      run_wild(wild, 1.01);
+    const bool alone = site.servers == fewest_ || dice_.chance(0.5);
+    const bool fresh = !ordeal_.subtle_liars.contains(site.name);
+    // Where a liar is sure to be caught and started afresh, the next may be any server.
+    if (fresh && alone && site.servers >= 3 && dice_.chance(0.3)) {
+      const std::string keys = aim(dice_.one_of({"anchor@", "servers:1@"}) + site.name);
+      const double by_ms = dice_.either_sign(dice_.magnitude(1000, 3'600'000));
+      add("jump",
+          fmt::format("{}clock = \"all\"\nby_ms = {}\n",
+                      site.anchored ? keys : aim("servers:1@" + site.name), by_ms),
+          false);
       return;
     }
-    // Another fault comes too, often to the same server, and either may come first.
-    const bool wild_first = dice_.chance(0.5);
-    if (wild_first) run_wild(wild, 1.01);
-    stop(dice_.chance(0.5) ? wild : aim(bystander));
-    if (!wild_first) run_wild(wild, 1.01);
+    ordeal_.subtle_liars.insert(site.name);
+    const std::string liar = aim("liar@" + site.name);
+    if (dice_.chance(0.3)) add("transfer", liar, false);
+    for (int left = dice_.one_of({1, 1, 1, 2, 4}); left > 0; --left) run_wild(liar, 1.01);
+    if (!alone) stop(dice_.chance(0.5) ? liar : aim(bystander));
   }
 
   // Many servers lose power just after a change of membership, often with their disks behind.
@@ -324,26 +320,13 @@ class Episode {
     add_at(begins_ + cut, back, "kill", aim(fmt::format("servers:{}", hit)) + "reboot = true\n");
   }
 
-  // Every machine loses power. Then the cluster waits out all old spans, or the operator vouches.
-  double blackout() {
-    const auto first = std::ssize(ordeal_.faults);
-    for (const Shape::Site& site : shape_.sites)
-      add_at(begins_, dice_.between(0.1, 1), "kill", aim("site:" + site.name) + "reboot = true\n");
-    if (!waits_are_short()) add_at(begins_ + 3, -1, "recover", "no_host_survived = true\n");
-    // Kept as one, since no part of it is within the fault model without the rest.
-    const std::string all =
-        std::accumulate(ordeal_.faults.begin() + first, ordeal_.faults.end(), std::string());
-    ordeal_.faults.resize(first);
-    ordeal_.faults.push_back(all);
-    return begins_ + 4 + (waits_are_short() ? era_wait() : 0);
-  }
-
   const Shape& shape_;
   Dice& dice_;
   Ordeal& ordeal_;
   double begins_;
   double length_;
-  const char* lone_clock_;  // if both of a node's clocks jumped, neither could vouch
+  const char* lone_clock_;             // if both of a node's clocks jumped, neither could vouch
+  int fewest_ = ahead("two") ? 2 : 3;  // servers that run in a liar's site
   double last_ = 0;
   int lost_clocks_ = 0;
   int lost_disks_ = 0;
@@ -358,9 +341,11 @@ class Episode {
 
 Ordeal draw_faults(const Shape& shape, Dice& dice) {
   Ordeal ordeal;
-  double begins = dice.between(0, 2);
+  double begins = dice.between(0, 2) + dice.one_of({0, 3});
   for (int left = dice.from(1, 3); left > 0; --left) {
-    ordeal.healed_s = Episode(shape, dice, ordeal, begins).draw();
+    ordeal.healed_s = shape.accident_prone && dice.chance(0.7)
+                          ? draw_accident(shape, dice, ordeal, begins, left == 1)
+                          : Episode(shape, dice, ordeal, begins).draw();
     begins = ordeal.healed_s + kCalmSeconds;
   }
   return ordeal;

@@ -116,6 +116,8 @@ void Leeway::survey() {
 
 void Leeway::on_strike(size_t /*number*/, const Strike& strike) {
   const Fault& fault = *strike.fault;
+  in_force_ += strike.ended ? -1 : 1;
+  if (strike.ended) calm_from_ = *strike.ended + kGrace;
   // Hosts bear on frames only while the servers need their spans.
   const bool hosts_only = fault.target.kind == Target::Kind::hosts && !servers_lack_time();
   anchors_anywhere_ |= fault.action == Action::anchor_sites ||
@@ -123,7 +125,8 @@ void Leeway::on_strike(size_t /*number*/, const Strike& strike) {
                         (fault.action == Action::cut || fault.action == Action::link));
   if (disturbs(fault) && !hosts_only) disturbed_at_ = strike.ended.value_or(strike.began);
   if (fault.action == Action::anchor_sites) self_reliant_.assign(self_reliant_.size(), false);
-  hosts_declared_gone_ |= fault.no_host_survived;
+  hosts_declared_gone_ |=
+      fault.no_host_survived && std::ranges::none_of(nodes_, &Standing::has_time);
   // Survivors that don't meet every majority can't know that nobody steered without them.
   if (fault.action == Action::recover && !strike.ended && !enough(&Standing::seated, half))
     frames_lost_ = horizon_unknown_ = true;

@@ -30,6 +30,8 @@ class Leeway : public Audience {
   Duration due_for() const;
   // Whether even a host that no fault has hit gets some.
   bool general() const { return residue_ > 0ns || now_ <= widening_until_; }
+  // Whether no fault is in force, or ended within the grace.
+  bool calm() const { return in_force_ == 0 && now_ >= calm_from_; }
   // The half-width that a host may have beyond the usual.
   Duration of(NodeId host) const;
   // When its width was last due to be the usual one.
@@ -83,6 +85,8 @@ class Leeway : public Audience {
   bool noisy_ = false;  // some link has heavy loss or jitter
 
   RunTime now_{};
+  int in_force_ = 0;        // faults
+  RunTime calm_from_ = 2s;  // the first spans rest on few exchanges
   std::string_view obstacle_;
   RunTime hindered_at_ = -kEndOfTime;
   RunTime stopped_at_{};                     // the last frame before the newest obstacle or loss

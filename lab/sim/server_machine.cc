@@ -45,8 +45,8 @@ ServerMachine::Process::Process(const ServerSetup& setup, const Now& now, uint32
       requests{.free_at = std::vector<RealTime>(cores)},
       oscillator(now.instant.oscillator) {}
 
-ServerMachine::ServerMachine(World& world, NodeId id, ServerKeys keys, std::optional<Bytes> record)
-    : Machine(world, id), keys_(std::move(keys)), disk_(std::move(record)) {}
+ServerMachine::ServerMachine(World& world, NodeId id, ServerKeys keys, Disk disk)
+    : Machine(world, id), keys_(std::move(keys)), disk_(std::move(disk)) {}
 
 void ServerMachine::start(DiskFate disk, bool reboot) {
   if (reboot) note_.reset();

@@ -14,7 +14,7 @@ namespace sc::lab {
 
 class ServerMachine : public Machine {
  public:
-  ServerMachine(World& world, NodeId id, ServerKeys keys, std::optional<Bytes> record);
+  ServerMachine(World& world, NodeId id, ServerKeys keys, Disk disk);
 
   void start(DiskFate disk, bool reboot) override;
   void kill() override;

@@ -38,15 +38,17 @@ class Simulation : public Stage, public Audience, public Actor {
         operator_(world_, keys_, founding_roster(world_),
                   [this](const ServerKeys& keys, bool odd) { distribute(keys, odd); }),
         director_(scenario, world_.nodes, *this, *this) {
-    const Bytes record =
-        founding_record(keys_.cluster, founding_roster(world_), scenario.first_counter);
+    // `init` itself fixes no first counter, so its files never give the same epoch twice.
+    const Roster roster = founding_roster(world_);
+    const Disk founders(founding_record(keys_.cluster, roster, scenario.first_counter),
+                        founding_record(keys_.cluster, roster));
     for (NodeId id = 0; id < world_.nodes.size(); ++id) {
       const Node::Role role = world_.nodes[id].role;
       if (role == Node::Role::host) {
         hosts_.emplace_back(world_, id, commons_, keys_);
       } else {
         servers_.emplace_back(world_, id, keys_,
-                              role == Node::Role::server ? std::optional(record) : std::nullopt);
+                              role == Node::Role::server ? founders : Disk(std::nullopt));
       }
       if (role == Node::Role::spare) continue;
       world_.agenda.after(scaled(scenario.machines.start_spread, world_.random.fraction()), *this,
@@ -72,6 +74,8 @@ class Simulation : public Stage, public Audience, public Actor {
       while (!over_) world_.agenda.step();
       if (world_.scenario.expect.settled) require_settled();
       if (const auto limit = world_.scenario.expect.max_stall) require_frames(*limit);
+      world_.calm.advance(world_.run_time(), false);
+      if (const auto limit = world_.scenario.expect.calm_width_factor) require_narrow(*limit);
     } else {
       world_.judge.on_failure(fmt::format("after {} s, only {} of {} hosts had read the time",
                                           kLongestWarmUp / 1s, world_.hosts_ready, hosts_.size()));
@@ -143,7 +147,8 @@ class Simulation : public Stage, public Audience, public Actor {
   }
 
   bool uses_leeway() const {
-    return world_.scenario.expect.leeway || world_.scenario.expect.max_stall;
+    const Expect& expect = world_.scenario.expect;
+    return expect.leeway || expect.max_stall || expect.calm_width_factor;
   }
 
   void follow_leeway() {
@@ -153,6 +158,7 @@ class Simulation : public Stage, public Audience, public Actor {
     leeway.advance(now, now - frameless, operator_.awaits_change());
     if (std::exchange(obstacle_, leeway.obstacle()) != obstacle_)
       world_.trace("leeway", obstacle_.empty() ? "frames are due" : obstacle_);
+    world_.calm.advance(now, leeway.calm());
     if (!obstacle_.empty()) hindered_ += kTick;
     if (leeway.general()) loosened_ += kTick;
     const Duration stall = std::min(leeway.due_for(), frameless);
@@ -164,6 +170,13 @@ class Simulation : public Stage, public Audience, public Actor {
     if (stall <= limit) return;
     world_.judge.on_failure(fmt::format("max_stall_s = {:g}, but the run had {:g}, up to {:.2f} s",
                                         to_seconds(limit), to_seconds(stall), to_seconds(until)));
+  }
+
+  void require_narrow(double limit) {
+    const auto& [factor, story] = world_.calm.worst();
+    if (factor <= limit) return;
+    world_.judge.on_failure(
+        fmt::format("calm_width_factor = {:g}, but the run had {:.2f}: {}", limit, factor, story));
   }
 
   // At uneven times, so as not to keep step with the frames.
@@ -234,7 +247,9 @@ class Simulation : public Stage, public Audience, public Actor {
     if (uses_leeway()) {
       found.costs.insert(found.costs.end(), {{"longest_stall_s", to_seconds(longest_stall_.first)},
                                              {"hindered_s", to_seconds(hindered_)},
-                                             {"leeway_s", to_seconds(loosened_)}});
+                                             {"leeway_s", to_seconds(loosened_)},
+                                             {"calm_s", to_seconds(world_.calm.judged())},
+                                             {"calm_width_factor", world_.calm.worst().factor}});
     }
     if (world_.worst_excess > 0ns)
       found.costs.push_back({"worst_excess_ms", to_ms(world_.worst_excess)});

@@ -49,6 +49,7 @@ Verdict play(const Draft& draft) {
       {{"simulated seconds", static_cast<uint64_t>(report.duration / 1s)},
        {"simulated seconds in which no frame was due", seconds_of("hindered_s", report)},
        {"simulated seconds with leeway on width", seconds_of("leeway_s", report)},
+       {"simulated seconds judged as calm", seconds_of("calm_s", report)},
        {"reads", report.reads_checked},
        {"frames", report.frames},
        {"takeovers", report.takeovers.size()},

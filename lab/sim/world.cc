@@ -49,6 +49,7 @@ World::World(const Scenario& to_play, const SimOptions& chosen)
       judge(scenario, nodes),
       feed(judge.open_feed()),
       leeway(scenario, nodes, seeds_among(nodes, scenario.sites.size())),
+      calm(scenario),
       margin_(margin_for(scenario)) {
   for (SiteIndex site = 0; site < scenario.sites.size(); ++site) {
     first_scopes_.push_back(stamped_scopes(scenario, site));

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "judge/judge.h"
+#include "sim/calm.h"
 #include "sim/leeway.h"
 #include "sim/network.h"
 #include "sim/rate_check.h"
@@ -69,6 +70,7 @@ class World {
   Judge judge;
   std::unique_ptr<Feed> feed;
   Leeway leeway;
+  CalmCheck calm;
   Counts counts;
   uint64_t hosts_ready = 0;
   Duration worst_excess{};  // of a span over the rate check

@@ -100,6 +100,19 @@ TEST_F(Judging, CatchesGrowthJustPastTheBoundHoweverDenseTheReads) {
   EXPECT_THAT(report.failures, ElementsAre(HasSubstr("h2 went from")));
 }
 
+TEST_F(Judging, AWallStepExcusesALeapOnlyOnAHostThatCannotSync) {
+  afflict(1s, true);
+  read(kEast, 2s, 1ms);
+  read(kWest, 2s + 1us, 1ms);
+  situation.nodes[kEast].wall_leaps = situation.nodes[kWest].wall_leaps = true;
+  judge.on_situation(3s, situation);
+  read(kWest, 4s, 50ms);
+  read(kEast, 4s + 1us, 50ms);
+  const Report report = finish();
+  EXPECT_EQ(report.growth_violations, 1U);
+  EXPECT_THAT(report.failures, ElementsAre(HasSubstr("h1 went from")));
+}
+
 TEST_F(Judging, CatchesAnAnswerPastTheRefusalLimit) {
   read(kEast, 1s, 250ms);
   read(kWest, 2s, 250ms + 1ns);

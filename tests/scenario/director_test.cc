@@ -93,6 +93,15 @@ TEST(Director, RecoverGivesUpNobodyWhileAMajorityIsUpUntilTheClusterSaysSo) {
   EXPECT_FALSE(run.situation().nodes[2].member);
 }
 
+TEST(Director, ASitesLiarIsAlwaysTheSameServer) {
+  Rehearsal run(
+      R"(fault = [{at_s = 0, do = "pause", target = "liar@a", for_s = 0.7, every_s = 0.5}])");
+  run.play_until(20s);
+  ASSERT_EQ(run.strikes.size(), 40U);
+  for (const Strike& strike : run.strikes) EXPECT_EQ(strike.targets, run.strikes[0].targets);
+  EXPECT_THAT(run.strikes[0].targets, ElementsAre(testing::Lt(2U)));
+}
+
 TEST(Director, AMachineIsOffUntilItsRebootEnds) {
   Rehearsal run(R"(fault = [{at_s = 1, do = "kill", target = "site:b", for_s = 9},
     {at_s = 2, do = "kill", target = "site:b", reboot = true, for_s = 1}])");

@@ -107,7 +107,7 @@ TEST(ScenarioFile, ErrorsNameFileLineAndRemedy) {
       {"[clocks]\npattern = 'flop'", "a.toml:13", "flip"},
       {"[[region]]\nname = 'r'\nsites = ['east', 'wets']", "a.toml:14", "west"},
       {"[[region]]\nname = 'r'\nsites = ['east']\n[[region]]\nname = 's'\nsites = ['east']",
-       "a.toml:17", "one region"},
+       "a.toml:15", "keep it in one"},
       {"[expect]\nsite_headline_half_width_ms = 1", "a.toml:13", "scopes = true"},
       {"[[site]]\nname = 'north'", "a.toml:12", "add a [[link]]"},
       {"[[site]]\nname = 'east'", "a.toml:13", "its own"},

@@ -1,0 +1,95 @@
+#include "sim/calm.h"
+
+#include <algorithm>
+
+#include "scenario/situation.h"
+
+namespace sc::lab {
+namespace {
+
+// A lost packet doubles a host's drift, and the swarm loses up to 6% of its exchanges.
+constexpr double kQuantile = 0.9;
+constexpr Duration kShortestStretch = 1s;
+
+// What a round trip leaves unknown about the offset of two clocks: its length, less both floors.
+// The quickest of several exchanges has about half of the mean jitter.
+Duration slack(const Scenario& scenario, const Situation& calm, SiteIndex a, SiteIndex b) {
+  const Path& there = calm.path(a, b);
+  const Duration round_trip = there.delay + calm.path(b, a).delay;
+  const Duration floors =
+      2 * scenario.settings.floor(id_of(scenario.sites[a].name), id_of(scenario.sites[b].name));
+  return round_trip + there.jitter - (floors <= round_trip ? floors : 0ns);
+}
+
+// The largest slack between two of `sites`, each pair by its best chain through the others.
+Duration diameter(const Scenario& scenario, const Situation& calm,
+                  const std::vector<SiteIndex>& sites) {
+  const size_t count = sites.size();
+  std::vector<Duration> best(count * count);
+  for (size_t i = 0; i < best.size(); ++i)
+    best[i] = slack(scenario, calm, sites[i / count], sites[i % count]);
+  for (size_t via = 0; via < count; ++via) {
+    for (size_t i = 0; i < best.size(); ++i) {
+      best[i] = std::min(best[i], best[i - i % count + via] + best[via * count + via] +
+                                      best[via * count + i % count]);
+    }
+  }
+  return std::ranges::max(best);
+}
+
+}  // namespace
+
+Duration network_allows(const Scenario& scenario, SiteIndex site, Scope scope) {
+  const Settings& settings = scenario.settings;
+  const Situation calm = calm_situation(scenario, {});
+  const auto scope_of = [&](SiteIndex of) {
+    return settings.scopes_of(id_of(scenario.sites[of].name))[scope];
+  };
+  std::vector<SiteIndex> sites;
+  Duration hop = kLargestDuration;
+  Duration longest_trip{};
+  for (SiteIndex other = 0; other < scenario.sites.size(); ++other) {
+    if (scenario.sites[other].servers == 0) continue;
+    const Path& path = calm.path(site, other);
+    longest_trip = std::max(longest_trip, path.delay + calm.path(other, site).delay);
+    if (scope_of(other) == scope_of(site)) sites.push_back(other);
+    if (other == site || scenario.sites[site].servers == 0)
+      hop = std::min(hop, (slack(scenario, calm, site, other) + path.jitter) / 2);
+  }
+  // Two sites share half of their slack, unless one of them has priority.
+  const Duration geography =
+      diameter(scenario, calm, sites) / (settings.anchor_sites.empty() ? 4 : 2);
+  const Duration drift = scaled(settings.host_poll + settings.frame_period + longest_trip,
+                                drift_bound_ppm(settings.oscillator_ppm, settings.slew_ppm) / 1e6);
+  return geography + hop + scenario.machines.reply_cost / 2 + drift + kReadMargin;
+}
+
+CalmCheck::CalmCheck(const Scenario& scenario) : scenario_(&scenario) {
+  for (const Scope scope : scopes_read(scenario)) widths_[scope].resize(scenario.sites.size());
+}
+
+void CalmCheck::advance(RunTime now, bool calm) {
+  if (calm == since_.has_value()) return;
+  if (since_ && now - *since_ >= kShortestStretch) judge(*since_, now);
+  since_ = calm ? std::optional(now) : std::nullopt;
+  for (auto& sites : widths_.all) std::ranges::for_each(sites, &Histogram::clear);
+}
+
+void CalmCheck::judge(RunTime from, RunTime to) {
+  judged_ += to - from;
+  for (const Scope scope : kScopes) {
+    for (SiteIndex site = 0; site < widths_[scope].size(); ++site) {
+      if (widths_[scope][site].count() == 0) continue;
+      const double reached = widths_[scope][site].quantile_ms(kQuantile);
+      const double allowed = to_ms(network_allows(*scenario_, site, scope));
+      if (reached <= worst_.factor * allowed) continue;
+      worst_ = {reached / allowed,
+                fmt::format("from {:.1f} to {:.1f} s, site {} had {:.3f} ms in its {} scope, where "
+                            "the network allows {:.3f}",
+                            to_seconds(from), to_seconds(to), scenario_->sites[site].name, reached,
+                            kind_name(scope), allowed)};
+    }
+  }
+}
+
+}  // namespace sc::lab

@@ -1,0 +1,156 @@
+// Accidents of operators and clouds: each takes away much that a node knew, at a moment when a time
+// must be taken up or begun. They are drawn whole, since a part of one may lie outside the fault
+// model.
+
+#include <algorithm>
+
+#include "scenario/scenario.h"
+#include "sim/draft.h"
+
+namespace sc::lab {
+namespace {
+
+class Accident {
+ public:
+  Accident(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins)
+      : shape_(shape), dice_(dice), ordeal_(ordeal), begins_(begins) {}
+
+  double draw(bool last) {
+    const int kind = dice_.from(0, 9);
+    double length = 0;
+    if (shape_.sites.size() > 1 && dice_.chance(shape_.waits_are_short() ? 0.4 : 0.1)) {
+      length = blackout_but_for_one_site();
+    } else if (kind <= 2 && last && shape_.servers > 1 && ahead("recover")) {
+      length = loss_for_good();
+    } else if (kind <= 3) {
+      length = needless_recover();
+    } else if (kind <= 7 && ahead("reboot")) {
+      length = all_servers_reboot();
+    } else {
+      length = blackout();
+    }
+    ordeal_.faults.push_back(text_);
+    return begins_ + length;
+  }
+
+ private:
+  void add(double at, double lasts, std::string_view action, const std::string& keys) {
+    text_ += fault_text(begins_ + at, lasts, action, keys);
+  }
+  void reboot(double at, double lasts, const std::string& target, const std::string& more = "") {
+    add(at, lasts, "kill", aim(target) + "reboot = true\n" + more);
+  }
+  void vouch_that_no_host_survived(double at) {
+    add(at, -1, "recover", "no_host_survived = true\n");
+    ordeal_.roster_changed = true;
+  }
+  void step_walls(double at) {
+    const std::string target = dice_.one_of({"all-servers", "servers:1", "hosts:100%"});
+    add(at, -1, "jump", aim(target) + jump_keys("wall", dice_));
+  }
+
+  // Half of the servers or more are lost for good, and the operator says so.
+  double loss_for_good() {
+    const int lost = dice_.chance(0.6) ? (shape_.servers + 1) / 2
+                                       : dice_.from((shape_.servers + 1) / 2, shape_.servers - 1);
+    const double at = dice_.one_of({1.0, 5.0, 40.0});
+    add(0, -1, "kill", aim(fmt::format("servers:{}", lost)));
+    if (dice_.chance(0.3)) add(at / 4, at / 4, dice_.one_of({"kill", "pause"}), aim("servers:1"));
+    if (dice_.chance(0.2)) step_walls(at / 2);
+    add(at, -1, "recover", "");
+    return at + 3 + (shape_.waits_are_short() ? shape_.era_wait() : 0);
+  }
+
+  // The operator takes a passing fault for a disaster, and the servers can see that it is none.
+  double needless_recover() {
+    const int some = dice_.from(0, (shape_.servers - 1) / 2);
+    if (some > 0) {
+      const std::string target = dice_.chance(0.5) ? "steerer" : fmt::format("servers:{}", some);
+      add(0, 7, dice_.one_of({"kill", "pause", "isolate"}), aim(target));
+    }
+    const double at = dice_.one_of({0.0, 0.1, 1.0});
+    dice_.chance(0.5) ? vouch_that_no_host_survived(at) : add(at, -1, "recover", "");
+    return 7;
+  }
+
+  // Only the hosts have the time, and something else is wrong as well.
+  double all_servers_reboot() {
+    const double away = dice_.one_of({0.1, 1.0, 5.0});
+    std::string disk;
+    if (!ordeal_.roster_changed && dice_.chance(0.5) && ahead("old-disks"))
+      disk = fmt::format("disk = \"{}\"\n", dice_.one_of({"old", "init"}));
+    // Wall steps come first, while their targets still run.
+    if (disk.empty() && dice_.chance(0.3)) step_walls(0);
+    reboot(0, away, "all-servers", disk);
+    double length = away;
+    if (dice_.chance(0.3)) {
+      length += dice_.one_of({0.5, 4.0});
+      add(0, length, dice_.one_of({"isolate", "pause"}), aim("hosts:100%"));
+    } else if (dice_.chance(0.4)) {
+      vouch_that_no_host_survived(away + dice_.one_of({0.0, 0.1, 1.0}));
+    } else if (shape_.hosts > 3 && ahead("jumped-host")) {
+      const double at = dice_.between(0, away);
+      add(at, -1, "jump", aim("hosts:1") + jump_keys("all", dice_));
+    }
+    return length + 2;
+  }
+
+  // One site lives on, cut off. Its hosts can still read, so no era may begin without them.
+  double blackout_but_for_one_site() {
+    const Shape::Site& spared = *std::ranges::min_element(shape_.sites, {}, &Shape::Site::servers);
+    const double length = shape_.waits_are_short() ? shape_.era_wait() + 4 : dice_.between(3, 10);
+    add(0, length, "isolate", aim("site:" + spared.name));
+    for (const Shape::Site& site : shape_.sites) {
+      if (&site != &spared) reboot(0, dice_.between(0.1, 1), "site:" + site.name);
+    }
+    if (dice_.chance(0.7)) trouble_the_wait(length, &spared);
+    return length + (shape_.waits_are_short() ? shape_.era_wait() : 0);
+  }
+
+  // Every machine loses power. Then the cluster waits out all old spans, or the operator vouches.
+  double blackout() {
+    if (dice_.chance(0.3)) step_walls(0);
+    for (const Shape::Site& site : shape_.sites)
+      reboot(0, dice_.between(0.1, 1), "site:" + site.name);
+    if (!shape_.waits_are_short()) {
+      vouch_that_no_host_survived(3);
+      return 4;
+    }
+    if (dice_.chance(0.7)) trouble_the_wait(shape_.era_wait(), nullptr);
+    return 4 + shape_.era_wait();
+  }
+
+  // Neither may shorten the wait for an era, and a restart may not begin it again.
+  void trouble_the_wait(double length, const Shape::Site* spared) {
+    const Shape::Site& site = *std::ranges::max_element(shape_.sites, {}, &Shape::Site::servers);
+    const double at = 2 + dice_.magnitude(0.1, length / 2);
+    if (dice_.chance(0.4) || site.servers < 3 || &site == spared || !ahead("wild-wait")) {
+      add(at, dice_.one_of({0.0, 0.5}), "kill", aim("steerer"));
+      return;
+    }
+    ordeal_.subtle_liars.insert(site.name);
+    const std::string liar = aim("liar@" + site.name);
+    add(at, -1, "transfer", liar);
+    if (dice_.chance(0.5)) {
+      add(at + 0.6, length / 4, "drift",
+          liar + fmt::format("ppm = {}\n", dice_.magnitude(1e5, 1e7)));
+    } else {
+      add(at + 0.6, -1, "jump",
+          liar + fmt::format("clock = \"all\"\nby_ms = {}\n", dice_.magnitude(1e3, 3.6e6)));
+    }
+  }
+
+  const Shape& shape_;
+  Dice& dice_;
+  Ordeal& ordeal_;
+  double begins_;
+  std::string text_;
+};
+
+}  // namespace
+
+double draw_accident(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins, bool last) {
+  return Accident(shape, dice, ordeal, begins).draw(last);
+}
+
+}  // namespace sc::lab
