@@ -21,7 +21,7 @@ stamps are in order. Hence `--stamp-field`, which treats a commit stamp as one i
 | --- | --- |
 | Merge the files by `seq` as they are read | Not built. It needs every file sorted and 20,000 open at once, and threads that log out of order break it. |
 | A hash table of ids, for `after` | Not built. At 40 bytes an event it is 7 GB. |
-| Cut input into 1 MiB blocks, parse them on threads, sort 40-byte records externally | Chosen. One mechanism serves `seq` and `after`, in any line order, from pipes too. |
+| Cut input into 1 MiB blocks, parse them on threads, sort small records externally | Chosen. One mechanism serves `seq` and `after`, in any line order, from pipes too. |
 
 Records hold no text. An event is remembered by block and line, and the few that are shown are
 parsed again. Ids are joined on 127 bits of a keyed hash; 64 bits would collide in about one such
@@ -30,6 +30,23 @@ ledger in a thousand.
 The price is that references are judged one by one, not along chains, which would need the graph
 in memory. That can say "unproved" where a chain would show a contradiction, but never a wrong
 "proved".
+
+## Several scopes
+
+Once the narrowest shared scope decides each pair, "the highest edge so far" is no longer one number.
+The first idea was one pair of extremes for each timescale. That is wrong: the cluster's extremes
+would include events of the new event's own site, whose wide spans overlap it although the site's
+spans prove the order. So earlier events are grouped by their combination of timescales. One scope
+decides between a new event and a whole group, and each group keeps its extremes in each scope. A
+cluster has about one group for each site. A test compares this with all pairs.
+
+A record grew from 40 bytes to 80. Timescales are numbered as they are met, so they take six.
+Two sizes of record would have spared plain ledgers the cost, but the size would have to be chosen
+from the first file. The cost was 15 to 25% with `seq` and `after` (10 million events, a busy machine).
+
+Doubtful windows needed no verdict of their own. Calling a doubtful event "unknown" would leave
+every later claim unproved, as each is against all earlier events. But a wrong read was made inside
+its window, so the span widened over the window is right again.
 
 ## Speed
 

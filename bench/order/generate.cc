@@ -1,6 +1,7 @@
 // Writes an exchange's ledger, one file for each host, and prints the number of claims in it that
 // are contradicted. Hosts are unevenly loaded. Events come 3 million a second, with spans 2 to 9 ms
-// wide. One event in ten million is stamped a second too early.
+// wide. One event in ten million is stamped a second too early. In the format `scopes`, each
+// event also has spans in its site, one of four, and in a region that two of those share.
 
 #include <fmt/compile.h>
 #include <fmt/format.h>
@@ -28,8 +29,22 @@ struct Host {
   }
 };
 
-uint64_t generate(const std::string& folder, bool csv, uint64_t events, size_t count,
+void add_scopes(fmt::appender out, size_t site, uint64_t time) {
+  fmt::format_to(out,
+                 FMT_COMPILE(R"(,"timescale":"3e49117b83183b1a/1799212618000001/cluster",)"
+                             R"("site_earliest_ns":{},"site_latest_ns":{},"site_timescale":)"
+                             R"("3e49117b83183b1a/1799212618000001/site:8ef4ad747ca9e53{}")"),
+                 time - 80'000, time + 80'000, site);
+  if (site >= 2) return;
+  fmt::format_to(out,
+                 FMT_COMPILE(R"(,"region_earliest_ns":{},"region_latest_ns":{},"region_timescale":)"
+                             R"("3e49117b83183b1a/1799212618000001/region:1bbc4bb05bc69123")"),
+                 time - 400'000, time + 400'000);
+}
+
+uint64_t generate(const std::string& folder, std::string_view format, uint64_t events, size_t count,
                   sc::Random random) {
+  const bool csv = format == "csv";
   std::vector<Host> hosts(count);
   for (size_t i = 0; i < count; ++i) {
     hosts[i].path = fmt::format("{}/h{}.{}", folder, i, csv ? "csv" : "jsonl");
@@ -53,9 +68,10 @@ uint64_t generate(const std::string& folder, bool csv, uint64_t events, size_t c
     else
       fmt::format_to(out,
                      FMT_COMPILE(R"({{"id":"t{}","host":"h{}","seq":{},"after":"t{}",)"
-                                 R"("earliest_ns":{},"latest_ns":{}}})"
-                                 "\n"),
+                                 R"("earliest_ns":{},"latest_ns":{})"),
                      seq, index, seq, after, earliest, latest);
+    if (format == "scopes") add_scopes(out, index % 4, stamped);
+    if (!csv) hosts[index].text.append(std::string_view("}\n"));
     if (hosts[index].text.size() > 60'000) hosts[index].flush();
   }
   for (Host& host : hosts) host.flush();
@@ -67,10 +83,10 @@ uint64_t generate(const std::string& folder, bool csv, uint64_t events, size_t c
 int main(int argc, char** argv) try {
   const std::vector<std::string> args(argv, argv + argc);
   if (args.size() != 6) {
-    std::fputs("Usage: order_ledger FOLDER jsonl|csv EVENTS HOSTS SEED\n", stderr);
+    std::fputs("Usage: order_ledger FOLDER jsonl|csv|scopes EVENTS HOSTS SEED\n", stderr);
     return 2;
   }
-  fmt::print("{}\n", generate(args[1], args[2] == "csv", std::stoull(args[3]), std::stoull(args[4]),
+  fmt::print("{}\n", generate(args[1], args[2], std::stoull(args[3]), std::stoull(args[4]),
                               sc::Random(std::stoull(args[5]))));
 } catch (const std::exception& error) {
   std::fprintf(stderr, "order_ledger: %s\n", error.what());

@@ -25,7 +25,7 @@ def timed(command: list[str], folder: str) -> tuple[dict[str, Any], float, float
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--build", type=Path, default=Path("build"))
-    parser.add_argument("--format", choices=["jsonl", "csv"], default="jsonl")
+    parser.add_argument("--format", choices=["jsonl", "csv", "scopes"], default="jsonl")
     parser.add_argument("--events", type=int, default=180_000_000)
     parser.add_argument("--hosts", type=int, default=20_000)
     parser.add_argument("--seed", type=int, default=random.randrange(2**32))

@@ -20,9 +20,11 @@ constexpr const char* kDetails =
   {"id": "t1", "host": "h1", "seq": 1, "earliest_ns": 100, "latest_ns": 108}
 The claimed order is that of `seq` over all files; without that field, that of `after`
 (the ids that an event followed); without either, that of each file's lines.
+A record may name its span's `timescale`, and add spans in narrower scopes, as
+`site_earliest_ns`, `site_latest_ns` and `site_timescale`, or the same with `region_`.
 
 Exit codes: 0 proved, or before; 1 contradicted, or after; 2 bad input;
-3 unproved, or uncertain.)";
+3 unproved, uncertain or unrelated.)";
 
 struct OrderOptions {
   ledger::Options ledger;
@@ -52,6 +54,7 @@ ExitCode run_order(const OrderOptions& options) {
                      });
   if (!verdict) return complain(ExitCode::bad_input, verdict.error());
   if (verdict == Verdict::contradicted) return ExitCode::failed;
+  if (verdict == Verdict::unrelated) return ExitCode::unavailable;
   return verdict == Verdict::proved || options.allow_unproved ? ExitCode::ok
                                                               : ExitCode::unavailable;
 }
@@ -69,6 +72,7 @@ void add_field_names(CLI::App& command, ledger::Options& options) {
   };
   add("id", ledger::kId, std::nullopt);
   add("host", ledger::kHost, std::nullopt);
+  add("timescale", ledger::kTimescale, std::nullopt);
   add("seq", ledger::kSeq, By::seq);
   add("after", ledger::kAfter, By::after);
   auto* earliest = add("earliest", ledger::kEarliest, std::nullopt);
@@ -78,7 +82,7 @@ void add_field_names(CLI::App& command, ledger::Options& options) {
   };
   command
       .add_option_function<std::string>("--stamp-field", both_edges,
-                                        "Compare these commit-waited stamps, not spans")
+                                        "Compare these commit-waited stamps or ids, not spans")
       ->type_name("NAME")
       ->group("Names of fields")
       ->excludes(earliest, latest);
@@ -107,7 +111,13 @@ void add_order_command(CLI::App& app, int& exit_code) {
       ->type_name("")
       ->check(CLI::IsMember(kBys))
       ->excludes(pair);
-  command.add_flag("--allow-unproved", options.allow_unproved, "Exit 0 unless contradicted");
+  command.add_flag("--allow-unproved", options.allow_unproved,
+                   "Exit 0 unless contradicted or unrelated");
+  command
+      .add_option("--doubtful", input.doubtful_paths,
+                  "Hosts' doubtful windows: host, from_ns, to_ns")
+      ->type_name("FILE")
+      ->allow_extra_args(false);
   command
       .add_option("--examples", input.examples, "Show this many claims of each kind that failed")
       ->type_name("N")

@@ -35,7 +35,7 @@ struct Block {
 
 class BlockParser {
  public:
-  explicit BlockParser(const FieldNames& names) : builder_(names) {}
+  explicit BlockParser(const Schema& schema) : builder_(schema) {}
 
   // Calls `Result<> take(const Event&)` for each event, up to the first error, whether the
   // block's or its own. That error comes back with the file and the line in front.

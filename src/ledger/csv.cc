@@ -61,7 +61,7 @@ Result<CsvHeader> take_csv_header(std::string_view& text, const FieldNames& name
         header.fields.push_back(field_named(cell, names));
       }
       while (!header.titles.empty() && header.titles.back().empty()) header.titles.pop_back();
-      if (std::ranges::count(header.fields, kEarliest) > 0 &&
+      if (std::ranges::count(header.fields, field_named(names[kEarliest], names)) > 0 &&
           std::ranges::count(header.fields, field_named(names[kLatest], names)) > 0)
         return checked(std::move(header), names);
     }
@@ -69,7 +69,7 @@ Result<CsvHeader> take_csv_header(std::string_view& text, const FieldNames& name
   return fail(
       "this starts with {}, so is not JSON Lines, and is not CSV with a header that names {} and "
       "{}. If the columns have "
-      "other names, give them with --earliest-field and --latest-field",
+      "other names, give them with --earliest-field and --latest-field, or --stamp-field",
       start, names[kEarliest], names[kLatest]);
 }
 

@@ -1,6 +1,8 @@
 #include "ledger/event.h"
 
 #include <fmt/format.h>
+#include <sodium.h>
+#include <spanclock/spanclock.h>
 
 #include <algorithm>
 #include <charconv>
@@ -27,6 +29,30 @@ Result<int64_t> parse_integer(std::string_view name, std::string_view text) {
       text.find_first_of(".,eE") != std::string_view::npos)
     return tl::unexpected(rounded_number(name, text));
   return fail("{} is {}, but must be a whole number in plain digits", name, shown(text));
+}
+
+// The time of an id from spanclock_next_id, written as text or as a UUID.
+std::optional<int64_t> time_of_id(std::string_view text) {
+  spanclock_id id{};
+  if (std::array<char, SPANCLOCK_ID_TEXT_SIZE> form{}; text.size() == form.size() - 1) {
+    text.copy(form.data(), text.size());
+    if (spanclock_id_from_text(form.data(), &id) == SPANCLOCK_OK) return id.time_ns;
+  }
+  std::array<uint8_t, SPANCLOCK_UUID_SIZE> uuid{};
+  size_t size = 0;
+  if (text.size() >= 2 * uuid.size() &&
+      sodium_hex2bin(uuid.data(), uuid.size(), text.data(), text.size(), "-", &size, nullptr) ==
+          0 &&
+      size == uuid.size() && spanclock_id_from_uuid(uuid.data(), &id) == SPANCLOCK_OK)
+    return id.time_ns;
+  return std::nullopt;
+}
+
+Result<int64_t> parse_commit_stamp(std::string_view name, std::string_view text) {
+  if (const auto time = time_of_id(text)) return *time;
+  return parse_integer(name, text).map_error([](const std::string& error) {
+    return error + ". An id from spanclock_next_id will do too, as text or as a UUID";
+  });
 }
 
 }  // namespace
@@ -68,41 +94,90 @@ Field field_named(std::string_view name, const FieldNames& names) {
   return static_cast<Field>(found - names.begin());
 }
 
+EventBuilder::EventBuilder(const Schema& schema)
+    : schema_(&schema),
+      commit_stamps_(field_named(names()[kLatest], names()) < kLatest),
+      id_is_stamp_(field_named(names()[kEarliest], names()) == kId),
+      origins_(schema.timescales) {}
+
 void EventBuilder::start(Place place) {
-  event_.stamp.place = place;
-  event_.id = event_.host = {};
+  event_.stamp = {.place = place};
   event_.after.clear();
-  event_.seq = earliest_ = latest_ = std::nullopt;
+  given_ = 0;
 }
 
 Result<> EventBuilder::set(Field field, std::string_view text) {
   text = trimmed(text);
   if (text.empty()) return {};
-  if (holds_integer(field))
-    return parse_integer((*names_)[field], text).map([&](int64_t n) { set_integer(field, n); });
-  if (field == kId) event_.id = text;
-  if (field == kHost) event_.host = text;
+  if (holds_integer(field)) {
+    const auto parse = commit_stamps_ && field == kEarliest ? parse_commit_stamp : parse_integer;
+    return parse(names()[field], text).map([&](int64_t value) { set_integer(field, value); });
+  }
   if (field == kAfter) event_.after.push_back(text);
+  texts_[field] = text;
+  given_ |= 1U << field;
   return {};
 }
 
 void EventBuilder::set_integer(Field field, int64_t value) {
-  if (field == kEarliest) earliest_ = value;
-  if (field == kLatest) latest_ = value;
-  if (field == kSeq) event_.seq = value;
+  integers_[field] = value;
+  given_ |= 1U << field;
+}
+
+Result<> EventBuilder::add_span(Scope scope, SpanFields fields, OriginNames& timescales) {
+  const Edges span{integers_[fields.earliest], integers_[fields.latest]};
+  if (span.earliest > span.latest)
+    return fail("{} ({}) is above {} ({}). Are they swapped, or is the line cut short?",
+                names()[fields.earliest], span.earliest, names()[fields.latest], span.latest);
+  if (timescales[scope])
+    return fail("{} and {} are spans in the same scope", names()[kEarliest],
+                names()[fields.earliest]);
+  event_.stamp.spans[scope] = span;
+  timescales[scope] = has(fields.timescale) ? texts_[fields.timescale] : "";
+  return {};
+}
+
+// spanclock_read_all gives zeros for a scope that the host lacks.
+Result<> EventBuilder::add_narrower_span(Scope scope, SpanFields fields, OriginNames& timescales) {
+  const auto blank = [this](Field field) { return !has(field) || integers_[field] == 0; };
+  if (blank(fields.earliest) && blank(fields.latest)) return {};
+  for (const Field field : {fields.earliest, fields.latest, fields.timescale})
+    if (!has(field))
+      return fail("this event has a span in a narrower scope, but no {}", names()[field]);
+  return add_span(scope, fields, timescales);
 }
 
 Result<const Event*> EventBuilder::finish() {
-  const FieldNames& names = *names_;
-  if (!latest_ && field_named(names[kLatest], names) == kEarliest) latest_ = earliest_;
-  if (!earliest_ || !latest_)
-    return fail("this event has no {}. If the field has another name, give it with --{}-field",
-                names[earliest_ ? kLatest : kEarliest], earliest_ ? "latest" : "earliest");
-  if (*earliest_ > *latest_)
-    return fail("{} ({}) is above {} ({}). Are they swapped, or is the line cut short?",
-                names[kEarliest], *earliest_, names[kLatest], *latest_);
-  event_.stamp.earliest = *earliest_;
-  event_.stamp.latest = *latest_;
+  event_.id = has(kId) ? texts_[kId] : "";
+  event_.host = has(kHost) ? texts_[kHost] : "";
+  event_.seq = has(kSeq) ? std::optional(integers_[kSeq]) : std::nullopt;
+  if (id_is_stamp_)
+    if (const auto done = set(kEarliest, event_.id); !done) return tl::unexpected(done.error());
+  if (commit_stamps_ && has(kEarliest)) set_integer(kLatest, integers_[kEarliest]);
+  if (!has(kEarliest) || !has(kLatest))
+    return fail(
+        "this event has no {}. If the field has another name, give it with --{}-field. "
+        "For commit stamps or ids, use --stamp-field",
+        names()[has(kEarliest) ? kLatest : kEarliest], has(kEarliest) ? "latest" : "earliest");
+
+  OriginNames timescales;
+  const Scope scope = has(kTimescale) ? scope_of_timescale(texts_[kTimescale]) : Scope::cluster;
+  Result<> added = add_span(scope, {kEarliest, kLatest, kTimescale}, timescales);
+  if (added && !commit_stamps_)
+    added = add_narrower_span(Scope::region, {kRegionEarliest, kRegionLatest, kRegionTimescale},
+                              timescales);
+  if (added && !commit_stamps_)
+    added =
+        add_narrower_span(Scope::site, {kSiteEarliest, kSiteLatest, kSiteTimescale}, timescales);
+  if (!added) return tl::unexpected(added.error());
+  const auto origin = origins_.origin(timescales);
+  if (!origin) return tl::unexpected(origin.error());
+  event_.stamp.origin = *origin;
+
+  if (schema_->doubts.empty()) return &event_;
+  if (event_.host.empty())
+    return fail("this event has no {}, so the doubtful windows can't be applied", names()[kHost]);
+  schema_->doubts.widen(event_.host, commit_stamps_, event_.stamp);
   return &event_;
 }
 

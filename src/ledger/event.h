@@ -10,35 +10,57 @@
 #include <vector>
 
 #include "base/result.h"
+#include "ledger/doubts.h"
+#include "ledger/timescales.h"
 
 namespace sc::ledger {
 
-enum Field : uint8_t { kId, kHost, kEarliest, kLatest, kSeq, kAfter, kOther };
-
-// What the ledger calls each field. A field with an empty name is not read. If both edges
-// have one name, it is that of a commit stamp, which stands for a single instant.
-using FieldNames = std::array<std::string, kOther>;
-
-// Ignores letter case and surrounding blanks, and takes a space or a hyphen for an underscore.
-Field field_named(std::string_view name, const FieldNames& names);
-
-// Where a record starts, in eight bytes. Places sort as the input does.
-struct Place {
-  uint32_t block = 0;
-  uint32_t line = 0;  // within the block, from 0
-
-  auto operator<=>(const Place&) const = default;
+enum Field : uint8_t {
+  kId,
+  kHost,
+  kEarliest,
+  kLatest,
+  kSeq,
+  kAfter,
+  kTimescale,
+  kRegionEarliest,
+  kRegionLatest,
+  kRegionTimescale,
+  kSiteEarliest,
+  kSiteLatest,
+  kSiteTimescale,
+  kOther
 };
 
-// All that is kept of an event while its order is judged. Edges may be any 64-bit integers.
-struct Stamp {
-  int64_t earliest = 0;
-  int64_t latest = 0;
-  Place place;
+// What the ledger calls each field. A field with an empty name is not read. If kEarliest and
+// kLatest have one name, it is that of a commit stamp or an id, which stands for a single instant.
+using FieldNames = std::array<std::string, kOther>;
 
-  bool same_span(const Stamp& other) const {
-    return earliest == other.earliest && latest == other.latest;
-  }
+inline FieldNames usual_field_names() {
+  return {"id",
+          "host",
+          "earliest_ns",
+          "latest_ns",
+          "seq",
+          "after",
+          "timescale",
+          "region_earliest_ns",
+          "region_latest_ns",
+          "region_timescale",
+          "site_earliest_ns",
+          "site_latest_ns",
+          "site_timescale"};
+}
+
+// Ignores letter case and surrounding blanks, and takes a space or a hyphen for an underscore.
+// Gives the first of the fields that have this name.
+Field field_named(std::string_view name, const FieldNames& names);
+
+// What all the threads that read one ledger share.
+struct Schema {
+  FieldNames names;
+  Doubts doubts;
+  mutable Timescales timescales;
 };
 
 // Its texts last until the next record is read.
@@ -53,9 +75,9 @@ struct Event {
 // Gathers one record's fields into an Event.
 class EventBuilder {
  public:
-  explicit EventBuilder(const FieldNames& names) : names_(&names) {}
+  explicit EventBuilder(const Schema& schema);
 
-  const FieldNames& names() const { return *names_; }
+  const FieldNames& names() const { return schema_->names; }
   void start(Place place);
   // Blank text counts as a missing field.
   Result<> set(Field field, std::string_view text);
@@ -63,14 +85,30 @@ class EventBuilder {
   Result<const Event*> finish();
 
  private:
-  const FieldNames* names_;
+  struct SpanFields {
+    Field earliest;
+    Field latest;
+    Field timescale;
+  };
+
+  bool has(Field field) const { return (given_ >> field & 1U) != 0; }
+  Result<> add_span(Scope scope, SpanFields fields, OriginNames& timescales);
+  Result<> add_narrower_span(Scope scope, SpanFields fields, OriginNames& timescales);
+
+  const Schema* schema_;
+  bool commit_stamps_;
+  bool id_is_stamp_;
+  OriginCache origins_;
+
   Event event_;
-  std::optional<int64_t> earliest_;
-  std::optional<int64_t> latest_;
+  unsigned given_ = 0;  // a bit for each field
+  std::array<int64_t, kOther> integers_{};
+  std::array<std::string_view, kOther> texts_;
 };
 
 constexpr bool holds_integer(Field field) {
-  return field == kEarliest || field == kLatest || field == kSeq;
+  return field == kEarliest || field == kLatest || field == kSeq || field == kRegionEarliest ||
+         field == kRegionLatest || field == kSiteEarliest || field == kSiteLatest;
 }
 
 // Without the blanks around it, or the byte order mark that some programs put before a file.

@@ -35,7 +35,8 @@ void Input::Closer::operator()(std::FILE* file) const {
   if (file != stdin) std::fclose(file);
 }
 
-Input::Input(const std::vector<std::string>& paths, FieldNames names) : names_(std::move(names)) {
+Input::Input(const std::vector<std::string>& paths, FieldNames names, Doubts doubts)
+    : schema_{std::move(names), std::move(doubts)} {
   for (const std::string& path : paths) sources_.push_back({path});
 }
 
@@ -61,7 +62,7 @@ Result<std::string_view> Input::read(char* buffer) {
 
   std::string_view text(buffer, size);
   if (fresh) {
-    if (auto found = source.find_format(text, names_); !found)
+    if (auto found = source.find_format(text, schema_.names); !found)
       return fail("{}: {}", source.name(), found.error());
     pass({buffer, size - text.size()});
   }
@@ -96,7 +97,7 @@ Result<std::optional<Block>> Input::next(char* buffer) {
 
 Result<> Input::look_ahead(const std::function<void(const Event&)>& look) {
   std::vector<char> buffer(kBlockSize + kPadding);
-  BlockParser parser(names_);
+  BlockParser parser(schema_);
   while (bytes_in_blocks_ < kBlockSize / 2) {
     const auto block = next(buffer.data());
     if (!block) return tl::unexpected(block.error());
@@ -133,16 +134,19 @@ Result<uint64_t> Input::scan(unsigned workers, const Take& take, const InTurn& i
   };
   const auto work = [&](unsigned worker) {
     const auto buffer = std::make_unique_for_overwrite<std::array<char, kBlockSize + kPadding>>();
-    BlockParser parser(names_);
+    BlockParser parser(schema_);
     while (const auto block = next_block(buffer->data())) {
       uint64_t taken = 0;
+      uint64_t doubtful = 0;
       const auto parsed = parser.parse(*block, [&](const Event& event) {
         ++taken;
+        doubtful += event.stamp.doubtful ? 1 : 0;
         return take(worker, event);
       });
       if (!parsed) note_error(block->index, parsed.error());
       std::unique_lock lock(finishing);
       events += taken;
+      doubtful_ += doubtful;
       if (!in_turn) continue;
       turn_passed.wait(lock, [&] { return error || turn == block->index; });
       if (!error) in_turn(worker, *block->source);
@@ -159,13 +163,16 @@ Result<uint64_t> Input::scan(unsigned workers, const Take& take, const InTurn& i
   return events;
 }
 
-Mention Input::mention(const Stamp& stamp) const {
+Mention Input::mention(const Stamp& stamp, std::optional<Scope> scope) const {
+  const Scope shown = scope.value_or(stamp.widest_scope());
   const Extent& extent = extents_[stamp.place.block];
   const Source& source = *extent.source;
   Mention mention{.file = std::string(source.name()),
                   .line = extent.first_line + stamp.place.line,
-                  .earliest = stamp.earliest,
-                  .latest = stamp.latest};
+                  .earliest = stamp.spans[shown].earliest,
+                  .latest = stamp.spans[shown].latest,
+                  .timescale = schema_.timescales.name(stamp.origin[shown]),
+                  .doubtful = stamp.doubtful};
 
   std::string text = extent.kept;
   text.resize(extent.size + kPadding);
@@ -175,10 +182,10 @@ Mention Input::mention(const Stamp& stamp) const {
     std::ifstream(source.path)
         .seekg(static_cast<std::streamoff>(extent.offset))
         .read(text.data(), static_cast<std::streamsize>(extent.size));
-  BlockParser parser(names_);
+  BlockParser parser(schema_);
   const Event* event =
       parser.event_at({.source = &source, .text = {text.data(), extent.size}}, stamp.place.line);
-  if (event != nullptr && event->stamp.same_span(stamp)) {
+  if (event != nullptr && event->stamp.same_spans(stamp)) {
     mention.id = event->id;
     mention.host = event->host;
     mention.seq = event->seq;

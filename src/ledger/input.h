@@ -22,6 +22,8 @@ struct Mention {
   std::optional<int64_t> seq;
   int64_t earliest = 0;
   int64_t latest = 0;
+  std::string timescale;  // of that span; empty if the ledger names none
+  bool doubtful = false;  // the span has been widened over a doubtful window
 };
 
 class Input {
@@ -29,7 +31,7 @@ class Input {
   using Take = std::function<Result<>(unsigned worker, const Event&)>;
   using InTurn = std::function<void(unsigned worker, const Source&)>;
 
-  Input(const std::vector<std::string>& paths, FieldNames names);
+  Input(const std::vector<std::string>& paths, FieldNames names, Doubts doubts = {});
 
   // Shows `look` the events of about the first megabyte. `scan` still starts from the beginning.
   Result<> look_ahead(const std::function<void(const Event&)>& look);
@@ -39,8 +41,11 @@ class Input {
   // Returns the number of events, or the error that stands first in the input.
   Result<uint64_t> scan(unsigned workers, const Take& take, const InTurn& in_turn = {});
 
-  // From any thread, but not during a scan.
-  Mention mention(const Stamp& stamp) const;
+  // How many of the scanned events touched a doubtful window.
+  uint64_t doubtful() const { return doubtful_; }
+
+  // With its span in that scope, or else in its widest. From any thread, but not during a scan.
+  Mention mention(const Stamp& stamp, std::optional<Scope> scope = {}) const;
 
  private:
   struct Closer {
@@ -61,7 +66,8 @@ class Input {
   Result<std::string_view> read(char* buffer);
   void pass(std::string_view text);
 
-  FieldNames names_;
+  Schema schema_;
+  uint64_t doubtful_ = 0;
   std::vector<Source> sources_;
   std::deque<Extent> extents_;
   uint32_t next_block_ = 0;

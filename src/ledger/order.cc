@@ -5,29 +5,24 @@
 #include <bit>
 #include <deque>
 #include <future>
-#include <map>
 #include <mutex>
 
-#include "base/planted.h"
 #include "ledger/sorter.h"
 
 namespace sc::ledger {
 namespace {
 
-Verdict judge(const Stamp& first, const Stamp& second) {
-  if (first.latest < second.earliest) return Verdict::proved;
-  if (planted("order-touching-spans-prove") && first.latest == second.earliest)
-    return Verdict::proved;
-  return second.latest < first.earliest ? Verdict::contradicted : Verdict::unproved;
-}
-
 Claim claim_of(const std::optional<Stamp>& first, const Stamp& second, const Input& input) {
   if (!first) return {.second = input.mention(second)};
-  const int64_t start = std::max(first->earliest, second.earliest);
-  const int64_t end = std::min(first->latest, second.latest);
-  const uint64_t distance =
+  const auto scope = narrowest_shared(first->origin, second.origin);
+  Claim claim{judge(*first, second), 0, input.mention(*first, scope), input.mention(second, scope),
+              scope};
+  if (!scope) return claim;
+  const int64_t start = std::max(claim.first->earliest, claim.second.earliest);
+  const int64_t end = std::min(claim.first->latest, claim.second.latest);
+  claim.distance_ns =
       static_cast<uint64_t>(std::max(start, end)) - static_cast<uint64_t>(std::min(start, end));
-  return {judge(*first, second), distance, input.mention(*first), input.mention(second)};
+  return claim;
 }
 
 tl::unexpected<std::string> fail_as_twins(const Input& input, const Stamp& a, const Stamp& b,
@@ -37,77 +32,6 @@ tl::unexpected<std::string> fail_as_twins(const Input& input, const Stamp& a, co
   return fail("{}:{}: this event has the same {} as the one at {}:{}, but another span{}",
               second.file, second.line, field, first.file, first.line, advice);
 }
-
-// Counts claims by verdict, and keeps those that stand first in the input.
-class Tally {
- public:
-  explicit Tally(size_t examples) : examples_(examples) {}
-
-  void add(const std::optional<Stamp>& first, const Stamp& second) {
-    const Verdict verdict = first ? judge(*first, second) : Verdict::unproved;
-    Kind& kind = kinds_[static_cast<size_t>(verdict)];
-    ++kind.count;
-    if (verdict == Verdict::proved || examples_ == 0) return;
-    const Rank rank{second.place, first ? std::optional(first->place) : std::nullopt};
-    if (kind.kept.size() == examples_ && rank >= kind.kept.rbegin()->first) return;
-    kind.kept.emplace(rank, std::pair(first, second));
-    trim(kind);
-  }
-
-  void add(const Tally& other) {
-    for (size_t i = 0; i < kinds_.size(); ++i) {
-      Kind& kind = kinds_[i];
-      kind.count += other.kinds_[i].count;
-      kind.kept.insert(other.kinds_[i].kept.begin(), other.kinds_[i].kept.end());
-      trim(kind);
-    }
-  }
-
-  void report(const Input& input, Findings& findings) const {
-    const auto& [proved, unproved, contradicted] = kinds_;
-    findings.proved = proved.count;
-    findings.unproved = unproved.count;
-    findings.contradicted = contradicted.count;
-    for (const Kind* kind : {&contradicted, &unproved})
-      for (const auto& [rank, pair] : kind->kept)
-        findings.examples.push_back(claim_of(pair.first, pair.second, input));
-  }
-
- private:
-  using Rank = std::pair<Place, std::optional<Place>>;
-  struct Kind {
-    uint64_t count = 0;
-    std::map<Rank, std::pair<std::optional<Stamp>, Stamp>> kept;
-  };
-
-  void trim(Kind& kind) const {
-    while (kind.kept.size() > examples_) kind.kept.erase(std::prev(kind.kept.end()));
-  }
-
-  size_t examples_;
-  std::array<Kind, 3> kinds_;
-};
-
-// Judges each event of a sequence against all before it, not just its neighbour: a wide span in
-// between must not hide a contradiction. Two of the earlier events settle that.
-class Chain {
- public:
-  void add(const Stamp& stamp, Tally& tally) {
-    if (!started_)
-      starts_last_ = ends_last_ = stamp;
-    else
-      tally.add(stamp.latest < starts_last_.earliest ? starts_last_ : ends_last_, stamp);
-    started_ = true;
-    if (stamp.earliest >= starts_last_.earliest || planted("order-only-neighbours"))
-      starts_last_ = stamp;
-    if (stamp.latest >= ends_last_.latest) ends_last_ = stamp;
-  }
-
- private:
-  bool started_ = false;
-  Stamp starts_last_;
-  Stamp ends_last_;
-};
 
 Result<uint64_t> check_by_file(Input& input, const Options& options, Tally& tally) {
   struct alignas(64) Pending {
@@ -144,7 +68,7 @@ Result<uint64_t> check_by_seq(Input& input, const Options& options, Tally& tally
   std::optional<Keyed> last;
   const auto judged = sorter.drain([&](const Keyed& record) -> Result<> {
     if (last && last->key == record.key) {
-      if (last->stamp.same_span(record.stamp)) return {};
+      if (last->stamp.same_spans(record.stamp)) return {};
       return fail_as_twins(input, last->stamp, record.stamp, options.names[kSeq],
                            ". If each host numbers its own events, use --by file");
     }
@@ -162,12 +86,15 @@ Result<> judge_references(Sorter& sorter, const Input& input, const Options& opt
   return sorter.drain([&](const Keyed& record) -> Result<> {
     const bool same_id =
         named && named->key == record.key && named->subkey / 2 == record.subkey / 2;
-    if (record.subkey % 2 == 1)
-      tally.add(same_id ? std::optional(named->stamp) : std::nullopt, record.stamp);
-    else if (!same_id)
+    if (record.subkey % 2 == 1) {
+      const Stamp* first = same_id ? &named->stamp : nullptr;
+      tally.add_claim(first ? judge(*first, record.stamp) : Verdict::unproved, first, record.stamp);
+      tally.add_neighbours(first, record.stamp);
+    } else if (!same_id) {
       named = record;
-    else if (!named->stamp.same_span(record.stamp))
+    } else if (!named->stamp.same_spans(record.stamp)) {
       return fail_as_twins(input, named->stamp, record.stamp, options.names[kId]);
+    }
     return {};
   });
 }
@@ -230,10 +157,26 @@ FieldNames names_for(std::optional<By> by, FieldNames names) {
   return names;
 }
 
+Result<Doubts> read_doubts(const Options& options) {
+  Doubts doubts;
+  Input input(options.doubtful_paths, {"", "host", "from_ns", "to_ns"});
+  const auto read = input.scan(1, [&](unsigned /*worker*/, const Event& window) -> Result<> {
+    if (window.host.empty()) return fail("this window has no host");
+    doubts.add(window.host, window.stamp.spans.cluster());
+    return {};
+  });
+  if (!read)
+    return fail("{}\nEach record of a --doubtful file has the fields host, from_ns and to_ns",
+                read.error());
+  return doubts;
+}
+
 }  // namespace
 
 Result<Findings> check_order(const Options& options) {
-  Input input(options.paths, names_for(options.by, options.names));
+  auto doubts = read_doubts(options);
+  if (!doubts) return tl::unexpected(doubts.error());
+  Input input(options.paths, names_for(options.by, options.names), std::move(*doubts));
   const Result<By> by = options.by ? *options.by : claimed_by(input);
   if (!by) return tl::unexpected(by.error());
 
@@ -242,9 +185,18 @@ Result<Findings> check_order(const Options& options) {
   const auto events = kChecks[static_cast<size_t>(*by)](input, options, tally);
   if (!events) return tl::unexpected(events.error());
 
-  Findings findings{.by = *by, .events = *events, .files = options.paths.size()};
-  tally.report(input, findings);
-  if (findings.proved + findings.unproved + findings.contradicted > 0) return findings;
+  Findings findings{.by = *by,
+                    .events = *events,
+                    .files = options.paths.size(),
+                    .proved = tally.count(Verdict::proved),
+                    .unproved = tally.count(Verdict::unproved),
+                    .unrelated = tally.count(Verdict::unrelated),
+                    .contradicted = tally.count(Verdict::contradicted),
+                    .doubtful = input.doubtful(),
+                    .neighbours = tally.neighbours()};
+  for (const auto& [first, second] : tally.examples())
+    findings.examples.push_back(claim_of(first, second, input));
+  if (findings.neighbours.pairs > 0) return findings;
   if (*events == 0) return fail("the ledger has no events");
   if (by == By::after) return fail("nothing to check: no event has {}", options.names[kAfter]);
   return fail("nothing to check: {} one event",
@@ -253,7 +205,9 @@ Result<Findings> check_order(const Options& options) {
 
 Result<Claim> check_pair(const Options& options, std::string_view first, std::string_view second) {
   if (first == second) return fail("{} is given twice; name two events", shown(first));
-  Input input(options.paths, names_for(By::file, options.names));
+  auto doubts = read_doubts(options);
+  if (!doubts) return tl::unexpected(doubts.error());
+  Input input(options.paths, names_for(By::file, options.names), std::move(*doubts));
   const std::array ids{first, second};
   std::array<std::optional<Stamp>, 2> found;
   std::optional<std::pair<Stamp, Stamp>> twins;
@@ -263,7 +217,7 @@ Result<Claim> check_pair(const Options& options, std::string_view first, std::st
       const std::scoped_lock lock(mutex);
       std::optional<Stamp>& known = found[event.id == first ? 0 : 1];
       if (!known) known = event.stamp;
-      if (!known->same_span(event.stamp)) twins = {*known, event.stamp};
+      if (!known->same_spans(event.stamp)) twins = {*known, event.stamp};
     }
     return Result<>{};
   });

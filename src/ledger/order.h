@@ -1,7 +1,7 @@
 #pragma once
 
 // What stamps prove about the order of a ledger's events. One event provably came before another
-// only if its latest edge is below the other's earliest.
+// only if its latest edge is below the other's earliest, in the narrowest scope that they share.
 
 #include <algorithm>
 #include <string>
@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "ledger/input.h"
+#include "ledger/tally.h"
 
 namespace sc::ledger {
 
@@ -21,14 +22,13 @@ enum class By : uint8_t {
 
 struct Options {
   std::vector<std::string> paths;  // "-" is standard input
-  FieldNames names{"id", "host", "earliest_ns", "latest_ns", "seq", "after"};
-  std::optional<By> by;  // nothing: the first of the three that the ledger has
-  size_t examples = 5;   // of each kind
+  FieldNames names = usual_field_names();
+  std::vector<std::string> doubtful_paths;  // ledgers of windows: a host and a span in each record
+  std::optional<By> by;                     // nothing: the first of the three that the ledger has
+  size_t examples = 5;                      // of each kind
   unsigned threads = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
   size_t memory_bytes = size_t{512} << 20;  // for sorting
 };
-
-enum class Verdict : uint8_t { proved, unproved, contradicted };
 
 // A claim that `first` came before `second`.
 struct Claim {
@@ -36,19 +36,24 @@ struct Claim {
   uint64_t distance_ns = 0;      // the gap between the spans; if unproved, their overlap
   std::optional<Mention> first;  // nothing: the ledger lacks the event that `second` names
   Mention second;
+  std::optional<Scope> scope;  // that decided
 };
 
 struct Findings {
   By by = By::file;
   uint64_t events = 0;
   uint64_t files = 0;
-  uint64_t proved = 0;  // these three count claims
+  uint64_t proved = 0;  // these four count claims
   uint64_t unproved = 0;
+  uint64_t unrelated = 0;
   uint64_t contradicted = 0;
-  std::vector<Claim> examples;  // the first contradicted claims, then the first unproved ones
+  uint64_t doubtful = 0;  // events
+  Neighbours neighbours;
+  std::vector<Claim> examples;  // the first claims of each verdict, from the worst to `unproved`
 
   Verdict verdict() const {
     if (contradicted > 0) return Verdict::contradicted;
+    if (unrelated > 0) return Verdict::unrelated;
     return unproved > 0 ? Verdict::unproved : Verdict::proved;
   }
 };

@@ -3,15 +3,17 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <numeric>
 
 namespace sc::ledger {
 namespace {
 
 using Json = nlohmann::ordered_json;
-using Words = std::array<std::string_view, 3>;
+using Words = std::array<std::string_view, kVerdicts>;
 
-constexpr Words kVerdicts{"proved", "unproved", "contradicted"};
-constexpr Words kOrders{"before", "uncertain", "after"};
+constexpr Words kVerdictWords{"proved", "unproved", "unrelated", "contradicted"};
+constexpr Words kOrders{"before", "uncertain", "unrelated", "after"};
+constexpr Words kScopeWords{"cluster", "region", "site"};
 constexpr Words kBys{"seq", "after", "file"};
 constexpr Words kBysInFull{"by sequence number", "by their references",
                            "by the order of lines within each file"};
@@ -30,12 +32,17 @@ std::string line_of(const Mention& event) {
   if (!event.id.empty()) text += "  " + shown(event.id);
   if (!event.host.empty()) text += " on " + shown(event.host);
   if (event.seq) text += fmt::format("  seq {}", *event.seq);
-  return text + fmt::format("  [{}, {}]\n", event.earliest, event.latest);
+  text += fmt::format("  [{}, {}]", event.earliest, event.latest);
+  if (!event.timescale.empty()) text += " in " + shown(event.timescale);
+  return text + (event.doubtful ? ", widened over a doubtful window\n" : "\n");
 }
 
 std::string example_of(const Claim& claim) {
   if (!claim.first)
     return "Unproved: this event follows one that is not in the ledger.\n" + line_of(claim.second);
+  if (claim.verdict == Verdict::unrelated)
+    return "Unrelated: claimed in this order, but they share no timescale.\n" +
+           line_of(*claim.first) + line_of(claim.second);
   return fmt::format(
       fmt::runtime(claim.verdict == Verdict::contradicted
                        ? "Contradicted: claimed in this order, but the second came at least {} "
@@ -51,15 +58,46 @@ Json json_of(const Mention& event) {
   if (event.seq) json["seq"] = *event.seq;
   json["earliest_ns"] = event.earliest;
   json["latest_ns"] = event.latest;
+  if (!event.timescale.empty()) json["timescale"] = event.timescale;
+  if (event.doubtful) json["doubtful"] = true;
   return json;
 }
 
 Json json_of(const Claim& claim, const char* key, const Words& words) {
   Json json{{key, word(words, claim.verdict)}};
-  if (claim.first)
+  if (claim.scope) {
     json[claim.verdict == Verdict::unproved ? "overlap_ns" : "gap_ns"] = claim.distance_ns;
+    json["scope"] = word(kScopeWords, *claim.scope);
+  }
   json["first"] = claim.first ? json_of(*claim.first) : Json();
   json["second"] = json_of(claim.second);
+  return json;
+}
+
+uint64_t proved_in_all(const Neighbours& neighbours) {
+  return std::reduce(neighbours.proved.all.begin(), neighbours.proved.all.end());
+}
+
+// The share is rounded down, so that 100% means all.
+std::string line_of(const Neighbours& neighbours) {
+  const uint64_t proved = proved_in_all(neighbours);
+  const uint64_t hundredths = proved * 10'000 / neighbours.pairs;
+  std::string text = fmt::format("Neighbours: {} of {} pairs proved ({}.{:02}%)", proved,
+                                 neighbours.pairs, hundredths / 100, hundredths % 100);
+  if (proved != neighbours.proved.cluster())
+    text += fmt::format(": {} within a site, {} within a region, {} across the cluster",
+                        neighbours.proved[Scope::site], neighbours.proved[Scope::region],
+                        neighbours.proved.cluster());
+  return text + ".\n";
+}
+
+Json json_of(const Neighbours& neighbours) {
+  const uint64_t proved = proved_in_all(neighbours);
+  Json json{{"pairs", neighbours.pairs},
+            {"proved", proved},
+            {"share", static_cast<double>(proved) / static_cast<double>(neighbours.pairs)}};
+  for (const Scope scope : kScopes)
+    json["by_scope"][word(kScopeWords, scope)] = neighbours.proved[scope];
   return json;
 }
 
@@ -72,35 +110,44 @@ std::string dumped(const Json& json) {
 std::string to_text(const Findings& findings) {
   std::string text;
   for (const Claim& claim : findings.examples) text += example_of(claim);
-  return text + fmt::format(
-                    "{}Checked {} events in {} file{} {}.\n"
-                    "Claims: {} proved, {} unproved, {} contradicted.\nThe order is {}.\n",
-                    text.empty() ? "" : "\n", findings.events, findings.files,
-                    findings.files == 1 ? "" : "s", word(kBysInFull, findings.by), findings.proved,
-                    findings.unproved, findings.contradicted, word(kVerdicts, findings.verdict()));
+  if (!text.empty()) text += '\n';
+  text += fmt::format("Checked {} events in {} file{} {}.\n", findings.events, findings.files,
+                      findings.files == 1 ? "" : "s", word(kBysInFull, findings.by));
+  if (findings.doubtful > 0)
+    text += fmt::format("Doubtful: {} of them, whose spans were widened.\n", findings.doubtful);
+  text += line_of(findings.neighbours);
+  text +=
+      fmt::format("Claims: {} proved, {} unproved, {} contradicted{}.\n", findings.proved,
+                  findings.unproved, findings.contradicted,
+                  findings.unrelated > 0 ? fmt::format(", {} unrelated", findings.unrelated) : "");
+  if (findings.verdict() == Verdict::unrelated)
+    return text + "The order is unproved: some stamps are unrelated.\n";
+  return text + fmt::format("The order is {}.\n", word(kVerdictWords, findings.verdict()));
 }
 
 std::string to_json(const Findings& findings) {
   Json examples = Json::array();
   for (const Claim& claim : findings.examples)
-    examples.push_back(json_of(claim, "verdict", kVerdicts));
-  return dumped({{"verdict", word(kVerdicts, findings.verdict())},
+    examples.push_back(json_of(claim, "verdict", kVerdictWords));
+  return dumped({{"verdict", word(kVerdictWords, findings.verdict())},
                  {"by", word(kBys, findings.by)},
                  {"events", findings.events},
                  {"files", findings.files},
                  {"proved", findings.proved},
                  {"unproved", findings.unproved},
                  {"contradicted", findings.contradicted},
+                 {"unrelated", findings.unrelated},
+                 {"doubtful", findings.doubtful},
+                 {"neighbours", json_of(findings.neighbours)},
                  {"examples", examples}});
 }
 
 std::string to_text(const Claim& pair) {
   const std::string_view order = word(kOrders, pair.verdict);
   const std::string distance = milliseconds(pair.distance_ns);
-  const std::string reason =
-      pair.verdict == Verdict::unproved
-          ? fmt::format("the spans overlap by {}", distance)
-          : fmt::format("the first came at least {} {} the second", distance, order);
+  std::string reason = fmt::format("the first came at least {} {} the second", distance, order);
+  if (pair.verdict == Verdict::unproved) reason = "the spans overlap by " + distance;
+  if (pair.verdict == Verdict::unrelated) reason = "they share no timescale";
   return fmt::format("{}: {}\n{}{}", order, reason, line_of(*pair.first), line_of(pair.second));
 }
 

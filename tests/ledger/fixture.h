@@ -10,6 +10,12 @@
 
 namespace sc::ledger {
 
+inline std::string counts_text(uint64_t proved, uint64_t unproved, uint64_t contradicted,
+                               uint64_t unrelated) {
+  return fmt::format("{}/{}/{}", proved, unproved, contradicted) +
+         (unrelated > 0 ? fmt::format("/{}", unrelated) : "");
+}
+
 class LedgerFiles : public testing::Test {
  protected:
   void SetUp() override { ASSERT_NE(mkdtemp(folder.data()), nullptr); }
@@ -20,12 +26,12 @@ class LedgerFiles : public testing::Test {
     std::ofstream(options.paths.back()) << text;
   }
 
-  // "proved/unproved/contradicted", or the error.
+  // "proved/unproved/contradicted", then "/unrelated" if there are any. Or the error.
   std::string outcome() {
     const auto found = check_order(options);
     if (!found) return found.error();
     findings = *found;
-    return fmt::format("{}/{}/{}", found->proved, found->unproved, found->contradicted);
+    return counts_text(found->proved, found->unproved, found->contradicted, found->unrelated);
   }
 
   std::string outcome_of(std::string_view text) {

@@ -1,0 +1,28 @@
+#pragma once
+
+// Hosts' doubtful windows. A span that touches one of its host's may be wrong, but if it is, it was
+// read within the window. So it is widened to cover the window, and then judged like any other.
+
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "ledger/stamp.h"
+
+namespace sc::ledger {
+
+class Doubts {
+ public:
+  void add(std::string_view host, Edges window);
+  bool empty() const { return windows_.empty(); }
+
+  // A doubtful stamp keeps only its widest scope, since a window holds for one. A commit stamp is
+  // the latest edge of a span that may have reached further back.
+  void widen(std::string_view host, bool commit_stamp, Stamp& stamp) const;
+
+ private:
+  // By host, each window's earliest edge by its latest. Windows that touch are joined.
+  std::map<std::string, std::map<int64_t, int64_t>, std::less<>> windows_;
+};
+
+}  // namespace sc::ledger

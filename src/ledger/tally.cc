@@ -1,0 +1,88 @@
+#include "ledger/tally.h"
+
+#include <algorithm>
+
+namespace sc::ledger {
+
+void Tally::add_claim(Verdict verdict, const Stamp* first, const Stamp& second) {
+  Kind& kind = kinds_[static_cast<size_t>(verdict)];
+  ++kind.count;
+  if (verdict == Verdict::proved || most_examples_ == 0) return;
+  const Rank rank{second.place, first ? std::optional(first->place) : std::nullopt};
+  if (kind.kept.size() == most_examples_ && rank >= kind.kept.rbegin()->first) return;
+  kind.kept.emplace(rank, Pair(first ? std::optional(*first) : std::nullopt, second));
+  trim(kind);
+}
+
+void Tally::add_neighbours(const Stamp* first, const Stamp& second) {
+  ++neighbours_.pairs;
+  const auto scope = first ? narrowest_shared(first->origin, second.origin) : std::nullopt;
+  if (scope && judge(first->spans[*scope], second.spans[*scope]) == Verdict::proved)
+    ++neighbours_.proved[*scope];
+}
+
+void Tally::add(const Tally& other) {
+  for (size_t i = 0; i < kinds_.size(); ++i) {
+    Kind& kind = kinds_[i];
+    kind.count += other.kinds_[i].count;
+    kind.kept.insert(other.kinds_[i].kept.begin(), other.kinds_[i].kept.end());
+    trim(kind);
+  }
+  neighbours_.pairs += other.neighbours_.pairs;
+  for (const Scope scope : kScopes) neighbours_.proved[scope] += other.neighbours_.proved[scope];
+}
+
+std::vector<Tally::Pair> Tally::examples() const {
+  std::vector<Pair> pairs;
+  for (auto kind = kinds_.rbegin(); kind != kinds_.rend(); ++kind)
+    for (const auto& [rank, pair] : kind->kept) pairs.push_back(pair);
+  return pairs;
+}
+
+void Tally::trim(Kind& kind) const {
+  while (kind.kept.size() > most_examples_) kind.kept.erase(std::prev(kind.kept.end()));
+}
+
+void Chain::add(const Stamp& stamp, Tally& tally) {
+  Verdict worst = Verdict::proved;
+  const Stamp* worst_with = &previous_;
+  for (const Group& group : groups_) {
+    const auto scope = narrowest_shared(group.origin, stamp.origin);
+    const Stamp* earlier = nullptr;
+    Verdict verdict = Verdict::unrelated;
+    if (scope) {
+      const auto& [starts_last, ends_last] = group.extremes[*scope];
+      const Edges& span = stamp.spans[*scope];
+      earlier = span.latest < starts_last.spans[*scope].earliest ? &starts_last : &ends_last;
+      verdict = judge(earlier->spans[*scope], span);
+    }
+    if (verdict <= worst) continue;
+    worst = verdict;
+    worst_with = scope ? earlier : &group.extremes.cluster().ends_last;
+  }
+  if (!groups_.empty()) {
+    tally.add_claim(worst, worst_with, stamp);
+    tally.add_neighbours(&previous_, stamp);
+  }
+  remember(stamp);
+}
+
+void Chain::remember(const Stamp& stamp) {
+  previous_ = stamp;
+  const auto group = std::ranges::find(groups_, stamp.origin, &Group::origin);
+  if (group == groups_.end()) {
+    groups_.push_back({stamp.origin});
+    groups_.back().extremes.all.fill({stamp, stamp});
+    return;
+  }
+  for (const Scope scope : kScopes) {
+    if (stamp.origin[scope] == 0) continue;
+    auto& [starts_last, ends_last] = group->extremes[scope];
+    const Edges& span = stamp.spans[scope];
+    if (span.earliest >= starts_last.spans[scope].earliest || planted("order-only-neighbours"))
+      starts_last = stamp;
+    if (span.latest >= ends_last.spans[scope].latest) ends_last = stamp;
+  }
+}
+
+}  // namespace sc::ledger

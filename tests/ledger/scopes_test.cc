@@ -1,0 +1,202 @@
+// Timescales, spans in several scopes, ids and doubtful windows.
+
+#include <spanclock/spanclock.h>
+
+#include "base/random.h"
+#include "fixture.h"
+#include "ledger/report.h"
+
+namespace sc::ledger {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+constexpr std::string_view kHeader =
+    "id,earliest_ns,latest_ns,timescale,region_earliest_ns,region_latest_ns,region_timescale,"
+    "site_earliest_ns,site_latest_ns,site_timescale\n";
+
+class Scopes : public LedgerFiles {
+ protected:
+  std::string outcome_of_rows(std::string_view rows) {
+    return outcome_of(fmt::format("{}{}", kHeader, rows));
+  }
+  void set_windows(std::string_view text) {
+    options.doubtful_paths = {folder + "/windows"};
+    std::ofstream(options.doubtful_paths[0]) << text;
+  }
+  void use_stamp_field(const std::string& name) {
+    options.names[kEarliest] = options.names[kLatest] = name;
+  }
+};
+
+std::string text_of(spanclock_timescale timescale) {
+  std::array<char, SPANCLOCK_NAME_SIZE> text{};
+  EXPECT_EQ(spanclock_timescale_to_text(&timescale, text.data()), SPANCLOCK_OK);
+  return text.data();
+}
+
+TEST_F(Scopes, TheNarrowestSharedScopeDecides) {
+  EXPECT_EQ(outcome_of_rows("a,0,100,c,10,30,nj,10,11,carteret\n"
+                            "b,1,101,c,11,31,nj,12,13,Carteret\n"
+                            "c,2,102,c,32,52,nj,1,2,mahwah\n"
+                            "d,103,203,c,0,0,none,0,1,chicago\n"
+                            "e,104,204,c,,,,,,\n"),
+            "3/1/0");
+  EXPECT_THAT(to_text(findings), HasSubstr("Neighbours: 3 of 4 pairs proved (75.00%): 1 within a "
+                                           "site, 1 within a region, 1 across the cluster.\n"));
+  EXPECT_THAT(to_json(findings), HasSubstr(R"("share": 0.75)"));
+  EXPECT_THAT(to_json(check_pair(options, "c", "b").value()),
+              AllOf(HasSubstr(R"("order": "after")"), HasSubstr(R"("scope": "region")"),
+                    HasSubstr(R"("gap_ns": 1,)"), HasSubstr(R"("earliest_ns": 32)")));
+}
+
+TEST_F(Scopes, OtherClustersErasAndScopesAreUnrelated) {
+  const std::string first = "a,1,2," + text_of({1, 5, SPANCLOCK_SCOPE_SITE, 7}) + ",,,,,,\n";
+  for (const std::string& other :
+       {text_of({2, 5, SPANCLOCK_SCOPE_SITE, 7}), text_of({1, 6, SPANCLOCK_SCOPE_SITE, 7}),
+        text_of({1, 5, SPANCLOCK_SCOPE_SITE, 8}), text_of({1, 5, SPANCLOCK_SCOPE_REGION, 7}),
+        text_of({1, 5, SPANCLOCK_SCOPE_CLUSTER, 1}), std::string()}) {
+    SCOPED_TRACE(other);
+    EXPECT_EQ(outcome_of_rows(fmt::format("{}b,3,4,{},,,,,,\n", first, other)), "0/0/0/1");
+    EXPECT_THAT(to_json(findings), HasSubstr(R"("verdict": "unrelated")"));
+    EXPECT_THAT(to_text(check_pair(options, "b", "a").value()), HasSubstr("unrelated: "));
+  }
+}
+
+TEST_F(Scopes, AnEventsOnlySpanMeetsOthersInItsOwnScope) {
+  const std::string region = text_of({1, 5, SPANCLOCK_SCOPE_REGION, 7});
+  const std::string site = text_of({1, 5, SPANCLOCK_SCOPE_SITE, 7});
+  EXPECT_EQ(
+      outcome_of_rows(fmt::format("a,0,99,c,1,2,{0},1,2,{1}\nb,3,4,{0},,,,,,\n", region, site)),
+      "1/0/0");
+  EXPECT_EQ(
+      outcome_of_rows(fmt::format("a,0,99,c,1,2,{0},1,2,{1}\nb,3,4,{1},,,,,,\n", region, site)),
+      "1/0/0");
+}
+
+TEST_F(Scopes, IncompleteOrEndlessTimescalesAreErrors) {
+  EXPECT_THAT(outcome_of_rows("a,1,2,c,,,,1,2,\n"), HasSubstr("no site_timescale"));
+  EXPECT_THAT(outcome_of_rows("a,1,2,c,1,,r,,,\n"), HasSubstr("no region_latest_ns"));
+  EXPECT_THAT(outcome_of_rows("a,1,2,c,,,,2,1,s\n"), HasSubstr("swapped"));
+  EXPECT_THAT(outcome_of_rows("a,1,2,1/1/site:1,,,,1,2,s\n"), HasSubstr("same scope"));
+  EXPECT_THAT(outcome_of_rows("a,1,2," + std::string(300, 'x') + ",,,,,,\n"), HasSubstr("limit"));
+  std::string rows;
+  for (int i = 0; i < 40 * 40; ++i)
+    rows += fmt::format("a,1,2,c,1,2,r{},1,2,s{}\n", i / 40, i % 40);
+  EXPECT_THAT(outcome_of_rows(rows), AllOf(HasSubstr(":1026: "), HasSubstr("more than 1024")));
+}
+
+TEST_F(Scopes, IdsAreCommitStampsInEitherForm) {
+  const auto as_text = [](spanclock_id id) {
+    std::array<char, SPANCLOCK_ID_TEXT_SIZE> text{};
+    EXPECT_EQ(spanclock_id_to_text(id, text.data()), SPANCLOCK_OK);
+    return std::string(text.data());
+  };
+  const auto as_uuid = [](spanclock_id id) {
+    std::array<uint8_t, SPANCLOCK_UUID_SIZE> bytes{};
+    EXPECT_EQ(spanclock_id_to_uuid(id, bytes.data()), SPANCLOCK_OK);
+    std::string text;
+    for (const uint8_t byte : bytes) text += fmt::format("{:02X}", byte);
+    for (const size_t at : {8, 13, 18, 23}) text.insert(at, 1, '-');
+    return text;
+  };
+  constexpr int64_t kTime = 1'800'000'000'123'456'789;
+  const std::array ids{as_text({kTime, 9}), as_uuid({kTime + 1, 1}), as_text({kTime + 1, 2}),
+                       std::to_string(kTime + 2), as_uuid({kTime - 1, 9})};
+  std::string csv;
+  std::string json;
+  for (const std::string& id : ids) {
+    csv += id + "\n";
+    json += fmt::format("{{\"id\":\"{}\"}}\n", id);
+  }
+  use_stamp_field("key");
+  EXPECT_EQ(outcome_of("key\n" + csv), "2/1/1");
+  use_stamp_field("id");
+  EXPECT_EQ(outcome_of("ID\n" + csv), "2/1/1");
+  EXPECT_EQ(outcome_of(json), "2/1/1");
+  EXPECT_EQ(check_pair(options, ids[0], ids[1]).value().distance_ns, 1);
+  EXPECT_THAT(outcome_of("id\n0b5e1f6c-3c1d-4a52-9f0e-6d2c8b7a4e11\n"), HasSubstr("as a UUID"));
+}
+
+TEST_F(Scopes, ADoubtfulSpanProvesOnlyWhatItsWindowDoes) {
+  const std::string ledger =
+      "id,host,earliest_ns,latest_ns,site_earliest_ns,site_latest_ns,site_timescale\n"
+      "a,h1,1,2,1,2,s\nb,h1,50,51,50,51,s\nc,h2,19,20,19,20,s\nd,h1,70,71,70,71,s\n"
+      "e,h2,91,92,91,92,s\n";
+  EXPECT_EQ(outcome_of(ledger), "3/0/1");
+  set_windows("host,from_ns,to_ns\nh2,20,40\nh2,35,80\nh2,89,90\nh3,0,99\n");
+  EXPECT_EQ(outcome_of(ledger), "2/2/0");
+  EXPECT_EQ(findings.doubtful, 1);
+  EXPECT_THAT(to_text(findings), HasSubstr("[19, 80], widened over a doubtful window"));
+  EXPECT_EQ(check_pair(options, "c", "d").value().verdict, Verdict::unproved);
+
+  EXPECT_THAT(outcome_of("earliest_ns,latest_ns\n1,2\n"), HasSubstr("no host"));
+  set_windows(R"({"from_ns":1,"to_ns":2})");
+  EXPECT_THAT(outcome_of(ledger), HasSubstr("windows:1: this window has no host"));
+}
+
+TEST_F(Scopes, ACommitStampIsDoubtfulIfItsSpanMayHaveTouchedAWindow) {
+  use_stamp_field("stamp");
+  set_windows(R"({"host":"h2","from_ns":0,"to_ns":10})");
+  EXPECT_EQ(outcome_of("host,stamp\nh1,5\nh2,500000010\n"), "0/1/0");
+  EXPECT_EQ(outcome_of("host,stamp\nh1,5\nh2,500000011\n"), "1/0/0");
+}
+
+// From the widest scope to the narrowest. A timescale of 0 means no span.
+struct Drawn {
+  std::array<uint64_t, 3> timescale;
+  std::array<uint64_t, 3> earliest;
+  std::array<uint64_t, 3> latest;
+};
+
+// 0 proved, 1 unproved, 2 unrelated, 3 contradicted.
+int compare(const Drawn& a, const Drawn& b) {
+  for (const size_t scope : {2, 1, 0}) {
+    if (a.timescale[scope] == 0 || a.timescale[scope] != b.timescale[scope]) continue;
+    if (a.latest[scope] < b.earliest[scope]) return 0;
+    return b.latest[scope] < a.earliest[scope] ? 3 : 1;
+  }
+  return 2;
+}
+
+TEST_F(Scopes, AgreesWithComparingEveryPair) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    std::vector<Drawn> events(2 + random.below(300));
+    std::string text = fmt::format("seq,{}", kHeader);
+    std::array<uint64_t, 4> counts{};
+    uint64_t neighbours = 0;
+    for (size_t i = 0; i < events.size(); ++i) {
+      Drawn& event = events[i];
+      event.timescale = {random.below(200) == 0 ? 2U : 1U, random.below(3), random.below(4)};
+      text += fmt::format("{},e", i);
+      for (const size_t scope : {0, 1, 2}) {
+        event.earliest[scope] =
+            1 + 1000 * event.timescale[scope] + 10 * i + random.below(1 + seed / 3);
+        event.latest[scope] = event.earliest[scope] + random.below(16 >> scope);
+        text += event.timescale[scope] == 0
+                    ? ",,,"
+                    : fmt::format(",{},{},{}", event.earliest[scope], event.latest[scope],
+                                  event.timescale[scope]);
+      }
+      text += '\n';
+      if (i == 0) continue;
+      int worst = 0;
+      for (size_t j = 0; j < i; ++j) worst = std::max(worst, compare(events[j], event));
+      ++counts[worst];
+      neighbours += compare(events[i - 1], event) == 0 ? 1 : 0;
+    }
+    options.memory_bytes = size_t{1} << (9 + seed % 10);
+    for (const By by : {By::seq, By::file}) {
+      options.by = by;
+      EXPECT_EQ(outcome_of(text), counts_text(counts[0], counts[1], counts[3], counts[2]));
+      const auto [cluster, region, site] = findings.neighbours.proved.all;
+      EXPECT_EQ(cluster + region + site, neighbours);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace sc::ledger
