@@ -2,6 +2,7 @@
 """The PostgreSQL extension, installed from the build in $BUILD, on a live cluster."""
 
 import os
+import re
 import shutil
 import subprocess
 import time
@@ -82,6 +83,11 @@ class Extension(unittest.TestCase):
         db = self.server.connect(name or self.name, user)
         self.addCleanup(db.close)
         return db
+
+    def psql(self, database: str, script: str) -> str:
+        return subprocess.check_output(
+            [pg_config("--bindir") / "psql", "-XqAt", "-v", "ON_ERROR_STOP=1",
+             self.server.conninfo(database)], input=script, text=True)
 
     def use_page(self, page: Path) -> None:
         def switch(to: Path) -> None:
@@ -311,14 +317,19 @@ class Extension(unittest.TestCase):
     def test_a_dump_keeps_stamps_and_their_numbering(self) -> None:
         self.db.execute("INSERT INTO entries VALUES (1)")
         copy = self.create_database("restored")
-        tools = pg_config("--bindir")
-        dump = subprocess.check_output([tools / "pg_dump", self.server.conninfo(self.name)])
-        subprocess.run([tools / "psql", "-Xq", "-v", "ON_ERROR_STOP=1",
-                        self.server.conninfo("restored")],
-                       input=dump, stdout=subprocess.DEVNULL, check=True)
+        self.psql("restored", subprocess.check_output(
+            [pg_config("--bindir") / "pg_dump", self.server.conninfo(self.name)], text=True))
         copy.execute("INSERT INTO entries VALUES (2)")
         self.assertEqual(snapshot(copy, stamps(self.db)[1]), [1])
         self.assertEqual(snapshot(copy, latest(copy)), [1, 2])
+
+    def test_the_documented_statements_run(self) -> None:
+        self.create_database("documented")
+        docs = Path(__file__).resolve().parents[2] / "docs"
+        manual, recipes = ("".join(re.findall("(?s)```sql\n(.*?)```", (docs / page).read_text()))
+                           for page in ("postgres.md", "recipes.md"))
+        output = self.psql("documented", f"{manual} INSERT INTO entries VALUES (3, 7); {recipes}")
+        self.assertRegex(output, r"^1\|-50\|(\d+)\n2\|50\|\1\n\d+\n0\n\d+\n7\n$")
 
     def test_a_scope_must_be_chosen_and_known(self) -> None:
         db = self.create_database("unscoped")
