@@ -43,6 +43,11 @@ Json server_json(const ClusterView& view, const Member& member) {
   for (const ScopeStatus& time : status->scopes) {
     json["scopes"][name_of(time.scope)] = width_json(time.span.half_width(), time.parts);
   }
+  json["version"] = status->version;
+  json["feature_level"] = status->feature_level;
+  json["keys"] = {{"sends_with", status->keys.sends_with},
+                  {"oldest", status->keys.oldest},
+                  {"newest", status->keys.newest}};
   json["frames_committed"] = status->frames_committed;
   json["clock_faults"] = status->clock_faults;
   json["alarms"] = status->alarms;

@@ -44,6 +44,29 @@ void add_site_warnings(const SiteSummary& site, const Era& era,
   }
 }
 
+void add_upgrade_warnings(const ClusterView& view, std::vector<std::string>& warnings) {
+  std::set<std::string> versions;
+  std::set<uint32_t> levels;
+  bool keys_differ = false;
+  for (const auto& [id, status] : view.statuses) {
+    versions.insert(status.version);
+    levels.insert(status.feature_level);
+    keys_differ = keys_differ || status.keys != view.statuses.begin()->second.keys;
+  }
+  if (versions.size() > 1) {
+    warnings.push_back(
+        fmt::format("servers run different versions: {}", fmt::join(versions, ", ")));
+  }
+  if (keys_differ) warnings.emplace_back("servers are at different steps of a rotation of keys");
+  if (view.statuses.size() == view.roster.members.size() && !levels.empty() &&
+      *levels.begin() > view.roster.settings.feature_level) {
+    warnings.push_back(
+        fmt::format("every server offers feature level {0}; once you won't roll back, run "
+                    "`spanclock settings set --feature-level {0}`",
+                    *levels.begin()));
+  }
+}
+
 const Member* any_member_of(const Roster& roster, SiteId site) {
   const auto found = std::ranges::find(roster.members, site, &Member::site_id);
   return found == roster.members.end() ? nullptr : &*found;
@@ -223,6 +246,7 @@ std::vector<std::string> summarize_warnings(const ClusterView& view) {
     warnings.push_back(fmt::format("no answer from {}", fmt::join(silent, ", ")));
   for (const SiteSummary& site : summarize_sites(view))
     add_site_warnings(site, view.era(), warnings);
+  add_upgrade_warnings(view, warnings);
   return warnings;
 }
 

@@ -38,10 +38,10 @@ const HostCard* CardKeeper::update(const AgentReport& report, const HostKeys& ke
   const auto set = [&]<class T>(T& field, T value) {
     changed |= std::exchange(field, value) != value;
   };
-  set(card_.newest_key, std::ranges::max(keys.ring, {}, &Key::generation).generation);
+  set(card_.newest_key, KeyStage::of(keys.ring).newest);
   set(card_.poll_ms,
       static_cast<uint32_t>(std::chrono::ceil<std::chrono::seconds>(report.poll) / 1ms));
-  set(card_.syncing, in_touch);
+  set(card_.syncing, in_touch && !report.unknown_site);
   set(card_.wide, report.width.cluster().total() >= kPromisedHalfWidth);
   set(card_.doubtful, doubtful);
   return changed ? &card_ : nullptr;

@@ -61,6 +61,8 @@ Result<std::unique_ptr<AgentDriver>> AgentDriver::open(const AgentConfig& config
   if (!clock) return tl::unexpected(clock.error());
   if (const auto named = page->name_clock(clock->options()); !named)
     return tl::unexpected(named.error());
+  if (const auto unused = unused_vmclock(clock->options()); unused && config.vmclock.empty())
+    write_log(Level::warning, *unused);
   return std::unique_ptr<AgentDriver>(new AgentDriver(
       {setup_of(config, std::move(*keys)), std::move(*seeds), CardKeeper(config),
        std::move(*socket), config.site, config.page, std::move(*page), std::move(*clock)}));
@@ -183,7 +185,10 @@ void AgentDriver::step(bool receive) {
   }
   if (agent_.counts().rounds >= next_page_check_) {
     next_page_check_ = agent_.counts().rounds + kRoundsPerPageCheck;
-    if (clock_.adopt_vmclock() && page_.name_clock(clock_.options())) publish(/*anew=*/true);
+    if (clock_.adopt_vmclock() && page_.name_clock(clock_.options())) {
+      log(Level::info, "now watching the VMClock {}", clock_.options().vmclock);
+      publish(/*anew=*/true);
+    }
     if (!page_.is_at(page_path_)) renew_page();
   }
 }

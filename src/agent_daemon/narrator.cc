@@ -40,6 +40,11 @@ std::vector<Narrator::Line> Narrator::news(const AgentReport& report) {
     lines.push_back({Level::error, doubt_text(report.doubt)});
   }
   tell_state(report, lines);
+  if (std::exchange(told_unknown_site_, report.unknown_site) != report.unknown_site &&
+      report.unknown_site) {
+    lines.push_back(
+        {Level::error, "the cluster knows no site of this host's name; see `spanclock why`"});
+  }
   if (counts.rounds < quiet_until_) return lines;
   const size_t before = lines.size();
   if (std::exchange(told_.oscillator_changes, counts.oscillator_changes) !=

@@ -6,21 +6,49 @@
 #include <map>
 
 #include "admin/text.h"
+#include "base/contains.h"
 #include "cli/status_text.h"
 
 namespace sc::cli {
 namespace {
 
-// What local hops, the age of frames and polls, and a takeover add to the geography.
-constexpr Duration kHeadroom = 500us;
+// What a host's one hop, the age of frames and polls, and a takeover add to the geography.
+constexpr Duration kHeadroom = 400us;
 
-bool anchored(const Roster& roster, const std::string& site) {
-  const auto& chosen = roster.settings.anchor_sites;
-  return chosen.empty() ? std::ranges::count(roster.members, site, &Member::site) > 0
-                        : std::ranges::count(chosen, site) > 0;
+bool has_servers(const Roster& roster, const std::string& site) {
+  return std::ranges::count(roster.members, site, &Member::site) > 0;
+}
+
+// How narrow a site's pins are made. Where a link joins two ranks, the lower bears it alone.
+int rank_of(const Roster& roster, const std::string& site) {
+  if (!has_servers(roster, site)) return 0;
+  const auto& favoured = roster.settings.anchor_sites;
+  return favoured.empty() || has(favoured, site) ? 2 : 1;
+}
+
+// A socket that is bound to an address of one kind can send to no other kind.
+std::string_view kind_of(const Address& address) {
+  constexpr size_t kFirstV4Byte = 12;
+  if (address.is_v4()) return address.ip[kFirstV4Byte] == 127 ? "IPv4 loopback" : "routable IPv4";
+  return address.ip == decltype(address.ip){0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1}
+             ? "IPv6 loopback"
+             : "routable IPv6";
 }
 
 }  // namespace
+
+Result<> check_reach(const std::vector<Member>& members) {
+  for (const Member& from : members) {
+    for (const Member& to : members) {
+      const Address& far = to.address_from(from.site_id());
+      if (kind_of(from.address) == kind_of(far)) continue;
+      return fail(
+          "server '{}' at {} ({}) can't reach '{}' at {} ({}); give all addresses of one kind",
+          from.name, from.address.text(), kind_of(from.address), to.name, far.text(), kind_of(far));
+    }
+  }
+  return {};
+}
 
 std::vector<std::string> placement_warnings(const Roster& roster) {
   std::vector<std::string> warnings;
@@ -42,9 +70,10 @@ std::vector<std::string> placement_warnings(const Roster& roster) {
         site, count, total));
   }
   if (!small.empty()) {
-    warnings.push_back(fmt::format(
-        "a server whose clocks all jump can't be outvoted in a site with fewer than three: {}",
-        fmt::join(small, ", ")));
+    warnings.push_back(
+        fmt::format("a server whose clocks all jump can't be outvoted in a site with fewer than "
+                    "three, and is believed where it runs alone: {}",
+                    fmt::join(small, ", ")));
   }
   return warnings;
 }
@@ -73,26 +102,26 @@ std::vector<SitePair> expected_pairs(const Roster& roster, std::vector<SitePair>
 std::vector<std::string> geography_warnings(const Roster& roster,
                                             const std::vector<SitePair>& pairs) {
   std::vector<std::string> warnings;
-  std::map<std::string, Duration>
-      unanchored;  // such a site bears its best link's uncertainty alone
+  // A site with no server asks the nearest. One that isn't favoured must fit all that are.
+  std::map<std::string, Duration> alone;
   for (const SitePair& pair : pairs) {
-    const bool a = anchored(roster, pair.site_a);
-    const bool b = anchored(roster, pair.site_b);
+    const int a = rank_of(roster, pair.site_a);
+    const int b = rank_of(roster, pair.site_b);
     if (a != b) {
-      Duration& least =
-          unanchored.try_emplace(a ? pair.site_b : pair.site_a, Duration::max()).first->second;
-      least = std::min(least, 2 * pair.least_half_width());
+      const Duration whole = 2 * pair.least_half_width();
+      Duration& least = alone.try_emplace(a > b ? pair.site_b : pair.site_a, whole).first->second;
+      least = std::min(a, b) == 0 ? std::min(least, whole) : std::max(least, whole);
     } else if (pair.least_half_width() + kHeadroom > kPromisedHalfWidth) {
       warnings.push_back(fmt::format("the geography can't meet 5 ms: {}{}", limit_text(pair),
                                      pair.floor > 0ns ? "" : "; coordinates would narrow that"));
     }
   }
-  for (const auto& [site, least] : unanchored) {
+  for (const auto& [site, least] : alone) {
     if (least + kHeadroom <= kPromisedHalfWidth) continue;
     warnings.push_back(
-        fmt::format("the geography can't meet 5 ms: site {} has no anchor, and the nearest leaves "
-                    "it {} at best",
-                    site, duration_text(least)));
+        fmt::format("the geography can't meet 5 ms: site {} {}, which leaves it {} at best", site,
+                    has_servers(roster, site) ? "is not among anchor_sites" : "has no server",
+                    duration_text(least)));
   }
   return warnings;
 }

@@ -9,6 +9,10 @@
 
 namespace sc::cli {
 
+// Fails if the servers can't all reach each other with the files that are written for them, in
+// which each binds its own address.
+Result<> check_reach(const std::vector<Member>& members);
+
 std::vector<std::string> placement_warnings(const Roster& roster);
 
 // `known`, and for other sites with coordinates the round trip of a straight fibre, each with its

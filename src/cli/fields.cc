@@ -5,6 +5,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "admin/text.h"
 #include "base/contains.h"
 #include "config/description.h"
 #include "os/resolve.h"
@@ -133,6 +134,8 @@ Result<> check_name(const std::string& name) {
   if (name.empty() || name.size() > kLongestName) {
     return fail("'{}' can't be a name: use 1 to {} bytes", name, kLongestName);
   }
+  if (printable(name) != name)
+    return fail("'{}' can't be a name: use UTF-8, with no control characters", name);
   return {};
 }
 

@@ -9,7 +9,7 @@
 
 namespace sc::cli {
 
-// For the names that `validate` doesn't see.
+// A new name must be fit for a TOML file and a terminal.
 Result<> check_name(const std::string& name);
 
 // Resolves the addresses. An empty `wan_address` is the same as `address`.

@@ -1,6 +1,9 @@
 #include "cli/host.h"
 
+#include <fmt/format.h>
+
 #include "admin/text.h"
+#include "cli/explanation.h"
 #include "clock/clock.h"
 #include "page/page.h"
 #include "wire/codec.h"
@@ -8,58 +11,108 @@
 namespace sc::cli {
 namespace {
 
+constexpr const char* kUnknownSite =
+    "the cluster knows no site of this host's name: mend `site` in agent.toml, or if that is right "
+    "run `spanclock settings set --host-site SITE`";
 constexpr int kSilentRounds = 5;
 constexpr Duration kLeastSilence = 2s;
 
-bool syncing(AgentState state) {
+bool claims_sync(AgentState state) {
   return state == AgentState::synced || state == AgentState::unmasked;
 }
 
-tl::unexpected<std::string> page_error(const std::string& page, int error) {
-  return fail("{}: {}", page_path(page), spanclock_strerror(error));
+// As `spanclock_open_scope` takes it.
+std::string argument_for(const HostState& state) {
+  return state.scope == Scope::region ? state.scope_name : name_of(state.scope);
 }
 
 }  // namespace
 
-Result<ClockHandle> open_clock(const std::string& page) {
+std::string page_error(const std::string& page, const std::string& scope, int error) {
+  const auto contents = read_page(page_path(page));
+  if (error != SPANCLOCK_ERR_NO_SCOPE || !contents)
+    return fmt::format("{}: {}", page_path(page), spanclock_strerror(error));
+  const auto& [cluster, ids, names] = contents->scopes;
+  return fmt::format("this host is in no scope '{}'; it has 'cluster'{}{}", scope,
+                     ids[Scope::region] != 0 ? fmt::format(", '{}'", names[Scope::region]) : "",
+                     ids[Scope::site] != 0 ? ", 'site'" : ", and its site has no server");
+}
+
+Result<ClockHandle> open_clock(const std::string& page, const std::string& scope) {
   spanclock* clock = nullptr;
-  if (const int error = spanclock_open(page_path(page).c_str(), &clock); error != 0)
-    return page_error(page, error);
+  if (const int error = spanclock_open_scope(page_path(page).c_str(), scope.c_str(), &clock);
+      error != 0)
+    return tl::unexpected(page_error(page, scope, error));
   return ClockHandle(clock, spanclock_close);
 }
 
-Result<Span> read_span(const std::string& page) {
-  return open_clock(page).and_then([&](const ClockHandle& clock) -> Result<Span> {
+Result<Span> read_span(const std::string& page, const std::string& scope) {
+  return open_clock(page, scope).and_then([&](const ClockHandle& clock) -> Result<Span> {
     spanclock_span span{};
     if (const int error = spanclock_now(clock.get(), &span); error != 0)
-      return page_error(page, error);
+      return tl::unexpected(page_error(page, scope, error));
     return span_of(span);
   });
 }
 
-Result<HostState> inspect_host(const std::string& page) {
+Result<HostStates> inspect_scopes(const std::string& page) {
   const auto contents = read_page(page_path(page));
   if (!contents) return tl::unexpected(contents.error());
   const auto notes = decode<AgentNotes>(contents->notes);
   if (!notes)
     return fail("{}: its agent is still starting, or of another version", page_path(page));
-  const Slot& slot = contents->slot;
-  HostState state{read_span(page), notes->report, slot.doubtful};
-  if (auto clock = Clock::open(contents->clock, slot.baseline)) {
+  HostState shared{.report = notes->report, .unused_vmclock = unused_vmclock(contents->clock)};
+  const Baseline& baseline = contents->slot.baseline;
+  if (auto clock = Clock::open(contents->clock, baseline)) {
     const Instant instant = clock->read().instant;
-    if (instant.oscillator == slot.baseline.oscillator) state.now = instant.ticks;
+    if (instant.oscillator == baseline.oscillator) shared.now = instant.ticks;
   }
-  if (state.now && slot.era.id != 0) state.age = *state.now - slot.estimate.as_of;
-  return state;
+  HostStates states;
+  for (const Scope scope : kScopes) {
+    const bool own = scope != Scope::cluster;
+    if (own && contents->scopes.names[scope].empty()) continue;
+    if (own && contents->scopes.ids[scope] == 0) continue;
+    const Slot& slot = contents->slots[scope];
+    HostState& state = states.emplace_back(shared);
+    state.scope = scope;
+    state.scope_name = own ? contents->scopes.names[scope] : name_of(scope);
+    state.span = read_span(page, argument_for(state));
+    state.era = slot.era;
+    state.doubtful = slot.doubtful;
+    if (state.now && slot.era.id != 0) state.age = *state.now - slot.estimate.as_of;
+  }
+  return states;
+}
+
+Result<HostState> choose_scope(const HostStates& states, const std::string& scope) {
+  const auto found = std::ranges::find(states, scope, argument_for);
+  if (found != states.end()) return *found;
+  std::vector<std::string> known(states.size());
+  std::ranges::transform(states, known.begin(), argument_for);
+  return fail("this host knows of no scope '{}'; it has '{}'", scope, fmt::join(known, "', '"));
+}
+
+Result<HostState> inspect_host(const std::string& page, const std::string& scope) {
+  return inspect_scopes(page).and_then(
+      [&](const HostStates& all) { return choose_scope(all, scope); });
 }
 
 bool HostState::agent_silent() const {
-  return syncing(report.state) && age > std::max(kLeastSilence, kSilentRounds * report.poll);
+  return claims_sync(report.state) && age > std::max(kLeastSilence, kSilentRounds * report.poll);
+}
+
+bool HostState::syncing() const { return claims_sync(report.state) && !agent_silent(); }
+
+std::vector<std::string> HostState::warnings() const {
+  std::vector<std::string> warnings;
+  if (unused_vmclock) warnings.push_back(*unused_vmclock);
+  if (report.unknown_site) warnings.emplace_back(kUnknownSite);
+  return warnings;
 }
 
 NamedParts HostState::parts() const {
   if (!span) return {};
-  const HostWidth& width = report.width.cluster();
+  const HostWidth& width = report.width[scope];
   NamedParts parts = named_parts(width.server);
   parts.insert(parts.end(), {{"host_hop", width.hop},
                              {"host_poll_age",
@@ -69,14 +122,12 @@ NamedParts HostState::parts() const {
 }
 
 Result<> HostState::health(Duration limit) const {
-  if (!span) return tl::unexpected(span.error());
-  if (age && agent_silent()) {
-    return fail("the page is {} old: the agent has stopped, or is stuck", duration_text(*age));
-  }
-  if (!syncing(report.state)) return tl::unexpected(std::string(wording(report.state).meaning));
+  if (!span) return fail("{}: {}", span.error(), explain(*this).text());
+  if (report.unknown_site) return tl::unexpected(std::string(kUnknownSite));
+  if (!syncing()) return tl::unexpected(explain(*this).text());
   if (span->half_width() >= limit) {
-    return fail("the half-width is {}, not under {}", duration_text(span->half_width()),
-                duration_text(limit));
+    return fail("the half-width is {}, not under {}: {}", duration_text(span->half_width()),
+                duration_text(limit), explain(*this).text());
   }
   return {};
 }

@@ -16,28 +16,42 @@ using ClockHandle = std::unique_ptr<spanclock, decltype(&spanclock_close)>;
 
 // In these, an empty `page` means $SPANCLOCK_PAGE, or else the default.
 
-Result<ClockHandle> open_clock(const std::string& page);
+// The library's error in words. For an unknown scope, they list those that the host has.
+std::string page_error(const std::string& page, const std::string& scope, int error);
+Result<ClockHandle> open_clock(const std::string& page, const std::string& scope = "cluster");
 // One read, through the library as an application makes it.
-Result<Span> read_span(const std::string& page);
+Result<Span> read_span(const std::string& page, const std::string& scope = "cluster");
 
 inline Span span_of(const spanclock_span& span) {
   return {ClusterTime{Duration{span.earliest_ns}}, ClusterTime{Duration{span.latest_ns}}};
 }
 
+// A host in one of its scopes.
 struct HostState {
-  Result<Span> span;  // or why the read was refused
+  Scope scope = Scope::cluster;
+  std::string scope_name;  // "cluster", or the site's or the region's
+  Result<Span> span;       // or why the read was refused
   AgentReport report;
+  Era era;  // id 0: the page holds no span
   DoubtfulWindow doubtful;
   std::optional<LocalTime> now;  // absent if the clocks have left the page's oscillator
   std::optional<Duration> age;   // of the published span
+  std::optional<std::string> unused_vmclock;
 
   // The page claims a working sync, but has stood still for many rounds.
   bool agent_silent() const;
+  bool syncing() const;
   // They add up to the half-width. Empty if the read was refused.
   NamedParts parts() const;
+  std::vector<std::string> warnings() const;
   Result<> health(Duration limit) const;
 };
 
-Result<HostState> inspect_host(const std::string& page);
+// One for each of the host's scopes, the cluster's first.
+using HostStates = std::vector<HostState>;
+Result<HostStates> inspect_scopes(const std::string& page);
+// The one that `scope` names, as the library takes it.
+Result<HostState> choose_scope(const HostStates& states, const std::string& scope);
+Result<HostState> inspect_host(const std::string& page, const std::string& scope = "cluster");
 
 }  // namespace sc::cli

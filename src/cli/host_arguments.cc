@@ -13,6 +13,12 @@ CLI::Option* add_page(CLI::App& command, std::string& page) {
       ->type_name("PATH");
 }
 
+void add_scope(CLI::App& command, std::string& scope) {
+  command.add_option("--scope", scope, "cluster, site, or the name of this host's region")
+      ->type_name("NAME")
+      ->capture_default_str();
+}
+
 void add_now(CLI::App& app, int& exit_code) {
   auto& command = add_command(app, "now", "Print a span that contains cluster time",
                               "Exits 1, with the reason, if the read is refused, and 3 if a remote "
@@ -27,6 +33,7 @@ void add_now(CLI::App& app, int& exit_code) {
       ->capture_default_str()
       ->needs(remote);
   add_duration(command, "--timeout", options.timeout, 1s, "Give up after this long")->needs(remote);
+  add_scope(command, options.scope);
   add_json_flag(command, options.json);
 }
 
@@ -44,6 +51,7 @@ Exits 3 on a timeout.)");
           ->check(between(0, 4e18));
   command.add_flag("--ready", options.ready, "Only wait until reads work")->excludes(past);
   add_duration(command, "--timeout", options.timeout, 1s, "Give up after this long");
+  add_scope(command, options.scope);
   add_json_flag(command, options.json);
 }
 
@@ -53,6 +61,7 @@ void add_why(CLI::App& app, int& exit_code) {
                   "It reads only the page, so it works while the agent or the network is down.");
   auto& options = bind(command, run_why, exit_code);
   add_page(command, options.page);
+  add_scope(command, options.scope);
   add_json_flag(command, options.json);
 }
 
@@ -62,6 +71,7 @@ void add_health(CLI::App& app, int& exit_code) {
   auto& options = bind(command, run_health, exit_code);
   add_page(command, options.page);
   add_duration(command, "--limit-ms", options.limit, 1ms, "The half-width to stay under");
+  add_scope(command, options.scope);
   add_json_flag(command, options.json);
 }
 

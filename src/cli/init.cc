@@ -45,6 +45,21 @@ Result<Description> describe(const InitOptions& options) {
   return sound.map([&] { return description; });
 }
 
+// Not part of `validate`, by which rosters that are stored already must go on opening.
+Result<> check_startable(const Description& description) {
+  auto sound = check_reach(description.roster.members);
+  for (const Member& member : description.roster.members) {
+    if (sound) sound = check_name(member.name);
+  }
+  for (const Region& region : description.roster.settings.regions) {
+    if (sound) sound = check_name(region.name);
+  }
+  for (const std::string& site : description.sites) {
+    if (sound) sound = check_name(site);
+  }
+  return sound;
+}
+
 Result<std::vector<SitePair>> geography(const InitOptions& options,
                                         const Description& description) {
   std::vector<SitePair> measured;
@@ -110,6 +125,9 @@ void print_next_steps(const Layout& layout, const Description& description,
 ExitCode run_init(const InitOptions& options) {
   const auto description = describe(options);
   if (!description) return complain(ExitCode::bad_input, description.error());
+  if (const auto startable = check_startable(*description); !startable) {
+    return complain(ExitCode::bad_input, startable.error());
+  }
   const auto pairs = geography(options, *description);
   if (!pairs) return complain(ExitCode::bad_input, pairs.error());
   const Layout layout(options.dir);

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "cli/advice.h"
 #include "cli/fields.h"
 #include "cli/local_cluster.h"
 #include "cli/session.h"
@@ -40,8 +41,15 @@ Result<> check_fit(const Member& joiner, Roster roster) {
     return fail("'{}' is a member already, in site {} at {}; remove it first, or use another name",
                 holder->name, holder->site, holder->address.text());
   }
-  if (holder == nullptr) roster.members.push_back(joiner);
-  return validate(roster);
+  if (holder != nullptr) return validate(roster);
+  // It may be meant, with `listen` on every server, as when a cluster moves to IPv6.
+  if (const auto reach = check_reach({roster.members.front(), joiner}); !reach) {
+    warn(reach.error() + ", or set listen = \"[::]:PORT\" on each");
+  }
+  roster.members.push_back(joiner);
+  return validate(roster).and_then([&] { return check_name(joiner.name); }).and_then([&] {
+    return check_name(joiner.site);
+  });
 }
 
 Result<> write_files(const Layout& layout, const Member& joiner, ClusterId cluster,

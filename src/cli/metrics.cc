@@ -44,17 +44,39 @@ void add_state(Exposition& out, const HostState& state) {
     });
     out.sample({{"verdict", verdict.name}}, static_cast<double>(count));
   }
+  out.gauge("site_unknown", "1 if the cluster knows no site of this host's name.",
+            state.report.unknown_site ? 1 : 0);
+  out.gauge("vmclock_unused", "1 if the machine has a VMClock that readers don't watch.",
+            state.unused_vmclock ? 1 : 0);
   add_counts(out, state);
+}
+
+void add_scopes(Exposition& out, std::span<const HostState> scopes) {
+  const auto labels = [](const HostState& state) {
+    return Exposition::Labels{{"kind", name_of(state.scope)}, {"scope", state.scope_name}};
+  };
+  out.begin_gauge("scope_readable", "1 while reads succeed in its site's or region's scope.");
+  for (const HostState& state : scopes) out.sample(labels(state), state.span ? 1 : 0);
+  out.begin_gauge("scope_half_width_seconds", "Half the width of a read in that scope.");
+  for (const HostState& state : scopes) {
+    if (state.span) out.sample(labels(state), in_seconds(state.span->half_width()));
+  }
+  out.begin_gauge("scope_half_width_part_seconds", "The parts that add up to that half-width.");
+  for (const HostState& state : scopes) out.sample(state.parts(), labels(state));
 }
 
 // A missing page is the very thing to alert on, so it gives metrics too.
 std::string host_metrics(const std::string& page) {
-  const auto state = inspect_host(page);
+  const auto states = inspect_scopes(page);
+  const HostState* state = states ? &states->front() : nullptr;
   Exposition out("spanclock_host_");
-  out.gauge("readable", "1 while reads succeed.", state && state->span ? 1 : 0);
+  out.gauge("readable", "1 while reads succeed.", state != nullptr && state->span ? 1 : 0);
   out.gauge("syncing", "1 while the agent runs and gets time from servers.",
-            state && state->health(kLargestDuration) ? 1 : 0);
-  if (state) add_state(out, *state);
+            state != nullptr && state->span && state->syncing() ? 1 : 0);
+  if (state != nullptr) {
+    add_state(out, *state);
+    add_scopes(out, std::span{*states}.subspan(1));
+  }
   return out.text();
 }
 

@@ -6,7 +6,7 @@
 
 #include "admin/text.h"
 #include "cli/commands.h"
-#include "cli/host.h"
+#include "cli/explanation.h"
 #include "page/page.h"
 
 namespace sc::cli {
@@ -14,19 +14,34 @@ namespace {
 
 using Steady = std::chrono::steady_clock;
 
-ExitCode show(const Span& span, bool json) {
-  const int64_t earliest = span.earliest.time_since_epoch().count();
-  const int64_t latest = span.latest.time_since_epoch().count();
-  if (json) {
-    print_json({{"earliest_ns", earliest},
-                {"latest_ns", latest},
-                {"half_width_ns", span.half_width().count()}});
+ExitCode show(const spanclock_reading& reading, const HostOptions& options) {
+  const Span span = span_of(reading.span);
+  const std::string cluster = fmt::format("{:016x}", reading.timescale.cluster);
+  std::array<char, SPANCLOCK_NAME_SIZE> timescale{};
+  spanclock_timescale_to_text(&reading.timescale, timescale.data());
+  if (options.json) {
+    print_json({{"earliest_ns", reading.span.earliest_ns},
+                {"latest_ns", reading.span.latest_ns},
+                {"half_width_ns", span.half_width().count()},
+                {"scope", options.scope},
+                {"cluster", cluster},
+                {"era", reading.timescale.era},
+                {"timescale", timescale.data()}});
   } else {
-    print(table_text({{"earliest", date_text(span.earliest), std::to_string(earliest)},
-                      {"latest", date_text(span.latest), std::to_string(latest)},
-                      {"half-width", duration_text(span.half_width())}}));
+    print(table_text(
+        {{"earliest", date_text(span.earliest), std::to_string(reading.span.earliest_ns)},
+         {"latest", date_text(span.latest), std::to_string(reading.span.latest_ns)},
+         {"half-width", duration_text(span.half_width())}}));
+    say("timescale   {}", timescale.data());
   }
   return ExitCode::ok;
+}
+
+// With the cause that `why` would give.
+std::string refusal_text(const HostOptions& options, int error) {
+  const auto state = inspect_host(options.page, options.scope);
+  const std::string text = page_error(options.page, options.scope, error);
+  return state && !state->span ? fmt::format("{}: {}", text, explain(*state).text()) : text;
 }
 
 ExitCode refuse(int error, std::string_view context) {
@@ -42,46 +57,52 @@ ExitCode read_remotely(const NowOptions& options) {
   if (error != 0) return refuse(error, options.config);
   const std::unique_ptr<spanclock_remote, decltype(&spanclock_remote_close)> remote(
       opened, spanclock_remote_close);
-  spanclock_span span{};
-  error = spanclock_remote_now(remote.get(), options.timeout.count(), &span);
-  return error == 0 ? show(span_of(span), options.json) : refuse(error, "asking the servers");
+  spanclock_reading reading{};
+  error = spanclock_remote_now(remote.get(), options.timeout.count(), &reading.span);
+  return error == 0 ? show(reading, options) : refuse(error, "asking the servers");
 }
 
 // At boot, the page's folder comes only with the agent.
-Result<ClockHandle> open_patiently(const std::string& page, Steady::time_point deadline) {
-  const Path folder = absolute(Path(page_path(page))).parent_path();
+Result<ClockHandle> open_patiently(const HostOptions& options, Steady::time_point deadline) {
+  const Path folder = absolute(Path(page_path(options.page))).parent_path();
   std::error_code denied;
   while (!exists(folder, denied) && !denied && Steady::now() < deadline)
     std::this_thread::sleep_for(20ms);
-  return open_clock(page);
+  return open_clock(options.page, options.scope);
 }
 
 }  // namespace
 
 ExitCode run_now(const NowOptions& options) {
   if (options.remote) return read_remotely(options);
-  const auto span = read_span(options.page);
-  return span ? show(*span, options.json) : complain(ExitCode::failed, span.error());
+  const auto clock = open_clock(options.page, options.scope);
+  if (!clock) return complain(ExitCode::failed, clock.error());
+  spanclock_reading reading{};
+  const int error = spanclock_read(clock->get(), &reading);
+  return error == 0 ? show(reading, options)
+                    : complain(ExitCode::failed, refusal_text(options, error));
 }
 
 ExitCode run_wait(const WaitOptions& options) {
   const auto deadline = Steady::now() + options.timeout;
   const auto left = [&] { return std::max<Duration>(deadline - Steady::now(), 0ns).count(); };
-  const auto clock = open_patiently(options.page, deadline);
+  const auto clock = open_patiently(options, deadline);
   if (!clock)
     return complain(left() == 0 ? ExitCode::unavailable : ExitCode::failed, clock.error());
-  spanclock_span span{};
+  spanclock_reading reading{};
   int error = spanclock_wait_ready(clock->get(), left());
   if (error == 0 && options.past_ns)
     error = spanclock_wait_past(clock->get(), *options.past_ns, left());
-  if (error == 0) error = spanclock_now(clock->get(), &span);
+  if (error == 0) error = spanclock_read(clock->get(), &reading);
   if (error == 0 && !options.past_ns && !options.ready)
-    error = spanclock_wait_past(clock->get(), span.latest_ns, left());
-  if (error == 0) return show(span_of(span), options.json);
-  if (const auto read = read_span(options.page); !read && error == SPANCLOCK_ERR_TIMEOUT) {
-    return complain(ExitCode::unavailable, "timed out; " + read.error());
-  }
-  return refuse(error, page_path(options.page));
+    error = spanclock_wait_past(clock->get(), reading.span.latest_ns, left());
+  if (error == 0) return show(reading, options);
+  if (error != SPANCLOCK_ERR_TIMEOUT)
+    return complain(ExitCode::failed, refusal_text(options, error));
+  const int refusal = spanclock_read(clock->get(), &reading);
+  return complain(ExitCode::unavailable, refusal != 0
+                                             ? "timed out; " + refusal_text(options, refusal)
+                                             : refusal_text(options, error));
 }
 
 }  // namespace sc::cli

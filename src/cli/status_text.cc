@@ -85,14 +85,21 @@ std::string state_text(const ClusterView& view, const Member& member) {
   return view.is_anchor(member) ? state + ", anchor" : state;
 }
 
+std::string key_text(const KeyStage& keys) {
+  if (keys.oldest == keys.newest) return std::to_string(keys.sends_with);
+  return fmt::format("{}, accepts {} to {}", keys.sends_with, keys.oldest, keys.newest);
+}
+
 std::string servers_text(const ClusterView& view) {
-  std::vector<Row> rows{{"SERVER", "SITE", "STATE", "EPOCH", "HALF-WIDTH", "CLOCK FAULTS"}};
+  std::vector<Row> rows{
+      {"SERVER", "SITE", "STATE", "EPOCH", "HALF-WIDTH", "CLOCK FAULTS", "VERSION", "KEY"}};
   for (const Member& member : view.roster.members) {
     Row& row = rows.emplace_back(Row{member.name, member.site, state_text(view, member)});
     if (const ServerStatus* status = view.status_of(member.id())) {
-      row.insert(row.end(), {std::to_string(status->epoch),
-                             status->span ? duration_text(status->span->half_width()) : "no time",
-                             std::to_string(status->clock_faults)});
+      row.insert(row.end(),
+                 {std::to_string(status->epoch),
+                  status->span ? duration_text(status->span->half_width()) : "no time",
+                  std::to_string(status->clock_faults), status->version, key_text(status->keys)});
     }
   }
   return table_text(rows);

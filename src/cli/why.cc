@@ -1,28 +1,19 @@
 // `why` and `health`.
 
 #include <algorithm>
-#include <map>
 #include <nlohmann/json.hpp>
 
 #include "admin/text.h"
 #include "cli/commands.h"
-#include "cli/host.h"
+#include "cli/explanation.h"
 
 namespace sc::cli {
 namespace {
 
-const char* meaning_of(std::string_view part) {
-  static const std::map<std::string_view, const char*> meanings{
-      {"geography", "the distance between sites; their coordinates narrow it"},
-      {"frame_age", "drift since the last steering frame; frame_ms sets it"},
-      {"takeover", "drift while no frame came: see `spanclock status`"},
-      {"hop", "the round trip from the server to its anchor"},
-      {"poll_age", "drift since the server asked its anchor"},
-      {"recovery", "left by an outage or a recovery, and being slewed away"},
-      {"host_hop", "the round trip from this host to its servers"},
-      {"host_poll_age", "drift since this host's last sync; poll_ms sets it"},
-      {"margin", "fixed, for skew between CPUs"}};
-  return meanings.at(part);
+Json ns_or_null(std::optional<Duration> value) { return value ? Json(value->count()) : Json(); }
+
+Json half_width_json(const HostState& state) {
+  return state.span ? Json(state.span->half_width().count()) : Json();
 }
 
 std::vector<SourceReport> sources_of(const HostState& state) {
@@ -46,15 +37,32 @@ Json source_json(const SourceReport& source, const HostState& state) {
           {"heard_ago_ns", state.now ? if_heard(*state.now - source.heard) : Json()}};
 }
 
-Json why_json(const HostState& state) {
+Json scopes_json(const HostStates& states) {
+  Json scopes = Json::array();
+  for (const HostState& state : states) {
+    scopes.push_back({{"name", state.scope_name},
+                      {"kind", name_of(state.scope)},
+                      {"half_width_ns", half_width_json(state)}});
+  }
+  return scopes;
+}
+
+Json why_json(const HostState& state, const HostStates& all) {
+  const Explanation why = explain(state);
   Json sources = Json::array();
   for (const SourceReport& source : sources_of(state))
     sources.push_back(source_json(source, state));
   const DoubtfulWindow& doubt = state.doubtful;
   return {{"state", state.agent_silent() ? "stopped" : wording(state.report.state).name},
-          {"half_width_ns", state.span ? Json(state.span->half_width().count()) : Json()},
+          {"scope", state.scope_name},
+          {"half_width_ns", half_width_json(state)},
           {"refusal", state.span ? Json() : Json(state.span.error())},
-          {"age_ns", state.age ? Json(state.age->count()) : Json()},
+          {"cause", why.cause},
+          {"ends_in_ns", ns_or_null(why.ends_in)},
+          {"refuses_in_ns", ns_or_null(why.refuses_in)},
+          {"warnings", state.warnings()},
+          {"scopes", scopes_json(all)},
+          {"age_ns", ns_or_null(state.age)},
           {"poll_ns", state.report.poll.count()},
           {"other_site", state.report.other_site != 0},
           {"parts", state.span ? parts_json(state.parts()) : Json()},
@@ -72,12 +80,14 @@ std::string summary_text(const HostState& state) {
           : wording(state.report.state);
   std::vector<Row> rows{{"half-width", state.span ? duration_text(state.span->half_width())
                                                   : "REFUSED: " + state.span.error()},
+                        {"cause", explain(state).text()},
                         {"agent", fmt::format("{}: {}", agent.name, agent.meaning)}};
   if (state.age) {
     rows.push_back({"last sync", fmt::format("{} ago; it asks every {}", duration_text(*state.age),
                                              duration_text(state.report.poll))});
   }
   if (state.report.other_site != 0) rows.push_back({"note", "its time comes from another site"});
+  for (const std::string& warning : state.warnings()) rows.push_back({"WARNING", warning});
   if (const DoubtfulWindow& doubt = state.doubtful; doubt.count > 0) {
     rows.push_back(
         {"DOUBTFUL",
@@ -95,8 +105,17 @@ std::string parts_text(const HostState& state) {
   std::ranges::sort(parts, std::greater{}, &NamedParts::value_type::second);
   std::vector<Row> rows{{"PART", "SIZE", "WHAT IT IS"}};
   for (const auto& [name, part] : parts)
-    rows.push_back({std::string(name), duration_text(part), meaning_of(name)});
+    rows.push_back({std::string(name), duration_text(part), std::string(meaning_of(name))});
   return parts.empty() ? "" : '\n' + table_text(rows);
+}
+
+std::string scopes_text(const HostStates& states) {
+  std::vector<Row> rows{{"SCOPE", "KIND", "HALF-WIDTH"}};
+  for (const HostState& state : states) {
+    rows.push_back({state.scope_name, name_of(state.scope),
+                    state.span ? duration_text(state.span->half_width()) : "REFUSED"});
+  }
+  return '\n' + table_text(rows);
 }
 
 std::string sources_text(const HostState& state) {
@@ -116,30 +135,34 @@ std::string sources_text(const HostState& state) {
 }  // namespace
 
 ExitCode run_why(const HostOptions& options) {
-  const auto state = inspect_host(options.page);
+  const auto all = inspect_scopes(options.page);
+  const auto state =
+      all.and_then([&](const HostStates& s) { return choose_scope(s, options.scope); });
   if (!state) return complain(ExitCode::failed, state.error());
   if (options.json) {
-    print_json(why_json(*state));
+    print_json(why_json(*state, *all));
   } else {
-    print(summary_text(*state) + parts_text(*state) + sources_text(*state));
+    print(summary_text(*state) + parts_text(*state) + scopes_text(*all) + sources_text(*state));
   }
   return ExitCode::ok;
 }
 
 ExitCode run_health(const HealthOptions& options) {
-  const auto state = inspect_host(options.page);
+  const auto state = inspect_host(options.page, options.scope);
+  const auto warnings = state ? state->warnings() : std::vector<std::string>{};
   const Result<> health =
       state.and_then([&](const HostState& s) { return s.health(options.limit); });
   if (options.json) {
     print_json({{"healthy", health.has_value()},
                 {"reason", health ? Json() : Json(health.error())},
-                {"half_width_ns",
-                 state && state->span ? Json(state->span->half_width().count()) : Json()}});
+                {"half_width_ns", state ? half_width_json(*state) : Json()},
+                {"warnings", warnings}});
   } else if (health) {
     say("healthy: the half-width is {}", duration_text(state->span->half_width()));
   } else {
     say("unhealthy: {}", health.error());
   }
+  if (state && state->unused_vmclock) warn(*state->unused_vmclock);
   return health ? ExitCode::ok : ExitCode::unhealthy;
 }
 

@@ -49,14 +49,12 @@ HostVerdict HostTable::judge(const Entry& entry, Duration now) const {
     troubles.add(Trouble::silent);
     return verdict;
   }
-  const KeyRing& ring = keys_.host_master;
+  const KeyStage keys = KeyStage::of(keys_.host_master);
   troubles.add(Trouble::refusing, !entry.last.half_width);
   troubles.add(Trouble::wide, card.wide || entry.last.half_width >= kPromisedHalfWidth);
   troubles.add(Trouble::not_syncing, !card.syncing);
   troubles.add(Trouble::doubtful, card.doubtful);
-  troubles.add(Trouble::old_key,
-               entry.last.key < ring.front().generation ||
-                   card.newest_key < std::ranges::max(ring, {}, &Key::generation).generation);
+  troubles.add(Trouble::old_key, entry.last.key < keys.sends_with || card.newest_key < keys.newest);
   troubles.add(Trouble::old_version, strverscmp(card.version.c_str(), version_.c_str()) < 0);
   return verdict;
 }

@@ -26,6 +26,7 @@ struct ServerSnapshot {
   std::shared_ptr<const Roster> roster;  // null until known
   AdminKeys admin;                       // to ask the other members, while someone watches the page
   std::vector<DaemonCounter> counters;
+  bool vmclock_unused = false;
 };
 
 class Monitor {

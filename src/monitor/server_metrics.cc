@@ -32,6 +32,23 @@ void add_roles(Exposition& out, const ServerSnapshot& snapshot) {
             status.wait ? in_seconds(status.wait->so_far) : 0);
 }
 
+void add_software(Exposition& out, const ServerSnapshot& snapshot) {
+  const ServerStatus& status = snapshot.status;
+  out.begin_gauge("version_info", "1, with the program's version as a label.");
+  out.sample({{"version", status.version}}, 1);
+  out.gauge("offered_feature_level", "The highest that this program offers.", status.feature_level);
+  if (snapshot.roster) {
+    out.gauge("feature_level", "The one that the cluster uses.",
+              snapshot.roster->settings.feature_level);
+  }
+  out.begin_gauge("key_generation", "The one that it sends with, and the range that it accepts.");
+  out.sample({{"key", "sends_with"}}, status.keys.sends_with);
+  out.sample({{"key", "oldest"}}, status.keys.oldest);
+  out.sample({{"key", "newest"}}, status.keys.newest);
+  out.gauge("vmclock_unused", "1 if the machine has a VMClock that this server doesn't watch.",
+            flag(snapshot.vmclock_unused));
+}
+
 void add_widths(Exposition& out, const ServerSnapshot& snapshot) {
   const ServerStatus& status = snapshot.status;
   out.gauge("serving", "1 while it has time to give to hosts.", flag(status.span.has_value()));
@@ -109,6 +126,7 @@ std::string server_metrics(const ServerSnapshot& snapshot, Duration age, const C
   out.gauge("snapshot_age_seconds", "The age of these values. It grows if the server is stuck.",
             in_seconds(age));
   add_roles(out, snapshot);
+  add_software(out, snapshot);
   add_widths(out, snapshot);
   add_scopes(out, snapshot);
   if (census != nullptr && snapshot.roster) add_hosts(out, *census, *snapshot.roster);

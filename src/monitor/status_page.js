@@ -140,8 +140,9 @@ function showTables(status) {
   fillWidths("scopes", ["scope", "kind"], status.scopes, (scope) => [scope.name, scope.kind]);
   fillTable("hosts", ["site", "heard", "median", "90%", "99%", "widest", "in trouble"],
             (status.hosts?.sites ?? []).map(hostsRow));
-  fillTable("servers", ["server", "site", "address", "state", "half-width"], status.members.map((m) => ({
-    cells: [m.name, m.site, m.address, m.state.replace("_", " ") + (m.anchor ? ", anchor" : ""), width(m.half_width_ns)],
+  fillTable("servers", ["server", "site", "address", "state", "half-width", "version", "key"], status.members.map((m) => ({
+    cells: [m.name, m.site, m.address, m.state.replace("_", " ") + (m.anchor ? ", anchor" : ""), width(m.half_width_ns),
+            m.version ?? "–", m.keys?.sends_with ?? "–"],
     tone: {unreachable: "bad", steering: "good", following: ""}[m.state] ?? "warn",
   })));
 }

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kSnapshotPeriod = 100ms;
 // Reply threads don't wake this one for a handback: under a flood it would never sleep.
 constexpr Duration kHandbackPeriod = 5ms;
+constexpr Duration kVmClockPeriod = 5s;
 
 }  // namespace
 
@@ -67,6 +68,7 @@ Result<> ControlLoop::run() {
     if (before.oscillator == oscillator_ && server_.next_timer() <= before.ticks) {
       run_timer(read_clock());
     }
+    look_for_vmclock();
     brief_reply_threads();
     follow_roster();
     if (const auto now = std::chrono::steady_clock::now(); monitor_ && now >= next_snapshot_) {
@@ -76,6 +78,16 @@ Result<> ControlLoop::run() {
     sleep();
   }
   return outcome_;
+}
+
+// It may become readable only after this process has started, as when udev is late.
+void ControlLoop::look_for_vmclock() {
+  const auto now = std::chrono::steady_clock::now();
+  if (now < next_vmclock_look_) return;
+  next_vmclock_look_ = now + kVmClockPeriod;
+  if (held_.clock.adopt_vmclock())
+    log(Level::info, "now watching the VMClock {}", held_.clock.options().vmclock);
+  vmclock_unused_ = unused_vmclock(held_.clock.options()).has_value();
 }
 
 void ControlLoop::sleep() {
@@ -228,7 +240,8 @@ ServerSnapshot ControlLoop::snapshot(const Now& now) {
        {"control_unsent", "Control datagrams that the kernel refused.", counts_.unsent},
        {"transmit_stamps", "Transmit stamps that the kernel gave.", counts_.transmit_stamps},
        {"saves", "Records written to disk and fsynced.", counts_.saves},
-       {"failed_saves", "Records that could not be written or fsynced.", counts_.failed_saves}}};
+       {"failed_saves", "Records that could not be written or fsynced.", counts_.failed_saves}},
+      vmclock_unused_};
 }
 
 }  // namespace sc

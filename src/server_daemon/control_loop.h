@@ -43,6 +43,7 @@ class ControlLoop {
   Now first_reading();
   Now read_clock();
   void sleep();
+  void look_for_vmclock();
   void take_stamps();
   void take_packets(std::span<const Received> batch);
   void take_saved();
@@ -73,6 +74,8 @@ class ControlLoop {
   std::array<pollfd, kLanes + 1> fds_{};
   std::vector<ControlPort::Stamped> stamps_;
   std::chrono::steady_clock::time_point next_snapshot_;
+  std::chrono::steady_clock::time_point next_vmclock_look_;
+  bool vmclock_unused_ = false;
 
   DiskThread disk_;
   FleetThread fleet_;

@@ -70,6 +70,8 @@ Result<Holdings> take_holdings(const ServerConfig& config, const ServerKeys& key
   auto memo = note_file->load();
   auto clock = open_clock(config, memo);
   if (!clock) return tl::unexpected(clock.error());
+  if (const auto unused = unused_vmclock(clock->options()); unused && config.vmclock.empty())
+    write_log(Level::warning, *unused);
   auto disk = read_file_if_present(state_file(config.data_dir));
   if (!disk) return tl::unexpected(disk.error());
   const bool vouched = memo && settle_disk(config.data_dir);

@@ -45,6 +45,42 @@ TEST(View, NamesSilentServersAndUnmaskedSites) {
   EXPECT_THAT(summarize_warnings(view), Contains(HasSubstr("site east is unmasked")));
 }
 
+TEST(View, AWideSiteIsToldItsCauseAndHowLongItLasts) {
+  ClusterView view = two_sites();
+  view.statuses[id_of("e1")].era = {1, 100, 150, 250ms};
+  view.statuses[id_of("e2")].span = Span{}.padded(109ms);
+  view.statuses[id_of("e2")].parts = {.geography = 4ms, .recovery = 105ms};
+  EXPECT_THAT(summarize_warnings(view),
+              ElementsAre(HasSubstr("105 ms is left from an outage or a recovery, and will be "
+                                    "slewed away in about 11.7 min")));
+}
+
+TEST(View, AScopeCountsOnlyTimeThatIsItsOwn) {
+  ClusterView view = two_sites();
+  view.roster.settings.regions = {{"coast", {"east"}}, {"desert", {"no servers"}}};
+  view.statuses[id_of("e1")].scopes = {{Scope::region, id_of("coast"), Span{}.padded(300us)},
+                                       {Scope::site, id_of("east"), Span{}.padded(50us)}};
+  view.statuses[id_of("e2")].scopes = {{Scope::region, id_of("former"), Span{}.padded(900us)},
+                                       {Scope::site, id_of("east"), Span{}.padded(70us)}};
+  std::vector<std::string> rows;
+  for (const ScopeSummary& scope : summarize_scopes(view)) {
+    rows.push_back(fmt::format("{} {} {}/{} {}", name_of(scope.kind), scope.name, scope.serving,
+                               scope.servers, scope.half_width.value_or(0us) / 1us));
+  }
+  EXPECT_THAT(rows, ElementsAre("region coast 1/2 300", "site east 2/2 70", "site west 0/1 0"));
+}
+
+TEST(View, FollowsAnUpgradeToItsLastStep) {
+  ClusterView view = two_sites();
+  for (auto& [id, status] : view.statuses) {
+    status.version = "0.3.0";
+    status.feature_level = kFeatureLevel + 1;
+    EXPECT_THAT(summarize_warnings(view),
+                ElementsAre(HasSubstr(id == view.statuses.rbegin()->first ? "--feature-level"
+                                                                          : "different versions")));
+  }
+}
+
 TEST(View, GeographyIsAQuarterOfWhatFloorsLeave) {
   ClusterView view = two_sites();
   view.statuses[id_of("e1")].distances = {{id_of("west"), 17ms}};

@@ -1,1 +1,1 @@
-spanclock_test(cli spanclock_test_support spanclock_clock spanclock_static Threads::Threads)
+spanclock_test(cli spanclock_cli spanclock_test_support spanclock_clock spanclock_static Threads::Threads)

@@ -59,6 +59,35 @@ TEST(Host, WhyAccountsForTheWidthAndNamesASilentServer) {
   EXPECT_TRUE(ended(spanclock({"why", "--page", cluster.page()}), 0, address));
 }
 
+TEST(Host, AStampNamesItsTimescaleAndAnUnknownScopeIsAnError) {
+  const TestCluster cluster;
+  const auto stamp = ask("now", cluster.page());
+  EXPECT_EQ(stamp.at("era"), cluster.status().at("era"));
+  EXPECT_EQ(stamp.at("timescale"),
+            fmt::format("{}/{}/cluster", stamp.at("cluster").get<std::string>(),
+                        stamp.at("era").get<uint64_t>()));
+  for (const char* command : {"now", "wait", "why"}) {
+    EXPECT_TRUE(ended(spanclock({command, "--scope", "mars", "--page", cluster.page()}), 1,
+                      "no scope 'mars'; it has 'cluster'"));
+  }
+}
+
+TEST(Host, AMistypedSiteIsUnhealthyUntilTheClusterKnowsIt) {
+  const TestCluster cluster;
+  const Path page = cluster.dir() / "page";
+  const Running agent({program("spanclock-agent"), "--config", cluster.dir() / "hosts/a/agent.toml",
+                       "--page", page, "--site", "aa", "--name", "typo"});
+  const auto comes_to = [](const Words& argv, int code, const char* words) {
+    return eventually([&] { return static_cast<bool>(ended(run(argv), code, words)); });
+  };
+  const Words health{program("spanclock"), "health", "--page", page};
+  EXPECT_TRUE(comes_to(health, 4, "knows no site"));
+  EXPECT_TRUE(
+      comes_to(cluster.admin_argv({"status", "--check"}), 4, "not_syncing: 1 host(s), typo"));
+  EXPECT_TRUE(ended(cluster.admin({"settings", "set", "--host-site", "aa"}), 0));
+  EXPECT_TRUE(comes_to(health, 0, "healthy"));
+}
+
 TEST(Host, WhyShowsTheWindowOfAJump) {
   const TestCluster cluster({.drift_ppm = 0});
   EXPECT_TRUE(ask("why", cluster.page()).at("doubtful").is_null());

@@ -106,8 +106,10 @@ TEST_F(Init, WarnsOfAGeographyThatCannotMeetThePromise) {
   EXPECT_EQ(near.err, "");
   EXPECT_TRUE(ended(init(sites, {"--round-trip", "a,b,24"}), 0, "can't meet 5 ms"));
   EXPECT_EQ(init(sites, {"--round-trip", "a,b,24", "--floor", "a,b,5"}).err, "");
+  EXPECT_TRUE(ended(init(sites, {"--round-trip", "a,b,16", "--anchor-sites", "a"}), 0,
+                    "b is not among anchor_sites"));
   EXPECT_TRUE(
-      ended(init(sites, {"--round-trip", "a,b,16", "--anchor-sites", "a"}), 0, "b has no anchor"));
+      ended(init(sites, {"--host-site", "d", "--round-trip", "a,d,16"}), 0, "d has no server"));
   // New York and Tokyo.
   EXPECT_TRUE(ended(init(sites, {"--place", "a,40.7,-74", "--place", "b,35.7,139.7"}), 0,
                     "can't meet 5 ms"));
@@ -123,6 +125,13 @@ TEST_F(Init, RefusesWhatIsImpossibleAndWritesNothing) {
   EXPECT_TRUE(ended(init("a", {"--refuse-ms", "300"}), 2, "250"));
   EXPECT_TRUE(ended(init("a", {"--from", "cluster.toml"}), 2, "excludes"));
   EXPECT_TRUE(ended(init("ab", {"--round-trip", "a,b,10", "--floor", "a,b,6"}), 2, "round trip"));
+  EXPECT_TRUE(ended(init("a", {"--server", "s2,a,[::1]"}), 2, "IPv6 loopback"));
+  EXPECT_TRUE(ended(init("a", {"--server", "s2,b,127.0.0.2,192.0.2.1"}), 2, "routable IPv4"));
+  EXPECT_TRUE(ended(init("", {"--server", "s1,a,192.0.2.1", "--server", "s2,a,[2001:db8::1]"}), 2,
+                    "routable IPv6"));
+  EXPECT_TRUE(ended(init("a", {"--server", "caf\xe9,a,127.0.0.2"}), 2, "UTF-8"));
+  EXPECT_TRUE(ended(init("a", {"--server", "s2,caf\xe9,127.0.0.2"}), 2, "UTF-8"));
+  EXPECT_TRUE(ended(init("a", {"--host-site", "caf\xe9"}), 2, "UTF-8"));
   EXPECT_TRUE(is_empty(folder.path()));
 }
 

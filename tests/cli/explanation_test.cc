@@ -1,0 +1,59 @@
+#include "cli/explanation.h"
+
+#include <gmock/gmock.h>
+
+namespace sc::cli {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr LocalTime kNow{1h};
+
+// It has just synced with servers that are `recovery` wider than their geography.
+HostState host(Duration recovery = 0ns) {
+  HostState state{.report = {.state = AgentState::synced, .poll = 200ms},
+                  .era = {1, 100, 150, 250ms},
+                  .now = kNow,
+                  .age = 0ns};
+  state.report.width.cluster().server = {.geography = 4ms, .recovery = recovery};
+  state.span = Span{}.padded(4ms + recovery);
+  if (4ms + recovery > 250ms) state.span = fail("too wide");
+  return state;
+}
+
+TEST(Explanation, NamesTheLargestPartOfAHealthyWidth) {
+  const Explanation why = explain(host());
+  EXPECT_THAT(why.text(), HasSubstr("4 ms is the distance"));
+  EXPECT_EQ(why.ends_in, std::nullopt);
+  EXPECT_EQ(why.refuses_in, std::nullopt);
+}
+
+TEST(Explanation, SaysHowLongARecoveryWidensOrRefuses) {
+  EXPECT_THAT(explain(host(105ms)).text(),
+              HasSubstr("a recovery, and will be slewed away in about 11.7 min"));
+  EXPECT_EQ(explain(host(105ms)).ends_in, 700s);
+  EXPECT_EQ(explain(host(261ms)).ends_in, 100s);
+  EXPECT_THAT(host(261ms).health(5ms).error(), HasSubstr("reads work again in about 100 s"));
+}
+
+TEST(Explanation, GivesTheServersOutageAndNotThePollsAge) {
+  HostState state = host();
+  state.report.state = AgentState::coasting;
+  state.report.outage = {Outage::Cause::time_lost, 100};
+  state.report.outage_heard = kNow - 10s;
+  state.span = Span{}.padded(215ms);
+  const Explanation why = explain(state);
+  EXPECT_THAT(why.cause, HasSubstr(state.report.outage.why()));
+  EXPECT_EQ(why.ends_in, 90s);
+  EXPECT_THAT(why.text(), HasSubstr("reads are refused in 100 s"));
+}
+
+TEST(Explanation, ADeadAgentOutranksWhatItLastHeard) {
+  HostState state = host();
+  state.report.outage = {Outage::Cause::no_steerer};
+  state.age = 30s;
+  EXPECT_THAT(explain(state).cause, HasSubstr("the agent has stopped"));
+}
+
+}  // namespace
+}  // namespace sc::cli
