@@ -9,9 +9,9 @@
 #include "agent/agent.h"
 #include "agent_daemon/card_keeper.h"
 #include "agent_daemon/port_watch.h"
-#include "agent_daemon/seeds.h"
 #include "clock/clock.h"
 #include "config/node_config.h"
+#include "os/seeds.h"
 #include "os/udp.h"
 #include "page/page.h"
 

@@ -157,6 +157,8 @@ struct KeyOptions {
   std::string site;
   std::string name;
   std::string step;
+  bool force = false;
+  Duration timeout = 3s;
   bool json = false;
 };
 

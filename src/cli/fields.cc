@@ -148,10 +148,12 @@ Result<Member> make_member(const std::string& name, const std::string& site,
   return Member{name, site, near->front(), far->front()};
 }
 
-Result<Member> parse_server(const std::string& text) {
+Result<Member> parse_server(const std::string& text, HostNames& names) {
   const Fields fields("--server", text, "NAME,SITE,HOST[:PORT][,WAN_HOST[:PORT]]", 3, 4);
   return fields.finish(true).and_then([&](bool /*well_formed*/) {
-    return make_member(fields.text(0), fields.text(1), fields.text(2), fields.text(3));
+    auto member = make_member(fields.text(0), fields.text(1), fields.text(2), fields.text(3));
+    if (member) names.note(*member, fields.text(2), fields.text(3));
+    return member;
   });
 }
 

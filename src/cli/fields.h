@@ -16,7 +16,7 @@ Result<> check_name(const std::string& name);
 Result<Member> make_member(const std::string& name, const std::string& site,
                            const std::string& address, const std::string& wan_address);
 // NAME,SITE,ADDRESS[,WAN_ADDRESS]
-Result<Member> parse_server(const std::string& text);
+Result<Member> parse_server(const std::string& text, HostNames& names);
 // SITE,SITE,MS
 Result<SitePair> parse_round_trip(const std::string& text);
 

@@ -30,7 +30,7 @@ Result<Description> describe(const InitOptions& options) {
   }
   Description description{.sites = options.settings.host_sites};
   for (const std::string& text : options.servers) {
-    const auto member = parse_server(text);
+    const auto member = parse_server(text, description.host_names);
     if (!member) return tl::unexpected(member.error());
     description.roster.members.push_back(*member);
     description.sites.push_back(member->site);

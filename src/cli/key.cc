@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cli/fields.h"
+#include "cli/key_check.h"
 #include "config/layout.h"
 
 namespace sc::cli {
@@ -64,7 +65,7 @@ Result<> issue(const Layout& layout, const std::string& name, const std::string&
     // The layout names the folder after the site, so the seeds are chosen here.
     return lay_out_site(layout, name, members, {.adjust_agent = [&](AgentConfig& config) {
                           config.site = site;
-                          config.seeds = seeds_for(site, members);
+                          config.seeds = seeds_for(site, members, host_names_in(layout));
                         }});
   });
 }
@@ -96,6 +97,9 @@ ExitCode run_key_rotate(const KeyOptions& options) {
       {"use", {RotationStep::use, "Once ALL have them, take the step `retire`."}},
       {"retire", {RotationStep::retire, "That ends the rotation."}}};
   const auto [step, next] = steps.at(options.step);
+  const ExitCode checked =
+      options.force ? ExitCode::ok : check_rotation(layout, step, options.timeout);
+  if (checked != ExitCode::ok) return checked;
   if (const auto done = rotate_keys(layout, step); !done)
     return complain(ExitCode::failed, done.error());
   list(layout, options.json);

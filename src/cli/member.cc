@@ -38,8 +38,10 @@ Result<Member> describe_joiner(const MemberOptions& options, const Layout& layou
 Result<> check_fit(const Member& joiner, Roster roster) {
   const Member* holder = roster.find(joiner.id());
   if (holder != nullptr && *holder != joiner) {
-    return fail("'{}' is a member already, in site {} at {}; remove it first, or use another name",
-                holder->name, holder->site, holder->address.text());
+    return fail(
+        "'{}' is a member already, in site {} at {}; to move it, change `address` in its "
+        "server.toml and restart it",
+        holder->name, holder->site, holder->address.text());
   }
   if (holder != nullptr) return validate(roster);
   // It may be meant, with `listen` on every server, as when a cluster moves to IPv6.
@@ -53,7 +55,7 @@ Result<> check_fit(const Member& joiner, Roster roster) {
 }
 
 Result<> write_files(const Layout& layout, const Member& joiner, ClusterId cluster,
-                     const Roster& roster) {
+                     const Roster& roster, const HostNames& names) {
   const auto keys = load_server_keys(layout.cluster_keys());
   if (!keys) {
     return fail("{}\nGive the folder from `spanclock init` with --dir, or pass --no-files.",
@@ -66,7 +68,8 @@ Result<> write_files(const Layout& layout, const Member& joiner, ClusterId clust
                 layout.server_folder(joiner.name).native(), earlier->site, earlier->address.text());
   }
   if (earlier) return {};
-  if (!LocalCluster::found_in(layout)) return lay_out_joiner(layout, joiner, roster.members);
+  if (!LocalCluster::found_in(layout))
+    return lay_out_joiner(layout, joiner, roster.members, {.host_names = names});
   return LocalCluster::load(layout).and_then(
       [&](const LocalCluster& local) { return local.lay_out_joiner(joiner, roster.members); });
 }
@@ -91,7 +94,9 @@ ExitCode add(const MemberOptions& options, const Member& joiner, Session& sessio
   if (const auto fits = check_fit(joiner, roster); !fits)
     return complain(ExitCode::failed, fits.error());
   if (!options.no_files) {
-    const auto written = write_files(layout, joiner, session.cluster(), roster);
+    HostNames names;
+    names.note(joiner, options.address, options.wan_address);
+    const auto written = write_files(layout, joiner, session.cluster(), roster, names);
     if (!written) return complain(ExitCode::bad_input, written.error());
     note(
         fmt::format("The server's files are in {}. It starts with:\n  spanclock-server --config {}",

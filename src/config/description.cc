@@ -113,7 +113,7 @@ Result<Description> load_description(const Path& file) {
   Roster& roster = description.roster;
   top->require({"server"});
   for (const Table& entry : top->tables("server")) {
-    roster.members.push_back(read_member(entry));
+    roster.members.push_back(read_member(entry, description.host_names));
     note_site(entry, "site", roster.members.back().site, description.sites);
     if (roster.members.size() <= kMostServers + 1) check_so_far(entry, roster);
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/roster.h"
+#include "config/host_names.h"
 #include "config/table.h"
 
 namespace sc {
@@ -23,6 +24,7 @@ std::vector<Region> read_regions(const Table& top, const std::vector<std::string
 struct Description {
   Roster roster;
   std::vector<std::string> sites;  // all that have hosts, with or without servers
+  HostNames host_names;
 };
 
 // Resolves the servers' host names, and validates the roster.

@@ -23,12 +23,13 @@ std::optional<Address> read_address(const Table& table, std::string_view key) {
   return std::nullopt;
 }
 
-Member read_member(const Table& table) {
+Member read_member(const Table& table, HostNames& names) {
   table.require({"name", "site", "address"});
   Member member{.name = read_name(table, "name"),
                 .site = read_name(table, "site"),
                 .address = read_address(table, "address").value_or(Address{})};
   member.wan_address = read_address(table, "wan_address").value_or(member.address);
+  names.note(member, table.text("address").value_or(""), table.text("wan_address").value_or(""));
   return member;
 }
 

@@ -3,6 +3,7 @@
 // Values that several kinds of configuration file share. Errors come out of `Table::finish`.
 
 #include "cluster/roster.h"
+#include "config/host_names.h"
 #include "config/table.h"
 
 namespace sc {
@@ -14,7 +15,7 @@ std::string read_name(const Table& table, std::string_view key);
 std::optional<Address> read_address(const Table& table, std::string_view key);
 
 // The keys `name`, `site`, `address` and `wan_address`.
-Member read_member(const Table& table);
+Member read_member(const Table& table, HostNames& names);
 
 // The keys `latitude`, `longitude` and `radius_m`. Nothing if the entry has none of them.
 std::optional<Place> read_place(const Table& entry, const std::string& site);

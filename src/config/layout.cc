@@ -22,10 +22,11 @@ Result<> write_server(const Layout& layout, const ServerKeys& keys, const Member
                       const std::vector<Member>& members, const std::optional<Bytes>& record,
                       const LayoutOptions& options) {
   ServerConfig config{.self = self,
-                      .seeds = seeds_for(self.site, members, self.name),
+                      .seeds = seeds_for(self.site, members, options.host_names, self.name),
                       .keys = layout.server_keys(self.name),
                       .data_dir = layout.data_dir(self.name),
-                      .http = Address::v4(0x7f000001, self.address.control().control().port)};
+                      .http = Address::v4(0x7f000001, self.address.control().control().port),
+                      .host_names = options.host_names};
   if (options.adjust_server) options.adjust_server(config);
   auto done = make_folder(layout.server_folder(self.name), options.sync);
   if (done) done = make_folder(config.data_dir, options.sync, kDataFolderMode);
@@ -37,8 +38,9 @@ Result<> write_server(const Layout& layout, const ServerKeys& keys, const Member
 
 Result<> write_site(const Layout& layout, const ServerKeys& keys, const std::string& site,
                     const std::vector<Member>& members, const LayoutOptions& options) {
-  AgentConfig config{
-      .site = site, .seeds = seeds_for(site, members), .keys = layout.host_keys(site)};
+  AgentConfig config{.site = site,
+                     .seeds = seeds_for(site, members, options.host_names),
+                     .keys = layout.host_keys(site)};
   if (options.adjust_agent) options.adjust_agent(config);
   auto done = make_folder(layout.site_folder(site), options.sync);
   if (done) done = write_keys(config.keys, host_keys_of(keys, random_u64()), options.sync);
@@ -47,9 +49,9 @@ Result<> write_site(const Layout& layout, const ServerKeys& keys, const std::str
 }
 
 Result<> write_admin(const Layout& layout, const ServerKeys& keys,
-                     const std::vector<Member>& members, Sync sync) {
+                     const std::vector<Member>& members, const HostNames& names, Sync sync) {
   AdminConfig config{.keys = layout.admin_keys()};
-  for (const Member& member : members) config.seeds.push_back(member.address.text());
+  for (const Member& member : members) config.seeds.push_back(names.text(member, member.address));
   return write_keys(config.keys, admin_keys_of(keys), sync).and_then([&] {
     return write_config(layout.admin_config(), config, sync);
   });
@@ -72,7 +74,7 @@ Result<> spread_keys(const Layout& layout, const ServerKeys& keys) {
 
 }  // namespace
 
-Seeds seeds_for(const std::string& site, const std::vector<Member>& members,
+Seeds seeds_for(const std::string& site, const std::vector<Member>& members, const HostNames& names,
                 std::string_view except) {
   Seeds home;
   Seeds elsewhere;
@@ -82,7 +84,7 @@ Seeds seeds_for(const std::string& site, const std::vector<Member>& members,
     if (member.name == except || ++taken[member.site] > (near ? kSeedsAtHome : kSeedsElsewhere)) {
       continue;
     }
-    (near ? home : elsewhere).push_back(member.address_from(id_of(site)).text());
+    (near ? home : elsewhere).push_back(names.text(member, member.address_from(id_of(site))));
   }
   home.insert(home.end(), elsewhere.begin(), elsewhere.end());
   return home;
@@ -109,8 +111,17 @@ Result<std::vector<Member>> servers_in(const Layout& layout) {
   return servers;
 }
 
+HostNames host_names_in(const Layout& layout) {
+  HostNames names;
+  for (const Path& file : files_below(layout.folder() / "servers", "server.toml")) {
+    if (const auto config = load_server_config(file)) names.merge(config->host_names);
+  }
+  return names;
+}
+
 Result<> lay_out_cluster(const Layout& layout, const Description& description,
-                         const LayoutOptions& options) {
+                         LayoutOptions options) {
+  options.host_names.merge(description.host_names);
   const auto& members = description.roster.members;
   if (auto sound = validate(description.roster); !sound) return sound;
   const auto laid_out = [&](const Member& member) {
@@ -131,12 +142,13 @@ Result<> lay_out_cluster(const Layout& layout, const Description& description,
   for (const std::string& site : description.sites) {
     if (done) done = write_site(layout, keys, site, members, options);
   }
-  if (done) done = write_admin(layout, keys, members, options.sync);
+  if (done) done = write_admin(layout, keys, members, options.host_names, options.sync);
   return done;
 }
 
 Result<> lay_out_joiner(const Layout& layout, const Member& joiner,
-                        const std::vector<Member>& members, const LayoutOptions& options) {
+                        const std::vector<Member>& members, LayoutOptions options) {
+  options.host_names.merge(host_names_in(layout));
   if (auto sound = validate(Roster{.members = {joiner}}); !sound) return sound;
   return load_server_keys(layout.cluster_keys()).and_then([&](const ServerKeys& keys) {
     return write_server(layout, keys, joiner, members, std::nullopt, options);
@@ -144,7 +156,8 @@ Result<> lay_out_joiner(const Layout& layout, const Member& joiner,
 }
 
 Result<> lay_out_site(const Layout& layout, const std::string& site,
-                      const std::vector<Member>& members, const LayoutOptions& options) {
+                      const std::vector<Member>& members, LayoutOptions options) {
+  options.host_names.merge(host_names_in(layout));
   return load_server_keys(layout.cluster_keys()).and_then([&](const ServerKeys& keys) {
     return write_site(layout, keys, site, members, options);
   });

@@ -41,9 +41,12 @@ std::vector<Path> files_below(const Path& folder, const Path& name);
 // The servers that have files here, members or not.
 Result<std::vector<Member>> servers_in(const Layout& layout);
 
+// The names in their files, as far as those resolve.
+HostNames host_names_in(const Layout& layout);
+
 // A few servers of every site, those of `site` first.
 Seeds seeds_for(const std::string& site, const std::vector<Member>& members,
-                std::string_view except = {});
+                const HostNames& names = {}, std::string_view except = {});
 
 struct LayoutOptions {
   std::optional<uint64_t> first_counter;
@@ -51,19 +54,20 @@ struct LayoutOptions {
   // Each may change a configuration just before it is written.
   std::function<void(ServerConfig&)> adjust_server;
   std::function<void(AgentConfig&)> adjust_agent;
+  HostNames host_names;  // besides those of the description, or of the servers already laid out
 };
 
 // Makes new keys, and writes every file of a new cluster. Refuses a folder that holds one already.
 Result<> lay_out_cluster(const Layout& layout, const Description& description,
-                         const LayoutOptions& options = {});
+                         LayoutOptions options = {});
 
 // Writes the files of a server that joins later, with an empty disk. `members` become its seeds.
 Result<> lay_out_joiner(const Layout& layout, const Member& joiner,
-                        const std::vector<Member>& members, const LayoutOptions& options = {});
+                        const std::vector<Member>& members, LayoutOptions options = {});
 
 // Writes an agent configuration, with a new host key, for one more site.
 Result<> lay_out_site(const Layout& layout, const std::string& site,
-                      const std::vector<Member>& members, const LayoutOptions& options = {});
+                      const std::vector<Member>& members, LayoutOptions options = {});
 
 // Takes one step of a rotation in every key file of the folder. Safe to run again if cut short.
 Result<> rotate_keys(const Layout& layout, RotationStep step);

@@ -30,10 +30,11 @@ std::string read_vmclock(const Table& top) {
 }
 
 Result<ServerConfig> read_server(const Table& top) {
-  ServerConfig config{.self = read_member(top),
-                      .listen = read_address(top, "listen"),
-                      .seeds = read_seeds(top, false),
-                      .keys = read_keys_path(top)};
+  ServerConfig config;
+  config.self = read_member(top, config.host_names);
+  config.listen = read_address(top, "listen");
+  config.seeds = read_seeds(top, false);
+  config.keys = read_keys_path(top);
   if (const auto sound = validate(Roster{.members = {config.self}}); !sound) {
     top.reject("address", fmt::format("is unusable: {}", sound.error()));
   }
@@ -119,9 +120,9 @@ Result<> write_config(const Path& file, const ServerConfig& config, Sync sync) {
   Writer out(file);
   out.text("name", config.self.name);
   out.text("site", config.self.site);
-  out.address("address", config.self.address);
+  out.text("address", config.host_names.text(config.self, config.self.address));
   if (config.self.wan_address != config.self.address) {
-    out.address("wan_address", config.self.wan_address);
+    out.text("wan_address", config.host_names.text(config.self, config.self.wan_address));
   }
   out.address("listen", config.listen);
   out.seeds(config.seeds);

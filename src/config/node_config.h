@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/roster.h"
+#include "config/host_names.h"
 #include "os/files.h"
 
 namespace sc {
@@ -29,6 +30,7 @@ struct ServerConfig {
   unsigned reply_threads = 0;               // 0: one for each core, up to 8
   std::optional<Address> http;              // metrics, health and the status page
   std::string vmclock;                      // as in ClockOptions
+  HostNames host_names;                     // of `self`
   // [testing]
   Path software_clock;  // the file of a software clock to run on
   Path events;          // every event is appended to it, as JSON Lines

@@ -102,8 +102,13 @@ Desk::Answer Desk::answer(const AdminRequest& request) {
   return outcome(Kind::refused, "each server gives only its own status");
 }
 
+const Roster* Desk::shown_roster() const {
+  const Office* office = election_->office();
+  return office != nullptr ? &office->lasting_roster() : context_->store.roster().get();
+}
+
 Desk::Answer Desk::page(const AskRoster& ask) {
-  const auto& roster = context_->store.roster();
+  const Roster* roster = shown_roster();
   if (!roster) return outcome(Kind::pending, "this server knows no roster yet; ask another");
   auto pieces = cut_into_pieces(encode(*roster));
   return RosterPage{roster->version, std::move(pieces[ask.index < pieces.size() ? ask.index : 0])};
@@ -137,11 +142,11 @@ Outcome Desk::change(const AskChange& ask, Office& office) {
     const bool sure = office.roster_saved() && office.confirmed_after(at_hand.beat);
     return sure ? outcome(Kind::done) : outcome(Kind::pending, "a majority has yet to save it");
   }
+  if (!office.roster_saved())
+    return outcome(Kind::pending, "a majority has yet to save an earlier change");
   if (ask.against != roster.version && !planted("replay-accepted")) {
     return outcome(Kind::stale, "the roster has changed meanwhile");
   }
-  if (!office.roster_saved())
-    return outcome(Kind::pending, "a majority has yet to save an earlier change");
   return begin(*change, at_hand, office);
 }
 

@@ -15,6 +15,8 @@ class Desk {
 
   // Anything but AskStatus. `forwarder` is the server that passed it on, if any.
   void on_request(const ForwardedRequest& request, const std::optional<Origin>& forwarder);
+  // The one that administrators get. Null until known.
+  const Roster* shown_roster() const;
 
  private:
   using Answer = decltype(AdminReply::answer);

@@ -30,6 +30,8 @@ class Election {
 
   Office* office() { return office_ ? &*office_ : nullptr; }
   const Office* office() const { return office_ ? &*office_ : nullptr; }
+  const std::vector<Address>& seeds() const { return seeds_; }
+  void set_seeds(std::vector<Address> seeds) { seeds_ = std::move(seeds); }
   bool campaigning() const { return campaign_.has_value(); }
   // 0: none heard of late.
   ServerId steerer() const;

@@ -122,9 +122,31 @@ void Link::flush(Actions& out) {
   outbox_.clear();
 }
 
-std::optional<Address> Link::port_of(ServerId server) const {
+void Link::redirect(const Member& moved) {
+  if (const Member* member = listed(moved.id())) redirects_[moved.id()] = {*member, moved};
+  drop_outdated_redirects();
+}
+
+void Link::drop_outdated_redirects() {
+  std::erase_if(redirects_, [this](const auto& entry) {
+    const Member* member = listed(entry.first);
+    return member == nullptr || *member != entry.second.listed || *member == entry.second.moved;
+  });
+}
+
+const Member* Link::listed(ServerId server) const {
   const Seat* seat = store_->membership() ? store_->membership()->find(server) : nullptr;
-  return seat ? std::optional{port_of(seat->member)} : std::nullopt;
+  return seat != nullptr ? &seat->member : nullptr;
+}
+
+const Member* Link::find(ServerId server) const {
+  const auto redirected = redirects_.find(server);
+  return redirected != redirects_.end() ? &redirected->second.moved : listed(server);
+}
+
+std::optional<Address> Link::port_of(ServerId server) const {
+  const Member* member = find(server);
+  return member != nullptr ? std::optional{port_of(*member)} : std::nullopt;
 }
 
 void Link::post(const Address& port, const Envelope& envelope, const Packed& message,

@@ -56,6 +56,17 @@ class Link {
   // 0: none in use.
   ServerId relay(ServerId to, LocalTime now) const;
 
+  struct Redirect {
+    Member listed;  // on the roster, when the move was accepted
+    Member moved;
+  };
+  // Uses a member's new addresses until the roster's entry for it changes.
+  void redirect(const Member& moved);
+  void drop_outdated_redirects();
+  const std::map<ServerId, Redirect>& redirects() const { return redirects_; }
+  // A member, with the addresses in use for it. Null if it is none.
+  const Member* find(ServerId server) const;
+
   Address port_of(const Member& member) const { return member.address_from(site_).control(); }
   void flush(Actions& out);
 
@@ -65,6 +76,7 @@ class Link {
     LocalTime until;
   };
 
+  const Member* listed(ServerId server) const;
   std::optional<Address> port_of(ServerId server) const;
   bool make_whole(ServerId sender, Message& message, const Fragment& fragment);
   void post(const Address& port, const Envelope& envelope, const Packed& message, uint64_t tag = 0);
@@ -75,6 +87,7 @@ class Link {
   SiteId site_;
   ServerKeys keys_;
   std::map<ServerId, Relay> relays_;
+  std::map<ServerId, Redirect> redirects_;
   Reassembly reassembly_;
   std::vector<Outgoing> outbox_;
   uint64_t rejected_ = 0;

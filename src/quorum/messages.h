@@ -155,8 +155,25 @@ struct ForwardedReply {
   void fields(auto& visit) { visit(client, reply, later()); }
 };
 
+// Where a server's own configuration says that it is. See moves.h.
+struct Whereabouts {
+  ServerId server = 0;
+  Address address;
+  Address wan_address;
+  uint64_t round = 0;  // of the roll call that it answers, or 0
+
+  void fields(auto& visit) { visit(server, address, wan_address, round, later()); }
+};
+
+// Asks for the receiver's `Whereabouts`.
+struct RollCall {
+  uint64_t round = 0;
+
+  void fields(auto& visit) { visit(round, later()); }
+};
+
 using Message = std::variant<Heartbeat, Ack, Canvass, Ballot, Fetch, Fetched, Carried,
-                             ForwardedRequest, ForwardedReply>;
+                             ForwardedRequest, ForwardedReply, Whereabouts, RollCall>;
 
 // Goes before each message.
 struct Envelope {

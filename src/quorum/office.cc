@@ -63,6 +63,7 @@ Office::Office(Context& context, const Victory& victory)
   payload_entry_ = membership_entry_ = head.position.sequence;
   if (durable) saving_entry_ = roster_entry_ = head.position.sequence;
   append(std::move(head), durable, std::move(charter));
+  lasting_roster_ = context.store.roster();
 }
 
 Head Office::successor() const {
@@ -115,6 +116,7 @@ void Office::count() {
     const auto field = planted("ack-before-save") ? &Follower::held : &Follower::saved;
     saved_ = std::max(saved_, std::min(committed_, followers_.reached(field)));
   }
+  if (roster_saved()) lasting_roster_ = context_->store.roster();
   if (frame_pending_ && settled()) {
     frame_pending_ = false;
     context_->events.push_back({Event::Kind::frame_committed, epoch_, payload_entry_});
@@ -239,6 +241,12 @@ bool Office::roster_saved() const {
 void Office::change_roster(Charter charter) {
   charter.raise_version(epoch_);
   change(std::move(charter));
+}
+
+void Office::change_addresses(Charter charter) {
+  charter.raise_version(epoch_);
+  append(successor(), true, std::move(charter));
+  roster_entry_ = membership_entry_;
 }
 
 void Office::change(Charter charter) {

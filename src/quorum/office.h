@@ -44,6 +44,13 @@ class Office {
   bool roster_saved() const;
   // Needs `roster_saved()`. Gives it a new version.
   void change_roster(Charter charter);
+  // The same, for members that have moved. They would say so again if it were lost, so it is not
+  // counted among the changes that tell one history from another.
+  void change_addresses(Charter charter);
+  // The roster to show to administrators, which no takeover can undo: the last that was saved, or
+  // else the one that this steerer began with, once that is `established`.
+  const Roster& lasting_roster() const { return *lasting_roster_; }
+  bool established() const { return committed_ != 0; }
   // Sends heartbeats to a server that isn't a member yet, for a while.
   void court(const Member& member);
 
@@ -66,6 +73,7 @@ class Office {
   Followers followers_;
   std::vector<ServerId> heirs_;
   std::optional<Guest> guest_;
+  std::shared_ptr<const Roster> lasting_roster_;
 
   // Sequences of this epoch.
   uint64_t committed_ = 0;

@@ -2,6 +2,7 @@
 
 #include "base/planted.h"
 #include "quorum/desk.h"
+#include "quorum/moves.h"
 #include "quorum/waits.h"
 
 namespace sc {
@@ -14,6 +15,7 @@ class Node {
       : context(setup),
         election(context, setup.seeds),
         desk(context, election),
+        moves(context, election, setup.self),
         last_event_(now),
         content_at_(now) {
     if (!context.store.obstacle()) context.notice(context.store.account());
@@ -32,7 +34,10 @@ class Node {
 
   void finish(Actions& out) {
     Store& store = context.store;
-    if (!store.obstacle()) election.advance();
+    if (!store.obstacle()) {
+      moves.advance();
+      election.advance();
+    }
     if (store.obstacle() && !std::exchange(obstacle_told_, true)) {
       if (election.office()) election.resign(0, store.obstacle()->why);
       context.notice(store.obstacle()->why);
@@ -64,6 +69,8 @@ class Node {
             desk.on_request(message, origin);
           } else if constexpr (std::is_same_v<T, ForwardedReply>) {
             context.link.reply_admin(message.client, message.reply);
+          } else if constexpr (std::is_same_v<T, Whereabouts> || std::is_same_v<T, RollCall>) {
+            moves.on(message, origin);
           } else {
             election.on(message, origin);
           }
@@ -80,6 +87,7 @@ class Node {
   Context context;
   Election election;
   Desk desk;
+  Moves moves;
 
  private:
   bool is_member(ServerId server) const {
@@ -140,6 +148,8 @@ LocalTime Quorum::next_timer() const { return node_->next_timer(); }
 
 void Quorum::set_keys(const ServerKeys& keys) { node_->context.link.set_keys(keys); }
 
+void Quorum::set_seeds(std::vector<Address> seeds) { node_->election.set_seeds(std::move(seeds)); }
+
 void Quorum::set_wall(Duration wall) { node_->context.set_wall(wall); }
 
 void Quorum::hear_host(const Hearsay& heard) {
@@ -186,6 +196,13 @@ Standing Quorum::standing() const {
   }
   if (!store.seated()) return Standing::catching_up;
   return node_->election.campaigning() ? Standing::candidate : Standing::following;
+}
+
+void Quorum::describe(ServerStatus& status) const {
+  const Roster* roster = node_->desk.shown_roster();
+  const quorum::Office* office = node_->election.office();
+  status.roster_version = roster != nullptr ? roster->version : 0;
+  status.standing = office != nullptr && !office->established() ? Standing::candidate : standing();
 }
 
 Epoch Quorum::epoch() const { return node_->context.store.head().position.epoch; }

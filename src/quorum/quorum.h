@@ -39,10 +39,11 @@ struct Actions {
 struct ServerSetup {
   Member self;
   ServerKeys keys;
-  std::vector<Address> seeds;  // other servers' addresses, for a start with an empty disk
-  std::optional<Bytes> disk;   // as found: perhaps old, torn or corrupt
-  std::optional<Bytes> note;   // only if written since this boot
-  uint64_t random_seed = 0;    // never the same for two starts
+  std::vector<Address>
+      seeds;  // other servers' addresses, for a start with an empty disk or a new address
+  std::optional<Bytes> disk;  // as found: perhaps old, torn or corrupt
+  std::optional<Bytes> note;  // only if written since this boot
+  uint64_t random_seed = 0;   // never the same for two starts
 };
 
 // What `init` puts on each founding server's disk. A test may say where the counters start, but
@@ -86,6 +87,7 @@ class Quorum {
   void on_saved(uint64_t serial, bool succeeded, LocalTime now, Actions& out);
   LocalTime next_timer() const;
   void set_keys(const ServerKeys& keys);
+  void set_seeds(std::vector<Address> seeds);
   // Since the Unix epoch. It only helps to choose an epoch that no lost disk knew.
   void set_wall(Duration wall);
   // For each host's request, while this server has no time; one that has it counts as a host that
@@ -106,6 +108,8 @@ class Quorum {
   const std::shared_ptr<const Roster>& roster() const;
   ChangeCount changes() const;
   Standing standing() const;
+  // Fills in the standing and the roster version. A steerer shows only what outlives a takeover.
+  void describe(ServerStatus& status) const;
   Epoch epoch() const;
   ServerId steerer() const;
   std::optional<Wait> wait(LocalTime now) const;

@@ -129,10 +129,8 @@ struct Server::Parts {
 
   ServerStatus status(LocalTime now) const {
     ServerStatus status{.id = id,
-                        .standing = quorum.standing(),
                         .epoch = quorum.epoch(),
                         .steerer = quorum.steerer(),
-                        .roster_version = roster ? roster->version : 0,
                         .wait = quorum.wait(steady),
                         .frames_committed = frames_committed,
                         .alarms = alarms,
@@ -140,6 +138,7 @@ struct Server::Parts {
                         .version = std::string(version()),
                         .feature_level = kFeatureLevel,
                         .keys = quorum.key_stage()};
+    quorum.describe(status);
     timekeeper.describe(status, now);
     if (!service.member) status.span.reset();
     if (!status.wait && steerer) status.wait = steerer->wait(roster->settings, steady);
@@ -253,6 +252,7 @@ void Server::on_handback(const Handback& handback, const Now& /*now*/) {
 
 void Server::on_parting(const Parting& parting) { parts_->timekeeper.on_parting(parting); }
 void Server::set_keys(const ServerKeys& keys) { parts_->quorum.set_keys(keys); }
+void Server::set_seeds(std::vector<Address> seeds) { parts_->quorum.set_seeds(std::move(seeds)); }
 LocalTime Server::next_timer() const { return parts_->next_timer(); }
 const Service& Server::service() const { return parts_->service; }
 

@@ -26,6 +26,7 @@ class Server {
   // Before the first event on the new oscillator. Without it, a new oscillator starts blank.
   void on_parting(const Parting& parting);
   void set_keys(const ServerKeys& keys);
+  void set_seeds(std::vector<Address> seeds);
 
   // On the oscillator of the last event. If that changes, call `on_timer` at once.
   LocalTime next_timer() const;

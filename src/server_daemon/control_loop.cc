@@ -12,6 +12,7 @@ constexpr Duration kSnapshotPeriod = 100ms;
 // Reply threads don't wake this one for a handback: under a flood it would never sleep.
 constexpr Duration kHandbackPeriod = 5ms;
 constexpr Duration kVmClockPeriod = 5s;
+constexpr Duration kLookUpPeriod = 1s;
 
 }  // namespace
 
@@ -71,6 +72,7 @@ Result<> ControlLoop::run() {
     look_for_vmclock();
     brief_reply_threads();
     follow_roster();
+    follow_seeds();
     if (const auto now = std::chrono::steady_clock::now(); monitor_ && now >= next_snapshot_) {
       monitor_->publish(snapshot(read_clock()));
       next_snapshot_ = now + kSnapshotPeriod;
@@ -213,6 +215,15 @@ void ControlLoop::follow_roster() {
   favoured_ = roster;
   const auto sorted = held_.control_port.favour(roster->members, held_.setup.self.site_id());
   if (!sorted) write_log(Level::warning, sorted.error());
+}
+
+// Servers that restart together may each get their new address before the names have followed.
+void ControlLoop::follow_seeds() {
+  if (held_.seeds.collect()) server_.set_seeds(held_.seeds.addresses());
+  const auto now = std::chrono::steady_clock::now();
+  if (now < next_look_up_) return;
+  next_look_up_ = now + kLookUpPeriod;
+  if (server_.status(read_clock()).steerer == 0) held_.seeds.look_up();
 }
 
 ServerSnapshot ControlLoop::snapshot(const Now& now) {

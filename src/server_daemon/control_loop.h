@@ -54,6 +54,7 @@ class ControlLoop {
   void act(const Now& now, const Received* cause = nullptr);
   void brief_reply_threads();
   void follow_roster();
+  void follow_seeds();
   ServerSnapshot snapshot(const Now& now);
 
   Holdings held_;
@@ -76,6 +77,7 @@ class ControlLoop {
   std::chrono::steady_clock::time_point next_snapshot_;
   std::chrono::steady_clock::time_point next_vmclock_look_;
   bool vmclock_unused_ = false;
+  std::chrono::steady_clock::time_point next_look_up_;
 
   DiskThread disk_;
   FleetThread fleet_;

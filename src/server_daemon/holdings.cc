@@ -14,13 +14,6 @@ constexpr unsigned kMostDefaultThreads = 8;
 // About ten milliseconds of one thread's work. A longer queue would only age what is in it.
 constexpr int kRequestQueueBytes = 1 << 20;
 
-std::vector<Address> resolve_seeds(const Seeds& seeds) {
-  const auto [addresses, problems] = resolve_all(seeds);
-  for (const std::string& problem : problems)
-    log(Level::warning, "going on without a seed: {}", problem);
-  return addresses;
-}
-
 Result<Fd> lock_data(const Path& folder) {
   if (const auto made = make_folder(folder, Sync::durable, kDataFolderMode); !made) {
     return fail("{}; set data_dir to a writable folder", made.error());
@@ -56,6 +49,15 @@ Result<std::vector<UdpSocket>> open_host_port(const ServerConfig& config, const 
   return open_shared_port(local, threads, {.stamps = true, .receive_bytes = kRequestQueueBytes});
 }
 
+// Debian resolves a machine's own name to 127.0.1.1, where no other machine could reach it.
+Address usual_listen(const ServerConfig& config) {
+  const Address& address = config.self.address;
+  const bool misresolved =
+      address.ip == Address::v4(0x7f000101, 0).ip && config.host_names.has(config.self, address) &&
+      std::ranges::none_of(resolve_all(config.seeds).addresses, &Address::is_loopback);
+  return misresolved ? Address{.port = address.port} : address;
+}
+
 tl::unexpected<std::string> port_error(const std::string& cause) {
   return fail("{}; check `address`, or set `listen` if this machine is behind a NAT", cause);
 }
@@ -74,22 +76,24 @@ Result<Holdings> take_holdings(const ServerConfig& config, const ServerKeys& key
     write_log(Level::warning, *unused);
   auto disk = read_file_if_present(state_file(config.data_dir));
   if (!disk) return tl::unexpected(disk.error());
+  auto seeds = SeedList::of(config.seeds);
+  if (!seeds) return tl::unexpected(seeds.error());
   const bool vouched = memo && settle_disk(config.data_dir);
   ServerSetup setup{.self = config.self,
                     .keys = keys,
-                    .seeds = resolve_seeds(config.seeds),
+                    .seeds = seeds->addresses(),
                     .disk = std::move(*disk),
                     .note = vouched ? std::move(memo->note) : std::nullopt,
                     .random_seed = random_u64()};
 
-  const Address local = config.listen.value_or(config.self.address);
+  const Address local = config.listen.value_or(usual_listen(config));
   auto control_port = ControlPort::open(local.control(), keys.cluster);
   if (!control_port) return port_error(control_port.error());
   auto host_sockets = open_host_port(config, local);
   if (!host_sockets) return port_error(host_sockets.error());
-  return Holdings{std::move(setup),        std::move(*data_lock), state_file(config.data_dir),
-                  std::move(*note_file),   std::move(*clock),     std::move(*control_port),
-                  std::move(*host_sockets)};
+  return Holdings{std::move(setup),         std::move(*data_lock), state_file(config.data_dir),
+                  std::move(*note_file),    std::move(*clock),     std::move(*control_port),
+                  std::move(*host_sockets), std::move(*seeds)};
 }
 
 }  // namespace sc

@@ -4,6 +4,7 @@
 
 #include "clock/clock.h"
 #include "config/node_config.h"
+#include "os/seeds.h"
 #include "quorum/quorum.h"
 #include "server_daemon/control_port.h"
 #include "server_daemon/note_file.h"
@@ -18,6 +19,7 @@ struct Holdings {
   Clock clock;
   ControlPort control_port;
   std::vector<UdpSocket> host_sockets;  // one for each reply thread
+  SeedList seeds;
 };
 
 // Changes no stored state, so a server that can't start loses nothing.

@@ -38,6 +38,11 @@ bool Address::is_v4() const {
   return std::equal(ip.begin(), ip.begin() + kMappedPrefix, v4(0, 0).ip.begin());
 }
 
+bool Address::is_loopback() const {
+  constexpr std::array<uint8_t, 16> kV6{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
+  return is_v4() ? ip[12] == 127 : ip == kV6;
+}
+
 std::string Address::text() const {
   std::array<char, INET6_ADDRSTRLEN> host{};
   if (is_v4()) {

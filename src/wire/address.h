@@ -19,6 +19,7 @@ struct Address {
   static std::optional<Address> parse(std::string_view text);
 
   bool is_v4() const;
+  bool is_loopback() const;
   std::string text() const;
   // A server answers hosts at its address, and servers and administrators one port higher.
   Address control() const { return {ip, static_cast<uint16_t>(port + 1)}; }

@@ -146,7 +146,8 @@ TEST(Key, RotatesUnderReadsAndLocksTheOldKeysOut) {
   ASSERT_TRUE(eventually(old_key_works));
   EXPECT_TRUE(ended(spanclock({"key", "rotate", "use", "--dir", cluster.dir()}), 1, "add"));
   for (const char* step : {"add", "use", "retire"}) {
-    ASSERT_TRUE(ended(spanclock({"key", "rotate", step, "--dir", cluster.dir()}), 0));
+    ASSERT_TRUE(
+        ended(spanclock({"key", "rotate", step, "--dir", cluster.dir(), "--timeout", "60"}), 0));
     // Half of the nodes at a time, since they must get along while one step apart.
     for (const Words& nodes : {Words{"s1", "h2"}, Words{"s2", "s3", "h1"}}) {
       for (const std::string& node : nodes) cluster.signal(node, SIGHUP);

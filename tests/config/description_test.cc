@@ -29,7 +29,7 @@ Result<Description> load(const std::string& more) {
 }
 
 TEST(Description, ReadsServersSitesFloorsAndSettings) {
-  const auto [roster, sites] = load(R"(
+  const auto [roster, sites, host_names] = load(R"(
       [settings]
       oscillator_ppm = 20
       slew_ppm = 40
@@ -52,12 +52,13 @@ TEST(Description, ReadsServersSitesFloorsAndSettings) {
       [[floor]]
       between = ["east", "west"]
       floor_ms = 3.8)")
-                                   .value();
+                                               .value();
   EXPECT_THAT(sites, ElementsAre("east", "west", "office"));
   ASSERT_EQ(roster.members.size(), 2);
   EXPECT_EQ(roster.members[0].wan_address.text(), "192.0.2.1:7340");
   EXPECT_EQ(roster.members[1].address.text(), "[2001:db8::2]:9000");
   EXPECT_EQ(roster.members[1].wan_address.port, 9100);
+  EXPECT_EQ(host_names.text(roster.members[1], roster.members[1].wan_address), "localhost:9100");
   EXPECT_EQ(roster.settings, (Settings{.oscillator_ppm = 20,
                                        .slew_ppm = 40,
                                        .refuse = 100ms,

@@ -8,15 +8,6 @@ namespace {
 
 using testing::HasSubstr;
 
-Roster fetch_roster(World& world, Index server) {
-  Assembly assembly;
-  while (!assembly.complete()) {
-    assembly.add(
-        std::get<RosterPage>(call(world, server, {AskRoster{assembly.missing()[0]}})).piece);
-  }
-  return decode<Roster>(assembly.whole()).value();
-}
-
 TEST(Members, GrowFromOneToFiveAndShrinkToAnotherOne) {
   Story world({.members = 1, .spares = 4});
   for (Index n = 1; n < 5; ++n) {

@@ -38,6 +38,15 @@ Answer call(World& world, Index server, const std::vector<Ask>& asks, Duration l
   return *last;
 }
 
+Roster fetch_roster(World& world, Index server) {
+  Assembly assembly;
+  while (!assembly.complete()) {
+    assembly.add(
+        std::get<RosterPage>(call(world, server, {AskRoster{assembly.missing()[0]}})).piece);
+  }
+  return decode<Roster>(assembly.whole()).value();
+}
+
 Outcome change(World& world, Index server, const Change& wanted, Duration limit) {
   const auto& roster = world.quorum(server).roster();
   const auto asks = asks_for(wanted, roster ? roster->version : 0, world.random);

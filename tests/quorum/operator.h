@@ -15,6 +15,8 @@ std::vector<Ask> asks_for(const Change& change, uint64_t against, Random& random
 // The last answer, which is pending if no final one came within `limit`.
 Answer call(World& world, Index server, const std::vector<Ask>& asks, Duration limit = 10s);
 
+Roster fetch_roster(World& world, Index server);
+
 // Against the roster that `server` holds.
 Outcome change(World& world, Index server, const Change& wanted, Duration limit = 10s);
 Outcome add(World& world, Index server, Index newcomer, Duration limit = 10s);

@@ -12,7 +12,6 @@ constexpr Duration kFramePeriod = 50ms;
 
 Address address_of(Index server) { return Address::v4(kNetwork + server, kPort); }
 Address admin_address() { return Address::v4(kNetwork - 1, kPort); }
-Index index_of(const Address& address) { return address.ip[14] * 256 + address.ip[15]; }
 
 }  // namespace
 
@@ -37,6 +36,7 @@ World::World(const Layout& layout)
     const size_t site = n * layout.sites / layout.members % layout.sites;
     machines_[n].member = {name(fmt::format("s{}", n)), name(fmt::format("site{}", site)),
                            address_of(n), address_of(n)};
+    place(n, address_of(n));
     if (n < layout.members) roster.members.push_back(machines_[n].member);
   }
   const Bytes record = founding_record(kCluster, roster, layout.first_counter);
@@ -99,10 +99,18 @@ void World::start(Index server) {
   Machine& machine = machines_[server];
   if (machine.quorum) return;
   ServerSetup setup{machine.member, keys, {}, machine.disk, machine.note, random()};
-  for (Index n = 0; n < size() && !machine.seedless; ++n) setup.seeds.push_back(address_of(n));
+  for (Index n = 0; n < size() && !machine.seedless; ++n)
+    setup.seeds.push_back(machines_[n].reached_at);
   machine.quorum.emplace(setup, now_);
   if (machine.host) machine.quorum->hear_host(*machine.host);
   arm(server);
+}
+
+void World::place(Index server, const Address& address) {
+  std::erase_if(ports_, [&](const auto& port) { return port.second == server; });
+  Machine& machine = machines_[server];
+  machine.reached_at = machine.member.address = machine.member.wan_address = address;
+  ports_[address.control()] = server;
 }
 
 void World::kill(Index server) {
@@ -144,7 +152,7 @@ void World::isolate(std::vector<Index> side) {
 }
 
 void World::deliver(const Packet& packet) {
-  receive(packet.to, address_of(packet.from).control(), packet.bytes);
+  receive(packet.to, machines_[packet.from].reached_at.control(), packet.bytes);
 }
 
 void World::receive(Index server, const Address& from, Bytes packet) {
@@ -153,8 +161,9 @@ void World::receive(Index server, const Address& from, Bytes packet) {
           Upcall upcall = quorum.on_packet({from, held, now_}, now_, out);
           if (upcall.delivery) machines_[server].deliveries.push_back(std::move(*upcall.delivery));
           if (upcall.status_query) {
-            quorum.send_status(*upcall.status_query,
-                               {.standing = quorum.standing(), .wait = quorum.wait(now_)}, out);
+            ServerStatus status{.wait = quorum.wait(now_)};
+            quorum.describe(status);
+            quorum.send_status(*upcall.status_query, status, out);
           }
         });
 }
@@ -259,8 +268,10 @@ void World::transmit(Index server, Outgoing datagram) {
   }
   ++packets;
   bytes += datagram.bytes.size();
-  Packet packet{server, index_of(datagram.to), std::move(datagram.bytes)};
-  if (packet.to >= size() || (passes && !passes(packet))) return;
+  const auto receiver = ports_.find(datagram.to);
+  if (receiver == ports_.end()) return;
+  Packet packet{server, receiver->second, std::move(datagram.bytes)};
+  if (passes && !passes(packet)) return;
   const Duration way = delay(packet.from, packet.to);
   after(way, [this, held = std::move(packet)] { deliver(held); });
 }

@@ -37,6 +37,7 @@ struct Packet {
 
 struct Machine {
   Member member;
+  Address reached_at;
   std::optional<Quorum> quorum;  // absent while the process is down
   std::optional<Bytes> disk;
   std::optional<Bytes> note;
@@ -82,6 +83,8 @@ class World {
   void after(Duration delay, std::function<void()> step);
 
   void start(Index server);
+  // Gives a machine another address, in its configuration too.
+  void place(Index server, const Address& address);
   void kill(Index server);
   // Kills it, and loses its note and any write that wasn't synced.
   void power_off(Index server);
@@ -135,6 +138,7 @@ class World {
   void receive(Index server, const Address& from, Bytes packet);
 
   std::vector<Machine> machines_;
+  std::map<Address, Index> ports_;
   LocalTime now_;
   Epoch saved_in_ = 0;  // of a steerer seen with nothing left to commit or save
   std::multimap<LocalTime, std::function<void()>> agenda_;

@@ -1,4 +1,4 @@
-#include "agent_daemon/seeds.h"
+#include "os/seeds.h"
 
 #include "os/log.h"
 #include "os/resolve.h"

@@ -1,0 +1,49 @@
+// `key rotate` refuses a step that would cut a node off.
+
+#include "checks.h"
+
+namespace sc::test {
+namespace {
+
+Ran rotate(const TestCluster& cluster, const char* step, Words flags = {}) {
+  flags.insert(flags.begin(), {"key", "rotate", step, "--dir", cluster.dir()});
+  return spanclock(flags);
+}
+
+bool refused_for(const TestCluster& cluster, const char* step, const std::string& nodes) {
+  return ended(rotate(cluster, step, {"--timeout", "1"}), 1, "would cut off " + nodes + ", so");
+}
+
+TEST(KeyRotation, WaitsForEveryServerAndHostAtEachStep) {
+  const TestCluster cluster({.hosts = 1});
+  const OrderWatch watch(cluster);
+  ASSERT_TRUE(eventually(
+      [&] { return cluster.admin({"hosts", "--all", "--json"}).json().at("hosts").size() == 1; }));
+  const std::string host = cluster.admin({"hosts", "--all", "--json"}).json()["hosts"][0]["name"];
+  ASSERT_TRUE(ended(rotate(cluster, "add"), 0));
+  for (const char* step : {"use", "retire"}) {
+    const std::string keys = must(read_file(cluster.dir() / "cluster.keys"));
+    for (const char* server : {"s1", "s2"}) cluster.signal(server, SIGHUP);
+    EXPECT_TRUE(
+        eventually([&] { return refused_for(cluster, step, "server s3, host \"" + host + '"'); }));
+    cluster.signal("s3", SIGHUP);
+    EXPECT_TRUE(eventually([&] { return refused_for(cluster, step, "host \"" + host + '"'); }));
+    EXPECT_EQ(must(read_file(cluster.dir() / "cluster.keys")), keys);
+    cluster.signal("h1", SIGHUP);
+    ASSERT_TRUE(ended(rotate(cluster, step, {"--timeout", "60"}), 0));
+  }
+}
+
+TEST(KeyRotation, TakesNoSilenceForConsent) {
+  TestCluster cluster({.hosts = 0});
+  ASSERT_TRUE(ended(rotate(cluster, "add"), 0));
+  cluster.signal_all(SIGHUP);
+  cluster.kill("s2");
+  EXPECT_TRUE(eventually([&] { return refused_for(cluster, "use", "server s2 (no answer)"); }));
+  cluster.down();
+  EXPECT_TRUE(ended(rotate(cluster, "use", {"--timeout", "1"}), 3, "--force"));
+  EXPECT_TRUE(ended(rotate(cluster, "use", {"--force"}), 0));
+}
+
+}  // namespace
+}  // namespace sc::test
