@@ -43,6 +43,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Site {{ $labels.site }} has too few servers to outvote a bad clock."
+      - alert: SpanclockScopeHasNoTime
+        expr: max by (cluster_id, kind, scope) (spanclock_server_scope_serving) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No server gives time in the scope of {{ $labels.kind }} {{ $labels.scope }}."
+      - alert: SpanclockVmClockUnused
+        expr: spanclock_server_vmclock_unused == 1 or spanclock_host_vmclock_unused == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} would not notice a migration or a restore."
       - alert: SpanclockServerWaiting
         expr: spanclock_server_waiting_seconds > 30
         labels: {severity: warning}
@@ -64,6 +76,37 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clocks of server {{ $labels.server }} misbehaved."
+
+  # The steerer exports these for all hosts. max_over_time bridges a takeover.
+  - name: spanclock-fleet
+    rules:
+      - alert: SpanclockHostsInTrouble
+        expr: >
+          max by (cluster_id, host_site, trouble) (max_over_time(
+          spanclock_server_hosts_in_trouble{trouble=~"silent|refusing|wide|not_syncing"}[30s])) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} host(s) in {{ $labels.host_site }} are {{ $labels.trouble }}."
+      - alert: SpanclockSiteHostsTooWide
+        expr: >
+          max by (cluster_id, host_site)
+          (spanclock_server_hosts_half_width_seconds{quantile="0.99"}) >= 0.005
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Over 1% of the hosts in {{ $labels.host_site }} are not under 5 ms."
+      - alert: SpanclockHostsDoubtful
+        expr: >
+          max by (cluster_id, host_site) (spanclock_server_hosts_in_trouble{trouble="doubtful"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A host's clocks jumped in {{ $labels.host_site }}; `spanclock hosts` names it."
+      - alert: SpanclockHostTableFull
+        expr: max by (cluster_id) (spanclock_server_hosts_table_full) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: A server has no room for more hosts, so new ones go unwatched.
 
   - name: spanclock-hosts
     rules:

@@ -170,3 +170,47 @@ tests:
         expr: *firing
         exp_samples:
           - {labels: '{alertname="SpanclockHostDoubtfulReads"}', value: 1}
+  - name: Hosts fall silent and widen, as two steerers in turn see it
+    interval: 15s
+    input_series:
+      - series: 'spanclock_server_hosts_in_trouble{cluster_id="c", server="s1", host_site="east", trouble="silent"}'
+        values: 0x3 2 2 stale
+      - series: 'spanclock_server_hosts_in_trouble{cluster_id="c", server="s2", host_site="east", trouble="silent"}'
+        values: _x7 2x4 0x30
+      - series: 'spanclock_server_hosts_in_trouble{cluster_id="c", server="s2", host_site="east", trouble="old_version"}'
+        values: _x7 900x30
+      - series: 'spanclock_server_hosts_half_width_seconds{cluster_id="c", server="s2", host_site="east", quantile="0.99"}'
+        values: _x7 0.004x12 0.006x10
+    promql_expr_test:
+      - {eval_time: 90s, expr: *firing, exp_samples: []}
+      - eval_time: 2m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockHostsInTrouble"}', value: 1}
+      - {eval_time: 4m, expr: *firing, exp_samples: []}
+      - eval_time: 6m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockSiteHostsTooWide"}', value: 1}
+  - name: A doubtful host, a full table, a scope with no time and an unwatched VMClock
+    interval: 1m
+    input_series:
+      - series: 'spanclock_server_hosts_in_trouble{cluster_id="c", host_site="east", trouble="doubtful"}'
+        values: 0x4 1x10
+      - series: 'spanclock_server_hosts_table_full{cluster_id="c"}'
+        values: 0x4 1x10
+      - series: 'spanclock_server_scope_serving{cluster_id="c", server="s1", kind="site", scope="east"}'
+        values: 0x15
+      - series: 'spanclock_server_scope_serving{cluster_id="c", server="s2", kind="site", scope="east"}'
+        values: 1x4 0x10
+      - series: 'spanclock_host_vmclock_unused{instance="h1"}'
+        values: 1x15
+    promql_expr_test:
+      - {eval_time: 4m, expr: *firing, exp_samples: []}
+      - eval_time: 12m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockHostsDoubtful"}', value: 1}
+          - {labels: '{alertname="SpanclockHostTableFull"}', value: 1}
+          - {labels: '{alertname="SpanclockScopeHasNoTime"}', value: 1}
+          - {labels: '{alertname="SpanclockVmClockUnused"}', value: 1}

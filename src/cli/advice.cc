@@ -60,6 +60,18 @@ std::vector<std::string> placement_warnings(const Roster& roster) {
   } else if (counts.size() == 1) {
     warnings.emplace_back("all servers are in one site, so the cluster can't survive its loss");
   }
+  const auto& places = roster.settings.places;
+  const auto spare = std::ranges::find_if(
+      places, [&](const Place& place) { return !counts.contains(place.site); });
+  const auto unplaced = std::ranges::find_if(counts, [&](const auto& site) {
+    return std::ranges::count(places, site.first, &Place::site) == 0;
+  });
+  if (spare != places.end() && unplaced != counts.end()) {
+    warnings.push_back(
+        fmt::format("site {} has coordinates but no server, and {} has servers but no coordinates; "
+                    "if they are one site, spell it one way",
+                    spare->site, unplaced->first));
+  }
   std::vector<std::string> small;
   for (const auto& [site, count] : counts) {
     if (count < 3) small.push_back(site);

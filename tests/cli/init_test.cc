@@ -96,6 +96,8 @@ TEST_F(Init, WarnsOfAPlacementThatOneSiteCanStop) {
   EXPECT_TRUE(ended(lopsided, 0, "can't survive the loss of site a"));
   EXPECT_THAT(lopsided.err, Not(HasSubstr("site b")));
   EXPECT_TRUE(ended(init("aaa"), 0, "one site"));
+  EXPECT_TRUE(
+      ended(init("aaa", {"--host-site", "ａ", "--place", "ａ,1,1"}), 0, "spell it one way"));
   EXPECT_TRUE(ended(init("abc"), 0, "can't be outvoted"));
 }
 

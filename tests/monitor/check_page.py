@@ -84,6 +84,8 @@ def main(programs: str, screenshot: str = "") -> None:
         tab.await_text("#verdict", "healthy")
         tab.await_text("#servers", AWKWARD_NAME)
         expect(tab.value("document.getElementById('x') === null"), "a name stays text")
+        tab.await_text("#scopes", "site")
+        tab.await_text("#hosts", "µs")
         time.sleep(linger)
 
         os.kill(servers[steerer]["pid"], signal.SIGKILL)

@@ -19,17 +19,17 @@ RULES = ROOT / "packaging" / "prometheus"
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
-def scrape(url: str) -> str:
-    """The metrics of a server, once it gives time."""
+def scrape(url: str, wanted: str = "spanclock_server_half_width_seconds") -> str:
+    """The metrics of a server, once they hold `wanted`."""
     for _ in range(300):
         try:
             text: str = DIRECT.open(url + "metrics", timeout=10).read().decode()
-            if "spanclock_server_half_width_seconds" in text:
+            if wanted in text:
                 return text
         except OSError:
             pass
         time.sleep(0.1)
-    raise SystemExit(f"FAILED: {url} gives no time")
+    raise SystemExit(f"FAILED: {url} lacks {wanted}")
 
 
 def main(promtool: str, programs: str) -> None:
@@ -39,6 +39,9 @@ def main(promtool: str, programs: str) -> None:
         urls = [server["status_page"] for server in cluster.manifest["servers"]]
         urls.append(f"http://{tomllib.loads(joiner.read_text())['http']}/")
         texts = [scrape(url) for url in urls]
+        steerer = cluster.admin("status")["steerer"]
+        steering = next(s for s in cluster.manifest["servers"] if s["name"] == steerer)
+        texts.append(scrape(steering["status_page"], 'quantile="0.99"'))
         page = cluster.manifest["hosts"][0]["page"]
         texts += [cluster.run("metrics", "--page", path) for path in (page, page + ".missing")]
     for text in texts:

@@ -1,0 +1,3 @@
+add_executable(fleet_bench fleet_bench.cc)
+target_link_libraries(fleet_bench PRIVATE spanclock_rig spanclock_test_support)
+set_target_properties(fleet_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
