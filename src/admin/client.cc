@@ -4,7 +4,6 @@
 #include "config/node_config.h"
 #include "os/entropy.h"
 #include "os/resolve.h"
-#include "os/udp.h"
 
 namespace sc {
 namespace {
@@ -28,8 +27,12 @@ Result<AdminTarget> load_admin_target(const Path& config_file) {
 }
 
 AdminResult AdminClient::run(Goal goal, Duration timeout) {
-  auto socket = UdpSocket::open(kAnyAddress, {.receive_bytes = kQueueBytes});
-  if (!socket) return tl::unexpected(AdminError{AdminError::Kind::no_answer, socket.error()});
+  auto socket = std::exchange(socket_, nullptr);
+  if (!socket) {
+    auto opened = UdpSocket::open(kAnyAddress, {.receive_bytes = kQueueBytes});
+    if (!opened) return tl::unexpected(AdminError{AdminError::Kind::no_answer, opened.error()});
+    socket = std::make_shared<UdpSocket>(std::move(*opened));
+  }
   ReceiveBuffer buffer(64);
   Errand errand(target_, std::move(goal), random_u64(), steady_now(), timeout);
   std::vector<Outgoing> sends;
@@ -41,7 +44,10 @@ AdminResult AdminClient::run(Goal goal, Duration timeout) {
     }
     errand.on_timer(steady_now(), sends);
     if (const auto& result = errand.result()) {
-      if (*result) target_.known = (*result)->roster;
+      if (*result) {
+        target_.known = (*result)->roster;
+        socket_ = std::move(socket);
+      }
       return *result;
     }
     for (const Outgoing& outgoing : sends) socket->send(outgoing.to, outgoing.bytes);

@@ -2,8 +2,11 @@
 
 // Runs errands over a real socket.
 
+#include <memory>
+
 #include "admin/errand.h"
 #include "os/files.h"
+#include "os/udp.h"
 
 namespace sc {
 
@@ -19,9 +22,13 @@ class AdminClient {
   // Blocks for `timeout` at most. For example: run(Look{}, 2s), run(RemoveMember{"s3"}, 10s).
   AdminResult run(Goal goal, Duration timeout);
   const AdminKeys& keys() const { return target_.keys; }
+  // That of the last errand, if it went well. The next one uses it too, so that a command takes one
+  // entry in each firewall on the way.
+  const std::shared_ptr<UdpSocket>& socket() const { return socket_; }
 
  private:
   AdminTarget target_;
+  std::shared_ptr<UdpSocket> socket_;
 };
 
 }  // namespace sc

@@ -29,8 +29,8 @@ Json site_json(const SiteHosts& site) {
 
 }  // namespace
 
-CensusTarget census_target(const ClusterView& view, const AdminKeys& keys, Duration timeout) {
-  CensusTarget target{keys, view.roster.members, timeout};
+CensusTarget census_target(const ClusterView& view, const AdminClient& client, Duration timeout) {
+  CensusTarget target{client.keys(), view.roster.members, timeout, client.socket()};
   std::erase_if(target.servers,
                 [&](const Member& member) { return view.status_of(member.id()) == nullptr; });
   return target;

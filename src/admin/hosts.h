@@ -2,6 +2,7 @@
 
 // A census of hosts, as `status`, the status page and the metrics sum it up.
 
+#include "admin/client.h"
 #include "admin/status_json.h"
 #include "admin/view.h"
 #include "fleet/census.h"
@@ -9,7 +10,7 @@
 namespace sc {
 
 // The members that gave their status, so that a dead one is not waited for again.
-CensusTarget census_target(const ClusterView& view, const AdminKeys& keys, Duration timeout);
+CensusTarget census_target(const ClusterView& view, const AdminClient& client, Duration timeout);
 
 // A silent host's has grown at the drift bound since its last card. Absent: it held no span.
 std::optional<Duration> half_width_of(const HostRecord& host, const ClusterView& view);

@@ -28,11 +28,8 @@ int rank_of(const Roster& roster, const std::string& site) {
 
 // A socket that is bound to an address of one kind can send to no other kind.
 std::string_view kind_of(const Address& address) {
-  constexpr size_t kFirstV4Byte = 12;
-  if (address.is_v4()) return address.ip[kFirstV4Byte] == 127 ? "IPv4 loopback" : "routable IPv4";
-  return address.ip == decltype(address.ip){0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1}
-             ? "IPv6 loopback"
-             : "routable IPv6";
+  if (address.is_v4()) return address.is_loopback() ? "IPv4 loopback" : "routable IPv4";
+  return address.is_loopback() ? "IPv6 loopback" : "routable IPv6";
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ class Session {
 
   // With a timeout of its own.
   CensusTarget census_target(const ClusterView& view) const {
-    return sc::census_target(view, client_.keys(), timeout_);
+    return sc::census_target(view, client_, timeout_);
   }
 
   ClusterId cluster() const { return cluster_; }

@@ -15,8 +15,8 @@ constexpr Duration kPatience = 750ms;
 
 }  // namespace
 
-FleetCaller::FleetCaller(UdpSocket socket, AdminKeys keys, const std::vector<Member>& servers,
-                         Time deadline)
+FleetCaller::FleetCaller(std::shared_ptr<UdpSocket> socket, AdminKeys keys,
+                         const std::vector<Member>& servers, Time deadline)
     : socket_(std::move(socket)),
       keys_(std::move(keys)),
       deadline_(deadline),
@@ -42,7 +42,7 @@ void FleetCaller::send(uint64_t nonce, Call& call, Time now) {
   const Server& server = servers_[call.server];
   const Bytes packet = seal(Channel::fleet_request, keys_.cluster, keys_.ring.front(),
                             encode(FleetRequest{nonce, server.id, call.what}));
-  for (const Address& address : server.addresses) socket_.send(address, packet);
+  for (const Address& address : server.addresses) socket_->send(address, packet);
 }
 
 void FleetCaller::repeat_or_give_up(Time now) {
@@ -78,10 +78,10 @@ void FleetCaller::run() {
       call.first_sent = Steady::now();
       send(next_nonce_++, call, call.first_sent);
     }
-    if (!awaited_.empty()) wait_readable(socket_.fd(), kRepeatAfter / 4);
+    if (!awaited_.empty()) wait_readable(socket_->fd(), kRepeatAfter / 4);
     // Read before the queue is, so that a pause of this process makes no server look silent.
     const Time now = Steady::now();
-    for (const Received& packet : socket_.receive(buffer)) take(packet, Steady::now());
+    for (const Received& packet : socket_->receive(buffer)) take(packet, Steady::now());
     repeat_or_give_up(now);
   }
 }

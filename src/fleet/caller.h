@@ -7,6 +7,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <memory>
 
 #include "fleet/messages.h"
 #include "os/udp.h"
@@ -23,7 +24,8 @@ class FleetCaller {
   // It may ask further.
   using Then = std::function<void(Answer&, Time received)>;
 
-  FleetCaller(UdpSocket socket, AdminKeys keys, const std::vector<Member>& servers, Time deadline);
+  FleetCaller(std::shared_ptr<UdpSocket> socket, AdminKeys keys, const std::vector<Member>& servers,
+              Time deadline);
 
   // `server` is an index into those of the constructor.
   void ask(size_t server, Ask what, Then then);
@@ -53,7 +55,7 @@ class FleetCaller {
   void repeat_or_give_up(Time now);
   void take(const Received& packet, Time now);
 
-  UdpSocket socket_;
+  std::shared_ptr<UdpSocket> socket_;
   AdminKeys keys_;
   std::vector<Server> servers_;
   Time deadline_;

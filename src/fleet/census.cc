@@ -17,10 +17,14 @@ constexpr int kQueueBytes = 1 << 20;
 constexpr uint64_t kRanges = 64;
 
 Result<FleetCaller> open_caller(const CensusTarget& target) {
-  return UdpSocket::open(kAnyAddress, {.receive_bytes = kQueueBytes}).map([&](UdpSocket socket) {
-    return FleetCaller(std::move(socket), target.keys, target.servers,
-                       std::chrono::steady_clock::now() + target.timeout);
-  });
+  auto socket = target.socket;
+  if (!socket) {
+    auto opened = UdpSocket::open(kAnyAddress, {.receive_bytes = kQueueBytes});
+    if (!opened) return tl::unexpected(opened.error());
+    socket = std::make_shared<UdpSocket>(std::move(*opened));
+  }
+  return FleetCaller(std::move(socket), target.keys, target.servers,
+                     std::chrono::steady_clock::now() + target.timeout);
 }
 
 std::vector<std::string> unanswered(const FleetCaller& caller, const CensusTarget& target) {

@@ -4,11 +4,13 @@
 // move to others, so a server's own "silent" is a mere suspicion: the freshest card anywhere
 // counts.
 
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
 #include "fleet/messages.h"
+#include "os/udp.h"
 #include "wire/keys.h"
 
 namespace sc {
@@ -24,6 +26,7 @@ struct CensusTarget {
   AdminKeys keys;
   std::vector<Member> servers;
   Duration timeout{};
+  std::shared_ptr<UdpSocket> socket;  // null: a new one
 };
 
 // Lists the hosts in trouble, or `all`. Servers that a host has left are told to forget it.
