@@ -303,6 +303,17 @@ class Simulation : public Stage, public Audience, public Actor {
   }
   void set_member(NodeId server, bool member) override { operator_.set_member(server, member); }
 
+  // The operator knows which machines are off.
+  Recover recovery(const Fault& fault) const {
+    if (!fault.no_host_survived) return {};
+    std::vector<ServerId> down;
+    for (const ServerMachine& server : servers_) {
+      if (!director_.situation().nodes[server.id()].up)
+        down.push_back(id_of(world_.nodes[server.id()].name));
+    }
+    return {Word::hosts_gone, down};
+  }
+
   void apply_extra(const Fault& fault, std::optional<NodeId> node, bool begins) override {
     if (node && fault.action == Action::suspend) machine(*node).set_asleep(begins);
     if (node && fault.action == Action::bad_disk) servers_[*node].set_disk_failing(begins);
@@ -311,8 +322,7 @@ class Simulation : public Stage, public Audience, public Actor {
     if (!begins) return;
     if (node && fault.action == Action::transfer)
       operator_.run(Transfer{id_of(world_.nodes[*node].name)});
-    if (fault.action == Action::recover)
-      operator_.run(Recover{fault.no_host_survived ? Word::hosts_gone : Word::none});
+    if (fault.action == Action::recover) operator_.run(recovery(fault));
     if (fault.action == Action::rotate_keys) operator_.rotate_keys();
   }
 

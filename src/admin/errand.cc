@@ -1,7 +1,10 @@
 #include "admin/errand.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
+#include "base/contains.h"
 #include "wire/codec.h"
 
 namespace sc {
@@ -15,6 +18,7 @@ constexpr Duration kRecoverySilence = 2s;
 constexpr size_t kTransferTries = 2;
 
 Survey::Scope scope_of(const Goal& goal) {
+  if (std::holds_alternative<Recover>(goal)) return Survey::Scope::everyone;
   const auto* look = std::get_if<Look>(&goal);
   return look != nullptr ? look->scope : Survey::Scope::steerer;
 }
@@ -23,6 +27,17 @@ Survey::Scope scope_of(const Goal& goal) {
 std::optional<Word> word_of(const Goal& goal) {
   if (const auto* recover = std::get_if<Recover>(&goal)) return recover->word;
   return std::holds_alternative<Found>(goal) ? std::optional{Word::never_ran} : std::nullopt;
+}
+
+// The silent members that the operator's word doesn't cover.
+std::vector<std::string> unaccounted(const ClusterView& view, const std::vector<ServerId>& down) {
+  std::vector<std::string> names;
+  for (const Member& member : view.roster.members) {
+    if (view.status_of(member.id()) == nullptr && !has(down, member.id())) {
+      names.push_back(member.name);
+    }
+  }
+  return names;
 }
 
 }  // namespace
@@ -158,13 +173,29 @@ std::vector<Errand::Ask> Errand::transfer_asks(const Transfer& transfer, const C
   return {AskTransfer{transfer.to, view.epoch()}};
 }
 
-void Errand::on_offer(const RecoveryOffer& offer, LocalTime now) {
-  const auto* recover = std::get_if<Recover>(&goal_);
-  const auto* found = std::get_if<Found>(&goal_);
-  if (recover != nullptr && offer.needed && offer.answering < recover->least_answering) {
+bool Errand::may_recover(Recover& recover, const RecoveryOffer& offer) {
+  if (!offer.needed && !(offer.stalled && ends_old_spans(recover.word))) return true;
+  const ClusterView& view = survey_.view();
+  if (offer.needed && !recover.down) recover.down = view.silent();
+  const auto names = unaccounted(view, recover.down.value_or(std::vector<ServerId>{}));
+  if (!names.empty()) {
+    result_ = tl::unexpected(AdminError{
+        AdminError::Kind::refused,
+        fmt::format("no answer from {0}. A server that is only cut off may still give hosts the "
+                    "old time: reconnect it or, if it is down or has rebooted, add --down {0}",
+                    fmt::join(names, ","))});
+  } else if (offer.answering < view.statuses.size()) {
     waiting_for_ = fmt::format("the servers that answer don't all hear each other ({} of {})",
-                               offer.answering, recover->least_answering);
-  } else if (found != nullptr && found->ran_before && !offer.founded) {
+                               offer.answering, view.statuses.size());
+  }
+  return names.empty() && offer.answering >= view.statuses.size();
+}
+
+void Errand::on_offer(const RecoveryOffer& offer, LocalTime now) {
+  auto* recover = std::get_if<Recover>(&goal_);
+  if (recover != nullptr && !may_recover(*recover, offer)) return;
+  const auto* found = std::get_if<Found>(&goal_);
+  if (found != nullptr && found->ran_before && !offer.founded) {
     result_ = tl::unexpected(AdminError{
         AdminError::Kind::refused,
         "this cluster has run before, so its servers' disks are old copies. They take the time "

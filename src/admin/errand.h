@@ -33,7 +33,9 @@ struct Transfer {
 
 struct Recover {
   Word word = Word::none;
-  size_t least_answering = 0;  // don't begin while the server that we ask hears fewer members
+  // The members that the operator vouches are down. It is refused if any other is silent. Left out,
+  // it is whoever is silent while there is no steerer.
+  std::optional<std::vector<ServerId>> down;
 };
 
 // Begins the first era, on the word that the cluster has never run. Done if it has an era already.
@@ -92,6 +94,7 @@ class Errand {
   void advance(LocalTime now, std::vector<Outgoing>& out);
   void on_surveyed(LocalTime now);
   void on_answer(const AdminReply& reply, LocalTime now);
+  bool may_recover(Recover& recover, const RecoveryOffer& offer);
   void on_offer(const RecoveryOffer& offer, LocalTime now);
   void begin_asking(const Address& server, const std::vector<Ask>& asks, LocalTime now);
   std::vector<Ask> asks_for(const ClusterView& view);

@@ -89,6 +89,14 @@ const ServerStatus* ClusterView::status_of(ServerId server) const {
   return found == statuses.end() ? nullptr : &found->second;
 }
 
+std::vector<ServerId> ClusterView::silent() const {
+  std::vector<ServerId> servers;
+  for (const Member& member : roster.members) {
+    if (status_of(member.id()) == nullptr) servers.push_back(member.id());
+  }
+  return servers;
+}
+
 const Member* ClusterView::steerer() const {
   for (const auto& [id, status] : statuses) {
     if (status.standing != Standing::steering) continue;

@@ -19,6 +19,7 @@ struct ClusterView {
   std::map<ServerId, ServerStatus> statuses;  // of the members that answered
 
   const ServerStatus* status_of(ServerId server) const;
+  std::vector<ServerId> silent() const;
   size_t majority() const { return roster.members.size() / 2 + 1; }
   // The member that says it steers, if a majority say so too. Null otherwise.
   const Member* steerer() const;

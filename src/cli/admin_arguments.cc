@@ -128,10 +128,22 @@ void add_recover(CLI::App& app, int& exit_code) {
            ->footer(
                R"(Use it only when `status` asks for it. It takes your word that the silent servers are
 DOWN and will stay so. If they are merely cut off and still steer, the cluster splits
-in two, and stamps can be wrong. It shows what it would do, and asks first.)");
+in two, and stamps can be wrong. It names all that you vouch for, and asks first. It
+refuses if anything that the servers hear contradicts you.)");
   auto& options = bind(command, run_recover, exit_code);
-  command.add_flag("--no-host-survived", options.no_host_survived,
-                   "Every host has rebooted too: begin a new era without the wait");
+  auto* gone = command.add_flag("--no-host-survived", options.no_host_survived,
+                                "Every host has rebooted too: begin a new era without the wait");
+  command
+      .add_flag("--trust-wall-clocks", options.trust_wall_clocks,
+                "The servers' wall clocks are right: the new era needs no lead over them")
+      ->needs(gone);
+  command
+      .add_flag("--trust-hosts", options.trust_hosts,
+                "The few hosts that kept the time are right: take it from them")
+      ->excludes(gone);
+  command.add_option("--down", options.down, "The silent servers, which are down or have rebooted")
+      ->type_name("NAME,NAME")
+      ->delimiter(',');
   command.add_flag("-y,--yes", options.yes, "Don't ask");
   add_admin_options(command, options);
 }

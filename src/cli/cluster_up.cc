@@ -123,6 +123,10 @@ class Launch {
   Result<> time_restarted() {
     if (auto steered = steering(); !steered) return steered;
     if (std::ranges::any_of(summarize_sites(view_), &SiteSummary::serving)) return {};
+    // The nodes share one wall clock. Only if it went back must the new era lead it.
+    const AdminResult dated = client_.run(Recover{Word::hosts_gone_walls_right}, kLookFor);
+    if (dated) return {};
+    if (dated.error().kind != AdminError::Kind::refused) return tl::unexpected(dated.error().text);
     return achieved(Recover{Word::hosts_gone});
   }
 

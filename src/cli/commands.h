@@ -87,6 +87,9 @@ struct TransferOptions : AdminOptions {
 
 struct RecoverOptions : AdminOptions {
   bool no_host_survived = false;
+  bool trust_wall_clocks = false;
+  bool trust_hosts = false;
+  std::vector<std::string> down;
   bool yes = false;
 };
 

@@ -3,33 +3,78 @@
 
 #include <iostream>
 #include <nlohmann/json.hpp>
+#include <thread>
 
+#include "admin/text.h"
+#include "admin/width.h"
 #include "cli/session.h"
+#include "cli/status_text.h"
 
 namespace sc::cli {
 namespace {
 
-std::vector<std::string> silent_members(const ClusterView& view) {
-  std::vector<std::string> names;
-  for (const Member& member : view.roster.members) {
-    if (view.status_of(member.id()) == nullptr) names.push_back(member.name);
-  }
-  return names;
+// After this, the time is back or the servers say what they wait for.
+constexpr Duration kOutcomeTakes = 3s;
+// Stamps that are nearer than this to the wall clock read as dates.
+constexpr Duration kLeadWorthTelling = 1s;
+
+Word word_of(const RecoverOptions& options) {
+  if (options.trust_hosts) return Word::hosts_right;
+  if (options.trust_wall_clocks) return Word::hosts_gone_walls_right;
+  return options.no_host_survived ? Word::hosts_gone : Word::none;
 }
 
-void explain(const ClusterView& view, const RecoverOptions& options) {
+// With no steerer, going on at all is the word that the silent are down.
+Result<std::vector<ServerId>> vouched_down(const ClusterView& view, const RecoverOptions& options) {
+  std::vector<ServerId> down;
+  for (const std::string& name : options.down) {
+    if (view.roster.find(id_of(name)) == nullptr)
+      return fail("{}", no_such_server(name, view.roster));
+    if (view.status_of(id_of(name)) != nullptr) return fail("{} is not down: it answers", name);
+    down.push_back(id_of(name));
+  }
+  return view.steerer() == nullptr && down.empty() ? view.silent() : down;
+}
+
+// A new era starts above all that could be read by the end of the wait that it skips.
+Duration most_lead(const ClusterView& view) {
+  const ServerStatus* freshest = view.freshest();
+  if (view.steerer() != nullptr && freshest->wait && freshest->wait->left) {
+    return *freshest->wait->left;
+  }
+  const Settings& settings = view.roster.settings;
+  return Era{0, settings.oscillator_ppm, settings.slew_ppm, settings.refuse}.readable_for();
+}
+
+void explain(const ClusterView& view, Word word, const std::vector<ServerId>& down) {
   if (view.steerer() == nullptr) {
     note(fmt::format("This goes on with the {} of {} servers that answer.", view.statuses.size(),
                      view.roster.members.size()));
-    if (const auto silent = silent_members(view); !silent.empty()) {
-      note(fmt::format("These must be DOWN, not just cut off, or stamps can be wrong: {}",
-                       fmt::join(silent, ", ")));
-    }
     note("Any change of members or settings that none of them has kept is lost.");
-    if (view.statuses.size() < view.majority()) note("They will be removed from the cluster.");
+    if (view.statuses.size() < view.majority())
+      note("The others will be removed from the cluster.");
   }
-  if (options.no_host_survived) {
-    note("Every host must have rebooted since it last had time, or stamps can be wrong.");
+  std::vector<std::string> names;
+  names.reserve(down.size());
+  for (const ServerId server : down) names.push_back(view.roster.find(server)->name);
+  if (!names.empty() || word != Word::none) note("Stamps can be wrong unless all of this is true:");
+  if (!names.empty())
+    note(fmt::format("  These are DOWN, not just cut off: {}", fmt::join(names, ", ")));
+  if (word == Word::hosts_right) {
+    note("  The hosts that still have the time are right: none was frozen, restored or migrated.");
+  }
+  if (ends_old_spans(word)) {
+    note("  Every host, and any server that was removed, has rebooted since it last had time.");
+  }
+  if (word == Word::hosts_gone_walls_right) {
+    note(
+        "  The servers' wall clocks have not been set back, or stood still, since the outage "
+        "began.");
+  } else if (word == Word::hosts_gone) {
+    note(
+        fmt::format("Stamps will then lead the wall clocks by up to {} more, for months. If the "
+                    "servers' wall clocks are right, --trust-wall-clocks avoids that.",
+                    duration_text(most_lead(view))));
   }
 }
 
@@ -39,6 +84,45 @@ Result<> confirm() {
   std::string answer;
   if (!std::getline(std::cin, answer) || answer != "yes") return fail("nothing was done");
   return {};
+}
+
+// The steerer's status, if it has fresh time to give.
+const ServerStatus* steered(const ClusterView& view) {
+  const ServerStatus* status = view.steerer() != nullptr ? view.freshest() : nullptr;
+  const bool fresh = status != nullptr && status->span && status->frames_committed > 0 &&
+                     status->span->half_width() <= status->era.refuse &&
+                     status->parts.takeover < kPromisedHalfWidth;
+  return fresh ? status : nullptr;
+}
+
+AdminResult await_outcome(Session& session) {
+  session.restart_timeout();
+  const auto end = std::chrono::steady_clock::now() + kOutcomeTakes;
+  AdminResult view = session.run(Look{});
+  while (view && steered(*view) == nullptr && std::chrono::steady_clock::now() < end) {
+    std::this_thread::sleep_for(kAskAgainAfter);
+    session.restart_timeout();
+    view = session.run(Look{});
+  }
+  return view;
+}
+
+std::vector<std::string> aftermath(const ClusterView& view) {
+  const ServerStatus* status = steered(view);
+  if (status == nullptr) return {"There is no time to give yet." + waits_text(view)};
+  std::vector<std::string> lines;
+  for (const SiteSummary& site : summarize_sites(view)) {
+    if (const std::string left = recovery_text(site.parts, status->era); !left.empty()) {
+      lines.push_back(fmt::format("In site {}, {}.", site.name, left));
+    }
+  }
+  const Duration lead = status->span->center().time_since_epoch() -
+                        std::chrono::system_clock::now().time_since_epoch();
+  if (lead > kLeadWorthTelling) {
+    lines.push_back(
+        fmt::format("Stamps lead this machine's wall clock by {}.", duration_text(lead)));
+  }
+  return lines;
 }
 
 ExitCode report(const ClusterView& before, const ClusterView& after, bool json) {
@@ -51,38 +135,46 @@ ExitCode report(const ClusterView& before, const ClusterView& after, bool json) 
   if (json) {
     print_json({{"needed", needed},
                 {"steerer", steerer != nullptr ? Json(steerer->name) : Json()},
-                {"removed", removed}});
+                {"removed", removed},
+                {"gives_time", steered(after) != nullptr},
+                {"warnings", aftermath(after)}});
     return ExitCode::ok;
   }
-  say("{}", needed ? "Recovered." : "The servers needed no recovery.");
+  if (steered(after) == nullptr) {
+    say("{}", needed ? "The servers have a steerer again." : "The servers have a steerer.");
+  } else {
+    say("{}", steered(before) == nullptr ? "Recovered." : "The servers needed no recovery.");
+  }
   if (steerer != nullptr) say("{} steers, in epoch {}.", steerer->name, after.epoch());
   if (!removed.empty()) {
     say("Removed: {}. Empty their data folders before they start again.", fmt::join(removed, ", "));
   }
+  for (const std::string& line : aftermath(after)) say("{}", line);
   return ExitCode::ok;
+}
+
+ExitCode recover(Session& session, const ClusterView& view, const RecoverOptions& options) {
+  const Word word = word_of(options);
+  if (view.steerer() != nullptr && word == Word::none) return report(view, view, options.json);
+  const auto down = vouched_down(view, options);
+  if (!down) return complain(ExitCode::failed, down.error());
+  explain(view, word, *down);
+  if (const auto confirmed = options.yes ? Result<>{} : confirm(); !confirmed) {
+    return complain(ExitCode::failed, confirmed.error());
+  }
+  session.restart_timeout();
+  const AdminResult after = session.run(Recover{word, *down}).and_then([&](const auto& /*before*/) {
+    return await_outcome(session);
+  });
+  return after ? report(view, *after, options.json) : complain(after.error());
 }
 
 }  // namespace
 
 ExitCode run_recover(const RecoverOptions& options) {
-  return with_view(options, Survey::Scope::everyone,
-                   [&](Session& session, const ClusterView& view) {
-                     if (view.steerer() != nullptr && !options.no_host_survived)
-                       return report(view, view, options.json);
-                     explain(view, options);
-                     if (const auto confirmed = options.yes ? Result<>{} : confirm(); !confirmed) {
-                       return complain(ExitCode::failed, confirmed.error());
-                     }
-                     session.restart_timeout();
-                     const AdminResult after =
-                         session
-                             .run(Recover{options.no_host_survived ? Word::hosts_gone : Word::none,
-                                          view.statuses.size()})
-                             .and_then([&](const auto& /*before*/) {
-                               return session.run(Look{Survey::Scope::steerer});
-                             });
-                     return after ? report(view, *after, options.json) : complain(after.error());
-                   });
+  return with_view(
+      options, Survey::Scope::everyone,
+      [&](Session& session, const ClusterView& view) { return recover(session, view, options); });
 }
 
 }  // namespace sc::cli

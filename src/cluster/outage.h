@@ -13,7 +13,7 @@ struct Outage {
     no_steerer,
     unfounded,  // the disks hold no era
     time_lost,  // nobody in reach has kept the era's time
-    few_hosts,  // one or two hosts have, and the disks and wall clocks don't bear them out
+    few_hosts,  // hosts have, but too few agree to be believed
   };
   Cause cause = Cause::none;
   uint32_t seconds_left = 0;  // until it ends by itself; 0: not known
@@ -27,7 +27,8 @@ struct Outage {
       case Cause::time_lost:
         return "no server or host that can be reached still has the time";
       case Cause::few_hosts:
-        return "too few hosts still have the time, and the servers' wall clocks contradict them";
+        return "only hosts still have the time, but fewer than three agree, and the servers' disks "
+               "and wall clocks don't bear them out";
       default:
         return "";
     }

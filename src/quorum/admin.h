@@ -91,8 +91,9 @@ struct RecoveryOffer {
   uint32_t answering = 0;  // members that this server hears, itself included
   uint32_t members = 0;
   bool founded = false;  // the disks hold an era
+  bool stalled = false;  // no frames come
 
-  void fields(auto& visit) { visit(ticket, needed, answering, members, founded, later()); }
+  void fields(auto& visit) { visit(ticket, needed, answering, members, founded, stalled, later()); }
 };
 
 struct Outcome {

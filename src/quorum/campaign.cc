@@ -43,8 +43,9 @@ void Campaign::canvass() {
   }
   for (size_t seat = 0; seat < answers.size(); ++seat) {
     const auto& answer = answers[seat];
-    if (seat == own_seat_ || (backs(answers, seat) && answer->verdict == Verdict::granted))
-      continue;
+    const bool settled = backs(answers, seat) && answer->verdict == Verdict::granted;
+    // An order goes by what the servers hear now.
+    if (seat == own_seat_ || (settled && (voting() || !candidacy_.ordered))) continue;
     context_->link.send_any(membership.id(seat), message, context_->now);
     if (!answer && canvasses_ > 0 && !relays.empty()) {
       context_->link.send(membership.id(seat), message,
@@ -61,8 +62,9 @@ void Campaign::cast_own_ballot() {
   const Memory& own = store.memory();
   Verdict verdict = store.verdict_in_poll();
   if (voting()) verdict = own.promised < epoch_ ? store.verdict_on(epoch_) : Verdict::refused;
-  (voting() ? votes_ : poll_)[own_seat_] = {verdict, own.incarnation, own.promised, own.ceiling,
-                                            {},      own.testimony};
+  (voting() ? votes_ : poll_)[own_seat_] = {
+      verdict, own.incarnation, own.promised,     own.ceiling, {}, own.testimony,
+      0,       false,           context_->watch()};
 }
 
 void Campaign::on_ballot(const Ballot& ballot, const Origin& origin) {
@@ -83,7 +85,8 @@ void Campaign::on_ballot(const Ballot& ballot, const Origin& origin) {
                       ballot.newer ? ballot.newer->position : Position{},
                       ballot.testimony,
                       ballot.steerer(),
-                      ballot.seated};
+                      ballot.seated,
+                      ballot.watch};
   if (!voting()) {
     poll_[*seat] = answer;
     return;
@@ -139,8 +142,32 @@ bool Campaign::roster_lost() const {
          });
 }
 
+Watch Campaign::watch() const {
+  Watch all{.listened = true};
+  for (const auto& answer : poll_) {
+    if (answer) all.add(answer->watch.value_or(Watch{}));
+  }
+  return all;
+}
+
+// Each commit reaches a seated majority. Seated servers that meet every majority therefore hold the
+// last one, and none can follow without them.
+bool Campaign::witnessed(const Answers& answers) const {
+  const Membership& membership = context_->membership();
+  const auto witness = [&](size_t seat) {
+    return backs(answers, seat) && membership.seated_at(seat, answers[seat]->incarnation);
+  };
+  return membership.enough(witness, blocking) && !roster_lost();
+}
+
+bool Campaign::others_stopped() const {
+  const Watch all = watch();
+  return !all.fed && (all.listened || witnessed(poll_));
+}
+
 Loss Campaign::loss() const {
-  if (mandate_ != Mandate::disks) return mandate_ == Mandate::order ? Loss::any : Loss::none;
+  if (mandate_ < Mandate::disks) return Loss::none;
+  if (mandate_ == Mandate::order) return witnessed(votes_) ? Loss::none : Loss::any;
   const Head& head = context_->store.head();
   const bool missed = std::ranges::any_of(
       poll_, [&](const auto& answer) { return answer && answer->testimony.saved > head.position; });
@@ -181,7 +208,7 @@ std::optional<Mandate> Campaign::mandate_in_poll() const {
     return has_listened() ? std::optional{Mandate::disks} : std::nullopt;
   }
   const bool waited = context_->now >= started_ + context_->timing().doubt();
-  if (candidacy_.ordered && (all_answered || waited)) return Mandate::order;
+  if (candidacy_.ordered && (all_answered || waited) && others_stopped()) return Mandate::order;
   return std::nullopt;
 }
 
@@ -248,7 +275,7 @@ LocalTime Campaign::next_timer() const {
 
 Census Campaign::census() const {
   const Membership& membership = context_->membership();
-  Census census{.roster_lost = roster_lost()};
+  Census census{.roster_lost = roster_lost(), .watch = watch()};
   for (size_t seat = 0; seat < poll_.size(); ++seat) {
     if (!poll_[seat]) {
       census.silent.push_back(membership.id(seat));

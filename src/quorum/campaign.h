@@ -32,6 +32,7 @@ struct Census {
   ServerId steerer = 0;  // one that somebody still hears
   bool roster_lost = false;
   bool votes_unsaved = false;
+  Watch watch;  // of all that answered
 };
 
 struct Candidacy {
@@ -74,6 +75,7 @@ class Campaign {
     Testimony testimony;
     ServerId steerer = 0;
     bool seated = false;  // by its own register
+    std::optional<Watch> watch;
   };
   using Answers = std::vector<std::optional<Answer>>;
 
@@ -84,6 +86,9 @@ class Campaign {
   bool qualifies(const Answers& answers, Mandate mandate) const;
   bool roster_lost() const;
   bool has_listened() const;
+  bool witnessed(const Answers& answers) const;
+  Watch watch() const;
+  bool others_stopped() const;
   Loss loss() const;
   bool others_kept_seats() const;
   std::optional<Mandate> mandate_in_poll() const;

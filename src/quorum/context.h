@@ -35,10 +35,6 @@ struct Timing {
   Duration solitude() const { return takeover * 240; }
 };
 
-// Hosts that have long had no reply reach a server again within this time. A founding record that
-// is younger can't have had hosts, and a reboot since.
-inline constexpr Duration kHostsReturnIn = 3s;
-
 struct Context {
   explicit Context(const ServerSetup& setup)
       : self(setup.self.id()),
@@ -62,14 +58,16 @@ struct Context {
   bool contacted() const { return listens_until <= now + timing().doubt(); }
   void note_contact() { listens_until = std::min(listens_until, now + timing().doubt()); }
 
-  void set_wall(Duration reading) {
-    wall = reading;
-    if (hosts_back_at) return;
-    const Duration founded = store.memory().founded;
-    const bool is_new = store.head().payload.empty() &&
-                        (founded == 0ns || std::chrono::abs(wall - founded) <= kHostsReturnIn);
-    hosts_back_at = now + (is_new ? 0ns : kHostsReturnIn);
+  // Whether frames have stopped, or have yet to begin for this server.
+  bool stalled() const {
+    return store.frameless() >= timing().doubt() || store.head().untried() ||
+           (store.on_roster() && !store.seated());
   }
+  // Starts or ends the watch. It follows every event.
+  void keep_watch();
+  // This server's own; nothing while frames come.
+  std::optional<Watch> watch() const;
+  std::optional<Stall> stall() const;
 
   ServerId self;
   Random random;
@@ -80,7 +78,8 @@ struct Context {
   // the silence of others.
   LocalTime now;
   LocalTime listens_until = now + timing().solitude();  // before it may go on by the disks
-  std::optional<LocalTime> hosts_back_at;               // until then, their silence proves nothing
+  std::optional<Watcher> watcher;
+  OwnTimeNews own_time;
   Duration wall{};
 };
 

@@ -89,7 +89,7 @@ Desk::Answer Desk::answer(const AdminRequest& request) {
     if (!ticket_ || ticket_->value != ask->ticket || context_->now >= ticket_->expires) {
       return outcome(Kind::stale, "the offer to recover has expired");
     }
-    return ask->word == Word::never_ran ? found() : recover(*ask);
+    return ask->word == Word::never_ran ? found() : recover(ask->word);
   }
   Office* office = election_->office();
   if (!office) {
@@ -242,8 +242,10 @@ Desk::Answer Desk::offer_recovery() {
                    "this server is on no roster that it knows; ask one that kept its disk");
   }
   const auto members = static_cast<uint32_t>(store.roster()->members.size());
-  RecoveryOffer offer{
-      .needed = election_->office() == nullptr, .members = members, .founded = founded()};
+  RecoveryOffer offer{.needed = election_->office() == nullptr,
+                      .members = members,
+                      .founded = founded(),
+                      .stalled = context_->stalled()};
   if (const Office* office = election_->office()) {
     for (const Member& member : store.roster()->members) {
       if (office->followers().heard_within(member.id(), context_->timing().takeover)) {
@@ -261,6 +263,7 @@ Desk::Answer Desk::offer_recovery() {
                         ticket_->signs_of_life == signs && ticket_->needed == offer.needed &&
                         ticket_->expires - context_->now > kTicketLife / 2;
   if (!reusable) ticket_ = {context_->fresh_id(), signs, context_->now + kTicketLife, offer.needed};
+  if (const Office* office = election_->office()) ticket_->beat = office->beat();
   offer.ticket = ticket_->value;
   return offer;
 }
@@ -270,36 +273,66 @@ bool Desk::founded() const {
   return !head.payload.empty() && !head.payload_waits;
 }
 
+// Nothing, once the word has passed the test.
+std::optional<Outcome> Desk::test(Word word, const Watch& watch) const {
+  if (const auto objection = watch.objection(word)) return outcome(Kind::refused, *objection);
+  if (!watch.listened) return outcome(Kind::pending, "listening to what the hosts say");
+  return std::nullopt;
+}
+
 Outcome Desk::found() {
   if (founded()) return outcome(Kind::done);
   Office* office = election_->office();
   if (!office) return outcome(Kind::stale, "the steerer has changed");
-  const Store& store = context_->store;
-  if (store.head().payload.empty() && store.head().word != Word::never_ran) {
-    if (store.memory().heard.epoch != 0) {
-      return outcome(
-          Kind::refused,
-          "this cluster has run before: hosts have had its time; see `spanclock status`");
-    }
-    if (context_->now < context_->hosts_back_at) {
-      return outcome(Kind::pending, "listening for hosts that have had this cluster's time");
-    }
+  const Head& head = context_->store.head();
+  if (head.payload.empty() && head.word != Word::never_ran) {
+    const Watch watch = office->followers().watch().value_or(Watch{});
+    if (auto failed = test(Word::never_ran, watch)) return *failed;
     office->declare(Word::never_ran);
   }
   return outcome(Kind::pending, "the first frame has yet to be saved");
 }
 
-Outcome Desk::recover(const AskRecover& ask) {
+Outcome Desk::order(Word word) {
+  if (!ticket_->needed || ticket_->signs_of_life != election_->signs_of_life()) {
+    return outcome(Kind::stale, "the cluster has changed since the offer to recover");
+  }
+  const Watch watch = election_->census().value_or(Census{}).watch;
+  if (const auto objection = watch.objection(word)) {
+    if (std::exchange(ticket_->ordered, false)) election_->order_recovery(context_->now);
+    return outcome(Kind::refused, *objection);
+  }
+  if (!std::exchange(ticket_->ordered, true)) election_->order_recovery(ticket_->expires);
+  return outcome(Kind::pending,
+                 "listening to the hosts, and electing a steerer from the servers that answer");
+}
+
+Outcome Desk::recover(Word word) {
   Office* office = election_->office();
-  if (!office) {
-    if (!ticket_->needed || ticket_->signs_of_life != election_->signs_of_life()) {
-      return outcome(Kind::stale, "the cluster has changed since the offer to recover");
-    }
-    if (!std::exchange(ticket_->ordered, true)) election_->order_recovery(ticket_->expires);
-    return outcome(Kind::pending, "electing a steerer from the servers that answer");
+  if (!office) return order(word);
+  if (!ticket_->needed && ticket_->signs_of_life != election_->signs_of_life()) {
+    return outcome(Kind::stale, "the cluster has changed since the offer to recover");
+  }
+  if (office->doubted()) {
+    election_->resign(0, "no majority answers, and an operator asks for a recovery");
+    return outcome(Kind::stale, "the steerer has lost its majority");
+  }
+  if (!office->confirmed_after(ticket_->needed ? 0 : ticket_->beat)) {
+    return outcome(Kind::pending, "finding out whether a majority still answers the steerer");
   }
   if (!office->roster_saved()) return outcome(Kind::pending, "a majority has yet to save it");
-  if (ask.word != Word::none && !std::exchange(ticket_->declared, true)) office->declare(ask.word);
+  const auto watch = office->followers().watch();
+  if (word != Word::none && watch && !ticket_->declared) {
+    if (auto failed = test(word, *watch)) return *failed;
+    if (word == Word::hosts_gone_walls_right && founded() && !office->followers().reckoned()) {
+      return outcome(Kind::refused,
+                     "most servers can't measure the outage: their wall clocks have gone back, or "
+                     "their disks hold no span; correct the clocks, or leave out "
+                     "--trust-wall-clocks");
+    }
+    ticket_->declared = true;
+    office->declare(word);
+  }
   return office->declaration_committed()
              ? outcome(Kind::done)
              : outcome(Kind::pending, "a majority has yet to hear of it");

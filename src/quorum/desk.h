@@ -36,6 +36,7 @@ class Desk {
     bool needed = false;
     bool ordered = false;
     bool declared = false;
+    uint64_t beat = 0;  // the steerer's, when it last offered this
   };
 
   Answer answer(const AdminRequest& request);
@@ -48,7 +49,9 @@ class Desk {
   Answer offer_recovery();
   bool founded() const;
   Outcome found();
-  Outcome recover(const AskRecover& ask);
+  Outcome recover(Word word);
+  Outcome order(Word word);
+  std::optional<Outcome> test(Word word, const Watch& watch) const;
 
   Errand& errand(uint64_t id, const Office& office);
   Outcome hand_over(ServerId heir, const Office& office);

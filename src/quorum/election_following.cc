@@ -33,6 +33,10 @@ void Election::on(const Heartbeat& heartbeat, const Origin& origin) {
   const bool doubted = campaign_ && context_->store.seated() && !context_->store.head().untried() &&
                        heartbeat.head.membership != context_->store.head().membership;
   if (!doubted || planted("fetch-from-the-deaf")) learner_.offer(heartbeat.head, origin);
+  // So the count outlives any number of reboots, one after another.
+  if (context_->store.head().position == heartbeat.head.position) {
+    context_->store.count_frameless(heartbeat.frameless);
+  }
   acknowledge(epoch, heartbeat.beat, origin);
 }
 
@@ -102,9 +106,10 @@ void Election::notice_stranding(const Heartbeat& heartbeat) {
 
 void Election::acknowledge(Epoch epoch, uint64_t beat, const Origin& origin) {
   const Store& store = context_->store;
-  context_->link.reply(origin, Packed(Ack{epoch, beat, origin.via == 0, store.memory().incarnation,
-                                          store.memory().promised, store.head().position,
-                                          store.saved().position, store.memory().heard}));
+  context_->link.reply(
+      origin, Packed(Ack{epoch, beat, origin.via == 0, store.memory().incarnation,
+                         store.memory().promised, store.head().position, store.saved().position,
+                         store.memory().heard, kFeatureLevel, context_->stall()}));
 }
 
 void Election::on(const Fetched& fetched, const Origin& /*origin*/) {

@@ -163,6 +163,7 @@ void Election::run_campaign() {
 void Election::order_recovery(LocalTime until) {
   ordered_until_ = until;
   turns_from_ = context_->now;
+  census_ = census();
   campaign_.reset();
 }
 

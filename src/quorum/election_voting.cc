@@ -36,6 +36,7 @@ Ballot Election::ballot_for(const Canvass& canvass, Verdict verdict) const {
   if (steerer() != 0 && !(office_ && office_->doubted())) ballot.heard = SteererHeard{steerer()};
   if (store.head().supersedes({canvass.held, canvass.lineage})) ballot.newer = store.head();
   ballot.seated = store.seated();
+  ballot.watch = context_->watch();
   return ballot;
 }
 

@@ -31,6 +31,9 @@ void Followers::on_ack(const Ack& ack, const Origin& origin) {
   }
   follower.held = std::max(follower.held, sequence_in(epoch_, ack.held));
   follower.saved = std::max(follower.saved, sequence_in(epoch_, ack.saved));
+  if (ack.beat >= follower.beat && follower.held == sequence_in(epoch_, ack.held)) {
+    follower.stall = ack.stall;
+  }
 
   // Only the first answer to a beat is a sign of life; any other may be a replay.
   const Timing timing = context_->timing();
@@ -145,6 +148,45 @@ Follower Followers::find(ServerId server) const {
 bool Followers::heard_within(ServerId server, Duration within) const {
   const Follower follower = find(server);
   return follower.incarnation != 0 && context_->now - follower.heard <= within;
+}
+
+std::optional<Stall> Followers::stall_at(size_t seat) const {
+  const ServerId server = context_->membership().id(seat);
+  if (server == context_->self) return context_->stall();
+  const Follower follower = find(server);
+  const bool current = follower.held >= payload_entry_;
+  return current && heard_within(server, context_->timing().patience()) ? follower.stall
+                                                                        : std::nullopt;
+}
+
+std::optional<Watch> Followers::watch() const {
+  auto all = context_->watch();
+  const Membership& membership = context_->membership();
+  for (size_t seat = 0; all && seat < membership.seats().size(); ++seat) {
+    const Follower follower = find(membership.id(seat));
+    if (membership.id(seat) == context_->self) continue;
+    // One that hasn't answered in this epoch may have been about to.
+    if (context_->now - follower.heard > context_->timing().patience()) continue;
+    all->add(follower.stall ? follower.stall->watch : Watch{});
+  }
+  return all;
+}
+
+Duration Followers::frameless() const {
+  if (!context_->stalled()) return 0ns;
+  return Duration(context_->membership().reached(
+      [&](size_t seat) { return stall_at(seat).value_or(Stall{}).frameless.count(); }));
+}
+
+std::optional<ClusterTime> Followers::reckoned() const {
+  const uint64_t reached = context_->membership().reached([&](size_t seat) {
+    return stall_at(seat)
+        .value_or(Stall{})
+        .reckoned.value_or(ClusterTime{})
+        .time_since_epoch()
+        .count();
+  });
+  return reached == 0 ? std::nullopt : std::optional{ClusterTime{Duration(reached)}};
 }
 
 uint64_t Followers::reached(uint64_t Follower::* field) const {

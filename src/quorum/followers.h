@@ -18,6 +18,7 @@ struct Follower {
   LocalTime heard;              // the start of the epoch at the earliest
   LocalTime heard_straight;     //
   uint32_t feature_level = kFeatureLevel;
+  std::optional<Stall> stall;
 };
 
 class Followers {
@@ -25,6 +26,7 @@ class Followers {
   Followers(Context& context, Epoch epoch);
 
   void on_ack(const Ack& ack, const Origin& origin);
+  void on_proposal(uint64_t sequence) { payload_entry_ = sequence; }
   // To every member, and through a relay to those that don't answer directly.
   void broadcast(const Packed& heartbeat);
 
@@ -33,10 +35,17 @@ class Followers {
   bool heard_within(ServerId server, Duration within) const;
   // `reached`, of a field of the seated servers.
   uint64_t reached(uint64_t Follower::* field) const;
+  // Of all the members that answer. Nothing while frames come.
+  std::optional<Watch> watch() const;
+  // These two are the highest that a majority have reached.
+  Duration frameless() const;
+  std::optional<ClusterTime> reckoned() const;
   // Well-connected seated servers of different sites, the steerer's own site last.
   std::vector<ServerId> heirs() const;
 
  private:
+  // That of a member which answers, and holds the present payload.
+  std::optional<Stall> stall_at(size_t seat) const;
   // Whether a server answers directly.
   bool is_near(size_t seat) const;
   bool has_site(const std::vector<size_t>& seats, size_t of) const;
@@ -46,6 +55,7 @@ class Followers {
 
   Context* context_;
   Epoch epoch_;
+  uint64_t payload_entry_ = 1;
   Follower unheard_;
   std::map<ServerId, Follower> followers_;
 };

@@ -9,6 +9,7 @@
 #include "quorum/admin.h"
 #include "quorum/pieces.h"
 #include "quorum/register.h"
+#include "quorum/watch.h"
 
 namespace sc::quorum {
 
@@ -22,9 +23,25 @@ struct Heartbeat {
   ServerId chosen = 0;          // the server that it resigns in favour of, if any
   std::vector<ServerId> heirs;  // the start of the order of succession
   Head head;
+  Duration frameless{};  // as a majority have counted it
 
-  void fields(auto& visit) { visit(beat, confirmed, resigning, chosen, heirs, head, later()); }
-  bool valid() const { return heirs.size() <= kMostHeirs; }
+  void fields(auto& visit) {
+    visit(beat, confirmed, resigning, chosen, heirs, head, frameless, later());
+  }
+  bool valid() const { return heirs.size() <= kMostHeirs && frameless < kLargestDuration / 2; }
+};
+
+// What a follower adds to its answer while no frames come.
+struct Stall {
+  Watch watch;
+  Duration frameless{};
+  std::optional<ClusterTime> reckoned;
+
+  void fields(auto& visit) { visit(watch, frameless, reckoned); }
+  bool valid() const {
+    return frameless >= 0ns && frameless < kLargestDuration / 2 &&
+           (!reckoned || Reckoning::dated(reckoned->time_since_epoch()));
+  }
 };
 
 struct Ack {
@@ -37,9 +54,11 @@ struct Ack {
   Position saved;
   Hearsay heard;
   uint32_t feature_level = kFeatureLevel;  // the highest that it offers
+  std::optional<Stall> stall;
 
   void fields(auto& visit) {
-    visit(epoch, beat, straight, incarnation, promised, held, saved, heard, feature_level, later());
+    visit(epoch, beat, straight, incarnation, promised, held, saved, heard, feature_level, stall,
+          later());
   }
 };
 
@@ -91,6 +110,7 @@ struct Ballot {
   std::variant<ChangesHeard, SteererHeard> heard;
   std::optional<Head> newer;  // the voter's, if the candidate's is older or a stray
   bool seated = false;        // by its own register
+  std::optional<Watch> watch;
 
   // One that the voter still hears, or 0.
   ServerId steerer() const {
@@ -100,7 +120,7 @@ struct Ballot {
 
   void fields(auto& visit) {
     visit(round, stage, verdict, incarnation, promised, ceiling, testimony, contacted, seated,
-          heard, newer, later());
+          heard, newer, watch, later());
   }
   bool valid() const {
     return stage <= Stage::vote && verdict <= Verdict::cannot_save && promised <= kLargestCounter &&

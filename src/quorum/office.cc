@@ -131,6 +131,13 @@ bool Office::take_step() {
     append(std::move(next), false);
     return true;
   }
+  if (const auto watch = head.word == Word::none ? std::nullopt : followers_.watch()) {
+    if (const auto objection = watch->objection(head.word)) {
+      context_->notice("an operator's word no longer holds: " + *objection);
+      declare(Word::none);
+      return true;
+    }
+  }
   if (committed_ < membership_entry_) return false;
   if (context_->membership().changing() && saved_ >= roster_entry_) {
     Charter charter = context_->membership().charter();
@@ -173,7 +180,8 @@ Heartbeat Office::broadcast(bool resigning, ServerId chosen) {
   beat_ = advanced(beat_);
   beat_at_ = context_->now + timing.beat();
 
-  Heartbeat heartbeat{beat_, confirmed_, resigning, chosen, heirs_, context_->store.head()};
+  Heartbeat heartbeat{
+      beat_, confirmed_, resigning, chosen, heirs_, context_->store.head(), followers_.frameless()};
   const Packed message(heartbeat);
   followers_.broadcast(message);
   if (guest_ && context_->now >= guest_->until) guest_.reset();
@@ -219,6 +227,7 @@ void Office::propose(Bytes payload, Durability durability) {
   head.loss = Loss::none;
   if (head.payload_waits || durability != Durability::none) head.word = Word::none;
   payload_entry_ = head.position.sequence;
+  followers_.on_proposal(payload_entry_);
   frame_pending_ = true;
   context_->events.push_back({Event::Kind::frame_proposed, epoch_, payload_entry_});
   const bool durable = head.payload_waits || durability == Durability::soon;

@@ -28,7 +28,9 @@ class Node {
   }
 
   void begin(LocalTime now) {
-    context.now += awake_since_event(now);
+    const Duration awake = awake_since_event(now);
+    context.now += awake;
+    context.store.count_frameless(context.store.frameless() + awake);
     last_event_ = std::max(last_event_, now);
   }
 
@@ -42,6 +44,7 @@ class Node {
       if (election.office()) election.resign(0, store.obstacle()->why);
       context.notice(store.obstacle()->why);
     }
+    context.keep_watch();
     store.flush(context.now, out);
     context.link.flush(out);
     std::ranges::move(context.events, std::back_inserter(out.events));
@@ -150,11 +153,21 @@ void Quorum::set_keys(const ServerKeys& keys) { node_->context.link.set_keys(key
 
 void Quorum::set_seeds(std::vector<Address> seeds) { node_->election.set_seeds(std::move(seeds)); }
 
-void Quorum::set_wall(Duration wall) { node_->context.set_wall(wall); }
+void Quorum::set_wall(Duration wall) { node_->context.wall = wall; }
 
-void Quorum::hear_host(const Hearsay& heard) {
-  node_->context.note_contact();
-  node_->context.store.hear(heard);
+void Quorum::set_own_time(const OwnTimeNews& news) {
+  quorum::Context& context = node_->context;
+  context.own_time = news;
+  if (!news.reckoning) return;
+  context.store.reckon(*news.reckoning);
+  context.note_contact();  // a server that has kept its time is as good a witness as a host
+}
+
+void Quorum::hear_host(const Hearsay& heard, const HostClaim& claim) {
+  quorum::Context& context = node_->context;
+  context.note_contact();
+  context.store.hear(heard);
+  if (context.watcher) context.watcher->hear(claim, context.now);
 }
 
 // This advances nothing, so that the caller's standing can't change under it.
@@ -242,6 +255,26 @@ bool Quorum::durable_payload_lost() const {
 }
 
 Word Quorum::word() const { return node_->context.store.head().word; }
+
+bool Quorum::stalled() const { return node_->context.stalled(); }
+
+std::optional<Watch> Quorum::watch() const {
+  const quorum::Office* office = node_->election.office();
+  return office != nullptr ? office->followers().watch() : node_->context.watch();
+}
+
+Duration Quorum::frameless() const {
+  const quorum::Office* office = node_->election.office();
+  return office != nullptr ? office->followers().frameless() : node_->context.store.frameless();
+}
+
+const Reckoning& Quorum::reckoning() const { return node_->context.store.memory().reckoning; }
+
+std::optional<ClusterTime> Quorum::reckoned(uint64_t era) const {
+  const quorum::Office* office = node_->election.office();
+  if (office == nullptr || era != node_->context.own_time.era.id) return std::nullopt;
+  return office->followers().reckoned();
+}
 
 bool Quorum::settled() const {
   const quorum::Office* office = node_->election.office();

@@ -11,6 +11,7 @@
 #include "cluster/roster.h"
 #include "cluster/status.h"
 #include "quorum/register.h"
+#include "quorum/watch.h"
 #include "wire/datagram.h"
 #include "wire/keys.h"
 
@@ -72,6 +73,13 @@ struct Upcall {
   std::optional<StatusQuery> status_query;
 };
 
+// What the layer above knows of the time.
+struct OwnTimeNews {
+  Era era;                             // that of the newest payload
+  std::optional<Reckoning> reckoning;  // of the present instant, if the server has a span
+  bool readable = false;
+};
+
 enum class Route : uint8_t { direct, any };
 
 // Every `now` is on a timeline that never goes back, and runs at about the rate of real time.
@@ -88,11 +96,12 @@ class Quorum {
   LocalTime next_timer() const;
   void set_keys(const ServerKeys& keys);
   void set_seeds(std::vector<Address> seeds);
-  // Since the Unix epoch. It only helps to choose an epoch that no lost disk knew.
+  // Since the Unix epoch. It helps to choose an epoch that no lost disk knew, and to reckon.
   void set_wall(Duration wall);
-  // For each host's request, while this server has no time; one that has it counts as a host that
-  // has heard nothing. The next event acts on it.
-  void hear_host(const Hearsay& heard);
+  void set_own_time(const OwnTimeNews& news);
+  // For each host's request, while this server has no time or keeps a watch. The next event acts on
+  // it.
+  void hear_host(const Hearsay& heard, const HostClaim& claim = {});
 
   // For a payload that can't be decoded. The server resigns, takes no more part until it restarts,
   // and leaves its disk as it is.
@@ -132,6 +141,16 @@ class Quorum {
   // What an operator has vouched for, until the next durable proposal.
   Word word() const;
 
+  // Whether frames have stopped coming, so that the hosts are worth hearing.
+  bool stalled() const;
+  // Nothing unless stalled. The steerer's has what all the members that answer it have seen.
+  std::optional<Watch> watch() const;
+  // At least this long has passed since the last payload was proposed, lost ones included. The
+  // steerer goes by what a majority have counted, so no one counter can hasten it.
+  Duration frameless() const;
+  // From this server's disk.
+  const Reckoning& reckoning() const;
+
   // These are for the steerer alone.
   // Whether `payload()` is committed in this epoch, so that the next may be proposed.
   bool settled() const;
@@ -140,6 +159,8 @@ class Quorum {
   void propose(Bytes payload, Durability durability, LocalTime now, Actions& out);
   // Whether every save that a proposal has asked for so far, under any steerer, is done.
   bool payload_saved() const;
+  // An upper edge for the present time of that era, by the reckonings of a majority.
+  std::optional<ClusterTime> reckoned(uint64_t era) const;
   // Whether a member is caught up, and was heard from within `within`. True of the steerer itself.
   bool responsive(ServerId server, Duration within, LocalTime now) const;
 

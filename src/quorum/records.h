@@ -6,6 +6,7 @@
 
 #include "cluster/status.h"
 #include "quorum/membership.h"
+#include "quorum/reckoning.h"
 #include "wire/keys.h"
 
 namespace sc::quorum {
@@ -30,10 +31,11 @@ struct Memory {
   bool was_member = false;
   Duration founded{};  // the wall clock when the founding record was made, or 0
   Head head;
+  Reckoning reckoning;
 
   void fields(auto& visit) {
     visit(incarnation, promised, round, ceiling, testimony, heard, was_member, founded, head,
-          later());
+          reckoning, later());
   }
   bool valid() const { return promised <= kLargestCounter && ceiling <= kLargestCounter; }
 };
@@ -54,9 +56,10 @@ struct Note {
   uint64_t roster_version = 0;
   bool changing = false;
   std::optional<Charter> charter;  // only until it is on disk
+  Duration frameless{};
 
   void fields(auto& visit) {
-    visit(cluster, server, memory, saved, roster_version, changing, charter, later());
+    visit(cluster, server, memory, saved, roster_version, changing, charter, frameless, later());
   }
 };
 

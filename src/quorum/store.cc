@@ -69,6 +69,7 @@ void Store::start_from_disk(DiskRecord disk, Incarnation fresh) {
 
 void Store::start_from_note(Note note, DiskRecord disk, Incarnation fresh) {
   memory_ = std::move(note.memory);
+  frameless_ = note.frameless;
   memory_.ceiling = std::max(memory_.ceiling, disk.memory.ceiling);
   // What is read back may be older than what was synced, or newer and not yet synced.
   const Digest on_disk = disk.memory.head.membership;
@@ -93,6 +94,7 @@ void Store::start_from_note(Note note, DiskRecord disk, Incarnation fresh) {
     } else {
       if (planted("lost-register-forgotten")) memory_.testimony = {};
       memory_.head = std::move(disk.memory.head);
+      frameless_ = 0ns;
       if (disk.charter) set_membership(share(std::move(*disk.charter)));
     }
     reincarnate(fresh);
@@ -144,6 +146,8 @@ void Store::adopt(Head head, SharedMembership membership) {
   }
   testimony.blank = testimony.blank && !seated();
   if (seated() && !head.untried()) memory_.heard = {};
+  const bool resumed = head.lineage.resumed_in != memory_.head.lineage.resumed_in;
+  if (head.payload != memory_.head.payload || (resumed && head.untried())) frameless_ = 0ns;
   memory_.head = std::move(head);
   note_due_ = true;
 }
@@ -174,6 +178,17 @@ void Store::hear(const Hearsay& hearsay) {
   note_due_ = note_due_ || memory_.heard != before;
 }
 
+void Store::count_frameless(Duration count) {
+  note_due_ = note_due_ || count / 1s > frameless_ / 1s;
+  frameless_ = std::max(frameless_, count);
+}
+
+void Store::reckon(const Reckoning& reckoning) {
+  if (!reckoning.valid()) return;
+  reckoning_due_ = reckoning_due_ || reckoning.era != memory_.reckoning.era;
+  memory_.reckoning = reckoning;
+}
+
 void Store::reincarnate(Incarnation fresh) {
   memory_.incarnation = fresh;
   memory_.promised = head().position.epoch;
@@ -189,7 +204,7 @@ void Store::set_membership(SharedMembership membership) {
 }
 
 bool Store::save_due() const {
-  return !obstacle_ && (saved_.position < head().durable ||
+  return !obstacle_ && (reckoning_due_ || saved_.position < head().durable ||
                         saved_.membership != head().membership || saved_.ceiling < memory_.ceiling);
 }
 
@@ -217,10 +232,12 @@ void Store::flush(LocalTime now, Actions& out) {
     // From here on the disk may hold either membership.
     if (saved_.membership != head().membership) saved_.membership = 0;
     serial_ = advanced(serial_);
+    reckoning_due_ = false;
     out.save = {serial_, written(DiskRecord{cluster_, memory_, charter()})};
   }
   if (!std::exchange(note_due_, false)) return;
   Note note{cluster_, self_, memory_, saved_};
+  note.frameless = frameless_;
   if (membership_) {
     note.roster_version = membership_->charter().version;
     note.changing = membership_->changing();

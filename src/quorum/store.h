@@ -34,6 +34,8 @@ class Store {
   bool seated() const;
   bool on_roster() const;
   uint64_t histories_left() const { return histories_left_; }
+  // Counted since the payload arrived, or since a recovery that may have lost later ones.
+  Duration frameless() const { return frameless_; }
   // Whether somebody knows of a saved change of roster that this register lacks.
   bool contradicted() const { return memory_.heard.changes > head().lineage.changes; }
 
@@ -64,6 +66,10 @@ class Store {
   // The roster that `learn` last gave up with a saved change or an order in it. It is given once.
   std::shared_ptr<const Roster> take_undone() { return std::exchange(undone_, nullptr); }
   void hear(const Hearsay& hearsay);
+  // Raises `frameless()` to this.
+  void count_frameless(Duration count);
+  // It reaches the disk with the next save, which is due at once for a new era.
+  void reckon(const Reckoning& reckoning);
   // Takes back all promises above the register's epoch, at the price of the seat.
   void reincarnate(Incarnation fresh);
 
@@ -90,6 +96,8 @@ class Store {
 
   uint64_t histories_left_ = 0;
   std::shared_ptr<const Roster> undone_;
+  Duration frameless_{};
+  bool reckoning_due_ = false;
   bool note_due_ = true;
   Saved saved_;
   std::optional<Saved> under_way_;

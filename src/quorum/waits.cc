@@ -44,6 +44,10 @@ Wait without_steerer(const Census& census, const Context& context) {
   if (census.votes_unsaved) {
     return {"too few servers have saved their vote", "look for slow, full or failing disks"};
   }
+  if (census.watch.fed) {
+    return {"hosts get new frames from servers that this one can't reach",
+            "check the network between the servers"};
+  }
   if (context.store.contradicted()) {
     return {"hosts or servers know of a later roster than these disks have",
             "start or reconnect the servers that joined since; if they are down for good, accept "

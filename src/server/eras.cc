@@ -3,23 +3,20 @@
 #include <algorithm>
 
 #include "base/planted.h"
-#include "cluster/outage.h"
 
 namespace sc {
 namespace {
 
 // An era's first pins take many seconds to reshape, so they wait for good links.
 constexpr uint32_t kRoundsBeforeFounding = 8;
-constexpr Duration kHandbacksTake = 2s;
 
 Era era_of(uint64_t id, const Settings& settings) {
   return {id, settings.oscillator_ppm, settings.slew_ppm, settings.refuse};
 }
 
-// The same from the last frame, as any counter within the limits would count it.
-Duration era_wait(const Frame& last, const Settings& settings) {
-  const Era era = last.era.id != 0 ? last.era : era_of(0, settings);
-  return (readable_for(era) + std::max(last.hold, hold_for(era, settings))) / 50 * 51;
+// Disks that hold no era may be old copies, so one with the cluster's settings is assumed.
+Era last_era(const Frame& last, const Settings& settings) {
+  return last.era.id != 0 ? last.era : era_of(0, settings);
 }
 
 // Frames may be missing from `last`, so only spans can say what they allow.
@@ -39,11 +36,29 @@ History with_lost_frames(Frame last, const std::vector<ProbeReply>& replies,
   return {std::move(last), until};
 }
 
+// Above all that a read of an earlier era can give.
+ClusterTime era_floor(const History& old, const Watch& watch, const Quorum& quorum) {
+  const Frame& last = old.frame;
+  const Era era = last_era(last, quorum.roster()->settings);
+  const ClusterTime saved = std::max(last.saved_horizon, old.lost_until.value_or(ClusterTime{}));
+  // Hosts know of frames that old disks lack.
+  const ClusterTime steered = std::max(saved, watch.basis);
+  if (steered == ClusterTime{}) return {};
+  ClusterTime floor = steered + era.rates().cluster_per_real.most(era.readable_for());
+  if (const auto reckoned = quorum.reckoned(std::max(era.id, watch.era))) {
+    // Steering may have gone on for any time beyond what the survivors' disks show.
+    if (quorum.durable_payload_lost()) floor = std::max(floor, *reckoned);
+    if (quorum.word() == Word::hosts_gone_walls_right) floor = std::min(floor, *reckoned);
+  }
+  return floor + era.refuse;
+}
+
 }  // namespace
 
-// Nodes that sync with each other but get no pin widen at rho + beta.
-Duration readable_for(const Era& era) {
-  return era.refuse * 1'000'000 / std::max<uint32_t>(era.oscillator_ppm + era.slew_ppm, 1);
+// With 2% for the fastest counter within the limits.
+Duration era_wait(const Frame& last, const Settings& settings) {
+  const Era era = last_era(last, settings);
+  return (era.readable_for() + std::max(last.hold, hold_for(era, settings))) / 50 * 51;
 }
 
 Duration hold_for(const Era& era, const Settings& settings) {
@@ -64,41 +79,16 @@ History Eras::history(const Frame& last, const std::vector<ProbeReply>& replies,
   return with_lost_frames(last, replies, !quorum.durable_payload_lost(), hold);
 }
 
-std::optional<History> Eras::begin(const History& old, const std::vector<ProbeReply>& /*replies*/,
-                                   const Quorum& quorum, LocalTime now) {
-  const Frame& last = old.frame;
+std::optional<History> Eras::begin(const History& old, const Quorum& quorum) const {
   const Settings& settings = quorum.roster()->settings;
-  const bool unread = ends_old_spans(quorum.word()) || planted("new-era-at-once") ||
-                      now - last_proposal_ >= era_wait(last, settings);
+  const Watch watch = quorum.watch().value_or(Watch{});
+  const bool unread = quorum.frameless() >= era_wait(old.frame, settings) ||
+                      (ends_old_spans(quorum.word()) && !watch.keeps_time) ||
+                      planted("new-era-at-once");
   if (idle_rounds_ < kRoundsBeforeFounding || !unread) return std::nullopt;
-  founding_ = true;
-  History fresh{{.era = era_of(std::max(quorum.epoch(), last.era.id + 1), settings)}};
-  if (last.era.id != 0) {
-    fresh.not_before = std::max(last.saved_horizon, old.lost_until.value_or(ClusterTime{})) +
-                       last.era.rates().cluster_per_real.most(readable_for(last.era)) +
-                       last.era.refuse;
-  }
-  return fresh;
-}
-
-void Eras::on_frame(LocalTime now) { *this = Eras(now); }
-
-std::optional<Wait> Eras::wait(const Frame& last, const Settings& settings, LocalTime now) const {
-  const Duration so_far = now - last_proposal_;
-  if ((last.era.id == 0 && founding_) || idle_rounds_ < kRoundsBeforeFounding ||
-      so_far < kHandbacksTake)
-    return std::nullopt;
-  const Duration left = std::max(era_wait(last, settings) - so_far, 0ns);
-  if (last.era.id == 0) {
-    return Wait{std::string(Outage{Outage::Cause::unfounded}.why()),
-                "if it has never run, run `spanclock found`", so_far, left};
-  }
-  return Wait{
-      "no server or host that can be reached still has the time; a new era begins once every "
-      "older span must be past the refusal limit",
-      "reconnect a host or server that kept running or, if no host survived, run `spanclock "
-      "recover --no-host-survived`",
-      so_far, left};
+  const uint64_t id = std::max({quorum.epoch(), old.frame.era.id + 1, watch.era + 1});
+  return History{.frame = {.era = era_of(id, settings)},
+                 .not_before = era_floor(old, watch, quorum)};
 }
 
 }  // namespace sc

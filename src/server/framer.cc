@@ -81,7 +81,7 @@ std::optional<Framer::Proposal> Framer::build(const Frame& last,
   Plan plan = history.frame.era.id == 0 ? Plan{} : plan_on_history();
   const bool founding = plan.choices.empty();
   if (founding) {
-    auto fresh = eras_.begin(history, replies, quorum, now);
+    auto fresh = eras_.begin(history, quorum);
     if (!fresh) return std::nullopt;
     history = std::move(*fresh);
     plan = plan_on_history();
@@ -104,7 +104,7 @@ std::optional<Framer::Proposal> Framer::build(const Frame& last,
   if (!std::exchange(repeated_, after_gap) && after_gap) return Proposal{last};
   const auto durability = saved_horizon_.cover(*frame, durable);
   idle_rounds_ = 0;
-  eras_.on_frame(now);
+  eras_.on_frame();
   if (!durability) return std::nullopt;
   founding_since_.reset();
   return Proposal{std::move(*frame), *durability};

@@ -21,8 +21,6 @@ class Framer {
     Durability durability = Durability::none;
   };
 
-  explicit Framer(LocalTime now) : eras_(now) {}
-
   // `aims` says which sites should have a row.
   std::optional<Proposal> build(const Frame& last, const std::vector<ProbeReply>& replies,
                                 Aims aims, const Quorum& quorum, LocalTime now, Mail& out);
@@ -31,9 +29,6 @@ class Framer {
   OscillatorId doubted() const { return doubted_; }
   // Whether the last reports were of use, even if their frame has to wait for the disks.
   bool reports_served() const { return idle_rounds_ == 0; }
-  std::optional<Wait> wait(const Frame& last, const Settings& settings, LocalTime now) const {
-    return eras_.wait(last, settings, now);
-  }
 
  private:
   Evidence weigh(const Frame& last, const std::vector<Report>& reports, const Roster& roster,

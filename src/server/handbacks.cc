@@ -26,13 +26,31 @@ constexpr Duration kWaitForAwaited = 2 * kWaitForAny;
 // No frame's horizon is this far ahead of a span that derives from it.
 constexpr Duration kFarthestBasis = 6 * kLongestHold;
 
+// A wall clock that is further off than this bears out no host. One that is being corrected soon
+// will, whereas a host that jumped by less than this goes unnoticed.
+constexpr Duration kWallTolerance = 100ms;
+
 struct Vote {
+  Address from;
   int weight = 0;
   SiteId site = 0;
   Era era;
   Span span;
   ClusterTime basis;
 };
+
+bool overlap(const Span& a, const Span& b) { return !intersect(a, b).crossed(); }
+
+ClusterTime highest_pin(const Frame& frame, Scope /*scope*/, ScopeId /*id*/) {
+  ClusterTime highest = ClusterTime::min();
+  for (const Row& row : frame.rows) highest = std::max(highest, row.pin.earliest);
+  return highest;
+}
+
+Duration reserve(const Frame& frame, Scope scope, ScopeId /*id*/, SiteId site) {
+  const Row* row = frame.row(site);
+  return row != nullptr && scope == Scope::cluster ? row->reserve : 0ns;
+}
 
 size_t addresses_in(auto&& entries, const auto& counts) {
   std::set<decltype(Address::ip)> ips;
@@ -98,53 +116,89 @@ ClusterTime end_of(const Frame& frame) { return std::max(frame.horizon, frame.sa
 
 // A span contains every valid T. Those never go back, and part at the rate limits once the last
 // frame has ended, so a late span must be wide.
-bool frames_allow(const Handbacks::Known& known, const Handbacks::Agreed& agreed) {
+bool frames_allow(const Handbacks::Known& known, Scope scope, const Era& era, const Span& span) {
   const Frame& frame = *known.frame;
-  if (agreed.era != frame.era) return known.frames_lost && agreed.era.id > frame.era.id;
-  const Span& span = agreed.estimate.span;
-  if (std::ranges::any_of(frame.rows,
-                          [&](const Row& row) { return span.latest < row.pin.earliest; })) {
-    return false;
-  }
-  if (known.frames_lost) return true;
+  if (era != frame.era) return known.backing.frames_lost && era.id > frame.era.id;
+  if (span.latest < highest_pin(frame, scope, known.scopes[scope])) return false;
+  if (known.backing.frames_lost) return true;
   const Duration unsteered = std::max(span.earliest - end_of(frame), 0ns);
-  const RateRange rate = frame.era.rates().cluster_per_real;
-  const Duration parted = rate.most(unsteered) - rate.least(unsteered);
-  return span.half_width() >= parted / 4;
+  const RateRange rate = era.rates().cluster_per_real;
+  return span.half_width() >= (rate.most(unsteered) - rate.least(unsteered)) / 4;
 }
 
 // Hosts may give a site back the width that it had, and no more.
-bool servers_allow(const Handbacks::Known& known, const Handbacks::Agreed& agreed) {
-  if (!known.span) return true;
-  const Span both = intersect(*known.span, agreed.estimate.span);
-  const Row* row = known.frame->row(known.site);
-  return agreed.era == known.era && !both.crossed() &&
-         (row == nullptr || both.half_width() >= row->reserve / 2);
+bool servers_allow(const Handbacks::Known& known, Scope scope, const Era& era, const Span& span) {
+  const auto& own = known.spans[scope];
+  return !own || (era == known.era && overlap(*own, span) &&
+                  intersect(*own, span).half_width() >=
+                      reserve(*known.frame, scope, known.scopes[scope], known.site) / 2);
+}
+
+// A disk that knows nothing of the era leaves the bare wall clock, which eras lean toward.
+bool borne_out(const Handbacks::Known& known, const Vote& vote) {
+  const Handbacks::Backing& backing = known.backing;
+  if (known.spans.cluster() || backing.hosts_vouched) return true;
+  const ClusterTime wall{backing.wall};
+  const auto reckoned = backing.reckoning.at(vote.era, backing.wall);
+  return overlap(vote.span, reckoned.value_or(Span{wall, wall}).padded(kWallTolerance));
+}
+
+bool enough_agree(const std::vector<Vote>& votes, const Span& median) {
+  const auto agrees = [&](const Vote& vote) { return overlap(vote.span, median); };
+  return addresses_in(votes, agrees) >= kFewestMasked;
+}
+
+// What votes of one era say of one scope, unless the server knows better.
+std::optional<Estimate> count(const std::vector<Vote>& votes, Scope scope, LocalTime now,
+                              const Handbacks::Known& known) {
+  // A few that claim a later frame than this server's are wrong. If most do, its frame is old.
+  const auto later = [&](const Vote& vote) {
+    return !known.backing.frames_lost && vote.basis > end_of(*known.frame);
+  };
+  if (weight_of(votes, later) >= weight_of(votes, std::not_fn(later))) return std::nullopt;
+  Estimate agreed{now, agreed_span(votes, known.site), ClusterTime::min()};
+  for (const Vote& vote : votes) {
+    if (overlap(vote.span, agreed.span) && !later(vote))
+      agreed.basis = std::max(agreed.basis, vote.basis);
+  }
+  agreed.basis = std::min(agreed.basis, agreed.span.latest + kFarthestBasis);
+  const Era& era = votes.front().era;
+  const bool allowed = (frames_allow(known, scope, era, agreed.span) &&
+                        servers_allow(known, scope, era, agreed.span)) ||
+                       planted("handbacks-unchecked");
+  return allowed && !agreed.span.crossed() ? std::optional{agreed} : std::nullopt;
 }
 
 }  // namespace
 
 void Handbacks::add(const Handback& handback, const Instant& now, LocalTime not_before) {
-  const HandedTime& time = handback.times.cluster();
+  const auto sound = [](const HandedTime& time) {
+    return plausible(time.span) && plausible(time.basis) && plausible(time.echo_latest) &&
+           time.basis - time.span.latest <= kFarthestBasis;
+  };
   if (handback.era.id == 0 || handback.era.id > quorum::kLargestCounter ||
-      handback.received.oscillator != now.oscillator || !plausible(time.span) ||
-      !plausible(time.basis) || time.basis - time.span.latest > kFarthestBasis) {
+      handback.received.oscillator != now.oscillator || !sound(handback.times.cluster())) {
     return;
   }
   const Instant echo = handback.echo_replied.value_or(Instant{});
   const Address ip{handback.from.ip};
   std::erase(awaited_, ip);
-  if (!handback.echo_replied || echo.oscillator != now.oscillator || echo.ticks < not_before ||
-      echo.ticks > handback.received.ticks || !plausible(time.echo_latest)) {
+  if (echo.oscillator != now.oscillator || echo.ticks < not_before ||
+      echo.ticks > handback.received.ticks) {
     const auto same = [&](const Entry& entry) { return entry.from.ip == ip.ip; };
     if (awaited_.size() < kAddressesPerKey && std::ranges::none_of(entries_, same))
       awaited_.push_back(ip);
     return;
   }
-  const Entry entry{handback.key, handback.from, handback.site, handback.era,
-                    learn({time.echo_latest, time.span.earliest, time.basis}, echo.ticks,
-                          handback.received.ticks, 0ns, handback.era.rates())};
-  if (entry.estimate.span.crossed()) return;
+  Entry entry{handback.key, handback.from, handback.site, handback.era};
+  for (const Scope scope : kScopes) {
+    const HandedTime& time = handback.times[scope];
+    if (!sound(time)) continue;
+    entry.estimates[scope] = learn({time.echo_latest, time.span.earliest, time.basis}, echo.ticks,
+                                   handback.received.ticks, 0ns, handback.era.rates());
+    if (!entry.estimates[scope].span.crossed()) entry.scopes[scope] = time.id;
+  }
+  if (entry.scopes.cluster() != kClusterScope) return;
   if (entries_.empty()) first_ = now.ticks;
   const auto known = std::ranges::find_if(entries_, [&](const Entry& other) {
     return other.from == entry.from && other.key == entry.key;
@@ -170,44 +224,55 @@ bool Handbacks::ready(LocalTime now, const Known& known) const {
   const size_t count = addresses_in(entries_, [](const Entry&) { return true; });
   const Duration waited = now - first_;
   // The span that they narrow bounds the harm, and hosts soon lose the old spans that matter here.
-  if (count >= kAddressesPerKey) return known.span || waited >= kWaitForMany;
+  if (count >= kAddressesPerKey) return known.spans.cluster() || waited >= kWaitForMany;
   if (awaited_.size() >= count && waited < kWaitForAwaited) return false;
   return count >= kFewestMasked
              ? waited >= kWaitForMany
-             : count > 0 && (!known.span || known.parted) && waited >= kWaitForAny;
+             : count > 0 && (!known.spans.cluster() || known.parted) && waited >= kWaitForAny;
 }
 
 std::optional<Handbacks::Agreed> Handbacks::take(LocalTime now, const Known& known) {
   std::erase_if(entries_, [&](const Entry& entry) { return entry.era.id < known.frame->era.id; });
   if (!ready(now, known)) return std::nullopt;
-  std::vector<Vote> votes;
-  for (const Entry& entry : entries_) {
-    const auto ports = std::ranges::count(entries_, entry.from.ip,
-                                          [](const Entry& other) { return other.from.ip; });
-    votes.push_back({kVote / static_cast<int>(ports), entry.site, entry.era,
-                     entry.estimate.at(now, entry.era.rates()), entry.estimate.basis});
-  }
-  entries_.clear();
+  std::vector<Entry> entries = std::exchange(entries_, {});
   awaited_.clear();
-
-  const auto era = leading_era(votes);
-  if (!era) return std::nullopt;
-  std::erase_if(votes, [&](const Vote& vote) { return vote.era != *era; });
-  // A few that claim a later frame than this server's are wrong. If most do, its frame is old.
-  const auto later = [&](const Vote& vote) {
-    return !known.frames_lost && vote.basis > end_of(*known.frame);
+  const auto vote_of = [&](const Entry& entry, Scope scope) {
+    const auto ports = std::ranges::count(entries, entry.from.ip,
+                                          [](const Entry& other) { return other.from.ip; });
+    const Estimate& estimate = entry.estimates[scope];
+    return Vote{entry.from, kVote / static_cast<int>(ports),     entry.site,
+                entry.era,  estimate.at(now, entry.era.rates()), estimate.basis};
   };
-  if (weight_of(votes, later) >= weight_of(votes, std::not_fn(later))) return std::nullopt;
-  const Span median = agreed_span(votes, known.site);
-  if (median.crossed()) return std::nullopt;
-  Agreed agreed{*era, {now, median, ClusterTime::min()}};
-  for (const Vote& vote : votes) {
-    if (!intersect(vote.span, median).crossed() && !later(vote))
-      agreed.estimate.basis = std::max(agreed.estimate.basis, vote.basis);
+  const auto votes_in = [&](Scope scope) {
+    std::vector<Vote> votes;
+    for (const Entry& entry : entries) {
+      if (entry.scopes[scope] != 0 && entry.scopes[scope] == known.scopes[scope])
+        votes.push_back(vote_of(entry, scope));
+    }
+    return votes;
+  };
+  const auto era = leading_era(votes_in(Scope::cluster));
+  if (!era) return std::nullopt;
+  std::erase_if(entries, [&](const Entry& entry) { return entry.era != *era; });
+
+  const Span median = median_of(votes_in(Scope::cluster));
+  const bool few = !enough_agree(votes_in(Scope::cluster), median);
+  std::vector<Entry> believed;
+  std::ranges::copy_if(entries, std::back_inserter(believed), [&](const Entry& entry) {
+    const Vote vote = vote_of(entry, Scope::cluster);
+    return !few || (overlap(vote.span, median) && borne_out(known, vote));
+  });
+  entries = std::move(believed);
+
+  Agreed agreed{*era};
+  for (const Scope scope : kScopes) {
+    const auto votes = votes_in(scope);
+    // A narrower scope can start again from the cluster's span, so it needs no last resort of its
+    // own.
+    if (!votes.empty() && (few || enough_agree(votes, median_of(votes))))
+      agreed.estimates[scope] = count(votes, scope, now, known);
   }
-  agreed.estimate.basis = std::min(agreed.estimate.basis, median.latest + kFarthestBasis);
-  const bool allowed = frames_allow(known, agreed) && servers_allow(known, agreed);
-  return allowed || planted("handbacks-unchecked") ? std::optional{agreed} : std::nullopt;
+  return agreed.estimates.cluster() ? std::optional{agreed} : std::nullopt;
 }
 
 }  // namespace sc

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "quorum/reckoning.h"
 #include "steering/frame.h"
 #include "sync/service.h"
 
@@ -17,22 +18,31 @@ class Handbacks {
  public:
   struct Agreed {
     Era era;
-    Estimate estimate;
+    PerScope<std::optional<Estimate>> estimates;  // always with the cluster's
+  };
+  // What the disk, the wall clock and the operator say.
+  struct Backing {
+    bool frames_lost = false;  // later frames may have been committed, and be on no disk
+    bool hosts_vouched = false;
+    Reckoning reckoning;
+    Duration wall{};
   };
   // What the server knows without the hosts.
   struct Known {
     const Frame* frame = nullptr;  // its newest
-    bool frames_lost = false;      // later ones may have been committed, and be on no disk
+    Backing backing;
     SiteId site = 0;
-    std::optional<Span> span;  // its own at present, if that is readable
-    Era era;                   // of that span
-    bool parted = false;       // a jump of one of its own clocks made that span wide
+    PerScope<ScopeId> scopes;
+    PerScope<std::optional<Span>> spans;  // its own at present, where they are readable
+    Era era;                              // of those spans
+    bool parted = false;                  // a jump of one of its own clocks made them wide
   };
 
   // Only those that echo a reply sent on this oscillator since `not_before` give a span.
   void add(const Handback& handback, const Instant& now, LocalTime not_before);
   // The median of each edge, which is right while most of the addresses are. It waits briefly for
-  // many, and settles for fewer than three only later, and if no other server gives time.
+  // many. Fewer than three count only later, if no other server gives time, and if something else
+  // bears them out.
   std::optional<Agreed> take(LocalTime now, const Known& known);
 
  private:
@@ -41,7 +51,8 @@ class Handbacks {
     Address from;
     SiteId site = 0;
     Era era;
-    Estimate estimate;
+    PerScope<ScopeId> scopes;  // 0 where it gave no span
+    PerScope<Estimate> estimates;
   };
 
   bool has_room_for(const Entry& entry) const;

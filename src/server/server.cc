@@ -4,6 +4,8 @@
 #include <type_traits>
 
 #include "base/version.h"
+#include "server/eras.h"
+#include "server/outages.h"
 #include "server/steerer.h"
 #include "server/timekeeper.h"
 #include "wire/codec.h"
@@ -41,6 +43,21 @@ struct Note {
     return bytes;
   }
 };
+
+// A request is live if it echoes a recent reply. A host echoes nothing to a server that lacks a
+// change of roster.
+HostClaim claim_of(const Handback& handback, const ChangeCount& changes, const Frame& frame) {
+  const Instant echo = handback.echo_replied.value_or(Instant{});
+  const bool echoes = echo.oscillator == handback.received.oscillator &&
+                      echo.ticks > handback.received.ticks - 2 * kHostsReturnIn;
+  const HandedTime& time = handback.times.cluster();
+  return {handback.from,
+          handback.era,
+          time.span,
+          time.basis,
+          echoes || handback.heard.changes > changes.held,
+          handback.era != frame.era || time.basis > frame.horizon + frame.hold};
+}
 
 ServerSetup with_note(ServerSetup setup, const Note& note) {
   setup.note = note.quorum;
@@ -98,9 +115,28 @@ struct Server::Parts {
       steady += std::clamp(now.instant.ticks - last.ticks, 0ns, kLongestStep);
     }
     last = now.instant;
-    quorum.set_wall(now.wall);
+    wall = now.wall;
+    quorum.set_wall(wall);
     timekeeper.advance(now, mail);
-    if (service.times.cluster().estimate) quorum.hear_host({});
+    tell_own_time();
+  }
+
+  // As of the last event.
+  std::optional<Span> own_span() const {
+    const auto& estimate = service.times.cluster().estimate;
+    if (!estimate || service.oscillator != last.oscillator) return std::nullopt;
+    return estimate->at(last.ticks, service.era.rates());
+  }
+
+  bool has_time() const {
+    const auto span = own_span();
+    return span && span->half_width() <= service.era.refuse;
+  }
+
+  void tell_own_time() {
+    OwnTimeNews news{.era = frame.era, .readable = has_time()};
+    if (const auto span = own_span()) news.reckoning = {service.era, *span, wall};
+    quorum.set_own_time(news);
   }
 
   void deliver(ServerId from, const TimeMessage& message, LocalTime received) {
@@ -141,7 +177,7 @@ struct Server::Parts {
     quorum.describe(status);
     timekeeper.describe(status, now);
     if (!service.member) status.span.reset();
-    if (!status.wait && steerer) status.wait = steerer->wait(roster->settings, steady);
+    if (!status.wait) status.wait = wait_in(service.outage, quorum);
     return status;
   }
 
@@ -153,18 +189,21 @@ struct Server::Parts {
       roster = quorum.roster();
       timekeeper.set_roster(roster);
     }
-    const auto newest = [&] { return decode<Frame>(quorum.payload()).value_or(Frame{}); };
     if (quorum.payload() != payload) {
       payload = quorum.payload();
-      timekeeper.set_frame(newest());
+      frame = decode<Frame>(payload).value_or(Frame{});
+      timekeeper.set_frame(frame);
     }
-    // One that is still catching up doesn't know yet.
-    timekeeper.set_frames_lost(quorum.standing() != Standing::catching_up &&
-                               (quorum.payload_incomplete() || payload.empty()));
+    // One that is still catching up doesn't know yet whether frames are lost.
+    timekeeper.set_backing({.frames_lost = quorum.standing() != Standing::catching_up &&
+                                           (quorum.payload_incomplete() || payload.empty()),
+                            .hosts_vouched = quorum.word() == Word::hosts_right,
+                            .reckoning = quorum.reckoning(),
+                            .wall = wall});
     if (quorum.standing() != Standing::steering) {
       steerer.reset();
     } else if (!steerer || steerer->epoch() != quorum.epoch()) {
-      steerer.emplace(id, quorum.epoch(), newest(), random(), steady);
+      steerer.emplace(id, quorum.epoch(), frame, random(), steady);
     }
   }
 
@@ -201,6 +240,8 @@ struct Server::Parts {
     timekeeper.describe(service);
     if (service.roster != roster) service.roster = roster;
     service.changes = quorum.changes();
+    service.wants_handback |= quorum.stalled();
+    if (roster) service.outage = outage_of(quorum, era_wait(frame, roster->settings), has_time());
     service.member =
         quorum.standing() != Standing::catching_up && quorum.standing() != Standing::removed;
   }
@@ -209,6 +250,7 @@ struct Server::Parts {
   Random random;
   Note note;
   Instant last;
+  Duration wall{};
   LocalTime steady;
   Quorum quorum;
   Timekeeper timekeeper;
@@ -217,6 +259,7 @@ struct Server::Parts {
   Mail mail;
   std::shared_ptr<const Roster> roster;
   Bytes payload;
+  Frame frame;  // the payload, decoded
   OscillatorId noted_oscillator = 0;
   LocalTime next_time_note;
   uint64_t histories_left = 0;
@@ -246,7 +289,8 @@ void Server::on_departure(const Departure& departure, const Now& now) {
 }
 
 void Server::on_handback(const Handback& handback, const Now& /*now*/) {
-  parts_->quorum.hear_host(handback.heard);
+  parts_->quorum.hear_host(handback.heard,
+                           claim_of(handback, parts_->quorum.changes(), parts_->frame));
   if (!parts_->quorum.contradicted()) parts_->timekeeper.on_handback(handback);
 }
 

@@ -51,12 +51,7 @@ std::vector<SiteId> sites_heard(const Report& report) {
 }  // namespace
 
 Steerer::Steerer(ServerId self, Epoch epoch, Frame adopted, uint64_t seed, LocalTime now)
-    : self_(self),
-      epoch_(epoch),
-      random_(seed),
-      framer_(now),
-      frame_(std::move(adopted)),
-      next_probe_(now) {}
+    : self_(self), epoch_(epoch), random_(seed), frame_(std::move(adopted)), next_probe_(now) {}
 
 void Steerer::on_reply(ServerId from, const ProbeReply& reply, LocalTime now) {
   Anchors::Seat* seat = anchors_.seat_of(from);

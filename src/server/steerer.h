@@ -24,9 +24,6 @@ class Steerer {
   LocalTime next_timer() const { return round_ ? round_->sent + patience_ : next_probe_; }
 
   Epoch epoch() const { return epoch_; }
-  std::optional<Wait> wait(const Settings& settings, LocalTime now) const {
-    return framer_.wait(frame_, settings, now);
-  }
 
  private:
   struct Round {

@@ -162,10 +162,13 @@ void Timekeeper::take_handbacks() {
     handbacks_ = {};
     return;
   }
-  const auto agreed = handbacks_.take(
-      ticks(), {&frame_, frames_lost_, site_, own ? std::optional{own->span} : std::nullopt,
-                time.era(), state_.parted});
-  if (agreed && time.enter(agreed->era)) time.learn(Provenance::hosts, agreed->estimate, {});
+  Handbacks::Known known{&frame_, backing_,   site_,        settings().scopes_of(site_),
+                         {},      time.era(), state_.parted};
+  if (own) known.spans.cluster() = own->span;
+  const auto agreed = handbacks_.take(ticks(), known);
+  if (agreed && agreed->estimates.cluster() && time.enter(agreed->era)) {
+    time.learn(Provenance::hosts, *agreed->estimates.cluster(), {});
+  }
 }
 
 bool Timekeeper::deserted() const {

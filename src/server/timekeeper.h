@@ -35,8 +35,7 @@ class Timekeeper {
   void set_roster(std::shared_ptr<const Roster> roster);
   // The newest frame, committed or not. It only says whom to poll.
   void set_frame(Frame frame);
-  // Whether later frames may have been committed, and be on no disk.
-  void set_frames_lost(bool lost) { frames_lost_ = lost; }
+  void set_backing(const Handbacks::Backing& backing) { backing_ = backing; }
 
   void on_message(ServerId from, const Poll& poll, LocalTime received, Mail& out);
   void on_message(ServerId from, const PollReply& reply, LocalTime received, Mail& out);
@@ -95,7 +94,7 @@ class Timekeeper {
   Frame frame_;
   Neighbours neighbours_;
   Handbacks handbacks_;
-  bool frames_lost_ = false;
+  Handbacks::Backing backing_;
   Polls polls_;
   Callers callers_;
   Probes probes_;

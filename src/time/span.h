@@ -47,6 +47,11 @@ struct Era {
   Duration refuse{};  // reads fail past this half-width
 
   Rates rates() const { return {oscillator_ppm, slew_ppm}; }
+  // How long after the last hold a read can still succeed. Nodes that sync with each other but get
+  // no pin widen at rho + beta.
+  Duration readable_for() const {
+    return refuse * 1'000'000 / std::max<uint32_t>(oscillator_ppm + slew_ppm, 1);
+  }
 
   bool operator==(const Era&) const = default;
   void fields(auto& visit) { visit(id, oscillator_ppm, slew_ppm, refuse); }

@@ -225,9 +225,9 @@ TEST_F(ErrandTest, RecoveryWaitsForTheServersThatTheOperatorSaw) {
     EXPECT_EQ(hears, 2);
     return Outcome{Outcome::Kind::done};
   };
-  EXPECT_FALSE(run(Recover{.least_answering = 2}));
+  EXPECT_FALSE(run(Recover{}));
   hears = 2;
-  EXPECT_TRUE(run(Recover{.least_answering = 2}));
+  EXPECT_TRUE(run(Recover{}));
 }
 
 }  // namespace

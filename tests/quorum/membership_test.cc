@@ -1,5 +1,6 @@
 // Administration: members, settings and the roster's pages.
 
+#include "quorum/records.h"
 #include "story.h"
 #include "wire/codec.h"
 
@@ -239,7 +240,9 @@ TEST(LargestRoster, IsChangedSpreadAndReadUnderTheMtu) {
 
 TEST(Note, HoldsNoRosterOnceTheDiskDoes) {
   Story world({.members = 50, .long_names = true});
-  EXPECT_LT(world[7].note->size(), 256);
+  // Its size is that of a lone server's, whatever the roster's.
+  EXPECT_FALSE(quorum::read_stored({}, *world[7].note).note.value().charter);
+  EXPECT_EQ(world[7].note->size(), Story({.members = 1})[0].note->size());
   const uint64_t saves = world.saves;
   world.run(5s);
   EXPECT_EQ(world.saves, saves);

@@ -10,6 +10,7 @@ constexpr Era kLaterEra{4, 100, 150, 250ms};
 constexpr Instant kNow{9, LocalTime{10s}};
 constexpr ClusterTime kTrue{1000h};
 constexpr SiteId kSite = 1;
+constexpr ScopeId kRegion = 5;
 
 // A host whose span is 1 ms to each side of the true time, plus `error`.
 Handback from_host(uint32_t ip, Duration error = 0ns, const Era& era = kEra,
@@ -39,15 +40,19 @@ class HandingBack : public testing::Test {
   bool truth_wins(const Era& era = kEra, Duration after = 1s) {
     const auto agreed = take(after);
     const Span honest = aged(Span{kTrue, kTrue}.padded(1ms), after, after, era.rates());
-    return agreed && agreed->era == era && agreed->estimate.span == honest &&
-           agreed->estimate.basis == kTrue - 1s;
+    return agreed && agreed->era == era && agreed->estimates.cluster()->span == honest &&
+           agreed->estimates.cluster()->basis == kTrue - 1s;
   }
 
   Frame frame{.era = kEra,
               .horizon = kTrue - 1s,
               .saved_horizon = kTrue + 3s,
               .rows = {{.site = kSite, .pin = {kTrue - 2s, kTrue - 2s + 2ms}, .reserve = 1ms}}};
-  Handbacks::Known known{.frame = &frame, .site = kSite};
+  // Its wall clock is right.
+  Handbacks::Known known{.frame = &frame,
+                         .backing = {.wall = kTrue.time_since_epoch() + 1s},
+                         .site = kSite,
+                         .scopes = {{kClusterScope, kRegion, kSite}}};
   Handbacks handbacks;
   uint32_t last_ip = 100;
 };
@@ -61,14 +66,85 @@ TEST_F(HandingBack, AMinorityOfWrongHostsIsOutvoted) {
 TEST_F(HandingBack, OneHostCountsOnceAndOnlyAsALastResort) {
   for (int n = 0; n < 20; ++n) add(from_host(1));
   EXPECT_FALSE(take(500ms));
-  known.span = Span{kTrue, kTrue + 2s}.padded(20ms);
+  known.spans.cluster() = Span{kTrue, kTrue + 2s}.padded(20ms);
   known.era = kEra;
   EXPECT_FALSE(take());
   known.parted = true;
   EXPECT_TRUE(truth_wins());
-  known = {.frame = &frame};
+  known.spans = {};
   add(from_host(1));
   EXPECT_TRUE(truth_wins());
+}
+
+TEST_F(HandingBack, FewerThanThreeCountOnlyIfTheWallClockBearsThemOut) {
+  known.backing.frames_lost = true;
+  for (const uint32_t hosts : {1, 2}) {
+    for (const Duration jump : {Duration{150ms}, Duration{1h}}) {
+      add_hosts(hosts, jump);
+      EXPECT_FALSE(take());
+    }
+  }
+  add_hosts(1, 1h);
+  add_hosts(1);
+  EXPECT_TRUE(truth_wins());
+}
+
+TEST_F(HandingBack, TheDiskTellsByHowMuchTheEraLedTheWallClock) {
+  known.backing.wall -= 1000s;
+  add_hosts(1);
+  EXPECT_FALSE(take());
+  known.backing.reckoning = {kEra, {kTrue - 1min, kTrue - 1min}, known.backing.wall - 61s};
+  add_hosts(1);
+  EXPECT_TRUE(truth_wins());
+}
+
+TEST_F(HandingBack, ThreeThatAgreeOrAnOperatorOutweighAWrongWallClock) {
+  known.backing.frames_lost = true;
+  known.backing.wall += 1h;
+  add_hosts(3);
+  EXPECT_TRUE(truth_wins());
+  add_hosts(2);
+  add_hosts(1, 1h);
+  EXPECT_FALSE(take());
+  known.backing.hosts_vouched = true;
+  add_hosts(1);
+  EXPECT_TRUE(truth_wins());
+}
+
+class HandingBackScopes : public HandingBack {
+ protected:
+  // Their span in `scope` is 50 us to each side.
+  void add_in(Scope scope, ScopeId id, uint32_t count, Duration error = 0ns) {
+    for (uint32_t n = 0; n < count; ++n) {
+      Handback handback = from_host(++last_ip);
+      const Span span = Span{kTrue + error, kTrue + error}.padded(50us);
+      handback.times[scope] = {id, span, kTrue - 1s, span.latest};
+      add(handback);
+    }
+  }
+};
+
+TEST_F(HandingBackScopes, EachHasAVoteOfItsOwnHosts) {
+  add_in(Scope::site, kSite, 3);
+  add_in(Scope::site, kSite, 1, 500us);
+  add_in(Scope::site, kSite + 1, 8, 700us);
+  const auto estimates = take().value().estimates;
+  EXPECT_EQ(estimates[Scope::site].value().span,
+            aged(Span{kTrue, kTrue}.padded(50us), 1s, 1s, kEra.rates()));
+  EXPECT_FALSE(estimates[Scope::region]);
+}
+
+TEST_F(HandingBackScopes, OneHostDecidesNoneWhileThreeGiveTheClusters) {
+  add_in(Scope::region, kRegion, 1);
+  add_hosts(3);
+  EXPECT_FALSE(take().value().estimates[Scope::region]);
+}
+
+TEST_F(HandingBackScopes, HostsDoNotOverruleTheServersSpanInOne) {
+  known.era = kEra;
+  known.spans[Scope::site] = Span{kTrue + 1s, kTrue + 1s}.padded(100us);
+  add_in(Scope::site, kSite, 3, 900us);
+  EXPECT_FALSE(take().value().estimates[Scope::site]);
 }
 
 TEST_F(HandingBack, AnEchoOfAnotherOscillatorOrFromBeforeAJumpProvesNothing) {
@@ -121,6 +197,7 @@ TEST_F(HandingBack, TheFirstHostDoesNotWinWhileOthersHaveYetToEcho) {
   }
   EXPECT_FALSE(take(1500ms));
   for (const uint32_t ip : {1, 2}) add(from_host(ip));
+  known.backing.wall += 500ms;
   EXPECT_TRUE(truth_wins(kEra, 1500ms));
 }
 
@@ -137,12 +214,12 @@ TEST_F(HandingBack, ThreeHostsOfTheSiteMayNarrowWhatFarOnesSayButNotOverruleThem
   EXPECT_TRUE(truth_wins());
   for (const auto& [count, error] : {std::pair{2, 10ms}, std::pair{3, 500ms}}) {
     add_near(count, error);
-    EXPECT_GE(take().value_or(Handbacks::Agreed{}).estimate.span.half_width(), 20ms);
+    EXPECT_GE(take().value().estimates.cluster().value().span.half_width(), 20ms);
   }
 }
 
 TEST_F(HandingBack, OneHostOfAnotherEraEvictsNobody) {
-  known.frames_lost = true;
+  known.backing.frames_lost = true;
   for (const Era& odd : {kLaterEra, Era{2, 100, 150, 250ms}, Era{3, 1, 1, 250ms}}) {
     add_hosts(2);
     add_hosts(1, 1h, odd);
@@ -152,7 +229,7 @@ TEST_F(HandingBack, OneHostOfAnotherEraEvictsNobody) {
 }
 
 TEST_F(HandingBack, AnOutvotedHostDoesNotRaiseTheBasis) {
-  known.frames_lost = true;
+  known.backing.frames_lost = true;
   add_hosts(3);
   Handback wild = from_host(1, 1h);
   wild.times.cluster().basis = wild.times.cluster().span.earliest;
@@ -166,7 +243,7 @@ TEST_F(HandingBack, AnOutvotedHostDoesNotRaiseTheBasis) {
 // The upper edge that a request carries plays no part in the vote, so it can be anything.
 TEST_F(HandingBack, OneHostThatClaimsAWideSpanNeitherRaisesTheBasisNorVetoes) {
   for (const bool frames_lost : {false, true}) {
-    known.frames_lost = frames_lost;
+    known.backing.frames_lost = frames_lost;
     add_hosts(14);
     Handback forged = from_host(1);
     forged.times.cluster().basis = forged.times.cluster().span.latest = kTrue + 8766h;
@@ -174,7 +251,7 @@ TEST_F(HandingBack, OneHostThatClaimsAWideSpanNeitherRaisesTheBasisNorVetoes) {
     const auto agreed = take();
     EXPECT_TRUE(agreed) << frames_lost;
     if (agreed) {
-      EXPECT_LT(agreed->estimate.basis - kTrue, 2min) << frames_lost;
+      EXPECT_LT(agreed->estimates.cluster()->basis - kTrue, 2min) << frames_lost;
     }
   }
 }
@@ -192,7 +269,7 @@ TEST_F(HandingBack, OneStaleHostDoesNotDecideForAServerWhoseFrameIsOld) {
 TEST_F(HandingBack, AnUnknownEraIsTakenOnlyIfFramesMayBeLost) {
   add_hosts(15, 0ns, kLaterEra);
   EXPECT_FALSE(take());
-  known.frames_lost = true;
+  known.backing.frames_lost = true;
   add_hosts(15, 0ns, kLaterEra);
   EXPECT_TRUE(truth_wins(kLaterEra));
   frame = {};
@@ -201,7 +278,7 @@ TEST_F(HandingBack, AnUnknownEraIsTakenOnlyIfFramesMayBeLost) {
 }
 
 TEST_F(HandingBack, NobodyChangesTheLimitsOfAKnownEraOrUsesUpTheIds) {
-  known.frames_lost = true;
+  known.backing.frames_lost = true;
   for (const Era& forged : {Era{3, 1, 1, 250ms}, Era{~uint64_t{0}, 100, 150, 250ms}}) {
     add_hosts(15, 0ns, forged);
     EXPECT_FALSE(take());
@@ -209,14 +286,14 @@ TEST_F(HandingBack, NobodyChangesTheLimitsOfAKnownEraOrUsesUpTheIds) {
 }
 
 TEST_F(HandingBack, HostsLeftBehindInAnEndedEraDoNotHoldBackTheNext) {
-  known.frames_lost = true;
+  known.backing.frames_lost = true;
   add_hosts(10, 0ns, kEra, 400ms);
   add_hosts(2, 0ns, kLaterEra);
   EXPECT_TRUE(truth_wins(kLaterEra));
 }
 
 TEST_F(HandingBack, TimeNeverGoesBackPastASavedPin) {
-  known.frames_lost = true;
+  known.backing.frames_lost = true;
   add_hosts(15, -1min);
   EXPECT_FALSE(take());
 }
@@ -229,9 +306,9 @@ TEST_F(HandingBack, ASpanLongAfterTheLastFrameMustBeWide) {
 }
 
 TEST_F(HandingBack, HostsNeitherOverruleServersNorNarrowASitePastItsOwnWidth) {
-  known.span = Span{kTrue, kTrue}.padded(8ms);
+  known.spans.cluster() = Span{kTrue, kTrue}.padded(8ms);
   known.era = kEra;
-  known.frames_lost = true;
+  known.backing.frames_lost = true;
   add_hosts(15, 20ms);
   EXPECT_FALSE(take(0s));
   add_hosts(15, 0ns, kLaterEra);

@@ -1,0 +1,29 @@
+#include "quorum/context.h"
+
+namespace sc::quorum {
+
+void Context::keep_watch() {
+  if (!stalled()) watcher.reset();
+  if (!stalled() || watcher) return;
+  const Duration founded = store.memory().founded;
+  const bool young = founded == 0ns || std::chrono::abs(wall - founded) <= kHostsReturnIn;
+  watcher.emplace(now, young && store.head().payload.empty());
+}
+
+std::optional<Watch> Context::watch() const {
+  if (!watcher || !stalled()) return std::nullopt;
+  Watch watch = watcher->watch(now);
+  watch.keeps_time = own_time.readable;
+  return watch;
+}
+
+std::optional<Stall> Context::stall() const {
+  const auto own = watch();
+  if (!own) return std::nullopt;
+  Stall stall{*own, store.frameless()};
+  const auto span = store.memory().reckoning.at(own_time.era, wall);
+  if (span && Reckoning::dated(span->latest.time_since_epoch())) stall.reckoned = span->latest;
+  return stall;
+}
+
+}  // namespace sc::quorum

@@ -1,0 +1,233 @@
+// An operator's word is tested against what the servers hear, and the wait that it would skip
+// belongs to the whole cluster.
+
+#include "story.h"
+
+namespace sc::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Era kEra{3, 100, 150, 250ms};
+
+// Asks one server for the time five times a second.
+struct Host {
+  Host(World& in, Index asked) : world(in), server(asked) {
+    world.after(1ms, [this] { ask(); });
+  }
+
+  void ask() {
+    const ClusterTime time{kFirstDate + world.now().time_since_epoch()};
+    if (fed) basis = time;
+    if (polls && world.runs(server)) {
+      world.quorum(server).hear_host({}, {Address::v4(0x0a090909, 1), kEra,
+                                          Span{time, time}.padded(half_width), basis, live, fed});
+    }
+    world.after(200ms, [this] { ask(); });
+  }
+
+  World& world;
+  Index server;
+  bool polls = true;
+  bool live = true;
+  bool fed = false;  // with frames from elsewhere
+  Duration half_width = 1ms;
+  ClusterTime basis{kFirstDate};
+};
+
+// Every server has rebooted, and the new steerer has nothing to make a frame of.
+class Timeless : public Story {
+ public:
+  explicit Timeless(size_t members = 3) : Story({.members = members}) {
+    proposing = false;
+    for (Index n = 0; n < members; ++n) reboot(n);
+    EXPECT_TRUE(calm_down());
+  }
+  Duration frameless() { return quorum(leader()).frameless(); }
+};
+
+TEST(Word, ThatTheOthersAreDownIsRefusedWhileAHostGetsFramesFromThem) {
+  Story world({.members = 5});
+  world.isolate({3, 4});
+  Host host(world, 3);
+  host.fed = true;
+  world.run(1s);
+  const Outcome outcome = recover(world, 4);
+  EXPECT_THAT(outcome, kRefused);
+  EXPECT_THAT(outcome.text, HasSubstr("10.9.9.9"));
+  world.run(10s);
+  EXPECT_EQ(world.takeovers(), 0);
+  EXPECT_THAT(world.wait_of(4), HasSubstr("check the network"));
+
+  for (Index n = 0; n < 3; ++n) world.kill(n);
+  host.fed = false;
+  world.run(5s);
+  EXPECT_THAT(recover(world, 4), kDone);
+}
+
+TEST(Word, ThatNoHostSurvivedIsRefusedWhileAnyServerHearsAReadableSpan) {
+  Timeless world;
+  Host host(world, world.followers().back());
+  EXPECT_THAT(recover(world, 0, Word::hosts_gone), kRefused);
+  EXPECT_EQ(world.quorum(0).word(), Word::none);
+
+  host.half_width = 300ms;
+  world.run(4s);
+  EXPECT_THAT(recover(world, 0, Word::hosts_gone), kDone);
+  EXPECT_EQ(world.quorum(world.leader()).watch().value().basis, host.basis);
+}
+
+TEST(Word, IsNotBlockedByAReplayedRequest) {
+  Timeless world;
+  Host host(world, 0);
+  host.live = false;
+  EXPECT_THAT(recover(world, 0, Word::hosts_gone), kDone);
+}
+
+TEST(Word, WaitsForHostsThatHaveBackedOff) {
+  Timeless world;
+  Host host(world, 1);
+  host.polls = false;
+  world.after(1500ms, [&] { host.polls = true; });
+  EXPECT_THAT(recover(world, 0, Word::hosts_gone), kRefused);
+}
+
+TEST(Word, IsWithdrawnOnceItIsContradicted) {
+  Timeless world;
+  ASSERT_THAT(recover(world, 0, Word::hosts_gone), kDone);
+  ASSERT_EQ(world.quorum(world.leader()).word(), Word::hosts_gone);
+  const Host host(world, 2);
+  world.run(500ms);
+  for (Index n = 0; n < 3; ++n) EXPECT_EQ(world.quorum(n).word(), Word::none);
+}
+
+TEST(Word, ThatTheHostsAreRightNeedsAHost) {
+  Timeless world;
+  EXPECT_THAT(recover(world, 0, Word::hosts_right), kRefused);
+  const Host host(world, 2);
+  world.run(500ms);
+  EXPECT_THAT(recover(world, 0, Word::hosts_right), kDone);
+}
+
+TEST(Word, ThatTheWallClocksAreRightIsRefusedIfMostHaveGoneBack) {
+  for (const size_t wrong : {1, 2}) {
+    Story world({.members = 3});
+    const Duration wall = kFirstDate + world.now().time_since_epoch();
+    const ClusterTime time{wall + 1000s};
+    for (Index n = 0; n < 3; ++n) {
+      world.quorum(n).set_own_time({kEra, Reckoning{kEra, {time, time}, wall}});
+    }
+    world.run(200ms);
+    world.proposing = false;
+    for (Index n = 0; n < 3; ++n) {
+      world[n].wall_error = n < wrong ? -1h : 0h;
+      world.reboot(n);
+      world.quorum(n).set_own_time({kEra});
+    }
+    ASSERT_TRUE(world.calm_down());
+    const Outcome outcome = recover(world, 0, Word::hosts_gone_walls_right);
+    EXPECT_EQ(outcome.kind, wrong == 1 ? Outcome::Kind::done : Outcome::Kind::refused);
+    if (wrong == 2) continue;
+    const ClusterTime expected{kFirstDate + world.now().time_since_epoch() + 1000s};
+    const ClusterTime reckoned = world.quorum(world.leader()).reckoned(kEra.id).value();
+    EXPECT_LT(std::chrono::abs(reckoned - expected), 100ms);
+  }
+}
+
+TEST(Word, ThatTheClusterNeverRanIsRefusedIfAHostHasHadItsTime) {
+  World world({.members = 3});
+  world.proposing = false;
+  Host host(world, 2);
+  host.half_width = 1s;
+  ASSERT_TRUE(world.calm_down());
+  world.run(500ms);
+  EXPECT_THAT(recover(world, 0, Word::never_ran), kRefused);
+}
+
+TEST(Word, ThatTheClusterNeverRanWaitsForHostsUnlessTheRecordIsNew) {
+  for (const Duration age : {Duration{0s}, Duration{1h}}) {
+    World world({.members = 3, .first_counter = std::nullopt});
+    world.proposing = false;
+    const Bytes record = founding_record(world.keys.cluster, *world.quorum(0).roster(),
+                                         std::nullopt, kFirstDate - age);
+    for (Index n = 0; n < world.size(); ++n) {
+      world.power_off(n);
+      world[n].disk = record;
+      world.start(n);
+    }
+    ASSERT_TRUE(world.calm_down());
+    const auto offer = std::get<RecoveryOffer>(call(world, 0, {AskRecover{}}));
+    const Ask found = AskRecover{offer.ticket, Word::never_ran};
+    call(world, 0, {found}, 2s);
+    EXPECT_EQ(world.quorum(0).word(), age == 0s ? Word::never_ran : Word::none);
+    call(world, 0, {found}, 2s);
+    EXPECT_EQ(world.quorum(0).word(), Word::never_ran);
+    world.proposing = true;
+    EXPECT_THAT(std::get<Outcome>(call(world, 0, {found})), kDone);
+    EXPECT_EQ(world.quorum(0).word(), Word::none);
+  }
+}
+
+TEST(Recovery, OnOrderLosesNothingIfTheSurvivorsMeetEveryMajority) {
+  for (const size_t members : {6, 7}) {
+    Story world({.members = members});
+    for (Index n = 3; n < members; ++n) world.kill(n);
+    world.run(5s);
+    world.proposing = false;
+    ASSERT_THAT(recover(world, 0), kDone);
+    EXPECT_EQ(world.quorum(0).payload_incomplete(), members == 7);
+  }
+}
+
+TEST(Recovery, IsNotDoneOnTheSayOfASteererThatHasJustLostItsMajority) {
+  Story world({.members = 5});
+  const Index steerer = world.leader();
+  const auto others = world.followers();
+  for (size_t n = 0; n < 3; ++n) world.kill(others[n]);
+  EXPECT_THAT(recover(world, steerer), kStale);
+  EXPECT_THAT(recover(world, steerer), kDone);
+  EXPECT_TRUE(world.commits());
+}
+
+TEST(Frameless, IsCountedThroughTakeoversRestartsAndRebootsInTurn) {
+  Timeless world;
+  const LocalTime began = world.now();
+  world.run(60s);
+  for (Index n = 0; n < 3; ++n) {
+    world.reboot(n);
+    ASSERT_TRUE(world.calm_down());
+    world.run(1s);
+  }
+  for (Index n = 0; n < 3; ++n) world.kill(n);
+  for (Index n = 0; n < 3; ++n) world.start(n);
+  ASSERT_TRUE(world.calm_down());
+  world.run(1s);
+  EXPECT_LE(world.frameless(), world.now() - began + 100ms);
+  EXPECT_GT(world.frameless(), world.now() - began - 2s);
+}
+
+// The absent servers may have steered until just now.
+TEST(Frameless, BeginsAgainWithARecoveryThatMayHaveLostFrames) {
+  Story world({.members = 3});
+  world.isolate({2});
+  world.run(60s);
+  ASSERT_GT(world.quorum(2).frameless(), 59s);
+  for (const Index n : {0, 1}) world.kill(n);
+  world.proposing = false;
+  ASSERT_THAT(recover(world, 2), kDone);
+  EXPECT_LT(world.quorum(2).frameless(), 1s);
+}
+
+TEST(Frameless, OfAServerThatWasCutOffDoesNotCount) {
+  Story world({.members = 3});
+  const Index apart = world.followers().back();
+  world.isolate({apart});
+  world.run(60s);
+  world.proposing = false;
+  world.heal();
+  world.run(2s);
+  EXPECT_LT(world.quorum(world.leader()).frameless(), 2100ms);
+}
+
+}  // namespace
+}  // namespace sc::test

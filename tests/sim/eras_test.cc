@@ -1,0 +1,70 @@
+// When an era is continued, when a new one begins, and where.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "sim/simulation.h"
+
+namespace sc::lab {
+namespace {
+
+using testing::IsEmpty;
+
+// Site b has only hosts. Spans can be read for 20 s after the last frame.
+std::vector<std::string> failures(int seconds, std::string_view faults, std::string_view expect) {
+  const std::string text = fmt::format(R"(duration_s = {}
+    settings = {{oscillator_ppm = 1000, slew_ppm = 1500, refuse_ms = 50}}
+    site = [{{name = "a", servers = 3, hosts = 3}}, {{name = "b", hosts = 3}}]
+    link = [{{between = ["a", "b"], delay_ms = 0.1}}]
+    clocks = {{drift_ppm = 20, wall_error_ms = 1}}
+    load = {{stamps_per_s = 200}}
+    fault = [{}]
+    expect = {{settled = true, {}}})",
+                                       seconds, faults, expect);
+  return simulate(parse_scenario(text, "test.toml").value(), {}).failures;
+}
+
+const std::string kBlackout = R"(
+  {at_s = 2, do = 'kill', target = 'site:a', reboot = true, for_s = 1},
+  {at_s = 2, do = 'kill', target = 'site:b', reboot = true, for_s = 1},)";
+
+TEST(Eras, ANewOneBeginsAboveAllReadsThoughTheWallClocksWentBack) {
+  const std::string faults =
+      kBlackout +
+      "{at_s = 4, do = 'jump', target = 'all-servers', clock = 'wall', by_ms = -3600000},";
+  EXPECT_THAT(failures(30, faults, "max_stall_s = 23"), IsEmpty());
+  EXPECT_THAT(failures(12, faults + "{at_s = 5, do = 'recover', no_host_survived = true}",
+                       "max_stall_s = 6"),
+              IsEmpty());
+}
+
+TEST(Eras, TheWaitSurvivesTakeovers) {
+  EXPECT_THAT(failures(30, kBlackout + R"(
+    {at_s = 10, do = 'kill', target = 'steerer', for_s = 1},
+    {at_s = 20, do = 'kill', target = 'steerer', for_s = 1, reboot = true})",
+                       "max_stall_s = 23, max_utc_offset_ms = 5000"),
+              IsEmpty());
+}
+
+TEST(Eras, AWildSteererDoesNotShortenTheWait) {
+  EXPECT_THAT(failures(40, R"(
+    {at_s = 1, do = 'isolate', target = 'site:b', for_s = 30},
+    {at_s = 2, do = 'kill', target = 'site:a', reboot = true, for_s = 1},
+    {at_s = 5, do = 'drift', target = 'steerer', ppm = 1000000, for_s = 8})",
+                       "max_stall_s = 23"),
+              IsEmpty());
+}
+
+TEST(Eras, NoHostSurvivedIsNotTakenWhileOneCanBeHeard) {
+  // The hosts that are left have no say, since the wall clocks contradict them.
+  EXPECT_THAT(failures(32, R"(
+    {at_s = 1, do = 'kill', target = 'hosts:2@b', reboot = true, for_s = 3},
+    {at_s = 2, do = 'kill', target = 'site:a', reboot = true, for_s = 1},
+    {at_s = 2.5, do = 'jump', target = 'all-servers', clock = 'wall', by_ms = 5000},
+    {at_s = 7, do = 'recover', no_host_survived = true})",
+                       "max_stall_s = 23"),
+              IsEmpty());
+}
+
+}  // namespace
+}  // namespace sc::lab
