@@ -75,11 +75,11 @@ Clock::Reading Clock::read() {
   const WallSample sample = source.machine().sample_wall();
   const RawReading raw = source.read();
   // Every copy restored from one snapshot would otherwise draw the same id for its next oscillator.
-  if (raw.markers.vm != baseline().reading.markers.vm)
-    guard_ = OscillatorGuard(baseline(), random_u64() ^ raw.witness);
+  const bool restored = raw.markers.vm != baseline().reading.markers.vm;
+  if (restored) guard_ = OscillatorGuard(baseline(), random_u64() ^ raw.witness);
   const auto seen = guard_.observe(raw);
   own_.note(sample, seen.instant);
-  return {seen.instant, seen.parting, sample.wall + source.wall_error()};
+  return {seen.instant, seen.parting, sample.wall + source.wall_error(), restored};
 }
 
 bool Clock::adopt_vmclock() {

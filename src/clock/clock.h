@@ -48,6 +48,9 @@ class Clock {
     Instant instant;
     std::optional<Parting> parting;  // see OscillatorGuard::Observation
     Duration wall{};                 // the node's wall clock, since the Unix epoch
+    // VMClock has announced a restore or a migration, so this process may have run on from here
+    // before, and forgotten it.
+    bool restored = false;
   };
 
   // With `saved`, the last process's `baseline()`, the oscillator keeps its id if it is unbroken.

@@ -60,8 +60,7 @@ struct Context {
 
   // Whether frames have stopped, or have yet to begin for this server.
   bool stalled() const {
-    return store.frameless() >= timing().doubt() || store.head().untried() ||
-           (store.on_roster() && !store.seated());
+    return store.frameless() >= timing().doubt() || store.head().untried() || !had_steerer;
   }
   // Starts or ends the watch. It follows every event.
   void keep_watch();
@@ -78,6 +77,7 @@ struct Context {
   // the silence of others.
   LocalTime now;
   LocalTime listens_until = now + timing().solitude();  // before it may go on by the disks
+  bool had_steerer = false;                             // since this process began
   std::optional<Watcher> watcher;
   OwnTimeNews own_time;
   Duration wall{};

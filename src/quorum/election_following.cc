@@ -80,6 +80,7 @@ void Election::stand_by(const Heartbeat& heartbeat) {
   failed_ = false;
   census_.reset();
   ++signs_of_life_;
+  context_->had_steerer = true;
   // A vote goes on to its end, since a majority may already have left this steerer.
   if (campaign_ && campaign_->epoch() <= heartbeat.head.position.epoch) campaign_.reset();
 }

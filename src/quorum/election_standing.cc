@@ -142,6 +142,7 @@ void Election::run_campaign() {
     learner_.abandon();
     census_.reset();
     ++signs_of_life_;
+    context_->had_steerer = true;
     inquire_at_ = kNever;
     failed_ = false;
     ordered_until_ = context_->now;

@@ -269,6 +269,8 @@ struct Server::Parts {
 
 Server::Server(const ServerSetup& setup, const Now& now)
     : parts_(std::make_unique<Parts>(setup, now)) {}
+Server::Server(Server&& other) noexcept = default;
+Server& Server::operator=(Server&& other) noexcept = default;
 Server::~Server() = default;
 
 void Server::on_packet(const Incoming& packet, const Now& now, Actions& out) {

@@ -14,8 +14,8 @@ namespace sc {
 class Server {
  public:
   Server(const ServerSetup& setup, const Now& now);
-  Server(const Server&) = delete;
-  Server& operator=(const Server&) = delete;
+  Server(Server&& other) noexcept;
+  Server& operator=(Server&& other) noexcept;
   ~Server();
 
   void on_packet(const Incoming& packet, const Now& now, Actions& out);  // from the control port

@@ -1,6 +1,7 @@
 #include "server_daemon/control_loop.h"
 
 #include "config/key_files.h"
+#include "os/entropy.h"
 #include "os/log.h"
 #include "os/threads.h"
 
@@ -104,15 +105,44 @@ void ControlLoop::sleep() {
 Now ControlLoop::first_reading() {
   const Clock::Reading reading = held_.clock.read();
   oscillator_ = reading.instant.oscillator;
+  if (reading.restored) drop_note();
   return {reading.instant, reading.wall};
 }
 
 Now ControlLoop::read_clock() {
   const Clock::Reading reading = held_.clock.read();
   const Now now{reading.instant, reading.wall};
+  if (reading.restored) start_anew(now);
   if (reading.parting) server_.on_parting(*reading.parting);
   if (std::exchange(oscillator_, now.instant.oscillator) != now.instant.oscillator) run_timer(now);
   return now;
+}
+
+void ControlLoop::drop_note() {
+  write_log(Level::warning, "VMClock announces a restore or a migration, so the note is void");
+  memo_.note.reset();
+  held_.setup.note.reset();
+}
+
+// A restored machine may have voted and acknowledged since its snapshot, and would draw the same
+// random numbers again. So it goes on as after a reboot: from its disk, as a new incarnation.
+void ControlLoop::start_anew(const Now& now) {
+  drop_note();
+  while (saving_ && !disk_.finished()) {
+    wait_readable(waker_.fd(), kSnapshotPeriod);
+    waker_.clear();
+  }
+  saving_ = false;
+  auto disk = read_file_if_present(held_.state_file);
+  if (!disk) outcome_ = tl::unexpected(disk.error());
+  ServerSetup& setup = held_.setup;
+  setup.disk = std::move(disk).value_or(std::nullopt);
+  setup.keys = *briefing_.keys;
+  setup.seeds = held_.seeds.addresses();
+  // The kernel's generator is in the snapshot too, and not every kernel reseeds it.
+  setup.random_seed = random_u64() ^ now.instant.oscillator ^ now.wall.count();
+  server_ = Server(setup, now);
+  actions_ = {};
 }
 
 void ControlLoop::run_timer(const Now& now) {
@@ -148,6 +178,7 @@ void ControlLoop::take_packets(std::span<const Received> batch) {
 void ControlLoop::take_saved() {
   const auto saved = disk_.finished();
   if (!saved) return;
+  saving_ = false;
   const std::string error = saved->outcome ? "" : saved->outcome.error();
   if (error != save_error_) {
     write_log(saved->outcome ? Level::info : Level::error,
@@ -156,6 +187,7 @@ void ControlLoop::take_saved() {
   save_error_ = error;
   ++(saved->outcome ? counts_.saves : counts_.failed_saves);
   const Now now = read_clock();
+  if (saving_) return;  // a new incarnation has begun meanwhile, and a save of its own
   server_.on_saved(saved->serial, saved->outcome.has_value(), now, actions_);
   act(now);
 }
@@ -196,6 +228,7 @@ void ControlLoop::act(const Now& now, const Received* cause) {
       ++(held_.control_port.send(datagram, now.instant, from) ? counts_.sent : counts_.unsent);
     }
     if (actions_.save) disk_.start(*actions_.save);
+    saving_ = saving_ || actions_.save;
   }
   actions_.save.reset();
   actions_.sends.clear();

@@ -42,6 +42,8 @@ class ControlLoop {
 
   Now first_reading();
   Now read_clock();
+  void drop_note();
+  void start_anew(const Now& now);
   void sleep();
   void look_for_vmclock();
   void take_stamps();
@@ -70,6 +72,7 @@ class ControlLoop {
   Briefing briefing_;
   std::shared_ptr<const Roster> favoured_;
   Result<> outcome_;
+  bool saving_ = false;
   std::string save_error_;  // the last one, until a save succeeds
   Counts counts_;
   std::array<pollfd, kLanes + 1> fds_{};

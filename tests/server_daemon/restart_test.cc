@@ -1,3 +1,5 @@
+#include <fstream>
+
 #include "running_cluster.h"
 
 namespace sc::test {
@@ -112,6 +114,70 @@ TEST_P(DamagedRestart, TheServerCatchesUpBeforeItAnswers) {
   rig->kill((victim + 1) % 3);
   expect_poll(301ms);
   EXPECT_TRUE(change_poll(302ms));
+}
+
+// Each server has a stand-in for /dev/vmclock0.
+class AnnouncedRestore : public Restart {
+ protected:
+  static constexpr size_t kGenerationAt = 104;
+
+  void SetUp() override {
+    std::string page("VCLK\0\x10\0\0\1", 9);  // the magic, the size and the version
+    page.resize(4096);
+    bring_up({.adjust = [&, page](ServerConfig& config) {
+      config.vmclock = devices_.write(config.self.name, page);
+    }});
+  }
+
+  void announce(size_t server) {
+    std::fstream device(devices_ / rig->member(server).name);
+    device.seekp(kGenerationAt).put(++generation_);
+  }
+
+ private:
+  TempFolder devices_;
+  char generation_ = 0;
+};
+
+TEST_F(AnnouncedRestore, MakesARunningServerANewIncarnation) {
+  const size_t victim = steerer();
+  const auto signal_others = [&](int number) {
+    for (const size_t step : {1, 2}) rig->process((victim + step) % 3).signal(number);
+  };
+  signal_others(SIGSTOP);
+  announce(victim);
+  const HostKeys keys = host_keys_of(rig->keys(), 1);
+  EXPECT_TRUE(eventually(
+      [&] { return rig->ask(victim, keys).value_or(HostReply{}).offer == Offer::not_member; }));
+  signal_others(SIGCONT);
+  expect_all_to_serve();
+  rig->kill((victim + 1) % 3);
+  EXPECT_TRUE(change_poll(302ms));
+}
+
+// With its old note, server 0 would make a majority with server 2, which never saw the change.
+TEST_F(AnnouncedRestore, LosesNoChangeThatTheServerHadAcknowledged) {
+  const TempFolder snapshot;
+  rig->kill(0);
+  std::filesystem::copy(rig->notes(0), snapshot / "notes");
+  const std::string disk = must(read_file(rig->state(0)));
+  rig->start(0);
+  expect_all_to_serve();
+  rig->kill(2);
+  ASSERT_TRUE(change_poll(301ms));
+  const Epoch epoch = view().epoch();
+
+  for (const size_t server : {0, 1}) rig->kill(server);
+  std::filesystem::copy(snapshot / "notes", rig->notes(0),
+                        std::filesystem::copy_options::overwrite_existing);
+  must(replace_file(rig->state(0), as_bytes(disk), Sync::none));
+  announce(0);
+  for (const size_t server : {0, 2}) rig->start(server);
+  EXPECT_FALSE(change_poll(302ms, 3s));
+  rig->start(1);
+  expect_all_to_serve();
+  expect_poll(301ms);
+  EXPECT_GT(view().epoch(), epoch);
 }
 
 class FailingDisks : public Restart, public testing::WithParamInterface<const char*> {};
