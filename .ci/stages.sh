@@ -2,9 +2,9 @@
 # The stages of CI. Each runs in a process of its own, from the repository's root.
 
 # shellcheck disable=SC2034  # .ci/run reads both lists
-untimed_stages=(lint build build_asan build_tsan fuzz model)
+untimed_stages=(lint build build_releases build_asan build_tsan fuzz model)
 # shellcheck disable=SC2034
-timed_stages=(planted asan tsan prometheus pages install demo example)
+timed_stages=(planted asan tsan upgrade prometheus pages install demo example)
 threaded_parts=(agent_daemon cli clock judge lab_run ledger monitor os reader server_daemon)
 
 # variant NAME FLAGS CMAKE_OPTION...: configures build-ci/NAME. Clang serves as a second compiler.
@@ -46,6 +46,20 @@ stage_build_tsan() {
 stage_tsan() { sanitized tsan -L "^($(IFS='|' && echo "${threaded_parts[*]}"))\$"; }
 
 stage_planted() { tests/planted/run.py build-ci/asan --release build; }
+
+# The last release, from the history, and a stand-in for the next.
+stage_build_releases() {
+  mkdir -p build-ci/0.1.0/source
+  git archive 919d50c | tar -xC build-ci/0.1.0/source
+  cmake -S build-ci/0.1.0/source -B build-ci/0.1.0/build -G Ninja -DSPANCLOCK_TESTS=OFF
+  cmake --build build-ci/0.1.0/build --target spanclock{,-server,-agent}
+  tests/upgrade/build_next.py build-ci/next
+}
+
+stage_upgrade() {
+  PYTHONPATH=tests/monitor tests/upgrade/restart.py build-ci/0.1.0/build build
+  PYTHONPATH=tests/monitor tests/upgrade/rolling.py build build-ci/next/build
+}
 
 stage_fuzz() { SEED=1 tests/fuzz/run 10; }
 

@@ -1,0 +1,141 @@
+"""A local cluster whose nodes can each run any release, with readers on every host."""
+
+import bisect
+import contextlib
+import itertools
+import json
+import shutil
+import struct
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from live import expect, running
+
+PATIENCE_S = 60
+READ, MONOTONIC, REMOTE = 0, 1, 3  # kinds of row in tests/audit/client.cc
+
+
+class Read(NamedTuple):
+    start: int
+    end: int
+    earliest: int
+    latest: int
+    kind: int
+    error: int
+
+
+def eventually(holds: Callable[[], object], what: str) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while not holds():
+        expect(time.monotonic() < deadline, what)
+        time.sleep(0.1)
+
+
+def out_of_order(reads: list[Read]) -> int:
+    """How many lie wholly below one that had ended before they began."""
+    ended = sorted(reads, key=lambda read: read.end)
+    ends = [read.end for read in ended]
+    highest = list(itertools.accumulate((read.earliest for read in ended), max, initial=0))
+    return sum(read.latest < highest[bisect.bisect_left(ends, read.start)] for read in reads)
+
+
+def judge(reads: list[Read]) -> str:
+    refused = sum(read.error != 0 for read in reads)
+    expect(refused == 0, f"no read is refused, and not {refused}")
+    expect(out_of_order(reads) == 0, "all reads are in order")
+    widest = max(read.latest - read.earliest for read in reads if read.kind == READ) / 2e6
+    return (f"{len(reads)} recorded reads, none refused or out of order; "
+            f"the largest half-width on a page was {widest:.2f} ms")
+
+
+class Nodes:
+    """A release is the folder of its programs."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.manifest = json.loads((folder / "cluster.json").read_text())
+        self.servers = {node["name"]: node for node in self.manifest["servers"]}
+        self.hosts = {node["name"]: node for node in self.manifest["hosts"]}
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def start(self, release: Path, *names: str) -> None:
+        for name in names:
+            program, *arguments = (self.servers | self.hosts)[name]["argv"]
+            with open(self.folder / f"{name}.log", "wb") as log:
+                self.processes[name] = subprocess.Popen(
+                    [release / Path(program).name, *arguments], stderr=log)
+
+    def stop(self, *names: str) -> None:
+        for name in names:
+            self.processes[name].terminate()
+        for name in names:
+            expect(self.processes.pop(name).wait() == 0, f"{name} stops cleanly")
+
+    def log(self, name: str) -> str:
+        """Since its last start."""
+        return (self.folder / f"{name}.log").read_text()
+
+    def admin(self, release: Path, *arguments: str) -> "subprocess.CompletedProcess[str]":
+        return subprocess.run(
+            [release / "spanclock", *arguments, "--config", self.manifest["admin_config"]],
+            text=True, capture_output=True)
+
+    def ask(self, release: Path, *arguments: str) -> Any:
+        done = self.admin(release, *arguments, "--json")
+        expect(done.returncode == 0, f"{arguments} succeeds, and not: {done.stderr}")
+        return json.loads(done.stdout)
+
+    def await_health(self, release: Path) -> None:
+        eventually(lambda: self.admin(release, "status", "--check").returncode == 0,
+                   "the servers are healthy")
+        for host in self.hosts:
+            eventually(lambda: "synced" in self.log(host), f"{host} has synced")
+
+    @contextlib.contextmanager
+    def reading(self, client: Path, reads: list[Read], remotely: bool) -> Iterator[None]:
+        """On each host, one reader records every read, and another reads in long bursts."""
+        jobs = [["page", host["page"], burst]
+                for host in self.hosts.values() for burst in ("1", "20000")]
+        if remotely:
+            jobs.append(["remote", self.folder / "hosts/a/agent.toml", "1"])
+        with contextlib.ExitStack() as stack:
+            files = [stack.enter_context(tempfile.TemporaryFile()) for _ in jobs]
+            readers = [subprocess.Popen([client, *job], stdout=file)
+                       for job, file in zip(jobs, files)]
+            try:
+                yield
+                expect(all(reader.poll() is None for reader in readers), "the readers run")
+            finally:
+                for reader in readers:
+                    reader.kill()
+                    reader.wait()
+            for file in files:
+                file.seek(0)
+                rows = [Read(*row) for row in struct.iter_unpack("<6q", file.read())]
+                expect(len(rows) > 0, "each reader has read")
+                reads += [row for row in rows if row.kind in (READ, MONOTONIC, REMOTE)]
+
+
+@contextlib.contextmanager
+def laid_out(release: Path) -> Iterator[Nodes]:
+    """Six servers and four hosts in two sites, founded by `release`, and now stopped."""
+    with tempfile.TemporaryDirectory() as folder:
+        with running(release / "spanclock", "cluster", "up", "--dir", folder,
+                     "--servers", "6", "--hosts", "4", "--sites", "2") as up:
+            expect(up.stdout is not None and up.stdout.readline().startswith("ready"), "it starts")
+        nodes = Nodes(Path(folder))
+        try:
+            yield nodes
+        except BaseException:
+            for name in nodes.processes:
+                print(f"--- {name}\n{nodes.log(name)}")
+            raise
+        finally:
+            for process in nodes.processes.values():
+                process.kill()
+                process.wait()
+            shutil.rmtree(nodes.manifest["runtime_dir"], ignore_errors=True)
