@@ -27,6 +27,8 @@ cmake_path(RELATIVE_PATH CMAKE_INSTALL_FULL_LIBDIR BASE_DIRECTORY ${CMAKE_INSTAL
 set_target_properties(spanclock_lab_main PROPERTIES INSTALL_RPATH $ORIGIN/${lib_from_bin})
 install(TARGETS ${programs})
 install(TARGETS spanclock_disk_shim DESTINATION ${CMAKE_INSTALL_BINDIR})  # the lab looks there
+# In a folder of its own, so that it takes the place of ClockBound's only where that is asked for.
+install(TARGETS clockbound DESTINATION ${CMAKE_INSTALL_LIBDIR}/spanclock)
 install(DIRECTORY docs/ TYPE DOC)
 install(DIRECTORY examples scenarios
         DESTINATION ${CMAKE_INSTALL_DATADIR}/spanclock USE_SOURCE_PERMISSIONS)

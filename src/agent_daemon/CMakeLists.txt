@@ -4,7 +4,7 @@ spanclock_part(agent_daemon spanclock_agent spanclock_clock spanclock_config spa
 add_executable(spanclock_agent_main main.cc)
 set_target_properties(spanclock_agent_main PROPERTIES OUTPUT_NAME spanclock-agent)
 target_compile_definitions(spanclock_agent_main PRIVATE SPANCLOCK_VERSION="${PROJECT_VERSION}")
-target_link_libraries(spanclock_agent_main PRIVATE spanclock_agent_daemon)
+target_link_libraries(spanclock_agent_main PRIVATE spanclock_agent_daemon spanclock_feeds)
 # Shared libraries would cost each agent more private memory than all of its own data.
 if(NOT SPANCLOCK_SANITIZE)
   target_link_options(spanclock_agent_main PRIVATE -static -Wl,--gc-sections)

@@ -8,6 +8,7 @@
 #include "agent_daemon/driver.h"
 #include "agent_daemon/narrator.h"
 #include "config/key_files.h"
+#include "feeds/feeds.h"
 #include "os/background.h"
 #include "os/process.h"
 #include "os/resolve.h"
@@ -186,6 +187,8 @@ int run(int argc, char** argv) {
   if (!config) return complain(config.error(), kBadInput);
   const auto driver = AgentDriver::open(*config);
   if (!driver) return complain(driver.error(), kFailed);
+  const auto feeds = Feeds::start({config->page, config->ntp, config->clockbound_dir});
+  if (!feeds) return complain(feeds.error(), kFailed);
   notify_systemd("READY=1");
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
   serve(**driver, signals, *options);

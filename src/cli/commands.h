@@ -33,6 +33,7 @@ struct WaitOptions : HostOptions {
 
 struct HealthOptions : HostOptions {
   Duration limit = kPromisedHalfWidth;
+  std::optional<Duration> wall_offset;
 };
 
 struct MetricsOptions {

@@ -7,7 +7,7 @@
 #include "admin/view.h"
 #include "agent/report.h"
 #include "base/result.h"
-#include "spanclock/spanclock.h"
+#include "reader/c_types.h"
 #include "time/slot.h"
 
 namespace sc::cli {
@@ -21,10 +21,6 @@ std::string page_error(const std::string& page, const std::string& scope, int er
 Result<ClockHandle> open_clock(const std::string& page, const std::string& scope = "cluster");
 // One read, through the library as an application makes it.
 Result<Span> read_span(const std::string& page, const std::string& scope = "cluster");
-
-inline Span span_of(const spanclock_span& span) {
-  return {ClusterTime{Duration{span.earliest_ns}}, ClusterTime{Duration{span.latest_ns}}};
-}
 
 // A host in one of its scopes.
 struct HostState {

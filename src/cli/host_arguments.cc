@@ -71,6 +71,8 @@ void add_health(CLI::App& app, int& exit_code) {
   auto& options = bind(command, run_health, exit_code);
   add_page(command, options.page);
   add_duration(command, "--limit-ms", options.limit, 1ms, "The half-width to stay under");
+  add_duration(command, "--wall-offset-ms", options.wall_offset, 1ms,
+               "Also require the system clock to be provably this near to cluster time");
   add_scope(command, options.scope);
   add_json_flag(command, options.json);
 }

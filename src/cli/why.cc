@@ -6,6 +6,7 @@
 #include "admin/text.h"
 #include "cli/commands.h"
 #include "cli/explanation.h"
+#include "feeds/wall.h"
 
 namespace sc::cli {
 namespace {
@@ -132,6 +133,20 @@ std::string sources_text(const HostState& state) {
   return rows.size() == 1 ? "" : '\n' + table_text(rows);
 }
 
+// The best of a few tries, since a pause between the clocks' readings adds to one.
+Result<Duration> wall_offset_bound(const HostOptions& options) {
+  const auto clock = open_clock(options.page, options.scope);
+  if (!clock) return tl::unexpected(clock.error());
+  Duration least = Duration::max();
+  for (int i = 0; i < 3; ++i) {
+    WallAndSpan sample;
+    const int error = sample_wall(clock->get(), sample);
+    if (error != SPANCLOCK_OK) return fail("{}", spanclock_strerror(error));
+    least = std::min(least, sample.offset_bound());
+  }
+  return least;
+}
+
 }  // namespace
 
 ExitCode run_why(const HostOptions& options) {
@@ -150,12 +165,20 @@ ExitCode run_why(const HostOptions& options) {
 ExitCode run_health(const HealthOptions& options) {
   const auto state = inspect_host(options.page, options.scope);
   const auto warnings = state ? state->warnings() : std::vector<std::string>{};
-  const Result<> health =
-      state.and_then([&](const HostState& s) { return s.health(options.limit); });
+  Result<> health = state.and_then([&](const HostState& s) { return s.health(options.limit); });
+  const Result<Duration> wall_offset = wall_offset_bound(options);
+  if (health && options.wall_offset) {
+    health = wall_offset.and_then([&](Duration offset) -> Result<> {
+      if (offset <= *options.wall_offset) return {};
+      return fail("the system clock may be {} from cluster time, and the limit is {}",
+                  duration_text(offset), duration_text(*options.wall_offset));
+    });
+  }
   if (options.json) {
     print_json({{"healthy", health.has_value()},
                 {"reason", health ? Json() : Json(health.error())},
                 {"half_width_ns", state ? half_width_json(*state) : Json()},
+                {"wall_offset_ns", wall_offset ? Json(wall_offset->count()) : Json()},
                 {"warnings", warnings}});
   } else if (health) {
     say("healthy: the half-width is {}", duration_text(state->span->half_width()));

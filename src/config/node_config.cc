@@ -61,6 +61,11 @@ Result<AgentConfig> read_agent(const Table& top) {
   config.poll = top.duration("poll_ms", 1ms, 1, 60'000);
   config.listen = read_address(top, "listen");
   config.vmclock = read_vmclock(top);
+  config.ntp = read_address(top, "ntp");
+  if (config.ntp && (!config.ntp->is_loopback() || config.ntp->port == 0)) {
+    top.reject("ntp", "must be a loopback address with a port, such as 127.0.0.1:7345");
+  }
+  config.clockbound_dir = top.path("clockbound_dir").value_or(Path{});
   config.software_clock = top.table("testing").path("software_clock").value_or(Path{});
   return top.finish(std::move(config));
 }
@@ -146,6 +151,8 @@ Result<> write_config(const Path& file, const AgentConfig& config, Sync sync) {
   out.path("keys", config.keys);
   out.path("page", config.page);
   if (config.poll) out.raw("poll_ms", fmt::format("{}", *config.poll / 1.0ms));
+  out.address("ntp", config.ntp);
+  out.path("clockbound_dir", config.clockbound_dir);
   out.address("listen", config.listen);
   if (!config.vmclock.empty()) out.text("vmclock", config.vmclock);
   out.section("testing");

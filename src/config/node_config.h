@@ -47,6 +47,8 @@ struct AgentConfig {
   std::optional<Address> listen;  // what to bind, if not any address and port
   std::string vmclock;            // as in ClockOptions
   std::string name;               // what `spanclock hosts` calls it; empty: the machine's hostname
+  std::optional<Address> ntp;     // where to serve NTP, on loopback
+  Path clockbound_dir;            // where to publish ClockBound's segments; empty: nowhere
   // [testing]
   Path software_clock;
 

@@ -3,6 +3,7 @@
 #include "config/key_files.h"
 #include "os/log.h"
 #include "os/process.h"
+#include "os/server_mark.h"
 #include "os/signals.h"
 #include "server_daemon/control_loop.h"
 
@@ -31,6 +32,8 @@ Result<> run_server(const ServerConfig& config, const ServerKeys& keys) {
   }
   auto holdings = take_holdings(config, keys);
   if (!holdings) return tl::unexpected(holdings.error());
+  // A server on a software clock stands for a machine of its own.
+  const Fd mark = config.software_clock.empty() ? mark_server(keys.cluster) : Fd();
   const std::string greeting = fmt::format(
       "server {} of site {} listens on {} and the next port; cluster {:016x}, reply threads: {}",
       config.self.name, config.self.site, holdings->host_sockets.front().local().text(),

@@ -1,0 +1,1 @@
+spanclock_part(feeds spanclock_static spanclock_page spanclock_os Threads::Threads)

@@ -1,0 +1,125 @@
+#include "feeds/feeds.h"
+
+#include <sys/timerfd.h>
+#include <unistd.h>
+
+#include "clock/machine.h"
+#include "feeds/ntp.h"
+#include "feeds/segments.h"
+#include "os/log.h"
+#include "os/server_mark.h"
+#include "os/threads.h"
+#include "os/udp.h"
+#include "page/page.h"
+#include "reader/c_types.h"
+
+namespace sc {
+namespace {
+
+// Also how long a fast slew or a refusal can go unnoticed.
+constexpr Duration kSegmentPeriod = 20ms;
+
+// Becomes readable whenever the wall clock is set.
+Fd watch_wall_steps() {
+  Fd timer(timerfd_create(CLOCK_REALTIME, TFD_CLOEXEC | TFD_NONBLOCK));
+  const itimerspec never{.it_value = {.tv_sec = INT64_MAX}};
+  timerfd_settime(timer.get(), TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET, &never, nullptr);
+  return timer;
+}
+
+class FeedLoop {
+ public:
+  static Result<FeedLoop> open(const FeedOptions& options) {
+    FeedLoop loop;
+    loop.page_ = options.page;
+    spanclock* clock = nullptr;
+    if (const int error = spanclock_open(options.page.c_str(), &clock); error != SPANCLOCK_OK)
+      return fail("can't read {}: {}", loop.page_, spanclock_strerror(error));
+    loop.clock_.reset(clock);
+    if (options.ntp) {
+      auto socket = UdpSocket::open(*options.ntp);
+      if (!socket) return fail("can't serve NTP: {}", socket.error());
+      loop.ntp_ = std::move(*socket);
+    }
+    if (!options.clockbound_dir.empty()) {
+      auto segments = Segments::open(options.clockbound_dir);
+      if (!segments) return tl::unexpected(segments.error());
+      loop.segments_ = std::move(*segments);
+      loop.wall_steps_ = watch_wall_steps();
+    }
+    return loop;
+  }
+
+  void run(int stop_fd) {
+    std::array<pollfd, 3> fds{
+        {{stop_fd, POLLIN}, {ntp_ ? ntp_->fd() : -1, POLLIN}, {wall_steps_.get(), POLLIN}}};
+    const auto& [stop, request, step] = fds;
+    while (stop.revents == 0) {
+      wait_for(fds, segments_ ? std::optional(kSegmentPeriod) : std::nullopt);
+      if (uint64_t count = 0; step.revents != 0) std::ignore = read(step.fd, &count, sizeof count);
+      if (segments_) segments_->write(judge_.next(sample()));
+      if (request.revents != 0) answer_ntp();
+    }
+    if (segments_) segments_->write(std::nullopt);
+  }
+
+ private:
+  SegmentSample sample() {
+    spanclock_reading now{};
+    if (spanclock_read(clock_.get(), &now) == SPANCLOCK_OK && now.timescale.era != era_.id)
+      era_ = read_page(page_).map([](const auto& page) { return page.slot.era; }).value_or(Era{});
+    SegmentSample sample{system_clock(CLOCK_MONOTONIC_COARSE), system_clock(CLOCK_MONOTONIC_RAW)};
+    const int error = sample_wall(clock_.get(), sample.wall);
+    sample.raw_after = system_clock(CLOCK_MONOTONIC_RAW);
+    if (error == SPANCLOCK_OK && era_.id != 0 && era_.id == now.timescale.era) sample.era = era_;
+    return sample;
+  }
+
+  // Cluster time leans toward the servers' wall clocks. If those followed it, nothing would.
+  bool beside_a_server(uint64_t cluster) {
+    const bool found = server_runs_here(cluster);
+    if (found && !std::exchange(warned_, true))
+      log(Level::warning, "not serving NTP, because a server of this cluster runs on this machine");
+    return found;
+  }
+
+  void answer_ntp() {
+    for (const Received& request : ntp_->receive(requests_)) {
+      spanclock_reading now{};
+      if (spanclock_read(clock_.get(), &now) != SPANCLOCK_OK) continue;
+      const auto reply = ntp_reply(request.bytes, span_of(now.span));
+      if (reply && !beside_a_server(now.timescale.cluster)) ntp_->send(request.from, *reply);
+    }
+  }
+
+  std::string page_;
+  std::unique_ptr<spanclock, decltype(&spanclock_close)> clock_{nullptr, spanclock_close};
+  std::optional<UdpSocket> ntp_;
+  ReceiveBuffer requests_{4};
+  bool warned_ = false;
+  std::optional<Segments> segments_;
+  Fd wall_steps_;
+  SegmentJudge judge_;
+  Era era_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Feeds>> Feeds::start(const FeedOptions& options) {
+  if (!options.ntp && options.clockbound_dir.empty()) return nullptr;
+  auto opened = FeedLoop::open(options);
+  if (!opened) return tl::unexpected(opened.error());
+  std::unique_ptr<Feeds> feeds(new Feeds);
+  feeds->thread_ = std::thread([loop = std::move(*opened), stop = feeds->stop_.fd()]() mutable {
+    name_this_thread("feeds");
+    loop.run(stop);
+  });
+  return feeds;
+}
+
+Feeds::~Feeds() {
+  stop_.wake();
+  if (thread_.joinable()) thread_.join();
+}
+
+}  // namespace sc

@@ -1,0 +1,38 @@
+#pragma once
+
+// The agent's optional outputs for programs that don't know Spanclock: NTP on loopback, and
+// ClockBound's segments. One thread serves them. It reads the page as any application does, and
+// shares nothing else with the agent, so it can't hold up a sync.
+
+#include <memory>
+#include <optional>
+#include <thread>
+
+#include "base/result.h"
+#include "os/files.h"
+#include "wire/address.h"
+
+namespace sc {
+
+struct FeedOptions {
+  Path page;
+  std::optional<Address> ntp;
+  Path clockbound_dir;  // empty: no segments
+};
+
+class Feeds {
+ public:
+  // Null if no feed is asked for. Segments say "unknown" once the object is gone.
+  static Result<std::unique_ptr<Feeds>> start(const FeedOptions& options);
+  Feeds(const Feeds&) = delete;
+  Feeds& operator=(const Feeds&) = delete;
+  ~Feeds();
+
+ private:
+  Feeds() = default;
+
+  Waker stop_;
+  std::thread thread_;
+};
+
+}  // namespace sc

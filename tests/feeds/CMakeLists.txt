@@ -1,0 +1,1 @@
+spanclock_test(feeds spanclock_feeds clockbound spanclock_config spanclock_test_support)

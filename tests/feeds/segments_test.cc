@@ -1,0 +1,121 @@
+#include "feeds/segments.h"
+
+#include <cstring>
+
+#include "clock/machine.h"
+#include "fixture.h"
+
+namespace sc::test {
+namespace {
+
+template <class T>
+T field(const std::string& bytes, size_t at) {
+  T value{};
+  std::memcpy(&value, &bytes.at(at), sizeof value);
+  return value;
+}
+
+// Reads as ClockBound's libraries do, with offsets of its own. Nothing if the status is unknown.
+std::optional<Span> read_segment(const Path& file, int version) {
+  std::string bytes;
+  for (std::string again = "?"; bytes != again || field<uint16_t>(bytes, 14) % 2 == 1;) {
+    bytes = read_file(file).value_or("");
+    again = read_file(file).value_or("");
+    if (bytes.empty() || field<uint16_t>(bytes, 14) == 0) return std::nullopt;
+  }
+  EXPECT_EQ(field<uint64_t>(bytes, 0), 0x43420200'414D5A4E);
+  EXPECT_EQ(bytes.size(), version == 1 ? 72 : 80);
+  EXPECT_EQ(field<uint32_t>(bytes, 8), bytes.size());
+  EXPECT_EQ(field<uint16_t>(bytes, 12), version);
+  if (field<int32_t>(bytes, version == 1 ? 64 : 68) != 1) return std::nullopt;
+  const ClusterTime wall{system_clock(CLOCK_REALTIME)};
+  const Duration age = system_clock(CLOCK_MONOTONIC_COARSE) -
+                       (field<int64_t>(bytes, 16) * 1s + field<int64_t>(bytes, 24) * 1ns);
+  EXPECT_GE(age, 0ns);
+  return Span{wall, wall}.padded(field<int64_t>(bytes, 48) * 1ns +
+                                 age * field<uint32_t>(bytes, version == 1 ? 56 : 64) /
+                                     1'000'000'000);
+}
+
+TEST(Segments, HoldClusterTimeUntilTheAgentStops) {
+  FedHost host(100);
+  const std::array files{host.folder / "clockbound/shm", host.folder / "clockbound/shm0"};
+  ASSERT_TRUE(eventually([&] { return read_segment(files[1], 2).has_value(); }));
+  for (int i = 0; i < 2000; ++i, std::this_thread::sleep_for(500us)) {
+    const Span before = read_now(host.other);
+    const std::optional<Span> span = read_segment(files.at(i % 2), 1 + i % 2);
+    ASSERT_TRUE(span);
+    ASSERT_LE(before.earliest, span->latest);
+    ASSERT_LE(span->earliest, read_now(host.other).latest);
+  }
+  ::kill(host.agent->child().pid(), SIGTERM);
+  EXPECT_EQ(host.agent->finish().code, 0);
+  EXPECT_FALSE(read_segment(files[0], 1));
+  EXPECT_FALSE(read_segment(files[1], 2));
+}
+
+TEST(Segments, KeepTheirFilesAndHaveOneWriter) {
+  const TempFolder folder;
+  const Path link = folder / "link";
+  {
+    Segments first = must(Segments::open(folder.path()));
+    create_hard_link(folder / "shm0", link);
+    EXPECT_THAT(error_of(Segments::open(folder.path())), testing::HasSubstr("in use"));
+  }
+  Segments second = must(Segments::open(folder.path()));
+  for (int i = 0; i < 33'000; ++i) {  // past the generation's wrap
+    second.write(SegmentBound{system_clock(CLOCK_MONOTONIC_COARSE), 7ms, 0});
+    ASSERT_EQ(read_segment(link, 2).value_or(Span{}).half_width(), 7ms);
+  }
+}
+
+// A machine whose wall clock starts 1 ms behind cluster time.
+class SegmentJudging : public testing::Test {
+ protected:
+  std::optional<SegmentBound> after(Duration length, int slew_ppm = 0, bool refused = false) {
+    raw += length;
+    time += length;
+    wall += length + length * slew_ppm / 1'000'000;
+    return judge.next({raw,
+                       raw,
+                       {wall, Span{time, time}.padded(100us), wall},
+                       raw + 200ns,
+                       refused ? std::nullopt : std::optional(Era{1, 100, 150, 250ms})});
+  }
+  void SetUp() override { ASSERT_FALSE(after(20ms)); }
+
+  Duration raw = 1000s;
+  ClusterTime time{1'800'000'000s};
+  Duration wall = time.time_since_epoch() - 1ms;
+  SegmentJudge judge;
+};
+
+TEST_F(SegmentJudging, TheBoundCoversTheFarEdgeAndTheWorstDrift) {
+  const SegmentBound bound = after(20ms, 1000).value();
+  const Duration far_edge = time.time_since_epoch() + 100us - wall;
+  // Cluster time may gain 350 ppm and the wall clock lose 1,000, while a reader's clock lags 10 ms.
+  EXPECT_GE(bound.drift_ppb, 1'350'000);
+  EXPECT_GE(bound.bound, far_edge + 13'500ns);
+  EXPECT_LE(bound.bound, far_edge + 50us);
+  EXPECT_TRUE(after(20ms, -1000));
+  wall += 5ms;
+  after(20ms);
+  EXPECT_GE(after(2s).value().bound, 4100us);
+}
+
+TEST_F(SegmentJudging, AStepOrAFastSlewIsUnknownForASecond) {
+  for (const int ppm : {1100, -1100, 2'500'000, -2'500'000}) {
+    EXPECT_FALSE(after(20ms, ppm));
+    EXPECT_FALSE(after(900ms));
+    EXPECT_TRUE(after(200ms));
+  }
+}
+
+TEST_F(SegmentJudging, ARefusalOrAWallClockFarOffIsUnknown) {
+  EXPECT_FALSE(after(20ms, 0, true));
+  EXPECT_TRUE(after(20ms));
+  EXPECT_FALSE(after(300s, 900));
+}
+
+}  // namespace
+}  // namespace sc::test
