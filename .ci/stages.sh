@@ -4,7 +4,7 @@
 # shellcheck disable=SC2034  # .ci/run reads both lists
 untimed_stages=(lint build build_releases build_asan build_tsan fuzz model)
 # shellcheck disable=SC2034
-timed_stages=(planted asan tsan upgrade prometheus pages install demo example)
+timed_stages=(planted asan tsan upgrade prometheus chrony pages install demo example)
 threaded_parts=(agent_daemon cli clock judge lab_run ledger monitor os reader server_daemon)
 
 # variant NAME FLAGS CMAKE_OPTION...: configures build-ci/NAME. Clang serves as a second compiler.
@@ -73,6 +73,16 @@ stage_prometheus() {
     (cd build-ci/tools && apt-get download prometheus && dpkg-deb -x prometheus_*.deb .)
   fi
   tests/monitor/check_prometheus.py "$promtool" build/bin
+}
+
+# Unpacked for the same reason: installed, it would set this machine's clock.
+stage_chrony() {
+  export CHRONYD=$PWD/build-ci/tools/usr/sbin/chronyd
+  if [[ ! -x $CHRONYD ]]; then
+    mkdir -p build-ci/tools
+    (cd build-ci/tools && apt-get download chrony && dpkg-deb -x chrony_*.deb .)
+  fi
+  build/tests/feeds_test --gtest_also_run_disabled_tests --gtest_filter='*Chrony*'
 }
 
 stage_pages() {

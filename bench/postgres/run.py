@@ -46,8 +46,7 @@ def start_cluster(cleanup: ExitStack, build: Path) -> Path:
     server = tomllib.loads((kept / "cluster/servers/s1/server.toml").read_text())
     memory = Path(server["testing"]["software_clock"]).parent
     memory.chmod(0o755)
-    wait_until(lambda: list(memory.glob("pages/h1*")), "the page")
-    page = next(memory.glob("pages/h1*"))
+    page = memory / "pages/h1"
     subprocess.run([build / "bin/spanclock", "wait", "--ready", "--page", page], check=True,
                    stdout=subprocess.DEVNULL)
     return page

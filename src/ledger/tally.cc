@@ -1,6 +1,7 @@
 #include "ledger/tally.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace sc::ledger {
 
@@ -34,8 +35,8 @@ void Tally::add(const Tally& other) {
 
 std::vector<Tally::Pair> Tally::examples() const {
   std::vector<Pair> pairs;
-  for (auto kind = kinds_.rbegin(); kind != kinds_.rend(); ++kind)
-    for (const auto& [rank, pair] : kind->kept) pairs.push_back(pair);
+  for (const Kind& kind : std::views::reverse(kinds_))
+    for (const auto& [rank, pair] : kind.kept) pairs.push_back(pair);
   return pairs;
 }
 
