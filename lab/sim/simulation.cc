@@ -40,8 +40,9 @@ class Simulation : public Stage, public Audience, public Actor {
         director_(scenario, world_.nodes, *this, *this) {
     // `init` itself fixes no first counter, so its files never give the same epoch twice.
     const Roster roster = founding_roster(world_);
-    const Disk founders(founding_record(keys_.cluster, roster, scenario.first_counter),
-                        founding_record(keys_.cluster, roster));
+    const Disk founders(
+        founding_record(keys_.cluster, roster, scenario.first_counter, world_.date()),
+        founding_record(keys_.cluster, roster));
     for (NodeId id = 0; id < world_.nodes.size(); ++id) {
       const Node::Role role = world_.nodes[id].role;
       if (role == Node::Role::host) {

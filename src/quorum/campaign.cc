@@ -224,7 +224,9 @@ bool Campaign::leaps() const {
 void Campaign::consider_poll(bool rival) {
   const auto mandate = mandate_in_poll();
   if (!mandate) return;
-  // Two votes at once would split the voters, so give the rival time to call its own.
+  // Two votes at once would split the voters, so give the rival time to call its own. It has no
+  // order, though.
+  rival = rival && *mandate != Mandate::order;
   if (rival && yield_until_ == kNever) {
     const Timing timing = context_->timing();
     yield_until_ = context_->now + std::min(context_->now - started_, timing.takeover) +
@@ -258,6 +260,10 @@ std::optional<Victory> Campaign::count_votes() const {
 
 std::optional<Victory> Campaign::advance(bool learning, bool rival) {
   cast_own_ballot();
+  if (!voting() && candidacy_.ordered && !watch().listened) {
+    deadline_ = std::max(deadline_, std::min(context_->now + context_->timing().patience(),
+                                             started_ + 2 * kHostsReturnIn));
+  }
   if (!voting() && !learning) consider_poll(rival);
   if (voting()) {
     if (auto victory = count_votes()) return victory;

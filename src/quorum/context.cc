@@ -6,7 +6,7 @@ void Context::keep_watch() {
   if (!stalled()) watcher.reset();
   if (!stalled() || watcher) return;
   const Duration founded = store.memory().founded;
-  const bool young = founded == 0ns || std::chrono::abs(wall - founded) <= kHostsReturnIn;
+  const bool young = std::chrono::abs(wall - founded) <= kHostsReturnIn;
   watcher.emplace(now, young && store.head().payload.empty());
 }
 

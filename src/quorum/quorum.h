@@ -49,7 +49,7 @@ struct ServerSetup {
 
 // What `init` puts on each founding server's disk. A test may say where the counters start, but
 // then each founding from that record has the same epoch. With `wall`, servers can tell that the
-// record is old enough to have been used before.
+// record is too new to have been used, and need not listen for its hosts.
 Bytes founding_record(ClusterId cluster, const Roster& roster,
                       std::optional<uint64_t> first_counter = std::nullopt, Duration wall = {});
 

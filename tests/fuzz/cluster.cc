@@ -35,10 +35,11 @@ class World {
       roster_.members.push_back(
           {"s" + std::to_string(i), i < 2 ? "a" : "b", address_of(i), address_of(i)});
     for (size_t i = 0; i < kServers; ++i) {
-      nodes_[i].setup = {roster_.members[i],
-                         keys_,
-                         {address_of(0), address_of(1)},
-                         founding_record(keys_.cluster, roster_)};
+      nodes_[i].setup = {
+          roster_.members[i],
+          keys_,
+          {address_of(0), address_of(1)},
+          founding_record(keys_.cluster, roster_, std::nullopt, now_of(nodes_[i]).wall)};
       restart(i, false);
     }
   }
