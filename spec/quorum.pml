@@ -8,7 +8,8 @@
  * One entry of the register, any one, is marked. The model checks that
  *   - no epoch is won twice, and
  *   - once the mark is committed, every later epoch begins with it. Going on by the disks is
- *     excused from that only for an entry that wasn't durable.
+ *     excused from that only for an entry that wasn't durable. An operator's order is not excused
+ *     if its seated voters meet every majority.
  *
  * With STRAYS, the disk of a founder that was alone may go back, so that neither can hold. It then
  * checks that no server gives up a change that it knows to be saved.
@@ -220,6 +221,18 @@ inline vote(n) {
 #define MAY_WIN \
   (role[me] == CANDIDATE && promised[me] < epoch[me] && (BY_MAJORITY || BY_WITNESSES || BY_DISKS))
 
+/* The absent are down for good, on an operator's word, so the search need not go on from here. */
+#ifdef ORDER_BY_ANY_HALF
+#define ORDER_LOSES_NOTHING (polled[me] != 0 && BLOCKING(backers[me], held[me]))
+#else
+#define ORDER_LOSES_NOTHING (polled[me] != 0 && BLOCKING(counted[me], held[me]))
+#endif
+
+inline win_on_order() {
+  WITHOUT_STRAYS(assert(mark_committed_in == 0 || mark_committed_in >= epoch[me] || mark_excused ||
+                        held[me].marked))
+}
+
 inline append(is_durable) {
   held[me].position = 16 * epoch[me] + held[me].position % 16 + 1;
   held[me].durable = is_durable;
@@ -396,6 +409,7 @@ end:
   STEP(MAY_STAND && SEATED(me, held[me]) && promised[me] + 1 < LAST_EPOCH, stand(promised[me] + 2))
   STEP(MAY_STAND && incarnations != FOUNDERS, recover(N))
   STEP(MAY_WIN, win())
+  STEP(role[me] == CANDIDATE && promised[me] < epoch[me] && ORDER_LOSES_NOTHING, win_on_order())
   STEP(COMMITTED && !mark_made, write(0))
   STEP(COMMITTED && !mark_made && REBOOTS > 0, write(1))
   STEP(MAY_CHANGE && held[me].old != held[me].new, conclude())
