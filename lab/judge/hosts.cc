@@ -84,7 +84,11 @@ void HostCheck::on_situation(RunTime now, const Situation& situation) {
 }
 
 void HostCheck::check(const Read& read, Tally& tally) {
-  if (!read.span) return;
+  if (!read.span) {
+    // A host may leave a region, or its site lose all members. It then joins the scope afresh.
+    if (read.scope != Scope::cluster) hosts_[read.host].tracks[read.scope].base_at = -kEndOfTime;
+    return;
+  }
   const Duration half_width = read.span->half_width();
   if (read.scope == Scope::cluster) follow_exposure(read, half_width, hosts_[read.host]);
   check_growth(read, half_width, hosts_[read.host], tally);
@@ -163,9 +167,12 @@ void HostCheck::follow_recovery(const Read& read, RunTime healthy_from, Track& t
   const RunTime fault_ended = healthy_from - kGrace;
   const bool recovered = track.recovered_for == healthy_from;
   if (read.began < fault_ended || (recovered && read.began >= healthy_from)) return;
-  track.wide = !read.span || read.span->half_width() >= scenario_->expect.recovered;
+  const bool was_wide = std::exchange(
+      track.wide, !read.span || read.span->half_width() >= scenario_->expect.recovered);
   if (recovered && !track.wide) return;
-  tally.recovery = std::max(tally.recovery, read.ended - fault_ended);
+  // A region may have begun long after the fault ended, and with it the reads.
+  if (read.scope != Scope::region || was_wide || track.wide)
+    tally.recovery = std::max(tally.recovery, read.ended - fault_ended);
   track.recovered_for = track.wide ? -kEndOfTime : healthy_from;
 }
 

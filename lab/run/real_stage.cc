@@ -118,8 +118,7 @@ void RealStage::apply_extra(const Fault& fault, std::optional<NodeId> node, bool
   if (fault.action == Action::transfer && on_server) {
     parts_.administrator.ask(Transfer{id_of(parts_.testbed.node(*node).name)});
   }
-  if (fault.action == Action::recover)
-    parts_.administrator.ask(Recover{fault.no_host_survived ? Word::hosts_gone : Word::none});
+  if (fault.action == Action::recover) parts_.administrator.ask(Recover{fault.word});
   if (fault.action == Action::rotate_keys) rotation_steps_left_ += kRotationSteps;
 }
 

@@ -130,7 +130,7 @@ class Director::Play {
         in_force_[number] = {&fault, now, {}, *targets, describe(fault, *targets)};
     for (const NodeId id : strike.targets) remember(fault, id);
     audience_.on_strike(number, strike);
-    if (fault.action == Action::recover && !fault.no_host_survived) give_up_the_dead();
+    if (fault.action == Action::recover && fault.word == Word::none) give_up_the_dead();
     State wanted = derive();
     audience_.on_situation(now, wanted.situation);
     reconcile(std::move(wanted));

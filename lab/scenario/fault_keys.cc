@@ -67,6 +67,16 @@ void read_link_change(const Table& table, Fault& fault) {
     table.reject("do", "changes nothing; add delay_ms, jitter_ms or loss_percent");
 }
 
+Word read_word(const Table& table) {
+  const bool gone = table.flag("no_host_survived").value_or(false);
+  const bool walls = table.flag("trust_wall_clocks").value_or(false);
+  const bool hosts = table.flag("trust_hosts").value_or(false);
+  if (walls && !gone) table.reject("trust_wall_clocks", "needs no_host_survived = true; add that");
+  if (hosts && gone) table.reject("trust_hosts", "contradicts no_host_survived; keep one");
+  if (gone) return walls ? Word::hosts_gone_walls_right : Word::hosts_gone;
+  return hosts ? Word::hosts_right : Word::none;
+}
+
 void read_details(const Table& table, const Scenario& scenario, Fault& fault) {
   switch (fault.action) {
     case Action::kill:
@@ -112,7 +122,7 @@ void read_details(const Table& table, const Scenario& scenario, Fault& fault) {
       fault.regions = read_regions(table, site_names(scenario));
       break;
     case Action::recover:
-      fault.no_host_survived = table.flag("no_host_survived").value_or(false);
+      fault.word = read_word(table);
       break;
     case Action::add_server:
       table.require({"site"});

@@ -14,6 +14,7 @@
 
 #include "base/result.h"
 #include "cluster/roster.h"
+#include "quorum/word.h"
 
 namespace sc::lab {
 
@@ -147,7 +148,7 @@ struct Fault {
   std::vector<std::string> anchor_sites;
   std::optional<uint32_t> anchors_per_site;
   std::vector<Region> regions;
-  bool no_host_survived = false;  // recover
+  Word word = Word::none;  // recover
 };
 
 struct Expect {

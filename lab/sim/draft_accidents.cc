@@ -20,11 +20,11 @@ class Accident {
     double length = 0;
     if (shape_.sites.size() > 1 && dice_.chance(shape_.waits_are_short() ? 0.4 : 0.1)) {
       length = blackout_but_for_one_site();
-    } else if (kind <= 2 && last && shape_.servers > 1 && ahead("recover")) {
+    } else if (kind <= 2 && last && shape_.servers > 1) {
       length = loss_for_good();
     } else if (kind <= 3) {
       length = needless_recover();
-    } else if (kind <= 7 && ahead("reboot")) {
+    } else if (kind <= 7) {
       length = all_servers_reboot();
     } else {
       length = blackout();
@@ -77,7 +77,7 @@ class Accident {
   double all_servers_reboot() {
     const double away = dice_.one_of({0.1, 1.0, 5.0});
     std::string disk;
-    if (!ordeal_.roster_changed && dice_.chance(0.5) && ahead("old-disks"))
+    if (!ordeal_.roster_changed && dice_.chance(0.5))
       disk = fmt::format("disk = \"{}\"\n", dice_.one_of({"old", "init"}));
     // Wall steps come first, while their targets still run.
     if (disk.empty() && dice_.chance(0.3)) step_walls(0);
@@ -88,7 +88,7 @@ class Accident {
       add(0, length, dice_.one_of({"isolate", "pause"}), aim("hosts:100%"));
     } else if (dice_.chance(0.4)) {
       vouch_that_no_host_survived(away + dice_.one_of({0.0, 0.1, 1.0}));
-    } else if (shape_.hosts > 3 && ahead("jumped-host")) {
+    } else if (shape_.hosts > 3) {
       const double at = dice_.between(0, away);
       add(at, -1, "jump", aim("hosts:1") + jump_keys("all", dice_));
     }
@@ -124,7 +124,7 @@ class Accident {
   void trouble_the_wait(double length, const Shape::Site* spared) {
     const Shape::Site& site = *std::ranges::max_element(shape_.sites, {}, &Shape::Site::servers);
     const double at = 2 + dice_.magnitude(0.1, length / 2);
-    if (dice_.chance(0.4) || site.servers < 3 || &site == spared || !ahead("wild-wait")) {
+    if (dice_.chance(0.4) || site.servers < 3 || &site == spared) {
       add(at, dice_.one_of({0.0, 0.5}), "kill", aim("steerer"));
       return;
     }

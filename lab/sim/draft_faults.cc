@@ -21,13 +21,14 @@ struct Victims {
 
 class Episode {
  public:
-  Episode(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins)
+  Episode(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins, bool last)
       : shape_(shape),
         dice_(dice),
         ordeal_(ordeal),
         begins_(begins),
         length_(dice.one_of({0.5, 2.0, 2.0, 5.0, 5.0, 15.0})),
-        lone_clock_(dice.one_of({"counter", "witness"})) {}
+        lone_clock_(dice.one_of({"counter", "witness"})),
+        fewest_(last && ahead("two") ? 2 : 3) {}
 
   // Returns when it is over.
   double draw() {
@@ -282,6 +283,7 @@ class Episode {
 
   void wild_server(const Shape::Site& site, const std::string& bystander) {
     const bool alone = site.servers == fewest_ || dice_.chance(0.5);
+    upsets_ |= site.servers - (alone ? 0 : 1) == 2;  // the servers can set no wild host right
     const bool fresh = !ordeal_.subtle_liars.contains(site.name);
     // Where a liar is sure to be caught and started afresh, the next may be any server.
     if (fresh && alone && site.servers >= 3 && dice_.chance(0.3)) {
@@ -325,8 +327,10 @@ class Episode {
   Ordeal& ordeal_;
   double begins_;
   double length_;
-  const char* lone_clock_;             // if both of a node's clocks jumped, neither could vouch
-  int fewest_ = ahead("two") ? 2 : 3;  // servers that run in a liar's site
+  const char* lone_clock_;  // if both of a node's clocks jumped, neither could vouch
+  // Servers that run in a liar's site. Two never learn which of them it was, so neither may be left
+  // alone afterwards.
+  int fewest_;
   double last_ = 0;
   int lost_clocks_ = 0;
   int lost_disks_ = 0;
@@ -345,7 +349,7 @@ Ordeal draw_faults(const Shape& shape, Dice& dice) {
   for (int left = dice.from(1, 3); left > 0; --left) {
     ordeal.healed_s = shape.accident_prone && dice.chance(0.7)
                           ? draw_accident(shape, dice, ordeal, begins, left == 1)
-                          : Episode(shape, dice, ordeal, begins).draw();
+                          : Episode(shape, dice, ordeal, begins, left == 1).draw();
     begins = ordeal.healed_s + kCalmSeconds;
   }
   return ordeal;

@@ -14,6 +14,7 @@ namespace {
 
 // The design's figures are written out here, so that a change to the product can't move its limits.
 constexpr Duration kCatchUp = 2s;  // of a node that lost its seat or the time
+constexpr Duration kListen = 3s;   // for a host to show that frames go on elsewhere
 constexpr Duration kSecondOpinion = 1s;
 constexpr Duration kLeastAhead = 2400ms;  // the saved horizon, of the newest frame's
 constexpr Duration kMostAhead = 5500ms;   // the same, with that frame's hold
@@ -126,10 +127,14 @@ void Leeway::on_strike(size_t /*number*/, const Strike& strike) {
   if (disturbs(fault) && !hosts_only) disturbed_at_ = strike.ended.value_or(strike.began);
   if (fault.action == Action::anchor_sites) self_reliant_.assign(self_reliant_.size(), false);
   hosts_declared_gone_ |=
-      fault.no_host_survived && std::ranges::none_of(nodes_, &Standing::has_time);
+      ends_old_spans(fault.word) && std::ranges::none_of(nodes_, &Standing::has_time);
   // Survivors that don't meet every majority can't know that nobody steered without them.
-  if (fault.action == Action::recover && !strike.ended && !enough(&Standing::seated, half))
+  if (fault.action == Action::recover && !strike.ended && !enough(&Standing::seated, half)) {
     frames_lost_ = horizon_unknown_ = true;
+    listening_until_ = stopped_at_ + kListen;
+  }
+  horizon_unknown_ |=
+      fault.disk != DiskFate::kept && fault.target.kind == Target::Kind::all_servers;
   for (const NodeId id : strike.targets) on_node_struck(strike, nodes_[id]);
 }
 
@@ -143,6 +148,10 @@ void Leeway::on_node_struck(const Strike& strike, Standing& node) {
   node.restarted |= fault.action == Action::kill;
   if (timeless && fault.action == Action::jump) node.jumped += std::chrono::abs(fault.by);
   if (forgets || timeless) node.sound_since = now_;
+  // The wait for an era outlasts takeovers, restarts and one liar, but not the clocks that count
+  // it.
+  if (forgets || (timeless && fault.target.kind != Target::Kind::liar))
+    timeless_since_ = kEndOfTime;
   if (fault.action == Action::bad_disk) node.failing_disks += strike.ended ? -1 : 1;
   if (fault.action == Action::slow_disk && !strike.ended) {
     if (now_ >= node.slow_until) node.slow_save = 0ns;
@@ -176,13 +185,24 @@ std::string_view Leeway::find_obstacle() {
   } else if (!witnessed && !enough(any, nearly_all)) {
     obstacle = "too few servers can vouch for their disks";
   }
+  if (obstacle.empty() && now_ < listening_until_)
+    obstacle = "hosts may yet contradict the operator";
   if (!obstacle.empty()) {
-    saving_since_ = timeless_since_ = kEndOfTime;
+    saving_since_ = kEndOfTime;
+    unelectable_at_ = now_;
     return obstacle;
   }
   frames_lost_ |= !witnessed;
   obstacle = wait_for_disks(!enough(&Standing::seated, majority));
-  return obstacle.empty() ? wait_for_time() : obstacle;
+  if (!obstacle.empty()) {
+    unelectable_at_ = now_;
+    return obstacle;
+  }
+  // Seats don't wait for the time.
+  const RunTime electing_since = std::max(unelectable_at_, disturbed_at_);
+  for (Standing& node : nodes_)
+    node.seated |= node.present && now_ - std::max(electing_since, node.sound_since) >= kCatchUp;
+  return wait_for_time();
 }
 
 Duration Leeway::save_takes() const {
@@ -211,24 +231,27 @@ std::string_view Leeway::wait_for_disks(bool recovering) {
 
 std::string_view Leeway::wait_for_time() {
   const Settings& settings = scenario_->settings;
-  era_due_ |= std::ranges::none_of(nodes_, &Standing::has_time) ||
-              (frames_lost_ && residue_ + drift_over(now_ - stopped_at_ + staleness()) +
-                                       scenario_->expect.final_half_width.value_or(0ns) >=
-                                   settings.refuse);
-  if (!era_due_)
-    return std::ranges::any_of(nodes_, &Standing::tells) ? ""
-                                                         : "no node that has the time is in reach";
-  timeless_since_ = std::max(std::min(timeless_since_, now_), disturbed_at_);
+  const bool gone = std::ranges::none_of(nodes_, &Standing::has_time);
+  const bool reachable = std::ranges::any_of(nodes_, &Standing::tells);
+  // Spans that are past the refusal limit may be steered back, or given up for a new era.
+  era_due_ |= gone || (frames_lost_ && residue_ + drift_over(now_ - stopped_at_ + staleness()) +
+                                               scenario_->expect.final_half_width.value_or(0ns) >=
+                                           settings.refuse);
+  if (!era_due_) return reachable ? "" : "no node that has the time is in reach";
+  timeless_since_ = std::min(timeless_since_, now_);
+  if (!gone) timeless_since_ = std::max(timeless_since_, disturbed_at_);
   const Duration wait =
       scaled(settings.refuse, 1.05e6 / (settings.oscillator_ppm + settings.slew_ppm));
-  for (Standing& node : nodes_) {
-    node.has_time = false;
-    node.blank = true;
-  }
+  for (Standing& node : nodes_) node.blank = true;
   if (!hosts_declared_gone_ && now_ - timeless_since_ < wait) return "old spans may still be read";
   era_due_ = hosts_declared_gone_ = frames_lost_ = false;
   timeless_since_ = kEndOfTime;
-  for (NodeId id = 0; id < servers_; ++id) nodes_[id].has_time |= nodes_[id].present;
+  stopped_at_ = now_;
+  if (gone) residue_ = shared_residue_ = 0ns;  // a new era owes nothing to the old one
+  for (NodeId id = 0; id < servers_; ++id) {
+    nodes_[id].has_time |= nodes_[id].present;
+    nodes_[id].seated |= nodes_[id].present;
+  }
   return {};
 }
 
@@ -301,7 +324,6 @@ void Leeway::heal(Duration step) {
     horizon_ = now_ + std::max(kLeastAhead - save_takes(), kLeastAhead / 10);
   for (Standing& node : nodes_) {
     const Duration calm = node.present ? std::min(unhindered_for(), now_ - node.sound_since) : 0ns;
-    node.seated |= calm >= kCatchUp;
     node.has_time |= calm >= kCatchUp;
     if (node.present && now_ > std::max(widening_until_, node.sound_since + kGrace)) {
       node.informed_at = now_;

@@ -89,6 +89,8 @@ class Leeway : public Audience {
   RunTime calm_from_ = 2s;  // the first spans rest on few exchanges
   std::string_view obstacle_;
   RunTime hindered_at_ = -kEndOfTime;
+  RunTime listening_until_ = -kEndOfTime;
+  RunTime unelectable_at_ = -kEndOfTime;
   RunTime stopped_at_{};                     // the last frame before the newest obstacle or loss
   RunTime hosts_asked_until_ = -kEndOfTime;  // while no server has the time
   RunTime widening_until_ = -kEndOfTime;
@@ -98,7 +100,7 @@ class Leeway : public Audience {
   RunTime timeless_since_ = kEndOfTime;
   bool disks_troubled_ = false;    // ever; the saved horizon may then run further ahead
   bool frames_lost_ = false;       // in this outage
-  bool horizon_unknown_ = false;   // in this outage: the servers that saved it were given up
+  bool horizon_unknown_ = false;   // in this outage: no disk that saved it is left
   bool anchors_anywhere_ = false;  // ever, and not only in `anchor_sites`
   bool era_due_ = false;
   bool hosts_declared_gone_ = false;

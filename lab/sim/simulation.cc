@@ -306,13 +306,13 @@ class Simulation : public Stage, public Audience, public Actor {
 
   // The operator knows which machines are off.
   Recover recovery(const Fault& fault) const {
-    if (!fault.no_host_survived) return {};
+    if (fault.word == Word::none) return {};
     std::vector<ServerId> down;
     for (const ServerMachine& server : servers_) {
       if (!director_.situation().nodes[server.id()].up)
         down.push_back(id_of(world_.nodes[server.id()].name));
     }
-    return {Word::hosts_gone, down};
+    return {fault.word, down};
   }
 
   void apply_extra(const Fault& fault, std::optional<NodeId> node, bool begins) override {

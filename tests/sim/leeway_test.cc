@@ -43,6 +43,15 @@ class Model {
     end(fault, targets);
   }
 
+  void dismiss(const std::vector<NodeId>& servers) {
+    for (const NodeId id : servers) situation_.nodes[id].member = false;
+    leeway_.on_situation(now_, situation_);
+  }
+  void recover(const std::vector<NodeId>& given_up) {
+    begin({.action = Action::recover}, {});
+    dismiss(given_up);
+  }
+
   std::string obstacle() const { return std::string{leeway_.obstacle()}; }
   double extra_ms() const { return to_ms(leeway_.of(kHost)); }
 
@@ -110,6 +119,39 @@ TEST(Leeway, APowerCutLeavesOnlyWhatTheHorizonRanAheadAndThatFades) {
   model.run(6s);
   EXPECT_NEAR(model.extra_ms(), 1.9, 0.1);
   model.run(40s);
+  EXPECT_EQ(model.extra_ms(), 0);
+}
+
+TEST(Leeway, RecoverCostsNothingIfTheSurvivorsMeetEveryMajority) {
+  Model model;
+  model.dismiss({4});
+  model.run(5s);
+  model.begin(kill(false), {0, 1});
+  model.run(300s);
+  model.recover({0, 1});
+  model.run(3100ms);
+  EXPECT_EQ(model.extra_ms(), 0);
+}
+
+TEST(Leeway, RecoverOfASmallerRemnantLeavesTheWholeOutage) {
+  Model model;
+  model.begin(kill(false), {0, 1, 3});
+  model.run(100s);
+  model.recover({0, 1, 3});
+  model.run(4s);
+  EXPECT_NEAR(model.extra_ms(), 36, 0.5);
+}
+
+TEST(Leeway, NoRestartProlongsTheWaitForAnEra) {
+  Model model;
+  model.suffer(kill(true), {0, 1, 2, 3, 4, 5, 6, 7, 8}, 1s);
+  model.run(900s);
+  model.suffer(kill(false), {0, 1, 2}, 1s);
+  model.run(100s);
+  EXPECT_THAT(model.obstacle(), HasSubstr("old spans"));
+  model.run(50s);
+  EXPECT_EQ(model.obstacle(), "");
+  model.run(7s);
   EXPECT_EQ(model.extra_ms(), 0);
 }
 

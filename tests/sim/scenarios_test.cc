@@ -14,8 +14,8 @@ using testing::IsEmpty;
 
 std::vector<std::string> scenario_files() {
   std::vector<std::string> files;
-  for (const char* folder : {SOURCE_DIR "/scenarios", SOURCE_DIR "/tests/sim/regressions",
-                             SOURCE_DIR "/tests/sim/traps"}) {
+  for (const char* folder : {SOURCE_DIR "/scenarios", SOURCE_DIR "/tests/sim/faults",
+                             SOURCE_DIR "/tests/sim/regressions", SOURCE_DIR "/tests/sim/traps"}) {
     for (const auto& file : std::filesystem::directory_iterator(folder)) {
       if (file.path().extension() == ".toml") files.push_back(file.path());
     }
@@ -32,12 +32,13 @@ std::string name_of_file(const testing::TestParamInfo<std::string>& file) {
 
 using ScenarioFile = testing::TestWithParam<std::string>;
 
-// With few hosts and stamps. One-site's median is set for real loopback: two simulated hops and
-// the margin take 70 of its 100 us, and docs/performance/simulator.md has what is reached.
+// With few stamps, and few hosts where the file has thousands. One-site's median is set for real
+// loopback: two simulated hops and the margin take 70 of its 100 us, and
+// docs/performance/simulator.md has what is reached.
 TEST_P(ScenarioFile, Passes) {
   auto scenario = load_scenario(GetParam());
   ASSERT_TRUE(scenario) << scenario.error();
-  for (Site& site : scenario->sites) site.hosts = std::min(site.hosts, 20U);
+  for (Site& site : scenario->sites) site.hosts = site.hosts > 300 ? 20 : site.hosts;
   scenario->machines.sampled_stamps_per_s = 2000;
   if (scenario->name == "one-site") scenario->expect.median_half_width = 130us;
   const Report report = simulate(*scenario);
