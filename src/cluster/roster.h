@@ -24,7 +24,7 @@ using Epoch = uint64_t;
 inline constexpr size_t kMostServers = 256;
 inline constexpr size_t kMostSites = 32;
 inline constexpr size_t kMostHostSites = 256;
-inline constexpr size_t kMostAnchors = 8;  // a frame must fit one datagram
+inline constexpr size_t kMostAnchors = 96;  // in all sites together; a frame must hold their rows
 inline constexpr size_t kLongestName = 63;
 // Of `Settings::anchors_per_site`. It takes three to outvote a bad clock.
 inline constexpr uint32_t kFewestAnchorsPerSite = 3;

@@ -50,7 +50,7 @@ class Assembly {
   std::vector<Bytes> pieces_;
 };
 
-inline constexpr uint32_t kMostFragments = 48;
+inline constexpr uint32_t kMostFragments = 72;
 
 // A piece that is sent unasked. It names its value, so that pieces from several attempts add up.
 struct Fragment {

@@ -16,7 +16,7 @@
 
 namespace sc {
 
-inline constexpr size_t kLargestPayload = size_t{32} << 10;
+inline constexpr size_t kLargestPayload = size_t{48} << 10;
 
 // When a majority must have a payload, or a later one, on disk.
 enum class Durability : uint8_t {

@@ -25,14 +25,15 @@ History with_lost_frames(Frame last, const std::vector<ProbeReply>& replies,
   ClusterTime until = last.horizon;
   for (const ProbeReply& reply : replies) {
     if (reply.era != last.era) continue;
-    for (const Estimate& estimate : reply.report.estimates) {
-      until =
-          std::max({until, estimate.basis, estimate.span.latest + 2 * std::max(hold, last.hold)});
-      saved_horizon_holds &= estimate.basis <= last.saved_horizon;
+    for (const Knowledge& known : reply.report.times.all) {
+      for (const Estimate& estimate : known.estimates) {
+        until =
+            std::max({until, estimate.basis, estimate.span.latest + 2 * std::max(hold, last.hold)});
+        saved_horizon_holds &= estimate.basis <= last.saved_horizon;
+      }
     }
   }
   if (saved_horizon_holds) until = std::min(until, last.saved_horizon);
-  last.rows.clear();
   return {std::move(last), until};
 }
 
@@ -71,7 +72,7 @@ History Eras::history(const Frame& last, const std::vector<ProbeReply>& replies,
   ++idle_rounds_;
   Era era = last.era;
   for (const ProbeReply& reply : replies) {
-    if (reply.era.id > era.id && !reply.report.estimates.empty()) era = reply.era;
+    if (reply.era.id > era.id && reply.report.times.cluster().span()) era = reply.era;
   }
   const Duration hold = hold_for(era, quorum.roster()->settings);
   if (era != last.era) return with_lost_frames({era}, replies, false, hold);

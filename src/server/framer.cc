@@ -5,105 +5,128 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/planted.h"
+#include "base/contains.h"
+#include "steering/policy.h"
 
 namespace sc {
 namespace {
 
-// An era's first pins take many seconds to reshape, so they wait for good links and for all sites.
+// An era's first pins take many seconds to reshape, so they wait for all sites.
 constexpr Duration kWaitForAllSites = 3s;
 
-std::vector<Report> reports_in(const Era& era, const std::vector<ProbeReply>& replies) {
+std::vector<Report> reports_in(const Era& era, const std::vector<ProbeReply>& replies,
+                               const Topology& topology) {
   std::vector<Report> reports;
   for (const ProbeReply& reply : replies) {
+    if (topology.site_of(reply.report.anchor) != reply.report.site) continue;
     reports.push_back(reply.report);
-    if (reply.era != era) reports.back().estimates.clear();
+    if (reply.era != era) reports.back().times = {};
   }
   return reports;
 }
 
+// Whether one liar in each site of three or more would account for all contradictions.
+bool liars_explain(const Evidence& evidence) {
+  const std::vector<Report>& reports = evidence.reports();
+  std::vector<bool> blamed(reports.size());
+  std::vector<SiteId> sites_blamed;
+  while (true) {
+    size_t worst = 0;
+    std::pair<bool, size_t> most{};  // whether it may be blamed, and its contradictions
+    for (size_t a = 0; a < reports.size(); ++a) {
+      size_t count = 0;
+      for (size_t b = 0; b < reports.size(); ++b)
+        count += !blamed[a] && !blamed[b] && evidence.contradict(a, b) ? 1 : 0;
+      const SiteId site = reports[a].site;
+      const std::pair rank{count > 0 && !has(sites_blamed, site) &&
+                               std::ranges::count(reports, site, &Report::site) >= 3,
+                           count};
+      if (rank > most) std::tie(worst, most) = std::pair{a, rank};
+    }
+    if (!most.first) return most.second == 0;
+    blamed[worst] = true;
+    sites_blamed.push_back(reports[worst].site);
+  }
+}
+
+bool begins_a_scope(const Frame& next, const Frame& last) {
+  return std::ranges::any_of(
+      next.timelines, [&](const Timeline& line) { return !last.timeline(line.scope, line.id); });
+}
+
 }  // namespace
 
-// Contradictions are never averaged away: the floors are the first suspect, then each single
-// report.
-Evidence Framer::weigh(const Frame& last, const std::vector<Report>& reports, const Roster& roster,
-                       Mail& out) {
-  const Settings* floors = floors_disproved_in_ == roster.version ? nullptr : &roster.settings;
-  Evidence all(last, reports, floors);
-  if (!all.contradictory()) return all;
-  if (Evidence plain(last, reports, nullptr); !plain.contradictory()) {
-    floors_disproved_in_ = roster.version;
-    out.alarm(
-        "messages between sites were faster than the floors allow; steering goes on without "
-        "floors until the settings change");
-    return plain;
-  }
-  // Of several that would each explain it, the newest oscillator is the likeliest, and the
-  // cheapest.
-  for (const bool pinned : {false, true}) {
-    for (const Report& odd : reports) {
-      if (last.pins(odd.at.oscillator) != pinned) continue;
-      std::vector<Report> rest = reports;
-      std::erase_if(rest, [&](const Report& report) { return report.site == odd.site; });
-      if (Evidence others(last, std::move(rest), floors); !others.contradictory()) {
-        doubted_ = odd.at.oscillator;
-        out.alarm("one anchor's measurements contradict the others'; it is told to start afresh");
-        return others;
-      }
-    }
-  }
-  doubted_ = reports[idle_rounds_ % reports.size()].at.oscillator;
+Evidence Framer::weigh(const Frame& last, const std::vector<Report>& reports, Mail& out) {
+  Evidence evidence(last, reports, topology_, !floors_disproved_);
+  if (floors_disproved_ || liars_explain(evidence)) return evidence;
+  Evidence plain(last, reports, topology_, false);
+  if (!liars_explain(plain)) return evidence;
+  floors_disproved_ = true;
   out.alarm(
-      "the anchors' measurements contradict each other; they are told to start afresh in turn");
-  return {last, {}, nullptr};
+      "messages between sites were faster than the floors allow; steering goes on without floors "
+      "until the settings change");
+  return plain;
+}
+
+std::optional<Frame> Framer::continued(History history, const std::vector<ProbeReply>& replies,
+                                       const std::vector<ServerId>& anchors, Mail& out) {
+  const Settings& settings = roster_->settings;
+  const Era era = history.frame.era;
+  if (era.id == 0) return std::nullopt;
+  const std::vector<Report> reports = reports_in(era, replies, topology_);
+  const Frame last = opened(std::move(history), reports, topology_);
+  const Evidence evidence = weigh(last, reports, out);
+  const Duration lean = settings.frame_period * 2 * era.slew_ppm / 1'000'000;
+  Plan plan{.anchors = anchors, .hold = hold_for(era, settings)};
+  for (const Timeline& line : last.timelines)
+    plan.timelines.push_back(plan_pins(last, line, evidence, lean));
+  if (plan.timelines.front().empty()) return std::nullopt;
+  auto next = next_frame(last, evidence, plan);
+  if (next) return std::move(*next);
+  out.alarm(fmt::format("the check refused a frame: {}", next.error()));
+  return std::nullopt;
+}
+
+bool Framer::awaits_sites(const Frame& first, LocalTime now) {
+  if (!founding_since_) founding_since_ = now;
+  const auto unpinned = [&](const Member& member) {
+    return std::ranges::count(first.timelines.front().rows, member.site_id(), &Row::site) == 0;
+  };
+  return now - *founding_since_ < kWaitForAllSites &&
+         std::ranges::any_of(roster_->members, unpinned);
 }
 
 std::optional<Framer::Proposal> Framer::build(const Frame& last,
-                                              const std::vector<ProbeReply>& replies, Aims aims,
+                                              const std::vector<ProbeReply>& replies,
+                                              const std::vector<ServerId>& anchors,
                                               const Quorum& quorum, LocalTime now, Mail& out) {
+  if (std::exchange(roster_, quorum.roster()) != quorum.roster()) {
+    topology_ = Topology(*roster_);
+    floors_disproved_ = false;
+  }
   if (!quorum.payload_incomplete())
-    saved_horizon_.observe(last, quorum.payload_saved(), quorum.roster()->settings.frame_period,
-                           now);
+    saved_horizon_.observe(last, quorum.payload_saved(), roster_->settings.frame_period, now);
   if (replies.empty()) return std::nullopt;
-  const Roster& roster = *quorum.roster();
-  const Settings& settings = roster.settings;
-  ++idle_rounds_;
   History history = eras_.history(last, replies, quorum);
-  aims.lean = settings.frame_period * 2 * settings.slew_ppm / 1'000'000;
-  std::optional<Evidence> evidence;
-  const auto plan_on_history = [&] {
-    const Era& era = history.frame.era;
-    aims.hold = hold_for(era, settings);
-    evidence = weigh(history.frame, reports_in(era, replies), roster, out);
-    return plan_frame(history, *evidence, aims);
-  };
+  // A scope's first frame is saved before it commits, so only such a loss can hide that it began.
+  if (history.lost_until && (quorum.durable_payload_lost() || history.frame.era != last.era))
+    history.not_before = beyond_reads(history.frame.era, *history.lost_until);
 
-  Plan plan = history.frame.era.id == 0 ? Plan{} : plan_on_history();
-  const bool founding = plan.choices.empty();
+  auto frame = continued(history, replies, anchors, out);
+  const bool founding = !frame;
   if (founding) {
-    auto fresh = eras_.begin(history, quorum);
-    if (!fresh) return std::nullopt;
-    history = std::move(*fresh);
-    plan = plan_on_history();
-    if (!founding_since_) founding_since_ = now;
-    if (plan.choices.size() < aims.sites.size() && now - *founding_since_ < kWaitForAllSites) {
-      return std::nullopt;
-    }
+    if (const auto fresh = eras_.begin(history, quorum))
+      frame = continued(*fresh, replies, anchors, out);
+    if (!frame || awaits_sites(*frame, now)) return std::nullopt;
+    out.notice(fmt::format("era {} begins", frame->era.id));
   }
-  if (!evidence || plan.choices.empty()) return std::nullopt;
-  auto frame = next_frame(history, *evidence, plan);
-  if (!frame) {
-    out.alarm(fmt::format("the check refused a frame: {}", frame.error()));
-    return std::nullopt;
-  }
-  if (founding) out.notice(fmt::format("era {} begins", frame->era.id));
-  const bool durable = founding || history.lost_until || quorum.word() != Word::none;
+  const bool durable =
+      founding || history.lost_until || quorum.word() != Word::none || begins_a_scope(*frame, last);
   // A steerer that wakes from a pause may have no majority. Its frame could still reach the disks,
   // and after a power cut the whole pause would count as steered. So it repeats the last one first.
   const bool after_gap = !durable && frame->horizon > frame->saved_horizon;
   if (!std::exchange(repeated_, after_gap) && after_gap) return Proposal{last};
   const auto durability = saved_horizon_.cover(*frame, durable);
-  idle_rounds_ = 0;
   eras_.on_frame();
   if (!durability) return std::nullopt;
   founding_since_.reset();

@@ -1,7 +1,6 @@
 #pragma once
 
-// From the anchors' reports to the next frame: which history to build on, when an era begins, and
-// what to do about measurements that contradict each other.
+// From one round of the anchors' reports to the next frame, and how durably to propose it.
 
 #include <optional>
 #include <vector>
@@ -10,7 +9,7 @@
 #include "server/eras.h"
 #include "server/messages.h"
 #include "server/saved_horizon.h"
-#include "steering/policy.h"
+#include "steering/rule.h"
 
 namespace sc {
 
@@ -21,26 +20,23 @@ class Framer {
     Durability durability = Durability::none;
   };
 
-  // `aims` says which sites should have a row.
   std::optional<Proposal> build(const Frame& last, const std::vector<ProbeReply>& replies,
-                                Aims aims, const Quorum& quorum, LocalTime now, Mail& out);
-
-  // The oscillator of a report that contradicted all the others, or 0.
-  OscillatorId doubted() const { return doubted_; }
-  // Whether the last reports were of use, even if their frame has to wait for the disks.
-  bool reports_served() const { return idle_rounds_ == 0; }
+                                const std::vector<ServerId>& anchors, const Quorum& quorum,
+                                LocalTime now, Mail& out);
 
  private:
-  Evidence weigh(const Frame& last, const std::vector<Report>& reports, const Roster& roster,
-                 Mail& out);
+  std::optional<Frame> continued(History history, const std::vector<ProbeReply>& replies,
+                                 const std::vector<ServerId>& anchors, Mail& out);
+  Evidence weigh(const Frame& last, const std::vector<Report>& reports, Mail& out);
+  bool awaits_sites(const Frame& first, LocalTime now);
 
   Eras eras_;
   SavedHorizon saved_horizon_;
-  bool repeated_ = false;  // the last frame, after a gap
-  uint32_t idle_rounds_ = 0;
+  std::shared_ptr<const Roster> roster_;
+  Topology topology_;
+  bool floors_disproved_ = false;  // in that roster
+  bool repeated_ = false;          // the last frame, after a gap
   std::optional<LocalTime> founding_since_;
-  std::optional<uint64_t> floors_disproved_in_;  // a roster version
-  OscillatorId doubted_ = 0;
 };
 
 }  // namespace sc

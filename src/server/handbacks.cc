@@ -41,17 +41,6 @@ struct Vote {
 
 bool overlap(const Span& a, const Span& b) { return !intersect(a, b).crossed(); }
 
-ClusterTime highest_pin(const Frame& frame, Scope /*scope*/, ScopeId /*id*/) {
-  ClusterTime highest = ClusterTime::min();
-  for (const Row& row : frame.rows) highest = std::max(highest, row.pin.earliest);
-  return highest;
-}
-
-Duration reserve(const Frame& frame, Scope scope, ScopeId /*id*/, SiteId site) {
-  const Row* row = frame.row(site);
-  return row != nullptr && scope == Scope::cluster ? row->reserve : 0ns;
-}
-
 size_t addresses_in(auto&& entries, const auto& counts) {
   std::set<decltype(Address::ip)> ips;
   for (const auto& entry : entries) {
@@ -119,7 +108,7 @@ ClusterTime end_of(const Frame& frame) { return std::max(frame.horizon, frame.sa
 bool frames_allow(const Handbacks::Known& known, Scope scope, const Era& era, const Span& span) {
   const Frame& frame = *known.frame;
   if (era != frame.era) return known.backing.frames_lost && era.id > frame.era.id;
-  if (span.latest < highest_pin(frame, scope, known.scopes[scope])) return false;
+  if (span.latest < frame.highest_pin(scope, known.scopes[scope])) return false;
   if (known.backing.frames_lost) return true;
   const Duration unsteered = std::max(span.earliest - end_of(frame), 0ns);
   const RateRange rate = era.rates().cluster_per_real;
@@ -131,7 +120,7 @@ bool servers_allow(const Handbacks::Known& known, Scope scope, const Era& era, c
   const auto& own = known.spans[scope];
   return !own || (era == known.era && overlap(*own, span) &&
                   intersect(*own, span).half_width() >=
-                      reserve(*known.frame, scope, known.scopes[scope], known.site) / 2);
+                      known.frame->reserve(scope, known.scopes[scope], known.site) / 2);
 }
 
 // A disk that knows nothing of the era leaves the bare wall clock, which eras lean toward.

@@ -14,11 +14,21 @@ namespace sc {
 
 struct Poll {
   uint64_t nonce = 0;
-  OscillatorId accused = 0;  // the receiver's oscillator, if it disagrees with the sender's
-  ClusterTime wall;
 
-  void fields(auto& visit) { visit(nonce, accused, wall); }
-  bool valid() const { return plausible(wall); }
+  void fields(auto& visit) { visit(nonce, later()); }
+};
+
+struct ScopeAnswer {
+  Scope scope = Scope::cluster;
+  ScopeId id = 0;
+  Answer answer;
+  WidthParts parts;
+
+  void fields(auto& visit) { visit(scope, id, answer, parts); }
+  bool valid() const {
+    return scope <= Scope::site && plausible(answer.earliest_at_reply) &&
+           plausible(answer.latest_at_receipt) && plausible(answer.basis);
+  }
 };
 
 struct PollReply {
@@ -26,48 +36,40 @@ struct PollReply {
   OscillatorId oscillator = 0;
   LocalTime received;
   LocalTime replied;
-  LocalTime vouched;  // up to here, the oscillator is known to have run true
   Era era;
-  std::optional<Answer> answer;
-  WidthParts parts;
-  Slip slip;
-  bool deserted = false;  // it lately heard no site peer, and so vouched for itself
+  std::vector<ScopeAnswer> answers;  // in the scopes that the two servers share
 
-  void fields(auto& visit) {
-    visit(nonce, oscillator, received, replied, vouched, era, answer, parts, slip, deserted);
-  }
-  bool valid() const {
-    return plausible(received) && plausible(replied) &&
-           (!answer || (plausible(answer->earliest_at_reply) &&
-                        plausible(answer->latest_at_receipt) && plausible(answer->basis)));
-  }
+  void fields(auto& visit) { visit(nonce, oscillator, received, replied, era, answers, later()); }
+  bool valid() const { return plausible(received) && plausible(replied); }
+};
+
+// From the steerer to an anchor, once their frame is committed.
+struct Pins {
+  std::vector<Pin> pins;
+
+  void fields(auto& visit) { visit(pins, later()); }
 };
 
 // From the steerer to each anchor, once a frame.
 struct Probe {
   uint64_t nonce = 0;
   std::vector<ServerId> anchors;
-  std::optional<Pin> pin;  // the last notice again, in case it was lost
-  OscillatorId doubted =
-      0;  // the receiver's oscillator, if its last report contradicted the others
+  Pins pins;  // the last ones again, in case they were lost
 
-  void fields(auto& visit) { visit(nonce, anchors, pin, doubted); }
+  void fields(auto& visit) { visit(nonce, anchors, pins, later()); }
   bool valid() const { return anchors.size() <= kMostAnchors; }
 };
-
-inline constexpr Duration kShakenFor = 3s;
 
 struct ProbeReply {
   uint64_t nonce = 0;
   bool shaken = false;  // its clocks misbehaved lately, so another anchor would be better
-  bool deserted = false;
   Era era;
   Report report;
 
-  void fields(auto& visit) { visit(nonce, shaken, deserted, era, report); }
+  void fields(auto& visit) { visit(nonce, shaken, era, report, later()); }
 };
 
-using TimeMessage = std::variant<Poll, PollReply, Probe, ProbeReply, Pin>;
+using TimeMessage = std::variant<Poll, PollReply, Probe, ProbeReply, Pins>;
 
 // One batch of work from the parts of a server that keep and steer time.
 struct Mail {

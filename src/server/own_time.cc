@@ -6,15 +6,6 @@
 
 namespace sc {
 
-bool OwnTime::enter(const Era& era) {
-  if (era.id > era_.id) {
-    forget();
-    era_ = era;
-    restore();
-  }
-  return era.id != 0 && era == era_;
-}
-
 bool OwnTime::learn(Provenance source, const Estimate& news, const WidthParts& parts) {
   const auto before = served(news.as_of);
   const Span after = before ? intersect(before->span, news.span) : news.span;
@@ -30,36 +21,25 @@ bool OwnTime::learn(Provenance source, const Estimate& news, const WidthParts& p
 }
 
 bool OwnTime::pin(const Pin& pin, LocalTime now, Duration frame_period) {
-  if (!enter(pin.era) || (pin_ && pin.horizon <= pin_->horizon)) return true;
+  if (pin_ && pin.horizon <= pin_->horizon) return true;
   pin_ = pin;
   return refresh(now, frame_period);
 }
 
 bool OwnTime::refresh(LocalTime now, Duration frame_period) {
   if (!pin_) return true;
-  const Pin pin = *pin_;
-  const Estimate estimate = pin.estimate(now, rates_);
-  const Duration usual = pin.estimate(pin.at.ticks + 2 * frame_period, rates_).span.half_width();
-  const WidthParts parts{.geography = pin.span.half_width(),
-                         .frame_age = usual - pin.span.half_width(),
-                         .takeover = kLargestDuration};
+  const Estimate estimate = pin_->estimate(now, rates_);
+  const Duration pinned = pin_->span.half_width();
+  const Duration usual =
+      pin_->estimate(pin_->at.ticks + 2 * frame_period, rates_).span.half_width();
+  const WidthParts parts{.geography = std::min(pinned, pin_->reserve),
+                         .frame_age = usual - pinned,
+                         .takeover = kLargestDuration,
+                         .recovery = std::max(pinned - pin_->reserve, 0ns)};
   if (learn(Provenance::home, estimate, parts)) return true;
-  forget();
-  pin_ = pin;
+  held_ = {};
   learn(Provenance::home, estimate, parts);
   return false;
-}
-
-void OwnTime::forget() {
-  held_ = {};
-  pin_.reset();
-}
-
-void OwnTime::charge(const Slip& more) {
-  if (pin_) pin_->span = more.widen(pin_->span);
-  for (auto& held : held_) {
-    if (held) held->span = more.widen(held->span);
-  }
 }
 
 void OwnTime::carry_over(const Parting& parting) {
@@ -73,11 +53,6 @@ std::optional<Estimate> OwnTime::served(LocalTime now) const {
   return combined({Provenance::home, Provenance::away, Provenance::hosts}, now);
 }
 
-std::optional<Estimate> OwnTime::readable(LocalTime now) const {
-  const auto all = served(now);
-  return all && all->span.half_width() <= era_.refuse ? all : std::nullopt;
-}
-
 std::optional<Estimate> OwnTime::local(LocalTime now) const {
   return combined({Provenance::home, Provenance::hosts}, now);
 }
@@ -86,7 +61,7 @@ std::optional<Estimate> OwnTime::combined(std::initializer_list<Provenance> sour
                                           LocalTime now) const {
   std::optional<Estimate> all;
   for (const Provenance source : sources) {
-    const auto& held = from(source);
+    const auto& held = held_[static_cast<size_t>(source)];
     if (!held) continue;
     const Estimate present{now, held->at(now, rates_), held->basis};
     all = all ? narrowed(*all, present, rates_) : present;
@@ -94,16 +69,16 @@ std::optional<Estimate> OwnTime::combined(std::initializer_list<Provenance> sour
   return all;
 }
 
-std::vector<Estimate> OwnTime::each(LocalTime at) const {
-  std::vector<Estimate> estimates;
+Knowledge OwnTime::reported(LocalTime at) const {
+  Knowledge known{id_};
   for (const auto& held : held_) {
-    if (held) estimates.push_back({at, held->at(at, rates_), held->basis});
+    if (held) known.estimates.push_back({at, held->at(at, rates_), held->basis});
   }
-  return estimates;
+  return known;
 }
 
 bool OwnTime::home_is_stale(LocalTime now) const {
-  const auto& home = from(Provenance::home);
+  const auto& home = held_[static_cast<size_t>(Provenance::home)];
   return !home || home->at(now, rates_).earliest > home->basis + 500ms;
 }
 
@@ -113,8 +88,12 @@ WidthParts OwnTime::parts(Duration half_width) const {
     half_width -= taken;
     return taken;
   };
-  return {take(parts_.geography), take(parts_.frame_age), take(parts_.takeover), take(parts_.hop),
-          half_width};
+  WidthParts parts{.geography = take(parts_.geography), .recovery = take(parts_.recovery)};
+  parts.frame_age = take(parts_.frame_age);
+  parts.takeover = take(parts_.takeover);
+  parts.hop = take(parts_.hop);
+  parts.poll_age = half_width;
+  return parts;
 }
 
 }  // namespace sc

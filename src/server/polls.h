@@ -1,41 +1,53 @@
 #pragma once
 
-// A server's polls of other servers, from their departure until their replies may be used.
+// A server's polls of other servers: whom to ask, and which replies answer a poll that it sent.
+// The number in a round is small, and does not grow with the cluster.
 
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "server/messages.h"
+#include "steering/topology.h"
 #include "wire/datagram.h"
 
 namespace sc {
 
-struct Exchange {
-  ServerId server = 0;
-  PollReply reply;
-  Link link;
-  Slip own_slip;  // as the poll left
-};
-
 class Polls {
  public:
-  void sent(uint64_t nonce, ServerId server, LocalTime now, const Slip& own_slip);
+  // What a server needs beyond the anchors of its own site, which it always asks.
+  struct Needs {
+    bool links = false;       // it is an anchor, and measures the others
+    bool far_time = false;    // its own site's pins don't arrive
+    bool witnesses = false;   // too few of its site's anchors give it time
+    bool any_source = false;  // it has no good time at all
+  };
+
+  void set_roster(const Roster& roster, const Member& self);
+  std::vector<ServerId> targets(const std::vector<ServerId>& anchors, const Topology& topology,
+                                const Needs& needs);
+
+  void sent(uint64_t nonce, ServerId server, LocalTime now);
   void on_departure(const Departure& departure);
-  // The exchanges that a reply from a server of `site` makes usable. A long round trip hides a jump
-  // that the server's own site would see, so one with another site waits for that site's word.
-  std::vector<Exchange> on_reply(ServerId from, SiteId site, bool local, const PollReply& reply,
-                                 LocalTime received);
+  // The two messages of the exchange, if the reply is the first to a poll of that server.
+  std::optional<Link> on_reply(ServerId from, const PollReply& reply, LocalTime received);
+  // The counter that they were timed on has ended.
+  void forget_sent() { asked_.clear(); }
 
  private:
   struct Asked {
     uint64_t nonce = 0;
     ServerId server = 0;
     LocalTime sent;
-    Slip own_slip;
   };
 
+  ServerId self_ = 0;
+  SiteId site_ = 0;
+  // In roster order from this server, so that the load spreads.
+  std::vector<ServerId> near_;
+  std::vector<ServerId> far_;
+  size_t round_ = 0;
   std::deque<Asked> asked_;
-  std::vector<Exchange> unvouched_;
 };
 
 }  // namespace sc

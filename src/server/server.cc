@@ -8,6 +8,7 @@
 #include "server/outages.h"
 #include "server/steerer.h"
 #include "server/timekeeper.h"
+#include "steering/stored_frame.h"
 #include "wire/codec.h"
 
 namespace sc {
@@ -156,6 +157,11 @@ struct Server::Parts {
       follow_quorum();
       if (steerer) steerer->step(quorum, steady, out, mail);
     } while (post(out));
+    if (std::exchange(undecodable, false)) {
+      quorum.obstruct(
+          {"the newest frame can't be decoded", "run a release at least as new as the steerer's"},
+          steady, out);
+    }
     follow_quorum();
     std::ranges::move(mail.events, std::back_inserter(out.events));
     mail.events.clear();
@@ -191,7 +197,9 @@ struct Server::Parts {
     }
     if (quorum.payload() != payload) {
       payload = quorum.payload();
-      frame = decode<Frame>(payload).value_or(Frame{});
+      const auto decoded = frame_in(payload);
+      undecodable = !decoded;
+      frame = decoded.value_or(frame);
       timekeeper.set_frame(frame);
     }
     // One that is still catching up doesn't know yet whether frames are lost.
@@ -200,7 +208,7 @@ struct Server::Parts {
                             .hosts_vouched = quorum.word() == Word::hosts_right,
                             .reckoning = quorum.reckoning(),
                             .wall = wall});
-    if (quorum.standing() != Standing::steering) {
+    if (quorum.standing() != Standing::steering || undecodable) {
       steerer.reset();
     } else if (!steerer || steerer->epoch() != quorum.epoch()) {
       steerer.emplace(id, quorum.epoch(), frame, random(), steady);
@@ -259,7 +267,8 @@ struct Server::Parts {
   Mail mail;
   std::shared_ptr<const Roster> roster;
   Bytes payload;
-  Frame frame;  // the payload, decoded
+  Frame frame;               // the payload, decoded
+  bool undecodable = false;  // and the quorum has yet to be told
   OscillatorId noted_oscillator = 0;
   LocalTime next_time_note;
   uint64_t histories_left = 0;

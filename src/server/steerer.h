@@ -4,6 +4,7 @@
 // Times here are on the quorum's timeline.
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -29,7 +30,7 @@ class Steerer {
   struct Round {
     uint64_t nonce = 0;
     LocalTime sent;
-    size_t expected = 0;
+    std::vector<ServerId> awaited;  // have yet to answer this probe, but answered a recent one
     std::vector<ProbeReply> replies;
   };
 
@@ -44,7 +45,7 @@ class Steerer {
   Framer framer_;
   Frame frame_;  // the newest, committed or not
   bool announced_ = false;
-  std::vector<std::pair<ServerId, Pin>> pins_;  // the last ones announced
+  std::map<ServerId, Pins> pins_;  // the last ones announced
 
   std::optional<Round> round_;
   std::deque<Round> earlier_;  // whose late replies say how long to wait

@@ -7,7 +7,7 @@
 
 #include "base/contains.h"
 #include "base/planted.h"
-#include "wire/codec.h"
+#include "server/time_note.h"
 
 namespace sc {
 namespace {
@@ -15,96 +15,130 @@ namespace {
 // A new oscillator looks to its peers first, and then for a while to its hosts.
 constexpr Duration kHandbackFrom = 150ms;
 constexpr Duration kSearchFor = 5s;
+// Wider than its site's pins by this much, a new oscillator's span is worth a search.
+constexpr Duration kNeedlessWidth = 500us;
+// A server with no time settles for one witness once it has looked this long for a second, among
+// servers and hosts. If no second clock has the time, nothing could ever outvote the first.
+constexpr Duration kLoneWitnessAfter = 2s;
+constexpr Duration kShakenFor = 3s;
 constexpr uint64_t kMostHastyStarts = 3;
+// A peer that was heard this recently counts as running.
+constexpr Duration kLately = 500ms;
 
 }  // namespace
 
 Timekeeper::Timekeeper(Member self, ByteView saved, uint64_t seed, const Now& now)
-    : self_(std::move(self)),
-      id_(self_.id()),
-      site_(self_.site_id()),
-      random_(seed),
-      now_(now),
-      last_round_(ticks() - 1h),
-      round_before_(last_round_),
-      next_round_(ticks()) {
-  auto state = decode<State>(saved);
-  if (state && state->hardware == now.instant.oscillator && state->contacts.vouched() <= ticks()) {
-    state_ = std::move(*state);
-    state_.time.restore();
-  } else {
-    begin_oscillator(false);
-  }
+    : self_(std::move(self)), site_(self_.site_id()), random_(seed), now_(now) {
+  begin_oscillator(false);
+  const auto note = TimeNote::read(saved);
+  if (!note || note->hardware != now.instant.oscillator || note->began > ticks()) return;
+  enter(note->era);
+  for (const Scope scope : kScopes)
+    times_[scope] = {note->times[scope].id, rates_, note->times[scope].held};
+  oscillator_ = note->oscillator;
+  began_ = note->began;
+  shaken_until_ = note->shaken_until;
+  parted_ = note->parted;
 }
 
-Bytes Timekeeper::save() const { return encode(state_); }
+Bytes Timekeeper::save() const {
+  TimeNote note{now_.instant.oscillator, oscillator_, began_, shaken_until_, era_, {}, parted_};
+  for (const Scope scope : kScopes) note.times[scope] = {times_[scope].id(), times_[scope].held()};
+  return note.written();
+}
+
+void Timekeeper::forget(Scope scope, ScopeId id) {
+  times_[scope] = {id, rates_};
+  peers_.forget_times(scope);
+  offered_since_[scope].reset();
+}
+
+void Timekeeper::forget_all() {
+  for (const Scope scope : kScopes) forget(scope, times_[scope].id());
+}
+
+// Moves to `era` if it is later. False if it is earlier: its spans then mean nothing here.
+bool Timekeeper::enter(const Era& era) {
+  if (era.id > era_.id) {
+    era_ = era;
+    rates_ = era.rates();
+    forget_all();
+  }
+  return era.id != 0 && era == era_;
+}
 
 void Timekeeper::begin_oscillator(bool shaken) {
-  state_.hardware = now_.instant.oscillator;
-  state_.oscillator = random_() | 1;
-  state_.began = ticks();
-  state_.shaken_until = ticks() + (shaken ? kShakenFor : 0ns);
-  state_.contacts = {};
-  state_.gauge = {};
-  state_.contacts.vouch(site_, ticks());
+  oscillator_ = random_() | 1;
+  began_ = ticks();
+  shaken_until_ = ticks() + (shaken ? kShakenFor : 0ns);
   clock_faults_ += shaken ? 1 : 0;
+  peers_ = {};
+  offered_since_ = {};
+  polls_.forget_sent();
   handbacks_ = {};
-  polls_ = {};
-  callers_ = {};
-  probes_ = {};
+  probed_until_ = LocalTime::min();
   // Each reply brings another reading, so clocks that part at every one would feed a flood.
   next_round_ =
       ticks() + (++hasty_starts_ > kMostHastyStarts && roster_ ? settings().frame_period : 0ns);
-  last_round_ = round_before_ = ticks() - 1h;
 }
 
 void Timekeeper::start_afresh(std::string_view why, Mail& out) {
-  out.alarm(fmt::format("{}; this server drops its time and starts afresh", why));
-  state_.time.forget();
+  // A clock that runs wild is caught again at every poll.
+  if (ticks() >= shaken_until_ || ticks() < began_)
+    out.alarm(fmt::format("{}; this server drops its time and starts afresh", why));
+  forget_all();
   begin_oscillator(true);
 }
 
 void Timekeeper::advance(const Now& now, Mail& out) {
-  const Instant before = now_.instant;
-  now_ = now;
+  const Instant before = std::exchange(now_, now).instant;
   if (now.instant.oscillator != before.oscillator) {
     start_afresh("the machine was suspended or migrated", out);
   } else if (now.instant.ticks < before.ticks) {
     start_afresh("the clocks went back", out);
   }
-  if (roster_ && !state_.time.refresh(ticks(), settings().frame_period)) {
-    out.alarm("this server's span crossed its committed pin");
+  for (OwnTime& time : times_.all) {
+    if (roster_ && !time.refresh(ticks(), settings().frame_period))
+      out.alarm("this server's span crossed its committed pin");
   }
 }
 
 void Timekeeper::on_parting(const Parting& parting) {
   if (parting.before.oscillator != now_.instant.oscillator) return;
-  state_.time.carry_over(parting);
+  for (OwnTime& time : times_.all) time.carry_over(parting);
   now_.instant = parting.after;
   begin_oscillator(true);
-  state_.parted = true;
+  parted_ = true;
 }
 
 void Timekeeper::disown() {
   if (planted("stray-keeps-time")) return;
-  state_.time = {};
+  era_ = {};
+  forget_all();
   begin_oscillator(false);
 }
 
 void Timekeeper::set_roster(std::shared_ptr<const Roster> roster) {
   roster_ = std::move(roster);
-  neighbours_.set_roster(*roster_, self_);
-
+  topology_ = Topology(*roster_);
+  polls_.set_roster(*roster_, self_);
+  const PerScope<ScopeId> ids = settings().scopes_of(site_);
+  for (const Scope scope : kScopes) {
+    if (times_[scope].id() != ids[scope]) forget(scope, ids[scope]);
+  }
   disproved_floors_.clear();
   next_round_ = ticks();
 }
 
 void Timekeeper::set_frame(Frame frame) {
-  const Row* before = frame_.row(site_);
-  const Row* after = frame.row(site_);
-  if (after && (!before || before->at.oscillator != after->at.oscillator)) next_round_ = ticks();
+  if (frame.anchors != frame_.anchors) next_round_ = ticks();
   frame_ = std::move(frame);
-  if (frame_.era.id > state_.time.era().id) state_.time.forget();
+  if (frame_.era.id > era_.id) forget_all();
+}
+
+// Before an era's first frame, and while none can be made, only the probes know of a change.
+const std::vector<ServerId>& Timekeeper::anchors() const {
+  return ticks() < probed_until_ ? probed_anchors_ : frame_.anchors;
 }
 
 void Timekeeper::on_timer(Mail& out) {
@@ -113,280 +147,210 @@ void Timekeeper::on_timer(Mail& out) {
     next_round_ = ticks() + 1s;
     return;
   }
-  if (ticks() - state_.began >= settings().frame_period) hasty_starts_ = 0;
-  poll_round(out);
-  // Jitter keeps a server's polls from meeting its anchor at the same busy moment every time.
-  next_round_ =
-      ticks() + settings().frame_period * static_cast<int64_t>(90 + random_.below(21)) / 100;
-}
-
-void Timekeeper::poll_round(Mail& out) {
-  Contacts& contacts = state_.contacts;
-  const bool lacking = lacks_time();
-  const bool looks_away =
-      frame_.row(site_) == nullptr || state_.time.home_is_stale(ticks()) || lacking;
-  std::vector<ServerId> targets =
-      probes_.is_anchor(ticks()) ? probes_.anchors() : std::vector<ServerId>{};
-  for (const Row& row : frame_.rows) {
-    if ((row.site == site_ || looks_away) && !has(targets, row.anchor))
-      targets.push_back(row.anchor);
-  }
-  std::erase(targets, id_);
-  neighbours_.add_local(contacts, targets);
-  if (looks_away && frame_.era.id != 0) neighbours_.add_remote(lacking, contacts, targets);
-
-  if (ticks() - last_round_ >= settings().frame_period / 2) {
-    round_before_ = std::exchange(last_round_, ticks());
-    contacts.count_round();
-  }
-  for (const ServerId server : targets) {
-    const Contact* contact = contacts.of(server);
-    const Poll poll{random_() | 1, contact && contact->disagreements > 0 ? contact->link.peer : 0,
-                    believable(now_.wall)};
-    polls_.sent(poll.nonce, server, ticks(), state_.gauge.slip());
+  const Duration period = settings().frame_period;
+  if (ticks() - began_ >= period) hasty_starts_ = 0;
+  peers_.prune(frame_, ticks());
+  const bool lacking = std::ranges::any_of(kScopes, [&](Scope scope) { return lacks_time(scope); });
+  const Polls::Needs needs{
+      .links = has(anchors(), self_.id()),
+      .far_time = lacking || times_.cluster().home_is_stale(ticks()),
+      .witnesses = lacking || peers_.witnesses(site_, ticks() - 3 * period) < 2,
+      .any_source = lacks_time(Scope::cluster) && frame_.era.id != 0};
+  for (const ServerId server : polls_.targets(anchors(), topology_, needs)) {
+    const Poll poll{random_() | 1};
+    polls_.sent(poll.nonce, server, ticks());
     out.letters.push_back({server, poll});
   }
-  contacts.vouch(site_, ticks());
-  unseen_ = contacts.unseen(site_, settings().frame_period, state_.time.rates());
-  report_if_vouched(out);
-
   take_handbacks();
-}
-
-void Timekeeper::take_handbacks() {
-  OwnTime& time = state_.time;
-  const auto own = time.readable(ticks());
-  const Row* row = frame_.row(site_);
-  state_.parted &= !own || own->span.half_width() > kPromisedHalfWidth + (row ? row->reserve : 0ns);
-  if (!wants_handback()) {
-    handbacks_ = {};
-    return;
-  }
-  Handbacks::Known known{&frame_, backing_,   site_,        settings().scopes_of(site_),
-                         {},      time.era(), state_.parted};
-  if (own) known.spans.cluster() = own->span;
-  const auto agreed = handbacks_.take(ticks(), known);
-  if (agreed && agreed->estimates.cluster() && time.enter(agreed->era)) {
-    time.learn(Provenance::hosts, *agreed->estimates.cluster(), {});
-  }
-}
-
-bool Timekeeper::deserted() const {
-  return roster_ &&
-         state_.contacts.deserted() > ticks() - Contacts::kLocalPatience * settings().frame_period;
-}
-
-Unseen Timekeeper::unseen() const {
-  if (planted("unseen-error-ignored")) return {};
-  return state_.gauge.completed(unseen_, ticks(), state_.time.rates());
+  // Jitter keeps a server's polls from meeting an anchor at the same busy moment every time.
+  next_round_ = ticks() + period * static_cast<int64_t>(90 + random_.below(21)) / 100;
 }
 
 void Timekeeper::on_message(ServerId from, const Poll& poll, LocalTime received, Mail& out) {
-  const bool local = neighbours_.site_of(from) == site_;
-  const OscillatorId oscillator = state_.oscillator;
-  callers_.on_poll(from, local, poll, oscillator, received, ticks());
-  if (poll.accused == oscillator) judge_own_clock(out);
-  if (oscillator != state_.oscillator) return;
-
-  const OwnTime& time = state_.time;
-  state_.contacts.vouch(site_, ticks());
-  PollReply reply{poll.nonce, oscillator, received, ticks(), state_.contacts.vouched(), time.era()};
-  reply.slip = state_.gauge.slip();
-  reply.deserted = deserted();
-  // If it was cut off, its peers must have a round in which to speak.
-  if (reply.deserted) reply.vouched = std::min(reply.vouched, round_before_);
-  if (auto given = local ? time.local(ticks()) : time.served(ticks())) {
-    const bool follower = local && frame_.pins(oscillator);
-    given->span =
-        follower ? unseen().for_followers(given->span) : given->span.padded(unseen().total());
-    reply.answer = answer(*given, received, ticks(), time.rates());
-    reply.parts = time.parts(given->at(ticks(), time.rates()).half_width());
+  const SiteId site = topology_.site_of(from);
+  const PerScope<ScopeId> theirs = topology_.scopes_of(site);
+  PollReply reply{poll.nonce, oscillator_, received, ticks(), era_};
+  for (const Scope scope : kScopes) {
+    const OwnTime& time = times_[scope];
+    const auto given = site == site_ ? time.local(ticks()) : time.served(ticks());
+    if (!given || (scope != Scope::cluster && theirs[scope] != time.id())) continue;
+    reply.answers.push_back({scope, time.id(), answer(*given, received, ticks(), rates_),
+                             time.parts(given->span.half_width())});
   }
-  out.letters.push_back({from, reply});
+  out.letters.push_back({from, std::move(reply)});
 }
 
 void Timekeeper::on_message(ServerId from, const PollReply& reply, LocalTime received, Mail& out) {
-  const SiteId site = neighbours_.site_of(from);
-  if (site == 0) return;
-  const OscillatorId oscillator = state_.oscillator;
-  for (const Exchange& exchange : polls_.on_reply(from, site, site == site_, reply, received)) {
-    if (oscillator == state_.oscillator) use(exchange, reply, out);
-  }
-}
-
-// `latest` is the same server's reply that made the exchange usable.
-void Timekeeper::use(const Exchange& exchange, const PollReply& latest, Mail& out) {
-  const Link& link = exchange.link;
-  Contacts& contacts = state_.contacts;
-  const Rates rates = frame_.era.id != 0 ? frame_.era.rates()
-                                         : Rates{settings().oscillator_ppm, settings().slew_ppm};
+  const SiteId site = topology_.site_of(from);
+  const auto exchange = polls_.on_reply(from, reply, received);
+  if (site == 0 || !exchange) return;
+  const bool has_time = !reply.answers.empty() && reply.era.id >= frame_.era.id && enter(reply.era);
+  const Rates rates = era_.id != 0 ? rates_ : Rates{settings().oscillator_ppm, settings().slew_ppm};
   // A jump in the middle of an exchange can make it contradict itself.
-  if (link.contradicts(link, rates) && !contacts.of(exchange.server)) return;
-  const Duration blind =
-      link.site == site_ ? contacts.blind_spot(link, settings().frame_period, rates) : 0ns;
-  Link charged = link;
-  charged.out.received += blind;
-  charged.back.sent -= blind;
-  charged.charge_own(state_.gauge.slip().since(exchange.own_slip));
-  charged.charge_peer(latest.slip);
-  const auto verdict = contacts.add(exchange.server, link, charged, latest.vouched, frame_, rates);
-  if (verdict == Contacts::Verdict::disagrees) {
-    judge_own_clock(out);
-  } else if (verdict == Contacts::Verdict::forgotten) {
-    out.alarm("this server's clock and a peer's disagree, and no third one says which is wrong");
-  } else if (link.site == site_) {
-    const auto more = state_.gauge.add(link, settings().frame_period, rates);
-    if (!more) {
-      begin_oscillator(
-          false);  // whose slip starts at zero; the counter and the span are as good as ever
-      return;
-    }
-    contacts.charge(*more);
-    state_.time.charge(*more);
+  if (exchange->contradicts(*exchange, rates)) return;
+  Peers::Peer& peer = peers_.add(from, site, *exchange, rates);
+  peer.crosses = false;
+  for (const ScopeAnswer& given : reply.answers) {
+    if (!has_time || given.id != times_[given.scope].id()) continue;
+    const Estimate news =
+        learn(given.answer, exchange->out.sent, received, floor_to(site, *exchange, out), rates_);
+    if (news.span.crossed()) continue;
+    auto& best = peer.times[given.scope];
+    best = narrowed(best.value_or(news), news, rates_);
+    if (best->span.crossed()) best = news;
+    const auto own = times_[given.scope].served(received);
+    peer.crosses |= own && intersect(own->span, news.span).crossed();
+    learn_from(site, given);
   }
-  if (verdict == Contacts::Verdict::usable) learn_from(exchange, latest, blind, out);
-  contacts.vouch(site_, ticks());
-  report_if_vouched(out);
-}
-
-// One wrong clock disagrees with every other, and a right one only with the wrong one.
-void Timekeeper::judge_own_clock(Mail& out) {
-  std::vector<ServerId> against = callers_.accusers();
-  for (const Contact& contact : state_.contacts.all()) {
-    if (contact.disagreements > 0 && contact.silence < Contacts::kLocalPatience &&
-        !has(against, contact.server)) {
-      against.push_back(contact.server);
-    }
-  }
-  if (against.size() >= 2)
+  if (peers_.outvote_this_server(ticks()))
     start_afresh("two servers prove that these clocks jumped or ran wild", out);
 }
 
-Duration Timekeeper::floor_to(const Link& exchange, Mail& out) {
-  if (exchange.site == site_ || has(disproved_floors_, exchange.site)) return 0ns;
-  const Duration floor = settings().floor(site_, exchange.site);
-  if (exchange.round_trip(state_.time.rates()) + kContradictionTolerance >= 2 * floor) return floor;
-  disproved_floors_.push_back(exchange.site);
+Duration Timekeeper::floor_to(SiteId site, const Link& exchange, Mail& out) {
+  if (site == site_ || has(disproved_floors_, site)) return 0ns;
+  const Duration floor = topology_.floor(site_, site);
+  if (exchange.round_trip(rates_) + kContradictionTolerance >= 2 * floor) return floor;
+  disproved_floors_.push_back(site);
+  for (const Scope scope : kScopes) peers_.forget_times(scope);
   out.alarm("a round trip to another site was shorter than its floor allows; correct the floor");
   return 0ns;
 }
 
-void Timekeeper::learn_from(const Exchange& exchange, const PollReply& latest, Duration blind,
-                            Mail& out) {
-  const auto& [from, reply, link, own_slip] = exchange;
-  OwnTime& time = state_.time;
-  if (!reply.answer || reply.era.id < frame_.era.id || !time.enter(reply.era)) return;
-  const bool local = link.site == site_;
-  Estimate news =
-      learn(*reply.answer, link.out.sent, link.back.received, floor_to(link, out), time.rates());
-  WidthParts parts = reply.parts;
-  if (local) {
-    // The peer may have leapt since it last gauged its own counter.
-    const Movement leap = state_.gauge.leap(link.peer);
-    news.span = Span{news.span.earliest - leap.behind, news.span.latest + leap.ahead}.padded(blind);
-  } else {
-    news.span = latest.slip.since(reply.slip).widen(news.span);
-    news.span = state_.gauge.slip().since(own_slip).widen(news.span);
-    parts = {.geography = kLargestDuration};
+void Timekeeper::learn_from(SiteId site, const ScopeAnswer& given) {
+  OwnTime& time = times_[given.scope];
+  const auto borne_out_by = [&](size_t needed) {
+    return peers_.borne_out(site, given.scope, needed, ticks(), rates_);
+  };
+  auto agreed = borne_out_by(topology_.witnesses_needed(site));
+  auto& offered_since = offered_since_[given.scope];
+  if (readable(given.scope)) {
+    offered_since.reset();
+  } else if (const auto lone = borne_out_by(1);
+             !agreed && lone && lone->span.half_width() <= era_.refuse) {
+    offered_since = offered_since.value_or(ticks());
+    if (ticks() - *offered_since >= kLoneWitnessAfter) agreed = lone;
   }
-  if (state_.contacts.unmasked()) state_.gauge.waive(link.out.sent, settings().frame_period);
-  if (news.span.crossed() || time.learn(local ? Provenance::home : Provenance::away, news, parts)) {
-    if (crossed_with_ == from) crossed_with_ = 0;
-    return;
-  }
-  // Edges crossed, though both clocks seem sound. This server yields to its anchor, or to two.
-  const Row* row = frame_.row(site_);
-  if ((row && row->anchor == from) || (crossed_with_ != 0 && crossed_with_ != from)) {
-    out.alarm("this server's span crossed those of others; it drops its time and starts afresh");
-    time.forget();
-    crossed_with_ = 0;
+  if (!agreed || agreed->span.crossed()) return;
+  if (site == site_) {
+    time.learn(Provenance::home, *agreed, given.parts);
   } else {
-    crossed_with_ = from;
+    time.learn(Provenance::away, *agreed, {.geography = kLargestDuration});
   }
 }
 
 void Timekeeper::on_message(ServerId from, const Probe& probe, LocalTime received, Mail& out) {
   if (!roster_) return;
-  if (probe.doubted == state_.oscillator) {
-    start_afresh("the other sites' measurements contradict this server's", out);
-  }
-  if (probe.pin) on_message(from, *probe.pin, received, out);
-  probes_.add(from, probe, ticks(), 4 * settings().takeover_after);
-  poll_round(out);
-  next_round_ = ticks() + settings().frame_period * 3 / 2;
-}
-
-void Timekeeper::on_message(ServerId /*from*/, const Pin& pin, LocalTime /*received*/, Mail& out) {
-  if (!roster_ || pin.at.oscillator != state_.oscillator) return;
-  if (state_.contacts.unmasked()) state_.gauge.waive(pin.at.ticks, settings().frame_period);
-  Pin charged = pin;
-  charged.span = state_.gauge.slip().since(pin.slip).widen(pin.span);
-  if (!state_.time.pin(charged, ticks(), settings().frame_period)) {
-    out.alarm("a committed pin crossed this server's span");
-  }
-}
-
-void Timekeeper::report_if_vouched(Mail& out) {
-  const auto probed = probes_.take(state_.contacts.vouched());
-  if (!probed) return;
+  on_message(from, probe.pins, received, out);
+  if (probe.anchors != anchors()) next_round_ = ticks();
+  probed_anchors_ = probe.anchors;
+  probed_until_ = ticks() + 4 * settings().takeover_after;
   Report report{.site = site_,
-                .anchor = id_,
-                .at = {state_.oscillator, probed->at},
-                .estimates = state_.time.each(probed->at),
-                .links = probes_.links(state_.contacts, frame_),
-                .unseen = unseen().total(),
-                .slip = state_.gauge.slip(),
-                .unsure = state_.gauge.unsure()};
-  callers_.add_wall_clocks(report, now_.wall - ticks().time_since_epoch());
+                .anchor = self_.id(),
+                .at = {oscillator_, ticks()},
+                .links = peers_.links(anchors(), frame_),
+                .wall = ClusterTime{std::clamp(now_.wall, 0ns, kLargestDuration / 3 * 2)}};
+  for (const Scope scope : kScopes) report.times[scope] = times_[scope].reported(ticks());
   out.letters.push_back(
-      {probed->steerer, ProbeReply{probed->nonce, ticks() < state_.shaken_until, deserted(),
-                                   state_.time.era(), std::move(report)}});
+      {from, ProbeReply{probe.nonce, ticks() < shaken_until_, era_, std::move(report)}});
+}
+
+void Timekeeper::on_message(ServerId /*from*/, const Pins& pins, LocalTime /*received*/,
+                            Mail& out) {
+  for (const Pin& pin : pins.pins) {
+    if (!roster_ || pin.at.oscillator != oscillator_ || !enter(pin.era)) continue;
+    OwnTime& time = times_[pin.scope];
+    if (pin.id == time.id() && !time.pin(pin, ticks(), settings().frame_period))
+      out.alarm("a committed pin crossed this server's span");
+  }
 }
 
 void Timekeeper::on_handback(const Handback& handback) {
-  if (wants_handback()) handbacks_.add(handback, now_.instant, state_.began);
+  if (wants_handback()) handbacks_.add(handback, now_.instant, began_);
+}
+
+void Timekeeper::take_handbacks() {
+  const auto own = readable(Scope::cluster);
+  parted_ &= !own || own->half_width() >
+                         kPromisedHalfWidth + frame_.reserve(Scope::cluster, kClusterScope, site_);
+  if (!wants_handback()) {
+    handbacks_ = {};
+    return;
+  }
+  Handbacks::Known known{&frame_, backing_, site_, {}, {}, era_, parted_};
+  for (const Scope scope : kScopes) {
+    known.scopes[scope] = times_[scope].id();
+    known.spans[scope] = readable(scope);
+  }
+  const auto agreed = handbacks_.take(ticks(), known);
+  if (!agreed || !enter(agreed->era)) return;
+  for (const Scope scope : kScopes) {
+    if (const auto& estimate = agreed->estimates[scope])
+      times_[scope].learn(Provenance::hosts, *estimate, {});
+  }
+}
+
+std::optional<Span> Timekeeper::readable(Scope scope) const {
+  const auto served = times_[scope].served(ticks());
+  if (!served || served->span.half_width() > era_.refuse) return std::nullopt;
+  return served->span;
 }
 
 // True with no readable span, with one that a parting made wide, or for a while on a new oscillator
 // with a needlessly wide one.
-bool Timekeeper::lacks_time() const {
-  const auto served = state_.time.readable(ticks());
-  const Row* row = frame_.row(site_);
-  return !served || state_.parted ||
-         (ticks() - state_.began < kSearchFor && row != nullptr &&
-          served->span.half_width() > row->reserve + 500us);
+bool Timekeeper::lacks_time(Scope scope) const {
+  const ScopeId id = times_[scope].id();
+  if (scope != Scope::cluster && !frame_.timeline(scope, id)) return false;
+  const auto span = readable(scope);
+  if (!span || parted_) return true;
+  return ticks() - began_ < kSearchFor &&
+         span->half_width() > frame_.reserve(scope, id, site_) + kNeedlessWidth;
 }
 
 bool Timekeeper::wants_handback() const {
-  return ticks() - state_.began >= kHandbackFrom && lacks_time();
+  return ticks() - began_ >= kHandbackFrom &&
+         std::ranges::any_of(kScopes, [&](Scope scope) { return lacks_time(scope); });
 }
 
 void Timekeeper::describe(Service& service) const {
-  service.server = id_;
+  service.server = self_.id();
   service.site = site_;
-  service.era = state_.time.era();
-  service.oscillator = state_.hardware;
-  const auto served = state_.time.served(ticks());
-  service.times.cluster() = {kClusterScope, served,
-                             state_.time.parts(served ? served->span.half_width() : 0ns)};
-  service.unseen = unseen().total();
+  service.era = era_;
+  service.oscillator = now_.instant.oscillator;
+  for (const Scope scope : kScopes) {
+    const OwnTime& time = times_[scope];
+    const auto served = time.served(ticks());
+    service.times[scope] = {time.id(), served,
+                            time.parts(served ? served->span.half_width() : 0ns)};
+  }
+  if (service.anchors != frame_.anchors) service.anchors = frame_.anchors;
   service.wants_handback = wants_handback();
 }
 
 void Timekeeper::describe(ServerStatus& status, LocalTime now) const {
-  status.era = state_.time.era();
-  if (const auto served = state_.time.served(now)) {
-    status.span = served->span;
-    status.parts = state_.time.parts(served->span.half_width());
-  }
-  for (const Row& row : frame_.rows) {
-    status.anchors.push_back({row.site, row.anchor});
-    const Contact* contact = state_.contacts.of(row.anchor);
-    if (probes_.is_anchor(ticks()) && row.site != site_ && contact) {
-      status.distances.push_back({row.site, contact->link.round_trip(frame_.era.rates())});
+  status.era = era_;
+  for (const Scope scope : kScopes) {
+    const auto served = times_[scope].served(now);
+    if (!served) continue;
+    const WidthParts parts = times_[scope].parts(served->span.half_width());
+    if (scope == Scope::cluster) {
+      status.span = served->span;
+      status.parts = parts;
+    } else {
+      status.scopes.push_back({scope, times_[scope].id(), served->span, parts});
     }
   }
-  status.unmasked = state_.contacts.unmasked();
+  const bool is_anchor = has(anchors(), self_.id());
+  for (const ServerId anchor : frame_.anchors) {
+    const SiteId site = topology_.site_of(anchor);
+    if (site == 0) continue;
+    status.anchors.push_back({site, anchor});
+    const Link* link = peers_.link_to(anchor);
+    if (is_anchor && site != site_ && link &&
+        std::ranges::count(status.distances, site, &SiteDistance::site) == 0) {
+      status.distances.push_back({site, link->round_trip(rates_)});
+    }
+  }
+  status.unmasked = peers_.witnesses(site_, ticks() - kLately) < 2;
   status.clock_faults = clock_faults_;
 }
 

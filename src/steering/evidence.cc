@@ -1,6 +1,7 @@
 #include "steering/evidence.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/check.h"
 
@@ -12,81 +13,109 @@ constexpr Duration kLongestGap = kLargestDuration / 32;  // four years; longer o
 
 }  // namespace
 
-Evidence::Evidence(const Frame& last, std::vector<Report> reports, const Settings* floors)
-    : reports_(std::move(reports)), rates_(last.era.rates()) {
-  const auto add = [&](const auto& placed) {
-    instants_.push_back(placed.at);
-    sites_.push_back(placed.site);
-    slips_.push_back(placed.slip);
-  };
-  std::ranges::for_each(reports_, add);
-  std::ranges::for_each(last.rows, add);
-  for (const Report& report : reports_) unseen_.push_back(report.unseen);
-  for (const Row& row : last.rows) {
-    // An anchor that has just been outvoted sends no report, but others still hold links to it.
-    const auto report = std::ranges::find(reports_, row.site, &Report::site);
-    unseen_.push_back(std::max<Duration>(std::chrono::microseconds{row.unseen_us},
-                                         report == reports_.end() ? 0ns : report->unseen));
-  }
-  gaps_.assign(instants_.size() * instants_.size(), kUnknown);
-  for (size_t a = 0; a < instants_.size(); ++a) {
-    for (size_t b = 0; b < instants_.size(); ++b) {
-      if (instants_[a].oscillator != instants_[b].oscillator) continue;
-      raise(a, b,
-            rates_.real_per_tick.least(instants_[b].ticks - instants_[a].ticks) -
-                slips_[a].until(slips_[b]));
-    }
-  }
+std::optional<Span> Knowledge::span() const {
+  std::optional<Span> all;
+  for (const Estimate& estimate : estimates)
+    all = intersect(all.value_or(estimate.span), estimate.span);
+  return all;
+}
+
+Evidence::Evidence(const Frame& last, std::vector<Report> reports, const Topology& topology,
+                   bool with_floors)
+    : reports_(std::move(reports)), rates_(last.era.rates()), topology_(&topology) {
+  std::set<SiteId> sites;
   for (const Report& report : reports_) {
-    for (const Link& link : report.links) {
-      add_link(report, link, floors ? floors->floor(report.site, link.site) : 0ns);
+    nodes_.push_back({report.at, report.site});
+    sites.insert(report.site);
+  }
+  for (const Timeline& line : last.timelines) {
+    for (const Row& row : line.rows) {
+      const size_t node = node_of(row.at.oscillator);
+      if (node == nodes_.size()) nodes_.push_back({row.at, row.site});
+      if (node >= reports_.size())
+        nodes_[node].at.ticks = std::max(nodes_[node].at.ticks, row.at.ticks);
     }
   }
-  chain();
+  gaps_.assign(nodes_.size() * nodes_.size(), kUnknown);
+  for (size_t a = 0; a < reports_.size(); ++a) {
+    raise(a, a, 0ns);
+    for (const Link& link : reports_[a].links) {
+      const size_t b = node_of(link.peer);
+      if (b == nodes_.size() || b == a) continue;
+      const Duration floor = with_floors ? topology.floor(nodes_[a].site, nodes_[b].site) : 0ns;
+      raise(a, b, link.out.least_gap(nodes_[a].at.ticks, nodes_[b].at.ticks, rates_) + floor);
+      raise(b, a, link.back.least_gap(nodes_[b].at.ticks, nodes_[a].at.ticks, rates_) + floor);
+    }
+  }
+  for (const SiteId site : sites) chain_through(site);
+}
+
+size_t Evidence::node_of(OscillatorId oscillator) const {
+  const auto of = [](const Node& node) { return node.at.oscillator; };
+  return std::ranges::find(nodes_, oscillator, of) - nodes_.begin();
+}
+
+std::optional<size_t> Evidence::report_on(OscillatorId oscillator) const {
+  const size_t node = node_of(oscillator);
+  return node < reports_.size() ? std::optional{node} : std::nullopt;
 }
 
 void Evidence::raise(size_t from, size_t to, Duration least) {
-  if (std::chrono::abs(least) < kLongestGap) gap(from, to) = std::max(gap(from, to), least);
+  if (least == kUnknown || std::chrono::abs(least) >= kLongestGap) return;
+  gaps_[from * nodes_.size() + to] = std::max(gap(from, to), least);
 }
 
-void Evidence::add_link(const Report& report, const Link& link, Duration floor) {
-  for (size_t a = 0; a < instants_.size(); ++a) {
-    if (instants_[a].oscillator != report.at.oscillator) continue;
-    for (size_t b = 0; b < instants_.size(); ++b) {
-      if (instants_[b].oscillator != link.peer) continue;
-      raise(a, b,
-            link.out.least_gap(instants_[a].ticks, instants_[b].ticks, rates_) + floor -
-                slips_[a].until(report.slip) - link.slip.until(slips_[b]));
-      raise(b, a,
-            link.back.least_gap(instants_[b].ticks, instants_[a].ticks, rates_) + floor -
-                slips_[b].until(link.slip) - report.slip.until(slips_[a]));
-    }
+// A step of Floyd-Warshall for longest paths, with a whole site as the stop between.
+void Evidence::chain_through(SiteId site) {
+  std::vector<size_t> stops;
+  for (size_t via = 0; via < reports_.size(); ++via) {
+    if (nodes_[via].site == site) stops.push_back(via);
   }
-}
-
-// Floyd-Warshall, for longest paths. A chain that passes through a third site pays for what could
-// go unseen there: that site's own hosts have the slack to cover it, but the other two's may not.
-void Evidence::chain() {
-  const size_t count = instants_.size();
-  for (size_t via = 0; via < count; ++via) {
-    for (size_t a = 0; a < count; ++a) {
-      if (a == via || gap(a, via) == kUnknown) continue;
-      for (size_t b = 0; b < count; ++b) {
-        if (b == via || gap(via, b) == kUnknown) continue;
-        const bool third = sites_[via] != sites_[a] && sites_[via] != sites_[b];
-        raise(a, b, gap(a, via) + gap(via, b) - (third ? unseen_[via] : 0ns));
+  const bool believed = topology_->witnesses_needed(site) == 1;
+  for (size_t a = 0; a < nodes_.size(); ++a) {
+    for (size_t b = 0; b < nodes_.size(); ++b) {
+      Duration best = kUnknown;
+      Duration second = kUnknown;
+      for (const size_t via : stops) {
+        if (a == b || gap(a, via) == kUnknown || gap(via, b) == kUnknown) continue;
+        const Duration chain = gap(a, via) + gap(via, b);
+        second = std::max(second, std::min(best, chain));
+        best = std::max(best, chain);
       }
+      raise(a, b, believed ? best : second);
     }
   }
-  for (size_t a = 0; a < count; ++a) contradictory_ |= gap(a, a) > kContradictionTolerance;
 }
 
-std::optional<Duration> Evidence::least_gap(const Instant& from, const Instant& to) const {
-  const size_t a = std::ranges::find(instants_, from) - instants_.begin();
-  const size_t b = std::ranges::find(instants_, to) - instants_.begin();
-  check(a < instants_.size() && b < instants_.size(), "gaps are between known instants");
-  const Duration least = gaps_[a * instants_.size() + b];
-  return least == kUnknown ? std::nullopt : std::optional{least};
+Elapsed Evidence::from_node(size_t node, Duration ticks_before, size_t to) const {
+  Elapsed elapsed;
+  if (gap(node, to) != kUnknown)
+    elapsed.least = rates_.real_per_tick.least(ticks_before) + gap(node, to);
+  if (gap(to, node) != kUnknown)
+    elapsed.most = rates_.real_per_tick.most(ticks_before) - gap(to, node);
+  return elapsed;
+}
+
+Elapsed Evidence::since(const Row& row, size_t to) const {
+  const size_t node = node_of(row.at.oscillator);
+  check(node < nodes_.size(), "a row belongs to the last frame");
+  Elapsed elapsed = from_node(node, nodes_[node].at.ticks - row.at.ticks, to);
+  Duration least = std::max(elapsed.least.value_or(0ns), 0ns);
+  // The cluster's time is a clock too, which outlives any oscillator.
+  const auto now = row.dated ? reports_[to].times.cluster().span() : std::nullopt;
+  if (now && row.dated && std::chrono::abs(now->latest - row.dated->earliest) < kLongestGap &&
+      std::chrono::abs(now->earliest - row.dated->latest) < kLongestGap) {
+    least = std::max(least, rates_.real_per_cluster.least(now->earliest - row.dated->latest));
+    const Duration most = rates_.real_per_cluster.most(now->latest - row.dated->earliest);
+    elapsed.most = std::min(elapsed.most.value_or(most), most);
+  }
+  elapsed.least = least;
+  return elapsed;
+}
+
+bool Evidence::contradict(size_t a, size_t b) const {
+  return gap(a, b) != kUnknown && gap(b, a) != kUnknown &&
+         gap(a, b) + gap(b, a) > kContradictionTolerance;
 }
 
 }  // namespace sc

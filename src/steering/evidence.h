@@ -1,68 +1,89 @@
 #pragma once
 
 // The anchors' reports for one frame, and what they prove of the real time between instants.
+//
+// Each bound is true if the oscillators at its two ends are sound, whichever other one lies in each
+// site. So it rests on a direct link, or on the second-best chain through one site's servers.
 
 #include <optional>
 #include <vector>
 
 #include "steering/frame.h"
+#include "steering/topology.h"
 
 namespace sc {
+
+// What an anchor knows of the time in one scope. Its estimates differ in their basis.
+struct Knowledge {
+  ScopeId id = 0;
+  std::vector<Estimate> estimates;
+
+  // Where they all overlap.
+  std::optional<Span> span() const;
+
+  void fields(auto& visit) { visit(id, estimates); }
+  bool valid() const {
+    return std::ranges::all_of(estimates, [](const Estimate& estimate) {
+      return plausible(estimate.span) && plausible(estimate.basis);
+    });
+  }
+};
 
 // An instant of an anchor, later than that of every pin so far, and what it knew then.
 struct Report {
   SiteId site = 0;
   ServerId anchor = 0;
   Instant at;
-  std::vector<Estimate> estimates;  // as of `at`, in the frame's era
+  PerScope<Knowledge> times;  // as of `at`, in the frame's era
   std::vector<Link> links;
-  ClusterTime wall;         // the median of its site's wall clocks at `at`
-  uint16_t wall_count = 0;  // how many those are
-  Duration unseen{};        // the largest error of a clock in its site that could go unnoticed
-  Slip slip;                // of its counter; the estimates and links have been charged with it
-  Slip unsure;              // what that may still lack, beyond the margin of a read
+  ClusterTime wall;  // its wall clock at `at`
 
-  void fields(auto& visit) {
-    visit(site, anchor, at, estimates, links, wall, wall_count, unseen, slip, unsure);
-  }
-  bool valid() const {
-    return plausible(at.ticks) && plausible(wall) && unseen >= 0ns && unseen < 1h &&
-           std::ranges::all_of(
-               estimates,
-               [](const Estimate& estimate) {
-                 return plausible(estimate.span) && plausible(estimate.basis);
-               });
-  }
+  void fields(auto& visit) { visit(site, anchor, at, times, links, wall); }
+  bool valid() const { return plausible(at.ticks) && plausible(wall); }
+};
+
+// Bounds on the real time from one instant to another.
+struct Elapsed {
+  std::optional<Duration> least;
+  std::optional<Duration> most;
 };
 
 class Evidence {
  public:
-  // `floors` may be null, for none.
-  Evidence(const Frame& last, std::vector<Report> reports, const Settings* floors);
+  // Each report is from another server. The topology must outlive this.
+  Evidence(const Frame& last, std::vector<Report> reports, const Topology& topology,
+           bool with_floors);
 
   const std::vector<Report>& reports() const { return reports_; }
   const Rates& rates() const { return rates_; }
+  const Topology& topology() const { return *topology_; }
+  std::optional<size_t> report_on(OscillatorId oscillator) const;
 
-  // A lower bound on real(to) - real(from) over the best chain of messages, if there is one.
-  // Each instant is a report's or a row's.
-  std::optional<Duration> least_gap(const Instant& from, const Instant& to) const;
-  // True if some chain of messages ends before it began.
-  bool contradictory() const { return contradictory_; }
+  // Between the instants of two reports, given by their indexes.
+  Elapsed between(size_t from, size_t to) const { return from_node(from, 0ns, to); }
+  // From the instant of a row of the last frame to that of a report.
+  Elapsed since(const Row& row, size_t to) const;
+  // Whether messages put each of two reports after the other, which proves one of them unsound.
+  bool contradict(size_t a, size_t b) const;
 
  private:
-  Duration& gap(size_t from, size_t to) { return gaps_[from * instants_.size() + to]; }
+  // An oscillator, at its report's instant or else its newest row's.
+  struct Node {
+    Instant at;
+    SiteId site = 0;
+  };
+
+  size_t node_of(OscillatorId oscillator) const;
+  Duration gap(size_t from, size_t to) const { return gaps_[from * nodes_.size() + to]; }
   void raise(size_t from, size_t to, Duration least);
-  void add_link(const Report& report, const Link& link, Duration floor);
-  void chain();
+  void chain_through(SiteId site);
+  Elapsed from_node(size_t node, Duration ticks_before, size_t to) const;
 
   std::vector<Report> reports_;
   Rates rates_;
-  std::vector<Instant> instants_;
-  std::vector<SiteId> sites_;  // of each instant
-  std::vector<Slip> slips_;
-  std::vector<Duration> unseen_;
-  std::vector<Duration> gaps_;
-  bool contradictory_ = false;
+  const Topology* topology_;
+  std::vector<Node> nodes_;     // the reports' first, in their order
+  std::vector<Duration> gaps_;  // lower bounds on the real time from one node to another
 };
 
 }  // namespace sc

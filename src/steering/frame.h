@@ -1,11 +1,11 @@
 #pragma once
 
-// A frame holds each site's newest pin, and all that the pins before it still demand.
+// A frame holds each anchor's newest pin in each scope, and all that the pins before it still
+// demand. docs/safety.md has the argument that these types serve.
 //
-// The rule: some cluster time T within the rate limits passes through every pin ever committed.
-// A pin says that T was in a span when an anchor's counter read a certain value. It also *holds*
-// for a short time ahead, during which its edges run at 1 - beta and 1 + beta of that counter. So
-// an anchor that hears nothing for that long widens at beta, not at the drift bound.
+// A pin says that a scope's time T was in a span when an anchor's counter read a certain value. It
+// also *holds* for a short time ahead, during which its edges run at 1 - beta and 1 + beta of that
+// counter. So an anchor that hears nothing for that long widens at beta, not at the drift bound.
 
 #include <optional>
 #include <vector>
@@ -13,6 +13,7 @@
 #include "cluster/roster.h"
 #include "steering/link.h"
 #include "time/span.h"
+#include "wire/codec.h"
 
 namespace sc {
 
@@ -45,61 +46,93 @@ struct Bound {
   bool valid() const { return plausible(horizon); }
 };
 
+// One oscillator's part in one scope.
 struct Row {
   SiteId site = 0;
   ServerId anchor = 0;
   Instant at;
   Span pin;
   Bound own;                    // this pin, and the earlier ones on its oscillator
-  std::optional<Bound> legacy;  // pins on oscillators that no row has any more
-  Duration reserve{};           // the policy's half-width when every site last reported
-  Slip slip;                    // of the anchor's counter, at the instant
-  uint16_t unseen_us = 0;       // as its report had it, up to 65 ms
+  std::optional<Bound> legacy;  // pins on oscillators that have no row any more
+  // Contains the cluster's time at the instant. It relates a narrower scope's row to later instants
+  // when no oscillator of that scope has survived.
+  std::optional<Span> dated;
+  // The policy's notes, which the check never reads.
+  Duration reserve{};  // the half-width when every site last reported
+  Duration skew{};     // how far the center lies from where the links' midpoints put it
 
   bool operator==(const Row&) const = default;
-  void fields(auto& visit) { visit(site, anchor, at, pin, own, legacy, reserve, slip, unseen_us); }
+  void fields(auto& visit) { visit(site, anchor, at, pin, own, legacy, dated, reserve, skew); }
   bool valid() const {
-    return plausible(at.ticks) && plausible(pin) && reserve >= 0ns && reserve < 24h;
+    return plausible(at.ticks) && plausible(pin) && (!dated || plausible(*dated)) &&
+           reserve >= 0ns && reserve < 24h && std::chrono::abs(skew) < 24h;
   }
+};
+
+// All that the pins of one scope demand.
+struct Timeline {
+  Scope scope = Scope::cluster;
+  ScopeId id = 0;
+  // Pins that no row stands for may have been committed, in frames up to this horizon.
+  std::optional<ClusterTime> lost_until;
+  std::vector<Row> rows;
+
+  bool empty() const { return rows.empty() && !lost_until; }
+  // That of the newest frame that may have pinned it.
+  ClusterTime horizon() const;
+  const Row* row(OscillatorId oscillator) const;
+
+  void fields(auto& visit) { visit(scope, id, lost_until, rows); }
+  bool valid() const { return scope <= Scope::site && (!lost_until || plausible(*lost_until)); }
 };
 
 inline constexpr Duration kLongestHold = 10s;
 
 struct Frame {
   Era era;
-  // No valid T exceeds this until the last hold has ended. It rises with each frame, so it also
-  // orders them.
+  // No valid time of any scope exceeds this until the last hold has ended. It rises with each
+  // frame, so it also orders them.
   ClusterTime horizon;
   // No frame's horizon passes the highest of these that a majority has on disk.
   ClusterTime saved_horizon;
-  Duration hold{};  // of this frame's own pins, in ticks
-  std::vector<Row> rows;
+  // Above every read from an earlier era, or from a scope that has no timeline here.
+  ClusterTime not_before;
+  Duration hold{};                // of this frame's own pins, in ticks
+  std::vector<ServerId> anchors;  // whom the steerer means to pin, and so whom to poll
+  std::vector<Timeline> timelines;
 
-  const Row* row(SiteId site) const {
-    const auto found = std::ranges::find(rows, site, &Row::site);
-    return found == rows.end() ? nullptr : &*found;
+  const Timeline* timeline(Scope scope, ScopeId id) const;
+  // Whether this frame made the row's pin.
+  bool is_fresh(const Row& row) const { return row.own.horizon == horizon; }
+  bool has_row_on(OscillatorId oscillator) const;
+  // The highest lower edge of any pin of a scope; the least time if it has none.
+  ClusterTime highest_pin(Scope scope, ScopeId id) const;
+  // How narrow a site's pins are when all is well; zero if it has none.
+  Duration reserve(Scope scope, ScopeId id, SiteId site) const;
+
+  void fields(auto& visit) {
+    visit(era, horizon, saved_horizon, not_before, hold, anchors, timelines, later());
   }
-
-  bool pins(OscillatorId oscillator) const {
-    return std::ranges::any_of(rows,
-                               [&](const Row& row) { return row.at.oscillator == oscillator; });
-  }
-
-  void fields(auto& visit) { visit(era, horizon, saved_horizon, hold, rows); }
   bool valid() const {
-    return plausible(horizon) && plausible(saved_horizon) && hold >= 0ns && hold <= kLongestHold &&
-           rows.size() <= kMostAnchors;
+    return plausible(horizon) && plausible(saved_horizon) && plausible(not_before) && hold >= 0ns &&
+           hold <= kLongestHold && anchors.size() <= kMostAnchors;
   }
 };
 
+// Above every read that pins up to `horizon` can lead to. Once a sound lower edge has passed it, no
+// such read succeeds any more.
+ClusterTime beyond_reads(const Era& era, ClusterTime horizon);
+
 // A committed pin, as its anchor is told of it. It stays true for its whole era.
 struct Pin {
+  Scope scope = Scope::cluster;
+  ScopeId id = 0;
   Era era;
   Instant at;
   Span span;
   Duration hold{};
   ClusterTime horizon;
-  Slip slip;  // at the instant
+  Duration reserve{};
 
   // What it says of an instant of its oscillator.
   Estimate estimate(LocalTime ticks, const Rates& rates) const {
@@ -110,10 +143,10 @@ struct Pin {
     return {ticks, aged(edges, rest, rest, rates), horizon};
   }
 
-  void fields(auto& visit) { visit(era, at, span, hold, horizon, slip); }
+  void fields(auto& visit) { visit(scope, id, era, at, span, hold, horizon, reserve, later()); }
   bool valid() const {
-    return plausible(at.ticks) && plausible(span) && plausible(horizon) && !span.crossed() &&
-           hold >= 0ns && hold <= kLongestHold;
+    return scope <= Scope::site && plausible(at.ticks) && plausible(span) && plausible(horizon) &&
+           !span.crossed() && hold >= 0ns && hold <= kLongestHold;
   }
 };
 

@@ -26,16 +26,4 @@ void Link::absorb(const Link& other, const Rates& rates) {
   keep_better(back, other.back, rates);
 }
 
-void Link::charge_own(const Slip& more) {
-  out.sent -= more.lost();
-  back.received += more.gained();
-}
-
-void Link::charge_peer(const Slip& total) {
-  const Slip more = total.since(slip);
-  back.sent -= more.lost();
-  out.received += more.gained();
-  slip = {slip.gained_us + more.gained_us, slip.lost_us + more.lost_us};
-}
-
 }  // namespace sc

@@ -2,8 +2,6 @@
 
 // What messages between two oscillators prove about them: none arrives before it left.
 
-#include "cluster/roster.h"
-#include "steering/slip.h"
 #include "time/rates.h"
 
 namespace sc {
@@ -34,10 +32,8 @@ struct Crossing {
 // The most telling message in each direction between this node's oscillator and a peer's.
 struct Link {
   OscillatorId peer = 0;
-  SiteId site = 0;  // the peer's
   Crossing out;
   Crossing back;
-  Slip slip;  // the peer's, as far as the messages have been charged with it
 
   // An upper bound on the two messages' time in flight.
   Duration round_trip(const Rates& rates) const;
@@ -46,12 +42,7 @@ struct Link {
   // Keeps the better message of each direction.
   void absorb(const Link& other, const Rates& rates);
 
-  // Weakens what the messages say of later instants, since this node's counter slipped by `more`.
-  void charge_own(const Slip& more);
-  // The same for the peer's counter, whose slip now stands at `total`.
-  void charge_peer(const Slip& total);
-
-  void fields(auto& visit) { visit(peer, site, out, back, slip); }
+  void fields(auto& visit) { visit(peer, out, back); }
 };
 
 }  // namespace sc

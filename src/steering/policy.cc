@@ -1,140 +1,211 @@
 #include "steering/policy.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 
+#include "steering/candidates.h"
 #include "steering/shape.h"
 
 namespace sc {
 namespace {
 
+using Group = std::vector<Candidate>;
+
 constexpr Duration kNearlyNarrowest = 200us;
 constexpr Duration kFullLeanAt = 4ms;
 
-struct Candidate {
-  size_t index = 0;
-  const Report* report = nullptr;
-  Limit limit;
-};
-using Group = std::vector<Candidate>;
-
-// The largest group of reports that history allows a useful pin, and that messages connect.
-Group largest_group(const History& history, const Evidence& evidence) {
-  Group usable;
-  for (size_t index = 0; index < evidence.reports().size(); ++index) {
-    const Report& report = evidence.reports()[index];
-    const auto limit = allowed(history, evidence, report);
-    if (limit && (limit->floor <= limit->ceiling ||
-                  limit->floor - limit->ceiling < 2 * history.frame.era.refuse)) {
-      usable.push_back({index, &report, *limit});
-    }
-  }
-  Group largest;
-  for (const Candidate& first : usable) {
-    Group group{first};
-    for (const Candidate& next : usable) {
-      const auto connected = [&](const Candidate& member) {
-        const auto there = room(evidence, member.report->at, next.report->at);
-        const auto back = room(evidence, next.report->at, member.report->at);
-        return member.report->site != next.report->site && there && back &&
-               *there + *back > -4 * history.frame.era.refuse;
-      };
-      if (std::ranges::all_of(group, connected)) group.push_back(next);
-    }
-    if (group.size() > largest.size()) largest = std::move(group);
-    if (largest.size() == usable.size()) break;
-  }
-  return largest;
-}
-
-// While a site that should have a pin is absent, the others leave its room free. Otherwise they
-// would narrow into it, and its return would take many seconds.
-std::vector<Duration> reserves(const Frame& last, const Group& group, const Aims& aims) {
-  const bool absent = std::ranges::any_of(aims.sites, [&](SiteId site) {
-    return last.row(site) && std::ranges::none_of(group, [&](const Candidate& candidate) {
-             return candidate.report->site == site;
-           });
-  });
-  std::vector<Duration> reserve;
-  for (const Candidate& candidate : group) {
-    const Row* row = last.row(candidate.report->site);
-    const Limit& limit = candidate.limit;
-    const Duration present = limit.floor > limit.ceiling ? (limit.floor - limit.ceiling) / 2 : 0ns;
-    const Duration planned = row ? row->reserve : present;
-    reserve.push_back(aims.standing_in || (absent && row) ? planned : 0ns);
-  }
-  return reserve;
+template <class T>
+T median(std::vector<T> values) {
+  const auto middle = values.begin() + static_cast<ptrdiff_t>(values.size() / 2);
+  std::ranges::nth_element(values, middle);
+  return *middle;
 }
 
 Rooms rooms(const Evidence& evidence, const Group& group) {
   Rooms all;
   for (const Candidate& low : group) {
     all.emplace_back();
-    for (const Candidate& high : group) {
-      all.back().push_back(room(evidence, low.report->at, high.report->at).value_or(0ns));
-    }
+    for (const Candidate& high : group)
+      all.back().push_back(room(evidence, low.index, high.index).value_or(0ns));
   }
   return all;
 }
 
-// Where the shape's origin would lie at the median wall clock.
-ClusterTime wall_origin(const Group& group, const std::vector<Band>& shape) {
-  std::vector<ClusterTime> votes;
-  for (size_t i = 0; i < group.size(); ++i) {
-    const size_t count = std::clamp<size_t>(group[i].report->wall_count, 1, kMostServers);
-    votes.insert(votes.end(), count, group[i].report->wall - shape[i].center);
-  }
-  const auto middle = votes.begin() + static_cast<ptrdiff_t>(votes.size() / 2);
-  std::ranges::nth_element(votes, middle);
-  return *middle;
+std::set<SiteId> sites_in(const Group& group) {
+  std::set<SiteId> sites;
+  for (const Candidate& candidate : group) sites.insert(candidate.report->site);
+  return sites;
 }
 
-ClusterTime choose_origin(const History& history, const Group& group,
-                          const std::vector<Band>& shape, const Aims& aims) {
-  const ClusterTime wall = wall_origin(group, shape);
-  if (history.frame.rows.empty() && !history.lost_until) {
-    ClusterTime origin = wall;
-    for (const Band& band : shape) {
-      origin = std::max(origin, history.not_before - band.center + band.half_width);
-    }
-    return origin;
+// Whether one anchor's links are much slower than those of two others in its site, as when it has
+// only just begun to measure them.
+bool straggles(size_t one, const Group& group, const std::vector<Duration>& mean_trip) {
+  size_t quicker = 0;
+  for (size_t peer = 0; peer < group.size(); ++peer) {
+    if (group[peer].report->site == group[one].report->site &&
+        mean_trip[peer] + mean_trip[peer] / 16 < mean_trip[one])
+      ++quicker;
   }
-  // Between these two the whole shape fits. If they cross, edges get clamped either way.
+  return quicker >= 2;
+}
+
+// Stragglers, and the sites that the settings don't favour, fit themselves around the others.
+std::vector<Band> narrowest_shape(const Group& group, const Evidence& evidence) {
+  const Rooms all = rooms(evidence, group);
+  std::vector<Duration> mean_trip(group.size());
+  for (size_t i = 0; i < group.size(); ++i) {
+    for (size_t j = 0; j < group.size(); ++j)
+      mean_trip[i] -= (all[i][j] + all[j][i]) / static_cast<int64_t>(group.size());
+    mean_trip[i] = std::max(mean_trip[i], 0ns);
+  }
+  const auto favoured = [&](const Candidate& one) {
+    return evidence.topology().favours(one.report->site);
+  };
+  const bool any_favoured = std::ranges::any_of(group, favoured);
+  Group core;
+  std::vector<size_t> places;
+  for (size_t i = 0; i < group.size(); ++i) {
+    if ((any_favoured && !favoured(group[i])) || straggles(i, group, mean_trip)) continue;
+    core.push_back(group[i]);
+    places.push_back(i);
+  }
+  const Rooms room = rooms(evidence, core);
+  const auto shape = bands_at(best_centers(room), room, std::vector(core.size(), 0ns));
+  std::vector<std::optional<Band>> bands(group.size());
+  for (size_t n = 0; n < places.size(); ++n) bands[places[n]] = shape[n];
+  return fitted(std::move(bands), all);
+}
+
+// While a site is absent the others keep their widths and their places, which leaves its room free.
+// Otherwise they would narrow into it, and its return would take many seconds and widen them.
+//
+// Counters drift, so a site's place is kept as its skew from the links' midpoints. Those depend on
+// who is present, so the skew is taken from the last pins whenever that changes.
+std::vector<Band> kept_shape(const Frame& last, const Timeline& line, const Group& group,
+                             const Evidence& evidence, std::map<SiteId, Duration>& skew) {
+  const Rooms room = rooms(evidence, group);
+  std::vector<Duration> centers = midpoints(room);
+  std::set<SiteId> before;
+  for (const Row& row : line.rows) {
+    if (row.own.horizon == line.horizon()) before.insert(row.site);
+  }
+  const bool changed = before != sites_in(group);
+  std::map<SiteId, std::vector<Duration>> skews;
+  std::optional<ClusterTime> base;
+  for (size_t i = 0; i < group.size(); ++i) {
+    const Row* row = group[i].row;
+    if (!row || row->own.horizon != line.horizon()) continue;
+    const ClusterTime origin =
+        row->pin.center() + (group[i].report->at.ticks - row->at.ticks) - centers[i];
+    base = base.value_or(origin);
+    skews[row->site].push_back(changed ? origin - *base : row->skew);
+  }
+  std::vector<Duration> all;
+  for (const auto& [site, rows] : skews) all.push_back(skew[site] = median(rows));
+  for (auto& site : skew)
+    site.second = std::clamp(site.second - median(all), -last.era.refuse, last.era.refuse);
+  std::vector<Duration> reserve;
+  for (size_t i = 0; i < group.size(); ++i) {
+    centers[i] += skew[group[i].report->site];
+    reserve.push_back(last.reserve(line.scope, line.id, group[i].report->site));
+  }
+  return bands_at(centers, room, reserve);
+}
+
+// Where the shape's origin would lie by the median wall clock, or by the cluster's time.
+ClusterTime aim_of(Scope scope, const Group& group, const std::vector<Band>& shape) {
+  std::vector<ClusterTime> votes;
+  for (size_t i = 0; i < group.size(); ++i) {
+    const Report& report = *group[i].report;
+    const ClusterTime now = scope == Scope::cluster
+                                ? report.wall
+                                : report.times.cluster().span().value_or(Span{}).center();
+    votes.push_back(now - shape[i].center);
+  }
+  return median(std::move(votes));
+}
+
+// The origins at which every band fits its limit. If the two cross, edges get clamped either way.
+struct Fit {
   ClusterTime least = ClusterTime::min();
   ClusterTime most = ClusterTime::max();
-  for (size_t i = 0; i < group.size(); ++i) {
-    least = std::max(least, group[i].limit.floor - shape[i].center - shape[i].half_width);
-    most = std::min(most, group[i].limit.ceiling - shape[i].center + shape[i].half_width);
+
+  ClusterTime middle() const { return least + (most - least) / 2; }
+  ClusterTime nearest(ClusterTime aim, Duration pull) const {
+    if (least - most > kNearlyNarrowest) return middle();
+    return std::clamp(aim, std::min(least, most - pull), std::max(most, least + pull));
   }
-  const ClusterTime middle = least + (most - least) / 2;
-  if (least - most > kNearlyNarrowest) return middle;
+};
+
+// With `outvote`, it ignores the worst edge in each site of three or more, as hosts do.
+Fit fit_of(const Group& group, const std::vector<Band>& shape, bool outvote) {
+  Fit fit;
+  for (const SiteId site : sites_in(group)) {
+    std::vector<ClusterTime> least;
+    std::vector<ClusterTime> most;
+    for (size_t i = 0; i < group.size(); ++i) {
+      if (group[i].report->site != site) continue;
+      least.push_back(group[i].limit.floor - shape[i].center - shape[i].half_width);
+      most.push_back(group[i].limit.ceiling - shape[i].center + shape[i].half_width);
+    }
+    std::ranges::sort(least, std::greater{});
+    std::ranges::sort(most);
+    const size_t skipped = outvote && least.size() >= 3 ? 1 : 0;
+    fit = {std::max(fit.least, least[skipped]), std::min(fit.most, most[skipped])};
+  }
+  return fit;
+}
+
+// It suits every anchor if it can, but a lone one can't pull it to where the others pay.
+ClusterTime choose_origin(const Group& group, const std::vector<Band>& shape,
+                          std::optional<ClusterTime> aim, Duration lean) {
+  const Fit all = fit_of(group, shape, false);
+  const Fit most = fit_of(group, shape, true);
+  if (!aim) return most.nearest(all.middle(), 0ns);
   // Jitter keeps the shape just out of reach, so narrowing alone would use up all the slew, and
   // time would drift with the anchors. The further off it is, the more of the slew the lean gets.
-  const Duration off = std::min(std::chrono::abs(wall - middle), kFullLeanAt);
-  const Duration pull = aims.lean * (off / 1us) / (kFullLeanAt / 1us);
-  return std::clamp(wall, std::min(least, most - pull), std::max(most, least + pull));
+  const Duration off = std::min(std::chrono::abs(*aim - most.middle()), kFullLeanAt);
+  const Duration pull = lean * (off / 1us) / (kFullLeanAt / 1us);
+  return most.nearest(all.nearest(*aim, pull), pull);
 }
 
 }  // namespace
 
-Plan plan_frame(const History& history, const Evidence& evidence, const Aims& aims) {
-  Plan plan{.hold = aims.hold};
-  const Group group = largest_group(history, evidence);
-  if (group.empty()) return plan;
-  const std::vector<Duration> reserve = reserves(history.frame, group, aims);
-  const std::vector<Band> shape = narrowest_shape(rooms(evidence, group), reserve);
-  const ClusterTime origin = choose_origin(history, group, shape, aims);
+std::vector<Choice> plan_pins(const Frame& last, const Timeline& line, const Evidence& evidence,
+                              Duration lean) {
+  const Group group = candidates(last, line, evidence);
+  if (group.empty()) return {};
+  const std::set<SiteId> present = sites_in(group);
+  const bool absent = std::ranges::any_of(line.rows, [&](const Row& row) {
+    return !present.contains(row.site) &&
+           evidence.topology().scopes_of(row.site)[line.scope] == line.id;
+  });
+  std::map<SiteId, Duration> skew;
+  const std::vector<Band> shape =
+      absent ? kept_shape(last, line, group, evidence, skew) : narrowest_shape(group, evidence);
+
+  ClusterTime origin = aim_of(line.scope, group, shape);
+  if (line.empty()) {
+    for (const Band& band : shape)
+      origin = std::max(origin, last.not_before - band.center + band.half_width);
+  } else {
+    // An absent site can't follow a lean, and would have to make up for it on its return.
+    origin = choose_origin(group, shape, absent ? std::nullopt : std::optional{origin}, lean);
+  }
+
+  std::vector<Choice> choices;
   for (size_t i = 0; i < group.size(); ++i) {
+    const SiteId site = group[i].report->site;
     const ClusterTime center = origin + shape[i].center;
-    plan.choices.push_back({group[i].index,
-                            {std::min(center - shape[i].half_width, group[i].limit.ceiling),
-                             std::max(center + shape[i].half_width, group[i].limit.floor)},
-                            reserve[i] > 0ns ? reserve[i] : shape[i].half_width});
+    const Duration kept = absent ? last.reserve(line.scope, line.id, site) : 0ns;
+    choices.push_back({group[i].index,
+                       {std::min(center - shape[i].half_width, group[i].limit.ceiling),
+                        std::max(center + shape[i].half_width, group[i].limit.floor)},
+                       kept > 0ns ? kept : shape[i].half_width,
+                       skew[site]});
   }
-  for (const Row& row : history.frame.rows) {
-    if (std::ranges::find(aims.sites, row.site) == aims.sites.end())
-      plan.retire.push_back(row.site);
-  }
-  return plan;
+  return choices;
 }
 
 }  // namespace sc

@@ -8,17 +8,12 @@
 
 namespace sc {
 
-struct Aims {
-  std::vector<SiteId> sites;  // those that should have a row
-  // Some rows only stand in for a lost site, so all keep their width and leave it its room.
-  bool standing_in = false;
-  Duration hold{};
-  // How much narrowing one frame may give up to lean toward the wall clocks.
-  Duration lean{};
-};
-
-// Pins as many of the reporting sites as can be related to each other, the widest one as narrowly
-// as overlap and history allow. It has no choices if no pin would let a host read.
-Plan plan_frame(const History& history, const Evidence& evidence, const Aims& aims);
+// Pins as many reports as can be related to each other, the widest as narrowly as overlap and
+// history allow. It has no choices if no pin would let a host read.
+//
+// `lean` is how much narrowing one frame may give up to bring the cluster's time toward the wall
+// clocks, or another scope's toward the cluster's.
+std::vector<Choice> plan_pins(const Frame& last, const Timeline& line, const Evidence& evidence,
+                              Duration lean);
 
 }  // namespace sc

@@ -1,8 +1,3 @@
-// Through a set of pins run many valid T. Let C(t) be the highest and F(t) the lowest. A new pin is
-// consistent with the set exactly if its lower edge is at most C and its upper edge at least F.
-// After the pins' instants C rises at FAST and F at SLOW, except that a running hold may keep each
-// to `held_per_real`. A new pin's own hold stays consistent, since its edges part at least as fast.
-
 #include "steering/rule.h"
 
 #include <algorithm>
@@ -12,219 +7,208 @@
 namespace sc {
 namespace {
 
-constexpr Limit kNothingProved{ClusterTime::min(), ClusterTime::max()};
-constexpr Limit kUnlimited{ClusterTime::max(), ClusterTime::min()};
-
-// Two proofs about the same pins: the better one counts.
-Limit looser(const Limit& a, const Limit& b) {
-  return {std::max(a.ceiling, b.ceiling), std::min(a.floor, b.floor)};
-}
-
-// Two sets of pins: both count.
-Limit tighter(const Limit& a, const Limit& b) {
-  return {std::min(a.ceiling, b.ceiling), std::max(a.floor, b.floor)};
-}
+// So many fit the register's payload.
+constexpr size_t kMostRows = 360;
 
 void merge(std::optional<Bound>& into, const Bound& more) {
   into =
       into ? Bound{tighter(into->limit, more.limit), std::max(into->horizon, more.horizon)} : more;
 }
 
-// Proof by a span, which contains every valid T. Its lower edge also shows how long ago the frames
-// ended that it derives from, and those up to `horizon`. C and F have been parting since.
-Limit by_estimates(const Report& report, ClusterTime horizon, const Rates& rates) {
-  Limit best = kNothingProved;
-  for (const Estimate& estimate : report.estimates) {
-    const ClusterTime last =
-        planted("credit-for-any-span") ? horizon : std::max(horizon, estimate.basis);
-    const Duration unsteered = std::max(estimate.span.earliest - last, 0ns);
-    const Duration parted = std::max(
-        rates.cluster_per_real.fast.down(unsteered) - rates.cluster_per_real.slow.up(unsteered),
-        0ns);
-    best = looser(best, {estimate.span.earliest + parted, estimate.span.latest - parted});
-  }
-  return best;
-}
-
-// Proof by the time that passed since `limit` applied at a row's instant.
-Limit by_gap(const Limit& limit, const Row& row, ClusterTime horizon, const Evidence& evidence,
-             const Instant& at) {
-  const Rates& rates = evidence.rates();
-  const Duration ahead = planted("holds-ignored") ? 0ns : std::max(horizon - row.pin.earliest, 0ns);
-  const Duration holding = ahead + ahead / 32;  // in real time: SLOW is above 32/33
-  Limit carried = kNothingProved;
-
-  const Duration least = std::max(evidence.least_gap(row.at, at).value_or(0ns), 0ns);
-  carried.ceiling = limit.ceiling + rates.held_per_real.fast.down(std::min(least, holding)) +
-                    rates.cluster_per_real.fast.down(std::max(least - holding, 0ns));
-  if (const auto back = evidence.least_gap(at, row.at)) {
-    const Duration most = std::max(-*back, 0ns);
-    carried.floor = limit.floor + rates.held_per_real.slow.up(std::min(most, holding)) +
-                    rates.cluster_per_real.slow.up(std::max(most - holding, 0ns));
-  }
-  return carried;
-}
-
-// Proof through a new report from the row's oscillator. Its own holds cost nothing on its own
-// counter, which leaves only the short gap between the two reports to allow for them.
-Limit by_own_counter(const Row& row, const Evidence& evidence, const Instant& at) {
-  const auto same = std::ranges::find(evidence.reports(), row.at.oscillator,
-                                      [](const Report& report) { return report.at.oscillator; });
-  if (same == evidence.reports().end()) return kNothingProved;
-  const auto least = evidence.least_gap(same->at, at);
-  const auto back = evidence.least_gap(at, same->at);
-  if (!least || !back) return kNothingProved;
-  const Rates& rates = evidence.rates();
-  const Duration ticks = same->at.ticks - row.at.ticks;
-  const RateRange highest{rates.held_per_real.fast, rates.cluster_per_real.fast};
-  const RateRange lowest{rates.cluster_per_real.slow, rates.held_per_real.slow};
-  const Slip slip = same->slip.since(row.slip);
-  return {
-      row.own.limit.ceiling + rates.held_per_tick.fast.down(ticks - slip.gained()) +
-          highest.least(*least),
-      row.own.limit.floor + rates.held_per_tick.slow.up(ticks + slip.lost()) + lowest.most(-*back)};
-}
-
-// A site's own hosts have the slack to cover what its anchor's slip lacks. Another site's may not.
-Limit less_unsure(Limit limit, const Row& row, const Evidence& evidence) {
-  const auto same = std::ranges::find(evidence.reports(), row.site, &Report::site);
-  if (same == evidence.reports().end()) return limit;
-  if (limit.ceiling != kNothingProved.ceiling) limit.ceiling -= same->unsure.gained();
-  if (limit.floor != kNothingProved.floor) limit.floor += same->unsure.lost();
-  return limit;
-}
-
-// One of a row's bounds, moved to a report's instant.
-Bound moved(const Bound& bound, const Row& row, const Frame& last, const Evidence& evidence,
-            const Report& report) {
-  Limit best = by_gap(bound.limit, row, bound.horizon, evidence, report.at);
-  if (&bound == &row.own) best = looser(best, by_own_counter(row, evidence, report.at));
-  if (row.site != report.site) best = less_unsure(best, row, evidence);
-  best = looser(best, by_estimates(report, bound.horizon, evidence.rates()));
-  const Row* own = last.row(report.site);
-  if (own && (own->own.horizon >= bound.horizon || planted("slew-from-unchecked-pin"))) {
-    // The site's last pin was checked against these pins, so it is safe to slew from there.
-    best = looser(best, by_gap({own->pin.earliest, own->pin.latest}, *own, bound.horizon, evidence,
-                               report.at));
-  }
-  return {best, bound.horizon};
-}
-
-// All of a row's pins, moved to a report's instant.
-Bound whole_row(const Row& row, const Frame& last, const Evidence& evidence, const Report& report) {
-  std::optional<Bound> all;
-  if (row.legacy) all = moved(*row.legacy, row, last, evidence, report);
-  merge(all, moved(row.own, row, last, evidence, report));
-  return all.value_or(Bound{});
-}
-
-Row repinned(const History& history, const Evidence& evidence, const Plan::Choice& choice,
-             ClusterTime horizon) {
-  const Frame& last = history.frame;
-  const Report& report = evidence.reports()[choice.report];
-  Row row{.site = report.site,
-          .anchor = report.anchor,
-          .at = report.at,
-          .pin = choice.pin,
-          .own = {{choice.pin.latest, choice.pin.earliest}, horizon},
-          .reserve = choice.reserve,
-          .slip = report.slip,
-          .unseen_us = static_cast<uint16_t>(std::min<int64_t>(report.unseen / 1us, UINT16_MAX))};
-  if (history.lost_until) {
-    row.legacy = {by_estimates(report, *history.lost_until, evidence.rates()), *history.lost_until};
-  }
-  const Row* before = last.row(report.site);
-  if (!before || planted("history-forgotten")) return row;
-  if (before->at.oscillator != report.at.oscillator) {
-    row.legacy = whole_row(*before, last, evidence, report);
-    return row;
-  }
-  row.own.limit = tighter(row.own.limit, moved(before->own, *before, last, evidence, report).limit);
-  if (before->legacy) row.legacy = moved(*before->legacy, *before, last, evidence, report);
-  return row;
-}
-
-Result<> check_pins(const History& history, const Evidence& evidence, const Plan& plan) {
-  for (const Plan::Choice& choice : plan.choices) {
-    const Report& report = evidence.reports().at(choice.report);
-    const auto limit = allowed(history, evidence, report);
-    if (!limit) return fail("a report is unrelated to the earlier pins");
-    if (history.not_before != ClusterTime{} && choice.pin.earliest < history.not_before)
-      return fail("a pin lies within an earlier era");
+Result<> check_pins(const Frame& last, const Timeline& line, const Evidence& evidence,
+                    const std::vector<Choice>& choices) {
+  for (const Choice& choice : choices) {
+    const SiteId site = evidence.reports().at(choice.report).site;
+    if (evidence.topology().scopes_of(site)[line.scope] != line.id)
+      return fail("a pin is outside its scope");
     if (choice.pin.crossed()) return fail("a pin's edges cross");
-    if (choice.pin.earliest > limit->ceiling || choice.pin.latest < limit->floor) {
+    if (line.empty() && choice.pin.earliest < last.not_before)
+      return fail("a first pin is not above the reads before it");
+    const auto limit = Proofs(line, evidence, choice.report).allowed();
+    if (!limit) return fail("a report is unrelated to the earlier pins");
+    if (choice.pin.earliest > limit->ceiling || choice.pin.latest < limit->floor)
       return fail("a pin is out of reach of the earlier ones");
-    }
-    for (const Plan::Choice& other : plan.choices) {
+    for (const Choice& other : choices) {
       if (&other == &choice) continue;
-      const Report& peer = evidence.reports().at(other.report);
-      const auto most = room(evidence, report.at, peer.at);
-      if (peer.site == report.site) return fail("a site has two pins");
-      if (!most || choice.pin.earliest > other.pin.latest + *most) {
+      if (other.report == choice.report) return fail("an anchor has two pins");
+      if (evidence.contradict(choice.report, other.report))
+        return fail("a chain of messages ends before it began");
+      const auto most = room(evidence, choice.report, other.report);
+      if (!most || choice.pin.earliest > other.pin.latest + *most)
         return fail("two pins may not overlap");
-      }
     }
   }
   return {};
 }
 
-}  // namespace
-
-std::optional<Limit> allowed(const History& history, const Evidence& evidence,
-                             const Report& report) {
-  Limit limit = kUnlimited;
-  if (history.lost_until) limit = by_estimates(report, *history.lost_until, evidence.rates());
-  for (const Row& row : history.frame.rows) {
-    limit = tighter(limit, whole_row(row, history.frame, evidence, report).limit);
-  }
-  if (limit.ceiling == kNothingProved.ceiling || limit.floor == kNothingProved.floor) {
-    return std::nullopt;
-  }
-  return limit;
-}
-
-// This is stricter than the rule itself, which allows FAST forward and SLOW backward. The surplus
-// lets a site slew from its own pin as if the frame's other pins had all come before it.
-std::optional<Duration> room(const Evidence& evidence, const Instant& low, const Instant& high) {
-  const auto gap = evidence.least_gap(high, low);
-  if (!gap) return std::nullopt;
-  return evidence.rates().cluster_per_real.least(*gap);
-}
-
-Result<Frame> next_frame(const History& history, const Evidence& evidence, const Plan& plan) {
-  const Frame& last = history.frame;
-  if (plan.choices.empty()) return fail("no site can be pinned");
-  if (evidence.contradictory()) return fail("a chain of messages ends before it began");
-  if (plan.hold < 0ns || (plan.hold > 0ns && last.era.slew_ppm < last.era.oscillator_ppm)) {
-    return fail("pins can't hold while oscillators may part faster than they can slew");
-  }
-  if (auto checked = check_pins(history, evidence, plan); !checked)
-    return fail("{}", checked.error());
-
-  Frame next{.era = last.era,
-             .horizon = history.lost_until.value_or(last.horizon) + 1ns,
-             .saved_horizon = last.saved_horizon,
-             .hold = plan.hold};
-  for (const Plan::Choice& choice : plan.choices) {
-    next.horizon = std::max(next.horizon,
-                            choice.pin.latest + evidence.rates().cluster_per_tick.most(plan.hold));
-  }
-  for (const Plan::Choice& choice : plan.choices) {
-    next.rows.push_back(repinned(history, evidence, choice, next.horizon));
-  }
-  const Report& heir = evidence.reports()[plan.choices.front().report];
-  for (const Row& row : last.rows) {
-    if (next.row(row.site)) continue;
-    if (std::ranges::find(plan.retire, row.site) == plan.retire.end()) {
-      next.rows.push_back(row);
-    } else if (!planted("retired-row-forgotten")) {
-      merge(next.rows.front().legacy, whole_row(row, last, evidence, heir));
+// Gives one timeline its new pins, and hands on what its other rows demand.
+class Advance {
+ public:
+  Advance(const Timeline& last, const Evidence& evidence, const std::vector<Choice>& choices,
+          ClusterTime horizon)
+      : last_(&last), topology_(&evidence.topology()), next_{last.scope, last.id, last.lost_until} {
+    for (const Choice& choice : choices) {
+      proofs_.emplace_back(last, evidence, choice.report);
+      next_.rows.push_back(
+          repinned(evidence.reports()[choice.report], choice, proofs_.back(), horizon));
     }
   }
-  std::ranges::sort(next.rows, {}, &Row::site);
-  if (!next.valid() || !std::ranges::all_of(next.rows, &Row::valid)) {
-    return fail("the frame is too large");
+
+  // `crowded`: the frame has no space for rows that wait for good heirs.
+  Timeline finish(bool crowded) && {
+    const auto everywhere = [](const Row&) { return true; };
+    const auto lost = next_.lost_until;
+    if (lost && outlived(everywhere, *lost)) {
+      bequeath(everywhere, [&](const Proofs& heir) { return heir.unknown_up_to(*lost); });
+      next_.lost_until.reset();
+    }
+    for (const Row& row : last_->rows) {
+      if (next_.row(row.at.oscillator)) continue;
+      const auto nearby = [&](const Row& heir) { return heir.site == row.site; };
+      const bool site_left = topology_->scopes_of(row.site)[next_.scope] != next_.id;
+      // Heirs far away lose a long round trip in taking a limit over, so an absent site's rows
+      // wait.
+      if (outlived(nearby, row.own.horizon)) {
+        retire(row, nearby);
+      } else if ((site_left && outlived(everywhere, row.own.horizon)) ||
+                 (crowded && !proofs_.empty())) {
+        retire(row, everywhere);
+      } else {
+        next_.rows.push_back(row);
+      }
+    }
+    return std::move(next_);
   }
+
+ private:
+  Row repinned(const Report& report, const Choice& choice, const Proofs& proofs,
+               ClusterTime horizon) const {
+    Row row{.site = report.site,
+            .anchor = report.anchor,
+            .at = report.at,
+            .pin = choice.pin,
+            .own = {{choice.pin.latest, choice.pin.earliest}, horizon},
+            .reserve = choice.reserve,
+            .skew = choice.skew};
+    if (last_->scope != Scope::cluster) row.dated = report.times.cluster().span();
+    const Row* before = last_->row(report.at.oscillator);
+    if (!before || planted("history-forgotten")) return row;
+    row.own.limit = tighter(row.own.limit, proofs.moved(*before, before->own).limit);
+    if (!before->legacy) return row;
+    // Once its holds have ended it loosens as fast as the row's own limit, and so never binds
+    // again.
+    const Bound legacy = proofs.moved(*before, *before->legacy);
+    if (row.pin.earliest < legacy.horizon || tighter(row.own.limit, legacy.limit) != row.own.limit)
+      row.legacy = legacy;
+    return row;
+  }
+
+  // Whether the holds up to `horizon` are over, and a sound oscillator is among the new rows
+  // chosen.
+  bool outlived(const auto& chosen, ClusterTime horizon) const {
+    const auto fresh = std::span(next_.rows).first(proofs_.size());
+    const auto heir = [&](const Row& row) { return chosen(row) && row.pin.earliest > horizon; };
+    return std::ranges::any_of(fresh, [&](const Row& one) {
+      const auto peer = [&](const Row& row) { return row.site == one.site && heir(row); };
+      return std::cmp_greater_equal(std::ranges::count_if(fresh, peer),
+                                    topology_->witnesses_needed(one.site));
+    });
+  }
+
+  void bequeath(const auto& chosen, const auto& bound_at) {
+    for (size_t heir = 0; heir < proofs_.size(); ++heir) {
+      if (chosen(next_.rows[heir])) merge(next_.rows[heir].legacy, bound_at(proofs_[heir]));
+    }
+  }
+
+  void retire(const Row& row, const auto& chosen) {
+    if (planted("retired-row-forgotten")) return;
+    bequeath(chosen, [&](const Proofs& heir) { return heir.moved(row, row.own); });
+    if (row.legacy)
+      bequeath(chosen, [&](const Proofs& heir) { return heir.moved(row, *row.legacy); });
+  }
+
+  const Timeline* last_;
+  const Topology* topology_;
+  Timeline next_;               // the new rows come first
+  std::vector<Proofs> proofs_;  // one for each of those
+};
+
+// The least that any of the reports puts the cluster's time at.
+std::optional<ClusterTime> time_reached(const std::vector<Report>& reports) {
+  std::optional<ClusterTime> least;
+  for (const Report& report : reports) {
+    if (const auto span = report.times.cluster().span())
+      least = std::min(least.value_or(span->earliest), span->earliest);
+  }
+  return least;
+}
+
+}  // namespace
+
+Frame opened(History history, const std::vector<Report>& reports, const Topology& topology) {
+  Frame frame = std::move(history.frame);
+  frame.not_before = std::max(frame.not_before, history.not_before);
+  if (!frame.timeline(Scope::cluster, kClusterScope))
+    frame.timelines.push_back({Scope::cluster, kClusterScope});
+  if (history.lost_until) {
+    frame.horizon = std::max(frame.horizon, *history.lost_until) + 1ns;
+    for (Timeline& line : frame.timelines) line.lost_until = frame.horizon;
+  }
+  // A scope with no timeline begins anew, unless it may have had one that can still be read.
+  const auto reached = time_reached(reports);
+  const bool unread = reached && *reached >= frame.not_before;
+  for (const Report& report : reports) {
+    for (const Scope scope : kScopes) {
+      const ScopeId id = topology.scopes_of(report.site)[scope];
+      if (id == 0 || frame.timeline(scope, id)) continue;
+      frame.timelines.push_back({scope, id});
+      if (!unread) frame.timelines.back().lost_until = frame.horizon;
+    }
+  }
+  return frame;
+}
+
+Result<Frame> next_frame(const Frame& last, const Evidence& evidence, const Plan& plan) {
+  if (plan.timelines.size() != last.timelines.size() || plan.timelines.front().empty())
+    return fail("no site can be pinned");
+  if (plan.hold < 0ns || (plan.hold > 0ns && last.era.slew_ppm < last.era.oscillator_ppm))
+    return fail("pins can't hold while oscillators may part faster than they can slew");
+  Frame next{last.era,        last.horizon + 1ns, last.saved_horizon,
+             last.not_before, plan.hold,          plan.anchors};
+  size_t rows = 0;
+  for (size_t n = 0; n < last.timelines.size(); ++n) {
+    if (auto checked = check_pins(last, last.timelines[n], evidence, plan.timelines[n]); !checked)
+      return fail("{}", checked.error());
+    rows += last.timelines[n].rows.size();
+    for (const Choice& choice : plan.timelines[n]) {
+      next.horizon = std::max(
+          next.horizon, choice.pin.latest + evidence.rates().cluster_per_tick.most(plan.hold));
+      if (!last.timelines[n].row(evidence.reports()[choice.report].at.oscillator)) ++rows;
+    }
+  }
+  // There is space for every anchor to be replaced twice over.
+  const size_t usual = kScopes.size() * std::max(plan.anchors.size(), last.anchors.size());
+  const bool crowded = rows > std::min(3 * usual + 32, kMostRows);
+  const auto reached = time_reached(evidence.reports());
+  for (size_t n = 0; n < last.timelines.size(); ++n) {
+    const Timeline& line = last.timelines[n];
+    if (plan.timelines[n].empty()) {
+      if (line.rows.empty()) continue;  // `opened` makes it again
+      const ClusterTime unread = beyond_reads(last.era, line.horizon());
+      if (crowded || (reached && *reached >= unread)) {
+        next.not_before = std::max(next.not_before, unread);
+        continue;
+      }
+    }
+    next.timelines.push_back(
+        Advance(line, evidence, plan.timelines[n], next.horizon).finish(crowded));
+    if (!std::ranges::all_of(next.timelines.back().rows, [](const Row& row) {
+          return row.valid() && row.own.limit.valid() && (!row.legacy || row.legacy->limit.valid());
+        }))
+      return fail("a pin is out of range");
+  }
+  if (!next.valid()) return fail("the frame is out of range");
   return next;
 }
 

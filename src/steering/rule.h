@@ -1,45 +1,45 @@
 #pragma once
 
 // The check: is this frame allowed, given the last one and these measurements?
-// All of steering's safety is here. A policy only suggests pins, and can't get a wrong one past it.
+//
+// It guarantees that, in each scope, one time within the rate limits passes through every pin ever
+// committed on a sound oscillator. A policy only suggests pins, and can't get a wrong one past it.
 
 #include <optional>
 #include <vector>
 
 #include "base/result.h"
-#include "steering/evidence.h"
+#include "steering/limits.h"
 
 namespace sc {
 
-// All the pins of an era so far.
+// All that is known of an era so far.
 struct History {
   Frame frame;
-  // Set, in place of any rows, when frames may have been lost: a horizon that none of them passed.
+  // Set when later frames may have been lost: a horizon that none of them passed.
   std::optional<ClusterTime> lost_until;
-  // For an era's first frame: above all that a read of an earlier era can give.
+  // Above all reads of an earlier era, and of any scope that began in a lost frame.
   ClusterTime not_before;
 };
 
+// The frame to build on: it accounts for what was lost, and has a timeline for each scope of each
+// reporting site.
+Frame opened(History history, const std::vector<Report>& reports, const Topology& topology);
+
+struct Choice {
+  size_t report = 0;  // an index into the evidence
+  Span pin;
+  Duration reserve{};
+  Duration skew{};
+};
+
 struct Plan {
-  struct Choice {
-    size_t report = 0;  // an index into the evidence
-    Span pin;
-    Duration reserve{};
-  };
-  std::vector<Choice> choices;
-  std::vector<SiteId> retire;  // sites that lose their row
+  std::vector<std::vector<Choice>> timelines;  // in the order of the opened frame's
+  std::vector<ServerId> anchors;
   Duration hold{};
 };
 
-// What history allows a pin at a report's instant. Nothing, if the report can't be related to it.
-std::optional<Limit> allowed(const History& history, const Evidence& evidence,
-                             const Report& report);
-
-// How far the lower edge of a pin at `low` may lie above the upper edge of one at `high` in the
-// same frame. Nothing, if no chain of messages relates the two.
-std::optional<Duration> room(const Evidence& evidence, const Instant& low, const Instant& high);
-
-// The frame that a plan makes, or why the rule forbids it.
-Result<Frame> next_frame(const History& history, const Evidence& evidence, const Plan& plan);
+// The frame that a plan makes of an opened one, or why the rule forbids it.
+Result<Frame> next_frame(const Frame& last, const Evidence& evidence, const Plan& plan);
 
 }  // namespace sc

@@ -6,28 +6,43 @@
 namespace sc {
 namespace {
 
-// The least width that all sites can share: the worst mean shortfall around any cycle of sites.
+// The least width that all can share: the worst mean shortfall around any cycle, by Karp's method.
 Duration shared_width(const Rooms& room) {
   const size_t count = room.size();
-  Duration worst = 0ns;
-  Rooms walk = room;  // the least room over a walk of `steps` steps
-  for (size_t steps = 2; steps <= count; ++steps) {
-    Rooms longer(count, std::vector(count, Duration::max()));
-    for (size_t i = 0; i < count; ++i) {
-      for (size_t j = 0; j < count; ++j) {
-        for (size_t via = 0; via < count; ++via) {
-          longer[i][j] = std::min(longer[i][j], walk[i][via] + room[via][j]);
-        }
-      }
-      worst = std::max(worst, -longer[i][i] / static_cast<int64_t>(steps) + 1ns);
+  // walk[n][j]: the least room over n steps that end at j.
+  Rooms walk(count + 1, std::vector(count, Duration::max()));
+  walk[0].assign(count, 0ns);
+  for (size_t steps = 1; steps <= count; ++steps) {
+    for (size_t j = 0; j < count; ++j) {
+      for (size_t via = 0; via < count; ++via)
+        walk[steps][j] = std::min(walk[steps][j], walk[steps - 1][via] + room[via][j]);
     }
-    walk = std::move(longer);
+  }
+  Duration worst = 0ns;
+  for (size_t j = 0; j < count; ++j) {
+    Duration mean = Duration::min();
+    for (size_t steps = 0; steps < count; ++steps)
+      mean =
+          std::max(mean, (walk[count][j] - walk[steps][j]) / static_cast<int64_t>(count - steps));
+    worst = std::max(worst, 1ns - mean);
   }
   return worst;
 }
 
-// Centers that need no more than the shared width. Each site's shortest paths give two sets of
-// such centers, one at each extreme; their mean is one too, and moves least with the jitter.
+}  // namespace
+
+std::vector<Duration> midpoints(const Rooms& room) {
+  const size_t count = room.size();
+  std::vector<Duration> centers(count);
+  for (size_t i = 0; i < count; ++i) {
+    for (size_t j = 0; j < count; ++j) centers[i] += room[i][j] - room[j][i];
+    centers[i] /= static_cast<int64_t>(2 * count);
+  }
+  return centers;
+}
+
+// Each anchor's shortest paths give two sets of such centers, one at each extreme. Their mean is
+// one too, and moves least with the jitter.
 std::vector<Duration> best_centers(const Rooms& room) {
   const size_t count = room.size();
   const Duration width = shared_width(room);
@@ -41,26 +56,19 @@ std::vector<Duration> best_centers(const Rooms& room) {
         path[i][j] = std::min(path[i][j], path[i][via] + path[via][j]);
     }
   }
-  std::vector<Duration> centers(count);
-  for (size_t i = 0; i < count; ++i) {
-    for (size_t j = 0; j < count; ++j) centers[i] += path[i][j] - path[j][i];
-    centers[i] /= static_cast<int64_t>(2 * count);
-  }
-  return centers;
+  return midpoints(path);
 }
 
-}  // namespace
-
-std::vector<Band> narrowest_shape(const Rooms& room, const std::vector<Duration>& reserve) {
+std::vector<Band> bands_at(const std::vector<Duration>& centers, const Rooms& room,
+                           const std::vector<Duration>& reserve) {
   const size_t count = room.size();
-  const std::vector<Duration> center = best_centers(room);
-  // What the half-widths of two sites must add up to.
+  // What the half-widths of two bands must add up to.
   const auto need = [&](size_t i, size_t j) {
-    return std::max(center[i] - center[j] - room[i][j], center[j] - center[i] - room[j][i]);
+    return std::max(centers[i] - centers[j] - room[i][j], centers[j] - centers[i] - room[j][i]);
   };
   std::vector<Band> bands(count);
   for (size_t i = 0; i < count; ++i) {
-    bands[i] = {center[i], reserve[i]};
+    bands[i] = {centers[i], reserve[i]};
     for (size_t j = 0; j < count; ++j) {
       if (j != i) bands[i].half_width = std::max(bands[i].half_width, need(i, j) / 2 + 1ns);
     }
@@ -77,6 +85,24 @@ std::vector<Band> narrowest_shape(const Rooms& room, const std::vector<Duration>
     }
   }
   return bands;
+}
+
+std::vector<Band> fitted(std::vector<std::optional<Band>> bands, const Rooms& room) {
+  std::vector<Band> all;
+  for (size_t i = 0; i < bands.size(); ++i) {
+    Duration low = Duration::max();
+    Duration high = Duration::min();
+    for (size_t j = 0; j < bands.size(); ++j) {
+      const std::optional<Band>& other = bands[j];
+      if (!other) continue;
+      low = std::min(low, other->center + other->half_width + room[i][j]);
+      high = std::max(high, other->center - other->half_width - room[j][i]);
+    }
+    all.push_back(
+        bands[i].value_or(Band{low + (high - low) / 2, std::max((high - low) / 2 + 1ns, 0ns)}));
+    bands[i] = all.back();
+  }
+  return all;
 }
 
 }  // namespace sc

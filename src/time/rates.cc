@@ -22,6 +22,7 @@ Rates::Rates(uint32_t oscillator_ppm, uint32_t slew_ppm) {
   const __int128_t fast = over * (kOne + slew_ppm);
   real_per_tick = {{kOne, over}, {kOne, under}};
   cluster_per_real = {{slow, kOne * kOne}, {fast, kOne * kOne}};
+  real_per_cluster = {{kOne * kOne, fast}, {kOne * kOne, slow}};
   cluster_per_tick = {{slow, kOne * over}, {fast, kOne * under}};
   held_per_tick = {{kOne - slew_ppm, kOne}, {kOne + slew_ppm, kOne}};
   held_per_real = {{over * (kOne - slew_ppm), kOne * kOne},

@@ -54,7 +54,8 @@ struct Rates {
 
   RateRange real_per_tick;     // 1/(1+rho) to 1/(1-rho)
   RateRange cluster_per_real;  // SLOW = (1-rho)(1-beta) to FAST = (1+rho)(1+beta)
-  RateRange cluster_per_tick;  // the product of the two: spans widen by this
+  RateRange real_per_cluster;  // the inverse of that
+  RateRange cluster_per_tick;  // the product of the first two: spans widen by this
   RateRange held_per_tick;     // 1-beta to 1+beta: the edges of a pin while it holds
   RateRange held_per_real;     // the fastest that such a lower edge runs, to the slowest upper one
 };

@@ -71,20 +71,19 @@ TEST(Steer, GoesWhereItIsSentAndComesBack) {
 TEST(Settings, ChangeLiveAndReachTheHosts) {
   const TestCluster cluster({.servers = 6, .hosts = 2, .sites = 2, .drift_ppm = 100});
   const OrderWatch watch(cluster);
-  const auto anchored = [&](bool wanted) {
-    return eventually(
-        [&] { return cluster.status().at("sites").at(1).at("anchor").is_string() == wanted; });
+  const auto favoured = [&](const std::vector<std::string>& sites) {
+    return eventually([&] { return cluster.status().at("settings").at("anchor_sites") == sites; });
   };
   ASSERT_TRUE(ended(cluster.admin({"settings", "set", "--anchor-sites", "a", "--poll-ms", "100",
                                    "--place", "a,40.5,-74.25"}),
                     0));
-  EXPECT_TRUE(anchored(false));
+  EXPECT_TRUE(favoured({"a"}));
   EXPECT_TRUE(eventually([&] {
     return spanclock({"why", "--json", "--page", cluster.page()}).json().at("poll_ns") ==
            100'000'000;
   }));
   ASSERT_TRUE(ended(cluster.admin({"settings", "set", "--anchor-all-sites"}), 0));
-  EXPECT_TRUE(anchored(true));
+  EXPECT_TRUE(favoured({}));
   const auto settings = cluster.admin({"settings", "show", "--json"}).json();
   EXPECT_EQ(settings.at("places").at(0).at("longitude"), -74.25);
   EXPECT_EQ(settings.at("host_poll_ns"), 100'000'000);

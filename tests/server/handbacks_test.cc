@@ -44,10 +44,13 @@ class HandingBack : public testing::Test {
            agreed->estimates.cluster()->basis == kTrue - 1s;
   }
 
-  Frame frame{.era = kEra,
-              .horizon = kTrue - 1s,
-              .saved_horizon = kTrue + 3s,
-              .rows = {{.site = kSite, .pin = {kTrue - 2s, kTrue - 2s + 2ms}, .reserve = 1ms}}};
+  Frame frame{
+      .era = kEra,
+      .horizon = kTrue - 1s,
+      .saved_horizon = kTrue + 3s,
+      .timelines = {
+          {.id = kClusterScope,
+           .rows = {{.site = kSite, .pin = {kTrue - 2s, kTrue - 2s + 2ms}, .reserve = 1ms}}}}};
   // Its wall clock is right.
   Handbacks::Known known{.frame = &frame,
                          .backing = {.wall = kTrue.time_since_epoch() + 1s},
@@ -258,7 +261,7 @@ TEST_F(HandingBack, OneHostThatClaimsAWideSpanNeitherRaisesTheBasisNorVetoes) {
 
 TEST_F(HandingBack, OneStaleHostDoesNotDecideForAServerWhoseFrameIsOld) {
   frame.horizon = frame.saved_horizon = kTrue - 5s;  // as its disk had it before a reboot
-  frame.rows.front().pin = {kTrue - 6s, kTrue - 6s + 2ms};
+  frame.timelines.front().rows.front().pin = {kTrue - 6s, kTrue - 6s + 2ms};
   add_hosts(14);
   Handback wild = from_host(1, 500ms);
   wild.times.cluster().basis = kTrue - 6s;

@@ -12,11 +12,11 @@ using testing::Lt;
 class Regional : public testing::TestWithParam<uint64_t> {
  protected:
   void SetUp() override { world.run(20s); }
-  void TearDown() override { EXPECT_LE(world.oracle().worst_excess(), 0.01); }
+  void TearDown() override { EXPECT_LE(world.worst_excess(), 0.01); }
   // In microseconds, which print readably.
-  std::vector<int64_t> widest(Duration length) {
+  std::vector<int64_t> widest(Duration length, Scope scope = Scope::cluster) {
     std::vector<int64_t> all;
-    for (const Duration width : world.run(length)) all.push_back(width / 1us);
+    for (const Duration width : world.run(length, scope)) all.push_back(width / 1us);
     return all;
   }
 
@@ -27,11 +27,11 @@ class Regional : public testing::TestWithParam<uint64_t> {
 
 TEST_P(Regional, SitesShareTheLongestRoundTrip) { EXPECT_THAT(widest(20s), Each(Lt(4080))); }
 
-TEST_P(Regional, OneAnchorLeavesItAllToTheFarSite) {
-  world.unanchored = {1, 2, 3};
-  world.run(40s);
+TEST_P(Regional, AFavouredSiteLeavesItAllToTheFarOne) {
+  world.favour(0);
+  world.run(80s);
   const auto widths = widest(5s);
-  EXPECT_LT(widths[0], 20);
+  EXPECT_LT(widths[0], 30);  // a quarter of its own round trip, and a frame's drift
   EXPECT_GT(widths[3], 7400);
 }
 
@@ -84,6 +84,57 @@ TEST_P(Regional, AFormerAnchorsPinsEarnCreditForAGapToo) {
   EXPECT_THAT(widest(5s), Each(Lt(4400)));
 }
 
+TEST_P(Regional, EachScopeHasItsOwnGeography) {
+  EXPECT_THAT(widest(10s, Scope::site), Each(Lt(35)));
+  const auto region = widest(10s, Scope::region);
+  EXPECT_LT(std::max(region[0], region[1]), 330);
+}
+
+TEST_P(Regional, ASiteThatReturnsWidensNoOther) {
+  // Unequal one-way delays, so that the best places for three sites are not the best for four.
+  world = World(
+      one_way(4, {{{0, 1}, 1}, {{0, 2}, 6}, {{1, 2}, 6}, {{0, 3}, 15}, {{1, 3}, 15}, {{2, 3}, 16}},
+              0.6),
+      0, GetParam());
+  world.wall_error = 1s;
+  world.run(20s);
+  world.wall_error = 2s;
+  const auto before = widest(10s);
+  world.cut_off = {3};
+  world.run(30s);
+  world.cut_off.clear();
+  world.run(100ms);
+  const auto after = widest(10s);
+  for (size_t site = 0; site < 4; ++site) EXPECT_LT(after[site] - before[site], 100) << site;
+}
+
+TEST_P(Regional, ASitesScopeStartsAgainFromTheClustersTime) {
+  world.reboot(3, false);
+  world.lose_frames();
+  world.run(500ms);
+  EXPECT_LT(widest(1s, Scope::site)[3], 30'000);
+  world.run(600s);
+  EXPECT_LT(widest(1s, Scope::site)[3], 35);
+}
+
+TEST_P(Regional, ALiarOfAnySizeOrRateCostsTheOthersLittle) {
+  world.liars = true;
+  for (const auto& [jump, ppm] : std::vector<std::pair<Duration, double>>{{50us, 100},
+                                                                          {-2ms, 100},
+                                                                          {1h, -100},
+                                                                          {0s, 150},
+                                                                          {0s, -300},
+                                                                          {0s, 1000},
+                                                                          {0s, -20'000}}) {
+    world.lie(3, jump, ppm);
+    // Servers would have outvoted it by then, and the steerer stopped pinning it.
+    EXPECT_THAT(widest(2s), Each(Lt(4250))) << jump.count() << " ns, " << ppm << " ppm";
+    EXPECT_LT(world.frame().horizon - world.frame().highest_pin(Scope::cluster, kClusterScope), 2s);
+    world.lie(3, 0s, 100);
+    EXPECT_THAT(widest(20s), Each(Lt(4250))) << jump.count() << " ns, " << ppm << " ppm";
+  }
+}
+
 TEST_P(Regional, TimeFollowsTheWallClocks) {
   world.wall_error = 5ms;
   // Catching up at full lean may cost 0.1 ms; keeping up costs nothing.
@@ -91,6 +142,7 @@ TEST_P(Regional, TimeFollowsTheWallClocks) {
   EXPECT_THAT(widest(50s), Each(Lt(4080)));
   // The full lean, 300 ppm, comes at 4 ms. So a third of that offsets the worst oscillator.
   EXPECT_LT(std::chrono::abs(world.ahead_of_wall()) / 1us, 1400);
+  EXPECT_LT(std::chrono::abs(world.ahead_of_wall(Scope::site) - world.ahead_of_wall()) / 1us, 1400);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Regional, testing::Range<uint64_t>(0, 4));

@@ -15,9 +15,10 @@ constexpr long double kFast = (1 + kRho) * (1 + kBeta);
 constexpr long double kSlow = (1 - kRho) * (1 - kBeta);
 constexpr long double kStep = World::kPeriod.count();
 constexpr ClusterTime kStart{1000h};
-constexpr Duration kLocalDelay = 20us;
+constexpr size_t kLiar = World::kAnchors - 1;
 
 std::string name_of(size_t site) { return std::to_string(site); }
+std::string name_of(size_t site, size_t server) { return name_of(site) + '-' + name_of(server); }
 long double number(auto time) { return time.time_since_epoch().count(); }
 Duration nanos(long double count) { return Duration{std::llround(count)}; }
 
@@ -37,7 +38,7 @@ void PinOracle::settle() {
 
 Delays one_way(size_t sites, const std::map<std::pair<size_t, size_t>, double>& round_trips_ms,
                double share) {
-  Delays delays(sites, std::vector(sites, kLocalDelay));
+  Delays delays(sites, std::vector(sites, 0ns));
   for (const auto& [pair, trip] : round_trips_ms) {
     delays[pair.first][pair.second] = nanos(trip * share * 1e6);
     delays[pair.second][pair.first] = nanos(trip * (1 - share) * 1e6);
@@ -50,189 +51,270 @@ World::World(Delays delays, double floor_share, uint64_t seed)
       random_(seed),
       history_{{.era = {1, 100, 150, 250ms}}},
       rates_(history_.frame.era.rates()) {
+  roster_.settings.regions = {{"near", {name_of(0), name_of(1)}}};
   for (size_t site = 0; site < delays_.size(); ++site) {
-    anchor_.push_back(add_node(site));
-    standby_.push_back(add_node(site));
+    for (size_t server = 0; size_t& node : seats_.emplace_back()) {
+      roster_.members.push_back({name_of(site, server), name_of(site)});
+      node = add_node(site, server++);
+    }
     for (size_t other = 0; other < site; ++other) {
       const Duration least = std::min(delays_[site][other], delays_[other][site]);
-      settings_.floors.push_back({name_of(site), name_of(other),
-                                  nanos(floor_share * static_cast<long double>(least.count()))});
+      roster_.settings.floors.push_back(
+          {name_of(site), name_of(other),
+           nanos(floor_share * static_cast<long double>(least.count()))});
+    }
+  }
+  topology_ = Topology(roster_);
+}
+
+size_t World::add_node(size_t site, size_t server) {
+  nodes_.push_back(
+      {site, server, 1 + (random_.below(2) == 0 ? kRho : -kRho), random_.fraction() * 1e12L});
+  return nodes_.size() - 1;
+}
+
+void World::kill_anchor(size_t site, size_t seat) {
+  Seats& seats = seats_[site];
+  seats[seat] = std::exchange(seats.back(), add_node(site, nodes_[seats[seat]].server));
+}
+
+void World::reboot(size_t site, bool hosts_survive) {
+  PerScope<std::optional<Estimate>> kept;
+  for (const Scope scope : kScopes) kept[scope] = outvoted_by(site, scope);
+  for (size_t& node : seats_[site]) {
+    node = add_node(site, nodes_[node].server);
+    for (const Scope scope : kScopes) {
+      const auto& span = kept[scope];
+      if (span && hosts_survive)
+        nodes_[node].home[scope] = {ticks(node, 0), span->span.padded(2 * local_delay + 2ns),
+                                    span->basis};
     }
   }
 }
 
-size_t World::add_node(size_t site) {
-  nodes_.push_back({site, 1 + (random_.below(2) == 0 ? kRho : -kRho), random_.fraction() * 1e12L});
-  return nodes_.size() - 1;
+void World::lose_frames() {
+  if (!saved_) return;
+  history_.lost_until = history_.lost_until.value_or(history_.frame.horizon);
+  history_.frame = *saved_;
 }
 
-void World::kill_anchor(size_t site) {
-  anchor_[site] = std::exchange(standby_[site], add_node(site));
-}
-
-void World::reboot(size_t site) {
-  const size_t host = standby_[site];
-  anchor_[site] = add_node(site);
-  standby_[site] = add_node(site);
-  if (auto kept = held(host, ticks(host, 0), true)) {
-    kept->as_of = ticks(anchor_[site], 0);
-    kept->span = kept->span.padded(kLocalDelay);
-    nodes_[anchor_[site]].home = kept;
+void World::lie(size_t site, Duration jump, double ppm) {
+  for (const size_t index : seats_[site]) {
+    Node& node = nodes_[index];
+    if (node.server != kLiar) continue;
+    node.lied = true;
+    node.ticks += static_cast<long double>(jump.count());
+    node.rate = 1 + ppm * 1e-6L;
   }
 }
 
-void World::lose_frames() {
-  if (history_.frame.rows.empty()) return;
-  history_.lost_until = history_.frame.horizon;
-  history_.frame.rows.clear();
+void World::favour(size_t site) {
+  roster_.settings.anchor_sites = {name_of(site)};
+  topology_ = Topology(roster_);
 }
 
 LocalTime World::ticks(size_t node, long double after) const {
   return LocalTime{nanos(nodes_[node].ticks + after * nodes_[node].rate)};
 }
 
-std::optional<Estimate> World::held(size_t node, LocalTime at, bool home_only) const {
+std::optional<Estimate> World::held(size_t node, Scope scope, LocalTime at) const {
   std::optional<Estimate> all;
   const auto add = [&](const Estimate& estimate) {
     const Estimate there{at, estimate.at(at, rates_), estimate.basis};
     all = all ? narrowed(*all, there, rates_) : there;
+    if (all->span.crossed()) all = there;  // only on a liar
   };
   const Node& self = nodes_[node];
-  if (self.home) add(*self.home);
-  for (const Pin& pin : self.holding) add(pin.estimate(at, rates_));
-  if (self.away && !home_only) add(*self.away);
+  if (const auto& home = self.home[scope]) add(*home);
+  for (const Pin& pin : self.holding) {
+    if (pin.scope == scope) add(pin.estimate(at, rates_));
+  }
   return all;
 }
 
-Duration World::flight(size_t from, size_t to) {
-  const size_t a = nodes_[from].site;
-  const size_t b = nodes_[to].site;
-  const double extra = a == b ? 0 : std::min(-std::log(1 - random_.fraction()), 10.0);
-  return delays_[a][b] + nanos(extra * static_cast<double>(jitter.count()));
+// What a host with no delay would get.
+std::optional<Estimate> World::outvoted_by(size_t site, Scope scope) const {
+  std::vector<Estimate> sources;
+  for (const size_t node : seats_[site]) {
+    if (const auto estimate = held(node, scope, ticks(node, 0)))
+      sources.push_back({{}, estimate->span, estimate->basis});
+  }
+  return borne_out(sources, 2, {}, rates_);
 }
 
-void World::poll(size_t from, size_t to) {
-  const auto there = static_cast<long double>(flight(from, to).count());
-  const long double back = there + static_cast<long double>(flight(to, from).count());
-  Node& asker = nodes_[from];
-  const SiteId site = id_of(name_of(nodes_[to].site));
+Link World::measure(size_t from, size_t to) {
+  const auto flight = [&](size_t a, size_t b) {
+    const double extra = a == b ? 0 : std::min(-std::log(1 - random_.fraction()), 10.0);
+    return static_cast<long double>((a == b ? local_delay : delays_[a][b]).count()) +
+           extra * static_cast<double>(jitter.count());
+  };
+  const long double there = flight(nodes_[from].site, nodes_[to].site);
+  const long double back = there + flight(nodes_[to].site, nodes_[from].site);
   const Link exchange{to + 1,
-                      site,
                       {ticks(from, 0) - 1ns, ticks(to, there) + 1ns},
                       {ticks(to, there) - 1ns, ticks(from, back) + 1ns}};
-  asker.links.try_emplace(to, exchange).first->second.absorb(exchange, rates_);
-
-  const bool local = asker.site == nodes_[to].site;
-  const auto given = held(to, exchange.out.received, local);
-  if (!given) return;
-  const Estimate news =
-      learn(answer(*given, exchange.out.received, exchange.back.sent, rates_), exchange.out.sent,
-            exchange.back.received, settings_.floor(id_of(name_of(asker.site)), site), rates_);
-  auto& kept = local ? asker.home : asker.away;
-  kept = kept ? narrowed(*kept, news, rates_) : news;
+  Link& link = nodes_[from].links.try_emplace(to, exchange).first->second;
+  if (link.contradicts(exchange, rates_)) link = exchange;
+  link.absorb(exchange, rates_);
+  return exchange;
 }
 
-void World::poll_all() {
-  for (size_t site = 0; site < anchor_.size(); ++site) {
-    poll(standby_[site], anchor_[site]);
-    for (size_t other = 0; other < anchor_.size(); ++other) {
-      if (other != site && !cut_off.contains(site) && !cut_off.contains(other)) {
-        poll(anchor_[site], anchor_[other]);
-      }
+void World::poll_site(size_t from, size_t site) {
+  Node& asker = nodes_[from];
+  const bool local = asker.site == site;
+  const Duration floor = topology_.floor(id_of(name_of(asker.site)), id_of(name_of(site)));
+  PerScope<std::vector<Estimate>> told;
+  for (const size_t to : std::span(seats_[site]).first(kAnchors)) {
+    if (to == from) continue;
+    const Link link = measure(from, to);
+    for (const Scope scope : kScopes) {
+      const auto given =
+          local || scope == Scope::cluster ? held(to, scope, link.out.received) : std::nullopt;
+      if (given)
+        told[scope].push_back(learn(answer(*given, link.out.received, link.back.sent, rates_),
+                                    link.out.sent, link.back.received, floor, rates_));
     }
   }
+  for (const Scope scope : kScopes) {
+    const auto news = borne_out(told[scope], 2, ticks(from, 0), rates_);
+    if (!news || news->span.crossed()) continue;
+    auto& kept = local ? asker.home[scope] : asker.away;
+    kept = narrowed(kept.value_or(*news), *news, rates_);
+    if (kept->span.crossed()) kept = news;
+  }
 }
 
-Report World::report(size_t site, long double after) const {
-  const size_t node = anchor_[site];
-  Report made{id_of(name_of(site)), node + 1, {node + 1, ticks(node, after)}};
-  for (const bool home_only : {true, false}) {
-    if (const auto estimate = held(node, made.at.ticks, home_only))
-      made.estimates.push_back(*estimate);
+Report World::report(size_t index, long double after) const {
+  const Node& node = nodes_[index];
+  Report made{id_of(name_of(node.site)),
+              id_of(name_of(node.site, node.server)),
+              {index + 1, ticks(index, after)}};
+  for (const Scope scope : kScopes) {
+    made.times[scope].id = topology_.scopes_of(made.site)[scope];
+    if (const auto estimate = held(index, scope, made.at.ticks))
+      made.times[scope].estimates.push_back(*estimate);
   }
-  for (const auto& [peer, link] : nodes_[node].links) made.links.push_back(link);
+  if (node.away)
+    made.times.cluster().estimates.push_back(
+        {made.at.ticks, node.away->at(made.at.ticks, rates_), node.away->basis});
+  for (const auto& [peer, link] : node.links) made.links.push_back(link);
   made.wall = kStart + nanos(real_ + after) + wall_error;
   return made;
 }
 
-Plan World::choose(const Evidence& evidence) {
-  Aims aims{.hold = hold, .lean = lean};
-  for (size_t site = 0; site < anchor_.size(); ++site) {
-    if (!unanchored.contains(site)) aims.sites.push_back(id_of(name_of(site)));
+std::vector<Choice> World::choose(const Frame& last, const Timeline& line,
+                                  const Evidence& evidence) {
+  std::vector<Choice> choices = plan_pins(last, line, evidence, lean);
+  if (pins == Pins::policy || choices.empty() || line.empty()) return choices;
+  if (pins == Pins::one_at_its_limit) choices = {choices[random_.below(choices.size())]};
+  const bool up = pins == Pins::one_at_its_limit ? random_.below(2) == 0 : wall_error > 0ns;
+  for (Choice& choice : choices) {
+    const Limit limit = Proofs(line, evidence, choice.report).allowed().value_or(Limit{});
+    choice.pin = up ? Span{limit.ceiling, std::max(limit.ceiling, limit.floor)}
+                    : Span{std::min(limit.ceiling, limit.floor), limit.floor};
   }
-  Plan plan = plan_frame(history_, evidence, aims);
-  if (!greedy || plan.choices.empty() || history_.frame.rows.empty()) return plan;
-  plan.choices = {plan.choices[random_.below(plan.choices.size())]};
-  const Limit limit =
-      allowed(history_, evidence, evidence.reports()[plan.choices[0].report]).value_or(Limit{});
-  plan.choices[0].pin = random_.below(2) == 0
-                            ? Span{limit.ceiling, std::max(limit.ceiling, limit.floor)}
-                            : Span{std::min(limit.ceiling, limit.floor), limit.floor};
-  return plan;
+  for (Choice& low : choices) {
+    for (Choice& high : choices) {
+      const Duration most = room(evidence, low.report, high.report).value_or(0ns);
+      if (up) high.pin.latest = std::max(high.pin.latest, low.pin.earliest - most);
+      if (!up) low.pin.earliest = std::min(low.pin.earliest, high.pin.latest + most);
+    }
+  }
+  return choices;
 }
 
 void World::steer() {
   std::vector<Report> reports;
-  for (size_t site = 0; site < anchor_.size(); ++site) {
-    if (cut_off.contains(site) || unanchored.contains(site)) continue;
-    reports.push_back(report(site, kStep * (0.7 + 0.25 * random_.fraction())));
+  Plan plan{.hold = hold};
+  for (size_t site = 0; site < seats_.size(); ++site) {
+    for (const size_t node : std::span(seats_[site]).first(kAnchors)) {
+      Report made = report(node, kStep * (0.7 + 0.25 * random_.fraction()));
+      plan.anchors.push_back(made.anchor);
+      if (!cut_off.contains(site) && random_.fraction() >= silent)
+        reports.push_back(std::move(made));
+    }
   }
-  const Evidence evidence(history_.frame, std::move(reports), &settings_);
-  const Plan plan = choose(evidence);
-  if (plan.choices.empty()) return;
-  const auto frame = next_frame(history_, evidence, plan);
+  const Frame last = opened(history_, reports, topology_);
+  const Evidence evidence(last, std::move(reports), topology_, true);
+  for (const Timeline& line : last.timelines)
+    plan.timelines.push_back(choose(last, line, evidence));
+  if (plan.timelines.front().empty()) return;
+  const auto frame = next_frame(last, evidence, plan);
   if (!frame) {
     ++refused_;
     return;
   }
+  if (history_.lost_until || frame->timelines.size() != history_.frame.timelines.size() ||
+      rounds_ % 50 == 0)
+    saved_ = *frame;
   history_ = {*frame};
-  for (const Row& row : frame->rows) {
-    if (row.own.horizon != frame->horizon) continue;
-    nodes_[row.anchor - 1].holding.push_back(
-        {frame->era, row.at, row.pin, frame->hold, frame->horizon});
+  for (const Timeline& line : frame->timelines) {
+    for (const Row& row : line.rows) {
+      if (!frame->is_fresh(row)) continue;
+      nodes_[row.at.oscillator - 1].holding.push_back(
+          {line.scope, line.id, frame->era, row.at, row.pin, frame->hold, frame->horizon});
+    }
   }
 }
 
-// Shows the oracle every corner of every hold in this step, on dead oscillators too.
+// Shows the oracle every corner of every sound hold in this step, on dead oscillators too.
 void World::advance() {
   for (size_t index = 0; index < nodes_.size(); ++index) {
     Node& node = nodes_[index];
     const LocalTime end = ticks(index, kStep) - 1ns;
+    const bool sound = node.server != kLiar || !liars;
     for (const Pin& pin : node.holding) {
       for (const LocalTime corner : {pin.at.ticks, std::min(pin.at.ticks + pin.hold, end)}) {
         const long double after = (number(corner) - node.ticks) / node.rate;
-        if (after >= 0) oracle_.show(real_ + after, pin.estimate(corner, rates_).span);
+        if (sound && after >= 0)
+          oracles_[{pin.scope, pin.id}].show(real_ + after, pin.estimate(corner, rates_).span);
       }
     }
-    if (!node.holding.empty()) node.home = held(index, end, true);
-    std::erase_if(node.holding, [&](const Pin& pin) { return pin.at.ticks + pin.hold <= end; });
+    for (const Scope scope : kScopes) {
+      if (!node.holding.empty()) node.home[scope] = held(index, scope, end);
+    }
+    std::erase_if(node.holding, [&](const Pin& pin) {
+      return pin.at.ticks + pin.hold <= end || pin.at.ticks > end;
+    });
     node.ticks += kStep * node.rate;
-    if (random_.fraction() < flip) node.rate = 2 - node.rate;
+    if (!node.lied && random_.fraction() < flip) node.rate = 2 - node.rate;
   }
-  oracle_.settle();
+  for (auto& scope : oracles_) scope.second.settle();
   real_ += kStep;
 }
 
-std::vector<Duration> World::run(Duration length) {
-  std::vector<Duration> widest(anchor_.size());
+std::vector<Duration> World::run(Duration length, Scope scope) {
+  std::vector<Duration> widest(seats_.size());
   for (auto steps = length / kPeriod; steps > 0; --steps) {
-    poll_all();
+    for (size_t from = 0; from < seats_.size(); ++from) {
+      for (size_t to = 0; to < seats_.size(); ++to) {
+        if (from != to && (cut_off.contains(from) || cut_off.contains(to))) continue;
+        for (const size_t node : std::span(seats_[from]).first(kAnchors + (from == to ? 1 : 0)))
+          poll_site(node, to);
+      }
+    }
     if (++rounds_ > 8 && steering) steer();
     advance();
     for (size_t site = 0; site < widest.size(); ++site)
-      widest[site] = std::max(widest[site], half_width(site));
+      widest[site] = std::max(widest[site], half_width(site, scope));
   }
   return widest;
 }
 
-Duration World::half_width(size_t site) const {
-  const auto estimate = held(anchor_[site], ticks(anchor_[site], 0), false);
+Duration World::half_width(size_t site, Scope scope) const {
+  const auto estimate = outvoted_by(site, scope);
   return estimate ? estimate->span.half_width() : Duration::max();
 }
 
-Duration World::ahead_of_wall() const {
-  return held(anchor_[0], ticks(anchor_[0], 0), false).value_or(Estimate{}).span.center() -
+Duration World::ahead_of_wall(Scope scope) const {
+  return outvoted_by(0, scope).value_or(Estimate{}).span.center() -
          (kStart + nanos(real_) + wall_error);
+}
+
+long double World::worst_excess() const {
+  long double worst = -std::numeric_limits<long double>::infinity();
+  for (const auto& scope : oracles_) worst = std::max(worst, scope.second.worst_excess());
+  return worst;
 }
 
 }  // namespace sc::test

@@ -1,8 +1,9 @@
 #pragma once
 
 // Oscillators and messages for the steering rule to run in, with an oracle that knows real time.
-// Frames commit at once, and each site has an anchor and one standby.
+// Frames commit at once. Each site has three anchors and a standby, and sites 0 and 1 are a region.
 
+#include <array>
 #include <limits>
 #include <map>
 #include <optional>
@@ -41,64 +42,85 @@ Delays one_way(size_t sites, const std::map<std::pair<size_t, size_t>, double>& 
 class World {
  public:
   static constexpr Duration kPeriod = 50ms;
+  static constexpr size_t kAnchors = 3;
+
+  // What the check is offered.
+  enum class Pins : uint8_t {
+    policy,
+    one_at_its_limit,
+    all_at_their_limits,
+  };
 
   World(Delays delays, double floor_share, uint64_t seed);
 
-  // Each site's greatest half-width at its anchor.
-  std::vector<Duration> run(Duration length);
-  void kill_anchor(size_t site);
-  // All of a site's oscillators go; the new anchor has only the span that a host kept.
-  void reboot(size_t site);
+  // Each site's greatest half-width, by the second-best edges of its anchors.
+  std::vector<Duration> run(Duration length, Scope scope = Scope::cluster);
+  // The standby takes its place, and it comes back as the standby with a new oscillator.
+  void kill_anchor(size_t site, size_t seat = 0);
+  // All of a site's oscillators go. The new ones have only the spans that hosts kept, if any.
+  void reboot(size_t site, bool hosts_survive = true);
   void lose_frames();
-  Duration half_width(size_t site) const;
-  Duration ahead_of_wall() const;
-  const PinOracle& oracle() const { return oracle_; }
+  // One server in each site may lie. It begins as the last anchor.
+  void lie(size_t site, Duration jump, double ppm);
+  void favour(size_t site);
+
+  Duration half_width(size_t site, Scope scope = Scope::cluster) const;
+  Duration ahead_of_wall(Scope scope = Scope::cluster) const;
+  // The oracle's, over the pins of sound oscillators in every scope.
+  long double worst_excess() const;
   size_t refused() const { return refused_; }
+  const Frame& frame() const { return history_.frame; }
 
   Duration jitter = 100us;
+  Duration local_delay = 20us;
   Duration hold = 500ms;
-  double flip = 0;  // chance per frame that an oscillator changes the sign of its drift
+  double flip = 0;    // chance per frame that an oscillator changes the sign of its drift
+  double silent = 0;  // chance that a report is lost
   bool steering = true;
-  bool greedy = false;  // pin one site at a time, as far out as the check allows
+  bool liars = false;  // the oracle ignores the servers that may lie
+  Pins pins = Pins::policy;
   Duration wall_error{};
   Duration lean = kPeriod * 300 / 1'000'000;
   std::set<size_t> cut_off;
-  std::set<size_t> unanchored;
 
  private:
   struct Node {
     size_t site = 0;
+    size_t server = 0;  // within the site
     long double rate = 1;
     long double ticks = 0;
-    std::optional<Estimate> home;
+    bool lied = false;
+    PerScope<std::optional<Estimate>> home;
     std::optional<Estimate> away;
     std::map<size_t, Link> links;
     std::vector<Pin> holding;
   };
+  using Seats = std::array<size_t, kAnchors + 1>;  // nodes; the last is the standby
 
-  size_t add_node(size_t site);
+  size_t add_node(size_t site, size_t server);
   LocalTime ticks(size_t node, long double after) const;
-  std::optional<Estimate> held(size_t node, LocalTime at, bool home_only) const;
-  Duration flight(size_t from, size_t to);
-  void poll(size_t from, size_t to);
-  void poll_all();
-  Report report(size_t site, long double after) const;
-  Plan choose(const Evidence& evidence);
+  std::optional<Estimate> held(size_t node, Scope scope, LocalTime at) const;
+  std::optional<Estimate> outvoted_by(size_t site, Scope scope) const;
+  Link measure(size_t from, size_t to);
+  void poll_site(size_t from, size_t site);
+  Report report(size_t node, long double after) const;
+  std::vector<Choice> choose(const Frame& last, const Timeline& line, const Evidence& evidence);
   void steer();
   void advance();
 
   Delays delays_;
-  Settings settings_;
+  Roster roster_;
+  Topology topology_;
   Random random_;
   History history_;
   Rates rates_;
   std::vector<Node> nodes_;
-  std::vector<size_t> anchor_;
-  std::vector<size_t> standby_;
+  std::vector<Seats> seats_;
+  std::optional<Frame> saved_;
   long double real_ = 0;
   size_t rounds_ = 0;
   size_t refused_ = 0;
-  PinOracle oracle_;
+  std::map<std::pair<Scope, ScopeId>, PinOracle> oracles_;
 };
 
 }  // namespace sc::test

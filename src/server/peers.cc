@@ -1,0 +1,110 @@
+#include "server/peers.h"
+
+#include <algorithm>
+
+#include "base/contains.h"
+#include "base/planted.h"
+#include "time/exchange.h"
+
+namespace sc {
+namespace {
+
+// For this long after its last answer a peer's word counts. Two lies in a site that are further
+// apart than this can't bear each other out.
+constexpr Duration kWordLifetime = 1s;
+// A link may be of use to a frame that this server has yet to hear of.
+constexpr Duration kLinkLifetime = 10s;
+// So many fit a report.
+constexpr size_t kMostLinks = 160;
+
+bool is_current(const Peers::Peer& peer, LocalTime now) {
+  return !peer.replaced && now - peer.heard < kWordLifetime;
+}
+
+}  // namespace
+
+Peers::Peer& Peers::add(ServerId server, SiteId site, const Link& exchange, const Rates& rates) {
+  Peer* found = nullptr;
+  for (Peer& peer : peers_) {
+    if (peer.server != server) continue;
+    peer.replaced = peer.link.peer != exchange.peer;
+    if (!peer.replaced) found = &peer;
+  }
+  if (!found) return peers_.emplace_back(Peer{server, site, exchange, exchange.back.received});
+  if (found->link.contradicts(exchange, rates) && !planted("no-jump-check")) {
+    *found = {.server = server, .site = site, .link = exchange, .disputed = true};
+  }
+  found->link.absorb(exchange, rates);
+  found->heard = std::max(found->heard, exchange.back.received);
+  return *found;
+}
+
+void Peers::prune(const Frame& frame, LocalTime now) {
+  std::erase_if(peers_, [&](const Peer& peer) {
+    const bool ended =
+        peer.replaced ? now - peer.heard > kWordLifetime : now - peer.heard > kLinkLifetime;
+    return ended && !frame.has_row_on(peer.link.peer);
+  });
+}
+
+void Peers::forget_times(Scope scope) {
+  for (Peer& peer : peers_) {
+    peer.times[scope].reset();
+    peer.crosses = false;
+  }
+}
+
+std::optional<Estimate> Peers::borne_out(SiteId site, Scope scope, size_t needed, LocalTime now,
+                                         const Rates& rates) const {
+  std::vector<Estimate> witnesses;
+  for (const Peer& peer : peers_) {
+    const auto& time = peer.times[scope];
+    if (peer.site == site && time && is_current(peer, now)) witnesses.push_back(*time);
+  }
+  return sc::borne_out(witnesses, needed, now, rates);
+}
+
+size_t Peers::witnesses(SiteId site, LocalTime since) const {
+  return std::ranges::count_if(peers_, [&](const Peer& peer) {
+    return peer.site == site && !peer.replaced && peer.heard >= since && peer.times.cluster();
+  });
+}
+
+// One wrong clock disagrees with every other, and a right one only with the wrong ones. Far peers
+// can't see a small error, so two in one site are enough whatever the rest say.
+bool Peers::outvote_this_server(LocalTime now) const {
+  std::vector<SiteId> against;
+  size_t agreeing = 0;
+  for (const Peer& peer : peers_) {
+    if (!is_current(peer, now)) continue;
+    if (!peer.disputed && !peer.crosses) {
+      ++agreeing;
+    } else if (has(against, peer.site)) {
+      return true;
+    } else {
+      against.push_back(peer.site);
+    }
+  }
+  return against.size() >= 2 && against.size() > agreeing;
+}
+
+std::vector<Link> Peers::links(const std::vector<ServerId>& anchors, const Frame& frame) const {
+  std::vector<Link> links;
+  for (const Peer& peer : peers_) {
+    if (!peer.replaced && has(anchors, peer.server)) {
+      links.insert(links.begin(), peer.link);
+    } else if (frame.has_row_on(peer.link.peer)) {
+      links.push_back(peer.link);
+    }
+  }
+  links.resize(std::min(links.size(), kMostLinks));
+  return links;
+}
+
+const Link* Peers::link_to(ServerId server) const {
+  const auto found = std::ranges::find_if(
+      peers_, [&](const Peer& peer) { return peer.server == server && !peer.replaced; });
+  return found == peers_.end() ? nullptr : &found->link;
+}
+
+}  // namespace sc

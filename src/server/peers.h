@@ -1,0 +1,52 @@
+#pragma once
+
+// What a server has measured of other oscillators, and the time that each gave it.
+//
+// Any one server in a site may lie, so no peer's time is used by itself: `borne_out` gives the
+// second-best edges of a site's peers.
+
+#include <optional>
+#include <vector>
+
+#include "cluster/status.h"
+#include "steering/frame.h"
+
+namespace sc {
+
+class Peers {
+ public:
+  struct Peer {
+    ServerId server = 0;
+    SiteId site = 0;
+    Link link;
+    LocalTime heard;
+    bool replaced = false;  // the server has gone on to another oscillator
+    bool disputed = false;  // two exchanges once proved that it or this server is unsound
+    bool crosses = false;   // its last answer missed this server's span
+    PerScope<std::optional<Estimate>> times;  // the best edges of its answers
+  };
+
+  // A link that an exchange contradicts begins again from that exchange. Whichever end is unsound,
+  // no proof between sound oscillators rests on it.
+  Peer& add(ServerId server, SiteId site, const Link& exchange, const Rates& rates);
+  // Drops those that are silent, unless the frame still has a row on their oscillator.
+  void prune(const Frame& frame, LocalTime now);
+  void forget_times(Scope scope);
+
+  // The edges that `needed` of a site's peers allow.
+  std::optional<Estimate> borne_out(SiteId site, Scope scope, size_t needed, LocalTime now,
+                                    const Rates& rates) const;
+  // How many of a site's peers gave the cluster's time since an instant.
+  size_t witnesses(SiteId site, LocalTime since) const;
+  // Whether more peers disagree with this server than one liar in each site would explain.
+  bool outvote_this_server(LocalTime now) const;
+  // Those that the steerer can use: to the other anchors, and to the oscillators of the frame.
+  std::vector<Link> links(const std::vector<ServerId>& anchors, const Frame& frame) const;
+  // The link to a server's present oscillator, or null.
+  const Link* link_to(ServerId server) const;
+
+ private:
+  std::vector<Peer> peers_;
+};
+
+}  // namespace sc

@@ -1,0 +1,35 @@
+#pragma once
+
+// What a server's next process on the same boot needs to go on with its time.
+
+#include <optional>
+
+#include "base/bytes.h"
+#include "server/own_time.h"
+
+namespace sc {
+
+struct TimeNote {
+  struct InScope {
+    ScopeId id = 0;
+    OwnTime::Held held;
+
+    void fields(auto& visit) { visit(id, held); }
+  };
+
+  OscillatorId hardware = 0;    // the id that the clocks' guard gives the oscillator
+  OscillatorId oscillator = 0;  // the id that peers know, which also changes when they outvote it
+  LocalTime began;
+  LocalTime shaken_until;
+  Era era;
+  PerScope<InScope> times;
+  bool parted = false;  // and the span has been unhealthily wide ever since
+
+  static std::optional<TimeNote> read(ByteView bytes);
+  Bytes written() const;
+  void fields(auto& visit) {
+    visit(hardware, oscillator, began, shaken_until, era, times, parted, later());
+  }
+};
+
+}  // namespace sc

@@ -1,0 +1,26 @@
+#pragma once
+
+// The first part of the policy: which reports are worth a pin in one timeline. Leaving one out is
+// always safe. The aim is that a lying clock costs no width but its own.
+
+#include <vector>
+
+#include "steering/limits.h"
+
+namespace sc {
+
+struct Candidate {
+  size_t index = 0;  // into the evidence
+  const Report* report = nullptr;
+  const Row* row = nullptr;  // on its oscillator, or null
+  Limit limit;
+};
+
+// Messages relate each of them to every other.
+std::vector<Candidate> candidates(const Frame& last, const Timeline& line,
+                                  const Evidence& evidence);
+
+// An upper bound on the round trip between two candidates.
+Duration round_trip(const Evidence& evidence, const Candidate& a, const Candidate& b);
+
+}  // namespace sc

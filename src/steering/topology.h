@@ -1,0 +1,40 @@
+#pragma once
+
+// What steering needs of a roster, worked out once.
+
+#include <map>
+#include <unordered_map>
+
+#include "cluster/roster.h"
+
+namespace sc {
+
+class Topology {
+ public:
+  Topology() = default;
+  explicit Topology(const Roster& roster);
+
+  // 0 for a server that is no member.
+  SiteId site_of(ServerId server) const;
+  // All 0 for a site with no member.
+  PerScope<ScopeId> scopes_of(SiteId site) const;
+  // How many of a site's servers must agree for one of them to be sound. That is two, since one may
+  // lie; but a site with a single member has nothing to outvote it, and is believed.
+  size_t witnesses_needed(SiteId site) const;
+  Duration floor(SiteId a, SiteId b) const;
+  // Whether the settings ask for this site's pins to be narrow at the cost of the others'.
+  bool favours(SiteId site) const;
+
+ private:
+  struct Site {
+    size_t members = 0;
+    PerScope<ScopeId> scopes;
+    bool favoured = false;
+  };
+
+  std::unordered_map<ServerId, SiteId> site_of_;
+  std::map<SiteId, Site> sites_;
+  std::map<std::pair<SiteId, SiteId>, Duration> floors_;
+};
+
+}  // namespace sc

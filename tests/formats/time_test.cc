@@ -1,0 +1,63 @@
+// The frame on a released disk, and the time in a released note, go on into this release.
+
+#include <gtest/gtest.h>
+
+#include "quorum/store.h"
+#include "samples.h"
+#include "server/time_note.h"
+#include "steering/stored_frame.h"
+
+namespace sc::test {
+namespace {
+
+Frame frame_on_disk(const std::string& name) {
+  const TempFolder folder;
+  ServerSetup setup;
+  setup.self.name = name;
+  setup.keys = must(load_server_keys(copy_of_init("0.1.0", folder).cluster_keys()));
+  setup.disk = bytes_of(sample("0.1.0", "ran/" + name + ".state"));
+  return frame_in(quorum::Store(setup, 1).head().payload).value();
+}
+
+TEST(ReleasedTime, AFrameKeepsItsEraHorizonsAndRows) {
+  const Frame frame = frame_on_disk("s1");
+  EXPECT_NE(frame.era.id, 0);
+  EXPECT_EQ(frame.hold, 500ms);
+  EXPECT_GT(frame.saved_horizon, frame.horizon);
+  const Timeline* cluster = frame.timeline(Scope::cluster, kClusterScope);
+  ASSERT_NE(cluster, nullptr);
+  ASSERT_EQ(cluster->rows.size(), 2);
+  for (const Row& row : cluster->rows) {
+    EXPECT_TRUE(row.site == id_of("east") || row.site == id_of("west"));
+    EXPECT_TRUE(frame.is_fresh(row));
+    EXPECT_LT(frame.horizon - row.pin.earliest, 1s);
+  }
+  EXPECT_EQ(frame_in(payload_of(frame)).value().timelines.front().rows, cluster->rows);
+}
+
+TEST(ReleasedTime, ANoteKeepsTheOscillatorThatItsRowNames) {
+  const Frame frame = frame_on_disk("s1");
+  size_t pinned = 0;
+  for (const std::string name : {"s1", "s2", "s3", "s4"}) {
+    uint8_t version = 0;
+    Bytes time;
+    const Bytes whole = memo_of("0.1.0", name).note.value();
+    Decoder{whole}(version, time);
+    const TimeNote note = TimeNote::read(time).value();
+    EXPECT_EQ(note.era, frame.era);
+    const Estimate home = note.times.cluster().held.front().value();
+    EXPECT_LT(std::chrono::abs(home.span.center() - frame.horizon), 10s);
+    pinned += frame.has_row_on(note.oscillator) ? 1 : 0;
+    EXPECT_EQ(TimeNote::read(note.written()).value().times.cluster().held.front(), home);
+  }
+  EXPECT_EQ(pinned, 2);
+}
+
+TEST(ReleasedTime, ADamagedFrameIsNoEmptyOne) {
+  Bytes payload = payload_of(frame_on_disk("s1"));
+  payload.resize(payload.size() / 2);
+  EXPECT_FALSE(frame_in(payload));
+}
+
+}  // namespace
+}  // namespace sc::test

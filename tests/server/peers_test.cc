@@ -1,0 +1,83 @@
+#include "server/peers.h"
+
+#include <gtest/gtest.h>
+
+namespace sc {
+namespace {
+
+// Each peer's counter reads as this server's, until it jumps. Messages take 10 µs each way.
+class Witnesses : public testing::Test {
+ protected:
+  static constexpr SiteId kHere = 1;
+  static constexpr ClusterTime kNoon{1000h};
+
+  Peers::Peer& hear(ServerId server, SiteId site, Duration jump = 0ns) {
+    now += 1ms;
+    const LocalTime there = now - 10us + jump;
+    return peers.add(server, site, {server, {now - 20us, there}, {there, now}}, rates);
+  }
+  void told(ServerId server, Duration earliest, Duration latest) {
+    hear(server, kHere).times.cluster() = {LocalTime{1s}, {kNoon + earliest, kNoon + latest}};
+  }
+  std::optional<Estimate> agreed() const {
+    return peers.borne_out(kHere, Scope::cluster, 2, now, rates);
+  }
+
+  Rates rates{0, 0};
+  LocalTime now{1s};
+  Peers peers;
+};
+
+TEST_F(Witnesses, EachEdgeNeedsTwo) {
+  told(1, 5ms, 6ms);
+  EXPECT_FALSE(agreed());
+  told(2, 0ms, 2ms);
+  told(3, 1ms, 3ms);
+  const Span span = agreed().value_or(Estimate{}).at(LocalTime{1s}, rates);
+  EXPECT_LT(std::chrono::abs(span.earliest - (kNoon + 1ms)), 10ns);
+  EXPECT_LT(std::chrono::abs(span.latest - (kNoon + 3ms)), 10ns);
+}
+
+TEST_F(Witnesses, AServerIsOneWitnessHoweverManyOscillatorsItHas) {
+  told(1, 0ms, 1ms);
+  peers.add(1, kHere, {99, {now, now}, {now, now}}, rates).times.cluster() = {now,
+                                                                              {kNoon, kNoon + 1s}};
+  EXPECT_FALSE(agreed());
+}
+
+TEST_F(Witnesses, AnOldWordDoesNotBearOutANewOne) {
+  told(1, 0ms, 1ms);
+  now += 2s;
+  told(2, 0ms, 1ms);
+  EXPECT_FALSE(agreed());
+}
+
+TEST_F(Witnesses, TwoInOneSiteOutvoteThisServerAndOneInEachDoesNot) {
+  for (ServerId server = 1; server <= 9; ++server) hear(server, 1 + server % 3);
+  for (ServerId server = 1; server <= 3; ++server)
+    EXPECT_TRUE(hear(server, 1 + server % 3, 50us).disputed);
+  EXPECT_FALSE(peers.outvote_this_server(now));
+  hear(4, 2, 50us);
+  EXPECT_TRUE(peers.outvote_this_server(now));
+}
+
+TEST_F(Witnesses, LoneServersOfTwoSitesOutvoteAThird) {
+  hear(1, 2);
+  hear(2, 3);
+  hear(1, 2, 1s);
+  EXPECT_FALSE(peers.outvote_this_server(now));
+  hear(2, 3, 1s);
+  EXPECT_TRUE(peers.outvote_this_server(now));
+}
+
+TEST_F(Witnesses, ALinkLastsAsLongAsItsOscillatorHasARow) {
+  hear(1, kHere);
+  hear(2, kHere);
+  const Frame frame{.timelines = {{.rows = {{.at = {2}}}}}};
+  peers.prune(frame, now + 1min);
+  EXPECT_EQ(peers.link_to(1), nullptr);
+  EXPECT_EQ(peers.links({}, frame).size(), 1);
+}
+
+}  // namespace
+}  // namespace sc
