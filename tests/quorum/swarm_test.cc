@@ -25,11 +25,16 @@ bool is_delicate(const Packet& packet) {
 
 class Swarm {
  public:
-  explicit Swarm(uint64_t seed) : Swarm(seed, Random(~seed)) {}
+  // With `moving`, servers also come back at new addresses, and payloads take several datagrams.
+  Swarm(uint64_t seed, bool moving) : Swarm(seed, Random(~seed)) {
+    moving_ = moving;
+    if (moving) world_.history.padding = 2500;
+  }
 
   void run() {
     for (int step = 0; step < 100; ++step) {
       strike();
+      if (moving_ && below(8) == 0) move(victim());
       const auto pause = pick<Duration>({1ms, 20ms, 300ms, 600ms, 1500ms});
       delicate_ = false;
       world_.run_until([this] { return delicate_; }, Duration(below(pause.count())));
@@ -47,6 +52,11 @@ class Swarm {
     const Roster& roster = *world_.quorum(world_.steerer().value()).roster();
     for (const auto& [server, member] : acknowledged_) {
       EXPECT_EQ(roster.find(world_[server].member.id()) != nullptr, member) << "s" << server;
+    }
+    for (Index n = 0; n < world_.size(); ++n) {
+      if (const Member* listed = roster.find(world_[n].member.id())) {
+        EXPECT_EQ(listed->address.text(), world_[n].member.address.text());
+      }
     }
   }
   std::string report() const { return world_.report(); }
@@ -144,6 +154,12 @@ class Swarm {
         cuts_.clear();
         revive();
     }
+  }
+
+  void move(Index server) {
+    world_.kill(server);
+    world_.place(server, Address::v4(0x0b000000 + (below(3) << 8) + server, 7340));
+    if (below(3) != 0) world_.start(server);
   }
 
   size_t minority() const { return (fewest_ - 1) / 2; }
@@ -244,6 +260,7 @@ class Swarm {
   Damage damage_;
   size_t fewest_;  // members
   std::vector<int> faults_;
+  bool moving_ = false;
   bool delicate_ = false;  // a good moment for the next fault
   unsigned loss_percent_ = 0;
   unsigned late_percent_ = 0;
@@ -260,23 +277,26 @@ std::pair<uint64_t, uint64_t> seeds() {
   return {std::stoull(text), std::stoull(text.substr(text.find('-') + 1))};
 }
 
-TEST(Swarm, KeepsEveryPromiseAndRecovers) {
+void run_seeds(bool moving) {
   const auto [first, last] = seeds();
   uint64_t commits = 0;
   size_t elections = 0;
   size_t recoveries = 0;
   for (uint64_t seed = first; seed <= last; ++seed) {
-    Swarm swarm(seed);
+    Swarm swarm(seed, moving);
     swarm.run();
     EXPECT_THAT(swarm.history().faults(), testing::IsEmpty());
     EXPECT_EQ(swarm.history().alarms(), 0);
-    ASSERT_FALSE(HasFailure()) << swarm.report() << "seed " << seed;
+    ASSERT_FALSE(testing::Test::HasFailure()) << swarm.report() << "seed " << seed;
     commits += swarm.history().commits();
     elections += swarm.history().elections();
     recoveries += swarm.history().lossy_epochs();
   }
   fmt::print("{} commits, {} elections, {} by the disks\n", commits, elections, recoveries);
 }
+
+TEST(Swarm, KeepsEveryPromiseAndRecovers) { run_seeds(false); }
+TEST(Swarm, DoesSoWhileServersMoveAndPayloadsAreLarge) { run_seeds(true); }
 
 }  // namespace
 }  // namespace sc::test

@@ -99,8 +99,7 @@ void World::start(Index server) {
   Machine& machine = machines_[server];
   if (machine.quorum) return;
   ServerSetup setup{machine.member, keys, {}, machine.disk, machine.note, random()};
-  for (Index n = 0; n < size() && !machine.seedless; ++n)
-    setup.seeds.push_back(machines_[n].reached_at);
+  if (!machine.seedless) setup.seeds = addresses();
   machine.quorum.emplace(setup, now_);
   if (machine.host) machine.quorum->hear_host(*machine.host);
   arm(server);
@@ -111,6 +110,15 @@ void World::place(Index server, const Address& address) {
   Machine& machine = machines_[server];
   machine.reached_at = machine.member.address = machine.member.wan_address = address;
   ports_[address.control()] = server;
+  for (Machine& other : machines_) {
+    if (other.quorum && !other.seedless) other.quorum->set_seeds(addresses());
+  }
+}
+
+std::vector<Address> World::addresses() const {
+  std::vector<Address> all(size());
+  std::ranges::transform(machines_, all.begin(), &Machine::reached_at);
+  return all;
 }
 
 void World::kill(Index server) {

@@ -83,7 +83,7 @@ class World {
   void after(Duration delay, std::function<void()> step);
 
   void start(Index server);
-  // Gives a machine another address, in its configuration too.
+  // Gives a machine another address, in its configuration and in all seeds.
   void place(Index server, const Address& address);
   void kill(Index server);
   // Kills it, and loses its note and any write that wasn't synced.
@@ -135,6 +135,7 @@ class World {
   void transmit(Index server, Outgoing datagram);
   void write(Index server, Save save);
   void arm(Index server);
+  std::vector<Address> addresses() const;
   void receive(Index server, const Address& from, Bytes packet);
 
   std::vector<Machine> machines_;
