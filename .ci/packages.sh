@@ -10,7 +10,7 @@ declare -A packages=(
           golang-go"
   [package]="dpkg-dev file"
   [ledger]="postgresql-15 postgresql-server-dev-15 python3-psycopg"
-  [ci]="clang-19 llvm-19 spin systemd chromium"
+  [ci]="clang-19 llvm-19 spin systemd chromium lintian bubblewrap iproute2 openssl"
 )
 
 as_root() {

@@ -4,7 +4,7 @@
 # shellcheck disable=SC2034  # .ci/run reads both lists
 untimed_stages=(lint build build_releases build_asan build_tsan fuzz model)
 # shellcheck disable=SC2034
-timed_stages=(planted asan tsan upgrade prometheus chrony pages install demo example)
+timed_stages=(planted asan tsan upgrade prometheus chrony pages install kubernetes demo example)
 threaded_parts=(agent_daemon cli clock judge lab_run ledger monitor os reader server_daemon)
 
 # variant NAME FLAGS CMAKE_OPTION...: configures build-ci/NAME. Clang serves as a second compiler.
@@ -91,6 +91,14 @@ stage_pages() {
 }
 
 stage_install() { tests/install/run; }
+
+# Debian has no Kubernetes, so this takes conda-forge's, through micromamba.
+stage_kubernetes() {
+  local tools=$PWD/build-ci/tools/kubernetes
+  [[ -x $tools/bin/helm ]] || micromamba create -y -q -p "$tools" -c conda-forge \
+    kubernetes-server=1.34 kubernetes-client=1.34 kubernetes-helm=4 etcd
+  as_root tests/kubernetes/check_chart.py "$tools/bin" build/bin
+}
 
 stage_demo() { ./dev demo; }
 

@@ -15,7 +15,8 @@ cmake_path(RELATIVE_PATH CMAKE_INSTALL_FULL_INCLUDEDIR BASE_DIRECTORY ${CMAKE_IN
            OUTPUT_VARIABLE include_from_lib)
 configure_file(${here}/spanclock.pc.in spanclock.pc @ONLY)
 install(FILES ${PROJECT_BINARY_DIR}/spanclock.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
-install(FILES LICENSE TYPE DOC RENAME copyright)
+install(FILES ${here}/deb/copyright CHANGELOG.md TYPE DOC)
+install(FILES LICENSE DESTINATION ${CMAKE_INSTALL_DATADIR}/spanclock)
 
 if(NOT SPANCLOCK_PROGRAMS)
   return()
@@ -42,9 +43,24 @@ install(FILES ${here}/systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME sp
 install(FILES ${here}/systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME spanclock.conf)
 install(FILES ${here}/vmclock.rules DESTINATION lib/udev/rules.d RENAME 60-spanclock.rules)
 
+set(CPACK_PACKAGE_CONTACT "The Spanclock project <spanclock@packager.invalid>"
+    CACHE STRING "The Debian package's maintainer")
+string(TIMESTAMP today "%a, %d %b %Y 00:00:00 +0000" UTC)
+configure_file(${here}/deb/changelog.in changelog @ONLY)
+configure_file(${here}/spanclock.1 spanclock.1 COPYONLY)
+execute_process(COMMAND gzip -9nfk changelog spanclock.1 WORKING_DIRECTORY ${PROJECT_BINARY_DIR}
+                COMMAND_ERROR_IS_FATAL ANY)
+install(FILES ${PROJECT_BINARY_DIR}/changelog.gz TYPE DOC)
+foreach(program spanclock spanclock-server spanclock-agent spanclock-lab)
+  install(FILES ${PROJECT_BINARY_DIR}/spanclock.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1
+          RENAME ${program}.1.gz)
+endforeach()
+install(FILES ${here}/deb/lintian-overrides DESTINATION ${CMAKE_INSTALL_DATADIR}/lintian/overrides
+        RENAME spanclock)
+install(DIRECTORY ${here}/helm DESTINATION ${CMAKE_INSTALL_DATADIR}/spanclock)
+
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)
-set(CPACK_PACKAGE_CONTACT "The Spanclock project")
 set(CPACK_PACKAGE_DESCRIPTION "A fault-tolerant interval clock service. This package holds the server, the
 host agent, the command line, the lab, and the library with its headers.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
@@ -53,6 +69,8 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS
     "systemd | systemd-sysusers, systemd | systemd-tmpfiles, procps")
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${here}/deb/postinst ${here}/deb/prerm)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS python3)  # for an example
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA postinst prerm postrm triggers)
+list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND ${here}/deb/)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 include(CPack)

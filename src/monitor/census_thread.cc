@@ -24,13 +24,15 @@ void CensusThread::run(const std::stop_token& stop) {
   std::condition_variable_any stopped;
   while (!stop.stop_requested()) {
     std::shared_ptr<const Census> fresh;
+    const auto start = std::chrono::steady_clock::now();
     const auto target = target_();
     if (auto census = target ? take_census(*target) : fail("none is wanted")) {
       fresh = std::make_shared<const Census>(std::move(*census));
     }
+    const Duration rest = std::max<Duration>(kPeriod, 4 * (std::chrono::steady_clock::now() - start));
     std::unique_lock lock(mutex_);
     latest_.swap(fresh);
-    stopped.wait_for(lock, stop, target ? kPeriod : kIdlePeriod, [] { return false; });
+    stopped.wait_for(lock, stop, target ? rest : kIdlePeriod, [] { return false; });
   }
 }
 

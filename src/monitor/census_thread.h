@@ -15,7 +15,7 @@ namespace sc {
 
 class CensusThread {
  public:
-  static constexpr Duration kPeriod = 2s;
+  static constexpr Duration kPeriod = 2s;  // longer if a census is slow
 
   // `target` is called on that thread. Nothing: no census is wanted now.
   explicit CensusThread(std::function<std::optional<CensusTarget>()> target);

@@ -64,9 +64,10 @@ void FleetThread::run() {
       keys = newest;
       table_.set_keys(*keys);
     }
-    if (steady_now() >= next_measure) {
-      table_.measure(steady_now());
-      next_measure = steady_now() + kMeasurePeriod;
+    if (const Duration start = steady_now(); start >= next_measure) {
+      table_.measure(start);
+      // Cards that come meanwhile may be dropped, so a large table is measured less often.
+      next_measure = start + std::max(kMeasurePeriod, 20 * (steady_now() - start));
     }
     const auto request = requests_.pop();
     if (!request) {

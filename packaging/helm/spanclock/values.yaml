@@ -1,0 +1,39 @@
+image:
+  repository: spanclock  # built from packaging/Containerfile
+  tag: ""                # default: the chart's appVersion
+  pullPolicy: IfNotPresent
+  pullSecrets: []
+
+# Your word that this cluster has never run. Give it to the first `helm install` only.
+found: false
+
+# Each site gets a StatefulSet of servers, named RELEASE-SITE-0 and up, and a DaemonSet of agents.
+# With several sites, each needs a nodeSelector, since a host's site must be true.
+sites:
+  - name: main
+    servers: 3
+    nodeSelector: {}
+
+# Each of these gets a claim named RELEASE-page, which application pods mount.
+readerNamespaces: []
+
+clusterDomain: cluster.local
+
+server:
+  # Servers on one node share its clocks, and so can't outvote them. Turn this off only to try it.
+  onePerNode: true
+  http: "0.0.0.0:7342"  # "[::]:7342" where pods have IPv6
+  storageClassName: ""
+  priorityClassName: ""
+  tolerations: []
+  # No limit on CPU: a throttled server widens spans, and loses the steering.
+  resources:
+    requests: {cpu: 500m, memory: 128Mi}
+
+agent:
+  pageFolder: /run/spanclock  # on the node, memory-backed
+  priorityClassName: system-node-critical
+  tolerations:
+    - operator: Exists
+  resources:
+    requests: {cpu: 10m, memory: 16Mi}
