@@ -2,7 +2,7 @@
 
 ## The problem
 
-With several anchors in each site, and several scopes, a frame takes 1.5 to 3 KB and may take 32. It rides in
+With several anchors in each site, and several scopes, a frame takes 1.5 to 3 KB and may take 48. It rides in
 the heartbeat, which is also the steerer's sign of life.
 
 ## Options

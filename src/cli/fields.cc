@@ -128,6 +128,17 @@ void erase_region(Settings& settings, const std::string& name) {
   std::erase_if(settings.regions, [&](const Region& region) { return region.name == name; });
 }
 
+void apply_sites(const SettingsFlags& flags, const std::vector<Region>& regions,
+                 Settings& settings) {
+  for (const std::string& site : flags.no_host_sites) std::erase(settings.host_sites, site);
+  for (const std::string& site : flags.host_sites) {
+    if (!has(settings.host_sites, site)) settings.host_sites.push_back(site);
+  }
+  for (const std::string& name : flags.no_regions) erase_region(settings, name);
+  for (const Region& region : regions) erase_region(settings, region.name);
+  settings.regions.insert(settings.regions.end(), regions.begin(), regions.end());
+}
+
 }  // namespace
 
 Result<> check_name(const std::string& name) {
@@ -192,13 +203,7 @@ Result<SettingsEdit> parse_settings(const SettingsFlags& flags) {
     for (const DeclaredFloor& link : no_floors) erase_floor(settings, link);
     for (const DeclaredFloor& link : floors) erase_floor(settings, link);
     settings.floors.insert(settings.floors.end(), floors.begin(), floors.end());
-    for (const std::string& site : flags.no_host_sites) std::erase(settings.host_sites, site);
-    for (const std::string& site : flags.host_sites) {
-      if (!has(settings.host_sites, site)) settings.host_sites.push_back(site);
-    }
-    for (const std::string& name : flags.no_regions) erase_region(settings, name);
-    for (const Region& region : regions) erase_region(settings, region.name);
-    settings.regions.insert(settings.regions.end(), regions.begin(), regions.end());
+    apply_sites(flags, regions, settings);
   };
   return edit;
 }

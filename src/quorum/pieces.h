@@ -66,7 +66,7 @@ struct Fragment {
 // Each encodes to `room` bytes at most.
 std::vector<Fragment> cut_into_fragments(ByteView whole, size_t room);
 
-// Collects the fragments of the values that were most lately heard of: 12 MiB of them at most.
+// Collects the fragments of the values that were most lately heard of: 18 MiB of them at most.
 class Reassembly {
  public:
   static constexpr size_t kValuesPerSender = 4;

@@ -18,7 +18,7 @@ struct Poll {
   void fields(auto& visit) { visit(nonce, later()); }
 };
 
-struct ScopeAnswer {
+struct PeerAnswer {
   Scope scope = Scope::cluster;
   ScopeId id = 0;
   Answer answer;
@@ -37,7 +37,7 @@ struct PollReply {
   LocalTime received;
   LocalTime replied;
   Era era;
-  std::vector<ScopeAnswer> answers;  // in the scopes that the two servers share
+  std::vector<PeerAnswer> answers;  // in the scopes that the two servers share
 
   void fields(auto& visit) { visit(nonce, oscillator, received, replied, era, answers, later()); }
   bool valid() const { return plausible(received) && plausible(replied); }

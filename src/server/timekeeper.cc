@@ -190,7 +190,7 @@ void Timekeeper::on_message(ServerId from, const PollReply& reply, LocalTime rec
   if (exchange->contradicts(*exchange, rates)) return;
   Peers::Peer& peer = peers_.add(from, site, *exchange, rates);
   peer.crosses = false;
-  for (const ScopeAnswer& given : reply.answers) {
+  for (const PeerAnswer& given : reply.answers) {
     if (!has_time || given.id != times_[given.scope].id()) continue;
     const Estimate news =
         learn(given.answer, exchange->out.sent, received, floor_to(site, *exchange, out), rates_);
@@ -216,7 +216,7 @@ Duration Timekeeper::floor_to(SiteId site, const Link& exchange, Mail& out) {
   return 0ns;
 }
 
-void Timekeeper::learn_from(SiteId site, const ScopeAnswer& given) {
+void Timekeeper::learn_from(SiteId site, const PeerAnswer& given) {
   OwnTime& time = times_[given.scope];
   const auto borne_out_by = [&](size_t needed) {
     return peers_.borne_out(site, given.scope, needed, ticks(), rates_);

@@ -60,7 +60,7 @@ class Timekeeper {
   void begin_oscillator(bool shaken);
   void start_afresh(std::string_view why, Mail& out);
   Duration floor_to(SiteId site, const Link& exchange, Mail& out);
-  void learn_from(SiteId site, const ScopeAnswer& given);
+  void learn_from(SiteId site, const PeerAnswer& given);
   void take_handbacks();
   std::optional<Span> readable(Scope scope) const;
   bool lacks_time(Scope scope) const;

@@ -47,7 +47,10 @@ def main(folder: Path) -> None:
     tracked = subprocess.check_output(
         ["git", "ls-files", "-z", "--cached", "--others", "--exclude-standard"],
         cwd=ROOT, text=True)
-    for name in tracked.split("\0")[:-1]:
+    names = [name for name in tracked.split("\0") if (ROOT / name).is_file()]
+    for stale in set(folder.glob("source/**/*.cc")) - {folder / "source" / name for name in names}:
+        stale.unlink()
+    for name in names:
         content = (ROOT / name).read_bytes()
         if name in EDITS or name.startswith("src/") and name.endswith((".h", ".cc")):
             content = grown(name, content.decode()).encode()
