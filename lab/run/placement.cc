@@ -14,17 +14,18 @@ constexpr unsigned kFewestCoresToDivide = 16;
 constexpr size_t kFewestHostsToDivide = 2000;
 constexpr size_t kServersPerCore = 6;
 
-Work work_of_core(unsigned index, unsigned cores, bool relays_lans) {
+Work work_of_core(unsigned index, unsigned cores, Demands demands) {
   if (index == 0) return Work::relay;
   if (index <= cores / 16) return Work::lab;
   if (index <= cores * 5 / 16) return Work::servers;
-  if (index <= cores * 7 / 16) return Work::stampers;
-  return relays_lans && index <= cores * 11 / 16 ? Work::host_relay : Work::agents;
+  const unsigned last_stamper = cores * (demands.stamps_in_scopes ? 9 : 7) / 16;
+  if (index <= last_stamper) return Work::stampers;
+  return demands.relays_lans && index <= last_stamper + cores / 4 ? Work::host_relay : Work::agents;
 }
 
 }  // namespace
 
-Placement::Placement(size_t servers, size_t hosts, unsigned server_cores, bool relays_lans)
+Placement::Placement(size_t servers, size_t hosts, unsigned server_cores, Demands demands)
     : cores_(usable_cores()),
       server_cores_(server_cores),
       divided_(cores_ >= kFewestCoresToDivide && hosts >= kFewestHostsToDivide),
@@ -39,7 +40,7 @@ Placement::Placement(size_t servers, size_t hosts, unsigned server_cores, bool r
     if (from_last < reserved) {
       CPU_SET(core, &of_server_[from_last / server_cores]);
     } else if (divided_) {
-      const Work work = work_of_core(index, cores_, relays_lans);
+      const Work work = work_of_core(index, cores_, demands);
       const bool spare = work == Work::servers && reserved > 0;
       CPU_SET(core, &sets_[static_cast<size_t>(spare ? Work::agents : work)]);
     } else {

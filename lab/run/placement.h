@@ -13,12 +13,17 @@ namespace sc::lab {
 
 enum class Work : uint8_t { relay, host_relay, lab, servers, stampers, agents };
 
+// What a scenario asks of the lab beyond the usual. Each takes cores from the agents.
+struct Demands {
+  bool relays_lans = false;  // every host's packets pass the relay
+  bool stamps_in_scopes = false;
+};
+
 class Placement {
  public:
   // Divides the cores only for a large run. Small ones stay free to dodge other programs.
   // With `server_cores`, each server has that many to itself, and the rest is for other work.
-  // With `relays_lans`, every host's packets pass the relay, which then needs cores for them.
-  Placement(size_t servers, size_t hosts, unsigned server_cores = 0, bool relays_lans = false);
+  Placement(size_t servers, size_t hosts, unsigned server_cores = 0, Demands demands = {});
 
   unsigned cores() const { return cores_; }
   unsigned cores_beside_lans() const { return cores_ - taken_for_lans_; }

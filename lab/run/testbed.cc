@@ -16,7 +16,8 @@ Testbed::Testbed(const Scenario& scenario, const Workspace& workspace, unsigned 
       workspace_(workspace),
       nodes_(draw_nodes(scenario)),
       first_host_(std::ranges::find_if(nodes_, &Node::is_host) - nodes_.begin()),
-      placement_(first_host_, hosts(), server_cores, relays_a_lan(scenario)),
+      placement_(first_host_, hosts(), server_cores,
+                 {relays_a_lan(scenario), scenario.load.scopes}),
       layout_(workspace.disk() / "cluster"),
       // A daemon that logs to a busy disk would stall.
       logs_((workspace.kept() ? workspace.disk() : workspace.memory()) / "logs") {}

@@ -112,6 +112,7 @@ TEST(Machines, TwoOfThemRunOnALiveCluster) {
                        "2000",
                        "--drift-ppm",
                        "50",
+                       "--site-scope",
                        "--seconds",
                        "5",
                        "--listen",
@@ -130,6 +131,7 @@ TEST(Machines, TwoOfThemRunOnALiveCluster) {
   EXPECT_EQ(verdict.code, 0) << verdict;
   EXPECT_THAT(verdict.out, HasSubstr("cleared by"));
   EXPECT_THAT(verdict.out, HasSubstr("commit wait: median"));
+  EXPECT_THAT(verdict.out, HasSubstr("site scope"));
 }
 
 }  // namespace

@@ -100,6 +100,25 @@ TEST_F(Lab, HostsMeetTheirOwnSitesDelayJitterAndFaults) {
   EXPECT_EQ(figure("/costs/wan_host_packets_per_s"), 0) << "a quick site is left to loopback";
 }
 
+// The far site costs the cluster's scope 10 ms, which no load can take away.
+TEST_F(Lab, HostsStampAndWaitInEveryScopeThatTheyHave) {
+  ASSERT_EQ(run("duration_s = 3\n" + site("a", 3, 2) + site("b", 3, 2) + site("far", 3, 2) +
+                site("bare", 0, 1) + link("a", "b", 4) + link("a", "far", 20) +
+                link("b", "far", 20) + link("a", "bare", 1) + link("b", "bare", 5) +
+                link("far", "bare", 20) + "[[region]]\nname = \"near\"\nsites = [\"a\", \"b\"]\n" +
+                "[load]\nstamps_per_s = 2000\ncommit_wait_percent = 10\nscopes = true\n"),
+            0)
+      << output();
+  const double cluster = figure("/half_width_ms/median");
+  const double region = figure("/scopes/region/half_width_ms/median");
+  EXPECT_LT(figure("/scopes/site/half_width_ms/median"), region);
+  EXPECT_LT(region, cluster);
+  EXPECT_LT(figure("/scopes/site/commit_wait_ms/median"), figure("/commit_wait_ms/median"));
+  EXPECT_GT(figure("/scopes/region/commit_wait_ms/median"), region);
+  EXPECT_EQ(report["scopes"]["region"]["sites"].size(), 2);
+  EXPECT_EQ(report["scopes"]["site"]["sites"].size(), 3);
+}
+
 TEST_F(Lab, ClockFaultsReachTheReaders) {
   ASSERT_EQ(run("duration_s = 3\n" + site("a", 3, 1) + site("b", 0, 1) + link("a", "b", 0.1) +
                 fault(0, "pause", "target = \"hosts:1@a\"") +
