@@ -21,7 +21,8 @@ std::optional<Stall> Context::stall() const {
   const auto own = watch();
   if (!own) return std::nullopt;
   Stall stall{*own, store.frameless()};
-  const auto span = store.memory().reckoning.at(own_time.era, wall);
+  auto span = store.memory().reckoning.at(own_time.era, wall);
+  if (store.head().payload.empty()) span = Span{ClusterTime{wall}, ClusterTime{wall}};
   if (span && Reckoning::dated(span->latest.time_since_epoch())) stall.reckoned = span->latest;
   return stall;
 }

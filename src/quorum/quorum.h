@@ -159,7 +159,8 @@ class Quorum {
   void propose(Bytes payload, Durability durability, LocalTime now, Actions& out);
   // Whether every save that a proposal has asked for so far, under any steerer, is done.
   bool payload_saved() const;
-  // An upper edge for the present time of that era, by the reckonings of a majority.
+  // An upper edge for the present time of that era, by the reckonings of a majority. With no era
+  // on the disks, it is their wall clock.
   std::optional<ClusterTime> reckoned(uint64_t era) const;
   // Whether a member is caught up, and was heard from within `within`. True of the steerer itself.
   bool responsive(ServerId server, Duration within, LocalTime now) const;

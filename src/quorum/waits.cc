@@ -24,7 +24,7 @@ Wait as_outsider(const Store& store) {
     return {store.damaged() ? "this server's stored state is damaged, and no member has answered it"
                             : "this server has no stored state, and no member has answered it",
             "start one that has kept its disk, and check the seeds and keys; if none has, put back "
-            "the `state` files that `spanclock init` wrote, or any later copies"};
+            "the `state` files from the newest backup, or those that `spanclock init` wrote"};
   }
   if (store.memory().was_member) {
     return {"this server has been removed from the cluster",

@@ -44,14 +44,19 @@ ClusterTime era_floor(const History& old, const Watch& watch, const Quorum& quor
   const ClusterTime saved = std::max(last.saved_horizon, old.lost_until.value_or(ClusterTime{}));
   // Hosts know of frames that old disks lack.
   const ClusterTime steered = std::max(saved, watch.basis);
-  if (steered == ClusterTime{}) return {};
-  ClusterTime floor = steered + era.rates().cluster_per_real.most(era.readable_for());
+  if (steered == ClusterTime{}) {
+    // An era that the disks have lost may have led the wall clocks, by as much as the wait.
+    const auto wall = quorum.word() == Word::hosts_gone ? quorum.reckoned(0) : std::nullopt;
+    return wall ? *wall + era_wait(last, quorum.roster()->settings) : ClusterTime{};
+  }
+  ClusterTime floor = beyond_reads(era, steered);
   if (const auto reckoned = quorum.reckoned(std::max(era.id, watch.era))) {
     // Steering may have gone on for any time beyond what the survivors' disks show.
-    if (quorum.durable_payload_lost()) floor = std::max(floor, *reckoned);
-    if (quorum.word() == Word::hosts_gone_walls_right) floor = std::min(floor, *reckoned);
+    if (quorum.durable_payload_lost()) floor = std::max(floor, *reckoned + era.refuse);
+    if (quorum.word() == Word::hosts_gone_walls_right)
+      floor = std::min(floor, *reckoned + era.refuse);
   }
-  return floor + era.refuse;
+  return floor;
 }
 
 }  // namespace
@@ -60,11 +65,6 @@ ClusterTime era_floor(const History& old, const Watch& watch, const Quorum& quor
 Duration era_wait(const Frame& last, const Settings& settings) {
   const Era era = last_era(last, settings);
   return (era.readable_for() + std::max(last.hold, hold_for(era, settings))) / 50 * 51;
-}
-
-Duration hold_for(const Era& era, const Settings& settings) {
-  return era.slew_ppm < era.oscillator_ppm ? 0ns
-                                           : std::min(2 * settings.takeover_after, kLongestHold);
 }
 
 History Eras::history(const Frame& last, const std::vector<ProbeReply>& replies,
@@ -86,7 +86,7 @@ std::optional<History> Eras::begin(const History& old, const Quorum& quorum) con
   const bool unread = quorum.frameless() >= era_wait(old.frame, settings) ||
                       (ends_old_spans(quorum.word()) && !watch.keeps_time) ||
                       planted("new-era-at-once");
-  if (idle_rounds_ < kRoundsBeforeFounding || !unread) return std::nullopt;
+  if (idle_rounds_ < kRoundsBeforeFounding || !unread || watch.fed) return std::nullopt;
   const uint64_t id = std::max({quorum.epoch(), old.frame.era.id + 1, watch.era + 1});
   return History{.frame = {.era = era_of(id, settings)},
                  .not_before = era_floor(old, watch, quorum)};

@@ -11,8 +11,6 @@
 
 namespace sc {
 
-// How long the pins of a frame hold.
-Duration hold_for(const Era& era, const Settings& settings);
 // How long a majority must have seen no frame before no span can be read any more.
 Duration era_wait(const Frame& last, const Settings& settings);
 

@@ -25,9 +25,7 @@ constexpr Duration kWaitForAny = 1s;
 constexpr Duration kWaitForAwaited = 2 * kWaitForAny;
 // No frame's horizon is this far ahead of a span that derives from it.
 constexpr Duration kFarthestBasis = 6 * kLongestHold;
-
-// A wall clock that is further off than this bears out no host. One that is being corrected soon
-// will, whereas a host that jumped by less than this goes unnoticed.
+// A wall clock that is further off bears out no host; a host that jumped by less goes unnoticed.
 constexpr Duration kWallTolerance = 100ms;
 
 struct Vote {
@@ -47,6 +45,10 @@ size_t addresses_in(auto&& entries, const auto& counts) {
     if (counts(entry)) ips.insert(entry.from.ip);
   }
   return ips.size();
+}
+
+size_t ports_at(const Address& at, const auto& entries) {
+  return std::ranges::count_if(entries, [&](const auto& entry) { return entry.from.ip == at.ip; });
 }
 
 int weight_of(const std::vector<Vote>& votes, const auto& counts) {
@@ -124,12 +126,12 @@ bool servers_allow(const Handbacks::Known& known, Scope scope, const Era& era, c
 }
 
 // A disk that knows nothing of the era leaves the bare wall clock, which eras lean toward.
-bool borne_out(const Handbacks::Known& known, const Vote& vote) {
+bool borne_out(const Handbacks::Known& known, const Era& era, const Span& span) {
   const Handbacks::Backing& backing = known.backing;
   if (known.spans.cluster() || backing.hosts_vouched) return true;
   const ClusterTime wall{backing.wall};
-  const auto reckoned = backing.reckoning.at(vote.era, backing.wall);
-  return overlap(vote.span, reckoned.value_or(Span{wall, wall}).padded(kWallTolerance));
+  const auto reckoned = backing.reckoning.at(era, backing.wall);
+  return overlap(span, reckoned.value_or(Span{wall, wall}).padded(kWallTolerance));
 }
 
 bool enough_agree(const std::vector<Vote>& votes, const Span& median) {
@@ -200,12 +202,10 @@ void Handbacks::add(const Handback& handback, const Instant& now, LocalTime not_
 }
 
 bool Handbacks::has_room_for(const Entry& entry) const {
-  const auto ports = static_cast<size_t>(std::ranges::count(
-      entries_, entry.from.ip, [](const Entry& other) { return other.from.ip; }));
   const auto same_key = [&](const Entry& other) {
     return other.key == entry.key && other.from.ip != entry.from.ip;
   };
-  return entries_.size() < kMostEntries && ports < kPortsPerAddress &&
+  return entries_.size() < kMostEntries && ports_at(entry.from, entries_) < kPortsPerAddress &&
          addresses_in(entries_, same_key) < kAddressesPerKey;
 }
 
@@ -225,18 +225,13 @@ std::optional<Handbacks::Agreed> Handbacks::take(LocalTime now, const Known& kno
   if (!ready(now, known)) return std::nullopt;
   std::vector<Entry> entries = std::exchange(entries_, {});
   awaited_.clear();
-  const auto vote_of = [&](const Entry& entry, Scope scope) {
-    const auto ports = std::ranges::count(entries, entry.from.ip,
-                                          [](const Entry& other) { return other.from.ip; });
-    const Estimate& estimate = entry.estimates[scope];
-    return Vote{entry.from, kVote / static_cast<int>(ports),     entry.site,
-                entry.era,  estimate.at(now, entry.era.rates()), estimate.basis};
-  };
   const auto votes_in = [&](Scope scope) {
     std::vector<Vote> votes;
-    for (const Entry& entry : entries) {
-      if (entry.scopes[scope] != 0 && entry.scopes[scope] == known.scopes[scope])
-        votes.push_back(vote_of(entry, scope));
+    for (const auto& [key, from, site, era, scopes, estimates] : entries) {
+      if (scopes[scope] == 0 || scopes[scope] != known.scopes[scope]) continue;
+      const int weight = kVote / static_cast<int>(ports_at(from, entries));
+      const Estimate& estimate = estimates[scope];
+      votes.push_back({from, weight, site, era, estimate.at(now, era.rates()), estimate.basis});
     }
     return votes;
   };
@@ -246,18 +241,15 @@ std::optional<Handbacks::Agreed> Handbacks::take(LocalTime now, const Known& kno
 
   const Span median = median_of(votes_in(Scope::cluster));
   const bool few = !enough_agree(votes_in(Scope::cluster), median);
-  std::vector<Entry> believed;
-  std::ranges::copy_if(entries, std::back_inserter(believed), [&](const Entry& entry) {
-    const Vote vote = vote_of(entry, Scope::cluster);
-    return !few || (overlap(vote.span, median) && borne_out(known, vote));
+  std::erase_if(entries, [&](const Entry& entry) {
+    const Span span = entry.estimates.cluster().at(now, era->rates());
+    return few && !(overlap(span, median) && borne_out(known, *era, span));
   });
-  entries = std::move(believed);
 
   Agreed agreed{*era};
   for (const Scope scope : kScopes) {
     const auto votes = votes_in(scope);
-    // A narrower scope can start again from the cluster's span, so it needs no last resort of its
-    // own.
+    // A narrower scope can start again from the cluster's span, so it has no last resort.
     if (!votes.empty() && (few || enough_agree(votes, median_of(votes))))
       agreed.estimates[scope] = count(votes, scope, now, known);
   }

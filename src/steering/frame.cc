@@ -53,6 +53,11 @@ Duration Frame::reserve(Scope scope, ScopeId id, SiteId site) const {
   return least.value_or(0ns);
 }
 
+Duration hold_for(const Era& era, const Settings& settings) {
+  return era.slew_ppm < era.oscillator_ppm ? 0ns
+                                           : std::min(2 * settings.takeover_after, kLongestHold);
+}
+
 ClusterTime beyond_reads(const Era& era, ClusterTime horizon) {
   return horizon + era.rates().cluster_per_real.most(era.readable_for()) + era.refuse;
 }

@@ -119,6 +119,8 @@ struct Frame {
   }
 };
 
+// How long the pins of a frame hold.
+Duration hold_for(const Era& era, const Settings& settings);
 // Above every read that pins up to `horizon` can lead to. Once a sound lower edge has passed it, no
 // such read succeeds any more.
 ClusterTime beyond_reads(const Era& era, ClusterTime horizon);

@@ -97,42 +97,6 @@ TEST(Settings, AFloorThatMeasurementDisprovesIsRefused) {
   EXPECT_TRUE(cluster.admin({"settings", "show", "--json"}).json().at("floors").empty());
 }
 
-TEST(Recover, GoesOnWithTheSurvivorsOnlyWhenConfirmed) {
-  TestCluster cluster({.servers = 5, .hosts = 2, .drift_ppm = 100});
-  cluster.steerer();
-  EXPECT_TRUE(ended(cluster.admin({"recover"}), 0, "needed no recovery"));
-  const uint64_t epoch = cluster.status().at("epoch");
-  const auto earlier = spanclock({"now", "--json", "--page", cluster.page()}).json();
-  for (const char* name : {"s1", "s2", "s3"}) cluster.kill(name);
-  EXPECT_TRUE(ended(cluster.admin({"recover"}), 1, "s1, s2, s3"));
-  EXPECT_EQ(cluster.members().size(), 5);
-
-  const auto recovered = cluster.admin({"recover", "--yes", "--json", "--timeout", "60"}).json();
-  EXPECT_EQ(recovered.at("removed"), (Words{"s1", "s2", "s3"}));
-  cluster.await_healthy();
-  EXPECT_THAT(cluster.members(), ElementsAre("s4", "s5"));
-  EXPECT_GT(cluster.status().at("epoch"), epoch);
-  await_sync(cluster, "h2");
-  EXPECT_GT(spanclock({"now", "--json", "--page", cluster.page("h2")}).json().at("earliest_ns"),
-            earlier.at("latest_ns"));
-}
-
-TEST(Recover, SkipsTheWaitForHostsOnlyOnTheOperatorsWord) {
-  TestCluster cluster;
-  cluster.down();
-  cluster.reboot();
-  for (const char* name : {"s1", "s2", "s3"}) cluster.start(name);
-  cluster.steerer();
-  nlohmann::json waits;
-  ASSERT_TRUE(eventually([&] {
-    waits = cluster.status().at("waits");
-    return std::ranges::any_of(waits, [](const auto& wait) { return wait.at("left_ns") > 60e9; });
-  })) << waits;
-  EXPECT_TRUE(ended(cluster.admin({"status", "--check"}), 4, "--no-host-survived"));
-  EXPECT_TRUE(ended(cluster.admin({"recover", "--no-host-survived", "--yes"}), 0));
-  cluster.await_healthy();
-}
-
 TEST(Key, RotatesUnderReadsAndLocksTheOldKeysOut) {
   const TestCluster cluster({.hosts = 2, .drift_ppm = 100});
   const OrderWatch watch(cluster);

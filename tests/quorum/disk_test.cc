@@ -303,7 +303,7 @@ TEST(EmptyDisks, NeverFoundACluster) {
   }
   world.run(10s);
   EXPECT_EQ(world.takeovers(), 0);
-  EXPECT_THAT(world.wait_of(0), HasSubstr("files that `spanclock init` wrote"));
+  EXPECT_THAT(world.wait_of(0), HasSubstr("that `spanclock init` wrote"));
   EXPECT_THAT(recover(world, 0), kRefused);
 }
 

@@ -38,6 +38,25 @@ TEST(Eras, ANewOneBeginsAboveAllReadsThoughTheWallClocksWentBack) {
               IsEmpty());
 }
 
+TEST(Eras, ANewOneBeginsAboveOneThatLedTheWallClocksAndThatTheDisksHaveLost) {
+  EXPECT_THAT(failures(24, kBlackout + R"(
+    {at_s = 5, do = 'recover', no_host_survived = true},
+    {at_s = 12, do = 'kill', target = 'all-servers', reboot = true, disk = 'init', for_s = 1},
+    {at_s = 12, do = 'kill', target = 'hosts:100%', reboot = true, for_s = 1},
+    {at_s = 15, do = 'recover', no_host_survived = true})",
+                       "max_stall_s = 6"),
+              IsEmpty());
+}
+
+TEST(Eras, ANewOneReadsAsTheDateOnTheWordThatTheWallClocksAreRight) {
+  EXPECT_THAT(
+      failures(12,
+               kBlackout +
+                   "{at_s = 5, do = 'recover', no_host_survived = true, trust_wall_clocks = true}",
+               "max_utc_offset_ms = 100"),
+      IsEmpty());
+}
+
 TEST(Eras, TheWaitSurvivesTakeovers) {
   EXPECT_THAT(failures(30, kBlackout + R"(
     {at_s = 10, do = 'kill', target = 'steerer', for_s = 1},
