@@ -71,9 +71,8 @@ History Eras::history(const Frame& last, const std::vector<ProbeReply>& replies,
                       const Quorum& quorum) {
   ++idle_rounds_;
   Era era = last.era;
-  for (const ProbeReply& reply : replies) {
+  for (const ProbeReply& reply : replies)
     if (reply.era.id > era.id && reply.report.times.cluster().span()) era = reply.era;
-  }
   const Duration hold = hold_for(era, quorum.roster()->settings);
   if (era != last.era) return with_lost_frames({era}, replies, false, hold);
   if (!quorum.payload_incomplete() || planted("lost-frames-ignored")) return {last};
@@ -88,8 +87,8 @@ std::optional<History> Eras::begin(const History& old, const Quorum& quorum) con
                       planted("new-era-at-once");
   if (idle_rounds_ < kRoundsBeforeFounding || !unread || watch.fed) return std::nullopt;
   const uint64_t id = std::max({quorum.epoch(), old.frame.era.id + 1, watch.era + 1});
-  return History{.frame = {.era = era_of(id, settings)},
-                 .not_before = era_floor(old, watch, quorum)};
+  const ClusterTime floor = planted("no-era-floor") ? ClusterTime{} : era_floor(old, watch, quorum);
+  return History{.frame = {.era = era_of(id, settings)}, .not_before = floor};
 }
 
 }  // namespace sc

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/planted.h"
-#include "quorum/register.h"
+#include "quorum/lineage.h"
 #include "time/exchange.h"
 
 namespace sc {

@@ -41,8 +41,7 @@ class Handbacks {
   // Only those that echo a reply sent on this oscillator since `not_before` give a span.
   void add(const Handback& handback, const Instant& now, LocalTime not_before);
   // The median of each edge, which is right while most of the addresses are. It waits briefly for
-  // many. Fewer than three count only later, if no other server gives time, and if something else
-  // bears them out.
+  // many. Fewer than three are a last resort, and count only if something else bears them out.
   std::optional<Agreed> take(LocalTime now, const Known& known);
 
  private:
