@@ -9,7 +9,7 @@ and block the log; none yet shows the order of draining and timers.
 | a reply thread | a mutex around the newest `Service`, or `atomic<shared_ptr>`, which libstdc++ builds on a lock | three slots for each reply thread, swapped by one atomic exchange. Reply threads have the lower priority, so they are the likeliest to be descheduled while they hold a lock |
 | handbacks | a wake-up for each | a queue of 64 that drops, looked at every 5 ms, and only while handbacks are wanted |
 | the disk | | a thread of its own |
-| the log | `write` to stderr, which blocks on a full pipe or a slow disk | a queue of 256 lines that drops and counts; the main thread writes them, and reads key files too |
+| the log | `write` to stderr, which blocks on a full pipe or a slow disk | [a queue that drops and counts](nothing-on-the-side.md); the main thread reads key files |
 | the note | write a file and rename it, on every frame | two `pwrite`s into one open file on tmpfs: the spare slot, then the pointer |
 
 **Its own delay is not silence.** After a pause, timers are overdue while the heartbeats that would cancel

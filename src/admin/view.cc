@@ -44,6 +44,27 @@ void add_site_warnings(const SiteSummary& site, const Era& era,
   }
 }
 
+// Only what the warnings about cluster time leave unsaid.
+void add_scope_warnings(const ClusterView& view, std::vector<std::string>& warnings) {
+  const auto sites = summarize_sites(view);
+  for (const ScopeSummary& scope : summarize_scopes(view)) {
+    Serving cluster;
+    for (const SiteSummary& site : sites) {
+      if (!has(scope.sites, site.name)) continue;
+      cluster.serving += site.serving;
+      cluster.half_width = std::max(cluster.half_width, site.half_width);
+    }
+    const std::string name = fmt::format("the scope of {} {}", name_of(scope.kind), scope.name);
+    if (scope.serving < cluster.serving) {
+      warnings.push_back(fmt::format("{} server(s) give cluster time, but none in {}",
+                                     cluster.serving - scope.serving, name));
+    } else if (scope.half_width >= kPromisedHalfWidth && cluster.half_width < kPromisedHalfWidth) {
+      warnings.push_back(fmt::format("{} is wider than the promised 5 ms: {}", name,
+                                     cause_text(named_parts(scope.parts), view.era())));
+    }
+  }
+}
+
 void add_upgrade_warnings(const ClusterView& view, std::vector<std::string>& warnings) {
   std::set<std::string> versions;
   std::set<uint32_t> levels;
@@ -254,6 +275,7 @@ std::vector<std::string> summarize_warnings(const ClusterView& view) {
     warnings.push_back(fmt::format("no answer from {}", fmt::join(silent, ", ")));
   for (const SiteSummary& site : summarize_sites(view))
     add_site_warnings(site, view.era(), warnings);
+  add_scope_warnings(view, warnings);
   add_upgrade_warnings(view, warnings);
   return warnings;
 }

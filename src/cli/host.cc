@@ -5,6 +5,8 @@
 #include "admin/text.h"
 #include "cli/explanation.h"
 #include "clock/clock.h"
+#include "clock/machine.h"
+#include "os/files.h"
 #include "page/page.h"
 #include "wire/codec.h"
 
@@ -19,6 +21,20 @@ constexpr Duration kLeastSilence = 2s;
 
 bool claims_sync(AgentState state) {
   return state == AgentState::synced || state == AgentState::unmasked;
+}
+
+// The reading of the page's oscillator, unless the clocks have left it.
+std::optional<LocalTime> local_now(const Path& page, const PageContents& contents) {
+  Baseline baseline = contents.slot.baseline;
+  // A container may have a boot id of its own. A page in memory is from this boot all the same.
+  const auto machine = Machine::identify();
+  if (machine && machine->boot_hidden && contents.clock.software_clock.empty() &&
+      is_memory_backed(page).value_or(false)) {
+    baseline.reading.markers.boot = machine->boot;
+  }
+  auto clock = Clock::open(contents.clock, baseline);
+  const Instant now = clock ? clock->read().instant : Instant{};
+  return now.oscillator == baseline.oscillator ? std::optional(now.ticks) : std::nullopt;
 }
 
 // As `spanclock_open_scope` takes it.
@@ -61,17 +77,14 @@ Result<HostStates> inspect_scopes(const std::string& page) {
   const auto notes = decode<AgentNotes>(contents->notes);
   if (!notes)
     return fail("{}: its agent is still starting, or of another version", page_path(page));
-  HostState shared{.report = notes->report, .unused_vmclock = unused_vmclock(contents->clock)};
-  const Baseline& baseline = contents->slot.baseline;
-  if (auto clock = Clock::open(contents->clock, baseline)) {
-    const Instant instant = clock->read().instant;
-    if (instant.oscillator == baseline.oscillator) shared.now = instant.ticks;
-  }
+  const HostState shared{.report = notes->report,
+                         .now = local_now(page_path(page), *contents),
+                         .unused_vmclock = unused_vmclock(contents->clock)};
   HostStates states;
   for (const Scope scope : kScopes) {
     const bool own = scope != Scope::cluster;
-    if (own && contents->scopes.names[scope].empty()) continue;
-    if (own && contents->scopes.ids[scope] == 0) continue;
+    if (own && (contents->scopes.ids[scope] == 0 || contents->scopes.names[scope].empty()))
+      continue;
     const Slot& slot = contents->slots[scope];
     HostState& state = states.emplace_back(shared);
     state.scope = scope;

@@ -13,10 +13,12 @@ namespace sc::cli {
 namespace {
 
 bool healthy(const ClusterView& view) {
+  const auto well = [](const Serving& sum) {
+    return sum.serving == sum.servers && sum.half_width < kPromisedHalfWidth;
+  };
   return view.steerer() != nullptr && summarize_waits(view).empty() &&
-         std::ranges::all_of(summarize_sites(view), [](const SiteSummary& site) {
-           return site.serving == site.servers && site.half_width < kPromisedHalfWidth;
-         });
+         std::ranges::all_of(summarize_sites(view), well) &&
+         std::ranges::all_of(summarize_scopes(view), well);
 }
 
 bool healthy(const Census& census) {

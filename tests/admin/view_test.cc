@@ -19,6 +19,7 @@ ClusterView two_sites() {
         .epoch = 4,
         .steerer = id_of("e1"),
         .span = Span{ClusterTime{0ms}, ClusterTime{8ms}},
+        .scopes = {{Scope::site, member.site_id(), Span{}.padded(50us)}},
         .anchors = {{id_of("east"), id_of("e1")}, {id_of("west"), id_of("w1")}}};
   }
   return view;
@@ -67,7 +68,9 @@ TEST(View, AScopeCountsOnlyTimeThatIsItsOwn) {
     rows.push_back(fmt::format("{} {} {}/{} {}", name_of(scope.kind), scope.name, scope.serving,
                                scope.servers, scope.half_width.value_or(0us) / 1us));
   }
-  EXPECT_THAT(rows, ElementsAre("region coast 1/2 300", "site east 2/2 70", "site west 0/1 0"));
+  EXPECT_THAT(rows, ElementsAre("region coast 1/2 300", "site east 2/2 70", "site west 1/1 50"));
+  EXPECT_THAT(summarize_warnings(view),
+              ElementsAre("1 server(s) give cluster time, but none in the scope of region coast"));
 }
 
 TEST(View, FollowsAnUpgradeToItsLastStep) {

@@ -72,6 +72,62 @@ TEST(Host, AStampNamesItsTimescaleAndAnUnknownScopeIsAnError) {
   }
 }
 
+TEST(Host, EveryCommandKnowsSitesAndRegions) {
+  const TestCluster cluster({.servers = 9, .hosts = 3, .sites = 3});
+  ASSERT_TRUE(ended(cluster.admin({"settings", "set", "--region", "coast,a,b"}), 0));
+  const auto in = [&](const char* scope, const char* command, const char* host) {
+    return spanclock({command, "--json", "--scope", scope, "--page", cluster.page(host)});
+  };
+  const auto timescale = [&](const char* scope, const char* host) {
+    EXPECT_TRUE(eventually([&] { return in(scope, "health", host).code == 0; }));
+    return in(scope, "now", host).json().at("timescale");
+  };
+  EXPECT_EQ(timescale("coast", "h1"), timescale("coast", "h2"));
+  EXPECT_NE(timescale("coast", "h1"), timescale("cluster", "h1"));
+  EXPECT_NE(timescale("site", "h1"), timescale("site", "h2"));
+  EXPECT_TRUE(ended(in("coast", "now", "h3"), 1, "no scope 'coast'"));
+  const int64_t stamp = in("coast", "wait", "h1").json().at("latest_ns");
+  EXPECT_GT(in("coast", "now", "h2").json().at("latest_ns"), stamp);
+
+  const auto why = in("site", "why", "h2").json();
+  EXPECT_EQ(why.at("scope"), "b");
+  EXPECT_EQ(why.at("scopes").size(), 3);
+  int64_t sum = 0;
+  for (const int64_t part : why.at("parts")) sum += part;
+  EXPECT_NEAR(sum, why.at("half_width_ns").get<double>(), 10);
+  EXPECT_TRUE(ended(spanclock({"metrics", "--page", cluster.page()}), 0,
+                    R"(spanclock_host_scope_half_width_seconds{kind="region",scope="coast"} )"));
+
+  cluster.await_healthy();
+  const auto status = cluster.status();
+  EXPECT_EQ(status.at("scopes").at(0).at("name"), "coast");
+  EXPECT_EQ(status.at("scopes").at(0).at("serving"), 6);
+  EXPECT_EQ(status.at("sites").at(0).at("anchors").size(), 3);
+  EXPECT_THAT(http_get(cluster.node("s1").at("status_page").get<std::string>() + "metrics").body,
+              testing::ContainsRegex("scope_half_width_seconds.[^}]*kind=.site.,scope=.a"));
+}
+
+TEST(Host, ThePagesAgeIsKnownInAContainerWithABootIdOfItsOwn) {
+  const TestCluster cluster;
+  const TempFolder folder;
+  const Path id = folder.write("boot_id", "01234567-89ab-cdef-0123-456789abcdef\n");
+  const auto inside = [&](const Words& command) {
+    Words argv{"unshare",
+               "-Urm",
+               "sh",
+               "-c",
+               R"(mount --bind "$0" /proc/sys/kernel/random/boot_id && "$@")",
+               id};
+    argv.insert(argv.end(), command.begin(), command.end());
+    return run(argv);
+  };
+  if (inside({"true"}).code != 0) GTEST_SKIP() << "no user namespaces";
+  EXPECT_TRUE(inside({program("spanclock"), "why", "--json", "--page", cluster.page()})
+                  .json()
+                  .at("age_ns")
+                  .is_number());
+}
+
 TEST(Host, AMistypedSiteIsUnhealthyUntilTheClusterKnowsIt) {
   const TestCluster cluster;
   const Path page = cluster.dir() / "page";

@@ -140,7 +140,7 @@ class Check:
             create("Pod", {"name": f"app-{node}", "namespace": "ledger"},
                    spec=pod["spec"] | {"nodeSelector": {"kubernetes.io/hostname": node}})
         self.until("restricted pods start",
-                   lambda: sum(p.namespace == "ledger" for p in self.nodes.pods.values()) == 2)
+                   lambda: [p.namespace for p in self.nodes.pods.values()].count("ledger") == 2)
 
     def upgrade(self) -> None:
         """Every server and agent moves to a new address, and one more server joins."""

@@ -8,7 +8,6 @@ import base64
 import itertools
 import json
 import os
-import re
 import signal
 import subprocess
 import threading
@@ -91,7 +90,9 @@ class Pod:
             words += ["--remount-ro", path]
         words += ["setpriv", f"--reuid={security['runAsUser']}", "--clear-groups",
                   f"--regid={security['runAsGroup']}"]
-        return words + [re.sub(r"\$\((\w+)\)", lambda m: environment[m[1]], w) for w in command]
+        for name, value in environment.items():
+            command = [word.replace(f"$({name})", value) for word in command]
+        return words + command
 
     def execute(self, *command: str) -> "subprocess.CompletedProcess[str]":
         return subprocess.run(self.argv(self.spec["containers"][0], list(command)), text=True,
