@@ -41,7 +41,10 @@ Outcome trial(const Path& path, const std::function<Seen(World&, int)>& fault) {
     world.cluster_ppm = -249 * sign;
     world.servers_ppm = 99.9 * sign;
     world.add_servers("a", 3);
-    for (FakeServer& server : world.servers) server.half_width = {};
+    for (FakeServer& server : world.servers) {
+      server.half_width = {};
+      server.anchor = true;
+    }
     world.add_hosts("a", kHosts);
     world.run(10s);
     const Seen during = fault(world, sign);

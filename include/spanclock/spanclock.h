@@ -154,8 +154,13 @@ int spanclock_doubtful(spanclock* clock, spanclock_doubt* out);
 typedef struct spanclock_remote spanclock_remote;
 int spanclock_remote_open(const char* config, spanclock_remote** out, char* reason,
                           uint64_t reason_size);
-/* The span contains cluster time as it was at some moment during the call. */
+/* `scope` is as for spanclock_open_scope. If the site is in no such scope, reads say so. */
+int spanclock_remote_open_scope(const char* config, const char* scope, spanclock_remote** out,
+                                char* reason, uint64_t reason_size);
+/* The span contains the scope's time as it was at some moment during the call. */
 int spanclock_remote_now(spanclock_remote* remote, int64_t timeout_ns, spanclock_span* out);
+/* The same, with the span's timescale. */
+int spanclock_remote_read(spanclock_remote* remote, int64_t timeout_ns, spanclock_reading* out);
 void spanclock_remote_close(spanclock_remote* remote);
 
 #ifdef __cplusplus

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "agent/budget.h"
 #include "agent/finder.h"
 #include "agent/keeper.h"
 
@@ -13,20 +14,16 @@ namespace {
 constexpr double kJitter = 0.04;
 constexpr Duration kFirstRetry = 15ms;  // while a host has no span and nobody replies
 constexpr Duration kLongestRetry = 600ms;
+constexpr Duration kSeedsRetry = 100ms;  // while seeds outside the roster have yet to answer
 constexpr uint32_t kRoundsUntilLost = 8;
-
-// Requests beyond a round's two are paid from an allowance, so that no fault can add more than a
-// quarter to the traffic. Each round earns one unit, and busy servers allow no burst.
-constexpr uint32_t kFollowUpCost = 2;
-constexpr uint32_t kFullAllowance = 3 * kFollowUpCost;
-// A delayed packet spoils an edge for a whole round. A third answer is worth asking for if the
-// loss is this large, and unusual for this host.
-constexpr Duration kLeastRegret = 15us;
-constexpr int kUnusualRegret = 3;
-// A first span has no older edges to fall back on, so one from a delayed packet would last a whole
-// poll. A cold host passes over a few unhealthy answers; if all are that wide, it is no accident,
-// and it goes on only with those that came late.
-constexpr uint8_t kMostPassedOver = 2;
+// A host with no readable span remembers strays this long after the last server that was none.
+constexpr Duration kColdMemory = 5s;
+// A first span has no older edges to fall back on. So unless the hop is short anyway, a cold host
+// sends a few more requests at once.
+constexpr uint8_t kColdBurst = 7;
+constexpr Duration kShortHop = 100us;
+// So many servers failing in one round is more than lost packets, and the host asks all the rest.
+constexpr size_t kFailuresToSweep = 4;
 
 Duration scaled(Duration length, double factor) {
   return std::chrono::duration_cast<Duration>(length * factor);
@@ -49,41 +46,47 @@ class Agent::Parts {
 
   void observe(const Instant& now);
   void restart_clock();
-  void start_round(Outbox& out);
   Duration poll() const;
   Duration steady_period();
   Duration period();
+  Duration half_width() const;
+  Duration excess() const;
+  bool jittery() const {
+    return keeper_.calm() && budget_.jittery(2 * keeper_.rates().parting(poll()));
+  }
+  void start_round(Outbox& out);
+  void open_round(Pool& pool, Outbox& out);
   void ask(Source& source, Listing listing, Outbox& out);
-  void send(const Address& to, HostRequest request, bool stamped, Outbox& out);
+  void send(const Inquiry& inquiry, Source* source, Outbox& out);
   void receive(HostReply reply, LocalTime received, Outbox& out);
+  void hand_back(ServerId rebooted, Outbox& out);
   void hear(Pool& pool, Source& source, const HostReply& reply, LocalTime received);
   void count_answers(Pool& pool, const Source& newest);
   void trust_alone(const Source& source);
+  void mark(AgentState state);
   size_t answers_wanted() const;
   void pursue(bool timed_out, Outbox& out);
+  bool wants_extra();
   void end_pursuit();
-  void mark(AgentState state);
 
   std::shared_ptr<const AgentSetup> setup_;
   Random random_;
   uint64_t host_;
+  Trust trust_;
   Finder finder_;
   Keeper keeper_;
+  Budget budget_;
   AgentCounts counts_;
+  std::optional<HostCard> card_;
+  Outage outage_;
+  LocalTime outage_heard_;
   Instant now_;  // of the last event
   LocalTime next_round_;
   LocalTime deadline_ = kNever;  // for the replies that the round still needs
-  Duration usual_regret_ = kLeastRegret;
-  uint32_t allowance_ = kFullAllowance;
-  AgentMemory memory_;
-  std::string region_;
-  Outage outage_;
-  LocalTime outage_heard_;
-  bool unknown_site_ = false;
-  std::optional<HostCard> card_;
   AgentState state_ = AgentState::searching;
   Tally tally_ = Tally::too_few;
-  uint8_t passed_over_ = 0;
+  uint8_t burst_ = 0;      // requests left in a cold start
+  bool single_ = false;    // this round has left out its second request
   bool settled_ = false;   // this round has had its effect on the state
   bool in_phase_ = false;  // rounds no longer start when those of hosts started alongside do
 };
@@ -94,24 +97,24 @@ void Agent::Parts::observe(const Instant& now) {
   if (!went_back && now.oscillator == before.oscillator) return;
   if (went_back) keeper_.distrust_counter(now.ticks - before.ticks, counts_);
   keeper_.change_oscillator(nullptr);
-  ++counts_.oscillator_changes;
   restart_clock();
 }
 
 void Agent::Parts::restart_clock() {
+  ++counts_.oscillator_changes;
   finder_.forget();
+  burst_ = 0;
   deadline_ = kNever;
   // A clock that parts at every reading must not turn into a flood.
-  const bool affordable = allowance_ >= kFollowUpCost;
-  if (affordable) allowance_ -= kFollowUpCost;
-  next_round_ = std::clamp(next_round_, now_.ticks, now_.ticks + (affordable ? 0ns : poll()));
+  next_round_ =
+      std::clamp(next_round_, now_.ticks, now_.ticks + (budget_.buy_follow_up() ? 0ns : poll()));
   if (state_ != AgentState::searching)
     state_ = keeper_.held() ? AgentState::coasting : AgentState::waiting;
 }
 
 Duration Agent::Parts::poll() const {
   if (setup_->poll > 0ns) return setup_->poll;
-  return finder_.host_poll() > 0ns ? finder_.host_poll() : Settings{}.host_poll;
+  return finder_.directory().host_poll > 0ns ? finder_.directory().host_poll : Settings{}.host_poll;
 }
 
 Duration Agent::Parts::steady_period() {
@@ -139,72 +142,102 @@ Duration Agent::Parts::period() {
   return scaled(std::min(wait, longest), 1 - random_.fraction() / 4);
 }
 
+Duration Agent::Parts::half_width() const {
+  const auto& held = keeper_.held();
+  return held ? held->at(now_.ticks, keeper_.rates()).half_width() : kLargestDuration;
+}
+
+Duration Agent::Parts::excess() const {
+  const Pool& pool = finder_.active();
+  return half_width() - pool.best_half_width(now_.ticks) + trust_.floor(pool.floor(), now_.ticks);
+}
+
 void Agent::Parts::start_round(Outbox& out) {
   if (deadline_ != kNever) end_pursuit();
   if (!settled_ && state_ != AgentState::no_majority && !finder_.active().empty()) {
     state_ = keeper_.held() ? AgentState::coasting : AgentState::waiting;
   }
-  if (tally_ == Tally::agreed) usual_regret_ += (keeper_.regret() - usual_regret_) / 16;
   // Hosts that were frozen together would otherwise stay in step.
   if (now_.ticks - next_round_ > poll()) in_phase_ = false;
   ++counts_.rounds;
-  allowance_ =
-      std::min(allowance_ + 1, finder_.active().pace() > 0ns ? kFollowUpCost : kFullAllowance);
   tally_ = Tally::too_few;
-  settled_ = false;
+  settled_ = single_ = false;
   keeper_.begin_round();
-  // Or a cluster that was restored whole from old disks would never be believed again.
-  const auto& held = keeper_.held();
-  if (!held || held->at(now_.ticks, keeper_.rates()).half_width() > keeper_.era().refuse) {
-    memory_.saved_changes = 0;
-  }
+  if (half_width() > keeper_.era().refuse) trust_.expire(now_.ticks, kColdMemory);
 
-  for (const Inquiry& inquiry : finder_.turn_round(setup_->seeds, now_.ticks, random_)) {
-    send(inquiry.to, {.nonce = inquiry.nonce, .listing = inquiry.listing}, false, out);
+  for (const Inquiry& inquiry : finder_.turn_round(setup_->seeds, now_.ticks, poll(), random_))
+    send(inquiry, nullptr, out);
+  for (const Inquiry& inquiry : trust_.inquiries(now_.ticks, random_)) {
+    send(inquiry, nullptr, out);
+    if (keeper_.held()) budget_.spend();
   }
   Pool& pool = finder_.active();
-  next_round_ = now_.ticks + period();
-  pool.reshuffle(poll(), random_);
-  for (size_t nth = 0; nth < 2; ++nth) {
-    if (Source* source = pool.next(false)) ask(*source, finder_.listing_for(nth), out);
+  if (!trust_.ready() && !pool.empty()) {
+    next_round_ = now_.ticks + kSeedsRetry;
+    return;
   }
-  deadline_ = pool.empty() ? kNever : now_.ticks + pool.timeout();
-  if (finder_.probes_home()) {
+  next_round_ = now_.ticks + scaled(period(), budget_.begin_round(pool.pace() > 0ns));
+
+  if (!pool.empty()) open_round(pool, out);
+  for (int probes = finder_.home().lean_rounds() > 0 ? 2 : 1; probes > 0 && finder_.probes_home();
+       --probes) {
     if (Source* source = finder_.home().next(false)) ask(*source, Listing::none, out);
   }
+}
+
+// On a quiet path the same two servers are asked together, since drift is what widens the span. On
+// a jittery one three take turns, and on a congested one fewer requests make every host narrower.
+void Agent::Parts::open_round(Pool& pool, Outbox& out) {
+  pool.leave_busy(random_);
+  Source* idle = pool.visit(counts_.rounds + host_);
+  const bool steady = pool.untroubled() && state_ == AgentState::synced && keeper_.calm() &&
+                      4 * poll() <= BestEdges::kMemory;
+  single_ = steady && (pool.congested() || (jittery() && budget_.can_spare(excess())));
+  for (size_t nth = 0; nth < (single_ ? 1 : 2); ++nth) {
+    Source* source = single_ || (steady && jittery()) ? pool.next_in_turn() : pool.next(false);
+    if (source != nullptr) ask(*source, finder_.listing_for(nth), out);
+  }
+  if (single_) budget_.save();
+  if (idle != nullptr && !idle->asked &&
+      (idle->misses + idle->troubled == 0 ? budget_.spend() : budget_.buy_follow_up())) {
+    ask(*idle, Listing::none, out);
+    idle->visited = true;
+  }
+  deadline_ = now_.ticks + pool.timeout();
 }
 
 void Agent::Parts::ask(Source& source, Listing listing, Outbox& out) {
   source.nonce = random_() | 1;
   source.sent = now_.ticks;
   source.asked = true;
-  HostRequest request{.nonce = source.nonce, .listing = listing};
-  const bool own_site = finder_.home().awaiting(source.nonce) != nullptr;
-  if (const auto& held = keeper_.handback(own_site)) {
-    request.era = keeper_.era();
-    request.echo_replied = source.replied;
-    PerScope<HeldTime> times = keeper_.times();
-    times.cluster() = {kClusterScope, held};
-    for (const Scope scope : kScopes) {
-      const auto& [id, estimate] = times[scope];
-      if (!estimate) continue;
-      request.times[scope] = {id, estimate->at(now_.ticks, keeper_.rates()), estimate->basis,
-                              estimate->at(source.heard, keeper_.rates()).latest};
-    }
-  }
-  if (card_ && now_.ticks - source.introduced >= kCardPeriod) {
-    source.introduced = now_.ticks;
-    request.card = card_;
-  }
-  send(source.server.address, request, true, out);
+  send({source.server.address, source.nonce, listing}, &source, out);
 }
 
-void Agent::Parts::send(const Address& to, HostRequest request, bool stamped, Outbox& out) {
-  request.host = host_;
-  request.heard = memory_.heard;
-  request.site = setup_->site;
-  request.draw = finder_.draw();
-  out.push_back({to, seal_request(request, setup_->keys), stamped ? request.nonce : 0});
+void Agent::Parts::send(const Inquiry& inquiry, Source* source, Outbox& out) {
+  HostRequest request{.nonce = inquiry.nonce,
+                      .host = host_,
+                      .site = setup_->site,
+                      .listing = inquiry.listing,
+                      .draw = finder_.draw(),
+                      .heard = trust_.memory().heard};
+  const auto times = keeper_.times(finder_.home().awaiting(inquiry.nonce) != nullptr);
+  for (const Scope scope : kScopes) {
+    const auto& [id, held] = times[scope];
+    if (!held) continue;
+    request.era = keeper_.era();
+    request.times[scope] = {scope == Scope::cluster ? kClusterScope : id,
+                            held->at(now_.ticks, keeper_.rates()), held->basis};
+    if (source == nullptr) continue;
+    request.echo_replied = source->replied;
+    request.times[scope].echo_latest = held->at(source->heard, keeper_.rates()).latest;
+  }
+  if (card_ && source != nullptr &&
+      (!source->carded || now_.ticks - *source->carded >= kCardPeriod)) {
+    source->carded = now_.ticks;
+    request.card = card_;
+  }
+  out.push_back(
+      {inquiry.to, seal_request(request, setup_->keys), source != nullptr ? inquiry.nonce : 0});
   ++counts_.requests;
 }
 
@@ -214,101 +247,109 @@ void Agent::Parts::receive(HostReply reply, LocalTime received, Outbox& out) {
   if (source == nullptr && planted("no-nonce-check")) {
     for (Source& other : pool.sources()) source = other.server.id == reply.server ? &other : source;
   }
-  if (source == nullptr && !finder_.inquired(reply.nonce)) {
+  const bool was_ready = trust_.ready();
+  if (source == nullptr && !finder_.inquired(reply.nonce) && !trust_.take_inquiry(reply.nonce)) {
     ++counts_.stale;
     return;
   }
   ++counts_.replies;
-  if (reply.changes.held < memory_.saved_changes && !planted("stray-serves-hosts")) {
-    // It is cut off, or on a disk that has gone back. In that case it must not be handed the time
-    // either, which an echo of its reply would do.
-    reply = {.nonce = reply.nonce, .server = reply.server, .offer = Offer::not_member};
+  if (state_ == AgentState::searching) state_ = AgentState::waiting;
+  const uint32_t revision = trust_.revision();
+  const Verdict verdict = trust_.admit(reply, source != nullptr ? source->server.id : 0, received);
+  if (source != nullptr && trust_.disproves(pool.floor(), received - source->sent, received))
+    keeper_.distrust_floor(pool.floor(), counts_);
+  if (trust_.revision() != revision) {
+    finder_.drop_samples(/*keep_fresh=*/false);
+    keeper_.forget_edges();
+    if (!settled_) tally_ = Tally::too_few;
+  }
+  if (trust_.era().id != keeper_.era().id) {
+    keeper_.enter(trust_.era());
+    tally_ = Tally::too_few;
+    state_ = AgentState::waiting;
   }
   outage_ = reply.outage;
   outage_heard_ = received;
-  memory_.saved_changes = std::max(memory_.saved_changes, reply.changes.saved);
-  memory_.heard.add({reply.changes.saved, reply.offer == Offer::time ? reply.changes.epoch : 0});
-  if (reply.directory && reply.roster_version >= pool.version()) {
-    keeper_.set_scopes(reply.directory->scopes(setup_->site));
-    region_ = reply.directory->region;
-    unknown_site_ = !reply.directory->site_known;
+  bool home_is_back = false;
+  ServerId rebooted = 0;
+  if (source != nullptr) {
+    source->verdict = verdict;
+    hear(pool, *source, reply, received);
+    if (source->rebooted && !source->fresh && source->replied.oscillator != 0)
+      rebooted = reply.server;
+    home_is_back = source->fresh && &pool != &finder_.active() && !pool.stuck_with(*source);
   }
-  if (source != nullptr) hear(pool, *source, reply, received);
-  if (state_ == AgentState::searching) state_ = AgentState::waiting;
-  const bool home_is_back = source != nullptr && source->fresh && &pool != &finder_.active();
-  if (finder_.on_reply(reply, received) || home_is_back) {
+  if (reply.directory) reply.directory->floor = trust_.floor(reply.directory->floor, received);
+  const auto found = finder_.on_reply(reply, source != nullptr ? &pool : nullptr, received);
+  if (found != Finder::Found::nothing && reply.directory) {
+    keeper_.set_scopes(reply.directory->scopes(setup_->site));
+    if (reply.directory->site == setup_->site) trust_.compare(*reply.directory, setup_->seeds);
+  }
+  if (rebooted != 0) hand_back(rebooted, out);
+  if (found == Finder::Found::servers || home_is_back || (trust_.ready() && !was_ready)) {
     start_round(out);
   } else if (deadline_ != kNever) {
     pursue(false, out);
   }
 }
 
+// A server that is back without time can use the host's only with an echo of its own reply. The
+// anchors have likely rebooted with it, and start narrow only if all get their time together.
+void Agent::Parts::hand_back(ServerId rebooted, Outbox& out) {
+  if (!keeper_.held()) return;
+  for (Source& source : finder_.home().sources()) {
+    if (source.server.id == rebooted || (source.server.anchor && !source.asked))
+      ask(source, Listing::none, out);
+  }
+  next_round_ = std::min(next_round_, now_.ticks + poll());
+}
+
 void Agent::Parts::hear(Pool& pool, Source& source, const HostReply& reply, LocalTime received) {
   source.nonce = 0;
-  // Another server may have taken over the address, and must not get a second vote.
-  if (reply.server != source.server.id) {
-    source.verdict = Verdict::not_member;
-    return;
-  }
   source.slow = received - source.sent > pool.timeout();
   pool.time_reply(received - source.sent);
-  source.rebooted = source.replied.oscillator != reply.replied.oscillator;
-  source.replied = reply.replied;
+  // A stray's emptied reply leaves nothing to echo, so it can't be handed the time.
+  const Instant replied = reply.server == source.server.id ? reply.replied : Instant{};
+  source.rebooted = std::exchange(source.replied, replied).oscillator != replied.oscillator;
+  if (source.rebooted) keeper_.forget_edges(source.server.id);
   source.heard = received;
   source.pace_us = reply.pace_us;
-  if (reply.offer != Offer::time) {
-    source.verdict = reply.offer == Offer::no_time ? Verdict::no_time : Verdict::not_member;
-    source.sample.reset();
-    return;
-  }
-  // An era that began on old disks ends when a server turns up with a change that they lacked.
-  const bool era_strayed =
-      memory_.era == keeper_.era().id && memory_.era_changes < reply.changes.saved;
-  if (reply.era.id < keeper_.era().id && !era_strayed && !planted("era-goes-back")) {
-    source.verdict = Verdict::old_era;
-    return;
-  }
-  if (reply.era.id != keeper_.era().id) {
-    keeper_.enter(reply.era);
-    finder_.drop_samples(/*keep_fresh=*/false);
-    tally_ = Tally::too_few;
-    state_ = AgentState::waiting;
-  }
-  memory_.era = reply.era.id;
-  memory_.era_changes = reply.changes.held;
-  keeper_.sample(source, reply, received, pool);
-  if (!keeper_.held() && source.sample && source.sample->span.half_width() > kPromisedHalfWidth &&
-      passed_over_ < (source.slow ? 2 * kMostPassedOver : kMostPassedOver)) {
-    ++passed_over_;
-    source.verdict = Verdict::wide;
-    source.sample.reset();
-    source.fresh = false;
-  }
-  if (&pool == &finder_.active() && source.fresh) count_answers(pool, source);
+  source.accompanied = reply.accompanied || keeper_.contested(received);
+  source.troubled =
+      reply.outage.cause != Outage::Cause::none || source.verdict == Verdict::not_member;
+  if (source.verdict == Verdict::used &&
+      !keeper_.sample(source, reply, trust_.floor(pool.floor(), received), pool.distance()))
+    source.verdict = Verdict::impossible;
+  source.fresh = source.verdict == Verdict::used;
+  if (!source.fresh) source.samples.reset();
+  if (source.fresh && &pool == &finder_.active()) count_answers(pool, source);
 }
 
 void Agent::Parts::count_answers(Pool& pool, const Source& newest) {
-  if (finder_.is_away()) keeper_.leave_home();
+  if (finder_.is_away()) keeper_.set_away(true);
+  if (!keeper_.held() && deadline_ != kNever) burst_ = kColdBurst;
   tally_ = keeper_.tally(pool.sources(), counts_);
-  if (tally_ == Tally::suspect || tally_ == Tally::agreed) {
-    keeper_.take_scopes(pool, 2);
-    mark(AgentState::synced);
-  } else if (tally_ == Tally::too_few && pool.alone(newest)) {
-    // Before it doubts itself on one server's word, the host tries the silent ones once more.
+  // Before it doubts itself on one server's word, the host tries the silent ones once more.
+  if (tally_ == Tally::too_few && pool.alone(newest)) {
     if (keeper_.disputes(newest) && pool.sources().size() > 1 && deadline_ != kNever) {
       tally_ = Tally::disputed;
     } else {
       trust_alone(newest);
     }
-  } else if (tally_ == Tally::split && deadline_ == kNever) {
-    end_pursuit();
+  } else if (tally_ == Tally::split) {
+    if (deadline_ == kNever) end_pursuit();
+  } else {
+    const bool sound = newest.good() && keeper_.add(newest);
+    if (tally_ == Tally::too_few && single_ && sound) tally_ = Tally::agreed;
+    if (tally_ != Tally::too_few) mark(AgentState::synced);
   }
   if (keeper_.jumped()) finder_.drop_samples(/*keep_fresh=*/true);
 }
 
 void Agent::Parts::trust_alone(const Source& source) {
-  mark(keeper_.take_unmasked(source, counts_) ? AgentState::unmasked : AgentState::no_majority);
-  keeper_.take_scopes(finder_.active(), 1);
+  const bool only_member = finder_.active().edition().site_servers == 1;
+  mark(keeper_.take_unmasked(source, only_member, counts_) ? AgentState::unmasked
+                                                           : AgentState::no_majority);
 }
 
 void Agent::Parts::mark(AgentState state) {
@@ -316,7 +357,7 @@ void Agent::Parts::mark(AgentState state) {
     finder_.drop_samples(/*keep_fresh=*/true);
   } else {
     counts_.syncs += settled_ ? 0 : 1;
-    if (!finder_.is_away()) keeper_.come_home();
+    keeper_.set_away(finder_.is_away());
   }
   const bool retrying = !in_phase_ || finder_.active().mute_rounds() > 0;
   const bool paced = finder_.active().pace() > 0ns || next_round_ - now_.ticks > 2 * poll();
@@ -327,30 +368,54 @@ void Agent::Parts::mark(AgentState state) {
 
 size_t Agent::Parts::answers_wanted() const {
   const Pool& pool = finder_.active();
-  if (tally_ == Tally::split || tally_ == Tally::suspect || tally_ == Tally::disputed) return 1;
-  if (tally_ == Tally::too_few) {
-    // Where the last round found nothing either, the rounds themselves go through the servers.
-    const bool hopeless = settled_ || (pool.dry_rounds() > 0 && pool.good() == 0);
-    return hopeless ? 0 : 2 - std::min<size_t>(pool.good(), 2);
-  }
-  const bool spoiled = keeper_.regret() > std::max(kLeastRegret, kUnusualRegret * usual_regret_);
-  const bool spare = allowance_ >= 2 * kFollowUpCost;
-  return spoiled && spare && pool.good() == 2 ? 1 : 0;
+  if (tally_ != Tally::too_few) return tally_ == Tally::agreed ? 0 : 1;
+  // Where the last round found nothing either, the rounds themselves go through the servers.
+  const bool hopeless = settled_ || (pool.dry_rounds() > 0 && pool.good() == 0);
+  return hopeless ? 0 : (single_ && pool.good() == 0 ? 1 : 2 - std::min<size_t>(pool.good(), 2));
 }
 
 void Agent::Parts::pursue(bool timed_out, Outbox& out) {
   Pool& pool = finder_.active();
   const size_t wanted = answers_wanted();
   size_t expected = timed_out ? 0 : pool.awaited();
-  for (; expected < wanted && allowance_ >= kFollowUpCost; ++expected) {
-    Source* source = pool.next(timed_out);
-    if (source == nullptr) break;
-    ask(*source, Listing::none, out);
-    allowance_ -= kFollowUpCost;
+  const auto follow_up = [&](Source& source) {
+    ask(source, Listing::none, out);
     ++counts_.follow_ups;
+    ++expected;
     deadline_ = now_.ticks + pool.timeout();
+  };
+  while (expected < wanted) {
+    Source* source = pool.next(timed_out);
+    const bool saved = single_ && pool.good() == 1 && !timed_out;  // it needs the second after all
+    if (source == nullptr || (!saved && !budget_.buy_follow_up())) break;
+    if (saved) budget_.spend();
+    single_ = single_ && !saved;
+    follow_up(*source);
+  }
+  // Most of the site may be down. A server that thinks so is believed only after such searches.
+  const bool search = pool.lean_rounds() > 0 &&
+                      (!pool.sources().front().accompanied || state_ == AgentState::unmasked);
+  if (expected < wanted && tally_ == Tally::too_few &&
+      (pool.failures() >= kFailuresToSweep || search)) {
+    while (Source* source = pool.next(false)) {
+      budget_.owe_follow_up();
+      follow_up(*source);
+    }
+  }
+  if (expected == 0 && tally_ == Tally::agreed) {
+    Source* source = burst_ > 0 || jittery() ? pool.next_in_turn() : pool.next(false);
+    if (source != nullptr && wants_extra()) follow_up(*source);
   }
   if (expected == 0) end_pursuit();
+}
+
+// Whether one more answer is worth asking for, only to narrow the span.
+bool Agent::Parts::wants_extra() {
+  const Pool& pool = finder_.active();
+  if (pool.pace() > 0ns || pool.congested()) return false;
+  if (burst_ == 0) return budget_.buy_extra(excess());
+  budget_.calibrate(excess());
+  return keeper_.width().cluster().hop > kShortHop && --burst_ > 0;
 }
 
 // Replies that come later in the round still count.
@@ -361,20 +426,24 @@ void Agent::Parts::end_pursuit() {
       static_cast<size_t>(std::ranges::count_if(pool.sources(), [](const Source& source) {
         return source.asked && source.nonce == 0 && source.verdict == Verdict::impossible;
       }));
-  if (tally_ == Tally::split) {
-    tally_ = Tally::too_few;
-    if (!keeper_.break_tie(pool.sources(), counts_)) mark(AgentState::no_majority);
-  } else if (tally_ == Tally::disputed) {
-    tally_ = Tally::too_few;
-    const auto lone = std::ranges::find_if(pool.sources(), &Source::fresh);
-    if (lone != pool.sources().end()) trust_alone(*lone);
+  const Tally tally = tally_;
+  if (tally == Tally::split || tally == Tally::disputed) tally_ = Tally::too_few;
+  if (tally == Tally::agreed) {
+    budget_.end_round(excess());
+  } else if (tally == Tally::split) {
+    mark(keeper_.break_tie(pool.sources(), counts_) ? AgentState::unmasked
+                                                    : AgentState::no_majority);
+  } else if (const auto lone = std::ranges::find_if(pool.sources(), &Source::fresh);
+             tally == Tally::disputed && lone != pool.sources().end()) {
+    trust_alone(*lone);
   } else if (!settled_ && impossible > 0 &&
              impossible >= std::min<size_t>(2, pool.sources().size())) {
-    // With no floor to blame, the host's counter lost time during the exchange.
-    if (pool.floor() == 0ns) keeper_.distrust_counter(-pool.timeout(), counts_);
+    // The floor is wrong, or the host's counter lost time during the exchange.
+    keeper_.distrust_counter(-pool.timeout(), counts_);
     keeper_.give_up(counts_);
     mark(AgentState::no_majority);
   }
+  burst_ = 0;
 }
 
 Agent::Agent(std::shared_ptr<const AgentSetup> setup, uint64_t entropy, const Instant& now)
@@ -384,18 +453,28 @@ Agent& Agent::operator=(Agent&&) noexcept = default;
 Agent::~Agent() = default;
 
 void Agent::resume(const Published& left) {
-  if (!planted("restart-forgets-changes")) parts_->memory_ = left.memory;
-  const auto& estimate = left.times.cluster().estimate;
-  if (left.oscillator != parts_->now_.oscillator || !estimate) return;
-  if (estimate->as_of > parts_->now_.ticks) return;
-  parts_->keeper_.resume(left.era, left.times);
+  const Instant now = parts_->now_;
+  const auto sound = [&](const HeldTime& time) {
+    return !time.estimate || (time.estimate->as_of <= now.ticks && !time.estimate->span.crossed());
+  };
+  if (left.oscillator == now.oscillator && left.era.id != 0 && left.era.valid() &&
+      left.times.cluster().estimate && std::ranges::all_of(left.times.all, sound)) {
+    parts_->keeper_.resume(left);
+  }
+  parts_->trust_.resume(left.memory, parts_->keeper_.era(), now.ticks);
 }
 
 void Agent::set_setup(std::shared_ptr<const AgentSetup> setup) {
   parts_->setup_ = std::move(setup);
 }
 
-void Agent::set_card(HostCard card) { parts_->card_ = std::move(card); }
+void Agent::set_card(HostCard card) {
+  if (parts_->card_ == card) return;
+  parts_->card_ = std::move(card);
+  for (Source& source : parts_->finder_.active().sources()) source.carded.reset();
+}
+
+void Agent::stir(uint64_t entropy) { parts_->random_ = Random{parts_->random_() ^ entropy}; }
 
 void Agent::on_packet(const Incoming& packet, const Instant& now, Outbox& out) {
   parts_->observe(now);
@@ -409,9 +488,8 @@ void Agent::on_packet(const Incoming& packet, const Instant& now, Outbox& out) {
 void Agent::on_departure(const Departure& departure, const Instant& now) {
   parts_->observe(now);
   for (Pool* pool : {&parts_->finder_.home(), &parts_->finder_.away()}) {
-    if (Source* source = pool->awaiting(departure.tag)) {
+    if (Source* source = pool->awaiting(departure.tag))
       source->sent = std::max(source->sent, departure.sent);
-    }
   }
 }
 
@@ -428,7 +506,6 @@ void Agent::on_parting(const Parting& parting) {
   if (parting.before.oscillator != parts_->now_.oscillator) return;
   parts_->keeper_.change_oscillator(&parting);
   parts_->now_ = parting.after;
-  ++parts_->counts_.oscillator_changes;
   parts_->restart_clock();
 }
 
@@ -439,7 +516,14 @@ bool Agent::awaits_replies() const { return parts_->deadline_ != kNever; }
 bool Agent::lost() const { return parts_->finder_.fruitless_rounds() >= kRoundsUntilLost; }
 
 Published Agent::published() const {
-  return {parts_->keeper_.era(), parts_->now_.oscillator, parts_->keeper_.times(), parts_->memory_};
+  const Parts& parts = *parts_;
+  Published page{parts.keeper_.era(), parts.now_.oscillator, parts.keeper_.times(),
+                 parts.trust_.memory()};
+  // A late packet would make the first span unhealthy, and the next answer is about to mend it.
+  if (parts.burst_ > 0 && parts.half_width() > kPromisedHalfWidth) {
+    for (HeldTime& time : page.times.all) time.estimate.reset();
+  }
+  return page;
 }
 
 const AgentCounts& Agent::counts() const { return parts_->counts_; }
@@ -450,16 +534,18 @@ AgentReport Agent::report() const {
                      .other_site = static_cast<uint8_t>(finder.is_away()),
                      .poll = std::max(parts_->poll(), finder.active().pace()),
                      .width = parts_->keeper_.width(),
-                     .region = parts_->region_,
-                     .unknown_site = parts_->unknown_site_,
+                     .region = finder.directory().region,
+                     .unknown_site = finder.directory().site != 0 && !finder.directory().site_known,
                      .outage = parts_->outage_,
                      .outage_heard = parts_->outage_heard_,
                      .doubt = parts_->keeper_.doubt(),
                      .counts = parts_->counts_};
   const bool round_over = parts_->deadline_ == kNever;
+  const std::span slots{report.sources.data(), report.sources.size()};
   const size_t filled =
-      finder.home().describe(report.sources, round_over && !finder.is_away(), false);
-  finder.away().describe(std::span{report.sources}.subspan(filled), round_over, true);
+      finder.home().describe(slots.first(finder.is_away() ? slots.size() / 2 : slots.size()),
+                             round_over && !finder.is_away(), false);
+  finder.away().describe(slots.subspan(filled), round_over, true);
   return report;
 }
 

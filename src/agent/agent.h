@@ -8,7 +8,7 @@
 
 #include "agent/report.h"
 #include "cluster/roster.h"
-#include "sync/messages.h"
+#include "sync/trust.h"
 #include "time/span.h"
 #include "wire/datagram.h"
 #include "wire/keys.h"
@@ -21,17 +21,6 @@ struct AgentSetup {
   SiteId site = 0;
   std::vector<Address> seeds;  // of servers in any site
   Duration poll{};             // between rounds; 0: the cluster's Settings::host_poll
-};
-
-// What a host has learnt of the changes of membership, by which it knows a stray server.
-struct AgentMemory {
-  Hearsay heard;  // never forgotten, so that servers whose disks have gone back find out
-  uint64_t saved_changes = 0;  // the most that any server has reported, while the span is readable
-  uint64_t era = 0;            // of the last server that gave time; 0: none has
-  uint64_t era_changes = 0;    // those that it held
-
-  bool operator==(const AgentMemory&) const = default;
-  void fields(auto& visit) { visit(heard, saved_changes, era, era_changes); }
 };
 
 // A host's time in one of its scopes.
@@ -47,7 +36,7 @@ struct Published {
   Era era;
   OscillatorId oscillator = 0;
   PerScope<HeldTime> times;
-  AgentMemory memory;
+  HostMemory memory;
 
   bool operator==(const Published&) const = default;
 };
@@ -71,6 +60,9 @@ class Agent {
   void set_setup(std::shared_ptr<const AgentSetup> setup);
   // What to tell servers about this host. Until the first call, nothing.
   void set_card(HostCard card);
+  // Fresh randomness for nonces. Give it before each event, since this memory may be a snapshot
+  // that has run before.
+  void stir(uint64_t entropy);
 
   void on_packet(const Incoming& packet, const Instant& now, Outbox& out);
   // Of use only before the reply's `on_packet`.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <utility>
 
 #include "sync/messages.h"
 
@@ -36,24 +35,18 @@ bool Shift::matches(const Shift& other) const {
   return (sudden || apart < kSameRound) && least <= other.most && other.least <= most;
 }
 
-bool CounterWatch::add(const LeadBounds& lead, LocalTime synced, const Rates& rates) {
-  const Duration round_trip = lead.most - lead.least;
-  if (!bounds_) {
-    round_trip_ = round_trip;
-    restart(lead);
-    return false;
-  }
-  const Duration change = std::chrono::abs(round_trip - std::exchange(round_trip_, round_trip));
-  jitter_ += (change - jitter_) / (change > jitter_ ? 4 : 16);
-  exchanges_ += exchanges_ < kExchangesToKnowAPath ? 1 : 0;
+bool CounterWatch::add(const LeadBounds& lead, const Path& path, LocalTime synced,
+                       const Rates& rates) {
+  lateness_ = path.lateness();
+  exchanges_ += bounds_ && exchanges_ < kExchangesToKnowAPath ? 1 : 0;
   // Other servers have vouched for the host since, so a shift would be old news or this server's.
-  if (synced - bounds_->at >= kRegularGap) {
+  if (!bounds_ || synced - bounds_->at >= kRegularGap) {
     restart(lead);
     return false;
   }
   if (lead.at - bounds_->at >= kRegularGap) gain_foothold(lead, 0);
   std::optional<Shift> found = leap(lead, rates);
-  if (!found) found = creep(lead, rates);
+  if (!found) found = creep(lead, path.jitter(), rates);
   if (!found) return false;
   if (shift_ && found->since - shift_->seen < kRegularGap &&
       (shift_->most > 0ns) == (found->most > 0ns)) {
@@ -73,6 +66,7 @@ void CounterWatch::restart(const LeadBounds& lead) {
 
 void CounterWatch::gain_foothold(const LeadBounds& lead, int steps) {
   foothold_ = lead;
+  foothold_lateness_ = lateness_;
   since_foothold_ = 0;
   steps_ = static_cast<int8_t>(steps);
 }
@@ -81,10 +75,10 @@ bool CounterWatch::conclusive() const {
   return shift_ && (shift_->proven || exchanges_ == kExchangesToKnowAPath);
 }
 
-bool CounterWatch::clears(const Shift& other) const {
+bool CounterWatch::clears(const Shift& other, Duration round_trip) const {
   const Duration size = std::min(std::chrono::abs(other.least), std::chrono::abs(other.most));
   return bounds_ && unbroken_since_ <= other.since && bounds_->at > other.seen &&
-         size > 2 * round_trip_ + kPlainShift;
+         size > 2 * round_trip + kPlainShift;
 }
 
 void CounterWatch::dismiss() {
@@ -106,7 +100,8 @@ std::optional<Shift> CounterWatch::leap(const LeadBounds& lead, const Rates& rat
   return std::nullopt;
 }
 
-std::optional<Shift> CounterWatch::creep(const LeadBounds& lead, const Rates& rates) {
+std::optional<Shift> CounterWatch::creep(const LeadBounds& lead, Duration jitter,
+                                         const Rates& rates) {
   const Duration back = lead.least - foothold_.least;
   const Duration out = lead.most - foothold_.most;
   const int way = back > 0ns ? 1 : -1;
@@ -114,7 +109,7 @@ std::optional<Shift> CounterWatch::creep(const LeadBounds& lead, const Rates& ra
       std::min(way * back, way * out) - counter_drift(lead.at - foothold_.at, rates);
   // One direction has become faster, by more than it can have been late before.
   const bool stepped =
-      step > foothold_.lateness + jitter_ + 2 * kReadMargin && std::chrono::abs(back - out) < step;
+      step > foothold_lateness_ + jitter + 2 * kReadMargin && std::chrono::abs(back - out) < step;
   const bool under_way = step > 0ns || steps_ != 0;
   if (!stepped && under_way && ++since_foothold_ < kMostExchangesPerStep) return std::nullopt;
   const bool goes_on = stepped && steps_ * way > 0;

@@ -8,6 +8,7 @@
 
 #include <optional>
 
+#include "time/path.h"
 #include "time/rates.h"
 
 namespace sc {
@@ -17,7 +18,6 @@ struct LeadBounds {
   LocalTime at;  // the reply's arrival
   Duration least{};
   Duration most{};
-  Duration lateness{};  // of its packets together, against the least round trip
 };
 
 // One of the two counters jumped or ran wild.
@@ -35,17 +35,16 @@ struct Shift {
 
 class CounterWatch {
  public:
-  // True if this exchange shows a new shift. The host's last sync before this round was at
-  // `synced`.
-  bool add(const LeadBounds& lead, LocalTime synced, const Rates& rates);
+  // True if this exchange, the last on `path`, shows a new shift. The host's last sync before this
+  // round was at `synced`.
+  bool add(const LeadBounds& lead, const Path& path, LocalTime synced, const Rates& rates);
   // The latest, until the host has taken the blame.
   const std::optional<Shift>& shift() const { return shift_; }
   // Whether that needs no second server. Until a path's jitter is known, it can pass for a creep.
   bool conclusive() const;
   // Whether this watch has run unbroken through another server's shift, and so would have seen it.
-  bool clears(const Shift& other) const;
+  bool clears(const Shift& other, Duration round_trip) const;
   void dismiss();
-  Duration jitter() const { return jitter_; }
 
  private:
   void restart(const LeadBounds& lead);
@@ -54,7 +53,7 @@ class CounterWatch {
   std::optional<Shift> leap(const LeadBounds& lead, const Rates& rates);
   // Exchanges that move one way again and again, with the round trip unchanged. One such step may
   // be a change of route, but no network keeps speeding one direction up as it slows the other.
-  std::optional<Shift> creep(const LeadBounds& lead, const Rates& rates);
+  std::optional<Shift> creep(const LeadBounds& lead, Duration jitter, const Rates& rates);
 
   std::optional<LeadBounds> bounds_;  // from all exchanges since the last shift
   LocalTime unbroken_since_;
@@ -62,8 +61,8 @@ class CounterWatch {
   LocalTime most_met_;
   LeadBounds foothold_;  // where the next step is measured from
   LocalTime creeping_since_;
-  Duration round_trip_{};  // the last
-  Duration jitter_{};      // its change of late, quick to rise and slow to fall
+  Duration lateness_{};  // of the last exchange, and of the foothold
+  Duration foothold_lateness_{};
   std::optional<Shift> shift_;
   int8_t steps_ = 0;  // in a row; negative if the server fell behind
   uint8_t since_foothold_ = 0;

@@ -37,18 +37,14 @@ bool failing(const Pool& pool) {
   return pool.empty() || pool.dry_rounds() >= kDryRoundsBeforeSearch;
 }
 
-// A server that gives no time may be a removed one, whose roster is old.
-bool supersedes(const HostReply& reply, const Pool& pool) {
-  return reply.roster_version >= pool.version() || (failing(pool) && reply.offer == Offer::time);
-}
-
 }  // namespace
 
 void Finder::measure_away() {
   Duration least = kLargestDuration;
   for (const Source& source : away_.sources()) {
-    if (source.good() && source.sample)
-      least = std::min(least, 2 * source.sample->span.half_width());
+    if (source.good())
+      least = std::min(
+          least, 2 * source.samples->last.cluster().time.value_or(Estimate{}).span.half_width());
   }
   if (least == kLargestDuration) return;
   away_width_ = least;
@@ -63,12 +59,11 @@ void Finder::choose_pool() {
 }
 
 std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, LocalTime now,
-                                        Random& random) {
+                                        Duration poll, Random& random) {
   measure_away();
-  home_.close_round();
-  away_.close_round();
+  home_.close_round(poll);
+  away_.close_round(poll);
   choose_pool();
-  newest_version_ = std::exchange(heard_version_, 0);
   if (home_.wants_others() || away_.wants_others()) draw_ = random();
 
   const bool search =
@@ -105,14 +100,16 @@ std::vector<Address> Finder::racers(bool search) {
   std::vector<Address> racers;
   if (search || rematch || widened) {
     const bool first = home_.empty() && best_.site == 0 && empty_rounds_ <= 2;
-    racers.resize(std::min(contacts_.size(), first ? kListedContacts : kRacers));
-    for (Address& racer : racers) racer = contacts_[next_contact_++ % contacts_.size()];
+    racers.resize(std::min(directory_.contacts.size(), first ? kListedContacts : kRacers));
+    for (Address& racer : racers)
+      racer = directory_.contacts[next_contact_++ % directory_.contacts.size()];
     if (!search) settled_width_ = away_width_;
   }
   if (search || away_.dry_rounds() > 0 || !home_.empty()) return racers;
-  if (best_.site == away_.site() || !clearly_narrower(best_.width, away_width_)) {
-    const Duration before = best_.site == away_.site() ? best_.width : kLargestDuration;
-    best_ = {away_.site(), std::min(before, away_width_), away_.sources().front().server.address};
+  if (best_.site == away_.edition().site || !clearly_narrower(best_.width, away_width_)) {
+    const Duration before = best_.site == away_.edition().site ? best_.width : kLargestDuration;
+    best_ = {away_.edition().site, std::min(before, away_width_),
+             away_.sources().front().server.address};
   } else if (away_rounds_ % kRoundsPerProbe == 0) {
     racers.push_back(best_.server);
   }
@@ -120,11 +117,10 @@ std::vector<Address> Finder::racers(bool search) {
 }
 
 Listing Finder::listing_for(size_t nth) const {
-  const auto stale = [this](const Pool& pool) {
-    return pool.version() < newest_version_ || pool.wants_others();
-  };
-  if (is_away_ && nth == 1) return stale(home_) ? Listing::hosts_site : Listing::none;
-  return stale(active()) ? Listing::servers_site : Listing::none;
+  if (is_away_ && nth == 1)
+    return home_stale_ || home_.wants_others() ? Listing::hosts_site : Listing::none;
+  const bool stale = is_away_ ? away_stale_ : home_stale_;
+  return stale || active().wants_others() ? Listing::servers_site : Listing::none;
 }
 
 bool Finder::probes_home() const {
@@ -146,34 +142,41 @@ bool Finder::inquired(uint64_t nonce) const {
   return nonce != 0 && (nonce == seed_nonce_ || nonce == race_nonce_);
 }
 
-bool Finder::on_reply(const HostReply& reply, LocalTime received) {
-  heard_version_ = std::max(heard_version_, reply.roster_version);
-  if (!reply.directory) return false;
+Finder::Found Finder::on_reply(const HostReply& reply, const Pool* asker, LocalTime received) {
+  home_stale_ |= asker == &home_ ? home_.edition().outdated_by(reply)
+                                 : reply.roster_version > home_.edition().roster_version;
+  away_stale_ |= asker == &away_ && away_.edition().outdated_by(reply);
+  if (!reply.directory) return Found::nothing;
   const Directory& directory = *reply.directory;
   const bool from_seed = reply.nonce == seed_nonce_;
   if (from_seed) seed_nonce_ = 0;
-  if (directory.site != site_) return adopt_away(reply, directory, received);
-  const bool news = adopt_home(reply, directory);
-  if (news && from_seed) home_.time_reply(received - inquired_at_);
-  return news;
+  const Found found = directory.site == site_ ? adopt_home(reply, directory)
+                                              : adopt_away(reply, directory, received);
+  if (found == Found::nothing) return found;
+  directory_ = directory;
+  directory_.servers = std::vector<ListedServer>{};
+  if (found == Found::servers && from_seed) home_.time_reply(received - inquired_at_);
+  return found;
 }
 
-bool Finder::adopt_home(const HostReply& reply, const Directory& directory) {
-  if (!supersedes(reply, home_)) return false;
+Finder::Found Finder::adopt_home(const HostReply& reply, const Directory& directory) {
+  home_stale_ = false;
+  if (!home_.edition().yields_to(reply, failing(home_))) return Found::nothing;
   const bool first =
-      home_.empty() && away_.empty() && (contacts_.empty() || !directory.servers.empty());
-  home_.adopt(directory, reply.roster_version);
-  contacts_ = directory.contacts;
-  host_poll_ = directory.host_poll;
+      home_.empty() && away_.empty() && (directory_.contacts.empty() || !directory.servers.empty());
+  home_.adopt(reply, directory);
   if (first) next_contact_ = 0;
-  return first && (!home_.empty() || !contacts_.empty());
+  return first && (!home_.empty() || !directory.contacts.empty()) ? Found::servers
+                                                                  : Found::directory;
 }
 
-bool Finder::adopt_away(const HostReply& reply, const Directory& directory, LocalTime received) {
+Finder::Found Finder::adopt_away(const HostReply& reply, const Directory& directory,
+                                 LocalTime received) {
   const bool racing = reply.nonce == race_nonce_;
   const bool first = racing && raced_width_ == kLargestDuration;
   if (racing) {
-    if (reply.offer != Offer::time || directory.servers.empty() || !failing(home_)) return false;
+    if (reply.offer != Offer::time || directory.servers.empty() || !failing(home_))
+      return Found::nothing;
     // The edges cross by the time in the server's queue, which is long when many hosts race.
     const Duration width = reply.times.cluster().answer.latest_at_receipt -
                            reply.times.cluster().answer.earliest_at_reply +
@@ -182,26 +185,26 @@ bool Finder::adopt_away(const HostReply& reply, const Directory& directory, Loca
     if (!is_away_ && !home_.empty() && home_.mute_rounds() == 0 && !looked_before_ &&
         width > 2 * kPromisedHalfWidth) {
       second_look_ = true;
-      return false;
+      return Found::nothing;
     }
     // So the probes end, if that site stays wider than it was.
     if (directory.site == best_.site) best_.width += (width - best_.width) / 32;
-    if (!clearly_narrower(width, raced_width_)) return false;
+    if (!clearly_narrower(width, raced_width_)) return Found::nothing;
     raced_width_ = width;
-    if (!first && directory.site == away_.site()) return false;
+    if (!first && directory.site == away_.edition().site) return Found::nothing;
     away_ = Pool{};
     away_rounds_ = 0;
     away_width_ = 0ns;
     settled_width_ = kLargestDuration;
-    away_.adopt(directory, reply.roster_version);
+    away_.adopt(reply, directory);
     away_.time_reply(received - inquired_at_);
   } else {
-    if (directory.site != away_.site() || !supersedes(reply, away_)) return false;
-    away_.adopt(directory, reply.roster_version);
+    if (directory.site != away_.edition().site || !away_.edition().yields_to(reply, failing(away_)))
+      return Found::nothing;
+    away_.adopt(reply, directory);
   }
-  contacts_ = directory.contacts;
-  host_poll_ = directory.host_poll;
-  return racing;
+  away_stale_ = false;
+  return racing ? Found::servers : Found::directory;
 }
 
 }  // namespace sc

@@ -6,15 +6,9 @@
 #include <vector>
 
 #include "agent/pool.h"
+#include "sync/trust.h"
 
 namespace sc {
-
-// A request for a directory, to a server that is in neither pool.
-struct Inquiry {
-  Address to;
-  uint64_t nonce = 0;
-  Listing listing = Listing::none;
-};
 
 class Finder {
  public:
@@ -30,14 +24,16 @@ class Finder {
   const Pool& active() const { return is_away_ ? away_ : home_; }
 
   uint64_t draw() const { return draw_; }
-  Duration host_poll() const { return host_poll_; }
+  // The last that it took, for what that says of the cluster. It lists no servers.
+  const Directory& directory() const { return directory_; }
   // Rounds in a row with nobody to ask, or in which nobody gave time.
   uint32_t fruitless_rounds() const {
     return active().empty() ? empty_rounds_ : active().dry_rounds();
   }
 
   // Closes the last round, chooses the pool for the next, and returns whom else to ask.
-  std::vector<Inquiry> turn_round(std::span<const Address> seeds, LocalTime now, Random& random);
+  std::vector<Inquiry> turn_round(std::span<const Address> seeds, LocalTime now, Duration poll,
+                                  Random& random);
   // The directory that the round's nth request should ask for. It costs no packet of its own.
   Listing listing_for(size_t nth) const;
 
@@ -45,8 +41,9 @@ class Finder {
   bool probes_home() const;
 
   bool inquired(uint64_t nonce) const;
-  // Any accepted reply. True if there is news that a round should act on at once.
-  bool on_reply(const HostReply& reply, LocalTime received);
+  enum class Found : uint8_t { nothing, directory, servers };  // the last: start a round at once
+  // Any reply that is not a stray's, and the pool that asked for it, if one did.
+  Found on_reply(const HostReply& reply, const Pool* asker, LocalTime received);
 
   // As in Pool, for both.
   void forget();
@@ -63,18 +60,15 @@ class Finder {
   void measure_away();
   void choose_pool();
   std::vector<Address> racers(bool search);
-  bool adopt_home(const HostReply& reply, const Directory& directory);
-  bool adopt_away(const HostReply& reply, const Directory& directory, LocalTime received);
+  Found adopt_home(const HostReply& reply, const Directory& directory);
+  Found adopt_away(const HostReply& reply, const Directory& directory, LocalTime received);
 
   SiteId site_;
   uint64_t draw_;
   Pool home_;
   Pool away_;
-  std::vector<Address> contacts_;
+  Directory directory_;
   Best best_;
-  Duration host_poll_{};
-  uint64_t heard_version_ = 0;   // the newest roster that this round's replies named
-  uint64_t newest_version_ = 0;  // and the last round's
   uint64_t seed_nonce_ = 0;
   uint64_t race_nonce_ = 0;
   LocalTime inquired_at_;
@@ -87,6 +81,8 @@ class Finder {
   uint32_t empty_rounds_ = 0;
   uint32_t away_rounds_ = 0;
   bool is_away_ = false;
+  bool home_stale_ = false;  // a server has a newer directory
+  bool away_stale_ = false;
   bool second_look_ = false;    // a far site has time; the next round asks again
   bool looked_before_ = false;  // this is that round
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
+#include <utility>
 
 namespace sc {
 namespace {
@@ -13,75 +15,75 @@ constexpr uint8_t kRoundsOnProbation = 4;
 constexpr Duration kSameDoubt = 2s;
 // Sliding goes on for a few rounds, since late packets may have hidden a part of the slip.
 constexpr uint8_t kWaryRounds = 4;
-// The least round trip follows longer ones by this fraction, so that it adapts to a longer route.
-constexpr int kRoundTripMemory = 32;
+// Where packets are usually later than this, the best edges of several exchanges beat any one.
+constexpr Duration kQuietLateness = 50us;
+// After so long without a sync, and for so long at most after the next, a host hands back its old
+// span.
+constexpr Duration kOutage = 1s;
+constexpr Duration kAfterOutage = 10s;
+// An edge that no news has bettered for so long may be from before a slip too small to notice.
+constexpr Duration kOldEdge = BestEdges::kMemory;
 
-bool overlap(const Span& a, const Span& b) { return !intersect(a, b).crossed(); }
+// Whether both have a time, and the two contradict each other.
+bool apart(const std::optional<Estimate>& a, const std::optional<Estimate>& b, const Rates& rates) {
+  return a && b && narrowed(*a, *b, rates).span.crossed();
+}
 
-// A round's fresh samples, all as of the latest one's arrival.
-class Ballot {
- public:
-  Ballot(std::span<Source> sources, const Rates& rates) {
-    for (Source& source : sources) {
-      if (!source.fresh || !source.sample) continue;
-      ticks_ = size_ == 0 ? source.sample->as_of : std::max(ticks_, source.sample->as_of);
-      voters_.at(size_) = &source;
-      votes_.at(size_++) = *source.sample;
+bool agree(const News& a, const News& b, const Rates& rates) {
+  return std::ranges::none_of(
+      kScopes, [&](Scope scope) { return apart(a[scope].time, b[scope].time, rates); });
+}
+
+// In each scope that two of this round's answers have.
+News second_best(std::span<Source> sources, const Rates& rates) {
+  News second;
+  for (const Scope scope : kScopes) {
+    std::array<Estimate, kListedServers> times;
+    size_t count = 0;
+    for (const Source& source : sources) {
+      if (!source.fresh) continue;
+      const ScopeNews& vote = source.samples->last[scope];
+      if (!vote.time) continue;
+      if (count == 0 || vote.prompt < second[scope].prompt)
+        second[scope] = {{}, vote.prompt, vote.parts};
+      times.at(count++) = *vote.time;
     }
-    for (Estimate& vote : std::span{votes_}.first(size_)) {
-      vote = {ticks_, vote.at(ticks_, rates), vote.basis};
-    }
+    const std::span cast = std::span{times}.first(count);
+    if (count >= 2)
+      second[scope].time =
+          outvoted(cast, std::ranges::max(cast, {}, &Estimate::as_of).as_of, rates);
   }
-
-  size_t size() const { return size_; }
-  LocalTime ticks() const { return ticks_; }
-  std::span<const Estimate> votes() const { return std::span{votes_}.first(size_); }
-  Source& voter(size_t n) const { return *voters_.at(n); }
-  const Span& span(size_t n) const { return votes_.at(n).span; }
-
-  bool seconded(size_t n) const {
-    const auto agrees = [&](const Estimate& vote) { return overlap(vote.span, span(n)); };
-    return std::ranges::count_if(votes(), agrees) > 1;
-  }
-  // The half-width that the second-best answer would have had, had no packet been late.
-  Duration prompt_half_width() const {
-    std::array<Duration, kListedServers> widths{};
-    for (size_t n = 0; n < size_; ++n) widths.at(n) = span(n).half_width() - voter(n).lateness / 2;
-    std::ranges::sort(std::span{widths}.first(size_));
-    return widths[1];
-  }
-
- private:
-  std::array<Source*, kListedServers> voters_{};
-  std::array<Estimate, kListedServers> votes_{};
-  size_t size_ = 0;
-  LocalTime ticks_;
-};
-
-void outvote(Source& source, AgentCounts& counts) {
-  if (source.verdict != Verdict::disagrees) ++counts.outvoted;
-  source.verdict = Verdict::disagrees;
+  return second;
 }
 
 // `floor` is the link's. One that this very exchange disproves is left out.
-LeadBounds lead_of(const Source& source, const HostReply& reply, LocalTime received, Duration floor,
-                   const Rates& rates) {
-  const Duration flight =
-      2 * floor <= source.round_trip ? floor - counter_drift(floor, rates) : 0ns;
-  const Duration least = reply.replied.ticks - received;
+LeadBounds lead_of(const Source& source, Duration round_trip, Duration floor, const Rates& rates) {
+  const Duration flight = 2 * floor <= round_trip ? floor - counter_drift(floor, rates) : 0ns;
+  const Duration least = source.replied.ticks - source.heard;
   const Duration most =
-      least + source.round_trip + counter_drift(received - source.sent, rates) + kReadMargin;
-  return {received, least + flight, most - flight, source.lateness};
+      least + round_trip + counter_drift(source.heard - source.sent, rates) + kReadMargin;
+  return {source.heard, least + flight, most - flight};
 }
 
 // If a shift of this round matches another server's: when the host's counter last kept step.
-std::optional<LocalTime> own_shift(std::span<const Source> sources) {
+// One that two other servers didn't see was that server's own, and must match no later one.
+std::optional<LocalTime> own_shift(std::span<Source> sources) {
+  auto watched =
+      sources | std::views::filter([](const Source& source) { return source.samples != nullptr; });
+  for (Source& source : watched) {
+    const auto shift = source.samples->watch.shift();
+    const auto clears = [&](const Source& other) {
+      return other.samples->watch.clears(*shift, other.samples->path.last());
+    };
+    if (shift && !source.shifted && std::ranges::count_if(watched, clears) >= 2)
+      source.samples->watch.dismiss();
+  }
   std::optional<LocalTime> since;
-  for (const Source& source : sources) {
-    const auto& shift = source.watch.shift();
+  for (const Source& source : watched) {
+    const auto& shift = source.samples->watch.shift();
     if (!source.fresh || !source.shifted || !shift) continue;
-    for (const Source& other : sources) {
-      const auto& second = other.watch.shift();
+    for (const Source& other : watched) {
+      const auto& second = other.samples->watch.shift();
       if (&other == &source || !second || !shift->matches(*second)) continue;
       const auto [earlier, later] = std::minmax(shift->since, second->since);
       since =
@@ -89,16 +91,6 @@ std::optional<LocalTime> own_shift(std::span<const Source> sources) {
     }
   }
   return since;
-}
-
-// A shift that two other servers didn't see was that server's own, and must match no later one.
-void dismiss_cleared(std::span<Source> sources) {
-  for (Source& source : sources) {
-    const auto shift = source.watch.shift();
-    const auto clears = [&](const Source& other) { return other.watch.clears(*shift); };
-    if (shift && !source.shifted && std::ranges::count_if(sources, clears) >= 2)
-      source.watch.dismiss();
-  }
 }
 
 // As much of `news` as is no wider than `own`. It contains their intersection.
@@ -110,56 +102,40 @@ Span slid(const Span& own, const Span& news) {
 
 }  // namespace
 
-PerScope<HostWidth> Keeper::width() const {
-  if (!held_) return {};
-  PerScope<HostWidth> widths = scope_widths_;
-  HostWidth& width =
-      widths.cluster() = {held_->as_of, server_parts_.unpacked(), hop_, {}, kReadMargin};
-  width.poll_age = held_->span.half_width() - width.server.total() - hop_;
-  return widths;
-}
-
-PerScope<HeldTime> Keeper::times() const {
-  PerScope<HeldTime> times = scopes_;
-  times.cluster().estimate = held_;
+PerScope<HeldTime> Keeper::times(bool for_home) const {
+  PerScope<HeldTime> times;
+  for (const Scope scope : kScopes) {
+    const Kept& kept = scopes_[scope];
+    times[scope] = {kept.id, for_home && kept.before_outage ? kept.before_outage : kept.held};
+  }
   return times;
 }
 
-void Keeper::set_scopes(const PerScope<ScopeId>& ids) {
+PerScope<HostWidth> Keeper::width() const {
+  PerScope<HostWidth> widths;
   for (const Scope scope : kScopes) {
-    if (scopes_[scope].id != ids[scope]) scopes_[scope] = {ids[scope]};
+    const Kept& kept = scopes_[scope];
+    if (!kept.held) continue;
+    const WidthParts server = kept.server_parts.unpacked();
+    widths[scope] = {kept.held->as_of, server, kept.hop,
+                     kept.held->span.half_width() - server.total() - kept.hop, kReadMargin};
   }
+  return widths;
 }
 
-void Keeper::take_scopes(const Pool& pool, size_t fewest) {
-  for (const Scope scope : {Scope::region, Scope::site}) {
-    auto& [id, held] = scopes_[scope];
-    std::vector<Estimate> votes;
-    WidthParts parts;
-    for (const Source& source : pool.sources()) {
-      if (!held_ || !source.good() || id == 0 || source.times[scope].id != id) continue;
-      votes.push_back(
-          learn(source.times[scope].answer, source.sent, source.heard, pool.floor(), rates_));
-      parts = source.times[scope].parts.unpacked();
-    }
-    if (!held_ || votes.size() < fewest) continue;
-    const Estimate news = votes.size() == 1 ? votes[0] : outvoted(votes, held_->as_of, rates_);
-    held = held && probation_ == 0 && wary_ == 0 ? narrowed(*held, news, rates_) : news;
-    scope_widths_[scope] = {
-        held->as_of, parts, held->span.half_width() - parts.total(), {}, kReadMargin};
-    if (held->span.crossed()) held.reset();
-  }
+bool Keeper::contested(LocalTime now) const {
+  const auto& own = scopes_.cluster().before_outage;
+  return contested_ && own && own->at(now, rates_).half_width() <= era_.refuse;
 }
 
-void Keeper::resume(const Era& era, const PerScope<HeldTime>& left) {
-  const auto crossed = [](const HeldTime& time) {
-    return time.estimate && time.estimate->span.crossed();
-  };
-  if (era.id == 0 || !era.valid() || std::ranges::any_of(left.all, crossed)) return;
-  enter(era);
-  held_ = left.cluster().estimate;
-  scopes_ = left;
-  scopes_.cluster().estimate.reset();
+bool Keeper::calm() const {
+  return held() && probation_ == 0 && std::ranges::none_of(scopes_.all, &Kept::wary);
+}
+
+void Keeper::resume(const Published& left) {
+  enter(left.era);
+  for (const Scope scope : kScopes)
+    scopes_[scope] = {left.times[scope].id, left.times[scope].estimate};
 }
 
 void Keeper::enter(const Era& era) {
@@ -168,47 +144,61 @@ void Keeper::enter(const Era& era) {
   if (!planted("eras-intersected")) drop();
 }
 
+void Keeper::set_scopes(const PerScope<ScopeId>& ids) {
+  scopes_.cluster().id = ids.cluster();
+  for (const Scope scope : kScopes) {
+    if (scopes_[scope].id != ids[scope]) scopes_[scope] = {ids[scope]};
+  }
+}
+
 void Keeper::change_oscillator(const Parting* parting) {
   synced_ = LocalTime{-kLargestTicks};
-  if (held_ && parting != nullptr) {
-    held_ = carried(*held_, *parting, rates_);
-    from_home_.reset();
-    for (HeldTime& time : scopes_.all) {
-      if (time.estimate) time.estimate = carried(*time.estimate, *parting, rates_);
-    }
-  } else if (!planted("span-outlives-oscillator")) {
-    drop();
+  if (planted("span-outlives-oscillator")) return;
+  for (Kept& kept : scopes_.all) {
+    kept = {kept.id,
+            kept.held && parting != nullptr ? carried(*kept.held, *parting, rates_) : std::nullopt,
+            {},
+            {},
+            kept.server_parts,
+            kept.hop};
   }
 }
 
 void Keeper::distrust_counter(Duration by, AgentCounts& counts) {
-  if (!held_) return;
+  if (!held()) return;
   begin_round();
   report_jump(by, counts);
   probation_ = kRoundsOnProbation;
   drop();
 }
 
-void Keeper::drop() {
-  held_.reset();
-  for (HeldTime& time : scopes_.all) time.estimate.reset();
-  from_home_.reset();
+void Keeper::forget_edges(ServerId server) {
+  for (Kept& kept : scopes_.all) {
+    kept.edges.forget(server);
+    if (server == 0) kept.edges = {};
+  }
 }
 
-void Keeper::come_home() {
-  away_ = false;
-  from_home_.reset();
+void Keeper::drop() {
+  for (Kept& kept : scopes_.all) kept = {kept.id};
+  contested_ = false;
+}
+
+void Keeper::set_away(bool away) {
+  if (std::exchange(away_, away) == away) return;
+  floored_ = floored_ && away;
+  forget_edges();  // each site may have a liar of its own
 }
 
 void Keeper::begin_round() {
   jumped_ = false;
   first_offset_.reset();
-  regret_ = {};
   probation_ -= probation_ > 0 ? 1 : 0;
-  wary_ -= wary_ > 0 ? 1 : 0;
-  if (!held_) return;
-  confirmed_ = held_->span.earliest - kReadMargin;
-  synced_ = held_->as_of;
+  for (Kept& kept : scopes_.all) kept.wary -= kept.wary > 0 ? 1 : 0;
+  if (const auto& own = held()) {
+    confirmed_ = own->span.earliest - kReadMargin;
+    synced_ = own->as_of;
+  }
 }
 
 void Keeper::report_jump(Duration jump, AgentCounts& counts) {
@@ -228,162 +218,229 @@ void Keeper::give_up(AgentCounts& counts) {
   drop();
 }
 
-void Keeper::sample(Source& source, const HostReply& reply, LocalTime received,
-                    const Pool& pool) const {
-  Estimate after = learn(reply.times.cluster().answer, source.sent, received, pool.floor(), rates_);
-  if (after.span.crossed() || received < source.sent) {
-    source.verdict = Verdict::impossible;
-    source.sample.reset();
-    return;
-  }
-  const bool comparable = source.sample && !source.rebooted;
-  if (!comparable) source.watch = {};
-  source.round_trip = std::max(received - source.sent - Duration{reply.queued_ns}, 0ns);
+void Keeper::distrust_floor(Duration floor, AgentCounts& counts) {
+  ++counts.alarms;
+  if (std::exchange(floored_, false)) distrust_counter(-floor, counts);
+}
+
+bool Keeper::sample(Source& source, const HostReply& reply, Duration floor, Duration distance) {
+  floored_ = floored_ || floor > 0ns;
+  if (source.heard < source.sent) return false;
+  if (!source.samples || source.rebooted) source.samples = std::make_unique<Samples>();
+  auto& [news, round_trip, path, watch] = *source.samples;
+  const auto before = news.cluster().time;
+  round_trip = std::max(source.heard - source.sent - Duration{reply.queued_ns}, 0ns);
   // A counter that jumps back during an exchange shortens its round trip, and so lowers its upper
   // edge. A shorter round trip therefore counts only from the next round on.
-  const Duration usual =
-      comparable ? std::min(pool.distance(), source.least_round_trip) : pool.distance();
-  const Duration round_trip = std::max(source.round_trip, usual - kReadMargin);
-  after.span.latest += round_trip - source.round_trip;
-  source.lateness = comparable ? std::max(round_trip - source.least_round_trip, 0ns) : 0ns;
-  source.least_round_trip = round_trip - source.lateness + source.lateness / kRoundTripMemory;
-  source.shifted =
-      source.watch.add(lead_of(source, reply, received, pool.floor(), rates_), synced_, rates_);
-  source.sample = after;
-  source.times = reply.times;
-  source.fresh = true;
-  source.verdict = Verdict::used;
+  const Duration usual = path.last() > 0ns ? std::min(distance, path.least()) : distance;
+  const Duration luck = std::max(path.usual_lateness() - kQuietLateness, 0ns) * 3 / 2;
+  const Duration padding = std::max(usual - luck - kReadMargin - round_trip, 0ns);
+  path.add(round_trip + padding);
+
+  news = {};
+  for (const Scope scope : kScopes) {
+    const auto& [id, answer, parts] = reply.times[scope];
+    if (id == 0 || (scope != Scope::cluster && id != scopes_[scope].id)) continue;
+    Estimate time = learn(answer, source.sent, source.heard, floor, rates_);
+    if (time.span.crossed()) return false;
+    time.span.latest += padding;
+    news[scope] = {time, time.span.half_width() - (path.lateness() + luck) / 2, parts};
+  }
+  const auto& [time, prompt, parts] = news.cluster();
+  source.slipped = before && time && narrowed(*before, *time, rates_).span.half_width() < prompt;
+  source.shifted = watch.add(lead_of(source, round_trip, floor, rates_), path, synced_, rates_) ||
+                   source.shifted;
+  return true;
+}
+
+void Keeper::Kept::hold(const Estimate& result, const PackedParts& parts, const Rates& rates) {
+  const Span before = held ? held->at(result.as_of, rates) : result.span.padded(1ns);
+  held = result;
+  if (result.span.earliest > before.earliest) bettered[0] = result.as_of;
+  if (result.span.latest < before.latest) bettered[1] = result.as_of;
+  if (result.as_of - std::ranges::min(bettered) > kOldEdge) wary = std::max<uint8_t>(wary, 2);
+  if (result.span == before) return;
+  // The edges come from several answers, so one of them stands for all, trimmed to fit.
+  server_parts = parts;
+  hop = result.span.half_width();
+  for (int32_t& part : server_parts.nanoseconds) {
+    part = static_cast<int32_t>(std::clamp<int64_t>(part, 0, std::max(hop, 0ns).count()));
+    hop -= Duration{part};
+  }
 }
 
 // A held edge may stand in for one that a late packet spoiled. If the held span cuts more than that
 // off the news, the host's counter may have slipped unnoticed. The edge would then be wrong, so it
 // gives way by all that the other one gains, and the span slides toward the news.
-Estimate Keeper::combined(const Estimate& held, const Estimate& news, Duration prompt_half_width) {
-  Estimate result = narrowed(held, news, rates_);
-  const Span offered = news.at(result.as_of, rates_);
-  const Duration left = result.span.half_width() + kReadMargin / 2;
-  if (probation_ > 0 && left < offered.half_width()) {
-    doubt_open_ = true;
-    return {result.as_of, offered, news.basis};
+void Keeper::take(const News& news) {
+  for (const Scope scope : kScopes) {
+    Kept& kept = scopes_[scope];
+    const auto& [time, prompt, parts] = news[scope];
+    if (!time) continue;
+    if (away_ || (kept.held && time->as_of - kept.held->as_of > kOutage)) {
+      if (!kept.before_outage) kept.before_outage = kept.held;
+      kept.back_since = time->as_of;
+    } else if (kept.before_outage && kept.held &&
+               (time->as_of - kept.back_since > kAfterOutage ||
+                prompt < kept.before_outage->span.half_width())) {
+      kept.before_outage.reset();
+    }
+    Estimate result = *time;
+    if (kept.held && !planted("no-intersection")) {
+      result = narrowed(*kept.held, *time, rates_);
+      const Span offered = time->at(result.as_of, rates_);
+      if (result.span.half_width() < prompt && !planted("wrong-edge-kept")) kept.wary = kWaryRounds;
+      if (probation_ > 0 && result.span.half_width() + kReadMargin / 2 < offered.half_width()) {
+        doubt_open_ = true;
+        result = {result.as_of, offered, time->basis};
+      } else if (kept.wary > 0) {
+        result.span = slid(kept.held->at(result.as_of, rates_), offered);
+      }
+    }
+    kept.hold(result, parts, rates_);
   }
-  if (result.span.half_width() < prompt_half_width && !planted("wrong-edge-kept"))
-    wary_ = kWaryRounds;
-  if (wary_ > 0) result.span = slid(held.at(result.as_of, rates_), offered);
-  return result;
+  if (const auto& own = held(); own && std::exchange(doubt_open_, false))
+    doubt_.until = own->span.latest + kReadMargin;
 }
 
-void Keeper::take(const Estimate& news, const Source& typical, Duration prompt_half_width) {
-  const bool combine = held_ && !planted("no-intersection");
-  const Estimate result = combine ? combined(*held_, news, prompt_half_width) : news;
-  const bool narrower = !combine || result.span != held_->at(result.as_of, rates_);
-  held_ = result;
-  if (doubt_open_) doubt_.until = result.span.latest + kReadMargin;
-  doubt_open_ = false;
-  if (!narrower) return;
-  // The edges come from several answers, so one of them stands for all, trimmed to fit.
-  server_parts_ = typical.times.cluster().parts;
-  hop_ = result.span.half_width();
-  for (int32_t& part : server_parts_.nanoseconds) {
-    part = static_cast<int32_t>(std::clamp<int64_t>(part, 0, std::max(hop_, 0ns).count()));
-    hop_ -= Duration{part};
+bool Keeper::add(const Source& source) {
+  bool sound = !disputes(source);
+  for (const Scope scope : kScopes) {
+    Kept& kept = scopes_[scope];
+    const auto& [time, prompt, parts] = source.samples->last[scope];
+    if (kept.wary > 0 || probation_ > 0) kept.edges = {};
+    if (!sound || !time || !kept.held) continue;
+    const Estimate result = kept.edges.add(source.server.id, *time, *kept.held, rates_);
+    if (result.span == kept.held->at(result.as_of, rates_)) continue;
+    sound = !result.span.crossed() && result.span.half_width() >= prompt;
+    if (sound) kept.hold(result, parts, rates_);
   }
+  return sound && !source.slipped;
 }
 
-// Reports a jump of the host's clocks, and drops the span unless the last syncs bear it out. That
-// spares a host that has healed since.
-void Keeper::judge_own_clock(const Estimate& news, Duration prompt_half_width, Duration jitter,
+bool Keeper::fits(const News& news) const {
+  return std::ranges::none_of(
+      kScopes, [&](Scope scope) { return apart(scopes_[scope].held, news[scope].time, rates_); });
+}
+
+bool Keeper::disputes(const Source& source) const {
+  return held() && (source.shifted || !fits(source.samples->last));
+}
+
+// Reports a jump of the host's clocks, and drops the spans unless the last syncs bear them out.
+// That spares a host that has healed since.
+void Keeper::judge_own_clock(const News& news, Duration jitter,
                              std::optional<LocalTime> shifted_since, AgentCounts& counts) {
-  if (!held_) return;
-  const Span own = held_->at(news.as_of, rates_);
-  if (!first_offset_) first_offset_ = own.center() - news.span.center();
-  if (overlap(own, news.span) && (!shifted_since || planted("host-jump-ignored"))) return;
+  const auto& own = held();
+  const auto& told = news.cluster().time;
+  if (!own || !told) return;
+  if (!first_offset_) first_offset_ = own->at(told->as_of, rates_).center() - told->span.center();
+  if (fits(news) && (!shifted_since || planted("host-jump-ignored"))) return;
   if (shifted_since)
-    confirmed_ = std::min(confirmed_, held_->at(*shifted_since, rates_).earliest - kReadMargin);
+    confirmed_ = std::min(confirmed_, own->at(*shifted_since, rates_).earliest - kReadMargin);
   report_jump(*first_offset_, counts);
-  const Span both = intersect(own, news.span);
-  const bool old = shifted_since && news.as_of - *shifted_since > kSameDoubt;
-  const bool borne_out = old ? both.half_width() + jitter >= prompt_half_width
-                             : both.half_width() >= prompt_half_width && wary_ == 0;
-  if (!both.crossed() && borne_out && probation_ == 0) return;
+  const bool old = shifted_since && told->as_of - *shifted_since > kSameDoubt;
+  const auto borne_out = [&](Scope scope) {
+    const Kept& kept = scopes_[scope];
+    const auto& [time, prompt, parts] = news[scope];
+    if (!kept.held || !time) return !kept.held;
+    const Span both = narrowed(*kept.held, *time, rates_).span;
+    return !both.crossed() && (old ? both.half_width() + jitter >= prompt
+                                   : both.half_width() >= prompt && kept.wary == 0);
+  };
+  forget_edges();
+  if (probation_ == 0 && std::ranges::all_of(kScopes, borne_out)) return;
   probation_ = kRoundsOnProbation;
   drop();
 }
 
+void Keeper::outvote(Source& source, AgentCounts& counts) {
+  if (std::exchange(source.verdict, Verdict::disagrees) != Verdict::disagrees) ++counts.outvoted;
+  forget_edges(source.server.id);
+}
+
 Tally Keeper::tally(std::span<Source> sources, AgentCounts& counts) {
-  const Ballot ballot(sources, rates_);
-  if (ballot.size() < 2) return Tally::too_few;
-  const Estimate second = outvoted(ballot.votes(), ballot.ticks(), rates_);
-  const auto agrees = [&](size_t n) {
-    return ballot.seconded(n) && overlap(ballot.span(n), second.span);
+  auto voters = sources | std::views::filter(&Source::fresh);
+  const auto votes = std::ranges::distance(voters);
+  if (votes < 2) return Tally::too_few;
+  const News second = second_best(sources, rates_);
+  const auto agrees = [&](const Source& source) {
+    const auto seconds = [&](const Source& other) {
+      return agree(source.samples->last, other.samples->last, rates_);
+    };
+    return std::ranges::count_if(voters, seconds) > 1 &&
+           agree(source.samples->last, second, rates_);
   };
-  std::array<size_t, kListedServers> order{};
-  size_t majority = 0;
-  for (size_t n = 0; n < ballot.size(); ++n) {
-    if (agrees(n)) order.at(majority++) = n;
+  if (std::ranges::count_if(voters, agrees) < 2) return Tally::split;
+  Duration jitter{};
+  for (Source& source : voters) {
+    if (agrees(source)) {
+      const auto narrower = [&](const Source& other) {
+        return other.samples->last.cluster().prompt < source.samples->last.cluster().prompt;
+      };
+      source.verdict = std::ranges::count_if(voters, narrower) >= 2 ? Verdict::wide : Verdict::used;
+      jitter = std::max(jitter, source.samples->path.jitter());
+    } else {
+      outvote(source, counts);
+    }
   }
-  if (majority < 2) return Tally::split;
-  for (size_t n = 0; n < ballot.size(); ++n) {
-    if (!agrees(n)) outvote(ballot.voter(n), counts);
+  if (std::exchange(contested_, false)) {
+    for (Kept& kept : scopes_.all) kept.held = kept.before_outage;
   }
-  const std::span agreeing = std::span{order}.first(majority);
-  std::ranges::partial_sort(agreeing, agreeing.begin() + 2, {},
-                            [&](size_t n) { return ballot.span(n).half_width(); });
-  for (size_t place = 0; place < majority; ++place) {
-    ballot.voter(agreeing[place]).verdict = place < 2 ? Verdict::used : Verdict::wide;
-  }
-
-  dismiss_cleared(sources);
   const auto shifted_since = own_shift(sources);
-  const bool shifted = std::ranges::any_of(sources, &Source::shifted);
-  judge_own_clock(second, ballot.prompt_half_width(), ballot.voter(agreeing[1]).watch.jitter(),
-                  shifted_since, counts);
-  take(second, ballot.voter(agreeing[1]), ballot.prompt_half_width());
-  const Span result = held_ ? held_->span : second.span;
-  Span best = result;
-  for (const size_t n : agreeing) best = intersect(best, ballot.span(n));
-  regret_ = result.half_width() - best.half_width();
-  return shifted && !shifted_since && !jumped_ && ballot.size() == 2 ? Tally::suspect
-                                                                     : Tally::agreed;
+  judge_own_clock(second, jitter, shifted_since, counts);
+  take(second);
+  const bool unexplained =
+      std::ranges::any_of(sources, &Source::shifted) && !shifted_since && !jumped_;
+  return unexplained && votes == 2 ? Tally::suspect : Tally::agreed;
 }
 
-bool Keeper::disputes(const Source& source) const {
-  if (!held_ || !source.sample) return false;
-  return source.shifted || !overlap(held_->at(source.sample->as_of, rates_), source.sample->span);
-}
-
-bool Keeper::take_unmasked(const Source& source, AgentCounts& counts) {
-  if (!source.sample) return false;
+bool Keeper::take_unmasked(const Source& source, bool only_member, AgentCounts& counts) {
+  const PerScope<Kept> before = scopes_;
+  const auto& [news, round_trip, path, watch] = *source.samples;
+  const auto& shift = watch.shift();
+  const bool shifted = source.shifted && shift && watch.conclusive();
   // Either clock may be the one that jumped, so the window is doubtful in any case.
-  const bool had_span = held_.has_value();
-  const auto& shift = source.watch.shift();
-  const bool shifted = source.shifted && shift && source.watch.conclusive();
-  const Duration prompt_half_width = source.sample->span.half_width() - source.lateness / 2;
-  judge_own_clock(*source.sample, prompt_half_width, source.watch.jitter(),
-                  shifted ? std::optional{shift->since} : std::nullopt, counts);
-  if (had_span && !held_) {
-    give_up(counts);
-    return false;
+  judge_own_clock(news, path.jitter(), shifted ? std::optional{shift->since} : std::nullopt,
+                  counts);
+  if (!before.cluster().held || held()) {
+    take(news);
+    return true;
   }
-  take(*source.sample, source, prompt_half_width);
-  return true;
+  give_up(counts);
+  if (only_member) return false;
+  // The site's other servers may be rebooting, and then need the host's time, not this one's.
+  News outer = news;
+  for (const Scope scope : kScopes) {
+    const auto& own = before[scope].held;
+    auto& time = outer[scope].time;
+    time = own && time ? std::optional{outvoted(std::array{*own, *time}, time->as_of, rates_)}
+                       : std::nullopt;
+    scopes_[scope].before_outage = own;
+  }
+  take(outer);
+  contested_ = true;
+  return false;
 }
 
-// With at most one wrong clock among two servers that disagree, the host's own is sound. Its span
-// then outvotes the server that misses it, and the outer edges of the two hold in any case.
+// A server that misses the host's span is the one wrong clock, so the other is sound. Otherwise the
+// outer edges of the two hold, whichever is wrong.
 bool Keeper::break_tie(std::span<Source> sources, AgentCounts& counts) {
-  const Ballot ballot(sources, rates_);
-  if (held_ && ballot.size() == 2) {
-    const Span own = held_->at(ballot.ticks(), rates_);
-    const bool first = overlap(own, ballot.span(0));
-    const bool second = overlap(own, ballot.span(1));
-    if (first != second) outvote(ballot.voter(first ? 1 : 0), counts);
-    if (first || second) {
-      take(outvoted(ballot.votes(), ballot.ticks(), rates_), ballot.voter(first ? 0 : 1),
-           ballot.prompt_half_width());
+  auto voters = sources | std::views::filter(&Source::fresh);
+  if (std::ranges::distance(voters) == 2) {
+    const News& first = voters.front().samples->last;
+    const News& second = voters.back().samples->last;
+    if (fits(first) != fits(second)) {
+      outvote(fits(first) ? voters.back() : voters.front(), counts);
+      take(fits(first) ? first : second);
+      return true;
+    }
+    if (held() ? fits(first) : !apart(first.cluster().time, second.cluster().time, rates_)) {
+      take(second_best(sources, rates_));
       return true;
     }
   }
-  for (size_t n = 0; n < ballot.size(); ++n) ballot.voter(n).verdict = Verdict::disagrees;
+  for (Source& source : voters) source.verdict = Verdict::disagrees;
   give_up(counts);
   return false;
 }

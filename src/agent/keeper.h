@@ -1,14 +1,17 @@
 #pragma once
 
-// Holds the host's span, and decides what a round's answers may do to it. All that the host's
-// safety rests on is here; whom to ask, and when, can affect only the width.
+// Holds the host's span in each scope, and decides what answers may do to it.
+//
+// Trust has decided which replies count. Here each edge is the second best among distinct servers:
+// those of one round (`tally`), or of several (`add`). The only exception is `take_unmasked`, for a
+// server that `stands_alone`. The rest of this file is for when the host's own clocks go wrong.
 
 #include <optional>
 #include <span>
-#include <utility>
 
 #include "agent/agent.h"
-#include "agent/pool.h"
+#include "agent/source.h"
+#include "time/best_edges.h"
 #include "time/oscillator.h"
 
 namespace sc {
@@ -26,75 +29,88 @@ class Keeper {
  public:
   const Era& era() const { return era_; }
   const Rates& rates() const { return rates_; }
-  const std::optional<Estimate>& held() const { return held_; }  // without the margin
-  // What to hand back to a server. One of the host's own site gets the span as it was before other
-  // sites' servers narrowed it: its old basis lets a site that rebooted regain its width at once.
-  const std::optional<Estimate>& handback(bool own_site) const {
-    return own_site && from_home_ ? from_home_ : held_;
-  }
-  const Doubt& doubt() const { return doubt_; }
+  // The cluster's span, without the margin.
+  const std::optional<Estimate>& held() const { return scopes_.cluster().held; }
+  // With `for_home`, the spans from before an outage of the host's site, until that is as narrow
+  // again: their old basis lets servers that rebooted regain their width at once.
+  PerScope<HeldTime> times(bool for_home = false) const;
   PerScope<HostWidth> width() const;
-  PerScope<HeldTime> times() const;
-  void set_scopes(const PerScope<ScopeId>& ids);
-  // Takes the other scopes' time from the round's samples, of which there must be `fewest`.
-  void take_scopes(const Pool& pool, size_t fewest);
+  const Doubt& doubt() const { return doubt_; }
   bool jumped() const { return jumped_; }  // in this round
-  // How much narrower the last tally would have left the span, had it trusted the best edges.
-  Duration regret() const { return regret_; }
+  // It has spans, and no recent sign that its own clocks have slipped.
+  bool calm() const;
 
-  void resume(const Era& era, const PerScope<HeldTime>& left);
-  // Drops the span, since eras are never intersected.
+  void resume(const Published& left);
+  // Drops the spans, since eras are never intersected.
   void enter(const Era& era);
-  // The counter was replaced. The span goes with it, unless `parting` bridges the two.
+  // Drops the span of each scope that the host has left.
+  void set_scopes(const PerScope<ScopeId>& ids);
+  // The counter was replaced. The spans go with it, unless `parting` bridges the two.
   void change_oscillator(const Parting* parting);
   // The counter ran backward, which the next answers can only confirm.
   void distrust_counter(Duration by, AgentCounts& counts);
+  // A round trip was too short for its floor. If the spans rest on one, they are in doubt.
+  void distrust_floor(Duration floor, AgentCounts& counts);
+  // Drops the edges that wait for a second: one server's, or with 0 all.
+  void forget_edges(ServerId server = 0);
   void begin_round();
   // Before using other sites' servers, and after using the host's own.
-  void leave_home() {
-    if (!std::exchange(away_, true)) from_home_ = held_;
-  }
-  void come_home();
+  void set_away(bool away);
 
-  // Takes a reply that gives time in this era as the source's sample.
-  void sample(Source& source, const HostReply& reply, LocalTime received, const Pool& pool) const;
-  // Uses the round's fresh samples if two or more agree, and marks any that is outvoted.
+  // Makes a reply that counts the source's news. False if no sound clocks could have given it.
+  bool sample(Source& source, const HostReply& reply, Duration floor, Duration distance);
+  // Uses the round's news if two servers or more agree, and marks any that is outvoted.
   Tally tally(std::span<Source> sources, AgentCounts& counts);
-  // Whether a sample says that either its server's clocks or the host's have jumped.
+  // Uses a source's news with other servers' best edges from earlier rounds. False if that hints at
+  // a wrong clock, which takes a second answer in this round to settle.
+  bool add(const Source& source);
+  // Whether a source's news says that either its server's clocks or the host's have jumped.
   bool disputes(const Source& source) const;
-  // Uses one sample, with nothing to outvote it. False if it contradicts the span.
-  bool take_unmasked(const Source& source, AgentCounts& counts);
-  // No more answers will come to end a split. False if the span had to go.
+  // Uses one server's news, with nothing to outvote it. False if it contradicts the spans. Unless
+  // it is its site's `only_member`, they then widen to hold both, and are `contested`.
+  bool take_unmasked(const Source& source, bool only_member, AgentCounts& counts);
+  // It takes two servers to narrow the spans again, for as long as the host's own would be
+  // readable.
+  bool contested(LocalTime now) const;
+  // No more answers will come to end a split. False if the spans had to go.
   bool break_tie(std::span<Source> sources, AgentCounts& counts);
   // Some assumption is wrong, and nobody can tell which.
   void give_up(AgentCounts& counts);
 
  private:
-  // `prompt_half_width` is what `news` would have had, had no packet been late.
-  void take(const Estimate& news, const Source& typical, Duration prompt_half_width);
-  Estimate combined(const Estimate& held, const Estimate& news, Duration prompt_half_width);
+  struct Kept {
+    ScopeId id = 0;
+    std::optional<Estimate> held;
+    std::optional<Estimate> before_outage;
+    BestEdges edges;
+    PackedParts server_parts;  // these two add up to the half-width when it last narrowed
+    Duration hop{};
+    std::array<LocalTime, 2> bettered{};  // when each edge last was
+    LocalTime back_since;
+    uint8_t wary = 0;  // rounds in which it slides toward the news
+
+    void hold(const Estimate& result, const PackedParts& parts, const Rates& rates);
+  };
+
+  bool fits(const News& news) const;
+  void take(const News& news);
+  void outvote(Source& source, AgentCounts& counts);
   void drop();
-  void judge_own_clock(const Estimate& news, Duration prompt_half_width, Duration jitter,
-                       std::optional<LocalTime> shifted_since, AgentCounts& counts);
+  void judge_own_clock(const News& news, Duration jitter, std::optional<LocalTime> shifted_since,
+                       AgentCounts& counts);
   void report_jump(Duration jump, AgentCounts& counts);
 
   Era era_;
   Rates rates_;
-  std::optional<Estimate> held_;
-  std::optional<Estimate> from_home_;
-  PerScope<HeldTime> scopes_;  // but for the cluster's
-  PerScope<HostWidth> scope_widths_;
-  PackedParts server_parts_;  // these two add up to the half-width when it last narrowed
-  Duration hop_{};
-  Duration regret_{};
+  PerScope<Kept> scopes_;
   ClusterTime confirmed_;  // before this, the host's clocks were sound as far as servers can tell
   LocalTime synced_{-kLargestTicks};  // the last time before this round
   Doubt doubt_;
   std::optional<Duration> first_offset_;  // of the span from this round's first tally
-  uint8_t probation_ =
-      0;              // rounds in which the span yields to any news, since its clock was caught
-  uint8_t wary_ = 0;  // rounds in which it slides toward the news
+  uint8_t probation_ = 0;  // rounds in which spans yield to any news, since the clock was caught
   bool away_ = false;
+  bool contested_ = false;
+  bool floored_ = false;     // an answer has been narrowed by a floor
   bool doubt_open_ = false;  // its end is known only once there is a span again
   bool jumped_ = false;      // in this round
 };

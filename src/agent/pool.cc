@@ -1,7 +1,10 @@
 #include "agent/pool.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
+
+#include "sync/trust.h"
 
 namespace sc {
 namespace {
@@ -9,53 +12,62 @@ namespace {
 // Waiting this long for a dead server adds under 2 µs to the half-width. A shorter wait would
 // mistake a server's scheduling delay for silence.
 constexpr Duration kShortestTimeout = 5ms;
-constexpr uint64_t kRoundsPerTrial = 32;
-constexpr uint64_t kPacedRoundsPerTrial = 6;  // a host that was slowed down looks harder for room
+constexpr uint64_t kRoundsPerVisit = 16;
+constexpr uint64_t kRoundsPerAnchorVisit = 4;
 constexpr uint32_t kLeanRoundsBeforeUnmasked = 3;
-constexpr uint32_t kMostMissesBeforeUnmasked = 12;
+constexpr uint32_t kLeanRoundsBeforeStuck = 8;
+constexpr uint8_t kMissesToFail = 2;  // one may be a lost packet
+constexpr uint8_t kLossyMissesToFail = 6;
+constexpr uint8_t kRoundsLossy = 50;  // after a lost packet
 constexpr uint32_t kCountLimit = 1 << 30;
+constexpr int kTimePerDrift = 3000;  // a span drifts by about one part in so many
 
-int rank(const Source& source) {
-  if (!source.asked) return 2;
-  if (source.good())
-    return source.slow || source.shifted || source.verdict == Verdict::wide ? 1 : 0;
-  return source.rebooted && !source.fresh ? 1 : 3;
-}
+enum Rank : uint8_t { kAnchor, kLesserAnchor, kFollower, kPoor, kFailed };
 
-void count_if_else_reset(uint32_t& count, bool holds, uint32_t step = 1) {
-  count = holds ? std::min(count + step, kCountLimit) : 0;
+void count_if_else_reset(uint32_t& count, bool holds) {
+  count = holds ? std::min(count + 1, kCountLimit) : 0;
 }
 
 }  // namespace
 
-void Pool::adopt(const Directory& directory, uint64_t version) {
-  if (directory.site != site_) *this = Pool{};
-  const auto listed = [&](const Source& source) {
-    return std::ranges::any_of(directory.servers, [&](const ListedServer& server) {
-      return server.id == source.server.id && server.address == source.server.address;
-    });
-  };
-  const bool same_roster = version == version_;
-  std::erase_if(sources_, [&](const Source& source) {
-    return !listed(source) && !(same_roster && source.asked);
+int Pool::rank(const Source& source) const {
+  // Asking an anchor less often costs less than another server's extra hop, up to a point.
+  const bool anchor =
+      source.server.anchor && source.pace_us * 1us <= poll_ + kTimePerDrift * distance_;
+  if (source.misses > 0) {
+    const bool lost = source.verdict == Verdict::silent &&
+                      source.misses < (lossy_ > 0 ? kLossyMissesToFail : kMissesToFail);
+    return anchor && lost ? kLesserAnchor : kFailed;
+  }
+  const bool poor = source.slow || source.shifted || source.verdict == Verdict::wide ||
+                    source.verdict == Verdict::busy;
+  if (anchor) return poor ? kLesserAnchor : kAnchor;
+  return poor ? kPoor : kFollower;
+}
+
+void Pool::adopt(const HostReply& reply, const Directory& directory) {
+  if (directory.site != edition_.site) *this = Pool{};
+  const bool same_roster = reply.roster_version == edition_.roster_version;
+  std::erase_if(sources_, [&](Source& source) {
+    const auto now = std::ranges::find(directory.servers, source.server.id, &ListedServer::id);
+    const bool listed = now != directory.servers.end() && now->address == source.server.address;
+    if (listed && now->anchor && !source.server.anchor) source.misses = 0;
+    source.server.anchor = listed && now->anchor;
+    return !listed && !(same_roster && source.good());
   });
   sources_.reserve(directory.servers.size());
   for (const ListedServer& server : directory.servers) {
     const auto same = [&](const Source& source) { return source.server.id == server.id; };
-    if (sources_.size() < kListedServers && std::ranges::none_of(sources_, same)) {
+    if (sources_.size() < kListedServers && std::ranges::none_of(sources_, same))
       sources_.push_back({server});
-    }
   }
-  if (!same_roster) lean_rounds_ = misses_ = 0;
-  site_ = directory.site;
-  version_ = version;
+  if (!same_roster) lean_rounds_ = 0;
+  edition_ = Edition::of(reply, directory);
   floor_ = directory.floor;
-  site_servers_ = directory.site_servers;
 }
 
 bool Pool::wants_others() const {
-  const uint32_t rounds = std::max(lean_rounds_, dry_rounds_);
-  return site_servers_ > sources_.size() && rounds % 4 == 3;
+  return edition_.site_servers > sources_.size() && std::max(lean_rounds_, dry_rounds_) % 8 == 7;
 }
 
 Source* Pool::awaiting(uint64_t nonce) {
@@ -64,10 +76,13 @@ Source* Pool::awaiting(uint64_t nonce) {
 }
 
 size_t Pool::awaited() const {
-  return std::ranges::count_if(sources_, [](const Source& source) { return source.nonce != 0; });
+  return std::ranges::count_if(
+      sources_, [](const Source& source) { return source.nonce != 0 && !source.visited; });
 }
 
 size_t Pool::good() const { return std::ranges::count_if(sources_, &Source::good); }
+
+size_t Pool::failures() const { return std::ranges::count_if(sources_, &Source::asked) - good(); }
 
 Source* Pool::next(bool again) {
   Source* silent = nullptr;
@@ -81,57 +96,99 @@ Source* Pool::next(bool again) {
   return silent;
 }
 
-void Pool::close_round() {
-  const auto asked = static_cast<uint32_t>(std::ranges::count_if(sources_, &Source::asked));
-  if (asked == 0) return;
-  const size_t answers = good();
-  const auto replied = [](const Source& source) { return source.asked && source.nonce == 0; };
-  count_if_else_reset(dry_rounds_, answers == 0);
-  count_if_else_reset(mute_rounds_, std::ranges::none_of(sources_, replied));
-  // One lost packet doesn't send a host that has only one server back to the start.
-  const bool excused = dry_rounds_ == 1 && alone(sources_.front());
-  if (!excused) {
-    if (!sources_.front().good()) lean_rounds_ = misses_ = 0;
-    count_if_else_reset(lean_rounds_, answers == 1);
-    count_if_else_reset(misses_, answers == 1, asked - 1);
+Source* Pool::next_in_turn() {
+  const bool third =
+      sources_.size() > 2 && rank(sources_[2]) <= std::max<int>(rank(sources_[1]), kLesserAnchor);
+  Source* longest = nullptr;
+  for (Source& source : sources() | std::views::take(third ? 3 : 2)) {
+    if (source.asked && (source.nonce != 0 || !source.good())) continue;
+    if (longest == nullptr || source.sent < longest->sent) longest = &source;
   }
-  untroubled_ = answers == 2 && asked == 2;
-  measure_distance();
-  asked_again_ = false;
-
-  // An insertion sort: it is stable, and allocates nothing.
-  const auto first = sources_.begin() + (excused ? 1 : 0);
-  for (auto next = first; next != sources_.end(); ++next) {
-    const auto place = std::ranges::upper_bound(first, next, rank(*next), {}, rank);
-    std::rotate(place, next, next + 1);
-  }
-  for (Source& source : sources_) {
-    if (source.nonce != 0) source.verdict = Verdict::silent;
-
-    source.nonce = 0;
-    source.asked = source.fresh = source.slow = source.rebooted = source.shifted = false;
-  }
+  return longest;
 }
 
-void Pool::reshuffle(Duration poll, Random& random) {
+void Pool::close_round(Duration poll) {
+  poll_ = poll;
+  const auto asked = static_cast<size_t>(std::ranges::count_if(sources_, &Source::asked));
+  if (asked == 0) return;
+  const size_t answers = good();
+  const auto replied = [](const Source& source) {
+    return source.asked && (source.nonce == 0 || source.fresh);
+  };
+  count_if_else_reset(mute_rounds_, std::ranges::none_of(sources_, replied));
+  // One lost packet doesn't send a host that has only one server back to the start.
+  const bool excused = answers == 0 && dry_rounds_ == 0 && alone(sources_.front());
+  if (!excused) {
+    if (!sources_.front().good()) lean_rounds_ = 0;
+    count_if_else_reset(lean_rounds_,
+                        asked > 1 && std::ranges::count_if(sources_, &Source::fresh) == 1);
+  }
+  count_if_else_reset(dry_rounds_, answers == 0 || stuck_with(sources_.front()));
+  untroubled_ = std::ranges::all_of(sources_, [](const Source& source) {
+    return !source.asked || source.visited || source.good();
+  });
+  asked_again_ = false;
+  lossy_ -= lossy_ > 0 ? 1 : 0;
+
+  Duration least = kLargestDuration;
+  for (Source& source : sources_) {
+    if (source.nonce != 0 && !source.fresh) source.verdict = Verdict::silent;
+    if (source.good() && source.misses > 0 && source.misses < kLossyMissesToFail)
+      lossy_ = kRoundsLossy;
+    if (source.asked) source.misses = source.good() ? 0 : std::min(source.misses + 1, 99);
+    if (source.samples) least = std::min(least, source.samples->round_trip);
+  }
+  if (least != kLargestDuration) distance_ = least;
+  // An insertion sort: it is stable, and allocates nothing. Those that failed take turns.
+  const auto order = [this](const Source& source) {
+    return std::pair{lean_rounds_ > 0 && source.good() ? -1 : rank(source),
+                     source.asked && !source.good()};
+  };
+  const auto first = sources_.begin() + (excused ? 1 : 0);
+  for (auto next = first; next != sources_.end(); ++next) {
+    std::rotate(std::ranges::upper_bound(first, next, order(*next), {}, order), next, next + 1);
+  }
+  for (Source& source : sources_) {
+    source.nonce = 0;
+    source.asked = source.visited = source.fresh = source.slow = source.rebooted = source.shifted =
+        false;
+  }
+  for (Source& source : sources_ | std::views::drop(4)) source.samples.reset();
+}
+
+void Pool::leave_busy(Random& random) {
   if (!untroubled_ || sources_.size() <= 2) return;
-  const auto asked = [poll](const Source& source) {
-    return std::max<Duration>(source.pace_us * 1us, poll);
+  const auto asked = [this](const Source& source) {
+    return std::max<Duration>(source.pace_us * 1us, poll_);
   };
   if (asked(sources_[0]) > asked(sources_[1])) std::swap(sources_[0], sources_[1]);
   // Only some of a busy server's hosts leave in each round, or they would all come back at once.
   const double excess = 1 - 1.0 * asked(sources_[0]) / asked(sources_[1]);
-  if (excess > 0 && random.fraction() < excess / 2) {
+  if (excess > 0 && can_stand_in(sources_[2]) && random.fraction() < excess / 2) {
     sources_[1].verdict = Verdict::busy;
     std::rotate(sources_.begin() + 1, sources_.begin() + 2, sources_.end());
-  } else if (random.below(pace() > poll ? kPacedRoundsPerTrial : kRoundsPerTrial) == 0) {
-    if (random.below(2) == 0) std::swap(sources_[0], sources_[1]);
-    // The one that makes way comes third, and steps in if the trial fails.
-    const auto trial =
-        sources_.begin() + 2 + static_cast<ptrdiff_t>(random.below(sources_.size() - 2));
-    trial->pace_us = sources_[1].pace_us;
-    std::rotate(sources_.begin() + 1, trial, trial + 1);
   }
+}
+
+bool Pool::can_stand_in(const Source& source) const {
+  return source.server.anchor || rank(sources_[1]) > kLesserAnchor;
+}
+
+Source* Pool::visit(uint64_t round) {
+  if (sources_.size() <= 2 || !untroubled_) return nullptr;
+  const auto last_asked = [&](const Source& source) {
+    const bool often = source.server.anchor;
+    const uint64_t period = source.troubled ? 2 : often ? kRoundsPerAnchorVisit : kRoundsPerVisit;
+    return round % period == 0 ? source.sent : kNever;
+  };
+  const auto idle = std::ranges::min_element(sources_.begin() + 2, sources_.end(), {}, last_asked);
+  if (last_asked(*idle) == kNever) return nullptr;
+  if (!can_stand_in(*idle) || (idle->misses > 0 && pace() == 0ns)) return &*idle;
+  // It takes the place of the one that has served longer, which comes third in case it fails.
+  if (pace() == 0ns) std::swap(sources_[0], sources_[1]);
+  idle->pace_us = sources_[1].pace_us;
+  std::rotate(sources_.begin() + 1, idle, idle + 1);
+  return nullptr;
 }
 
 Duration Pool::pace() const {
@@ -144,60 +201,79 @@ Duration Pool::pace() const {
 
 void Pool::forget() {
   for (Source& source : sources_) {
-    source = Source{.server = source.server, .pace_us = source.pace_us, .verdict = source.verdict};
+    source = Source{.server = source.server,
+                    .pace_us = source.pace_us,
+                    .misses = source.misses,
+                    .verdict = source.verdict};
   }
 }
 
 void Pool::drop_samples(bool keep_fresh) {
   for (Source& source : sources_) {
     source.fresh = source.fresh && keep_fresh;
-    source.watch.dismiss();
-    if (source.fresh) continue;
-    source.sample.reset();
-    source.replied = {};
+    if (source.fresh) {
+      source.samples->watch.dismiss();
+    } else {
+      source.samples.reset();
+      source.replied = {};
+    }
   }
 }
 
 bool Pool::alone(const Source& source) const {
-  if (site_servers_ == 1) return true;
-  return &source == sources_.data() && lean_rounds_ >= kLeanRoundsBeforeUnmasked &&
-         misses_ >= std::min(site_servers_ - 1, kMostMissesBeforeUnmasked);
+  const auto failed = [](const Source& other) { return other.misses >= kMissesToFail; };
+  const bool searched = &source == sources_.data() && lean_rounds_ >= kLeanRoundsBeforeUnmasked &&
+                        std::all_of(sources_.begin() + 1, sources_.end(), failed);
+  return stands_alone(edition_.site_servers, source.accompanied, searched);
 }
 
-// As TCP does (RFC 6298), but one stalled reply must not make the host patient for many rounds.
+bool Pool::stuck_with(const Source& source) const {
+  return &source == sources_.data() && lean_rounds_ >= kLeanRoundsBeforeStuck && source.accompanied;
+}
+
+// One stalled reply must not make the host patient for many rounds.
 void Pool::time_reply(Duration round_trip) {
-  round_trip = std::clamp<Duration>(round_trip, 1ns, smoothed_ == 0ns ? 1s : 2 * timeout());
-  if (smoothed_ == 0ns) {
-    smoothed_ = round_trip;
-    deviation_ = round_trip / 2;
-  }
-  deviation_ += (std::chrono::abs(round_trip - smoothed_) - deviation_) / 4;
-  smoothed_ += (round_trip - smoothed_) / 8;
+  path_.add(std::min<Duration>(round_trip, path_.last() == 0ns ? 1s : 2 * timeout()));
 }
 
 Duration Pool::timeout() const {
-  return std::min<Duration>(kShortestTimeout + smoothed_ + 4 * deviation_, 600ms);
+  return std::min<Duration>(kShortestTimeout + path_.patience(), 600ms);
 }
 
-void Pool::measure_distance() {
-  Duration least = kLargestDuration;
+Duration Pool::best_half_width(LocalTime now) const {
+  Duration servers = 1h;
+  Duration round_trip = 1h;
   for (const Source& source : sources_) {
-    if (source.sample) least = std::min(least, source.round_trip);
+    if (!source.samples || source.misses > 0 || now - source.heard > 4 * poll_) continue;
+    servers = std::min(servers, source.samples->last.cluster().parts.unpacked().total());
+    round_trip = std::min(round_trip, source.samples->path.unloaded());
   }
-  if (least != kLargestDuration) distance_ = least;
+  return servers + round_trip / 2;
+}
+
+bool Pool::congested() const {
+  return std::ranges::all_of(sources_ | std::views::take(2), [](const Source& source) {
+    return source.samples && source.samples->path.congested();
+  });
 }
 
 size_t Pool::describe(std::span<SourceReport> slots, bool round_over, bool other_site) const {
   size_t filled = 0;
-  for (const Source& source : sources_) {
-    const bool overdue = round_over && source.nonce != 0;
-    const bool idle = source.verdict == Verdict::used && !source.asked;
+  for (const Source& source : sources_ | std::views::take(slots.size())) {
     SourceReport& slot = slots[filled++];
-    slot = {source.server.id,  source.server.address,
-            source.verdict,    static_cast<uint8_t>(other_site),
-            source.round_trip, source.sample ? source.sample->span.half_width() : 0ns,
+    slot = {source.server.id,
+            source.server.address,
+            source.verdict,
+            static_cast<uint8_t>(other_site),
+            {},
+            {},
             source.heard};
-    if (overdue || idle) slot.verdict = idle ? Verdict::spare : Verdict::silent;
+    if (source.samples) {
+      slot.round_trip = source.samples->round_trip;
+      slot.half_width = source.samples->last.cluster().time.value_or(Estimate{}).span.half_width();
+    }
+    if (round_over && source.nonce != 0) slot.verdict = Verdict::silent;
+    if (source.verdict == Verdict::used && !source.asked) slot.verdict = Verdict::spare;
   }
   return filled;
 }

@@ -2,14 +2,16 @@
 
 // The servers of one site that a host knows, and which of them to ask next.
 //
-// They stand in order of preference, which each host draws for itself. A round asks the first
-// two, and one that fails goes to the back. So a dead server costs each of its hosts one request.
+// They stand in order of preference: anchors first, and otherwise as each host has drawn them. A
+// round asks from the front, and one that fails goes to the back.
 
 #include <span>
 #include <vector>
 
+#include "agent/report.h"
 #include "agent/source.h"
 #include "base/random.h"
+#include "sync/edition.h"
 
 namespace sc {
 
@@ -18,26 +20,30 @@ class Pool {
   bool empty() const { return sources_.empty(); }
   std::span<Source> sources() { return sources_; }
   std::span<const Source> sources() const { return sources_; }
-  SiteId site() const { return site_; }
+  const Edition& edition() const { return edition_; }
   Duration floor() const { return floor_; }
-  uint64_t version() const { return version_; }
 
   // Keeps what it knows of the servers that stay.
-  void adopt(const Directory& directory, uint64_t version);
+  void adopt(const HostReply& reply, const Directory& directory);
   // Too few of these servers work, and the site has others.
   bool wants_others() const;
 
   Source* awaiting(uint64_t nonce);
   size_t awaited() const;
   size_t good() const;
+  size_t failures() const;  // asked in this round, and not good so far
   // The best one that this round has not asked; failing that, one that stays silent, if `again`.
   Source* next(bool again);
+  // Of the two or three best, the one that has waited longest for a request.
+  Source* next_in_turn();
 
-  // Ranks the servers by how they did, and clears the round.
-  void close_round();
-  // Now and then tries another server, so that hosts spread evenly again after any change. Moves
-  // away from a busy one. `poll` is the period that the host would like.
-  void reshuffle(Duration poll, Random& random);
+  // Ranks the servers by how they did, and clears the round. `poll` is the host's usual period.
+  void close_round(Duration poll);
+  void leave_busy(Random& random);
+  // Idle servers are visited in turn, so that hosts spread evenly again after any change, and every
+  // server hears from hosts. One that is as good as the second takes its place; another is
+  // returned.
+  Source* visit(uint64_t round);
   // The period that both preferred servers ask for, if both are busy.
   Duration pace() const;
   // Forgets all that was measured on the host's counter, and the requests in flight.
@@ -45,37 +51,45 @@ class Pool {
   // Forgets earlier replies, which may lie on the other side of a jump.
   void drop_samples(bool keep_fresh);
 
-  // Rounds in a row in which none gave time, and in which none even replied.
+  // Rounds in a row in which the host could take no time here, and in which none even replied.
   uint32_t dry_rounds() const { return dry_rounds_; }
   uint32_t mute_rounds() const { return mute_rounds_; }
-  // This server is the only one that runs, as far as asking the others can show.
+  // Rounds in a row in which only the first server gave time, though others were asked.
+  uint32_t lean_rounds() const { return lean_rounds_; }
+  // Every request of the last round gave time.
+  bool untroubled() const { return untroubled_; }
+  // This server is the only one that runs, by its own word and by asking the others.
   bool alone(const Source& source) const;
+  // It has long been the only one to answer, and is not.
+  bool stuck_with(const Source& source) const;
 
   void time_reply(Duration round_trip);
   Duration timeout() const;
   // The shortest of the servers' last round trips before this round; 0 until there is one.
   Duration distance() const { return distance_; }
+  // The half-width that an exchange would give now if every queue were empty, and no floor.
+  Duration best_half_width(LocalTime now) const;
+  bool congested() const;
 
   // Returns how many slots it filled.
   size_t describe(std::span<SourceReport> slots, bool round_over, bool other_site) const;
 
  private:
-  void measure_distance();
+  int rank(const Source& source) const;
+  bool can_stand_in(const Source& source) const;
 
   std::vector<Source> sources_;
-  SiteId site_ = 0;
-  uint64_t version_ = 0;
+  Edition edition_;
+  Path path_;  // as the host sees it, with the servers' queues
   Duration floor_{};
   Duration distance_{};
-  Duration smoothed_{};  // round trip as the host sees it, with the server's queue
-  Duration deviation_{};
-  uint32_t site_servers_ = 0;
+  Duration poll_{};
   uint32_t dry_rounds_ = 0;
   uint32_t mute_rounds_ = 0;
-  uint32_t lean_rounds_ = 0;  // in a row in which only the first server was good
-  uint32_t misses_ = 0;       // requests to the others in those rounds
+  uint32_t lean_rounds_ = 0;
+  uint8_t lossy_ = 0;         // rounds in which silence is taken for loss
   bool asked_again_ = false;  // a silent server, in this round
-  bool untroubled_ = false;   // the last round needed only its first two requests
+  bool untroubled_ = false;
 };
 
 }  // namespace sc

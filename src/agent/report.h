@@ -6,51 +6,16 @@
 #include <array>
 #include <cstdint>
 #include <string>
-#include <string_view>
 
 #include "cluster/outage.h"
 #include "cluster/status.h"
+#include "sync/verdict.h"
 #include "wire/address.h"
 #include "wire/keys.h"
 
 namespace sc {
 
-// What came of the last request to a server.
-enum class Verdict : uint8_t {
-  unasked,
-  used,
-  spare,
-  silent,
-  no_time,
-  not_member,
-  old_era,
-  wide,
-  busy,
-  disagrees,
-  impossible,
-};
-
 enum class AgentState : uint8_t { searching, waiting, synced, unmasked, coasting, no_majority };
-
-// A word for logs, labels and JSON, and a sentence for people.
-struct Wording {
-  std::string_view name;
-  std::string_view meaning;
-};
-
-inline constexpr std::array<Wording, 11> kVerdicts{{
-    {"unasked", "not asked yet"},
-    {"used", "its time went into the present span"},
-    {"spare", "answered well when last asked"},
-    {"silent", "did not answer: it is down or cut off, or doesn't accept this host's key"},
-    {"no_time", "runs, but has no time to give"},
-    {"not_member", "is catching up, or was removed"},
-    {"old_era", "serves an era that has ended"},
-    {"wide", "two others gave narrower spans"},
-    {"busy", "asked this host to move to another server"},
-    {"disagrees", "was outvoted: its clock is wrong"},
-    {"impossible", "answered sooner than the link's floor allows: the floor or a clock is wrong"},
-}};
 
 inline constexpr std::array<Wording, 6> kAgentStates{{
     {"searching", "no seed has answered: check the seeds, the network and the host key"},
@@ -58,14 +23,10 @@ inline constexpr std::array<Wording, 6> kAgentStates{{
     {"synced", "servers agree, and a wrong one would be outvoted"},
     {"unmasked", "only one server gives time, so nothing would outvote its clock"},
     {"coasting", "too few servers give time, so the span widens at the drift bound"},
-    {"no_majority", "servers contradict each other or this host, so reads are refused"},
+    {"no_majority", "servers contradict each other or this host, so reads are wide or refused"},
 }};
 
-// Both take any value, since a page is input.
-inline Wording wording(Verdict verdict) {
-  const auto index = static_cast<size_t>(verdict);
-  return index < kVerdicts.size() ? kVerdicts[index] : Wording{"unknown", "unknown"};
-}
+// Takes any value, since a page is input.
 inline Wording wording(AgentState state) {
   const auto index = static_cast<size_t>(state);
   return index < kAgentStates.size() ? kAgentStates[index] : Wording{"unknown", "unknown"};

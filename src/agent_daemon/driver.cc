@@ -128,6 +128,7 @@ Duration AgentDriver::until_timer() const {
 
 Instant AgentDriver::read_clock() {
   const Clock::Reading reading = clock_.read();
+  agent_.stir(random_u64());
   if (reading.parting) agent_.on_parting(*reading.parting);
   return reading.instant;
 }

@@ -17,9 +17,9 @@ namespace sc {
 namespace {
 
 // Differs once a file has been replaced or written to.
-using Edition = std::tuple<FileId, time_t, long>;
+using FileEdition = std::tuple<FileId, time_t, long>;
 
-Edition edition_of(const Path& file) {
+FileEdition edition_of(const Path& file) {
   struct stat status{};
   if (stat(file.c_str(), &status) != 0) return {};
   return {FileId::of(status), status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
@@ -32,13 +32,14 @@ int converse(RemoteRead& read, const Address& local, const Deadline& deadline) {
   if (!socket) return SPANCLOCK_ERR_SYSTEM;
   ReceiveBuffer buffer(4);
   std::vector<Outgoing> out;
-  read.start(random_u64(), out);
+  read.start(random_u64(), LocalTime{system_clock(CLOCK_BOOTTIME)}, out);
   for (Deadline silence(read.patience()); !read.result();) {
     for (const Outgoing& packet : std::exchange(out, {})) socket->send(packet.to, packet.bytes);
     const Duration left = deadline.left();
     wait_readable(socket->fd(), std::max(std::min(left, silence.left()), 0ns));
     for (const Received& packet : socket->receive(buffer)) read.on_packet(packet.bytes, out);
     if (read.result()) break;
+    if (read.lacks_scope()) return SPANCLOCK_ERR_NO_SCOPE;
     if (left <= 0ns) return SPANCLOCK_ERR_TIMEOUT;
     if (silence.left() > 0ns) continue;
     read.on_silence(out);
@@ -49,45 +50,63 @@ int converse(RemoteRead& read, const Address& local, const Deadline& deadline) {
 
 class RemoteReader {
  public:
-  RemoteReader(AgentConfig config, std::vector<Address> seeds)
-      : config_(std::move(config)), seeds_(std::move(seeds)) {}
+  RemoteReader(AgentConfig config, ClusterId cluster, std::vector<Address> seeds, std::string scope)
+      : config_(std::move(config)),
+        cluster_(cluster),
+        seeds_(std::move(seeds)),
+        scope_(std::move(scope)) {}
   RemoteReader(const RemoteReader&) = delete;
   RemoteReader& operator=(const RemoteReader&) = delete;
   ~RemoteReader() {
     for (auto& idle : idle_) delete idle.load();
   }
 
-  int read(Duration timeout, Span& out) {
+  int read(Duration timeout, spanclock_reading& out) {
     const Deadline deadline(timeout);
     std::unique_ptr<Session> session = take_session();
-    if (!session) return SPANCLOCK_ERR_CONFIG;
+    if (const int error = load_keys(*session); error != SPANCLOCK_OK) {
+      put_back(std::move(session));
+      return error;
+    }
     Address local = config_.listen.value_or(kAnyAddress);
     local.port = 0;  // the agent may have that one
     const int error = converse(session->read, local, deadline);
     const auto result = session->read.result();
     put_back(std::move(session));
-    if (!result) return error;
-    out = result->span;
-    return out.half_width() > result->era.refuse ? SPANCLOCK_ERR_TOO_WIDE : SPANCLOCK_OK;
+    if (!result)
+      return error == SPANCLOCK_ERR_NO_SCOPE && has_read_ ? SPANCLOCK_ERR_LEFT_SCOPE : error;
+    has_read_ = true;
+    if (result->span.half_width() > result->era.refuse) return SPANCLOCK_ERR_TOO_WIDE;
+    out = {to_c(result->span),
+           {cluster_, result->era.id, static_cast<uint64_t>(result->scope), result->scope_id}};
+    return SPANCLOCK_OK;
   }
 
  private:
-  // It remembers the site's servers, which saves later reads a round trip.
+  // It remembers the site's servers, which saves later reads a round trip, and what it takes to
+  // know a stray.
   struct Session {
     RemoteRead read;
-    Edition keys_edition;
+    std::optional<FileEdition> keys_edition;
   };
 
-  // Keys are loaded again when their file changes, so that they can rotate under a running reader.
   std::unique_ptr<Session> take_session() {
-    const Edition edition = edition_of(config_.keys);
     for (auto& idle : idle_) {
-      std::unique_ptr<Session> session(idle.exchange(nullptr));
-      if (session && session->keys_edition == edition) return session;
+      if (std::unique_ptr<Session> session{idle.exchange(nullptr)}) return session;
     }
-    const auto keys = load_host_keys(config_.keys);
-    if (!keys) return nullptr;
-    return std::make_unique<Session>(Session{{*keys, id_of(config_.site), seeds_}, edition});
+    return std::make_unique<Session>(Session{{{}, id_of(config_.site), seeds_, scope_}});
+  }
+
+  // Keys are loaded again when their file changes, so that they can rotate under a running reader.
+  int load_keys(Session& session) const {
+    const FileEdition edition = edition_of(config_.keys);
+    if (session.keys_edition == edition) return SPANCLOCK_OK;
+    auto keys = load_host_keys(config_.keys);
+    if (!keys) return SPANCLOCK_ERR_CONFIG;
+    if (keys->cluster != cluster_) return SPANCLOCK_ERR_OTHER_CLUSTER;
+    session.read.set_keys(std::move(*keys));
+    session.keys_edition = edition;
+    return SPANCLOCK_OK;
   }
 
   void put_back(std::unique_ptr<Session> session) {
@@ -96,7 +115,10 @@ class RemoteReader {
   }
 
   const AgentConfig config_;
+  const ClusterId cluster_;
   const std::vector<Address> seeds_;
+  const std::string scope_;
+  std::atomic<bool> has_read_ = false;
   std::array<std::atomic<Session*>, 16> idle_{};  // no lock, so a fork can't find one held
 };
 
@@ -110,7 +132,12 @@ struct spanclock_remote {  // NOLINT(readability-identifier-naming): the C name
 extern "C" {
 
 int spanclock_remote_open(const char* config, spanclock_remote** out, char* reason,
-                          uint64_t reason_size) try {
+                          uint64_t reason_size) {
+  return spanclock_remote_open_scope(config, nullptr, out, reason, reason_size);
+}
+
+int spanclock_remote_open_scope(const char* config, const char* scope, spanclock_remote** out,
+                                char* reason, uint64_t reason_size) try {
   if (out == nullptr) return SPANCLOCK_ERR_ARGUMENT;
   const auto refuse = [&](const std::string& why) {
     if (reason != nullptr) std::snprintf(reason, reason_size, "%s", why.c_str());
@@ -118,24 +145,32 @@ int spanclock_remote_open(const char* config, spanclock_remote** out, char* reas
   };
   const auto loaded = sc::load_agent_config(config != nullptr ? config : sc::kDefaultAgentConfig);
   if (!loaded) return refuse(loaded.error());
-  if (const auto keys = sc::load_host_keys(loaded->keys); !keys) return refuse(keys.error());
+  const auto keys = sc::load_host_keys(loaded->keys);
+  if (!keys) return refuse(keys.error());
   const auto [seeds, problems] = sc::resolve_all(loaded->seeds);
   if (seeds.empty())
     return refuse(problems.empty() ? "the configuration has no seeds" : problems.back());
-  *out = new spanclock_remote{{*loaded, seeds}};
+  *out =
+      new spanclock_remote{{*loaded, keys->cluster, seeds, scope != nullptr ? scope : "cluster"}};
   return SPANCLOCK_OK;
 } catch (const std::exception&) {
   return SPANCLOCK_ERR_SYSTEM;
 }
 
-int spanclock_remote_now(spanclock_remote* remote, int64_t timeout_ns, spanclock_span* out) try {
+int spanclock_remote_read(spanclock_remote* remote, int64_t timeout_ns,
+                          spanclock_reading* out) try {
   if (remote == nullptr || out == nullptr) return SPANCLOCK_ERR_ARGUMENT;
-  sc::Span span;
-  const int error = remote->reader.read(sc::Duration{timeout_ns}, span);
-  if (error == SPANCLOCK_OK) *out = to_c(span);
-  return error;
+  return remote->reader.read(sc::Duration{timeout_ns}, *out);
 } catch (const std::exception&) {
   return SPANCLOCK_ERR_SYSTEM;
+}
+
+int spanclock_remote_now(spanclock_remote* remote, int64_t timeout_ns, spanclock_span* out) {
+  if (out == nullptr) return SPANCLOCK_ERR_ARGUMENT;
+  spanclock_reading reading{};
+  const int error = spanclock_remote_read(remote, timeout_ns, &reading);
+  if (error == SPANCLOCK_OK) *out = reading.span;
+  return error;
 }
 
 void spanclock_remote_close(spanclock_remote* remote) { delete remote; }

@@ -323,6 +323,7 @@ void Timekeeper::describe(Service& service) const {
                             time.parts(served ? served->span.half_width() : 0ns)};
   }
   if (service.anchors != frame_.anchors) service.anchors = frame_.anchors;
+  service.accompanied = peers_.witnesses(site_, ticks() - kLately) > 0;
   service.wants_handback = wants_handback();
 }
 

@@ -13,15 +13,17 @@
 #include "sync/card.h"
 #include "sync/service.h"
 #include "time/exchange.h"
+#include "wire/codec.h"
 #include "wire/keys.h"
 
 namespace sc {
 
-// Requests are padded to these sizes at least, and no reply is larger than its request.
-inline constexpr size_t kTimePacket = 320;
-inline constexpr size_t kDirectoryPacket = 1024;
+// Requests are padded to these sizes at least, and no reply is larger than its request. Both leave
+// 32 bytes for replies to grow by.
+inline constexpr size_t kTimePacket = 352;
+inline constexpr size_t kDirectoryPacket = 1056;
 
-inline constexpr size_t kListedServers = 6;
+inline constexpr size_t kListedServers = 16;
 inline constexpr size_t kListedContacts = 8;
 
 // The slowest rate that a server can ask of a host: a second of age adds 0.35 ms.
@@ -43,7 +45,7 @@ struct HostRequest {
   std::optional<HostCard> card;  // now and then
 
   void fields(auto& visit) {
-    visit(nonce, host, site, listing, draw, era, times, echo_replied, heard, card);
+    visit(nonce, host, site, listing, draw, era, times, echo_replied, heard, card, later());
   }
   bool valid() const { return listing <= Listing::servers_site; }
   size_t least_size() const { return listing == Listing::none ? kTimePacket : kDirectoryPacket; }
@@ -54,6 +56,7 @@ struct ListedServer {
   Address address;
   bool anchor = false;
 
+  bool operator==(const ListedServer&) const = default;
   void fields(auto& visit) { visit(id, address, anchor); }
 };
 
@@ -75,7 +78,7 @@ struct Directory {
   }
   void fields(auto& visit) {
     visit(site, site_servers, anchors, floor, host_poll, servers, contacts, region, site_scope,
-          site_known);
+          site_known, later());
   }
   bool valid() const {
     return servers.size() <= kListedServers && servers.size() <= site_servers &&
@@ -118,6 +121,7 @@ struct HostReply {
   uint32_t anchors = 0;  // a digest of those of the server's site
   ChangeCount changes;
   Offer offer = Offer::no_time;  // in the cluster's scope
+  bool accompanied = false;      // as in Service
   Outage outage;
   uint32_t pace_us = 0;    // if not 0, the server is busy and asks for this long between rounds
   Instant replied;         // no later than the reply left
@@ -127,8 +131,8 @@ struct HostReply {
   std::optional<Directory> directory;
 
   void fields(auto& visit) {
-    visit(nonce, server, roster_version, anchors, changes, offer, outage, pace_us, replied,
-          queued_ns, era, times, directory);
+    visit(nonce, server, roster_version, anchors, changes, offer, accompanied, outage, pace_us,
+          replied, queued_ns, era, times, directory, later());
   }
   bool valid() const {
     return offer <= Offer::not_member &&

@@ -50,6 +50,7 @@ bool Responder::open(ByteView packet, Asked& asked) const {
 void Responder::follow(const Service& service) {
   if (service.roster != atlas_.roster() || service.anchors != atlas_.anchors()) {
     atlas_ = Atlas(service.roster, service.anchors);
+    anchor_ = std::ranges::count(service.anchors, service.server) > 0;
     anchors_digest_ = atlas_.anchors_digest(service.site);
   }
   if (service.era != era_) {
@@ -58,8 +59,8 @@ void Responder::follow(const Service& service) {
   }
 }
 
-void Responder::tell_time(const Service& service, SiteId asker, LocalTime received,
-                          const Instant& now, HostReply& reply) const {
+void Responder::tell_time(const Service& service, LocalTime received, const Instant& now,
+                          HostReply& reply) const {
   reply.offer = service.member ? Offer::no_time : Offer::not_member;
   const bool same_oscillator = service.oscillator == now.oscillator || planted("stale-oscillator");
   if (!service.member || !service.times.cluster().estimate || service.era.id == 0 ||
@@ -70,11 +71,10 @@ void Responder::tell_time(const Service& service, SiteId asker, LocalTime receiv
   for (const Scope scope : kScopes) {
     const ScopeTime& time = service.times[scope];
     if (!time.estimate) continue;
-    Estimate given = *time.estimate;
-    if (asker != service.site) given.span = given.span.padded(service.unseen);
     WidthParts parts = time.parts;
-    parts.poll_age += time.estimate->at(now.ticks, rates_).half_width() - parts.total();
-    reply.times[scope] = {time.id, answer(given, received, now.ticks, rates_),
+    (anchor_ ? parts.frame_age : parts.poll_age) +=
+        time.estimate->at(now.ticks, rates_).half_width() - parts.total();
+    reply.times[scope] = {time.id, answer(*time.estimate, received, now.ticks, rates_),
                           PackedParts::of(parts)};
   }
 }
@@ -97,12 +97,13 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
                   .roster_version = service.roster ? service.roster->version : 0,
                   .anchors = anchors_digest_,
                   .changes = service.changes,
+                  .accompanied = service.accompanied,
                   .outage = service.outage,
                   .pace_us = static_cast<uint32_t>(pace_ / 1us),
                   .replied = now,
                   .queued_ns = static_cast<uint32_t>(
                       std::clamp<Duration>(now.ticks - received, 0s, 4s).count())};
-  tell_time(service, host.site, received, now, reply);
+  tell_time(service, received, now, reply);
   ++(reply.offer == Offer::time ? counts_.answered : counts_.timeless);
   if (host.listing != Listing::none && service.roster) {
     const SiteId listed = host.listing == Listing::hosts_site ? host.site : service.site;

@@ -58,12 +58,13 @@ class Responder {
 
   bool open(ByteView packet, Asked& asked) const;
   void follow(const Service& service);
-  void tell_time(const Service& service, SiteId asker, LocalTime received, const Instant& now,
+  void tell_time(const Service& service, LocalTime received, const Instant& now,
                  HostReply& reply) const;
 
   ServerKeys keys_;
   Atlas atlas_;
   uint32_t anchors_digest_ = 0;
+  bool anchor_ = false;
   Era era_;
   Rates rates_;
   Duration pace_{};

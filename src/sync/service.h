@@ -30,9 +30,8 @@ struct Service {
   PerScope<ScopeTime> times;  // on `oscillator`
   // The servers that are pinned, in all sites. They are a hop narrower than the others.
   std::vector<ServerId> anchors;
-  // Added to each edge for a host of another site, whose own hop may have no slack to cover an
-  // error of this site's clocks that is too small for its servers to see.
-  Duration unseen{};
+  // It has lately heard another server of its site that has time. No host then believes it alone.
+  bool accompanied = false;
   bool wants_handback = false;  // pass on the spans that hosts' requests carry
   ChangeCount changes;
   Outage outage;

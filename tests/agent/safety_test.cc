@@ -177,6 +177,28 @@ TEST(Safety, AnUnmaskedHostAsksTheOthersBeforeItDoubtsItself) {
   for (const auto& host : site.hosts) EXPECT_EQ(host.agent.counts().jumps, 0);
 }
 
+TEST(Safety, TheLastServerToRunCannotOverruleItsHosts) {
+  Site site(3, 20);
+  site.servers[0].up = site.servers[1].up = false;
+  site.run(2s);
+  site.servers[2].error = 10s;
+  site.servers[2].wants_handback = true;
+  EXPECT_EQ(site.run(5s).wrong, 0);
+  EXPECT_EQ(site.hosts_in(AgentState::no_majority), 20);
+  EXPECT_LT(site.servers[2].handbacks.back().times.cluster().span.half_width(), 3ms);
+  site.servers[0].up = site.servers[1].up = true;
+  EXPECT_EQ(site.run(2s).wrong, 0);
+  EXPECT_TRUE(healthy(site.run(1s)));
+}
+
+TEST(Safety, AServerIsNotBelievedAloneWhileOthersRunOutOfReach) {
+  Site site(3, 20);
+  site.servers[0].reachable = site.servers[1].reachable = false;
+  site.servers[2].error = 50us;
+  EXPECT_EQ(site.run(10s).wrong, 0);
+  EXPECT_EQ(site.hosts_in(AgentState::coasting), 20);
+}
+
 TEST(Safety, TheFirstReplyAfterAnOutageIsNotTrustedAlone) {
   Site site(3, 50);
   site.loss = 1;

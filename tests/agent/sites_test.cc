@@ -76,14 +76,32 @@ TEST(Sites, AFloorNarrowsBothEdges) {
   EXPECT_TRUE(healthy(world.run(2s), 100us + kHealthyWidth));
 }
 
-TEST(Sites, AnImpossibleFloorRaisesAnAlarmAndGivesNoSpan) {
+TEST(Sites, AnImpossibleFloorRaisesAnAlarmAndIsNotUsed) {
   Sites world("edge");
   world.change_settings([](Settings& settings) {
     for (const char* site : {"a", "b", "c"}) settings.floors.push_back({"edge", site, 6ms});
   });
-  EXPECT_EQ(world.run(2s).widest, 0ns);
-  EXPECT_GT(world.total(&AgentCounts::alarms), 100);
-  EXPECT_EQ(world.hosts_in(AgentState::no_majority), 100);
+  EXPECT_EQ(world.run(2s).wrong, 0);
+  EXPECT_GE(world.total(&AgentCounts::alarms), 100);
+  EXPECT_TRUE(healthy(world.run(2s), 1ms + kHealthyWidth));
+}
+
+// The servers' spans are so wide that the floor doesn't make the edges cross.
+TEST(Sites, AFloorStaysDisprovedWhenRoundTripsGrowPastIt) {
+  World world;
+  world.add_servers("a", 3);
+  for (FakeServer& server : world.servers) {
+    server.half_width = 4ms;
+    server.error = 3900us;
+  }
+  world.change_settings([](Settings& settings) { settings.floors = {{"a", "edge", 3ms}}; });
+  world.wan[{"edge", "a"}] = 1ms;
+  world.add_hosts("edge", 20);
+  EXPECT_EQ(world.run(2s).wrong, 0);
+  world.wan[{"edge", "a"}] = 4ms;
+  world.outbound = 0.9;
+  EXPECT_EQ(world.run(20s).wrong, 0);
+  EXPECT_EQ(world.hosts_in(AgentState::synced), 20);
 }
 
 TEST(Sites, HostsFallBackOnAnotherSiteAndComeHome) {

@@ -13,7 +13,10 @@ struct Lopsided : World {
     cluster_ppm = slew_ppm;
     servers_ppm = 99.9;
     add_servers("a", server_count);
-    for (FakeServer& server : servers) server.half_width = {};
+    for (FakeServer& server : servers) {
+      server.half_width = {};
+      server.anchor = true;
+    }
     add_hosts("a", 40);
     run(5s);
   }

@@ -181,7 +181,7 @@ void World::send(size_t host, const Outgoing& packet) {
 void World::arrive(const Packet& request) {
   FakeServer& server = servers[request.server];
   ++server.requests;
-  if (!server.up || server.free_at > now_ + kLongestQueue) return;
+  if (!server.up || !server.reachable || server.free_at > now_ + kLongestQueue) return;
   server.free_at = std::max(server.free_at, now_) + server.cost;
   server.worked += server.cost;
   at(server.free_at - now_, [this, request, arrived = now_] { answer(request, arrived); });
@@ -203,6 +203,8 @@ void World::answer(const Packet& request, Duration arrived) {
   }
   for (const FakeServer& other : servers) {
     if (other.anchor) service.anchors.push_back(other.member.id());
+    service.accompanied |= &other != &server && other.member.site == server.member.site &&
+                           other.up && other.has_time && other.is_member;
   }
   service.wants_handback = server.wants_handback;
   service.changes = server.changes;

@@ -19,6 +19,7 @@ struct FakeServer {
   Member member;
   Responder responder;
   bool up = true;
+  bool reachable = true;  // by hosts
   bool has_time = true;
   bool is_member = true;
   bool anchor = false;

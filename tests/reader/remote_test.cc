@@ -23,7 +23,7 @@ class Remote : public testing::Test {
       written.seeds.push_back(fmt::format("127.0.0.1:{}", address.port));
     }
     must(write_config(config, written, Sync::none));
-    use_keys(generate_keys());
+    use_keys(first_keys);
     thread_ = std::jthread([this](const std::stop_token& stop) {
       while (!stop.stop_requested()) serve();
     });
@@ -35,6 +35,7 @@ class Remote : public testing::Test {
     must(write_keys(folder / "host.keys", host_keys_of(keys, 1), Sync::none));
   }
 
+  const ServerKeys first_keys = generate_keys();
   TempFolder folder;
   std::string config = folder / "agent.toml";
   std::atomic<size_t> silent = 0;  // the first so many servers
@@ -58,7 +59,13 @@ class Remote : public testing::Test {
     const Member& self = roster_->members[server];
     const Estimate estimate{instant.ticks, Span{now, now}.padded(half_width)};
     const Service service{
-        self.id(), self.site_id(), roster_, true, kEra, 1, {{ScopeTime{kClusterScope, estimate}}}};
+        self.id(),
+        self.site_id(),
+        roster_,
+        true,
+        kEra,
+        1,
+        {{ScopeTime{kClusterScope, estimate}, {}, ScopeTime{self.site_id(), estimate}}}};
     ReplyBuffer buffer;
     const auto response =
         responder_.respond(request.bytes, instant.ticks, instant, service, buffer);
@@ -108,11 +115,33 @@ TEST_F(Remote, ItRefusesPastTheLimit) {
   EXPECT_THAT([&] { spanclk::RemoteClock(config).now(kPatience); }, throws("refusal limit"));
 }
 
+TEST_F(Remote, AReadingNamesItsTimescaleAndAnUnknownScopeIsAnError) {
+  const auto read = [&](const char* scope, spanclock_reading& reading) {
+    spanclock_remote* remote = nullptr;
+    EXPECT_EQ(spanclock_remote_open_scope(config.c_str(), scope, &remote, nullptr, 0),
+              SPANCLOCK_OK);
+    const int error = spanclock_remote_read(remote, Duration{kPatience}.count(), &reading);
+    spanclock_remote_close(remote);
+    return error;
+  };
+  spanclock_reading reading{};
+  EXPECT_EQ(read("nowhere", reading), SPANCLOCK_ERR_NO_SCOPE);
+  ASSERT_EQ(read("site", reading), SPANCLOCK_OK);
+  EXPECT_EQ(reading.timescale.cluster, first_keys.cluster);
+  EXPECT_EQ(reading.timescale.era, kEra.id);
+  EXPECT_EQ(reading.timescale.scope_id, id_of("a"));
+}
+
 TEST_F(Remote, ItFollowsItsKeyFile) {
   const spanclk::RemoteClock remote(config);
   expect_truth(remote);
-  use_keys(generate_keys());
+  ServerKeys next = generate_keys();
+  const ClusterId foreign = std::exchange(next.cluster, first_keys.cluster);
+  use_keys(next);
   expect_truth(remote);
+  next.cluster = foreign;
+  use_keys(next);
+  EXPECT_THAT([&] { remote.now(kPatience); }, throws("another cluster"));
   std::filesystem::remove(folder / "host.keys");
   EXPECT_THAT([&] { remote.now(kPatience); }, throws("key can't be used"));
   EXPECT_THAT([&] { const spanclk::RemoteClock other(config); }, throws("host.keys"));

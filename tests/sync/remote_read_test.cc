@@ -13,7 +13,7 @@ class Remote : public testing::Test {
   std::optional<RemoteSpan> read() {
     std::vector<Outgoing> out;
     const ClusterTime start = time;
-    reader.start(++entropy, out);
+    reader.start(++entropy, LocalTime{time - kNoon}, out);
     for (silences = 0; silences < 12; ++silences) {
       for (size_t n = 0; n < out.size() && !reader.result(); ++n) exchange(Outgoing{out[n]}, out);
       if (reader.result()) break;
@@ -84,7 +84,7 @@ TEST_F(Remote, ADeadServerDelaysOnlyOneRead) {
 TEST_F(Remote, RepliesToAnEarlierReadDoNothing) {
   read();
   std::vector<Outgoing> out;
-  reader.start(99, out);
+  reader.start(99, {}, out);
   for (const Bytes& reply : replies) reader.on_packet(reply, out);
   EXPECT_FALSE(reader.result());
 }
