@@ -4,6 +4,7 @@ project(spanclock VERSION 0.2.0 LANGUAGES C CXX
 
 option(SPANCLOCK_PROGRAMS "Build the programs as well as the library" ${PROJECT_IS_TOP_LEVEL})
 option(SPANCLOCK_TESTS "Build the tests and benchmarks" ${SPANCLOCK_PROGRAMS})
+option(SPANCLOCK_JAVA "Build the Java package, as the tests also do" OFF)
 option(SPANCLOCK_PLANTED_BUGS "Compile in the bugs that the test suite must catch" OFF)
 set(SPANCLOCK_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 
@@ -32,6 +33,9 @@ foreach(list_file IN LISTS parts checks)
     add_subdirectory(${folder})
   endif()
 endforeach()
+if((SPANCLOCK_JAVA OR checks) AND NOT SPANCLOCK_SANITIZE)
+  add_subdirectory(bindings/java)
+endif()
 
 add_library(spanclock::spanclock ALIAS spanclock)
 add_library(spanclock::static ALIAS spanclock_static)

@@ -1,5 +1,9 @@
 # Making a read cheap with every check on
 
+The aim was first 1.7 times one `clock_gettime`, and then 1.05. The second half of this page is about that.
+
+## Reading two clocks
+
 **Problem.** The aim is 1.7 times one `clock_gettime`. Done plainly, a read needs four clocks: the
 counter, the witness, and `BOOTTIME` and `MONOTONIC` to see a suspend. Those alone took 108 ns
 against 30 ns, before any arithmetic.
@@ -48,6 +52,49 @@ p99, three runs each on a quiet machine:
 Spinning for the whole of the last 200 µs would cost more CPU than the naps, and would hold a core
 that a busy host needs.
 
+## Reading one clock where there is only one
+
+**Problem.** The path above costs 1.6, and its three clock reads alone cost 1.39. But on a TSC clock source
+the kernel computes the counter from the witness, so comparing them at every read finds nothing.
+
+Figures here are from a Zen 5 guest that other builds shared, where `clock_gettime` took 20 to 21 ns.
+
+| step | times `clock_gettime` |
+| --- | --- |
+| the fenced TSC and the coarse clock alone, inline: the floor | 0.77 |
+| `spanclock_now` from the TSC, calibrated once a tick | 0.99 |
+| `spanclock_next_id` on top of that, with the default model of thread-local storage | 1.10 |
+| the same with the initial-exec model | 1.02 |
+| `spanclock_read` through the full checks | 11 |
+| the same as a plain read between two looks at the slot's generation | 1.05 |
+| `spanclock_read_all`, with the full checks for two further scopes | 20 |
+| the same with one comparison of the clocks for both | 8 |
+
+- **No cache for each thread.** The prototype kept a span and two multipliers in thread-local storage. That needs
+  an answer for threads with several handles, and a second copy of the widening. The page already has a
+  baseline that turns cycles into counter time, and it is wrong by at most 2 µs. So the handle keeps only that
+  error, in 16 bits of the word that says for which tick and slot it holds. One word needs no lock.
+- **Why correct the 2 µs at all?** The margin covers it. But a read just after a commit wait could then take
+  the other path, and have an `earliest` below the stamp. A test bends the scale by 20 ppm and holds every read
+  to 1 µs of the counter.
+- **Who knows the clock source?** A reader may have no `/sys`, and makes no system calls, so it would never
+  see the kernel give the TSC up. The agent looks once a second, and its word lapses 10 s after it dies.
+- **Initial-exec** takes 152 bytes of the room that glibc keeps for libraries that are loaded late.
+- **Not built: 0.9, inline.** What lies above the floor is about 19 dependent cycles, from cycles to
+  nanoseconds to edges, for which the next read's fence waits. Going straight from cycles to edges might save
+  eight (an estimate). It would repeat the rounding argument, and inlining would compile the page's layout into
+  programs.
+- **Cold reads** gained nothing, as expected: they are cache and TLB misses, and a first read in each tick makes
+  the comparison. Calibration is left to the second read, so that they don't pay for it.
+
+## Other languages
+
+**Java** first looked as if it must choose between a `close` that is unsafe and one that leaves the mapping to the
+garbage collector. Counting calls in progress on striped cache lines avoids both. With that, and results
+in a direct buffer for each thread, a read takes 20 ns more than in C.
+
 **Python** has a small C extension because a read through `ctypes` took about three times as long.
 **Go** first took 130 ns a read, with one allocation: cgo boxed the handle to check it as a pointer.
 Passed as a number, it takes about 80.
+Python's spans were once filled in place, which left the hash that Python 3.14 caches in a tuple at 0. They now go
+through the tuple's own constructor.

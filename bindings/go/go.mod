@@ -1,3 +1,3 @@
-module spanclock
+module spanclock.example/spanclock.git/bindings/go
 
 go 1.19

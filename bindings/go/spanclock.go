@@ -2,8 +2,9 @@
 // libspanclock.
 //
 //	clock, err := spanclock.Open("")
-//	stamp, err := clock.Now()
-//	err = clock.WaitPast(ctx, stamp.Latest) // every later read, on any host, ends after it
+//	ids := clock.NewSequence()
+//	id, err := ids.Next()
+//	err = clock.WaitPast(ctx, id.Time) // every later id, on any host, is above it
 package spanclock
 
 /*
@@ -26,6 +27,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 	"unsafe"
 )
@@ -71,6 +73,10 @@ const (
 	ErrArgument   Error = C.SPANCLOCK_ERR_ARGUMENT
 	ErrSystem     Error = C.SPANCLOCK_ERR_SYSTEM
 	ErrConfig     Error = C.SPANCLOCK_ERR_CONFIG
+
+	ErrNoScope      Error = C.SPANCLOCK_ERR_NO_SCOPE
+	ErrLeftScope    Error = C.SPANCLOCK_ERR_LEFT_SCOPE
+	ErrOtherCluster Error = C.SPANCLOCK_ERR_OTHER_CLUSTER
 )
 
 func (e Error) Error() string { return "spanclock: " + C.GoString(C.spanclock_strerror(C.int(e))) }
@@ -96,11 +102,19 @@ func toPath(path string) *C.char {
 type Clock struct{ handle *C.spanclock }
 
 // Open takes "" for $SPANCLOCK_PAGE, or else /run/spanclock/page. The page may come later.
-func Open(page string) (*Clock, error) {
-	path := toPath(page)
+func Open(page string) (*Clock, error) { return OpenScope(page, "cluster") }
+
+// OpenScope takes "cluster", "site", or the name of this host's region. Every call on the clock
+// then works in that scope.
+func OpenScope(page, scope string) (*Clock, error) {
+	if strings.Contains(page+scope, "\x00") {
+		return nil, ErrArgument
+	}
+	path, name := toPath(page), C.CString(scope)
 	defer C.free(unsafe.Pointer(path))
+	defer C.free(unsafe.Pointer(name))
 	clock := &Clock{}
-	if err := toError(C.spanclock_open(path, &clock.handle)); err != nil {
+	if err := toError(C.spanclock_open_scope(path, name, &clock.handle)); err != nil {
 		return nil, err
 	}
 	return clock, nil
@@ -113,6 +127,8 @@ func (c *Clock) Close() error {
 	return nil
 }
 
+func (c *Clock) number() C.uintptr_t { return C.uintptr_t(uintptr(unsafe.Pointer(c.handle))) }
+
 // Now takes no lock, and never waits for the agent.
 func (c *Clock) Now() (Span, error) { return c.read(false) }
 
@@ -120,7 +136,7 @@ func (c *Clock) Now() (Span, error) { return c.read(false) }
 func (c *Clock) NowMonotonic() (Span, error) { return c.read(true) }
 
 func (c *Clock) read(monotonic bool) (Span, error) {
-	read := C.take(C.uintptr_t(uintptr(unsafe.Pointer(c.handle))), C._Bool(monotonic))
+	read := C.take(c.number(), C._Bool(monotonic))
 	return toSpan(read.span), toError(read.error)
 }
 
@@ -180,12 +196,19 @@ func (c *Clock) Doubtful() (window Span, count uint64, err error) {
 type RemoteClock struct{ handle *C.spanclock_remote }
 
 // OpenRemote takes an agent's configuration file, or "" for /etc/spanclock/agent.toml.
-func OpenRemote(config string) (*RemoteClock, error) {
-	path := toPath(config)
+func OpenRemote(config string) (*RemoteClock, error) { return OpenRemoteScope(config, "cluster") }
+
+// OpenRemoteScope takes a scope as OpenScope does.
+func OpenRemoteScope(config, scope string) (*RemoteClock, error) {
+	if strings.Contains(config+scope, "\x00") {
+		return nil, ErrArgument
+	}
+	path, name := toPath(config), C.CString(scope)
 	defer C.free(unsafe.Pointer(path))
+	defer C.free(unsafe.Pointer(name))
 	remote := &RemoteClock{}
 	var reason [512]C.char
-	err := toError(C.spanclock_remote_open(path, &remote.handle, &reason[0], C.uint64_t(len(reason))))
+	err := toError(C.spanclock_remote_open_scope(path, name, &remote.handle, &reason[0], C.uint64_t(len(reason))))
 	if err == ErrConfig {
 		return nil, fmt.Errorf("%w: %s", err, C.GoString(&reason[0]))
 	}
@@ -197,12 +220,18 @@ func OpenRemote(config string) (*RemoteClock, error) {
 
 // Now takes a round trip to the servers, and gives ErrTimeout if they don't answer in time.
 func (r *RemoteClock) Now(timeout time.Duration) (Span, error) {
+	reading, err := r.Read(timeout)
+	return reading.Span, err
+}
+
+// Read is as Now, with the span's timescale.
+func (r *RemoteClock) Read(timeout time.Duration) (Reading, error) {
 	if timeout < 0 {
 		timeout = 0
 	}
-	var span C.spanclock_span
-	err := toError(C.spanclock_remote_now(r.handle, C.int64_t(timeout), &span))
-	return toSpan(span), err
+	var reading C.spanclock_reading
+	err := toError(C.spanclock_remote_read(r.handle, C.int64_t(timeout), &reading))
+	return toReading(reading), err
 }
 
 // Close must not run beside another call. Later calls give ErrArgument.

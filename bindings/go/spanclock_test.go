@@ -4,10 +4,15 @@ package spanclock
 
 import (
 	"context"
+	"encoding/hex"
+	"encoding/json"
 	"errors"
+	"flag"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sort"
 	"strings"
 	"sync"
@@ -103,23 +108,99 @@ func TestRemoteReadsAgreeWithLocalOnes(t *testing.T) {
 	}
 }
 
-func BenchmarkNow(b *testing.B) {
-	clock := open(b, "")
-	b.ReportAllocs()
-	for i := 0; i < b.N; i++ {
-		must(clock.Now())
+func TestIDsRiseInEachGoroutineAndNeverRepeat(t *testing.T) {
+	clock := open(t, "")
+	var seen sync.Map
+	var group sync.WaitGroup
+	for i := 0; i < 8; i++ {
+		group.Add(1)
+		go func() {
+			defer group.Done()
+			ids, last := clock.NewSequence(), ID{}
+			for round := 0; round < 2000; round++ {
+				batch := [4]ID{must(ids.Next())}
+				expectError(t, ids.Fill(batch[1:]), nil)
+				for _, id := range batch {
+					if _, repeated := seen.LoadOrStore(id, true); repeated || !last.Less(id) {
+						t.Errorf("%v came after %v", id, last)
+					}
+					last = id
+				}
+				runtime.Gosched()
+			}
+		}()
+	}
+	group.Wait()
+
+	// As if the goroutine had come from a thread whose ids were ahead.
+	ahead := must(clock.Now()).Latest + Time(50*time.Millisecond)
+	if id := must((&Sequence{clock, ahead}).Next()); id.Time <= ahead {
+		t.Errorf("%v is not above %d", id, ahead)
 	}
 }
 
-func BenchmarkTimeNow(b *testing.B) {
-	for i := 0; i < b.N; i++ {
-		time.Now()
+func TestIDsHaveTextAndUUIDs(t *testing.T) {
+	id := ID{1_645_557_742_000_999_999, 0xabc}
+	text, uuid := must(json.Marshal(id)), must(id.UUID())
+	if string(text) != `"2022-02-22T19:22:22.000999999Z-00000000000abc"` ||
+		hex.EncodeToString(uuid[:]) != "017f22e279b07f428fc0000000000abc" {
+		t.Errorf("got %s and %x", text, uuid)
 	}
+	var parsed ID
+	if json.Unmarshal(text, &parsed) != nil || parsed != id || must(IDFromUUID(uuid)) != id {
+		t.Errorf("%v did not come back", id)
+	}
+	expectError(t, parsed.UnmarshalText([]byte(id.String()+"0")), ErrArgument)
 }
 
-func BenchmarkWaitPast(b *testing.B) {
-	clock := open(b, "")
-	excess := make([]time.Duration, b.N)
+func TestReadingsNameTheirTimescales(t *testing.T) {
+	site := must(OpenScope("", "site"))
+	defer site.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+	defer cancel()
+	expectError(t, site.WaitReady(ctx), nil)
+	all := must(site.ReadAll())
+	if len(all) != 2 || !strings.HasSuffix(all[0].Timescale.String(), "/cluster") || all[1].Timescale.Scope != Site {
+		t.Fatalf("got %v", all)
+	}
+	expectError(t, site.WaitPast(ctx, all[1].Span.Latest+Time(20*time.Millisecond)), nil)
+	if later := must(site.Read()); !all[1].Before(later) || all[0].Before(later) {
+		t.Errorf("%v is wrongly ordered against %v", later, all)
+	}
+	if name := must(site.ScopeName(Site)); name != os.Getenv("SITE") {
+		t.Errorf("the site is %q", name)
+	}
+	remote := must(OpenRemoteScope(os.Getenv("AGENT_CONFIG"), "site"))
+	defer remote.Close()
+	if timescale := must(remote.Read(30 * time.Second)).Timescale; timescale != all[1].Timescale {
+		t.Errorf("a remote read is in %v", timescale)
+	}
+	_, err := OpenScope("", "nowhere")
+	expectError(t, err, ErrNoScope)
+}
+
+var speed = flag.Bool("speed", false, "print rows for the table of costs")
+
+func TestSpeed(t *testing.T) {
+	if !*speed {
+		t.SkipNow()
+	}
+	clock := open(t, "")
+	ids, batch := clock.NewSequence(), make([]ID, 16)
+	row := func(name string, call func()) {
+		result := testing.Benchmark(func(b *testing.B) {
+			for i := 0; i < b.N; i++ {
+				call()
+			}
+		})
+		fmt.Printf("| Go | %s | %d |\n", name, result.NsPerOp())
+	}
+	row("`time.Now`", func() { time.Now() })
+	row("`Now`", func() { must(clock.Now()) })
+	row("`Next`", func() { must(ids.Next()) })
+	row("`Fill`, for 16", func() { must(0, ids.Fill(batch)) })
+
+	excess := make([]time.Duration, 301)
 	for i := range excess {
 		start := time.Now()
 		stamp := must(clock.Now()).Earliest + Time(8*time.Millisecond)
@@ -127,6 +208,5 @@ func BenchmarkWaitPast(b *testing.B) {
 		excess[i] = time.Since(start) - 8*time.Millisecond
 	}
 	sort.Slice(excess, func(i, j int) bool { return excess[i] < excess[j] })
-	b.ReportMetric(float64(excess[b.N/2]), "ns-excess-p50")
-	b.ReportMetric(float64(excess[b.N*99/100]), "ns-excess-p99")
+	fmt.Printf("| Go | excess of an 8 ms wait | %d |\n", excess[len(excess)/2])
 }

@@ -8,9 +8,12 @@
 static const char kClock[] = "spanclock.Clock";
 static const char kRemote[] = "spanclock.RemoteClock";
 
-/* From `bind`: the Span class, and the function that makes an exception from a code and a text. */
+/* From `bind`: two named tuples, the function that makes an exception from a code and a text, and
+ * the constructor of plain tuples. */
 static PyObject* span_class;
+static PyObject* id_class;
 static PyObject* make_error;
+static newfunc new_tuple;
 
 static PyObject* raise_with(int error, const char* reason) {
   PyObject* exception = PyObject_CallFunction(make_error, "iy", error, reason);
@@ -21,15 +24,28 @@ static PyObject* raise_with(int error, const char* reason) {
 
 static PyObject* raise_error(int error) { return raise_with(error, spanclock_strerror(error)); }
 
-/* Span is a named tuple. Filling one directly spares its constructor, which is Python code. */
+/* A named tuple of two numbers, whose references it takes. This spares the class's own constructor,
+ * which is Python code. */
+static PyObject* pair(PyObject* type, PyObject* first, PyObject* second) {
+  PyObject* items = first != NULL && second != NULL ? PyTuple_Pack(2, first, second) : NULL;
+  PyObject* arguments = items != NULL ? PyTuple_Pack(1, items) : NULL;
+  PyObject* result = arguments != NULL ? new_tuple((PyTypeObject*)type, arguments, NULL) : NULL;
+  Py_XDECREF(arguments);
+  Py_XDECREF(items);
+  Py_XDECREF(first);
+  Py_XDECREF(second);
+  return result;
+}
+
 static PyObject* span_or_raise(int error, const spanclock_span* span) {
   if (error != SPANCLOCK_OK) return raise_error(error);
-  PyObject* result = PyType_GenericAlloc((PyTypeObject*)span_class, 2);
-  if (result == NULL) return NULL;
-  PyTuple_SetItem(result, 0, PyLong_FromLongLong(span->earliest_ns));
-  PyTuple_SetItem(result, 1, PyLong_FromLongLong(span->latest_ns));
-  if (PyErr_Occurred() != NULL) Py_CLEAR(result);
-  return result;
+  return pair(span_class, PyLong_FromLongLong(span->earliest_ns),
+              PyLong_FromLongLong(span->latest_ns));
+}
+
+static PyObject* id_or_raise(int error, const spanclock_id* id) {
+  if (error != SPANCLOCK_OK) return raise_error(error);
+  return pair(id_class, PyLong_FromLongLong(id->time_ns), PyLong_FromUnsignedLongLong(id->unique));
 }
 
 static void* unwrap(PyObject* capsule, const char* kind) {
@@ -46,18 +62,26 @@ static int to_path(PyObject* argument, char** path) {
   return argument == Py_None ? 0 : PyBytes_AsStringAndSize(argument, path, NULL);
 }
 
+/* `plain` is a subclass of tuple with no constructor of its own. Python 3.9 gives out the slots
+ * only of such classes, and not of tuple itself. */
 static PyObject* bind(PyObject* Py_UNUSED(module), PyObject* arguments) {
-  if (!PyArg_ParseTuple(arguments, "OO", &span_class, &make_error)) return NULL;
+  PyTypeObject* plain = NULL;
+  if (!PyArg_ParseTuple(arguments, "OOOO", &span_class, &id_class, &make_error, &plain))
+    return NULL;
+  new_tuple = (newfunc)PyType_GetSlot(plain, Py_tp_new);
   Py_INCREF(span_class);
+  Py_INCREF(id_class);
   Py_INCREF(make_error);
   Py_RETURN_NONE;
 }
 
-static PyObject* open_clock(PyObject* Py_UNUSED(module), PyObject* page) {
+static PyObject* open_clock(PyObject* Py_UNUSED(module), PyObject* arguments) {
+  PyObject* page = NULL;
   char* path = NULL;
-  if (to_path(page, &path) != 0) return NULL;
+  const char* scope = NULL;
+  if (!PyArg_ParseTuple(arguments, "Oz", &page, &scope) || to_path(page, &path) != 0) return NULL;
   spanclock* clock = NULL;
-  const int error = spanclock_open(path, &clock);
+  const int error = spanclock_open_scope(path, scope, &clock);
   return error != SPANCLOCK_OK ? raise_error(error) : PyCapsule_New(clock, kClock, close_clock);
 }
 
@@ -80,6 +104,106 @@ static void* handle_and(PyObject* arguments, const char* kind, long long numbers
   PyObject* handle = NULL;
   if (!PyArg_ParseTuple(arguments, "OL|L", &handle, &numbers[0], &numbers[1])) return NULL;
   return unwrap(handle, kind);
+}
+
+static PyObject* next_id(PyObject* Py_UNUSED(module), PyObject* handle) {
+  spanclock* clock = unwrap(handle, kClock);
+  spanclock_id id;
+  return clock == NULL ? NULL : id_or_raise(spanclock_next_id(clock, &id), &id);
+}
+
+static PyObject* next_ids(PyObject* Py_UNUSED(module), PyObject* arguments) {
+  long long numbers[2] = {0, 0};
+  spanclock* clock = handle_and(arguments, kClock, numbers);
+  if (clock == NULL) return NULL;
+  const Py_ssize_t count = numbers[0];
+  if (count < 0 || count > SPANCLOCK_LARGEST_BATCH) return raise_error(SPANCLOCK_ERR_ARGUMENT);
+  spanclock_id* ids = PyMem_New(spanclock_id, count);
+  if (ids == NULL) return PyErr_NoMemory();
+  const int error = spanclock_next_ids(clock, ids, count);
+  PyObject* list = error != SPANCLOCK_OK ? raise_error(error) : PyList_New(count);
+  for (Py_ssize_t i = 0; list != NULL && i < count; ++i) {
+    PyObject* id = id_or_raise(SPANCLOCK_OK, &ids[i]);
+    if (id == NULL || PyList_SetItem(list, i, id) != 0) Py_CLEAR(list);
+  }
+  PyMem_Free(ids);
+  return list;
+}
+
+/* The arguments (time_ns, unique). */
+static int to_id(PyObject* arguments, spanclock_id* id) {
+  long long numbers[2] = {0, 0};
+  if (!PyArg_ParseTuple(arguments, "LL", &numbers[0], &numbers[1])) return -1;
+  *id = (spanclock_id){numbers[0], numbers[1]};
+  return 0;
+}
+
+static PyObject* id_to_text(PyObject* Py_UNUSED(module), PyObject* arguments) {
+  spanclock_id id;
+  char text[SPANCLOCK_ID_TEXT_SIZE];
+  if (to_id(arguments, &id) != 0) return NULL;
+  const int error = spanclock_id_to_text(id, text);
+  return error != SPANCLOCK_OK ? raise_error(error) : PyUnicode_FromString(text);
+}
+
+static PyObject* id_to_uuid(PyObject* Py_UNUSED(module), PyObject* arguments) {
+  spanclock_id id;
+  uint8_t uuid[SPANCLOCK_UUID_SIZE];
+  if (to_id(arguments, &id) != 0) return NULL;
+  const int error = spanclock_id_to_uuid(id, uuid);
+  return error != SPANCLOCK_OK ? raise_error(error)
+                               : PyBytes_FromStringAndSize((const char*)uuid, sizeof uuid);
+}
+
+static PyObject* id_from_text(PyObject* Py_UNUSED(module), PyObject* arguments) {
+  const char* text = NULL;
+  spanclock_id id;
+  if (!PyArg_ParseTuple(arguments, "s", &text)) return NULL;
+  return id_or_raise(spanclock_id_from_text(text, &id), &id);
+}
+
+static PyObject* id_from_uuid(PyObject* Py_UNUSED(module), PyObject* bytes) {
+  char* uuid = NULL;
+  Py_ssize_t size = 0;
+  spanclock_id id;
+  if (PyBytes_AsStringAndSize(bytes, &uuid, &size) != 0) return NULL;
+  if (size != SPANCLOCK_UUID_SIZE) return raise_error(SPANCLOCK_ERR_ARGUMENT);
+  return id_or_raise(spanclock_id_from_uuid((const uint8_t*)uuid, &id), &id);
+}
+
+/* As (span, scope, timescale), where the last is text. None if the reading is absent. */
+static PyObject* reading_or_raise(int error, const spanclock_reading* reading) {
+  char text[SPANCLOCK_NAME_SIZE];
+  if (error != SPANCLOCK_OK) return raise_error(error);
+  if (reading->timescale.scope_id == 0) Py_RETURN_NONE;
+  spanclock_timescale_to_text(&reading->timescale, text);
+  return Py_BuildValue("Nis", span_or_raise(error, &reading->span), (int)reading->timescale.scope,
+                       text);
+}
+
+static PyObject* read_named(PyObject* Py_UNUSED(module), PyObject* handle) {
+  spanclock* clock = unwrap(handle, kClock);
+  spanclock_reading reading;
+  return clock == NULL ? NULL : reading_or_raise(spanclock_read(clock, &reading), &reading);
+}
+
+static PyObject* read_all(PyObject* Py_UNUSED(module), PyObject* handle) {
+  spanclock* clock = unwrap(handle, kClock);
+  if (clock == NULL) return NULL;
+  spanclock_reading all[SPANCLOCK_SCOPES];
+  const int error = spanclock_read_all(clock, all);
+  if (error != SPANCLOCK_OK) return raise_error(error);
+  return Py_BuildValue("NNN", reading_or_raise(error, &all[0]), reading_or_raise(error, &all[1]),
+                       reading_or_raise(error, &all[2]));
+}
+
+static PyObject* scope_name(PyObject* Py_UNUSED(module), PyObject* arguments) {
+  long long numbers[2] = {0, 0};
+  spanclock* clock = handle_and(arguments, kClock, numbers);
+  if (clock == NULL) return NULL;
+  char name[SPANCLOCK_NAME_SIZE];
+  const int error = spanclock_scope_name(clock, (int)numbers[0], name);
+  return error != SPANCLOCK_OK ? raise_error(error) : PyUnicode_FromString(name);
 }
 
 /* False on a timeout. */
@@ -120,40 +244,52 @@ static PyObject* doubtful(PyObject* Py_UNUSED(module), PyObject* handle) {
   return Py_BuildValue("KN", (unsigned long long)doubt.count, window);
 }
 
-static PyObject* open_remote(PyObject* Py_UNUSED(module), PyObject* config) {
+static PyObject* open_remote(PyObject* Py_UNUSED(module), PyObject* arguments) {
+  PyObject* config = NULL;
   char* path = NULL;
-  if (to_path(config, &path) != 0) return NULL;
+  const char* scope = NULL;
+  if (!PyArg_ParseTuple(arguments, "Oz", &config, &scope) || to_path(config, &path) != 0)
+    return NULL;
   spanclock_remote* remote = NULL;
   char reason[512];
   PyThreadState* thread = PyEval_SaveThread();
-  const int error = spanclock_remote_open(path, &remote, reason, sizeof reason);
+  const int error = spanclock_remote_open_scope(path, scope, &remote, reason, sizeof reason);
   PyEval_RestoreThread(thread);
   if (error == SPANCLOCK_ERR_CONFIG) return raise_with(error, reason);
   return error != SPANCLOCK_OK ? raise_error(error) : PyCapsule_New(remote, kRemote, close_remote);
 }
 
-static PyObject* remote_now(PyObject* Py_UNUSED(module), PyObject* arguments) {
+static PyObject* remote_read(PyObject* Py_UNUSED(module), PyObject* arguments) {
   long long numbers[2] = {0, 0};
   spanclock_remote* remote = handle_and(arguments, kRemote, numbers);
   if (remote == NULL) return NULL;
-  spanclock_span span;
+  spanclock_reading reading;
   PyThreadState* thread = PyEval_SaveThread();
-  const int error = spanclock_remote_now(remote, numbers[0], &span);
+  const int error = spanclock_remote_read(remote, numbers[0], &reading);
   PyEval_RestoreThread(thread);
-  return span_or_raise(error, &span);
+  return reading_or_raise(error, &reading);
 }
 
 static PyMethodDef methods[] = {
     {"bind", bind, METH_VARARGS, NULL},
-    {"open_clock", open_clock, METH_O, NULL},
+    {"open_clock", open_clock, METH_VARARGS, NULL},
+    {"next_id", next_id, METH_O, NULL},
+    {"next_ids", next_ids, METH_VARARGS, NULL},
+    {"id_to_text", id_to_text, METH_VARARGS, NULL},
+    {"id_to_uuid", id_to_uuid, METH_VARARGS, NULL},
+    {"id_from_text", id_from_text, METH_VARARGS, NULL},
+    {"id_from_uuid", id_from_uuid, METH_O, NULL},
+    {"read_named", read_named, METH_O, NULL},
+    {"read_all", read_all, METH_O, NULL},
+    {"scope_name", scope_name, METH_VARARGS, NULL},
     {"now", now, METH_O, NULL},
     {"now_monotonic", now_monotonic, METH_O, NULL},
     {"wait_past", wait_past, METH_VARARGS, NULL},
     {"until_past", until_past, METH_VARARGS, NULL},
     {"set_limit", set_limit, METH_VARARGS, NULL},
     {"doubtful", doubtful, METH_O, NULL},
-    {"open_remote", open_remote, METH_O, NULL},
-    {"remote_now", remote_now, METH_VARARGS, NULL},
+    {"open_remote", open_remote, METH_VARARGS, NULL},
+    {"remote_read", remote_read, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 

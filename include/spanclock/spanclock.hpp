@@ -196,7 +196,7 @@ class Clock {
     if (count > SPANCLOCK_LARGEST_BATCH) detail::require(SPANCLOCK_ERR_ARGUMENT);
     std::vector<spanclock_id> ids(count);
     detail::require(spanclock_next_ids(handle(), ids.data(), count));
-    return std::vector<Id>(ids.begin(), ids.end());
+    return {ids.begin(), ids.end()};
   }
 
   // A span with its timescale.
@@ -279,11 +279,12 @@ class Clock {
 // Asks the servers at every read, and so needs no agent and trusts no local clock.
 class RemoteClock {
  public:
-  // An agent's configuration file; by default /etc/spanclock/agent.toml.
-  explicit RemoteClock(const char* config = nullptr) {
+  // An agent's configuration file; by default /etc/spanclock/agent.toml. `scope` is as for Clock.
+  explicit RemoteClock(const char* config = nullptr, const char* scope = nullptr) {
     spanclock_remote* handle = nullptr;
     std::array<char, 512> reason{};
-    const int error = spanclock_remote_open(config, &handle, reason.data(), reason.size());
+    const int error =
+        spanclock_remote_open_scope(config, scope, &handle, reason.data(), reason.size());
     if (error == SPANCLOCK_ERR_CONFIG) throw std::system_error(SPANCLOCK_ERR_CONFIG, reason.data());
     detail::require(error);
     handle_.reset(handle);
@@ -294,6 +295,11 @@ class RemoteClock {
     spanclock_span span{};
     detail::require(spanclock_remote_now(handle_.get(), detail::timeout_ns(timeout), &span));
     return detail::from_c(span);
+  }
+  Reading read(Duration timeout) const {
+    spanclock_reading reading{};
+    detail::require(spanclock_remote_read(handle_.get(), detail::timeout_ns(timeout), &reading));
+    return detail::from_c(reading);
   }
 
  private:

@@ -86,6 +86,8 @@ struct PageLayout {
 static_assert(sizeof(SlotRecord) == 192 && sizeof(FirstPart) == 4096 &&
               sizeof(PageLayout) == PageHeader{}.size);
 
+static_assert(offsetof(PageLayout, second.last_sync) == 5632);
+
 // Where in the file a scope's slot lies.
 inline constexpr PerScope<size_t> kSlotOffsets{{offsetof(PageLayout, first.slot),
                                                 offsetof(PageLayout, second.region),

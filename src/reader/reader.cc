@@ -156,30 +156,36 @@ void Reader::calibrate(Attachment& attachment, Look look, uint64_t edition) {
     attachment.calibration.store(calibration, std::memory_order_relaxed);
 }
 
-// Reads the counter, the witness and the hypervisor's marker, and learns from the coarse wall clock
-// that the other markers can't have changed. The order is as in `read_cycles`: the kernel's read of
-// the counter waits for all earlier loads.
+// Reads the counter and the witness, and learns from the coarse wall clock that there was no
+// reboot, suspend or step. The hypervisor's marker is left to the caller. The order is as in
+// `read_cycles`: the kernel's read of the counter waits for all earlier loads.
+inline std::optional<Reader::Glance> Reader::glance(Attachment& attachment, Look look) const {
+  if (attachment.source.is_software()) return std::nullopt;
+  const LocalTime counter{attachment.source.machine().counter()};
+  const uint64_t witness = cycles();
+  const Duration coarse_wall = system_clock(CLOCK_REALTIME_COARSE);
+  const uint64_t edition = coarse_wall.count() + look.generation();
+  const Baseline baseline{0,
+                          {look.field<LocalTime>(offsetof(Slot, baseline.reading.counter)),
+                           look.field(offsetof(Slot, baseline.reading.witness))},
+                          {look.field<int64_t>(offsetof(Slot, baseline.scale.per_cycle))}};
+  const bool first = edition != attachment.confirmed.load(std::memory_order_relaxed);
+  if ((first && !confirm(attachment, look, counter, coarse_wall)) || !look.current() ||
+      !baseline.in_step(counter, witness))
+    return std::nullopt;
+  return Glance{counter, edition, first};
+}
+
 int Reader::read_both_clocks(Span& out, uint64_t& edition) {
   Attachment* attachment = attachment_.load(std::memory_order_acquire);
-  if (attachment != nullptr && !attachment->source.is_software()) {
-    const Look look(*attachment->slot);
-    const LocalTime counter{attachment->source.machine().counter()};
-    const uint64_t witness = cycles();
-    const Duration coarse_wall = system_clock(CLOCK_REALTIME_COARSE);
-    edition = coarse_wall.count() + look.generation();
-    const Baseline baseline{0,
-                            {look.field<LocalTime>(offsetof(Slot, baseline.reading.counter)),
-                             look.field(offsetof(Slot, baseline.reading.witness))},
-                            {look.field<int64_t>(offsetof(Slot, baseline.scale.per_cycle))}};
-    const bool confirmed = edition == attachment->confirmed.load(std::memory_order_relaxed);
-    if ((confirmed || confirm(*attachment, look, counter, coarse_wall)) && look.current() &&
-        baseline.in_step(counter, witness) && span_at(counter, *attachment, look, out)) {
-      // Not at the first read of an edition, which on a host that reads little is the only one.
-      if (confirmed) calibrate(*attachment, look, edition);
-      return SPANCLOCK_OK;
-    }
-  }
-  return read_in_full(out, edition);
+  if (attachment == nullptr) return read_in_full(out, edition);
+  const Look look(*attachment->slot);
+  const auto seen = glance(*attachment, look);
+  if (!seen || !span_at(seen->counter, *attachment, look, out)) return read_in_full(out, edition);
+  edition = seen->edition;
+  // Not at the first read of an edition, which on a host that reads little is the only one.
+  if (!seen->first) calibrate(*attachment, look, edition);
+  return SPANCLOCK_OK;
 }
 
 // With every check.
@@ -255,17 +261,27 @@ int Reader::read_named(spanclock_reading& out) {
 
 int Reader::read_all(PerScope<spanclock_reading>& out) {
   if (const int error = read_named(out[scope()]); error != SPANCLOCK_OK) return error;
-  const Attachment& attachment = *attachment_.load(std::memory_order_acquire);
+  Attachment& attachment = *attachment_.load(std::memory_order_acquire);
   const auto scopes = attachment.page.scopes();
   if (!scopes) return error_of(scopes.error());
   if (const int error = choice_.find_in(*scopes); error != SPANCLOCK_OK) return error;
+
+  // The checks of the clocks hold for every slot on the same oscillator.
+  const Look own(*attachment.slot);
+  const OscillatorId oscillator = own.field(offsetof(Slot, baseline.oscillator));
+  const auto seen = glance(attachment, own);
   for (const Scope kind : kScopes) {
     if (kind == scope() || scopes->id(kind) == 0) continue;
-    const SlotRecord record = attachment.page.slot(kind).load().value;
+    const Twin<SlotRecord>& slot = attachment.page.slot(kind);
+    const Look look(slot);
+    const SlotRecord record = slot.load().value;  // `span_at` fails if `look` is of another
     if (record.scope_key != scopes->key(kind) || record.clock_key != attachment.clock_key ||
-        !intact(record))
+        record.slot.era.id == 0 || !intact(record))
       continue;
-    const SlotRead other = read_record(attachment, record).result;
+    SlotRead other;
+    if (!seen || record.slot.baseline.oscillator != oscillator ||
+        !span_at(seen->counter, attachment, look, other.span))
+      other = read_record(attachment, record).result;
     if (other.refusal != Refusal::none) continue;
     out[kind] = {
         to_c(other.span),

@@ -90,6 +90,12 @@ class Reader {
   [[gnu::noinline]] int read_both_clocks(Span& out, uint64_t& edition);
   int read_in_full(Span& out, uint64_t& edition);
 
+  struct Glance {
+    LocalTime counter;
+    uint64_t edition = 0;
+    bool first = false;  // of that edition
+  };
+  [[gnu::always_inline]] std::optional<Glance> glance(Attachment& attachment, Look look) const;
   [[gnu::always_inline]] bool span_at(LocalTime counter, const Attachment& attachment, Look look,
                                       Span& out) const;
   // From the baseline to the witness's reading `now`. It wraps, and means nothing, if that is

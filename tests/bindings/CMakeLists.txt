@@ -1,4 +1,4 @@
-# A library built with a sanitizer can't be loaded into Python or Go.
+# A library built with a sanitizer can't be loaded into another language's process.
 if(SPANCLOCK_SANITIZE)
   return()
 endif()
@@ -6,7 +6,7 @@ endif()
 # Debian's own Python, for which its setuptools and headers are installed.
 set(Python3_ROOT_DIR /usr)
 find_package(Python3 REQUIRED COMPONENTS Interpreter Development.Module)
-foreach(language python go)
+foreach(language python go java rust)
   add_test(NAME bindings.${language} COMMAND Python3::Interpreter
            ${CMAKE_CURRENT_SOURCE_DIR}/run.py ${language} --build ${PROJECT_BINARY_DIR})
   set_tests_properties(bindings.${language} PROPERTIES LABELS bindings TIMEOUT 300)

@@ -6,10 +6,12 @@ import signal
 import tempfile
 import threading
 import unittest
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import spanclock
+from spanclock import Scope
 
 
 class Live(unittest.TestCase):
@@ -28,6 +30,53 @@ class Live(unittest.TestCase):
 
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(commit, range(200)))
+
+    def test_commit_wait_orders_ids_in_a_site(self) -> None:
+        here = spanclock.Clock(scope="site")
+        there = spanclock.Clock(os.environ["OTHER_PAGE"], scope="site")
+        here.wait_ready(30)
+        there.wait_ready(30)
+        for _ in range(50):
+            stamp = here.next_id()
+            here.wait_past(stamp.time_ns)
+            self.assertGreater(there.now().latest_ns, stamp.time_ns)
+
+    def test_ids_rise_and_never_repeat(self) -> None:
+        def stamps(_: int) -> list[spanclock.Id]:
+            ids = [id for _ in range(2000) for id in (self.here.next_id(), *self.here.next_ids(3))]
+            self.assertEqual(ids, sorted(ids))
+            return ids
+
+        with ThreadPoolExecutor(4) as pool:
+            self.assertEqual(len({id for ids in pool.map(stamps, range(4)) for id in ids}), 32_000)
+
+    def test_ids_have_text_and_uuids(self) -> None:
+        id = spanclock.Id(1_645_557_742_000_999_999, 0xabc)
+        self.assertEqual(str(id), "2022-02-22T19:22:22.000999999Z-00000000000abc")
+        self.assertEqual(str(id.uuid()), "017f22e2-79b0-7f42-8fc0-000000000abc")
+        self.assertEqual(spanclock.Id.from_text(str(id)), id)
+        self.assertEqual(spanclock.Id.from_uuid(id.uuid()), id)
+        self.assertRaises(ValueError, spanclock.Id.from_text, "soon")
+        self.assertRaises(ValueError, spanclock.Id.from_uuid, uuid.uuid4())
+        self.assertRaises(ValueError, self.here.next_ids, -1)
+
+    def test_results_hash_as_equal_tuples_do(self) -> None:
+        for result in (self.here.now(), self.here.next_id()):
+            self.assertEqual(hash(result), hash((result[0], result[1])))
+
+    def test_readings_name_their_timescales(self) -> None:
+        site = spanclock.Clock(scope="site")
+        site.wait_ready(30)
+        first = site.read_all()
+        self.assertEqual(list(first), [Scope.CLUSTER, Scope.SITE])
+        self.assertRegex(first[Scope.CLUSTER].timescale, "^[0-9a-f]{16}/[0-9]+/cluster$")
+        site.wait_past(first[Scope.SITE].span.latest_ns + 20_000_000)
+        self.assertTrue(site.read().after(first[Scope.SITE]))
+        self.assertFalse(site.read().after(first[Scope.CLUSTER]))
+        remote = spanclock.RemoteClock(os.environ["AGENT_CONFIG"], scope="site")
+        self.assertEqual(remote.read(30).timescale, site.read().timescale)
+        self.assertEqual(site.scope_name(Scope.SITE), os.environ["SITE"])
+        self.assertRaisesRegex(spanclock.Error, "no such scope", spanclock.Clock, scope="nowhere")
 
     def test_a_long_wait_ends_in_either_style(self) -> None:
         soon = self.here.now_monotonic().latest_ns + 120_000_000

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""Builds a language's package as a user would, and tests or times it on a live cluster."""
+"""Installs a language's package outside the checkout, as a user would, and tests or times it on a
+live cluster."""
 
 import argparse
 import contextlib
@@ -9,6 +10,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import zipfile
 from pathlib import Path
 from typing import Iterator
 
@@ -25,6 +27,7 @@ def cluster(program: Path, folder: Path, options: list[str]) -> Iterator[dict[st
                 sys.exit("the cluster did not start")
             first, second = json.loads((folder / "cluster.json").read_text())["hosts"]
             yield {"SPANCLOCK_PAGE": first["page"], "OTHER_PAGE": second["page"],
+                   "SITE": first["site"],
                    "AGENT_CONFIG": first["argv"][first["argv"].index("--config") + 1]}
         finally:
             process.terminate()
@@ -32,35 +35,86 @@ def cluster(program: Path, folder: Path, options: list[str]) -> Iterator[dict[st
     shutil.rmtree(Path(first["page"]).parent)
 
 
-def install_python(scratch: Path) -> None:
-    source = shutil.copytree(ROOT / "bindings/python", scratch / "source")  # pip builds in place
-    subprocess.run([sys.executable, "-m", "pip", "install", "--quiet", "--no-index",
-                    "--no-build-isolation", "--root-user-action=ignore",
-                    "--target", scratch / "packages", source], check=True)
-    os.environ["PYTHONPATH"] = str(scratch / "packages")
+def run(*command: str | Path) -> None:
+    subprocess.run(command, check=True)
+
+
+# Each of these installs into the present folder, and gives the command that tests or times the
+# package. All compiling is done here, so that no compiler starves the cluster.
+
+
+def python(bench: bool) -> list[str]:
+    shutil.copytree(ROOT / "bindings/python", "source")  # pip builds in place
+    run(sys.executable, "-m", "pip", "install", "--quiet", "--no-index", "--no-build-isolation",
+        "--root-user-action=ignore", "--target", "packages", "./source")
+    os.environ["PYTHONPATH"] = str(Path("packages").resolve())
+    script = "bench/read/python_bench.py" if bench else "tests/bindings/python_test.py"
+    return [sys.executable, str(ROOT / script)]
+
+
+def go(bench: bool) -> list[str]:
+    """By `go get`, from a module proxy that is a local folder."""
+    module = (ROOT / "bindings/go/go.mod").read_text().split()[1]
+    versions = Path("proxy", module, "@v")
+    versions.mkdir(parents=True)
+    shutil.copytree(ROOT / "bindings/go", f"zip/{module}@v0.1.0")
+    with zipfile.ZipFile(versions / "v0.1.0.zip", "w") as archive:
+        for file in Path(f"zip/{module}@v0.1.0").iterdir():
+            archive.write(file, file.relative_to("zip"))
+    shutil.copy(ROOT / "bindings/go/go.mod", versions / "v0.1.0.mod")
+    (versions / "v0.1.0.info").write_text('{"Version": "v0.1.0"}')
+    os.environ.update(GOPROXY=Path("proxy").resolve().as_uri(), GOSUMDB="off", GOPRIVATE="",
+                      GOMODCACHE=str(Path("modules").resolve()), GOFLAGS="-modcacherw -trimpath")
+    Path("go.mod").write_text("module user\ngo 1.19\n")
+    run("go", "get", f"{module}@v0.1.0")
+    run("go", "test", "-c", "-o", "test", module)
+    return ["./test", "-test.run=TestSpeed", "-speed"] if bench else ["./test"]
+
+
+def java(bench: bool) -> list[str]:
+    source = ROOT / ("bench/read/JavaBench.java" if bench else "tests/bindings/JavaTest.java")
+    jar = "prefix/share/java/spanclock.jar"
+    run("javac", "-encoding", "UTF-8", "-cp", jar, "-d", ".", source)
+    checks = [] if bench else ["-ea", "-Xcheck:jni"]
+    return ["java", *checks, "-cp", f"{jar}:.", source.stem]
+
+
+def rust(bench: bool) -> list[str]:
+    shutil.copytree(ROOT / "bindings/rust", "spanclock")
+    source = ROOT / ("bench/read/rust_bench.rs" if bench else "tests/bindings/rust_test.rs")
+    Path("Cargo.toml").write_text(f"""
+        package = {{name = "user", version = "0.0.0", edition = "2021"}}
+        dependencies = {{spanclock = {{path = "spanclock"}}}}
+        bin = [{{name = "user", path = "{source}"}}]""")
+    verb = ["run"] if bench else ["test"]
+    options = ["--quiet", "--offline", "--release"]
+    run("cargo", *(["build"] if bench else ["test", "--no-run"]), *options)
+    return ["cargo", *verb, *options]
+
+
+LANGUAGES = {install.__name__: install for install in (python, go, java, rust)}
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("language", choices=["python", "go"])
+    parser.add_argument("language", choices=LANGUAGES)
     parser.add_argument("--build", type=Path, default=ROOT / "build", help="the CMake folder")
     parser.add_argument("--bench", action="store_true", help="time it, on the machine's clocks")
     args = parser.parse_args()
     build = args.build.resolve()
-    os.environ.update(CPATH=str(ROOT / "include"), LIBRARY_PATH=str(build / "lib"),
-                      LD_LIBRARY_PATH=str(build / "lib"), GOCACHE=str(build / "go-cache"))
 
-    with tempfile.TemporaryDirectory() as scratch:
-        if args.language == "python":
-            install_python(Path(scratch))
-            script = "bench/read/python_bench.py" if args.bench else "tests/bindings/python_test.py"
-            command = [sys.executable, str(ROOT / script)]
-        else:
-            # Built first, so that the compiler doesn't starve the cluster.
-            command = [f"{scratch}/test"]
-            subprocess.run(["go", "test", "-c", "-o", *command], cwd=ROOT / "bindings/go",
-                           check=True)
-            command += ["-test.run=^$", "-test.bench=.", "-test.benchtime=4s"] if args.bench else []
+    with tempfile.TemporaryDirectory() as scratch, contextlib.chdir(scratch):
+        prefix = Path(scratch, "prefix")
+        shutil.copytree(ROOT / "include", prefix / "include")
+        (prefix / "lib").mkdir()
+        for library in build.glob("lib/libspanclock.so*"):
+            shutil.copy(library, prefix / "lib", follow_symlinks=False)
+        if args.language == "java":
+            subprocess.run(["cmake", "--install", str(build), "--prefix", str(prefix),
+                            "--component", "java"], stdout=subprocess.DEVNULL, check=True)
+        os.environ.update(CPATH=str(prefix / "include"), LIBRARY_PATH=str(prefix / "lib"),
+                          LD_LIBRARY_PATH=str(prefix / "lib"), GOCACHE=str(build / "go-cache"))
+        command = LANGUAGES[args.language](args.bench)
         options = [] if args.bench else ["--drift-ppm", "100"]
         with cluster(build / "bin/spanclock", Path(scratch, "cluster"), options) as hosts:
             return subprocess.run(command, env=os.environ | hosts).returncode

@@ -80,6 +80,24 @@ TEST_F(Scopes, OneCallReadsThemAllAndNamesTheirTimescales) {
   EXPECT_EQ(clock.read_all().size(), 2);
 }
 
+TEST_F(Scopes, ThatCallLeavesOutOneThatIsRefused) {
+  const spanclk::Clock clock(page, "site");
+  const Slot sound = host.sync();
+  Slot wide = sound;
+  wide.estimate.span.latest += 1s;
+  Slot suspended = sound;
+  suspended.baseline.oscillator += 2;
+  suspended.baseline.reading.markers.suspended -= 1s;
+  for (const Slot& refused : {wide, suspended, Slot(sound.baseline, kEra, std::nullopt)}) {
+    host.page().publish(host.scopes, {{refused, sound, sound}});
+    for (int i = 0; i < 5; ++i) {
+      const auto all = clock.read_all();
+      ASSERT_EQ(all.size(), 2);
+      EXPECT_EQ(all[0].timescale.scope, spanclk::Scope::region);
+    }
+  }
+}
+
 TEST(Readings, AreComparedOnlyInOneTimescale) {
   const spanclock_reading first{{1, 2}, {7, 1, SPANCLOCK_SCOPE_SITE, 9}};
   const spanclock_reading second{{3, 4}, first.timescale};

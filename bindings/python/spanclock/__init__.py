@@ -1,28 +1,34 @@
 """Time intervals that prove which event came first.
 
     with spanclock.Clock() as clock:
-        stamp = clock.now()
-        clock.wait_past(stamp.latest_ns)  # every later read, on any host, ends after it
+        stamp = clock.next_id()
+        clock.wait_past(stamp.time_ns)  # every later id, on any host, is above it
 
 Times are integer nanoseconds of cluster time. Timeouts are seconds.
 """
 
 from __future__ import annotations
 
+import enum
 import math
 import os
 import time
-from typing import NamedTuple, TypeVar
+from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
 from . import _native
 
-__all__ = ["Clock", "Doubt", "Error", "Refused", "RemoteClock", "Span", "Timeout"]
+if TYPE_CHECKING:
+    from uuid import UUID
+
+__all__ = ["Clock", "Doubt", "Error", "Id", "InvalidArgument", "Reading", "Refused", "RemoteClock",
+           "Scope", "Span", "Timeout"]
 
 # A wait returns to Python this often, so that it can be interrupted.
 _SLICE_S = 0.05
-# The codes in spanclock.h of NOT_SYNCED, TOO_WIDE, CLOCK_BREAK and NO_PAGE, and of TIMEOUT.
+# The codes in spanclock.h of NOT_SYNCED, TOO_WIDE, CLOCK_BREAK and NO_PAGE, and two more.
 _REFUSALS = (1, 2, 3, 5)
 _TIMEOUT = 4
+_ARGUMENT = 10
 
 
 class Span(NamedTuple):
@@ -47,6 +53,55 @@ class Span(NamedTuple):
         return other.before(self)
 
 
+class Id(NamedTuple):
+    """A unique stamp. Ids, their texts and their UUIDs all sort alike."""
+
+    time_ns: int
+    unique: int
+
+    def __str__(self) -> str:
+        return _native.id_to_text(*self)
+
+    def uuid(self) -> UUID:
+        """One of version 7, which loses nothing."""
+        from uuid import UUID  # here, because it is slow to load
+
+        return UUID(bytes=_native.id_to_uuid(*self))
+
+    @staticmethod
+    def from_text(text: str) -> Id:
+        return _native.id_from_text(text)
+
+    @staticmethod
+    def from_uuid(uuid: UUID) -> Id:
+        return _native.id_from_uuid(uuid.bytes)
+
+
+class Scope(enum.IntEnum):
+    CLUSTER = 0
+    REGION = 1
+    SITE = 2
+
+
+class Reading(NamedTuple):
+    """A span, and the name of its timescale: the cluster, the era and the scope."""
+
+    span: Span
+    scope: Scope
+    timescale: str
+
+    def before(self, other: Reading) -> bool:
+        """Whether this was provably read before `other`, which takes the same timescale."""
+        return self.timescale == other.timescale and self.span.before(other.span)
+
+    def after(self, other: Reading) -> bool:
+        return other.before(self)
+
+
+def _reading(span: Span, scope: int, timescale: str) -> Reading:
+    return Reading(span, Scope(scope), timescale)
+
+
 class Doubt(NamedTuple):
     """Reads whose spans touch `window` may have been wrong. It has happened `times` so far."""
 
@@ -68,14 +123,21 @@ class Timeout(Error, TimeoutError):
     pass
 
 
+class InvalidArgument(Error, ValueError):
+    pass
+
+
+_KINDS: dict[int, type[Error]] = {
+    **dict.fromkeys(_REFUSALS, Refused), _TIMEOUT: Timeout, _ARGUMENT: InvalidArgument}
+
+
 def _error(code: int, reason: bytes) -> Error:
-    kind = Refused if code in _REFUSALS else Timeout if code == _TIMEOUT else Error
-    error = kind(os.fsdecode(reason))
+    error = _KINDS.get(code, Error)(os.fsdecode(reason))
     error.code = code
     return error
 
 
-_native.bind(Span, _error)
+_native.bind(Span, Id, _error, type("Plain", (tuple,), {}))
 
 
 def _path(path: str | os.PathLike[str] | None) -> bytes | None:
@@ -103,14 +165,35 @@ class Clock(_Handle):
     """Reads the local agent's page. Safe to share between threads, and across fork."""
 
     def __init__(self, page: str | os.PathLike[str] | None = None, *,
-                 limit_ns: int | None = None) -> None:
+                 scope: str | None = None, limit_ns: int | None = None) -> None:
         """The page is by default $SPANCLOCK_PAGE, or else /run/spanclock/page.
 
+        `scope` is "cluster", which is the default, "site", or the name of this host's region.
         Reads are refused past a half-width of `limit_ns`, as well as past the cluster's limit.
         """
-        self._handle = _native.open_clock(_path(page))
+        self._handle = _native.open_clock(_path(page), scope)
         if limit_ns is not None:
             _native.set_limit(self._handle, limit_ns)
+
+    def next_id(self) -> Id:
+        """Above this thread's earlier ids. Commit wait on its time puts ids in real order."""
+        return _native.next_id(self._handle)
+
+    def next_ids(self, count: int) -> list[Id]:
+        """Rising ids from one read, at most 2**24. They share one time."""
+        return _native.next_ids(self._handle, count)
+
+    def read(self) -> Reading:
+        """As `now`, with the span's timescale."""
+        return _reading(*_native.read_named(self._handle))
+
+    def read_all(self) -> dict[Scope, Reading]:
+        """A reading in each of the host's scopes that has a span."""
+        return {Scope(one[1]): _reading(*one) for one in _native.read_all(self._handle) if one}
+
+    def scope_name(self, scope: Scope) -> str:
+        """The name of this host's site or region."""
+        return _native.scope_name(self._handle, scope)
 
     def now(self) -> Span:
         return _native.now(self._handle)
@@ -155,9 +238,13 @@ class Clock(_Handle):
 class RemoteClock(_Handle):
     """Asks the servers at every read, and so needs no agent and trusts no local clock."""
 
-    def __init__(self, config: str | os.PathLike[str] | None = None) -> None:
+    def __init__(self, config: str | os.PathLike[str] | None = None, *,
+                 scope: str | None = None) -> None:
         """`config` is an agent's configuration file; by default /etc/spanclock/agent.toml."""
-        self._handle = _native.open_remote(_path(config))
+        self._handle = _native.open_remote(_path(config), scope)
 
     def now(self, timeout: float = 1.0) -> Span:
-        return _native.remote_now(self._handle, int(max(0, timeout) * 1e9))
+        return self.read(timeout).span
+
+    def read(self, timeout: float = 1.0) -> Reading:
+        return _reading(*_native.remote_read(self._handle, int(max(0, timeout) * 1e9)))

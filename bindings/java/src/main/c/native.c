@@ -1,0 +1,79 @@
+/* libspanclock's calls, one for one. Pointers travel as numbers, and results go to a direct buffer,
+ * because a call back into the JVM would cost more than the read. */
+
+#include <jni.h>
+#include <spanclock/spanclock.h>
+
+/* NOLINTBEGIN(performance-no-int-to-ptr, readability-identifier-naming, misc-use-internal-linkage,
+ * misc-unused-parameters): JNI decides the names and the parameters */
+#pragma GCC diagnostic ignored "-Wunused-parameter"
+#define NATIVE(type, name, ...) \
+  JNIEXPORT type JNICALL Java_spanclock_Native_##name(JNIEnv* env, jclass owner, __VA_ARGS__)
+
+static void* at(jlong address) { return (void*)(intptr_t)address; }
+
+NATIVE(jlong, addressOf, jobject buffer) {
+  return (intptr_t)(*env)->GetDirectBufferAddress(env, buffer);
+}
+NATIVE(jstring, strerror, jint error) {
+  return (*env)->NewStringUTF(env, spanclock_strerror(error));
+}
+
+NATIVE(jint, open, jlong page, jlong scope, jlong out) {
+  return spanclock_open_scope(at(page), at(scope), at(out));
+}
+NATIVE(void, close, jlong clock) { spanclock_close(at(clock)); }
+NATIVE(jint, now, jlong clock, jlong out) { return spanclock_now(at(clock), at(out)); }
+NATIVE(jint, nowMonotonic, jlong clock, jlong out) {
+  return spanclock_now_monotonic(at(clock), at(out));
+}
+NATIVE(jint, waitPast, jlong clock, jlong time, jlong timeout) {
+  return spanclock_wait_past(at(clock), time, timeout);
+}
+NATIVE(jint, untilPast, jlong clock, jlong time, jlong out) {
+  return spanclock_until_past(at(clock), time, at(out));
+}
+NATIVE(jint, setLimit, jlong clock, jlong limit) { return spanclock_set_limit(at(clock), limit); }
+NATIVE(jint, doubtful, jlong clock, jlong out) { return spanclock_doubtful(at(clock), at(out)); }
+
+NATIVE(jint, nextId, jlong clock, jlong after, jlong out) {
+  return spanclock_next_ids_after(at(clock), after, at(out), 1);
+}
+NATIVE(jint, nextIds, jlong clock, jlong after, jlongArray out, jint count) {
+  void* ids = (*env)->GetPrimitiveArrayCritical(env, out, NULL);
+  if (ids == NULL) return SPANCLOCK_ERR_SYSTEM;
+  const int error = spanclock_next_ids_after(at(clock), after, ids, count);
+  (*env)->ReleasePrimitiveArrayCritical(env, out, ids, 0);
+  return error;
+}
+NATIVE(jint, idToText, jlong time, jlong unique, jlong out) {
+  return spanclock_id_to_text((spanclock_id){time, unique}, at(out));
+}
+NATIVE(jint, idToUuid, jlong time, jlong unique, jlong out) {
+  return spanclock_id_to_uuid((spanclock_id){time, unique}, at(out));
+}
+NATIVE(jint, idFromText, jlong text, jlong out) {
+  return spanclock_id_from_text(at(text), at(out));
+}
+NATIVE(jint, idFromUuid, jlong uuid, jlong out) {
+  return spanclock_id_from_uuid(at(uuid), at(out));
+}
+
+NATIVE(jint, read, jlong clock, jlong out) { return spanclock_read(at(clock), at(out)); }
+NATIVE(jint, readAll, jlong clock, jlong out) { return spanclock_read_all(at(clock), at(out)); }
+NATIVE(jint, timescaleToText, jlong cluster, jlong era, jint scope, jlong id, jlong out) {
+  return spanclock_timescale_to_text(&(spanclock_timescale){cluster, era, scope, id}, at(out));
+}
+NATIVE(jint, scopeName, jlong clock, jint scope, jlong out) {
+  return spanclock_scope_name(at(clock), scope, at(out));
+}
+
+NATIVE(jint, remoteOpen, jlong config, jlong scope, jlong out, jlong reason, jint size) {
+  return spanclock_remote_open_scope(at(config), at(scope), at(out), at(reason), size);
+}
+NATIVE(void, remoteClose, jlong remote) { spanclock_remote_close(at(remote)); }
+NATIVE(jint, remoteRead, jlong remote, jlong timeout, jlong out) {
+  return spanclock_remote_read(at(remote), timeout, at(out));
+}
+/* NOLINTEND(performance-no-int-to-ptr, readability-identifier-naming, misc-use-internal-linkage,
+ * misc-unused-parameters) */

@@ -1,0 +1,213 @@
+package spanclock;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import spanclock.Handle.Caller;
+import spanclock.SpanclockException.Reason;
+
+/**
+ * Reads the local agent's page. Any number of threads may share one.
+ *
+ * <pre>{@code
+ * try (Clock clock = Clock.open()) {
+ *   Id id = clock.nextId();
+ *   clock.waitPast(id.timeNs(), Duration.ofSeconds(1)); // every later id, anywhere, is above it
+ * }
+ * }</pre>
+ *
+ * <p>A call that can't answer throws {@link SpanclockException}. Those that fill an array allocate
+ * nothing.
+ */
+public final class Clock implements AutoCloseable {
+  /** A wait looks this often for an interrupt, a close, or a sync that brings its end forward. */
+  private static final long SLICE_NS = 10_000_000;
+  private static final int WORDS_A_READING = 6;
+
+  private final Handle handle;
+
+  private Clock(long pointer) {
+    handle = new Handle(pointer, Native::close);
+  }
+
+  /** Opens $SPANCLOCK_PAGE, or else /run/spanclock/page. The page may come later. */
+  public static Clock open() {
+    return open(null);
+  }
+
+  public static Clock open(Path page) {
+    return open(page, "cluster");
+  }
+
+  /**
+   * @param page null for the default
+   * @param scope "cluster", "site", or the name of this host's region. Every call then works in it.
+   */
+  public static Clock open(Path page, String scope) {
+    return new Clock(
+        Scratch.open(page, scope, (path, name, out, reason, size) -> Native.open(path, name, out)));
+  }
+
+  /** Stamps an event, above this thread's earlier ids. Commit wait on its time orders ids. */
+  public Id nextId() {
+    return drawId().id();
+  }
+
+  /**
+   * Stamps {@code out.length / 2} events, at most 2^24, from one read. Each id takes two places: its
+   * time, which they all share, and its unique part.
+   */
+  public void nextIds(long[] out) {
+    if (out.length % 2 != 0) throw new IllegalArgumentException("an id takes two places");
+    if (out.length == 2) { // handing C the array would cost more than the id
+      Scratch id = drawId();
+      out[0] = id.word(0);
+      out[1] = id.word(1);
+    } else if (out.length > 0) {
+      Caller caller = handle.enter();
+      end(caller, Native.nextIds(handle.pointer, caller.lastIdNs, out, out.length / 2));
+      caller.lastIdNs = out[0];
+    }
+  }
+
+  /** Takes no lock, and never waits for the agent. */
+  public Span now() {
+    return readSpan().span(0);
+  }
+
+  /** As {@link #now()}, with the earliest in {@code out[0]} and the latest in {@code out[1]}. */
+  public void now(long[] out) {
+    Scratch span = readSpan();
+    out[0] = span.word(0);
+    out[1] = span.word(1);
+  }
+
+  /** As {@link #now()}, but the center never goes back between such reads of this clock. */
+  public Span nowMonotonic() {
+    Caller caller = handle.enter();
+    return end(caller, Native.nowMonotonic(handle.pointer, caller.out.address)).span(0);
+  }
+
+  /** As {@link #now()}, with the span's timescale. */
+  public Reading read() {
+    Caller caller = handle.enter();
+    return end(caller, Native.read(handle.pointer, caller.out.address)).reading(0);
+  }
+
+  /** A reading in each of the host's scopes that has a span, the widest first. */
+  public List<Reading> readAll() {
+    Caller caller = handle.enter();
+    Scratch all = end(caller, Native.readAll(handle.pointer, caller.out.address));
+    List<Reading> readings = new ArrayList<>();
+    for (Scope scope : Scope.values()) {
+      Reading reading = all.reading(scope.ordinal() * WORDS_A_READING);
+      if (reading.timescale().scopeId() != 0) readings.add(reading);
+    }
+    return readings;
+  }
+
+  /** The name of this host's site or region. */
+  public String scopeName(Scope scope) {
+    int kind = scope.ordinal();
+    Caller caller = handle.enter();
+    return end(caller, Native.scopeName(handle.pointer, kind, caller.out.address)).text(0);
+  }
+
+  /** Waits until a read succeeds, and throws if that takes longer than {@code timeout}. */
+  public void waitReady(Duration timeout) {
+    waitPast(Long.MIN_VALUE, timeout);
+  }
+
+  /**
+   * Commit wait: returns once {@code timeNs} is certainly past. It rides out refusals. After {@code
+   * timeout} it throws with the reason TIMEOUT, and so it does early, within 10 ms, if the thread is
+   * interrupted. The interrupt stays set.
+   */
+  public void waitPast(long timeNs, Duration timeout) {
+    long allowed = Math.max(NANOSECONDS.convert(timeout), 0);
+    long start = System.nanoTime();
+    for (long left = allowed; ; ) {
+      Caller caller = handle.enter();
+      int error =
+          handle.leave(caller, Native.waitPast(handle.pointer, timeNs, Math.min(left, SLICE_NS)));
+      if (error == 0) return;
+      left = allowed - (System.nanoTime() - start);
+      if (Reason.of(error) != Reason.TIMEOUT || left <= 0 || Thread.currentThread().isInterrupted()) {
+        Native.check(error);
+      }
+    }
+  }
+
+  /**
+   * Commit wait that holds no thread. It rides out refusals until the future is cancelled or
+   * otherwise completed, as by {@link CompletableFuture#orTimeout}.
+   */
+  public CompletableFuture<Void> whenPast(long timeNs) {
+    CompletableFuture<Void> past = new CompletableFuture<>();
+    poll(timeNs, past);
+    return past;
+  }
+
+  /** Zero if {@code timeNs} is certainly past, or else how long to sleep before asking again. */
+  public long untilPastNs(long timeNs) {
+    Caller caller = handle.enter();
+    return end(caller, Native.untilPast(handle.pointer, timeNs, caller.out.address)).word(0);
+  }
+
+  /** Makes this clock refuse past a half-width, as well as past the cluster's limit. */
+  public void setLimit(Duration halfWidth) {
+    long limitNs = NANOSECONDS.convert(halfWidth);
+    Caller caller = handle.enter();
+    end(caller, Native.setLimit(handle.pointer, limitNs));
+  }
+
+  /** The latest window in which this host's reads may have been wrong, if there was one. */
+  public Optional<Doubt> doubtful() {
+    Caller caller = handle.enter();
+    Scratch doubt = end(caller, Native.doubtful(handle.pointer, caller.out.address));
+    long count = doubt.word(0);
+    return count == 0 ? Optional.empty() : Optional.of(new Doubt(count, doubt.span(1)));
+  }
+
+  /** Safe beside other threads' calls. Later calls, and waits, throw IllegalStateException. */
+  @Override
+  public void close() {
+    handle.close();
+  }
+
+  private Scratch end(Caller caller, int error) {
+    Native.check(handle.leave(caller, error));
+    return caller.out;
+  }
+
+  private Scratch readSpan() {
+    Caller caller = handle.enter();
+    return end(caller, Native.now(handle.pointer, caller.out.address));
+  }
+
+  private Scratch drawId() {
+    Caller caller = handle.enter();
+    Scratch id = end(caller, Native.nextId(handle.pointer, caller.lastIdNs, caller.out.address));
+    caller.lastIdNs = id.word(0);
+    return id;
+  }
+
+  private void poll(long timeNs, CompletableFuture<Void> past) {
+    long sleepNs = SLICE_NS;
+    try {
+      sleepNs = Math.min(untilPastNs(timeNs), SLICE_NS);
+    } catch (SpanclockException error) {
+      if (!error.reason().isRefusal()) past.completeExceptionally(error);
+    } catch (IllegalStateException closed) {
+      past.completeExceptionally(closed);
+    }
+    if (sleepNs == 0) past.complete(null);
+    if (past.isDone()) return;
+    CompletableFuture.delayedExecutor(sleepNs, NANOSECONDS).execute(() -> poll(timeNs, past));
+  }
+}

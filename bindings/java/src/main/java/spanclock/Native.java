@@ -1,0 +1,44 @@
+package spanclock;
+
+import java.nio.ByteBuffer;
+
+/** The calls of spanclock.h. Each long that is no time is an address, and each int result an error. */
+final class Native {
+  static {
+    System.loadLibrary("spanclock_jni");
+  }
+
+  private Native() {}
+
+  static void check(int error) {
+    if (error != 0) throw new SpanclockException(error, strerror(error));
+  }
+
+  static native long addressOf(ByteBuffer buffer);
+  static native String strerror(int error);
+
+  static native int open(long page, long scope, long out);
+  static native void close(long clock);
+  static native int now(long clock, long out);
+  static native int nowMonotonic(long clock, long out);
+  static native int waitPast(long clock, long timeNs, long timeoutNs);
+  static native int untilPast(long clock, long timeNs, long out);
+  static native int setLimit(long clock, long limitNs);
+  static native int doubtful(long clock, long out);
+
+  static native int nextId(long clock, long afterNs, long out);
+  static native int nextIds(long clock, long afterNs, long[] out, int count);
+  static native int idToText(long timeNs, long unique, long out);
+  static native int idToUuid(long timeNs, long unique, long out);
+  static native int idFromText(long text, long out);
+  static native int idFromUuid(long uuid, long out);
+
+  static native int read(long clock, long out);
+  static native int readAll(long clock, long out);
+  static native int timescaleToText(long cluster, long era, int scope, long scopeId, long out);
+  static native int scopeName(long clock, int scope, long out);
+
+  static native int remoteOpen(long config, long scope, long out, long reason, int reasonSize);
+  static native void remoteClose(long remote);
+  static native int remoteRead(long remote, long timeoutNs, long out);
+}

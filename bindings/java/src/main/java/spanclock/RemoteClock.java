@@ -1,0 +1,47 @@
+package spanclock;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Asks the servers at every read, and so needs no agent and trusts no local clock. Any number of
+ * threads may share one.
+ */
+public final class RemoteClock implements AutoCloseable {
+  private final Handle handle;
+
+  private RemoteClock(long pointer) {
+    handle = new Handle(pointer, Native::remoteClose);
+  }
+
+  /** {@code config} is an agent's configuration file, or null for /etc/spanclock/agent.toml. */
+  public static RemoteClock open(Path config) {
+    return open(config, "cluster");
+  }
+
+  /** With a scope as in {@link Clock#open(Path, String)}. */
+  public static RemoteClock open(Path config, String scope) {
+    return new RemoteClock(Scratch.open(config, scope, Native::remoteOpen));
+  }
+
+  /** Takes a round trip to the servers, and throws if they don't answer in time. */
+  public Span now(Duration timeout) {
+    return read(timeout).span();
+  }
+
+  /** The same, with the span's timescale. */
+  public Reading read(Duration timeout) {
+    long timeoutNs = Math.max(TimeUnit.NANOSECONDS.convert(timeout), 0);
+    Handle.Caller caller = handle.enter();
+    Native.check(
+        handle.leave(caller, Native.remoteRead(handle.pointer, timeoutNs, caller.out.address)));
+    return caller.out.reading(0);
+  }
+
+  /** Waits for the reads in progress. Later ones throw {@link IllegalStateException}. */
+  @Override
+  public void close() {
+    handle.close();
+  }
+}

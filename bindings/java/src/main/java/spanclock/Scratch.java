@@ -1,0 +1,81 @@
+package spanclock;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+
+/**
+ * Memory that both Java and C can reach. It lasts while this object is reachable, so read from it
+ * after the call that is given its address.
+ */
+final class Scratch {
+  /** Room for the largest result: a reading in each of three scopes. */
+  private static final int RESULT_BYTES = 144;
+  private static final ThreadLocal<Scratch> OWN =
+      ThreadLocal.withInitial(() -> new Scratch(RESULT_BYTES));
+  private static final Charset FILE_NAMES = Charset.forName(System.getProperty("native.encoding"));
+
+  final ByteBuffer bytes;
+  final long address;
+
+  Scratch(int size) {
+    bytes = ByteBuffer.allocateDirect(size).order(ByteOrder.nativeOrder());
+    address = Native.addressOf(bytes);
+  }
+
+  /** The calling thread's. */
+  static Scratch own() {
+    return OWN.get();
+  }
+
+  long word(int index) {
+    return bytes.getLong(index * Long.BYTES);
+  }
+
+  Span span(int word) {
+    return new Span(word(word), word(word + 1));
+  }
+
+  Reading reading(int word) {
+    Scope scope = Scope.values()[(int) word(word + 4)];
+    return new Reading(span(word), new Timescale(word(word + 2), word(word + 3), scope, word(word + 5)));
+  }
+
+  Id id() {
+    return new Id(word(0), word(1));
+  }
+
+  String text(int start) {
+    int end = start;
+    while (bytes.get(end) != 0) end++;
+    return UTF_8.decode(bytes.slice(start, end - start)).toString();
+  }
+
+  /** A call that opens a handle, given C strings, where to put it, and where to say why not. */
+  interface Opener {
+    int open(long path, long scope, long out, long reason, int reasonSize);
+  }
+
+  /** A null {@code path} stays null, for the library's default. */
+  static long open(Path path, String scope, Opener opener) {
+    if (scope.indexOf(0) >= 0) throw new IllegalArgumentException("a scope's name has no NUL");
+    final int reasonAt = Long.BYTES;
+    final int reasonSize = 512;
+    byte[] file = path == null ? new byte[0] : path.toString().getBytes(FILE_NAMES);
+    byte[] name = scope.getBytes(UTF_8);
+    int fileAt = reasonAt + reasonSize;
+    int nameAt = fileAt + file.length + 1;
+    Scratch memory = new Scratch(nameAt + name.length + 1);
+    memory.bytes.put(fileAt, file).put(nameAt, name);
+    long base = memory.address;
+    int error =
+        opener.open(path == null ? 0 : base + fileAt, base + nameAt, base, base + reasonAt, reasonSize);
+    String reason = memory.text(reasonAt);
+    if (error != 0 && !reason.isEmpty()) throw new SpanclockException(error, reason);
+    Native.check(error);
+    return memory.word(0);
+  }
+}

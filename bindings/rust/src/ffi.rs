@@ -1,0 +1,67 @@
+//! The calls of spanclock.h. The crate's public types have the layouts of its structs.
+
+use std::os::raw::{c_char, c_int, c_void};
+
+use crate::{Doubt, Id, Span};
+
+pub const ID_TEXT_SIZE: usize = 46;
+pub const NAME_SIZE: usize = 64;
+
+pub type Handle = *mut c_void;
+
+/// The scope is a number here, which may be no `Scope`.
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+pub struct Reading {
+    pub span: Span,
+    pub timescale: [u64; 4],
+}
+
+#[link(name = "spanclock")]
+extern "C" {
+    pub fn spanclock_open_scope(
+        page: *const c_char,
+        scope: *const c_char,
+        out: &mut Handle,
+    ) -> c_int;
+    pub fn spanclock_close(clock: Handle);
+    pub fn spanclock_strerror(error: c_int) -> *const c_char;
+    pub fn spanclock_now(clock: Handle, out: &mut Span) -> c_int;
+    pub fn spanclock_now_monotonic(clock: Handle, out: &mut Span) -> c_int;
+    pub fn spanclock_wait_past(clock: Handle, time_ns: i64, timeout_ns: i64) -> c_int;
+    pub fn spanclock_until_past(clock: Handle, time_ns: i64, out_ns: &mut i64) -> c_int;
+    pub fn spanclock_set_limit(clock: Handle, limit_ns: i64) -> c_int;
+    pub fn spanclock_doubtful(clock: Handle, out: &mut Doubt) -> c_int;
+
+    pub fn spanclock_next_id(clock: Handle, out: &mut Id) -> c_int;
+    pub fn spanclock_next_ids_after(
+        clock: Handle,
+        after_ns: i64,
+        out: *mut Id,
+        count: u64,
+    ) -> c_int;
+    pub fn spanclock_id_to_text(id: Id, out: &mut [u8; ID_TEXT_SIZE]) -> c_int;
+    pub fn spanclock_id_from_text(text: *const c_char, out: &mut Id) -> c_int;
+    pub fn spanclock_id_to_uuid(id: Id, out: &mut [u8; 16]) -> c_int;
+    pub fn spanclock_id_from_uuid(uuid: &[u8; 16], out: &mut Id) -> c_int;
+
+    pub fn spanclock_read(clock: Handle, out: &mut Reading) -> c_int;
+    pub fn spanclock_read_all(clock: Handle, out: &mut [Reading; 3]) -> c_int;
+    pub fn spanclock_timescale_to_text(timescale: &[u64; 4], out: &mut [u8; NAME_SIZE]) -> c_int;
+    pub fn spanclock_scope_name(clock: Handle, scope: c_int, out: &mut [u8; NAME_SIZE]) -> c_int;
+
+    pub fn spanclock_remote_open_scope(
+        config: *const c_char,
+        scope: *const c_char,
+        out: &mut Handle,
+        reason: *mut u8,
+        reason_size: u64,
+    ) -> c_int;
+    pub fn spanclock_remote_read(remote: Handle, timeout_ns: i64, out: &mut Reading) -> c_int;
+    pub fn spanclock_remote_close(remote: Handle);
+}
+
+/// What a call wrote, up to its final zero.
+pub fn text_of(bytes: &[u8]) -> String {
+    String::from_utf8_lossy(bytes.split(|&byte| byte == 0).next().unwrap_or_default()).into_owned()
+}

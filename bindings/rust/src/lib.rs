@@ -1,0 +1,227 @@
+//! Time intervals that prove which event came first. It links with libspanclock.
+//!
+//! ```
+//! let clock = spanclock::Clock::open(None)?;
+//! let id = clock.next_id()?;
+//! clock.wait_past(id.time_ns(), None)?; // every later id, on any host, is above it
+//! # Ok::<(), spanclock::Error>(())
+//! ```
+
+#![warn(missing_docs)]
+
+mod error;
+mod ffi;
+mod stamps;
+
+use std::ffi::CString;
+use std::future::Future;
+use std::os::raw::c_char;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::ptr;
+use std::time::Duration;
+
+use error::{check, written};
+pub use error::{Error, OpenError};
+pub use stamps::{Doubt, Id, Reading, Scope, Span, Timescale};
+
+fn nanoseconds(length: Duration) -> i64 {
+    length.as_nanos().try_into().unwrap_or(i64::MAX)
+}
+
+/// Calls `open` with the path, or null for the default, and the scope as C strings.
+fn with_names<T>(
+    path: Option<&Path>,
+    scope: &str,
+    open: impl FnOnce(*const c_char, *const c_char) -> T,
+) -> Result<T, Error> {
+    let terminated = |bytes: &[u8]| CString::new(bytes).or(Err(Error::ARGUMENT));
+    let path = path.map(|path| terminated(path.as_os_str().as_bytes())).transpose()?;
+    let scope = terminated(scope.as_bytes())?;
+    Ok(open(path.as_ref().map_or(ptr::null(), |path| path.as_ptr()), scope.as_ptr()))
+}
+
+/// Reads the local agent's page. Any number of threads may share one.
+#[derive(Debug)]
+pub struct Clock(ffi::Handle);
+
+// SAFETY: the library's handles may be shared between threads.
+unsafe impl Send for Clock {}
+unsafe impl Sync for Clock {}
+
+// SAFETY, for every call below: the handle is open until `drop`, and buffers have the sizes that
+// spanclock.h asks for.
+impl Clock {
+    /// The page is by default `$SPANCLOCK_PAGE`, or else /run/spanclock/page. It may come later.
+    pub fn open(page: Option<&Path>) -> Result<Self, Error> {
+        Self::open_scope(page, "cluster")
+    }
+
+    /// `scope` is "cluster", "site", or the name of this host's region. Every call then works in
+    /// that scope.
+    pub fn open_scope(page: Option<&Path>, scope: &str) -> Result<Self, Error> {
+        let mut handle = ptr::null_mut();
+        check(with_names(page, scope, |page, scope| unsafe {
+            ffi::spanclock_open_scope(page, scope, &mut handle)
+        })?)?;
+        Ok(Self(handle))
+    }
+
+    /// Stamps an event, above this thread's earlier ids. Commit wait on its time puts ids in real
+    /// order.
+    #[inline]
+    pub fn next_id(&self) -> Result<Id, Error> {
+        written(|id| unsafe { ffi::spanclock_next_id(self.0, id) })
+    }
+
+    /// The same, and above `last`. For tasks that move between threads.
+    #[inline]
+    pub fn next_id_after(&self, last: Id) -> Result<Id, Error> {
+        written(|id: &mut Id| unsafe {
+            ffi::spanclock_next_ids_after(self.0, last.time_ns(), id, 1)
+        })
+    }
+
+    /// Stamps up to 2^24 events from one read. The ids rise, and share one time.
+    #[inline]
+    pub fn fill_ids(&self, ids: &mut [Id]) -> Result<(), Error> {
+        check(unsafe {
+            ffi::spanclock_next_ids_after(self.0, 0, ids.as_mut_ptr(), ids.len() as u64)
+        })
+    }
+
+    /// Takes no lock, and never waits for the agent.
+    #[inline]
+    pub fn now(&self) -> Result<Span, Error> {
+        written(|span| unsafe { ffi::spanclock_now(self.0, span) })
+    }
+
+    /// As [`now`](Self::now), but the center never goes back between such reads of this clock.
+    pub fn now_monotonic(&self) -> Result<Span, Error> {
+        written(|span| unsafe { ffi::spanclock_now_monotonic(self.0, span) })
+    }
+
+    /// As [`now`](Self::now), with the span's timescale.
+    pub fn read(&self) -> Result<Reading, Error> {
+        written(|reading| unsafe { ffi::spanclock_read(self.0, reading) }).map(Reading::from_c)
+    }
+
+    /// A reading in each of the host's scopes that has a span, the widest first.
+    pub fn read_all(&self) -> Result<impl Iterator<Item = Reading>, Error> {
+        let all = written(|all| unsafe { ffi::spanclock_read_all(self.0, all) })?;
+        Ok(all.into_iter().map(Reading::from_c).filter(|reading| reading.timescale.scope_id != 0))
+    }
+
+    /// The name of this host's site or region.
+    pub fn scope_name(&self, scope: Scope) -> Result<String, Error> {
+        let mut name = [0; ffi::NAME_SIZE];
+        check(unsafe { ffi::spanclock_scope_name(self.0, scope as _, &mut name) })?;
+        Ok(ffi::text_of(&name))
+    }
+
+    /// Waits until a read succeeds, or gives [`Error::TIMEOUT`].
+    pub fn wait_ready(&self, timeout: Option<Duration>) -> Result<(), Error> {
+        self.wait_past(i64::MIN, timeout)
+    }
+
+    /// Commit wait: returns once `time_ns` is certainly past, or gives [`Error::TIMEOUT`]. It rides
+    /// out refusals.
+    pub fn wait_past(&self, time_ns: i64, timeout: Option<Duration>) -> Result<(), Error> {
+        check(unsafe { ffi::spanclock_wait_past(self.0, time_ns, timeout.map_or(-1, nanoseconds)) })
+    }
+
+    /// Commit wait on any runtime, given its timer: `wait_past_async(time, tokio::time::sleep)`.
+    /// It rides out refusals, and ends early if it is dropped.
+    pub async fn wait_past_async<Sleep: Future>(
+        &self,
+        time_ns: i64,
+        sleep: impl Fn(Duration) -> Sleep,
+    ) -> Result<(), Error> {
+        // A sync may bring the end forward.
+        const LONGEST_SLEEP: Duration = Duration::from_millis(10);
+        loop {
+            let length = match self.until_past(time_ns) {
+                Ok(Duration::ZERO) => return Ok(()),
+                Ok(left) => left.min(LONGEST_SLEEP),
+                Err(error) if error.is_refusal() => LONGEST_SLEEP,
+                Err(error) => return Err(error),
+            };
+            sleep(length).await;
+        }
+    }
+
+    /// Zero if `time_ns` is certainly past, or else how long to sleep before asking again.
+    pub fn until_past(&self, time_ns: i64) -> Result<Duration, Error> {
+        let left = written(|left| unsafe { ffi::spanclock_until_past(self.0, time_ns, left) })?;
+        Ok(Duration::from_nanos(left.unsigned_abs()))
+    }
+
+    /// Makes this clock refuse past a half-width, as well as past the cluster's limit.
+    pub fn set_limit(&self, half_width: Duration) -> Result<(), Error> {
+        check(unsafe { ffi::spanclock_set_limit(self.0, nanoseconds(half_width)) })
+    }
+
+    /// The latest window in which this host's reads may have been wrong, if there was one.
+    pub fn doubtful(&self) -> Result<Option<Doubt>, Error> {
+        let doubt = written(|doubt| unsafe { ffi::spanclock_doubtful(self.0, doubt) })?;
+        Ok((doubt.count > 0).then_some(doubt))
+    }
+}
+
+impl Drop for Clock {
+    fn drop(&mut self) {
+        // SAFETY: no call can be running, since each borrows the clock.
+        unsafe { ffi::spanclock_close(self.0) }
+    }
+}
+
+/// Asks the servers at every read, and so needs no agent and trusts no local clock.
+#[derive(Debug)]
+pub struct RemoteClock(ffi::Handle);
+
+// SAFETY, here and below: as for `Clock`.
+unsafe impl Send for RemoteClock {}
+unsafe impl Sync for RemoteClock {}
+
+impl RemoteClock {
+    /// `config` is an agent's configuration file; by default /etc/spanclock/agent.toml.
+    pub fn open(config: Option<&Path>) -> Result<Self, OpenError> {
+        Self::open_scope(config, "cluster")
+    }
+
+    /// With a scope as in [`Clock::open_scope`].
+    pub fn open_scope(config: Option<&Path>, scope: &str) -> Result<Self, OpenError> {
+        let mut handle = ptr::null_mut();
+        let mut reason = [0; 512];
+        match check(with_names(config, scope, |config, scope| unsafe {
+            ffi::spanclock_remote_open_scope(
+                config,
+                scope,
+                &mut handle,
+                reason.as_mut_ptr(),
+                reason.len() as u64,
+            )
+        })?) {
+            Ok(()) => Ok(Self(handle)),
+            Err(error @ Error::CONFIG) => Err(OpenError { error, reason: ffi::text_of(&reason) }),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Takes a round trip to the servers, and gives [`Error::TIMEOUT`] if they don't answer in time.
+    pub fn now(&self, timeout: Duration) -> Result<Span, Error> {
+        self.read(timeout).map(|reading| reading.span)
+    }
+
+    /// The same, with the span's timescale.
+    pub fn read(&self, timeout: Duration) -> Result<Reading, Error> {
+        written(|out| unsafe { ffi::spanclock_remote_read(self.0, nanoseconds(timeout), out) })
+            .map(Reading::from_c)
+    }
+}
+
+impl Drop for RemoteClock {
+    fn drop(&mut self) {
+        unsafe { ffi::spanclock_remote_close(self.0) }
+    }
+}

@@ -1,0 +1,36 @@
+# Ids with no coordination
+
+**Problem.** `latest` was the documented stamp. Of 3 million taken by four threads, 194,854 were
+duplicates, and they went back on one thread whenever a sync narrowed the span. `now_monotonic` keeps a
+shared maximum, and costs 9 times a `clock_gettime` on four threads and over 40 on 32.
+
+**Rising** needs only a thread's own last time. It is kept for each timescale, not for each handle and not
+for the thread as a whole. By handle, a thread that reopens its clock would go back. For the whole thread,
+one id in the cluster's scope would push the site's ids 4 ms ahead, and with them its commit waits.
+
+**Unique.** A UUIDv7 has 74 free bits. Nanoseconds take 20, so 54 are left if the conversion is to lose nothing.
+
+| way to fill them | why not |
+| --- | --- |
+| a host number from the servers | replies are stateless, and a restored snapshot copies the number |
+| host, process and thread ids | process ids repeat across containers, and a snapshot copies them too |
+| a counter on the page | readers map it read-only, and threads would queue for it |
+| random, once for each thread | the best odds: 3 in a billion for 10,000 threads. But a copy of the process goes on using it |
+| random, anew at each fork, slot and tick | chosen |
+
+Nothing in a process says that it is a copy. A checkpoint restored twice on one host has the same boot, the
+same oscillator and no VMClock event. But the coarse clock has moved, and the read loads that anyway, so one
+comparison covers every kind of copy but a fork within a tick. For that there is a page that the kernel wipes in
+the child, since `pthread_atfork` misses a raw `clone`.
+
+The price is in the odds. With fresh bits they are those of independent ids: (3 million)² / 2 pairs a second,
+a billionth of which share a nanosecond, times 2^-54, or 8 in a million a year. It is also one `getrandom` a
+tick, which makes an id on an idle thread about twice as dear as a read there.
+
+**A batch shares one time,** and counts up in `unique`. The first plan gave each id the next nanosecond. But
+16 ids take 26 ns, and each further one a fraction of a nanosecond, so a loop of large batches would have run
+ahead of the clock without bound.
+
+**Goroutines and virtual threads** move between threads, so "each thread's rise" promises them nothing. A shared
+maximum would bring the queue back. Instead the C call takes a floor, which Go keeps in a `Sequence` and Java in
+a `ThreadLocal`.

@@ -1,0 +1,191 @@
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import spanclock.*;
+import spanclock.SpanclockException.Reason;
+
+/** The jar, on the live cluster that run.py starts. Run it with assertions on. */
+public final class JavaTest {
+  static final Duration LONG = Duration.ofSeconds(30);
+  static final Path OTHER_PAGE = Path.of(System.getenv("OTHER_PAGE"));
+
+  static <T extends Throwable> T thrown(Class<T> type, Runnable call) {
+    try {
+      call.run();
+    } catch (RuntimeException error) {
+      return type.cast(error instanceof CompletionException ? error.getCause() : error);
+    }
+    throw new AssertionError("nothing was thrown");
+  }
+
+  static Reason reason(Runnable call) {
+    return thrown(SpanclockException.class, call).reason();
+  }
+
+  static List<CompletableFuture<Void>> onThreads(int count, Runnable work) {
+    List<CompletableFuture<Void>> runs = new ArrayList<>();
+    while (runs.size() < count) runs.add(CompletableFuture.runAsync(work, run -> new Thread(run).start()));
+    return runs;
+  }
+
+  static void commitWaitOrdersIdsOnTwoHosts(String scope) {
+    try (Clock here = Clock.open(null, scope);
+        Clock there = Clock.open(OTHER_PAGE, scope)) {
+      here.waitReady(LONG);
+      there.waitReady(LONG);
+      Runnable commits =
+          () -> {
+            for (int round = 0; round < 50; round++) {
+              Span span = here.now();
+              Id id = here.nextId();
+              assert !there.now().isBefore(span);
+              here.waitPast(id.timeNs(), LONG);
+              assert here.now().earliestNs() > id.timeNs();
+              assert there.now().latestNs() > id.timeNs();
+              assert there.nextId().compareTo(id) > 0;
+            }
+          };
+      onThreads(4, commits).forEach(CompletableFuture::join);
+    }
+  }
+
+  static void idsRiseAndNeverRepeat(Clock clock) {
+    Set<Id> all = ConcurrentHashMap.newKeySet();
+    Runnable stamps =
+        () -> {
+          Id last = new Id(0, 0);
+          for (int round = 0; round < 5000; round++) {
+            long[] batch = new long[2 * (round % 4)];
+            List<Id> ids = new ArrayList<>(List.of(clock.nextId()));
+            clock.nextIds(batch);
+            for (int at = 0; at < batch.length; at += 2) ids.add(new Id(batch[at], batch[at + 1]));
+            for (Id id : ids) {
+              assert id.compareTo(last) > 0 && all.add(id);
+              last = id;
+            }
+          }
+        };
+    onThreads(4, stamps).forEach(CompletableFuture::join);
+    assert all.size() == 4 * 12_500;
+  }
+
+  static void idsHaveTextAndUuids() {
+    Id id = new Id(1_645_557_742_000_999_999L, 0xabc);
+    assert id.toString().equals("2022-02-22T19:22:22.000999999Z-00000000000abc");
+    assert id.toUuid().equals(UUID.fromString("017f22e2-79b0-7f42-8fc0-000000000abc"));
+    assert Id.parse(id.toString()).equals(id) && Id.fromUuid(id.toUuid()).equals(id);
+    thrown(IllegalArgumentException.class, () -> Id.parse("é".repeat(45)));
+    thrown(IllegalArgumentException.class, () -> Id.parse(id + "0".repeat(500)));
+    thrown(IllegalArgumentException.class, () -> Id.fromUuid(UUID.randomUUID()));
+  }
+
+  static void readingsNameTheirTimescales(Clock clock) {
+    List<Reading> all = clock.readAll();
+    Reading first = all.get(0);
+    assert first.timescale().toString().matches("[0-9a-f]{16}/[0-9]+/cluster");
+    clock.waitPast(first.span().latestNs(), LONG);
+    assert first.isBefore(clock.read());
+    Reading site = clock.readAll().get(1);
+    assert site.timescale().scope() == Scope.SITE && !first.isBefore(site);
+    assert clock.scopeName(Scope.SITE).equals(System.getenv("SITE"));
+  }
+
+  static void waitsEndInEveryWay(Clock clock, Path folder) {
+    long soon = clock.nowMonotonic().latestNs() + 30_000_000;
+    clock.whenPast(soon).join();
+    assert clock.untilPastNs(soon) == 0;
+    clock.waitPast(soon + 30_000_000, Duration.ofSeconds(Long.MAX_VALUE));
+    assert clock.now().earliestNs() > soon + 30_000_000;
+    assert reason(() -> clock.waitPast(Long.MAX_VALUE, Duration.ofMillis(25))) == Reason.TIMEOUT;
+    Thread.currentThread().interrupt();
+    assert reason(() -> clock.waitPast(Long.MAX_VALUE, Duration.ofDays(1))) == Reason.TIMEOUT;
+    assert Thread.interrupted();
+
+    Clock early = Clock.open(folder.resolve("page"));
+    thrown(TimeoutException.class, early.whenPast(0).orTimeout(25, TimeUnit.MILLISECONDS)::join);
+    CompletableFuture<Void> never = early.whenPast(0);
+    early.close();
+    thrown(IllegalStateException.class, never::join);
+  }
+
+  static void aCloseEndsOtherThreadsCalls() {
+    for (int round = 0; round < 50; round++) {
+      Clock clock = Clock.open();
+      var runs = onThreads(1, () -> clock.waitPast(Long.MAX_VALUE, Duration.ofDays(1)));
+      runs.addAll(onThreads(2, () -> { while (true) clock.nextId(); }));
+      clock.waitPast(clock.now().latestNs(), LONG);
+      clock.close();
+      clock.close();
+      runs.forEach(run -> thrown(IllegalStateException.class, run::join));
+    }
+  }
+
+  static void theArrayFormsAllocateNothing(Clock clock) {
+    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long[] pair = new long[2];
+    long[] batch = new long[32];
+    long before = threads.getCurrentThreadAllocatedBytes();
+    for (int round = 0; round < 20_000; round++) {
+      clock.now(pair);
+      clock.nextIds(pair);
+      clock.nextIds(batch);
+      clock.waitPast(0, LONG);
+    }
+    long bytes = threads.getCurrentThreadAllocatedBytes() - before;
+    assert bytes < 20_000 : bytes + " bytes"; // the JVM takes a few as it links each call
+  }
+
+  static void errorsAreNamed(Path folder) {
+    assert reason(() -> Clock.open(folder)) == Reason.BAD_PAGE;
+    assert reason(() -> Clock.open(null, "nowhere")) == Reason.NO_SCOPE;
+    thrown(IllegalArgumentException.class, () -> Clock.open(null, "site\0"));
+    assert thrown(SpanclockException.class, () -> RemoteClock.open(folder.resolve("absent.toml")))
+        .getMessage()
+        .contains("absent.toml");
+    try (Clock strict = Clock.open()) {
+      assert strict.doubtful().isEmpty();
+      strict.setLimit(Duration.ofNanos(1000));
+      assert reason(strict::now) == Reason.TOO_WIDE && reason(strict::nextId).isRefusal();
+    }
+  }
+
+  static void remoteReadsAgreeWithLocalOnes(String scope) {
+    try (Clock clock = Clock.open(null, scope);
+        RemoteClock remote = RemoteClock.open(Path.of(System.getenv("AGENT_CONFIG")), scope)) {
+      assert remote.read(LONG).timescale().equals(clock.read().timescale());
+      for (int round = 0; round < 20; round++) {
+        Span before = clock.now();
+        Span span = remote.now(LONG);
+        assert !span.isBefore(before) && !span.isAfter(clock.now());
+      }
+    }
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    if (!JavaTest.class.desiredAssertionStatus()) throw new AssertionError("run it with -ea");
+    Path folder = Files.createDirectory(Path.of("empty"));
+    for (String scope : List.of("cluster", "site")) {
+      commitWaitOrdersIdsOnTwoHosts(scope);
+      remoteReadsAgreeWithLocalOnes(scope);
+    }
+    try (Clock clock = Clock.open()) {
+      idsRiseAndNeverRepeat(clock);
+      readingsNameTheirTimescales(clock);
+      waitsEndInEveryWay(clock, folder);
+      theArrayFormsAllocateNothing(clock);
+    }
+    idsHaveTextAndUuids();
+    aCloseEndsOtherThreadsCalls();
+    errorsAreNamed(folder);
+  }
+}

@@ -1,0 +1,143 @@
+//! The crate, on the live cluster that run.py starts.
+
+use std::collections::HashSet;
+use std::future::{ready, Future};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
+use std::{env, thread};
+
+use spanclock::{Clock, Error, Id, RemoteClock, Scope};
+
+const LONG: Duration = Duration::from_secs(30);
+
+fn path_in(variable: &str) -> PathBuf {
+    env::var_os(variable).expect("run.py sets it").into()
+}
+
+fn ready_clock(variable: &str, scope: &str) -> Clock {
+    let clock = Clock::open_scope(Some(&path_in(variable)), scope).unwrap();
+    clock.wait_ready(Some(LONG)).unwrap();
+    clock
+}
+
+fn on_four_threads<T: Send>(work: impl Fn() -> T + Sync) -> [T; 4] {
+    thread::scope(|scope| [(); 4].map(|()| scope.spawn(&work)).map(|run| run.join().unwrap()))
+}
+
+#[test]
+fn commit_wait_orders_ids_on_two_hosts() {
+    for scope in ["cluster", "site"] {
+        let here = ready_clock("SPANCLOCK_PAGE", scope);
+        let there = ready_clock("OTHER_PAGE", scope);
+        on_four_threads(|| {
+            for _ in 0..50 {
+                let (span, id) = (here.now().unwrap(), here.next_id().unwrap());
+                assert!(!there.now().unwrap().before(span));
+                here.wait_past(id.time_ns(), None).unwrap();
+                assert!(span.before(here.now().unwrap()));
+                assert!(there.now().unwrap().latest_ns > id.time_ns());
+            }
+        });
+    }
+}
+
+#[test]
+fn ids_rise_and_never_repeat() {
+    let clock = Clock::open(None).unwrap();
+    let made = on_four_threads(|| {
+        let mut ids = vec![Id::default(); 20_000];
+        for chunk in ids.chunks_mut(4) {
+            chunk[0] = clock.next_id().unwrap();
+            clock.fill_ids(&mut chunk[1..]).unwrap();
+        }
+        assert!(ids.windows(2).all(|pair| pair[0] < pair[1]));
+        ids
+    });
+    assert_eq!(made.iter().flatten().collect::<HashSet<_>>().len(), 80_000);
+    let ahead = Id::new(clock.now().unwrap().latest_ns + 100_000_000, 0).unwrap();
+    assert!(clock.next_id_after(ahead).unwrap() > ahead);
+}
+
+#[test]
+fn ids_have_text_and_uuids() {
+    let id = Id::new(1_645_557_742_000_999_999, 0xabc).unwrap();
+    assert_eq!(id.to_string(), "2022-02-22T19:22:22.000999999Z-00000000000abc");
+    assert_eq!(u128::from_be_bytes(id.to_uuid()), 0x017f22e2_79b0_7f42_8fc0_000000000abc);
+    assert_eq!(id.to_string().parse(), Ok(id));
+    assert_eq!(Id::from_uuid(id.to_uuid()), Ok(id));
+    assert_eq!(format!("{id}\0").parse::<Id>(), Err(Error::ARGUMENT));
+    assert_eq!(Id::from_uuid([0; 16]), Err(Error::ARGUMENT));
+    assert_eq!(Id::new(-1, 0), Err(Error::ARGUMENT));
+}
+
+#[test]
+fn readings_name_their_timescales() {
+    let clock = ready_clock("SPANCLOCK_PAGE", "site");
+    let all: Vec<_> = clock.read_all().unwrap().collect();
+    assert_eq!(
+        all.iter().map(|one| one.timescale.scope).collect::<Vec<_>>(),
+        [Scope::Cluster, Scope::Site]
+    );
+    assert!(all[0].timescale.to_string().ends_with("/cluster"));
+    clock.wait_past(all[1].span.latest_ns + 20_000_000, Some(LONG)).unwrap();
+    let later = clock.read().unwrap();
+    assert!(all[1].before(later) && !all[0].before(later));
+    assert_eq!(clock.scope_name(Scope::Site).ok(), env::var("SITE").ok());
+    assert_eq!(clock.scope_name(Scope::Region), Err(Error::NO_SCOPE));
+}
+
+#[test]
+fn a_wait_can_be_awaited() {
+    struct Unused;
+    impl Wake for Unused {
+        fn wake(self: Arc<Self>) {}
+    }
+    fn sendable<T: Send>(future: T) -> T {
+        future
+    }
+
+    let clock = Clock::open(None).unwrap();
+    let waker = Waker::from(Arc::new(Unused));
+    let mut context = Context::from_waker(&waker);
+    let soon = clock.now_monotonic().unwrap().latest_ns + 30_000_000;
+    let sleep = |length| {
+        thread::sleep(length);
+        ready(())
+    };
+    let mut wait = Box::pin(sendable(clock.wait_past_async(soon, sleep)));
+    assert_eq!(wait.as_mut().poll(&mut context), Poll::Ready(Ok(())));
+    assert_eq!(clock.until_past(soon), Ok(Duration::ZERO));
+
+    clock.set_limit(Duration::from_micros(1)).unwrap();
+    let mut refused = Box::pin(clock.wait_past_async(0, |_| std::future::pending::<()>()));
+    assert_eq!(refused.as_mut().poll(&mut context), Poll::Pending);
+}
+
+#[test]
+fn errors_are_named() {
+    assert_eq!(Clock::open(Some(Path::new("."))).unwrap_err(), Error::BAD_PAGE);
+    assert_eq!(Clock::open_scope(None, "nowhere").unwrap_err(), Error::NO_SCOPE);
+    assert_eq!(Clock::open_scope(None, "site\0").unwrap_err(), Error::ARGUMENT);
+    let clock = Clock::open(None).unwrap();
+    assert_eq!(clock.doubtful(), Ok(None));
+    assert_eq!(clock.wait_past(i64::MAX, Some(Duration::ZERO)), Err(Error::TIMEOUT));
+    clock.set_limit(Duration::from_micros(1)).unwrap();
+    assert!(clock.now().unwrap_err().to_string().contains("limit"));
+    let remote = RemoteClock::open(Some(Path::new("absent.toml"))).unwrap_err();
+    assert!(remote.error == Error::CONFIG && remote.reason.contains("absent.toml"));
+}
+
+#[test]
+fn remote_reads_agree_with_local_ones() {
+    for scope in ["cluster", "site"] {
+        let clock = ready_clock("SPANCLOCK_PAGE", scope);
+        let remote = RemoteClock::open_scope(Some(&path_in("AGENT_CONFIG")), scope).unwrap();
+        assert_eq!(remote.read(LONG).unwrap().timescale, clock.read().unwrap().timescale);
+        on_four_threads(|| {
+            let (before, span) = (clock.now().unwrap(), remote.now(LONG).unwrap());
+            assert!(!span.before(before) && !clock.now().unwrap().before(span));
+        });
+    }
+}
