@@ -1,49 +1,96 @@
 #!/usr/bin/env python3
 """restart.py OLD_BUILD BUILD: stops every daemon of an old release, and starts the new ones."""
 
+import contextlib
 import sys
 import time
 from pathlib import Path
+from typing import Any
 
 from live import expect
-from nodes import Read, judge, laid_out
+from nodes import Nodes, Read, eventually, judge, laid_out
 
 OLD, THIS = (Path(build).resolve() / "bin" for build in sys.argv[1:3])
+CLIENT = THIS.parent / "tests/audit_client"
 
 
-def upgrade(reboot: bool) -> None:
-    reads: list[Read] = []
-    with laid_out(OLD) as nodes:
-        nodes.start(OLD, *nodes.servers, *nodes.hosts)
-        nodes.await_health(OLD)
-        nodes.ask(OLD, "member", "remove", "s6")
-        nodes.stop("s6")
-        del nodes.servers["s6"]
-        nodes.ask(OLD, "settings", "set", "--poll-ms", "50", "--place", "a,40.5,-74.25")
-        with nodes.reading(THIS.parent / "tests/audit_client", reads, remotely=False):
-            time.sleep(1)
-            before = nodes.ask(OLD, "status")
-            nodes.stop(*nodes.servers, *nodes.hosts)
-            for note in Path(nodes.manifest["runtime_dir"]).rglob("*.note") if reboot else ():
-                note.unlink()
-            started = time.monotonic()
-            nodes.start(THIS, *nodes.servers, *nodes.hosts)
-            nodes.await_health(THIS)
-            took = time.monotonic() - started
-            time.sleep(2)
-        after = nodes.ask(THIS, "status")
-        kept = [("the same incarnation" in nodes.log(server)) != reboot for server in nodes.servers]
-    expect(all(kept), "each note vouches for its disk, unless it was lost")
+def give_a_history(nodes: Nodes) -> None:
+    nodes.start(OLD, *nodes.servers, *nodes.hosts)
+    nodes.await_health(OLD)
+    nodes.ask(OLD, "member", "remove", "s6")
+    nodes.stop("s6")
+    del nodes.servers["s6"]
+    nodes.ask(OLD, "settings", "set", "--poll-ms", "50", "--place", "a,40.5,-74.25",
+              "--anchor-sites", "a")
+
+
+def erase(nodes: Nodes, pattern: str) -> None:
+    files = list(Path(nodes.manifest["runtime_dir"]).rglob(pattern))
+    expect(len(files) > 0, f"there are files like {pattern}")
+    for file in files:
+        file.unlink()
+
+
+def expect_kept(before: Any, after: Any) -> None:
     for key in ("name", "site", "address", "wan_address"):
         expect([member[key] for member in after["members"]] ==
                [member[key] for member in before["members"]], f"each member keeps its {key}")
     expect(after["settings"] | before["settings"] == after["settings"], "the settings are kept")
     expect(after["roster_version"] == before["roster_version"], "so is the roster's version")
     expect(after["epoch"] > before["epoch"], "the epoch rises")
+
+
+def upgrade(rebooted: set[str]) -> None:
+    reads: list[Read] = []
+    all_lost = rebooted == {"servers", "hosts"}
+    with laid_out(OLD) as nodes, contextlib.ExitStack() as applications:
+        give_a_history(nodes)
+        applications.enter_context(nodes.reading(CLIENT, reads, remotely=False))
+        time.sleep(1)
+        before = nodes.ask(OLD, "status")
+        nodes.stop(*nodes.servers, *nodes.hosts)
+        if "servers" in rebooted:
+            erase(nodes, "*.note")
+        if "hosts" in rebooted:
+            applications.close()
+            erase(nodes, "*.page")
+        started = time.monotonic()
+        nodes.start(THIS, *nodes.servers, *nodes.hosts)
+        if all_lost:
+            eventually(lambda: nodes.ask(THIS, "status")["steerer"], "there is a steerer")
+            nodes.ask(THIS, "recover", "--no-host-survived", "--yes")
+        nodes.await_health(THIS)
+        took = time.monotonic() - started
+        with nodes.reading(CLIENT, reads, remotely=True):
+            time.sleep(2)
+        after = nodes.ask(THIS, "status")
+        for server in nodes.servers:
+            expect(("the same incarnation" in nodes.log(server)) != ("servers" in rebooted),
+                   f"the note of {server} vouches for its disk, unless it was lost")
+    expect_kept(before, after)
+    expect((after["era"] == before["era"]) != all_lost, "the era goes on if anyone has kept it")
+    print(f"rebooted {sorted(rebooted)}: healthy in {took:.1f} s; {judge(reads)}")
+
+
+def upgrade_singly() -> None:
+    """As packages do it. Until the last is done, the releases are two sides of a partition."""
+    reads: list[Read] = []
+    with laid_out(OLD) as nodes:
+        give_a_history(nodes)
+        before = nodes.ask(OLD, "status")
+        with nodes.reading(CLIENT, reads, remotely=False):
+            for name in ("s1", "h1", "s2", "h2", "s3", "s4", "h3", "s5", "h4"):
+                nodes.stop(name)
+                nodes.start(THIS, name)
+                time.sleep(1)
+            nodes.await_health(THIS)
+        after = nodes.ask(THIS, "status")
+    expect_kept(before, after)
     expect(after["era"] == before["era"], "the era goes on")
-    print(f"{'with' if reboot else 'without'} a reboot: healthy in {took:.1f} s; {judge(reads)}")
+    print(f"one at a time: {judge(reads)}")
 
 
 if __name__ == "__main__":
-    upgrade(reboot=False)
-    upgrade(reboot=True)
+    for machines in ((), ("servers",), ("hosts",), ("servers", "hosts")):
+        upgrade(set(machines))
+    upgrade_singly()
