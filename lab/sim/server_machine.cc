@@ -230,6 +230,7 @@ void ServerMachine::on_request(const Arrival& arrival) {
   const bool from_storm = arrival.packet.bytes.empty();
   if (from_storm && storm_request_.empty())
     storm_request_ = seal_request({}, host_keys_of(keys_, kStormKey));
+  process_->responder.on_wall(now.ticks, world().date() + clock().wall_error());
   ReplyBuffer buffer;
   Response response =
       process_->responder.respond(from_storm ? storm_request_ : arrival.packet.bytes,

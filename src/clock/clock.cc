@@ -34,6 +34,7 @@ std::optional<Instant> ThreadClock::now_after_packets(const Baseline& baseline) 
   const WallSample sample = source_->machine().sample_wall();
   const auto instant = now(baseline);
   note(sample, instant.value_or(Instant{}));
+  wall_ = sample.wall + source_->wall_error();
   return instant;
 }
 

@@ -24,6 +24,9 @@ class ThreadClock {
   // The same, and it lets stamps be converted. Call it after every batch taken from a socket.
   std::optional<Instant> now_after_packets(const Baseline& baseline);
 
+  // The node's wall clock at the last `now_after_packets`, since the Unix epoch.
+  Duration wall() const { return wall_; }
+
   // Stamps are the kernel's, on the machine's CLOCK_REALTIME, and were taken from the socket before
   // the last `now_after_packets`. Results are on that instant's oscillator, and not after it.
 
@@ -38,6 +41,7 @@ class ThreadClock {
 
   std::shared_ptr<const ClockSource> source_;
   Instant noted_;
+  Duration wall_{};
   WallHistory history_;
 };
 

@@ -71,21 +71,18 @@ size_t Peers::witnesses(SiteId site, LocalTime since) const {
 }
 
 // One wrong clock disagrees with every other, and a right one only with the wrong ones. Far peers
-// can't see a small error, so two in one site are enough whatever the rest say.
-bool Peers::outvote_this_server(LocalTime now) const {
-  std::vector<SiteId> against;
-  size_t agreeing = 0;
+// can't see a small error, so two of its own site are enough whatever the rest say.
+bool Peers::outvote(SiteId home, LocalTime now) const {
+  size_t heard = 1;
+  size_t against = 0;
+  size_t against_at_home = 0;
   for (const Peer& peer : peers_) {
     if (!is_current(peer, now)) continue;
-    if (!peer.disputed && !peer.crosses) {
-      ++agreeing;
-    } else if (has(against, peer.site)) {
-      return true;
-    } else {
-      against.push_back(peer.site);
-    }
+    ++heard;
+    against += peer.disputed || peer.crosses ? 1 : 0;
+    against_at_home += (peer.disputed || peer.crosses) && peer.site == home ? 1 : 0;
   }
-  return against.size() >= 2 && against.size() > agreeing;
+  return against_at_home >= 2 || 2 * against > heard;
 }
 
 std::vector<Link> Peers::links(const std::vector<ServerId>& anchors, const Frame& frame) const {

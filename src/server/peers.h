@@ -38,8 +38,8 @@ class Peers {
                                     const Rates& rates) const;
   // How many of a site's peers gave the cluster's time since an instant.
   size_t witnesses(SiteId site, LocalTime since) const;
-  // Whether more peers disagree with this server than one liar in each site would explain.
-  bool outvote_this_server(LocalTime now) const;
+  // Whether two of this server's own site disagree with it, or most of all that it hears.
+  bool outvote(SiteId home, LocalTime now) const;
   // Those that the steerer can use: to the other anchors, and to the oscillators of the frame.
   std::vector<Link> links(const std::vector<ServerId>& anchors, const Frame& frame) const;
   // The link to a server's present oscillator, or null.

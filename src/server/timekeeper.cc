@@ -72,6 +72,7 @@ void Timekeeper::begin_oscillator(bool shaken) {
   began_ = ticks();
   shaken_until_ = ticks() + (shaken ? kShakenFor : 0ns);
   clock_faults_ += shaken ? 1 : 0;
+  wall_step_ = {};
   peers_ = {};
   offered_since_ = {};
   polls_.forget_sent();
@@ -88,9 +89,19 @@ void Timekeeper::start_afresh(std::string_view why, Mail& out) {
     out.alarm(fmt::format("{}; this server drops its time and starts afresh", why));
   forget_all();
   begin_oscillator(true);
+  // Peers that share the fault find out within a round, and must not hand the wrong time back.
+  if (roster_) next_round_ = ticks() + 2 * settings().frame_period;
+}
+
+bool Timekeeper::lost_time(const Span& elsewhere, LocalTime at, Mail& out) {
+  const auto own = times_.cluster().served(at);
+  if (!own || !wall_step_.explains(own->span, elsewhere, ticks())) return false;
+  start_afresh("the wall clock and another node agree that the counter stood still", out);
+  return true;
 }
 
 void Timekeeper::advance(const Now& now, Mail& out) {
+  wall_step_.observe(now.instant.ticks, now.wall);
   const Instant before = std::exchange(now_, now).instant;
   if (now.instant.oscillator != before.oscillator) {
     start_afresh("the machine was suspended or migrated", out);
@@ -195,6 +206,7 @@ void Timekeeper::on_message(ServerId from, const PollReply& reply, LocalTime rec
     const Estimate news =
         learn(given.answer, exchange->out.sent, received, floor_to(site, *exchange, out), rates_);
     if (news.span.crossed()) continue;
+    if (given.scope == Scope::cluster && lost_time(news.span, received, out)) return;
     auto& best = peer.times[given.scope];
     best = narrowed(best.value_or(news), news, rates_);
     if (best->span.crossed()) best = news;
@@ -202,8 +214,8 @@ void Timekeeper::on_message(ServerId from, const PollReply& reply, LocalTime rec
     peer.crosses |= own && intersect(own->span, news.span).crossed();
     learn_from(site, given);
   }
-  if (peers_.outvote_this_server(ticks()))
-    start_afresh("two servers prove that these clocks jumped or ran wild", out);
+  if (peers_.outvote(site_, ticks()))
+    start_afresh("other servers prove that these clocks jumped or ran wild", out);
 }
 
 Duration Timekeeper::floor_to(SiteId site, const Link& exchange, Mail& out) {
@@ -221,12 +233,14 @@ void Timekeeper::learn_from(SiteId site, const PeerAnswer& given) {
   const auto borne_out_by = [&](size_t needed) {
     return peers_.borne_out(site, given.scope, needed, ticks(), rates_);
   };
+  const auto is_readable = [&](const std::optional<Estimate>& estimate) {
+    return estimate && estimate->span.half_width() <= era_.refuse;
+  };
   auto agreed = borne_out_by(topology_.witnesses_needed(site));
   auto& offered_since = offered_since_[given.scope];
   if (readable(given.scope)) {
     offered_since.reset();
-  } else if (const auto lone = borne_out_by(1);
-             !agreed && lone && lone->span.half_width() <= era_.refuse) {
+  } else if (const auto lone = borne_out_by(1); is_readable(lone) && !is_readable(agreed)) {
     offered_since = offered_since.value_or(ticks());
     if (ticks() - *offered_since >= kLoneWitnessAfter) agreed = lone;
   }
@@ -264,7 +278,11 @@ void Timekeeper::on_message(ServerId /*from*/, const Pins& pins, LocalTime /*rec
   }
 }
 
-void Timekeeper::on_handback(const Handback& handback) {
+void Timekeeper::on_handback(const Handback& handback, Mail& out) {
+  if (handback.era == era_ && handback.received.oscillator == now_.instant.oscillator &&
+      plausible(handback.times.cluster().span) &&
+      lost_time(handback.times.cluster().span, handback.received.ticks, out))
+    return;
   if (wants_handback()) handbacks_.add(handback, now_.instant, began_);
 }
 

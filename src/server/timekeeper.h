@@ -17,6 +17,7 @@
 #include "server/own_time.h"
 #include "server/peers.h"
 #include "server/polls.h"
+#include "sync/wall_step.h"
 #include "wire/datagram.h"
 
 namespace sc {
@@ -41,7 +42,7 @@ class Timekeeper {
   void on_message(ServerId from, const Probe& probe, LocalTime received, Mail& out);
   void on_message(ServerId from, const Pins& pins, LocalTime received, Mail& out);
   void on_departure(const Departure& departure) { polls_.on_departure(departure); }
-  void on_handback(const Handback& handback);
+  void on_handback(const Handback& handback, Mail& out);
   void on_timer(Mail& out);
   LocalTime next_timer() const { return next_round_; }
 
@@ -59,6 +60,7 @@ class Timekeeper {
   bool enter(const Era& era);
   void begin_oscillator(bool shaken);
   void start_afresh(std::string_view why, Mail& out);
+  bool lost_time(const Span& elsewhere, LocalTime at, Mail& out);
   Duration floor_to(SiteId site, const Link& exchange, Mail& out);
   void learn_from(SiteId site, const PeerAnswer& given);
   void take_handbacks();
@@ -85,6 +87,7 @@ class Timekeeper {
   LocalTime began_;
   LocalTime shaken_until_;
   bool parted_ = false;  // and the span has been unhealthily wide ever since
+  WallStep wall_step_;
   Peers peers_;
   PerScope<std::optional<LocalTime>> offered_since_;  // by a lone peer, while this server has none
   Polls polls_;

@@ -77,6 +77,7 @@ size_t ReplyThread::serve_batch() {
     control_->wake();
     return batch.size();
   }
+  responder_.on_wall(arrived_by->ticks, clock_.wall());
   // A reply's wait for those ahead of it in one system call is width for its host. So each goes
   // alone, until a backlog makes the calls that it saves worth more.
   const size_t group = batch.size() >= kBacklog ? batch.size() / 4 : 1;

@@ -104,6 +104,14 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
                   .queued_ns = static_cast<uint32_t>(
                       std::clamp<Duration>(now.ticks - received, 0s, 4s).count())};
   tell_time(service, received, now, reply);
+  const Answer& given = reply.times.cluster().answer;
+  const bool lost_time = reply.offer == Offer::time && host.era == reply.era &&
+                         wall_step_.may_explain({given.earliest_at_reply, given.latest_at_receipt},
+                                                host.times.cluster().span, now.ticks);
+  if (lost_time) {
+    reply.offer = Offer::no_time;
+    reply.times = {};
+  }
   ++(reply.offer == Offer::time ? counts_.answered : counts_.timeless);
   if (host.listing != Listing::none && service.roster) {
     const SiteId listed = host.listing == Listing::hosts_site ? host.site : service.site;
@@ -122,7 +130,7 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
     const bool sane = ScopeAnswer::plausible(span.earliest) && ScopeAnswer::plausible(span.latest);
     if (host.era.id != 0 && sane) response.sighting->half_width = span.half_width();
   }
-  if (service.wants_handback) {
+  if (service.wants_handback || lost_time) {
     response.handback = handback_of(host, asked.header.host_key, {now.oscillator, received});
   }
   return response;

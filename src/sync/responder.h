@@ -9,6 +9,7 @@
 #include "sync/atlas.h"
 #include "sync/messages.h"
 #include "sync/service.h"
+#include "sync/wall_step.h"
 
 namespace sc {
 
@@ -41,6 +42,9 @@ class Responder {
   Response respond(ByteView request, LocalTime received, const Instant& now, const Service& service,
                    ReplyBuffer& buffer);
 
+  // Before each batch of requests.
+  void on_wall(LocalTime now, Duration wall) { wall_step_.observe(now, wall); }
+
   // This thread worked for the share `busy` (0 to 1) of the last `over`. While that is high,
   // replies tell hosts to move to another server, or else to slow down.
   void on_load(double busy, Duration over);
@@ -68,6 +72,7 @@ class Responder {
   Era era_;
   Rates rates_;
   Duration pace_{};
+  WallStep wall_step_;
   ResponderCounts counts_;
 };
 

@@ -48,9 +48,11 @@ Estimate outvoted(std::span<const Estimate> sources, LocalTime ticks, const Rate
 
 std::optional<Estimate> borne_out(std::span<const Estimate> sources, size_t needed, LocalTime ticks,
                                   const Rates& rates) {
-  if (sources.size() >= 2) return outvoted(sources, ticks, rates);
-  if (sources.empty() || needed > 1) return std::nullopt;
-  return Estimate{ticks, sources[0].at(ticks, rates), sources[0].basis};
+  if (sources.size() < needed) return std::nullopt;
+  if (needed > 1) return outvoted(sources, ticks, rates);
+  Estimate best{ticks, sources[0].at(ticks, rates), sources[0].basis};
+  for (const Estimate& source : sources) best = narrowed(best, source, rates);
+  return best;
 }
 
 }  // namespace sc

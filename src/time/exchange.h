@@ -40,7 +40,7 @@ std::optional<Estimate> carried(const Estimate& held, const Parting& parting, co
 // It needs two sources or more. The result is crossed only if several are wrong.
 Estimate outvoted(std::span<const Estimate> sources, LocalTime ticks, const Rates& rates);
 
-// The same if `needed` is two, or else the word of a lone source. Nothing with fewer sources.
+// The same if `needed` is two, or the best edges if it is one. Nothing with fewer sources.
 std::optional<Estimate> borne_out(std::span<const Estimate> sources, size_t needed, LocalTime ticks,
                                   const Rates& rates);
 

@@ -52,22 +52,25 @@ TEST_F(Witnesses, AnOldWordDoesNotBearOutANewOne) {
   EXPECT_FALSE(agreed());
 }
 
-TEST_F(Witnesses, TwoInOneSiteOutvoteThisServerAndOneInEachDoesNot) {
+TEST_F(Witnesses, TwoOfItsOwnSiteOutvoteThisServerAndOneInEachDoesNot) {
   for (ServerId server = 1; server <= 9; ++server) hear(server, 1 + server % 3);
   for (ServerId server = 1; server <= 3; ++server)
     EXPECT_TRUE(hear(server, 1 + server % 3, 50us).disputed);
-  EXPECT_FALSE(peers.outvote_this_server(now));
+  EXPECT_FALSE(peers.outvote(kHere, now));
   hear(4, 2, 50us);
-  EXPECT_TRUE(peers.outvote_this_server(now));
+  hear(7, 2, 50us);
+  EXPECT_FALSE(peers.outvote(kHere, now)) << "a whole other site can't";
+  hear(6, kHere, 50us);
+  EXPECT_TRUE(peers.outvote(kHere, now));
 }
 
 TEST_F(Witnesses, LoneServersOfTwoSitesOutvoteAThird) {
   hear(1, 2);
   hear(2, 3);
   hear(1, 2, 1s);
-  EXPECT_FALSE(peers.outvote_this_server(now));
+  EXPECT_FALSE(peers.outvote(kHere, now));
   hear(2, 3, 1s);
-  EXPECT_TRUE(peers.outvote_this_server(now));
+  EXPECT_TRUE(peers.outvote(kHere, now));
 }
 
 TEST_F(Witnesses, ALinkLastsAsLongAsItsOscillatorHasARow) {
