@@ -62,30 +62,33 @@ Figures here are from a Zen 5 guest that other builds shared, where `clock_getti
 | step | times `clock_gettime` |
 | --- | --- |
 | the fenced TSC and the coarse clock alone, inline: the floor | 0.77 |
-| `spanclock_now` from the TSC, calibrated once a tick | 0.99 |
+| the TSC turned into counter time by the page's baseline, then widened as before | 0.99; 1.10 beside a busy hardware thread |
 | `spanclock_next_id` on top of that, with the default model of thread-local storage | 1.10 |
-| the same with the initial-exec model | 1.02 |
+| the same with the initial-exec model | 1.02; 1.15 beside a busy hardware thread |
+| both edges as lines over the TSC, drawn once a tick (chosen) | 0.92, and 0.99 for an id, on a busy machine |
 | `spanclock_read` through the full checks | 11 |
 | the same as a plain read between two looks at the slot's generation | 1.05 |
 | `spanclock_read_all`, with the full checks for two further scopes | 20 |
 | the same with one comparison of the clocks for both | 8 |
 
-- **No cache for each thread.** The prototype kept a span and two multipliers in thread-local storage. That needs
-  an answer for threads with several handles, and a second copy of the widening. The page already has a
-  baseline that turns cycles into counter time, and it is wrong by at most 2 µs. So the handle keeps only that
-  error, in 16 bits of the word that says for which tick and slot it holds. One word needs no lock.
-- **Why correct the 2 µs at all?** The margin covers it. But a read just after a commit wait could then take
-  the other path, and have an `earliest` below the stamp. A test bends the scale by 20 ppm and holds every read
-  to 1 µs of the counter.
+- **The first way** kept one word in the handle: the baseline's error, and the tick for which it held. It met the aim
+  on a quiet machine. But its 110 instructions competed with a neighbour on the core, and the next read's fence
+  waited for its two multiplications in a row.
+- **Lines** have one multiplication on that path, and half the instructions. They need no rounding argument of
+  their own: the usual code gives a span now and one 2^25 cycles on, and the line joins them.
+- **They are the handle's, not the thread's,** as they were in the prototype. A thread with two handles would
+  have redrawn at every read. Two mistakes were found on rereading. Threads that each redrew at a tick would have
+  kept spoiling each other's reads. And folding the slot's generation and the hypervisor's marker into one word lets
+  them cancel when both rise by one, which is just what a migration does.
+- **Why start them from the counter,** when the margin would cover the baseline's 2 µs? A read just after a commit
+  wait could take the other path, and have an `earliest` below the stamp. A test bends the scale by 20 ppm and holds
+  every read to 1 µs of the counter.
 - **Who knows the clock source?** A reader may have no `/sys`, and makes no system calls, so it would never
   see the kernel give the TSC up. The agent looks once a second, and its word lapses 10 s after it dies.
 - **Initial-exec** takes 152 bytes of the room that glibc keeps for libraries that are loaded late.
-- **Not built: 0.9, inline.** What lies above the floor is about 19 dependent cycles, from cycles to
-  nanoseconds to edges, for which the next read's fence waits. Going straight from cycles to edges might save
-  eight (an estimate). It would repeat the rounding argument, and inlining would compile the page's layout into
-  programs.
+- **Not built: an inline read.** It could gain at most 0.15, and would compile the handle's layout into programs.
 - **Cold reads** gained nothing, as expected: they are cache and TLB misses, and a first read in each tick makes
-  the comparison. Calibration is left to the second read, so that they don't pay for it.
+  the comparison. Drawing is left to the second read, so that they don't pay for it.
 
 ## Other languages
 

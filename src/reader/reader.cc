@@ -61,8 +61,8 @@ int Reader::attach() try {
       current->page.has_scopes() == page->has_scopes() && current->source.same_as(*source))
     return SPANCLOCK_OK;
   const Twin<SlotRecord>* slot = &page->slot(scope());
-  auto fresh = std::make_unique<Attachment>(std::move(*page), slot, 0, 0, 0, std::move(*source),
-                                            key, current);
+  auto fresh =
+      std::make_unique<Attachment>(std::move(*page), slot, 0, 0, std::move(*source), key, current);
   // If this fails, another thread has just done the same.
   if (attachment_.compare_exchange_strong(current, fresh.get(), std::memory_order_acq_rel))
     std::ignore = fresh.release();
@@ -133,27 +133,59 @@ bool Reader::confirm(Attachment& attachment, Look look, LocalTime counter,
   return true;
 }
 
+// Takes only the words that are needed, straight from the page.
+bool Reader::span_at(LocalTime counter, const Attachment& attachment, Look look, Span& out) const {
+  const uint64_t vm = look.field(offsetof(Slot, baseline.reading.markers.vm));
+  const auto as_of = look.field<LocalTime>(offsetof(Slot, estimate.as_of));
+  const Span estimate{look.field<ClusterTime>(offsetof(Slot, estimate.span.earliest)),
+                      look.field<ClusterTime>(offsetof(Slot, estimate.span.latest))};
+  const RateRange per_tick{look.field<Scale>(offsetof(Slot, per_tick.slow)),
+                           look.field<Scale>(offsetof(Slot, per_tick.fast))};
+  const auto refuse = look.field<Duration>(offsetof(Slot, era.refuse));
+  if (!look.current() || vm != attachment.source.vm_marker()) [[unlikely]]
+    return false;
+  const Duration elapsed = counter - as_of;
+  if (elapsed <= 0ns || elapsed > kLongestElapsed) [[unlikely]]
+    return false;
+
+  const Duration limit = std::min(refuse, limit_.load(std::memory_order_relaxed));
+  const SlotRead result = widen(estimate, per_tick, elapsed, elapsed, limit);
+  out = result.span;
+  return result.refusal == Refusal::none;
+}
+
 // Lets `read_cycles` serve the rest of this edition, if the agent vouches for the clock source.
-void Reader::calibrate(Attachment& attachment, Look look, uint64_t edition) {
-  // Longer, and the thread was held up between the clocks, which would make `lead` coarse.
-  constexpr uint64_t kLongestNs = 250;
+void Reader::draw_lines(Attachment& attachment, Look look, uint64_t edition) const {
+  // Longer, and the thread was held up between the clocks, which would blur the lines.
+  constexpr Duration kLongestPause = 250ns;
   // A live agent moves the baseline once a second, or at each round if those are slower.
   constexpr Duration kAgentGone = 10s;
 
-  uint64_t calibration = 0;
-  if (attachment.page.counter_is_cycles() && look.field(offsetof(SlotRecord, scope_key)) != 0) {
-    const uint64_t before = witnessed_ns(look, cycles_in_order());
-    const Duration counted = LocalTime{attachment.source.machine().counter()} -
-                             look.field<LocalTime>(offsetof(Slot, baseline.reading.counter));
-    const uint64_t took = witnessed_ns(look, cycles_in_order()) - before;
-    if (took > kLongestNs) return;
-    const Duration lead{static_cast<int64_t>(counted.count() - before - took / 2)};
-    if (counted < kAgentGone && lead >= -kWitnessTolerance && lead <= kWitnessTolerance &&
-        look.current())
-      calibration = (edition << kLeadBits) + (lead.count() + kNoLead);
-  }
-  if (attachment.calibration.load(std::memory_order_relaxed) != calibration)
-    attachment.calibration.store(calibration, std::memory_order_relaxed);
+  if (!attachment.page.counter_is_cycles() || look.field(offsetof(SlotRecord, scope_key)) == 0)
+    return;
+  const EdgeLines::Terms terms{edition, look.field(offsetof(Slot, baseline.reading.markers.vm)),
+                               limit_.load()};
+  const uint64_t version = attachment.lines.version();
+  Span first;
+  Span last;
+  // Drawing again what another thread has drawn would send all readers here once more.
+  if (attachment.lines.at(cycles_in_order(), terms, version, first)) return;
+
+  const uint64_t before = cycles_in_order();
+  const LocalTime counter{attachment.source.machine().counter()};
+  const auto pause = static_cast<int64_t>(cycles_in_order() - before);
+
+  const auto per_cycle = look.field<int64_t>(offsetof(Slot, baseline.scale.per_cycle));
+  const Duration length = WitnessScale::times(EdgeLines::kCycles, per_cycle);
+  const auto baseline = look.field<LocalTime>(offsetof(Slot, baseline.reading.counter));
+  const auto refuse = look.field<Duration>(offsetof(Slot, era.refuse));
+  if (!look.current() || pause < 0 || WitnessScale::times(pause, per_cycle) > kLongestPause ||
+      length > 500ms || counter - baseline > kAgentGone ||
+      !span_at(counter, attachment, look, first) ||
+      !span_at(counter + length, attachment, look, last) ||
+      last.half_width() + 1ns >= std::min(terms.limit, refuse))
+    return;
+  attachment.lines.draw(before + pause / 2, terms, version, first, last);
 }
 
 // Reads the counter and the witness, and learns from the coarse wall clock that there was no
@@ -184,7 +216,7 @@ int Reader::read_both_clocks(Span& out, uint64_t& edition) {
   if (!seen || !span_at(seen->counter, *attachment, look, out)) return read_in_full(out, edition);
   edition = seen->edition;
   // Not at the first read of an edition, which on a host that reads little is the only one.
-  if (!seen->first) calibrate(*attachment, look, edition);
+  if (!seen->first) draw_lines(*attachment, look, edition);
   return SPANCLOCK_OK;
 }
 

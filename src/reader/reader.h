@@ -7,6 +7,7 @@
 
 #include "clock/source.h"
 #include "page/layout.h"
+#include "reader/edge_lines.h"
 #include "reader/scope_choice.h"
 #include "spanclock/spanclock.h"
 
@@ -52,9 +53,6 @@ class Reader {
   // then looks, but no more often than this.
   static constexpr Duration kIdle = 1s;
 
-  static constexpr int kLeadBits = 16;
-  static constexpr int64_t kNoLead = 1 << (kLeadBits - 1);
-
   using Look = Twin<SlotRecord>::Look;
 
   // Constant but for its marks. Threads may still be using one that was replaced, so all are
@@ -68,13 +66,12 @@ class Reader {
     // `checked` was found to hold, and the slot to be intact, when the coarse wall clock plus the
     // generation was this. A step changes that clock, so this spares most reads a second one.
     std::atomic<uint64_t> confirmed = 0;
-    // Not 0 where the counter is the cycle counter, scaled, so that reading one is reading both. It
-    // has the low 48 bits of `confirmed`, and then, plus kNoLead, by how much the counter led the
-    // baseline's idea of it. One word, so that threads need no lock to set it.
-    std::atomic<uint64_t> calibration = 0;
     ClockSource source;
     uint64_t clock_key = 0;
     Attachment* replaced = nullptr;
+    // Drawn only where the counter is the cycle counter, scaled, so that reading one is reading
+    // both.
+    EdgeLines lines;
   };
 
   // An intact slot of the handle's scope, and an attachment with the clocks that it was made on.
@@ -96,17 +93,8 @@ class Reader {
     bool first = false;  // of that edition
   };
   [[gnu::always_inline]] std::optional<Glance> glance(Attachment& attachment, Look look) const;
-  [[gnu::always_inline]] bool span_at(LocalTime counter, const Attachment& attachment, Look look,
-                                      Span& out) const;
-  // From the baseline to the witness's reading `now`. It wraps, and means nothing, if that is
-  // absurd.
-  static uint64_t witnessed_ns(Look look, uint64_t now) {
-    const auto counted =
-        static_cast<int64_t>(now - look.field(offsetof(Slot, baseline.reading.witness)));
-    const auto per_cycle = look.field<int64_t>(offsetof(Slot, baseline.scale.per_cycle));
-    return static_cast<uint64_t>((__int128_t{counted} * per_cycle) >> WitnessScale::kShift);
-  }
-  static void calibrate(Attachment& attachment, Look look, uint64_t edition);
+  bool span_at(LocalTime counter, const Attachment& attachment, Look look, Span& out) const;
+  void draw_lines(Attachment& attachment, Look look, uint64_t edition) const;
   bool confirm(Attachment& attachment, Look look, LocalTime counter, Duration coarse_wall) const;
   struct Checked {
     SlotRead result;
@@ -144,47 +132,22 @@ inline int Reader::read(Span& out, uint64_t& edition) {
   return error;
 }
 
-// Where the kernel works the counter out from the cycle counter, this does so itself, between two
-// ticks of the coarse clock. Comparing the two at every read would compare a clock with itself.
+// Where the kernel works the counter out from the cycle counter, this reads only the latter between
+// two ticks of the coarse clock. Comparing the two at every read would compare a clock with itself.
 //
 // Order: the cycle counter is read after all earlier loads, so it follows the slot's publication
 // and whatever the caller has seen. The markers come after it, and ClockSource::read says why that
 // needs no fence. The CPU may start the caller's next loads a few hundred nanoseconds out of turn,
 // which kReadMargin covers.
 inline bool Reader::read_cycles(const Attachment& attachment, Span& out, uint64_t& edition) const {
-  const uint64_t calibration = attachment.calibration.load(std::memory_order_relaxed);
-  if (calibration == 0) return false;
-  const Look look(*attachment.slot);
+  const uint64_t version = attachment.lines.version();
+  if (version == 0) return false;
+  const uint64_t generation = Look(*attachment.slot).generation();
   const uint64_t now = cycles_in_order();
-  edition = system_clock(CLOCK_REALTIME_COARSE).count() + look.generation();
-  const uint64_t lead = calibration - (edition << kLeadBits);
-  if (lead >> kLeadBits != 0) [[unlikely]]
-    return false;
-  const Duration counted{static_cast<int64_t>(witnessed_ns(look, now) + lead - kNoLead)};
-  return span_at(look.field<LocalTime>(offsetof(Slot, baseline.reading.counter)) + counted,
-                 attachment, look, out);
-}
-
-// Takes only the words that are needed, straight from the page.
-inline bool Reader::span_at(LocalTime counter, const Attachment& attachment, Look look,
-                            Span& out) const {
-  const uint64_t vm = look.field(offsetof(Slot, baseline.reading.markers.vm));
-  const auto as_of = look.field<LocalTime>(offsetof(Slot, estimate.as_of));
-  const Span estimate{look.field<ClusterTime>(offsetof(Slot, estimate.span.earliest)),
-                      look.field<ClusterTime>(offsetof(Slot, estimate.span.latest))};
-  const RateRange per_tick{look.field<Scale>(offsetof(Slot, per_tick.slow)),
-                           look.field<Scale>(offsetof(Slot, per_tick.fast))};
-  const auto refuse = look.field<Duration>(offsetof(Slot, era.refuse));
-  if (!look.current() || vm != attachment.source.vm_marker()) [[unlikely]]
-    return false;
-  const Duration elapsed = counter - as_of;
-  if (elapsed <= 0ns || elapsed > kLongestElapsed) [[unlikely]]
-    return false;
-
-  const Duration limit = std::min(refuse, limit_.load(std::memory_order_relaxed));
-  const SlotRead result = widen(estimate, per_tick, elapsed, elapsed, limit);
-  out = result.span;
-  return result.refusal == Refusal::none;
+  edition = system_clock(CLOCK_REALTIME_COARSE).count() + generation;
+  return attachment.lines.at(
+      now, {edition, attachment.source.vm_marker(), limit_.load(std::memory_order_relaxed)},
+      version, out);
 }
 
 }  // namespace sc

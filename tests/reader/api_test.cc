@@ -2,6 +2,7 @@
 
 #include "clock/software_clocks.h"
 #include "fixture.h"
+#include "reader/edge_lines.h"
 
 namespace sc::test {
 namespace {
@@ -36,6 +37,27 @@ TEST_F(Api, ALowerLimitBindsOneHandle) {
   EXPECT_THAT([&] { strict.now(); },
               testing::ThrowsMessage<std::system_error>(testing::HasSubstr("refusal limit")));
   EXPECT_EQ(settled_read(spanclk::Clock(page)), SPANCLOCK_OK);
+}
+
+TEST(EdgeLines, LieOutsideTheChordAndHoldOnlyOnTheirTerms) {
+  const auto span = [](int64_t earliest, int64_t latest) {
+    return Span{ClusterTime{Duration{earliest}}, ClusterTime{Duration{latest}}};
+  };
+  constexpr uint64_t kStart = UINT64_MAX - 5;
+  const EdgeLines::Terms terms{8, 2, 5ms};
+  EdgeLines lines;
+  lines.draw(kStart, terms, lines.version(), span(100, 200), span(1101, 1301));
+  const uint64_t version = lines.version();
+  Span out;
+  ASSERT_TRUE(lines.at(kStart + EdgeLines::kCycles / 2, terms, version, out));
+  EXPECT_EQ(out, span(600, 751));
+  EXPECT_FALSE(lines.at(kStart - 1, terms, version, out));
+  EXPECT_FALSE(lines.at(kStart + EdgeLines::kCycles, terms, version, out));
+  for (const EdgeLines::Terms other :
+       {EdgeLines::Terms{9, 2, 5ms}, {8, 3, 5ms}, {8, 2, 4ms}, {9, 3, 5ms}})
+    EXPECT_FALSE(lines.at(kStart, other, version, out));
+  lines.draw(kStart, terms, version, span(0, 1), span(2, 3));
+  EXPECT_FALSE(lines.at(kStart, terms, version, out));
 }
 
 TEST_F(Api, CommitWaitEndsOnlyWhenTheStampIsPast) {
