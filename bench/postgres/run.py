@@ -47,8 +47,8 @@ def start_cluster(cleanup: ExitStack, build: Path) -> Path:
     memory = Path(server["testing"]["software_clock"]).parent
     memory.chmod(0o755)
     page = memory / "pages/h1"
-    subprocess.run([build / "bin/spanclock", "wait", "--ready", "--page", page], check=True,
-                   stdout=subprocess.DEVNULL)
+    subprocess.run([build / "bin/spanclock", "wait", "--ready", "--scope=site", "--page", page],
+                   check=True, stdout=subprocess.DEVNULL)
     return page
 
 

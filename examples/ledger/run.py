@@ -82,6 +82,8 @@ def main() -> int:
 
     with ExitStack() as cleanup:
         cluster = Cluster(cleanup, args.build, "--servers=5", "--hosts=2", "--drift-ppm=100")
+        for page in cluster.pages:
+            cluster.await_scope(page, args.scope)
         program = install_extension(cleanup, args.build)
         databases = [Postgres(cleanup, program, page) for page in cluster.pages]
 

@@ -60,6 +60,10 @@ class Cluster:
         self.up.wait()
         shutil.rmtree(self.pages[0].parent)  # in memory, where it outlives the cluster
 
+    def await_scope(self, page: Path, scope: str) -> None:
+        subprocess.run([self.program, "wait", "--ready", "--page", page, "--scope", scope],
+                       stdout=subprocess.DEVNULL, check=True)
+
     def steerer(self) -> Any:
         status = subprocess.run(
             [self.program, "status", "--config", self.nodes["admin_config"], "--json"],

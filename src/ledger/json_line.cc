@@ -46,6 +46,18 @@ struct JsonLine::Parser {
   simdjson::dom::parser dom;
   std::deque<std::string> numbers;  // the text of ids that are written as numbers
   std::string quoted;
+  // Lines mostly repeat the keys of the line before, in the same order.
+  std::array<std::pair<std::string, std::optional<Field>>, 32> last_keys;
+
+  Field field_at(size_t position, std::string_view key, const FieldNames& names) {
+    if (position >= last_keys.size()) return field_named(key, names);
+    auto& [last_key, field] = last_keys[position];
+    if (!field || last_key != key) {
+      last_key = key;
+      field = field_named(key, names);
+    }
+    return *field;
+  }
 
   simdjson::error_code parse(std::string_view line, simdjson::dom::object& object) {
     const auto error = dom.parse(line.data(), line.size(), false).get(object);
@@ -109,8 +121,8 @@ Result<const Event*> JsonLine::event(std::string_view line, EventBuilder& builde
 
   parser_->numbers.clear();
   std::bitset<kOther> seen;
-  for (const auto [key, value] : object) {
-    const Field field = field_named(key, builder.names());
+  for (size_t position = 0; const auto [key, value] : object) {
+    const Field field = parser_->field_at(position++, key, builder.names());
     if (field == kOther) continue;
     if (seen[field]) return fail("this event has two fields named {}", builder.names()[field]);
     seen[field] = true;

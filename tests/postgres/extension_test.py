@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """The PostgreSQL extension, installed from the build in $BUILD, on a live cluster."""
 
+import itertools
 import os
 import re
 import shutil
@@ -17,7 +18,6 @@ from servers import (Cluster, Connection, Postgres, install_extension, open_fold
                      value, wait_until)
 
 SECOND = 10**9
-SCOPE = "cluster"
 STAMPED = "entries JOIN spanclock.commits USING (txn)"
 
 
@@ -61,16 +61,18 @@ class Extension(unittest.TestCase):
         cls.addClassCleanup(cls.shared.close)
         build = Path(os.environ["BUILD"])
         cls.cluster = Cluster(cls.shared, build, "--hosts=2", "--sites=2", "--drift-ppm=100")
+        for page in cls.cluster.pages:
+            cls.cluster.await_scope(page, "site")
         cls.server = Postgres(cls.shared, install_extension(cls.shared, build),
                               cls.cluster.pages[0], "wal_writer_delay = 10s")
 
     def setUp(self) -> None:
         self.cleanup = self.enterContext(ExitStack())
-        self.pool = self.enterContext(ThreadPoolExecutor())
+        self.pool = self.enterContext(ThreadPoolExecutor(8))
         self.name = self.id().rsplit(".", 1)[1][:50]
         self.db = self.create_database(self.name)
         self.db.execute("CREATE EXTENSION spanclock; CREATE TABLE entries (amount int)")
-        self.db.execute("CALL spanclock.use_scope(%s)", [SCOPE])
+        self.db.execute("CALL spanclock.use_scope('site')")
         self.db.execute("CALL spanclock.make_ledger('entries')")
         self.other = self.connect()
 
@@ -168,7 +170,7 @@ class Extension(unittest.TestCase):
         with self.assertRaisesRegex(errors.InvalidParameterValue, "ahead of the clock"):
             snapshot(self.db, 2**63 - 1)
 
-    def test_snapshots_never_change_under_load(self) -> None:
+    def test_snapshots_never_change_under_load_or_with_the_scope(self) -> None:
         deadline = time.monotonic() + 2
 
         def write(db: Connection) -> None:
@@ -178,7 +180,15 @@ class Extension(unittest.TestCase):
         def count(at_ns: int) -> int:
             return int(value(self.db, f"SELECT count(*) FROM {STAMPED} WHERE stamp_ns <= {at_ns}"))
 
+        def change_scopes() -> None:
+            for scope in itertools.cycle(["cluster", "site"]):
+                if time.monotonic() > deadline:
+                    return
+                self.other.execute("CALL spanclock.use_scope(%s)", [scope])
+                time.sleep(0.05)
+
         writers = [self.pool.submit(write, self.connect()) for _ in range(4)]
+        writers.append(self.pool.submit(change_scopes))
         seen = {}
         while time.monotonic() < deadline:
             at_ns = value(self.db, "CALL spanclock.read_at()")
@@ -340,7 +350,13 @@ class Extension(unittest.TestCase):
                                "CALL spanclock.use_scope('nowhere')")
         self.db.execute("INSERT INTO entries VALUES (1)")
 
+    def test_another_site_is_refused(self) -> None:
+        self.use_page(self.cluster.pages[1])
+        self.assertRaisesRegex(errors.ObjectNotInPrerequisiteState, "timescale", self.db.execute,
+                               "INSERT INTO entries VALUES (1)")
+
     def test_another_cluster_is_refused_until_it_is_chosen(self) -> None:
+        self.db.execute("CALL spanclock.use_scope('cluster')")
         self.db.execute("INSERT INTO entries VALUES (1)")
         ahead = latest(self.db) + 3 * SECOND  # as if the old cluster's time had been ahead
         self.db.execute("UPDATE spanclock.commits SET stamp_ns = %s", [ahead])

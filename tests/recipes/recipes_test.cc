@@ -8,11 +8,11 @@
 
 #include "support/test_cluster.h"
 
-#include "recipes.inc"
-
 namespace {
 
 using namespace std::chrono_literals;
+
+#include "recipes.inc"
 
 class Recipes : public testing::Test {
  protected:
@@ -53,6 +53,15 @@ TEST_F(Recipes, KeysAreUniqueAndRise) {
 
 TEST_F(Recipes, CommitWaitOrdersIdsAcrossHosts) { expect_commits_in_order(clocks); }
 
+TEST_F(Recipes, ASiteOrdersItsOwnHosts) {
+  const std::array site{site_clock(cluster.page("h1")), site_clock(cluster.page("h3"))};
+  const spanclk::Clock elsewhere = site_clock(cluster.page("h2"));
+  ASSERT_TRUE(site[0].wait_ready(20s) && site[1].wait_ready(20s) && elsewhere.wait_ready(20s));
+  EXPECT_EQ(timescale_of(site[0]), timescale_of(site[1]));
+  EXPECT_NE(timescale_of(site[0]), timescale_of(elsewhere));
+  expect_commits_in_order(site);
+}
+
 TEST_F(Recipes, LeasesDoNotOverlap) {
   EXPECT_TRUE(still_held(clocks[0], lease_end(clocks[0], 60s)));
   for (size_t i = 0; i < 200; ++i) {
@@ -63,6 +72,22 @@ TEST_F(Recipes, LeasesDoNotOverlap) {
   const spanclk::Time end = lease_end(clocks[0], 60s);
   clocks[0].set_limit(1ns);
   EXPECT_FALSE(still_held(clocks[0], end));
+}
+
+TEST_F(Recipes, ALogIsProvedInTheNarrowestScope) {
+  for (const char* host : {"h1", "h2"}) ASSERT_TRUE(site_clock(cluster.page(host)).wait_ready(20s));
+  const std::string path = cluster.dir() / "log.jsonl";
+  std::ofstream log(path);
+  for (int64_t seq = 0; seq < 40; ++seq) {
+    const spanclk::Clock& clock = clocks[seq / 20];
+    log_event(clock, seq, log);
+    std::this_thread::sleep_for(20ms);
+  }
+  log.close();
+  const auto report = sc::test::spanclock({"order", "--json", path}).json();
+  EXPECT_EQ(report["verdict"], "proved");
+  EXPECT_EQ(report["neighbours"]["by_scope"],
+            nlohmann::json({{"cluster", 1}, {"region", 0}, {"site", 38}}));
 }
 
 }  // namespace
