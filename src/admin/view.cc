@@ -194,6 +194,7 @@ std::optional<ScopeStatus> time_in(const ServerStatus& status, Scope scope) {
 
 std::vector<ScopeSummary> summarize_scopes(const ClusterView& view) {
   std::vector<ScopeSummary> scopes;
+  scopes.reserve(kMostSites);
   for (const Region& region : view.roster.settings.regions) {
     scopes.push_back(summarize_scope(view, Scope::region, region));
   }

@@ -124,9 +124,10 @@ std::string sources_text(const HostState& state) {
   for (const SourceReport& source : sources_of(state)) {
     const bool heard = ever_heard(source);
     const Wording verdict = wording(source.verdict);
+    const bool timed = heard && source.half_width > 0ns;
     rows.push_back({source.address.text() + (source.other_site != 0 ? " (other site)" : ""),
-                    heard ? duration_text(source.round_trip) : "-",
-                    heard ? duration_text(source.half_width) : "-",
+                    timed ? duration_text(source.round_trip) : "-",
+                    timed ? duration_text(source.half_width) : "-",
                     heard && state.now ? duration_text(*state.now - source.heard) + " ago" : "-",
                     fmt::format("{}: {}", verdict.name, verdict.meaning)});
   }

@@ -92,17 +92,13 @@ Verdicts HostTable::answer_to(const AskVerdicts& ask, Duration now) {
   return verdicts;
 }
 
-FleetReply HostTable::answer(const FleetRequest& request, Duration now) {
-  FleetReply reply{request.nonce};
-  std::visit([&](const auto& ask) { reply.answer = answer_to(ask, now); }, request.ask);
-  return reply;
-}
-
 std::optional<Bytes> HostTable::respond(ByteView packet, Duration now) {
   const auto opened = open_sealed(packet, Channel::fleet_request, keys_.cluster, keys_.admin);
   const auto request = opened ? decode<FleetRequest>(opened->body) : std::nullopt;
   if (!opened || !request || request->server != self_) return std::nullopt;
-  return seal(Channel::fleet_reply, keys_.cluster, *opened->key, encode(answer(*request, now)));
+  FleetReply reply{request->nonce};
+  std::visit([&](const auto& ask) { reply.answer = answer_to(ask, now); }, request->ask);
+  return seal(Channel::fleet_reply, keys_.cluster, *opened->key, encode(reply));
 }
 
 void HostTable::measure(Duration now) {

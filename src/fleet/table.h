@@ -28,7 +28,6 @@ class HostTable {
 
   // The reply to an authentic request, or else nothing.
   std::optional<Bytes> respond(ByteView packet, Duration now);
-  FleetReply answer(const FleetRequest& request, Duration now);
 
   // Goes over all hosts, to have the answer to `AskSpreads` ready.
   void measure(Duration now);

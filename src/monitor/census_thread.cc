@@ -29,7 +29,8 @@ void CensusThread::run(const std::stop_token& stop) {
     if (auto census = target ? take_census(*target) : fail("none is wanted")) {
       fresh = std::make_shared<const Census>(std::move(*census));
     }
-    const Duration rest = std::max<Duration>(kPeriod, 4 * (std::chrono::steady_clock::now() - start));
+    const Duration rest =
+        std::max<Duration>(kPeriod, 4 * (std::chrono::steady_clock::now() - start));
     std::unique_lock lock(mutex_);
     latest_.swap(fresh);
     stopped.wait_for(lock, stop, target ? rest : kIdlePeriod, [] { return false; });

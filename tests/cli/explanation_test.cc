@@ -28,6 +28,14 @@ TEST(Explanation, NamesTheLargestPartOfAHealthyWidth) {
   EXPECT_EQ(why.refuses_in, std::nullopt);
 }
 
+TEST(Explanation, DoesNotBlameTheNetworkForMoreThanItsRoundTrip) {
+  HostState state = host();
+  state.report.sources[0] = {.id = 1, .round_trip = 100us};
+  state.report.width.cluster().hop = 6100us;
+  state.span = Span{}.padded(10'100us);
+  EXPECT_THAT(explain(state).cause, HasSubstr("6 ms is the offset between"));
+}
+
 TEST(Explanation, SaysHowLongARecoveryWidensOrRefuses) {
   EXPECT_THAT(explain(host(105ms)).text(),
               HasSubstr("a recovery, and will be slewed away in about 11.7 min"));

@@ -86,6 +86,14 @@ TEST(Host, EveryCommandKnowsSitesAndRegions) {
   EXPECT_NE(timescale("coast", "h1"), timescale("cluster", "h1"));
   EXPECT_NE(timescale("site", "h1"), timescale("site", "h2"));
   EXPECT_TRUE(ended(in("coast", "now", "h3"), 1, "no scope 'coast'"));
+  const auto remote = [&](const char* scope) {
+    return spanclock({"now", "--remote", "--json", "--timeout", "60", "--scope", scope, "--config",
+                      cluster.dir() / "hosts/a/agent.toml"});
+  };
+  for (const char* scope : {"cluster", "coast", "site"}) {
+    EXPECT_EQ(remote(scope).json().at("timescale"), timescale(scope, "h1"));
+  }
+  EXPECT_TRUE(ended(remote("mars"), 1, "no such scope"));
   const int64_t stamp = in("coast", "wait", "h1").json().at("latest_ns");
   EXPECT_GT(in("coast", "now", "h2").json().at("latest_ns"), stamp);
 
