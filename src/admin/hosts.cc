@@ -81,8 +81,11 @@ std::vector<std::string> census_warnings(const Census& census) {
   return warnings;
 }
 
-std::vector<std::string> host_warnings(const Census& census) {
-  std::vector<std::string> warnings = census_warnings(census);
+std::vector<std::string> host_warnings(const Census& census, const ClusterView& view) {
+  Census gaps{.unanswered = census.unanswered, .full = census.full};
+  std::erase_if(gaps.unanswered,
+                [&](const std::string& name) { return view.status_of(id_of(name)) == nullptr; });
+  std::vector<std::string> warnings = census_warnings(gaps);
   for (size_t n = 0; n < kTroubleNames.size(); ++n) {
     size_t count = 0;
     std::vector<std::string_view> named;
@@ -117,7 +120,8 @@ Json host_json(const HostRecord& host, const ClusterView& view) {
 
 Json status_json(const ClusterView& view, const Census& census) {
   Json json = status_json(view);
-  for (const std::string& warning : host_warnings(census)) json["warnings"].push_back(warning);
+  for (const std::string& warning : host_warnings(census, view))
+    json["warnings"].push_back(warning);
   Json sites = Json::array();
   for (const SiteHosts& site : summarize_hosts(census, view.roster))
     sites.push_back(site_json(site));

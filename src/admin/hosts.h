@@ -24,8 +24,8 @@ struct SiteHosts {
 // Each site that has servers or hosts, in order of name.
 std::vector<SiteHosts> summarize_hosts(const Census& census, const Roster& roster);
 
-// One for each kind of trouble, and for each gap in the census.
-std::vector<std::string> host_warnings(const Census& census);
+// One for each kind of trouble, and for each gap in the census that `view` doesn't show.
+std::vector<std::string> host_warnings(const Census& census, const ClusterView& view);
 // The gaps alone.
 std::vector<std::string> census_warnings(const Census& census);
 

@@ -24,7 +24,8 @@ std::string_view meaning_of(std::string_view part) {
       {"poll_age", "drift since that server asked the anchors"},
       {"recovery", "left from an outage or a recovery"},
       {"host_hop", "the round trip from this host to its servers"},
-      {"servers_apart", "the offset between this host's servers, as while they narrow after a recovery"},
+      {"servers_apart",
+       "the offset between this host's servers, as while they narrow after a recovery"},
       {"host_poll_age", "drift since this host's last sync; poll_ms sets it"},
       {"margin", "fixed, for skew between CPUs"}};
   return meanings.at(part);

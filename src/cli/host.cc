@@ -128,9 +128,11 @@ NamedParts HostState::parts() const {
   const HostWidth& width = report.width[scope];
   // The agent's hop is all that it has beyond one server's width, and no exchange explains more
   // than its round trip.
-  const Duration hop = std::min(width.hop, std::ranges::max(report.sources, {}, &SourceReport::round_trip).round_trip);
+  const Duration hop = std::min(
+      width.hop, std::ranges::max(report.sources, {}, &SourceReport::round_trip).round_trip);
   NamedParts parts = named_parts(width.server);
-  parts.insert(parts.end(), {{"host_hop", hop}, {"servers_apart", width.hop - hop},
+  parts.insert(parts.end(), {{"host_hop", hop},
+                             {"servers_apart", width.hop - hop},
                              {"host_poll_age",
                               std::max(width.poll_age + span->half_width() - width.total(), 0ns)},
                              {"margin", width.margin}});

@@ -52,7 +52,8 @@ ExitCode refuse(int error, std::string_view context) {
 ExitCode read_remotely(const NowOptions& options) {
   std::array<char, 512> reason{};
   spanclock_remote* opened = nullptr;
-  int error = spanclock_remote_open_scope(options.config.c_str(), options.scope.c_str(), &opened, reason.data(), reason.size());
+  int error = spanclock_remote_open_scope(options.config.c_str(), options.scope.c_str(), &opened,
+                                          reason.data(), reason.size());
   if (error == SPANCLOCK_ERR_CONFIG) return complain(ExitCode::bad_input, reason.data());
   if (error != 0) return refuse(error, options.config);
   const std::unique_ptr<spanclock_remote, decltype(&spanclock_remote_close)> remote(

@@ -134,7 +134,7 @@ std::string status_text(const ClusterView& view, const Census& census) {
       fmt::format("{}{}\n{}\n{}\n{}\n{}", summary_text(view), waits_text(view), sites_text(view),
                   scopes_text(view), servers_text(view), hosts_text(view, census));
   auto warnings = summarize_warnings(view);
-  std::ranges::move(host_warnings(census), std::back_inserter(warnings));
+  std::ranges::move(host_warnings(census, view), std::back_inserter(warnings));
   if (!warnings.empty()) text += fmt::format("\nwarning: {}\n", fmt::join(warnings, "\nwarning: "));
   return text;
 }
