@@ -62,9 +62,15 @@ void Campaign::cast_own_ballot() {
   const Memory& own = store.memory();
   Verdict verdict = store.verdict_in_poll();
   if (voting()) verdict = own.promised < epoch_ ? store.verdict_on(epoch_) : Verdict::refused;
-  (voting() ? votes_ : poll_)[own_seat_] = {
-      verdict, own.incarnation, own.promised,     own.ceiling, {}, own.testimony,
-      0,       false,           context_->watch()};
+  (voting() ? votes_ : poll_)[own_seat_] = {verdict,
+                                            own.incarnation,
+                                            own.promised,
+                                            own.ceiling,
+                                            {},
+                                            own.testimony,
+                                            0,
+                                            false,
+                                            context_->watch().value_or(Watch{})};
 }
 
 void Campaign::on_ballot(const Ballot& ballot, const Origin& origin) {
@@ -86,7 +92,7 @@ void Campaign::on_ballot(const Ballot& ballot, const Origin& origin) {
                       ballot.testimony,
                       ballot.steerer(),
                       ballot.seated,
-                      ballot.watch};
+                      ballot.watch.value_or(Watch{})};
   if (!voting()) {
     poll_[*seat] = answer;
     return;
@@ -145,7 +151,7 @@ bool Campaign::roster_lost() const {
 Watch Campaign::watch() const {
   Watch all{.listened = true};
   for (const auto& answer : poll_) {
-    if (answer) all.add(answer->watch.value_or(Watch{}));
+    if (answer) all.add(answer->watch);
   }
   return all;
 }

@@ -75,7 +75,7 @@ class Campaign {
     Testimony testimony;
     ServerId steerer = 0;
     bool seated = false;  // by its own register
-    std::optional<Watch> watch;
+    Watch watch;
   };
   using Answers = std::vector<std::optional<Answer>>;
 

@@ -27,4 +27,11 @@ std::optional<Stall> Context::stall() const {
   return stall;
 }
 
+// It has been to the steerer and back, so it may be behind by a round trip.
+void Context::note_hosts_time(const std::optional<HostTime>& agreed) {
+  hosts_reckoning.reset();
+  if (agreed)
+    hosts_reckoning = {agreed->era, {agreed->time, agreed->time + timing().takeover}, wall};
+}
+
 }  // namespace sc::quorum

@@ -67,6 +67,7 @@ struct Context {
   // This server's own; nothing while frames come.
   std::optional<Watch> watch() const;
   std::optional<Stall> stall() const;
+  void note_hosts_time(const std::optional<HostTime>& agreed);
 
   ServerId self;
   Random random;
@@ -79,6 +80,7 @@ struct Context {
   LocalTime listens_until = now + timing().solitude();  // before it may go on by the disks
   bool had_steerer = false;                             // since this process began
   std::optional<Watcher> watcher;
+  std::optional<Reckoning> hosts_reckoning;  // from the last heartbeat
   OwnTimeNews own_time;
   Duration wall{};
 };

@@ -58,6 +58,7 @@ void Election::follow(const Heartbeat& heartbeat, const Origin& origin) {
   reign_.beat = heartbeat.beat;
   reign_.heirs = heartbeat.heirs;
   reign_.chosen = heartbeat.chosen;
+  context_->note_hosts_time(heartbeat.hosts_time);
   if (now < reign_.doubt_at) stand_by(heartbeat);
   if (heartbeat.resigning) {
     end_reign(epoch, heartbeat.chosen != 0 && heartbeat.chosen != context_->self);

@@ -23,10 +23,11 @@ struct Heartbeat {
   ServerId chosen = 0;          // the server that it resigns in favour of, if any
   std::vector<ServerId> heirs;  // the start of the order of succession
   Head head;
-  Duration frameless{};  // as a majority have counted it
+  Duration frameless{};                // as a majority have counted it
+  std::optional<HostTime> hosts_time;  // while no frames come: what all servers' hosts agree on
 
   void fields(auto& visit) {
-    visit(beat, confirmed, resigning, chosen, heirs, head, frameless, later());
+    visit(beat, confirmed, resigning, chosen, heirs, head, frameless, hosts_time, later());
   }
   bool valid() const { return heirs.size() <= kMostHeirs && frameless < kLargestDuration / 2; }
 };

@@ -180,8 +180,17 @@ Heartbeat Office::broadcast(bool resigning, ServerId chosen) {
   beat_ = advanced(beat_);
   beat_at_ = context_->now + timing.beat();
 
-  Heartbeat heartbeat{
-      beat_, confirmed_, resigning, chosen, heirs_, context_->store.head(), followers_.frameless()};
+  const auto watch = followers_.watch();
+  const auto hosts_time = watch ? watch->agreed_time(timing.takeover) : std::nullopt;
+  context_->note_hosts_time(hosts_time);
+  Heartbeat heartbeat{beat_,
+                      confirmed_,
+                      resigning,
+                      chosen,
+                      heirs_,
+                      context_->store.head(),
+                      followers_.frameless(),
+                      hosts_time};
   const Packed message(heartbeat);
   followers_.broadcast(message);
   if (guest_ && context_->now >= guest_->until) guest_.reset();

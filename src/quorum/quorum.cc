@@ -268,7 +268,10 @@ Duration Quorum::frameless() const {
   return office != nullptr ? office->followers().frameless() : node_->context.store.frameless();
 }
 
-const Reckoning& Quorum::reckoning() const { return node_->context.store.memory().reckoning; }
+const Reckoning& Quorum::reckoning() const {
+  const quorum::Context& context = node_->context;
+  return context.hosts_reckoning ? *context.hosts_reckoning : context.store.memory().reckoning;
+}
 
 std::optional<ClusterTime> Quorum::reckoned(uint64_t era) const {
   const quorum::Office* office = node_->election.office();

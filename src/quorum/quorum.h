@@ -148,7 +148,7 @@ class Quorum {
   // At least this long has passed since the last payload was proposed, lost ones included. The
   // steerer goes by what a majority have counted, so no one counter can hasten it.
   Duration frameless() const;
-  // From this server's disk.
+  // What three or more of all the servers' hosts agree on, or else that from this server's disk.
   const Reckoning& reckoning() const;
 
   // These are for the steerer alone.

@@ -2,15 +2,37 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 namespace sc {
+namespace {
+
+constexpr size_t kMostPooled = 5 * kEnoughHosts;
+
+}  // namespace
 
 void Watch::add(const Watch& other) {
   listened = listened && other.listened;
   keeps_time = keeps_time || other.keeps_time;
-  if (!reader) reader = other.reader;
+  for (const HostTime& reader : other.readers) {
+    const auto same = [&](const HostTime& known) { return known.from.ip == reader.from.ip; };
+    if (readers.size() < kMostPooled && std::ranges::none_of(readers, same))
+      readers.push_back(reader);
+  }
   if (!fed) fed = other.fed;
   era = std::max(era, other.era);
   basis = std::max(basis, other.basis);
+}
+
+std::optional<HostTime> Watch::agreed_time(Duration tolerance) const {
+  if (readers.empty()) return std::nullopt;
+  std::vector<HostTime> sorted = readers;
+  std::ranges::sort(sorted, {}, &HostTime::time);
+  const HostTime& median = sorted[sorted.size() / 2];
+  const auto agree = static_cast<size_t>(std::ranges::count_if(sorted, [&](const HostTime& other) {
+    return other.era == median.era && std::chrono::abs(other.time - median.time) <= tolerance;
+  }));
+  return agree >= kEnoughHosts && 2 * agree > sorted.size() ? std::optional{median} : std::nullopt;
 }
 
 std::optional<std::string> Watch::objection(Word word) const {
@@ -23,13 +45,13 @@ std::optional<std::string> Watch::objection(Word word) const {
   if (word == Word::never_ran && era != 0) {
     return "this cluster has run before, since hosts have had its time; see `spanclock status`";
   }
-  if (ends_old_spans(word) && reader) {
+  if (ends_old_spans(word) && !readers.empty()) {
     return fmt::format(
         "the host at {} has survived, and its span can still be read; reboot it, or see "
         "`spanclock status`",
-        reader->text());
+        readers.front().from.text());
   }
-  if (word == Word::hosts_right && listened && !reader) {
+  if (word == Word::hosts_right && listened && readers.empty()) {
     return "no host that can be reached has a readable span; see `spanclock status`";
   }
   return std::nullopt;
@@ -43,15 +65,19 @@ void Watcher::hear(const HostClaim& claim, LocalTime now) {
       !Reckoning::dated(claim.basis.time_since_epoch())) {
     return;
   }
-  const Sign sign{claim.from, now + kHostsReturnIn};
-  if (claim.live && claim.span.half_width() <= claim.era.refuse) reader_ = sign;
+  if (claim.live && claim.span.half_width() <= claim.era.refuse) {
+    std::erase_if(readers_, [&](const Reader& old) { return old.said.from.ip == claim.from.ip; });
+    if (readers_.size() == kEnoughHosts) readers_.erase(readers_.begin());
+    readers_.push_back({{claim.from, claim.era, claim.span.center()}, now});
+  }
   if (claim.live && claim.ahead && claim.basis > basis_ &&
       claim.span.earliest < claim.basis + kHostsReturnIn) {
     // At first this may be news of the last frames, so it only prolongs the listening.
     if (now < began_ + kHostsReturnIn) {
-      listens_until_ = sign.until;
+      listens_until_ = now + kHostsReturnIn;
     } else {
-      fed_ = sign;
+      fed_ = claim.from;
+      fed_until_ = now + kHostsReturnIn;
     }
   }
   era_ = std::max(era_, claim.era.id);
@@ -59,14 +85,13 @@ void Watcher::hear(const HostClaim& claim, LocalTime now) {
 }
 
 Watch Watcher::watch(LocalTime now) const {
-  const auto lately = [&](const Sign& sign) {
-    return now < sign.until ? std::optional{sign.from} : std::nullopt;
-  };
-  return {.listened = now >= listens_until_,
-          .reader = lately(reader_),
-          .fed = lately(fed_),
-          .era = era_,
-          .basis = basis_};
+  Watch watch{.listened = now >= listens_until_, .era = era_, .basis = basis_};
+  if (now < fed_until_) watch.fed = fed_;
+  for (const auto& [said, at] : readers_) {
+    const HostTime aged{said.from, said.era, said.time + (now - at)};
+    if (now - at < kHostsReturnIn && aged.valid()) watch.readers.push_back(aged);
+  }
+  return watch;
 }
 
 }  // namespace quorum

@@ -6,6 +6,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "quorum/lineage.h"
 #include "quorum/reckoning.h"
@@ -27,23 +28,40 @@ struct HostClaim {
   bool ahead = false;  // it derives from frames well after the server's newest
 };
 
+// The middle of a host's span, aged to the present.
+struct HostTime {
+  Address from;
+  Era era;
+  ClusterTime time;
+
+  void fields(auto& visit) { visit(from, era, time); }
+  bool valid() const { return Reckoning::dated(time.time_since_epoch()); }
+};
+
+// So many hosts, at different addresses, outvote one that is wrong.
+inline constexpr size_t kEnoughHosts = 3;
+
 struct Watch {
   bool listened = false;          // for long enough that the hosts' silence means something
   bool keeps_time = false;        // the server's own span is readable
-  std::optional<Address> reader;  // a host that lately had a readable span
+  std::vector<HostTime> readers;  // a few hosts that lately had a readable span
   std::optional<Address> fed;     // a host that lately had news of a frame
   // The newest that any host has shown. A host only copies these, so its clocks can't falsify them.
   uint64_t era = 0;
   ClusterTime basis;
 
   void add(const Watch& other);
+  // What most of the readers agree on within `tolerance`, if they are enough. No one server may
+  // hear as many, where each site has few hosts.
+  std::optional<HostTime> agreed_time(Duration tolerance) const;
   // What contradicts the word, and what to do instead. Going on without the silent servers is
   // Word::none, and every other word includes that.
   std::optional<std::string> objection(Word word) const;
 
-  void fields(auto& visit) { visit(listened, keeps_time, reader, fed, era, basis); }
+  void fields(auto& visit) { visit(listened, keeps_time, readers, fed, era, basis); }
   bool valid() const {
-    return era <= quorum::kLargestCounter && Reckoning::dated(basis.time_since_epoch());
+    return readers.size() <= kEnoughHosts && era <= quorum::kLargestCounter &&
+           Reckoning::dated(basis.time_since_epoch());
   }
 };
 
@@ -60,15 +78,16 @@ class Watcher {
   Watch watch(LocalTime now) const;
 
  private:
-  struct Sign {
-    Address from;
-    LocalTime until = LocalTime::min();
+  struct Reader {
+    HostTime said;
+    LocalTime at;
   };
 
   LocalTime began_;
   LocalTime listens_until_;
-  Sign reader_;
-  Sign fed_;
+  std::vector<Reader> readers_;  // the latest, at different addresses
+  Address fed_;
+  LocalTime fed_until_ = LocalTime::min();
   uint64_t era_ = 0;
   ClusterTime basis_;
 };

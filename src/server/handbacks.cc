@@ -18,7 +18,6 @@ constexpr size_t kAddressesPerKey = 15;
 constexpr size_t kPortsPerAddress = 5;
 constexpr int kVote = 60;  // divisible by any count of ports
 constexpr size_t kMostEntries = 16 * kAddressesPerKey;
-constexpr size_t kFewestMasked = 3;
 constexpr Duration kWaitForMany = 400ms;
 constexpr Duration kWaitForAny = 1s;
 // A host that has backed off takes two of its longest rounds to give an echo.
@@ -98,7 +97,7 @@ Span agreed_span(std::vector<Vote> votes, SiteId site) {
   const Span all = median_of(votes);
   std::erase_if(votes, [&](const Vote& vote) { return vote.site != site; });
   const int weight = weight_of(votes, [](const Vote&) { return true; });
-  if (std::cmp_less(weight, kFewestMasked * kVote)) return all;
+  if (std::cmp_less(weight, kEnoughHosts * kVote)) return all;
   const Span near = intersect(all, median_of(std::move(votes)));
   return near.crossed() ? all : near;
 }
@@ -136,7 +135,7 @@ bool borne_out(const Handbacks::Known& known, const Era& era, const Span& span) 
 
 bool enough_agree(const std::vector<Vote>& votes, const Span& median) {
   const auto agrees = [&](const Vote& vote) { return overlap(vote.span, median); };
-  return addresses_in(votes, agrees) >= kFewestMasked;
+  return addresses_in(votes, agrees) >= kEnoughHosts;
 }
 
 // What votes of one era say of one scope, unless the server knows better.
@@ -215,7 +214,7 @@ bool Handbacks::ready(LocalTime now, const Known& known) const {
   // The span that they narrow bounds the harm, and hosts soon lose the old spans that matter here.
   if (count >= kAddressesPerKey) return known.spans.cluster() || waited >= kWaitForMany;
   if (awaited_.size() >= count && waited < kWaitForAwaited) return false;
-  return count >= kFewestMasked
+  return count >= kEnoughHosts
              ? waited >= kWaitForMany
              : count > 0 && (!known.spans.cluster() || known.parted) && waited >= kWaitForAny;
 }

@@ -8,7 +8,7 @@
 #include <optional>
 #include <vector>
 
-#include "quorum/reckoning.h"
+#include "quorum/watch.h"
 #include "steering/frame.h"
 #include "sync/service.h"
 

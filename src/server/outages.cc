@@ -18,7 +18,7 @@ Outage outage_of(const Quorum& quorum, Duration era_wait, bool has_time) {
   const Duration frameless = quorum.frameless();
   if (has_time || watch->keeps_time || ends_old_spans(quorum.word())) return {};
   Cause cause = quorum.payload().empty() ? Cause::unfounded : Cause::time_lost;
-  if (watch->era != 0) cause = watch->reader ? Cause::few_hosts : Cause::time_lost;
+  if (watch->era != 0) cause = watch->readers.empty() ? Cause::time_lost : Cause::few_hosts;
   if (cause != Cause::unfounded && frameless < kHandbacksTake) return {};
   return {cause, static_cast<uint32_t>(std::max<int64_t>((era_wait - frameless) / 1s, 0) + 1)};
 }

@@ -16,6 +16,7 @@ namespace {
 
 // An older note of the timekeeper's is as true as a newer one, only wider.
 constexpr Duration kTimeNotePeriod = 500ms;
+constexpr Duration kOutagePeriod = 100ms;
 // The quorum's timeline counts no step of the counter as longer than this, so that a jump can't cut
 // a wait short.
 constexpr Duration kLongestStep = 2s;
@@ -249,7 +250,11 @@ struct Server::Parts {
     if (service.roster != roster) service.roster = roster;
     service.changes = quorum.changes();
     service.wants_handback |= quorum.stalled();
-    if (roster) service.outage = outage_of(quorum, era_wait(frame, roster->settings), has_time());
+    // In an outage the steerer goes through all members for this, so not at every event.
+    if (roster && (!quorum.stalled() || steady >= next_outage)) {
+      service.outage = outage_of(quorum, era_wait(frame, roster->settings), has_time());
+      next_outage = steady + kOutagePeriod;
+    }
     service.member =
         quorum.standing() != Standing::catching_up && quorum.standing() != Standing::removed;
   }
@@ -271,6 +276,7 @@ struct Server::Parts {
   bool undecodable = false;  // and the quorum has yet to be told
   OscillatorId noted_oscillator = 0;
   LocalTime next_time_note;
+  LocalTime next_outage;
   uint64_t histories_left = 0;
   uint64_t alarms = 0;
   uint64_t frames_committed = 0;

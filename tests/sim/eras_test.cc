@@ -85,5 +85,18 @@ TEST(Eras, NoHostSurvivedIsNotTakenWhileOneCanBeHeard) {
               IsEmpty());
 }
 
+TEST(Eras, HostsOfThreeSitesBearEachOtherOutThoughTheWallClocksAreWrong) {
+  const auto scenario = parse_scenario(R"(duration_s = 12
+    site = [{name = "a", servers = 3, hosts = 1}, {name = "b", servers = 3, hosts = 1},
+            {name = "c", servers = 3, hosts = 1}]
+    link = [{between = ["a", "b"], delay_ms = 2}, {between = ["a", "c"], delay_ms = 2},
+            {between = ["b", "c"], delay_ms = 2}]
+    fault = [{at_s = 2, do = 'kill', target = 'all-servers', reboot = true, for_s = 1},
+             {at_s = 3, do = 'jump', target = 'all-servers', clock = 'wall', by_ms = -3600000}]
+    expect = {settled = true, max_stall_s = 5})",
+                                       "test.toml");
+  EXPECT_THAT(simulate(scenario.value(), {}).failures, IsEmpty());
+}
+
 }  // namespace
 }  // namespace sc::lab
