@@ -105,5 +105,5 @@ that knew better, but hosts without replies back off, and the audit saw the firs
 | wait only if the record is over 3 s old by the wall clock | Built. A wrong wall clock loses only this defence. |
 | delay the era, but elect at once | Failed: `status` showed the old roster, under an epoch above the next real one. |
 
-A restarted host also asked one seed a round, which took 5 s for nine, and a founder began an era in 8 of 28
+These waits have since given way to [an operator's word](an-operators-word.md). A restarted host also asked one seed a round, which took 5 s for nine, and a founder began an era in 8 of 28
 tries. It now gets through all its seeds in four rounds.

@@ -40,3 +40,21 @@ The swarm showed two ways in which distrust cost minutes:
   span does, and asks until it is narrow.
 - Five far hosts outvoted three near ones, and the median was a round trip too wide. Three hosts of the
   server's own site may now narrow what all say, but not overrule it.
+
+## Fewer than three
+
+A lone host was the last resort, and one whose clocks had jumped an hour set the time for all. The frames can't veto
+that: to the host an hour has passed, and its span is duly wide. The only other clock that ran through the reboot is the
+servers' wall clock, so it has to [bear the host out](the-wait-for-an-era.md#the-floor-and-stamps-as-dates).
+
+| option | outcome |
+| --- | --- |
+| Take the outer edges of the host and the wall clock | Not built. A wall clock that comes back 0.4 s off would leave 200 ms of half-width, and 20 minutes of slewing. Waiting for it to be corrected is quicker. |
+| **Require an overlap, within 100 ms** | Built. A lone host that jumped by less is still believed. |
+| Count three hosts at each server | Failed in the audit: four sites with one host each and stepped wall clocks waited for a new era. The steerer now pools what the servers hear. |
+
+A lone *server* that jumped while its two peers rebooted did the same through the hosts: each yielded to it within 0.3 s,
+and handed its time on. A host now keeps the outer edges against a lone server, and hands back its own span.
+
+A site that rebooted stayed 8 ms wide for 22 s, although its hosts held the proof. They dropped their old span at the first
+answer from home, some 30 ms after the boot, and the vote came later. They now keep it.
