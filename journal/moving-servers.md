@@ -33,7 +33,8 @@ roster's version and not that count. Losing one costs nothing, since the server 
 `status` showed a steerer's newest roster, committed or not, so a takeover could lower the version. Showing each
 server's last saved roster fails the other way: a new steerer may hold version 5 without having heard that it was
 saved, and would show 4 after its predecessor had shown 5. So a steerer shows the roster that it inherited, and
-calls itself a candidate until its first entry has committed that. Later ones it shows once they are saved.
+calls itself a candidate until it knows that one to be saved. We first waited only for the commit. The swarm then
+found, once in 2,600 seeds, a steerer that inherited an unsaved roster, showed it, and lost power.
 
 ## Evidence
 

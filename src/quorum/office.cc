@@ -117,6 +117,9 @@ void Office::count() {
     saved_ = std::max(saved_, std::min(committed_, followers_.reached(field)));
   }
   if (roster_saved()) lasting_roster_ = context_->store.roster();
+  const bool was_saved =
+      context_->store.memory().testimony.roster_version == lasting_roster_->version;
+  established_ = established_ || roster_saved() || (committed_ != 0 && was_saved);
   if (frame_pending_ && settled()) {
     frame_pending_ = false;
     context_->events.push_back({Event::Kind::frame_committed, epoch_, payload_entry_});

@@ -47,10 +47,11 @@ class Office {
   // The same, for members that have moved. They would say so again if it were lost, so it is not
   // counted among the changes that tell one history from another.
   void change_addresses(Charter charter);
-  // The roster to show to administrators, which no takeover can undo: the last that was saved, or
-  // else the one that this steerer began with, once that is `established`.
+  // The roster to show to administrators, which no takeover or power cut can undo: the last that
+  // was saved. Until this steerer is `established`, it is the one that it began with, and may not
+  // be.
   const Roster& lasting_roster() const { return *lasting_roster_; }
-  bool established() const { return committed_ != 0; }
+  bool established() const { return established_; }
   // Sends heartbeats to a server that isn't a member yet, for a while.
   void court(const Member& member);
 
@@ -83,6 +84,7 @@ class Office {
   uint64_t membership_entry_ = 0;
   uint64_t roster_entry_ = 0;
   uint64_t declaration_entry_ = 0;
+  bool established_ = false;
   bool frame_pending_ = false;
   bool reseat_due_ = false;
   LocalTime saving_since_;

@@ -37,7 +37,12 @@ class Swarm {
       if (moving_ && below(8) == 0) move(victim());
       const auto pause = pick<Duration>({1ms, 20ms, 300ms, 600ms, 1500ms});
       delicate_ = false;
-      world_.run_until([this] { return delicate_; }, Duration(below(pause.count())));
+      world_.run_until(
+          [this] {
+            note_shown_roster();
+            return delicate_;
+          },
+          Duration(below(pause.count())));
     }
     mend();
     ASSERT_TRUE(world_.calm_down(30s));
@@ -162,6 +167,18 @@ class Swarm {
     if (below(3) != 0) world_.start(server);
   }
 
+  // A later steerer shows no earlier roster.
+  void note_shown_roster() {
+    const auto steerer = world_.steerer();
+    ServerStatus status;
+    if (steerer) world_.quorum(*steerer).describe(status);
+    if (status.standing != Standing::steering) return;
+    const Epoch epoch = world_.quorum(*steerer).epoch();
+    if (epoch < shown_.first) return;
+    EXPECT_GE(status.roster_version, shown_.second);
+    shown_ = {epoch, status.roster_version};
+  }
+
   size_t minority() const { return (fewest_ - 1) / 2; }
 
   bool has_recovered(Index server) {
@@ -261,7 +278,8 @@ class Swarm {
   size_t fewest_;  // members
   std::vector<int> faults_;
   bool moving_ = false;
-  bool delicate_ = false;  // a good moment for the next fault
+  std::pair<Epoch, uint64_t> shown_;  // the last roster version that a steerer showed
+  bool delicate_ = false;             // a good moment for the next fault
   unsigned loss_percent_ = 0;
   unsigned late_percent_ = 0;
   std::set<std::pair<Index, Index>> cuts_;
