@@ -5,6 +5,7 @@
 #include <map>
 
 #include "os/entropy.h"
+#include "os/log.h"
 #include "quorum/quorum.h"
 
 namespace sc {
@@ -102,12 +103,16 @@ std::vector<Path> files_below(const Path& folder, const Path& name) {
 
 Result<std::vector<Member>> servers_in(const Layout& layout) {
   std::vector<Member> servers;
+  std::string problem = fmt::format("{} holds no servers", layout.folder().native());
   for (const Path& file : files_below(layout.folder() / "servers", "server.toml")) {
-    const auto config = load_server_config(file);
-    if (!config) return tl::unexpected(config.error());
-    servers.push_back(config->self);
+    if (const auto config = load_server_config(file)) {
+      servers.push_back(config->self);
+    } else {
+      problem = config.error();
+      log(Level::warning, "passing over a server: {}", problem);
+    }
   }
-  if (servers.empty()) return fail("{} holds no servers", layout.folder().native());
+  if (servers.empty()) return tl::unexpected(problem);
   return servers;
 }
 

@@ -38,7 +38,8 @@ class Layout {
 
 // Every FOLDER/*/NAME, in order.
 std::vector<Path> files_below(const Path& folder, const Path& name);
-// The servers that have files here, members or not.
+// The servers that have files here, members or not. One whose file can't be read, as when a
+// retired server's host name no longer resolves, is passed over with a warning.
 Result<std::vector<Member>> servers_in(const Layout& layout);
 
 // The names in their files, as far as those resolve.
