@@ -50,3 +50,19 @@ rows are visible by then, and there is no hook between the two.
 
 Removing the reader's wait, the lock's ownership or the forced flush fails five, one and one of the
 tests. In one run of the example, 0 of 315 snapshot audits were off, and 74 of the same audits by plain queries.
+
+## The cost, and a target that was missed
+
+We wanted a site's scope to cost under 10% at 64 clients on skewed accounts. Two runs on a busy machine
+gave 10% and 23%, against 89% and 92% in the cluster's scope. The busiest row is locked for about 0.9 ms
+by each transfer, and a wait of 0.13 ms, with a wake-up, adds to that. With no busy row, the server's
+CPU time for a transfer rose from about 270 µs to between 330 and 380. Dropping the trigger that guards
+the column `txn` made no difference that stood out of the noise.
+
+Three ways to hide the wait, none built:
+
+| way | why not |
+| --- | --- |
+| Wait during the flush | PostgreSQL has no hook between the flush and visibility. It would take a patched server. |
+| Commit without flushing, and flush after the locks are released | Others would see rows that a crash can take back, and synchronous replication would not cover them. |
+| Take the stamp when the last statement ends, so that the wait overlaps the round trip for `COMMIT` | Stamps would no longer follow the order of the `COMMIT`s. Snapshots would have to wait for idle transactions, or publish their time in shared memory. |
