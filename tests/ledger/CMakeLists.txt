@@ -1,1 +1,1 @@
-spanclock_test(ledger spanclock_ledger)
+spanclock_test(ledger spanclock_ledger spanclock_test_support)
