@@ -92,7 +92,7 @@ std::string figures(const Report& report) {
   line("commit wait", waits(report.commit_wait));
   for (const ScopeReport& scope : report.scopes) {
     if (!scope.sites.empty())
-      line(fmt::format("  in a {}", kind_name(scope.kind)), waits(scope.commit_wait));
+      line(fmt::format("  {}", kind_name(scope.kind)), waits(scope.commit_wait));
   }
   line("load", fmt::format("{:.0f} stamps/s; hosts' requests {:.0f}/s, peak {:.0f}",
                            report.stamps_per_s, report.requests_mean, report.requests_peak));

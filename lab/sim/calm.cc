@@ -11,14 +11,23 @@ namespace {
 constexpr double kQuantile = 0.9;
 constexpr Duration kShortestStretch = 1s;
 
+Duration round_trip(const Situation& calm, SiteIndex a, SiteIndex b) {
+  return calm.path(a, b).delay + calm.path(b, a).delay;
+}
+
+Duration floors(const Scenario& scenario, SiteIndex a, SiteIndex b) {
+  return 2 * scenario.settings.floor(id_of(scenario.sites[a].name), id_of(scenario.sites[b].name));
+}
+
 // What a round trip leaves unknown about the offset of two clocks: its length, less both floors.
-// The quickest of several exchanges has about half of the mean jitter.
+// The quickest of several exchanges has about half of the mean jitter. One wrong floor discredits
+// them all.
 Duration slack(const Scenario& scenario, const Situation& calm, SiteIndex a, SiteIndex b) {
-  const Path& there = calm.path(a, b);
-  const Duration round_trip = there.delay + calm.path(b, a).delay;
-  const Duration floors =
-      2 * scenario.settings.floor(id_of(scenario.sites[a].name), id_of(scenario.sites[b].name));
-  return round_trip + there.jitter - (floors <= round_trip ? floors : 0ns);
+  const bool wrong = std::ranges::any_of(scenario.links, [&](const Link& link) {
+    const auto [one, other] = link.between;
+    return floors(scenario, one, other) > round_trip(calm, one, other);
+  });
+  return round_trip(calm, a, b) + calm.path(a, b).jitter - (wrong ? 0ns : floors(scenario, a, b));
 }
 
 // The largest slack between two of `sites`, each pair by its best chain through the others.
@@ -51,7 +60,7 @@ Duration network_allows(const Scenario& scenario, SiteIndex site, Scope scope) {
   for (SiteIndex other = 0; other < scenario.sites.size(); ++other) {
     if (scenario.sites[other].servers == 0) continue;
     const Path& path = calm.path(site, other);
-    longest_trip = std::max(longest_trip, path.delay + calm.path(other, site).delay);
+    longest_trip = std::max(longest_trip, round_trip(calm, site, other));
     if (scope_of(other) == scope_of(site)) sites.push_back(other);
     if (other == site || scenario.sites[site].servers == 0)
       hop = std::min(hop, (slack(scenario, calm, site, other) + path.jitter) / 2);

@@ -22,6 +22,8 @@ class Accident {
       length = blackout_but_for_one_site();
     } else if (kind <= 2 && last && shape_.servers > 1) {
       length = loss_for_good();
+    } else if (kind == 8 && shape_.servers >= 3 && shape_.sites.size() > 1) {
+      length = blackout_but_for_cut_off_servers();
     } else if (kind <= 3) {
       length = needless_recover();
     } else if (kind <= 7) {
@@ -105,6 +107,19 @@ class Accident {
     }
     if (dice_.chance(0.7)) trouble_the_wait(length, &spared);
     return length + (shape_.waits_are_short() ? shape_.era_wait() : 0);
+  }
+
+  // The operator is right that no host survived, but doesn't know of servers that did.
+  double blackout_but_for_cut_off_servers() {
+    const Shape::Site& spared = *std::ranges::max_element(shape_.sites, {}, &Shape::Site::servers);
+    const double length = dice_.between(4, 9);
+    add(0, length, "isolate", aim("servers:100%@" + spared.name));
+    reboot(0, dice_.between(0.1, 1), "hosts:100%");
+    for (const Shape::Site& site : shape_.sites) {
+      if (&site != &spared) reboot(0, dice_.between(0.1, 1), "servers:100%@" + site.name);
+    }
+    vouch_that_no_host_survived(dice_.between(1, 3));
+    return length + 2 + (shape_.waits_are_short() ? shape_.era_wait() : 0);
   }
 
   // Every machine loses power. Then the cluster waits out all old spans, or the operator vouches.

@@ -26,9 +26,9 @@ class Episode {
         dice_(dice),
         ordeal_(ordeal),
         begins_(begins),
-        length_(dice.one_of({0.5, 2.0, 2.0, 5.0, 5.0, 15.0})),
+        length_(dice.one_of({0.5, 2.0, 2.0, 5.0, 5.0, 15.0}) * (dice.chance(0.02) ? 6 : 1)),
         lone_clock_(dice.one_of({"counter", "witness"})),
-        fewest_(last && ahead("two") ? 2 : 3) {}
+        fewest_(last ? 2 : 3) {}
 
   // Returns when it is over.
   double draw() {
@@ -68,7 +68,8 @@ class Episode {
     const double soon = last_ + dice_.one_of({0.0, 0.005, 0.05, 0.3}) * dice_.between(0.8, 1.2);
     last_ = dice_.chance(0.5) && soon < length_ ? soon : dice_.between(0, length_);
     const double left = length_ - last_;
-    const double lasts = dice_.chance(0.3) ? left : std::min(dice_.magnitude(0.002, 10), left);
+    const double lasts =
+        dice_.chance(0.3) ? left : std::min(dice_.magnitude(0.002, std::max(length_, 10.0)), left);
     add_at(begins_ + last_, lasting ? lasts : -1, action, keys);
   }
 
@@ -191,7 +192,7 @@ class Episode {
 
   void run_wild(const std::string& keys, double least_times_bound) {
     if (dice_.chance(0.5)) {
-      jump(keys, "all");
+      add("jump", keys + jump_keys("all", dice_), dice_.chance(0.3));  // and perhaps back again
       return;
     }
     // Rates near the bound are the hardest to tell from sound ones.
@@ -281,6 +282,16 @@ class Episode {
     dice_.chance(0.5) ? add(dice_.one_of({"kill", "pause"}), keys) : isolate(keys);
   }
 
+  // A new oscillator has only its peers to go by, and the liar is among them.
+  void bring_newcomer(const Shape::Site& site, const std::string& keys) {
+    if (!added_ && dice_.chance(0.3)) {
+      added_ = true;
+      add("add-server", fmt::format("site = \"{}\"\n", site.name));
+    } else if (may_lose_clocks({.servers = 1})) {
+      add("kill", keys + "reboot = true\n");
+    }
+  }
+
   void wild_server(const Shape::Site& site, const std::string& bystander) {
     const bool alone = site.servers == fewest_ || dice_.chance(0.5);
     upsets_ |= site.servers - (alone ? 0 : 1) == 2;  // the servers can set no wild host right
@@ -299,7 +310,9 @@ class Episode {
     const std::string liar = aim("liar@" + site.name);
     if (dice_.chance(0.3)) add("transfer", liar, false);
     for (int left = dice_.one_of({1, 1, 1, 2, 4}); left > 0; --left) run_wild(liar, 1.01);
-    if (!alone) stop(dice_.chance(0.5) ? liar : aim(bystander));
+    if (alone) return;
+    const std::string other = dice_.chance(0.4) ? liar : aim(bystander);
+    dice_.chance(0.6) ? stop(other) : bring_newcomer(site, other);
   }
 
   // Many servers lose power just after a change of membership, often with their disks behind.

@@ -59,7 +59,7 @@ Read HostMachine::look(Scope scope) {
 std::optional<Span> HostMachine::read(Scope scope) {
   if (!can_read() || !world().owes(id(), scope)) return probe(scope);
   const Read got = look(scope);
-  const Duration leeway = world().scenario.expect.leeway ? world().leeway.of(id()) : 0ns;
+  const Duration leeway = world().scenario.expect.leeway ? world().leeway.of(id(), scope) : 0ns;
   world().feed->record(got, leeway);
   const Duration half_width = got.span ? got.span->half_width() : world().scenario.settings.refuse;
   world().calm.add(world().nodes[id()].site, scope, half_width - leeway);

@@ -65,7 +65,9 @@ Leeway::Leeway(const Scenario& scenario, const std::vector<Node>& nodes,
       situation_(calm_situation(scenario, nodes)),
       nodes_(nodes.size()),
       borrowed_(scenario.sites.size()),
-      self_reliant_(scenario.sites.size(), scenario.settings.anchor_sites.empty()) {
+      self_reliant_(scenario.sites.size(), scenario.settings.anchor_sites.empty()),
+      scope_residue_(scenario.sites.size()),
+      site_informed_at_(scenario.sites.size()) {
   for (NodeId id = 0; id < nodes.size() && !nodes[id].is_host(); ++id) {
     nodes_[id].seated = nodes_[id].has_time = situation_.nodes[id].member;
     ++servers_;
@@ -125,6 +127,8 @@ void Leeway::on_strike(size_t /*number*/, const Strike& strike) {
                        (scenario_->settings.anchor_sites.size() > 1 &&
                         (fault.action == Action::cut || fault.action == Action::link));
   if (disturbs(fault) && !hosts_only) disturbed_at_ = strike.ended.value_or(strike.began);
+  // A region's time may have to cross the longest link to its new sites, and back.
+  if (fault.action == Action::regions) region_residue_ = 2 * usual_width();
   if (fault.action == Action::anchor_sites) self_reliant_.assign(self_reliant_.size(), false);
   hosts_declared_gone_ |=
       ends_old_spans(fault.word) && std::ranges::none_of(nodes_, &Standing::has_time);
@@ -145,6 +149,8 @@ void Leeway::on_node_struck(const Strike& strike, Standing& node) {
   node.seated &= !forgets;
   node.has_time &= !timeless;
   node.blank |= timeless;
+  node.lied |= timeless && (fault.action == Action::drift ||
+                            (fault.action == Action::jump && fault.clock == WhichClock::all));
   node.restarted |= fault.action == Action::kill;
   if (timeless && fault.action == Action::jump) node.jumped += std::chrono::abs(fault.by);
   if (forgets || timeless) node.sound_since = now_;
@@ -234,9 +240,9 @@ std::string_view Leeway::wait_for_time() {
   const bool gone = std::ranges::none_of(nodes_, &Standing::has_time);
   const bool reachable = std::ranges::any_of(nodes_, &Standing::tells);
   // Spans that are past the refusal limit may be steered back, or given up for a new era.
-  era_due_ |= gone || (frames_lost_ && residue_ + drift_over(now_ - stopped_at_ + staleness()) +
-                                               scenario_->expect.final_half_width.value_or(0ns) >=
-                                           settings.refuse);
+  era_due_ |= gone || (frames_lost_ &&
+                       residue_ + drift_over(now_ - stopped_at_ + staleness()) + usual_width() >=
+                           settings.refuse);
   if (!era_due_) return reachable ? "" : "no node that has the time is in reach";
   timeless_since_ = std::min(timeless_since_, now_);
   if (!gone) timeless_since_ = std::max(timeless_since_, disturbed_at_);
@@ -286,6 +292,8 @@ void Leeway::follow_site(SiteIndex site, RunTime last_frame) {
   bool kept = false;
   int64_t hosts = 0;
   int64_t servers = 0;
+  int64_t telling = 0;
+  bool lies = false;
   Duration jumped{};
   for (NodeId id = 0; id < nodes_.size(); ++id) {
     const NodeSituation& node = situation_.nodes[id];
@@ -296,6 +304,17 @@ void Leeway::follow_site(SiteIndex site, RunTime last_frame) {
     lost |= !nodes_[id].has_time;
     kept |= nodes_[id].tells() && node.member;
     jumped = std::max(jumped, nodes_[id].jumped);
+    lies |= nodes_[id].lied && !nodes_[id].has_time;
+    telling += nodes_[id].tells() && !nodes_[id].lied ? 1 : 0;
+    if (node.member && !nodes_[id].in_doubt)
+      site_informed_at_[site] = std::max(site_informed_at_[site], nodes_[id].informed_at);
+  }
+  undecided_ |= lies && telling < 2;
+  // With too few of its own hosts to say, a scope starts again from the cluster's spans: those from
+  // before the loss and those from after it.
+  if (lost && !kept && hosts < kFewestHosts) {
+    const Duration cluster = usual_width() + residue_ + drift_over(now_ - site_informed_at_[site]);
+    scope_residue_[site] = std::max(scope_residue_[site], 2 * cluster);
   }
   if (!kept) self_reliant_[site] = false;
   // Other sites stand in for a named one that is lost. Until then, nothing is pinned there.
@@ -345,8 +364,13 @@ void Leeway::heal(Duration step) {
   // An anchor that runs apart from its peers has only what the slew leaves over.
   const Settings& settings = scenario_->settings;
   const double spare_ppm = std::max(1.0 * settings.slew_ppm - settings.oscillator_ppm, 0.0);
-  for (Duration* residue : {&residue_, &shared_residue_})
-    *residue = std::max(*residue - scaled(step, spare_ppm / 1e6), 0ns);
+  const auto fade = [&](Duration& residue) {
+    residue = std::max(residue - scaled(step, spare_ppm / 1e6), 0ns);
+  };
+  fade(residue_);
+  fade(region_residue_);
+  fade(shared_residue_);
+  std::ranges::for_each(scope_residue_, fade);
 }
 
 bool Leeway::servers_lack_time() const {
@@ -368,11 +392,15 @@ Duration Leeway::staleness() const {
   return most;
 }
 
-Duration Leeway::of(NodeId host) const {
+Duration Leeway::of(NodeId host, Scope scope) const {
   const Standing& node = nodes_[host];
   if (node.blank) return scenario_->settings.refuse;
-  const Duration residue = self_reliant_[situation_.nodes[host].site] ? shared_residue_ : residue_;
-  return residue + drift_over(now_ - node.informed_at);
+  const SiteIndex site = situation_.nodes[host].site;
+  const Duration residue = self_reliant_[site] ? shared_residue_ : residue_;
+  if (scope == Scope::cluster) return residue + drift_over(now_ - node.informed_at);
+  // Other sites' servers are no help in these.
+  return residue + scope_residue_[site] + (scope == Scope::region ? region_residue_ : 0ns) +
+         drift_over(now_ - std::min(node.informed_at, site_informed_at_[site]));
 }
 
 }  // namespace sc::lab

@@ -31,9 +31,9 @@ class Leeway : public Audience {
   // Whether even a host that no fault has hit gets some.
   bool general() const { return residue_ > 0ns || now_ <= widening_until_; }
   // Whether no fault is in force, or ended within the grace.
-  bool calm() const { return in_force_ == 0 && now_ >= calm_from_; }
+  bool calm() const { return in_force_ == 0 && now_ >= calm_from_ && !undecided_; }
   // The half-width that a host may have beyond the usual.
-  Duration of(NodeId host) const;
+  Duration of(NodeId host, Scope scope = Scope::cluster) const;
   // When its width was last due to be the usual one.
   RunTime informed_at(NodeId host) const { return nodes_[host].informed_at; }
 
@@ -46,6 +46,7 @@ class Leeway : public Audience {
     bool seated = true;
     bool has_time = true;
     bool blank = false;  // it lost the time, and hasn't been informed since
+    bool lied = false;   // ever
     RunTime joined_at = -kEndOfTime;
     RunTime sound_since = -kEndOfTime;  // present, with its memory and clocks undisturbed
     RunTime informed_at{};              // when its width was last due to be the usual one
@@ -70,6 +71,7 @@ class Leeway : public Audience {
   Duration save_takes() const;  // on a majority; 0 if they are quick
   void follow_site(SiteIndex site, RunTime last_frame);
   void heal(Duration step);
+  Duration usual_width() const { return scenario_->expect.final_half_width.value_or(0ns); }
   Duration drift_over(Duration time) const;
   // How long before the outage the nodes that can give the time back had last been informed.
   Duration staleness() const;
@@ -81,8 +83,12 @@ class Leeway : public Audience {
       borrowed_;  // by site: what the present loss of its time has cost
   // By site: it has always had an anchor with the time, so no other site's loss reaches its hosts.
   std::vector<bool> self_reliant_;
-  size_t servers_ = 0;  // they come first
-  bool noisy_ = false;  // some link has heavy loss or jitter
+  // By site: what its narrower scopes owe, beyond the cluster's, for having lost their own time.
+  std::vector<Duration> scope_residue_;
+  Duration region_residue_{};              // the same, for a change of regions
+  std::vector<RunTime> site_informed_at_;  // the latest of its members'
+  size_t servers_ = 0;                     // they come first
+  bool noisy_ = false;                     // some link has heavy loss or jitter
 
   RunTime now_{};
   int in_force_ = 0;        // faults
@@ -102,6 +108,7 @@ class Leeway : public Audience {
   bool frames_lost_ = false;       // in this outage
   bool horizon_unknown_ = false;   // in this outage: no disk that saved it is left
   bool anchors_anywhere_ = false;  // ever, and not only in `anchor_sites`
+  bool undecided_ = false;         // two servers disagreed, with no third to say which is the liar
   bool era_due_ = false;
   bool hosts_declared_gone_ = false;
   Duration residue_{};         // width that only the slew can take away

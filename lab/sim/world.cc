@@ -88,11 +88,15 @@ std::vector<Address> World::seeds_for(SiteIndex site) const {
   return seeds;
 }
 
-// No peer can see an error smaller than its own exchange, so that much of a wild server's may show
-// in other servers' spans, and stay there. It must never show in a host's.
+// No node ever rests on one server's word, so a liar's spans bind nobody, not even its earlier
+// ones.
 void World::on_situation(const Situation& situation) {
-  server_was_wild_ |= std::ranges::any_of(
-      situation.nodes, [](const NodeSituation& node) { return node.wild && !node.host; });
+  for (NodeId id = 0; id < nodes.size() && !nodes[id].is_host(); ++id) {
+    if (!situation.nodes[id].wild || !liars_.insert(id).second) continue;
+    for (auto& checks : rate_checks_.all) {
+      for (auto& [scope_id, check] : checks) check.forget(id);
+    }
+  }
   judge.on_situation(run_time(), situation);
   leeway.on_situation(run_time(), situation);
 }
@@ -116,9 +120,9 @@ bool World::owes(NodeId host, Scope scope) const {
 }
 
 void World::on_served(NodeId node, const Timescale& timescale, const Span& span) {
-  if (server_was_wild_ && !nodes[node].is_host()) return;
-  const auto conflict = rate_checks_[timescale.scope][timescale.id].add(timescale.era, now(),
-                                                                        span.padded(margin_), node);
+  if (liars_.contains(node)) return;
+  const auto conflict = rate_checks_[timescale.scope][timescale.id].add(
+      timescale.era, now(), span.padded(margin_), node, !nodes[node].is_host());
   if (!conflict) return;
   if (std::exchange(worst_excess, std::max(worst_excess, conflict->excess)) > 0ns) return;
   const std::string text = fmt::format(

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string_view>
 
 #include "judge/judge.h"
@@ -93,7 +94,7 @@ class World {
   std::vector<Placement> placements_;
   PerScope<std::map<ScopeId, RateCheck>> rate_checks_;
   Duration margin_;
-  bool server_was_wild_ = false;
+  std::set<NodeId> liars_;  // servers whose clocks have all gone wrong
 };
 
 }  // namespace sc::lab

@@ -98,6 +98,20 @@ TEST(Disk, KeepsWhatWasSavedUnlessItsFateSaysOtherwise) {
   EXPECT_GT(found_after(DiskFate::corrupt, false).size(), 8U);
 }
 
+TEST(RateCheck, ForgetsALiarsSpansAndNoOthers) {
+  const Era era{1, 100, 150, 250ms};
+  const ClusterTime start{1'800'000'000s};
+  RateCheck check;
+  EXPECT_FALSE(check.add(era, 0s, {start, start + 3ms}, 1));
+  EXPECT_FALSE(check.add(era, 0s, {start, start + 2ms}, 2, true));
+  EXPECT_FALSE(check.add(era, 0s, {start, start + 1ms}, 3, true));
+  for (const NodeId tightest : {3, 2, 1, 1}) {
+    const auto conflict = check.add(era, 0s, {start + 4ms, start + 5ms}, 4);
+    EXPECT_EQ(conflict.value_or(RateCheck::Conflict{}).other, tightest);
+    check.forget(tightest);
+  }
+}
+
 TEST(RateCheck, CatchesSpansThatKeepOrderButNeedAnImpossibleRate) {
   const Era era{1, 100, 150, 250ms};  // cluster time gains 250,015 ns a second at most
   const auto after_a_second = [&](Duration gain, const Era& of) {
