@@ -23,12 +23,15 @@ Result<Fd> lock_data(const Path& folder) {
   return lock;
 }
 
-// Resumes the last process's oscillator. A memo of another boot is cleared.
+// Resumes the last process's oscillator. A memo of another boot is cleared, and so is one from
+// before a restore or a migration.
 Result<Clock> open_clock(const ServerConfig& config, std::optional<Memo>& memo) {
   const ClockOptions options{.software_clock = config.software_clock, .vmclock = config.vmclock};
   if (memo) {
     auto clock = Clock::open(options, memo->baseline);
-    if (!clock || clock->boot() == memo->boot || planted("note-of-another-boot")) return clock;
+    if (!clock || planted("note-of-another-boot")) return clock;
+    const bool restored = clock->baseline().reading.markers.vm != memo->baseline.reading.markers.vm;
+    if (clock->boot() == memo->boot && !restored) return clock;
     memo.reset();
   }
   return Clock::open(options);

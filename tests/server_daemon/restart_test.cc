@@ -168,8 +168,8 @@ TEST_F(AnnouncedRestore, LosesNoChangeThatTheServerHadAcknowledged) {
   const Epoch epoch = view().epoch();
 
   for (const size_t server : {0, 1}) rig->kill(server);
-  std::filesystem::copy(snapshot / "notes", rig->notes(0),
-                        std::filesystem::copy_options::overwrite_existing);
+  remove_all(rig->notes(0));
+  std::filesystem::copy(snapshot / "notes", rig->notes(0));
   must(replace_file(rig->state(0), as_bytes(disk), Sync::none));
   announce(0);
   for (const size_t server : {0, 2}) rig->start(server);
