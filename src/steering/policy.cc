@@ -14,6 +14,7 @@ using Group = std::vector<Candidate>;
 
 constexpr Duration kNearlyNarrowest = 200us;
 constexpr Duration kFullLeanAt = 4ms;
+constexpr Duration kOrdinaryJitter = 50us;
 
 template <class T>
 T median(std::vector<T> values) {
@@ -44,7 +45,7 @@ bool straggles(size_t one, const Group& group, const std::vector<Duration>& mean
   size_t quicker = 0;
   for (size_t peer = 0; peer < group.size(); ++peer) {
     if (group[peer].report->site == group[one].report->site &&
-        mean_trip[peer] + mean_trip[peer] / 16 < mean_trip[one])
+        mean_trip[peer] + mean_trip[peer] / 16 + kOrdinaryJitter < mean_trip[one])
       ++quicker;
   }
   return quicker >= 2;
