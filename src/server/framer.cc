@@ -60,7 +60,7 @@ Evidence Framer::weigh(const Frame& last, const std::vector<Report>& reports, Ma
   Evidence evidence(last, reports, topology_, !floors_disproved_);
   if (floors_disproved_ || liars_explain(evidence)) return evidence;
   Evidence plain(last, reports, topology_, false);
-  if (!liars_explain(plain)) return evidence;
+  if (!liars_explain(plain)) return plain;
   floors_disproved_ = true;
   out.alarm(
       "messages between sites were faster than the floors allow; steering goes on without floors "
@@ -100,9 +100,9 @@ std::optional<Framer::Proposal> Framer::build(const Frame& last,
                                               const std::vector<ProbeReply>& replies,
                                               const std::vector<ServerId>& anchors,
                                               const Quorum& quorum, LocalTime now, Mail& out) {
-  if (std::exchange(roster_, quorum.roster()) != quorum.roster()) {
+  if (const auto before = std::exchange(roster_, quorum.roster()); before != roster_) {
     topology_ = Topology(*roster_);
-    floors_disproved_ = false;
+    floors_disproved_ &= before && before->settings == roster_->settings;
   }
   if (!quorum.payload_incomplete())
     saved_horizon_.observe(last, quorum.payload_saved(), roster_->settings.frame_period, now);

@@ -34,7 +34,7 @@ class Framer {
   SavedHorizon saved_horizon_;
   std::shared_ptr<const Roster> roster_;
   Topology topology_;
-  bool floors_disproved_ = false;  // in that roster
+  bool floors_disproved_ = false;  // in that roster's settings
   bool repeated_ = false;          // the last frame, after a gap
   std::optional<LocalTime> founding_since_;
 };

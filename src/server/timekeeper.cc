@@ -17,7 +17,7 @@ constexpr Duration kHandbackFrom = 150ms;
 constexpr Duration kSearchFor = 5s;
 // Wider than its site's pins by this much, a new oscillator's span is worth a search.
 constexpr Duration kNeedlessWidth = 500us;
-// A server with no time settles for one witness once it has looked this long for a second, among
+// A server that lacks time settles for one witness once it has looked this long for a second, among
 // servers and hosts. If no second clock has the time, nothing could ever outvote the first.
 constexpr Duration kLoneWitnessAfter = 2s;
 constexpr Duration kShakenFor = 3s;
@@ -221,7 +221,7 @@ void Timekeeper::on_message(ServerId from, const PollReply& reply, LocalTime rec
 Duration Timekeeper::floor_to(SiteId site, const Link& exchange, Mail& out) {
   if (site == site_ || has(disproved_floors_, site)) return 0ns;
   const Duration floor = topology_.floor(site_, site);
-  if (exchange.round_trip(rates_) + kContradictionTolerance >= 2 * floor) return floor;
+  if (!exchange.beats(floor, rates_)) return floor;
   disproved_floors_.push_back(site);
   for (const Scope scope : kScopes) peers_.forget_times(scope);
   out.alarm("a round trip to another site was shorter than its floor allows; correct the floor");
@@ -238,9 +238,12 @@ void Timekeeper::learn_from(SiteId site, const PeerAnswer& given) {
   };
   auto agreed = borne_out_by(topology_.witnesses_needed(site));
   auto& offered_since = offered_since_[given.scope];
-  if (readable(given.scope)) {
+  const auto lone = borne_out_by(1);
+  // A span that is only too wide is no reason to take one server's word over another's.
+  const bool only_hope = readable(given.scope) ? site == site_ && !agreed : !is_readable(agreed);
+  if (!lacks_time(given.scope)) {
     offered_since.reset();
-  } else if (const auto lone = borne_out_by(1); is_readable(lone) && !is_readable(agreed)) {
+  } else if (only_hope && is_readable(lone)) {
     offered_since = offered_since.value_or(ticks());
     if (ticks() - *offered_since >= kLoneWitnessAfter) agreed = lone;
   }

@@ -1,7 +1,6 @@
 #include "steering/evidence.h"
 
 #include <algorithm>
-#include <set>
 
 #include "base/check.h"
 
@@ -42,7 +41,11 @@ Evidence::Evidence(const Frame& last, std::vector<Report> reports, const Topolog
     for (const Link& link : reports_[a].links) {
       const size_t b = node_of(link.peer);
       if (b == nodes_.size() || b == a) continue;
-      const Duration floor = with_floors ? topology.floor(nodes_[a].site, nodes_[b].site) : 0ns;
+      Duration floor = with_floors ? topology.floor(nodes_[a].site, nodes_[b].site) : 0ns;
+      if (link.beats(floor, rates_)) {
+        too_quick_.insert(std::minmax(a, b));
+        floor = 0ns;
+      }
       raise(a, b, link.out.least_gap(nodes_[a].at.ticks, nodes_[b].at.ticks, rates_) + floor);
       raise(b, a, link.back.least_gap(nodes_[b].at.ticks, nodes_[a].at.ticks, rates_) + floor);
     }
@@ -114,8 +117,9 @@ Elapsed Evidence::since(const Row& row, size_t to) const {
 }
 
 bool Evidence::contradict(size_t a, size_t b) const {
-  return gap(a, b) != kUnknown && gap(b, a) != kUnknown &&
-         gap(a, b) + gap(b, a) > kContradictionTolerance;
+  return too_quick_.contains(std::minmax(a, b)) ||
+         (gap(a, b) != kUnknown && gap(b, a) != kUnknown &&
+          gap(a, b) + gap(b, a) > kContradictionTolerance);
 }
 
 }  // namespace sc

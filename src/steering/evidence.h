@@ -6,6 +6,7 @@
 // site. So it rests on a direct link, or on the second-best chain through one site's servers.
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "steering/frame.h"
@@ -63,7 +64,8 @@ class Evidence {
   Elapsed between(size_t from, size_t to) const { return from_node(from, 0ns, to); }
   // From the instant of a row of the last frame to that of a report.
   Elapsed since(const Row& row, size_t to) const;
-  // Whether messages put each of two reports after the other, which proves one of them unsound.
+  // Whether messages put each of two reports after the other, or beat their floor. Then one of the
+  // two is unsound, or a floor is wrong.
   bool contradict(size_t a, size_t b) const;
 
  private:
@@ -84,6 +86,7 @@ class Evidence {
   const Topology* topology_;
   std::vector<Node> nodes_;     // the reports' first, in their order
   std::vector<Duration> gaps_;  // lower bounds on the real time from one node to another
+  std::set<std::pair<size_t, size_t>> too_quick_;  // their link beat its floor, so it goes without
 };
 
 }  // namespace sc

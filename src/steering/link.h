@@ -37,6 +37,10 @@ struct Link {
 
   // An upper bound on the two messages' time in flight.
   Duration round_trip(const Rates& rates) const;
+  // Whether the two took less than a least one-way delay allows.
+  bool beats(Duration floor, const Rates& rates) const {
+    return floor > 0ns && round_trip(rates) + kContradictionTolerance < 2 * floor;
+  }
   // True if no two oscillators within the drift bound can have produced both.
   bool contradicts(const Link& other, const Rates& rates) const;
   // Keeps the better message of each direction.
