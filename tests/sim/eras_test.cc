@@ -67,9 +67,9 @@ TEST(Eras, TheWaitSurvivesTakeovers) {
 
 TEST(Eras, AWildSteererDoesNotShortenTheWait) {
   EXPECT_THAT(failures(40, R"(
-    {at_s = 1, do = 'isolate', target = 'site:b', for_s = 30},
-    {at_s = 2, do = 'kill', target = 'site:a', reboot = true, for_s = 1},
-    {at_s = 5, do = 'drift', target = 'steerer', ppm = 1000000, for_s = 8})",
+    {at_s = 2, do = 'isolate', target = 'site:b', for_s = 30},
+    {at_s = 2, do = 'kill', target = 'site:a', reboot = true, for_s = 0.1},
+    {at_s = 3, do = 'drift', target = 'steerer', ppm = 1000000, for_s = 10})",
                        "max_stall_s = 23"),
               IsEmpty());
 }
