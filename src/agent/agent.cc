@@ -1,11 +1,12 @@
 #include "agent/agent.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "agent/budget.h"
-#include "agent/finder.h"
 #include "agent/keeper.h"
+#include "sync/finder.h"
 
 namespace sc {
 namespace {
@@ -20,7 +21,10 @@ constexpr uint32_t kRoundsUntilLost = 8;
 constexpr Duration kColdMemory = 5s;
 // A first span has no older edges to fall back on. So unless the hop is short anyway, a cold host
 // sends a few more requests at once.
-constexpr uint8_t kColdBurst = 7;
+constexpr uint8_t kColdBurst = 5;  // waves
+// Where packets are usually late by more than this many periods' drift, luck counts for more than
+// age.
+constexpr int kJitteryDrifts = 2;
 constexpr Duration kShortHop = 100us;
 // So many servers failing in one round is more than lost packets, and the host asks all the rest.
 constexpr size_t kFailuresToSweep = 4;
@@ -49,19 +53,20 @@ class Agent::Parts {
   Duration poll() const;
   Duration steady_period();
   Duration period();
-  Duration half_width() const;
+  Duration half_width(Scope scope = Scope::cluster) const;
   Duration excess() const;
+  Duration drift() const { return keeper_.rates().cluster_per_tick.most(poll()) - poll() + 1ns; }
   bool jittery() const {
-    return keeper_.calm() && budget_.jittery(2 * keeper_.rates().parting(poll()));
+    return keeper_.calm() && usual_lateness(finder_.active()) > kJitteryDrifts * drift();
   }
   void start_round(Outbox& out);
   void open_round(Pool& pool, Outbox& out);
   void ask(Source& source, Listing listing, Outbox& out);
   void send(const Inquiry& inquiry, Source* source, Outbox& out);
   void receive(HostReply reply, LocalTime received, Outbox& out);
-  void hand_back(ServerId rebooted, Outbox& out);
-  void hear(Pool& pool, Source& source, const HostReply& reply, LocalTime received);
-  void count_answers(Pool& pool, const Source& newest);
+  void hand_back(const Source& rebooted, Outbox& out);
+  void count_answers(Source& newest, const HostReply& reply);
+  void forget_earlier_rounds();
   void trust_alone(const Source& source);
   void mark(AgentState state);
   size_t answers_wanted() const;
@@ -72,7 +77,6 @@ class Agent::Parts {
   std::shared_ptr<const AgentSetup> setup_;
   Random random_;
   uint64_t host_;
-  Trust trust_;
   Finder finder_;
   Keeper keeper_;
   Budget budget_;
@@ -80,12 +84,13 @@ class Agent::Parts {
   std::optional<HostCard> card_;
   Outage outage_;
   LocalTime outage_heard_;
-  Instant now_;  // of the last event
+  Instant now_;      // of the last event
+  LocalTime began_;  // the last round
   LocalTime next_round_;
   LocalTime deadline_ = kNever;  // for the replies that the round still needs
   AgentState state_ = AgentState::searching;
   Tally tally_ = Tally::too_few;
-  uint8_t burst_ = 0;      // requests left in a cold start
+  uint8_t burst_ = 0;      // waves of requests left in a cold start
   bool single_ = false;    // this round has left out its second request
   bool settled_ = false;   // this round has had its effect on the state
   bool in_phase_ = false;  // rounds no longer start when those of hosts started alongside do
@@ -124,7 +129,7 @@ Duration Agent::Parts::steady_period() {
   if (!std::exchange(in_phase_, true))
     return pool.timeout() + scaled(paced - pool.timeout(), random_.fraction());
   // A change of pace bunches hosts together, and it takes more jitter to spread them again.
-  const Duration spread = scaled(own, 2 * kJitter) + std::min(paced - own, paced / 4);
+  const Duration spread = scaled(own, 1.25 * kJitter) + std::min(paced - own, paced / 4);
   return paced + scaled(own, kJitter) - scaled(spread, random_.fraction());
 }
 
@@ -142,14 +147,15 @@ Duration Agent::Parts::period() {
   return scaled(std::min(wait, longest), 1 - random_.fraction() / 4);
 }
 
-Duration Agent::Parts::half_width() const {
-  const auto& held = keeper_.held();
+Duration Agent::Parts::half_width(Scope scope) const {
+  const auto& held = keeper_.held(scope);
   return held ? held->at(now_.ticks, keeper_.rates()).half_width() : kLargestDuration;
 }
 
 Duration Agent::Parts::excess() const {
   const Pool& pool = finder_.active();
-  return half_width() - pool.best_half_width(now_.ticks) + trust_.floor(pool.floor(), now_.ticks);
+  return half_width() - best_half_width(pool, now_.ticks - 4 * poll()) +
+         finder_.trust().floor(pool.floor(), now_.ticks);
 }
 
 void Agent::Parts::start_round(Outbox& out) {
@@ -163,21 +169,19 @@ void Agent::Parts::start_round(Outbox& out) {
   tally_ = Tally::too_few;
   settled_ = single_ = false;
   keeper_.begin_round();
-  if (half_width() > keeper_.era().refuse) trust_.expire(now_.ticks, kColdMemory);
+  if (half_width() > keeper_.era().refuse) finder_.trust().expire(now_.ticks, kColdMemory);
 
-  for (const Inquiry& inquiry : finder_.turn_round(setup_->seeds, now_.ticks, poll(), random_))
+  for (const Inquiry& inquiry : finder_.turn_round(setup_->seeds, now_.ticks, poll(), random_)) {
     send(inquiry, nullptr, out);
-  for (const Inquiry& inquiry : trust_.inquiries(now_.ticks, random_)) {
-    send(inquiry, nullptr, out);
-    if (keeper_.held()) budget_.spend();
+    if (state_ == AgentState::synced) budget_.spend();
   }
   Pool& pool = finder_.active();
-  if (!trust_.ready() && !pool.empty()) {
+  if (!finder_.trust().ready() && !pool.empty()) {
     next_round_ = now_.ticks + kSeedsRetry;
     return;
   }
-  next_round_ = now_.ticks + scaled(period(), budget_.begin_round(pool.pace() > 0ns));
-
+  const double polls = 1.0 * (now_.ticks - std::exchange(began_, now_.ticks)) / poll();
+  next_round_ = now_.ticks + scaled(period(), budget_.begin_round(polls, pool.pace() > 0ns));
   if (!pool.empty()) open_round(pool, out);
   for (int probes = finder_.home().lean_rounds() > 0 ? 2 : 1; probes > 0 && finder_.probes_home();
        --probes) {
@@ -192,14 +196,15 @@ void Agent::Parts::open_round(Pool& pool, Outbox& out) {
   Source* idle = pool.visit(counts_.rounds + host_);
   const bool steady = pool.untroubled() && state_ == AgentState::synced && keeper_.calm() &&
                       4 * poll() <= BestEdges::kMemory;
-  single_ = steady && (pool.congested() || (jittery() && budget_.can_spare(excess())));
+  single_ = steady && (congested(pool) || (jittery() && budget_.can_spare(excess())));
   for (size_t nth = 0; nth < (single_ ? 1 : 2); ++nth) {
     Source* source = single_ || (steady && jittery()) ? pool.next_in_turn() : pool.next(false);
     if (source != nullptr) ask(*source, finder_.listing_for(nth), out);
+    budget_.spend();
   }
-  if (single_) budget_.save();
-  if (idle != nullptr && !idle->asked &&
-      (idle->misses + idle->troubled == 0 ? budget_.spend() : budget_.buy_follow_up())) {
+  const bool fault = idle != nullptr && (idle->misses > 0 || idle->troubled);
+  if (idle != nullptr && !idle->asked && (!fault || budget_.buy_follow_up())) {
+    if (!fault) budget_.spend();
     ask(*idle, Listing::none, out);
     idle->visited = true;
   }
@@ -207,19 +212,12 @@ void Agent::Parts::open_round(Pool& pool, Outbox& out) {
 }
 
 void Agent::Parts::ask(Source& source, Listing listing, Outbox& out) {
-  source.nonce = random_() | 1;
-  source.sent = now_.ticks;
-  source.asked = true;
-  send({source.server.address, source.nonce, listing}, &source, out);
+  send({source.server.address, source.ask(now_.ticks, random_()), listing}, &source, out);
 }
 
 void Agent::Parts::send(const Inquiry& inquiry, Source* source, Outbox& out) {
-  HostRequest request{.nonce = inquiry.nonce,
-                      .host = host_,
-                      .site = setup_->site,
-                      .listing = inquiry.listing,
-                      .draw = finder_.draw(),
-                      .heard = trust_.memory().heard};
+  HostRequest request = finder_.request(inquiry);
+  request.host = host_;
   const auto times = keeper_.times(finder_.home().awaiting(inquiry.nonce) != nullptr);
   for (const Scope scope : kScopes) {
     const auto& [id, held] = times[scope];
@@ -242,51 +240,32 @@ void Agent::Parts::send(const Inquiry& inquiry, Source* source, Outbox& out) {
 }
 
 void Agent::Parts::receive(HostReply reply, LocalTime received, Outbox& out) {
-  Pool& pool = finder_.home().awaiting(reply.nonce) != nullptr ? finder_.home() : finder_.active();
-  Source* source = pool.awaiting(reply.nonce);
-  if (source == nullptr && planted("no-nonce-check")) {
-    for (Source& other : pool.sources()) source = other.server.id == reply.server ? &other : source;
-  }
-  const bool was_ready = trust_.ready();
-  if (source == nullptr && !finder_.inquired(reply.nonce) && !trust_.take_inquiry(reply.nonce)) {
-    ++counts_.stale;
-    return;
-  }
-  ++counts_.replies;
+  const auto heard = finder_.hear(reply, received, setup_->seeds);
+  ++(heard ? counts_.replies : counts_.stale);
+  if (!heard) return;
   if (state_ == AgentState::searching) state_ = AgentState::waiting;
-  const uint32_t revision = trust_.revision();
-  const Verdict verdict = trust_.admit(reply, source != nullptr ? source->server.id : 0, received);
-  if (source != nullptr && trust_.disproves(pool.floor(), received - source->sent, received))
-    keeper_.distrust_floor(pool.floor(), counts_);
-  if (trust_.revision() != revision) {
-    finder_.drop_samples(/*keep_fresh=*/false);
-    keeper_.forget_edges();
-    if (!settled_) tally_ = Tally::too_few;
-  }
-  if (trust_.era().id != keeper_.era().id) {
-    keeper_.enter(trust_.era());
+  outage_ = reply.outage;
+  outage_heard_ = received;
+  if (heard->floor_disproved) keeper_.distrust_floor(finder_.active().floor(), counts_);
+  if (heard->revised) keeper_.forget_edges();
+  if (heard->listed) keeper_.set_scopes(finder_.directory().scopes(setup_->site));
+  if (finder_.trust().era().id != keeper_.era().id) {
+    keeper_.enter(finder_.trust().era());
     tally_ = Tally::too_few;
     state_ = AgentState::waiting;
   }
-  outage_ = reply.outage;
-  outage_heard_ = received;
-  bool home_is_back = false;
-  ServerId rebooted = 0;
-  if (source != nullptr) {
-    source->verdict = verdict;
-    hear(pool, *source, reply, received);
+  if (Source* source = heard->source) {
+    if (source->rebooted) keeper_.forget_edges(source->server.id);
+    source->accompanied |= keeper_.contested(received);
+    if (heard->usable) count_answers(*source, reply);
     if (source->rebooted && !source->fresh && source->replied.oscillator != 0)
-      rebooted = reply.server;
-    home_is_back = source->fresh && &pool != &finder_.active() && !pool.stuck_with(*source);
+      hand_back(*source, out);
   }
-  if (reply.directory) reply.directory->floor = trust_.floor(reply.directory->floor, received);
-  const auto found = finder_.on_reply(reply, source != nullptr ? &pool : nullptr, received);
-  if (found != Finder::Found::nothing && reply.directory) {
-    keeper_.set_scopes(reply.directory->scopes(setup_->site));
-    if (reply.directory->site == setup_->site) trust_.compare(*reply.directory, setup_->seeds);
+  if (heard->needy) {
+    Source far{.heard = received, .replied = reply.replied, .carded = received};
+    send({*heard->needy, random_() | 1, Listing::none}, &far, out);
   }
-  if (rebooted != 0) hand_back(rebooted, out);
-  if (found == Finder::Found::servers || home_is_back || (trust_.ready() && !was_ready)) {
+  if (heard->restart) {
     start_round(out);
   } else if (deadline_ != kNever) {
     pursue(false, out);
@@ -295,38 +274,25 @@ void Agent::Parts::receive(HostReply reply, LocalTime received, Outbox& out) {
 
 // A server that is back without time can use the host's only with an echo of its own reply. The
 // anchors have likely rebooted with it, and start narrow only if all get their time together.
-void Agent::Parts::hand_back(ServerId rebooted, Outbox& out) {
+void Agent::Parts::hand_back(const Source& rebooted, Outbox& out) {
   if (!keeper_.held()) return;
   for (Source& source : finder_.home().sources()) {
-    if (source.server.id == rebooted || (source.server.anchor && !source.asked))
+    if (&source == &rebooted || (source.server.anchor && !source.asked))
       ask(source, Listing::none, out);
   }
   next_round_ = std::min(next_round_, now_.ticks + poll());
 }
 
-void Agent::Parts::hear(Pool& pool, Source& source, const HostReply& reply, LocalTime received) {
-  source.nonce = 0;
-  source.slow = received - source.sent > pool.timeout();
-  pool.time_reply(received - source.sent);
-  // A stray's emptied reply leaves nothing to echo, so it can't be handed the time.
-  const Instant replied = reply.server == source.server.id ? reply.replied : Instant{};
-  source.rebooted = std::exchange(source.replied, replied).oscillator != replied.oscillator;
-  if (source.rebooted) keeper_.forget_edges(source.server.id);
-  source.heard = received;
-  source.pace_us = reply.pace_us;
-  source.accompanied = reply.accompanied || keeper_.contested(received);
-  source.troubled =
-      reply.outage.cause != Outage::Cause::none || source.verdict == Verdict::not_member;
-  if (source.verdict == Verdict::used &&
-      !keeper_.sample(source, reply, trust_.floor(pool.floor(), received), pool.distance()))
-    source.verdict = Verdict::impossible;
-  source.fresh = source.verdict == Verdict::used;
-  if (!source.fresh) source.samples.reset();
-  if (source.fresh && &pool == &finder_.active()) count_answers(pool, source);
-}
-
-void Agent::Parts::count_answers(Pool& pool, const Source& newest) {
+void Agent::Parts::count_answers(Source& newest, const HostReply& reply) {
+  Pool& pool = finder_.active();
   if (finder_.is_away()) keeper_.set_away(true);
+  if (!keeper_.sample(newest, reply, finder_.trust().floor(pool.floor(), newest.heard),
+                      pool.distance())) {
+    newest.verdict = Verdict::impossible;
+    newest.fresh = false;
+    newest.samples.reset();
+    return;
+  }
   if (!keeper_.held() && deadline_ != kNever) burst_ = kColdBurst;
   tally_ = keeper_.tally(pool.sources(), counts_);
   // Before it doubts itself on one server's word, the host tries the silent ones once more.
@@ -343,7 +309,15 @@ void Agent::Parts::count_answers(Pool& pool, const Source& newest) {
     if (tally_ == Tally::too_few && single_ && sound) tally_ = Tally::agreed;
     if (tally_ != Tally::too_few) mark(AgentState::synced);
   }
-  if (keeper_.jumped()) finder_.drop_samples(/*keep_fresh=*/true);
+  if (keeper_.jumped()) forget_earlier_rounds();
+}
+
+// They may lie on the other side of a jump.
+void Agent::Parts::forget_earlier_rounds() {
+  finder_.drop_samples(/*keep_fresh=*/true);
+  for (const Source& source : finder_.active().sources()) {
+    if (source.samples) source.samples->watch.dismiss();
+  }
 }
 
 void Agent::Parts::trust_alone(const Source& source) {
@@ -354,7 +328,7 @@ void Agent::Parts::trust_alone(const Source& source) {
 
 void Agent::Parts::mark(AgentState state) {
   if (state == AgentState::no_majority) {
-    finder_.drop_samples(/*keep_fresh=*/true);
+    forget_earlier_rounds();
   } else {
     counts_.syncs += settled_ ? 0 : 1;
     keeper_.set_away(finder_.is_away());
@@ -398,13 +372,17 @@ void Agent::Parts::pursue(bool timed_out, Outbox& out) {
   if (expected < wanted && tally_ == Tally::too_few &&
       (pool.failures() >= kFailuresToSweep || search)) {
     while (Source* source = pool.next(false)) {
-      budget_.owe_follow_up();
+      budget_.buy_follow_up(/*must=*/true);
       follow_up(*source);
     }
   }
-  if (expected == 0 && tally_ == Tally::agreed) {
-    Source* source = burst_ > 0 || jittery() ? pool.next_in_turn() : pool.next(false);
-    if (source != nullptr && wants_extra()) follow_up(*source);
+  if (expected == 0 && tally_ == Tally::agreed && wants_extra()) {
+    do {
+      Source* source = burst_ > 0 || jittery() ? pool.next_in_turn() : pool.next(false);
+      if (source == nullptr) break;
+      if (burst_ == 0) budget_.spend();
+      follow_up(*source);
+    } while (burst_ > 0);
   }
   if (expected == 0) end_pursuit();
 }
@@ -412,10 +390,11 @@ void Agent::Parts::pursue(bool timed_out, Outbox& out) {
 // Whether one more answer is worth asking for, only to narrow the span.
 bool Agent::Parts::wants_extra() {
   const Pool& pool = finder_.active();
-  if (pool.pace() > 0ns || pool.congested()) return false;
-  if (burst_ == 0) return budget_.buy_extra(excess());
-  budget_.calibrate(excess());
-  return keeper_.width().cluster().hop > kShortHop && --burst_ > 0;
+  if (pool.pace() > 0ns || congested(pool)) return false;
+  if (burst_ == 0) return budget_.affords_extra(excess());
+  budget_.calibrate(usual_lateness(pool), drift());
+  return --burst_ > 0 && keeper_.width().cluster().hop > kShortHop &&
+         (burst_ >= kColdBurst - 2 || usual_lateness(pool) > drift());
 }
 
 // Replies that come later in the round still count.
@@ -429,7 +408,11 @@ void Agent::Parts::end_pursuit() {
   const Tally tally = tally_;
   if (tally == Tally::split || tally == Tally::disputed) tally_ = Tally::too_few;
   if (tally == Tally::agreed) {
-    budget_.end_round(excess());
+    const double sooner = budget_.end_round(
+        half_width(keeper_.held(Scope::site) && !finder_.is_away() ? Scope::site : Scope::cluster),
+        excess(), drift());
+    if (!jittery() && keeper_.calm() && pool.pace() == 0ns)
+      next_round_ -= scaled(next_round_ - began_, sooner);
   } else if (tally == Tally::split) {
     mark(keeper_.break_tie(pool.sources(), counts_) ? AgentState::unmasked
                                                     : AgentState::no_majority);
@@ -461,7 +444,7 @@ void Agent::resume(const Published& left) {
       left.times.cluster().estimate && std::ranges::all_of(left.times.all, sound)) {
     parts_->keeper_.resume(left);
   }
-  parts_->trust_.resume(left.memory, parts_->keeper_.era(), now.ticks);
+  parts_->finder_.trust().resume(left.memory, parts_->keeper_.era(), now.ticks);
 }
 
 void Agent::set_setup(std::shared_ptr<const AgentSetup> setup) {
@@ -518,9 +501,9 @@ bool Agent::lost() const { return parts_->finder_.fruitless_rounds() >= kRoundsU
 Published Agent::published() const {
   const Parts& parts = *parts_;
   Published page{parts.keeper_.era(), parts.now_.oscillator, parts.keeper_.times(),
-                 parts.trust_.memory()};
-  // A late packet would make the first span unhealthy, and the next answer is about to mend it.
-  if (parts.burst_ > 0 && parts.half_width() > kPromisedHalfWidth) {
+                 parts.finder_.trust().memory()};
+  // One late packet can spoil a first span, and the next answers are about to mend it.
+  if (parts.burst_ > 0) {
     for (HeldTime& time : page.times.all) time.estimate.reset();
   }
   return page;
@@ -541,11 +524,22 @@ AgentReport Agent::report() const {
                      .doubt = parts_->keeper_.doubt(),
                      .counts = parts_->counts_};
   const bool round_over = parts_->deadline_ == kNever;
-  const std::span slots{report.sources.data(), report.sources.size()};
-  const size_t filled =
-      finder.home().describe(slots.first(finder.is_away() ? slots.size() / 2 : slots.size()),
-                             round_over && !finder.is_away(), false);
-  finder.away().describe(slots.subspan(filled), round_over, true);
+  size_t filled = 0;
+  for (const Pool* pool : {&finder.home(), &finder.away()}) {
+    const size_t most = report.sources.size() / (finder.is_away() ? 2 : 1);
+    for (const Source& source : pool->sources() | std::views::take(most)) {
+      Verdict verdict =
+          source.verdict == Verdict::used && !source.asked ? Verdict::spare : source.verdict;
+      if (round_over && source.nonce != 0 && !source.visited && pool == &finder.active())
+        verdict = Verdict::silent;
+      if (filled == report.sources.size()) break;
+      report.sources.at(filled++) = {
+          source.server.id,  source.server.address,
+          verdict,           static_cast<uint8_t>(pool == &finder.away()),
+          source.round_trip, source.half_width,
+          source.heard};
+    }
+  }
   return report;
 }
 

@@ -1,77 +1,70 @@
 #pragma once
 
-// How many requests a host may send. A healthy one averages two a round.
+// How many requests a host may send, and when. A healthy one averages two for each poll period.
 //
-// On a jittery path, what an exchange gives is mostly luck. A host whose edges are good leaves out
-// a round's second request, and spends what it has saved when they are bad. That cuts off the tail
-// of its width. Faults have an allowance of their own, so that none adds over a quarter.
+// The width that counts is the worst, so requests go where the span is wider than usual. On a
+// jittery path a host whose edges are good leaves out a round's second request, and sends more when
+// they are bad. On a quiet one it starts the next round sooner. Faults have an allowance of their
+// own, so that none adds more than a quarter.
 
 #include <algorithm>
+#include <cmath>
 
 #include "time/units.h"
 
 namespace sc {
 
+// `excess` is the span's half-width less that of a perfect exchange, and `drift` is what it gains
+// in a poll period.
 class Budget {
  public:
-  // `excess` is always the span's half-width less that of a perfect exchange.
-
-  // Returns the factor by which the round is longer, to pay off a debt.
-  double begin_round(bool servers_busy) {
+  // `polls` have passed since the last round. Returns the factor by which this one is longer.
+  double begin_round(double polls, bool servers_busy) {
     allowance_ = std::min(allowance_ + 0.5, servers_busy ? 1.0 : kFullAllowance);
-    extras_ = 0;
-    const double slowdown = std::max(-savings_ / kMostOwed, 0.0) * kMostSlowdown;
-    savings_ += 2 * slowdown;
-    return 1 + slowdown;
+    savings_ = std::min(savings_ + 2 * std::clamp(polls, 0.0, 1.25), kMostSaved);
+    return 1 + std::max(-savings_ / kMostSaved - 0.25, 0.0) * kMostSlowdown;
   }
-  void end_round(Duration excess) {
-    usual_ += (std::clamp(excess, 0ns, 2 * usual_ + kLeastExcess) - usual_) / 16;
+  // Returns the share of a poll period by which the next round should come sooner.
+  double end_round(Duration half_width, Duration excess, Duration drift) {
+    usual_excess_ +=
+        (std::clamp(excess, 0ns, 2 * usual_excess_ + kLeastExcess) - usual_excess_) / 32;
+    if (usual_width_ == 0ns || std::chrono::abs(half_width - usual_width_) > drift * 3 / 4)
+      usual_width_ = half_width;
+    const double over = 1.0 * (half_width - usual_width_ - kOrdinary) / drift;
+    usual_width_ += (half_width - usual_width_) / (over > 0 ? 16 : 8);
+    return savings_ > -kMostSaved ? std::clamp(over, 0.0, 0.5) : 0;
+  }
+  // What to expect before there is experience. Edges improve until luck and drift balance.
+  void calibrate(Duration lateness, Duration drift) {
+    usual_excess_ =
+        std::chrono::duration_cast<Duration>(0.8 * drift * std::sqrt(1.0 * lateness / drift));
   }
 
-  // Luck counts for more than the `drift` of a round.
-  bool jittery(Duration drift) const { return usual_ > drift; }
-  bool can_spare(Duration excess) const { return excess < threshold(); }
-  void save() { savings_ = std::min(savings_ + 1, kMostSaved); }
-  bool spend() {
-    savings_ = std::max(savings_ - 1, -kMostOwed);
-    return true;
+  // The less there is to spend, the worse a span must be.
+  bool can_spare(Duration excess) const {
+    return excess < std::max(usual_excess_, kLeastExcess) * (1.4 - savings_ / 32);
   }
-  // Pays for a request that would only narrow the span, if it is worth it.
-  bool buy_extra(Duration excess) {
-    if (can_spare(excess) || savings_ < 1 - kMostOwed || ++extras_ > kMostExtras) return false;
-    spend();
-    return true;
-  }
-  // The first answers after a start tell what is usual.
-  void calibrate(Duration excess) { usual_ = std::max(excess, 0ns); }
+  bool affords_extra(Duration excess) const { return !can_spare(excess) && savings_ > -kMostSaved; }
+  void spend() { savings_ = std::max(savings_ - 1, -kMostSaved - 2); }
 
-  // Pays for a request that stands in for one that failed.
-  bool buy_follow_up() {
-    if (allowance_ < 1) return false;
-    allowance_ -= 1;
+  // Pays for a request that stands in for one that failed. One that `must` go is paid for later.
+  bool buy_follow_up(bool must = false) {
+    if (allowance_ < 1 && !must) return false;
+    allowance_ = std::max(allowance_ - 1, -kFullAllowance);
     return true;
   }
-  // A search of all servers can't wait, and is paid for afterwards.
-  void owe_follow_up() { allowance_ = std::max(allowance_ - 1, -kFullAllowance); }
 
  private:
   static constexpr double kFullAllowance = 3;
-  static constexpr double kMostSaved = 16;
-  static constexpr double kMostOwed = 24;
+  static constexpr double kMostSaved = 16;  // or owed
   static constexpr double kMostSlowdown = 0.08;
-  static constexpr int kMostExtras = 8;  // in a round
-  static constexpr Duration kLeastExcess = 15us;
+  static constexpr Duration kOrdinary = 5us;  // widths vary so much anyway
+  static constexpr Duration kLeastExcess = 20us;
 
-  // The less there is to spend, the worse a span must be.
-  Duration threshold() const {
-    return std::max(kLeastExcess,
-                    std::chrono::duration_cast<Duration>(usual_ * (1.15 - savings_ / 48)));
-  }
-
-  Duration usual_{};  // at the end of a round
+  Duration usual_excess_{};  // both at the end of a round
+  Duration usual_width_{};
   double savings_ = 0;
   double allowance_ = kFullAllowance;
-  int extras_ = 0;
 };
 
 }  // namespace sc

@@ -35,7 +35,7 @@ bool Shift::matches(const Shift& other) const {
   return (sudden || apart < kSameRound) && least <= other.most && other.least <= most;
 }
 
-bool CounterWatch::add(const LeadBounds& lead, const Path& path, LocalTime synced,
+bool CounterWatch::add(const LeadBounds& lead, const RoundTrips& path, LocalTime synced,
                        const Rates& rates) {
   lateness_ = path.lateness();
   exchanges_ += bounds_ && exchanges_ < kExchangesToKnowAPath ? 1 : 0;

@@ -8,8 +8,8 @@
 
 #include <optional>
 
-#include "time/path.h"
 #include "time/rates.h"
+#include "time/round_trips.h"
 
 namespace sc {
 
@@ -37,7 +37,7 @@ class CounterWatch {
  public:
   // True if this exchange, the last on `path`, shows a new shift. The host's last sync before this
   // round was at `synced`.
-  bool add(const LeadBounds& lead, const Path& path, LocalTime synced, const Rates& rates);
+  bool add(const LeadBounds& lead, const RoundTrips& path, LocalTime synced, const Rates& rates);
   // The latest, until the host has taken the blame.
   const std::optional<Shift>& shift() const { return shift_; }
   // Whether that needs no second server. Until a path's jitter is known, it can pass for a creep.

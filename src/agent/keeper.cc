@@ -57,7 +57,8 @@ News second_best(std::span<Source> sources, const Rates& rates) {
 }
 
 // `floor` is the link's. One that this very exchange disproves is left out.
-LeadBounds lead_of(const Source& source, Duration round_trip, Duration floor, const Rates& rates) {
+LeadBounds lead_of(const Source& source, Duration floor, const Rates& rates) {
+  const Duration round_trip = source.round_trip;
   const Duration flight = 2 * floor <= round_trip ? floor - counter_drift(floor, rates) : 0ns;
   const Duration least = source.replied.ticks - source.heard;
   const Duration most =
@@ -226,10 +227,10 @@ void Keeper::distrust_floor(Duration floor, AgentCounts& counts) {
 bool Keeper::sample(Source& source, const HostReply& reply, Duration floor, Duration distance) {
   floored_ = floored_ || floor > 0ns;
   if (source.heard < source.sent) return false;
-  if (!source.samples || source.rebooted) source.samples = std::make_unique<Samples>();
-  auto& [news, round_trip, path, watch] = *source.samples;
+  if (!source.samples) source.samples = std::make_shared<Samples>();
+  auto& [news, path, watch, slipped] = *source.samples;
   const auto before = news.cluster().time;
-  round_trip = std::max(source.heard - source.sent - Duration{reply.queued_ns}, 0ns);
+  const Duration round_trip = source.round_trip;
   // A counter that jumps back during an exchange shortens its round trip, and so lowers its upper
   // edge. A shorter round trip therefore counts only from the next round on.
   const Duration usual = path.last() > 0ns ? std::min(distance, path.least()) : distance;
@@ -247,9 +248,9 @@ bool Keeper::sample(Source& source, const HostReply& reply, Duration floor, Dura
     news[scope] = {time, time.span.half_width() - (path.lateness() + luck) / 2, parts};
   }
   const auto& [time, prompt, parts] = news.cluster();
-  source.slipped = before && time && narrowed(*before, *time, rates_).span.half_width() < prompt;
-  source.shifted = watch.add(lead_of(source, round_trip, floor, rates_), path, synced_, rates_) ||
-                   source.shifted;
+  slipped = before && time && narrowed(*before, *time, rates_).span.half_width() < prompt;
+  source.shifted =
+      watch.add(lead_of(source, floor, rates_), path, synced_, rates_) || source.shifted;
   return true;
 }
 
@@ -315,7 +316,7 @@ bool Keeper::add(const Source& source) {
     sound = !result.span.crossed() && result.span.half_width() >= prompt;
     if (sound) kept.hold(result, parts, rates_);
   }
-  return sound && !source.slipped;
+  return sound && !source.samples->slipped;
 }
 
 bool Keeper::fits(const News& news) const {
@@ -363,6 +364,10 @@ Tally Keeper::tally(std::span<Source> sources, AgentCounts& counts) {
   auto voters = sources | std::views::filter(&Source::fresh);
   const auto votes = std::ranges::distance(voters);
   if (votes < 2) return Tally::too_few;
+  if (std::exchange(contested_, false)) {
+    for (Kept& kept : scopes_.all) kept.held = kept.before_outage;
+    probation_ = 0;
+  }
   const News second = second_best(sources, rates_);
   const auto agrees = [&](const Source& source) {
     const auto seconds = [&](const Source& other) {
@@ -384,9 +389,6 @@ Tally Keeper::tally(std::span<Source> sources, AgentCounts& counts) {
       outvote(source, counts);
     }
   }
-  if (std::exchange(contested_, false)) {
-    for (Kept& kept : scopes_.all) kept.held = kept.before_outage;
-  }
   const auto shifted_since = own_shift(sources);
   judge_own_clock(second, jitter, shifted_since, counts);
   take(second);
@@ -397,7 +399,7 @@ Tally Keeper::tally(std::span<Source> sources, AgentCounts& counts) {
 
 bool Keeper::take_unmasked(const Source& source, bool only_member, AgentCounts& counts) {
   const PerScope<Kept> before = scopes_;
-  const auto& [news, round_trip, path, watch] = *source.samples;
+  const auto& [news, path, watch, slipped] = *source.samples;
   const auto& shift = watch.shift();
   const bool shifted = source.shifted && shift && watch.conclusive();
   // Either clock may be the one that jumped, so the window is doubtful in any case.

@@ -10,7 +10,7 @@
 #include <span>
 
 #include "agent/agent.h"
-#include "agent/source.h"
+#include "agent/samples.h"
 #include "time/best_edges.h"
 #include "time/oscillator.h"
 
@@ -29,8 +29,10 @@ class Keeper {
  public:
   const Era& era() const { return era_; }
   const Rates& rates() const { return rates_; }
-  // The cluster's span, without the margin.
-  const std::optional<Estimate>& held() const { return scopes_.cluster().held; }
+  // Without the margin.
+  const std::optional<Estimate>& held(Scope scope = Scope::cluster) const {
+    return scopes_[scope].held;
+  }
   // With `for_home`, the spans from before an outage of the host's site, until that is as narrow
   // again: their old basis lets servers that rebooted regain their width at once.
   PerScope<HeldTime> times(bool for_home = false) const;

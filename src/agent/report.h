@@ -11,6 +11,7 @@
 #include "cluster/status.h"
 #include "sync/verdict.h"
 #include "wire/address.h"
+#include "wire/codec.h"
 #include "wire/keys.h"
 
 namespace sc {
@@ -112,7 +113,7 @@ struct AgentReport {
 
   void fields(auto& visit) {
     visit(state, other_site, poll, width, region, unknown_site, outage, outage_heard, doubt, counts,
-          sources);
+          sources, later());
   }
 };
 

@@ -32,17 +32,19 @@ int converse(RemoteRead& read, const Address& local, const Deadline& deadline) {
   if (!socket) return SPANCLOCK_ERR_SYSTEM;
   ReceiveBuffer buffer(4);
   std::vector<Outgoing> out;
-  read.start(random_u64(), LocalTime{system_clock(CLOCK_BOOTTIME)}, out);
+  const auto now = [] { return LocalTime{system_clock(CLOCK_BOOTTIME)}; };
+  read.start(random_u64(), now(), out);
   for (Deadline silence(read.patience()); !read.result();) {
+    if (!out.empty()) silence = Deadline(read.patience());
     for (const Outgoing& packet : std::exchange(out, {})) socket->send(packet.to, packet.bytes);
     const Duration left = deadline.left();
     wait_readable(socket->fd(), std::max(std::min(left, silence.left()), 0ns));
-    for (const Received& packet : socket->receive(buffer)) read.on_packet(packet.bytes, out);
+    for (const Received& packet : socket->receive(buffer)) read.on_packet(packet.bytes, now(), out);
     if (read.result()) break;
     if (read.lacks_scope()) return SPANCLOCK_ERR_NO_SCOPE;
     if (left <= 0ns) return SPANCLOCK_ERR_TIMEOUT;
-    if (silence.left() > 0ns) continue;
-    read.on_silence(out);
+    if (silence.left() > 0ns || !out.empty()) continue;
+    read.on_silence(now(), out);
     silence = Deadline(read.patience());
   }
   return SPANCLOCK_OK;
@@ -94,7 +96,8 @@ class RemoteReader {
     for (auto& idle : idle_) {
       if (std::unique_ptr<Session> session{idle.exchange(nullptr)}) return session;
     }
-    return std::make_unique<Session>(Session{{{}, id_of(config_.site), seeds_, scope_}});
+    return std::make_unique<Session>(
+        Session{{{}, id_of(config_.site), seeds_, scope_, random_u64()}});
   }
 
   // Keys are loaded again when their file changes, so that they can rotate under a running reader.

@@ -121,7 +121,8 @@ struct HostReply {
   uint32_t anchors = 0;  // a digest of those of the server's site
   ChangeCount changes;
   Offer offer = Offer::no_time;  // in the cluster's scope
-  bool accompanied = false;      // as in Service
+  bool accompanied = false;      // these three as in Service
+  bool wants_handback = false;
   Outage outage;
   uint32_t pace_us = 0;    // if not 0, the server is busy and asks for this long between rounds
   Instant replied;         // no later than the reply left
@@ -131,8 +132,13 @@ struct HostReply {
   std::optional<Directory> directory;
 
   void fields(auto& visit) {
-    visit(nonce, server, roster_version, anchors, changes, offer, accompanied, outage, pace_us,
-          replied, queued_ns, era, times, directory, later());
+    visit(nonce, server, roster_version, anchors, changes, offer, accompanied, wants_handback,
+          outage, pace_us, replied, queued_ns, era, times, directory, later());
+  }
+  // Of the cluster's span that this gives after a whole `round_trip`, but for drift.
+  Duration half_width(Duration round_trip, Duration floor) const {
+    const Answer& answer = times.cluster().answer;
+    return (answer.latest_at_receipt - answer.earliest_at_reply + round_trip) / 2 - floor;
   }
   bool valid() const {
     return offer <= Offer::not_member &&

@@ -98,6 +98,7 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
                   .anchors = anchors_digest_,
                   .changes = service.changes,
                   .accompanied = service.accompanied,
+                  .wants_handback = service.wants_handback,
                   .outage = service.outage,
                   .pace_us = static_cast<uint32_t>(pace_ / 1us),
                   .replied = now,

@@ -7,47 +7,81 @@
 namespace sc::test {
 namespace {
 
+constexpr Duration kScopesApart = 1h;
+
 // Servers that answer in turn, 30 µs apart, and a caller that waits out each silence.
 class Remote : public testing::Test {
  public:
+  void open(const std::string& site, const std::vector<uint16_t>& seeds = {0},
+            const std::string& scope = "cluster") {
+    std::vector<Address> addresses;
+    addresses.reserve(seeds.size());
+    for (const uint16_t seed : seeds) addresses.push_back(Address::v4(1, seed));
+    reader = RemoteRead{host_keys(), id_of(site), addresses, scope, ++entropy};
+  }
+
   std::optional<RemoteSpan> read() {
     std::vector<Outgoing> out;
     const ClusterTime start = time;
-    reader.start(++entropy, LocalTime{time - kNoon}, out);
+    reader.start(++entropy, now(), out);
     for (silences = 0; silences < 12; ++silences) {
       for (size_t n = 0; n < out.size() && !reader.result(); ++n) exchange(Outgoing{out[n]}, out);
-      if (reader.result()) break;
+      if (reader.result() || reader.lacks_scope()) break;
       out.clear();
-      reader.on_silence(out);
+      time += reader.patience();
+      reader.on_silence(now(), out);
     }
     if (const auto& result = reader.result()) {
-      EXPECT_FALSE(intersect(result->span, {start, time}).crossed());
+      const Duration offset = static_cast<int>(result->scope) * kScopesApart;
+      EXPECT_FALSE(intersect(result->span, {start + offset, time + offset}).crossed());
     }
     return reader.result();
   }
 
   void exchange(const Outgoing& request, std::vector<Outgoing>& out) {
     ++requests;
-    if (down.contains(request.to.port)) return;
+    const uint16_t server = request.to.port;
+    if (down.contains(server) || cut_off.contains(server)) return;
     time += 30us;
-    Service service = service_of(roster, request.to.port);
-    const ClusterTime told = time + (request.to.port == 0 ? error : 0ns);
-    service.times.cluster().estimate = Estimate{kNow.ticks, Span{told, told}.padded(5us)};
+    const bool strayed = server == 0 && stray_roster;
+    Service service = service_of(strayed ? stray_roster : roster, server);
+    service.changes = strayed ? ChangeCount{} : ChangeCount{4, 4};
+    service.era.id = strayed ? 9 : 5;
+    for (size_t n = 0; n < service.roster->members.size(); ++n)
+      service.accompanied |=
+          n != server && !down.contains(n) && roster->members[n].site_id() == service.site;
+    const auto ids = roster->settings.scopes_of(service.site);
+    for (const Scope scope : kScopes) {
+      const ClusterTime told =
+          time + (server == 0 ? error : 0ns) + static_cast<int>(scope) * kScopesApart;
+      if (ids[scope] != 0)
+        service.times[scope] = {ids[scope], Estimate{kNow.ticks, Span{told, told}.padded(5us)}};
+    }
     ReplyBuffer buffer;
     const ByteView reply =
         responder.respond(request.bytes, kNow.ticks, kNow, service, buffer).reply;
     replies.emplace_back(reply.begin(), reply.end());
-    for (int copy = 0; copy < 2; ++copy) reader.on_packet(reply, out);
+    for (int copy = 0; copy < 2; ++copy) reader.on_packet(reply, now(), out);
   }
 
+  // The first server is back on a disk from when it was the only member, and has begun an era.
+  void make_a_stray() {
+    stray_roster = roster_of({{"a", 1}});
+    stray_roster->version = 1000;
+    error = -1s;
+  }
+
+  LocalTime now() const { return LocalTime{time - kNoon}; }
   Duration width() { return read().value_or(RemoteSpan{{kNoon, kNoon + 1h}}).span.half_width(); }
 
   std::shared_ptr<Roster> roster = roster_of({{"a", 3}, {"b", 1}});
+  std::shared_ptr<Roster> stray_roster;
   Responder responder{server_keys()};
-  RemoteRead reader{host_keys(), id_of("a"), {Address::v4(1, 0), Address::v4(1, 1)}};
+  RemoteRead reader{host_keys(), id_of("a"), {Address::v4(1, 0), Address::v4(1, 1)}, "cluster", 1};
   ClusterTime time = kNoon;
   Duration error{};  // of the first server
   std::set<uint16_t> down;
+  std::set<uint16_t> cut_off;  // from this host only
   std::vector<Bytes> replies;
   uint64_t entropy = 0;
   int requests = 0;
@@ -65,7 +99,7 @@ TEST_F(Remote, OneWrongServerIsOutvoted) {
   for (const Duration wrong : std::vector<Duration>{1h, -1h, 1ms, -1ms, 100us, -100us}) {
     error = wrong;
     for (int n = 0; n < 10; ++n) {
-      reader = RemoteRead{host_keys(), id_of("a"), {Address::v4(1, 0)}};
+      open("a");
       EXPECT_LT(width(), 150us);
       EXPECT_EQ(silences, 0);
     }
@@ -84,21 +118,40 @@ TEST_F(Remote, ADeadServerDelaysOnlyOneRead) {
 TEST_F(Remote, RepliesToAnEarlierReadDoNothing) {
   read();
   std::vector<Outgoing> out;
-  reader.start(99, {}, out);
-  for (const Bytes& reply : replies) reader.on_packet(reply, out);
+  reader.start(99, now(), out);
+  for (const Bytes& reply : replies) reader.on_packet(reply, now(), out);
   EXPECT_FALSE(reader.result());
 }
 
 TEST_F(Remote, ALoneServerIsUsedAndNamed) {
-  reader = RemoteRead{host_keys(), id_of("b"), {Address::v4(1, 0)}};
+  open("b");
   EXPECT_TRUE(read().value_or(RemoteSpan{}).unmasked);
   EXPECT_EQ(silences, 0);
 }
 
+TEST_F(Remote, TheLastServerToRunIsBelievedAfterOneSearch) {
+  roster = roster_of({{"a", 12}});
+  read();
+  down = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10};
+  const ClusterTime start = time;
+  EXPECT_TRUE(read().value_or(RemoteSpan{}).unmasked);
+  EXPECT_TRUE(time - start > 500ms && time - start < 1s);
+  EXPECT_TRUE(read().value_or(RemoteSpan{}).unmasked);
+  EXPECT_EQ(silences, 0);
+  down.erase(4);
+  EXPECT_FALSE(read().value_or(RemoteSpan{.unmasked = true}).unmasked);
+}
+
+TEST_F(Remote, AServerIsNotBelievedAloneWhileOthersRunOutOfReach) {
+  roster = roster_of({{"a", 3}});
+  cut_off = {1, 2};
+  EXPECT_FALSE(read());
+}
+
 TEST_F(Remote, AnotherSiteStandsIn) {
-  reader = RemoteRead{host_keys(), id_of("nowhere"), {Address::v4(1, 0)}};
+  open("nowhere");
   EXPECT_LT(width(), 100us);
-  reader = RemoteRead{host_keys(), id_of("b"), {Address::v4(1, 0)}};
+  open("b");
   down = {3};
   EXPECT_LT(width(), 1ms);
   EXPECT_FALSE(read().value_or(RemoteSpan{.unmasked = true}).unmasked);
@@ -107,6 +160,40 @@ TEST_F(Remote, AnotherSiteStandsIn) {
   read();
   EXPECT_TRUE(read().value_or(RemoteSpan{}).unmasked)
       << "it is back with its own site's one server";
+}
+
+TEST_F(Remote, AServerThatLacksASavedChangeIsNotBelieved) {
+  read();
+  make_a_stray();
+  for (int n = 0; n < 5; ++n) EXPECT_LT(width(), 100us);
+  cut_off = {1, 2, 3};
+  EXPECT_FALSE(read());
+  cut_off.clear();
+  EXPECT_LT(width(), 1ms);
+}
+
+TEST_F(Remote, AStraySeedDoesNotCaptureANewHandle) {
+  make_a_stray();
+  for (int n = 0; n < 20; ++n) {
+    open("a", {0, 1, 2});
+    EXPECT_LT(width(), 100us);
+  }
+}
+
+TEST_F(Remote, ItReadsInAScope) {
+  roster->settings.regions = {{"east", {"a"}}};
+  open("a", {0}, "site");
+  EXPECT_EQ(read().value_or(RemoteSpan{}).scope_id, id_of("a"));
+  open("a", {0}, "east");
+  EXPECT_EQ(read().value_or(RemoteSpan{}).scope_id, id_of("east"));
+  down = {0, 1, 2};
+  EXPECT_FALSE(read()) << "the other site is not in the region";
+  down.clear();
+  for (const auto& [site, scope] : {std::pair{"a", "west"}, {"b", "east"}, {"nowhere", "site"}}) {
+    open(site, {0}, scope);
+    EXPECT_FALSE(read());
+    EXPECT_TRUE(reader.lacks_scope()) << site << " in " << scope;
+  }
 }
 
 TEST_F(Remote, WithNoServersItSaysSo) {

@@ -1,7 +1,8 @@
-#include "agent/finder.h"
+#include "sync/finder.h"
 
 #include <algorithm>
 #include <bit>
+#include <iterator>
 #include <utility>
 
 namespace sc {
@@ -42,9 +43,7 @@ bool failing(const Pool& pool) {
 void Finder::measure_away() {
   Duration least = kLargestDuration;
   for (const Source& source : away_.sources()) {
-    if (source.good())
-      least = std::min(
-          least, 2 * source.samples->last.cluster().time.value_or(Estimate{}).span.half_width());
+    if (source.good()) least = std::min(least, 2 * source.half_width);
   }
   if (least == kLargestDuration) return;
   away_width_ = least;
@@ -87,6 +86,7 @@ std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, LocalTim
     }
   }
   if (!inquiries.empty()) inquired_at_ = now;
+  std::ranges::copy(trust_.inquiries(now, random), std::back_inserter(inquiries));
   return inquiries;
 }
 
@@ -105,6 +105,7 @@ std::vector<Address> Finder::racers(bool search) {
       racer = directory_.contacts[next_contact_++ % directory_.contacts.size()];
     if (!search) settled_width_ = away_width_;
   }
+  std::ranges::copy(std::exchange(needy_, {}), std::back_inserter(racers));
   if (search || away_.dry_rounds() > 0 || !home_.empty()) return racers;
   if (best_.site == away_.edition().site || !clearly_narrower(best_.width, away_width_)) {
     const Duration before = best_.site == away_.edition().site ? best_.width : kLargestDuration;
@@ -117,9 +118,11 @@ std::vector<Address> Finder::racers(bool search) {
 }
 
 Listing Finder::listing_for(size_t nth) const {
-  if (is_away_ && nth == 1)
-    return home_stale_ || home_.wants_others() ? Listing::hosts_site : Listing::none;
-  const bool stale = is_away_ ? away_stale_ : home_stale_;
+  if (is_away_ && (nth == 1 || !away_stale_) && (home_stale_ || home_.wants_others()))
+    return Listing::hosts_site;
+  // Servers that come to have time may do so with new anchors.
+  const bool stale =
+      (is_away_ ? away_stale_ : home_stale_) || active().dry_rounds() > active().mute_rounds();
   return stale || active().wants_others() ? Listing::servers_site : Listing::none;
 }
 
@@ -138,16 +141,66 @@ void Finder::drop_samples(bool keep_fresh) {
   away_.drop_samples(keep_fresh);
 }
 
-bool Finder::inquired(uint64_t nonce) const {
-  return nonce != 0 && (nonce == seed_nonce_ || nonce == race_nonce_);
+HostRequest Finder::request(const Inquiry& inquiry) const {
+  return {.nonce = inquiry.nonce,
+          .site = site_,
+          .listing = inquiry.listing,
+          .draw = draw_,
+          .heard = trust_.memory().heard};
 }
 
-Finder::Found Finder::on_reply(const HostReply& reply, const Pool* asker, LocalTime received) {
-  home_stale_ |= asker == &home_ ? home_.edition().outdated_by(reply)
-                                 : reply.roster_version > home_.edition().roster_version;
-  away_stale_ |= asker == &away_ && away_.edition().outdated_by(reply);
-  if (!reply.directory) return Found::nothing;
-  const Directory& directory = *reply.directory;
+std::optional<Finder::Heard> Finder::hear(HostReply& reply, LocalTime received,
+                                          std::span<const Address> seeds) {
+  Pool& pool = home_.awaiting(reply.nonce) != nullptr ? home_ : active();
+  if (planted("no-nonce-check")) {
+    for (Source& other : pool.sources())
+      other.nonce = other.server.id == reply.server ? reply.nonce : other.nonce;
+  }
+  const Source* asked = pool.awaiting(reply.nonce);
+  const bool was_ready = trust_.ready();
+  const bool inquired =
+      reply.nonce != 0 && (reply.nonce == seed_nonce_ || reply.nonce == race_nonce_);
+  if (asked == nullptr && !inquired && !trust_.take_inquiry(reply.nonce)) return std::nullopt;
+
+  Heard heard;
+  const uint32_t revision = trust_.revision();
+  const Verdict verdict = trust_.admit(reply, asked != nullptr ? asked->server.id : 0, received);
+  heard.floor_disproved =
+      asked != nullptr && trust_.disproves(pool.floor(), received - asked->sent, received);
+  heard.revised = trust_.revision() != revision;
+  if (heard.revised) drop_samples(/*keep_fresh=*/false);
+  home_stale_ |= asked != nullptr && &pool == &home_
+                     ? home_.edition().outdated_by(reply)
+                     : reply.roster_version > home_.edition().roster_version;
+  away_stale_ |= asked != nullptr && &pool == &away_ && away_.edition().outdated_by(reply);
+
+  // The directory comes first, since it may list another server or scope than was asked for.
+  if (const auto& directory = reply.directory) {
+    const Found found = take_directory(reply, *directory, received);
+    heard.listed = found != Found::nothing;
+    heard.restart = found == Found::servers;
+    if (heard.listed && directory->site == site_) trust_.compare(*directory, seeds);
+  }
+  // A host with no site of its own may hold the only narrow time that another site can reach.
+  if (reply.nonce == race_nonce_ && reply.wants_handback && reply.directory && home_.empty() &&
+      is_away_ && reply.directory->site != away_.edition().site) {
+    needy_.clear();
+    for (const ListedServer& server : reply.directory->servers) {
+      if (server.anchor) needy_.push_back(server.address);
+      if (server.id == reply.server) heard.needy = server.address;
+    }
+  }
+  heard.restart |= trust_.ready() && !was_ready;
+  heard.source = pool.awaiting(reply.nonce);
+  if (heard.source == nullptr) return heard;
+  pool.hear(*heard.source, reply, verdict, trust_.floor(pool.floor(), received), received);
+  heard.usable = heard.source->fresh && &pool == &active() && trust_.ready();
+  heard.restart |= heard.source->fresh && &pool != &active() && !pool.stuck_with(*heard.source);
+  return heard;
+}
+
+Finder::Found Finder::take_directory(const HostReply& reply, const Directory& directory,
+                                     LocalTime received) {
   const bool from_seed = reply.nonce == seed_nonce_;
   if (from_seed) seed_nonce_ = 0;
   const Found found = directory.site == site_ ? adopt_home(reply, directory)
@@ -178,9 +231,8 @@ Finder::Found Finder::adopt_away(const HostReply& reply, const Directory& direct
     if (reply.offer != Offer::time || directory.servers.empty() || !failing(home_))
       return Found::nothing;
     // The edges cross by the time in the server's queue, which is long when many hosts race.
-    const Duration width = reply.times.cluster().answer.latest_at_receipt -
-                           reply.times.cluster().answer.earliest_at_reply +
-                           (received - inquired_at_) - 2 * directory.floor;
+    const Duration width =
+        2 * reply.half_width(received - inquired_at_, trust_.floor(directory.floor, received));
     // Servers that answer without time mostly get it a moment after other sites, as at the start.
     if (!is_away_ && !home_.empty() && home_.mute_rounds() == 0 && !looked_before_ &&
         width > 2 * kPromisedHalfWidth) {
@@ -188,7 +240,8 @@ Finder::Found Finder::adopt_away(const HostReply& reply, const Directory& direct
       return Found::nothing;
     }
     // So the probes end, if that site stays wider than it was.
-    if (directory.site == best_.site) best_.width += (width - best_.width) / 32;
+    if (directory.site == best_.site && best_.site != away_.edition().site)
+      best_.width += (std::min(width, raced_width_) - best_.width) / 32;
     if (!clearly_narrower(width, raced_width_)) return Found::nothing;
     raced_width_ = width;
     if (!first && directory.site == away_.edition().site) return Found::nothing;

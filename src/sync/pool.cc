@@ -1,4 +1,4 @@
-#include "agent/pool.h"
+#include "sync/pool.h"
 
 #include <algorithm>
 #include <ranges>
@@ -51,9 +51,11 @@ void Pool::adopt(const HostReply& reply, const Directory& directory) {
   std::erase_if(sources_, [&](Source& source) {
     const auto now = std::ranges::find(directory.servers, source.server.id, &ListedServer::id);
     const bool listed = now != directory.servers.end() && now->address == source.server.address;
-    if (listed && now->anchor && !source.server.anchor) source.misses = 0;
+    const bool revived =
+        dry_rounds_ > 0 && reply.offer == Offer::time && source.verdict == Verdict::no_time;
+    if (listed && now->anchor && (!source.server.anchor || revived)) source.misses = 0;
     source.server.anchor = listed && now->anchor;
-    return !listed && !(same_roster && source.good());
+    return !listed && !(same_roster && source.asked && source.misses == 0);
   });
   sources_.reserve(directory.servers.size());
   for (const ListedServer& server : directory.servers) {
@@ -64,6 +66,7 @@ void Pool::adopt(const HostReply& reply, const Directory& directory) {
   if (!same_roster) lean_rounds_ = 0;
   edition_ = Edition::of(reply, directory);
   floor_ = directory.floor;
+  sort(0);
 }
 
 bool Pool::wants_others() const {
@@ -73,6 +76,27 @@ bool Pool::wants_others() const {
 Source* Pool::awaiting(uint64_t nonce) {
   const auto found = std::ranges::find(sources_, nonce, &Source::nonce);
   return nonce == 0 || found == sources_.end() ? nullptr : &*found;
+}
+
+void Pool::hear(Source& source, const HostReply& reply, Verdict verdict, Duration floor,
+                LocalTime received) {
+  const Duration round_trip = received - source.sent;
+  source.nonce = 0;
+  source.slow = round_trip > timeout();
+  time_reply(round_trip);
+  // A stray's emptied reply leaves nothing to echo, so it can't be handed the time.
+  const Instant replied = reply.server == source.server.id ? reply.replied : Instant{};
+  source.rebooted = std::exchange(source.replied, replied).oscillator != replied.oscillator;
+  source.heard = received;
+  source.pace_us = reply.pace_us;
+  source.accompanied = reply.accompanied;
+  source.troubled = reply.outage.cause != Outage::Cause::none || verdict == Verdict::not_member;
+  source.verdict = verdict;
+  source.fresh = verdict == Verdict::used;
+  if (!source.fresh || source.rebooted) source.samples.reset();
+  if (!source.fresh) return;
+  source.round_trip = std::max(round_trip - Duration{reply.queued_ns}, 0ns);
+  source.half_width = reply.half_width(round_trip, floor);
 }
 
 size_t Pool::awaited() const {
@@ -107,6 +131,20 @@ Source* Pool::next_in_turn() {
   return longest;
 }
 
+// An insertion sort: it is stable, and allocates nothing. Those that failed take turns.
+void Pool::sort(ptrdiff_t from) {
+  const auto order = [this](const Source& source) {
+    return std::pair{lean_rounds_ > 0 && source.misses == 0 && source.verdict == Verdict::used
+                         ? -1
+                         : rank(source),
+                     source.asked && source.misses > 0};
+  };
+  const auto first = sources_.begin() + from;
+  for (auto next = first; next != sources_.end(); ++next) {
+    std::rotate(std::ranges::upper_bound(first, next, order(*next), {}, order), next, next + 1);
+  }
+}
+
 void Pool::close_round(Duration poll) {
   poll_ = poll;
   const auto asked = static_cast<size_t>(std::ranges::count_if(sources_, &Source::asked));
@@ -133,21 +171,14 @@ void Pool::close_round(Duration poll) {
   Duration least = kLargestDuration;
   for (Source& source : sources_) {
     if (source.nonce != 0 && !source.fresh) source.verdict = Verdict::silent;
+    source.troubled = source.troubled && source.verdict != Verdict::silent;
     if (source.good() && source.misses > 0 && source.misses < kLossyMissesToFail)
       lossy_ = kRoundsLossy;
     if (source.asked) source.misses = source.good() ? 0 : std::min(source.misses + 1, 99);
-    if (source.samples) least = std::min(least, source.samples->round_trip);
+    if (source.samples) least = std::min(least, source.round_trip);
   }
   if (least != kLargestDuration) distance_ = least;
-  // An insertion sort: it is stable, and allocates nothing. Those that failed take turns.
-  const auto order = [this](const Source& source) {
-    return std::pair{lean_rounds_ > 0 && source.good() ? -1 : rank(source),
-                     source.asked && !source.good()};
-  };
-  const auto first = sources_.begin() + (excused ? 1 : 0);
-  for (auto next = first; next != sources_.end(); ++next) {
-    std::rotate(std::ranges::upper_bound(first, next, order(*next), {}, order), next, next + 1);
-  }
+  sort(excused ? 1 : 0);
   for (Source& source : sources_) {
     source.nonce = 0;
     source.asked = source.visited = source.fresh = source.slow = source.rebooted = source.shifted =
@@ -183,7 +214,9 @@ Source* Pool::visit(uint64_t round) {
   };
   const auto idle = std::ranges::min_element(sources_.begin() + 2, sources_.end(), {}, last_asked);
   if (last_asked(*idle) == kNever) return nullptr;
-  if (!can_stand_in(*idle) || (idle->misses > 0 && pace() == 0ns)) return &*idle;
+  const bool far_wider = idle->half_width > 2 * sources_[0].half_width + distance_;
+  const bool doubted = idle->misses > 0 || (far_wider && !idle->server.anchor);
+  if (!can_stand_in(*idle) || (doubted && pace() == 0ns)) return &*idle;
   // It takes the place of the one that has served longer, which comes third in case it fails.
   if (pace() == 0ns) std::swap(sources_[0], sources_[1]);
   idle->pace_us = sources_[1].pace_us;
@@ -211,12 +244,9 @@ void Pool::forget() {
 void Pool::drop_samples(bool keep_fresh) {
   for (Source& source : sources_) {
     source.fresh = source.fresh && keep_fresh;
-    if (source.fresh) {
-      source.samples->watch.dismiss();
-    } else {
-      source.samples.reset();
-      source.replied = {};
-    }
+    if (source.fresh) continue;
+    source.samples.reset();
+    source.replied = {};
   }
 }
 
@@ -238,44 +268,6 @@ void Pool::time_reply(Duration round_trip) {
 
 Duration Pool::timeout() const {
   return std::min<Duration>(kShortestTimeout + path_.patience(), 600ms);
-}
-
-Duration Pool::best_half_width(LocalTime now) const {
-  Duration servers = 1h;
-  Duration round_trip = 1h;
-  for (const Source& source : sources_) {
-    if (!source.samples || source.misses > 0 || now - source.heard > 4 * poll_) continue;
-    servers = std::min(servers, source.samples->last.cluster().parts.unpacked().total());
-    round_trip = std::min(round_trip, source.samples->path.unloaded());
-  }
-  return servers + round_trip / 2;
-}
-
-bool Pool::congested() const {
-  return std::ranges::all_of(sources_ | std::views::take(2), [](const Source& source) {
-    return source.samples && source.samples->path.congested();
-  });
-}
-
-size_t Pool::describe(std::span<SourceReport> slots, bool round_over, bool other_site) const {
-  size_t filled = 0;
-  for (const Source& source : sources_ | std::views::take(slots.size())) {
-    SourceReport& slot = slots[filled++];
-    slot = {source.server.id,
-            source.server.address,
-            source.verdict,
-            static_cast<uint8_t>(other_site),
-            {},
-            {},
-            source.heard};
-    if (source.samples) {
-      slot.round_trip = source.samples->round_trip;
-      slot.half_width = source.samples->last.cluster().time.value_or(Estimate{}).span.half_width();
-    }
-    if (round_over && source.nonce != 0) slot.verdict = Verdict::silent;
-    if (source.verdict == Verdict::used && !source.asked) slot.verdict = Verdict::spare;
-  }
-  return filled;
 }
 
 }  // namespace sc

@@ -8,10 +8,10 @@
 #include <span>
 #include <vector>
 
-#include "agent/report.h"
-#include "agent/source.h"
 #include "base/random.h"
 #include "sync/edition.h"
+#include "sync/source.h"
+#include "time/round_trips.h"
 
 namespace sc {
 
@@ -29,6 +29,9 @@ class Pool {
   bool wants_others() const;
 
   Source* awaiting(uint64_t nonce);
+  // The reply to the source's request, with what Trust made of it, and the floor that it allows.
+  void hear(Source& source, const HostReply& reply, Verdict verdict, Duration floor,
+            LocalTime received);
   size_t awaited() const;
   size_t good() const;
   size_t failures() const;  // asked in this round, and not good so far
@@ -67,20 +70,15 @@ class Pool {
   Duration timeout() const;
   // The shortest of the servers' last round trips before this round; 0 until there is one.
   Duration distance() const { return distance_; }
-  // The half-width that an exchange would give now if every queue were empty, and no floor.
-  Duration best_half_width(LocalTime now) const;
-  bool congested() const;
-
-  // Returns how many slots it filled.
-  size_t describe(std::span<SourceReport> slots, bool round_over, bool other_site) const;
 
  private:
   int rank(const Source& source) const;
+  void sort(ptrdiff_t from);
   bool can_stand_in(const Source& source) const;
 
   std::vector<Source> sources_;
   Edition edition_;
-  Path path_;  // as the host sees it, with the servers' queues
+  RoundTrips path_;  // as the host sees it, with the servers' queues
   Duration floor_{};
   Duration distance_{};
   Duration poll_{};

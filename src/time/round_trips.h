@@ -6,7 +6,7 @@
 
 namespace sc {
 
-class Path {
+class RoundTrips {
  public:
   void add(Duration round_trip);
 
@@ -36,6 +36,7 @@ class Path {
   Duration jitter_{};
   Duration smoothed_{};
   Duration deviation_{};
+  int count_ = 0;
 };
 
 }  // namespace sc

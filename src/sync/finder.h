@@ -1,11 +1,13 @@
 #pragma once
 
-// Finds a host's servers: those of its own site through the seeds, and for when that has none that
+// Finds a host's servers, for an agent or a remote read, and matches replies with requests.
+//
+// It finds those of its own site through the seeds, and for when that has none that
 // work, by a race, those of the other site that gives the narrowest span.
 
 #include <vector>
 
-#include "agent/pool.h"
+#include "sync/pool.h"
 #include "sync/trust.h"
 
 namespace sc {
@@ -14,6 +16,8 @@ class Finder {
  public:
   Finder(SiteId site, uint64_t draw) : site_(site), draw_(draw), next_seed_(draw >> 32) {}
 
+  Trust& trust() { return trust_; }
+  const Trust& trust() const { return trust_; }
   Pool& home() { return home_; }
   Pool& away() { return away_; }
   const Pool& home() const { return home_; }
@@ -23,7 +27,8 @@ class Finder {
   Pool& active() { return is_away_ ? away_ : home_; }
   const Pool& active() const { return is_away_ ? away_ : home_; }
 
-  uint64_t draw() const { return draw_; }
+  // With all but the host's own time.
+  HostRequest request(const Inquiry& inquiry) const;
   // The last that it took, for what that says of the cluster. It lists no servers.
   const Directory& directory() const { return directory_; }
   // Rounds in a row with nobody to ask, or in which nobody gave time.
@@ -40,10 +45,17 @@ class Finder {
   // Whether this round, which goes to another site, should ask a server of the host's own too.
   bool probes_home() const;
 
-  bool inquired(uint64_t nonce) const;
-  enum class Found : uint8_t { nothing, directory, servers };  // the last: start a round at once
-  // Any reply that is not a stray's, and the pool that asked for it, if one did.
-  Found on_reply(const HostReply& reply, const Pool* asker, LocalTime received);
+  struct Heard {
+    Source* source = nullptr;  // null if the reply is to an inquiry
+    bool usable = false;       // it is of the pool in use, and gave time that counts
+    bool revised = false;      // earlier replies no longer count
+    bool floor_disproved = false;
+    bool listed = false;           // `directory` is from this reply
+    bool restart = false;          // there is news that a new round should act on at once
+    std::optional<Address> needy;  // the server, if it should get an echo of this reply at once
+  };
+  // Takes an authentic reply. Nothing if it is late, a duplicate or a replay.
+  std::optional<Heard> hear(HostReply& reply, LocalTime received, std::span<const Address> seeds);
 
   // As in Pool, for both.
   void forget();
@@ -57,6 +69,9 @@ class Finder {
     Address server;
   };
 
+  enum class Found : uint8_t { nothing, directory, servers };
+
+  Found take_directory(const HostReply& reply, const Directory& directory, LocalTime received);
   void measure_away();
   void choose_pool();
   std::vector<Address> racers(bool search);
@@ -65,10 +80,12 @@ class Finder {
 
   SiteId site_;
   uint64_t draw_;
+  Trust trust_;
   Pool home_;
   Pool away_;
   Directory directory_;
   Best best_;
+  std::vector<Address> needy_;  // anchors that want the host's time; they are the next racers
   uint64_t seed_nonce_ = 0;
   uint64_t race_nonce_ = 0;
   LocalTime inquired_at_;

@@ -1,0 +1,34 @@
+#pragma once
+
+// What an agent's exchanges with one server have shown, and what those of a site's say together.
+
+#include <optional>
+
+#include "agent/counter_watch.h"
+#include "sync/pool.h"
+
+namespace sc {
+
+// What one answer, or the second best of several, says in one scope.
+struct ScopeNews {
+  std::optional<Estimate> time;
+  Duration prompt{};  // the half-width that it would have had, had no packet been late
+  PackedParts parts;  // of the server's own span
+};
+using News = PerScope<ScopeNews>;
+
+struct Samples {
+  News last;
+  RoundTrips path;  // without the server's queue
+  CounterWatch watch;
+  bool slipped = false;  // the last two answers are further apart than late packets explain
+};
+
+// The half-width that an exchange would give with every queue empty, and no floor. Only servers
+// heard `since` count.
+Duration best_half_width(const Pool& pool, LocalTime since);
+// These two are of the preferred servers. Lateness is of both packets together.
+Duration usual_lateness(const Pool& pool);
+bool congested(const Pool& pool);
+
+}  // namespace sc
