@@ -38,7 +38,7 @@ or disks, and 2 had failing disks. So nearly every waived run would have passed.
 
 ## What it found
 
-Each has a file in `tests/sim/regressions/`, or a test beside its part.
+Each has a file in `tests/sim/`, or a test beside its part.
 
 | what happened | cause | fix |
 | --- | --- | --- |

@@ -4,7 +4,7 @@
 
 The parts had their own tests, and the whole passed the written scenarios in the simulator at the first
 try. Of the first 1,500 drawn scenarios, 35 failed. None broke order. The table has the holes in the
-product that the swarm showed and that were closed; each is now a file in `tests/sim/regressions/`.
+product that the swarm showed and that were closed; each is now a file in `tests/sim/`.
 [The measured runs](../docs/performance/simulator.md#the-swarm) list what still fails.
 
 | what happened | cause | fix |

@@ -45,6 +45,8 @@ struct Shape {
 
   bool waits_are_short() const { return readable_s < 30; }
   double era_wait() const;
+  // Under a low refusal limit, an outage may leave spans too wide to go on from.
+  double short_era_wait() const { return waits_are_short() ? era_wait() : 0; }
 };
 
 struct Ordeal {

@@ -60,7 +60,7 @@ class Accident {
     if (dice_.chance(0.3)) add(at / 4, at / 4, dice_.one_of({"kill", "pause"}), aim("servers:1"));
     if (dice_.chance(0.2)) step_walls(at / 2);
     add(at, -1, "recover", "");
-    return at + 3 + (shape_.waits_are_short() ? shape_.era_wait() : 0);
+    return at + 3 + shape_.short_era_wait();
   }
 
   // The operator takes a passing fault for a disaster, and the servers can see that it is none.
@@ -94,7 +94,7 @@ class Accident {
       const double at = dice_.between(0, away);
       add(at, -1, "jump", aim("hosts:1") + jump_keys("all", dice_));
     }
-    return length + 2;
+    return length + 2 + shape_.short_era_wait();
   }
 
   // One site lives on, cut off. Its hosts can still read, so no era may begin without them.
@@ -106,7 +106,7 @@ class Accident {
       if (&site != &spared) reboot(0, dice_.between(0.1, 1), "site:" + site.name);
     }
     if (dice_.chance(0.7)) trouble_the_wait(length, &spared);
-    return length + (shape_.waits_are_short() ? shape_.era_wait() : 0);
+    return length + shape_.short_era_wait();
   }
 
   // The operator is right that no host survived, but doesn't know of servers that did.
@@ -119,7 +119,7 @@ class Accident {
       if (&site != &spared) reboot(0, dice_.between(0.1, 1), "servers:100%@" + site.name);
     }
     vouch_that_no_host_survived(dice_.between(1, 3));
-    return length + 2 + (shape_.waits_are_short() ? shape_.era_wait() : 0);
+    return length + 2 + shape_.short_era_wait();
   }
 
   // Every machine loses power. Then the cluster waits out all old spans, or the operator vouches.

@@ -53,8 +53,7 @@ class Episode {
     const bool unlinked = lost_clocks_ > 0 && (2 * untrusted >= members ||
                                                lost_clocks_ >= fewest_in_a_site() - removed_);
     ordeal_.unlinked |= unlinked;
-    // Under a low refusal limit, the width that this costs may be too much to go on from.
-    return begins_ + length_ + (unlinked && shape_.waits_are_short() ? shape_.era_wait() : 0);
+    return begins_ + length_ + (unlinked ? shape_.short_era_wait() : 0);
   }
 
   void add_at(double at, double lasts, std::string_view action, const std::string& keys) {

@@ -309,7 +309,7 @@ void Leeway::follow_site(SiteIndex site, RunTime last_frame) {
     if (node.member && !nodes_[id].in_doubt)
       site_informed_at_[site] = std::max(site_informed_at_[site], nodes_[id].informed_at);
   }
-  undecided_ |= lies && telling < 2;
+  if (lies && telling < 2) undecided_since_ = std::min(undecided_since_, now_);
   // With too few of its own hosts to say, a scope starts again from the cluster's spans: those from
   // before the loss and those from after it.
   if (lost && !kept && hosts < kFewestHosts) {
@@ -397,10 +397,12 @@ Duration Leeway::of(NodeId host, Scope scope) const {
   if (node.blank) return scenario_->settings.refuse;
   const SiteIndex site = situation_.nodes[host].site;
   const Duration residue = self_reliant_[site] ? shared_residue_ : residue_;
-  if (scope == Scope::cluster) return residue + drift_over(now_ - node.informed_at);
+  // Between two servers that disagree, a host has only its own clock to go by.
+  const RunTime informed_at = std::min(node.informed_at, undecided_since_);
+  if (scope == Scope::cluster) return residue + drift_over(now_ - informed_at);
   // Other sites' servers are no help in these.
   return residue + scope_residue_[site] + (scope == Scope::region ? region_residue_ : 0ns) +
-         drift_over(now_ - std::min(node.informed_at, site_informed_at_[site]));
+         drift_over(now_ - std::min(informed_at, site_informed_at_[site]));
 }
 
 }  // namespace sc::lab

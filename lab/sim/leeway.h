@@ -31,7 +31,7 @@ class Leeway : public Audience {
   // Whether even a host that no fault has hit gets some.
   bool general() const { return residue_ > 0ns || now_ <= widening_until_; }
   // Whether no fault is in force, or ended within the grace.
-  bool calm() const { return in_force_ == 0 && now_ >= calm_from_ && !undecided_; }
+  bool calm() const { return in_force_ == 0 && now_ >= calm_from_ && now_ < undecided_since_; }
   // The half-width that a host may have beyond the usual.
   Duration of(NodeId host, Scope scope = Scope::cluster) const;
   // When its width was last due to be the usual one.
@@ -108,7 +108,8 @@ class Leeway : public Audience {
   bool frames_lost_ = false;       // in this outage
   bool horizon_unknown_ = false;   // in this outage: no disk that saved it is left
   bool anchors_anywhere_ = false;  // ever, and not only in `anchor_sites`
-  bool undecided_ = false;         // two servers disagreed, with no third to say which is the liar
+  RunTime undecided_since_ =
+      kEndOfTime;  // two servers disagreed, with no third to say which is the liar
   bool era_due_ = false;
   bool hosts_declared_gone_ = false;
   Duration residue_{};         // width that only the slew can take away

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <set>
 
+#include "os/files.h"
 #include "sim/simulation.h"
 #include "sim/swarm.h"
 
@@ -15,7 +16,7 @@ using testing::IsEmpty;
 std::vector<std::string> scenario_files() {
   std::vector<std::string> files;
   for (const char* folder : {SOURCE_DIR "/scenarios", SOURCE_DIR "/tests/sim/faults",
-                             SOURCE_DIR "/tests/sim/regressions", SOURCE_DIR "/tests/sim/traps"}) {
+                             SOURCE_DIR "/tests/sim/regressions"}) {
     for (const auto& file : std::filesystem::directory_iterator(folder)) {
       if (file.path().extension() == ".toml") files.push_back(file.path());
     }
@@ -32,21 +33,33 @@ std::string name_of_file(const testing::TestParamInfo<std::string>& file) {
 
 using ScenarioFile = testing::TestWithParam<std::string>;
 
-// With few stamps, and few hosts where the file has thousands. One-site's median is set for real
-// loopback: two simulated hops and the margin take 70 of its 100 us, and
-// docs/performance/simulator.md has what is reached.
+// With few stamps, and few hosts where the file has thousands. Two files set their narrowest limits
+// for real loopback, which is quicker than their simulated LAN.
 TEST_P(ScenarioFile, Passes) {
   auto scenario = load_scenario(GetParam());
   ASSERT_TRUE(scenario) << scenario.error();
   for (Site& site : scenario->sites) site.hosts = site.hosts > 300 ? 20 : site.hosts;
   scenario->machines.sampled_stamps_per_s = 2000;
-  if (scenario->name == "one-site") scenario->expect.median_half_width = 130us;
+  if (scenario->name == "one-site") {
+    scenario->expect.median_half_width = 115us;
+    scenario->expect.headline_half_width = 230us;
+  }
+  if (scenario->name == "harrowgate-scopes") {
+    scenario->expect.site_headline_half_width = 260us;
+    scenario->expect.region_headline_half_width = 550us;
+  }
   const Report report = simulate(*scenario);
   EXPECT_TRUE(report.passed()) << to_text(report);
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulated, ScenarioFile, testing::ValuesIn(scenario_files()),
                          name_of_file);
+
+TEST(Regressions, EachHasAPlantedBugToCatch) {
+  const std::string listed = read_file(SOURCE_DIR "/tests/planted/sim.txt").value();
+  for (const auto& file : std::filesystem::directory_iterator(SOURCE_DIR "/tests/sim/regressions"))
+    EXPECT_THAT(listed, testing::HasSubstr("regressions/" + file.path().filename().string()));
+}
 
 TEST(Swarm, DrawsOnlyValidScenariosAndEveryKindOfFault) {
   std::set<Action> actions;
