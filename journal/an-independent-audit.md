@@ -28,6 +28,31 @@ Every ordered recovery now raises the version, and the audit checks versions dir
 then caught a second `recover`, on disks from before the first, being undone by a removed server: both
 orders had added the same million to the count of changes. An order now adds the epochs that have passed.
 
+**Scopes, ids and accidents.** Random faults had found nothing in 9 billion reads, while ordinary
+accidents gave disorder of up to an hour. So each accident became an episode, written from its description
+before its fix. On the code from before, four broke the checks at once: the cut-off survivor (8 s), the wild host
+that calls first (76 minutes), the hasty `recover` and the restored snapshots. That shows that they can.
+
+For scopes we could have run one client for each, or let every check know of them. Instead a client has a
+thread for each kind, every row names its timescale, and the same checks run on each kind's rows. Eras
+used to be cut out of the servers' logs by time. Grouping by the era that a read names is shorter, and
+also catches a wrong name.
+
+Episodes found what the reproductions of the same accidents had not, since they go on afterwards:
+
+| episode | finding |
+| --- | --- |
+| a cut-off server returns with a span just past the refusal limit | It narrowed, and the other eleven widened for good, with no alarm. |
+| all servers reboot, and four hosts in four sites kept the time | Each server heard fewer than three, so the cluster waited for a new era. |
+| a server is *started* after a restore | The saved baseline was dropped as broken, and with it the sign of the restore. The note counted, a saved change was lost and an epoch reused. |
+| servers reboot in turn, or on the disks from `init` | The cluster's scope was back at 0.2 ms, and a site's own was 10 to 35 ms wide over a minute later. |
+
+We also tried 30 other accidents by hand, such as cloned servers, swapped disks and addresses, dead clock
+batteries, a cleaner in `/run` and swapped coordinates. One kind gave disorder: several servers of a site
+frozen together, as on one hypervisor. With three anchors to a site, that site then took the whole cluster
+back 2 s, where one anchor had kept the harm inside it. Each server had seen its wall clock step forward,
+which servers now heed. With no such step it is still an exposure.
+
 **Wrong guesses.**
 
 - A relay in Python was to be fast enough. With 14 servers on a loaded machine, two runs had no

@@ -227,7 +227,7 @@ void Stampers::start(Judge& judge, Duration origin) {
       scenario.load.stamps_per_s + static_cast<double>(testbed_.hosts()) / to_seconds(kWatchPeriod);
   const unsigned room =
       placement.divided() ? placement.cores_for(Work::stampers) : (placement.cores() + 1) / 2;
-  const double spans_per_s = reads_per_s * (scenario.load.scopes ? kScopes.size() : 1);
+  const double spans_per_s = reads_per_s * (scenario.load.scopes ? double{kScopes.size()} : 1);
   const unsigned threads = std::min(1 + static_cast<unsigned>(spans_per_s / kReadsPerThread), room);
   Random seeds = random_for(scenario.seed, "stamps");
   for (unsigned n = 0; n < threads; ++n) {

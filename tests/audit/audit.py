@@ -20,31 +20,38 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
+import accidents
+import checks
 import episodes
 import forgeries
+import host_accidents
 import old_disks
+import scopes
+import steering_checks
 import wild_clocks
-from checks import CHECKS
 from cluster import Cluster, Plan
 from director import Director, Stuck
-from record import COMMIT_WAIT, READ, Record
+from record import CLUSTER, COMMIT_WAIT, READ, SCOPES, Record
 
 Episode = Callable[[Director], None]
-SMALL = Plan({"a": 3, "b": 1, "c": 1}, 1, 1000, 8, 100, relay_lan=True, wan_ms=2)
+SMALL = Plan({"a": 3, "b": 1, "c": 1}, 1, 1000, 8, 100, relay_lan=True, wan_ms=2,
+             regions={"r1": ["a", "b"]})
 SMALL_STORY: list[Episode] = [
     episodes.walls_are_wrong, episodes.steerer_crashes, episodes.steerer_wakes,
     episodes.steerer_returns, episodes.host_is_stranded, episodes.coordinator_crashes,
     episodes.stale_servers_meet, episodes.one_clock_jumps, episodes.host_clocks_jump,
     episodes.server_clocks_lie, wild_clocks.unheard_server_jumps, wild_clocks.far_host_jumps,
-    episodes.machines_reboot, episodes.storm]
-EPISODES = SMALL_STORY + [
+    episodes.machines_reboot, host_accidents.host_thaws, host_accidents.host_joins_staging,
+    scopes.regions_change, accidents.one_of_two_jumps, accidents.wild_host_calls_first,
+    episodes.storm]
+EPISODES = list(dict.fromkeys(SMALL_STORY + [
     episodes.members_leave_and_return, episodes.majority_is_lost, episodes.everything_reboots,
     episodes.liar_in_a_storm, episodes.liar_returns, episodes.wild_host_meets_reboot,
     episodes.every_disk_goes_back, episodes.change_meets_blackout, episodes.absent_host_jumps,
     wild_clocks.server_creeps, wild_clocks.unheard_server_keeps_jumping,
     wild_clocks.far_host_creeps, old_disks.founders_return, old_disks.founders_return_late,
     old_disks.founders_recover, old_disks.same_disks_return_twice, old_disks.two_recoveries,
-    episodes.changes_oppose]
+    episodes.changes_oppose, *scopes.EPISODES, *host_accidents.EPISODES, *accidents.EPISODES]))
 
 
 def draw_plan(seed: int) -> Plan:
@@ -53,16 +60,18 @@ def draw_plan(seed: int) -> Plan:
                           (1, 1, 1, 1, 1)))
     ppm, refuse_ms, poll_ms = draw.choice(((100, 250, 200), (100, 250, 200), (1000, 15, 100),
                                            (500, 10, 200), (6666, 250, 20)))
-    return Plan(dict(zip("abcde", counts)), max(draw.randint(1, 3), 4 // len(counts)), ppm,
+    sites = dict(zip("abcde", counts))
+    return Plan(sites, max(draw.randint(1, 3), 4 // len(counts)), ppm,
                 refuse_ms, poll_ms, relay_lan=draw.random() < 0.5,
                 wan_ms=draw.choice((0.2, 1, 2) if ppm > 1000 or 0 in counts else (0.2, 2, 5)),
                 floor_ms=draw.choice((0, 0, 1, 8)), anchor_sites=draw.choice(((), (), ("a",))),
-                burst=200, founders=draw.choice((None, None, 1, 3)))
+                burst=200, founders=draw.choice((None, None, 1, 3)),
+                regions=scopes.draw_regions(draw, sites))
 
 
 def draw_episodes(seed: int, seconds: float, names: list[str]) -> Iterator[Episode]:
     draw, end = random.Random(f"episodes {seed}"), time.monotonic() + seconds
-    choice = [each for each in EPISODES + [episodes.storm] * 4
+    choice = [each for each in EPISODES + [episodes.storm, accidents.accidents_combine] * 4
               if not names or each.__name__ in names]
     while time.monotonic() < end:
         yield draw.choice(choice)
@@ -73,8 +82,9 @@ def use_commands(cluster: Cluster, done: threading.Event) -> None:
         with cluster.commanding:
             cluster.status()
         host = random.choice(cluster.hosts)
-        cluster.ask(READ, host.name, "now", "--page", cluster.page(host))
-        cluster.ask(COMMIT_WAIT, host.name, "wait", "--page", cluster.page(host), "--timeout", 0.1)
+        where = "--page", cluster.page(host), "--scope", random.choice(("cluster", "site", "r1"))
+        cluster.ask(READ, host.name, "now", *where)
+        cluster.ask(COMMIT_WAIT, host.name, "wait", *where, "--timeout", 0.1)
 
 
 def run(cluster: Cluster, seed: int, story: Iterable[Episode]) -> None:
@@ -103,13 +113,17 @@ def run(cluster: Cluster, seed: int, story: Iterable[Episode]) -> None:
 
 def judge(record: Record) -> tuple[bool, str]:
     lines, failures = [], []
-    for check in CHECKS:
-        findings = list(check(record))
-        broken = [finding for finding in findings if finding]
-        lines.append(f"{check.__name__} {len(findings)}")
-        if broken:
-            failures.append(f"  BROKEN {check.__name__}, {len(broken)} times, first: {broken[0]}")
-    return not failures, "\n".join(["  judged: " + ", ".join(lines)] + failures)
+    for scope, name in SCOPES.items():
+        view, counts = record.in_scope(scope), []
+        for check in checks.CHECKS + (steering_checks.CHECKS if scope == CLUSTER else []):
+            findings = list(check(view))
+            broken = [finding for finding in findings if finding]
+            counts.append(f"{check.__name__} {len(findings)}")
+            if broken:
+                failures.append(f"  BROKEN {check.__name__} in the {name} scope, "
+                                f"{len(broken)} times, first: {broken[0]}")
+        lines.append(f"  judged in the {name} scope: " + ", ".join(counts))
+    return not failures, "\n".join(lines + failures)
 
 
 def audit(options: argparse.Namespace, seed: int) -> bool:

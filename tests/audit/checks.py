@@ -1,14 +1,19 @@
-"""The promises, as checks on a record. Each yields one finding for every case that it judges."""
+"""The promises on reads, as checks on a record's rows in one kind of scope.
+
+Each check yields one finding for every case that it judges.
+"""
 
 import bisect
 import itertools
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 
-from record import (COMMIT_WAIT, DOUBT, MONOTONIC, MS, READ, REMOTE, SECOND, Entry, Record, Row)
+from record import (COMMIT_WAIT, DOUBT, FORKED_ID, ID, MONOTONIC, MS, READ, SECOND, Entry, Record,
+                    Row)
 
 # None where the promise was kept.
 Findings = Iterator[str | None]
+Check = Callable[[Record], Findings]
 HEALTHY = 5 * MS
 ROUNDING_NS = 20
 STALL = 150 * MS
@@ -16,7 +21,8 @@ STALL = 150 * MS
 
 def during(rows: list[Row], start: int, end: int) -> list[Row]:
     first = bisect.bisect_left(rows, start, key=lambda row: row.start)
-    return list(itertools.takewhile(lambda row: row.end <= end, rows[first:]))
+    return list(itertools.takewhile(lambda row: row.end <= end,
+                                    itertools.islice(rows, first, None)))
 
 
 def touches(row: Row, windows: list[Entry]) -> bool:
@@ -31,23 +37,32 @@ def answers(record: Record) -> tuple[list[Row], list[Row]]:
     for client, rows in record.rows.items():
         own = [window for window in wild if client in (window["node"], "command")]
         for row in rows:
-            if row.error == 0 and row.kind != DOUBT:
+            if row.error == 0 and row.kind not in (DOUBT, FORKED_ID):
                 split[bool(own) and touches(row, own)].append(row)
     return split
 
 
+def grouped(rows: Iterable[Row], key: Callable[[Row], Hashable]) -> list[list[Row]]:
+    groups: dict[Hashable, list[Row]] = {}
+    for row in rows:
+        groups.setdefault(key(row), []).append(row)
+    return list(groups.values())
+
+
 def sweep(earlier: list[Row], later: list[Row], claim: Callable[[Row], float],
           limit: Callable[[Row], float]) -> Iterator[tuple[Row, Row, float]]:
-    """Pairs each later row with the highest claim that had ended, and says how far that exceeds."""
-    ended = sorted(earlier, key=lambda row: row.end)
-    best, highest, taken = None, -math.inf, 0
-    for row in sorted(later):
-        while taken < len(ended) and ended[taken].end < row.start:
-            if claim(ended[taken]) > highest:
-                best, highest = ended[taken], claim(ended[taken])
-            taken += 1
-        if best:
-            yield best, row, highest - limit(row)
+    """Pairs each later row with the highest ended claim on its time line, and gives the excess."""
+    for rows in grouped(sorted(later), lambda row: row.time_line):
+        line = rows[0].time_line
+        ended = sorted((row for row in earlier if row.time_line == line), key=lambda row: row.end)
+        best, highest, taken = None, -math.inf, 0
+        for row in rows:
+            while taken < len(ended) and ended[taken].end < row.start:
+                if claim(ended[taken]) > highest:
+                    best, highest = ended[taken], claim(ended[taken])
+                taken += 1
+            if best:
+                yield best, row, highest - limit(row)
 
 
 def tell(record: Record, pairs: Iterator[tuple[Row, Row, float]]) -> Findings:
@@ -88,19 +103,13 @@ def beyond_rates(record: Record, earlier: list[Row],
                      lambda row: fast * (row.end - real) - low(row))
 
 
-def eras(record: Record) -> Iterator[tuple[int, int]]:
-    """The stretches of real time that lie within one era."""
-    # The notice comes with the proposal. An era that no majority ever had excuses nothing.
-    notices = {f"era {status['era']} begins" for status in record.statuses()}
-    begun = [event["raw_ns"] for event in record.events_of("notice") if event["text"] in notices]
-    return itertools.pairwise([record.plan["start"], *begun, 2 ** 63])
-
-
 def one_timescale(record: Record) -> Findings:
-    """Some clock within the rate limits passes through every span: stricter than order."""
+    """Some clock within the rate limits passes through all spans that name the same timescale.
+
+    That is stricter than order.
+    """
     rows = answers(record)[0]
-    for start, end in eras(record):
-        within = [row for row in rows if start <= row.start and row.end <= end]
+    for within in grouped(rows, lambda row: (row.time_line, row.era)):
         yield from tell(record, beyond_rates(record, within, within))
 
 
@@ -109,7 +118,8 @@ def doubt_is_reported(record: Record) -> Findings:
     for window in record.of("wild"):
         reported = [row for row in record.rows[window["node"]] if row.kind == DOUBT]
         near = [row for row in sound if window["start"] - SECOND < row.start < window["end"]]
-        own = [row for row in suspect if touches(row, [window]) and row.kind != MONOTONIC]
+        own = [row for row in suspect
+               if touches(row, [window]) and row.kind not in (MONOTONIC, ID)]
         for _, row, excess in beyond_rates(record, near, own):
             if excess > 0:
                 covered = any(row.earliest <= doubt.latest and doubt.earliest <= row.latest
@@ -119,7 +129,7 @@ def doubt_is_reported(record: Record) -> Findings:
 
 def no_false_doubt(record: Record) -> Findings:
     """Only a host whose own clocks all went wrong reports a window."""
-    wild = record.of("wild") + record.of("astray")
+    wild = record.of("wild") + record.of("astray") + record.of("warned")
     for host in record.hosts:
         for row in record.rows[host]:
             if row.kind == DOUBT:
@@ -141,7 +151,7 @@ def wild_host_heals(record: Record) -> Findings:
 def creep_is_reported(record: Record) -> Findings:
     """A rate far past the bound gives a window, even if the span slides along and stays right."""
     for window in record.of("creep"):
-        if not stalled(record, window):
+        if not stalled(record, window) and window["node"] in record.owed(window):
             rows = during(record.rows[window["node"]], window["start"], window["end"])
             yield None if any(row.kind == DOUBT for row in rows) else (
                 f"no window from {window['node']} by {record.when(window['end'])}")
@@ -152,7 +162,8 @@ def center_rises(record: Record) -> Findings:
         rows = [row for row in record.rows[host] if row.kind == MONOTONIC and row.error == 0]
         for one, two in itertools.pairwise(rows):
             rises = (one.earliest + one.latest) // 2 <= (two.earliest + two.latest) // 2
-            yield None if rises else f"at {record.when(two.start)}: {one} {two}"
+            yield None if rises or one.handle != two.handle else (
+                f"at {record.when(two.start)}: {one} {two}")
 
 
 def drift_bound(record: Record) -> float:
@@ -162,12 +173,13 @@ def drift_bound(record: Record) -> float:
 def growth(record: Record) -> Findings:
     """No faster than the drift bound, unless the host's own clocks misbehave or it reboots."""
     bound = drift_bound(record)
-    excused = record.of("wild") + record.of("astray") + record.of("parted") + [
-        bend for bend in record.of("bend") if bend["verb"] in ("reboot", "suspend")]
+    excused = [window for what in ("wild", "astray", "parted", "warned", "misfiled")
+               for window in record.of(what)]
+    excused += [bend for bend in record.of("bend") if bend["verb"] in ("reboot", "suspend")]
     for host in record.hosts:
         own = [window for window in excused if window["node"] == host]
         for one, two in itertools.pairwise(record.reads(host)):
-            if one.error == 0 and two.error == 0:
+            if one.error == 0 and two.error == 0 and one.handle == two.handle:
                 excess = two.half_width - one.half_width - bound * (two.end - one.start)
                 kept = excess <= ROUNDING_NS or touches(one._replace(end=two.end), own)
                 yield None if kept else (
@@ -181,165 +193,83 @@ def stalled(record: Record, window: Entry) -> bool:
                for one, two in itertools.pairwise(during(record.rows[host], start, end)))
 
 
-def narrow(record: Record, start: int, end: int) -> Findings:
+def narrow(record: Record, window: Entry, after: int = 0) -> Findings:
+    if stalled(record, window):
+        return
     if drift_bound(record) * 250 * MS > HEALTHY:
         return  # with such oscillators, one takeover's worth of silence is already too much
-    for host in record.hosts:
-        for row in during(record.reads(host), start, end):
+    for host in record.owed(window):
+        for row in during(record.reads(host), window["start"] + after, window["end"]):
             kept = row.error == 0 and row.half_width < HEALTHY
             yield None if kept else f"at {record.when(row.start)}: {row}"
 
 
 def healthy_width(record: Record) -> Findings:
     for calm in record.of("calm"):
-        if not stalled(record, calm):
-            yield from narrow(record, calm["start"], calm["end"])
+        yield from narrow(record, calm)
 
 
 def recovery(record: Record) -> Findings:
-    """Within 3 s of a steerer's crash, another commits a frame and every host is narrow."""
-    for crash in record.of("crash"):
-        if stalled(record, crash):
-            continue
-        due = crash["start"] + 3 * SECOND
-        frames = [event for event in record.events_of("frame_committed") if event["raw_ns"] < due]
-        fallen = max(event["epoch"] for event in frames if event["raw_ns"] < crash["start"])
-        yield None if frames[-1]["epoch"] > fallen else f"no frame by {record.when(due)}"
-        yield from narrow(record, due, crash["end"])
+    """Every host is narrow within 3 s of a steerer's crash, or of a lossless `recover`."""
+    for window in record.of("crash") + record.of("recovered"):
+        yield from narrow(record, window, 3 * SECOND)
 
 
 def never_too_wide(record: Record) -> Findings:
     limit = record.plan["refuse_ms"] * MS
     for row in itertools.chain(*answers(record)):
-        yield None if 0 <= row.half_width <= limit else f"at {record.when(row.start)}: {row}"
+        if not row.unique:  # an id may lie above the span
+            yield None if 0 <= row.half_width <= limit else f"at {record.when(row.start)}: {row}"
 
 
 def stranded_refuses(record: Record) -> Findings:
     for window in record.of("stranded"):
-        for host in window["nodes"]:
+        for host in set(window["nodes"]) & set(record.owed(window)):
             for row in during(record.reads(host), window["start"], window["end"]):
                 kept = row.error == window["error"]
                 yield None if kept else f"at {record.when(row.start)}: {row}"
 
 
-def one_steerer(record: Record) -> Findings:
-    """A frame that is proposed after a later epoch's election is never committed."""
-    proposed: dict[tuple[int, int], bool] = {}
-    newest = 0
-    # A founder is elected before it hears of the later roster. That epoch must never take effect.
-    void = {event["epoch"] for event in record.events_of("elected")
-            for window in record.of("contradicted")
-            if window["start"] < event["raw_ns"] < window["end"]}
-    for event in record.events:
-        frame = event["epoch"], event["sequence"]
-        if event["kind"] == "elected" and event["epoch"] not in void:
-            newest = max(newest, event["epoch"])
-        elif event["kind"] == "frame_proposed":
-            proposed.setdefault(frame, event["epoch"] == newest)
-        elif event["kind"] == "frame_committed":
-            yield None if proposed.get(frame) else f"at {record.when(event['raw_ns'])}: {event}"
+def ids(rows: Iterable[Row]) -> list[Row]:
+    return [row for row in rows if row.unique and row.error == 0]
 
 
-def epochs_are_new(record: Record) -> Findings:
-    winners: dict[int, str] = {}
-    for event in record.events_of("elected"):
-        yield f"a second election: {event}" if event["epoch"] in winners else None
-        yield f"too large for JSON: {event}" if event["epoch"] >= 2 ** 53 else None
-        winners[event["epoch"]] = event["server"]
-    statuses = record.statuses()
-    for status in statuses:
-        highest = max((each["epoch"] for each in statuses if each["end"] < status["start"]),
-                      default=0)
-        kept = winners.get(status["epoch"]) == status["steerer"] and status["epoch"] >= highest
-        yield None if kept else f"at {record.when(status['start'])}, after {highest}: {status}"
+def ids_are_unique(record: Record) -> Findings:
+    for same in grouped(ids(itertools.chain(*record.rows.values())),
+                        lambda row: (row.latest, row.unique)):
+        yield None if len(same) == 1 else f"at {record.when(same[0].start)}: {same}"
 
 
-def rosters_are_new(record: Record) -> Findings:
-    """A version names one roster, and an acknowledged change leaves its old version for good."""
-    statuses = record.statuses()
-    rosters: dict[int, set[str]] = {}
-    for status in statuses:
-        rosters.setdefault(status["roster_version"], set(status["members"]))
-        yield None if rosters[status["roster_version"]] == set(status["members"]) else (
-            f"a version is reused at {record.when(status['start'])}: {status}")
-    for change in [each for each in record.of("change") if each["acknowledged"]]:
-        before = [each["roster_version"] for each in statuses if each["end"] < change["start"]
-                  and (change["node"] in each["members"]) != (change["verb"] == "add")]
-        for status in [each for each in statuses if each["start"] > change["end"]]:
-            yield None if status["roster_version"] > max(before, default=0) else (
-                f"a version is back at {record.when(status['start'])}: {status}")
+def ids_rise(record: Record) -> Findings:
+    """In each thread, whatever its host's clocks do."""
+    for host in record.hosts:
+        own = [row for row in ids(record.rows[host]) if row.kind != FORKED_ID]
+        for rows in grouped(own, lambda row: row.time_line):
+            for one, two in itertools.pairwise(rows):
+                yield None if (one.latest, one.unique) < (two.latest, two.unique) else (
+                    f"at {record.when(two.start)}: {one} {two}")
 
 
-def changes_last(record: Record) -> Findings:
-    """Of opposite changes that overlap either may come last, but the outcome must then stay."""
-    changes, statuses = record.of("change"), record.statuses()
-    for change in [each for each in changes if each["acknowledged"]]:
-        others = [each for each in changes if each is not change
-                  and each["node"] == change["node"] and each["end"] > change["start"]]
-        opposite = [each for each in others if each["verb"] != change["verb"]]
-        rivals = [each for each in opposite
-                  if each["acknowledged"] and each["start"] < change["end"]]
-        undoing = [each for each in others if each not in rivals] if rivals else opposite
-        # A recovery removes members, and may lose what only they had saved.
-        undoing += [each for each in record.of("recover") if each["start"] > change["start"]]
-        since = max(each["end"] for each in [change, *rivals])
-        until = min((each["start"] for each in undoing), default=2 ** 63)
-        seen = [(status["start"], change["node"] in status["members"]) for status in statuses
-                if since < status["start"] and status["end"] < until]
-        for instant, member in seen:
-            kept = member == (seen[0][1] if rivals else change["verb"] == "add")
-            yield None if kept else f"{change} is undone at {record.when(instant)}"
+def handle_keeps_its_time(record: Record) -> Findings:
+    """A handle stays with the cluster and the scope of its first span, and its era only rises."""
+    for rows in record.rows.values():
+        named = [row for row in rows if row.handle and row.era and row.kind != FORKED_ID]
+        for one, two in itertools.pairwise(named):
+            if one.handle == two.handle:
+                yield None if one.time_line == two.time_line and one.era <= two.era else (
+                    f"at {record.when(two.start)}: {one} {two}")
 
 
-def catches_up_first(record: Record) -> Findings:
-    for window in record.of("stale"):
-        for event in record.events_of("elected") + record.events_of("frame_committed"):
-            if window["start"] < event["raw_ns"] < window["end"]:
-                yield f"stale servers made a majority at {record.when(event['raw_ns'])}: {event}"
-        for status in record.of("status"):
-            if window["start"] < status["start"] and status["end"] < window["end"]:
-                for name in window["nodes"]:
-                    state, width = status["members"].get(name, ("unreachable", None))
-                    kept = state in ("catching_up", "unreachable") and width is None
-                    yield None if kept else f"{name} at {record.when(status['start'])}: {status}"
-    for window in record.of("mute"):
-        answered = [row for rows in record.rows.values()
-                    for row in during(rows, window["start"], window["end"])
-                    if row.kind == REMOTE and row.error == 0]
-        yield f"a stale server answered: {answered[0]}" if answered else None
+def scopes_are_named(record: Record) -> Findings:
+    """Two healthy hosts name the same timescale if they share a scope, and only then."""
+    for calm in record.of("calm"):
+        names = {(scope, row.time_line, row.era) for host, scope in record.owed(calm).items()
+                 for row in during(record.reads(host), calm["start"], calm["end"]) if row.era}
+        kept = len({name[0] for name in names}) == len({name[1:] for name in names}) == len(names)
+        yield None if kept else f"at {record.when(calm['start'])}: {names}"
 
 
-def strays_wait(record: Record) -> Findings:
-    """Servers on disks from before a change that the hosts know of commit no frame."""
-    for window in record.of("contradicted"):
-        frames = [event for event in record.events_of("frame_committed")
-                  if window["start"] < event["raw_ns"] < window["end"]]
-        yield f"at {record.when(frames[0]['raw_ns'])}: {frames[0]}" if frames else None
-
-
-def last_recovery_wins(record: Record) -> Findings:
-    """Servers that return with another history join this one, and say what that undoes."""
-    for window in record.of("meeting"):
-        for status in record.statuses():
-            if window["start"] < status["start"] and status["end"] < window["end"]:
-                kept = set(window["winners"]) <= set(status["members"]) and not (
-                    set(window["absent"]) & set(status["members"]))
-                yield None if kept else f"at {record.when(status['start'])}: {status}"
-        alarmed = {event["server"] for event in record.events_of("alarm")
-                   if window["start"] < event["raw_ns"] < window["end"]
-                   and "undone" in event["text"]}
-        yield None if alarmed & set(window["losers"]) else (
-            f"no alarm from {window['losers']} by {record.when(window['end'])}")
-
-
-def stays_up(record: Record) -> Findings:
-    """No program ended by itself, and the cluster was healthy again after each episode."""
-    yield from (None for _ in record.of("calm"))
-    yield from (f"at {record.when(each['end'])}: {each['text']}" for each in record.of("failure"))
-
-
-CHECKS: list[Callable[[Record], Findings]] = [
+CHECKS: list[Check] = [
     order, commit_wait, one_timescale, doubt_is_reported, no_false_doubt, wild_host_heals,
     creep_is_reported, center_rises, healthy_width, growth, recovery, never_too_wide,
-    stranded_refuses, one_steerer, epochs_are_new, rosters_are_new, changes_last, catches_up_first,
-    strays_wait, last_recovery_wins, stays_up]
+    stranded_refuses, ids_are_unique, ids_rise, handle_keeps_its_time, scopes_are_named]

@@ -7,18 +7,21 @@ import os
 import random
 import shutil
 import signal
+import struct
 import subprocess
 import tempfile
 import threading
 import time
+import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from record import MS, READ, ROW, Entry, Row, parse_rows, real_time
+from record import MS, READ, ROW, SCOPES, Entry, Row, parse_rows, real_time
 
 SPARES = 2
-OUTSIDE = 254  # the relay's number for commands and remote readers
+# From Linux's vmclock-abi.h: the magic number, the size and the version, and where restores count.
+VMCLOCK_HEAD, VMCLOCK_GENERATION_AT = struct.pack("<IIH", 0x4B4C4356, 4096, 1), 104
 
 
 @dataclasses.dataclass
@@ -34,6 +37,7 @@ class Plan:
     anchor_sites: tuple[str, ...] = ()
     burst: int = 20
     founders: int | None = None  # all servers, or so many; the others are added at the start
+    regions: dict[str, list[str]] = dataclasses.field(default_factory=dict)  # at the start
 
     @property
     def slew_ppm(self) -> int:
@@ -51,10 +55,18 @@ class Node:
     number: int
     argv: list[str] = dataclasses.field(default_factory=list)
     process: subprocess.Popen[bytes] | None = None
+    moved: bool = False  # a server, to its second address
+
+    @property
+    def last_byte(self) -> int:
+        return self.number + 100 * self.moved
 
     @property
     def is_host(self) -> bool:
         return self.name.startswith("h")
+
+
+OUTSIDE = Node("outside", "", 254)  # to the relay, all commands and remote readers
 
 
 def toml(table: dict[str, Any]) -> str:
@@ -103,10 +115,16 @@ class Cluster:
 
     def address(self, server: Node, site: str) -> str:
         direct = site == server.site and not self.plan.relay_lan
-        return f"{self.real if direct else self.public}.{server.number}:{self.port}"
+        return f"{self.real if direct else self.public}.{server.last_byte}:{self.port}"
 
     def page(self, host: Node) -> Path:
         return self.memory / f"{host.name}.page"
+
+    def vmclock(self, node: Node) -> Path:
+        return self.memory / f"{node.name}.vmclock"
+
+    def note(self, server: Node) -> Path:
+        return self.memory / server.name
 
     def disk(self, server: Node) -> Path:
         return self.folder / "files/servers" / server.name / "data"
@@ -135,27 +153,39 @@ class Cluster:
                 "address": self.address(server, server.site),
                 "wan_address": self.address(server, "")}
 
+    def point_agent_at(self, host: Node, site_config: Path) -> None:
+        """For its next start."""
+        shared = tomllib.loads(site_config.read_text())
+        (self.folder / f"{host.name}.toml").write_text(toml({
+            "site": shared["site"], "seeds": shared["seeds"], "name": host.name,
+            "keys": site_config.parent / shared["keys"], "vmclock": self.vmclock(host)}))
+
     def configure(self, node: Node) -> None:
         clock = f"{self.memory}/clocks#{node.number}"
+        config = self.folder / f"{node.name}.toml"
         if node.is_host:
+            self.point_agent_at(node, self.site_config(node.site))
             node.argv = [f"{self.build}/bin/spanclock-agent", "--software-clock", clock,
-                         "--config", str(self.site_config(node.site)),
+                         "--config", str(config),
                          "--page", str(self.page(node)), "--listen", f"{self.real}.{node.number}:0"]
             return
-        config = self.folder / f"{node.name}.toml"
         config.write_text(toml({
-            **self.member(node), "listen": f"{self.real}.{node.number}:{self.port}",
+            **self.member(node), "listen": f"{self.real}.{node.last_byte}:{self.port}",
             "seeds": [self.address(each, node.site) for each in self.servers if each is not node],
             "keys": "files/servers/s1/server.keys", "data_dir": self.disk(node),
-            "note_dir": self.memory / node.name, "reply_threads": 1,
+            "note_dir": self.note(node), "reply_threads": 1,
+            "vmclock": self.vmclock(node),
         }) + "[testing]\n" + toml({"software_clock": clock, "events": f"{node.name}.events"}))
         node.argv = [f"{self.build}/bin/spanclock-server", "--config", str(config)]
+
+    def init(self, folder: Path, *words: object) -> None:
+        subprocess.run([self.build / "bin/spanclock", "init", "--dir", folder, *map(str, words)],
+                       check=True, capture_output=True)
 
     def set_up(self) -> None:
         self.enter("plan", **dataclasses.asdict(self.plan), slew_ppm=self.plan.slew_ppm)
         (self.folder / "cluster.toml").write_text(self.describe())
-        subprocess.run([self.build / "bin/spanclock", "init", "--from", "cluster.toml", "--dir",
-                        "files"], cwd=self.folder, check=True, capture_output=True)
+        self.init(self.folder / "files", "--from", self.folder / "cluster.toml")
         for site in self.plan.sites:
             nearest = sorted(self.servers, key=lambda server: server.site != site)
             self.site_config(site).write_text(toml({
@@ -164,11 +194,35 @@ class Cluster:
         (self.folder / "files/admin.toml").write_text(toml({
             "keys": "admin.keys", "seeds": [self.address(server, "") for server in self.servers]}))
         for node in self.nodes:
+            self.vmclock(node).write_bytes(VMCLOCK_HEAD.ljust(4096, b"\0"))
             self.configure(node)
         self.help("bend", self.build / "tests/audit_bend", self.memory / "clocks", 256)
         self.help("relay", self.build / "tests/audit_relay", self.real, self.public, self.port,
                   len(self.servers) + SPARES)
         self.apply_network()
+
+    def staging_config(self, site: str) -> Path:
+        """Of another cluster, with a server in each site. It starts when it is first asked for."""
+        files = self.folder / "staging"
+        if not files.exists():
+            servers = [Node(f"s{n}", own, 200 + n) for n, own in enumerate(self.plan.sites, 1)]
+            self.init(files, "--oscillator-ppm", self.plan.oscillator_ppm,
+                      "--slew-ppm", self.plan.slew_ppm, "--poll-ms", self.plan.poll_ms,
+                      *(f"--server={each.name},{each.site},{self.real}.{each.number}:{self.port}"
+                        for each in servers))
+            for each in servers:
+                config = files / "servers" / each.name / "server.toml"
+                own = tomllib.loads(config.read_text())
+                own["note_dir"] = self.memory / str(each.number)
+                del own["http"]
+                config.write_text(toml(own) + "[testing]\n" + toml(
+                    {"software_clock": f"{self.memory}/clocks#{each.number}"}))
+                self.tell("bend", f"{each.number} wall {-30 * MS}")
+                with config.with_suffix(".log").open("wb") as log:
+                    self.helpers[f"staging-{each.name}"] = subprocess.Popen(
+                        [self.build / "bin/spanclock-server", "--config", config], stderr=log)
+            self.command("found", "--config", files / "admin.toml")
+        return files / "hosts" / site / "agent.toml"
 
     def help(self, name: str, *argv: object) -> None:
         self.helpers[name] = subprocess.Popen([str(word) for word in argv],
@@ -237,6 +291,12 @@ class Cluster:
         if verb in ("wall", "all"):
             self.walls[node] += amount
 
+    def announce_restore(self, node: Node) -> None:
+        with self.vmclock(node).open("r+b") as device:
+            device.seek(VMCLOCK_GENERATION_AT)
+            device.write(random.randbytes(8))
+        self.enter("restore", node=node.name)
+
     def set_walls(self, date: int) -> None:
         for server in self.servers + self.spares:
             self.bend(server, "wall", date - time.time_ns() - self.walls[server])
@@ -244,7 +304,7 @@ class Cluster:
     def power_off(self, node: Node) -> None:
         self.kill(node)
         self.bend(node, "reboot")
-        shutil.rmtree(self.memory / node.name, ignore_errors=True)
+        shutil.rmtree(self.note(node), ignore_errors=True)
 
     def saved_state(self, server: Node) -> bytes | None:
         state = self.disk(server) / "state"
@@ -268,8 +328,9 @@ class Cluster:
                 loss = 1 if (one.number, two.number) in self.cuts else self.weather["loss"]
                 links.append(f"{one.number} {two.number} {delay * MS} {loss}")
             # A remote reader claims a site, so it too must not beat a floor.
-            for link in (f"{one.number} {OUTSIDE}", f"{OUTSIDE} {one.number}"):
-                links.append(f"{link} {self.plan.floor_ms * MS} 0")
+            for ends in ((one.number, OUTSIDE.number), (OUTSIDE.number, one.number)):
+                links.append(f"{ends[0]} {ends[1]} {self.plan.floor_ms * MS} "
+                             f"{int(ends in self.cuts)}")
         self.tell("relay", " ".join(links))
         self.enter("network", cuts=sorted(self.cuts), weather=self.weather,
                    delays={">".join(pair): delay for pair, delay in self.delays.items()})
@@ -310,7 +371,9 @@ class Cluster:
                   ("steerer", "epoch", "era", "roster_version", "drift_bound_ppm", "waits")}
         status["members"] = {member["name"]: [member["state"], member.get("half_width_ns")]
                              for member in answer.get("members", [])}
-        status["anchors"] = [site["anchor"] for site in answer.get("sites", [])]
+        status["anchors"] = [name for site in answer.get("sites", []) for name in site["anchors"]]
+        status["regions"] = {region["name"]: region["sites"]
+                             for region in answer.get("settings", {}).get("regions", [])}
         self.enter("status", start, **status)
         return status
 
@@ -331,8 +394,9 @@ class Cluster:
         self.enter("change", start, verb=verb, node=server.name, acknowledged=code == 0)
         return code == 0
 
-    def latest_read(self, host: Node) -> Row | None:
+    def latest_read(self, host: Node, scope: int) -> Row | None:
         with (self.folder / f"{host.name}.rows").open("rb") as rows:
-            rows.seek(max(rows.seek(0, os.SEEK_END) // ROW.size - 8, 0) * ROW.size)
-            reads = [row for row in parse_rows(rows.read(), host.name) if row.kind == READ]
+            rows.seek(max(rows.seek(0, os.SEEK_END) // ROW.size - 20 * len(SCOPES), 0) * ROW.size)
+            reads = [row for row in parse_rows(rows.read(), host.name)
+                     if row.kind == READ and row.scope == scope]
         return reads[-1] if reads and real_time() - reads[-1].end < 500 * MS else None

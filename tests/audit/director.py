@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 
 from cluster import Cluster, Node
-from record import MS, SECOND, Entry
+from record import MS, REGION, SECOND, Entry, Row
 
 SETTLE_SECONDS = 90
 
@@ -27,6 +27,8 @@ class Director:
         self.old_disks = {server: [disk if cluster.founders == cluster.servers else None]
                           for server, disk in self.first_disks.items()}
         self.until_settled = contextlib.ExitStack()
+        self.clean_up = contextlib.ExitStack()  # runs as `settle` begins
+        self.sound_hosts = list(cluster.hosts)  # those that this episode has not picked
 
     @property
     def steerer(self) -> Node:
@@ -47,6 +49,9 @@ class Director:
         steerer = [each for each in servers if each is self.steerer]
         return self.random.choice((anchors, anchors, steerer, servers)) or anchors or servers
 
+    def pick_host(self) -> Node:
+        return self.sound_hosts.pop(self.random.randrange(len(self.sound_hosts)))
+
     def sleep(self, least: float, most: float) -> None:
         time.sleep(self.random.uniform(least, most))
 
@@ -66,9 +71,30 @@ class Director:
             for one in self.plan.sites for two in self.plan.sites if one < two}
         self.cluster.apply_network()
 
+    def scopes_of(self, host: Node, down: Node | None = None) -> list[str | None]:
+        """Their names, by kind. A site with no running server has the cluster's alone."""
+        if not any(server.site == host.site and server is not down for server in self.members):
+            return ["cluster", None, None]
+        regions = [name for name, sites in self.status["regions"].items() if host.site in sites]
+        return ["cluster", regions[0] if regions else None, host.site]
+
+    def read_in(self, host: Node, scope: int, name: str) -> Row | None:
+        """The client's latest, unless that is still of a region that the host has left."""
+        read = self.cluster.latest_read(host, scope)
+        if scope != REGION or read is None:
+            return read
+        answer = self.cluster.command("now", "--page", self.cluster.page(host), "--scope", name)[1]
+        return read if answer.get("timescale", "").endswith(f"{read.scope_id:016x}") else None
+
+    def owe(self, down: Node | None = None) -> None:
+        """Notes the scopes that each host must have from now on."""
+        self.cluster.enter("owed", hosts={host.name: self.scopes_of(host, down)
+                                          for host in self.cluster.hosts})
+
     def healthy(self) -> bool:
         self.status = self.cluster.status()
-        reads = [self.cluster.latest_read(host) for host in self.cluster.hosts]
+        reads = [self.read_in(host, scope, name) for host in self.cluster.hosts
+                 for scope, name in enumerate(self.scopes_of(host)) if name]
         # Leaves room for the drift until the next rounds, if the oscillators allow that at all.
         drift_per_ms = self.status["drift_bound_ppm"] or 0
         limit = max(4.5 * MS - 2 * self.plan.poll_ms * drift_per_ms, 500 * drift_per_ms)
@@ -97,7 +123,11 @@ class Director:
         return self.steerer
 
     def await_steerer(self) -> None:
-        self.wait_for(lambda: bool(self.cluster.status()["steerer"]), "a steerer")
+        def elected() -> bool:
+            self.status = self.cluster.status()
+            return bool(self.status["steerer"])
+
+        self.wait_for(elected, "a steerer")
 
     def add(self, server: Node) -> None:
         self.cluster.start(server)
@@ -109,9 +139,21 @@ class Director:
         self.wait_for(lambda: self.cluster.admin("found")[0] == 0, "the founding")
         for server in self.cluster.servers[len(self.cluster.founders):]:
             self.add(server)
+        self.set_regions(self.plan.regions)
+
+    def set_regions(self, regions: dict[str, list[str]], timeout: float = 20) -> None:
+        words: list[str] = []
+        for name in self.cluster.status()["regions"].keys() - regions.keys():
+            words += "--no-region", name
+        for name, sites in regions.items():
+            words += "--region", ",".join([name, *sites])
+        if words:
+            self.cluster.admin("settings", "set", *words, timeout=timeout)
 
     def settle(self) -> None:
         cluster = self.cluster
+        self.clean_up.close()
+        self.sound_hosts = list(cluster.hosts)
         cluster.cuts.clear()
         cluster.detours.clear()
         cluster.weather = dict.fromkeys(cluster.weather, 0.0)
@@ -121,6 +163,7 @@ class Director:
             cluster.start(node)
         with self.until_settled, cluster.window("settle"):
             self.wait_for(self.healthy, "health")
+        self.owe()
         with cluster.window("calm"):
             time.sleep(0.4)
         self.wait_for(self.healthy, "health")
@@ -130,7 +173,7 @@ class Director:
     def excuse(self, what: str, node: Node) -> None:
         """Opens a window that lasts until the cluster has been healthy for some rounds."""
         self.until_settled.enter_context(self.cluster.window(what, node=node.name))
-        if what in ("wild", "astray"):
+        if what in ("wild", "astray", "warned"):
             self.until_settled.callback(time.sleep, 1 + 5 * self.plan.poll_ms / 1000)
 
     def spoil_disk(self, server: Node, reboot: bool) -> None:

@@ -3,13 +3,16 @@
 import concurrent.futures
 import threading
 import time
+from collections.abc import Callable
 
+from cluster import Node
 from director import Director
 from record import MS, REMOTE, SECOND, TOO_WIDE
 from storm import Storm
 
 
 def steerer_crashes(director: Director) -> None:
+    director.owe(down=director.steerer)
     with director.cluster.window("crash"):
         director.cluster.kill(director.steerer)
         time.sleep(3.4)
@@ -78,6 +81,10 @@ def changes_oppose(director: Director) -> None:
 
 
 def stale_servers_meet(director: Director) -> None:
+    let_stale_servers_meet(director, lambda server: director.spoil_disk(server, True))
+
+
+def let_stale_servers_meet(director: Director, forget: Callable[[Node], None]) -> None:
     """Those that missed a change, with some that have forgotten it, must not make a majority."""
     cluster, members = director.cluster, director.members
     quorum = len(members) // 2 + 1
@@ -91,7 +98,7 @@ def stale_servers_meet(director: Director) -> None:
     for server in cluster.servers + cluster.spares:
         cluster.pause(server)
     for server in forgetful:
-        director.spoil_disk(server, True)
+        forget(server)
     time.sleep(0.1)
     with cluster.window("stale", nodes=[server.name for server in forgetful]):
         for server in forgetful:

@@ -1,42 +1,45 @@
 """Plants one violation of each kind in a copy of a good record, so that no check can go blind."""
 
-from collections.abc import Callable, Iterator
+import itertools
+from collections.abc import Iterator
+from dataclasses import replace
 from operator import itemgetter
 
 import checks
-from record import COMMIT_WAIT, DOUBT, MONOTONIC, MS, READ, REMOTE, SECOND, Entry, Record, Row
-
-Check = Callable[[Record], checks.Findings]
+import steering_checks
+from checks import Check
+from record import (CLUSTER, COMMIT_WAIT, DOUBT, FORKED_ID, ID, MONOTONIC, MS, READ, REMOTE, SCOPES,
+                    SECOND, Entry, Record, Row)
 
 
 def with_row(record: Record, row: Row) -> Record:
-    return Record({**record.rows, row.client: sorted(record.rows[row.client] + [row])},
-                  record.events, record.entries)
+    own = sorted(record.rows[row.client] + [row])
+    return replace(record, rows={**record.rows, row.client: own})
 
 
 def with_event(record: Record, *events: Entry) -> Record:
-    return Record(record.rows, sorted(record.events + list(events), key=itemgetter("raw_ns")),
-                  record.entries)
+    return replace(record, events=sorted(record.events + list(events), key=itemgetter("raw_ns")))
 
 
-def with_entry(record: Record, entry: Entry) -> Record:
-    return Record(record.rows, record.events, record.entries + [entry])
+def with_entry(record: Record, *entries: Entry) -> Record:
+    return replace(record, entries=record.entries + list(entries))
 
 
 def echo(row: Row, low: int, high: int, kind: int = READ) -> Row:
     """An answer right after `row`."""
-    return Row(row.end + 1, row.end + 2, low, high, kind, 0, row.client)
+    return row._replace(start=row.end + 1, end=row.end + 2, earliest=low, latest=high, kind=kind)
 
 
 def read_in(record: Record, window: Entry, kind: int = READ, host: str = "h1") -> Row:
     rows = checks.during(record.rows[host], window["start"], window["end"])
-    return [row for row in rows if row.kind == kind][-1]
+    return [row for row in rows if row.kind == kind and (row.error == 0 or kind == READ)][-1]
 
 
 def forged_reads(record: Record) -> Iterator[tuple[Check, Record]]:
-    last = {"start": 0, "end": record.of("calm")[-1]["end"]}
-    read, wait = read_in(record, last), read_in(record, last, COMMIT_WAIT)
-    steady = read_in(record, last, MONOTONIC)
+    last = [calm for calm in record.of("calm") if "h1" in record.owed(calm)][-1]
+    read = read_in(record, last)
+    wait, steady, made = (read_in(record, {**last, "start": 0}, kind)
+                          for kind in (COMMIT_WAIT, MONOTONIC, ID))
     limit = record.plan["refuse_ms"] * MS
     for check, row in (
             (checks.order, echo(read, read.earliest - MS, read.earliest - 1)),
@@ -45,75 +48,87 @@ def forged_reads(record: Record) -> Iterator[tuple[Check, Record]]:
             (checks.center_rises, echo(steady, steady.earliest - 2, steady.latest, MONOTONIC)),
             (checks.no_false_doubt, echo(read, read.earliest, read.latest, DOUBT)),
             (checks.growth, echo(read, read.earliest - MS // 10, read.latest)),
+            (checks.order, echo(made, made.earliest - MS, made.earliest - 1, ID)),
+            (checks.ids_are_unique, echo(made, made.earliest, made.latest, FORKED_ID)),
+            (checks.ids_rise, echo(made, made.earliest, made.latest - 1, ID)),
+            (checks.handle_keeps_its_time, echo(read, 0, 0)._replace(cluster=read.cluster ^ 1)),
+            (checks.handle_keeps_its_time, echo(read, 0, 0)._replace(era=read.era - 1)),
+            (checks.scopes_are_named, read._replace(scope_id=read.scope_id ^ 2)),
             (checks.never_too_wide, echo(read, read.earliest, read.earliest + 2 * limit + 1))):
         yield check, with_row(record, row)
     for check, what in ((checks.healthy_width, "calm"), (checks.recovery, "crash")):
         for window in [each for each in record.of(what) if not checks.stalled(record, each)][:1]:
-            yield check, with_row(record, Row(window["end"] - 1, window["end"], 0, 10 * MS, READ, 0,
-                                              "h1"))
+            yield check, with_row(record, read._replace(start=window["end"] - 1, end=window["end"],
+                                                        earliest=0, latest=10 * MS))
     for window in record.of("stranded")[:1]:
-        refused = read_in(record, window, host=window["nodes"][0])
-        yield checks.stranded_refuses, with_row(record, refused._replace(error=0))
-    for window in record.of("mute")[:1]:
-        yield checks.catches_up_first, with_row(
-            record, Row(window["start"], window["start"], 0, 0, REMOTE, 0, "command"))
-    for window in [each for each in record.of("healed") if not checks.stalled(record, each)][:1]:
+        for host in set(window["nodes"]) & set(record.owed(window)):
+            refused = read_in(record, window, host=host)
+            yield checks.stranded_refuses, with_row(record, refused._replace(error=0))
+    for window in [each for each in record.of("healed") if not checks.stalled(record, each)
+                   and each["node"] in record.owed(each)][:1]:
         healed = read_in(record, window, host=window["node"])
         ahead = healed.latest + 2 * window["error_ns"]
         yield checks.wild_host_heals, with_row(record, echo(healed, ahead, ahead))
-    leap = echo(read, read.latest + MS, read.latest + 2 * MS)
-    stillborn = {**record.events[0], "kind": "notice", "text": "era 1 begins", "raw_ns": leap.start}
-    cut = {client: [row for row in rows if row.end <= read.end]
-           for client, rows in record.rows.items()}
-    yield checks.one_timescale, with_event(
-        with_row(Record(cut, record.events, record.entries), leap), stillborn)
     yield checks.creep_is_reported, with_entry(
         record, {"what": "creep", "node": read.client, "start": read.start, "end": read.start})
     if any(True for _ in checks.doubt_is_reported(record)):
         silent = {client: [row for row in rows if row.kind != DOUBT]
                   for client, rows in record.rows.items()}
-        yield checks.doubt_is_reported, Record(silent, record.events, record.entries)
+        yield checks.doubt_is_reported, replace(record, rows=silent)
 
 
 def forged_steering(record: Record) -> Iterator[tuple[Check, Record]]:
     first, after = record.events_of("elected")[0], record.statuses()[-1]["end"] + SECOND
     late = {**first, "raw_ns": after, "sequence": 10 ** 9}
-    yield checks.one_steerer, with_event(record, {**late, "kind": "frame_proposed"},
-                                         {**late, "kind": "frame_committed"})
-    yield checks.epochs_are_new, with_event(record, late)
-    yield checks.epochs_are_new, with_event(record, {**late, "epoch": 2 ** 53})
+    yield steering_checks.one_steerer, with_event(record, {**late, "kind": "frame_proposed"},
+                                                  {**late, "kind": "frame_committed"})
+    yield steering_checks.epochs_are_new, with_event(record, late)
+    yield steering_checks.epochs_are_new, with_event(record, {**late, "epoch": 2 ** 53})
     around = {"start": after - 1, "end": after + 1}
     contradicted = with_entry(record, {"what": "contradicted", **around})
-    yield checks.strays_wait, with_event(contradicted, {**late, "kind": "frame_committed"})
+    yield steering_checks.strays_wait, with_event(contradicted, {**late, "kind": "frame_committed"})
     void = {**late, "epoch": 2 ** 52}
-    yield checks.one_steerer, with_event(contradicted, void, *(
+    yield steering_checks.one_steerer, with_event(contradicted, void, *(
         {**void, "kind": kind, "raw_ns": after + SECOND}
         for kind in ("frame_proposed", "frame_committed")))
     for window in record.of("stale")[:1]:
-        yield checks.catches_up_first, with_event(record, {**late, "raw_ns": window["end"] - 1})
+        yield steering_checks.catches_up_first, with_event(
+            record, {**late, "raw_ns": window["end"] - 1})
     status = {**record.statuses()[-1], "start": after, "end": after}
-    yield checks.epochs_are_new, with_entry(
+    yield steering_checks.epochs_are_new, with_entry(
         record, {**status, "epoch": first["epoch"], "steerer": first["server"]})
-    yield checks.rosters_are_new, with_entry(record, {**status, "members": {}})
+    yield steering_checks.rosters_are_new, with_entry(record, {**status, "members": {}})
     for change in [each for each in record.of("change")[-1:] if each["acknowledged"]]:
         undone = {} if change["verb"] == "add" else {change["node"]: None}
-        yield checks.changes_last, with_entry(record, {**status, "members": undone})
+        yield steering_checks.changes_last, with_entry(record, {**status, "members": undone})
     opposed = [{"what": "change", **around, "node": "new", "verb": verb, "acknowledged": True}
                for verb in ("add", "remove")]
     flips = [{**status, "start": after + later, "end": after + later, "members": members}
              for later, members in ((2, {**status["members"], "new": None}),
                                     (3, status["members"]))]
-    yield checks.changes_last, Record(record.rows, record.events, record.entries + opposed + flips)
+    yield steering_checks.changes_last, with_entry(record, *opposed, *flips)
     meeting = {"what": "meeting", **around, "losers": [late["server"]], "winners": ["gone"],
                "absent": []}
-    yield checks.last_recovery_wins, with_entry(record, meeting)
+    yield steering_checks.last_recovery_wins, with_entry(record, meeting)
     alarmed = with_event(record, {**late, "kind": "alarm", "text": "undone"})
-    yield checks.last_recovery_wins, with_entry(with_entry(alarmed, meeting), status)
-    yield checks.stays_up, with_entry(record, {**status, "what": "failure", "text": "forged"})
+    yield steering_checks.last_recovery_wins, with_entry(with_entry(alarmed, meeting), status)
+    yield steering_checks.stays_up, with_entry(
+        record, {**status, "what": "failure", "text": "forged"})
+    yield steering_checks.versions_rise, with_entry(record, {**status, "roster_version": 0})
+    yield steering_checks.false_word_is_refused, with_entry(
+        record, {**around, "what": "false word", "code": 0})
+    for window in record.of("mute")[:1]:
+        answer = read_in(record, window)._replace(kind=REMOTE, error=0)
+        yield steering_checks.catches_up_first, with_row(record, answer)
+    for crash in [each for each in record.of("crash") if not checks.stalled(record, each)][:1]:
+        yield steering_checks.successor_is_prompt, replace(
+            record, events=[event for event in record.events if event["raw_ns"] < crash["start"]])
 
 
 def verdicts(record: Record) -> Iterator[tuple[str, bool]]:
     """Each forgery's check, and whether that caught it."""
-    for forgeries in (forged_reads, forged_steering):
-        for check, forged in forgeries(record):
-            yield check.__name__, any(check(forged))
+    for scope, name in SCOPES.items():
+        view = record.in_scope(scope)
+        for check, forged in itertools.chain(forged_reads(view),
+                                             forged_steering(view) if scope == CLUSTER else ()):
+            yield f"{check.__name__} in the {name} scope", any(check(forged))

@@ -1,6 +1,7 @@
 """What a run leaves behind: the clients' rows, the servers' events and the audit's own entries."""
 
 import dataclasses
+import functools
 import json
 import struct
 import time
@@ -11,8 +12,10 @@ from typing import Any, NamedTuple
 Entry = dict[str, Any]
 MS = 1_000_000
 SECOND = 1000 * MS
-ROW = struct.Struct("6q")
-READ, MONOTONIC, COMMIT_WAIT, REMOTE, DOUBT = range(5)
+ROW = struct.Struct("6q6Q")
+READ, MONOTONIC, COMMIT_WAIT, REMOTE, DOUBT, ID, FORKED_ID = range(7)
+CLUSTER, REGION, SITE = range(3)
+SCOPES = {CLUSTER: "cluster", REGION: "region", SITE: "site"}
 TOO_WIDE = 2
 
 
@@ -27,7 +30,18 @@ class Row(NamedTuple):
     latest: int
     kind: int
     error: int
+    cluster: int
+    era: int
+    scope: int
+    scope_id: int
+    handle: int  # 0 for a command
+    unique: int  # of an id, whose time is `latest`
     client: str
+
+    @property
+    def time_line(self) -> tuple[int, int, int]:
+        """Rows that share it are promised to be in order, also from one era to the next."""
+        return self.cluster, self.scope, self.scope_id
 
     @property
     def half_width(self) -> float:
@@ -39,26 +53,44 @@ def parse_rows(data: bytes, client: str) -> list[Row]:
     return [Row._make(fields + (client,)) for fields in ROW.iter_unpack(whole)]
 
 
+def command_row(entry: Entry) -> Row:
+    cluster, era, scope = entry["timescale"].split("/")
+    kind, _, scope_id = scope.partition(":")
+    return Row(entry["start"], entry["end"], entry["earliest_ns"], entry["latest_ns"],
+               entry["kind"], 0, int(cluster, 16), int(era), list(SCOPES.values()).index(kind),
+               int(scope_id or "1", 16), 0, 0, entry["client"])
+
+
 def parse_lines(path: Path) -> list[Entry]:
     return [json.loads(line) for line in path.read_text().splitlines()]
 
 
 @dataclasses.dataclass
 class Record:
-    rows: dict[str, list[Row]]  # by client, in order of time
+    rows: dict[str, list[Row]]  # by client; in order of time within each scope
     events: list[Entry]
     entries: list[Entry]  # each has `what`, `start` and `end`
+    scope: int = CLUSTER  # of the rows, after `in_scope`
 
     @staticmethod
     def load(folder: Path) -> "Record":
         rows = {path.stem: parse_rows(path.read_bytes(), path.stem)
                 for path in sorted(folder.glob("*.rows"))}
         entries = sorted(parse_lines(folder / "entries.jsonl"), key=itemgetter("start"))
-        rows["command"] = [
-            Row(entry["start"], entry["end"], entry["earliest_ns"], entry["latest_ns"],
-                entry["kind"], 0, entry["client"]) for entry in entries if entry["what"] == "span"]
+        rows["command"] = [command_row(entry) for entry in entries if entry["what"] == "span"]
         events = [event for path in folder.glob("*.events") for event in parse_lines(path)]
         return Record(rows, sorted(events, key=itemgetter("raw_ns")), entries)
+
+    def in_scope(self, scope: int) -> "Record":
+        rows = {client: [row for row in own if row.scope == scope]
+                for client, own in self.rows.items()}
+        return dataclasses.replace(self, rows=rows, scope=scope)
+
+    def owed(self, window: Entry) -> dict[str, str]:
+        """The hosts that must have a scope of this kind in the window, each with its name."""
+        last = [each for each in self.of("owed") if each["start"] <= window["start"]][-1]
+        return {host: names[self.scope] for host, names in last["hosts"].items()
+                if names[self.scope]}
 
     def of(self, what: str) -> list[Entry]:
         return [entry for entry in self.entries if entry["what"] == what]
@@ -66,7 +98,7 @@ class Record:
     def events_of(self, kind: str) -> list[Entry]:
         return [event for event in self.events if event["kind"] == kind]
 
-    @property
+    @functools.cached_property
     def plan(self) -> Entry:
         return self.of("plan")[0]
 

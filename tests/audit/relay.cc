@@ -1,5 +1,6 @@
 // audit_relay REAL PUBLIC PORT SERVERS: a UDP forwarder that delays, drops and replays packets.
 // Node N has the address REAL.N, and others reach it at PUBLIC.N, which the relay holds.
+// Server N has a second pair of addresses, which end in 100 + N.
 // Each line of standard input replaces the rules, and is answered:
 //   JITTER_NS REPLAY_SHARE [FROM TO DELAY_NS LOSS_SHARE]...
 
@@ -22,12 +23,18 @@ namespace {
 
 constexpr int64_t kSecond = 1'000'000'000;
 constexpr uint32_t kOutside = 254;  // commands and remote readers, which bind no address
+constexpr uint32_t kSecondAddress = 100;
 constexpr int64_t kIdle = 20 * kSecond;
 
 using Address = std::pair<uint32_t, uint16_t>;
 
 uint32_t number_of(Address address) {
   return address.first == INADDR_LOOPBACK ? kOutside : address.first & 0xffU;
+}
+
+uint32_t node_of(Address address) {
+  const uint32_t number = number_of(address);
+  return number == kOutside ? number : number % kSecondAddress;
 }
 
 sockaddr_in socket_address(Address address) {
@@ -113,7 +120,7 @@ class Relay {
     }
     int64_t& used = stand_ins_[packet.from].used;
     used = std::max(used, now);
-    const Link link = links_[{number_of(packet.from), number_of(packet.to)}];
+    const Link link = links_[{node_of(packet.from), node_of(packet.to)}];
     if (draw() < link.loss) return;
     const int64_t due = now + std::llround(link.delay + (draw() < 0.5 ? draw() * jitter_ : 0));
     held_.emplace(due, packet);
@@ -171,6 +178,7 @@ int main(int argc, char** argv) try {
     for (const int offset : {0, 1}) {
       const auto port = static_cast<uint16_t>(std::stoi(argv[3]) + offset);
       relay.stand_in_for({network(argv[1]) | server, port}, port);
+      relay.stand_in_for({network(argv[1]) | (kSecondAddress + server), port}, port);
     }
   }
   relay.run();

@@ -68,9 +68,11 @@ class Storm:
         hand = self.random.choice(("wall", self.hand, self.hand))
         if node is self.keeper:
             hand = "wall"
-        elif node.is_host and hand != "wall":
+        size = self.director.jump(1000, 10 * SECOND)
+        # A host that isn't syncing must also heed a forward step of its wall clock.
+        if node.is_host and (hand != "wall" or size > 0):
             self.director.excuse("parted", node)
-        self.cluster.bend(node, hand, self.director.jump(1000, 10 * SECOND))
+        self.cluster.bend(node, hand, size)
 
     def cut(self, node: Node) -> None:
         some = self.random.sample(self.cluster.nodes, len(self.cluster.nodes) // 2)
@@ -102,7 +104,10 @@ class Storm:
             sites = [site for site, count in self.director.plan.sites.items() if count]
             words = self.random.choice((
                 ("steer", "transfer"), ("settings", "set", "--anchor-all-sites"),
-                ("settings", "set", "--anchor-sites", self.random.choice(sites))))
+                ("settings", "set", "--anchor-sites", self.random.choice(sites)),
+                ("settings", "set", "--anchors-per-site", self.random.choice("346")),
+                ("settings", "set", "--no-region", "r2", "--region",
+                 ",".join(["r1", *self.random.sample(sites, self.random.randint(1, len(sites)))]))))
             self.changer = threading.Thread(target=self.cluster.admin, args=words,
                                             kwargs={"timeout": 1})
         else:

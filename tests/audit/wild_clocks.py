@@ -5,7 +5,7 @@ from contextlib import AbstractContextManager, nullcontext
 
 from cluster import Node
 from director import Director
-from record import MS, SECOND
+from record import CLUSTER, MS, SECOND
 
 
 def server_creeps(director: Director) -> None:
@@ -70,7 +70,8 @@ def send_host_afar(director: Director, way: int) -> tuple[Node, int]:
     # Or it would hold a span narrower than any that it can get, which is an exposure.
     cluster.power_off(host)
     cluster.start(host)
-    director.wait_for(lambda: bool((read := cluster.latest_read(host)) and read.error == 0
+    director.wait_for(lambda: bool((read := cluster.latest_read(host, CLUSTER))
+                                   and read.error == 0
                                    and read.half_width > detour_ms * MS / 2), "a far span")
     time.sleep(2 * director.plan.poll_ms / 1000)
     director.excuse("astray", host)
