@@ -214,9 +214,7 @@ bool Handbacks::ready(LocalTime now, const Known& known) const {
   // The span that they narrow bounds the harm, and hosts soon lose the old spans that matter here.
   if (count >= kAddressesPerKey) return known.spans.cluster() || waited >= kWaitForMany;
   if (awaited_.size() >= count && waited < kWaitForAwaited) return false;
-  return count >= kEnoughHosts
-             ? waited >= kWaitForMany
-             : count > 0 && (!known.spans.cluster() || known.parted) && waited >= kWaitForAny;
+  return count > 0 && waited >= (count >= kEnoughHosts ? kWaitForMany : kWaitForAny);
 }
 
 std::optional<Handbacks::Agreed> Handbacks::take(LocalTime now, const Known& known) {
@@ -245,14 +243,28 @@ std::optional<Handbacks::Agreed> Handbacks::take(LocalTime now, const Known& kno
     return few && !(overlap(span, median) && borne_out(known, *era, span));
   });
 
+  // Without better, the few are believed. Otherwise they decide nothing of the cluster's time, and
+  // in a narrower scope each counts only as far as that time bears out its clock.
+  auto better = known.parted ? std::nullopt : known.spans.cluster();
+  if (!few) better = median;
   Agreed agreed{*era};
   for (const Scope scope : kScopes) {
-    const auto votes = votes_in(scope);
-    // A narrower scope can start again from the cluster's span, so it has no last resort.
-    if (!votes.empty() && (few || enough_agree(votes, median_of(votes))))
+    if (const auto votes = votes_in(scope);
+        !votes.empty() && better && !enough_agree(votes, median_of(votes))) {
+      if (scope == Scope::cluster) continue;
+      for (Entry& entry : entries) {
+        const Span clock = entry.estimates.cluster().at(now, era->rates());
+        entry.estimates[scope].span.earliest -= clock.latest - better->earliest;
+        entry.estimates[scope].span.latest += better->latest - clock.earliest;
+        if (!overlap(clock, *better)) entry.scopes[scope] = 0;
+      }
+    }
+    if (const auto votes = votes_in(scope); !votes.empty())
       agreed.estimates[scope] = count(votes, scope, now, known);
+    if (scope == Scope::cluster && !agreed.estimates.cluster()) return std::nullopt;
   }
-  return agreed.estimates.cluster() ? std::optional{agreed} : std::nullopt;
+  const auto given = [](const auto& estimate) { return estimate.has_value(); };
+  return std::ranges::any_of(agreed.estimates.all, given) ? std::optional{agreed} : std::nullopt;
 }
 
 }  // namespace sc

@@ -18,7 +18,7 @@ class Handbacks {
  public:
   struct Agreed {
     Era era;
-    PerScope<std::optional<Estimate>> estimates;  // always with the cluster's
+    PerScope<std::optional<Estimate>> estimates;
   };
   // What the disk, the wall clock and the operator say.
   struct Backing {

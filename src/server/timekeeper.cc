@@ -320,7 +320,7 @@ std::optional<Span> Timekeeper::readable(Scope scope) const {
 // with a needlessly wide one.
 bool Timekeeper::lacks_time(Scope scope) const {
   const ScopeId id = times_[scope].id();
-  if (scope != Scope::cluster && !frame_.timeline(scope, id)) return false;
+  if (scope != Scope::cluster && id == 0) return false;
   const auto span = readable(scope);
   if (!span || parted_) return true;
   return ticks() - began_ < kSearchFor &&
