@@ -87,10 +87,13 @@ std::optional<Frame> Framer::continued(History history, const std::vector<ProbeR
   return std::nullopt;
 }
 
-bool Framer::awaits_sites(const Frame& first, LocalTime now) {
+bool Framer::awaits_sites(const Frame& first, const Quorum& quorum, LocalTime now) {
   if (!founding_since_) founding_since_ = now;
   const auto unpinned = [&](const Member& member) {
-    return std::ranges::count(first.timelines.front().rows, member.site_id(), &Row::site) == 0;
+    // A silent site has had its time during the wait for the era.
+    return (quorum.frameless() < kWaitForAllSites ||
+            quorum.responsive(member.id(), kWaitForAllSites, now)) &&
+           std::ranges::count(first.timelines.front().rows, member.site_id(), &Row::site) == 0;
   };
   return now - *founding_since_ < kWaitForAllSites &&
          std::ranges::any_of(roster_->members, unpinned);
@@ -117,7 +120,7 @@ std::optional<Framer::Proposal> Framer::build(const Frame& last,
   if (founding) {
     if (const auto fresh = eras_.begin(history, quorum))
       frame = continued(*fresh, replies, anchors, out);
-    if (!frame || awaits_sites(*frame, now)) return std::nullopt;
+    if (!frame || awaits_sites(*frame, quorum, now)) return std::nullopt;
     out.notice(fmt::format("era {} begins", frame->era.id));
   }
   const bool durable =

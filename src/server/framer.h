@@ -28,7 +28,7 @@ class Framer {
   std::optional<Frame> continued(History history, const std::vector<ProbeReply>& replies,
                                  const std::vector<ServerId>& anchors, Mail& out);
   Evidence weigh(const Frame& last, const std::vector<Report>& reports, Mail& out);
-  bool awaits_sites(const Frame& first, LocalTime now);
+  bool awaits_sites(const Frame& first, const Quorum& quorum, LocalTime now);
 
   Eras eras_;
   SavedHorizon saved_horizon_;
