@@ -1,0 +1,162 @@
+// One test for each clause of the rule that random play doesn't reach.
+
+#include "rounds.h"
+
+namespace sc::test {
+namespace {
+
+class Clause : public Rounds {
+ protected:
+  // Reports that know the cluster's time to a millisecond.
+  static std::vector<Report> knowing(const std::vector<OscillatorId>& oscillators, Duration at) {
+    std::vector<Report> round = reports(oscillators, at);
+    for (Report& one : round) know(one, around(at, 1ms), kPinned + at);
+    return round;
+  }
+  // Pins them at real time 0, in the cluster and in their sites.
+  Frame founded(const std::vector<OscillatorId>& oscillators) const {
+    return next(empty, knowing(oscillators, 0s), around(0s), {Scope::cluster, Scope::site}).value();
+  }
+  Frame after(const Frame& last, const std::vector<OscillatorId>& oscillators, Duration at) const {
+    return next({last}, knowing(oscillators, at), around(at, 1ms)).value();
+  }
+  std::optional<Limit> allowed(const History& history, const Report& one,
+                               Scope scope = Scope::cluster) const {
+    const Frame last = opened(history, {one}, topology);
+    const Timeline& line = *last.timeline(scope, topology.scopes_of(one.site)[scope]);
+    const Evidence evidence(last, {one}, topology, true);
+    return Proofs(line, evidence, 0).allowed();
+  }
+  static const Timeline& cluster(const Frame& frame) { return frame.timelines.front(); }
+};
+
+TEST_F(Clause, APinMustBeWellFormedAndInItsScope) {
+  const auto round = knowing({1, 4}, 0s);
+  const Frame last = opened(empty, round, topology);
+  const Evidence evidence(last, round, topology, true);
+  const auto accepts = [&](std::vector<Choice> in_cluster, std::vector<Choice> in_site_a) {
+    Plan plan{{std::move(in_cluster), std::move(in_site_a), {}}};
+    return next_frame(last, evidence, plan).has_value();
+  };
+  const Span pin = around(0s, 1ms);
+  EXPECT_TRUE(accepts({{0, pin}}, {{0, pin}}));
+  EXPECT_FALSE(accepts({{0, pin}}, {{1, pin}}));
+  EXPECT_FALSE(accepts({{0, pin}, {0, pin}}, {}));
+  EXPECT_FALSE(accepts({{0, around(0s, -1ns)}}, {}));
+}
+
+TEST_F(Clause, ReportsThatNoMessageRelatesGetNoPins) {
+  EXPECT_FALSE(next(empty, {report(1, 0s), report(4, 0s)}, around(0s, 100ms)));
+  EXPECT_FALSE(next({founded({1, 2, 3})}, {report(4, 1s)}, around(1s, 100ms)));
+}
+
+TEST_F(Clause, PinsDoNotHoldIfOscillatorsOutrunTheSlew) {
+  empty.frame.era.slew_ppm = 99;
+  EXPECT_EQ(hold_for(empty.frame.era, roster.settings), 0ns);
+  EXPECT_TRUE(next(empty, reports({1, 2}, 0s), around(0s)));
+  hold = 1ns;
+  EXPECT_FALSE(next(empty, reports({1, 2}, 0s), around(0s)));
+}
+
+TEST_F(Clause, ARowWaitsUntilItsHoldIsOver) {
+  hold = 500ms;
+  const Frame first = founded({1, 2, 3});
+  EXPECT_TRUE(cluster(after(first, {1, 2}, 400ms)).row(3));
+  EXPECT_FALSE(cluster(after(first, {1, 2}, 600ms)).row(3));
+}
+
+// The inherited pin holds on another counter, which may run 200 ppm slower than the heir's. So its
+// limit is looser than the heir's own at first, and tighter a second later.
+TEST_F(Clause, ALegacyCountsWhileItsHoldRunsOnAnotherCounter) {
+  Frame frame = next(empty, reports({1}, 0s), around(0s)).value();
+  frame.horizon = kPinned + 10s;
+  frame.timelines.front().rows.front().legacy = {{kPinned + 10us, kPinned - 10us}, frame.horizon};
+  frame.timelines.front().rows.front().own.limit = {kPinned, kPinned};
+  frame.timelines.front().rows.front().pin = around(0s, 1ms);
+  frame = next({frame}, reports({1}, 1ms), around(1ms, 1ms)).value();
+  ASSERT_TRUE(cluster(frame).rows.front().legacy);
+  EXPECT_LT(allowed({frame}, report(1, 1s)).value().ceiling, kPinned + 1s + 10us);
+}
+
+TEST_F(Clause, ARemovedSitesRowsGoToTwoHeirsOfOneSite) {
+  const Frame first = founded({1, 2, 4, 5, 7, 8});
+  EXPECT_TRUE(cluster(after(first, {1, 2}, 1s)).row(7));
+  roster.members.resize(6);
+  topology = Topology(roster);
+  EXPECT_TRUE(cluster(after(first, {1, 4}, 1s)).row(7));
+  EXPECT_FALSE(cluster(after(first, {1, 2}, 1s)).row(7));
+}
+
+TEST_F(Clause, RowsDoNotPileUpWhileTheirHoldsRun) {
+  hold = kLongestHold;
+  Frame frame = founded({1, 2, 3});
+  for (OscillatorId n = 1; n <= 400; ++n) frame = after(frame, {1, 2, 10 * n + 3}, n * 10ms);
+  EXPECT_LT(cluster(frame).rows.size(), 200);
+}
+
+TEST_F(Clause, AScopeEndsOnlyOnceNoReadOfItCanSucceed) {
+  const Frame first = founded({1, 2, 4, 5});
+  const Duration last_read = first.era.readable_for();
+  EXPECT_TRUE(after(first, {1, 2}, last_read).timeline(Scope::site, id_of("b")));
+
+  auto round = knowing({1, 2}, last_read);
+  know(round[0], around(last_read + 1min), first.horizon);
+  EXPECT_TRUE(next({first}, round, around(last_read, 1ms))->timeline(Scope::site, id_of("b")));
+
+  const Frame ended = after(first, {1, 2}, last_read + 1s);
+  EXPECT_FALSE(ended.timeline(Scope::site, id_of("b")));
+  EXPECT_GT(ended.not_before, kPinned + last_read + first.era.refuse);
+}
+
+TEST_F(Clause, ASpanOfAnotherScopeProvesNothing) {
+  const Frame first = founded({1, 2, 3});
+  Report stranger = report(11, 1s);
+  stranger.times[Scope::site] = {id_of("a"), {{stranger.at.ticks, around(1s, 1ms), first.horizon}}};
+  EXPECT_TRUE(allowed({first}, stranger, Scope::site));
+  stranger.times[Scope::site].id = id_of("b");
+  EXPECT_FALSE(allowed({first}, stranger, Scope::site));
+}
+
+TEST_F(Clause, AfterLostFramesRowsOfTwoServersStandInForASpan) {
+  const auto linked_to = [&](const Frame& frame, const std::vector<OscillatorId>& peers) {
+    Report one = report(4, 1s);
+    for (const OscillatorId peer : peers) link(one, peer);
+    return allowed({frame, kPinned + 1s}, one).has_value();
+  };
+  const Frame first = founded({1, 2, 3});
+  EXPECT_TRUE(linked_to(first, {1, 2}));
+  EXPECT_FALSE(linked_to(first, {3}));
+  EXPECT_FALSE(linked_to(after(first, {13}, 100ms), {3, 13}));
+}
+
+// The site's time is a minute ahead of the cluster's. Its row was dated to a millisecond, and so is
+// the report of a new oscillator 100 s later.
+TEST_F(Clause, TheClustersTimeBoundsTheRealTimeSinceARow) {
+  const Pins pins{{Scope::cluster, {{1, around(0s)}, {2, around(0s)}}},
+                  {Scope::site, {{1, around(1min)}, {2, around(1min)}}}};
+  const Frame first = next(empty, knowing({1, 2}, 0s), pins).value();
+  const Limit limit = allowed({first}, knowing({11}, 100s).front(), Scope::site).value();
+  EXPECT_LE(limit.ceiling, kPinned + 160s - 2ms);
+  EXPECT_GT(limit.ceiling, kPinned + 160s - 2ms - 1us);
+  EXPECT_GE(limit.floor, kPinned + 160s + 2ms);
+  EXPECT_LT(limit.floor, kPinned + 160s + 2ms + 1us);
+}
+
+TEST_F(Clause, FloorsCountOnlyWhenAskedFor) {
+  roster.settings.floors = {{"a", "b", 2ms}};
+  topology = Topology(roster);
+  EXPECT_TRUE(Evidence(empty.frame, reports({1, 4}, 0s), topology, true).contradict(0, 1));
+  EXPECT_FALSE(Evidence(empty.frame, reports({1, 4}, 0s), topology, false).contradict(0, 1));
+}
+
+TEST_F(Clause, AChainMayPassThroughTheOnlyServerOfASite) {
+  roster.members.resize(7);
+  topology = Topology(roster);
+  std::vector round{report(1, 0s), report(4, 0s), report(7, 0s)};
+  link(round[2], 1);
+  link(round[2], 4);
+  EXPECT_EQ(Evidence(empty.frame, round, topology, true).between(0, 1).least, 0ns);
+}
+
+}  // namespace
+}  // namespace sc::test

@@ -1,0 +1,89 @@
+#pragma once
+
+// Frames made by hand. Every sound counter reads real time, and T is `kPinned` plus that.
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "steering/rule.h"
+
+namespace sc::test {
+
+// Servers 1 to 3 are in site a, 4 to 6 in b, and 7 to 9 in c. A server's first oscillator has its
+// number, and its later ones 10, 20 and so on more.
+class Rounds : public testing::Test {
+ protected:
+  static constexpr ClusterTime kPinned{1h};
+  // The pin of each oscillator that gets one, in each scope.
+  using Pins = std::map<Scope, std::map<OscillatorId, Span>>;
+
+  Rounds() {
+    for (size_t server = 1; server <= 9; ++server)
+      roster.members.push_back({std::to_string(server), std::string(1, "abc"[(server - 1) / 3])});
+    topology = Topology(roster);
+  }
+
+  static Span around(Duration at, Duration half_width = 0ns) {
+    return Span{kPinned + at, kPinned + at}.padded(half_width);
+  }
+
+  // Of an oscillator that has no span, and no link.
+  static Report report(OscillatorId oscillator, Duration at) {
+    const size_t server = oscillator % 10;
+    return {id_of(std::string(1, "abc"[(server - 1) / 3])),
+            id_of(std::to_string(server)),
+            {oscillator, LocalTime{at}}};
+  }
+  // With no delay. The peer's counter reads `lead` more.
+  static void link(Report& from, OscillatorId peer, Duration lead = 0ns) {
+    const LocalTime now = from.at.ticks;
+    from.links.push_back({peer, {now, now + lead}, {now + lead, now}});
+  }
+  static void know(Report& report, const Span& span, ClusterTime basis) {
+    report.times.cluster() = {kClusterScope, {{report.at.ticks, span, basis}}};
+  }
+  // All are linked to each other.
+  static std::vector<Report> reports(const std::vector<OscillatorId>& oscillators, Duration at) {
+    std::vector<Report> all;
+    for (const OscillatorId oscillator : oscillators) {
+      all.push_back(report(oscillator, at));
+      for (const OscillatorId peer : oscillators) link(all.back(), peer);
+    }
+    return all;
+  }
+
+  Result<Frame> next(const History& history, const std::vector<Report>& round,
+                     const Pins& pins) const {
+    const Frame last = opened(history, round, topology);
+    Plan plan{.hold = hold};
+    for (const Timeline& line : last.timelines) {
+      auto& choices = plan.timelines.emplace_back();
+      for (size_t n = 0; n < round.size() && pins.contains(line.scope); ++n) {
+        const auto& chosen = pins.at(line.scope);
+        if (topology.scopes_of(round[n].site)[line.scope] == line.id &&
+            chosen.contains(round[n].at.oscillator))
+          choices.push_back({n, chosen.at(round[n].at.oscillator)});
+      }
+    }
+    return next_frame(last, {last, round, topology, true}, plan);
+  }
+  // Gives every report the same pin in each of `scopes`.
+  Result<Frame> next(const History& history, const std::vector<Report>& round, const Span& pin,
+                     const std::vector<Scope>& scopes = {Scope::cluster}) const {
+    Pins pins;
+    for (const Scope scope : scopes) {
+      for (const Report& one : round) pins[scope][one.at.oscillator] = pin;
+    }
+    return next(history, round, pins);
+  }
+
+  Roster roster;
+  Topology topology;
+  Duration hold{};
+  History empty{{.era = {1, 100, 150, 250ms}}};
+};
+
+}  // namespace sc::test
