@@ -52,7 +52,8 @@ HostClaim claim_of(const Handback& handback, const ChangeCount& changes, const F
   const Instant echo = handback.echo_replied.value_or(Instant{});
   const bool echoes = echo.oscillator == handback.received.oscillator &&
                       echo.ticks > handback.received.ticks - 2 * kHostsReturnIn;
-  const HandedTime& time = handback.times.cluster();
+  const HandedTime& handed = handback.times.cluster();
+  const PresentTime time = handback.present.value_or(PresentTime{handed.span, handed.basis});
   return {handback.from,
           handback.era,
           time.span,

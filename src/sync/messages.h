@@ -42,10 +42,12 @@ struct HostRequest {
   PerScope<HandedTime> times;
   Instant echo_replied;  // from an earlier reply of this server; oscillator 0: none
   Hearsay heard;
-  std::optional<HostCard> card;  // now and then
+  std::optional<HostCard> card;        // now and then
+  std::optional<PresentTime> present;  // if `times` are from before an outage
 
   void fields(auto& visit) {
-    visit(nonce, host, site, listing, draw, era, times, echo_replied, heard, card, later());
+    visit(nonce, host, site, listing, draw, era, times, echo_replied, heard, card, present,
+          later());
   }
   bool valid() const { return listing <= Listing::servers_site; }
   size_t least_size() const { return listing == Listing::none ? kTimePacket : kDirectoryPacket; }

@@ -49,6 +49,14 @@ struct HandedTime {
   void fields(auto& visit) { visit(id, span, basis, echo_latest); }
 };
 
+// What a host's applications read in the cluster's scope.
+struct PresentTime {
+  Span span;
+  ClusterTime basis;
+
+  void fields(auto& visit) { visit(span, basis); }
+};
+
 // A host's own spans, which every request carries. They rebuild time on servers that rebooted.
 struct Handback {
   uint64_t key = 0;  // the id of the host key that signed it
@@ -59,6 +67,7 @@ struct Handback {
   Instant received;
   std::optional<Instant> echo_replied;  // when an earlier reply of this server left
   Hearsay heard;
+  std::optional<PresentTime> present;  // if `times` are from before an outage
 };
 
 }  // namespace sc
