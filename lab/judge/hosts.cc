@@ -167,11 +167,10 @@ void HostCheck::follow_recovery(const Read& read, RunTime healthy_from, Track& t
   const RunTime fault_ended = healthy_from - kGrace;
   const bool recovered = track.recovered_for == healthy_from;
   if (read.began < fault_ended || (recovered && read.began >= healthy_from)) return;
-  const bool was_wide = std::exchange(
-      track.wide, !read.span || read.span->half_width() >= scenario_->expect.recovered);
+  track.wide = !read.span || read.span->half_width() >= scenario_->expect.recovered;
   if (recovered && !track.wide) return;
   // A region may have begun long after the fault ended, and with it the reads.
-  if (read.scope != Scope::region || was_wide || track.wide)
+  if (read.scope != Scope::region || track.wide)
     tally.recovery = std::max(tally.recovery, read.ended - fault_ended);
   track.recovered_for = track.wide ? -kEndOfTime : healthy_from;
 }

@@ -129,7 +129,7 @@ class Drafter {
     key("stamps_per_s", 200);
     key("zipf", 1.1);
     key("commit_wait_percent", 5);
-    key("scopes", dice_.chance(0.8) && ahead("scopes"));
+    key("scopes", dice_.chance(0.8));
     table("[machines]");
     key("reply_us", dice_.one_of({0, 4}));
     key("control_us", dice_.one_of({0, 5, 30}));
@@ -147,7 +147,7 @@ class Drafter {
     key("settled", true);
     key("leeway", true);
     key("max_stall_s", 3);
-    if (ahead("calm")) key("calm_width_factor", 2);
+    key("calm_width_factor", 2);
     key("final_half_width_ms", usual_ms);
     key("recovered_ms", std::max(5.0, usual_ms + 2));
     key("max_recovery_s", 3);

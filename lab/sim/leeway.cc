@@ -5,7 +5,6 @@
 #include <span>
 #include <utility>
 
-#include "base/contains.h"
 #include "judge/health.h"
 #include "time/rates.h"
 
@@ -64,15 +63,11 @@ Leeway::Leeway(const Scenario& scenario, const std::vector<Node>& nodes,
     : scenario_(&scenario),
       situation_(calm_situation(scenario, nodes)),
       nodes_(nodes.size()),
-      borrowed_(scenario.sites.size()),
-      self_reliant_(scenario.sites.size(), scenario.settings.anchor_sites.empty()),
-      scope_residue_(scenario.sites.size()),
-      site_informed_at_(scenario.sites.size()) {
+      sites_(scenario.sites.size(), {.self_reliant = scenario.settings.anchor_sites.empty()}) {
   for (NodeId id = 0; id < nodes.size() && !nodes[id].is_host(); ++id) {
     nodes_[id].seated = nodes_[id].has_time = situation_.nodes[id].member;
     ++servers_;
   }
-  anchors_anywhere_ = scenario.settings.anchor_sites.empty();
   for (const NodeId id : seeds) nodes_[id].seed = true;
   survey();
 }
@@ -120,16 +115,13 @@ void Leeway::survey() {
 void Leeway::on_strike(size_t /*number*/, const Strike& strike) {
   const Fault& fault = *strike.fault;
   in_force_ += strike.ended ? -1 : 1;
-  if (strike.ended) calm_from_ = *strike.ended + kGrace;
+  if (strike.ended) calm_from_ = std::max(calm_from_, *strike.ended + kGrace + reshaping(strike));
   // Hosts bear on frames only while the servers need their spans.
   const bool hosts_only = fault.target.kind == Target::Kind::hosts && !servers_lack_time();
-  anchors_anywhere_ |= fault.action == Action::anchor_sites ||
-                       (scenario_->settings.anchor_sites.size() > 1 &&
-                        (fault.action == Action::cut || fault.action == Action::link));
   if (disturbs(fault) && !hosts_only) disturbed_at_ = strike.ended.value_or(strike.began);
   // A region's time may have to cross the longest link to its new sites, and back.
   if (fault.action == Action::regions) region_residue_ = 2 * usual_width();
-  if (fault.action == Action::anchor_sites) self_reliant_.assign(self_reliant_.size(), false);
+  for (SiteStanding& site : sites_) site.self_reliant &= fault.action != Action::anchor_sites;
   hosts_declared_gone_ |=
       ends_old_spans(fault.word) && std::ranges::none_of(nodes_, &Standing::has_time);
   // Survivors that don't meet every majority can't know that nobody steered without them.
@@ -140,6 +132,18 @@ void Leeway::on_strike(size_t /*number*/, const Strike& strike) {
   horizon_unknown_ |=
       fault.disk != DiskFate::kept && fault.target.kind == Target::Kind::all_servers;
   for (const NodeId id : strike.targets) on_node_struck(strike, nodes_[id]);
+}
+
+// A site that comes or goes changes the geography, and pins follow that only at the slew rate.
+Duration Leeway::reshaping(const Strike& strike) const {
+  const Action action = strike.fault->action;
+  if (action != Action::add_server && action != Action::remove_server) return 0ns;
+  const bool alone = std::ranges::any_of(strike.targets, [&](NodeId id) {
+    return scenario_->sites[situation_.nodes[id].site].servers ==
+           (action == Action::add_server ? 0 : 1);
+  });
+  return alone ? scaled(longest_round_trip(situation_) / 2, 1e6 / scenario_->settings.slew_ppm)
+               : 0ns;
 }
 
 void Leeway::on_node_struck(const Strike& strike, Standing& node) {
@@ -253,7 +257,7 @@ std::string_view Leeway::wait_for_time() {
   era_due_ = hosts_declared_gone_ = frames_lost_ = false;
   timeless_since_ = kEndOfTime;
   stopped_at_ = now_;
-  if (gone) residue_ = shared_residue_ = 0ns;  // a new era owes nothing to the old one
+  residue_ = shared_residue_ = gone ? 0ns : settings.refuse;  // a new era owes the old one nothing
   for (NodeId id = 0; id < servers_; ++id) {
     nodes_[id].has_time |= nodes_[id].present;
     nodes_[id].seated |= nodes_[id].present;
@@ -271,7 +275,7 @@ void Leeway::advance(RunTime now, RunTime last_frame, bool changing) {
   obstacle_ = find_obstacle();
   if (!obstacle_.empty() || (frames_lost_ && !was_lost))
     stopped_at_ = std::max(stopped_at_, last_frame);
-  for (SiteIndex site = 0; site < borrowed_.size(); ++site) follow_site(site, last_frame);
+  for (SiteIndex site = 0; site < sites_.size(); ++site) follow_site(site, last_frame);
   if (!obstacle_.empty() || frames_lost_ || noisy_) widening_until_ = now + kGrace;
   if (servers_lack_time()) {
     // Servers wait for a second opinion before they believe one host, which may outlast the grace.
@@ -285,57 +289,64 @@ void Leeway::advance(RunTime now, RunTime last_frame, bool changing) {
   }
 }
 
+Leeway::Census Leeway::count(SiteIndex site) {
+  Census census;
+  bool staffed = false;
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    const NodeSituation& place = situation_.nodes[id];
+    const Standing& node = nodes_[id];
+    if (place.site != site) continue;
+    if (place.host) census.hosts += node.tells() ? 1 : 0;
+    if (!place.member && !node.in_doubt) continue;
+    census.sound += node.tells() && !node.lied ? 1 : 0;
+    census.lost |= !node.has_time;
+    census.kept |= node.tells() && place.member;
+    census.lies |= node.lied && !node.has_time;
+    census.jumped = std::max(census.jumped, node.jumped);
+    if (node.in_doubt) continue;
+    staffed = true;
+    sites_[site].informed_at = std::max(sites_[site].informed_at, node.informed_at);
+  }
+  if (!staffed) sites_[site].memberless_at = now_;
+  return census;
+}
+
+void Leeway::follow_liar(const Census& census, SiteStanding& site) {
+  if (census.sound < 2) {
+    if (census.lies) site.undecided_since = std::min(site.undecided_since, now_);
+  } else if (site.undecided_since != kEndOfTime) {
+    residue_ += drift_over(now_ - std::exchange(site.undecided_since, kEndOfTime));
+    site.self_reliant = false;
+  }
+}
+
 // A site whose servers all lost the time starts from the spans of others. Those may be old, or have
 // crossed a link, and a host that is cut off could still hold one as wide.
-void Leeway::follow_site(SiteIndex site, RunTime last_frame) {
-  bool lost = false;
-  bool kept = false;
-  int64_t hosts = 0;
-  int64_t servers = 0;
-  int64_t telling = 0;
-  bool lies = false;
-  Duration jumped{};
-  for (NodeId id = 0; id < nodes_.size(); ++id) {
-    const NodeSituation& node = situation_.nodes[id];
-    if (node.site != site) continue;
-    if (node.host) hosts += nodes_[id].tells() ? 1 : 0;
-    if (!node.member && !nodes_[id].in_doubt) continue;
-    ++servers;
-    lost |= !nodes_[id].has_time;
-    kept |= nodes_[id].tells() && node.member;
-    jumped = std::max(jumped, nodes_[id].jumped);
-    lies |= nodes_[id].lied && !nodes_[id].has_time;
-    telling += nodes_[id].tells() && !nodes_[id].lied ? 1 : 0;
-    if (node.member && !nodes_[id].in_doubt)
-      site_informed_at_[site] = std::max(site_informed_at_[site], nodes_[id].informed_at);
-  }
-  if (lies && telling < 2) undecided_since_ = std::min(undecided_since_, now_);
+void Leeway::follow_site(SiteIndex index, RunTime last_frame) {
+  const Census census = count(index);
+  SiteStanding& site = sites_[index];
+  follow_liar(census, site);
+  const bool timeless = census.lost && !census.kept;
   // With too few of its own hosts to say, a scope starts again from the cluster's spans: those from
   // before the loss and those from after it.
-  if (lost && !kept && hosts < kFewestHosts) {
-    const Duration cluster = usual_width() + residue_ + drift_over(now_ - site_informed_at_[site]);
-    scope_residue_[site] = std::max(scope_residue_[site], 2 * cluster);
+  if (timeless && census.hosts < kFewestHosts) {
+    const Duration cluster = usual_width() + residue_ + drift_over(now_ - site.informed_at);
+    site.scope_residue = std::max(site.scope_residue, 2 * cluster);
   }
-  if (!kept) self_reliant_[site] = false;
-  // Other sites stand in for a named one that is lost. Until then, nothing is pinned there.
-  const bool named = has(scenario_->settings.anchor_sites, scenario_->sites[site].name);
-  anchors_anywhere_ |= named && !kept;
-  std::optional<Duration>& borrowed = borrowed_[site];
-  if (!lost || kept || !(named || anchors_anywhere_)) {
-    borrowed.reset();
+  site.self_reliant &= census.kept;
+  if (!timeless) {
+    site.residue_before.reset();
     return;
   }
-  if (!borrowed) stopped_at_ = std::max(stopped_at_, last_frame);
+  if (!site.residue_before) {
+    stopped_at_ = std::max(stopped_at_, last_frame);
+    site.residue_before = residue_;
+  }
   Duration cost = drift_over(staleness());
-  if (hosts < kFewestHosts) cost += longest_round_trip(situation_);
-  // Each host asks two servers. The others get its span from peer to peer.
-  const Path& lan = situation_.path(site, site);
-  cost += servers / (2 * std::max<int64_t>(hosts, 1)) * 2 * (lan.delay + lan.jitter);
-  // The servers carry their span over a jump of one clock, and go on steering with it. Few hosts
-  // are believed only while that span is unhealthy.
-  cost += std::min(jumped / 2, kUnhealthy);
-  residue_ += std::max(cost - borrowed.value_or(0ns), 0ns);
-  borrowed = std::max(borrowed.value_or(0ns), cost);
+  // Few hosts are believed only while the span that the servers carried over a jump is unhealthy.
+  if (census.hosts < kFewestHosts)
+    cost += longest_round_trip(situation_) + std::min(census.jumped / 2, kUnhealthy);
+  residue_ = std::max(residue_, *site.residue_before + cost);
 }
 
 void Leeway::heal(Duration step) {
@@ -370,7 +381,7 @@ void Leeway::heal(Duration step) {
   fade(residue_);
   fade(region_residue_);
   fade(shared_residue_);
-  std::ranges::for_each(scope_residue_, fade);
+  for (SiteStanding& site : sites_) fade(site.scope_residue);
 }
 
 bool Leeway::servers_lack_time() const {
@@ -392,17 +403,27 @@ Duration Leeway::staleness() const {
   return most;
 }
 
+bool Leeway::calm() const {
+  return in_force_ == 0 && now_ >= calm_from_ && undecided_since() == kEndOfTime;
+}
+
+RunTime Leeway::undecided_since() const {
+  return std::ranges::min_element(sites_, {}, &SiteStanding::undecided_since)->undecided_since;
+}
+
 Duration Leeway::of(NodeId host, Scope scope) const {
   const Standing& node = nodes_[host];
-  if (node.blank) return scenario_->settings.refuse;
-  const SiteIndex site = situation_.nodes[host].site;
-  const Duration residue = self_reliant_[site] ? shared_residue_ : residue_;
+  const SiteStanding& site = sites_[situation_.nodes[host].site];
+  const bool memberless = now_ <= site.memberless_at + kGrace;
+  if (node.blank || (memberless && scope != Scope::cluster)) return scenario_->settings.refuse;
+  const Duration residue = site.self_reliant ? shared_residue_ : residue_;
   // Between two servers that disagree, a host has only its own clock to go by.
-  const RunTime informed_at = std::min(node.informed_at, undecided_since_);
+  const RunTime informed_at =
+      std::min(node.informed_at, memberless ? undecided_since() : site.undecided_since);
   if (scope == Scope::cluster) return residue + drift_over(now_ - informed_at);
   // Other sites' servers are no help in these.
-  return residue + scope_residue_[site] + (scope == Scope::region ? region_residue_ : 0ns) +
-         drift_over(now_ - std::min(informed_at, site_informed_at_[site]));
+  return residue + site.scope_residue + (scope == Scope::region ? region_residue_ : 0ns) +
+         drift_over(now_ - std::min(informed_at, site.informed_at));
 }
 
 }  // namespace sc::lab

@@ -31,7 +31,7 @@ class Leeway : public Audience {
   // Whether even a host that no fault has hit gets some.
   bool general() const { return residue_ > 0ns || now_ <= widening_until_; }
   // Whether no fault is in force, or ended within the grace.
-  bool calm() const { return in_force_ == 0 && now_ >= calm_from_ && now_ < undecided_since_; }
+  bool calm() const;
   // The half-width that a host may have beyond the usual.
   Duration of(NodeId host, Scope scope = Scope::cluster) const;
   // When its width was last due to be the usual one.
@@ -59,9 +59,31 @@ class Leeway : public Audience {
     bool saves() const { return failing_disks == 0; }
   };
 
+  struct SiteStanding {
+    // It has always had an anchor with the time, so no other site's loss reaches its hosts.
+    bool self_reliant = true;
+    std::optional<Duration> residue_before;  // the present loss of its time
+    // What its narrower scopes owe, beyond the cluster's, for having lost their own time.
+    Duration scope_residue{};
+    RunTime informed_at{};                // the latest of its members'
+    RunTime memberless_at = -kEndOfTime;  // it may have had no member, and so no scope of its own
+    // Two of its servers disagree, with no third to say which is the liar.
+    RunTime undecided_since = kEndOfTime;
+  };
+  // One site's nodes at one moment.
+  struct Census {
+    int64_t hosts = 0;  // that can tell the time
+    int64_t sound = 0;  // servers that can, and never lied
+    bool lost = false;  // a server lost its time
+    bool kept = false;  // a member can tell it
+    bool lies = false;
+    Duration jumped{};
+  };
+
   Duration unhindered_for() const { return now_ - std::max(hindered_at_, disturbed_at_); }
   bool servers_lack_time() const;
   void survey();
+  Duration reshaping(const Strike& strike) const;
   void on_node_struck(const Strike& strike, Standing& node);
   // Whether enough members of each roster that may be in force are present, and pass `test`.
   bool enough(const auto& test, size_t (*needed)(size_t)) const;
@@ -69,8 +91,11 @@ class Leeway : public Audience {
   std::string_view wait_for_disks(bool recovering);
   std::string_view wait_for_time();
   Duration save_takes() const;  // on a majority; 0 if they are quick
+  Census count(SiteIndex site);
+  void follow_liar(const Census& census, SiteStanding& site);
   void follow_site(SiteIndex site, RunTime last_frame);
   void heal(Duration step);
+  RunTime undecided_since() const;  // of any site
   Duration usual_width() const { return scenario_->expect.final_half_width.value_or(0ns); }
   Duration drift_over(Duration time) const;
   // How long before the outage the nodes that can give the time back had last been informed.
@@ -79,16 +104,9 @@ class Leeway : public Audience {
   const Scenario* scenario_;
   Situation situation_;
   std::vector<Standing> nodes_;
-  std::vector<std::optional<Duration>>
-      borrowed_;  // by site: what the present loss of its time has cost
-  // By site: it has always had an anchor with the time, so no other site's loss reaches its hosts.
-  std::vector<bool> self_reliant_;
-  // By site: what its narrower scopes owe, beyond the cluster's, for having lost their own time.
-  std::vector<Duration> scope_residue_;
-  Duration region_residue_{};              // the same, for a change of regions
-  std::vector<RunTime> site_informed_at_;  // the latest of its members'
-  size_t servers_ = 0;                     // they come first
-  bool noisy_ = false;                     // some link has heavy loss or jitter
+  std::vector<SiteStanding> sites_;
+  size_t servers_ = 0;  // they come first
+  bool noisy_ = false;  // some link has heavy loss or jitter
 
   RunTime now_{};
   int in_force_ = 0;        // faults
@@ -104,15 +122,13 @@ class Leeway : public Audience {
   RunTime horizon_ = kEndOfTime;  // frames can go on until then without a save
   RunTime saving_since_ = kEndOfTime;
   RunTime timeless_since_ = kEndOfTime;
-  bool disks_troubled_ = false;    // ever; the saved horizon may then run further ahead
-  bool frames_lost_ = false;       // in this outage
-  bool horizon_unknown_ = false;   // in this outage: no disk that saved it is left
-  bool anchors_anywhere_ = false;  // ever, and not only in `anchor_sites`
-  RunTime undecided_since_ =
-      kEndOfTime;  // two servers disagreed, with no third to say which is the liar
+  bool disks_troubled_ = false;   // ever; the saved horizon may then run further ahead
+  bool frames_lost_ = false;      // in this outage
+  bool horizon_unknown_ = false;  // in this outage: no disk that saved it is left
   bool era_due_ = false;
   bool hosts_declared_gone_ = false;
   Duration residue_{};         // width that only the slew can take away
+  Duration region_residue_{};  // what a change of regions adds in their scopes
   Duration shared_residue_{};  // the part of it that lost frames put on every site
 };
 

@@ -182,6 +182,9 @@ void ServerMachine::end_batch(const Now& now) {
   set_timer(server.next_timer(), now.instant.ticks);
 
   const Service& served = server.service();
+  if (served.member &&
+      std::exchange(roster_served_, served.roster->version) != served.roster->version)
+    world().on_roster(*served.roster);
   for (const Scope scope : scopes_read(world().scenario)) {
     const ScopeTime& time = served.times[scope];
     if (!time.estimate || !served.member || served.oscillator != now.instant.oscillator) continue;

@@ -84,7 +84,8 @@ class ServerMachine : public Machine {
   uint32_t storms_ = 0;
   Bytes storm_request_;
   std::pair<Epoch, uint64_t> roster_seen_;  // by the judge
-  Era era_;                                 // of the last span served
+  uint64_t roster_served_ = 0;
+  Era era_;  // of the last span served
   Rates rates_;
   std::string traced_;
 };

@@ -101,6 +101,14 @@ void World::on_situation(const Situation& situation) {
   leeway.on_situation(run_time(), situation);
 }
 
+void World::on_roster(const Roster& roster) {
+  for (SiteIndex site = 0; site < placements_.size(); ++site) {
+    Placement& placement = placements_[site];
+    if (region_of(scenario.sites[site], roster.settings) != placement.region)
+      placement = {placement.region, run_time(), false};
+  }
+}
+
 void World::on_frame(const Roster& roster) {
   for (SiteIndex site = 0; site < placements_.size(); ++site) {
     Placement& placement = placements_[site];

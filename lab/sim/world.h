@@ -53,7 +53,8 @@ class World {
   std::vector<Address> seeds_for(SiteIndex site) const;
 
   void on_situation(const Situation& situation);
-  void on_frame(const Roster& roster);  // of the newest epoch
+  void on_roster(const Roster& roster);  // that any server now gives its hosts
+  void on_frame(const Roster& roster);   // of the newest epoch
   // Whether a host must by now be answered in its scope of this kind, if it is healthy.
   bool owes(NodeId host, Scope scope) const;
   // `span` is without kReadMargin.

@@ -155,6 +155,25 @@ TEST(Leeway, NoRestartProlongsTheWaitForAnEra) {
   EXPECT_EQ(model.extra_ms(), 0);
 }
 
+TEST(Leeway, ALiarExcusesWidthOnlyUntilAThirdServerDecides) {
+  const Fault lie{.action = Action::jump, .clock = WhichClock::all, .by = 1s};
+  Model among_five;
+  among_five.suffer(lie, {0}, 10ms);
+  among_five.run(10s);
+  EXPECT_EQ(among_five.extra_ms(), 0);
+
+  Model among_two;
+  among_two.dismiss({3, 4});
+  among_two.begin(kill(false), {2});
+  among_two.run(5s);
+  among_two.suffer(lie, {0}, 10ms);
+  among_two.run(10s);
+  EXPECT_NEAR(among_two.extra_ms(), 3.5, 0.01);
+  among_two.end(kill(false), {2});
+  among_two.run(80s);
+  EXPECT_EQ(among_two.extra_ms(), 0);
+}
+
 TEST(Leeway, RebootedServersMakeNoMajority) {
   Model model;
   model.begin(kill(false), {0});
