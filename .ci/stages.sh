@@ -52,7 +52,7 @@ stage_build_releases() {
   mkdir -p build-ci/0.1.0/source
   git archive 919d50c | tar -xC build-ci/0.1.0/source
   cmake -S build-ci/0.1.0/source -B build-ci/0.1.0/build -G Ninja -DSPANCLOCK_TESTS=OFF
-  cmake --build build-ci/0.1.0/build --target spanclock{,-server,-agent}
+  cmake --build build-ci/0.1.0/build --target spanclock{,-server,-agent} libspanclock.so
   tests/upgrade/build_next.py build-ci/next
 }
 

@@ -11,7 +11,7 @@ import sys
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-PROGRAMS = ["spanclock", "spanclock-server", "spanclock-agent"]
+TARGETS = ["spanclock", "spanclock-server", "spanclock-agent", "libspanclock.so"]
 # All servers must agree on a charter's digest, so its later fields stay blank at the old level.
 REPLICATED = ["src/cluster/roster.h", "src/quorum/membership.h"]
 GROWN = """#include <cstdint>
@@ -23,7 +23,7 @@ inline uint64_t& grown() {
 }
 """
 EDITS = {
-    "CMakeLists.txt": [(r"(project\(spanclock VERSION) [\d.]+", r"\1 99.0.0")],
+    "CMakeLists.txt": [(r"(project\(spanclock VERSION) [\d.]+", r"\1 0.99.0")],
     "src/wire/later.h": [(r"\Z", GROWN)],
     "src/cluster/roster.h": [
         (r"(kFeatureLevel = \d+)", r"\1 + 1"),
@@ -60,7 +60,7 @@ def main(folder: Path) -> None:
             copy.write_bytes(content)
     subprocess.run(["cmake", "-S", folder / "source", "-B", folder / "build", "-G", "Ninja",
                     "--log-level=WARNING", "-DSPANCLOCK_TESTS=OFF"], check=True)
-    subprocess.run(["cmake", "--build", folder / "build", "--target", *PROGRAMS], check=True)
+    subprocess.run(["cmake", "--build", folder / "build", "--target", *TARGETS], check=True)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 """A local cluster whose nodes can each run any release, with readers on every host."""
 
 import bisect
+import collections
 import contextlib
 import itertools
 import json
@@ -16,15 +17,16 @@ from typing import Any, NamedTuple
 from live import expect, running
 
 PATIENCE_S = 60
-READ, MONOTONIC, REMOTE = 0, 1, 3  # kinds of row in tests/audit/client.cc
 
 
 class Read(NamedTuple):
+    """A row from reader.cc."""
+
     start: int
     end: int
     earliest: int
     latest: int
-    kind: int
+    remote: int
     error: int
 
 
@@ -44,10 +46,10 @@ def out_of_order(reads: list[Read]) -> int:
 
 
 def judge(reads: list[Read]) -> str:
-    refused = sum(read.error != 0 for read in reads)
-    expect(refused == 0, f"no read is refused, and not {refused}")
+    refused = collections.Counter(read.error for read in reads if read.error != 0)
+    expect(not refused, f"no read is refused, and not these by error: {refused}")
     expect(out_of_order(reads) == 0, "all reads are in order")
-    widest = max(read.latest - read.earliest for read in reads if read.kind == READ) / 2e6
+    widest = max(read.latest - read.earliest for read in reads if not read.remote) / 2e6
     return (f"{len(reads)} recorded reads, none refused or out of order; "
             f"the largest half-width on a page was {widest:.2f} ms")
 
@@ -96,16 +98,18 @@ class Nodes:
             eventually(lambda: "synced" in self.log(host), f"{host} has synced")
 
     @contextlib.contextmanager
-    def reading(self, client: Path, reads: list[Read], remotely: bool) -> Iterator[None]:
-        """On each host, one reader records every read, and another reads in long bursts."""
-        jobs = [["page", host["page"], burst]
-                for host in self.hosts.values() for burst in ("1", "20000")]
+    def reading(self, this: Path, other: Path, reads: list[Read], remotely: bool) -> Iterator[None]:
+        """Each host has a reader with the library of each release."""
+        jobs = [(release, "page", host["page"])
+                for host in self.hosts.values() for release in (this, other)]
         if remotely:
-            jobs.append(["remote", self.folder / "hosts/a/agent.toml", "1"])
+            jobs.append((this, "remote", self.folder / "hosts/a/agent.toml"))
+        expect((other.parent / "lib/libspanclock.so").exists(), "the other library is built")
         with contextlib.ExitStack() as stack:
             files = [stack.enter_context(tempfile.TemporaryFile()) for _ in jobs]
-            readers = [subprocess.Popen([client, *job], stdout=file)
-                       for job, file in zip(jobs, files)]
+            readers = [subprocess.Popen([this.parent / "tests/upgrade_reader", *job], stdout=file,
+                                        env={"LD_LIBRARY_PATH": release.parent / "lib"})
+                       for (release, *job), file in zip(jobs, files)]
             try:
                 yield
                 expect(all(reader.poll() is None for reader in readers), "the readers run")
@@ -117,7 +121,7 @@ class Nodes:
                 file.seek(0)
                 rows = [Read(*row) for row in struct.iter_unpack("<6q", file.read())]
                 expect(len(rows) > 0, "each reader has read")
-                reads += [row for row in rows if row.kind in (READ, MONOTONIC, REMOTE)]
+                reads += rows
 
 
 @contextlib.contextmanager

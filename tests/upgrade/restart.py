@@ -11,7 +11,6 @@ from live import expect
 from nodes import Nodes, Read, eventually, judge, laid_out
 
 OLD, THIS = (Path(build).resolve() / "bin" for build in sys.argv[1:3])
-CLIENT = THIS.parent / "tests/audit_client"
 
 
 def give_a_history(nodes: Nodes) -> None:
@@ -45,7 +44,7 @@ def upgrade(rebooted: set[str]) -> None:
     all_lost = rebooted == {"servers", "hosts"}
     with laid_out(OLD) as nodes, contextlib.ExitStack() as applications:
         give_a_history(nodes)
-        applications.enter_context(nodes.reading(CLIENT, reads, remotely=False))
+        applications.enter_context(nodes.reading(THIS, OLD, reads, remotely=False))
         time.sleep(1)
         before = nodes.ask(OLD, "status")
         nodes.stop(*nodes.servers, *nodes.hosts)
@@ -61,7 +60,7 @@ def upgrade(rebooted: set[str]) -> None:
             nodes.ask(THIS, "recover", "--no-host-survived", "--yes")
         nodes.await_health(THIS)
         took = time.monotonic() - started
-        with nodes.reading(CLIENT, reads, remotely=True):
+        with nodes.reading(THIS, OLD, reads, remotely=True):
             time.sleep(2)
         after = nodes.ask(THIS, "status")
         for server in nodes.servers:
@@ -78,7 +77,7 @@ def upgrade_singly() -> None:
     with laid_out(OLD) as nodes:
         give_a_history(nodes)
         before = nodes.ask(OLD, "status")
-        with nodes.reading(CLIENT, reads, remotely=False):
+        with nodes.reading(THIS, OLD, reads, remotely=False):
             for name in ("s1", "h1", "s2", "h2", "s3", "s4", "h3", "s5", "h4"):
                 nodes.stop(name)
                 nodes.start(THIS, name)

@@ -21,7 +21,7 @@ def roll(nodes: Nodes, release: Path, names: list[str]) -> None:
         if name in nodes.servers:
             expect("the same incarnation" in nodes.log(name), f"{name} keeps its note and disk")
         members = {member["name"]: member for member in nodes.ask(THIS, "status")["members"]}
-        expect(name not in members or (members[name]["version"] == "99.0.0") == (release == NEXT),
+        expect(name not in members or (members[name]["version"] == "0.99.0") == (release == NEXT),
                f"status shows the version of {name}")
         rejected = [member["rejected_packets"] for member in members.values()]
         expect(not any(rejected), f"no server rejects a packet, and not {rejected}")
@@ -67,7 +67,7 @@ def main() -> None:
         settings = nodes.ask(THIS, "settings", "set", "--poll-ms", "10", "--region", "both,a,b")
         level = str(settings["feature_level"] + 1)
         era = nodes.ask(THIS, "status")["era"]
-        with nodes.reading(THIS.parent / "tests/audit_client", reads, remotely=True):
+        with nodes.reading(THIS, NEXT, reads, remotely=True):
             roll(nodes, NEXT, first)
             change_while_mixed(nodes, level)
             roll(nodes, NEXT, others)

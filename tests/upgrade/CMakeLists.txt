@@ -1,0 +1,3 @@
+add_executable(upgrade_reader reader.cc)
+target_link_libraries(upgrade_reader PRIVATE spanclock)
+set_target_properties(upgrade_reader PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
