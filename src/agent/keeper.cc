@@ -187,7 +187,6 @@ void Keeper::drop() {
 
 void Keeper::set_away(bool away) {
   if (std::exchange(away_, away) == away) return;
-  floored_ = floored_ && away;
   forget_edges();  // each site may have a liar of its own
 }
 
@@ -221,11 +220,11 @@ void Keeper::give_up(AgentCounts& counts) {
 
 void Keeper::distrust_floor(Duration floor, AgentCounts& counts) {
   ++counts.alarms;
-  if (std::exchange(floored_, false)) distrust_counter(-floor, counts);
+  if (std::exchange(floor_used_, {}) == floor) distrust_counter(-floor, counts);
 }
 
 bool Keeper::sample(Source& source, const HostReply& reply, Duration floor, Duration distance) {
-  floored_ = floored_ || floor > 0ns;
+  floor_used_ = floor;
   if (source.heard < source.sent) return false;
   if (!source.samples) source.samples = std::make_shared<Samples>();
   auto& [news, path, watch, slipped] = *source.samples;

@@ -51,7 +51,7 @@ class Keeper {
   void change_oscillator(const Parting* parting);
   // The counter ran backward, which the next answers can only confirm.
   void distrust_counter(Duration by, AgentCounts& counts);
-  // A round trip was too short for its floor. If the spans rest on one, they are in doubt.
+  // A round trip was too short for its floor. If the spans rest on that, they are in doubt.
   void distrust_floor(Duration floor, AgentCounts& counts);
   // Drops the edges that wait for a second: one server's, or with 0 all.
   void forget_edges(ServerId server = 0);
@@ -108,11 +108,11 @@ class Keeper {
   ClusterTime confirmed_;  // before this, the host's clocks were sound as far as servers can tell
   LocalTime synced_{-kLargestTicks};  // the last time before this round
   Doubt doubt_;
+  Duration floor_used_{};                 // by the last answer
   std::optional<Duration> first_offset_;  // of the span from this round's first tally
   uint8_t probation_ = 0;  // rounds in which spans yield to any news, since the clock was caught
   bool away_ = false;
   bool contested_ = false;
-  bool floored_ = false;     // an answer has been narrowed by a floor
   bool doubt_open_ = false;  // its end is known only once there is a span again
   bool jumped_ = false;      // in this round
 };
