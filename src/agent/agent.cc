@@ -285,7 +285,7 @@ void Agent::Parts::hand_back(const Source& rebooted, Outbox& out) {
 
 void Agent::Parts::count_answers(Source& newest, const HostReply& reply) {
   Pool& pool = finder_.active();
-  if (finder_.is_away()) keeper_.set_away(true);
+  keeper_.use_site(pool.edition().site, finder_.is_away());
   if (!keeper_.sample(newest, reply, finder_.trust().floor(pool.floor(), newest.heard),
                       pool.distance())) {
     newest.verdict = Verdict::impossible;
@@ -331,7 +331,6 @@ void Agent::Parts::mark(AgentState state) {
     forget_earlier_rounds();
   } else {
     counts_.syncs += settled_ ? 0 : 1;
-    keeper_.set_away(finder_.is_away());
   }
   const bool retrying = !in_phase_ || finder_.active().mute_rounds() > 0;
   const bool paced = finder_.active().pace() > 0ns || next_round_ - now_.ticks > 2 * poll();
@@ -393,8 +392,12 @@ bool Agent::Parts::wants_extra() {
   if (pool.pace() > 0ns || congested(pool)) return false;
   if (burst_ == 0) return budget_.affords_extra(excess());
   budget_.calibrate(usual_lateness(pool), drift());
-  return --burst_ > 0 && keeper_.width().cluster().hop > kShortHop &&
-         (burst_ >= kColdBurst - 2 || usual_lateness(pool) > drift());
+  const bool long_hop = keeper_.width().cluster().hop > kShortHop;
+  const bool lucky = long_hop && (burst_ >= kColdBurst - 1 || usual_lateness(pool) > drift());
+  // The first answers may have come with the news of which servers are the anchors.
+  const bool others = std::ranges::any_of(pool.sources() | std::views::take(2),
+                                          [](const Source& source) { return !source.asked; });
+  return --burst_ > 0 && (lucky || others);
 }
 
 // Replies that come later in the round still count.

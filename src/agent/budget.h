@@ -30,7 +30,7 @@ class Budget {
         (std::clamp(excess, 0ns, 2 * usual_excess_ + kLeastExcess) - usual_excess_) / 32;
     if (usual_width_ == 0ns || std::chrono::abs(half_width - usual_width_) > drift * 3 / 4)
       usual_width_ = half_width;
-    const double over = 1.0 * (half_width - usual_width_ - kOrdinary) / drift;
+    const double over = 1.0 * (half_width - usual_width_ - kOrdinary * price()) / drift;
     usual_width_ += (half_width - usual_width_) / (over > 0 ? 16 : 8);
     return savings_ > -kMostSaved ? std::clamp(over, 0.0, 0.5) : 0;
   }
@@ -42,7 +42,8 @@ class Budget {
 
   // The less there is to spend, the worse a span must be.
   bool can_spare(Duration excess) const {
-    return excess < std::max(usual_excess_, kLeastExcess) * (1.4 - savings_ / 32);
+    return excess < std::max(usual_excess_, kLeastExcess) *
+                        (savings_ > 0 ? 1.4 - savings_ / 32 : 0.9 + price() / 2);
   }
   bool affords_extra(Duration excess) const { return !can_spare(excess) && savings_ > -kMostSaved; }
   void spend() { savings_ = std::max(savings_ - 1, -kMostSaved - 2); }
@@ -60,6 +61,8 @@ class Budget {
   static constexpr double kMostSlowdown = 0.08;
   static constexpr Duration kOrdinary = 5us;  // widths vary so much anyway
   static constexpr Duration kLeastExcess = 20us;
+
+  double price() const { return 1 + std::max(-savings_, 0.0) / 4; }
 
   Duration usual_excess_{};  // both at the end of a round
   Duration usual_width_{};

@@ -185,9 +185,9 @@ void Keeper::drop() {
   contested_ = false;
 }
 
-void Keeper::set_away(bool away) {
-  if (std::exchange(away_, away) == away) return;
-  forget_edges();  // each site may have a liar of its own
+void Keeper::use_site(SiteId site, bool away) {
+  away_ = away;
+  if (std::exchange(site_, site) != site) forget_edges();  // each may have a liar of its own
 }
 
 void Keeper::begin_round() {

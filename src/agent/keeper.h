@@ -56,8 +56,8 @@ class Keeper {
   // Drops the edges that wait for a second: one server's, or with 0 all.
   void forget_edges(ServerId server = 0);
   void begin_round();
-  // Before using other sites' servers, and after using the host's own.
-  void set_away(bool away);
+  // Before each answer: whose it is, and whether that is another site than the host's.
+  void use_site(SiteId site, bool away);
 
   // Makes a reply that counts the source's news. False if no sound clocks could have given it.
   bool sample(Source& source, const HostReply& reply, Duration floor, Duration distance);
@@ -108,6 +108,7 @@ class Keeper {
   ClusterTime confirmed_;  // before this, the host's clocks were sound as far as servers can tell
   LocalTime synced_{-kLargestTicks};  // the last time before this round
   Doubt doubt_;
+  SiteId site_ = 0;
   Duration floor_used_{};                 // by the last answer
   std::optional<Duration> first_offset_;  // of the span from this round's first tally
   uint8_t probation_ = 0;  // rounds in which spans yield to any news, since the clock was caught

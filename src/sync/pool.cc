@@ -12,7 +12,7 @@ namespace {
 // Waiting this long for a dead server adds under 2 µs to the half-width. A shorter wait would
 // mistake a server's scheduling delay for silence.
 constexpr Duration kShortestTimeout = 5ms;
-constexpr uint64_t kRoundsPerVisit = 16;
+constexpr uint64_t kRoundsPerVisit = 32;
 constexpr uint64_t kRoundsPerAnchorVisit = 4;
 constexpr uint32_t kLeanRoundsBeforeUnmasked = 3;
 constexpr uint32_t kLeanRoundsBeforeStuck = 8;

@@ -10,6 +10,7 @@ namespace {
 constexpr uint32_t kTries = 3;
 constexpr Duration kBetweenTries = 60ms;
 constexpr Duration kBetweenLaterInquiries = 5s;
+constexpr Duration kAfterAnAnswer = 1min;  // from all of them
 constexpr Duration kFloorDoubted = 10min;
 
 // A clock that went back must not put anything off.
@@ -79,15 +80,15 @@ void Trust::check_ready() {
 std::vector<Inquiry> Trust::inquiries(LocalTime now, Random& random) {
   std::vector<Inquiry> due;
   const bool first = !ready_ && tries_ == 0;
-  if (strangers_.empty() ||
-      (!first && !passed(ready_ ? kBetweenLaterInquiries : kBetweenTries, inquired_, now))) {
+  const bool all = std::ranges::all_of(strangers_, &Stranger::answered);
+  const Duration later = all ? kAfterAnAnswer : kBetweenLaterInquiries;
+  if (strangers_.empty() || (!first && !passed(ready_ ? later : kBetweenTries, inquired_, now)))
     return due;
-  }
   inquired_ = now;
   if (ready_) {
-    Inquiry& inquiry = strangers_[tries_++ % strangers_.size()].inquiry;
-    inquiry.nonce = random() | 1;
-    return {inquiry};
+    Stranger& next = strangers_[tries_++ % strangers_.size()];
+    next = {{next.inquiry.to, random() | 1}};
+    return {next.inquiry};
   }
   ready_ = ++tries_ > kTries;
   for (auto& [inquiry, answered] : strangers_) {
