@@ -98,6 +98,7 @@ class Agent::Parts {
 
 void Agent::Parts::observe(const Instant& now) {
   const Instant before = std::exchange(now_, now);
+  if (now.oscillator == before.oscillator) keeper_.expire_scopes(now.ticks);
   const bool went_back = now.ticks < before.ticks - kReadMargin;
   if (!went_back && now.oscillator == before.oscillator) return;
   if (went_back) keeper_.distrust_counter(now.ticks - before.ticks, counts_);

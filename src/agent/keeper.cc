@@ -152,6 +152,13 @@ void Keeper::set_scopes(const PerScope<ScopeId>& ids) {
   }
 }
 
+void Keeper::expire_scopes(LocalTime now) {
+  for (Kept& kept : scopes_.all | std::views::drop(1)) {
+    if (kept.held && !contested_ && kept.held->at(now, rates_).half_width() > era_.refuse)
+      kept = {kept.id};
+  }
+}
+
 void Keeper::change_oscillator(const Parting* parting) {
   synced_ = LocalTime{-kLargestTicks};
   if (planted("span-outlives-oscillator")) return;

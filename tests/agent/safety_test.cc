@@ -289,6 +289,56 @@ TEST(Safety, AServerThatLacksASavedChangeIsNeitherBelievedNorToldTheTime) {
   }
 }
 
+// The founder is back on its first disk, and lists itself as the only server.
+struct RetiredFounder : World {
+  RetiredFounder() {
+    add_servers("a", 1);
+    const auto first_roster = roster();
+    add_servers("a", 3);
+    remove_server(0);
+    for (FakeServer& server : servers) server.changes = {4, 4};
+    FakeServer& founder = servers[0];
+    founder.is_member = true;
+    founder.own_roster = first_roster;
+    founder.changes = {};
+    founder.era.id = 2;
+    founder.error = 1s;
+  }
+};
+
+TEST(Safety, ARetiredFounderDoesNotCaptureNewHosts) {
+  RetiredFounder world;
+  world.add_hosts("a", 100);
+  EXPECT_EQ(world.run(1s).wrong, 0);
+  EXPECT_TRUE(healthy(world.run(20s)));
+}
+
+TEST(Safety, HostsThatReachedOnlyARetiredFounderLeaveItOnceASeedAnswers) {
+  RetiredFounder world;
+  world.servers[1].reachable = world.servers[2].reachable = false;
+  world.add_hosts("a", 20);
+  world.run(3s);
+  ASSERT_EQ(world.hosts_in(AgentState::unmasked), 20);
+  world.servers[1].reachable = world.servers[2].reachable = true;
+  world.run(6s);
+  EXPECT_TRUE(healthy(world.run(5s)));
+}
+
+TEST(Safety, FreshRandomnessGivesOtherNoncesToACopyOfAnAgent) {
+  const auto setup = std::make_shared<AgentSetup>();
+  setup->keys.ring.resize(1);
+  setup->seeds.resize(1);
+  const auto first_request = [&](uint64_t entropy) {
+    Agent agent(setup, 7, {1, {}});
+    agent.stir(entropy);
+    Outbox out;
+    agent.on_timer({1, {}}, out);
+    return out.at(0).bytes;
+  };
+  EXPECT_EQ(first_request(1), first_request(1));
+  EXPECT_NE(first_request(1), first_request(2));
+}
+
 TEST(Safety, AHostLeavesTheEraOfServersThatLackedASavedChange) {
   Site site(3, 5);
   for (FakeServer& server : site.servers) server.era.id = 2;

@@ -189,8 +189,12 @@ void World::arrive(const Packet& request) {
 
 void World::answer(const Packet& request, Duration arrived) {
   FakeServer& server = servers[request.server];
-  Service service{server.member.id(), server.member.site_id(), roster_, server.is_member,
-                  server.era,         server.oscillator};
+  Service service{server.member.id(),
+                  server.member.site_id(),
+                  server.own_roster ? server.own_roster : roster_,
+                  server.is_member,
+                  server.era,
+                  server.oscillator};
   const LocalTime ticks{at_rate(now_, servers_ppm)};
   const PerScope<ScopeId> ids = roster_->settings.scopes_of(service.site);
   for (const Scope scope : kScopes) {
@@ -203,8 +207,9 @@ void World::answer(const Packet& request, Duration arrived) {
   }
   for (const FakeServer& other : servers) {
     if (other.anchor) service.anchors.push_back(other.member.id());
-    service.accompanied |= &other != &server && other.member.site == server.member.site &&
-                           other.up && other.has_time && other.is_member;
+    service.accompanied |= !server.own_roster && !other.own_roster && &other != &server &&
+                           other.member.site == server.member.site && other.up && other.has_time &&
+                           other.is_member;
   }
   service.wants_handback = server.wants_handback;
   service.changes = server.changes;

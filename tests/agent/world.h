@@ -25,6 +25,7 @@ struct FakeServer {
   bool anchor = false;
   bool wants_handback = false;
   ChangeCount changes;
+  std::shared_ptr<const Roster> own_roster;  // if it is a stray
   Era era = kEra;
   Duration error{};  // of its time
   Duration half_width = 20us;
@@ -83,6 +84,7 @@ class World {
 
   Seen run(Duration length);
 
+  std::shared_ptr<const Roster> roster() const { return roster_; }
   ClusterTime truth(Scope scope = Scope::cluster) const;
   Instant instant(const FakeHost& host) const;
   std::optional<Span> span(const FakeHost& host, Scope scope = Scope::cluster) const;

@@ -1,0 +1,118 @@
+// Anchors, and paths on which packets are late.
+
+#include <algorithm>
+
+#include "site.h"
+
+namespace sc::test {
+namespace {
+
+// Twelve servers, of which the first three are exact anchors and the others a hop wider.
+struct Anchored : World {
+  Anchored(Duration delay, Duration mean_jitter, size_t host_count = 100) {
+    lan = delay;
+    jitter = mean_jitter;
+    add_servers("a", 12);
+    for (size_t n = 0; n < servers.size(); ++n) pin(n, n < 3);
+    add_hosts("a", host_count);
+  }
+  void pin(size_t server, bool anchor) {
+    servers[server].anchor = anchor;
+    servers[server].half_width = anchor ? 0ns : lan + jitter + 100us;
+  }
+};
+
+TEST(Anchors, HostsAskThemAndFollowWhenTheyChange) {
+  Anchored world(20us, 5us);
+  world.run(1s);
+  EXPECT_TRUE(healthy(world.run(5s), 130us));
+  for (size_t n = 0; n < 6; ++n) world.pin(n, n >= 3);
+  world.run(700ms);
+  for (FakeServer& server : world.servers) server.requests = 0;
+  const Seen seen = world.run(5s);
+  EXPECT_TRUE(healthy(seen, 130us));
+  for (size_t n = 3; n < 6; ++n) EXPECT_GT(world.servers[n].requests, seen.requests * 3 / 10);
+}
+
+TEST(Anchors, AHostThatWaitedForTheFirstFrameStartsOnThem) {
+  Anchored world(20us, 5us);
+  for (FakeServer& server : world.servers) server.has_time = server.anchor = false;
+  world.run(1s);
+  for (size_t n = 0; n < 12; ++n) {
+    world.pin(n, n < 3);
+    world.servers[n].has_time = true;
+  }
+  EXPECT_LT(world.run(1s).widest, 130us);
+}
+
+TEST(Anchors, EveryServerHearsFromAHostInTheEnd) {
+  Anchored world(20us, 5us, 1);
+  world.run(60s);
+  for (const FakeServer& server : world.servers) EXPECT_GT(server.requests, 0);
+}
+
+TEST(Anchors, HostsFindTheLastServerOfTheirSiteWithinASecond) {
+  for (const size_t left : {1, 2}) {
+    Anchored world(20us, 5us);
+    world.run(2s);
+    for (size_t n = 0; n < 12 - left; ++n) world.servers[n].up = false;
+    EXPECT_EQ(world.run(1s).wrong, 0);
+    EXPECT_EQ(world.hosts_in(left == 1 ? AgentState::unmasked : AgentState::synced), 100);
+  }
+}
+
+// One round's worse answer would be over 2 ms wide once in a thousand times.
+TEST(Jitter, TheBestEdgesOfSeveralRoundsAreKeptAtTenRequestsASecond) {
+  Anchored world(550us, 500us);
+  EXPECT_LT(world.run(2s).widest, 1500us);
+  const Seen seen = world.run(30s);
+  EXPECT_TRUE(healthy(seen, 1300us));
+  EXPECT_LT(seen.requests, 100 * 30 * 10.1);
+}
+
+TEST(Jitter, ALiarGainsNothingFromEarlierRoundsNorFromTheLiarBeforeIt) {
+  for (const Duration error : std::vector<Duration>{700us, -700us, 2ms, -2ms}) {
+    Anchored world(550us, 500us);
+    world.run(5s);
+    for (size_t liar = 0; liar < 3; ++liar) {
+      world.servers[liar].error = error;
+      EXPECT_EQ(world.run(3s).wrong, 0);
+      world.servers[liar].error = {};
+      EXPECT_EQ(world.run(2100ms).wrong, 0);
+    }
+  }
+}
+
+TEST(Jitter, LiarsOfTwoSitesDoNotBearEachOtherOut) {
+  World world;
+  for (const char* site : {"a", "b"}) world.add_servers(site, 3);
+  for (const size_t liar : {0, 3}) world.servers[liar].error = 1500us;
+  world.wan[{"edge", "a"}] = world.wan[{"edge", "b"}] = 1ms;
+  world.add_hosts("edge", 100);
+  for (int turn = 0; turn < 6; ++turn) {
+    for (size_t n = 0; n < 6; ++n) world.servers[n].up = n / 3 == turn % 2U;
+    EXPECT_EQ(world.run(3s).wrong, 0);
+  }
+}
+
+TEST(Jitter, AStandingQueueHalvesTheRequests) {
+  Anchored world(100us, 5us);
+  world.run(5s);
+  world.lan = 2ms;
+  world.run(5s);
+  const Seen seen = world.run(10s);
+  EXPECT_TRUE(healthy(seen, 2200us));
+  EXPECT_LT(seen.requests, 100 * 10 * 6);
+}
+
+TEST(Jitter, ALossyNetworkKeepsASteadyWidth) {
+  Anchored world(2ms, 400us, 20);
+  world.loss = 0.2;
+  world.run(10s);
+  const Seen seen = world.run(300s);
+  EXPECT_TRUE(healthy(seen, 5ms));
+  EXPECT_EQ(world.hosts_in(AgentState::unmasked), 0);
+}
+
+}  // namespace
+}  // namespace sc::test

@@ -1,0 +1,91 @@
+// A host's spans in its site's and its region's scopes. The world checks each against its own time.
+
+#include "site.h"
+
+namespace sc::test {
+namespace {
+
+// Sites a and b are a region, and c is not in it.
+struct Regions : World {
+  explicit Regions(const std::string& hosts_site) {
+    for (const char* site : {"a", "b", "c"}) add_servers(site, 3);
+    change_settings(
+        [](Settings& settings) { settings.regions = {{"east", {"a", "b", "office"}}}; });
+    wan[{hosts_site, "b"}] = 1ms;
+    add_hosts(hosts_site, 20);
+    run(1s);
+  }
+  Duration width(Scope scope) const {
+    const auto own = span(hosts.front(), scope);
+    return own ? own->half_width() : kLargestDuration;
+  }
+  void set_site_a(bool up) {
+    for (size_t n = 0; n < 3; ++n) servers[n].up = up;
+  }
+};
+
+TEST(Scopes, EachHasASpanAndItsPartsFromTheSameRequests) {
+  Regions world("a");
+  const Seen seen = world.run(5s);
+  EXPECT_TRUE(healthy(seen));
+  EXPECT_LT(seen.requests, 20 * 5 * 11);
+  const AgentReport report = world.hosts[0].agent.report();
+  EXPECT_EQ(report.region, "east");
+  for (const Scope scope : kScopes) {
+    EXPECT_LT(world.width(scope), kHealthyWidth);
+    EXPECT_EQ(report.width[scope].server.geography, 20us);
+  }
+}
+
+TEST(Scopes, AnotherSiteStandsInOnlyForTheScopesThatItShares) {
+  Regions world("a");
+  world.set_site_a(false);
+  EXPECT_EQ(world.run(20s).wrong, 0);
+  EXPECT_LT(world.width(Scope::region), 1ms + kHealthyWidth);
+  EXPECT_NEAR(world.width(Scope::site) / 1.0ms, 7, 0.2);  // the drift of 20 s
+}
+
+TEST(Scopes, ASiteWithoutServersHasNoneOfItsOwn) {
+  Regions world("office");
+  const Published page = world.hosts[0].agent.published();
+  EXPECT_EQ(page.times[Scope::site], HeldTime{});
+  EXPECT_EQ(page.times[Scope::region].id, id_of("east"));
+  EXPECT_LT(world.width(Scope::region), 1ms + kHealthyWidth);
+  EXPECT_FALSE(world.hosts[0].agent.report().unknown_site);
+  EXPECT_TRUE(Regions("ofice").hosts[0].agent.report().unknown_site);
+}
+
+TEST(Scopes, AHostFollowsItsRegionsChanges) {
+  Regions world("a");
+  world.change_settings([](Settings& settings) { settings.regions[0].name = "west"; });
+  world.run(500ms);
+  EXPECT_EQ(world.hosts[0].agent.published().times[Scope::region].id, id_of("west"));
+  EXPECT_LT(world.width(Scope::region), kHealthyWidth);
+  world.change_settings([](Settings& settings) { settings.regions.clear(); });
+  EXPECT_TRUE(healthy(world.run(500ms)));
+  EXPECT_EQ(world.hosts[0].agent.published().times[Scope::region], HeldTime{});
+}
+
+TEST(Scopes, ASpanPastTheRefusalLimitIsNotKept) {
+  Regions world("a");
+  for (FakeServer& server : world.servers) server.era = {2, 100, 150, 3ms};
+  world.run(1s);
+  world.set_site_a(false);
+  world.run(8s);
+  EXPECT_TRUE(world.span(world.hosts[0], Scope::site));
+  world.run(1s);
+  EXPECT_FALSE(world.span(world.hosts[0], Scope::site));
+}
+
+TEST(Scopes, ASiteComesBackWithItsOnlyServer) {
+  World world;
+  world.add_servers("b", 1);
+  world.add_hosts("a", 5);
+  world.run(2s);
+  world.add_servers("a", 1);
+  world.run(1s);
+  for (const FakeHost& host : world.hosts) EXPECT_TRUE(world.span(host, Scope::site));
+}
+
+}  // namespace
+}  // namespace sc::test
