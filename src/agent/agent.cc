@@ -98,7 +98,7 @@ class Agent::Parts {
 
 void Agent::Parts::observe(const Instant& now) {
   const Instant before = std::exchange(now_, now);
-  if (now.oscillator == before.oscillator) keeper_.expire_scopes(now.ticks);
+  if (now.oscillator == before.oscillator) keeper_.expire(now.ticks);
   const bool went_back = now.ticks < before.ticks - kReadMargin;
   if (!went_back && now.oscillator == before.oscillator) return;
   if (went_back) keeper_.distrust_counter(now.ticks - before.ticks, counts_);
@@ -230,6 +230,8 @@ void Agent::Parts::send(const Inquiry& inquiry, Source* source, Outbox& out) {
     request.echo_replied = source->replied;
     request.times[scope].echo_latest = held->at(source->heard, keeper_.rates()).latest;
   }
+  if (const auto& own = keeper_.held(); own && own != times.cluster().estimate)
+    request.present = {own->at(now_.ticks, keeper_.rates()), own->basis};
   if (card_ && source != nullptr &&
       (!source->carded || now_.ticks - *source->carded >= kCardPeriod)) {
     source->carded = now_.ticks;

@@ -152,9 +152,14 @@ void Keeper::set_scopes(const PerScope<ScopeId>& ids) {
   }
 }
 
-void Keeper::expire_scopes(LocalTime now) {
-  for (Kept& kept : scopes_.all | std::views::drop(1)) {
-    if (kept.held && !contested_ && kept.held->at(now, rates_).half_width() > era_.refuse)
+void Keeper::expire(LocalTime now) {
+  const auto refused = [&](const std::optional<Estimate>& time) {
+    return time && time->at(now, rates_).half_width() > era_.refuse;
+  };
+  for (const Scope scope : kScopes) {
+    Kept& kept = scopes_[scope];
+    if (refused(kept.before_outage) && !refused(kept.held)) kept.before_outage.reset();
+    if (scope != Scope::cluster && refused(contested_ ? kept.before_outage : kept.held))
       kept = {kept.id};
   }
 }

@@ -47,9 +47,9 @@ class Keeper {
   void enter(const Era& era);
   // Drops the span of each scope that the host has left.
   void set_scopes(const PerScope<ScopeId>& ids);
-  // Drops the narrower scopes' spans that are past the refusal limit. Such a scope may begin anew
-  // under the same id and era.
-  void expire_scopes(LocalTime now);
+  // Drops spans that are past the refusal limit: an old one if there is a better to hand back, and
+  // any of a narrower scope, which may begin anew under the same id and era.
+  void expire(LocalTime now);
   // The counter was replaced. The spans go with it, unless `parting` bridges the two.
   void change_oscillator(const Parting* parting);
   // The counter ran backward, which the next answers can only confirm.
