@@ -4,8 +4,8 @@
 # shellcheck disable=SC2034  # .ci/run reads both lists
 untimed_stages=(lint build build_releases build_asan build_tsan fuzz model)
 # shellcheck disable=SC2034
-timed_stages=(planted asan tsan upgrade prometheus chrony pages install kubernetes demo example)
-threaded_parts=(agent_daemon cli clock judge lab_run ledger monitor os reader server_daemon)
+timed_stages=(planted asan tsan upgrade prometheus chrony pages install kubernetes xdp demo example)
+threaded_parts=(agent_daemon cli clock judge lab_run ledger monitor os reader server_daemon xdp)
 
 # variant NAME FLAGS CMAKE_OPTION...: configures build-ci/NAME. Clang serves as a second compiler.
 # It finds deprecated calls inside libstdc++ 12, which are not ours to mend.
@@ -99,6 +99,9 @@ stage_kubernetes() {
     kubernetes-server=1.34 kubernetes-client=1.34 kubernetes-helm=4 etcd
   as_root tests/kubernetes/check_chart.py "$tools/bin" build/bin
 }
+
+# These tests skip themselves without privileges, which here must not pass for success.
+stage_xdp() { as_root build/tests/xdp_test | tee build-ci/xdp.txt && ! grep SKIPPED build-ci/xdp.txt; }
 
 stage_demo() { ./dev demo; }
 

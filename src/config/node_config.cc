@@ -44,6 +44,7 @@ Result<ServerConfig> read_server(const Table& top) {
   config.data_dir = top.path("data_dir").value_or(config.data_dir);
   config.note_dir = top.path("note_dir").value_or(config.note_dir);
   config.reply_threads = top.integer("reply_threads", 0, kMostReplyThreads).value_or(0);
+  config.xdp_interface = top.text("xdp_interface").value_or("");
   config.http = read_address(top, "http");
   config.vmclock = read_vmclock(top);
   const Table testing = top.table("testing");
@@ -135,6 +136,7 @@ Result<> write_config(const Path& file, const ServerConfig& config, Sync sync) {
   out.path("data_dir", config.data_dir);
   out.path("note_dir", config.note_dir);
   if (config.reply_threads != 0) out.raw("reply_threads", std::to_string(config.reply_threads));
+  if (!config.xdp_interface.empty()) out.text("xdp_interface", config.xdp_interface);
   out.address("http", config.http);
   if (!config.vmclock.empty()) out.text("vmclock", config.vmclock);
   out.section("testing");

@@ -31,6 +31,7 @@ struct ServerConfig {
   std::optional<Address> http;              // metrics, health and the status page
   std::string vmclock;                      // as in ClockOptions
   HostNames host_names;                     // of `self`
+  std::string xdp_interface;                // where to answer hosts by AF_XDP; empty: nowhere
   // [testing]
   Path software_clock;  // the file of a software clock to run on
   Path events;          // every event is appended to it, as JSON Lines

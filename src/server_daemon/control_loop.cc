@@ -29,8 +29,12 @@ ControlLoop::ControlLoop(Holdings holdings, Reporter& reporter)
              held_.host_sockets.size()) {
   new_keys_.put(briefing_.keys);
   for (UdpSocket& socket : held_.host_sockets) {
-    repliers_.emplace_back(std::move(socket), held_.clock.for_thread(), briefing_, waker_,
-                           fleet_.inlet(repliers_.size()));
+    std::vector<XdpQueue> queues;
+    for (size_t n = repliers_.size(); n < held_.xdp.queues.size(); n += held_.host_sockets.size()) {
+      queues.push_back(std::move(held_.xdp.queues[n]));
+    }
+    repliers_.emplace_back(std::move(socket), std::move(queues), held_.clock.for_thread(),
+                           briefing_, waker_, fleet_.inlet(repliers_.size()));
   }
 }
 
@@ -268,6 +272,7 @@ ServerSnapshot ControlLoop::snapshot(const Now& now) {
       server_.service().roster,
       admin_keys_of(*briefing_.keys),
       {{"replies", "Replies to hosts that gave the time.", sum.responder.answered},
+       {"xdp_requests", "Datagrams that came by AF_XDP, and not by a socket.", sum.by_xdp},
        {"timeless_replies", "Replies to hosts that had no time to give.", sum.responder.timeless},
        {"directories", "Replies to hosts that listed servers.", sum.responder.directories},
        {"rejected_requests", "Datagrams on the hosts' port that were no authentic request.",

@@ -52,6 +52,14 @@ Result<std::vector<UdpSocket>> open_host_port(const ServerConfig& config, const 
   return open_shared_port(local, threads, {.stamps = true, .receive_bytes = kRequestQueueBytes});
 }
 
+Result<XdpPort> open_xdp(const std::string& interface, const Address& local) {
+  if (interface.empty()) return XdpPort{};
+  auto port = XdpPort::open(interface, local);
+  if (!port) return fail("can't use xdp_interface {}: {}", interface, port.error());
+  log(Level::info, "answering hosts by AF_XDP on {}, queues: {}", interface, port->queues.size());
+  return port;
+}
+
 // Debian resolves a machine's own name to 127.0.1.1, where no other machine could reach it.
 Address usual_listen(const ServerConfig& config) {
   const Address& address = config.self.address;
@@ -94,9 +102,11 @@ Result<Holdings> take_holdings(const ServerConfig& config, const ServerKeys& key
   if (!control_port) return port_error(control_port.error());
   auto host_sockets = open_host_port(config, local);
   if (!host_sockets) return port_error(host_sockets.error());
+  auto xdp = open_xdp(config.xdp_interface, local);
+  if (!xdp) return tl::unexpected(xdp.error());
   return Holdings{std::move(setup),         std::move(*data_lock), state_file(config.data_dir),
                   std::move(*note_file),    std::move(*clock),     std::move(*control_port),
-                  std::move(*host_sockets), std::move(*seeds)};
+                  std::move(*host_sockets), std::move(*xdp),       std::move(*seeds)};
 }
 
 }  // namespace sc

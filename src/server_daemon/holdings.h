@@ -8,6 +8,7 @@
 #include "quorum/quorum.h"
 #include "server_daemon/control_port.h"
 #include "server_daemon/note_file.h"
+#include "xdp/port.h"
 
 namespace sc {
 
@@ -19,6 +20,7 @@ struct Holdings {
   Clock clock;
   ControlPort control_port;
   std::vector<UdpSocket> host_sockets;  // one for each reply thread
+  XdpPort xdp;                          // empty without `xdp_interface`
   SeedList seeds;
 };
 

@@ -23,15 +23,17 @@ ReplyCounts& ReplyCounts::operator+=(const ReplyCounts& other) {
   unsent += other.unsent;
   unclocked += other.unclocked;
   dropped_cards += other.dropped_cards;
+  by_xdp += other.by_xdp;
   busy += other.busy;
   return *this;
 }
 
-ReplyThread::ReplyThread(UdpSocket socket, ThreadClock clock, const Briefing& first,
-                         const Waker& control, FleetThread::Inlet& fleet)
+ReplyThread::ReplyThread(UdpSocket socket, std::vector<XdpQueue> queues, ThreadClock clock,
+                         const Briefing& first, const Waker& control, FleetThread::Inlet& fleet)
     : control_(&control),
       fleet_(&fleet),
       socket_(std::move(socket)),
+      queues_(std::move(queues)),
       clock_(std::move(clock)),
       keys_(first.keys),
       responder_(*keys_) {
@@ -48,12 +50,13 @@ ReplyThread::~ReplyThread() {
 void ReplyThread::run() {
   name_this_thread("reply");
   lower_this_thread(kNiceSteps);
-  std::array<pollfd, 2> fds{{{socket_.fd(), POLLIN}, {stop_.fd(), POLLIN}}};
+  std::vector<pollfd> fds{{socket_.fd(), POLLIN}, {stop_.fd(), POLLIN}};
+  for (const XdpQueue& queue : queues_) fds.push_back({queue.fd(), POLLIN});
   auto period_start = Stopwatch::now();
   Duration busy{};
   while (!stopping_.load(std::memory_order_relaxed)) {
     const auto start = Stopwatch::now();
-    const bool more = serve_batch() == kBatch;
+    const bool more = serve_sources();
     const auto end = Stopwatch::now();
     busy += end - start;
     if (end - period_start >= Responder::kLoadPeriod) {
@@ -64,8 +67,22 @@ void ReplyThread::run() {
   }
 }
 
-size_t ReplyThread::serve_batch() {
+bool ReplyThread::serve_sources() {
+  bool more = false;
+  for (XdpQueue& queue : queues_) {
+    const auto batch = queue.receive();
+    if (batch.empty()) continue;
+    counts_.by_xdp += batch.size();
+    serve(batch, &queue);
+    more = more || batch.size() == kBatch;
+  }
+  // Even an empty batch samples the wall clock, which later stamps are placed by.
   const auto batch = socket_.receive(requests_);
+  serve(batch, nullptr);
+  return more || batch.size() == kBatch;
+}
+
+void ReplyThread::serve(std::span<const Received> batch, XdpQueue* queue) {
   const Briefing& briefing = briefing_.get();
   if (briefing.keys != keys_) {
     keys_ = briefing.keys;
@@ -75,20 +92,20 @@ size_t ReplyThread::serve_batch() {
   if (!arrived_by) {
     counts_.unclocked += batch.size();
     control_->wake();
-    return batch.size();
+    return;
   }
   responder_.on_wall(arrived_by->ticks, clock_.wall());
   // A reply's wait for those ahead of it in one system call is width for its host. So each goes
   // alone, until a backlog makes the calls that it saves worth more.
   const size_t group = batch.size() >= kBacklog ? batch.size() / 4 : 1;
   for (size_t first = 0; first < batch.size(); first += group) {
-    answer(batch.subspan(first, std::min(group, batch.size() - first)), *arrived_by, briefing);
+    answer(batch.subspan(first, std::min(group, batch.size() - first)), queue, *arrived_by,
+           briefing);
   }
-  return batch.size();
 }
 
-void ReplyThread::answer(std::span<const Received> group, const Instant& arrived_by,
-                         const Briefing& briefing) {
+void ReplyThread::answer(std::span<const Received> group, XdpQueue* queue,
+                         const Instant& arrived_by, const Briefing& briefing) {
   const auto now = clock_.now(briefing.baseline);
   if (!now) {
     counts_.unclocked += group.size();
@@ -108,8 +125,14 @@ void ReplyThread::answer(std::span<const Received> group, const Instant& arrived
       response.sighting->from = request.from;
       if (!fleet_->put(std::move(*response.sighting))) ++counts_.dropped_cards;
     }
-    if (!response.reply.empty()) sendings[count++] = {request.from, response.reply, request.to};
+    if (response.reply.empty()) continue;
+    if (!queue) {
+      sendings[count++] = {request.from, response.reply, request.to};
+    } else if (!queue->stage(queue->way_back(request), response.reply)) {
+      ++counts_.unsent;
+    }
   }
+  if (queue) queue->flush();
   counts_.unsent += count - socket_.send({sendings.data(), count});
 }
 

@@ -11,6 +11,7 @@
 #include "server_daemon/fleet_thread.h"
 #include "server_daemon/handoff.h"
 #include "sync/responder.h"
+#include "xdp/queue.h"
 
 namespace sc {
 
@@ -26,6 +27,7 @@ struct ReplyCounts {
   uint64_t unsent = 0;     // replies that the kernel refused
   uint64_t unclocked = 0;  // requests dropped while the clocks were in doubt
   uint64_t dropped_cards = 0;
+  uint64_t by_xdp = 0;  // datagrams
   Duration busy{};
 
   ReplyCounts& operator+=(const ReplyCounts& other);
@@ -36,8 +38,8 @@ class ReplyThread {
   static constexpr size_t kQueuedHandbacks = 64;
 
   // `control` is woken when the clocks leave the baseline. It and `fleet` must outlive this.
-  ReplyThread(UdpSocket socket, ThreadClock clock, const Briefing& first, const Waker& control,
-              FleetThread::Inlet& fleet);
+  ReplyThread(UdpSocket socket, std::vector<XdpQueue> queues, ThreadClock clock,
+              const Briefing& first, const Waker& control, FleetThread::Inlet& fleet);
   ReplyThread(const ReplyThread&) = delete;
   ReplyThread& operator=(const ReplyThread&) = delete;
   ~ReplyThread();
@@ -48,13 +50,16 @@ class ReplyThread {
   const ReplyCounts& counts() { return published_counts_.get(); }
 
  private:
-  static constexpr size_t kBatch = 64;
+  static constexpr size_t kBatch = XdpQueue::kBatch;
   static constexpr size_t kLargestGroup = kBatch / 4;
 
   void run();
-  // Returns how many requests it took.
-  size_t serve_batch();
-  void answer(std::span<const Received> group, const Instant& arrived_by, const Briefing& briefing);
+  // Takes a batch from each source. Returns whether any may have more.
+  bool serve_sources();
+  // Replies leave the way that the batch came: by `queue`, or if that is null, by the socket.
+  void serve(std::span<const Received> batch, XdpQueue* queue);
+  void answer(std::span<const Received> group, XdpQueue* queue, const Instant& arrived_by,
+              const Briefing& briefing);
   void report_load(Duration busy, Duration over);
 
   Latest<Briefing> briefing_;
@@ -67,6 +72,7 @@ class ReplyThread {
 
   // The thread's own.
   UdpSocket socket_;
+  std::vector<XdpQueue> queues_;
   ThreadClock clock_;
   std::shared_ptr<const ServerKeys> keys_;
   Responder responder_;

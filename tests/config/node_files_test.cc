@@ -21,6 +21,7 @@ TEST(NodeConfig, EveryFieldSurvivesBeingWritten) {
       .reply_threads = 3,
       .http = Address::v4(0x7f000001, 40),
       .vmclock = "none",
+      .xdp_interface = "eth1",
       .software_clock = folder / "clocks#3",
       .events = "/else/events"};
   ASSERT_TRUE(write_config(folder / "s.toml", server));

@@ -15,6 +15,7 @@ Rig::Rig(RigOptions options)
       clocks_(
           must(SoftwareClocks::open_or_create(memory_ / "clocks", options_.servers + kJoiners))),
       addresses_(must(free_server_addresses(options_.ip, options_.servers + kJoiners))) {
+  std::ranges::transform(options_.places, addresses_.begin(), &Place::address);
   while (size() < options_.servers) add_member(addresses_[size()]);
   const Description description{{.settings = options_.settings, .members = members_}, {kSite}};
   must(lay_out_cluster(layout_, description, layout_options()));
@@ -52,9 +53,11 @@ std::string Rig::log(size_t server) const {
 }
 
 void Rig::start(size_t server) {
+  std::vector<std::string> argv;
+  if (server < options_.places.size()) argv = options_.places[server].launcher;
+  argv.insert(argv.end(), {options_.program, "--config", config_file(server)});
   processes_.at(server) =
-      must(Child::spawn({options_.program, "--config", config_file(server)},
-                        {.output = config_file(server).replace_filename("log")}));
+      must(Child::spawn(argv, {.output = config_file(server).replace_filename("log")}));
 }
 
 void Rig::start_all() {
@@ -67,7 +70,7 @@ void Rig::found() const {
 }
 
 std::optional<HostReply> Rig::ask(size_t server, const HostKeys& keys, Duration patience) {
-  UdpSocket socket = must(UdpSocket::open({options_.ip.ip, 0}));
+  UdpSocket socket = must(UdpSocket::open(kAnyAddress));
   const HostRequest request{.nonce = random_u64(), .site = id_of(kSite)};
   socket.send(member(server).address, seal_request(request, keys));
   ReceiveBuffer buffer(1);

@@ -14,6 +14,11 @@
 
 namespace sc::test {
 
+struct Place {
+  Address address;
+  std::vector<std::string> launcher;  // a command that becomes the program named after it
+};
+
 struct RigOptions {
   size_t servers = 3;
   Address ip = Address::v4(0x7f000001, 0);
@@ -21,6 +26,7 @@ struct RigOptions {
   bool software_clocks = true;
   Settings settings;
   std::function<void(ServerConfig&)> adjust;
+  std::vector<Place> places;  // of each server, instead of free ports on `ip`
 };
 
 class Rig {

@@ -1,0 +1,1 @@
+spanclock_test(xdp spanclock_rig spanclock_test_support)
