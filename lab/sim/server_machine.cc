@@ -57,7 +57,7 @@ void ServerMachine::start(DiskFate disk, bool reboot) {
                           disk_.mount(disk, reboot, world().random),
                           note_,
                           world().random()};
-  const Now now{observe().instant, world().date() + clock().wall_error()};
+  const Now now{observe().instant, world().date() + clock().wall_error(), clock().wall_steps()};
   process_ = std::make_unique<Process>(setup, now, world().scenario.machines.server_cores);
   world().agenda.after(Responder::kLoadPeriod, *this, kLoad, ++starts_);
   if (running()) on_timer();
@@ -149,7 +149,7 @@ void ServerMachine::work_off(Queue& queue, Reason reason) {
 
 Now ServerMachine::begin_batch() {
   const auto [instant, parting] = observe();
-  const Now now{instant, world().date() + clock().wall_error()};
+  const Now now{instant, world().date() + clock().wall_error(), clock().wall_steps()};
   if (parting) process_->server.on_parting(*parting);
   if (std::exchange(process_->oscillator, instant.oscillator) != instant.oscillator) {
     process_->server.on_timer(now, actions_);
@@ -233,7 +233,7 @@ void ServerMachine::on_request(const Arrival& arrival) {
   const bool from_storm = arrival.packet.bytes.empty();
   if (from_storm && storm_request_.empty())
     storm_request_ = seal_request({}, host_keys_of(keys_, kStormKey));
-  process_->responder.on_wall(now.ticks, world().date() + clock().wall_error());
+  process_->responder.on_wall_steps(now.ticks, clock().wall_steps());
   ReplyBuffer buffer;
   Response response =
       process_->responder.respond(from_storm ? storm_request_ : arrival.packet.bytes,

@@ -34,7 +34,6 @@ std::optional<Instant> ThreadClock::now_after_packets(const Baseline& baseline) 
   const WallSample sample = source_->machine().sample_wall();
   const auto instant = now(baseline);
   note(sample, instant.value_or(Instant{}));
-  wall_ = sample.wall + source_->wall_error();
   return instant;
 }
 
@@ -91,7 +90,7 @@ bool Clock::adopt_vmclock() {
   return true;
 }
 
-Duration Clock::wall_steps() const { return source_->wall_steps(); }
+Duration ThreadClock::wall_steps() const { return source_->wall_steps(); }
 
 uint64_t Clock::boot() const { return source_->read().markers.boot; }
 

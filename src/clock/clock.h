@@ -24,8 +24,8 @@ class ThreadClock {
   // The same, and it lets stamps be converted. Call it after every batch taken from a socket.
   std::optional<Instant> now_after_packets(const Baseline& baseline);
 
-  // The node's wall clock at the last `now_after_packets`, since the Unix epoch.
-  Duration wall() const { return wall_; }
+  // The sum of the wall clock's steps against the counter. Only its changes mean anything.
+  Duration wall_steps() const;
 
   // Stamps are the kernel's, on the machine's CLOCK_REALTIME, and were taken from the socket before
   // the last `now_after_packets`. Results are on that instant's oscillator, and not after it.
@@ -41,7 +41,6 @@ class ThreadClock {
 
   std::shared_ptr<const ClockSource> source_;
   Instant noted_;
-  Duration wall_{};
   WallHistory history_;
 };
 
@@ -78,8 +77,7 @@ class Clock {
   }
 
   ThreadClock for_thread() const { return ThreadClock(own_.source_); }
-  // The sum of the wall clock's steps against the counter. Only its changes mean anything.
-  Duration wall_steps() const;
+  Duration wall_steps() const { return own_.wall_steps(); }
   // The node's boot id; a software clock has its own.
   uint64_t boot() const;
   // How long to sleep, by the machine's timers, from now until the counter reads `deadline`.

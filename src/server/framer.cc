@@ -13,6 +13,10 @@ namespace {
 
 // An era's first pins take many seconds to reshape, so they wait for all sites.
 constexpr Duration kWaitForAllSites = 3s;
+// One anchor alone moves the horizon by this much only after so many rounds in which no other
+// spoke.
+constexpr Duration kLeap = 1s;
+constexpr uint64_t kLoneLeaps = 8;
 
 std::vector<Report> reports_in(const Era& era, const std::vector<ProbeReply>& replies,
                                const Topology& topology) {
@@ -49,6 +53,14 @@ bool liars_explain(const Evidence& evidence) {
   }
 }
 
+// A liar's pins are outvoted, but they move the horizon, and while that is ahead no hold ends. With
+// two pins in the frame the policy has compared them.
+bool leaps_on_one_word(const Frame& next, const Frame& last) {
+  const auto fresh = [&](const Row& row) { return next.is_fresh(row); };
+  return next.horizon > last.horizon + kLeap &&
+         std::ranges::count_if(next.timelines.front().rows, fresh) < 2;
+}
+
 bool begins_a_scope(const Frame& next, const Frame& last) {
   return std::ranges::any_of(
       next.timelines, [&](const Timeline& line) { return !last.timeline(line.scope, line.id); });
@@ -77,9 +89,7 @@ std::optional<Frame> Framer::continued(History history, const std::vector<ProbeR
   const Frame last = opened(std::move(history), reports, topology_);
   const Evidence evidence = weigh(last, reports, out);
   const Duration lean = settings.frame_period * 2 * era.slew_ppm / 1'000'000;
-  Plan plan{.anchors = anchors, .hold = hold_for(era, settings)};
-  for (const Timeline& line : last.timelines)
-    plan.timelines.push_back(plan_pins(last, line, evidence, lean));
+  const Plan plan{plan_pins(last, evidence, lean), anchors, hold_for(era, settings)};
   if (plan.timelines.front().empty()) return std::nullopt;
   auto next = next_frame(last, evidence, plan);
   if (next) return std::move(*next);
@@ -121,8 +131,10 @@ std::optional<Framer::Proposal> Framer::build(const Frame& last,
     if (const auto fresh = eras_.begin(history, quorum))
       frame = continued(*fresh, replies, anchors, out);
     if (!frame || awaits_sites(*frame, quorum, now)) return std::nullopt;
-    out.notice(fmt::format("era {} begins", frame->era.id));
   }
+  lone_leaps_ = !founding && leaps_on_one_word(*frame, last) ? lone_leaps_ + 1 : 0;
+  if (lone_leaps_ > 0 && lone_leaps_ < kLoneLeaps) return std::nullopt;
+  if (founding) out.notice(fmt::format("era {} begins", frame->era.id));
   const bool durable =
       founding || history.lost_until || quorum.word() != Word::none || begins_a_scope(*frame, last);
   // A steerer that wakes from a pause may have no majority. Its frame could still reach the disks,

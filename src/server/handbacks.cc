@@ -143,7 +143,8 @@ std::optional<Estimate> count(const std::vector<Vote>& votes, Scope scope, Local
                               const Handbacks::Known& known) {
   // A few that claim a later frame than this server's are wrong. If most do, its frame is old.
   const auto later = [&](const Vote& vote) {
-    return !known.backing.frames_lost && vote.basis > end_of(*known.frame);
+    return vote.basis > end_of(*known.frame) &&
+           (!known.backing.frames_lost || vote.basis - vote.span.latest > kFarthestBasis);
   };
   if (weight_of(votes, later) >= weight_of(votes, std::not_fn(later))) return std::nullopt;
   Estimate agreed{now, agreed_span(votes, known.site), ClusterTime::min()};
@@ -163,8 +164,7 @@ std::optional<Estimate> count(const std::vector<Vote>& votes, Scope scope, Local
 
 void Handbacks::add(const Handback& handback, const Instant& now, LocalTime not_before) {
   const auto sound = [](const HandedTime& time) {
-    return plausible(time.span) && plausible(time.basis) && plausible(time.echo_latest) &&
-           time.basis - time.span.latest <= kFarthestBasis;
+    return plausible(time.span) && plausible(time.basis) && plausible(time.echo_latest);
   };
   if (handback.era.id == 0 || handback.era.id > quorum::kLargestCounter ||
       handback.received.oscillator != now.oscillator || !sound(handback.times.cluster())) {

@@ -1,6 +1,7 @@
 #include "server/peers.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/contains.h"
 #include "base/planted.h"
@@ -34,6 +35,7 @@ Peers::Peer& Peers::add(ServerId server, SiteId site, const Link& exchange, cons
   if (found->link.contradicts(exchange, rates) && !planted("no-jump-check")) {
     *found = {.server = server, .site = site, .link = exchange, .disputed = true};
   }
+  found->site = site;
   found->link.absorb(exchange, rates);
   found->heard = std::max(found->heard, exchange.back.received);
   return *found;
@@ -62,6 +64,25 @@ std::optional<Estimate> Peers::borne_out(SiteId site, Scope scope, size_t needed
     if (peer.site == site && time && is_current(peer, now)) witnesses.push_back(*time);
   }
   return sc::borne_out(witnesses, needed, now, rates);
+}
+
+std::optional<Estimate> Peers::outer_edges(Scope scope, Duration widest, LocalTime now,
+                                           const Rates& rates) const {
+  std::optional<Estimate> all;
+  for (const Peer& peer : peers_) {
+    const auto& time = peer.times[scope];
+    if (time && is_current(peer, now) && time->at(now, rates).half_width() <= widest)
+      all = outvoted(std::array{all.value_or(*time), *time}, now, rates);
+  }
+  return all;
+}
+
+bool Peers::any_contradicts(Scope scope, const Estimate& estimate, const Rates& rates) const {
+  return std::ranges::any_of(peers_, [&](const Peer& peer) {
+    const auto& time = peer.times[scope];
+    return time && is_current(peer, estimate.as_of) &&
+           narrowed(*time, estimate, rates).span.crossed();
+  });
 }
 
 size_t Peers::witnesses(SiteId site, LocalTime since) const {

@@ -36,6 +36,10 @@ class Peers {
   // The edges that `needed` of a site's peers allow.
   std::optional<Estimate> borne_out(SiteId site, Scope scope, size_t needed, LocalTime now,
                                     const Rates& rates) const;
+  // Contains the time of each peer that has one within that half-width.
+  std::optional<Estimate> outer_edges(Scope scope, Duration widest, LocalTime now,
+                                      const Rates& rates) const;
+  bool any_contradicts(Scope scope, const Estimate& estimate, const Rates& rates) const;
   // How many of a site's peers gave the cluster's time since an instant.
   size_t witnesses(SiteId site, LocalTime since) const;
   // Whether two of this server's own site disagree with it, or most of all that it hears.

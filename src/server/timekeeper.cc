@@ -50,7 +50,7 @@ Bytes Timekeeper::save() const {
 void Timekeeper::forget(Scope scope, ScopeId id) {
   times_[scope] = {id, rates_};
   peers_.forget_times(scope);
-  offered_since_[scope].reset();
+  offered_[scope] = {};
 }
 
 void Timekeeper::forget_all() {
@@ -73,8 +73,9 @@ void Timekeeper::begin_oscillator(bool shaken) {
   shaken_until_ = ticks() + (shaken ? kShakenFor : 0ns);
   clock_faults_ += shaken ? 1 : 0;
   wall_step_ = {};
+  wall_step_.observe(ticks(), now_.wall_steps);
   peers_ = {};
-  offered_since_ = {};
+  offered_ = {};
   polls_.forget_sent();
   handbacks_ = {};
   probed_until_ = LocalTime::min();
@@ -101,16 +102,20 @@ bool Timekeeper::lost_time(const Span& elsewhere, LocalTime at, Mail& out) {
 }
 
 void Timekeeper::advance(const Now& now, Mail& out) {
-  wall_step_.observe(now.instant.ticks, now.wall);
+  wall_step_.observe(now.instant.ticks, now.wall_steps);
   const Instant before = std::exchange(now_, now).instant;
   if (now.instant.oscillator != before.oscillator) {
     start_afresh("the machine was suspended or migrated", out);
   } else if (now.instant.ticks < before.ticks) {
     start_afresh("the clocks went back", out);
   }
-  for (OwnTime& time : times_.all) {
+  for (const Scope scope : kScopes) {
+    OwnTime& time = times_[scope];
     if (roster_ && !time.refresh(ticks(), settings().frame_period))
       out.alarm("this server's span crossed its committed pin");
+    // Such a scope begins anew once no span in it can be read, and the old ones then mean nothing.
+    if (scope != Scope::cluster && time.served(ticks()) && !readable(scope))
+      forget(scope, time.id());
   }
 }
 
@@ -136,6 +141,7 @@ void Timekeeper::set_roster(std::shared_ptr<const Roster> roster) {
   const PerScope<ScopeId> ids = settings().scopes_of(site_);
   for (const Scope scope : kScopes) {
     if (times_[scope].id() != ids[scope]) forget(scope, ids[scope]);
+    peers_.forget_times(scope);  // one that gave it may no longer be a member
   }
   disproved_floors_.clear();
   next_round_ = ticks();
@@ -178,6 +184,7 @@ void Timekeeper::on_timer(Mail& out) {
 }
 
 void Timekeeper::on_message(ServerId from, const Poll& poll, LocalTime received, Mail& out) {
+  if (wall_step_.unheard(ticks())) return;
   const SiteId site = topology_.site_of(from);
   const PerScope<ScopeId> theirs = topology_.scopes_of(site);
   PollReply reply{poll.nonce, oscillator_, received, ticks(), era_};
@@ -228,24 +235,29 @@ Duration Timekeeper::floor_to(SiteId site, const Link& exchange, Mail& out) {
   return 0ns;
 }
 
+// The one exception to outvoting, for a server that has searched in vain. With no time, it takes
+// the outer edges of all who have one, even if that is one server. With too wide a time, it lets
+// its site's only other clock narrow that.
+std::optional<Estimate> Timekeeper::last_resort(Scope scope, bool site_agrees) {
+  std::optional<Estimate> offer;
+  if (!readable(scope)) {
+    offer = peers_.outer_edges(scope, era_.refuse, ticks(), rates_);
+  } else if (!site_agrees && lacks_time(scope)) {
+    offer = peers_.borne_out(site_, scope, 1, ticks(), rates_);
+    if (offer && peers_.any_contradicts(scope, *offer, rates_)) offer.reset();
+  }
+  auto& [since, last] = offered_[scope];
+  if (!offer) return std::nullopt;
+  if (ticks() - std::exchange(last, ticks()) > kLately) since = ticks();
+  return ticks() - since >= kLoneWitnessAfter ? offer : std::nullopt;
+}
+
 void Timekeeper::learn_from(SiteId site, const PeerAnswer& given) {
   OwnTime& time = times_[given.scope];
-  const auto borne_out_by = [&](size_t needed) {
-    return peers_.borne_out(site, given.scope, needed, ticks(), rates_);
-  };
-  const auto is_readable = [&](const std::optional<Estimate>& estimate) {
-    return estimate && estimate->span.half_width() <= era_.refuse;
-  };
-  auto agreed = borne_out_by(topology_.witnesses_needed(site));
-  auto& offered_since = offered_since_[given.scope];
-  const auto lone = borne_out_by(1);
-  // A span that is only too wide is no reason to take one server's word over another's.
-  const bool only_hope = readable(given.scope) ? site == site_ && !agreed : !is_readable(agreed);
-  if (!lacks_time(given.scope)) {
-    offered_since.reset();
-  } else if (only_hope && is_readable(lone)) {
-    offered_since = offered_since.value_or(ticks());
-    if (ticks() - *offered_since >= kLoneWitnessAfter) agreed = lone;
+  auto agreed =
+      peers_.borne_out(site, given.scope, topology_.witnesses_needed(site), ticks(), rates_);
+  if (!agreed || agreed->span.half_width() > era_.refuse) {
+    if (const auto lone = last_resort(given.scope, site != site_ || agreed)) agreed = lone;
   }
   if (!agreed || agreed->span.crossed()) return;
   if (site == site_) {
@@ -256,7 +268,7 @@ void Timekeeper::learn_from(SiteId site, const PeerAnswer& given) {
 }
 
 void Timekeeper::on_message(ServerId from, const Probe& probe, LocalTime received, Mail& out) {
-  if (!roster_) return;
+  if (!roster_ || wall_step_.unheard(ticks())) return;
   on_message(from, probe.pins, received, out);
   if (probe.anchors != anchors()) next_round_ = ticks();
   probed_anchors_ = probe.anchors;
@@ -337,6 +349,7 @@ void Timekeeper::describe(Service& service) const {
   service.site = site_;
   service.era = era_;
   service.oscillator = now_.instant.oscillator;
+  service.salt = oscillator_;
   for (const Scope scope : kScopes) {
     const OwnTime& time = times_[scope];
     const auto served = time.served(ticks());

@@ -110,12 +110,12 @@ Now ControlLoop::first_reading() {
   const Clock::Reading reading = held_.clock.read();
   oscillator_ = reading.instant.oscillator;
   if (reading.restored) drop_note();
-  return {reading.instant, reading.wall};
+  return {reading.instant, reading.wall, held_.clock.wall_steps()};
 }
 
 Now ControlLoop::read_clock() {
   const Clock::Reading reading = held_.clock.read();
-  const Now now{reading.instant, reading.wall};
+  const Now now{reading.instant, reading.wall, held_.clock.wall_steps()};
   if (reading.restored) start_anew(now);
   if (reading.parting) server_.on_parting(*reading.parting);
   if (std::exchange(oscillator_, now.instant.oscillator) != now.instant.oscillator) run_timer(now);

@@ -94,7 +94,7 @@ void ReplyThread::serve(std::span<const Received> batch, XdpQueue* queue) {
     control_->wake();
     return;
   }
-  responder_.on_wall(arrived_by->ticks, clock_.wall());
+  responder_.on_wall_steps(arrived_by->ticks, clock_.wall_steps());
   // A reply's wait for those ahead of it in one system call is width for its host. So each goes
   // alone, until a backlog makes the calls that it saves worth more.
   const size_t group = batch.size() >= kBacklog ? batch.size() / 4 : 1;

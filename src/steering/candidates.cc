@@ -88,10 +88,10 @@ Duration round_trip(const Evidence& evidence, const Candidate& a, const Candidat
   return there && back ? -(*there + *back) : kLargestDuration;
 }
 
-std::vector<Candidate> candidates(const Frame& last, const Timeline& line,
-                                  const Evidence& evidence) {
+std::vector<Candidate> candidates(const Frame& last, const Timeline& line, const Evidence& evidence,
+                                  const std::vector<size_t>& reports) {
   Group allowed;
-  for (size_t index = 0; index < evidence.reports().size(); ++index) {
+  for (const size_t index : reports) {
     const Report& report = evidence.reports()[index];
     if (evidence.topology().scopes_of(report.site)[line.scope] != line.id) continue;
     // A narrower scope's row needs its date.

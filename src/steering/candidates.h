@@ -16,9 +16,9 @@ struct Candidate {
   Limit limit;
 };
 
-// Messages relate each of them to every other.
-std::vector<Candidate> candidates(const Frame& last, const Timeline& line,
-                                  const Evidence& evidence);
+// From among `reports`. Messages relate each of them to every other.
+std::vector<Candidate> candidates(const Frame& last, const Timeline& line, const Evidence& evidence,
+                                  const std::vector<size_t>& reports);
 
 // An upper bound on the round trip between two candidates.
 Duration round_trip(const Evidence& evidence, const Candidate& a, const Candidate& b);

@@ -76,14 +76,17 @@ struct Timeline {
   // Pins that no row stands for may have been committed, in frames up to this horizon.
   std::optional<ClusterTime> lost_until;
   std::vector<Row> rows;
+  ClusterTime not_before;  // the frame's, when this began
 
   bool empty() const { return rows.empty() && !lost_until; }
   // That of the newest frame that may have pinned it.
   ClusterTime horizon() const;
   const Row* row(OscillatorId oscillator) const;
 
-  void fields(auto& visit) { visit(scope, id, lost_until, rows); }
-  bool valid() const { return scope <= Scope::site && (!lost_until || plausible(*lost_until)); }
+  void fields(auto& visit) { visit(scope, id, lost_until, rows, not_before); }
+  bool valid() const {
+    return scope <= Scope::site && plausible(not_before) && (!lost_until || plausible(*lost_until));
+  }
 };
 
 inline constexpr Duration kLongestHold = 10s;

@@ -68,7 +68,8 @@ void Proofs::add_estimates_from_rows() {
   std::map<SiteId, std::map<ServerId, Estimate>> sites;
   for (const Row& row : line_->rows) {
     const Elapsed elapsed = evidence_->since(row, report_);
-    if (!elapsed.least || !elapsed.most) continue;
+    if (!elapsed.least || !elapsed.most || evidence_->topology().site_of(row.anchor) != row.site)
+      continue;
     const Span aged{row.pin.earliest + rates.cluster_per_real.least(*elapsed.least),
                     row.pin.latest + rates.cluster_per_real.most(*elapsed.most)};
     sites[row.site][row.anchor] = {{}, aged, row.own.horizon};
@@ -138,6 +139,8 @@ std::optional<Limit> Proofs::allowed() const {
   }
   if (limit.ceiling == kNothingProved.ceiling || limit.floor == kNothingProved.floor)
     return std::nullopt;
+  // The first frame may have pinned only a liar, whose row binds nobody.
+  if (!line_->empty()) limit.floor = std::max(limit.floor, line_->not_before);
   return limit;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "steering/candidates.h"
@@ -171,11 +172,8 @@ ClusterTime choose_origin(const Group& group, const std::vector<Band>& shape,
   return most.nearest(all.nearest(*aim, pull), pull);
 }
 
-}  // namespace
-
-std::vector<Choice> plan_pins(const Frame& last, const Timeline& line, const Evidence& evidence,
-                              Duration lean) {
-  const Group group = candidates(last, line, evidence);
+std::vector<Choice> pins_for(const Group& group, const Frame& last, const Timeline& line,
+                             const Evidence& evidence, Duration lean) {
   if (group.empty()) return {};
   const std::set<SiteId> present = sites_in(group);
   const bool absent = std::ranges::any_of(line.rows, [&](const Row& row) {
@@ -189,7 +187,7 @@ std::vector<Choice> plan_pins(const Frame& last, const Timeline& line, const Evi
   ClusterTime origin = aim_of(line.scope, group, shape);
   if (line.empty()) {
     for (const Band& band : shape)
-      origin = std::max(origin, last.not_before - band.center + band.half_width);
+      origin = std::max(origin, line.not_before - band.center + band.half_width);
   } else {
     // An absent site can't follow a lean, and would have to make up for it on its return.
     origin = choose_origin(group, shape, absent ? std::nullopt : std::optional{origin}, lean);
@@ -207,6 +205,24 @@ std::vector<Choice> plan_pins(const Frame& last, const Timeline& line, const Evi
                        skew[site]});
   }
   return choices;
+}
+
+}  // namespace
+
+std::vector<std::vector<Choice>> plan_pins(const Frame& last, const Evidence& evidence,
+                                           Duration lean) {
+  std::vector<size_t> reports(evidence.reports().size());
+  std::iota(reports.begin(), reports.end(), 0);
+  std::vector<std::vector<Choice>> plans;
+  for (const Timeline& line : last.timelines) {
+    plans.push_back(
+        pins_for(candidates(last, line, evidence, reports), last, line, evidence, lean));
+    if (line.scope != Scope::cluster) continue;
+    // The cluster's scope has the most anchors to compare, so the others go by its choice.
+    reports.clear();
+    for (const Choice& choice : plans.back()) reports.push_back(choice.report);
+  }
+  return plans;
 }
 
 }  // namespace sc

@@ -8,12 +8,13 @@
 
 namespace sc {
 
-// Pins as many reports as can be related to each other, the widest as narrowly as overlap and
-// history allow. It has no choices if no pin would let a host read.
+// For each timeline of an opened frame, pins as many reports as can be related to each other, the
+// widest as narrowly as overlap and history allow. There are none where no pin would let a host
+// read.
 //
 // `lean` is how much narrowing one frame may give up to bring the cluster's time toward the wall
 // clocks, or another scope's toward the cluster's.
-std::vector<Choice> plan_pins(const Frame& last, const Timeline& line, const Evidence& evidence,
-                              Duration lean);
+std::vector<std::vector<Choice>> plan_pins(const Frame& last, const Evidence& evidence,
+                                           Duration lean);
 
 }  // namespace sc

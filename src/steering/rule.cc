@@ -15,14 +15,14 @@ void merge(std::optional<Bound>& into, const Bound& more) {
       into ? Bound{tighter(into->limit, more.limit), std::max(into->horizon, more.horizon)} : more;
 }
 
-Result<> check_pins(const Frame& last, const Timeline& line, const Evidence& evidence,
+Result<> check_pins(const Timeline& line, const Evidence& evidence,
                     const std::vector<Choice>& choices) {
   for (const Choice& choice : choices) {
     const SiteId site = evidence.reports().at(choice.report).site;
     if (evidence.topology().scopes_of(site)[line.scope] != line.id)
       return fail("a pin is outside its scope");
     if (choice.pin.crossed()) return fail("a pin's edges cross");
-    if (line.empty() && choice.pin.earliest < last.not_before)
+    if (line.empty() && choice.pin.earliest < line.not_before)
       return fail("a first pin is not above the reads before it");
     const auto limit = Proofs(line, evidence, choice.report).allowed();
     if (!limit) return fail("a report is unrelated to the earlier pins");
@@ -46,7 +46,9 @@ class Advance {
  public:
   Advance(const Timeline& last, const Evidence& evidence, const std::vector<Choice>& choices,
           ClusterTime horizon)
-      : last_(&last), topology_(&evidence.topology()), next_{last.scope, last.id, last.lost_until} {
+      : last_(&last),
+        topology_(&evidence.topology()),
+        next_{last.scope, last.id, last.lost_until, {}, last.not_before} {
     for (const Choice& choice : choices) {
       proofs_.emplace_back(last, evidence, choice.report);
       next_.rows.push_back(
@@ -54,7 +56,7 @@ class Advance {
     }
   }
 
-  // `crowded`: the frame has no space for rows that wait for good heirs.
+  // `crowded`: the frame has no space for rows that wait for heirs, so their pins count as lost.
   Timeline finish(bool crowded) && {
     const auto everywhere = [](const Row&) { return true; };
     const auto lost = next_.lost_until;
@@ -70,9 +72,10 @@ class Advance {
       // wait.
       if (outlived(nearby, row.own.horizon)) {
         retire(row, nearby);
-      } else if ((site_left && outlived(everywhere, row.own.horizon)) ||
-                 (crowded && !proofs_.empty())) {
+      } else if (site_left && outlived(everywhere, row.own.horizon)) {
         retire(row, everywhere);
+      } else if (crowded) {
+        next_.lost_until = std::max(next_.lost_until.value_or(ClusterTime{}), row.own.horizon);
       } else {
         next_.rows.push_back(row);
       }
@@ -134,14 +137,22 @@ class Advance {
   std::vector<Proofs> proofs_;  // one for each of those
 };
 
-// The least that any of the reports puts the cluster's time at.
-std::optional<ClusterTime> time_reached(const std::vector<Report>& reports) {
-  std::optional<ClusterTime> least;
-  for (const Report& report : reports) {
-    if (const auto span = report.times.cluster().span())
-      least = std::min(least.value_or(span->earliest), span->earliest);
+// A time that the cluster's has reached, whichever reports lie.
+std::optional<ClusterTime> time_reached(const std::vector<Report>& reports,
+                                        const Topology& topology) {
+  std::optional<ClusterTime> reached;
+  for (const Report& one : reports) {
+    const auto span = one.times.cluster().span();
+    if (!span) continue;
+    const auto agrees = [&](const Report& other) {
+      const auto theirs = other.times.cluster().span();
+      return other.site == one.site && theirs && theirs->earliest >= span->earliest;
+    };
+    if (std::cmp_greater_equal(std::ranges::count_if(reports, agrees),
+                               topology.witnesses_needed(one.site)))
+      reached = std::max(reached.value_or(span->earliest), span->earliest);
   }
-  return least;
+  return reached;
 }
 
 }  // namespace
@@ -156,7 +167,7 @@ Frame opened(History history, const std::vector<Report>& reports, const Topology
     for (Timeline& line : frame.timelines) line.lost_until = frame.horizon;
   }
   // A scope with no timeline begins anew, unless it may have had one that can still be read.
-  const auto reached = time_reached(reports);
+  const auto reached = time_reached(reports, topology);
   const bool unread = reached && *reached >= frame.not_before;
   for (const Report& report : reports) {
     for (const Scope scope : kScopes) {
@@ -165,6 +176,9 @@ Frame opened(History history, const std::vector<Report>& reports, const Topology
       frame.timelines.push_back({scope, id});
       if (!unread) frame.timelines.back().lost_until = frame.horizon;
     }
+  }
+  for (Timeline& line : frame.timelines) {
+    if (line.empty()) line.not_before = frame.not_before;
   }
   return frame;
 }
@@ -178,7 +192,7 @@ Result<Frame> next_frame(const Frame& last, const Evidence& evidence, const Plan
              last.not_before, plan.hold,          plan.anchors};
   size_t rows = 0;
   for (size_t n = 0; n < last.timelines.size(); ++n) {
-    if (auto checked = check_pins(last, last.timelines[n], evidence, plan.timelines[n]); !checked)
+    if (auto checked = check_pins(last.timelines[n], evidence, plan.timelines[n]); !checked)
       return fail("{}", checked.error());
     rows += last.timelines[n].rows.size();
     for (const Choice& choice : plan.timelines[n]) {
@@ -190,7 +204,7 @@ Result<Frame> next_frame(const Frame& last, const Evidence& evidence, const Plan
   // There is space for every anchor to be replaced twice over.
   const size_t usual = kScopes.size() * std::max(plan.anchors.size(), last.anchors.size());
   const bool crowded = rows > std::min(3 * usual + 32, kMostRows);
-  const auto reached = time_reached(evidence.reports());
+  const auto reached = time_reached(evidence.reports(), evidence.topology());
   for (size_t n = 0; n < last.timelines.size(); ++n) {
     const Timeline& line = last.timelines[n];
     if (plan.timelines[n].empty()) {

@@ -102,15 +102,16 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
                   .wants_handback = service.wants_handback,
                   .outage = service.outage,
                   .pace_us = static_cast<uint32_t>(pace_ / 1us),
-                  .replied = now,
+                  .replied = {now.oscillator ^ service.salt, now.ticks},
                   .queued_ns = static_cast<uint32_t>(
                       std::clamp<Duration>(now.ticks - received, 0s, 4s).count())};
   tell_time(service, received, now, reply);
   const Answer& given = reply.times.cluster().answer;
-  const bool lost_time = reply.offer == Offer::time && host.era == reply.era &&
-                         wall_step_.may_explain({given.earliest_at_reply, given.latest_at_receipt},
-                                                host.times.cluster().span, now.ticks);
-  if (lost_time) {
+  const bool in_doubt = wall_step_.unheard(now.ticks) ||
+                        (reply.offer == Offer::time && host.era == reply.era &&
+                         wall_step_.explains({given.earliest_at_reply, given.latest_at_receipt},
+                                             host.times.cluster().span, now.ticks));
+  if (in_doubt && reply.offer == Offer::time) {
     reply.offer = Offer::no_time;
     reply.times = {};
   }
@@ -132,8 +133,9 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
     const bool sane = ScopeAnswer::plausible(span.earliest) && ScopeAnswer::plausible(span.latest);
     if (host.era.id != 0 && sane) response.sighting->half_width = span.half_width();
   }
-  if (service.wants_handback || lost_time) {
+  if (service.wants_handback || in_doubt) {
     response.handback = handback_of(host, asked.header.host_key, {now.oscillator, received});
+    if (auto& echo = response.handback->echo_replied) echo->oscillator ^= service.salt;
   }
   return response;
 }

@@ -43,7 +43,7 @@ class Responder {
                    ReplyBuffer& buffer);
 
   // Before each batch of requests.
-  void on_wall(LocalTime now, Duration wall) { wall_step_.observe(now, wall); }
+  void on_wall_steps(LocalTime now, Duration steps) { wall_step_.observe(now, steps); }
 
   // This thread worked for the share `busy` (0 to 1) of the last `over`. While that is high,
   // replies tell hosts to move to another server, or else to slow down.

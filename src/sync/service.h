@@ -35,6 +35,9 @@ struct Service {
   bool wants_handback = false;  // pass on the spans that hosts' requests carry
   ChangeCount changes;
   Outage outage;
+  // Mixed into the oscillator that replies name. It changes when the server finds that its counter
+  // jumped, or else hosts would compare readings from both sides of the jump.
+  uint64_t salt = 0;
 };
 
 // A host's own time in one of its scopes.

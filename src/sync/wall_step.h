@@ -14,41 +14,35 @@ namespace sc {
 
 class WallStep {
  public:
-  // `wall` is the node's wall clock as its counter read `now`.
-  void observe(LocalTime now, Duration wall) {
-    const auto before = std::exchange(last_, std::pair{now, wall});
-    if (!before) return;
-    const Duration counted = now - before->first;
-    const Duration step = wall - before->second - counted;
-    if (step < kLeast + std::chrono::abs(counted) / 8) return;  // a slew reaches 8.3%
+  // `steps` is the sum of the wall clock's steps against the counter so far.
+  void observe(LocalTime now, Duration steps) {
+    const Duration step = steps - std::exchange(steps_, steps).value_or(steps);
+    if (step < kLeast) return;
     step_ = std::min(size(now) + std::min(step, kMost), kMost);
-    until_ = now + kWatchFor;
+    at_ = now;
   }
 
-  // Whether another node's span is ahead of this one's, but by no more than the step. It may be
-  // older than the step, since its request waited while the machine was frozen.
-  bool may_explain(const Span& own, const Span& other, LocalTime now) const {
-    return other.earliest > own.latest && other.earliest <= corrected(own, now).latest;
-  }
-  // Whether it is ahead by just about the step.
+  // Whether the step is so recent that no other node has had its say. The server then tells nobody
+  // the time, since one who asks may have no span with which to contradict it.
+  bool unheard(LocalTime now) const { return size(now) > 0ns && now - at_ < kSilence; }
+  // Whether another node's span is ahead of this one's, by just about the step.
   bool explains(const Span& own, const Span& other, LocalTime now) const {
-    return may_explain(own, other, now) && other.latest >= corrected(own, now).earliest;
+    const Duration step = size(now);
+    const Span corrected = Span{own.earliest + step, own.latest + step}.padded(step / 8);
+    return other.earliest > own.latest && !intersect(corrected, other).crossed();
   }
 
  private:
-  Duration size(LocalTime now) const { return now < until_ ? step_ : 0ns; }
-  Span corrected(const Span& own, LocalTime now) const {
-    const Duration step = size(now);
-    return Span{own.earliest + step, own.latest + step}.padded(step / 8);
-  }
+  Duration size(LocalTime now) const { return now >= at_ && now - at_ < kWatchFor ? step_ : 0ns; }
 
   static constexpr Duration kLeast = 1ms;
   static constexpr Duration kMost = 365 * 24h;
-  static constexpr Duration kWatchFor = 3s;  // every host and peer has been heard by then
+  static constexpr Duration kSilence = 250ms;  // a round of the hosts' polls, by default
+  static constexpr Duration kWatchFor = 3s;    // and one of the slowest
 
-  std::optional<std::pair<LocalTime, Duration>> last_;
+  std::optional<Duration> steps_;
   Duration step_{};
-  LocalTime until_ = LocalTime::min();
+  LocalTime at_;
 };
 
 }  // namespace sc

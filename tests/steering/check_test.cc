@@ -113,8 +113,8 @@ TEST_F(Check, ARowWaitsUntilTwoOfItsSiteCanInheritIt) {
 }
 
 TEST_F(Check, AScopeThatMayHaveBegunInALostFrameDoesNotBeginAgain) {
-  std::vector<Report> reports = two_sites(0s);
-  reports[0].times.cluster() = {kClusterScope, {{{}, {kPinned, kPinned}}}};
+  std::vector<Report> reports{report(1, 0s), report(2, 0s)};
+  for (Report& one : reports) one.times.cluster() = {kClusterScope, {{{}, {kPinned, kPinned}}}};
   const auto may_begin = [&](ClusterTime not_before) {
     const Frame last = opened({empty.frame, kPinned, not_before}, reports, topology);
     const Evidence evidence(last, reports, topology, true);

@@ -31,7 +31,7 @@ class Clause : public Rounds {
 };
 
 TEST_F(Clause, APinMustBeWellFormedAndInItsScope) {
-  const auto round = knowing({1, 4}, 0s);
+  const auto round = knowing({1, 4, 2}, 0s);
   const Frame last = opened(empty, round, topology);
   const Evidence evidence(last, round, topology, true);
   const auto accepts = [&](std::vector<Choice> in_cluster, std::vector<Choice> in_site_a) {

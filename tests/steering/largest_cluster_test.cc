@@ -44,8 +44,7 @@ TEST(LargestCluster, FramesFitTheRegisterWhileAnchorsAreReplacedAndRegionsRename
     }
     const Frame last = opened({frame}, reports, topology);
     const Evidence evidence(last, reports, topology, true);
-    for (const Timeline& line : last.timelines)
-      plan.timelines.push_back(plan_pins(last, line, evidence, 0ns));
+    plan.timelines = plan_pins(last, evidence, 0ns);
     const auto made = next_frame(last, evidence, plan);
     ASSERT_TRUE(made) << made.error();
     frame = *made;

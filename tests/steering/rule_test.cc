@@ -76,7 +76,7 @@ class Rule : public testing::TestWithParam<uint64_t> {
 TEST_P(Rule, SomeTimePassesThroughEveryPinUnderRandomFaults) { play_ten(false); }
 TEST_P(Rule, SomeTimePassesThroughEverySoundPinWithALiarInEachSite) { play_ten(true); }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Rule, testing::Range<uint64_t>(0, 15));
+INSTANTIATE_TEST_SUITE_P(Seeds, Rule, testing::Range<uint64_t>(0, 30));
 
 TEST(PinOracle, CatchesTimeThatRunsTooFastOrTooSlowly) {
   for (const Duration elapsed : {Duration{1s + 251us}, Duration{1s - 251us}}) {

@@ -202,9 +202,8 @@ Report World::report(size_t index, long double after) const {
   return made;
 }
 
-std::vector<Choice> World::choose(const Frame& last, const Timeline& line,
+std::vector<Choice> World::choose(std::vector<Choice> choices, const Timeline& line,
                                   const Evidence& evidence) {
-  std::vector<Choice> choices = plan_pins(last, line, evidence, lean);
   if (pins == Pins::policy || choices.empty() || line.empty()) return choices;
   if (pins == Pins::one_at_its_limit) choices = {choices[random_.below(choices.size())]};
   const bool up = pins == Pins::one_at_its_limit ? random_.below(2) == 0 : wall_error > 0ns;
@@ -236,8 +235,9 @@ void World::steer() {
   }
   const Frame last = opened(history_, reports, topology_);
   const Evidence evidence(last, std::move(reports), topology_, true);
-  for (const Timeline& line : last.timelines)
-    plan.timelines.push_back(choose(last, line, evidence));
+  plan.timelines = plan_pins(last, evidence, lean);
+  for (size_t n = 0; n < last.timelines.size(); ++n)
+    plan.timelines[n] = choose(plan.timelines[n], last.timelines[n], evidence);
   if (plan.timelines.front().empty()) return;
   const auto frame = next_frame(last, evidence, plan);
   if (!frame) {

@@ -104,7 +104,8 @@ class World {
   Link measure(size_t from, size_t to);
   void poll_site(size_t from, size_t site);
   Report report(size_t node, long double after) const;
-  std::vector<Choice> choose(const Frame& last, const Timeline& line, const Evidence& evidence);
+  std::vector<Choice> choose(std::vector<Choice> choices, const Timeline& line,
+                             const Evidence& evidence);
   void steer();
   void advance();
 

@@ -1,0 +1,69 @@
+// Rounds in which a liar is the only one to report, or the only one left to ask.
+
+#include "rounds.h"
+
+namespace sc::test {
+namespace {
+
+using LoneLiar = Rounds;
+
+TEST_F(LoneLiar, InheritsNoRowsHoweverManyThereAre) {
+  Frame frame = next(empty, reports({1, 2, 3}, 0s), around(0s)).value();
+  // Server 3 goes through oscillators, and loses a millisecond with each.
+  OscillatorId liar = 3;
+  for (int n = 1; n <= 40; ++n) {
+    Report alone = report(liar + 10, 0s);
+    for (const Row& row : frame.timelines.front().rows) link(alone, row.at.oscillator, n * 1ms);
+    liar += 10;
+    const auto limit =
+        Proofs(frame.timelines.front(), {frame, {alone}, topology, true}, 0).allowed();
+    if (!limit) break;  // the rows count as lost, and it has no span
+    const auto [low, high] = std::minmax(limit->ceiling, limit->floor);
+    if (const auto made = next({frame}, {alone}, Span{low, high})) frame = *made;
+  }
+  // Its counter leaps, and it gets a pin an hour ahead.
+  if (const auto made = next({frame}, {report(liar, 1h)}, around(1h, 200ms))) frame = *made;
+  // One second after its pin, server 1 can't be told that an hour has passed.
+  Report sound = report(1, 1s);
+  for (const Row& row : frame.timelines.front().rows) link(sound, row.at.oscillator, 1h);
+  EXPECT_FALSE(next({frame}, {sound}, around(1h, 2s)));
+}
+
+TEST_F(LoneLiar, DoesNotEndAScopeThatCanStillBeRead) {
+  const std::vector both{Scope::cluster, Scope::site};
+  Frame frame = next(empty, reports({1, 2, 3, 4, 5, 6}, 0s), around(0s)).value();
+  auto round = reports({1, 2, 3, 4, 5, 6}, 1s);
+  for (Report& one : round) know(one, around(1s, 1ms), frame.horizon);
+  frame = next({frame}, round, around(1s), both).value();
+
+  Report liar = report(3, 1h);
+  know(liar, around(1h, 2s), frame.horizon);
+  if (const auto made = next({frame}, {liar}, around(1h, 2s))) frame = *made;
+  EXPECT_TRUE(frame.timeline(Scope::site, id_of("b")));
+  EXPECT_LT(frame.not_before, kPinned + 2s);
+}
+
+TEST_F(LoneLiar, DoesNotLetAnEraBeginBelowTheReadsBeforeIt) {
+  empty.not_before = kPinned;
+  const auto first = next(empty, {report(3, 1h)}, around(0s));
+  if (!first) return SUCCEED() << "an era doesn't begin on one report";
+  // The liar's counter then goes back by a minute.
+  Report sound = report(1, 1s);
+  link(sound, 3, 59min);
+  EXPECT_FALSE(next({*first}, {sound}, Span{kPinned - 1min, kPinned - 58s}));
+}
+
+TEST_F(LoneLiar, IsNotBelievedOnceItWasRemovedFromItsSite) {
+  // Server 3 is pinned with the others. Then its counter gains a minute, and the others lose no
+  // time in removing it, and server 2.
+  Frame frame = next(empty, reports({1, 2, 3}, 0s), around(0s)).value();
+  roster.members.erase(roster.members.begin() + 1, roster.members.begin() + 3);
+  topology = Topology(roster);
+  Report sound = report(4, 1s);
+  link(sound, 3, 1min);
+  const History lost{frame, kPinned + 1ms};
+  EXPECT_FALSE(next(lost, {sound}, Span{kPinned + 1min, kPinned + 62s}));
+}
+
+}  // namespace
+}  // namespace sc::test
