@@ -93,7 +93,7 @@ class Leeway : public Audience {
   Duration save_takes() const;  // on a majority; 0 if they are quick
   Census count(SiteIndex site);
   void follow_liar(const Census& census, SiteStanding& site);
-  void follow_site(SiteIndex site, RunTime last_frame);
+  void follow_site(SiteIndex index, RunTime last_frame);
   void heal(Duration step);
   RunTime undecided_since() const;  // of any site
   Duration usual_width() const { return scenario_->expect.final_half_width.value_or(0ns); }

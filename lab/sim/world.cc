@@ -123,7 +123,8 @@ bool World::owes(NodeId host, Scope scope) const {
   const SiteIndex site = nodes[host].site;
   if (scope != Scope::region) return first_scopes_[site][scope] != 0;
   const Placement& placement = placements_[site];
-  return owes(host, Scope::site) && !placement.region.name.empty() && placement.settled &&
+  return first_scopes_[site][Scope::site] != 0 && !placement.region.name.empty() &&
+         placement.settled &&
          (!scenario.expect.leeway || leeway.informed_at(host) >= placement.since);
 }
 
