@@ -29,8 +29,9 @@ std::vector<Report> reports_in(const Era& era, const std::vector<ProbeReply>& re
   return reports;
 }
 
-// Whether one liar in each site of three or more would account for all contradictions.
-bool liars_explain(const Evidence& evidence) {
+// Whether one liar in each site with at least `fewest` reports would account for all
+// contradictions.
+bool liars_explain(const Evidence& evidence, ptrdiff_t fewest) {
   const std::vector<Report>& reports = evidence.reports();
   std::vector<bool> blamed(reports.size());
   std::vector<SiteId> sites_blamed;
@@ -43,7 +44,7 @@ bool liars_explain(const Evidence& evidence) {
         count += !blamed[a] && !blamed[b] && evidence.contradict(a, b) ? 1 : 0;
       const SiteId site = reports[a].site;
       const std::pair rank{count > 0 && !has(sites_blamed, site) &&
-                               std::ranges::count(reports, site, &Report::site) >= 3,
+                               std::ranges::count(reports, site, &Report::site) >= fewest,
                            count};
       if (rank > most) std::tie(worst, most) = std::pair{a, rank};
     }
@@ -68,11 +69,13 @@ bool begins_a_scope(const Frame& next, const Frame& last) {
 
 }  // namespace
 
+// Where two others can stand in for a liar, it loses its pin. In a smaller site the floors go for
+// as long as the contradiction lasts. They go for good only if no liars could have caused it.
 Evidence Framer::weigh(const Frame& last, const std::vector<Report>& reports, Mail& out) {
   Evidence evidence(last, reports, topology_, !floors_disproved_);
-  if (floors_disproved_ || liars_explain(evidence)) return evidence;
+  if (floors_disproved_ || liars_explain(evidence, 3)) return evidence;
   Evidence plain(last, reports, topology_, false);
-  if (!liars_explain(plain)) return plain;
+  if (liars_explain(evidence, 1) || !liars_explain(plain, 1)) return plain;
   floors_disproved_ = true;
   out.alarm(
       "messages between sites were faster than the floors allow; steering goes on without floors "
