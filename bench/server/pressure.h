@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "rig/load.h"
+#include "xdp/queue.h"
 
 namespace sc {
 
@@ -33,19 +34,26 @@ struct Throughput {
   double offered = 0;  // these two per second
   double answered = 0;
   uint64_t wrong = 0;
+  double seconds = 0;
 };
 
 class Pressure {
  public:
   Pressure(const Address& target, Traffic traffic, Cores cores);
+  // By AF_XDP, with a queue for each of the cores.
+  Pressure(std::span<XdpQueue> queues, const Flow& flow, Traffic traffic, Cores cores);
 
   // Counts for as long as `work` takes.
   Throughput during(const std::function<void()>& work) const;
 
  private:
-  void push(const std::stop_token& stop, unsigned threads);
+  using Inspect = std::function<void(ByteView)>;
 
-  Address target_;
+  void start(Cores cores, const std::function<void(const std::stop_token&, unsigned)>& work);
+  void push(const std::stop_token& stop, unsigned threads, size_t largest_burst,
+            const std::function<size_t(size_t)>& send,
+            const std::function<void(const Inspect&)>& drain);
+
   Traffic traffic_;
   std::atomic<uint64_t> offered_ = 0;
   std::atomic<uint64_t> answered_ = 0;

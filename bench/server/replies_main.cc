@@ -5,10 +5,12 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <map>
 
 #include "clock/clock.h"
 #include "pressure.h"
-#include "rig/rig.h"
+#include "rig/network.h"
+#include "xdp/port.h"
 
 namespace sc::test {
 namespace {
@@ -25,19 +27,43 @@ struct Options {
 constexpr size_t kHostKeys = 20'000;
 constexpr unsigned kSendersPerCore = 2;
 
-Throughput measure(const Address& target, Traffic traffic, unsigned cores, const Options& options,
-                   const std::function<void()>& meanwhile) {
-  traffic.per_second = options.rate;
-  const Pressure pressure(target, std::move(traffic), {cores, kSendersPerCore * cores});
+// How requests reach a server. With no card between them, a core that sends a packet also does the
+// receiver's work in the kernel. So a server pays for one send and one receive of its own kind only
+// if its askers are of that kind too.
+struct Way {
+  std::string_view name;
+  bool veth = false;
+  bool xdp_server = false;
+  bool xdp_askers = false;
+};
+constexpr Way kLoopback{"sockets, loopback"};
+constexpr Way kVeth{"sockets, veth", true};
+constexpr Way kXdpToSockets{"AF_XDP to sockets", true, true};
+constexpr Way kXdp{"AF_XDP, veth", true, true, true};
+
+Cores senders_for(unsigned cores) { return {cores, kSendersPerCore * cores}; }
+
+struct Measured : Throughput {
+  double cpu_us = 0;  // of the server's, for each reply. Other work on its cores changes this least
+};
+
+Measured measure(const Child& server, const Pressure& pressure, const Options& options,
+                 const std::function<void()>& meanwhile) {
   std::this_thread::sleep_for(500ms);
-  return pressure.during(
+  clockid_t cpu{};
+  check(clock_getcpuclockid(server.pid(), &cpu) == 0, "the server runs");
+  const Duration before = system_clock(cpu);
+  const Throughput result = pressure.during(
       [&] { keep_doing(meanwhile, std::chrono::round<Duration>(options.seconds * 1s)); });
+  const std::chrono::duration<double, std::micro> used = system_clock(cpu) - before;
+  return {result, used.count() / (result.answered * result.seconds)};
 }
 
-void print_row(std::string_view name, unsigned cores, const Throughput& result,
+void print_row(std::string_view name, unsigned cores, const Measured& result,
                std::string_view more) {
-  fmt::print("{:<10}{:>6}{:>11.0f}{:>11.0f}{:>10.0f}{:>7}  {}\n", name, cores, result.offered,
-             result.answered, result.answered / cores, result.wrong, more);
+  fmt::print("{:<18}{:>6}{:>11.0f}{:>11.0f}{:>10.0f}{:>9.2f}{:>7}  {}\n", name, cores,
+             result.offered, result.answered, result.answered / cores, result.cpu_us, result.wrong,
+             more);
   std::fflush(stdout);
 }
 
@@ -71,27 +97,45 @@ class LagProbe {
   Address server_;
   HostKeys keys_;
   Clock clock_ = Clock::open({}).value();
-  UdpSocket socket_ = UdpSocket::open({server_.ip, 0}, {.stamps = true}).value();
+  UdpSocket socket_ = UdpSocket::open(kAnyAddress, {.stamps = true}).value();
   ReceiveBuffer buffer_{8};
   std::vector<Duration> lags_;
 };
 
-Throughput run_spanclock(unsigned cores, const Options& options) {
-  Rig rig({.servers = 1,
-           .program = options.server,
-           .software_clocks = false,
-           .adjust = [&](ServerConfig& config) {
-             config.reply_threads = cores;
-             config.events.clear();
-           }});
+Throughput run_spanclock(const Way& way, unsigned cores, const Options& options) {
+  std::optional<Network> network;
+  if (way.veth) network.emplace(1, senders_for(cores).count);
+  const RigOptions alone{.servers = 1,
+                         .program = options.server,
+                         .software_clocks = false,
+                         .adjust = [&](ServerConfig& config) {
+                           config.reply_threads = cores;
+                           config.events.clear();
+                           if (way.xdp_server) config.xdp_interface = Network::kInterface;
+                         }};
+  Rig rig(network ? network->host(alone) : alone);
   on_cores({0, cores}, [&] { rig.start(0); });
   rig.found();
   check(eventually([&] { return rig.serves(0); }), "the server comes up");
   const Address& address = rig.member(0).address;
   LagProbe lag(address, host_keys_of(rig.keys(), 1));
-  const Throughput result = measure(address, host_traffic(rig.keys(), id_of(Rig::kSite), kHostKeys),
-                                    cores, options, [&] { lag.probe(); });
-  print_row("spanclock", cores, result, lag.summary());
+  Traffic traffic = host_traffic(rig.keys(), id_of(Rig::kSite), kHostKeys);
+  traffic.per_second = options.rate;
+  XdpPort port;
+  std::optional<Pressure> pressure;
+  if (way.xdp_askers) {
+    Flow flow{.from_link = must(Interface::find(Network::peer(0))).link_address,
+              .from = Address::v4(Network::kHosts, address.port),
+              .to = address};
+    network->within(
+        0, [&] { flow.to_link = must(Interface::find(Network::kInterface)).link_address; });
+    port = must(XdpPort::open(Network::peer(0), flow.from));
+    pressure.emplace(port.queues, flow, std::move(traffic), senders_for(cores));
+  } else {
+    pressure.emplace(address, std::move(traffic), senders_for(cores));
+  }
+  const Measured result = measure(rig.process(0), *pressure, options, [&] { lag.probe(); });
+  print_row(way.name, cores, result, lag.summary());
   return result;
 }
 
@@ -118,10 +162,41 @@ Throughput run_chronyd(const Options& options) {
   const auto is_right = [](ByteView reply) {
     return reply.size() == 48 && reply[0] == 0x24 && reply[1] == 1 && reply[31] == 1;
   };
-  const Throughput result = measure(address, {{request}, is_right}, 1, options, [] {});
+  const Measured result =
+      measure(daemon, Pressure(address, {{request}, is_right, options.rate}, senders_for(1)),
+              options, [] {});
   check(!daemon.poll(), read_file(folder / "log").value_or("").c_str());
-  print_row("chronyd", 1, result, "");
+  print_row("chronyd, loopback", 1, result, "");
   return result;
+}
+
+int compare(const std::vector<Way>& ways, const Options& options) {
+  fmt::print(
+      "server             cores  offered/s  replies/s  per core   CPU us  wrong  lag p50 / p99, "
+      "us\n");
+  uint64_t wrong = 0;
+  std::map<std::string_view, std::vector<double>> ratios;
+  for (unsigned round = 0; round < options.rounds; ++round) {
+    const double peer = options.chronyd.empty() ? 0 : run_chronyd(options).answered;
+    for (const unsigned cores : options.cores) {
+      for (const Way& way : ways) {
+        // The other two only show what the veth pair and the askers cost.
+        if (cores > 1 && way.veth && !way.xdp_askers) continue;
+        const Throughput ours = run_spanclock(way, cores, options);
+        wrong += ours.wrong;
+        if (cores == 1 && peer > 0) ratios[way.name].push_back(ours.answered / peer);
+      }
+    }
+  }
+  if (!ratios.empty()) fmt::print("On one core, against chronyd, which is run on loopback only:\n");
+  for (const Way& way : ways) {
+    std::vector<double>& all = ratios[way.name];
+    if (all.empty()) continue;
+    std::ranges::sort(all);
+    fmt::print("{}: from {:.2f} to {:.2f}, and at the median {:.2f} times chronyd\n", way.name,
+               all.front(), all.back(), all[(all.size() - 1) / 2]);
+  }
+  return wrong == 0 && !options.cores.empty() ? 0 : 1;
 }
 
 int run(int argc, char** argv) {
@@ -140,24 +215,12 @@ int run(int argc, char** argv) {
   std::erase_if(options.cores,
                 [](unsigned cores) { return cores * (1 + kSendersPerCore) > usable_cores(); });
   raise_file_limit();
-
-  fmt::print("server     cores  offered/s  replies/s  per core  wrong  lag p50 / p99, us\n");
-  uint64_t wrong = 0;
-  std::vector<double> ratios;
-  for (unsigned round = 0; round < options.rounds; ++round) {
-    const double peer = options.chronyd.empty() ? 0 : run_chronyd(options).answered;
-    for (const unsigned cores : options.cores) {
-      const Throughput ours = run_spanclock(cores, options);
-      wrong += ours.wrong;
-      if (cores == 1 && peer > 0) ratios.push_back(ours.answered / peer);
-    }
+  std::vector<Way> ways{kLoopback, kVeth, kXdpToSockets, kXdp};
+  if (const auto why = Network::forbidden()) {
+    fmt::print("Without AF_XDP, since this process {}\n", *why);
+    ways = {kLoopback};
   }
-  if (!ratios.empty()) {
-    std::ranges::sort(ratios);
-    fmt::print("on one core, from {:.2f} to {:.2f}, and at the median {:.2f} times chronyd\n",
-               ratios.front(), ratios.back(), ratios[(ratios.size() - 1) / 2]);
-  }
-  return wrong == 0 && !options.cores.empty() ? 0 : 1;
+  return compare(ways, options);
 }
 
 }  // namespace
