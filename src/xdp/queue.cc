@@ -14,6 +14,9 @@ namespace {
 constexpr uint32_t kFrameSize = 2048;
 // A few milliseconds of one thread's work. A longer queue would only age what is in it.
 constexpr uint32_t kReceiveFrames = 2048;
+// The kernel hands a frame over before it frees the frame's place in the fill ring. So every frame
+// may come back while it still has its old place.
+constexpr uint32_t kFillPlaces = 2 * kReceiveFrames;
 constexpr uint32_t kSendFrames = 256;
 constexpr size_t kLargestPage = 65536;
 
@@ -34,7 +37,7 @@ struct XdpQueue::Rings {
   int bind(const std::string& interface, unsigned queue) {
     umem.reset();
     const xsk_umem_config frames{
-        .fill_size = kReceiveFrames, .comp_size = kSendFrames, .frame_size = kFrameSize};
+        .fill_size = kFillPlaces, .comp_size = kSendFrames, .frame_size = kFrameSize};
     xsk_umem* new_umem = nullptr;
     const int error =
         xsk_umem__create(&new_umem, memory.data(), memory.size(), &fill, &completion, &frames);
@@ -53,7 +56,6 @@ struct XdpQueue::Rings {
     return -result;
   }
 
-  // The ring has a place for every frame, so there is always room.
   void give_back(std::vector<uint64_t>& frames) {
     uint32_t at = 0;
     check(xsk_ring_prod__reserve(&fill, frames.size(), &at) == frames.size(),
