@@ -1,5 +1,8 @@
 # A host asks two servers at once
 
+This is the design for a quiet network. [Best edges](best-edges.md) and [whom a host believes](whom-a-host-believes.md)
+have what came later.
+
 ## The problem
 
 A host's edges are the second best of its servers' answers, so that one wrong server is outvoted.

@@ -206,8 +206,11 @@ Finder::Found Finder::take_directory(const HostReply& reply, const Directory& di
   const Found found = directory.site == site_ ? adopt_home(reply, directory)
                                               : adopt_away(reply, directory, received);
   if (found == Found::nothing) return found;
-  directory_ = directory;
-  directory_.servers = std::vector<ListedServer>{};
+  // Another site may have an older roster than the host's own, which wouldn't be asked for again.
+  if (directory.site == site_ || reply.roster_version >= home_.edition().roster_version) {
+    directory_ = directory;
+    directory_.servers = std::vector<ListedServer>{};
+  }
   if (found == Found::servers && from_seed) home_.time_reply(received - inquired_at_);
   return found;
 }

@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kShortestTimeout = 5ms;
 constexpr uint64_t kRoundsPerVisit = 32;
 constexpr uint64_t kRoundsPerAnchorVisit = 4;
+constexpr uint64_t kRoundsPerSpareVisit = 12;  // of an anchor that failed, while two others work
 constexpr uint32_t kLeanRoundsBeforeUnmasked = 3;
 constexpr uint32_t kLeanRoundsBeforeStuck = 8;
 constexpr uint8_t kMissesToFail = 2;  // one may be a lost packet
@@ -208,8 +209,10 @@ bool Pool::can_stand_in(const Source& source) const {
 Source* Pool::visit(uint64_t round) {
   if (sources_.size() <= 2 || !untroubled_) return nullptr;
   const auto last_asked = [&](const Source& source) {
-    const bool often = source.server.anchor;
-    const uint64_t period = source.troubled ? 2 : often ? kRoundsPerAnchorVisit : kRoundsPerVisit;
+    uint64_t period = source.server.anchor ? kRoundsPerAnchorVisit : kRoundsPerVisit;
+    if (source.server.anchor && source.misses > 0 && sources_[1].server.anchor)
+      period = kRoundsPerSpareVisit;
+    if (source.troubled) period = 2;
     return round % period == 0 ? source.sent : kNever;
   };
   const auto idle = std::ranges::min_element(sources_.begin() + 2, sources_.end(), {}, last_asked);

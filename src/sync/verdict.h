@@ -39,7 +39,7 @@ inline constexpr std::array<Wording, 11> kVerdicts{{
     {"wide", "two others gave narrower spans"},
     {"busy", "asked this host to move to another server"},
     {"disagrees", "was outvoted: its clock is wrong"},
-    {"impossible", "answered sooner than the link's floor allows: the floor or a clock is wrong"},
+    {"impossible", "gave edges that cross: its clock or this host's is wrong"},
 }};
 
 // Takes any value, since a page is input.

@@ -66,6 +66,20 @@ TEST(Scopes, AHostFollowsItsRegionsChanges) {
   EXPECT_EQ(world.hosts[0].agent.published().times[Scope::region], HeldTime{});
 }
 
+TEST(Scopes, AnotherSitesOlderRosterDoesNotTakeTheRegionAway) {
+  World world;
+  for (const char* site : {"a", "b"}) world.add_servers(site, 3);
+  for (size_t n = 3; n < 6; ++n) world.servers[n].own_roster = world.roster();
+  world.change_settings([](Settings& settings) { settings.regions = {{"east", {"a"}}}; });
+  world.add_hosts("a", 20);
+  world.run(1s);
+  for (const bool up : {false, true}) {
+    for (size_t n = 0; n < 3; ++n) world.servers[n].up = up;
+    world.run(3s);
+    for (const FakeHost& host : world.hosts) EXPECT_TRUE(world.span(host, Scope::region));
+  }
+}
+
 TEST(Scopes, ASpanPastTheRefusalLimitIsNotKept) {
   Regions world("a");
   for (FakeServer& server : world.servers) server.era = {2, 100, 150, 3ms};

@@ -25,7 +25,7 @@ struct FakeServer {
   bool anchor = false;
   bool wants_handback = false;
   ChangeCount changes;
-  std::shared_ptr<const Roster> own_roster;  // if it is a stray
+  std::shared_ptr<const Roster> own_roster;  // if it has an older one
   Era era = kEra;
   Duration error{};  // of its time
   Duration half_width = 20us;
