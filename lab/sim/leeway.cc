@@ -411,19 +411,24 @@ RunTime Leeway::undecided_since() const {
   return std::ranges::min_element(sites_, {}, &SiteStanding::undecided_since)->undecided_since;
 }
 
+// Other sites' servers are no help in these scopes.
+RunTime Leeway::informed_at_home(NodeId host) const {
+  const SiteStanding& site = sites_[situation_.nodes[host].site];
+  return std::min({nodes_[host].informed_at, site.informed_at, site.undecided_since});
+}
+
 Duration Leeway::of(NodeId host, Scope scope) const {
   const Standing& node = nodes_[host];
   const SiteStanding& site = sites_[situation_.nodes[host].site];
-  const bool memberless = now_ <= site.memberless_at + kGrace;
+  const bool memberless = site.informed_at <= site.memberless_at + kGrace;
   if (node.blank || (memberless && scope != Scope::cluster)) return scenario_->settings.refuse;
   const Duration residue = site.self_reliant ? shared_residue_ : residue_;
   // Between two servers that disagree, a host has only its own clock to go by.
   const RunTime informed_at =
       std::min(node.informed_at, memberless ? undecided_since() : site.undecided_since);
   if (scope == Scope::cluster) return residue + drift_over(now_ - informed_at);
-  // Other sites' servers are no help in these.
   return residue + site.scope_residue + (scope == Scope::region ? region_residue_ : 0ns) +
-         drift_over(now_ - std::min(informed_at, site.informed_at));
+         drift_over(now_ - informed_at_home(host));
 }
 
 }  // namespace sc::lab

@@ -34,8 +34,8 @@ class Leeway : public Audience {
   bool calm() const;
   // The half-width that a host may have beyond the usual.
   Duration of(NodeId host, Scope scope = Scope::cluster) const;
-  // When its width was last due to be the usual one.
-  RunTime informed_at(NodeId host) const { return nodes_[host].informed_at; }
+  // When its width in its site's and its region's scopes was last due to be the usual one.
+  RunTime informed_at_home(NodeId host) const;
 
  private:
   struct Standing {

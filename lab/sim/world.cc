@@ -125,7 +125,7 @@ bool World::owes(NodeId host, Scope scope) const {
   const Placement& placement = placements_[site];
   return first_scopes_[site][Scope::site] != 0 && !placement.region.name.empty() &&
          placement.settled &&
-         (!scenario.expect.leeway || leeway.informed_at(host) >= placement.since);
+         (!scenario.expect.leeway || leeway.informed_at_home(host) >= placement.since);
 }
 
 void World::on_served(NodeId node, const Timescale& timescale, const Span& span) {
