@@ -37,6 +37,12 @@ bool loses_time(const Fault& fault, const Settings& settings) {
          (fault.action == Action::drift && std::abs(fault.ppm) > settings.oscillator_ppm);
 }
 
+// All of a node's clocks go wrong together, so that it can't notice.
+bool is_lie(const Fault& fault, const Settings& settings) {
+  return loses_time(fault, settings) && fault.clock == WhichClock::all &&
+         (fault.action == Action::jump || fault.action == Action::drift);
+}
+
 bool disturbs(const Fault& fault) {
   return fault.action != Action::storm && fault.action != Action::slow_disk &&
          fault.action != Action::bad_disk && fault.action != Action::rotate_keys &&
@@ -134,16 +140,20 @@ void Leeway::on_strike(size_t /*number*/, const Strike& strike) {
   for (const NodeId id : strike.targets) on_node_struck(strike, nodes_[id]);
 }
 
-// A site that comes or goes changes the geography, and pins follow that only at the slew rate.
+// Pins move inward only at the slew rate: after a liar's row has held them apart for as long as it
+// went uncaught, and after a site that came or went has changed the geography.
 Duration Leeway::reshaping(const Strike& strike) const {
   const Action action = strike.fault->action;
+  const double slew = scenario_->settings.slew_ppm / 1e6;
+  if (is_lie(*strike.fault, scenario_->settings) &&
+      std::ranges::any_of(strike.targets, [&](NodeId id) { return id < servers_; }))
+    return scaled(drift_over(strike.fault->lasts.value_or(0ns) + kCatchUp), 1 / slew);
   if (action != Action::add_server && action != Action::remove_server) return 0ns;
   const bool alone = std::ranges::any_of(strike.targets, [&](NodeId id) {
     return scenario_->sites[situation_.nodes[id].site].servers ==
            (action == Action::add_server ? 0 : 1);
   });
-  return alone ? scaled(longest_round_trip(situation_) / 2, 1e6 / scenario_->settings.slew_ppm)
-               : 0ns;
+  return alone ? scaled(longest_round_trip(situation_) / 2, 1 / slew) : 0ns;
 }
 
 void Leeway::on_node_struck(const Strike& strike, Standing& node) {
@@ -153,8 +163,7 @@ void Leeway::on_node_struck(const Strike& strike, Standing& node) {
   node.seated &= !forgets;
   node.has_time &= !timeless;
   node.blank |= timeless;
-  node.lied |= timeless && (fault.action == Action::drift ||
-                            (fault.action == Action::jump && fault.clock == WhichClock::all));
+  node.lied |= is_lie(fault, scenario_->settings);
   node.restarted |= fault.action == Action::kill;
   if (timeless && fault.action == Action::jump) node.jumped += std::chrono::abs(fault.by);
   if (forgets || timeless) node.sound_since = now_;
@@ -327,12 +336,6 @@ void Leeway::follow_site(SiteIndex index, RunTime last_frame) {
   SiteStanding& site = sites_[index];
   follow_liar(census, site);
   const bool timeless = census.lost && !census.kept;
-  // With too few of its own hosts to say, a scope starts again from the cluster's spans: those from
-  // before the loss and those from after it.
-  if (timeless && census.hosts < kFewestHosts) {
-    const Duration cluster = usual_width() + residue_ + drift_over(now_ - site.informed_at);
-    site.scope_residue = std::max(site.scope_residue, 2 * cluster);
-  }
   site.self_reliant &= census.kept;
   if (!timeless) {
     site.residue_before.reset();
@@ -341,6 +344,13 @@ void Leeway::follow_site(SiteIndex index, RunTime last_frame) {
   if (!site.residue_before) {
     stopped_at_ = std::max(stopped_at_, last_frame);
     site.residue_before = residue_;
+    site.scope_residue_before = site.scope_residue;
+  }
+  // With too few of its own hosts to say, a scope starts again at its old width, plus the cluster's
+  // before the loss and after it.
+  if (census.hosts < kFewestHosts) {
+    const Duration cluster = usual_width() + residue_ + drift_over(now_ - site.informed_at);
+    site.scope_residue = std::max(site.scope_residue, site.scope_residue_before + 2 * cluster);
   }
   Duration cost = drift_over(staleness());
   // Few hosts are believed only while the span that the servers carried over a jump is unhealthy.

@@ -65,6 +65,7 @@ class Leeway : public Audience {
     std::optional<Duration> residue_before;  // the present loss of its time
     // What its narrower scopes owe, beyond the cluster's, for having lost their own time.
     Duration scope_residue{};
+    Duration scope_residue_before{};
     RunTime informed_at{};                // the latest of its members'
     RunTime memberless_at = -kEndOfTime;  // it may have had no member, and so no scope of its own
     // Two of its servers disagree, with no third to say which is the liar.
