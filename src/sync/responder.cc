@@ -25,6 +25,15 @@ Handback handback_of(const HostRequest& request, uint64_t key, const Instant& re
   return handback;
 }
 
+// As one function, this keeps its place in a register. A Room that calls share is stored and loaded
+// again for each field, since any byte that is written might be part of it.
+[[gnu::flatten]] Room encoded(const Header& header, const HostReply& reply,
+                              std::span<uint8_t> memory) {
+  Room room{memory};
+  EncoderTo{room}(header, reply);
+  return {memory, room.used};
+}
+
 }  // namespace
 
 Responder::Responder(ServerKeys keys) : keys_(std::move(keys)) {}
@@ -122,9 +131,9 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
     ++counts_.directories;
   }
 
-  Room room{std::span{buffer}.first(std::min(request.size(), buffer.size()))};
   asked.header.channel = Channel::host_reply;
-  EncoderTo{room}(asked.header, reply);
+  Room room = encoded(asked.header, reply,
+                      std::span{buffer}.first(std::min(request.size(), buffer.size())));
   append(room, mac_of(room.filled(), asked.secret));
   Response response{room.filled()};
   if (host.card) {
