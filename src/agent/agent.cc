@@ -16,6 +16,7 @@ constexpr double kJitter = 0.04;
 constexpr Duration kFirstRetry = 15ms;  // while a host has no span and nobody replies
 constexpr Duration kLongestRetry = 600ms;
 constexpr Duration kSeedsRetry = 100ms;  // while seeds outside the roster have yet to answer
+constexpr Duration kSearchPeriod = 210ms;
 constexpr uint32_t kRoundsUntilLost = 8;
 // A host with no readable span remembers strays this long after the last server that was none.
 constexpr Duration kColdMemory = 5s;
@@ -70,6 +71,10 @@ class Agent::Parts {
   void trust_alone(const Source& source);
   void mark(AgentState state);
   size_t answers_wanted() const;
+  void follow_up(Source& source, Outbox& out);
+  bool searching() const;
+  size_t sweep(Outbox& out);
+  size_t ask_extra(Outbox& out);
   void pursue(bool timed_out, Outbox& out);
   bool wants_extra();
   void end_pursuit();
@@ -140,6 +145,9 @@ Duration Agent::Parts::period() {
   const uint32_t mute = pool.empty() ? finder_.fruitless_rounds() - 1 : pool.mute_rounds();
   const bool cold = (counts_.syncs == 0 || (!keeper_.held() && (pool.empty() || mute > 0))) &&
                     pool.dry_rounds() == pool.mute_rounds();
+  // The span widens until a search has ended, so a slow poll must not draw that out.
+  if (searching() && state_ != AgentState::unmasked)
+    return std::min(steady_period(), kSearchPeriod);
   if (!cold && mute == 0) return steady_period();
   if (cold) in_phase_ = false;
   Duration wait = cold ? std::max(kFirstRetry, 2 * pool.timeout()) : poll();
@@ -346,47 +354,63 @@ size_t Agent::Parts::answers_wanted() const {
   const Pool& pool = finder_.active();
   if (tally_ != Tally::too_few) return tally_ == Tally::agreed ? 0 : 1;
   // Where the last round found nothing either, the rounds themselves go through the servers.
-  const bool hopeless = settled_ || (pool.dry_rounds() > 0 && pool.good() == 0);
-  return hopeless ? 0 : (single_ && pool.good() == 0 ? 1 : 2 - std::min<size_t>(pool.good(), 2));
+  if (settled_ || (pool.dry_rounds() > 0 && pool.good() == 0)) return 0;
+  return single_ && pool.good() == 0 ? 1 : 2 - std::min<size_t>(pool.good(), 2);
 }
 
+void Agent::Parts::follow_up(Source& source, Outbox& out) {
+  ask(source, Listing::none, out);
+  ++counts_.follow_ups;
+  deadline_ = now_.ticks + finder_.active().timeout();
+}
+
+// Sends what the round still needs, after a reply or a timeout, and ends it if that is nothing.
 void Agent::Parts::pursue(bool timed_out, Outbox& out) {
   Pool& pool = finder_.active();
   const size_t wanted = answers_wanted();
   size_t expected = timed_out ? 0 : pool.awaited();
-  const auto follow_up = [&](Source& source) {
-    ask(source, Listing::none, out);
-    ++counts_.follow_ups;
-    ++expected;
-    deadline_ = now_.ticks + pool.timeout();
-  };
-  while (expected < wanted) {
+  for (; expected < wanted; ++expected) {
     Source* source = pool.next(timed_out);
     const bool saved = single_ && pool.good() == 1 && !timed_out;  // it needs the second after all
     if (source == nullptr || (!saved && !budget_.buy_follow_up())) break;
     if (saved) budget_.spend();
     single_ = single_ && !saved;
-    follow_up(*source);
+    follow_up(*source, out);
   }
-  // Most of the site may be down. A server that thinks so is believed only after such searches.
-  const bool search = pool.lean_rounds() > 0 &&
-                      (!pool.sources().front().accompanied || state_ == AgentState::unmasked);
-  if (expected < wanted && tally_ == Tally::too_few &&
-      (pool.failures() >= kFailuresToSweep || search)) {
-    while (Source* source = pool.next(false)) {
-      budget_.buy_follow_up(/*must=*/true);
-      follow_up(*source);
-    }
-  }
-  if (expected == 0 && tally_ == Tally::agreed && wants_extra()) {
-    do {
-      Source* source = burst_ > 0 || jittery() ? pool.next_in_turn() : pool.next(false);
-      if (source == nullptr) break;
-      if (burst_ == 0) budget_.spend();
-      follow_up(*source);
-    } while (burst_ > 0);
-  }
+  if (expected < wanted && tally_ == Tally::too_few) expected += sweep(out);
+  if (expected == 0 && tally_ == Tally::agreed && wants_extra()) expected += ask_extra(out);
   if (expected == 0) end_pursuit();
+}
+
+// Most of the site may be down. A server that thinks so is believed only after such searches.
+bool Agent::Parts::searching() const {
+  const Pool& pool = finder_.active();
+  return pool.lean_rounds() > 0 &&
+         (!pool.sources().front().accompanied || state_ == AgentState::unmasked);
+}
+
+size_t Agent::Parts::sweep(Outbox& out) {
+  Pool& pool = finder_.active();
+  size_t sent = 0;
+  if (pool.failures() < kFailuresToSweep && !searching()) return sent;
+  for (; Source* source = pool.next(false); ++sent) {
+    budget_.buy_follow_up(/*must=*/true);
+    follow_up(*source, out);
+  }
+  return sent;
+}
+
+// One request, or in a cold start one to each of the best servers.
+size_t Agent::Parts::ask_extra(Outbox& out) {
+  Pool& pool = finder_.active();
+  size_t sent = 0;
+  for (; sent == 0 || burst_ > 0; ++sent) {
+    Source* source = burst_ > 0 || jittery() ? pool.next_in_turn() : pool.next(false);
+    if (source == nullptr) break;
+    if (burst_ == 0) budget_.spend();
+    follow_up(*source, out);
+  }
+  return sent;
 }
 
 // Whether one more answer is worth asking for, only to narrow the span.

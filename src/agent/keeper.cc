@@ -248,7 +248,6 @@ bool Keeper::sample(Source& source, const HostReply& reply, Duration floor, Dura
   const Duration luck = std::max(path.usual_lateness() - kQuietLateness, 0ns) * 3 / 2;
   const Duration padding = std::max(usual - luck - kReadMargin - round_trip, 0ns);
   path.add(round_trip + padding);
-
   news = {};
   for (const Scope scope : kScopes) {
     const auto& [id, answer, parts] = reply.times[scope];
@@ -281,6 +280,16 @@ void Keeper::Kept::hold(const Estimate& result, const PackedParts& parts, const 
   }
 }
 
+void Keeper::Kept::follow_outage(LocalTime now, Duration prompt, bool away) {
+  if (away || (held && now - held->as_of > kOutage)) {
+    if (!before_outage) before_outage = held;
+    back_since = now;
+  } else if (before_outage && held &&
+             (now - back_since > kAfterOutage || prompt < before_outage->span.half_width())) {
+    before_outage.reset();
+  }
+}
+
 // A held edge may stand in for one that a late packet spoiled. If the held span cuts more than that
 // off the news, the host's counter may have slipped unnoticed. The edge would then be wrong, so it
 // gives way by all that the other one gains, and the span slides toward the news.
@@ -289,14 +298,7 @@ void Keeper::take(const News& news) {
     Kept& kept = scopes_[scope];
     const auto& [time, prompt, parts] = news[scope];
     if (!time) continue;
-    if (away_ || (kept.held && time->as_of - kept.held->as_of > kOutage)) {
-      if (!kept.before_outage) kept.before_outage = kept.held;
-      kept.back_since = time->as_of;
-    } else if (kept.before_outage && kept.held &&
-               (time->as_of - kept.back_since > kAfterOutage ||
-                prompt < kept.before_outage->span.half_width())) {
-      kept.before_outage.reset();
-    }
+    kept.follow_outage(time->as_of, prompt, away_);
     Estimate result = *time;
     if (kept.held && !planted("no-intersection")) {
       result = narrowed(*kept.held, *time, rates_);

@@ -94,6 +94,8 @@ class Keeper {
     LocalTime back_since;
     uint8_t wary = 0;  // rounds in which it slides toward the news
 
+    // Before news that would be `prompt` wide is taken.
+    void follow_outage(LocalTime now, Duration prompt, bool away);
     void hold(const Estimate& result, const PackedParts& parts, const Rates& rates);
   };
 

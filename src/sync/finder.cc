@@ -149,6 +149,26 @@ HostRequest Finder::request(const Inquiry& inquiry) const {
           .heard = trust_.memory().heard};
 }
 
+void Finder::note_editions(const HostReply& reply, const Pool* asker) {
+  home_stale_ |= asker == &home_ ? home_.edition().outdated_by(reply)
+                                 : reply.roster_version > home_.edition().roster_version;
+  away_stale_ |= asker == &away_ && away_.edition().outdated_by(reply);
+}
+
+// A host with no site of its own may hold the only narrow time that another site can reach.
+std::optional<Address> Finder::note_need(const HostReply& reply) {
+  if (reply.nonce != race_nonce_ || !reply.wants_handback || !reply.directory || !home_.empty() ||
+      !is_away_ || reply.directory->site == away_.edition().site)
+    return std::nullopt;
+  std::optional<Address> sender;
+  needy_.clear();
+  for (const ListedServer& server : reply.directory->servers) {
+    if (server.anchor) needy_.push_back(server.address);
+    if (server.id == reply.server) sender = server.address;
+  }
+  return sender;
+}
+
 std::optional<Finder::Heard> Finder::hear(HostReply& reply, LocalTime received,
                                           std::span<const Address> seeds) {
   Pool& pool = home_.awaiting(reply.nonce) != nullptr ? home_ : active();
@@ -169,10 +189,7 @@ std::optional<Finder::Heard> Finder::hear(HostReply& reply, LocalTime received,
       asked != nullptr && trust_.disproves(pool.floor(), received - asked->sent, received);
   heard.revised = trust_.revision() != revision;
   if (heard.revised) drop_samples(/*keep_fresh=*/false);
-  home_stale_ |= asked != nullptr && &pool == &home_
-                     ? home_.edition().outdated_by(reply)
-                     : reply.roster_version > home_.edition().roster_version;
-  away_stale_ |= asked != nullptr && &pool == &away_ && away_.edition().outdated_by(reply);
+  note_editions(reply, asked != nullptr ? &pool : nullptr);
 
   // The directory comes first, since it may list another server or scope than was asked for.
   if (const auto& directory = reply.directory) {
@@ -181,15 +198,7 @@ std::optional<Finder::Heard> Finder::hear(HostReply& reply, LocalTime received,
     heard.restart = found == Found::servers;
     if (heard.listed && directory->site == site_) trust_.compare(*directory, seeds);
   }
-  // A host with no site of its own may hold the only narrow time that another site can reach.
-  if (reply.nonce == race_nonce_ && reply.wants_handback && reply.directory && home_.empty() &&
-      is_away_ && reply.directory->site != away_.edition().site) {
-    needy_.clear();
-    for (const ListedServer& server : reply.directory->servers) {
-      if (server.anchor) needy_.push_back(server.address);
-      if (server.id == reply.server) heard.needy = server.address;
-    }
-  }
+  heard.needy = note_need(reply);
   heard.restart |= trust_.ready() && !was_ready;
   heard.source = pool.awaiting(reply.nonce);
   if (heard.source == nullptr) return heard;

@@ -72,6 +72,8 @@ class Finder {
   enum class Found : uint8_t { nothing, directory, servers };
 
   Found take_directory(const HostReply& reply, const Directory& directory, LocalTime received);
+  void note_editions(const HostReply& reply, const Pool* asker);
+  std::optional<Address> note_need(const HostReply& reply);
   void measure_away();
   void choose_pool();
   std::vector<Address> racers(bool search);

@@ -64,7 +64,6 @@ void Pool::adopt(const HostReply& reply, const Directory& directory) {
     if (sources_.size() < kListedServers && std::ranges::none_of(sources_, same))
       sources_.push_back({server});
   }
-  if (!same_roster) lean_rounds_ = 0;
   edition_ = Edition::of(reply, directory);
   floor_ = directory.floor;
   sort(0);
@@ -146,29 +145,8 @@ void Pool::sort(ptrdiff_t from) {
   }
 }
 
-void Pool::close_round(Duration poll) {
-  poll_ = poll;
-  const auto asked = static_cast<size_t>(std::ranges::count_if(sources_, &Source::asked));
-  if (asked == 0) return;
-  const size_t answers = good();
-  const auto replied = [](const Source& source) {
-    return source.asked && (source.nonce == 0 || source.fresh);
-  };
-  count_if_else_reset(mute_rounds_, std::ranges::none_of(sources_, replied));
-  // One lost packet doesn't send a host that has only one server back to the start.
-  const bool excused = answers == 0 && dry_rounds_ == 0 && alone(sources_.front());
-  if (!excused) {
-    if (!sources_.front().good()) lean_rounds_ = 0;
-    count_if_else_reset(lean_rounds_,
-                        asked > 1 && std::ranges::count_if(sources_, &Source::fresh) == 1);
-  }
-  count_if_else_reset(dry_rounds_, answers == 0 || stuck_with(sources_.front()));
-  untroubled_ = std::ranges::all_of(sources_, [](const Source& source) {
-    return !source.asked || source.visited || source.good();
-  });
-  asked_again_ = false;
+void Pool::record_outcomes() {
   lossy_ -= lossy_ > 0 ? 1 : 0;
-
   Duration least = kLargestDuration;
   for (Source& source : sources_) {
     if (source.nonce != 0 && !source.fresh) source.verdict = Verdict::silent;
@@ -179,6 +157,30 @@ void Pool::close_round(Duration poll) {
     if (source.samples) least = std::min(least, source.round_trip);
   }
   if (least != kLargestDuration) distance_ = least;
+}
+
+void Pool::close_round(Duration poll) {
+  poll_ = poll;
+  const auto asked = static_cast<size_t>(std::ranges::count_if(sources_, &Source::asked));
+  if (asked == 0) return;
+  const size_t answers = good();
+  const auto replied = [](const Source& source) {
+    return source.asked && (source.nonce == 0 || source.fresh);
+  };
+  count_if_else_reset(mute_rounds_, std::ranges::none_of(sources_, replied));
+  // One lost packet doesn't send a host that has only one server back to the start.
+  const bool excused = answers == 0 && dry_rounds_ == 0 && lean_rounds_ > 0;
+  if (!excused) {
+    if (!sources_.front().good()) lean_rounds_ = 0;
+    count_if_else_reset(lean_rounds_,
+                        asked > 1 && std::ranges::count_if(sources_, &Source::fresh) == 1);
+  }
+  count_if_else_reset(dry_rounds_, answers == 0 || stuck_with(sources_.front()));
+  untroubled_ = std::ranges::all_of(sources_, [](const Source& source) {
+    return !source.asked || source.visited || source.good();
+  });
+  asked_again_ = false;
+  record_outcomes();
   sort(excused ? 1 : 0);
   for (Source& source : sources_) {
     source.nonce = 0;

@@ -73,6 +73,7 @@ class Pool {
 
  private:
   int rank(const Source& source) const;
+  void record_outcomes();
   void sort(ptrdiff_t from);
   bool can_stand_in(const Source& source) const;
 

@@ -154,6 +154,14 @@ TEST(Safety, AHostIsUnmaskedOnlyWhileOneServerRuns) {
   EXPECT_EQ(site.hosts_in(AgentState::synced), 50);
 }
 
+TEST(Safety, AChangeOfSettingsDoesNotMakeAnUnmaskedHostSearchAgain) {
+  Site site(3, 20);
+  site.servers[0].up = site.servers[1].up = false;
+  site.run(2s);
+  site.change_settings([](Settings&) {});
+  EXPECT_TRUE(healthy(site.run(2s)));
+}
+
 TEST(Safety, AnUnmaskedHostSyncsAgainRightAfterALostRound) {
   Site site(5, 50);
   for (size_t n = 0; n < 4; ++n) site.servers[n].up = false;
