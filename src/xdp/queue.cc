@@ -18,6 +18,7 @@ constexpr uint32_t kReceiveFrames = 2048;
 // may come back while it still has its old place.
 constexpr uint32_t kFillPlaces = 2 * kReceiveFrames;
 constexpr uint32_t kSendFrames = 256;
+constexpr size_t kCacheLine = 64;
 constexpr size_t kLargestPage = 65536;
 
 }  // namespace
@@ -109,6 +110,14 @@ std::span<const Received> XdpQueue::receive() {
   uint32_t at = 0;
   const uint32_t count = xsk_ring_cons__peek(&rings_->rx, kBatch, &at);
   if (count == 0) return {};
+  // The kernel may have written the frames on another core. Fetching all at once overlaps the
+  // waits.
+  for (uint32_t n = 0; n < count; ++n) {
+    const xdp_desc& place = *xsk_ring_cons__rx_desc(&rings_->rx, at + n);
+    for (size_t offset = 0; offset < place.len; offset += kCacheLine) {
+      __builtin_prefetch(&rings_->memory[place.addr + offset]);
+    }
+  }
   // The two clocks differ by the wall clock's steps alone. After a step, WallHistory starts anew
   // and places no arrival before it, so it doesn't matter on which side of one this is read.
   const Duration to_wall = machine_.wall_steps();

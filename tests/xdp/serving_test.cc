@@ -206,6 +206,16 @@ TEST_F(ByXdp, ItsInterfaceGoesDownAndUp) {
   expect_all_to_serve_by_xdp();
 }
 
+TEST_F(ByXdp, TheSocketsAnswerOnceItsInterfaceChangesOrIsDeleted) {
+  bring_up(connect(
+      1, [](ServerConfig& config) { config.listen = Address{.port = config.self.address.port}; }));
+  shell_in(0, "ip link set eth0 address 02:00:00:00:00:01");
+  Network::shell(fmt::format("ip neighbour flush dev {}", Network::peer(0)));
+  expect_all_to_serve();
+  shell_in(0, "ip link delete eth0; ip address add 10.0.0.2 dev lo");
+  network->within(0, [&] { expect_all_to_serve(); });
+}
+
 TEST_F(ByXdp, AJumpOfTheCounterGivesNoWrongAnswer) {
   bring_up(connect(3));
   for (size_t server = 0; server < rig->size(); ++server) {
