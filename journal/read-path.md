@@ -69,7 +69,7 @@ Figures here are from a Zen 5 guest that other builds shared, where `clock_getti
 | `spanclock_read` through the full checks | 11 |
 | the same as a plain read between two looks at the slot's generation | 1.05 |
 | `spanclock_read_all`, with the full checks for two further scopes | 20 |
-| the same with one comparison of the clocks for both | 8 |
+| the same with one comparison of the clocks for both | 8; 14 with [delayed time](delayed-time.md) |
 
 - **The first way** kept one word in the handle: the baseline's error, and the tick for which it held. It met the aim
   on a quiet machine. But its 110 instructions competed with a neighbour on the core, and the next read's fence

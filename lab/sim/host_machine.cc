@@ -26,11 +26,13 @@ HostMachine::HostMachine(World& world, NodeId id, HostCommons& commons, const Se
 
 // The page and the port stay, even over a reboot: the harder case for readers and for late replies.
 void HostMachine::start(DiskFate /*disk*/, bool reboot) {
-  open_clock(reboot, oscillator_ != 0 ? std::optional(slots_.cluster().baseline) : std::nullopt);
+  open_clock(reboot, oscillator_ != 0 ? std::optional(slots_.cluster().slot().slot.baseline)
+                                      : std::nullopt);
   const Instant now = observe().instant;
   oscillator_ = now.oscillator;
   agent_.emplace(setup_, world().random(), now).resume(published_);
   doubted_ = false;
+  doubt_closed_ = {};
   if (!frozen()) on_timer();
 }
 
@@ -47,12 +49,18 @@ void HostMachine::set_keys(const ServerKeys& keys) {
 
 Read HostMachine::look(Scope scope) {
   const RunTime now = world().run_time();
-  const Slot& slot = slots_[scope];
-  const SlotRead got = read_slot(slot, raw());
+  const auto& [slot, held, estimate] = slots_[scope].slot();
+  const RawReading clocks = raw();
+  const SlotRead got = read_slot(slot, clocks, kLargestDuration, held);
   if (got.refusal != Refusal::none) return {id(), now, now, std::nullopt, scope};
   const ScopeId scope_id = scope == Scope::cluster ? kClusterScope : published_.times[scope].id;
-  if (!was_wild() || !world().judge.exposed(id(), now))
-    world().on_served(id(), {slot.era, scope, scope_id}, got.span.padded(-kReadMargin));
+  if (!was_wild() || !world().judge.exposed(id(), now)) {
+    const Timescale timescale{slot.era, scope, scope_id};
+    // The agent's own estimate is checked as well, since a read is mostly looser.
+    const Span own = read_slot(slots_[scope].slot().undelayed(), clocks).span;
+    world().on_served(id(), timescale, own.padded(-kReadMargin));
+    world().on_read(id(), timescale, got.span.padded(-kReadMargin));
+  }
   return {id(), now, now, got.span, scope, scope == Scope::region ? scope_id : 0};
 }
 
@@ -130,7 +138,8 @@ void HostMachine::end_batch(Agent& agent, const Instant& now) {
   }
   world().counts.host_requests += commons_.outbox.size();
   commons_.outbox.clear();
-  if (const Published published = agent.published(); published != published_) publish(published);
+  if (const Published published = agent.published(); published != published_)
+    publish(published, agent);
   if (agent.counts().jumps > 0 && !std::exchange(doubted_, true))
     world().judge.on_doubt_reported(id());
   set_timer(agent.next_timer(), now.ticks);
@@ -138,17 +147,21 @@ void HostMachine::end_batch(Agent& agent, const Instant& now) {
 }
 
 // A span is at its widest just before a publication, and at its narrowest just after.
-void HostMachine::publish(const Published& published) {
+void HostMachine::publish(const Published& published, const Agent& agent) {
   probe_all();
+  const ClusterTime until = agent.counts().jumps > 0 ? agent.report().doubt.until : ClusterTime{};
+  const bool doubts = std::exchange(doubt_closed_, until) != until;
   for (const Scope scope : scopes_read(world().scenario)) {
-    Slot& slot = slots_[scope];
-    const auto& estimate = published.times[scope].estimate;
+    Slot slot = slots_[scope].slot().slot;
+    const auto& [scope_id, estimate] = published.times[scope];
     if (estimate && published.era == slot.era) {
       slot.baseline = baseline();  // spares working out the rates again
       slot.estimate = *estimate;
     } else {
       slot = Slot(baseline(), published.era, estimate);
     }
+    if (scope_id != published_.times[scope].id) slots_[scope] = {};
+    slots_[scope].advance(slot, doubts);
   }
   published_ = published;
   probe_all();

@@ -56,7 +56,7 @@ class HostMachine : public Machine {
   void drain(Agent& agent);
   Instant begin_batch(Agent& agent);
   void end_batch(Agent& agent, const Instant& now);
-  void publish(const Published& published);
+  void publish(const Published& published, const Agent& agent);
   void on_timer();
   void trace_state(const Agent& agent);
 
@@ -65,7 +65,8 @@ class HostMachine : public Machine {
   std::optional<Agent> agent_;
   OscillatorId oscillator_ = 0;
   Published published_;
-  PerScope<Slot> slots_;
+  PerScope<SlotChain> slots_;
+  ClusterTime doubt_closed_;
   std::vector<Arrival> waiting_;  // while the agent is paused
   AgentState traced_ = AgentState::searching;
   bool powered_ = true;

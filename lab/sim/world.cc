@@ -1,5 +1,7 @@
 #include "sim/world.h"
 
+#include "time/delay.h"
+
 #include <algorithm>
 #include <ostream>
 #include <utility>
@@ -93,8 +95,9 @@ std::vector<Address> World::seeds_for(SiteIndex site) const {
 void World::on_situation(const Situation& situation) {
   for (NodeId id = 0; id < nodes.size() && !nodes[id].is_host(); ++id) {
     if (!situation.nodes[id].wild || !liars_.insert(id).second) continue;
-    for (auto& checks : rate_checks_.all) {
-      for (auto& [scope_id, check] : checks) check.forget(id);
+    for (const Scope scope : kScopes) {
+      for (auto& [scope_id, check] : rate_checks_[scope]) check.forget(id);
+      for (auto& [scope_id, check] : delayed_checks_[scope]) check.forget(id);
     }
   }
   judge.on_situation(run_time(), situation);
@@ -129,17 +132,36 @@ bool World::owes(NodeId host, Scope scope) const {
 }
 
 void World::on_served(NodeId node, const Timescale& timescale, const Span& span) {
+  check_rates(rate_checks_, {node, now(), timescale, span});
+  if (nodes[node].is_host()) return;
+  catch_up_delayed_time();
+  to_delay_.push_back(
+      {node, now() + kDelay, timescale, {span.earliest + kDelay, span.latest + kDelay}});
+}
+
+void World::on_read(NodeId host, const Timescale& timescale, const Span& span) {
+  catch_up_delayed_time();
+  check_rates(delayed_checks_, {host, now(), timescale, span});
+}
+
+void World::catch_up_delayed_time() {
+  for (; !to_delay_.empty() && to_delay_.front().at <= now(); to_delay_.pop_front())
+    check_rates(delayed_checks_, to_delay_.front());
+}
+
+void World::check_rates(RateChecks& checks, const Served& served) {
+  const auto& [node, at, timescale, span] = served;
   if (liars_.contains(node)) return;
-  const auto conflict = rate_checks_[timescale.scope][timescale.id].add(
-      timescale.era, now(), span.padded(margin_), node, !nodes[node].is_host());
+  const auto conflict = checks[timescale.scope][timescale.id].add(
+      timescale.era, at, span.padded(margin_), node, !nodes[node].is_host());
   if (!conflict) return;
   if (std::exchange(worst_excess, std::max(worst_excess, conflict->excess)) > 0ns) return;
   const std::string text = fmt::format(
-      "no cluster time passes through all spans: that of {} at {:.6f} s is {} ns too {} for that "
+      "no {} time passes through all spans: that of {} at {:.6f} s is {} ns too {} for that "
       "of {} at {:.6f} s",
-      name_in_scope(nodes[node], timescale.scope), to_seconds(run_time()), conflict->excess.count(),
-      conflict->too_high ? "high" : "low", nodes[conflict->other].name,
-      to_seconds(run_time_of(conflict->other_at)));
+      &checks == &rate_checks_ ? "cluster" : "delayed", name_in_scope(nodes[node], timescale.scope),
+      to_seconds(run_time_of(at)), conflict->excess.count(), conflict->too_high ? "high" : "low",
+      nodes[conflict->other].name, to_seconds(run_time_of(conflict->other_at)));
   trace("FAILED", text);
   judge.on_failure(text);
 }

@@ -2,6 +2,7 @@
 
 // What all the actors of one simulation share.
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -31,7 +32,7 @@ struct Counts {
 };
 
 struct Timescale {
-  const Era& era;
+  Era era;
   Scope scope = Scope::cluster;
   ScopeId id = kClusterScope;
 };
@@ -59,6 +60,8 @@ class World {
   bool owes(NodeId host, Scope scope) const;
   // `span` is without kReadMargin.
   void on_served(NodeId node, const Timescale& timescale, const Span& span);
+  // The same for what an application read, which is in delayed time.
+  void on_read(NodeId host, const Timescale& timescale, const Span& span);
 
   bool tracing() const { return options.trace != nullptr; }
   void trace(std::string_view who, std::string_view what) const;
@@ -90,10 +93,22 @@ class World {
     bool settled = true;  // frames have gone on for a while since
   };
 
+  struct Served {
+    NodeId node;
+    RealTime at;
+    Timescale timescale;
+    Span span;
+  };
+  using RateChecks = PerScope<std::map<ScopeId, RateCheck>>;
+  void check_rates(RateChecks& checks, const Served& served);
+  void catch_up_delayed_time();
+
   std::optional<RealTime> origin_;
   std::vector<PerScope<ScopeId>> first_scopes_;  // by site, as is the next
   std::vector<Placement> placements_;
-  PerScope<std::map<ScopeId, RateCheck>> rate_checks_;
+  RateChecks rate_checks_;
+  RateChecks delayed_checks_;
+  std::deque<Served> to_delay_;  // servers' spans, as they will count in delayed time
   Duration margin_;
   std::set<NodeId> liars_;  // servers whose clocks have all gone wrong
 };

@@ -24,6 +24,13 @@ AgentSetup setup_of(const AgentConfig& config, HostKeys keys) {
   return {std::move(keys), id_of(config.site), {}, config.poll.value_or(0ns)};
 }
 
+Span doubt_in_delayed_time(const Doubt& doubt, const Era& era) {
+  const Span stamps = doubt.stamps();
+  if (stamps == Span{}) return stamps;  // there has been none
+  const Span span = delayed(stamps, era.rates());
+  return {span.earliest, std::min(span.latest, ClusterTime{kLargestDuration})};
+}
+
 // A window is found in cluster time. A narrower scope's time stays within the cluster's spans, so
 // the widest of those that the default limit allows is added.
 DoubtfulWindow in_scope(DoubtfulWindow window, Scope scope) {
@@ -88,6 +95,8 @@ void AgentDriver::resume(const PageContents& left) {
   auto inheritance = inherit(left, setup_->keys.cluster, setup_->site);
   if (!inheritance) return;
   inherited_ = inheritance->doubtful;
+  for (const Scope scope : kScopes) chains_[scope] = SlotChain(inheritance->slots[scope]);
+  published_ = inheritance->published;
   remembered_ = std::move(inheritance->servers);
   agent_.resume(inheritance->published);
 }
@@ -202,15 +211,15 @@ void AgentDriver::note_sync() {
 }
 
 void AgentDriver::publish_slot(const AgentReport& report, const Doubt& doubt) {
-  const Span stamps = doubt.stamps();
+  const Span stamps = doubt_in_delayed_time(doubt, published_.era);
   const DoubtfulWindow own{inherited_.count + report.counts.jumps, stamps.earliest, stamps.latest};
   const DoubtfulWindow window = report.counts.jumps > 0 ? own : inherited_;
   PageScopes scopes{setup_->keys.cluster, {}, {{"", report.region, site_}}};
-  PerScope<Slot> slots;
+  PerScope<DelayedSlot> slots;
   for (const Scope scope : kScopes) {
     scopes.ids[scope] = published_.times[scope].id;
-    slots[scope] = Slot(published_baseline_, published_.era, published_.times[scope].estimate,
-                        in_scope(window, scope));
+    slots[scope] = chains_[scope].slot();
+    slots[scope].slot.doubtful = in_scope(window, scope);
   }
   // A host may learn its region's id before its name.
   if (id_of(report.region) != scopes.ids[Scope::region]) scopes.names[Scope::region].clear();
@@ -261,6 +270,12 @@ void AgentDriver::publish(bool anew) {
   AgentNotes notes{.cluster = setup_->keys.cluster, .report = agent_.report()};
   Doubt& doubt = notes.report.doubt;
   if (changed) {
+    for (const Scope scope : kScopes) {
+      const auto& [id, estimate] = fresh.times[scope];
+      if (id != published_.times[scope].id) chains_[scope] = {};
+      chains_[scope].advance({clock_.baseline(), fresh.era, estimate},
+                             doubt.until != doubt_closed_);
+    }
     published_ = fresh;
     published_baseline_ = clock_.baseline();
     if (doubt.until != doubt_closed_) close_doubt(notes.report);

@@ -73,6 +73,7 @@ class AgentDriver {
   Instant now_;
   Agent agent_;
   Published published_;
+  PerScope<SlotChain> chains_;
   Baseline published_baseline_;
   DoubtfulWindow inherited_;
   ClusterTime doubt_closed_;  // where the agent ends its latest doubt

@@ -41,16 +41,22 @@ std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, 
   if (theirs != cluster) return std::nullopt;
 
   Inheritance inheritance{{left.slot.era, left.slot.baseline.oscillator},
+                          {},
                           left.slot.doubtful,
                           servers_in(left.notes, version)};
   Decoder{left.memory}(inheritance.published.memory);
   const bool same_scopes = left.scopes.ids[Scope::site] == site;
   for (const Scope scope : kScopes) {
     HeldTime& time = inheritance.published.times[scope];
-    const Slot& slot = left.slots[scope];
+    const Slot slot = left.slots[scope].undelayed();
     if (same_scopes) time.id = left.scopes.ids[scope];
-    if ((same_scopes || scope == Scope::cluster) && slot.era.id != 0 && slot.era == left.slot.era)
-      time.estimate = slot.estimate;
+    if ((!same_scopes && scope != Scope::cluster) || slot.era.id == 0 || slot.era != left.slot.era)
+      continue;
+    time.estimate = slot.estimate;
+    // Hosts that are not yet upgraded read undelayed time. Until it syncs, this one covers both.
+    if (!left.slots[scope].held)
+      time.estimate->span = delayed(slot.estimate.span, slot.era.rates());
+    inheritance.slots[scope] = left.slots[scope];
   }
   return inheritance;
 }

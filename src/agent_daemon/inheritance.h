@@ -12,6 +12,7 @@ namespace sc {
 
 struct Inheritance {
   Published published;
+  PerScope<DelayedSlot> slots;  // of the scopes whose time is in `published`
   DoubtfulWindow doubtful;
   std::vector<Address> servers;
 };

@@ -85,7 +85,7 @@ Result<HostStates> inspect_scopes(const std::string& page) {
     const bool own = scope != Scope::cluster;
     if (own && (contents->scopes.ids[scope] == 0 || contents->scopes.names[scope].empty()))
       continue;
-    const Slot& slot = contents->slots[scope];
+    const Slot& slot = contents->slots[scope].slot;
     HostState& state = states.emplace_back(shared);
     state.scope = scope;
     state.scope_name = own ? contents->scopes.names[scope] : name_of(scope);

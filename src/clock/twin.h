@@ -66,8 +66,10 @@ class Twin {
     }
   }
 
+  uint64_t next_generation() const { return generation_.load(std::memory_order_relaxed) + 1; }
+
   void store(const T& value) {
-    const uint64_t next = generation_.load(std::memory_order_relaxed) + 1;
+    const uint64_t next = next_generation();
     const auto words = std::bit_cast<Words>(value);
     Copy& copy = copies_[index(next)];
     for (size_t i = 0; i < kWords; ++i) copy[i].store(words[i], std::memory_order_release);
@@ -83,6 +85,31 @@ class Twin {
 
   alignas(64) std::atomic<uint64_t> generation_;
   alignas(64) std::array<Copy, 2> copies_;
+};
+
+// More of a Twin's value, kept elsewhere. Store it first, under the Twin's next generation. Load it
+// within a Look, and it is as whole as that.
+template <class T>
+class Companion {
+ public:
+  static_assert(std::has_unique_object_representations_v<T> && sizeof(T) % 8 == 0);
+
+  T load(uint64_t generation) const {
+    Words words;
+    for (size_t i = 0; i < words.size(); ++i)
+      words[i] = copies_[generation & 1][i].load(std::memory_order_acquire);
+    return std::bit_cast<T>(words);
+  }
+  void store(uint64_t generation, const T& value) {
+    const auto words = std::bit_cast<Words>(value);
+    for (size_t i = 0; i < words.size(); ++i)
+      copies_[generation & 1][i].store(words[i], std::memory_order_release);
+  }
+
+ private:
+  using Words = std::array<uint64_t, sizeof(T) / 8>;
+
+  std::array<std::array<std::atomic<uint64_t>, sizeof(T) / 8>, 2> copies_;
 };
 
 }  // namespace sc

@@ -59,6 +59,21 @@ tl::expected<ScopesRecord, PageFault> PageView::scopes() const {
   return record;
 }
 
+PageView::Loaded PageView::load(Scope scope) const {
+  for (;;) {
+    const Twin<SlotRecord>::Look look(slot(scope));
+    const SlotRecord record = look.whole();
+    const bool has_more = record.scope_key != 0 && has_scopes();
+    const HeldRecord more = has_more ? held(scope).load(look.generation()) : HeldRecord{};
+    if (!look.current()) continue;
+    if (!has_more) return {record, std::nullopt, {}, look.generation(), sc::intact(record)};
+    return {record, more.held, more.estimate, look.generation(),
+            sc::intact(record) && more.checksum == checksum_of(more) &&
+                more.slot_checksum == record.checksum && reasonable(more.held) &&
+                reasonable(more.estimate)};
+  }
+}
+
 std::optional<LastSync> PageView::last_sync() const {
   if (!has_scopes()) return std::nullopt;
   const auto [sync, generation] = file_->at<const PageLayout>()->second.last_sync.load();
@@ -78,8 +93,8 @@ tl::expected<Notes, PageFault> PageView::notes() const {
 }
 
 tl::expected<PageContents, PageFault> PageView::contents() const {
-  const auto [first, generation] = slot(Scope::cluster).load();
-  if (generation != 0 && !intact(first)) return tl::unexpected(PageFault::damaged);
+  const auto [first, first_held, estimate, generation, whole] = load(Scope::cluster);
+  if (generation != 0 && !whole) return tl::unexpected(PageFault::damaged);
   auto written = notes();
   if (!written) return tl::unexpected(written.error());
   const auto named = scopes();
@@ -87,16 +102,17 @@ tl::expected<PageContents, PageFault> PageView::contents() const {
 
   PageContents contents{generation != 0 ? first.slot : Slot{}, std::move(written->clock),
                         std::move(written->agent), written->memory};
-  contents.slots.cluster() = contents.slot;
+  contents.slots.cluster() = {contents.slot, first_held, estimate};
   // An agent of format 1 leaves the second part as it finds it.
   if (!has_scopes() || first.scope_key != named->key(Scope::cluster)) return contents;
   contents.scopes = {named->cluster, named->ids};
   for (const Scope scope : {Scope::region, Scope::site}) {
     contents.scopes.names[scope] = named->names[scope].data();
-    const SlotRecord record = slot(scope).load().value;
-    if (intact(record) && record.scope_key == named->key(scope) &&
+    const Loaded loaded = load(scope);
+    const SlotRecord& record = loaded.record;
+    if (loaded.intact && record.scope_key == named->key(scope) &&
         record.slot.baseline.oscillator == first.slot.baseline.oscillator)
-      contents.slots[scope] = record.slot;
+      contents.slots[scope] = {record.slot, loaded.held, loaded.estimate};
   }
   return contents;
 }

@@ -23,6 +23,14 @@ struct SlotRecord {
   uint64_t checksum = 0;
 };
 
+// Completes the slot of the same generation.
+struct HeldRecord {
+  Undelayed held;
+  Span estimate;
+  uint64_t slot_checksum = 0;
+  uint64_t checksum = 0;
+};
+
 struct ScopesRecord {
   using Name = std::array<char, 64>;  // ends in a zero
 
@@ -75,7 +83,8 @@ struct SecondPart {
   Twin<SlotRecord> site;
   std::atomic<uint64_t> counter_is_cycles;  // 1 if the agent last found that to be so
   Twin<LastSync> last_sync;
-  std::array<uint8_t, 2432> spare;
+  PerScope<Companion<HeldRecord>> held;
+  std::array<uint8_t, 1856> spare;
 };
 
 struct PageLayout {
@@ -86,7 +95,7 @@ struct PageLayout {
 static_assert(sizeof(SlotRecord) == 192 && sizeof(FirstPart) == 4096 &&
               sizeof(PageLayout) == PageHeader{}.size);
 
-static_assert(offsetof(PageLayout, second.last_sync) == 5632);
+static_assert(offsetof(PageLayout, second.held) == 5760);
 
 // Where in the file a scope's slot lies.
 inline constexpr PerScope<size_t> kSlotOffsets{{offsetof(PageLayout, first.slot),
@@ -125,6 +134,17 @@ class PageView {
   const Twin<SlotRecord>& slot(Scope scope) const {
     return *file_->at<const Twin<SlotRecord>>(kSlotOffsets[scope]);
   }
+  const Companion<HeldRecord>& held(Scope scope) const {
+    return file_->at<const PageLayout>()->second.held[scope];
+  }
+  struct Loaded {
+    SlotRecord record;
+    std::optional<Undelayed> held;  // an agent of format 1 writes none
+    Span estimate;
+    uint64_t generation = 0;  // 0: never written
+    bool intact = false;
+  };
+  Loaded load(Scope scope) const;
   bool in_memory() const { return file_->in_memory(); }
   bool counter_is_cycles() const {
     return has_scopes() && file_->at<const PageLayout>()->second.counter_is_cycles.load(

@@ -157,7 +157,7 @@ Result<> PageWriter::name_clock(const ClockOptions& clock) {
   return {};
 }
 
-void PageWriter::publish(const PageScopes& scopes, const PerScope<Slot>& slots) {
+void PageWriter::publish(const PageScopes& scopes, const PerScope<DelayedSlot>& slots) {
   check(clock_key_ != 0, "the clock is named before a slot is published");
   ScopesRecord named{scopes.cluster, scopes.ids};
   for (const Scope scope : kScopes)
@@ -169,9 +169,15 @@ void PageWriter::publish(const PageScopes& scopes, const PerScope<Slot>& slots) 
   file_->at<PageLayout>()->second.counter_is_cycles.store(counter_is_cycles() ? 1 : 0,
                                                           std::memory_order_relaxed);
   for (const Scope scope : kScopes) {
-    SlotRecord record{slots[scope], clock_key_, named.key(scope)};
+    const auto& [slot, held, estimate] = slots[scope];
+    check(held || slot.era.id == 0, "a slot with a span has both parts");
+    SlotRecord record{slot, clock_key_, named.key(scope)};
     record.checksum = checksum_of(record);
-    file_->at<Twin<SlotRecord>>(kSlotOffsets[scope])->store(record);
+    HeldRecord more{held.value_or(Undelayed{}), estimate, record.checksum};
+    more.checksum = checksum_of(more);
+    Twin<SlotRecord>& place = *file_->at<Twin<SlotRecord>>(kSlotOffsets[scope]);
+    file_->at<PageLayout>()->second.held[scope].store(place.next_generation(), more);
+    place.store(record);
   }
 }
 

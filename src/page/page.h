@@ -47,7 +47,7 @@ struct PageContents {
   Bytes notes;
   PageMemory memory{};
   PageScopes scopes;
-  PerScope<Slot> slots;
+  PerScope<DelayedSlot> slots;
 };
 
 // One consistent copy of each part, for tools. It is an error if no agent has written the page.
@@ -77,7 +77,7 @@ class PageWriter {
   Result<> name_clock(const ClockOptions& clock);
   // A few stores, and once a second a look at the clock source. Publish again whenever the
   // oscillator changes.
-  void publish(const PageScopes& scopes, const PerScope<Slot>& slots);
+  void publish(const PageScopes& scopes, const PerScope<DelayedSlot>& slots);
   // Before the slots that the sync gave.
   void note_sync(const LastSync& sync);
   // At most kLargestNotes bytes.

@@ -1,8 +1,7 @@
 #pragma once
 
 // A span's two edges as straight lines over the next few milliseconds of the cycle counter, so that
-// a read is two multiplications. The true bounds are straight too, so a line between two spans that
-// hold, holds.
+// a read is two multiplications.
 
 #include <atomic>
 #include <cstdint>
@@ -32,8 +31,8 @@ class EdgeLines {
   [[gnu::always_inline]] bool at(uint64_t cycles, const Terms& terms, uint64_t version,
                                  Span& out) const {
     const uint64_t since = cycles - get(start_);
-    if (since >= kCycles || terms.edition != get(edition_) || terms.vm_marker != get(vm_marker_) ||
-        terms.limit != Duration{get(limit_)}) [[unlikely]]
+    if (since >= get(reach_) || terms.edition != get(edition_) ||
+        terms.vm_marker != get(vm_marker_) || terms.limit != Duration{get(limit_)}) [[unlikely]]
       return false;
     const auto edge = [since](const Line& line) {
       return ClusterTime{Duration{get(line.from) + (get(line.rise) * since >> kShift)}};
@@ -44,14 +43,16 @@ class EdgeLines {
 
   // `first` holds at `start`, and `last` kCycles later. Its edges are higher by under a second.
   // The upper line is raised by 1 ns, because `at` rounds down.
+  // They are used for `reach` cycles at most.
   // It does nothing if another thread has drawn since `version`.
   void draw(uint64_t start, const Terms& terms, uint64_t version, const Span& first,
-            const Span& last) {
+            const Span& last, uint64_t reach = kCycles) {
     if (version % 2 != 0 || !version_.compare_exchange_strong(version, version + 1)) return;
     set(edition_, terms.edition);
     set(vm_marker_, terms.vm_marker);
     set(limit_, terms.limit.count());
     set(start_, start);
+    set(reach_, reach);
     set(earliest_.from, first.earliest.time_since_epoch().count());
     set(earliest_.rise, (last.earliest - first.earliest).count());
     set(latest_.from, first.latest.time_since_epoch().count() + 1);
@@ -75,6 +76,7 @@ class EdgeLines {
   Word vm_marker_ = 0;
   Word limit_ = 0;
   Word start_ = 0;
+  Word reach_ = 0;
   Line earliest_;
   Line latest_;
 };

@@ -76,14 +76,15 @@ int Reader::load(Loaded& out, bool attached) {
     Attachment* attachment = attachment_.load(std::memory_order_acquire);
     int error = SPANCLOCK_ERR_NOT_SYNCED;
     if (attachment != nullptr) {
-      const auto [record, generation] = attachment->slot->load();
-      if (generation == 0) {
+      const PageView::Loaded loaded = attachment->page.load(scope());
+      const SlotRecord& record = loaded.record;
+      if (loaded.generation == 0) {
         if (attached || !may_look_again()) return error;
-      } else if (!intact(record)) {
+      } else if (!loaded.intact) {
         error = SPANCLOCK_ERR_BAD_PAGE;
       } else if (record.clock_key == attachment->clock_key &&
                  (record.scope_key == 0 || attachment->page.has_scopes())) {
-        out = {attachment, record, generation};
+        out = {loaded, attachment};
         return SPANCLOCK_OK;
       }
     }
@@ -121,10 +122,11 @@ int Reader::scopes(ScopesRecord& out) {
 
 bool Reader::confirm(Attachment& attachment, Look look, LocalTime counter,
                      Duration coarse_wall) const {
-  const SlotRecord record = look.whole();
+  const PageView::Loaded loaded = attachment.page.load(scope());
+  const SlotRecord& record = loaded.record;
   const Slot& slot = record.slot;
   const uint64_t checked = attachment.checked.load(std::memory_order_relaxed);
-  if (!look.current() || !intact(record) || slot.era.id == 0 ||
+  if (!look.current() || !loaded.intact || slot.era.id == 0 ||
       record.clock_key != attachment.clock_key || record.scope_key != choice_.key() ||
       (counter - slot.estimate.as_of > kIdle && look_is_due(coarse_wall)) ||
       steps_mark(coarse_wall) + slot.baseline.oscillator != checked)
@@ -134,22 +136,30 @@ bool Reader::confirm(Attachment& attachment, Look look, LocalTime counter,
 }
 
 // Takes only the words that are needed, straight from the page.
-bool Reader::span_at(LocalTime counter, const Attachment& attachment, Look look, Span& out) const {
+std::optional<SlotSpans> Reader::spans_at(LocalTime counter, const Attachment& attachment,
+                                          Scope scope, Look look) {
   const uint64_t vm = look.field(offsetof(Slot, baseline.reading.markers.vm));
   const auto as_of = look.field<LocalTime>(offsetof(Slot, estimate.as_of));
   const Span estimate{look.field<ClusterTime>(offsetof(Slot, estimate.span.earliest)),
                       look.field<ClusterTime>(offsetof(Slot, estimate.span.latest))};
   const RateRange per_tick{look.field<Scale>(offsetof(Slot, per_tick.slow)),
                            look.field<Scale>(offsetof(Slot, per_tick.fast))};
-  const auto refuse = look.field<Duration>(offsetof(Slot, era.refuse));
-  if (!look.current() || vm != attachment.source.vm_marker()) [[unlikely]]
-    return false;
+  std::optional<Undelayed> held;
+  if (look.field(offsetof(SlotRecord, scope_key)) != 0 && attachment.page.has_scopes())
+    held = attachment.page.held(scope).load(look.generation()).held;
+  if (!look.current() || vm != attachment.source.vm_marker()) return std::nullopt;
   const Duration elapsed = counter - as_of;
-  if (elapsed <= 0ns || elapsed > kLongestElapsed) [[unlikely]]
-    return false;
+  if (elapsed <= 0ns || elapsed > kLongestElapsed) return std::nullopt;
+  return SlotSpans(estimate, per_tick, held, elapsed, elapsed);
+}
 
-  const Duration limit = std::min(refuse, limit_.load(std::memory_order_relaxed));
-  const SlotRead result = widen(estimate, per_tick, elapsed, elapsed, limit);
+[[gnu::flatten]] bool Reader::span_at(LocalTime counter, const Attachment& attachment, Scope scope,
+                                      Look look, Span& out) const {
+  const auto refuse = look.field<Duration>(offsetof(Slot, era.refuse));
+  const auto spans = spans_at(counter, attachment, scope, look);
+  if (!spans) return false;
+  const SlotRead result = within_limit(
+      spans->both(), std::min(refuse - spans->gain, limit_.load(std::memory_order_relaxed)));
   out = result.span;
   return result.refusal == Refusal::none;
 }
@@ -166,26 +176,42 @@ void Reader::draw_lines(Attachment& attachment, Look look, uint64_t edition) con
   const EdgeLines::Terms terms{edition, look.field(offsetof(Slot, baseline.reading.markers.vm)),
                                limit_.load()};
   const uint64_t version = attachment.lines.version();
-  Span first;
-  Span last;
+  Span drawn;
   // Drawing again what another thread has drawn would send all readers here once more.
-  if (attachment.lines.at(cycles_in_order(), terms, version, first)) return;
+  if (attachment.lines.at(cycles_in_order(), terms, version, drawn)) return;
 
   const uint64_t before = cycles_in_order();
   const LocalTime counter{attachment.source.machine().counter()};
-  const auto pause = static_cast<int64_t>(cycles_in_order() - before);
+  const auto cycles_paused = static_cast<int64_t>(cycles_in_order() - before);
 
-  const auto per_cycle = look.field<int64_t>(offsetof(Slot, baseline.scale.per_cycle));
-  const Duration length = WitnessScale::times(EdgeLines::kCycles, per_cycle);
+  const auto scale = look.field<int64_t>(offsetof(Slot, baseline.scale.per_cycle));
+  const Duration length = WitnessScale::times(EdgeLines::kCycles, scale);
   const auto baseline = look.field<LocalTime>(offsetof(Slot, baseline.reading.counter));
   const auto refuse = look.field<Duration>(offsetof(Slot, era.refuse));
-  if (!look.current() || pause < 0 || WitnessScale::times(pause, per_cycle) > kLongestPause ||
-      length > 500ms || counter - baseline > kAgentGone ||
-      !span_at(counter, attachment, look, first) ||
-      !span_at(counter + length, attachment, look, last) ||
-      last.half_width() + 1ns >= std::min(terms.limit, refuse))
+  if (!look.current() || cycles_paused < 0 ||
+      WitnessScale::times(cycles_paused, scale) > kLongestPause || length > 500ms ||
+      counter - baseline > kAgentGone)
     return;
-  attachment.lines.draw(before + pause / 2, terms, version, first, last);
+  const auto first = spans_at(counter, attachment, scope(), look);
+  const auto middle = spans_at(counter + length / 2, attachment, scope(), look);
+  const auto last = spans_at(counter + length, attachment, scope(), look);
+  if (!first || !middle || !last) return;
+  // The edges of each span are straight or bend outward, so a chord holds. That of their
+  // intersection would not. So each line follows the span that is now the tighter on its side.
+  const Span end{(first->own.earliest > first->other.earliest ? last->own : last->other).earliest,
+                 (first->own.latest < first->other.latest ? last->own : last->other).latest};
+  // Near a bend the lines soon lie outside the exact span. They are then cut short, so that all
+  // handles agree to within 0.3 µs.
+  const Duration bow =
+      first->both().half_width() + end.half_width() - 2 * middle->both().half_width();
+  const bool straight = end == last->both() && bow < 20ns;
+  const Duration limit =
+      std::min(terms.limit, refuse - first->gain) - 2ns;  // for the lines' rounding
+  const SlotRead from = within_limit(first->both(), limit);
+  const SlotRead to = within_limit(end, limit);
+  if (from.refusal == Refusal::none && to.refusal == Refusal::none)
+    attachment.lines.draw(before + cycles_paused / 2, terms, version, from.span, to.span,
+                          straight ? EdgeLines::kCycles : EdgeLines::kCycles / 32);
 }
 
 // Reads the counter and the witness, and learns from the coarse wall clock that there was no
@@ -213,7 +239,8 @@ int Reader::read_both_clocks(Span& out, uint64_t& edition) {
   if (attachment == nullptr) return read_in_full(out, edition);
   const Look look(*attachment->slot);
   const auto seen = glance(*attachment, look);
-  if (!seen || !span_at(seen->counter, *attachment, look, out)) return read_in_full(out, edition);
+  if (!seen || !span_at(seen->counter, *attachment, scope(), look, out))
+    return read_in_full(out, edition);
   edition = seen->edition;
   // Not at the first read of an edition, which on a host that reads little is the only one.
   if (!seen->first) draw_lines(*attachment, look, edition);
@@ -221,7 +248,9 @@ int Reader::read_both_clocks(Span& out, uint64_t& edition) {
 }
 
 // With every check.
-Reader::Checked Reader::read_record(const Attachment& attachment, const SlotRecord& record) const {
+Reader::Checked Reader::read_record(const Attachment& attachment,
+                                    const PageView::Loaded& loaded) const {
+  const SlotRecord& record = loaded.record;
   const ClockSource& source = attachment.source;
   const Slot& slot = record.slot;
   RawReading now = source.read();
@@ -229,7 +258,7 @@ Reader::Checked Reader::read_record(const Attachment& attachment, const SlotReco
   if (source.machine().boot_hidden && attachment.page.in_memory() && !source.is_software())
     now.markers.boot = slot.baseline.reading.markers.boot;
   const Duration limit = std::min(limit_.load(std::memory_order_relaxed), slot.era.refuse);
-  SlotRead result = read_slot(slot, now, limit);
+  SlotRead result = read_slot(slot, now, limit, loaded.held);
 
   const auto sync = record.scope_key != 0 ? attachment.page.last_sync() : std::nullopt;
   const Duration step = sync ? source.wall_steps() - sync->wall_steps : 0ns;
@@ -254,7 +283,7 @@ int Reader::read_in_full(Span& out, uint64_t& edition) {
     // Before the checks, so that a suspend after them changes it.
     const Duration coarse_wall = system_clock(CLOCK_REALTIME_COARSE);
     const int64_t steps = source.is_software() ? 0 : steps_mark(coarse_wall);
-    const auto [result, now, stepped] = read_record(*attachment, loaded.record);
+    const auto [result, now, stepped] = read_record(*attachment, loaded);
     const bool on_course = slot.baseline.instant(now).has_value();
 
     // Clocks off course may mean that this process has moved to another namespace or machine.
@@ -304,16 +333,17 @@ int Reader::read_all(PerScope<spanclock_reading>& out) {
   const auto seen = glance(attachment, own);
   for (const Scope kind : kScopes) {
     if (kind == scope() || scopes->id(kind) == 0) continue;
-    const Twin<SlotRecord>& slot = attachment.page.slot(kind);
-    const Look look(slot);
-    const SlotRecord record = slot.load().value;  // `span_at` fails if `look` is of another
+    const Look look(attachment.page.slot(kind));
+    const PageView::Loaded loaded =
+        attachment.page.load(kind);  // `span_at` fails if `look` is older
+    const SlotRecord& record = loaded.record;
     if (record.scope_key != scopes->key(kind) || record.clock_key != attachment.clock_key ||
-        record.slot.era.id == 0 || !intact(record))
+        record.slot.era.id == 0 || !loaded.intact)
       continue;
     SlotRead other;
     if (!seen || record.slot.baseline.oscillator != oscillator ||
-        !span_at(seen->counter, attachment, look, other.span))
-      other = read_record(attachment, record).result;
+        !span_at(seen->counter, attachment, kind, look, other.span))
+      other = read_record(attachment, loaded).result;
     if (other.refusal != Refusal::none) continue;
     out[kind] = {
         to_c(other.span),

@@ -75,10 +75,8 @@ class Reader {
   };
 
   // An intact slot of the handle's scope, and an attachment with the clocks that it was made on.
-  struct Loaded {
+  struct Loaded : PageView::Loaded {
     Attachment* attachment = nullptr;
-    SlotRecord record;
-    uint64_t generation = 0;
   };
 
   // From the quickest way to read to the slowest. Each leaves anything unusual to the next.
@@ -93,7 +91,10 @@ class Reader {
     bool first = false;  // of that edition
   };
   [[gnu::always_inline]] std::optional<Glance> glance(Attachment& attachment, Look look) const;
-  bool span_at(LocalTime counter, const Attachment& attachment, Look look, Span& out) const;
+  static std::optional<SlotSpans> spans_at(LocalTime counter, const Attachment& attachment,
+                                           Scope scope, Look look);
+  bool span_at(LocalTime counter, const Attachment& attachment, Scope scope, Look look,
+               Span& out) const;
   void draw_lines(Attachment& attachment, Look look, uint64_t edition) const;
   bool confirm(Attachment& attachment, Look look, LocalTime counter, Duration coarse_wall) const;
   struct Checked {
@@ -101,7 +102,7 @@ class Reader {
     RawReading now;
     bool stepped = false;  // the wall clock, forward, since the last sync
   };
-  Checked read_record(const Attachment& attachment, const SlotRecord& record) const;
+  Checked read_record(const Attachment& attachment, const PageView::Loaded& loaded) const;
   int load(Loaded& out, bool attached = false);  // `attached`: just now, so don't try again
   int admit(const Loaded& loaded, bool for_good);
   bool look_is_due(Duration coarse_wall) const;

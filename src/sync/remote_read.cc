@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include "time/delay.h"
 
 namespace sc {
 namespace {
@@ -142,8 +143,8 @@ void RemoteRead::conclude(bool alone, bool patience_over) {
   }
   // Answers from different instants may cross. Each edge still holds when moved outward.
   const auto [earliest, latest] = std::minmax(span.earliest, span.latest);
-  result_ =
-      RemoteSpan{Span{earliest, latest}.padded(kReadMargin), era, alone, scope_, told_[0].scope};
+  const Span span_read = delayed({earliest, latest}, era.rates()).padded(kReadMargin);
+  result_ = RemoteSpan{span_read, era, alone, scope_, told_[0].scope};
   was_alone_ = alone;
 }
 

@@ -21,7 +21,12 @@ Record drawn_record(FuzzedDataProvider& input) {
 Bytes drawn_page(FuzzedDataProvider& input) {
   if (input.ConsumeBool()) return input.ConsumeRemainingBytes<uint8_t>();
   PageLayout page{};
-  page.first.slot.store(drawn_record<SlotRecord>(input));
+  const auto slot = drawn_record<SlotRecord>(input);
+  auto more = drawn_record<HeldRecord>(input);
+  more.slot_checksum = slot.checksum;
+  more.checksum = checksum_of(more);
+  page.second.held.cluster().store(1, more);
+  page.first.slot.store(slot);
   if (input.remaining_bytes() > 0) page.first.notes.store(drawn_record<NotesRecord>(input));
   if (input.remaining_bytes() > 0) page.second.scopes.store(drawn_record<ScopesRecord>(input));
   const auto* bytes = reinterpret_cast<const uint8_t*>(&page);
@@ -46,7 +51,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       now.counter = LocalTime{counter};
       now.witness = witness;
     }
-    const SlotRead read = read_slot(page->slot, now);
+    const SlotRead read = read_slot(page->slot, now, kLargestDuration, page->slots.cluster().held);
     check(read.refusal != Refusal::none || read.span.half_width() <= page->slot.era.refuse,
           "no read is wider than the limit");
   }

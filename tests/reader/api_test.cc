@@ -14,6 +14,7 @@ TEST_F(Api, ADeadAgentsSpanWidensUntilItIsRefused) {
   Host(page).sync(0ns, 0ns, hasty);
   const spanclk::Clock clock(page);
   clock.set_limit(1h);
+  std::this_thread::sleep_for(kDelay + 5ms);  // until then, it may narrow
   Duration last{};
   EXPECT_TRUE(eventually([&] {
     const auto span = clock.try_now();

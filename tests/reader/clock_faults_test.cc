@@ -274,16 +274,20 @@ TEST_F(ClockFaults, EveryWayOfReadingKeepsToTheCounter) {
   slot.baseline.scale.per_cycle += slot.baseline.scale.per_cycle / 50'000;
   slot.baseline.scale.error += slot.baseline.scale.per_cycle / 50'000;
   host.publish(slot);
+  const DelayedSlot written = must(read_page(page)).slots.cluster();
   const Machine machine = must(Machine::identify());
-  const auto earliest_at = [&](Duration counter) {
-    return (slot.estimate.at(LocalTime{counter}, kEra.rates()).earliest - kReadMargin)
-        .time_since_epoch();
+  const auto exactly_at = [&](Duration counter) {
+    return written.at(LocalTime{counter}).padded(kReadMargin);
   };
-  for (const Duration end = machine.counter() + 120ms; machine.counter() < end;) {
-    const Duration before = machine.counter();
-    const Duration earliest = clock.now().earliest.time_since_epoch();
-    ASSERT_LE(earliest, earliest_at(machine.counter()) + 1us);
-    ASSERT_GE(earliest, earliest_at(before) - 1us);
+  // The two spans of the slot cross at 70 ms, and one of them bends at 140.
+  for (const Duration end = machine.counter() + 160ms; machine.counter() < end;) {
+    const Span before = exactly_at(machine.counter());
+    const spanclk::Span span = clock.now();
+    const Span after = exactly_at(machine.counter());
+    ASSERT_LE(span.earliest.time_since_epoch(), after.earliest.time_since_epoch() + 500ns);
+    ASSERT_GE(span.latest.time_since_epoch(), before.latest.time_since_epoch() - 500ns);
+    ASSERT_GE(span.earliest.time_since_epoch(), before.earliest.time_since_epoch() - 1us);
+    ASSERT_LE(span.latest.time_since_epoch(), after.latest.time_since_epoch() + 1us);
   }
 }
 

@@ -55,7 +55,16 @@ class Host {
       slots[scope].estimate.span.latest += leads[scope];
       if (scope != Scope::cluster && scopes.ids[scope] == 0) slots[scope].era = {};
     }
-    page_.publish(scopes, slots);
+    publish(slots);
+  }
+  void publish(const PerScope<Slot>& slots) {
+    PerScope<DelayedSlot> delayed;
+    for (const Scope scope : kScopes) {
+      delayed[scope] = DelayedSlot::of(slots[scope], {});
+      // This time runs at the counter's rate, so a span of it is one of delayed time as well.
+      delayed[scope].slot = slots[scope];
+    }
+    page_.publish(scopes, delayed);
   }
   void move_to(const std::string& region, const std::string& site) {
     scopes.ids = {

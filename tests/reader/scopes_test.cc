@@ -89,7 +89,7 @@ TEST_F(Scopes, ThatCallLeavesOutOneThatIsRefused) {
   suspended.baseline.oscillator += 2;
   suspended.baseline.reading.markers.suspended -= 1s;
   for (const Slot& refused : {wide, suspended, Slot(sound.baseline, kEra, std::nullopt)}) {
-    host.page().publish(host.scopes, {{refused, sound, sound}});
+    host.publish(PerScope<Slot>{{refused, sound, sound}});
     for (int i = 0; i < 5; ++i) {
       const auto all = clock.read_all();
       ASSERT_EQ(all.size(), 2);

@@ -1,0 +1,138 @@
+// Delayed time against a model that knows real time, and shares no arithmetic with the product.
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+#include "time/slot.h"
+
+namespace sc {
+namespace {
+
+constexpr Era kEra{1, 100, 150, 250ms};
+constexpr int kStepsOfDelay = kDelay / 1ms;
+
+// Cluster time and a host's counter at each millisecond. Both flip between their extreme rates.
+struct World {
+  std::vector<ClusterTime> time{ClusterTime{1h}};
+  std::vector<LocalTime> counter{LocalTime{}};
+
+  explicit World(Random& random) {
+    bool fast_time = false;
+    bool fast_counter = false;
+    for (int step = 0; step < 20'000; ++step) {
+      fast_time ^= random.below(200) == 0;
+      fast_counter ^= random.below(200) == 0;
+      time.push_back(time.back() + (fast_time ? 1'000'250ns : 999'751ns));
+      counter.push_back(counter.back() + (fast_counter ? 1'000'100ns : 999'900ns));
+    }
+  }
+  ClusterTime delayed(int step) const { return time[step - kStepsOfDelay] + kDelay; }
+};
+
+// As an agent does when it is wary of its counter: as much of `news` as is no wider than `own`.
+Span slid(const Span& own, const Span& news) {
+  const Span both = intersect(own, news);
+  const Duration width = own.latest - own.earliest;
+  return intersect(news, {both.latest - width, both.earliest + width});
+}
+
+DelayedSlot next_slot(const Estimate& estimate, const DelayedSlot& last) {
+  return DelayedSlot::of({Baseline{1}, kEra, estimate}, last);
+}
+
+TEST(Delay, ReadsHoldDelayedTimeAndNeverLeapHoweverLateASlotComes) {
+  const Rates rates = kEra.rates();
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    Random random(seed);
+    const World world(random);
+    const uint64_t longest_poll = std::array{5, 100, 400}.at(seed % 3);
+    const uint64_t jitter = seed % 2 == 0 ? 1 : 300'000;
+    std::optional<Estimate> held;
+    DelayedSlot slot;
+    for (int step = kStepsOfDelay; step < 19'000;
+         step += 1 + static_cast<int>(random.below(longest_poll))) {
+      const LocalTime now = world.counter[step];
+      Span span{world.time[step] - Duration{random.below(jitter)},
+                world.time[step] + Duration{random.below(jitter)}};
+      const bool slides = random.below(4) == 0;
+      if (held)
+        span = slides ? slid(held->at(now, rates), span) : intersect(held->at(now, rates), span);
+      held = Estimate{now, span};
+      const DelayedSlot last = std::exchange(slot, next_slot(*held, slot));
+      ASSERT_EQ(slot.undelayed().estimate, held);
+      for (int later = step; later < step + 500; later += 7) {
+        const Span read = slot.at(world.counter[later]);
+        ASSERT_LE(read.earliest, world.delayed(later)) << seed;
+        ASSERT_GE(read.latest, world.delayed(later)) << seed;
+        if (!last.held) continue;
+        ASSERT_LE(read.half_width(), last.at(world.counter[later]).half_width() + 200ns) << seed;
+      }
+    }
+  }
+}
+
+// The widest that a host with perfect syncs gets, without the margin.
+Duration widest_at(Duration poll) {
+  DelayedSlot slot;
+  Duration widest{};
+  for (LocalTime now; now < LocalTime{5s}; now += poll) {
+    const ClusterTime time{now.time_since_epoch()};
+    slot = next_slot({now, {time, time}}, slot);
+    for (Duration age{}; age <= poll; age += 1ms)
+      widest = std::max(widest, slot.at(now + age).half_width());
+  }
+  return widest;
+}
+
+TEST(Delay, HalvesTheDriftOfTheDefaultPollAndNeverCostsMoreThanThat) {
+  EXPECT_LE(widest_at(200ms), 35'100ns);
+  for (Duration poll = 10ms; poll <= 1s; poll += 10ms) {
+    const Duration undelayed = poll * 350 / 1'000'000;
+    EXPECT_LE(widest_at(poll), undelayed + (poll < kDelay + 1ms ? 35us : -14us)) << poll.count();
+  }
+}
+
+TEST(Delay, AnEdgeThatTheAgentLetsGiveWayGivesWayForReaders) {
+  const Rates rates = kEra.rates();
+  for (const Duration poll : {20ms, 200ms}) {
+    // The counter slips 1.4 ms, so that spans of 1 ms each way still overlap.
+    const auto truth = [](LocalTime now) { return ClusterTime{now.time_since_epoch() + 1400us}; };
+    Estimate held{LocalTime{}, Span{}.padded(1ms)};
+    DelayedSlot slot = next_slot(held, {});
+    held = {LocalTime{poll},
+            slid(held.at(LocalTime{poll}, rates),
+                 Span{truth(LocalTime{poll}), truth(LocalTime{poll})}.padded(1ms))};
+    EXPECT_GE(next_slot(held, slot).at(held.as_of).latest, truth(held.as_of) + 800us);
+  }
+}
+
+TEST(Delay, NoReadOutlastsTheAgentsOwnSpan) {
+  const DelayedSlot slot = next_slot({}, {});
+  int answers = 0;
+  for (Duration age = 713s; age < 715s; age += 1ms) {
+    const RawReading now{LocalTime{age}, static_cast<uint64_t>(age.count())};
+    if (read_slot(slot.slot, now, kLargestDuration, slot.held).refusal != Refusal::none) continue;
+    ++answers;
+    EXPECT_LE(slot.undelayed().estimate.at(now.counter, kEra.rates()).half_width(), kEra.refuse);
+  }
+  EXPECT_GT(answers, 1000);
+}
+
+TEST(Delay, ADoubtDropsWhatReadersHadUnlessTheAgentKeepsItsSpan) {
+  const Estimate first{LocalTime{}, Span{}.padded(1ms)};
+  const LocalTime now{1s};
+  const Span aged = first.at(now, kEra.rates());
+  for (const Duration gain : {0us, 5us}) {
+    SlotChain chain;
+    chain.advance({Baseline{1}, kEra, first}, false);
+    const Span was_read = chain.slot().at(now);
+    chain.advance({Baseline{1}, kEra, Estimate{LocalTime{500ms}, Span{}.padded(1s)}}, true);
+    chain.advance({Baseline{1}, kEra, Estimate{now, aged.padded(-gain)}}, true);
+    EXPECT_EQ(chain.slot().at(now),
+              gain == 0us ? was_read : delayed(aged.padded(-gain), kEra.rates()));
+  }
+}
+
+}  // namespace
+}  // namespace sc
