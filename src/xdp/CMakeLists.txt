@@ -14,3 +14,6 @@ add_custom_command(
   DEPENDS redirect.bpf.c redirect.h)
 set_source_files_properties(port.cc PROPERTIES OBJECT_DEPENDS ${object}
                                                   COMPILE_DEFINITIONS BPF_OBJECT="${object}")
+
+# Never built: it puts the program in the compilation database, for clang-tidy.
+add_library(redirect_for_tools OBJECT EXCLUDE_FROM_ALL redirect.bpf.c)

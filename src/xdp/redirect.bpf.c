@@ -31,6 +31,7 @@ struct {
   __type(value, __u32);
 } queues SEC(".maps");
 
+// NOLINTBEGIN(clang-analyzer-security.insecureAPI.*): the kernel has no memcpy_s
 SEC("xdp")
 int spanclock(struct xdp_md* frame) {
   // NOLINTBEGIN(performance-no-int-to-ptr): the kernel turns these two fields into pointers
@@ -68,3 +69,4 @@ int spanclock(struct xdp_md* frame) {
   __builtin_memcpy(ethernet, &arrival, sizeof(arrival));
   return XDP_REDIRECT;
 }
+// NOLINTEND(clang-analyzer-security.insecureAPI.*)
