@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "scenario/nodes.h"
 #include "steering/frame.h"
@@ -110,7 +109,7 @@ class Drafter {
     table("[[link]]");
     key("between", link.between);
     key("delay_ms", draw_delays(link, dice_));
-    link.disproved = dice_.chance(0.03) && ahead("floors");
+    link.disproved = dice_.chance(0.03);
     // Beyond the jitter too, which would hide it from a round trip.
     const double declared_ms =
         link.disproved ? link.round_trip_ms * dice_.one_of({0.5, 1.0, 5.0}) + 5 : link.floor_ms;
@@ -167,12 +166,6 @@ std::string Draft::text() const { return fmt::format("{}{}", head, fmt::join(fau
 
 double Shape::era_wait() const { return 1.05 * (readable_s + to_seconds(kLongestHold)); }
 
-bool ahead(std::string_view name) {
-  const char* asked = std::getenv("SWARM_AHEAD");  // NOLINT(concurrency-mt-unsafe): nobody sets it
-  const std::string_view names = asked != nullptr ? asked : "";
-  return names == "all" || names.find(name) != std::string_view::npos;
-}
-
 // One that waits for a steerer must not spill into the calm.
 std::string fault_text(double at, double lasts, std::string_view action, const std::string& keys) {
   return fmt::format("\n[[fault]]\nat_s = {:.3f}\ndo = \"{}\"\n{}{}until_s = {:.3f}\n", at, action,
@@ -185,6 +178,11 @@ std::string jump_keys(std::string_view clock, Dice& dice) {
   const double largest_ms = dice.one_of({1.0, 3'600'000.0});
   const double by_ms = dice.either_sign(dice.magnitude(0.01, largest_ms));
   return fmt::format("clock = \"{}\"\nby_ms = {}\n", clock, by_ms);
+}
+
+std::string gross_jump_keys(Dice& dice) {
+  const double by_ms = dice.either_sign(dice.magnitude(1000, 3'600'000));
+  return fmt::format("clock = \"all\"\nby_ms = {}\n", by_ms);
 }
 
 std::string draw_delays(const Shape::Link& link, Dice& dice) {

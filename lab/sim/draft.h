@@ -65,14 +65,13 @@ Ordeal draw_faults(const Shape& shape, Dice& dice);
 // Adds one to the ordeal, and returns when it is over. Only the `last` may leave servers down.
 double draw_accident(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins, bool last);
 
-// Whether $SWARM_AHEAD asks for a draw that the product can't pass yet: by its name, or `all`.
-bool ahead(std::string_view name);
-
 // A [[fault]] table. With `lasts` below 0 it is never undone.
 std::string fault_text(double at, double lasts, std::string_view action, const std::string& keys);
 std::string aim(const std::string& target);
 // A jump of any size, from 10 us to an hour.
 std::string jump_keys(std::string_view clock, Dice& dice);
+// Of all clocks, by so much that any exchange shows it.
+std::string gross_jump_keys(Dice& dice);
 
 // A TOML list of regions. The few names recur, so that a change often moves a region's borders.
 std::string draw_regions(const Shape& shape, Dice& dice);

@@ -92,7 +92,14 @@ class Accident {
       vouch_that_no_host_survived(away + dice_.one_of({0.0, 0.1, 1.0}));
     } else if (shape_.hosts > 3) {
       const double at = dice_.between(0, away);
-      add(at, -1, "jump", aim("hosts:1") + jump_keys("all", dice_));
+      // Only a sync as narrow as its own span shows a small jump, which takes three sound
+      // neighbours.
+      const Shape::Site& site = shape_.sites.front();
+      if (site.hosts > 3 && dice_.chance(0.7)) {
+        add(at, -1, "jump", aim("hosts:1@" + site.name) + jump_keys("all", dice_));
+      } else {
+        add(at, -1, "jump", aim("hosts:1") + gross_jump_keys(dice_));
+      }
     }
     return length + 2 + shape_.short_era_wait();
   }

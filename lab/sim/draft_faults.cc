@@ -297,12 +297,9 @@ class Episode {
     const bool fresh = !ordeal_.subtle_liars.contains(site.name);
     // Where a liar is sure to be caught and started afresh, the next may be any server.
     if (fresh && alone && site.servers >= 3 && dice_.chance(0.3)) {
-      const std::string keys = aim(dice_.one_of({"anchor@", "servers:1@"}) + site.name);
-      const double by_ms = dice_.either_sign(dice_.magnitude(1000, 3'600'000));
-      add("jump",
-          fmt::format("{}clock = \"all\"\nby_ms = {}\n",
-                      site.anchored ? keys : aim("servers:1@" + site.name), by_ms),
-          false);
+      const std::string keys =
+          aim((site.anchored && dice_.chance(0.5) ? "anchor@" : "servers:1@") + site.name);
+      add("jump", keys + gross_jump_keys(dice_), false);
       return;
     }
     ordeal_.subtle_liars.insert(site.name);

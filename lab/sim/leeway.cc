@@ -163,6 +163,7 @@ void Leeway::on_node_struck(const Strike& strike, Standing& node) {
   node.seated &= !forgets;
   node.has_time &= !timeless;
   node.blank |= timeless;
+  if (timeless) node.lost_time_at = now_;
   node.lied |= is_lie(fault, scenario_->settings);
   node.restarted |= fault.action == Action::kill;
   if (timeless && fault.action == Action::jump) node.jumped += std::chrono::abs(fault.by);
@@ -307,6 +308,7 @@ Leeway::Census Leeway::count(SiteIndex site) {
     if (place.site != site) continue;
     if (place.host) census.hosts += node.tells() ? 1 : 0;
     if (!place.member && !node.in_doubt) continue;
+    ++census.servers;
     census.sound += node.tells() && !node.lied ? 1 : 0;
     census.lost |= !node.has_time;
     census.kept |= node.tells() && place.member;
@@ -335,8 +337,13 @@ void Leeway::follow_site(SiteIndex index, RunTime last_frame) {
   const Census census = count(index);
   SiteStanding& site = sites_[index];
   follow_liar(census, site);
-  const bool timeless = census.lost && !census.kept;
-  site.self_reliant &= census.kept;
+  // One server among three or more may be the liar, so the others can't go by its word alone.
+  const bool unborne = census.servers >= 3 && census.sound < 2 && census.hosts < kFewestHosts;
+  const bool timeless = census.lost && (!census.kept || unborne);
+  // A site without members has no scope of its own, and begins one anew when it gets some.
+  if (site.memberless_at == now_)
+    site.scope_residue = std::max(site.scope_residue, 2 * usual_width());
+  site.self_reliant &= census.kept && !timeless;
   if (!timeless) {
     site.residue_before.reset();
     return;
@@ -431,7 +438,8 @@ Duration Leeway::of(NodeId host, Scope scope) const {
   const Standing& node = nodes_[host];
   const SiteStanding& site = sites_[situation_.nodes[host].site];
   const bool memberless = site.informed_at <= site.memberless_at + kGrace;
-  if (node.blank || (memberless && scope != Scope::cluster)) return scenario_->settings.refuse;
+  const bool homeless = memberless || site.informed_at <= node.lost_time_at;
+  if (node.blank || (homeless && scope != Scope::cluster)) return scenario_->settings.refuse;
   const Duration residue = site.self_reliant ? shared_residue_ : residue_;
   // Between two servers that disagree, a host has only its own clock to go by.
   const RunTime informed_at =

@@ -47,6 +47,7 @@ class Leeway : public Audience {
     bool has_time = true;
     bool blank = false;  // it lost the time, and hasn't been informed since
     bool lied = false;   // ever
+    RunTime lost_time_at = -kEndOfTime;
     RunTime joined_at = -kEndOfTime;
     RunTime sound_since = -kEndOfTime;  // present, with its memory and clocks undisturbed
     RunTime informed_at{};              // when its width was last due to be the usual one
@@ -73,6 +74,7 @@ class Leeway : public Audience {
   };
   // One site's nodes at one moment.
   struct Census {
+    int64_t servers = 0;
     int64_t hosts = 0;  // that can tell the time
     int64_t sound = 0;  // servers that can, and never lied
     bool lost = false;  // a server lost its time
