@@ -9,7 +9,7 @@ import host_accidents
 import scopes
 from cluster import OUTSIDE, Node
 from director import Director
-from old_disks import HOSTS_CALL_WITHIN
+from old_disks import HOSTS_CALL_WITHIN, reboot_on, set_walls_right
 from record import MS, SECOND, real_time
 
 ENOUGH_HOSTS = 3  # to hand the time back with nobody's word
@@ -91,6 +91,27 @@ def recovery_is_hasty(director: Director) -> None:
     start = real_time()
     cluster.enter("false word", start, code=cluster.admin("recover", "--yes")[0])
     time.sleep(2)
+
+
+def first_disks_are_put_back(director: Director) -> None:
+    """Every agent is down meanwhile, but one that has just booted. Then a script runs `found`."""
+    cluster = director.cluster
+    if cluster.founders != cluster.servers:
+        return  # the founders alone would be strays
+    set_walls_right(director)
+    booted = director.pick_host()
+    with cluster.window("recover"):  # such disks have lost every change
+        for node in cluster.hosts + cluster.spares:
+            cluster.kill(node)
+        reboot_on(director, {server: director.first_disks[server] for server in cluster.servers})
+        reboot(director, [booted])
+        time.sleep(while_readable(director, director.random.uniform(1, 8)))
+        for host in cluster.hosts:
+            cluster.start(host)
+        time.sleep(HOSTS_CALL_WITHIN)
+        cluster.admin("found", timeout=1)
+    director.recover()
+    vouch_for(director, director.sound_hosts)
 
 
 def wild_host_calls_first(director: Director) -> None:
@@ -182,6 +203,23 @@ def snapshots_are_restored(director: Director) -> None:
     episodes.let_stale_servers_meet(director, restore)
 
 
+def servers_thaw(director: Director) -> None:
+    """Several of a site, on one hypervisor. Only their wall clocks keep the time."""
+    cluster, draw = director.cluster, director.random
+    site = [each for each in director.members if each.site == director.steerer.site]
+    frozen = draw.sample(site, draw.randint(1, len(site)))
+    for server in frozen:
+        cluster.pause(server)
+    length = int(while_readable(director, draw.uniform(0.2, 2)) * SECOND)
+    time.sleep(length / SECOND)
+    for server in frozen:
+        for hand in ("counter", "witness"):
+            cluster.bend(server, hand, -length)
+    for server in frozen:
+        cluster.resume(server)
+    time.sleep(1)
+
+
 def half_is_lost(director: Director) -> None:
     """The other half has a part in every majority, so `recover` costs no width."""
     cluster = director.cluster
@@ -204,9 +242,29 @@ def half_is_lost(director: Director) -> None:
         director.add(server)
 
 
+def servers_move(director: Director) -> None:
+    """Up to all but one come back at new addresses, and later at their old ones.
+
+    Some reboot on the way, but each site keeps its time.
+    """
+    cluster, draw = director.cluster, director.random
+    movers = draw.sample(director.members, draw.randrange(len(director.members)))
+    keepers = {server.site: server for server in director.members}.values()
+    for moved in True, False:
+        for server in movers:
+            cluster.kill(server)
+            if server not in keepers and draw.random() < 0.5:
+                cluster.power_off(server)
+            server.moved = moved
+        for server in movers:
+            cluster.configure(server)
+        director.settle()
+
+
 COMBINABLE = [survivor_is_cut_off, survivor_is_overlooked, recovery_is_hasty,
-              wild_host_calls_first, one_of_two_jumps,
-              steerer_runs_wild_in_the_wait, deaf_steerer_is_asked, snapshots_are_restored]
+              first_disks_are_put_back, wild_host_calls_first, one_of_two_jumps,
+              steerer_runs_wild_in_the_wait, deaf_steerer_is_asked, snapshots_are_restored,
+              servers_thaw]
 
 
 def accidents_combine(director: Director) -> None:
@@ -221,4 +279,4 @@ def accidents_combine(director: Director) -> None:
         accident(director)
 
 
-EPISODES = [*COMBINABLE, half_is_lost, accidents_combine]
+EPISODES = [*COMBINABLE, half_is_lost, servers_move, accidents_combine]

@@ -8,8 +8,8 @@ import itertools
 import math
 from collections.abc import Callable, Hashable, Iterable, Iterator
 
-from record import (COMMIT_WAIT, DOUBT, FORKED_ID, ID, MONOTONIC, MS, READ, SECOND, Entry, Record,
-                    Row)
+from record import (CLUSTER, COMMIT_WAIT, DOUBT, FORKED_ID, ID, MONOTONIC, MS, NOT_SYNCED, READ,
+                    SECOND, Entry, Record, Row)
 
 # None where the promise was kept.
 Findings = Iterator[str | None]
@@ -226,7 +226,9 @@ def stranded_refuses(record: Record) -> Findings:
     for window in record.of("stranded"):
         for host in set(window["nodes"]) & set(record.owed(window)):
             for row in during(record.reads(host), window["start"], window["end"]):
-                kept = row.error == window["error"]
+                # A running agent drops a narrower scope's span once that is past the limit.
+                kept = row.error == window["error"] or (
+                    row.error == NOT_SYNCED and record.scope != CLUSTER)
                 yield None if kept else f"at {record.when(row.start)}: {row}"
 
 

@@ -374,6 +374,7 @@ class Cluster:
         status["anchors"] = [name for site in answer.get("sites", []) for name in site["anchors"]]
         status["regions"] = {region["name"]: region["sites"]
                              for region in answer.get("settings", {}).get("regions", [])}
+        status["served"] = [scope["name"] for scope in answer.get("scopes", []) if scope["serving"]]
         self.enter("status", start, **status)
         return status
 

@@ -28,6 +28,9 @@ class Director:
                           for server, disk in self.first_disks.items()}
         self.until_settled = contextlib.ExitStack()
         self.clean_up = contextlib.ExitStack()  # runs as `settle` begins
+        # The regions that `recover` found on the disks, and until when no other can begin.
+        self.recovered_regions: set[str] = set()
+        self.regions_wait_until = 0.0
         self.sound_hosts = list(cluster.hosts)  # those that this episode has not picked
 
     @property
@@ -75,7 +78,9 @@ class Director:
         """Their names, by kind. A site with no running server has the cluster's alone."""
         if not any(server.site == host.site and server is not down for server in self.members):
             return ["cluster", None, None]
-        regions = [name for name, sites in self.status["regions"].items() if host.site in sites]
+        begun = self.recovered_regions.union(self.status["served"])
+        regions = [name for name, sites in self.status["regions"].items() if host.site in sites
+                   and (name in begun or time.monotonic() > self.regions_wait_until)]
         return ["cluster", regions[0] if regions else None, host.site]
 
     def read_in(self, host: Node, scope: int, name: str) -> Row | None:
@@ -209,6 +214,9 @@ class Director:
     def recover(self) -> None:
         with self.cluster.window("recover"):
             self.wait_for(lambda: self.cluster.admin("recover", "--yes")[0] == 0, "the recovery")
+        # Another region may have had a time in the frames that are lost, and a reader still.
+        self.recovered_regions = set(self.cluster.status()["regions"])
+        self.regions_wait_until = time.monotonic() + 1.1 * self.plan.seconds_to_refuse
 
     def toggle_spare(self, timeout: float) -> None:
         spare = self.random.choice(self.cluster.spares)

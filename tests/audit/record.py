@@ -16,7 +16,7 @@ ROW = struct.Struct("6q6Q")
 READ, MONOTONIC, COMMIT_WAIT, REMOTE, DOUBT, ID, FORKED_ID = range(7)
 CLUSTER, REGION, SITE = range(3)
 SCOPES = {CLUSTER: "cluster", REGION: "region", SITE: "site"}
-TOO_WIDE = 2
+NOT_SYNCED, TOO_WIDE = 1, 2
 
 
 def real_time() -> int:

@@ -53,4 +53,22 @@ def site_is_cut_off(director: Director) -> None:
         director.sleep(0, 1)
 
 
-EPISODES = [regions_change, region_returns, site_is_cut_off]
+def site_is_rebuilt(director: Director) -> None:
+    """All its servers are removed, and come back blank. A host of it hears nothing of that."""
+    cluster = director.cluster
+    host = director.pick_host()
+    site = [server for server in director.members if server.site == host.site]
+    if len(director.members) - len(site) < 2:
+        return
+    director.take_away(host)
+    for server in site:
+        cluster.change("remove", server, 20)
+        cluster.power_off(server)
+        cluster.replace_disk(server, None)
+    director.sleep(0, 2)
+    for server in site:
+        director.add(server)
+    time.sleep(1)
+
+
+EPISODES = [regions_change, region_returns, site_is_cut_off, site_is_rebuilt]
