@@ -21,8 +21,8 @@ struct World {
     bool fast_time = false;
     bool fast_counter = false;
     for (int step = 0; step < 20'000; ++step) {
-      fast_time ^= random.below(200) == 0;
-      fast_counter ^= random.below(200) == 0;
+      if (random.below(200) == 0) fast_time = !fast_time;
+      if (random.below(200) == 0) fast_counter = !fast_counter;
       time.push_back(time.back() + (fast_time ? 1'000'250ns : 999'751ns));
       counter.push_back(counter.back() + (fast_counter ? 1'000'100ns : 999'900ns));
     }

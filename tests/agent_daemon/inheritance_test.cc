@@ -1,0 +1,55 @@
+#include "agent_daemon/inheritance.h"
+
+#include <gmock/gmock.h>
+
+#include "wire/codec.h"
+
+namespace sc {
+namespace {
+
+constexpr Era kEra{1, 100, 150, 250ms};
+constexpr ClusterId kCluster = 7;
+constexpr SiteId kSite = 9;
+const Estimate kEstimate{LocalTime{1s}, Span{}.padded(1ms)};
+
+TEST(Inheritance, APageOfFormat1GivesItsSpanItsMemoryAndItsServers) {
+  const Address server = Address::v4(0x7f000002, 7340);
+  PageContents left{.slot = {Baseline{3}, kEra, kEstimate}, .memory = {5}};
+  left.slots.cluster() = {left.slot};
+  // The version, the cluster, a report, and twelve sources of 52 bytes.
+  Encoder{left.notes}(uint8_t{1}, kCluster, std::array<uint8_t, 202>{}, ServerId{4}, server,
+                      std::array<uint8_t, 26 + 11 * 52>{});
+
+  EXPECT_FALSE(inherit(left, kCluster + 1, kSite));
+  const Inheritance got = inherit(left, kCluster, kSite).value_or(Inheritance{});
+  EXPECT_THAT(got.servers, testing::ElementsAre(server));
+  EXPECT_EQ(got.published.memory.heard.changes, 5);
+  EXPECT_EQ(got.published.times.cluster().id, 0);
+
+  // Other hosts may still read undelayed time, so what this one publishes must cover that too.
+  const auto first =
+      DelayedSlot::of({Baseline{3}, kEra, got.published.times.cluster().estimate}, {});
+  for (LocalTime now = kEstimate.as_of; now < LocalTime{2s}; now += 10ms) {
+    const Span undelayed = kEstimate.at(now, kEra.rates());
+    EXPECT_EQ(intersect(first.at(now).padded(10ns), undelayed), undelayed);
+  }
+}
+
+TEST(Inheritance, OnlyTheClustersTimeComesFromAnotherSitesPage) {
+  const DelayedSlot slot = DelayedSlot::of({Baseline{3}, kEra, kEstimate}, {});
+  const PageContents left{.slot = slot.slot,
+                          .notes = encode(AgentNotes{.cluster = kCluster}),
+                          .scopes = {kCluster, {{kClusterScope, 8, kSite}}},
+                          .slots = {{slot, slot, slot}}};
+  const auto times_in = [&](SiteId site) {
+    return inherit(left, kCluster, site).value_or(Inheritance{}).published.times.all;
+  };
+  EXPECT_THAT(times_in(kSite),
+              testing::ElementsAre(HeldTime{kClusterScope, kEstimate}, HeldTime{8, kEstimate},
+                                   HeldTime{kSite, kEstimate}));
+  EXPECT_THAT(times_in(kSite + 1),
+              testing::ElementsAre(HeldTime{0, kEstimate}, HeldTime{}, HeldTime{}));
+}
+
+}  // namespace
+}  // namespace sc
