@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "base/contains.h"
 #include "base/planted.h"
@@ -66,23 +67,15 @@ std::optional<Estimate> Peers::borne_out(SiteId site, Scope scope, size_t needed
   return sc::borne_out(witnesses, needed, now, rates);
 }
 
-std::optional<Estimate> Peers::outer_edges(Scope scope, Duration widest, LocalTime now,
+std::optional<Estimate> Peers::outer_edges(Duration widest, LocalTime now,
                                            const Rates& rates) const {
   std::optional<Estimate> all;
   for (const Peer& peer : peers_) {
-    const auto& time = peer.times[scope];
+    const auto& time = peer.times.cluster();
     if (time && is_current(peer, now) && time->at(now, rates).half_width() <= widest)
       all = outvoted(std::array{all.value_or(*time), *time}, now, rates);
   }
   return all;
-}
-
-bool Peers::any_contradicts(Scope scope, const Estimate& estimate, const Rates& rates) const {
-  return std::ranges::any_of(peers_, [&](const Peer& peer) {
-    const auto& time = peer.times[scope];
-    return time && is_current(peer, estimate.as_of) &&
-           narrowed(*time, estimate, rates).span.crossed();
-  });
 }
 
 size_t Peers::witnesses(SiteId site, LocalTime since) const {
@@ -93,17 +86,21 @@ size_t Peers::witnesses(SiteId site, LocalTime since) const {
 
 // One wrong clock disagrees with every other, and a right one only with the wrong ones. Far peers
 // can't see a small error, so two of its own site are enough whatever the rest say.
-bool Peers::outvote(SiteId home, LocalTime now) const {
+bool Peers::outvote(SiteId home, const Topology& topology, LocalTime now) const {
   size_t heard = 1;
-  size_t against = 0;
-  size_t against_at_home = 0;
+  std::map<SiteId, size_t> dissenters;
   for (const Peer& peer : peers_) {
     if (!is_current(peer, now)) continue;
     ++heard;
-    against += peer.disputed || peer.crosses ? 1 : 0;
-    against_at_home += (peer.disputed || peer.crosses) && peer.site == home ? 1 : 0;
+    if (peer.disputed || peer.crosses) ++dissenters[peer.site];
   }
-  return against_at_home >= 2 || 2 * against > heard;
+  size_t against = 0;
+  for (const auto& [site, count] : dissenters) {
+    if (count < topology.witnesses_needed(site)) continue;  // it may be that site's liar
+    if (site == home) return true;
+    against += count;
+  }
+  return 2 * against > heard;
 }
 
 std::vector<Link> Peers::links(const std::vector<ServerId>& anchors, const Frame& frame) const {

@@ -10,6 +10,7 @@
 
 #include "cluster/status.h"
 #include "steering/frame.h"
+#include "steering/topology.h"
 
 namespace sc {
 
@@ -36,14 +37,12 @@ class Peers {
   // The edges that `needed` of a site's peers allow.
   std::optional<Estimate> borne_out(SiteId site, Scope scope, size_t needed, LocalTime now,
                                     const Rates& rates) const;
-  // Contains the time of each peer that has one within that half-width.
-  std::optional<Estimate> outer_edges(Scope scope, Duration widest, LocalTime now,
-                                      const Rates& rates) const;
-  bool any_contradicts(Scope scope, const Estimate& estimate, const Rates& rates) const;
+  // Contains the cluster's time by each peer that has it within that half-width.
+  std::optional<Estimate> outer_edges(Duration widest, LocalTime now, const Rates& rates) const;
   // How many of a site's peers gave the cluster's time since an instant.
   size_t witnesses(SiteId site, LocalTime since) const;
   // Whether two of this server's own site disagree with it, or most of all that it hears.
-  bool outvote(SiteId home, LocalTime now) const;
+  bool outvote(SiteId home, const Topology& topology, LocalTime now) const;
   // Those that the steerer can use: to the other anchors, and to the oscillators of the frame.
   std::vector<Link> links(const std::vector<ServerId>& anchors, const Frame& frame) const;
   // The link to a server's present oscillator, or null.

@@ -17,7 +17,7 @@ constexpr Duration kHandbackFrom = 150ms;
 constexpr Duration kSearchFor = 5s;
 // Wider than its site's pins by this much, a new oscillator's span is worth a search.
 constexpr Duration kNeedlessWidth = 500us;
-// A server that lacks time settles for one witness once it has looked this long for a second, among
+// A server with no time settles for one witness once it has looked this long for a second, among
 // servers and hosts. If no second clock has the time, nothing could ever outvote the first.
 constexpr Duration kLoneWitnessAfter = 2s;
 constexpr Duration kShakenFor = 3s;
@@ -50,7 +50,6 @@ Bytes Timekeeper::save() const {
 void Timekeeper::forget(Scope scope, ScopeId id) {
   times_[scope] = {id, rates_};
   peers_.forget_times(scope);
-  offered_[scope] = {};
 }
 
 void Timekeeper::forget_all() {
@@ -75,7 +74,7 @@ void Timekeeper::begin_oscillator(bool shaken) {
   wall_step_ = {};
   wall_step_.observe(ticks(), now_.wall_steps);
   peers_ = {};
-  offered_ = {};
+  last_offer_ = ticks() - 2 * kLately;
   polls_.forget_sent();
   handbacks_ = {};
   probed_until_ = LocalTime::min();
@@ -221,7 +220,7 @@ void Timekeeper::on_message(ServerId from, const PollReply& reply, LocalTime rec
     peer.crosses |= own && intersect(own->span, news.span).crossed();
     learn_from(site, given);
   }
-  if (peers_.outvote(site_, ticks()))
+  if (peers_.outvote(site_, topology_, ticks()))
     start_afresh("other servers prove that these clocks jumped or ran wild", out);
 }
 
@@ -235,29 +234,22 @@ Duration Timekeeper::floor_to(SiteId site, const Link& exchange, Mail& out) {
   return 0ns;
 }
 
-// The one exception to outvoting, for a server that has searched in vain. With no time, it takes
-// the outer edges of all who have one, even if that is one server. With too wide a time, it lets
-// its site's only other clock narrow that.
-std::optional<Estimate> Timekeeper::last_resort(Scope scope, bool site_agrees) {
-  std::optional<Estimate> offer;
-  if (!readable(scope)) {
-    offer = peers_.outer_edges(scope, era_.refuse, ticks(), rates_);
-  } else if (!site_agrees && lacks_time(scope)) {
-    offer = peers_.borne_out(site_, scope, 1, ticks(), rates_);
-    if (offer && peers_.any_contradicts(scope, *offer, rates_)) offer.reset();
-  }
-  auto& [since, last] = offered_[scope];
-  if (!offer) return std::nullopt;
-  if (ticks() - std::exchange(last, ticks()) > kLately) since = ticks();
-  return ticks() - since >= kLoneWitnessAfter ? offer : std::nullopt;
+// The one exception to outvoting. A server that has searched in vain for the cluster's time takes
+// the outer edges of all who have it, even if that is one server. Other scopes restart from the
+// cluster's.
+std::optional<Estimate> Timekeeper::last_resort() {
+  const auto offer = peers_.outer_edges(era_.refuse, ticks(), rates_);
+  if (!offer || readable(Scope::cluster)) return std::nullopt;
+  if (ticks() - std::exchange(last_offer_, ticks()) > kLately) offered_since_ = ticks();
+  return ticks() - offered_since_ >= kLoneWitnessAfter ? offer : std::nullopt;
 }
 
 void Timekeeper::learn_from(SiteId site, const PeerAnswer& given) {
   OwnTime& time = times_[given.scope];
   auto agreed =
       peers_.borne_out(site, given.scope, topology_.witnesses_needed(site), ticks(), rates_);
-  if (!agreed || agreed->span.half_width() > era_.refuse) {
-    if (const auto lone = last_resort(given.scope, site != site_ || agreed)) agreed = lone;
+  if (given.scope == Scope::cluster && (!agreed || agreed->span.half_width() > era_.refuse)) {
+    if (const auto lone = last_resort()) agreed = lone;
   }
   if (!agreed || agreed->span.crossed()) return;
   if (site == site_) {

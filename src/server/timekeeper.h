@@ -18,7 +18,6 @@
 #include "server/peers.h"
 #include "server/polls.h"
 #include "sync/wall_step.h"
-#include "time/oscillator.h"
 #include "wire/datagram.h"
 
 namespace sc {
@@ -53,12 +52,6 @@ class Timekeeper {
   OscillatorId oscillator() const { return oscillator_; }
 
  private:
-  // An unbroken stretch in which only a last resort was to be had.
-  struct Offered {
-    LocalTime since;
-    LocalTime last{-kLargestTicks};
-  };
-
   LocalTime ticks() const { return now_.instant.ticks; }
   const Settings& settings() const { return roster_->settings; }
   const std::vector<ServerId>& anchors() const;
@@ -69,7 +62,7 @@ class Timekeeper {
   void start_afresh(std::string_view why, Mail& out);
   bool lost_time(const Span& elsewhere, LocalTime at, Mail& out);
   Duration floor_to(SiteId site, const Link& exchange, Mail& out);
-  std::optional<Estimate> last_resort(Scope scope, bool site_agrees);
+  std::optional<Estimate> last_resort();
   void learn_from(SiteId site, const PeerAnswer& given);
   void take_handbacks();
   std::optional<Span> readable(Scope scope) const;
@@ -97,7 +90,8 @@ class Timekeeper {
   bool parted_ = false;  // and the span has been unhealthily wide ever since
   WallStep wall_step_;
   Peers peers_;
-  PerScope<Offered> offered_;
+  LocalTime offered_since_;  // these two bound a stretch in which only a last resort was to be had
+  LocalTime last_offer_;
   Polls polls_;
   Handbacks handbacks_;
 

@@ -26,6 +26,7 @@ class Witnesses : public testing::Test {
   Rates rates{0, 0};
   LocalTime now{1s};
   Peers peers;
+  Topology topology;  // in which no site has a single member
 };
 
 TEST_F(Witnesses, EachEdgeNeedsTwo) {
@@ -56,21 +57,23 @@ TEST_F(Witnesses, TwoOfItsOwnSiteOutvoteThisServerAndOneInEachDoesNot) {
   for (ServerId server = 1; server <= 9; ++server) hear(server, 1 + server % 3);
   for (ServerId server = 1; server <= 3; ++server)
     EXPECT_TRUE(hear(server, 1 + server % 3, 50us).disputed);
-  EXPECT_FALSE(peers.outvote(kHere, now));
+  EXPECT_FALSE(peers.outvote(kHere, topology, now));
   hear(4, 2, 50us);
   hear(7, 2, 50us);
-  EXPECT_FALSE(peers.outvote(kHere, now)) << "a whole other site can't";
+  EXPECT_FALSE(peers.outvote(kHere, topology, now)) << "a whole other site can't";
   hear(6, kHere, 50us);
-  EXPECT_TRUE(peers.outvote(kHere, now));
+  EXPECT_TRUE(peers.outvote(kHere, topology, now));
 }
 
 TEST_F(Witnesses, LoneServersOfTwoSitesOutvoteAThird) {
-  hear(1, 2);
-  hear(2, 3);
-  hear(1, 2, 1s);
-  EXPECT_FALSE(peers.outvote(kHere, now));
-  hear(2, 3, 1s);
-  EXPECT_TRUE(peers.outvote(kHere, now));
+  topology = Topology({.members = {{"1", "b"}, {"2", "c"}}});
+  hear(1, id_of("b"));
+  hear(2, id_of("c"));
+  hear(1, id_of("b"), 1s);
+  EXPECT_FALSE(peers.outvote(kHere, topology, now));
+  hear(2, id_of("c"), 1s);
+  EXPECT_TRUE(peers.outvote(kHere, topology, now));
+  EXPECT_FALSE(peers.outvote(kHere, {}, now)) << "each may be the liar of a larger site";
 }
 
 TEST_F(Witnesses, ALinkLastsAsLongAsItsOscillatorHasARow) {
