@@ -76,7 +76,9 @@ History Eras::history(const Frame& last, const std::vector<ProbeReply>& replies,
   const Duration hold = hold_for(era, quorum.roster()->settings);
   if (era != last.era) return with_lost_frames({era}, replies, false, hold);
   if (!quorum.payload_incomplete() || planted("lost-frames-ignored")) return {last};
-  return with_lost_frames(last, replies, !quorum.durable_payload_lost(), hold);
+  // A host may hand back an older span than the one that shows the disks to be old.
+  const bool disks_old = quorum.watch().value_or(Watch{}).basis > last.saved_horizon;
+  return with_lost_frames(last, replies, !quorum.durable_payload_lost() && !disks_old, hold);
 }
 
 std::optional<History> Eras::begin(const History& old, const Quorum& quorum) const {

@@ -17,6 +17,9 @@ constexpr Duration kHandbackFrom = 150ms;
 constexpr Duration kSearchFor = 5s;
 // Wider than its site's pins by this much, a new oscillator's span is worth a search.
 constexpr Duration kNeedlessWidth = 500us;
+// So is one of twice their width, for as long as one vote of the hosts takes. Later their spans
+// derive from the site's present servers, and could only bring a liar's time back.
+constexpr Duration kFirstVoteBy = 1500ms;
 // A server with no time settles for one witness once it has looked this long for a second, among
 // servers and hosts. If no second clock has the time, nothing could ever outvote the first.
 constexpr Duration kLoneWitnessAfter = 2s;
@@ -327,8 +330,10 @@ bool Timekeeper::lacks_time(Scope scope) const {
   if (scope != Scope::cluster && id == 0) return false;
   const auto span = readable(scope);
   if (!span || parted_) return true;
-  return ticks() - began_ < kSearchFor &&
-         span->half_width() > frame_.reserve(scope, id, site_) + kNeedlessWidth;
+  const Duration usual = frame_.reserve(scope, id, site_);
+  const Duration excess = span->half_width() - usual;
+  const Duration age = ticks() - began_;
+  return (age < kSearchFor && excess > kNeedlessWidth) || (age < kFirstVoteBy && excess > usual);
 }
 
 bool Timekeeper::wants_handback() const {
