@@ -308,7 +308,6 @@ Leeway::Census Leeway::count(SiteIndex site) {
     if (place.site != site) continue;
     if (place.host) census.hosts += node.tells() ? 1 : 0;
     if (!place.member && !node.in_doubt) continue;
-    ++census.servers;
     census.sound += node.tells() && !node.lied ? 1 : 0;
     census.lost |= !node.has_time;
     census.kept |= node.tells() && place.member;
@@ -337,8 +336,8 @@ void Leeway::follow_site(SiteIndex index, RunTime last_frame) {
   const Census census = count(index);
   SiteStanding& site = sites_[index];
   follow_liar(census, site);
-  // One server among three or more may be the liar, so the others can't go by its word alone.
-  const bool unborne = census.servers >= 3 && census.sound < 2 && census.hosts < kFewestHosts;
+  // A lone survivor may be the liar, so its peers can't go by its word alone.
+  const bool unborne = census.sound < 2 && census.hosts < kFewestHosts;
   const bool timeless = census.lost && (!census.kept || unborne);
   // A site without members has no scope of its own, and begins one anew when it gets some.
   if (site.memberless_at == now_)

@@ -74,7 +74,6 @@ class Leeway : public Audience {
   };
   // One site's nodes at one moment.
   struct Census {
-    int64_t servers = 0;
     int64_t hosts = 0;  // that can tell the time
     int64_t sound = 0;  // servers that can, and never lied
     bool lost = false;  // a server lost its time
