@@ -17,6 +17,7 @@ constexpr Duration kFirstRetry = 15ms;  // while a host has no span and nobody r
 constexpr Duration kLongestRetry = 600ms;
 constexpr Duration kSeedsRetry = 100ms;  // while seeds outside the roster have yet to answer
 constexpr Duration kSearchPeriod = 210ms;
+constexpr uint32_t kRoundsAfterAStep = 3;
 constexpr uint32_t kRoundsUntilLost = 8;
 // A host with no readable span remembers strays this long after the last server that was none.
 constexpr Duration kColdMemory = 5s;
@@ -56,6 +57,10 @@ class Agent::Parts {
   Duration period();
   Duration half_width(Scope scope = Scope::cluster) const;
   Duration excess() const;
+  // What the counter may have lost in a freeze since the last sync, going by the wall clock.
+  Duration lost_time() const {
+    return std::clamp<Duration>(wall_steps_ - synced_steps_.value_or(wall_steps_), 0ns, 365 * 24h);
+  }
   Duration drift() const { return keeper_.rates().cluster_per_tick.most(poll()) - poll() + 1ns; }
   bool jittery() const {
     return keeper_.calm() && usual_lateness(finder_.active()) > kJitteryDrifts * drift();
@@ -87,6 +92,9 @@ class Agent::Parts {
   Budget budget_;
   AgentCounts counts_;
   std::optional<HostCard> card_;
+  Duration wall_steps_{};
+  Duration round_steps_{};                // as the round began
+  std::optional<Duration> synced_steps_;  // as the last round that gave time began
   Outage outage_;
   LocalTime outage_heard_;
   Instant now_;      // of the last event
@@ -148,6 +156,9 @@ Duration Agent::Parts::period() {
   // The span widens until a search has ended, so a slow poll must not draw that out.
   if (searching() && state_ != AgentState::unmasked)
     return std::min(steady_period(), kSearchPeriod);
+  // Servers whose wall clocks stepped too are silent for a moment, and readers soon cover the step.
+  if (lost_time() > 0ns && pool.dry_rounds() > 0 && pool.dry_rounds() <= kRoundsAfterAStep)
+    return steady_period() / 2;
   if (!cold && mute == 0) return steady_period();
   if (cold) in_phase_ = false;
   Duration wait = cold ? std::max(kFirstRetry, 2 * pool.timeout()) : poll();
@@ -175,6 +186,7 @@ void Agent::Parts::start_round(Outbox& out) {
   // Hosts that were frozen together would otherwise stay in step.
   if (now_.ticks - next_round_ > poll()) in_phase_ = false;
   ++counts_.rounds;
+  round_steps_ = wall_steps_;
   tally_ = Tally::too_few;
   settled_ = single_ = false;
   keeper_.begin_round();
@@ -227,19 +239,23 @@ void Agent::Parts::ask(Source& source, Listing listing, Outbox& out) {
 void Agent::Parts::send(const Inquiry& inquiry, Source* source, Outbox& out) {
   HostRequest request = finder_.request(inquiry);
   request.host = host_;
+  // Servers that were frozen with this host must not take up a time that it has lost.
+  const auto span_at = [this](const Estimate& held, LocalTime ticks) {
+    return aged(held.span, ticks - held.as_of, ticks - held.as_of + lost_time(), keeper_.rates());
+  };
   const auto times = keeper_.times(finder_.home().awaiting(inquiry.nonce) != nullptr);
   for (const Scope scope : kScopes) {
     const auto& [id, held] = times[scope];
     if (!held) continue;
     request.era = keeper_.era();
     request.times[scope] = {scope == Scope::cluster ? kClusterScope : id,
-                            held->at(now_.ticks, keeper_.rates()), held->basis};
+                            span_at(*held, now_.ticks), held->basis};
     if (source == nullptr) continue;
     request.echo_replied = source->replied;
-    request.times[scope].echo_latest = held->at(source->heard, keeper_.rates()).latest;
+    request.times[scope].echo_latest = span_at(*held, source->heard).latest;
   }
   if (const auto& own = keeper_.held(); own && own != times.cluster().estimate)
-    request.present = {own->at(now_.ticks, keeper_.rates()), own->basis};
+    request.present = {span_at(*own, now_.ticks), own->basis};
   if (card_ && source != nullptr &&
       (!source->carded || now_.ticks - *source->carded >= kCardPeriod)) {
     source->carded = now_.ticks;
@@ -342,6 +358,7 @@ void Agent::Parts::mark(AgentState state) {
     forget_earlier_rounds();
   } else {
     counts_.syncs += settled_ ? 0 : 1;
+    synced_steps_ = round_steps_;
   }
   const bool retrying = !in_phase_ || finder_.active().mute_rounds() > 0;
   const bool paced = finder_.active().pace() > 0ns || next_round_ - now_.ticks > 2 * poll();
@@ -485,6 +502,11 @@ void Agent::set_card(HostCard card) {
   if (parts_->card_ == card) return;
   parts_->card_ = std::move(card);
   for (Source& source : parts_->finder_.active().sources()) source.carded.reset();
+}
+
+void Agent::set_wall_steps(Duration steps) {
+  parts_->wall_steps_ = steps;
+  if (!parts_->synced_steps_) parts_->synced_steps_ = steps;
 }
 
 void Agent::stir(uint64_t entropy) { parts_->random_ = Random{parts_->random_() ^ entropy}; }

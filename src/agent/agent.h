@@ -63,6 +63,8 @@ class Agent {
   // Fresh randomness for nonces. Give it before each event, since this memory may be a snapshot
   // that has run before.
   void stir(uint64_t entropy);
+  // The sum of the wall clock's steps against the counter so far. Give it before each event.
+  void set_wall_steps(Duration steps);
 
   void on_packet(const Incoming& packet, const Instant& now, Outbox& out);
   // Of use only before the reply's `on_packet`.

@@ -420,6 +420,29 @@ TEST(Safety, ANewOscillatorDropsTheSpanAndSyncsAtOnce) {
   EXPECT_TRUE(healthy(site.run(1s)));
 }
 
+TEST(Safety, AHandbackCoversAStepOfTheWallClockUntilTheNextSync) {
+  Site site(3, 1);
+  FakeHost& host = site.hosts[0];
+  for (FakeServer& server : site.servers) {
+    server.has_time = false;
+    server.wants_handback = true;
+  }
+  const auto handed = [&] {
+    site.run(1s);
+    const Handback* last = nullptr;
+    for (const FakeServer& server : site.servers) {
+      if (server.handbacks.empty()) continue;
+      if (last == nullptr || server.handbacks.back().received.ticks > last->received.ticks)
+        last = &server.handbacks.back();
+    }
+    return last != nullptr ? last->times.cluster().span.half_width() : 0ns;
+  };
+  host.agent.set_wall_steps(2s);
+  EXPECT_NEAR(handed() / 1.0ms, 1000, 2);
+  for (FakeServer& server : site.servers) server.has_time = true;
+  EXPECT_LT(handed(), kHealthyWidth);
+}
+
 TEST(Safety, APartingCarriesTheSpanOverWhicheverClockJumped) {
   Site site(3, 1);
   site.loss = 1;
