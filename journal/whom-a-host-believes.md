@@ -39,9 +39,17 @@ in 20 s. But a server that misses the span of a sound host is the one liar, so t
 The host used to notice only if the edges crossed, which wide servers hide. Refusing each exchange that beats the floor isn't enough
 either: a slower one passes, and is as wrong. So one such exchange turns all floors off for ten minutes, and the host keeps its time.
 We first reported a doubtful window if any floor had been used, and sound hosts did so in one swarm seed of 250 with wrong floors. It must be the same floor.
+A host whose own clock ran slow then lost a true floor for those ten minutes, so one that has held for 25 exchanges is set aside for 2 s at first.
 
 ## Handing the time back
 
 After every server had rebooted, a far site came back 7 ms too wide in four seeds of eight. Hosts had backed off, asked two servers a round, and
 needed a second visit for the echo. So one anchor of each site got its votes, and the first frame was made without the others. Keeping the old span
 for longer didn't cure it. A host now answers a rebooted server at once, and asks the other anchors with it: twelve seeds of twelve.
+
+## Hosts that were frozen with their servers
+
+The audit froze three servers and two of four hosts for 2 s, and then set their wall clocks right. The servers dropped their time, and took the
+frozen hosts' back. We first raised the upper edge of a handback by the step. The servers then had a span 2 s wide, the frozen hosts counted
+that as a sync, and handed back their narrow wrong spans after all. Now an answer that wide leaves the step in the host's span, and after a step past
+the refusal limit a host hands back nothing. No read was out of order in four runs, but the two sound hosts alone did not bring the time back.

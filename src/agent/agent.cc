@@ -17,7 +17,7 @@ constexpr Duration kFirstRetry = 15ms;  // while a host has no span and nobody r
 constexpr Duration kLongestRetry = 600ms;
 constexpr Duration kSeedsRetry = 100ms;  // while seeds outside the roster have yet to answer
 constexpr Duration kSearchPeriod = 210ms;
-constexpr uint32_t kRoundsAfterAStep = 3;
+constexpr uint32_t kRoundsAfterAStep = 6;
 constexpr uint32_t kRoundsUntilLost = 8;
 // A host with no readable span remembers strays this long after the last server that was none.
 constexpr Duration kColdMemory = 5s;
@@ -158,7 +158,7 @@ Duration Agent::Parts::period() {
     return std::min(steady_period(), kSearchPeriod);
   // Servers whose wall clocks stepped too are silent for a moment, and readers soon cover the step.
   if (lost_time() > 0ns && pool.dry_rounds() > 0 && pool.dry_rounds() <= kRoundsAfterAStep)
-    return steady_period() / 2;
+    return steady_period() / 4;
   if (!cold && mute == 0) return steady_period();
   if (cold) in_phase_ = false;
   Duration wait = cold ? std::max(kFirstRetry, 2 * pool.timeout()) : poll();
@@ -239,14 +239,15 @@ void Agent::Parts::ask(Source& source, Listing listing, Outbox& out) {
 void Agent::Parts::send(const Inquiry& inquiry, Source* source, Outbox& out) {
   HostRequest request = finder_.request(inquiry);
   request.host = host_;
-  // Servers that were frozen with this host must not take up a time that it has lost.
+  // Servers that were frozen with this host must not take up a time that it has lost. After a long
+  // step it leaves the vote to the hosts that know better.
   const auto span_at = [this](const Estimate& held, LocalTime ticks) {
     return aged(held.span, ticks - held.as_of, ticks - held.as_of + lost_time(), keeper_.rates());
   };
   const auto times = keeper_.times(finder_.home().awaiting(inquiry.nonce) != nullptr);
   for (const Scope scope : kScopes) {
     const auto& [id, held] = times[scope];
-    if (!held) continue;
+    if (!held || lost_time() > keeper_.era().refuse) continue;
     request.era = keeper_.era();
     request.times[scope] = {scope == Scope::cluster ? kClusterScope : id,
                             span_at(*held, now_.ticks), held->basis};
@@ -319,6 +320,11 @@ void Agent::Parts::count_answers(Source& newest, const HostReply& reply) {
     newest.fresh = false;
     newest.samples.reset();
     return;
+  }
+  // An answer this wide can't tell whether a step of the wall clock meant anything.
+  if (lost_time() > 0ns && newest.half_width > half_width() + kPromisedHalfWidth) {
+    keeper_.cover(lost_time());
+    synced_steps_ = round_steps_ = wall_steps_;
   }
   if (!keeper_.held() && deadline_ != kNever) burst_ = kColdBurst;
   tally_ = keeper_.tally(pool.sources(), counts_);

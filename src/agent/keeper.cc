@@ -177,6 +177,15 @@ void Keeper::change_oscillator(const Parting* parting) {
   }
 }
 
+void Keeper::cover(Duration lost) {
+  for (Kept& kept : scopes_.all) {
+    for (auto* time : {&kept.held, &kept.before_outage}) {
+      if (*time) (*time)->span = aged((*time)->span, 0ns, lost, rates_);
+    }
+  }
+  forget_edges();
+}
+
 void Keeper::distrust_counter(Duration by, AgentCounts& counts) {
   if (!held()) return;
   begin_round();

@@ -52,6 +52,8 @@ class Keeper {
   void expire(LocalTime now);
   // The counter was replaced. The spans go with it, unless `parting` bridges the two.
   void change_oscillator(const Parting* parting);
+  // The counter may have lost so much.
+  void cover(Duration lost);
   // The counter ran backward, which the next answers can only confirm.
   void distrust_counter(Duration by, AgentCounts& counts);
   // A round trip was too short for its floor. If the spans rest on that, they are in doubt.

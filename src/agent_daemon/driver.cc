@@ -138,6 +138,7 @@ Duration AgentDriver::until_timer() const {
 Instant AgentDriver::read_clock() {
   const Clock::Reading reading = clock_.read();
   agent_.stir(random_u64());
+  agent_.set_wall_steps(clock_.wall_steps());
   if (reading.parting) agent_.on_parting(*reading.parting);
   return reading.instant;
 }

@@ -11,7 +11,10 @@ constexpr uint32_t kTries = 3;
 constexpr Duration kBetweenTries = 60ms;
 constexpr Duration kBetweenLaterInquiries = 5s;
 constexpr Duration kAfterAnAnswer = 1min;  // from all of them
-constexpr Duration kFloorDoubted = 10min;
+// A floor that has held for so many exchanges may have been beaten by a slow spell of the host's
+// own clocks. It is then set aside only briefly, and for longer each time.
+constexpr uint32_t kExchangesToUphold = 25;
+constexpr Duration kLongestFloorDoubt = 10min;
 
 // A clock that went back must not put anything off.
 bool passed(Duration length, LocalTime since, LocalTime now) {
@@ -117,16 +120,23 @@ void Trust::ask_seeds_again() {
 }
 
 bool Trust::disproves(Duration floor, Duration round_trip, LocalTime now) {
-  if (floor == 0ns || era_.rates().real_per_tick.most(round_trip) + kReadMargin >= 2 * floor)
+  if (floor == 0ns) return false;
+  if (era_.rates().real_per_tick.most(round_trip) + kReadMargin >= 2 * floor) {
+    upheld_ = std::min(upheld_ + 1, kExchangesToUphold);
     return false;
+  }
   const bool first = this->floor(floor, now) > 0ns;
   floor_disproved_ = now;
-  revision_ += first ? 1 : 0;
-  return first;
+  if (!first) return false;
+  floor_doubt_ = upheld_ == kExchangesToUphold
+                     ? std::clamp<Duration>(8 * floor_doubt_, 2s, kLongestFloorDoubt)
+                     : kLongestFloorDoubt;
+  ++revision_;
+  return true;
 }
 
 Duration Trust::floor(Duration declared, LocalTime now) const {
-  return floor_disproved_ && !passed(kFloorDoubted, *floor_disproved_, now) ? 0ns : declared;
+  return floor_disproved_ && !passed(floor_doubt_, *floor_disproved_, now) ? 0ns : declared;
 }
 
 }  // namespace sc

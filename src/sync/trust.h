@@ -93,6 +93,8 @@ class Trust {
   LocalTime confirmed_;  // when a server that is no stray last replied
   LocalTime inquired_;
   std::optional<LocalTime> floor_disproved_;
+  Duration floor_doubt_{};  // how long after that no floor is used
+  uint32_t upheld_ = 0;     // exchanges that took as long as their floors
   std::vector<Stranger> strangers_;
   uint32_t revision_ = 0;
   uint32_t tries_ = 0;

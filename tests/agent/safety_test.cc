@@ -437,10 +437,26 @@ TEST(Safety, AHandbackCoversAStepOfTheWallClockUntilTheNextSync) {
     }
     return last != nullptr ? last->times.cluster().span.half_width() : 0ns;
   };
+  host.agent.set_wall_steps(100ms);
+  EXPECT_NEAR(handed() / 1.0ms, 50, 1);
   host.agent.set_wall_steps(2s);
-  EXPECT_NEAR(handed() / 1.0ms, 1000, 2);
+  EXPECT_EQ(handed(), 0ns);
   for (FakeServer& server : site.servers) server.has_time = true;
   EXPECT_LT(handed(), kHealthyWidth);
+}
+
+TEST(Safety, AWideAnswerDoesNotDisproveAStepOfTheWallClock) {
+  Site site(3, 1);
+  FakeHost& host = site.hosts[0];
+  for (FakeServer& server : site.servers) server.oscillator = 2;  // their counters tell nothing
+  site.loss = 1;
+  site.run(1s);
+  host.offset -= 20ms;  // it was frozen
+  host.agent.set_wall_steps(20ms);
+  for (FakeServer& server : site.servers) server.half_width = 50ms;
+  site.loss = 0;
+  site.run(1s);
+  EXPECT_EQ(site.run(2s).wrong, 0);
 }
 
 TEST(Safety, APartingCarriesTheSpanOverWhicheverClockJumped) {

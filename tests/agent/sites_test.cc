@@ -104,6 +104,18 @@ TEST(Sites, AFloorStaysDisprovedWhenRoundTripsGrowPastIt) {
   EXPECT_EQ(world.hosts_in(AgentState::synced), 20);
 }
 
+TEST(Sites, ATrueFloorIsUsedAgainAfterASlowSpellOfTheHostsClocks) {
+  Sites world("edge");
+  world.change_settings([](Settings& settings) { settings.floors = {{"edge", "b", 1ms}}; });
+  world.run(10s);
+  for (FakeHost& host : world.hosts) world.set_rate(host, -100'000);
+  world.run(2s);
+  for (FakeHost& host : world.hosts) world.set_rate(host, 0);
+  ASSERT_GE(world.total(&AgentCounts::alarms), 100);
+  world.run(3s);
+  EXPECT_TRUE(healthy(world.run(2s)));
+}
+
 TEST(Sites, HostsFallBackOnAnotherSiteAndComeHome) {
   Sites world("a");
   world.run(1s);

@@ -59,6 +59,7 @@ void World::add_hosts(const std::string& site, size_t count, Duration poll) {
     hosts.push_back(
         {id_of(site), Agent(shared, random_(), {1, LocalTime{1h}}), n % 2 == 0 ? 99.9 : -99.9});
     hosts.back().offset = LocalTime{1h} - instant(hosts.back()).ticks;
+    hosts.back().agent.set_wall_steps({});
     wake(hosts.back());
   }
 }
