@@ -383,8 +383,12 @@ void Leeway::heal(Duration step) {
     const Duration cost =
         drift_over(staleness() +
                    (disks_troubled_ || horizon_unknown_ ? outage : std::min(outage, kMostAhead)));
-    residue_ += cost;
-    shared_residue_ += cost;
+    // Servers that get no credit for the gap stay as far apart as they drifted, and a host covers
+    // two.
+    const Duration apart =
+        horizon_unknown_ ? scaled(outage, scenario_->settings.oscillator_ppm / 1e6) : 0ns;
+    residue_ += cost + apart;
+    shared_residue_ += cost + apart;
     frames_lost_ = horizon_unknown_ = false;
   }
   if (now_ <= widening_until_) return;

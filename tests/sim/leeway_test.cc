@@ -139,7 +139,7 @@ TEST(Leeway, RecoverOfASmallerRemnantLeavesTheWholeOutage) {
   model.run(100s);
   model.recover({0, 1, 3});
   model.run(4s);
-  EXPECT_NEAR(model.extra_ms(), 36, 0.5);
+  EXPECT_NEAR(model.extra_ms(), 36 + 10, 0.5);
 }
 
 TEST(Leeway, NoRestartProlongsTheWaitForAnEra) {
