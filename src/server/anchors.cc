@@ -90,12 +90,12 @@ void Anchors::review(const Quorum& quorum, ServerId steerer, Duration patience, 
 std::vector<ProbeReply> Anchors::worth_pinning(std::vector<ProbeReply> replies) {
   const auto suspect = [&](const ProbeReply& reply) {
     const Seat* seat = seat_of(reply.report.anchor);
-    return reply.shaken || !seat || seat->passed_over >= kMostPassedOver;
+    return reply.shakes > 0 || !seat || seat->passed_over >= kMostPassedOver;
   };
   std::map<SiteId, size_t> fit;
   for (const ProbeReply& reply : replies) fit[reply.report.site] += suspect(reply) ? 0 : 1;
   std::erase_if(replies, [&](const ProbeReply& reply) {
-    return fit[reply.report.site] >= 2 && suspect(reply);
+    return suspect(reply) && fit[reply.report.site] >= (reply.shakes > 1 ? 1 : 2);
   });
   return replies;
 }

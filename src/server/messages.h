@@ -62,11 +62,11 @@ struct Probe {
 
 struct ProbeReply {
   uint64_t nonce = 0;
-  bool shaken = false;  // its clocks misbehaved lately, so another anchor would be better
+  uint8_t shakes = 0;  // how often in a row its clocks have just misbehaved
   Era era;
   Report report;
 
-  void fields(auto& visit) { visit(nonce, shaken, era, report, later()); }
+  void fields(auto& visit) { visit(nonce, shakes, era, report, later()); }
 };
 
 using TimeMessage = std::variant<Poll, PollReply, Probe, ProbeReply, Pins>;

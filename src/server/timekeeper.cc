@@ -72,6 +72,7 @@ bool Timekeeper::enter(const Era& era) {
 void Timekeeper::begin_oscillator(bool shaken) {
   oscillator_ = random_() | 1;
   began_ = ticks();
+  shakes_ = ticks() < shaken_until_ ? 2 : 1;
   shaken_until_ = ticks() + (shaken ? kShakenFor : 0ns);
   clock_faults_ += shaken ? 1 : 0;
   wall_step_ = {};
@@ -275,7 +276,8 @@ void Timekeeper::on_message(ServerId from, const Probe& probe, LocalTime receive
                 .wall = ClusterTime{std::clamp(now_.wall, 0ns, kLargestDuration / 3 * 2)}};
   for (const Scope scope : kScopes) report.times[scope] = times_[scope].reported(ticks());
   out.letters.push_back(
-      {from, ProbeReply{probe.nonce, ticks() < shaken_until_, era_, std::move(report)}});
+      {from, ProbeReply{probe.nonce, ticks() < shaken_until_ ? shakes_ : uint8_t{0}, era_,
+                        std::move(report)}});
 }
 
 void Timekeeper::on_message(ServerId /*from*/, const Pins& pins, LocalTime /*received*/,

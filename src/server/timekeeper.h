@@ -87,6 +87,7 @@ class Timekeeper {
   OscillatorId oscillator_ = 0;  // the id that peers know
   LocalTime began_;
   LocalTime shaken_until_;
+  uint8_t shakes_ = 0;   // until then: 2 if it was shaken already when this oscillator began
   bool parted_ = false;  // and the span has been unhealthily wide ever since
   WallStep wall_step_;
   Peers peers_;
