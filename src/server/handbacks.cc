@@ -208,6 +208,15 @@ bool Handbacks::has_room_for(const Entry& entry) const {
          addresses_in(entries_, same_key) < kAddressesPerKey;
 }
 
+// The host's clock may be wrong by as much as its cluster span could be shifted and still hold the
+// time.
+void Handbacks::allow_for_error(Entry& entry, Scope scope, const Span& time, LocalTime now) {
+  const Span clock = entry.estimates.cluster().at(now, entry.era.rates());
+  entry.estimates[scope].span.earliest -= clock.latest - time.earliest;
+  entry.estimates[scope].span.latest += time.latest - clock.earliest;
+  if (!overlap(clock, time)) entry.scopes[scope] = 0;
+}
+
 bool Handbacks::ready(LocalTime now, const Known& known) const {
   const size_t count = addresses_in(entries_, [](const Entry&) { return true; });
   const Duration waited = now - first_;
@@ -252,12 +261,7 @@ std::optional<Handbacks::Agreed> Handbacks::take(LocalTime now, const Known& kno
     if (const auto votes = votes_in(scope);
         !votes.empty() && better && !enough_agree(votes, median_of(votes))) {
       if (scope == Scope::cluster) continue;
-      for (Entry& entry : entries) {
-        const Span clock = entry.estimates.cluster().at(now, era->rates());
-        entry.estimates[scope].span.earliest -= clock.latest - better->earliest;
-        entry.estimates[scope].span.latest += better->latest - clock.earliest;
-        if (!overlap(clock, *better)) entry.scopes[scope] = 0;
-      }
+      for (Entry& entry : entries) allow_for_error(entry, scope, *better, now);
     }
     if (const auto votes = votes_in(scope); !votes.empty())
       agreed.estimates[scope] = count(votes, scope, now, known);

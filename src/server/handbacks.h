@@ -55,6 +55,7 @@ class Handbacks {
   };
 
   bool has_room_for(const Entry& entry) const;
+  static void allow_for_error(Entry& entry, Scope scope, const Span& time, LocalTime now);
   bool ready(LocalTime now, const Known& known) const;
 
   std::vector<Entry> entries_;

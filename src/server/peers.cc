@@ -11,8 +11,7 @@
 namespace sc {
 namespace {
 
-// For this long after its last answer a peer's word counts. Two lies in a site that are further
-// apart than this can't bear each other out.
+// For this long after its last answer a peer's word counts.
 constexpr Duration kWordLifetime = 1s;
 // A link may be of use to a frame that this server has yet to hear of.
 constexpr Duration kLinkLifetime = 10s;
@@ -87,12 +86,10 @@ size_t Peers::witnesses(SiteId site, LocalTime since) const {
 // One wrong clock disagrees with every other, and a right one only with the wrong ones. Far peers
 // can't see a small error, so two of its own site are enough whatever the rest say.
 bool Peers::outvote(SiteId home, const Topology& topology, LocalTime now) const {
-  size_t heard = 1;
+  size_t agreeing = 1;
   std::map<SiteId, size_t> dissenters;
   for (const Peer& peer : peers_) {
-    if (!is_current(peer, now)) continue;
-    ++heard;
-    if (peer.disputed || peer.crosses) ++dissenters[peer.site];
+    if (is_current(peer, now)) ++(peer.disputed || peer.crosses ? dissenters[peer.site] : agreeing);
   }
   size_t against = 0;
   for (const auto& [site, count] : dissenters) {
@@ -100,7 +97,7 @@ bool Peers::outvote(SiteId home, const Topology& topology, LocalTime now) const 
     if (site == home) return true;
     against += count;
   }
-  return 2 * against > heard;
+  return against > agreeing;
 }
 
 std::vector<Link> Peers::links(const std::vector<ServerId>& anchors, const Frame& frame) const {

@@ -97,13 +97,14 @@ std::vector<Band> kept_shape(const Frame& last, const Timeline& line, const Grou
   std::optional<ClusterTime> base;
   for (size_t i = 0; i < group.size(); ++i) {
     const Row* row = group[i].row;
-    if (!row || row->own.horizon != line.horizon()) continue;
+    if (row == nullptr || row->own.horizon != line.horizon()) continue;
     const ClusterTime origin =
         row->pin.center() + (group[i].report->at.ticks - row->at.ticks) - centers[i];
     base = base.value_or(origin);
     skews[row->site].push_back(changed ? origin - *base : row->skew);
   }
   std::vector<Duration> all;
+  all.reserve(skews.size());
   for (const auto& [site, rows] : skews) all.push_back(skew[site] = median(rows));
   for (auto& site : skew)
     site.second = std::clamp(site.second - median(all), -last.era.refuse, last.era.refuse);

@@ -15,6 +15,21 @@ void merge(std::optional<Bound>& into, const Bound& more) {
       into ? Bound{tighter(into->limit, more.limit), std::max(into->horizon, more.horizon)} : more;
 }
 
+Result<> check_pairs(const Evidence& evidence, const std::vector<Choice>& choices) {
+  for (const Choice& low : choices) {
+    for (const Choice& high : choices) {
+      if (&low == &high) continue;
+      if (low.report == high.report) return fail("an anchor has two pins");
+      if (evidence.contradict(low.report, high.report))
+        return fail("a chain of messages ends before it began");
+      const auto most = room(evidence, low.report, high.report);
+      if (!most || low.pin.earliest > high.pin.latest + *most)
+        return fail("two pins may not overlap");
+    }
+  }
+  return {};
+}
+
 Result<> check_pins(const Timeline& line, const Evidence& evidence,
                     const std::vector<Choice>& choices) {
   for (const Choice& choice : choices) {
@@ -28,17 +43,8 @@ Result<> check_pins(const Timeline& line, const Evidence& evidence,
     if (!limit) return fail("a report is unrelated to the earlier pins");
     if (choice.pin.earliest > limit->ceiling || choice.pin.latest < limit->floor)
       return fail("a pin is out of reach of the earlier ones");
-    for (const Choice& other : choices) {
-      if (&other == &choice) continue;
-      if (other.report == choice.report) return fail("an anchor has two pins");
-      if (evidence.contradict(choice.report, other.report))
-        return fail("a chain of messages ends before it began");
-      const auto most = room(evidence, choice.report, other.report);
-      if (!most || choice.pin.earliest > other.pin.latest + *most)
-        return fail("two pins may not overlap");
-    }
   }
-  return {};
+  return check_pairs(evidence, choices);
 }
 
 // Gives one timeline its new pins, and hands on what its other rows demand.
@@ -137,6 +143,16 @@ class Advance {
   std::vector<Proofs> proofs_;  // one for each of those
 };
 
+// Whether other servers would decode it.
+bool in_range(const Frame& frame) {
+  const auto valid = [](const Row& row) {
+    return row.valid() && row.own.limit.valid() && (!row.legacy || row.legacy->limit.valid());
+  };
+  return frame.valid() && std::ranges::all_of(frame.timelines, [&](const Timeline& line) {
+           return std::ranges::all_of(line.rows, valid);
+         });
+}
+
 // A time that the cluster's has reached, whichever reports lie.
 std::optional<ClusterTime> time_reached(const std::vector<Report>& reports,
                                         const Topology& topology) {
@@ -207,22 +223,17 @@ Result<Frame> next_frame(const Frame& last, const Evidence& evidence, const Plan
   const auto reached = time_reached(evidence.reports(), evidence.topology());
   for (size_t n = 0; n < last.timelines.size(); ++n) {
     const Timeline& line = last.timelines[n];
-    if (plan.timelines[n].empty()) {
-      if (line.rows.empty()) continue;  // `opened` makes it again
-      const ClusterTime unread = beyond_reads(last.era, line.horizon());
-      if (crowded || (reached && *reached >= unread)) {
-        next.not_before = std::max(next.not_before, unread);
-        continue;
-      }
+    const bool unpinned = plan.timelines[n].empty();
+    if (unpinned && line.rows.empty()) continue;  // `opened` makes it again
+    const ClusterTime unread = beyond_reads(last.era, line.horizon());
+    if (unpinned && (crowded || reached >= unread)) {
+      next.not_before = std::max(next.not_before, unread);
+      continue;
     }
     next.timelines.push_back(
         Advance(line, evidence, plan.timelines[n], next.horizon).finish(crowded));
-    if (!std::ranges::all_of(next.timelines.back().rows, [](const Row& row) {
-          return row.valid() && row.own.limit.valid() && (!row.legacy || row.legacy->limit.valid());
-        }))
-      return fail("a pin is out of range");
   }
-  if (!next.valid()) return fail("the frame is out of range");
+  if (!in_range(next)) return fail("the frame is out of range");
   return next;
 }
 

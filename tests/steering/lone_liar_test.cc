@@ -46,7 +46,7 @@ TEST_F(LoneLiar, DoesNotEndAScopeThatCanStillBeRead) {
 TEST_F(LoneLiar, DoesNotLetAnEraBeginBelowTheReadsBeforeIt) {
   empty.not_before = kPinned;
   const auto first = next(empty, {report(3, 1h)}, around(0s));
-  if (!first) return SUCCEED() << "an era doesn't begin on one report";
+  ASSERT_TRUE(first);
   // The liar's counter then goes back by a minute.
   Report sound = report(1, 1s);
   link(sound, 3, 59min);

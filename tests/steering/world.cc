@@ -184,6 +184,16 @@ void World::poll_site(size_t from, size_t site) {
   }
 }
 
+void World::poll_all() {
+  for (size_t from = 0; from < seats_.size(); ++from) {
+    for (size_t to = 0; to < seats_.size(); ++to) {
+      if (from != to && (cut_off.contains(from) || cut_off.contains(to))) continue;
+      for (const size_t node : std::span(seats_[from]).first(kAnchors + (from == to ? 1 : 0)))
+        poll_site(node, to);
+    }
+  }
+}
+
 Report World::report(size_t index, long double after) const {
   const Node& node = nodes_[index];
   Report made{id_of(name_of(node.site)),
@@ -286,13 +296,7 @@ void World::advance() {
 std::vector<Duration> World::run(Duration length, Scope scope) {
   std::vector<Duration> widest(seats_.size());
   for (auto steps = length / kPeriod; steps > 0; --steps) {
-    for (size_t from = 0; from < seats_.size(); ++from) {
-      for (size_t to = 0; to < seats_.size(); ++to) {
-        if (from != to && (cut_off.contains(from) || cut_off.contains(to))) continue;
-        for (const size_t node : std::span(seats_[from]).first(kAnchors + (from == to ? 1 : 0)))
-          poll_site(node, to);
-      }
-    }
+    poll_all();
     if (++rounds_ > 8 && steering) steer();
     advance();
     for (size_t site = 0; site < widest.size(); ++site)

@@ -103,7 +103,8 @@ class World {
   std::optional<Estimate> outvoted_by(size_t site, Scope scope) const;
   Link measure(size_t from, size_t to);
   void poll_site(size_t from, size_t site);
-  Report report(size_t node, long double after) const;
+  void poll_all();
+  Report report(size_t index, long double after) const;
   std::vector<Choice> choose(std::vector<Choice> choices, const Timeline& line,
                              const Evidence& evidence);
   void steer();
