@@ -1,5 +1,7 @@
 # One anchor per site
 
+Each site now has three anchors (three-anchors.md). The sharing of the distance, and the shape, are as here.
+
 ## The problem
 
 With one anchor, a site at round trip R has half-width R/2. New Jersey to Chicago is 15 ms, which

@@ -1,5 +1,7 @@
 # Catching a server whose clocks all jump
 
+This was the design up to commit 919d50c. three-anchors.md says what replaced it, and why.
+
 ## The problem
 
 Such a server can't see the jump. In the starting model one pin from it left spans disjoint for 84 s.

@@ -1,5 +1,7 @@
 # Masking a clock that no peer can prove wrong
 
+This was the design up to commit 919d50c. three-anchors.md says what replaced it, and why.
+
 ## The problem
 
 Two sound clocks may part at 2ρ, so a server at 2.9ρ among peers at ρ contradicts nobody. At a rate r above
