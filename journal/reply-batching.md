@@ -48,5 +48,6 @@ start at once. The full batch gained nothing and raised the lag from about 45 to
 what keeps a queue out of the width. None was adopted.
 
 **Where it stops.** With 92% of the time in the kernel, a faster responder can't add much. `io_uring`
-or XDP might, but the first is often forbidden in containers and the second needs privileges; neither was
-tried.
+or XDP might, but the first is often forbidden in containers and the second needs privileges; [AF_XDP](af-xdp.md)
+came later. On an idle machine, with the 180-byte packets of 0.1.0, sockets gave 185,000 replies a second on one core
+and 1,280,000 on eight.
