@@ -7,6 +7,7 @@
 #include "admin/status_json.h"
 #include "quorum/store.h"
 #include "samples.h"
+#include "steering/stored_frame.h"
 
 namespace sc::test {
 namespace {
@@ -90,6 +91,7 @@ TEST_P(Release, ADiskAloneKeepsAllButTheSeat) {
   EXPECT_GT(store.memory().ceiling, status_.at("epoch"));
   EXPECT_GT(store.head().payload.size(), 100);
   EXPECT_FALSE(std::ranges::search(setup.disk.value(), store.head().payload).empty());
+  EXPECT_EQ(frame_in(store.head().payload).value().era.id, status_.at("era"));
 }
 
 TEST_P(Release, TheSeatOutlivesARestartBetweenTheNewNoteAndTheNewDisk) {
@@ -115,7 +117,7 @@ TEST_P(Release, AnIntactDiskThatCannotBeDecodedIsAnErrorAndNoEmptyDisk) {
   EXPECT_FALSE(out.note || out.save);
 }
 
-INSTANTIATE_TEST_SUITE_P(Samples, Release, testing::Values("0.1.0"));
+INSTANTIATE_TEST_SUITE_P(Samples, Release, testing::Values("0.1.0", "0.2.0"));
 
 }  // namespace
 }  // namespace sc::test
