@@ -39,7 +39,7 @@ in 20 s. But a server that misses the span of a sound host is the one liar, so t
 The host used to notice only if the edges crossed, which wide servers hide. Refusing each exchange that beats the floor isn't enough
 either: a slower one passes, and is as wrong. So one such exchange turns all floors off for ten minutes, and the host keeps its time.
 We first reported a doubtful window if any floor had been used, and sound hosts did so in one swarm seed of 250 with wrong floors. It must be the same floor.
-A host whose own clock ran slow then lost a true floor for those ten minutes, so one that has held for 25 exchanges is set aside for 2 s at first.
+A host whose own clock ran slow then lost a true floor for those ten minutes, so one that has held for eight exchanges is set aside for 2 s at first.
 
 ## Handing the time back
 

@@ -17,7 +17,7 @@ constexpr Duration kFirstRetry = 15ms;  // while a host has no span and nobody r
 constexpr Duration kLongestRetry = 600ms;
 constexpr Duration kSeedsRetry = 100ms;  // while seeds outside the roster have yet to answer
 constexpr Duration kSearchPeriod = 210ms;
-constexpr uint32_t kRoundsAfterAStep = 6;
+constexpr uint32_t kRoundsAfterAStep = 2;
 constexpr uint32_t kRoundsUntilLost = 8;
 // A host with no readable span remembers strays this long after the last server that was none.
 constexpr Duration kColdMemory = 5s;
@@ -153,12 +153,12 @@ Duration Agent::Parts::period() {
   const uint32_t mute = pool.empty() ? finder_.fruitless_rounds() - 1 : pool.mute_rounds();
   const bool cold = (counts_.syncs == 0 || (!keeper_.held() && (pool.empty() || mute > 0))) &&
                     pool.dry_rounds() == pool.mute_rounds();
+  // Servers whose wall clocks stepped too are silent for a moment, and readers soon cover the step.
+  const uint32_t failed = std::max(pool.dry_rounds(), pool.lean_rounds());
+  if (lost_time() > 0ns && failed > 0 && failed <= kRoundsAfterAStep) return steady_period() / 2;
   // The span widens until a search has ended, so a slow poll must not draw that out.
   if (searching() && state_ != AgentState::unmasked)
     return std::min(steady_period(), kSearchPeriod);
-  // Servers whose wall clocks stepped too are silent for a moment, and readers soon cover the step.
-  if (lost_time() > 0ns && pool.dry_rounds() > 0 && pool.dry_rounds() <= kRoundsAfterAStep)
-    return steady_period() / 4;
   if (!cold && mute == 0) return steady_period();
   if (cold) in_phase_ = false;
   Duration wait = cold ? std::max(kFirstRetry, 2 * pool.timeout()) : poll();
@@ -289,7 +289,7 @@ void Agent::Parts::receive(HostReply reply, LocalTime received, Outbox& out) {
     if (source->rebooted && !source->fresh && source->replied.oscillator != 0)
       hand_back(*source, out);
   }
-  if (heard->needy) {
+  if (heard->needy && keeper_.held()) {
     Source far{.heard = received, .replied = reply.replied, .carded = received};
     send({*heard->needy, random_() | 1, Listing::none}, &far, out);
   }

@@ -158,7 +158,7 @@ void Finder::note_editions(const HostReply& reply, const Pool* asker) {
 // A host with no site of its own may hold the only narrow time that another site can reach.
 std::optional<Address> Finder::note_need(const HostReply& reply) {
   if (reply.nonce != race_nonce_ || !reply.wants_handback || !reply.directory || !home_.empty() ||
-      !is_away_ || reply.directory->site == away_.edition().site)
+      reply.directory->site == away_.edition().site)
     return std::nullopt;
   std::optional<Address> sender;
   needy_.clear();

@@ -13,7 +13,7 @@ constexpr Duration kBetweenLaterInquiries = 5s;
 constexpr Duration kAfterAnAnswer = 1min;  // from all of them
 // A floor that has held for so many exchanges may have been beaten by a slow spell of the host's
 // own clocks. It is then set aside only briefly, and for longer each time.
-constexpr uint32_t kExchangesToUphold = 25;
+constexpr uint32_t kExchangesToUphold = 8;
 constexpr Duration kLongestFloorDoubt = 10min;
 
 // A clock that went back must not put anything off.

@@ -116,6 +116,21 @@ TEST(Sites, ATrueFloorIsUsedAgainAfterASlowSpellOfTheHostsClocks) {
   EXPECT_TRUE(healthy(world.run(2s)));
 }
 
+TEST(Sites, ARestartedAgentWithNoSiteOfItsOwnHandsItsTimeBack) {
+  World world;
+  world.add_servers("a", 1);
+  world.add_hosts("edge", 1);
+  world.run(1s);
+  FakeServer& server = world.servers[0];
+  server.has_time = false;
+  server.wants_handback = true;
+  world.restart(world.hosts[0]);
+  world.run(1s);
+  EXPECT_TRUE(std::ranges::any_of(server.handbacks, [](const Handback& handback) {
+    return handback.era.id != 0 && handback.echo_replied;
+  }));
+}
+
 TEST(Sites, HostsFallBackOnAnotherSiteAndComeHome) {
   Sites world("a");
   world.run(1s);
