@@ -35,7 +35,7 @@ struct Undelayed {
             edges.latest + kDelay + cluster_per_real.most(longest)};
   }
   // The most by which an edge of T' is better than that of T from which it comes.
-  Duration gain() const { return cluster_per_real.most(kDelay) - kDelay; }
+  Duration gain() const { return std::max(cluster_per_real.most(kDelay) - kDelay, 0ns); }
   // Whether an edge of this age has stopped narrowing.
   bool spent(Duration age) const { return real_per_tick.least(age) >= kDelay; }
 };

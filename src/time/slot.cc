@@ -29,9 +29,8 @@ bool reasonable(const Span& span) {
 
 bool reasonable(const Undelayed& held) {
   const auto small = [](Duration age) { return age >= -24h && age <= 24h; };
-  return small(held.earliest_age) && small(held.latest_age) &&
-         reasonable(Span{held.edges.earliest, held.edges.earliest}) &&
-         reasonable(Span{held.edges.latest, held.edges.latest});
+  const auto [lower, higher] = std::minmax(held.edges.earliest, held.edges.latest);
+  return small(held.earliest_age) && small(held.latest_age) && reasonable(Span{lower, higher});
 }
 
 bool Slot::valid() const {
