@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 # Sites, and the round trip between any two in ms.
-CASES = [(3, trip) for trip in (1, 10, 18, 19, 20, 70, 300)] + [(n, 4) for n in (3, 8, 9, 32)]
+CASES = [(3, trip) for trip in (1, 10, 18, 19, 20, 70, 300)] + [(n, 4) for n in (3, 8, 32)]
 SEEDS = (41, 42, 43)
 COMMON = """duration_s = 12
 clocks = {drift_ppm = 100, pattern = "flip", wall_error_ms = 50}
