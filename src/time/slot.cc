@@ -10,6 +10,11 @@ constexpr Duration kRounding = 100ns;
 
 Duration width(const Span& span) { return span.latest - span.earliest; }
 
+// The very largest factor, of one and a half, overflows when it is rounded up.
+bool usable(const RateRange& rates) {
+  return std::max(rates.slow.down(1s), rates.fast.down(1s)) < 1500ms - 1ns;
+}
+
 // The estimate behind `last`, aged to that of `next`. Nothing if the two can't be compared.
 std::optional<Span> aged_to(const Slot& next, const DelayedSlot& last) {
   const Duration since = next.estimate.as_of - last.slot.estimate.as_of;
@@ -30,14 +35,15 @@ bool reasonable(const Span& span) {
 bool reasonable(const Undelayed& held) {
   const auto small = [](Duration age) { return age >= -24h && age <= 24h; };
   const auto [lower, higher] = std::minmax(held.edges.earliest, held.edges.latest);
-  return small(held.earliest_age) && small(held.latest_age) && reasonable(Span{lower, higher});
+  return small(held.earliest_age) && small(held.latest_age) && reasonable(Span{lower, higher}) &&
+         usable(held.real_per_tick) && usable(held.cluster_per_real);
 }
 
 bool Slot::valid() const {
   const LocalTime as_of = estimate.as_of;
   return baseline.valid() && era.valid() && era.refuse <= kLargestDuration &&
          as_of >= LocalTime{-kLargestTicks} && as_of <= LocalTime{kLargestTicks} &&
-         reasonable(estimate.span);
+         reasonable(estimate.span) && usable(per_tick);
 }
 
 DelayedSlot DelayedSlot::of(const Slot& undelayed, const DelayedSlot& last) {
