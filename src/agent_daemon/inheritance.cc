@@ -45,7 +45,8 @@ std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, 
                           left.slot.doubtful,
                           servers_in(left.notes, version)};
   Decoder{left.memory}(inheritance.published.memory);
-  const bool same_scopes = left.scopes.ids[Scope::site] == site;
+  // By name, since a site with no server has no id on the page.
+  const bool same_scopes = id_of(left.scopes.names[Scope::site]) == site;
   for (const Scope scope : kScopes) {
     HeldTime& time = inheritance.published.times[scope];
     const Slot slot = left.slots[scope].undelayed();

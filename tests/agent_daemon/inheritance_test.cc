@@ -9,7 +9,7 @@ namespace {
 
 constexpr Era kEra{1, 100, 150, 250ms};
 constexpr ClusterId kCluster = 7;
-constexpr SiteId kSite = 9;
+const SiteId kSite = id_of("a");
 const Estimate kEstimate{LocalTime{1s}, Span{}.padded(1ms)};
 
 TEST(Inheritance, APageOfFormat1GivesItsSpanItsMemoryAndItsServers) {
@@ -39,7 +39,7 @@ TEST(Inheritance, OnlyTheClustersTimeComesFromAnotherSitesPage) {
   const DelayedSlot slot = DelayedSlot::of({Baseline{3}, kEra, kEstimate}, {});
   const PageContents left{.slot = slot.slot,
                           .notes = encode(AgentNotes{.cluster = kCluster}),
-                          .scopes = {kCluster, {{kClusterScope, 8, kSite}}},
+                          .scopes = {kCluster, {{kClusterScope, 8, kSite}}, {{"", "r", "a"}}},
                           .slots = {{slot, slot, slot}}};
   const auto times_in = [&](SiteId site) {
     return inherit(left, kCluster, site).value_or(Inheritance{}).published.times.all;
@@ -49,6 +49,18 @@ TEST(Inheritance, OnlyTheClustersTimeComesFromAnotherSitesPage) {
                                    HeldTime{kSite, kEstimate}));
   EXPECT_THAT(times_in(kSite + 1),
               testing::ElementsAre(HeldTime{0, kEstimate}, HeldTime{}, HeldTime{}));
+}
+
+// A scope whose id changes starts afresh, and its width may then leap.
+TEST(Inheritance, AHostWhoseSiteHasNoServerKeepsItsScopes) {
+  const DelayedSlot slot = DelayedSlot::of({Baseline{3}, kEra, kEstimate}, {});
+  const PageContents left{.slot = slot.slot,
+                          .notes = encode(AgentNotes{.cluster = kCluster}),
+                          .scopes = {kCluster, {{kClusterScope, 8, 0}}, {{"", "r", "a"}}},
+                          .slots = {{slot, slot, {}}}};
+  EXPECT_THAT(
+      inherit(left, kCluster, kSite).value_or(Inheritance{}).published.times.all,
+      testing::ElementsAre(HeldTime{kClusterScope, kEstimate}, HeldTime{8, kEstimate}, HeldTime{}));
 }
 
 }  // namespace
