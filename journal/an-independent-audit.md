@@ -47,11 +47,20 @@ Episodes found what the reproductions of the same accidents had not, since they 
 | a server is *started* after a restore | The saved baseline was dropped as broken, and with it the sign of the restore. The note counted, a saved change was lost and an epoch reused. |
 | servers reboot in turn, or on the disks from `init` | The cluster's scope was back at 0.2 ms, and a site's own was 10 to 35 ms wide over a minute later. |
 
-We also tried 30 other accidents by hand, such as cloned servers, swapped disks and addresses, dead clock
+We also tried 40 other accidents, by scripts that are not kept, such as cloned servers, swapped disks and addresses, dead clock
 batteries, a cleaner in `/run` and swapped coordinates. One kind gave disorder: several servers of a site
 frozen together, as on one hypervisor. With three anchors to a site, that site then took the whole cluster
 back 2 s, where one anchor had kept the harm inside it. Each server had seen its wall clock step forward,
 which servers now heed. With no such step it is still an exposure.
+
+Each fix was then tried in the same way, and the one for frozen servers needed three more. Thawed servers
+answered remote reads for up to 45 ms before anyone contradicted them. Hosts that were frozen with them
+handed the wrong time back. And the silence that closed the first gap made healthy hosts refuse for 10 ms
+after an ordinary step of every wall clock. Counting hosts by address also let one wild host vote three
+times, by restarting at new ones.
+
+Still open: a site with fewer than three hosts, whose servers all lose their time twice, keeps 5 to 17 ms
+in its own scope for minutes. `large` then fails `stays_up`, in about one seed in ten.
 
 **Wrong guesses.**
 

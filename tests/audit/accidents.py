@@ -165,7 +165,10 @@ def steerer_runs_wild_in_the_wait(director: Director) -> None:
         cluster.bend(wild, "rate", 300_000)
     time.sleep(wait / 2)
     cluster.admin("steer", "transfer", timeout=1)
-    time.sleep(wait)
+    time.sleep(wait * 0.4)
+    if director.plan.sites[wild.site] < 3:  # nobody could outvote it once the era has begun
+        director.drift(wild)
+    time.sleep(wait * 0.6)
     director.drift(wild)
 
 

@@ -103,14 +103,22 @@ def beyond_rates(record: Record, earlier: list[Row],
                      lambda row: fast * (row.end - real) - low(row))
 
 
+def unbroken(rows: list[Row]) -> Iterator[list[Row]]:
+    """Splits them wherever nobody got an answer for a while."""
+    rows = sorted(rows)
+    gaps = [n for n in range(1, len(rows)) if rows[n].start - rows[n - 1].start > STALL]
+    return (rows[begin:end] for begin, end in itertools.pairwise([0, *gaps, len(rows)]))
+
+
 def one_timescale(record: Record) -> Findings:
     """Some clock within the rate limits passes through all spans that name the same timescale.
 
-    That is stricter than order.
+    That is stricter than order. A site or a region may begin anew once all its reads are refused.
     """
     rows = answers(record)[0]
-    for within in grouped(rows, lambda row: (row.time_line, row.era)):
-        yield from tell(record, beyond_rates(record, within, within))
+    for named in grouped(rows, lambda row: (row.time_line, row.era)):
+        for within in [named] if record.scope == CLUSTER else unbroken(named):
+            yield from tell(record, beyond_rates(record, within, within))
 
 
 def doubt_is_reported(record: Record) -> Findings:
