@@ -49,9 +49,16 @@ host's drift and up to 6% of exchanges are lost. Seeds beyond twice that width:
 | the same, with the new agent | all | 2,500 | 78 |
 | with the fixes below, and the model's | all | 3,000 | 2 |
 
+About one seed in a thousand still fails it, nearly always after a server lost its clock and came back
+a fraction of a millisecond wider than its peers. We thought of judging no stretch after such a loss,
+which would have passed them all. But that is where the check found most, so we name only what masking
+forces: a liar's row holds pins apart until it is caught, and a lone survivor's word proves nothing.
+The largest kind that it found was one liar "disproving" a true floor, which widened every site for good.
+
 Of the 78, some were the model's: a scope that has lost its own servers and hosts can only start again
-from the cluster's width. The product's were a site's scope going wide when one of its two servers
-rebooted, and hosts that stayed away for seconds after their site's only member came back.
+from the cluster's width. We took a scope that went wide when one of two servers rebooted for the product's
+fault. Its cure, taking the other's word, gave a span that was 3.75 ms wrong under a liar, and was removed.
+Hosts that stayed away for seconds after their site's only member came back were a real fault.
 
 ## Does a draw bite?
 
@@ -61,8 +68,9 @@ fifth of the seeds are now prone to accidents, in their shape as well. Then 2 of
 trusting a new draw, run it against the bug that it is for.
 
 Draws that the product could not pass yet were kept behind an environment variable until their fix came.
-They found three more wrong answers: a false `--no-host-survived` that was taken on the disks from
-`init`, and a disproved floor that was used again by a new anchor and by a new steerer.
+They found more wrong answers: a false `--no-host-survived` that was taken on the disks from `init`; a
+disproved floor that was used again by a new anchor and by a new steerer; credit for a gap that old
+disks made up; and a wild host that stopped syncing when all wall clocks stepped.
 
 ## Files that guard nothing
 

@@ -123,6 +123,7 @@ void HostMachine::on_timer() {
 
 Instant HostMachine::begin_batch(Agent& agent) {
   const auto [now, parting] = observe();
+  agent.set_wall_steps(wall_steps());
   if (parting) agent.on_parting(*parting);
   if (std::exchange(oscillator_, now.oscillator) != now.oscillator) {
     agent.on_timer(now, commons_.outbox);

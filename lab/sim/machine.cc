@@ -47,6 +47,7 @@ void Machine::set_asleep(bool asleep) {
 void Machine::jump(WhichClock clock, Duration by) {
   clock_.jump(hand_of(clock), by);
   was_wild_ |= clock == WhichClock::all;
+  if (clock == WhichClock::wall) wall_steps_ += by;
   ++upsets_;
 }
 

@@ -41,6 +41,7 @@ class Machine : public Actor, public Endpoint {
   bool frozen() const { return paused_ || asleep(); }
   // Whether its clocks have ever all gone wrong together.
   bool was_wild() const { return was_wild_; }
+  Duration wall_steps() const { return wall_steps_; }  // of the wall clock alone
   RawReading raw() const { return clock_.read(world_.now()); }
   const BentClock& clock() const { return clock_; }
 
@@ -71,6 +72,7 @@ class Machine : public Actor, public Endpoint {
   RealTime due_ = kEndOfTime;
   RealTime planned_ = kEndOfTime;  // the earliest wake on the agenda
   RealTime fell_asleep_{};
+  Duration wall_steps_{};
   uint32_t upsets_ = 0;
   uint32_t spins_ = 0;
   uint8_t sleepers_ = 0;
