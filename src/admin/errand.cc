@@ -229,6 +229,10 @@ void Errand::on_answer(const AdminReply& reply, LocalTime now) {
     case Outcome::Kind::stale:
       change_.clear();
       asking_->give_up = asking_->next_repeat;
+      // With no steerer, another look would take a second to show the same servers.
+      if (std::holds_alternative<Recover>(goal_) && survey_.view().steerer() == nullptr) {
+        begin_asking(asking_->server, {AskRecover{}}, now);
+      }
       break;
     case Outcome::Kind::pending:
       waiting_for_ = outcome->text;
