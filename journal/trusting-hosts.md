@@ -58,3 +58,10 @@ and handed its time on. A host now keeps the outer edges against a lone server, 
 
 A site that rebooted stayed 8 ms wide for 22 s, although its hosts held the proof. They dropped their old span at the first
 answer from home, some 30 ms after the boot, and the vote came later. They now keep it.
+
+That older span then hid two things, and the swarm found both as wrong answers: that the host could still be read, and that
+frames had run past an old disk's horizon. A request now shows the present span beside it.
+
+A rebooted server asked its hosts only if it was 0.5 ms too wide, which a site's own scope never is. Asking whenever it was twice
+too wide, for the usual 5 s, gave wrong spans in 2 of 2,500 seeds: in a site of two servers a liar had drawn the hosts along, and they
+brought its time to the sound one. So that lower bar holds only for the first vote, when the hosts' spans are still the old ones.

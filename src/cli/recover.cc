@@ -42,8 +42,7 @@ Duration most_lead(const ClusterView& view) {
   if (view.steerer() != nullptr && freshest->wait && freshest->wait->left) {
     return *freshest->wait->left;
   }
-  const Settings& settings = view.roster.settings;
-  return Era{0, settings.oscillator_ppm, settings.slew_ppm, settings.refuse}.readable_for();
+  return view.roster.settings.era(0).readable_for();
 }
 
 void explain(const ClusterView& view, Word word, const std::vector<ServerId>& down) {

@@ -11,6 +11,7 @@
 
 #include "base/result.h"
 #include "time/scope.h"
+#include "time/span.h"
 #include "time/units.h"
 #include "wire/address.h"
 #include "wire/later.h"
@@ -101,6 +102,8 @@ struct Settings {
   std::vector<std::string> host_sites;     // sites that have hosts, and need have no server
   uint32_t feature_level = kFeatureLevel;  // it never falls
 
+  // The era that would begin with these settings.
+  Era era(uint64_t id) const { return {id, oscillator_ppm, slew_ppm, refuse}; }
   // The least one-way delay between two sites; 0 within a site, or where nothing is declared.
   Duration floor(SiteId a, SiteId b) const;
   // Null if the site is in none.

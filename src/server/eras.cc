@@ -10,13 +10,9 @@ namespace {
 // An era's first pins take many seconds to reshape, so they wait for good links.
 constexpr uint32_t kRoundsBeforeFounding = 8;
 
-Era era_of(uint64_t id, const Settings& settings) {
-  return {id, settings.oscillator_ppm, settings.slew_ppm, settings.refuse};
-}
-
 // Disks that hold no era may be old copies, so one with the cluster's settings is assumed.
 Era last_era(const Frame& last, const Settings& settings) {
-  return last.era.id != 0 ? last.era : era_of(0, settings);
+  return last.era.id != 0 ? last.era : settings.era(0);
 }
 
 // Frames may be missing from `last`, so only spans can say what they allow.
@@ -90,7 +86,7 @@ std::optional<History> Eras::begin(const History& old, const Quorum& quorum) con
   if (idle_rounds_ < kRoundsBeforeFounding || !unread || watch.fed) return std::nullopt;
   const uint64_t id = std::max({quorum.epoch(), old.frame.era.id + 1, watch.era + 1});
   const ClusterTime floor = planted("no-era-floor") ? ClusterTime{} : era_floor(old, watch, quorum);
-  return History{.frame = {.era = era_of(id, settings)}, .not_before = floor};
+  return History{.frame = {.era = settings.era(id)}, .not_before = floor};
 }
 
 }  // namespace sc
