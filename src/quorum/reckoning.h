@@ -25,6 +25,15 @@ struct Reckoning {
     return aged({span.earliest + rest, span.latest + rest}, widening, widening, era.rates());
   }
 
+  // Whether a host's span fits. A host that jumped by less than the tolerance goes unnoticed. For
+  // another era there is only the bare wall clock, which eras lean toward.
+  bool bears_out(const Era& claimed, const Span& claim, Duration wall_now) const {
+    constexpr Duration kTolerance = 100ms;
+    const Span own =
+        at(claimed, wall_now).value_or(Span{ClusterTime{wall_now}, ClusterTime{wall_now}});
+    return !intersect(claim, own.padded(kTolerance)).crossed();
+  }
+
   // Sums of such times can't overflow.
   static bool dated(Duration since_1970) {
     return since_1970 >= 0ns && since_1970 < kLargestDuration / 4 * 3;

@@ -24,8 +24,6 @@ constexpr Duration kWaitForAny = 1s;
 constexpr Duration kWaitForAwaited = 2 * kWaitForAny;
 // No frame's horizon is this far ahead of a span that derives from it.
 constexpr Duration kFarthestBasis = 6 * kLongestHold;
-// A wall clock that is further off bears out no host; a host that jumped by less goes unnoticed.
-constexpr Duration kWallTolerance = 100ms;
 
 struct Vote {
   Address from;
@@ -124,13 +122,22 @@ bool servers_allow(const Handbacks::Known& known, Scope scope, const Era& era, c
                       known.frame->reserve(scope, known.scopes[scope], known.site) / 2);
 }
 
-// A disk that knows nothing of the era leaves the bare wall clock, which eras lean toward.
 bool borne_out(const Handbacks::Known& known, const Era& era, const Span& span) {
   const Handbacks::Backing& backing = known.backing;
-  if (known.spans.cluster() || backing.hosts_vouched) return true;
-  const ClusterTime wall{backing.wall};
-  const auto reckoned = backing.reckoning.at(era, backing.wall);
-  return overlap(span, reckoned.value_or(Span{wall, wall}).padded(kWallTolerance));
+  return known.spans.cluster() || backing.hosts_vouched ||
+         backing.reckoning.bears_out(era, span, backing.wall);
+}
+
+std::vector<Vote> votes_of(const auto& entries, Scope scope, const Handbacks::Known& known,
+                           LocalTime now) {
+  std::vector<Vote> votes;
+  for (const auto& [key, from, site, era, scopes, estimates] : entries) {
+    if (scopes[scope] == 0 || scopes[scope] != known.scopes[scope]) continue;
+    const int weight = kVote / static_cast<int>(ports_at(from, entries));
+    const Estimate& estimate = estimates[scope];
+    votes.push_back({from, weight, site, era, estimate.at(now, era.rates()), estimate.basis});
+  }
+  return votes;
 }
 
 bool enough_agree(const std::vector<Vote>& votes, const Span& median) {
@@ -231,16 +238,7 @@ std::optional<Handbacks::Agreed> Handbacks::take(LocalTime now, const Known& kno
   if (!ready(now, known)) return std::nullopt;
   std::vector<Entry> entries = std::exchange(entries_, {});
   awaited_.clear();
-  const auto votes_in = [&](Scope scope) {
-    std::vector<Vote> votes;
-    for (const auto& [key, from, site, era, scopes, estimates] : entries) {
-      if (scopes[scope] == 0 || scopes[scope] != known.scopes[scope]) continue;
-      const int weight = kVote / static_cast<int>(ports_at(from, entries));
-      const Estimate& estimate = estimates[scope];
-      votes.push_back({from, weight, site, era, estimate.at(now, era.rates()), estimate.basis});
-    }
-    return votes;
-  };
+  const auto votes_in = [&](Scope scope) { return votes_of(entries, scope, known, now); };
   const auto era = leading_era(votes_in(Scope::cluster));
   if (!era) return std::nullopt;
   std::erase_if(entries, [&](const Entry& entry) { return entry.era != *era; });
