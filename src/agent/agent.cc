@@ -536,7 +536,7 @@ void Agent::on_departure(const Departure& departure, const Instant& now) {
 
 void Agent::on_timer(const Instant& now, Outbox& out) {
   parts_->observe(now);
-  if (now.ticks >= parts_->next_round_) {
+  if (parts_->burst_ == 0 && now.ticks >= parts_->next_round_) {
     parts_->start_round(out);
   } else if (now.ticks >= parts_->deadline_) {
     parts_->pursue(true, out);
@@ -550,7 +550,10 @@ void Agent::on_parting(const Parting& parting) {
   parts_->restart_clock();
 }
 
-LocalTime Agent::next_timer() const { return std::min(parts_->next_round_, parts_->deadline_); }
+// A cold start's burst ends before the next round, however soon that has been drawn.
+LocalTime Agent::next_timer() const {
+  return parts_->burst_ > 0 ? parts_->deadline_ : std::min(parts_->next_round_, parts_->deadline_);
+}
 
 bool Agent::awaits_replies() const { return parts_->deadline_ != kNever; }
 
