@@ -51,7 +51,8 @@ within 70 µs of the median, and got 185: half of the budget is fixed, and a rou
 In `cloud.toml` the steady p99.9 was 2.35 ms and the headline 3.26, all of it from the first second. We blamed too short a burst,
 and lengthened it for nothing. Hosts had taken their directory before there were anchors, and began on followers.
 A host that gets replies without time now asks for a directory each round, and a first span is published only after the
-burst. The first second is at 2.57.
+burst. The first second is at 2.57 with 2,000 hosts. With all 20,000 it was 3.01: some bursts were cut short by the
+next round, whose time is drawn at random. Letting them end gave 2.93, and we have not traced the rest.
 
 ## Quiet networks
 
@@ -77,3 +78,8 @@ The 60 ms came from rounds of one request, which can't move a second-best edge. 
 one now calls for a second. The 20 s came from an error inside the allowance, with cluster time running against it. An edge that
 nothing betters for 2 s now gives way. At 1.2 s that cost 50 µs in `cloud.toml`'s network. We also took the allowance from the jitter, which
 the jump itself inflates; it now comes from a clipped mean.
+
+## Fewer requests
+
+At `poll_ms = 500`, four requests a second, `one-site.toml` on 200 real hosts gave 91 / 209 µs, against 57 / 114 at ten. Both are single
+runs on a busy machine, with applications reading delayed time.
