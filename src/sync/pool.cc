@@ -55,6 +55,7 @@ void Pool::adopt(const HostReply& reply, const Directory& directory) {
     const bool revived =
         dry_rounds_ > 0 && reply.offer == Offer::time && source.verdict == Verdict::no_time;
     if (listed && now->anchor && (!source.server.anchor || revived)) source.misses = 0;
+    source.troubled |= source.server.anchor && listed && !now->anchor;  // it may be cut off
     source.server.anchor = listed && now->anchor;
     return !listed && !(same_roster && source.asked && source.misses == 0);
   });
@@ -90,7 +91,9 @@ void Pool::hear(Source& source, const HostReply& reply, Verdict verdict, Duratio
   source.heard = received;
   source.pace_us = reply.pace_us;
   source.accompanied = reply.accompanied;
-  source.troubled = reply.outage.cause != Outage::Cause::none || verdict == Verdict::not_member;
+  // A server that misses frames may not know yet that it is cut off.
+  source.troubled = reply.outage.cause != Outage::Cause::none || verdict == Verdict::not_member ||
+                    reply.times.cluster().parts.unpacked().takeover > 0ns;
   source.verdict = verdict;
   source.fresh = verdict == Verdict::used;
   if (!source.fresh || source.rebooted) source.samples.reset();
