@@ -20,7 +20,7 @@ before it began. Only reads that set a new highest matter, and they form a stair
 in batches with a promise that none of its later reads begins before some time. Up to the least such
 time the staircase is final, so the reads are checked against it and dropped. A stalled thread only
 makes the others' reads wait. A test compares this with all pairs, on 500 random histories full of ties.
-[Its rate](../docs/performance/simulator.md#the-judge) is the same from 1, 4 or 8 threads, since the merge runs under one lock.
+On a quiet machine [its rate](../docs/performance/simulator.md#the-judge) was the same from 1, 4 or 8 threads, since the merge runs under one lock.
 That is six times the need, so the lock stayed.
 
 ## Three rules that needed care
