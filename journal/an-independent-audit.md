@@ -56,11 +56,14 @@ which servers now heed. With no such step it is still an exposure.
 Each fix was then tried in the same way, and the one for frozen servers needed three more. Thawed servers
 answered remote reads for up to 45 ms before anyone contradicted them. Hosts that were frozen with them
 handed the wrong time back. And the silence that closed the first gap made healthy hosts refuse for 10 ms
-after an ordinary step of every wall clock. Counting hosts by address also let one wild host vote three
-times, by restarting at new ones.
+after an ordinary step of every wall clock.
 
-Still open: a site with fewer than three hosts, whose servers all lose their time twice, keeps 5 to 17 ms
-in its own scope for minutes. `large` then fails `stays_up`, in about one seed in ten.
+Still open:
+
+- One wild host that restarts at three new addresses casts three votes, and can set the time after all servers reboot.
+- A site's servers that are all frozen within 3 s of an ordinary step of their wall clocks are not caught.
+- A site with few hosts, whose servers all lose their time twice, keeps 5 to 17 ms in its own scope for minutes, and
+  one with no host left may have none. `large` then fails `stays_up`.
 
 **Wrong guesses.**
 
