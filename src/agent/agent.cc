@@ -42,7 +42,7 @@ class Agent::Parts {
   Parts(std::shared_ptr<const AgentSetup> setup, uint64_t entropy, const Instant& now)
       : setup_(std::move(setup)),
         random_(entropy),
-        host_(random_()),
+        phase_(random_()),
         finder_(setup_->site, random_()),
         now_(now),
         next_round_(now.ticks) {}
@@ -86,7 +86,7 @@ class Agent::Parts {
 
   std::shared_ptr<const AgentSetup> setup_;
   Random random_;
-  uint64_t host_;
+  uint64_t phase_;  // of its visits to idle servers
   Finder finder_;
   Keeper keeper_;
   Budget budget_;
@@ -214,7 +214,7 @@ void Agent::Parts::start_round(Outbox& out) {
 // a jittery one three take turns, and on a congested one fewer requests make every host narrower.
 void Agent::Parts::open_round(Pool& pool, Outbox& out) {
   pool.leave_busy(random_);
-  Source* idle = pool.visit(counts_.rounds + host_);
+  Source* idle = pool.visit(counts_.rounds + phase_);
   const bool steady = pool.untroubled() && state_ == AgentState::synced && keeper_.calm() &&
                       4 * poll() <= BestEdges::kMemory;
   single_ = steady && (congested(pool) || (jittery() && budget_.can_spare(excess())));
@@ -238,7 +238,7 @@ void Agent::Parts::ask(Source& source, Listing listing, Outbox& out) {
 
 void Agent::Parts::send(const Inquiry& inquiry, Source* source, Outbox& out) {
   HostRequest request = finder_.request(inquiry);
-  request.host = host_;
+  request.host = now_.oscillator;
   // Servers that were frozen with this host must not take up a time that it has lost. After a long
   // step it leaves the vote to the hosts that know better.
   const auto span_at = [this](const Estimate& held, LocalTime ticks) {

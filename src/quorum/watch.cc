@@ -15,7 +15,7 @@ void Watch::add(const Watch& other) {
   listened = listened && other.listened;
   keeps_time = keeps_time || other.keeps_time;
   for (const HostTime& reader : other.readers) {
-    const auto same = [&](const HostTime& known) { return known.from.ip == reader.from.ip; };
+    const auto same = [&](const HostTime& known) { return known.is_of_host(reader); };
     if (readers.size() < kMostPooled && std::ranges::none_of(readers, same))
       readers.push_back(reader);
   }
@@ -66,9 +66,10 @@ void Watcher::hear(const HostClaim& claim, LocalTime now) {
     return;
   }
   if (claim.live && claim.span.half_width() <= claim.era.refuse) {
-    std::erase_if(readers_, [&](const Reader& old) { return old.said.from.ip == claim.from.ip; });
+    const HostTime said{claim.from, claim.era, claim.span.center(), claim.clock};
+    std::erase_if(readers_, [&](const Reader& old) { return old.said.is_of_host(said); });
     if (readers_.size() == kEnoughHosts) readers_.erase(readers_.begin());
-    readers_.push_back({{claim.from, claim.era, claim.span.center()}, now});
+    readers_.push_back({said, now});
   }
   if (claim.live && claim.ahead && claim.basis > basis_ &&
       claim.span.earliest < claim.basis + kHostsReturnIn) {
@@ -88,7 +89,7 @@ Watch Watcher::watch(LocalTime now) const {
   Watch watch{.listened = now >= listens_until_, .era = era_, .basis = basis_};
   if (now < fed_until_) watch.fed = fed_;
   for (const auto& [said, at] : readers_) {
-    const HostTime aged{said.from, said.era, said.time + (now - at)};
+    const HostTime aged{said.from, said.era, said.time + (now - at), said.clock};
     if (now - at < kHostsReturnIn && aged.valid()) watch.readers.push_back(aged);
   }
   return watch;

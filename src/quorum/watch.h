@@ -24,8 +24,9 @@ struct HostClaim {
   Era era;  // id 0: it holds none
   Span span;
   ClusterTime basis;
-  bool live = false;   // the request is no replay
-  bool ahead = false;  // it derives from frames well after the server's newest
+  bool live = false;       // the request is no replay
+  bool ahead = false;      // it derives from frames well after the server's newest
+  OscillatorId clock = 0;  // 0: unknown
 };
 
 // The middle of a host's span, aged to the present.
@@ -33,8 +34,12 @@ struct HostTime {
   Address from;
   Era era;
   ClusterTime time;
+  OscillatorId clock = 0;
 
-  void fields(auto& visit) { visit(from, era, time); }
+  bool is_of_host(const HostTime& other) const {
+    return from.ip == other.from.ip || (clock != 0 && clock == other.clock);
+  }
+  void fields(auto& visit) { visit(from, era, time, clock); }
   bool valid() const { return Reckoning::dated(time.time_since_epoch()); }
 };
 

@@ -131,7 +131,7 @@ bool borne_out(const Handbacks::Known& known, const Era& era, const Span& span) 
 std::vector<Vote> votes_of(const auto& entries, Scope scope, const Handbacks::Known& known,
                            LocalTime now) {
   std::vector<Vote> votes;
-  for (const auto& [key, from, site, era, scopes, estimates] : entries) {
+  for (const auto& [key, from, site, era, scopes, estimates, clock] : entries) {
     if (scopes[scope] == 0 || scopes[scope] != known.scopes[scope]) continue;
     const int weight = kVote / static_cast<int>(ports_at(from, entries));
     const Estimate& estimate = estimates[scope];
@@ -187,7 +187,7 @@ void Handbacks::add(const Handback& handback, const Instant& now, LocalTime not_
       awaited_.push_back(ip);
     return;
   }
-  Entry entry{handback.key, handback.from, handback.site, handback.era};
+  Entry entry{handback.key, handback.from, handback.site, handback.era, {}, {}, handback.clock};
   for (const Scope scope : kScopes) {
     const HandedTime& time = handback.times[scope];
     if (!sound(time)) continue;
@@ -198,7 +198,8 @@ void Handbacks::add(const Handback& handback, const Instant& now, LocalTime not_
   if (entry.scopes.cluster() != kClusterScope) return;
   if (entries_.empty()) first_ = now.ticks;
   const auto known = std::ranges::find_if(entries_, [&](const Entry& other) {
-    return other.from == entry.from && other.key == entry.key;
+    return other.key == entry.key &&
+           (other.from == entry.from || (entry.clock != 0 && other.clock == entry.clock));
   });
   if (known != entries_.end()) {
     *known = entry;

@@ -52,6 +52,7 @@ class Handbacks {
     Era era;
     PerScope<ScopeId> scopes;  // 0 where it gave no span
     PerScope<Estimate> estimates;
+    OscillatorId clock = 0;
   };
 
   bool has_room_for(const Entry& entry) const;

@@ -59,7 +59,8 @@ HostClaim claim_of(const Handback& handback, const ChangeCount& changes, const F
           time.span,
           time.basis,
           echoes || handback.heard.changes > changes.held,
-          handback.era != frame.era || time.basis > frame.horizon + frame.hold};
+          handback.era != frame.era || time.basis > frame.horizon + frame.hold,
+          handback.clock};
 }
 
 ServerSetup with_note(ServerSetup setup, const Note& note) {

@@ -21,6 +21,7 @@ Handback handback_of(const HostRequest& request, uint64_t key, const Instant& re
   Handback handback{key, {}, request.site, request.era, request.times, received};
   if (request.echo_replied.oscillator != 0) handback.echo_replied = request.echo_replied;
   handback.heard = request.heard;
+  handback.clock = request.host;
   handback.present = request.present;
   return handback;
 }

@@ -18,18 +18,22 @@ class WallStep {
   void observe(LocalTime now, Duration steps) {
     const Duration step = steps - std::exchange(steps_, steps).value_or(steps);
     if (step < kLeast) return;
-    step_ = std::min(size(now) + std::min(step, kMost), kMost);
+    last_ = std::min(step, kMost);
+    step_ = std::min(size(now) + last_, kMost);
     at_ = now;
   }
 
   // Whether the step is so recent that no other node has had its say. The server then tells nobody
   // the time, since one who asks may have no span with which to contradict it.
   bool unheard(LocalTime now) const { return size(now) > 0ns && now - at_ < kSilence; }
-  // Whether another node's span is ahead of this one's, by just about the step.
+  // Whether another node's span is ahead of this one's, by just about the last step or all the
+  // recent.
   bool explains(const Span& own, const Span& other, LocalTime now) const {
-    const Duration step = size(now);
-    const Span corrected = Span{own.earliest + step, own.latest + step}.padded(step / 8);
-    return other.earliest > own.latest && !intersect(corrected, other).crossed();
+    const auto matches = [&](Duration step) {
+      const Span corrected = Span{own.earliest + step, own.latest + step}.padded(step / 8);
+      return !intersect(corrected, other).crossed();
+    };
+    return size(now) > 0ns && other.earliest > own.latest && (matches(last_) || matches(step_));
   }
 
  private:
@@ -41,7 +45,8 @@ class WallStep {
   static constexpr Duration kWatchFor = 3s;    // and one of the slowest
 
   std::optional<Duration> steps_;
-  Duration step_{};
+  Duration last_{};
+  Duration step_{};  // the sum of the recent ones
   LocalTime at_;
 };
 

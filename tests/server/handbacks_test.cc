@@ -66,6 +66,16 @@ TEST_F(HandingBack, AMinorityOfWrongHostsIsOutvoted) {
   EXPECT_TRUE(truth_wins());
 }
 
+TEST_F(HandingBack, OneClockAtThreeAddressesIsOneHost) {
+  for (uint32_t ip = 1; ip <= 3; ++ip) {
+    Handback moved = from_host(ip, 1h, kEra, 200ms);
+    moved.clock = 7;
+    add(moved);
+  }
+  known.backing.frames_lost = true;
+  EXPECT_FALSE(take());
+}
+
 TEST_F(HandingBack, OneHostCountsOnceAndOnlyAsALastResort) {
   for (int n = 0; n < 20; ++n) add(from_host(1));
   EXPECT_FALSE(take(500ms));
