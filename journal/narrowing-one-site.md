@@ -1,5 +1,7 @@
 # The last microseconds in one site
 
+This was measured with one anchor a site, when hosts were two hops from it. three-anchors.md has the later figures.
+
 ## The problem
 
 With no distance to pay for, the simulator's one-site.toml has a median of 121 to 125 µs against an aim of

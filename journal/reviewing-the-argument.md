@@ -2,8 +2,8 @@
 
 ## The problem
 
-The rule passed 2,400 seeds of its oracle, half of them with a liar in each site, and 1,000 swarm seeds. The page
-of argument was written by the rule's author. So a reviewer who had written neither read each step against the
+The rule passed 2,400 seeds of its oracle, half of them with a liar in each site, and 1,000 swarm seeds. But the page
+of argument came from the same reasoning as the rule. So a separate review, by a model that had written neither, read each step against the
 code, turned each doubt into a test, and mutated the rule by hand.
 
 ## What broke
