@@ -39,7 +39,7 @@ a span that the liar had served *before* it lied, though no host could have rest
 ## Calm stretches
 
 The width that a network allows is worked out from the scenario, with none of the product's arithmetic
-([the parts](../docs/simulator.md#calm-stretches)). We judge the p90, since one lost packet doubles a
+([the parts](../docs/internals/simulator.md#calm-stretches)). We judge the p90, since one lost packet doubles a
 host's drift and up to 6% of exchanges are lost. Seeds beyond twice that width:
 
 | product | scopes read | seeds | too wide |

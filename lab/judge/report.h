@@ -1,6 +1,6 @@
 #pragma once
 
-// The outcome of a run. docs/scenarios.md describes its JSON form.
+// The outcome of a run. docs/internals/scenarios.md describes its JSON form.
 
 #include <optional>
 #include <string>

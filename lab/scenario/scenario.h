@@ -1,6 +1,6 @@
 #pragma once
 
-// A scenario file as data. docs/scenarios.md describes each key.
+// A scenario file as data. docs/internals/scenarios.md describes each key.
 
 #include <array>
 #include <cmath>

@@ -1,7 +1,7 @@
 #pragma once
 
 // What an administrator asks a server about hosts, on its control port. Each request and each reply
-// is one datagram, and every request is safe to repeat. See docs/formats/fleet-messages.md.
+// is one datagram, and every request is safe to repeat. See docs/internals/formats.md.
 
 #include <algorithm>
 #include <array>

@@ -1,6 +1,6 @@
 #pragma once
 
-// The bytes of the page. docs/formats/page.md describes them field by field.
+// The bytes of the page. docs/internals/page.md describes them field by field.
 
 #include <array>
 #include <cstddef>

@@ -1,6 +1,6 @@
 #pragma once
 
-// The shared-memory page from an agent to its readers. docs/formats/page.md has the layout.
+// The shared-memory page from an agent to its readers. docs/internals/page.md has the layout.
 
 #include <array>
 #include <memory>

@@ -1,6 +1,6 @@
 #pragma once
 
-// What servers send each other. docs/formats/control-messages.md has the byte layout.
+// What servers send each other. docs/internals/formats.md has the encoding.
 
 #include <optional>
 #include <variant>

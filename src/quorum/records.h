@@ -1,6 +1,6 @@
 #pragma once
 
-// What goes onto the disk and into the note. docs/formats/disk.md has the byte layout.
+// What goes onto the disk and into the note. docs/internals/formats.md has the encoding.
 
 #include <optional>
 

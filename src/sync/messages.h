@@ -1,6 +1,6 @@
 #pragma once
 
-// What a host and a server say to each other. See docs/formats/host-messages.md.
+// What a host and a server say to each other. See docs/internals/formats.md.
 
 #include <algorithm>
 #include <cstdint>
