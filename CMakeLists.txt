@@ -5,7 +5,6 @@ project(spanclock VERSION 0.2.0 LANGUAGES C CXX
 option(SPANCLOCK_PROGRAMS "Build the programs as well as the library" ${PROJECT_IS_TOP_LEVEL})
 option(SPANCLOCK_TESTS "Build the tests and benchmarks" ${SPANCLOCK_PROGRAMS})
 option(SPANCLOCK_JAVA "Build the Java package, as the tests also do" OFF)
-option(SPANCLOCK_PLANTED_BUGS "Compile in the bugs that the test suite must catch" OFF)
 set(SPANCLOCK_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 
 include(cmake/parts.cmake)

@@ -2,7 +2,7 @@
 # The stages of CI. Each runs in a process of its own, from the repository's root.
 
 # shellcheck disable=SC2034  # .ci/run reads both lists
-untimed_stages=(lint build build_releases build_asan build_tsan fuzz model)
+untimed_stages=(lint build build_releases build_asan build_tsan build_planted fuzz model)
 # shellcheck disable=SC2034
 timed_stages=(planted asan tsan upgrade prometheus chrony pages install kubernetes xdp demo example)
 threaded_parts=(agent_daemon cli clock judge lab_run ledger monitor os reader server_daemon xdp)
@@ -31,8 +31,7 @@ stage_lint() { .ci/lint; }
 stage_build() { cmake --build build; }
 
 stage_build_asan() {
-  variant asan '-O1 -gline-tables-only' -DSPANCLOCK_SANITIZE=address,undefined \
-    -DSPANCLOCK_PLANTED_BUGS=ON
+  variant asan '-O1 -gline-tables-only' -DSPANCLOCK_SANITIZE=address,undefined
   cmake --build build-ci/asan
 }
 
@@ -45,7 +44,9 @@ stage_build_tsan() {
 
 stage_tsan() { sanitized tsan -L "^($(IFS='|' && echo "${threaded_parts[*]}"))\$"; }
 
-stage_planted() { tests/planted/run.py build-ci/asan --release build; }
+stage_build_planted() { tests/planted/run.py build; }
+
+stage_planted() { tests/planted/run.py catch; }
 
 # The last release, from the history, and a stand-in for the next.
 stage_build_releases() {

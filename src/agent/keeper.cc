@@ -142,7 +142,7 @@ void Keeper::resume(const Published& left) {
 void Keeper::enter(const Era& era) {
   era_ = era;
   rates_ = era.rates();
-  if (!planted("eras-intersected")) drop();
+  drop();
 }
 
 void Keeper::set_scopes(const PerScope<ScopeId>& ids) {
@@ -166,7 +166,6 @@ void Keeper::expire(LocalTime now) {
 
 void Keeper::change_oscillator(const Parting* parting) {
   synced_ = LocalTime{-kLargestTicks};
-  if (planted("span-outlives-oscillator")) return;
   for (Kept& kept : scopes_.all) {
     kept = {kept.id,
             kept.held && parting != nullptr ? carried(*kept.held, *parting, rates_) : std::nullopt,
@@ -309,10 +308,10 @@ void Keeper::take(const News& news) {
     if (!time) continue;
     kept.follow_outage(time->as_of, prompt, away_);
     Estimate result = *time;
-    if (kept.held && !planted("no-intersection")) {
+    if (kept.held) {
       result = narrowed(*kept.held, *time, rates_);
       const Span offered = time->at(result.as_of, rates_);
-      if (result.span.half_width() < prompt && !planted("wrong-edge-kept")) kept.wary = kWaryRounds;
+      if (result.span.half_width() < prompt) kept.wary = kWaryRounds;
       if (probation_ > 0 && result.span.half_width() + kReadMargin / 2 < offered.half_width()) {
         doubt_open_ = true;
         result = {result.as_of, offered, time->basis};
@@ -358,7 +357,7 @@ void Keeper::judge_own_clock(const News& news, Duration jitter,
   const auto& told = news.cluster().time;
   if (!own || !told) return;
   if (!first_offset_) first_offset_ = own->at(told->as_of, rates_).center() - told->span.center();
-  if (fits(news) && (!shifted_since || planted("host-jump-ignored"))) return;
+  if (fits(news) && !shifted_since) return;
   if (shifted_since)
     confirmed_ = std::min(confirmed_, own->at(*shifted_since, rates_).earliest - kReadMargin);
   report_jump(*first_offset_, counts);

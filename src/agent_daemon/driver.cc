@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "agent_daemon/inheritance.h"
-#include "base/planted.h"
 #include "config/key_files.h"
 #include "os/entropy.h"
 #include "os/log.h"
@@ -233,7 +232,7 @@ void AgentDriver::close_doubt(const AgentReport& report) {
   doubt_closed_ = report.doubt.until;
   doubt_lasted_ = {};
   const auto& estimate = published_.times.cluster().estimate;
-  if (!estimate || planted("doubt-ends-at-the-reply")) return;
+  if (!estimate) return;
   const ClusterTime never{kLargestDuration};
   publish_slot(report, {report.doubt.from, never, report.doubt.jump});
   const Instant now = read_clock();

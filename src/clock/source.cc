@@ -80,7 +80,6 @@ Result<> ClockSource::open_vmclock(const std::string& path) {
     return fail("{} is not a VMClock device", path);
   if (const uint16_t version = *vmclock_->at<uint16_t>(kVersionAt); version != 1)
     return fail("{} has VMClock version {}, and only 1 is known", path, version);
-  if (planted("no-vmclock")) return {};
   std::atomic_ref{disruptions_} = vmclock_->at<std::atomic<uint64_t>>(kDisruptionMarkerAt);
   // A hypervisor that doesn't count restores leaves that field constant.
   if (std::min<size_t>(vmclock_->size(), *vmclock_->at<uint32_t>(kSizeAt)) >=

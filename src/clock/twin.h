@@ -10,8 +10,6 @@
 #include <cstdint>
 #include <type_traits>
 
-#include "base/planted.h"
-
 namespace sc {
 
 template <class T>
@@ -81,7 +79,7 @@ class Twin {
   using Words = std::array<uint64_t, kWords>;
   using Copy = std::array<std::atomic<uint64_t>, kWords>;
 
-  static size_t index(uint64_t generation) { return planted("one-slot") ? 0 : generation & 1; }
+  static size_t index(uint64_t generation) { return generation & 1; }
 
   alignas(64) std::atomic<uint64_t> generation_;
   alignas(64) std::array<Copy, 2> copies_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/planted.h"
 
 namespace sc {
 namespace {
@@ -22,7 +21,7 @@ bool slewed_hard(const WallSample& last, const WallSample& next) {
 }  // namespace
 
 void WallHistory::add(const WallSample& next) {
-  if (count_ > 0 && next.steps != sample(0).steps && !planted("no-step-check")) clear();
+  if (count_ > 0 && next.steps != sample(0).steps) clear();
   if (count_ > 0 && slewed_hard(sample(0), next)) wary_until_ = next.after + kWaryFor;
   if (count_ < 2 || next.after - sample(1).after > kSpacing) {
     newest_ = (newest_ + 1) % kKept;
@@ -52,7 +51,6 @@ Duration WallHistory::no_earlier(Duration stamp) const {
   const auto from_next = [&](int64_t slew) {
     return next.after - shortest(next.wall - stamp, slew);
   };
-  if (planted("no-slew-allowance")) return from_next(kGentleSlew);
   // Going by `last` fails only if the wall clock was held back hard after it, and going by `next`
   // only if it was hurried hard before it.
   const Duration one_way = std::max(from_last(assumed_slew()), from_next(assumed_slew()));

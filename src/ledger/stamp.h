@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <optional>
 
-#include "base/planted.h"
 #include "time/scope.h"
 
 namespace sc::ledger {
@@ -58,8 +57,6 @@ inline constexpr size_t kVerdicts = 4;
 // These two judge the claim that `first` came before `second`.
 inline Verdict judge(const Edges& first, const Edges& second) {
   if (first.latest < second.earliest) return Verdict::proved;
-  if (planted("order-touching-spans-prove") && first.latest == second.earliest)
-    return Verdict::proved;
   return second.latest < first.earliest ? Verdict::contradicted : Verdict::unproved;
 }
 

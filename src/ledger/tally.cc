@@ -80,8 +80,7 @@ void Chain::remember(const Stamp& stamp) {
     if (stamp.origin[scope] == 0) continue;
     auto& [starts_last, ends_last] = group->extremes[scope];
     const Edges& span = stamp.spans[scope];
-    if (span.earliest >= starts_last.spans[scope].earliest || planted("order-only-neighbours"))
-      starts_last = stamp;
+    if (span.earliest >= starts_last.spans[scope].earliest) starts_last = stamp;
     if (span.latest >= ends_last.spans[scope].latest) ends_last = stamp;
   }
 }

@@ -11,8 +11,6 @@
 #include <cerrno>
 #include <thread>
 
-#include "base/planted.h"
-
 namespace sc {
 namespace {
 
@@ -47,7 +45,7 @@ Result<> write_new_file(const Path& path, ByteView content, Sync sync, mode_t mo
     if (size < 0) return cannot("write", path);
     content = content.subspan(size);
   }
-  if (sync == Sync::durable && fsync(file.get()) != 0 && !planted("fsync-error-ignored")) {
+  if (sync == Sync::durable && fsync(file.get()) != 0) {
     return cannot("fsync", path);
   }
   return {};

@@ -1,6 +1,5 @@
 #include "quorum/campaign.h"
 
-#include "base/planted.h"
 #include "quorum/leap.h"
 
 namespace sc::quorum {
@@ -113,7 +112,7 @@ void Campaign::on_ballot(const Ballot& ballot, const Origin& origin) {
 bool Campaign::backs(const Answers& answers, size_t seat) const {
   const auto& answer = answers[seat];
   return answer && answer->verdict != Verdict::refused &&
-         (answer->held <= context_->store.head().position || planted("stale-candidate"));
+         answer->held <= context_->store.head().position;
 }
 
 bool Campaign::qualifies(const Answers& answers, Mandate mandate) const {
@@ -131,8 +130,7 @@ bool Campaign::qualifies(const Answers& answers, Mandate mandate) const {
     case Mandate::witnesses:
       return membership.enough(seated, blocking) && membership.enough(voted);
     case Mandate::disks:
-      return (membership.enough(backing, nearly_all) || planted("majority-of-disks")) &&
-             membership.enough(voted);
+      return membership.enough(backing, nearly_all) && membership.enough(voted);
     case Mandate::order:
       for (size_t seat = 0; seat < answers.size(); ++seat) {
         if (poll_[seat] && !voted(seat)) return membership.enough(voted);
@@ -190,9 +188,7 @@ bool Campaign::others_kept_seats() const {
 }
 
 // For hosts and servers that could show the disks to be old.
-bool Campaign::has_listened() const {
-  return context_->now >= context_->listens_until || planted("deaf-resumption");
-}
+bool Campaign::has_listened() const { return context_->now >= context_->listens_until; }
 
 std::optional<Mandate> Campaign::mandate_in_poll() const {
   const Store& store = context_->store;
@@ -219,7 +215,6 @@ std::optional<Mandate> Campaign::mandate_in_poll() const {
 }
 
 bool Campaign::leaps() const {
-  if (planted("epoch-reused-in-recovery")) return false;  // a leap would hide a forgotten ceiling
   const Head& head = context_->store.head();
   const bool founding = mandate_ == Mandate::disks && head.lineage.resumed_in == 0;
   // An epoch far ahead of the register may be a stray's, which counts on from there.
@@ -244,7 +239,7 @@ void Campaign::consider_poll(bool rival) {
   for (const auto& answer : poll_) {
     if (!answer) continue;
     // A new incarnation doesn't know what it promised, only what it had reserved.
-    const bool recovery = mandate_ != Mandate::majority && !planted("epoch-reused-in-recovery");
+    const bool recovery = mandate_ != Mandate::majority;
     epoch_ = std::max({epoch_, answer->promised, recovery ? answer->ceiling : 0});
   }
   if (context_->store.head().untried() || mandate_ >= Mandate::disks) {

@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "base/planted.h"
 #include "base/random.h"
 #include "quorum/link.h"
 #include "quorum/store.h"

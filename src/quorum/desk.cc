@@ -1,6 +1,5 @@
 #include "quorum/desk.h"
 
-#include "base/planted.h"
 #include "quorum/waits.h"
 #include "wire/codec.h"
 
@@ -131,8 +130,7 @@ Outcome Desk::change(const AskChange& ask, Office& office) {
 
   const Roster& roster = *context_->store.roster();
   // No change begins until the last is saved.
-  if (at_hand.version != 0 && at_hand.version != roster.version && !planted("rival-changes-race"))
-    return outcome(Kind::done);
+  if (at_hand.version != 0 && at_hand.version != roster.version) return outcome(Kind::done);
   if (is_made(*change, roster)) {
     // An opposite request against this version may still be on its way, and must find it stale.
     if (ask.against == roster.version && office.roster_saved()) {
@@ -144,7 +142,7 @@ Outcome Desk::change(const AskChange& ask, Office& office) {
   }
   if (!office.roster_saved())
     return outcome(Kind::pending, "a majority has yet to save an earlier change");
-  if (ask.against != roster.version && !planted("replay-accepted")) {
+  if (ask.against != roster.version) {
     return outcome(Kind::stale, "the roster has changed meanwhile");
   }
   return begin(*change, at_hand, office);
@@ -204,7 +202,7 @@ Outcome Desk::transfer(const AskTransfer& ask, const Office& office) {
     return office.confirmed_after(0) ? outcome(Kind::done)
                                      : outcome(Kind::pending, "the steerer is taking office");
   }
-  if (ask.against != office.epoch() && !planted("replay-accepted")) {
+  if (ask.against != office.epoch()) {
     return outcome(Kind::stale, "another steerer has taken over meanwhile");
   }
   if (ask.to != 0 && !context_->store.roster()->find(ask.to)) {

@@ -1,6 +1,5 @@
 // Election: following a steerer, and ceasing to be one.
 
-#include "base/planted.h"
 #include "quorum/election.h"
 
 namespace sc::quorum {
@@ -26,13 +25,13 @@ void Election::on(const Heartbeat& heartbeat, const Origin& origin) {
     step_down("a later epoch has begun");
   }
   notice_stranding(heartbeat);
-  if (epoch >= context_->store.memory().promised || planted("no-epoch-check")) {
+  if (epoch >= context_->store.memory().promised) {
     follow(heartbeat, origin);
   }
   // A steerer that this server stands against may be deaf, and then no fetch from it would end.
   const bool doubted = campaign_ && context_->store.seated() && !context_->store.head().untried() &&
                        heartbeat.head.membership != context_->store.head().membership;
-  if (!doubted || planted("fetch-from-the-deaf")) learner_.offer(heartbeat.head, origin);
+  if (!doubted) learner_.offer(heartbeat.head, origin);
   // So the count outlives any number of reboots, one after another.
   if (context_->store.head().position == heartbeat.head.position) {
     context_->store.count_frameless(heartbeat.frameless);
@@ -97,8 +96,7 @@ void Election::notice_stranding(const Heartbeat& heartbeat) {
   if (context_->now < stranding_->since + context_->timing().doubt()) {
     stranding_->beat = std::max(stranding_->beat, heartbeat.beat);
   } else if (heartbeat.confirmed > stranding_->beat) {  // it has a majority without this server
-    store.reincarnate(planted("promise-taken-back") ? store.memory().incarnation
-                                                    : context_->fresh_id());
+    store.reincarnate(context_->fresh_id());
     stranding_.reset();
     campaign_.reset();
     resigned_ = std::min(resigned_, epoch - 1);

@@ -3,7 +3,6 @@
 #include <array>
 #include <bit>
 
-#include "base/planted.h"
 #include "quorum/election.h"
 
 namespace sc::quorum {
@@ -126,7 +125,7 @@ void Election::on(const Ballot& ballot, const Origin& origin) {
   if (office_) return;
   const bool inquired = ballot.stage == Stage::inquiry && ballot.round == inquiry_round_;
   if (inquired && ballot.steerer() != 0) rumour_ = ballot.steerer();
-  if (ballot.newer && !planted("stale-candidate")) learner_.offer(*ballot.newer, origin);
+  if (ballot.newer) learner_.offer(*ballot.newer, origin);
   if (campaign_) campaign_->on_ballot(ballot, origin);
 }
 

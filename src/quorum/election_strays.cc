@@ -1,7 +1,6 @@
 // Election: meeting a stray, or being one. A stray went on from disks that had all gone back to an
 // earlier roster, which it couldn't tell from a reboot.
 
-#include "base/planted.h"
 #include "quorum/election.h"
 
 namespace sc::quorum {
@@ -31,7 +30,7 @@ bool Election::heeds(const Lineage& theirs, const Origin& origin) {
 void Election::take_hint(const Lineage& theirs, const Origin& origin) {
   Store& store = context_->store;
   const bool unsure = !store.seated() || store.head().untried();
-  if (!unsure || !theirs.prevails(store.head().lineage) || planted("hints-ignored")) return;
+  if (!unsure || !theirs.prevails(store.head().lineage)) return;
   store.hear({theirs.saved});
   if (context_->now < hint_at_) return;
   hint_at_ = context_->now + context_->timing().beat();
@@ -45,7 +44,7 @@ void Election::weigh_hearsay() {
   if (!store.head().untried()) return;
   if (store.contradicted()) {
     resign(0, "a later roster has been heard of than the disks had");
-  } else if (store.memory().heard.epoch > office_->epoch() && !planted("epoch-goes-back")) {
+  } else if (store.memory().heard.epoch > office_->epoch()) {
     resign(context_->self, "hosts have known a higher epoch, which the disks had lost");
   }
 }

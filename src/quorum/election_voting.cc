@@ -1,6 +1,5 @@
 // Election: answering candidates.
 
-#include "base/planted.h"
 #include "quorum/election.h"
 
 namespace sc::quorum {
@@ -10,8 +9,7 @@ void Election::on(const Canvass& canvass, const Origin& origin) {
   const Head theirs{canvass.held, canvass.lineage};
   Verdict verdict = Verdict::refused;
   // Later payloads alone are no reason to wait: going on by the disks allows for their loss.
-  const bool later_roster =
-      theirs.lineage.changes > own.lineage.changes || planted("wait-for-any-news");
+  const bool later_roster = theirs.lineage.changes > own.lineage.changes;
   if (theirs.refutes(own) || (alone() && later_roster && theirs.supersedes(own))) {
     stand_down();
     context_->link.reply(origin, inquiry());
@@ -50,7 +48,7 @@ Verdict Election::judge(const Canvass& canvass, const Origin& origin) {
   if (repeated) return vote(canvass, origin);
 
   const bool loyal = context_->now < loyal_until_ && origin.server != loyal_to_;
-  if (office_ ? !office_->doubted() : loyal && !planted("no-loyalty")) return Verdict::refused;
+  if (office_ ? !office_->doubted() : loyal) return Verdict::refused;
   const bool ahead = outranks_us(canvass, origin.server);
   // A candidate that can't save its own vote must not hold the others up.
   const bool voting = campaign_ && campaign_->voting() &&
@@ -60,8 +58,7 @@ Verdict Election::judge(const Canvass& canvass, const Origin& origin) {
     if (ahead) rival_until_ = context_->now + context_->timing().patience();
     return store.verdict_in_poll();
   }
-  const Epoch lowest = store.memory().promised + (planted("two-votes") ? 0 : 1);
-  if (canvass.epoch < lowest) return Verdict::refused;
+  if (canvass.epoch <= store.memory().promised) return Verdict::refused;
   if (voting && std::pair{canvass.epoch, ahead} < std::pair{campaign_->epoch(), true}) {
     return Verdict::refused;
   }

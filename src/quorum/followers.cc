@@ -2,8 +2,6 @@
 
 #include <limits>
 
-#include "base/planted.h"
-
 namespace sc::quorum {
 namespace {
 
@@ -21,7 +19,7 @@ Followers::Followers(Context& context, Epoch epoch)
       unheard_{.heard = context.now, .heard_straight = context.now} {}
 
 void Followers::on_ack(const Ack& ack, const Origin& origin) {
-  if (ack.epoch != epoch_ || (ack.promised != epoch_ && !planted("promise-ignored"))) return;
+  if (ack.epoch != epoch_ || ack.promised != epoch_) return;
   const LocalTime now = context_->now;
   Follower& follower = followers_.try_emplace(origin.server, unheard_).first->second;
   if (ack.incarnation != follower.incarnation) {
@@ -58,7 +56,7 @@ void Followers::broadcast(const Packed& heartbeat) {
     if (server == context_->self) continue;
     context_->link.send_any(server, heartbeat, now);
     const bool cut_off = now - find(server).heard_straight >= context_->timing().detour();
-    if (cut_off && context_->link.relay(server, now) == 0 && !planted("no-relay")) {
+    if (cut_off && context_->link.relay(server, now) == 0) {
       if (!relays) relays = envoys();
       seek_relay(server, heartbeat, *relays);
     }

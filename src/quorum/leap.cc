@@ -1,6 +1,5 @@
 #include "quorum/leap.h"
 
-#include "base/planted.h"
 #include "quorum/register.h"
 
 namespace sc::quorum {
@@ -21,9 +20,8 @@ constexpr uint64_t kWideRange = uint64_t{1} << 36;
 }  // namespace
 
 Epoch leap(Epoch floor, Duration wall, Random& random) {
-  if (planted("no-leap")) return advanced(floor);
   const Epoch least = advanced(floor, kGap);
-  const bool plausible = wall >= kEarliestWall && wall <= kLatestWall && !planted("undated-leap");
+  const bool plausible = wall >= kEarliestWall && wall <= kLatestWall;
   const Epoch date = plausible ? static_cast<Epoch>(wall / 1us) : 0;
   if (plausible && floor < date + kSlack)
     return advanced(std::max(least, date), random.below(kGap));

@@ -1,6 +1,5 @@
 #include "quorum/learner.h"
 
-#include "base/planted.h"
 #include "wire/codec.h"
 
 namespace sc::quorum {
@@ -9,8 +8,7 @@ bool Learner::is_news(const Head& head) const {
   const Head& held = context_->store.head();
   // The same position has another membership on a server that lost its seats with its disk.
   return head.supersedes(held) ||
-         (head.position == held.position && head.membership != held.membership) ||
-         (planted("no-epoch-check") && head.position.epoch < held.position.epoch);
+         (head.position == held.position && head.membership != held.membership);
 }
 
 void Learner::offer(const Head& head, const Origin& origin) {

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/planted.h"
-
 namespace sc::quorum {
 namespace {
 
@@ -44,8 +42,7 @@ void Lineage::count_changes_up_to(uint64_t count) {
 }
 
 bool Lineage::lacks(const Lineage& other) const {
-  return changes < other.saved ||
-         (differ_at(*this, other, other.saved) && !planted("stray-only-counted"));
+  return changes < other.saved || differ_at(*this, other, other.saved);
 }
 
 bool Lineage::undoes(const Lineage& other) const {
@@ -58,7 +55,7 @@ bool Lineage::undoes(const Lineage& other) const {
 }
 
 bool Lineage::prevails(const Lineage& other) const {
-  if (ordered_in != other.ordered_in && !planted("order-outweighed")) {
+  if (ordered_in != other.ordered_in) {
     return ordered_in > other.ordered_in;
   }
   return other.lacks(*this) && (!lacks(other) || is_elder(*this, other));

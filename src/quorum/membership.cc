@@ -4,7 +4,6 @@
 #include <map>
 #include <numeric>
 
-#include "base/planted.h"
 #include "base/random.h"
 #include "wire/codec.h"
 
@@ -84,7 +83,6 @@ Membership::Membership(Charter charter) : charter_(std::move(charter)) {
   groups_ = {seats_other_than(Tenure::leaving, seats()),
              seats_other_than(Tenure::joining, seats())};
   if (groups_[0] == groups_[1]) groups_.pop_back();
-  if (planted("old-members-ignored")) groups_.back() = groups_.front();
 }
 
 std::optional<size_t> Membership::seat_of(ServerId server) const {
@@ -111,7 +109,7 @@ bool Membership::seated(ServerId server, Incarnation incarnation) const {
 
 bool Membership::seated_at(size_t seat, Incarnation incarnation) const {
   const Incarnation holder = seats()[seat].holder;
-  return holder != 0 && (holder == incarnation || planted("any-incarnation"));
+  return holder != 0 && holder == incarnation;
 }
 
 uint64_t Membership::reached(const std::function<uint64_t(size_t)>& value) const {

@@ -1,7 +1,5 @@
 #include "quorum/office.h"
 
-#include "base/planted.h"
-
 namespace sc::quorum {
 namespace {
 
@@ -22,8 +20,7 @@ Charter recovered_charter(const Membership& membership, const Victory& victory) 
     charter.forget_empty_anchor_sites();
   }
   // An order may give up later rosters, whose versions hosts and witnesses still remember.
-  if (outnumbered || (victory.mandate == Mandate::order && !planted("lost-version-reused")))
-    charter.raise_version(victory.epoch);
+  if (outnumbered || victory.mandate == Mandate::order) charter.raise_version(victory.epoch);
   return charter;
 }
 
@@ -113,8 +110,7 @@ void Office::count() {
     if (held >= membership_entry_) committed_ = std::max(committed_, held);
   }
   if (head.saving) {
-    const auto field = planted("ack-before-save") ? &Follower::held : &Follower::saved;
-    saved_ = std::max(saved_, std::min(committed_, followers_.reached(field)));
+    saved_ = std::max(saved_, std::min(committed_, followers_.reached(&Follower::saved)));
   }
   if (roster_saved()) lasting_roster_ = context_->store.roster();
   const bool was_saved =
@@ -162,7 +158,7 @@ bool Office::reseat() {
     if (follower.incarnation == 0 || follower.incarnation == holder) continue;
     if (holder == 0 && follower.held == 0) continue;  // it hasn't caught up
     if (!charter) charter = membership.charter();
-    const bool fill = holder == 0 || planted("seat-taken-at-once");
+    const bool fill = holder == 0;
     charter->seats[seat].holder = fill ? follower.incarnation : 0;
     if (fill) context_->notice(fmt::format("admitting {}", charter->seats[seat].member.name));
   }

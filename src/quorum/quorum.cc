@@ -1,6 +1,5 @@
 #include "quorum/quorum.h"
 
-#include "base/planted.h"
 #include "quorum/desk.h"
 #include "quorum/moves.h"
 #include "quorum/waits.h"
@@ -24,7 +23,7 @@ class Node {
   // Time past the timer that was asked for is time in which this process didn't run.
   Duration awake_since_event(LocalTime now) const {
     const Duration elapsed = std::max(now - last_event_, 0ns);
-    return planted("own-pause-counted") ? elapsed : std::min(elapsed, sleep_);
+    return std::min(elapsed, sleep_);
   }
 
   void begin(LocalTime now) {

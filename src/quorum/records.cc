@@ -2,7 +2,6 @@
 
 #include <array>
 
-#include "base/planted.h"
 #include "quorum/format2.h"
 #include "wire/codec.h"
 
@@ -34,7 +33,7 @@ std::optional<Unwrapped> unwrap(const Magic& expected, ByteView bytes) {
   if (bytes.size() < sizeof(Digest)) return std::nullopt;
   const ByteView covered = bytes.first(bytes.size() - sizeof(Digest));
   const bool intact = decode<Digest>(bytes.last(sizeof(Digest))) == digest_of(covered);
-  if (!intact && !planted("no-checksum")) return std::nullopt;
+  if (!intact) return std::nullopt;
   Magic magic{};
   uint32_t format = 0;
   Decoder decoder(covered);

@@ -1,6 +1,5 @@
 #include "quorum/store.h"
 
-#include "base/planted.h"
 #include "base/random.h"
 #include "wire/codec.h"
 
@@ -61,7 +60,6 @@ void Store::start_from_disk(DiskRecord disk, Incarnation fresh) {
   memory_ = std::move(disk.memory);
   if (disk.charter) set_membership(share(std::move(*disk.charter)));
   if (!membership_) memory_.testimony.blank = true;
-  if (planted("trusted-old-disk") && memory_.incarnation != 0) return;
   reincarnate(fresh);
   if (account_.empty()) account_ = "no note from this boot vouches for the disk";
   account_ += ", so this is a new incarnation";
@@ -92,7 +90,6 @@ void Store::start_from_note(Note note, DiskRecord disk, Incarnation fresh) {
       set_membership(share(std::move(*disk.charter)));
       memory_.head.membership = membership_->digest();
     } else {
-      if (planted("lost-register-forgotten")) memory_.testimony = {};
       memory_.head = std::move(disk.memory.head);
       frameless_ = 0ns;
       if (disk.charter) set_membership(share(std::move(*disk.charter)));
@@ -114,18 +111,18 @@ void Store::reserve(Epoch epoch) {
 }
 
 Verdict Store::verdict_on(Epoch epoch) const {
-  if (epoch <= saved_.ceiling || planted("no-fsync-before-vote")) return Verdict::granted;
+  if (epoch <= saved_.ceiling) return Verdict::granted;
   return failing_since_ ? Verdict::cannot_save : Verdict::saving;
 }
 
 Verdict Store::verdict_in_poll() const {
   const bool unable = verdict_on(advanced(memory_.promised)) == Verdict::cannot_save;
-  return unable && !planted("failing-disk-polled") ? Verdict::cannot_save : Verdict::granted;
+  return unable ? Verdict::cannot_save : Verdict::granted;
 }
 
 void Store::promise(Epoch epoch, uint64_t round) {
   reserve(epoch);
-  if (epoch <= memory_.promised && !planted("no-epoch-check")) return;
+  if (epoch <= memory_.promised) return;
   memory_.promised = epoch;
   memory_.round = round;
   note_due_ = true;
@@ -154,7 +151,7 @@ void Store::adopt(Head head, SharedMembership membership) {
 
 void Store::learn(Head head, SharedMembership membership) {
   const bool undone = head.lineage.undoes(memory_.head.lineage);
-  if (undone && !planted("undone-in-silence")) undone_ = roster_;
+  if (undone) undone_ = roster_;
   const bool strayed = undone || head.refutes(memory_.head);
   const bool counted = seated() && on_roster();
   adopt(std::move(head), std::move(membership));
@@ -170,7 +167,6 @@ void Store::learn(Head head, SharedMembership membership) {
 }
 
 void Store::hear(const Hearsay& hearsay) {
-  if (planted("hearsay-ignored")) return;
   const Hearsay before = memory_.heard;
   const uint64_t most = std::min(head().lineage.changes + kMostChangesMissed, kLargestCounter / 2);
   memory_.heard.add({hearsay.changes <= most ? hearsay.changes : 0,
@@ -210,7 +206,7 @@ bool Store::save_due() const {
 
 void Store::on_saved(uint64_t serial, bool succeeded, LocalTime now) {
   if (!under_way_ || serial != serial_) return;
-  if (succeeded || planted("failed-save-ignored")) {
+  if (succeeded) {
     saved_ = *under_way_;
     failing_since_.reset();
     damaged_ = false;
@@ -263,7 +259,7 @@ Bytes founding_record(ClusterId cluster, const Roster& roster,
   memory.head = {.position = {before, std::max<uint64_t>(before, 1)},
                  .membership = digest_of(encode(charter))};
   // This record may be put back one day, so its first start leaps as if it had been used before.
-  if (!first_counter && !planted("founded-twice")) memory.head.lineage.resumed_in = 1;
+  if (!first_counter) memory.head.lineage.resumed_in = 1;
   return written(DiskRecord{cluster, memory, charter});
 }
 

@@ -378,7 +378,7 @@ int Reader::read_monotonic(Span& out) {
   // Loaded first: a center that another thread reaches later needn't hold this read up.
   ClusterTime highest = highest_.center.load(std::memory_order_acquire);
   if (const int error = read(out); error != SPANCLOCK_OK) return error;
-  if (out.center() < highest && !planted("center-goes-back")) {
+  if (out.center() < highest) {
     const Duration half_width = highest - out.earliest;
     if (half_width > limit()) return SPANCLOCK_ERR_TOO_WIDE;
     out.latest = highest + half_width;
@@ -392,7 +392,7 @@ int Reader::until_past(ClusterTime time, Duration& out) {
   Span span;
   if (const int error = read(span); error != SPANCLOCK_OK) return error;
   out = 0ns;
-  if ((planted("wait-for-center") ? span.center() : span.earliest) > time) return SPANCLOCK_OK;
+  if (span.earliest > time) return SPANCLOCK_OK;
   // The lower edge moves slower than the counter, by 350 ppm at the default rates.
   const Duration behind = std::min(time, span.earliest + kLongestElapsed) - span.earliest + 1ns;
   const ClockSource& source = attachment_.load(std::memory_order_acquire)->source;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/planted.h"
-
 namespace sc {
 namespace {
 
@@ -71,7 +69,7 @@ History Eras::history(const Frame& last, const std::vector<ProbeReply>& replies,
     if (reply.era.id > era.id && reply.report.times.cluster().span()) era = reply.era;
   const Duration hold = hold_for(era, quorum.roster()->settings);
   if (era != last.era) return with_lost_frames({era}, replies, false, hold);
-  if (!quorum.payload_incomplete() || planted("lost-frames-ignored")) return {last};
+  if (!quorum.payload_incomplete()) return {last};
   // A host may hand back an older span than the one that shows the disks to be old.
   const bool disks_old = quorum.watch().value_or(Watch{}).basis > last.saved_horizon;
   return with_lost_frames(last, replies, !quorum.durable_payload_lost() && !disks_old, hold);
@@ -81,11 +79,10 @@ std::optional<History> Eras::begin(const History& old, const Quorum& quorum) con
   const Settings& settings = quorum.roster()->settings;
   const Watch watch = quorum.watch().value_or(Watch{});
   const bool unread = quorum.frameless() >= era_wait(old.frame, settings) ||
-                      (ends_old_spans(quorum.word()) && !watch.keeps_time) ||
-                      planted("new-era-at-once");
+                      (ends_old_spans(quorum.word()) && !watch.keeps_time);
   if (idle_rounds_ < kRoundsBeforeFounding || !unread || watch.fed) return std::nullopt;
   const uint64_t id = std::max({quorum.epoch(), old.frame.era.id + 1, watch.era + 1});
-  const ClusterTime floor = planted("no-era-floor") ? ClusterTime{} : era_floor(old, watch, quorum);
+  const ClusterTime floor = era_floor(old, watch, quorum);
   return History{.frame = {.era = settings.era(id)}, .not_before = floor};
 }
 

@@ -5,7 +5,6 @@
 #include <set>
 #include <utility>
 
-#include "base/planted.h"
 #include "quorum/lineage.h"
 #include "time/exchange.h"
 
@@ -161,9 +160,8 @@ std::optional<Estimate> count(const std::vector<Vote>& votes, Scope scope, Local
   }
   agreed.basis = std::min(agreed.basis, agreed.span.latest + kFarthestBasis);
   const Era& era = votes.front().era;
-  const bool allowed = (frames_allow(known, scope, era, agreed.span) &&
-                        servers_allow(known, scope, era, agreed.span)) ||
-                       planted("handbacks-unchecked");
+  const bool allowed =
+      frames_allow(known, scope, era, agreed.span) && servers_allow(known, scope, era, agreed.span);
   return allowed && !agreed.span.crossed() ? std::optional{agreed} : std::nullopt;
 }
 

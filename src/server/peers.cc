@@ -5,7 +5,6 @@
 #include <map>
 
 #include "base/contains.h"
-#include "base/planted.h"
 #include "time/exchange.h"
 
 namespace sc {
@@ -32,7 +31,7 @@ Peers::Peer& Peers::add(ServerId server, SiteId site, const Link& exchange, cons
     if (!peer.replaced) found = &peer;
   }
   if (!found) return peers_.emplace_back(Peer{server, site, exchange, exchange.back.received});
-  if (found->link.contradicts(exchange, rates) && !planted("no-jump-check")) {
+  if (found->link.contradicts(exchange, rates)) {
     *found = {.server = server, .site = site, .link = exchange, .disputed = true};
   }
   found->site = site;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/planted.h"
-
 namespace sc {
 
 Duration SavedHorizon::longest_step_within(Duration length) {
@@ -31,8 +29,7 @@ void SavedHorizon::observe(const Frame& newest, bool saved, Duration frame_perio
   }
   // At most one renewal is unsaved, perhaps an earlier steerer's. It added one step to a horizon
   // that was on disk, and that no committed frame has passed.
-  const Duration unsaved = planted("renewal-taken-for-saved") ? 0ns : last_step;
-  on_disk_ = std::max(on_disk_, newest.saved_horizon - unsaved);
+  on_disk_ = std::max(on_disk_, newest.saved_horizon - last_step);
   // A long gap between frames is the network's doing, not the disks'.
   if (on_disk_ < newest.saved_horizon)
     saving_for_ = saving_for_.value_or(0ns) + std::min(since_observed_, 4 * frame_period);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/contains.h"
-#include "base/planted.h"
 #include "steering/stored_frame.h"
 
 namespace sc {
@@ -42,8 +41,7 @@ void Steerer::on_reply(ServerId from, const ProbeReply& reply, LocalTime now) {
 
 void Steerer::step(Quorum& quorum, LocalTime now, Actions& actions, Mail& out) {
   const auto announce_if_committed = [&] {
-    if (!announced_ && !quorum.payload_incomplete() &&
-        (quorum.settled() || planted("pin-before-commit"))) {
+    if (!announced_ && !quorum.payload_incomplete() && quorum.settled()) {
       announce(out);
     }
   };

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/contains.h"
-#include "base/planted.h"
 #include "server/time_note.h"
 
 namespace sc {
@@ -131,7 +130,6 @@ void Timekeeper::on_parting(const Parting& parting) {
 }
 
 void Timekeeper::disown() {
-  if (planted("stray-keeps-time")) return;
   era_ = {};
   forget_all();
   begin_oscillator(false);

@@ -1,6 +1,5 @@
 #include "server_daemon/holdings.h"
 
-#include "base/planted.h"
 #include "config/layout.h"
 #include "os/entropy.h"
 #include "os/log.h"
@@ -29,7 +28,7 @@ Result<Clock> open_clock(const ServerConfig& config, std::optional<Memo>& memo) 
   const ClockOptions options{.software_clock = config.software_clock, .vmclock = config.vmclock};
   if (memo) {
     auto clock = Clock::open(options, memo->baseline);
-    if (!clock || planted("note-of-another-boot")) return clock;
+    if (!clock) return clock;
     const bool restored = clock->baseline().reading.markers.vm != memo->baseline.reading.markers.vm;
     if (clock->boot() == memo->boot && !restored) return clock;
     memo.reset();

@@ -3,7 +3,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "base/planted.h"
 #include "quorum/register.h"
 #include "wire/codec.h"
 
@@ -90,9 +89,8 @@ Result<> NoteFile::store(const Memo& memo) {
   Encoder{bytes}(memo.boot, memo.baseline, memo.note.has_value(), later());
   if (memo.note) bytes.insert(bytes.end(), memo.note->begin(), memo.note->end());
   check(bytes.size() <= kSlotRoom, "a note fits its slot");
-  const Pointer pointer{.slot = planted("note-written-in-place") ? slot_ : 1 - slot_,
-                        .size = bytes.size(),
-                        .checksum = quorum::digest_of(bytes)};
+  const Pointer pointer{
+      .slot = 1 - slot_, .size = bytes.size(), .checksum = quorum::digest_of(bytes)};
   if (!write_at(file_, bytes.data(), bytes.size(), offset_of(pointer.slot)) ||
       !write_at(file_, &pointer, sizeof(pointer), 0)) {
     return fail("can't write {}: {}", path_.native(), last_error());

@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <map>
 
-#include "base/planted.h"
 #include "time/exchange.h"
 
 namespace sc {
@@ -24,7 +23,6 @@ Limit looser(const Limit& a, const Limit& b) {
 
 // For how much real time after a row's instant the pins up to `horizon` may still hold.
 Duration holding(const Row& row, ClusterTime horizon, const Rates& rates) {
-  if (planted("holds-ignored")) return 0ns;
   return rates.real_per_cluster.most(std::max(horizon - row.pin.earliest, 0ns));
 }
 
@@ -103,8 +101,7 @@ Limit Proofs::by_estimates(ClusterTime horizon) const {
   const RateRange& rate = evidence_->rates().cluster_per_real;
   Limit best = kNothingProved;
   for (const Estimate& estimate : estimates_) {
-    const ClusterTime last =
-        planted("credit-for-any-span") ? horizon : std::max(horizon, estimate.basis);
+    const ClusterTime last = std::max(horizon, estimate.basis);
     const Duration unsteered = std::max(estimate.span.earliest - last, 0ns);
     const Duration parted = std::max(rate.fast.down(unsteered) - rate.slow.up(unsteered), 0ns);
     best = looser(best, {estimate.span.earliest + parted, estimate.span.latest - parted});
@@ -116,8 +113,7 @@ Limit Proofs::by_estimates(ClusterTime horizon) const {
 // This needs no other oscillator, so a liar's row can stop a sound one from narrowing at once, but
 // can't make it leap.
 Limit Proofs::by_own_pin(ClusterTime horizon) const {
-  if (!own_ || (own_->own.horizon < horizon && !planted("slew-from-unchecked-pin")))
-    return kNothingProved;
+  if (!own_ || own_->own.horizon < horizon) return kNothingProved;
   const Rates& rates = evidence_->rates();
   return after({own_->pin.earliest, own_->pin.latest}, since_own_, holding(*own_, horizon, rates),
                rates);

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/planted.h"
-
 namespace sc {
 namespace {
 
@@ -101,7 +99,7 @@ class Advance {
             .skew = choice.skew};
     if (last_->scope != Scope::cluster) row.dated = report.times.cluster().span();
     const Row* before = last_->row(report.at.oscillator);
-    if (!before || planted("history-forgotten")) return row;
+    if (!before) return row;
     row.own.limit = tighter(row.own.limit, proofs.moved(*before, before->own).limit);
     if (!before->legacy) return row;
     // Once its holds have ended it loosens as fast as the row's own limit, and so never binds
@@ -131,7 +129,6 @@ class Advance {
   }
 
   void retire(const Row& row, const auto& chosen) {
-    if (planted("retired-row-forgotten")) return;
     bequeath(chosen, [&](const Proofs& heir) { return heir.moved(row, row.own); });
     if (row.legacy)
       bequeath(chosen, [&](const Proofs& heir) { return heir.moved(row, *row.legacy); });

@@ -1,7 +1,6 @@
 #include "steering/topology.h"
 
 #include "base/contains.h"
-#include "base/planted.h"
 
 namespace sc {
 namespace {
@@ -34,7 +33,7 @@ Duration Topology::floor(SiteId a, SiteId b) const { return value_at(floors_, {a
 bool Topology::favours(SiteId site) const { return value_at(sites_, site).favoured; }
 
 size_t Topology::witnesses_needed(SiteId site) const {
-  return value_at(sites_, site).members == 1 || planted("one-witness") ? 1 : 2;
+  return value_at(sites_, site).members == 1 ? 1 : 2;
 }
 
 }  // namespace sc

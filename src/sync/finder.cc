@@ -172,10 +172,6 @@ std::optional<Address> Finder::note_need(const HostReply& reply) {
 std::optional<Finder::Heard> Finder::hear(HostReply& reply, LocalTime received,
                                           std::span<const Address> seeds) {
   Pool& pool = home_.awaiting(reply.nonce) != nullptr ? home_ : active();
-  if (planted("no-nonce-check")) {
-    for (Source& other : pool.sources())
-      other.nonce = other.server.id == reply.server ? reply.nonce : other.nonce;
-  }
   const Source* asked = pool.awaiting(reply.nonce);
   const bool was_ready = trust_.ready();
   const bool inquired =

@@ -52,7 +52,7 @@ bool Responder::open(ByteView packet, Asked& asked) const {
   const auto master = std::ranges::find(keys_.host_master, header.generation, &Key::generation);
   if (master == keys_.host_master.end()) return false;
   asked.secret = derive_host_key(*master, header.host_key).secret;
-  if (!verify(packet, asked.secret) && !planted("no-request-mac")) return false;
+  if (!verify(packet, asked.secret)) return false;
   decoder(asked.request);
   return decoder.ok() && packet.size() >= asked.request.least_size();
 }
@@ -73,7 +73,7 @@ void Responder::follow(const Service& service) {
 void Responder::tell_time(const Service& service, LocalTime received, const Instant& now,
                           HostReply& reply) const {
   reply.offer = service.member ? Offer::no_time : Offer::not_member;
-  const bool same_oscillator = service.oscillator == now.oscillator || planted("stale-oscillator");
+  const bool same_oscillator = service.oscillator == now.oscillator;
   if (!service.member || !service.times.cluster().estimate || service.era.id == 0 ||
       !same_oscillator)
     return;

@@ -24,14 +24,14 @@ bool passed(Duration length, LocalTime since, LocalTime now) {
 }  // namespace
 
 void Trust::resume(const HostMemory& memory, const Era& era, LocalTime now) {
-  if (!planted("restart-forgets-changes")) memory_ = memory;
+  memory_ = memory;
   era_ = era;
   ready_ = era.id != 0;
   confirmed_ = now;
 }
 
 Verdict Trust::admit(HostReply& reply, ServerId asked, LocalTime now) {
-  if (reply.changes.held < memory_.saved_changes && !planted("stray-serves-hosts")) {
+  if (reply.changes.held < memory_.saved_changes) {
     reply = {.nonce = reply.nonce, .server = reply.server, .offer = Offer::not_member};
     return Verdict::not_member;
   }
@@ -45,7 +45,7 @@ Verdict Trust::admit(HostReply& reply, ServerId asked, LocalTime now) {
   if (reply.offer == Offer::no_time) return Verdict::no_time;
   // An era that began on old disks ends when a server turns up with a change that they lacked.
   const bool era_strayed = memory_.era == era_.id && memory_.era_changes < reply.changes.saved;
-  if (reply.era.id < era_.id && !era_strayed && !planted("era-goes-back")) return Verdict::old_era;
+  if (reply.era.id < era_.id && !era_strayed) return Verdict::old_era;
   if (reply.era.id != era_.id) {
     era_ = reply.era;
     ++revision_;

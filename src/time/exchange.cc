@@ -42,7 +42,6 @@ Estimate outvoted(std::span<const Estimate> sources, LocalTime ticks, const Rate
     second.basis = std::max(second.basis, source.basis);
     best = intersect(best, span);
   }
-  if (planted("no-outvoting")) second.span = best;
   return second;
 }
 

@@ -10,7 +10,6 @@
 #include <cstdint>
 #include <optional>
 
-#include "base/planted.h"
 #include "base/random.h"
 #include "time/units.h"
 
@@ -35,8 +34,7 @@ struct Markers {
 
   bool continues(const Markers& earlier) const {
     return boot == earlier.boot && vm == earlier.vm &&
-           (std::chrono::abs(suspended - earlier.suspended) <= kSuspendTolerance ||
-            planted("no-suspend-check"));
+           std::chrono::abs(suspended - earlier.suspended) <= kSuspendTolerance;
   }
   bool operator==(const Markers&) const = default;
   void fields(auto& visit) { visit(boot, suspended, vm); }
@@ -76,9 +74,7 @@ struct Gap {
   Duration gain{};
   Duration noise{};  // from blur and the scale's error
 
-  bool parted() const {
-    return std::chrono::abs(gain) > noise + kWitnessTolerance && !planted("no-witness");
-  }
+  bool parted() const { return std::chrono::abs(gain) > noise + kWitnessTolerance; }
   // What to add to the counter's elapsed time for a range that covers both clocks.
   Duration least() const { return parted() ? std::min(gain - noise, 0ns) : 0ns; }
   Duration most() const { return parted() ? std::max(gain + noise, 0ns) : 0ns; }
@@ -104,8 +100,7 @@ struct Baseline {
         static_cast<uint64_t>((__int128_t{cycles} * scale.per_cycle) >> WitnessScale::kShift);
     const int64_t counted = (counter - reading.counter).count();
     const uint64_t tolerance = kWitnessTolerance.count();
-    return counted >= 0 &&
-           (witnessed - counted + tolerance <= 2 * tolerance || planted("no-witness"));
+    return counted >= 0 && witnessed - counted + tolerance <= 2 * tolerance;
   }
   // Whether both clocks are in doubt: a marker changed, or both went back.
   bool broken(const RawReading& now) const {

@@ -27,7 +27,6 @@ Rates::Rates(uint32_t oscillator_ppm, uint32_t slew_ppm) {
   held_per_tick = {{kOne - slew_ppm, kOne}, {kOne + slew_ppm, kOne}};
   held_per_real = {{over * (kOne - slew_ppm), kOne * kOne},
                    {under * (kOne + slew_ppm), kOne * kOne}};
-  if (planted("widening-too-slowly")) cluster_per_tick = real_per_tick;
 }
 
 double drift_bound_ppm(uint32_t oscillator_ppm, uint32_t slew_ppm) {

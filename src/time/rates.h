@@ -4,7 +4,6 @@
 
 #include <cstdint>
 
-#include "base/planted.h"
 #include "time/units.h"
 
 namespace sc {
@@ -19,8 +18,7 @@ class Scale {
   // Never above the exact product, and at most 3 ns below it.
   Duration down(Duration d) const {
     const int64_t excess = d.count() < 0 ? excess_ + 1 : excess_;
-    return d + Duration{static_cast<int64_t>((__int128_t{d.count()} * excess) >> 64) +
-                        (planted("inward-rounding") ? 1 : 0)};
+    return d + Duration{static_cast<int64_t>((__int128_t{d.count()} * excess) >> 64)};
   }
   // Never below the exact product, and at most 3 ns above it.
   Duration up(Duration d) const { return -down(-d); }

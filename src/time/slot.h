@@ -114,7 +114,7 @@ struct SlotSpans {
 // so the caller takes `gain` off the era's limit: no read outlasts that span.
 inline SlotRead within_limit(const Span& without_margin, Duration limit) {
   const Span span = without_margin.padded(kReadMargin);
-  const bool too_wide = span.latest - span.earliest > 2 * limit && !planted("no-refusal");
+  const bool too_wide = span.latest - span.earliest > 2 * limit;
   return {too_wide ? Refusal::too_wide : Refusal::none, span};
 }
 
@@ -130,8 +130,7 @@ inline SlotRead read_slot(const Slot& slot, const RawReading& now,
   if (std::chrono::abs(elapsed) > kLongestElapsed || gap.most() - gap.least() >= kLongestElapsed)
     return {Refusal::too_wide, {}};
   // The baseline may be a second older than the span, so `broken` misses most steps back.
-  if (elapsed + gap.most() < -kReadMargin && !planted("span-runs-backward"))
-    return {Refusal::clock_break, {}};
+  if (elapsed + gap.most() < -kReadMargin) return {Refusal::clock_break, {}};
   const SlotSpans spans(slot.estimate.span, slot.per_tick, held, elapsed + gap.least(),
                         elapsed + gap.most());
   return within_limit(spans.both(), std::min(limit, slot.era.refuse - spans.gain));

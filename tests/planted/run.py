@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-"""Proves that the tests can fail: each planted bug must be caught by the command listed for it.
+"""Proves that the tests can fail, by planting bugs in a copy of the tree.
 
-Each line of tests/planted/*.txt has a bug's name and then a command. The command runs under bash
-from the repository's root, with $BUILD set to a build that has SPANCLOCK_PLANTED_BUGS on.
+tests/planted/PART.toml lists the bugs for src/PART. docs/ci.md says how to write one.
 """
 
 import argparse
@@ -11,76 +10,137 @@ import re
 import subprocess
 import sys
 import time
+import tomllib
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from pathlib import Path
+from string import Template
 from typing import Iterator, Optional
 
-ROOT = Path(__file__).resolve().parents[2]
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "support"))
+from source_copy import ROOT, copy_tree  # noqa: E402
+
 TIMEOUT_S = 600
-TIMED_OUT = 124
+TIMED_OUT = 124  # timeout's exit status
 
 
-def listed_bugs() -> list[tuple[str, str]]:
-    lines = [line.strip() for file in sorted(ROOT.glob("tests/planted/*.txt"))
-             for line in file.read_text().splitlines()]
-    pairs = [line.split(maxsplit=1) for line in lines if line and not line.startswith("#")]
-    return [(bug, command) for bug, command in pairs]
+@dataclass
+class Bug:
+    name: str
+    part: str
+    edits: list[tuple[str, str]]
+    caught_by: list[str]
 
 
-def bugs_in_source() -> set[str]:
-    return {bug for folder in ("src", "lab", "include") for file in (ROOT / folder).rglob("*")
-            if file.suffix in (".h", ".cc")
-            for bug in re.findall(r'\bplanted\(\s*"([^"]+)"', file.read_text())}
+def listed_bugs() -> list[Bug]:
+    return [Bug(name, file.stem, **fields) for file in sorted(ROOT.glob("tests/planted/*.toml"))
+            for name, fields in tomllib.loads(file.read_text()).items()]
 
 
-def run(command: str, build: Path, bug: str) -> "subprocess.CompletedProcess[str]":
-    return subprocess.run(
-        ["timeout", str(TIMEOUT_S), "bash", "-c", command], cwd=ROOT, text=True, errors="replace",
-        env={**os.environ, "BUILD": str(build), "SPANCLOCK_BUG": bug},
-        stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+def pattern_of(code: str) -> "re.Pattern[str]":
+    """Matches whole words, however the code is wrapped or spaced."""
+    tokens = re.findall(r"\w+|\S", code)
+    return re.compile(r"\s*".join(
+        rf"\b{token}\b" if re.match(r"\w", token) else re.escape(token) for token in tokens))
 
 
-def trial(command: str, build: Path, bug: str) -> Optional[str]:
+def plant(bugs: list[Bug]) -> tuple[dict[Path, str], list[str]]:
+    """The new text of each edited file, and what is wrong with the edits that don't apply."""
+    sources = {part: {file: file.read_text() for file in (ROOT / "src" / part).rglob("*")
+                      if file.suffix in (".h", ".cc")} for part in {bug.part for bug in bugs}}
+    problems = []
+    changes = defaultdict(list)
+    for bug in bugs:
+        for old, new in bug.edits:
+            found = [(file, match) for file, text in sources[bug.part].items()
+                     for match in pattern_of(old).finditer(text)]
+            if len(found) != 1:
+                problems.append(f"tests/planted/{bug.part}.toml: [{bug.name}] needs one match in "
+                                f"src/{bug.part}, and has {len(found)}, of: {old}")
+                continue
+            file, match = found[0]
+            text = Template(new).substitute(old=match[0], bug=f'::sc::planted("{bug.name}")')
+            changes[file].append((*match.span(), text, bug.name))
+    edited = {}
+    for file, spans in changes.items():
+        text = file.read_text()
+        untouched = len(text)
+        for start, end, new, name in sorted(spans, reverse=True):
+            if end > untouched:
+                problems.append(f"{file.relative_to(ROOT)}: [{name}] overlaps another edit")
+            text, untouched = text[:start] + new + text[end:], start
+        edited[file] = f'#include "../tests/planted/switch.h"\n#line 1\n{text}'
+    return edited, problems
+
+
+def unguarded(bugs: list[Bug]) -> Iterator[str]:
+    """Every bug needs a command, and every regression a bug without which it would pass."""
+    yield from (f"[{bug.name}] has nothing to catch it" for bug in bugs if not bug.caught_by)
+    named = {ROOT / file for bug in bugs for command in bug.caught_by
+             for file in re.findall(r"\S+\.toml", command)}
+    yield from (f"{file.relative_to(ROOT)} is to catch a bug, but is gone"
+                for file in sorted(named) if not file.exists())
+    yield from (f"{file.relative_to(ROOT)} has no planted bug to catch"
+                for file in sorted(set(ROOT.glob("tests/sim/regressions/*")) - named))
+
+
+def build(folder: Path, edited: dict[Path, str], bugs: list[Bug]) -> None:
+    copy_tree(folder / "source", edited)
+    programs = {command.split()[0] for bug in bugs for command in bug.caught_by}
+    subprocess.run(["cmake", "-S", folder / "source", "-B", folder / "build", "-G", "Ninja",
+                    "--log-level=WARNING", "-DCMAKE_BUILD_TYPE=None", "-DCMAKE_CXX_FLAGS=-O1 -w"],
+                   check=True)
+    subprocess.run(["cmake", "--build", folder / "build", "--target", *sorted(programs)],
+                   check=True)
+
+
+def trial(folder: Path, bug: str, command: str) -> Optional[str]:
     """What is wrong, if anything. With no bug, the command must pass."""
     start = time.monotonic()
-    done = run(command, build, bug)
+    path = f"{folder}/build/bin:{folder}/build/tests:{os.environ['PATH']}"
+    done = subprocess.run(
+        ["timeout", str(TIMEOUT_S), "bash", "-c", command], cwd=ROOT, text=True, errors="replace",
+        env={**os.environ, "PATH": path, "SPANCLOCK_BUG": bug},
+        stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
     if done.returncode == TIMED_OUT:
         return f"timed out with the bug '{bug}': {command}"
     if not bug and done.returncode != 0:
         return f"fails without any bug: {command}\n{done.stdout[-2000:]}"
     if bug and done.returncode == 0:
-        return f"{bug} is not caught by: {command}"
+        return f"[{bug}] is not caught by: {command}"
     if (seconds := time.monotonic() - start) > 5:
         print(f"slow ({seconds:.0f} s): SPANCLOCK_BUG={bug} {command}")
     return None
 
 
-def release_problems(release: Path) -> Iterator[str]:
-    files = [*release.glob("bin/spanclock*"), *release.glob("lib/libspanclock.so")]
-    if not files:
-        yield f"{release} has no programs"
-    yield from (f"{file} holds planted bugs" for file in files
-                if b"SPANCLOCK_BUG" in file.read_bytes())
+def uncaught(folder: Path, bugs: list[Bug]) -> list[str]:
+    trials = [(bug.name, command) for bug in bugs for command in bug.caught_by]
+    trials += sorted({("", command) for _, command in trials})
+    with ThreadPoolExecutor((len(os.sched_getaffinity(0)) + 3) // 4) as pool:
+        return list(filter(None, pool.map(lambda t: trial(folder, *t), trials)))
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("build", type=Path)
-    parser.add_argument("--release", type=Path, help="a build that must hold no planted bug")
+    parser.add_argument("step", choices=["check", "build", "catch"],
+                        help="check that the edits apply; also build the copy; also run the tests")
+    parser.add_argument("bugs", nargs="*", help="bugs or parts to build for and catch, or else all")
+    parser.add_argument("--folder", type=Path, default=ROOT / "build-ci/planted")
     args = parser.parse_args()
 
-    listed = listed_bugs()
-    names, planted = {bug for bug, _ in listed}, bugs_in_source()
-    problems = [f"{bug} is planted, but has no command" for bug in sorted(planted - names)]
-    problems += [f"{bug} has a command, but is not planted" for bug in sorted(names - planted)]
-    if args.release:
-        problems += release_problems(args.release)
-
-    trials = sorted({("", command) for _, command in listed}) + listed
-    with ThreadPoolExecutor((len(os.sched_getaffinity(0)) + 3) // 4) as pool:
-        outcomes = pool.map(lambda t: trial(t[1], args.build.resolve(), t[0]), trials)
-        problems += filter(None, outcomes)
-    print("\n".join(problems) or f"All {len(names)} planted bugs were caught.")
+    bugs = listed_bugs()
+    if unknown := set(args.bugs) - {name for bug in bugs for name in (bug.name, bug.part)}:
+        parser.error(f"no such bug or part: {' '.join(sorted(unknown))}")
+    chosen = [bug for bug in bugs if not args.bugs or {bug.name, bug.part} & set(args.bugs)]
+    edited, problems = plant(bugs)
+    problems += unguarded(bugs)
+    if not problems and args.step != "check":
+        build(args.folder, edited, chosen)
+    if not problems and args.step == "catch":
+        problems = uncaught(args.folder.resolve(), chosen)
+    verdict = "were caught" if args.step == "catch" else "apply"
+    print("\n".join(problems) or f"All {len(chosen)} planted bugs {verdict}.")
     return 1 if problems else 0
 
 

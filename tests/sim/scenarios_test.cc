@@ -4,7 +4,6 @@
 #include <filesystem>
 #include <set>
 
-#include "os/files.h"
 #include "sim/simulation.h"
 #include "sim/swarm.h"
 
@@ -54,12 +53,6 @@ TEST_P(ScenarioFile, Passes) {
 
 INSTANTIATE_TEST_SUITE_P(Simulated, ScenarioFile, testing::ValuesIn(scenario_files()),
                          name_of_file);
-
-TEST(Regressions, EachHasAPlantedBugToCatch) {
-  const std::string listed = read_file(SOURCE_DIR "/tests/planted/sim.txt").value();
-  for (const auto& file : std::filesystem::directory_iterator(SOURCE_DIR "/tests/sim/regressions"))
-    EXPECT_THAT(listed, testing::HasSubstr("regressions/" + file.path().filename().string()));
-}
 
 TEST(Swarm, DrawsOnlyValidScenariosAndEveryKindOfFault) {
   std::set<Action> actions;

@@ -10,7 +10,9 @@ import subprocess
 import sys
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parents[2]
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "support"))
+from source_copy import ROOT, copy_tree  # noqa: E402
+
 TARGETS = ["spanclock", "spanclock-server", "spanclock-agent", "libspanclock.so"]
 # All servers must agree on a charter's digest, so its later fields stay blank at the old level.
 REPLICATED = ["src/cluster/roster.h", "src/quorum/membership.h"]
@@ -44,20 +46,9 @@ def grown(name: str, text: str) -> str:
 
 
 def main(folder: Path) -> None:
-    tracked = subprocess.check_output(
-        ["git", "ls-files", "-z", "--cached", "--others", "--exclude-standard"],
-        cwd=ROOT, text=True)
-    names = [name for name in tracked.split("\0") if (ROOT / name).is_file()]
-    for stale in set(folder.glob("source/**/*.cc")) - {folder / "source" / name for name in names}:
-        stale.unlink()
-    for name in names:
-        content = (ROOT / name).read_bytes()
-        if name in EDITS or name.startswith("src/") and name.endswith((".h", ".cc")):
-            content = grown(name, content.decode()).encode()
-        copy = folder / "source" / name
-        if not copy.exists() or copy.read_bytes() != content:
-            copy.parent.mkdir(parents=True, exist_ok=True)
-            copy.write_bytes(content)
+    files = {ROOT / name for name in EDITS} | {*ROOT.glob("src/**/*.h"), *ROOT.glob("src/**/*.cc")}
+    copy_tree(folder / "source",
+              {file: grown(str(file.relative_to(ROOT)), file.read_text()) for file in files})
     subprocess.run(["cmake", "-S", folder / "source", "-B", folder / "build", "-G", "Ninja",
                     "--log-level=WARNING", "-DSPANCLOCK_TESTS=OFF"], check=True)
     subprocess.run(["cmake", "--build", folder / "build", "--target", *TARGETS], check=True)
