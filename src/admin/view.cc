@@ -110,6 +110,11 @@ const ServerStatus* ClusterView::status_of(ServerId server) const {
   return found == statuses.end() ? nullptr : &found->second;
 }
 
+bool ClusterView::serves(ServerId server) const {
+  const ServerStatus* status = status_of(server);
+  return status != nullptr && status->span && status->standing != Standing::catching_up;
+}
+
 std::vector<ServerId> ClusterView::silent() const {
   std::vector<ServerId> servers;
   for (const Member& member : roster.members) {

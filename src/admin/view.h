@@ -20,6 +20,8 @@ struct ClusterView {
 
   const ServerStatus* status_of(ServerId server) const;
   std::vector<ServerId> silent() const;
+  // Whether it answered, and gives hosts the time.
+  bool serves(ServerId server) const;
   size_t majority() const { return roster.members.size() / 2 + 1; }
   // The member that says it steers, if a majority say so too. Null otherwise.
   const Member* steerer() const;

@@ -117,7 +117,7 @@ void add_found(CLI::App& app, int& exit_code) {
            ->group(kGroup)
            ->footer(
                R"(It takes your word that the cluster has never run: the servers can't tell the files
-from `init` from old copies. It waits for the servers, and is safe to repeat.)");
+from `init` from old copies. It returns once they give time, and is safe to repeat.)");
   add_admin_options(command, bind(command, run_found, exit_code));
 }
 
@@ -184,7 +184,9 @@ void add_settings_flags(CLI::App& command, SettingsFlags& flags) {
       ->type_name("SITE,LAT,LON[,RADIUS_M]");
   command.add_option("--floor", flags.floors, "The least one-way delay between two sites")
       ->type_name("SITE,SITE,MS");
-  command.add_option("--anchor-sites", flags.anchor_sites, "Anchor only these sites")
+  command
+      .add_option("--anchor-sites", flags.anchor_sites,
+                  "Narrow these sites, at the cost of the others")
       ->type_name("SITE,SITE")
       ->delimiter(',');
   command

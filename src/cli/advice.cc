@@ -80,8 +80,8 @@ std::vector<std::string> placement_warnings(const Roster& roster) {
   }
   if (!small.empty()) {
     warnings.push_back(
-        fmt::format("a server whose clocks all jump can't be outvoted in a site with fewer than "
-                    "three, and is believed where it runs alone: {}",
+        fmt::format("a bad clock can't be outvoted while its server runs alone in a site, so "
+                    "give each of these three servers: {}",
                     fmt::join(small, ", ")));
   }
   return warnings;

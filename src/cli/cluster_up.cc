@@ -138,8 +138,7 @@ class Launch {
   Result<> serving() {
     if (auto steered = steering(); !steered) return steered;
     for (const auto* server : servers_) {
-      const ServerStatus* status = view_.status_of(id_of(server->node.name));
-      if (status != nullptr && status->span && status->standing != Standing::catching_up) continue;
+      if (view_.serves(id_of(server->node.name))) continue;
       return fail("{} gives no time yet{}", server->node.name, waits_text(view_));
     }
     return {};

@@ -109,14 +109,16 @@ void print_next_steps(const Layout& layout, const Description& description,
   if (!pairs.empty()) {
     say("\nGeography: {}.", limit_text(pairs.front()));
   } else if (description.sites.size() > 1) {
-    say("\nGeography: unknown. With no coordinates, 5 ms holds to about 18 ms of round trip.");
+    say("\nGeography: unknown. With no coordinates, 5 ms holds to about 18 ms of round trip "
+        "between\nsites, and less if their local networks are slow.");
   }
   say("\nNext:\n"
       "  1. Copy each server's folder to its machine, and run: spanclock-server --config "
       "server.toml\n"
       "  2. Copy each site's folder to its hosts, and run: spanclock-agent --config agent.toml\n"
-      "  3. Begin its time: spanclock found --config {0}\n"
-      "  4. Check: spanclock status --config {0}",
+      "  3. Begin the cluster's time: spanclock found --config {0}\n"
+      "  4. Check: spanclock status --config {0}\n"
+      "To take steps 1 and 2 under systemd, see deployment.md in the manual.",
       shell_word(layout.admin_config().native()));
 }
 

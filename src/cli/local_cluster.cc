@@ -111,7 +111,6 @@ LayoutOptions LocalCluster::layout_options() const {
   return {.adjust_server =
               [this, next = laid_out](ServerConfig& config) mutable {
                 config.note_dir = runtime_dir() / "notes";
-                config.http = config.self.address.control().control();
                 config.reply_threads = 1;  // the nodes share the cores
                 if (shape_.drift_ppm)
                   config.software_clock = clock_name(shape_.hosts + next++ % kMostServers);

@@ -74,7 +74,8 @@ Result<> write_files(const Layout& layout, const Member& joiner, ClusterId clust
       [&](const LocalCluster& local) { return local.lay_out_joiner(joiner, roster.members); });
 }
 
-ExitCode report_joiner(const MemberOptions& options, const Member& joiner, const Path& config) {
+ExitCode report_joiner(const MemberOptions& options, const Member& joiner, const Path& config,
+                       bool answers) {
   if (options.json) {
     print_json({{"server", member_json(joiner)},
                 {"added", !options.files_only},
@@ -82,8 +83,8 @@ ExitCode report_joiner(const MemberOptions& options, const Member& joiner, const
   } else if (options.files_only) {
     say("Once it runs, repeat this command without --files-only.");
   } else {
-    say("{} is a member, in site {} at {}. Until it runs, it counts as a failed one.", joiner.name,
-        joiner.site, joiner.address.text());
+    say("{} is a member, in site {} at {}.{}", joiner.name, joiner.site, joiner.address.text(),
+        answers ? "" : " It doesn't answer yet, and counts as a failed one until it does.");
   }
   return ExitCode::ok;
 }
@@ -94,20 +95,29 @@ ExitCode add(const MemberOptions& options, const Member& joiner, Session& sessio
   if (const auto fits = check_fit(joiner, roster); !fits)
     return complain(ExitCode::failed, fits.error());
   if (!options.no_files) {
+    const bool is_new = !laid_out(layout, joiner.name);
     HostNames names;
     names.note(joiner, options.address, options.wan_address);
     const auto written = write_files(layout, joiner, session.cluster(), roster, names);
     if (!written) return complain(ExitCode::bad_input, written.error());
-    note(
-        fmt::format("The server's files are in {}. It starts with:\n  spanclock-server --config {}",
-                    layout.server_folder(joiner.name).native(), shell_word(config.native())));
+    if (is_new || options.files_only) {
+      note(fmt::format(
+          "The server's files are in {}. It starts with:\n  spanclock-server --config {}",
+          layout.server_folder(joiner.name).native(), shell_word(config.native())));
+    }
   }
-  if (options.files_only) return report_joiner(options, joiner, config);
+  if (options.files_only) return report_joiner(options, joiner, config, false);
   if (const AdminResult added = session.run(AddMember{joiner}); !added)
     return complain(added.error());
   roster.members.push_back(joiner);
   session.remember(roster.members);
-  return report_joiner(options, joiner, config);
+  // Only the text depends on this look, which takes a while if any member is silent.
+  const auto answers = [&] {
+    session.restart_timeout();
+    const AdminResult view = session.run(Look{});
+    return view && view->status_of(joiner.id()) != nullptr;
+  };
+  return report_joiner(options, joiner, config, !options.json && answers());
 }
 
 // The steerer holds back a change that would cost the majority, but only once it has noticed who is

@@ -18,6 +18,7 @@ class Session {
   // All errands share the command's one timeout, until `restart_timeout`.
   AdminResult run(Goal goal);
   void restart_timeout() { deadline_ = std::chrono::steady_clock::now() + timeout_; }
+  bool timed_out() const { return std::chrono::steady_clock::now() >= deadline_; }
 
   // With a timeout of its own.
   CensusTarget census_target(const ClusterView& view) const {

@@ -23,7 +23,8 @@ struct Outage {
       case Cause::no_steerer:
         return "the servers have no steerer";
       case Cause::unfounded:
-        return "the servers' disks hold no era: the cluster is new, or they are old copies";
+        return "the cluster's time has not begun: it is new and needs `spanclock found`, or its "
+               "servers' disks are old copies";
       case Cause::time_lost:
         return "no server or host that can be reached still has the time";
       case Cause::few_hosts:

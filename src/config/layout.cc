@@ -19,6 +19,13 @@ bool present(const Path& path) {
   return exists(path, ignored);
 }
 
+// Always on loopback. Servers that share a machine there differ in address or port, and so do
+// these.
+Address http_address(const Address& server) {
+  const Address beside = server.control().control();
+  return server.is_loopback() ? beside : Address::v4(0x7f000001, beside.port);
+}
+
 Result<> write_server(const Layout& layout, const ServerKeys& keys, const Member& self,
                       const std::vector<Member>& members, const std::optional<Bytes>& record,
                       const LayoutOptions& options) {
@@ -26,7 +33,7 @@ Result<> write_server(const Layout& layout, const ServerKeys& keys, const Member
                       .seeds = seeds_for(self.site, members, options.host_names, self.name),
                       .keys = layout.server_keys(self.name),
                       .data_dir = layout.data_dir(self.name),
-                      .http = Address::v4(0x7f000001, self.address.control().control().port),
+                      .http = http_address(self.address),
                       .host_names = options.host_names};
   if (options.adjust_server) options.adjust_server(config);
   auto done = make_folder(layout.server_folder(self.name), options.sync);

@@ -1,3 +1,5 @@
+#include <list>
+
 #include "checks.h"
 #include "config/layout.h"
 #include "os/entropy.h"
@@ -46,6 +48,25 @@ TEST_F(Init, ItsFilesRunAClusterAsTheyAre) {
         ended(spanclock({"member", "list", "--config", made["admin_config"]}), 0, address.text()));
   }
   remove_all(notes);
+}
+
+TEST_F(Init, ServersOnOneMachineAndPortAllGiveTimeOnceFounded) {
+  const uint32_t first = 0x7f010001 + random_u64() % 0xff00 * 4;
+  Words words{"init", "--json", "--dir", folder / "c"};
+  for (uint32_t n = 0; n < 3; ++n) {
+    const Address address = Address::v4(first + n, 7340);
+    words.insert(words.end(), {"--server", fmt::format("s{},x,{}", n, address.text())});
+  }
+  const auto made = spanclock(words).json();
+  const TempFolder notes("/dev/shm");
+  std::list<Running> servers;
+  for (const auto& server : made["servers"]) {
+    servers.emplace_back(Words{program("spanclock-server"), "--config", server["config"],
+                               "--note-dir", notes.path()});
+  }
+  ASSERT_TRUE(ended(spanclock({"found", "--timeout", "60", "--config", made["admin_config"]}), 0));
+  const auto status = spanclock({"status", "--json", "--config", made["admin_config"]}).json();
+  EXPECT_EQ(status.at("sites").at(0).at("serving"), 3) << status;
 }
 
 TEST_F(Init, ItsFilesCopiedToAMachineAgainRepeatNeitherEpochNorEra) {

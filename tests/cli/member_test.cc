@@ -19,6 +19,17 @@ TEST(Member, ChangesAreSafeToRepeatButASlipIsCaught) {
   EXPECT_THAT(cluster.members(), ElementsAre("s1", "s3", "s4"));
 }
 
+TEST(Member, AddingCallsAServerFailedOnlyIfItDoesNotAnswer) {
+  TestCluster cluster;
+  const Words adding{"member", "add", "s4", "--site", "a"};
+  EXPECT_TRUE(ended(cluster.admin(adding), 0, "counts as a failed one"));
+  cluster.start("s4");
+  cluster.await_healthy();
+  const Ran again = cluster.admin(adding);
+  EXPECT_TRUE(ended(again, 0, "is a member"));
+  EXPECT_THAT(again.out + again.err, Not(AnyOf(HasSubstr("failed"), HasSubstr("starts with"))));
+}
+
 TEST(Member, ARefusedServerLeavesNoFiles) {
   const TestCluster cluster({.servers = 1});
   const std::string taken = cluster.status().at("members").at(0).at("address");
