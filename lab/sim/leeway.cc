@@ -19,6 +19,9 @@ constexpr Duration kLeastAhead = 2400ms;  // the saved horizon, of the newest fr
 constexpr Duration kMostAhead = 5500ms;   // the same, with that frame's hold
 constexpr Duration kUnhealthy = 5ms;
 constexpr int64_t kFewestHosts = 3;  // that can narrow a span which came from elsewhere
+// A step of a server's wall clock is in doubt for 3 s, and then has to reach its disk.
+constexpr Duration kStepSaved = 3s + kMostAhead;
+constexpr Duration kWallTolerance = 100ms;  // within which a wall clock bears a host out
 constexpr int kFsyncsPerSave = 2;
 // One that is under way, then the epoch, the register and the first frame.
 constexpr int kSavesToRecover = 4;
@@ -167,6 +170,8 @@ void Leeway::on_node_struck(const Strike& strike, Standing& node) {
   node.lied |= is_lie(fault, scenario_->settings);
   node.restarted |= fault.action == Action::kill;
   if (timeless && fault.action == Action::jump) node.jumped += std::chrono::abs(fault.by);
+  if (fault.action == Action::jump && fault.clock == WhichClock::wall)
+    node.wall_step = {now_, fault.by};
   if (forgets || timeless) node.sound_since = now_;
   // The wait for an era outlasts takeovers, restarts and one liar, but not the clocks that count
   // it.
@@ -249,7 +254,29 @@ std::string_view Leeway::wait_for_disks(bool recovering) {
   return waits ? "slow disks must save first" : "";
 }
 
+// All servers lose their time around a step of their wall clocks, and too few hosts are clear of
+// it. Nobody can then tell an ordinary correction from one that followed a freeze of those hosts.
+void Leeway::allow_for_wall_steps() {
+  const auto servers = std::span{nodes_}.first(servers_);
+  if (std::ranges::any_of(servers, &Standing::has_time)) return;
+  const auto clear = [&](const Standing& host) {
+    return host.tells() && (host.wall_step.by <= 0ns || host.wall_step.at + kGrace < stopped_at_);
+  };
+  if (std::ranges::count_if(std::span{nodes_}.subspan(servers_), clear) >= kFewestHosts) return;
+  Duration step{};
+  for (Standing& server : servers) {
+    const auto [at, by] = std::exchange(server.wall_step, {});
+    if (at + kStepSaved >= stopped_at_) step = std::max(step, std::chrono::abs(by));
+  }
+  const Duration refuse = scenario_->settings.refuse;
+  if (step > std::min(kWallTolerance, refuse)) word_given_at_ = kEndOfTime;
+  if (step > refuse) return;
+  residue_ += step;
+  shared_residue_ += step;
+}
+
 std::string_view Leeway::wait_for_time() {
+  allow_for_wall_steps();
   const Settings& settings = scenario_->settings;
   const bool gone = std::ranges::none_of(nodes_, &Standing::has_time);
   const bool reachable = std::ranges::any_of(nodes_, &Standing::tells);
@@ -257,7 +284,11 @@ std::string_view Leeway::wait_for_time() {
   era_due_ |= gone || (frames_lost_ &&
                        residue_ + drift_over(now_ - stopped_at_ + staleness()) + usual_width() >=
                            settings.refuse);
-  if (!era_due_) return reachable ? "" : "no node that has the time is in reach";
+  if (!era_due_) {
+    if (!reachable) return "no node that has the time is in reach";
+    word_given_at_ = std::min(word_given_at_, now_);
+    return now_ - kListen < word_given_at_ ? kAwaitsWord : "";
+  }
   timeless_since_ = std::min(timeless_since_, now_);
   if (!gone) timeless_since_ = std::max(timeless_since_, disturbed_at_);
   const Duration wait =

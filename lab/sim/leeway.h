@@ -15,6 +15,9 @@ namespace sc::lab {
 
 class Leeway : public Audience {
  public:
+  // An obstacle that the simulated operator answers with `recover --trust-hosts`.
+  static constexpr std::string_view kAwaitsWord = "only the operator can vouch for the hosts";
+
   // `scenario` must outlive it.
   Leeway(const Scenario& scenario, const std::vector<Node>& nodes,
          const std::vector<NodeId>& seeds);
@@ -52,7 +55,11 @@ class Leeway : public Audience {
     RunTime sound_since = -kEndOfTime;  // present, with its memory and clocks undisturbed
     RunTime informed_at{};              // when its width was last due to be the usual one
     Duration jumped{};                  // since then
-    int failing_disks = 0;              // faults in force
+    struct {
+      RunTime at{};
+      Duration by{};
+    } wall_step;            // the last
+    int failing_disks = 0;  // faults in force
     Duration slow_save{};
     RunTime slow_until{};
 
@@ -91,6 +98,7 @@ class Leeway : public Audience {
   bool enough(const auto& test, size_t (*needed)(size_t)) const;
   std::string_view find_obstacle();
   std::string_view wait_for_disks(bool recovering);
+  void allow_for_wall_steps();
   std::string_view wait_for_time();
   Duration save_takes() const;  // on a majority; 0 if they are quick
   Census count(SiteIndex site);
@@ -115,6 +123,7 @@ class Leeway : public Audience {
   RunTime calm_from_ = 2s;  // the first spans rest on few exchanges
   std::string_view obstacle_;
   RunTime hindered_at_ = -kEndOfTime;
+  RunTime word_given_at_ = -kEndOfTime;
   RunTime listening_until_ = -kEndOfTime;
   RunTime unelectable_at_ = -kEndOfTime;
   RunTime stopped_at_{};                     // the last frame before the newest obstacle or loss

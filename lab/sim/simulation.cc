@@ -157,8 +157,10 @@ class Simulation : public Stage, public Audience, public Actor {
     const RunTime now = world_.run_time();
     const Duration frameless = world_.now() - world_.last_commit.value_or(RealTime{});
     leeway.advance(now, now - frameless, operator_.awaits_change());
-    if (std::exchange(obstacle_, leeway.obstacle()) != obstacle_)
+    if (std::exchange(obstacle_, leeway.obstacle()) != obstacle_) {
       world_.trace("leeway", obstacle_.empty() ? "frames are due" : obstacle_);
+      if (obstacle_ == Leeway::kAwaitsWord) operator_.run(recovery({.word = Word::hosts_right}));
+    }
     world_.calm.advance(now, leeway.calm());
     if (!obstacle_.empty()) hindered_ += kTick;
     if (leeway.general()) loosened_ += kTick;

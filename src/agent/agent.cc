@@ -59,7 +59,8 @@ class Agent::Parts {
   Duration excess() const;
   // What the counter may have lost in a freeze since the last sync, going by the wall clock.
   Duration lost_time() const {
-    return std::clamp<Duration>(wall_steps_ - synced_steps_.value_or(wall_steps_), 0ns, 365 * 24h);
+    return std::clamp<Duration>(wall_steps_ - synced_steps_.value_or(wall_steps_), 0ns,
+                                WallStep::kMost);
   }
   Duration drift() const { return keeper_.rates().cluster_per_tick.most(poll()) - poll() + 1ns; }
   bool jittery() const {
@@ -239,24 +240,20 @@ void Agent::Parts::ask(Source& source, Listing listing, Outbox& out) {
 void Agent::Parts::send(const Inquiry& inquiry, Source* source, Outbox& out) {
   HostRequest request = finder_.request(inquiry);
   request.host = now_.oscillator;
-  // Servers that were frozen with this host must not take up a time that it has lost. After a long
-  // step it leaves the vote to the hosts that know better.
-  const auto span_at = [this](const Estimate& held, LocalTime ticks) {
-    return aged(held.span, ticks - held.as_of, ticks - held.as_of + lost_time(), keeper_.rates());
-  };
+  request.wall_step = lost_time();
   const auto times = keeper_.times(finder_.home().awaiting(inquiry.nonce) != nullptr);
   for (const Scope scope : kScopes) {
     const auto& [id, held] = times[scope];
-    if (!held || lost_time() > keeper_.era().refuse) continue;
+    if (!held) continue;
     request.era = keeper_.era();
     request.times[scope] = {scope == Scope::cluster ? kClusterScope : id,
-                            span_at(*held, now_.ticks), held->basis};
+                            held->at(now_.ticks, keeper_.rates()), held->basis};
     if (source == nullptr) continue;
     request.echo_replied = source->replied;
-    request.times[scope].echo_latest = span_at(*held, source->heard).latest;
+    request.times[scope].echo_latest = held->at(source->heard, keeper_.rates()).latest;
   }
   if (const auto& own = keeper_.held(); own && own != times.cluster().estimate)
-    request.present = {span_at(*own, now_.ticks), own->basis};
+    request.present = {own->at(now_.ticks, keeper_.rates()), own->basis};
   if (card_ && source != nullptr &&
       (!source->carded || now_.ticks - *source->carded >= kCardPeriod)) {
     source->carded = now_.ticks;

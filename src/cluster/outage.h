@@ -28,7 +28,8 @@ struct Outage {
       case Cause::time_lost:
         return "no server or host that can be reached still has the time";
       case Cause::few_hosts:
-        return "only hosts still have the time, but fewer than three agree, and the servers' disks "
+        return "only hosts still have the time, but fewer than three agree or their wall clocks "
+               "have just stepped, and the servers' disks "
                "and wall clocks don't bear them out";
       default:
         return "";

@@ -34,6 +34,15 @@ struct Reckoning {
     return !intersect(claim, own.padded(kTolerance)).crossed();
   }
 
+  // Whether a host's span is right as it stands, and not behind by the step that the host's wall
+  // clock took. It is if this wall clock has measured no such gap.
+  bool rules_out_freeze(const Era& claimed, const Span& claim, Duration step,
+                        Duration wall_now) const {
+    const auto own = at(claimed, wall_now);
+    return own && own->latest < claim.earliest + step &&
+           !intersect(claim, own->padded(step / 2)).crossed();
+  }
+
   // Sums of such times can't overflow.
   static bool dated(Duration since_1970) {
     return since_1970 >= 0ns && since_1970 < kLargestDuration / 4 * 3;

@@ -25,8 +25,9 @@ void Watch::add(const Watch& other) {
 }
 
 std::optional<HostTime> Watch::agreed_time(Duration tolerance) const {
-  if (readers.empty()) return std::nullopt;
   std::vector<HostTime> sorted = readers;
+  std::erase_if(sorted, [](const HostTime& reader) { return reader.may_lag; });
+  if (sorted.empty()) return std::nullopt;
   std::ranges::sort(sorted, {}, &HostTime::time);
   const HostTime& median = sorted[sorted.size() / 2];
   const auto agree = static_cast<size_t>(std::ranges::count_if(sorted, [&](const HostTime& other) {
@@ -66,7 +67,7 @@ void Watcher::hear(const HostClaim& claim, LocalTime now) {
     return;
   }
   if (claim.live && claim.span.half_width() <= claim.era.refuse) {
-    const HostTime said{claim.from, claim.era, claim.span.center(), claim.clock};
+    const HostTime said{claim.from, claim.era, claim.span.center(), claim.clock, claim.may_lag};
     std::erase_if(readers_, [&](const Reader& old) { return old.said.is_of_host(said); });
     if (readers_.size() == kEnoughHosts) readers_.erase(readers_.begin());
     readers_.push_back({said, now});
@@ -89,7 +90,7 @@ Watch Watcher::watch(LocalTime now) const {
   Watch watch{.listened = now >= listens_until_, .era = era_, .basis = basis_};
   if (now < fed_until_) watch.fed = fed_;
   for (const auto& [said, at] : readers_) {
-    const HostTime aged{said.from, said.era, said.time + (now - at), said.clock};
+    const HostTime aged{said.from, said.era, said.time + (now - at), said.clock, said.may_lag};
     if (now - at < kHostsReturnIn && aged.valid()) watch.readers.push_back(aged);
   }
   return watch;

@@ -27,6 +27,7 @@ struct HostClaim {
   bool live = false;       // the request is no replay
   bool ahead = false;      // it derives from frames well after the server's newest
   OscillatorId clock = 0;  // 0: unknown
+  bool may_lag = false;    // its wall clock has stepped forward since its last sync
 };
 
 // The middle of a host's span, aged to the present.
@@ -35,11 +36,12 @@ struct HostTime {
   Era era;
   ClusterTime time;
   OscillatorId clock = 0;
+  bool may_lag = false;
 
   bool is_of_host(const HostTime& other) const {
     return from.ip == other.from.ip || (clock != 0 && clock == other.clock);
   }
-  void fields(auto& visit) { visit(from, era, time, clock); }
+  void fields(auto& visit) { visit(from, era, time, clock, may_lag); }
   bool valid() const { return Reckoning::dated(time.time_since_epoch()); }
 };
 

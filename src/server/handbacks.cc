@@ -130,11 +130,12 @@ bool borne_out(const Handbacks::Known& known, const Era& era, const Span& span) 
 std::vector<Vote> votes_of(const auto& entries, Scope scope, const Handbacks::Known& known,
                            LocalTime now) {
   std::vector<Vote> votes;
-  for (const auto& [key, from, site, era, scopes, estimates, clock] : entries) {
-    if (scopes[scope] == 0 || scopes[scope] != known.scopes[scope]) continue;
-    const int weight = kVote / static_cast<int>(ports_at(from, entries));
-    const Estimate& estimate = estimates[scope];
-    votes.push_back({from, weight, site, era, estimate.at(now, era.rates()), estimate.basis});
+  for (const auto& host : entries) {
+    if (host.scopes[scope] == 0 || host.scopes[scope] != known.scopes[scope]) continue;
+    const int weight = kVote / static_cast<int>(ports_at(host.from, entries));
+    const Estimate& estimate = host.estimates[scope];
+    votes.push_back({host.from, weight, host.site, host.era, estimate.at(now, host.era.rates()),
+                     estimate.basis});
   }
   return votes;
 }
@@ -185,7 +186,8 @@ void Handbacks::add(const Handback& handback, const Instant& now, LocalTime not_
       awaited_.push_back(ip);
     return;
   }
-  Entry entry{handback.key, handback.from, handback.site, handback.era, {}, {}, handback.clock};
+  Entry entry{handback.key, handback.from,  handback.site,     handback.era, {},
+              {},           handback.clock, handback.wall_step};
   for (const Scope scope : kScopes) {
     const HandedTime& time = handback.times[scope];
     if (!sound(time)) continue;
@@ -214,6 +216,19 @@ bool Handbacks::has_room_for(const Entry& entry) const {
          addresses_in(entries_, same_key) < kAddressesPerKey;
 }
 
+// Hosts on one hypervisor freeze together, so they could outvote the sound ones. One whose span
+// would then be unreadable has no vote.
+void Handbacks::allow_for_freeze(Entry& entry, const Backing& backing, LocalTime now) {
+  const Rates rates = entry.era.rates();
+  if (backing.hosts_vouched ||
+      backing.reckoning.rules_out_freeze(entry.era, entry.estimates.cluster().at(now, rates),
+                                         entry.wall_step, backing.wall))
+    return;
+  for (Estimate& estimate : entry.estimates.all)
+    estimate.span = aged(estimate.span, 0ns, entry.wall_step, rates);
+  if (entry.wall_step > entry.era.refuse) entry.scopes = {};
+}
+
 // The host's clock may be wrong by as much as its cluster span could be shifted and still hold the
 // time.
 void Handbacks::allow_for_error(Entry& entry, Scope scope, const Span& time, LocalTime now) {
@@ -237,6 +252,8 @@ std::optional<Handbacks::Agreed> Handbacks::take(LocalTime now, const Known& kno
   if (!ready(now, known)) return std::nullopt;
   std::vector<Entry> entries = std::exchange(entries_, {});
   awaited_.clear();
+  for (Entry& entry : entries) allow_for_freeze(entry, known.backing, now);
+  std::erase_if(entries, [](const Entry& entry) { return entry.scopes.cluster() == 0; });
   const auto votes_in = [&](Scope scope) { return votes_of(entries, scope, known, now); };
   const auto era = leading_era(votes_in(Scope::cluster));
   if (!era) return std::nullopt;

@@ -53,9 +53,11 @@ class Handbacks {
     PerScope<ScopeId> scopes;  // 0 where it gave no span
     PerScope<Estimate> estimates;
     OscillatorId clock = 0;
+    Duration wall_step{};
   };
 
   bool has_room_for(const Entry& entry) const;
+  static void allow_for_freeze(Entry& entry, const Backing& backing, LocalTime now);
   static void allow_for_error(Entry& entry, Scope scope, const Span& time, LocalTime now);
   bool ready(LocalTime now, const Known& known) const;
 

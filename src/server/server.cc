@@ -60,7 +60,8 @@ HostClaim claim_of(const Handback& handback, const ChangeCount& changes, const F
           time.basis,
           echoes || handback.heard.changes > changes.held,
           handback.era != frame.era || time.basis > frame.horizon + frame.hold,
-          handback.clock};
+          handback.clock,
+          handback.wall_step > 0ns};
 }
 
 ServerSetup with_note(ServerSetup setup, const Note& note) {
@@ -139,7 +140,9 @@ struct Server::Parts {
 
   void tell_own_time() {
     OwnTimeNews news{.era = frame.era, .readable = has_time()};
-    if (const auto span = own_span()) news.reckoning = {service.era, *span, wall};
+    // A span that a freeze has left behind must not be recorded beside the corrected wall clock.
+    if (const auto span = own_span(); span && !timekeeper.wall_just_stepped())
+      news.reckoning = {service.era, *span, wall};
     quorum.set_own_time(news);
   }
 

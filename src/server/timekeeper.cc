@@ -214,13 +214,17 @@ void Timekeeper::on_message(ServerId from, const PollReply& reply, LocalTime rec
     const Estimate news =
         learn(given.answer, exchange->out.sent, received, floor_to(site, *exchange, out), rates_);
     if (news.span.crossed()) continue;
-    if (given.scope == Scope::cluster && lost_time(news.span, received, out)) return;
     auto& best = peer.times[given.scope];
     best = narrowed(best.value_or(news), news, rates_);
     if (best->span.crossed()) best = news;
     const auto own = times_[given.scope].served(received);
     peer.crosses |= own && intersect(own->span, news.span).crossed();
     learn_from(site, given);
+  }
+  if (wall_just_stepped()) {
+    const auto elsewhere =
+        peers_.borne_out(site, Scope::cluster, topology_.witnesses_needed(site), ticks(), rates_);
+    if (elsewhere && lost_time(elsewhere->span, ticks(), out)) return;
   }
   if (peers_.outvote(site_, topology_, ticks()))
     start_afresh("other servers prove that these clocks jumped or ran wild", out);

@@ -50,6 +50,7 @@ class Timekeeper {
   void describe(ServerStatus& status, LocalTime now) const;
   Bytes save() const;
   OscillatorId oscillator() const { return oscillator_; }
+  bool wall_just_stepped() const { return wall_step_.recent(ticks()); }
 
  private:
   LocalTime ticks() const { return now_.instant.ticks; }

@@ -12,6 +12,7 @@
 #include "cluster/status.h"
 #include "sync/card.h"
 #include "sync/service.h"
+#include "sync/wall_step.h"
 #include "time/exchange.h"
 #include "wire/codec.h"
 #include "wire/keys.h"
@@ -44,12 +45,15 @@ struct HostRequest {
   Hearsay heard;
   std::optional<HostCard> card;        // now and then
   std::optional<PresentTime> present;  // if `times` are from before an outage
+  Duration wall_step{};                // forward, since its last sync
 
   void fields(auto& visit) {
     visit(nonce, host, site, listing, draw, era, times, echo_replied, heard, card, present,
-          later());
+          wall_step, later());
   }
-  bool valid() const { return listing <= Listing::servers_site; }
+  bool valid() const {
+    return listing <= Listing::servers_site && wall_step >= 0ns && wall_step <= WallStep::kMost;
+  }
   size_t least_size() const { return listing == Listing::none ? kTimePacket : kDirectoryPacket; }
 };
 

@@ -23,6 +23,7 @@ Handback handback_of(const HostRequest& request, uint64_t key, const Instant& re
   handback.heard = request.heard;
   handback.clock = request.host;
   handback.present = request.present;
+  handback.wall_step = request.wall_step;
   return handback;
 }
 

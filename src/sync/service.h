@@ -73,6 +73,9 @@ struct Handback {
   std::optional<PresentTime> present;  // if `times` are from before an outage
   OscillatorId clock =
       0;  // the host's, which has one vote however many addresses it uses; 0: unknown
+  // How far its wall clock has stepped forward since its last sync. If that was to correct for a
+  // freeze, its spans are behind by as much.
+  Duration wall_step{};
 };
 
 }  // namespace sc

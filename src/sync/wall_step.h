@@ -14,6 +14,8 @@ namespace sc {
 
 class WallStep {
  public:
+  static constexpr Duration kMost = 365 * 24h;
+
   // `steps` is the sum of the wall clock's steps against the counter so far.
   void observe(LocalTime now, Duration steps) {
     const Duration step = steps - std::exchange(steps_, steps).value_or(steps);
@@ -23,6 +25,8 @@ class WallStep {
     at_ = now;
   }
 
+  // Whether another node may yet show that a step made up for a freeze.
+  bool recent(LocalTime now) const { return size(now) > 0ns; }
   // Whether the step is so recent that no other node has had its say. The server then tells nobody
   // the time, since one who asks may have no span with which to contradict it.
   bool unheard(LocalTime now) const { return size(now) > 0ns && now - at_ < kSilence; }
@@ -40,7 +44,6 @@ class WallStep {
   Duration size(LocalTime now) const { return now >= at_ && now - at_ < kWatchFor ? step_ : 0ns; }
 
   static constexpr Duration kLeast = 1ms;
-  static constexpr Duration kMost = 365 * 24h;
   static constexpr Duration kSilence = 250ms;  // a round of the hosts' polls, by default
   static constexpr Duration kWatchFor = 3s;    // and one of the slowest
 

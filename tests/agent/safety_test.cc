@@ -420,7 +420,7 @@ TEST(Safety, ANewOscillatorDropsTheSpanAndSyncsAtOnce) {
   EXPECT_TRUE(healthy(site.run(1s)));
 }
 
-TEST(Safety, AHandbackCoversAStepOfTheWallClockUntilTheNextSync) {
+TEST(Safety, AHandbackTellsOfAStepOfTheWallClockUntilTheNextSync) {
   Site site(3, 1);
   FakeHost& host = site.hosts[0];
   for (FakeServer& server : site.servers) {
@@ -435,14 +435,15 @@ TEST(Safety, AHandbackCoversAStepOfTheWallClockUntilTheNextSync) {
       if (last == nullptr || server.handbacks.back().received.ticks > last->received.ticks)
         last = &server.handbacks.back();
     }
-    return last != nullptr ? last->times.cluster().span.half_width() : 0ns;
+    EXPECT_TRUE(last != nullptr && last->times.cluster().span.half_width() < kHealthyWidth);
+    return last != nullptr ? last->wall_step : -1ns;
   };
   host.agent.set_wall_steps(100ms);
-  EXPECT_NEAR(handed() / 1.0ms, 50, 1);
+  EXPECT_EQ(handed(), 100ms);
   host.agent.set_wall_steps(2s);
-  EXPECT_EQ(handed(), 0ns);
+  EXPECT_EQ(handed(), 2s);
   for (FakeServer& server : site.servers) server.has_time = true;
-  EXPECT_LT(handed(), kHealthyWidth);
+  EXPECT_EQ(handed(), 0ns);
 }
 
 TEST(Safety, AWideAnswerDoesNotDisproveAStepOfTheWallClock) {

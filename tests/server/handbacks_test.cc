@@ -66,6 +66,49 @@ TEST_F(HandingBack, AMinorityOfWrongHostsIsOutvoted) {
   EXPECT_TRUE(truth_wins());
 }
 
+// The server's disk has a span from two seconds before the vote.
+class AfterAWallStep : public HandingBack {
+ protected:
+  AfterAWallStep() {
+    known.backing.reckoning = {kEra, Span{kTrue - 1s, kTrue - 1s}.padded(1ms),
+                               known.backing.wall - 2s};
+  }
+  void add_stepped(uint32_t count, Duration step, Duration error) {
+    for (uint32_t n = 0; n < count; ++n) {
+      Handback handback = from_host(++last_ip, error);
+      handback.wall_step = step;
+      add(handback);
+    }
+  }
+};
+
+TEST_F(AfterAWallStep, HostsCountIfTheServersWallClockSawNoFreeze) {
+  add_stepped(3, 1h, 0ns);
+  EXPECT_TRUE(truth_wins());
+}
+
+TEST_F(AfterAWallStep, FrozenHostsDoNotOutvoteSoundOnes) {
+  add_stepped(5, 900ms, -900ms);
+  add_hosts(2);
+  EXPECT_TRUE(truth_wins());
+}
+
+TEST_F(AfterAWallStep, AShortFreezeWidensWhatHostsGive) {
+  add_stepped(3, 40ms, -40ms);
+  const auto agreed = take();
+  ASSERT_TRUE(agreed);
+  EXPECT_GT(agreed->estimates.cluster()->span.latest, kTrue + 1s);
+}
+
+TEST_F(AfterAWallStep, OnlyTheOperatorCanSayThatAStepOfAllWallClocksWasNoFreeze) {
+  known.backing.wall += 1h;
+  add_stepped(3, 1h, 0ns);
+  EXPECT_FALSE(take());
+  known.backing.hosts_vouched = true;
+  add_stepped(3, 1h, 0ns);
+  EXPECT_TRUE(truth_wins());
+}
+
 TEST_F(HandingBack, OneClockAtThreeAddressesIsOneHost) {
   for (uint32_t ip = 1; ip <= 3; ++ip) {
     Handback moved = from_host(ip, 1h, kEra, 200ms);
