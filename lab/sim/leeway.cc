@@ -269,7 +269,7 @@ void Leeway::allow_for_wall_steps() {
     if (at + kStepSaved >= stopped_at_) step = std::max(step, std::chrono::abs(by));
   }
   const Duration refuse = scenario_->settings.refuse;
-  if (step > std::min(kWallTolerance, refuse)) word_given_at_ = kEndOfTime;
+  if (step > std::min(kWallTolerance, refuse)) walls_misled_at_ = kEndOfTime;
   if (step > refuse) return;
   residue_ += step;
   shared_residue_ += step;
@@ -286,8 +286,9 @@ std::string_view Leeway::wait_for_time() {
                            settings.refuse);
   if (!era_due_) {
     if (!reachable) return "no node that has the time is in reach";
-    word_given_at_ = std::min(word_given_at_, now_);
-    return now_ - kListen < word_given_at_ ? kAwaitsWord : "";
+    walls_misled_at_ = std::min(walls_misled_at_, now_);
+    if (now_ - kListen < walls_misled_at_) return "the operator has yet to see that time is lost";
+    return now_ - kListen - kSecondOpinion < walls_misled_at_ ? kAwaitsWord : "";
   }
   timeless_since_ = std::min(timeless_since_, now_);
   if (!gone) timeless_since_ = std::max(timeless_since_, disturbed_at_);

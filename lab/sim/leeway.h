@@ -123,7 +123,7 @@ class Leeway : public Audience {
   RunTime calm_from_ = 2s;  // the first spans rest on few exchanges
   std::string_view obstacle_;
   RunTime hindered_at_ = -kEndOfTime;
-  RunTime word_given_at_ = -kEndOfTime;
+  RunTime walls_misled_at_ = -kEndOfTime;
   RunTime listening_until_ = -kEndOfTime;
   RunTime unelectable_at_ = -kEndOfTime;
   RunTime stopped_at_{};                     // the last frame before the newest obstacle or loss

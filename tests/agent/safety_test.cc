@@ -435,7 +435,7 @@ TEST(Safety, AHandbackTellsOfAStepOfTheWallClockUntilTheNextSync) {
       if (last == nullptr || server.handbacks.back().received.ticks > last->received.ticks)
         last = &server.handbacks.back();
     }
-    EXPECT_TRUE(last != nullptr && last->times.cluster().span.half_width() < kHealthyWidth);
+    EXPECT_TRUE(last != nullptr && last->times.cluster().span.half_width() < 2ms);
     return last != nullptr ? last->wall_step : -1ns;
   };
   host.agent.set_wall_steps(100ms);
