@@ -5,7 +5,7 @@ namespace sc::quorum {
 void Context::keep_watch() {
   if (!stalled()) watcher.reset();
   if (!stalled() || watcher) return;
-  const Duration founded = store.memory().founded;
+  const Duration founded = store.state().founded;
   const bool young = std::chrono::abs(wall - founded) <= kHostsReturnIn;
   watcher.emplace(now, young && store.head().payload.empty());
 }
@@ -21,7 +21,7 @@ std::optional<Stall> Context::stall() const {
   const auto own = watch();
   if (!own) return std::nullopt;
   Stall stall{*own, store.frameless()};
-  auto span = store.memory().reckoning.at(own_time.era, wall);
+  auto span = store.state().reckoning.at(own_time.era, wall);
   if (store.head().payload.empty()) span = Span{ClusterTime{wall}, ClusterTime{wall}};
   if (span && Reckoning::dated(span->latest.time_since_epoch())) stall.reckoned = span->latest;
   return stall;

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "base/random.h"
-#include "quorum/link.h"
 #include "quorum/store.h"
+#include "quorum/transport.h"
 
 namespace sc::quorum {
 
@@ -17,21 +17,21 @@ struct Timing {
   Duration takeover;
 
   // The longest gap between heartbeats. Frames usually come sooner, and serve as well.
-  Duration beat() const { return takeover / 4; }
+  Duration heartbeat() const { return takeover / 4; }
   // Silence after which a member is also sent its heartbeats through a relay.
-  Duration detour() const { return takeover * 2 / 5; }
+  Duration relay_after() const { return takeover * 2 / 5; }
   // Silence after which a follower no longer stands by its steerer.
-  Duration loyalty() const { return takeover / 2; }
+  Duration stickiness() const { return takeover / 2; }
   // Between the turns of two servers in the order of succession.
   Duration turn() const { return takeover / 10; }
   // How long a steerer may go unanswered by a majority before others may replace it.
-  Duration doubt() const { return takeover * 2; }
+  Duration quorum_check() const { return takeover * 2; }
   // The same, before it resigns by itself.
-  Duration abdication() const { return takeover * 8; }
+  Duration resign_after() const { return takeover * 8; }
   // The longest round trip that is waited for.
-  Duration patience() const { return takeover * 4; }
+  Duration longest_round_trip() const { return takeover * 4; }
   // How long servers that hear nobody else take their network to be down.
-  Duration solitude() const { return takeover * 240; }
+  Duration unheard_listening() const { return takeover * 240; }
 };
 
 struct Context {
@@ -39,7 +39,7 @@ struct Context {
       : self(setup.self.id()),
         random(setup.random_seed),
         store(setup, fresh_id()),
-        link(setup, store) {}
+        transport(setup, store) {}
   Context(const Context&) = delete;
   Context& operator=(const Context&) = delete;
 
@@ -54,12 +54,12 @@ struct Context {
   }
   // Going on by the disks is of use only to hosts and administrators. Until one is heard, the
   // network may be down, and with it every witness that the disks are old.
-  bool contacted() const { return listens_until <= now + timing().doubt(); }
-  void note_contact() { listens_until = std::min(listens_until, now + timing().doubt()); }
+  bool contacted() const { return listens_until <= now + timing().quorum_check(); }
+  void note_contact() { listens_until = std::min(listens_until, now + timing().quorum_check()); }
 
   // Whether frames have stopped, or have yet to begin for this server.
   bool stalled() const {
-    return store.frameless() >= timing().doubt() || store.head().untried() || !had_steerer;
+    return store.frameless() >= timing().quorum_check() || store.head().untried() || !had_steerer;
   }
   // Starts or ends the watch. It follows every event.
   void keep_watch();
@@ -71,13 +71,13 @@ struct Context {
   ServerId self;
   Random random;
   Store store;
-  Link link;
+  Transport transport;
   std::vector<Event> events;
   // Counts only the time in which this process was running, so that its own pause isn't taken for
   // the silence of others.
   LocalTime now;
-  LocalTime listens_until = now + timing().solitude();  // before it may go on by the disks
-  bool had_steerer = false;                             // since this process began
+  LocalTime listens_until = now + timing().unheard_listening();  // before it may go on by the disks
+  bool had_steerer = false;                                      // since this process began
   std::optional<Watcher> watcher;
   std::optional<Reckoning> hosts_reckoning;  // from the last heartbeat
   OwnTimeNews own_time;

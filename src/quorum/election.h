@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
-#include "quorum/learner.h"
-#include "quorum/office.h"
+#include "quorum/catch_up.h"
+#include "quorum/leader.h"
 
 namespace sc::quorum {
 
@@ -17,114 +17,114 @@ class Election {
 
   void on(const Heartbeat& heartbeat, const Origin& origin);
   void on(const Ack& ack, const Origin& origin);
-  void on(const Canvass& canvass, const Origin& origin);
-  void on(const Ballot& ballot, const Origin& origin);
-  void on(const Fetch& fetch, const Origin& origin) { learner_.on_fetch(fetch, origin); }
+  void on(const VoteRequest& request, const Origin& origin);
+  void on(const VoteReply& reply, const Origin& origin);
+  void on(const Fetch& fetch, const Origin& origin) { catch_up_.on_fetch(fetch, origin); }
   void on(const Fetched& fetched, const Origin& origin);
   void on_saved();
   // Whether a message for the layer above is from this server's history.
-  bool heeds(const Lineage& theirs, const Origin& origin);
+  bool accepts_from(const ChangeHistory& theirs, const Origin& origin);
   // Does whatever is due. It follows every event.
   void advance();
   LocalTime next_timer() const;
 
-  Office* office() { return office_ ? &*office_ : nullptr; }
-  const Office* office() const { return office_ ? &*office_ : nullptr; }
+  Leader* leader() { return leader_ ? &*leader_ : nullptr; }
+  const Leader* leader() const { return leader_ ? &*leader_ : nullptr; }
   const std::vector<Address>& seeds() const { return seeds_; }
   void set_seeds(std::vector<Address> seeds) { seeds_ = std::move(seeds); }
   bool campaigning() const { return campaign_.has_value(); }
   // 0: none heard of late.
   ServerId steerer() const;
   // The steerer, or else one that another server said it hears.
-  ServerId rumoured_steerer() const;
+  ServerId known_steerer() const;
   // From the last attempt that was given time to be answered, since the last steerer.
-  std::optional<Census> census() const;
+  std::optional<Turnout> turnout() const;
 
   // Rises whenever a steerer shows that it is in office.
   uint64_t signs_of_life() const { return signs_of_life_; }
   // The server that the last steerer resigned in favour of, if that was a moment ago.
-  ServerId lately_chosen() const;
+  ServerId recent_transferee() const;
 
-  // `chosen` may be 0.
-  void resign(ServerId chosen, std::string_view why);
+  // `transferee` may be 0.
+  void resign(ServerId transferee, std::string_view why);
   // Stands at once, and until `until` may win with whoever answers.
-  void order_recovery(LocalTime until);
+  void force_election(LocalTime until);
 
  private:
   // The last steerer heard.
-  struct Reign {
+  struct LastLeader {
     Origin origin;
     Epoch epoch = 0;
     uint64_t beat = 0;
-    std::vector<ServerId> heirs;
+    std::vector<ServerId> successors;
     LocalTime heard_until;
-    ServerId chosen = 0;
+    ServerId transferee = 0;
     uint64_t confirmed = 0;
-    LocalTime doubt_at;  // unless a majority answers it again by then
+    LocalTime majority_due;  // unless a majority answers it again by then
   };
   // A vote that was promised and may be lost, since the steerer goes on.
-  struct Stranding {
+  struct FailedVote {
     Epoch epoch = 0;
     uint64_t beat = 0;
     LocalTime since;
   };
 
   void follow(const Heartbeat& heartbeat, const Origin& origin);
-  void stand_by(const Heartbeat& heartbeat);
-  void notice_stranding(const Heartbeat& heartbeat);
+  void support(const Heartbeat& heartbeat);
+  void withdraw_failed_vote(const Heartbeat& heartbeat);
   void acknowledge(Epoch epoch, uint64_t beat, const Origin& origin);
-  void end_reign(Epoch epoch, bool successor_known);
+  void note_resignation(Epoch epoch, bool successor_known);
   void step_down(std::string_view why);
 
   // Whether a head from elsewhere and this server's own are of two histories. Then the sender is
   // told, or this server stands down, and the message deserves nothing more.
-  bool confront(const Head& head, const Origin& origin);
-  void take_hint(const Lineage& theirs, const Origin& origin);
+  bool settle_split_brain(const Head& head, const Origin& origin);
+  void ask_if_behind(const ChangeHistory& theirs, const Origin& origin);
   void stand_down();
-  void weigh_hearsay();
+  void resign_if_disks_were_old();
   void leave_history();
-  void ask_strangers();
+  void ask_unlisted_seed();
 
-  Ballot ballot_for(const Canvass& canvass, Verdict verdict) const;
-  Verdict judge(const Canvass& canvass, const Origin& origin);
-  Verdict vote(const Canvass& canvass, const Origin& origin);
-  bool outranks_us(const Canvass& canvass, ServerId candidate) const;
+  VoteReply reply_to(const VoteRequest& request, VoteResult result) const;
+  VoteResult decide(const VoteRequest& request, const Origin& origin);
+  VoteResult vote(const VoteRequest& request, const Origin& origin);
+  bool outranks_us(const VoteRequest& request, ServerId candidate) const;
 
   // The only member needs nobody's vote, so only listening can show it that its disk is old.
   bool alone() const;
   uint32_t rank() const;
   LocalTime turn_at() const;
-  void stand();
+  void start_campaign();
   void run_campaign();
   void inquire();
   Packed inquiry() const;
 
   Context* context_;
   std::vector<Address> seeds_;
-  Learner learner_;
+  CatchUp catch_up_;
   std::optional<Campaign> campaign_;
-  std::optional<Office> office_;
+  std::optional<Leader> leader_;
 
-  Reign reign_;
+  LastLeader last_leader_;
   uint64_t signs_of_life_ = 0;
   Epoch resigned_ = 0;
-  std::optional<Stranding> stranding_;
-  ServerId rumour_ = 0;
+  std::optional<FailedVote> failed_vote_;
+  ServerId reported_steerer_ = 0;
 
-  // Until `loyal_until_`, no candidate but `loyal_to_` gets this server's support.
-  ServerId loyal_to_ = 0;
-  LocalTime loyal_until_;
-  std::optional<std::pair<Canvass, Origin>> unsaved_vote_;
+  // Until `sticky_until_`, no candidate but `voted_for_` gets this server's support.
+  ServerId voted_for_ = 0;
+  LocalTime sticky_until_;
+  std::optional<std::pair<VoteRequest, Origin>> unsaved_vote_;
   LocalTime rival_until_;
 
   LocalTime turns_from_;  // when the first in the order of succession stands
   bool failed_ = false;   // the last attempt did
-  LocalTime ordered_until_;
-  std::optional<Census> census_;
+  LocalTime forced_until_;
+  std::optional<Turnout> turnout_;
   uint64_t inquiry_round_ = 0;
   LocalTime inquire_at_;
-  LocalTime ask_strangers_at_;
-  LocalTime hint_at_;
+  LocalTime ask_unlisted_at_;
+  LocalTime ask_if_behind_at_;
   uint64_t histories_left_ = 0;
 };
 

@@ -4,84 +4,85 @@
 
 namespace sc::quorum {
 
-void Election::on(const Canvass& canvass, const Origin& origin) {
+void Election::on(const VoteRequest& request, const Origin& origin) {
   const Head& own = context_->store.head();
-  const Head theirs{canvass.held, canvass.lineage};
-  Verdict verdict = Verdict::refused;
+  const Head theirs{request.held, request.history};
+  VoteResult result = VoteResult::refused;
   // Later payloads alone are no reason to wait: going on by the disks allows for their loss.
-  const bool later_roster = theirs.lineage.changes > own.lineage.changes;
+  const bool later_roster = theirs.history.changes > own.history.changes;
   if (theirs.refutes(own) || (alone() && later_roster && theirs.supersedes(own))) {
     stand_down();
-    context_->link.reply(origin, inquiry());
+    context_->transport.reply(origin, inquiry());
   } else if (!own.refutes(theirs)) {
-    if (office_ && theirs.supersedes(own)) {
+    if (leader_ && theirs.supersedes(own)) {
       step_down("a later epoch has begun");
-      context_->link.reply(origin, inquiry());
+      context_->transport.reply(origin, inquiry());
     }
-    take_hint(theirs.lineage, origin);
-    if (!office_) end_reign(canvass.resigned, true);
-    verdict = judge(canvass, origin);
+    ask_if_behind(theirs.history, origin);
+    if (!leader_) note_resignation(request.resigned, true);
+    result = decide(request, origin);
   }
-  context_->link.reply(origin, Packed(ballot_for(canvass, verdict)));
+  context_->transport.reply(origin, Packed(reply_to(request, result)));
 }
 
-Ballot Election::ballot_for(const Canvass& canvass, Verdict verdict) const {
+VoteReply Election::reply_to(const VoteRequest& request, VoteResult result) const {
   const Store& store = context_->store;
-  const Memory& own = store.memory();
-  Ballot ballot{canvass.round,   canvass.stage,         verdict,
-                own.incarnation, own.promised,          std::max(own.ceiling, own.heard.epoch),
-                own.testimony,   context_->contacted(), ChangesHeard{own.heard.changes}};
-  if (steerer() != 0 && !(office_ && office_->doubted())) ballot.heard = SteererHeard{steerer()};
-  if (store.head().supersedes({canvass.held, canvass.lineage})) ballot.newer = store.head();
-  ballot.seated = store.seated();
-  ballot.watch = context_->watch();
-  return ballot;
+  const HardState& own = store.state();
+  VoteReply reply{request.round,   request.stage,         result,
+                  own.incarnation, own.promised,          std::max(own.ceiling, own.heard.epoch),
+                  own.known_saved, context_->contacted(), ChangesHeard{own.heard.changes}};
+  if (steerer() != 0 && !(leader_ && leader_->lacks_majority()))
+    reply.heard = SteererHeard{steerer()};
+  if (store.head().supersedes({request.held, request.history})) reply.newer = store.head();
+  reply.seated = store.seated();
+  reply.watch = context_->watch();
+  return reply;
 }
 
-Verdict Election::judge(const Canvass& canvass, const Origin& origin) {
+VoteResult Election::decide(const VoteRequest& request, const Origin& origin) {
   const Store& store = context_->store;
   const bool outsider = store.roster() && !store.membership()->seat_of(origin.server) &&
-                        canvass.held <= store.head().position;
-  if (canvass.stage == Stage::inquiry || outsider) return Verdict::refused;
-  const bool repeated = canvass.stage == Stage::vote && canvass.round == store.memory().round &&
-                        canvass.epoch == store.memory().promised;
-  if (repeated) return vote(canvass, origin);
+                        request.held <= store.head().position;
+  if (request.stage == Stage::inquiry || outsider) return VoteResult::refused;
+  const bool repeated = request.stage == Stage::vote && request.round == store.state().round &&
+                        request.epoch == store.state().promised;
+  if (repeated) return vote(request, origin);
 
-  const bool loyal = context_->now < loyal_until_ && origin.server != loyal_to_;
-  if (office_ ? !office_->doubted() : loyal) return Verdict::refused;
-  const bool ahead = outranks_us(canvass, origin.server);
+  const bool sticky = context_->now < sticky_until_ && origin.server != voted_for_;
+  if (leader_ ? !leader_->lacks_majority() : sticky) return VoteResult::refused;
+  const bool ahead = outranks_us(request, origin.server);
   // A candidate that can't save its own vote must not hold the others up.
   const bool voting = campaign_ && campaign_->voting() &&
-                      store.verdict_on(campaign_->epoch()) != Verdict::cannot_save;
-  if (canvass.stage == Stage::poll) {
-    if (voting) return Verdict::refused;
-    if (ahead) rival_until_ = context_->now + context_->timing().patience();
-    return store.verdict_in_poll();
+                      store.result_of_vote(campaign_->epoch()) != VoteResult::cannot_save;
+  if (request.stage == Stage::pre_vote) {
+    if (voting) return VoteResult::refused;
+    if (ahead) rival_until_ = context_->now + context_->timing().longest_round_trip();
+    return store.result_of_pre_vote();
   }
-  if (canvass.epoch <= store.memory().promised) return Verdict::refused;
-  if (voting && std::pair{canvass.epoch, ahead} < std::pair{campaign_->epoch(), true}) {
-    return Verdict::refused;
+  if (request.epoch <= store.state().promised) return VoteResult::refused;
+  if (voting && std::pair{request.epoch, ahead} < std::pair{campaign_->epoch(), true}) {
+    return VoteResult::refused;
   }
   campaign_.reset();
-  if (office_) step_down("a majority no longer answers, and another server stands");
-  return vote(canvass, origin);
+  if (leader_) step_down("a majority no longer answers, and another server stands");
+  return vote(request, origin);
 }
 
-Verdict Election::vote(const Canvass& canvass, const Origin& origin) {
+VoteResult Election::vote(const VoteRequest& request, const Origin& origin) {
   Store& store = context_->store;
-  store.promise(canvass.epoch, canvass.round);
-  if (reign_.epoch < canvass.epoch) {  // its result isn't known yet
-    loyal_to_ = origin.server;
-    loyal_until_ = turns_from_ = context_->now + context_->timing().takeover;
+  store.promise(request.epoch, request.round);
+  if (last_leader_.epoch < request.epoch) {  // its result isn't known yet
+    voted_for_ = origin.server;
+    sticky_until_ = turns_from_ = context_->now + context_->timing().takeover;
   }
-  const Verdict verdict = store.verdict_on(canvass.epoch);
-  if (verdict != Verdict::granted) unsaved_vote_ = {canvass, origin};
-  return verdict;
+  const VoteResult result = store.result_of_vote(request.epoch);
+  if (result != VoteResult::granted) unsaved_vote_ = {request, origin};
+  return result;
 }
 
-bool Election::outranks_us(const Canvass& canvass, ServerId candidate) const {
+bool Election::outranks_us(const VoteRequest& request, ServerId candidate) const {
   const uint32_t own = campaign_ ? campaign_->rank() : rank();
-  return std::pair{canvass.rank, candidate} < std::pair{own, context_->self};
+  return std::pair{request.rank, candidate} < std::pair{own, context_->self};
 }
 
 }  // namespace sc::quorum

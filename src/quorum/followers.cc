@@ -16,7 +16,7 @@ uint64_t sequence_in(Epoch epoch, const Position& position) {
 Followers::Followers(Context& context, Epoch epoch)
     : context_(&context),
       epoch_(epoch),
-      unheard_{.heard = context.now, .heard_straight = context.now} {}
+      unheard_{.heard = context.now, .heard_directly = context.now} {}
 
 void Followers::on_ack(const Ack& ack, const Origin& origin) {
   if (ack.epoch != epoch_ || ack.promised != epoch_) return;
@@ -35,16 +35,17 @@ void Followers::on_ack(const Ack& ack, const Origin& origin) {
 
   // Only the first answer to a beat is a sign of life; any other may be a replay.
   const Timing timing = context_->timing();
-  if (ack.straight && origin.via == 0 && ack.beat > follower.straight_beat) {
-    follower.straight_beat = ack.beat;
-    follower.heard_straight = now;
-    context_->link.drop_relay(origin.server);
+  if (ack.direct && origin.via == 0 && ack.beat > follower.direct_beat) {
+    follower.direct_beat = ack.beat;
+    follower.heard_directly = now;
+    context_->transport.drop_relay(origin.server);
   }
   if (ack.beat <= follower.beat) return;
   follower.beat = ack.beat;
   follower.heard = now;
   follower.feature_level = ack.feature_level;
-  if (origin.via != 0) context_->link.use_relay(origin.server, origin.via, now + timing.detour());
+  if (origin.via != 0)
+    context_->transport.use_relay(origin.server, origin.via, now + timing.relay_after());
 }
 
 void Followers::broadcast(const Packed& heartbeat) {
@@ -54,10 +55,10 @@ void Followers::broadcast(const Packed& heartbeat) {
   for (const size_t seat : membership.succession()) {
     const ServerId server = membership.id(seat);
     if (server == context_->self) continue;
-    context_->link.send_any(server, heartbeat, now);
-    const bool cut_off = now - find(server).heard_straight >= context_->timing().detour();
-    if (cut_off && context_->link.relay(server, now) == 0) {
-      if (!relays) relays = envoys();
+    context_->transport.send_any(server, heartbeat, now);
+    const bool cut_off = now - find(server).heard_directly >= context_->timing().relay_after();
+    if (cut_off && context_->transport.relay(server, now) == 0) {
+      if (!relays) relays = relay_candidates();
       seek_relay(server, heartbeat, *relays);
     }
   }
@@ -66,35 +67,38 @@ void Followers::broadcast(const Packed& heartbeat) {
 // A cut usually lies between two sites, so the first tries go through one server of each. A server
 // that stays silent is more likely dead, and gets one try per beat, through anyone.
 void Followers::seek_relay(ServerId server, const Packed& heartbeat,
-                           const std::vector<size_t>& envoys) {
-  if (envoys.empty()) return;
+                           const std::vector<size_t>& relay_candidates) {
+  if (relay_candidates.empty()) return;
   const Membership& membership = context_->membership();
   Random& random = context_->random;
-  if (context_->now - find(server).heard > context_->timing().patience()) {
+  if (context_->now - find(server).heard > context_->timing().longest_round_trip()) {
     const size_t seat = random.below(membership.seats().size());
-    const size_t relay = is_near(seat) ? seat : envoys[random.below(envoys.size())];
-    context_->link.send(server, heartbeat, membership.id(relay));
+    const size_t relay =
+        answers_directly(seat) ? seat : relay_candidates[random.below(relay_candidates.size())];
+    context_->transport.send(server, heartbeat, membership.id(relay));
     return;
   }
-  const size_t first = random.below(envoys.size());
-  for (size_t n = 0; n < std::min(kRelaysTriedAtOnce, envoys.size()); ++n) {
-    context_->link.send(server, heartbeat, membership.id(envoys[(first + n) % envoys.size()]));
+  const size_t first = random.below(relay_candidates.size());
+  for (size_t n = 0; n < std::min(kRelaysTriedAtOnce, relay_candidates.size()); ++n) {
+    context_->transport.send(
+        server, heartbeat, membership.id(relay_candidates[(first + n) % relay_candidates.size()]));
   }
 }
 
-bool Followers::is_near(size_t seat) const {
+bool Followers::answers_directly(size_t seat) const {
   const auto found = followers_.find(context_->membership().id(seat));
-  return found != followers_.end() && found->second.straight_beat != 0 &&
-         context_->now - found->second.heard_straight < context_->timing().detour();
+  return found != followers_.end() && found->second.direct_beat != 0 &&
+         context_->now - found->second.heard_directly < context_->timing().relay_after();
 }
 
-std::vector<size_t> Followers::envoys() const {
+std::vector<size_t> Followers::relay_candidates() const {
   const Membership& membership = context_->membership();
-  std::vector<size_t> envoys;
+  std::vector<size_t> relay_candidates;
   for (const size_t seat : membership.succession()) {
-    if (is_near(seat) && !has_site(envoys, seat)) envoys.push_back(seat);
+    if (answers_directly(seat) && !has_site(relay_candidates, seat))
+      relay_candidates.push_back(seat);
   }
-  return envoys;
+  return relay_candidates;
 }
 
 bool Followers::has_site(const std::vector<size_t>& seats, size_t of) const {
@@ -103,35 +107,35 @@ bool Followers::has_site(const std::vector<size_t>& seats, size_t of) const {
       seats, [&](size_t seat) { return all[seat].member.site == all[of].member.site; });
 }
 
-std::vector<ServerId> Followers::heirs() const {
+std::vector<ServerId> Followers::successors() const {
   const Membership& membership = context_->membership();
   std::vector<size_t> sites_taken{membership.seat_of(context_->self).value()};
-  std::vector<ServerId> heirs;
+  std::vector<ServerId> successors;
   std::vector<ServerId> reserves;
   for (const size_t seat : membership.succession()) {
-    if (heirs.size() == kMostHeirs) break;
+    if (successors.size() == kMostSuccessors) break;
     const ServerId server = membership.id(seat);
     const bool doubled = has_site(sites_taken, seat);
-    if (doubled && reserves.size() == kMostHeirs) continue;
+    if (doubled && reserves.size() == kMostSuccessors) continue;
     if (server == context_->self || !heard_within(server, context_->timing().takeover) ||
         !membership.seated(server, find(server).incarnation) ||
-        membership.seats()[seat].tenure == Tenure::leaving) {
+        membership.seats()[seat].transition == Transition::leaving) {
       continue;
     }
-    (doubled ? reserves : heirs).push_back(server);
+    (doubled ? reserves : successors).push_back(server);
     if (!doubled) sites_taken.push_back(seat);
   }
   for (const ServerId server : reserves) {
-    if (heirs.size() < kMostHeirs) heirs.push_back(server);
+    if (successors.size() < kMostSuccessors) successors.push_back(server);
   }
-  return heirs;
+  return successors;
 }
 
 Follower Followers::find(ServerId server) const {
   if (server == context_->self) {
     const Store& store = context_->store;
     constexpr uint64_t kEveryBeat = std::numeric_limits<uint64_t>::max();
-    return {store.memory().incarnation,
+    return {store.state().incarnation,
             kEveryBeat,
             kEveryBeat,
             store.head().position.sequence,
@@ -153,8 +157,8 @@ std::optional<Stall> Followers::stall_at(size_t seat) const {
   if (server == context_->self) return context_->stall();
   const Follower follower = find(server);
   const bool current = follower.held >= payload_entry_;
-  return current && heard_within(server, context_->timing().patience()) ? follower.stall
-                                                                        : std::nullopt;
+  return current && heard_within(server, context_->timing().longest_round_trip()) ? follower.stall
+                                                                                  : std::nullopt;
 }
 
 std::optional<Watch> Followers::watch() const {
@@ -164,7 +168,7 @@ std::optional<Watch> Followers::watch() const {
     const Follower follower = find(membership.id(seat));
     if (membership.id(seat) == context_->self) continue;
     // One that hasn't answered in this epoch may have been about to.
-    if (context_->now - follower.heard > context_->timing().patience()) continue;
+    if (context_->now - follower.heard > context_->timing().longest_round_trip()) continue;
     all->add(follower.stall ? follower.stall->watch : Watch{});
   }
   return all;

@@ -12,11 +12,11 @@ namespace sc::quorum {
 struct Follower {
   Incarnation incarnation = 0;  // 0: not heard in this epoch
   uint64_t beat = 0;            // the latest that it answered
-  uint64_t straight_beat = 0;   // the same, with no relay either way
+  uint64_t direct_beat = 0;     // the same, with no relay either way
   uint64_t held = 0;            // sequences of this epoch; 0: none
   uint64_t saved = 0;           //
   LocalTime heard;              // the start of the epoch at the earliest
-  LocalTime heard_straight;     //
+  LocalTime heard_directly;     //
   uint32_t feature_level = kFeatureLevel;
   std::optional<Stall> stall;
 };
@@ -41,17 +41,18 @@ class Followers {
   Duration frameless() const;
   std::optional<ClusterTime> reckoned() const;
   // Well-connected seated servers of different sites, the steerer's own site last.
-  std::vector<ServerId> heirs() const;
+  std::vector<ServerId> successors() const;
 
  private:
   // That of a member which answers, and holds the present payload.
   std::optional<Stall> stall_at(size_t seat) const;
   // Whether a server answers directly.
-  bool is_near(size_t seat) const;
+  bool answers_directly(size_t seat) const;
   bool has_site(const std::vector<size_t>& seats, size_t of) const;
   // The first near server of each site.
-  std::vector<size_t> envoys() const;
-  void seek_relay(ServerId server, const Packed& heartbeat, const std::vector<size_t>& envoys);
+  std::vector<size_t> relay_candidates() const;
+  void seek_relay(ServerId server, const Packed& heartbeat,
+                  const std::vector<size_t>& relay_candidates);
 
   Context* context_;
   Epoch epoch_;

@@ -12,19 +12,19 @@ struct OldSeat {
 
   void fields(auto& visit) {
     Member& member = now.member;
-    visit(member.name, member.site, member.address, member.wan_address, now.holder, now.tenure);
+    visit(member.name, member.site, member.address, member.wan_address, now.holder, now.transition);
   }
   bool valid() const { return now.valid(); }
 };
 
-struct OldCharter {
-  Charter now{.settings = {.feature_level = 1}};
+struct OldConfiguration {
+  Configuration now{.settings = {.feature_level = 1}};
   std::vector<OldSeat> seats;
 
-  Charter converted() const {
-    Charter charter = now;
-    for (const OldSeat& seat : seats) charter.seats.push_back(seat.now);
-    return charter;
+  Configuration converted() const {
+    Configuration configuration = now;
+    for (const OldSeat& seat : seats) configuration.seats.push_back(seat.now);
+    return configuration;
   }
 
   void fields(auto& visit) {
@@ -36,14 +36,14 @@ struct OldCharter {
   bool valid() const { return converted().valid(); }
 };
 
-struct OldMemory {
-  Memory now;
+struct OldState {
+  HardState now;
   bool no_host_survived = false;  // dropped, since hosts may have come during the upgrade
 
   void fields(auto& visit) {
     Head& head = now.head;
-    visit(now.incarnation, now.promised, now.round, now.ceiling, now.testimony, now.heard,
-          now.was_member, now.founded, head.position, head.lineage, head.durable, head.membership,
+    visit(now.incarnation, now.promised, now.round, now.ceiling, now.known_saved, now.heard,
+          now.was_member, now.founded, head.position, head.history, head.durable, head.membership,
           head.saving, head.payload_waits, head.loss, no_host_survived, head.payload);
   }
   bool valid() const { return now.valid() && now.head.valid(); }
@@ -51,19 +51,19 @@ struct OldMemory {
 
 struct OldDisk {
   DiskRecord now;
-  OldMemory memory;
-  std::optional<OldCharter> charter;
+  OldState state;
+  std::optional<OldConfiguration> configuration;
 
-  void fields(auto& visit) { visit(now.cluster, memory, charter); }
+  void fields(auto& visit) { visit(now.cluster, state, configuration); }
 };
 
 struct OldNote {
   Note now;
-  OldMemory memory;
-  std::optional<OldCharter> charter;
+  OldState state;
+  std::optional<OldConfiguration> configuration;
 
   void fields(auto& visit) {
-    visit(now.cluster, now.server, memory, now.saved, now.roster_version, now.changing, charter);
+    visit(now.cluster, now.server, state, now.saved, now.roster_version, now.joint, configuration);
   }
 };
 
@@ -72,10 +72,11 @@ template <class Old>
 std::optional<decltype(Old::now)> convert(ByteView body, std::map<Digest, Digest>& digests) {
   auto old = decode<Old>(body);
   if (!old) return std::nullopt;
-  old->now.memory = std::move(old->memory.now);
-  if (old->charter) {
-    old->now.charter = old->charter->converted();
-    digests[digest_of(encode(*old->charter))] = digest_of_charter(old->now.charter);
+  old->now.state = std::move(old->state.now);
+  if (old->configuration) {
+    old->now.configuration = old->configuration->converted();
+    digests[digest_of(encode(*old->configuration))] =
+        digest_of_configuration(old->now.configuration);
   }
   return std::move(old->now);
 }
@@ -84,14 +85,14 @@ std::optional<decltype(Old::now)> convert(ByteView body, std::map<Digest, Digest
 
 std::optional<DiskRecord> Format2::disk(ByteView body) {
   auto disk = convert<OldDisk>(body, digests_);
-  if (disk) disk->memory.head.membership = renamed(disk->memory.head.membership);
+  if (disk) disk->state.head.membership = renamed(disk->state.head.membership);
   return disk;
 }
 
 std::optional<Note> Format2::note(ByteView body) {
   auto note = convert<OldNote>(body, digests_);
   if (!note) return std::nullopt;
-  note->memory.head.membership = renamed(note->memory.head.membership);
+  note->state.head.membership = renamed(note->state.head.membership);
   note->saved.membership = renamed(note->saved.membership);
   return note;
 }

@@ -12,53 +12,53 @@ namespace {
 
 constexpr size_t kOrderlySuccessors = 8;
 
-std::vector<size_t> seats_other_than(Tenure excluded, const std::vector<Seat>& seats) {
-  std::vector<size_t> group;
+std::vector<size_t> seats_other_than(Transition excluded, const std::vector<Seat>& seats) {
+  std::vector<size_t> voters;
   for (size_t seat = 0; seat < seats.size(); ++seat) {
-    if (seats[seat].tenure != excluded) group.push_back(seat);
+    if (seats[seat].transition != excluded) voters.push_back(seat);
   }
-  return group;
+  return voters;
 }
 
 }  // namespace
 
-Roster Charter::roster() const {
+Roster Configuration::roster() const {
   Roster roster{version, settings, {}};
   for (const Seat& seat : seats) {
-    if (seat.tenure != Tenure::leaving) roster.members.push_back(seat.member);
+    if (seat.transition != Transition::leaving) roster.members.push_back(seat.member);
   }
   return roster;
 }
 
 // A version is the count of changes plus the epoch. A steerer makes a change only once the one
 // before is committed, so a later steerer is at most one change behind, and at least one epoch on.
-void Charter::raise_version(Epoch epoch) {
+void Configuration::raise_version(Epoch epoch) {
   version = advanced(advanced(version), epoch - std::min(epoch, made_in));
   made_in = epoch;
 }
 
-void Charter::conclude_change() {
-  std::erase_if(seats, [](const Seat& seat) { return seat.tenure == Tenure::leaving; });
-  for (Seat& seat : seats) seat.tenure = Tenure::staying;
+void Configuration::leave_joint() {
+  std::erase_if(seats, [](const Seat& seat) { return seat.transition == Transition::leaving; });
+  for (Seat& seat : seats) seat.transition = Transition::staying;
 }
 
-void Charter::forget_empty_anchor_sites() {
+void Configuration::forget_empty_anchor_sites() {
   std::erase_if(settings.anchor_sites, [&](const std::string& site) {
     return std::ranges::none_of(seats, [&](const Seat& seat) {
-      return seat.member.site == site && seat.tenure != Tenure::leaving;
+      return seat.member.site == site && seat.transition != Transition::leaving;
     });
   });
 }
 
-bool Charter::valid() const {
-  const auto stays = [](const Seat& seat) { return seat.tenure == Tenure::staying; };
+bool Configuration::valid() const {
+  const auto stays = [](const Seat& seat) { return seat.transition == Transition::staying; };
   const bool timed = settings.takeover_after >= 1ms && settings.takeover_after <= 1h;
   return timed && version <= kLargestCounter && made_in <= kLargestCounter &&
          seats.size() <= kMostServers && std::ranges::any_of(seats, stays);
 }
 
-Membership::Membership(Charter charter) : charter_(std::move(charter)) {
-  const Bytes encoded = encode(charter_);
+Membership::Membership(Configuration configuration) : configuration_(std::move(configuration)) {
+  const Bytes encoded = encode(configuration_);
   digest_ = digest_of(encoded);
   pieces_ = cut_into_pieces(encoded);
 
@@ -80,9 +80,9 @@ Membership::Membership(Charter charter) : charter_(std::move(charter)) {
                       [&](size_t seat) { return Random(ids_[seat])(); });
   }
 
-  groups_ = {seats_other_than(Tenure::leaving, seats()),
-             seats_other_than(Tenure::joining, seats())};
-  if (groups_[0] == groups_[1]) groups_.pop_back();
+  voter_sets_ = {seats_other_than(Transition::leaving, seats()),
+                 seats_other_than(Transition::joining, seats())};
+  if (voter_sets_[0] == voter_sets_[1]) voter_sets_.pop_back();
 }
 
 std::optional<size_t> Membership::seat_of(ServerId server) const {
@@ -99,7 +99,7 @@ const Seat* Membership::find(ServerId server) const {
 
 bool Membership::on_roster(ServerId server) const {
   const Seat* seat = find(server);
-  return seat != nullptr && seat->tenure != Tenure::leaving;
+  return seat != nullptr && seat->transition != Transition::leaving;
 }
 
 bool Membership::seated(ServerId server, Incarnation incarnation) const {
@@ -114,10 +114,10 @@ bool Membership::seated_at(size_t seat, Incarnation incarnation) const {
 
 uint64_t Membership::reached(const std::function<uint64_t(size_t)>& value) const {
   uint64_t lowest = std::numeric_limits<uint64_t>::max();
-  for (const auto& group : groups_) {
-    std::vector<uint64_t> values(group.size());
-    std::ranges::transform(group, values.begin(), std::cref(value));
-    const auto last_needed = values.end() - static_cast<ptrdiff_t>(majority_of(group.size()));
+  for (const auto& voters : voter_sets_) {
+    std::vector<uint64_t> values(voters.size());
+    std::ranges::transform(voters, values.begin(), std::cref(value));
+    const auto last_needed = values.end() - static_cast<ptrdiff_t>(majority_of(voters.size()));
     std::ranges::nth_element(values, last_needed);
     lowest = std::min(lowest, *last_needed);
   }
@@ -125,9 +125,9 @@ uint64_t Membership::reached(const std::function<uint64_t(size_t)>& value) const
 }
 
 bool Membership::enough(const std::function<bool(size_t)>& counts, size_t (*needed)(size_t)) const {
-  return std::ranges::all_of(groups_, [&](const auto& group) {
-    return std::cmp_greater_equal(std::ranges::count_if(group, std::cref(counts)),
-                                  needed(group.size()));
+  return std::ranges::all_of(voter_sets_, [&](const auto& voters) {
+    return std::cmp_greater_equal(std::ranges::count_if(voters, std::cref(counts)),
+                                  needed(voters.size()));
   });
 }
 

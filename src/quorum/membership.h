@@ -15,19 +15,19 @@
 namespace sc::quorum {
 
 // While a member joins or leaves, every decision needs the old members and the new ones.
-enum class Tenure : uint8_t { staying, joining, leaving };
+enum class Transition : uint8_t { staying, joining, leaving };
 
 struct Seat {
   Member member;
   Incarnation holder = 0;  // 0: vacant
-  Tenure tenure = Tenure::staying;
+  Transition transition = Transition::staying;
 
-  void fields(auto& visit) { visit(member, holder, tenure, later()); }
-  bool valid() const { return tenure <= Tenure::leaving; }
+  void fields(auto& visit) { visit(member, holder, transition, later()); }
+  bool valid() const { return transition <= Transition::leaving; }
 };
 
 // A membership as it is edited, stored and sent.
-struct Charter {
+struct Configuration {
   uint64_t version = 0;  // the roster's
   Epoch made_in = 0;     // the epoch that gave it that version
   Settings settings;
@@ -37,7 +37,7 @@ struct Charter {
   // Gives the roster a version that no other roster has had, committed or not.
   void raise_version(Epoch epoch);
   // Ends any joining or leaving.
-  void conclude_change();
+  void leave_joint();
   void forget_empty_anchor_sites();
 
   void fields(auto& visit) { visit(version, made_in, settings, seats, later()); }
@@ -49,13 +49,13 @@ constexpr size_t majority_of(size_t members) { return members / 2 + 1; }
 // A charter with what is derived from it. It never changes.
 class Membership {
  public:
-  explicit Membership(Charter charter);
+  explicit Membership(Configuration configuration);
 
-  const Charter& charter() const { return charter_; }
-  const std::vector<Seat>& seats() const { return charter_.seats; }
+  const Configuration& configuration() const { return configuration_; }
+  const std::vector<Seat>& seats() const { return configuration_.seats; }
   Digest digest() const { return digest_; }
   const std::vector<Piece>& pieces() const { return pieces_; }
-  bool changing() const { return groups_.size() > 1; }
+  bool joint() const { return voter_sets_.size() > 1; }
 
   // Seats go by their index.
   std::optional<size_t> seat_of(ServerId server) const;
@@ -75,19 +75,19 @@ class Membership {
               size_t (*needed)(size_t) = majority_of) const;
 
  private:
-  Charter charter_;
+  Configuration configuration_;
   Digest digest_ = 0;
   std::vector<Piece> pieces_;
   std::vector<ServerId> ids_;
   std::vector<size_t> by_id_;
   std::vector<size_t> succession_;
-  std::vector<std::vector<size_t>> groups_;
+  std::vector<std::vector<size_t>> voter_sets_;
 };
 
 using SharedMembership = std::shared_ptr<const Membership>;
 
-inline SharedMembership share(Charter charter) {
-  return std::make_shared<const Membership>(std::move(charter));
+inline SharedMembership share(Configuration configuration) {
+  return std::make_shared<const Membership>(std::move(configuration));
 }
 
 }  // namespace sc::quorum

@@ -13,23 +13,25 @@
 
 namespace sc::quorum {
 
-inline constexpr size_t kMostHeirs = 3;
+inline constexpr size_t kMostSuccessors = 3;
 
 // From the steerer, whose epoch is that of the head.
 struct Heartbeat {
-  uint64_t beat = 0;            // counts this steerer's broadcasts
-  uint64_t confirmed = 0;       // the latest beat that a majority has answered
-  bool resigning = false;       // the last of its epoch
-  ServerId chosen = 0;          // the server that it resigns in favour of, if any
-  std::vector<ServerId> heirs;  // the start of the order of succession
+  uint64_t beat = 0;                 // counts this steerer's broadcasts
+  uint64_t confirmed = 0;            // the latest beat that a majority has answered
+  bool resigning = false;            // the last of its epoch
+  ServerId transferee = 0;           // the server that it resigns in favour of, if any
+  std::vector<ServerId> successors;  // the start of the order of succession
   Head head;
   Duration frameless{};                // as a majority have counted it
   std::optional<HostTime> hosts_time;  // while no frames come: what all servers' hosts agree on
 
   void fields(auto& visit) {
-    visit(beat, confirmed, resigning, chosen, heirs, head, frameless, hosts_time, later());
+    visit(beat, confirmed, resigning, transferee, successors, head, frameless, hosts_time, later());
   }
-  bool valid() const { return heirs.size() <= kMostHeirs && frameless < kLargestDuration / 2; }
+  bool valid() const {
+    return successors.size() <= kMostSuccessors && frameless < kLargestDuration / 2;
+  }
 };
 
 // What a follower adds to its answer while no frames come.
@@ -46,9 +48,9 @@ struct Stall {
 };
 
 struct Ack {
-  Epoch epoch = 0;        // with `beat`, names the heartbeat that it answers
-  uint64_t beat = 0;      //
-  bool straight = false;  // that heartbeat came through no relay
+  Epoch epoch = 0;      // with `beat`, names the heartbeat that it answers
+  uint64_t beat = 0;    //
+  bool direct = false;  // that heartbeat came through no relay
   Incarnation incarnation = 0;
   Epoch promised = 0;
   Position held;
@@ -58,28 +60,28 @@ struct Ack {
   std::optional<Stall> stall;
 
   void fields(auto& visit) {
-    visit(epoch, beat, straight, incarnation, promised, held, saved, heard, feature_level, stall,
+    visit(epoch, beat, direct, incarnation, promised, held, saved, heard, feature_level, stall,
           later());
   }
 };
 
 // An inquiry only asks for news. A poll asks whether a vote would be granted, and binds nobody.
-enum class Stage : uint8_t { inquiry, poll, vote };
+enum class Stage : uint8_t { inquiry, pre_vote, vote };
 
-struct Canvass {
+struct VoteRequest {
   uint64_t round = 0;  // random, for one attempt
   Stage stage = Stage::inquiry;
   Epoch epoch = 0;     // of a vote
   uint32_t rank = 0;   // the lower goes first
   Epoch resigned = 0;  // the last epoch whose steerer is known to have resigned
   Position held;
-  Lineage lineage;
+  ChangeHistory history;
 
-  void fields(auto& visit) { visit(round, stage, epoch, rank, resigned, held, lineage, later()); }
+  void fields(auto& visit) { visit(round, stage, epoch, rank, resigned, held, history, later()); }
   bool valid() const { return stage <= Stage::vote && epoch <= kLargestCounter; }
 };
 
-enum class Verdict : uint8_t {
+enum class VoteResult : uint8_t {
   refused,
   granted,
   saving,       // promised, but no vote until the epoch is on disk
@@ -99,14 +101,14 @@ struct ChangesHeard {
   void fields(auto& visit) { visit(changes); }
 };
 
-struct Ballot {
+struct VoteReply {
   uint64_t round = 0;
   Stage stage = Stage::inquiry;
-  Verdict verdict = Verdict::refused;
+  VoteResult result = VoteResult::refused;
   Incarnation incarnation = 0;
   Epoch promised = 0;
   Epoch ceiling = 0;  // or any higher epoch that the voter has heard of
-  Testimony testimony;
+  KnownSaved known_saved;
   bool contacted = false;  // by a host or an administrator
   std::variant<ChangesHeard, SteererHeard> heard;
   std::optional<Head> newer;  // the voter's, if the candidate's is older or a stray
@@ -120,18 +122,18 @@ struct Ballot {
   }
 
   void fields(auto& visit) {
-    visit(round, stage, verdict, incarnation, promised, ceiling, testimony, contacted, seated,
+    visit(round, stage, result, incarnation, promised, ceiling, known_saved, contacted, seated,
           heard, newer, watch, later());
   }
   bool valid() const {
-    return stage <= Stage::vote && verdict <= Verdict::cannot_save && promised <= kLargestCounter &&
-           ceiling <= kLargestCounter;
+    return stage <= Stage::vote && result <= VoteResult::cannot_save &&
+           promised <= kLargestCounter && ceiling <= kLargestCounter;
   }
 };
 
 inline constexpr uint32_t kPiecesPerFetch = 16;
 
-// Asks for up to kPiecesPerFetch pieces of an encoded `Charter`.
+// Asks for up to kPiecesPerFetch pieces of an encoded `Configuration`.
 struct Fetch {
   Digest membership = 0;
   uint32_t first = 0;
@@ -148,10 +150,10 @@ struct Fetched {
 
 // A message of the layer above.
 struct Carried {
-  Lineage lineage;  // the sender's, in brief
+  ChangeHistory history;  // the sender's, in brief
   Bytes body;
 
-  void fields(auto& visit) { visit(lineage, body, later()); }
+  void fields(auto& visit) { visit(history, body, later()); }
 };
 
 // Where an administrator's request came from, and with which key.
@@ -177,7 +179,7 @@ struct ForwardedReply {
 };
 
 // Where a server's own configuration says that it is. See moves.h.
-struct Whereabouts {
+struct AddressClaim {
   ServerId server = 0;
   Address address;
   Address wan_address;
@@ -186,15 +188,15 @@ struct Whereabouts {
   void fields(auto& visit) { visit(server, address, wan_address, round, later()); }
 };
 
-// Asks for the receiver's `Whereabouts`.
-struct RollCall {
+// Asks for the receiver's `AddressClaim`.
+struct AddressChallenge {
   uint64_t round = 0;
 
   void fields(auto& visit) { visit(round, later()); }
 };
 
-using Message = std::variant<Heartbeat, Ack, Canvass, Ballot, Fetch, Fetched, Carried,
-                             ForwardedRequest, ForwardedReply, Whereabouts, RollCall>;
+using Message = std::variant<Heartbeat, Ack, VoteRequest, VoteReply, Fetch, Fetched, Carried,
+                             ForwardedRequest, ForwardedReply, AddressClaim, AddressChallenge>;
 
 // Goes before each message.
 struct Envelope {

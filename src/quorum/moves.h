@@ -17,32 +17,32 @@ class Moves {
  public:
   Moves(Context& context, Election& election, Member self);
 
-  void on(const Whereabouts& whereabouts, const Origin& origin);
-  void on(const RollCall& call, const Origin& origin);
+  void on(const AddressClaim& claim, const Origin& origin);
+  void on(const AddressChallenge& challenge, const Origin& origin);
   // Does whatever is due. It needs no timer of its own, since the quorum wakes once a beat.
   void advance();
 
  private:
-  struct Claim {
+  struct Check {
     Member member;
     uint64_t round = 0;
     LocalTime ends;
-    LocalTime call_at;
+    LocalTime challenge_at;
     bool answered = false;  // at the new address
   };
 
-  Packed own_whereabouts(uint64_t round = 0) const;
+  Packed own_claim(uint64_t round = 0) const;
   // This server's entry as the roster should have it, if the roster has another.
   std::optional<Member> own_move() const;
   void announce();
-  void call_roll(Claim& claim);
+  void challenge(Check& check);
   void accept(const Member& member);
-  void commit(Office& office);
+  void commit(Leader& leader);
 
   Context* context_;
   Election* election_;
   Member self_;
-  std::map<ServerId, Claim> claims_;
+  std::map<ServerId, Check> checks_;
   bool reached_ = false;  // another server has reached this one at its configured address
   LocalTime announce_at_;
   LocalTime steerer_heard_;

@@ -1,6 +1,6 @@
 #include "quorum/quorum.h"
 
-#include "quorum/desk.h"
+#include "quorum/admin_handler.h"
 #include "quorum/moves.h"
 #include "quorum/waits.h"
 
@@ -13,10 +13,10 @@ class Node {
   Node(const ServerSetup& setup, LocalTime now)
       : context(setup),
         election(context, setup.seeds),
-        desk(context, election),
+        admin(context, election),
         moves(context, election, setup.self),
         last_event_(now),
-        content_at_(now) {
+        healthy_at_(now) {
     if (!context.store.obstacle()) context.notice(context.store.account());
   }
 
@@ -40,24 +40,24 @@ class Node {
       election.advance();
     }
     if (store.obstacle() && !std::exchange(obstacle_told_, true)) {
-      if (election.office()) election.resign(0, store.obstacle()->why);
+      if (election.leader()) election.resign(0, store.obstacle()->why);
       context.notice(store.obstacle()->why);
     }
     context.keep_watch();
     store.flush(context.now, out);
-    context.link.flush(out);
+    context.transport.flush(out);
     std::ranges::move(context.events, std::back_inserter(out.events));
     context.events.clear();
-    if (store.seated() && election.steerer() != 0) content_at_ = last_event_;
+    if (store.seated() && election.steerer() != 0) healthy_at_ = last_event_;
     // A pause can pass for silence only up to the next timer, so that is never far off.
-    sleep_ = context.timing().beat() * 9 / 8;
+    sleep_ = context.timing().heartbeat() * 9 / 8;
     if (store.obstacle()) return;
     const LocalTime due = std::min(election.next_timer(), store.next_timer());
     sleep_ = std::clamp(due - context.now, 0ns, sleep_);
   }
 
   LocalTime next_timer() const { return last_event_ + sleep_; }
-  Duration discontent_for(LocalTime now) const { return std::max(now - content_at_, 0ns); }
+  Duration unhealthy_for(LocalTime now) const { return std::max(now - healthy_at_, 0ns); }
 
   std::optional<Delivery> dispatch(Received& received) {
     const Origin& origin = received.origin;
@@ -65,13 +65,15 @@ class Node {
     std::visit(
         [&]<class T>(T& message) {
           if constexpr (std::is_same_v<T, Carried>) {
-            if (!election.heeds(message.lineage, origin) || !is_member(origin.server)) return;
+            if (!election.accepts_from(message.history, origin) || !is_member(origin.server))
+              return;
             delivery = {origin.server, std::move(message.body), origin.via != 0};
           } else if constexpr (std::is_same_v<T, ForwardedRequest>) {
-            desk.on_request(message, origin);
+            admin.on_request(message, origin);
           } else if constexpr (std::is_same_v<T, ForwardedReply>) {
-            context.link.reply_admin(message.client, message.reply);
-          } else if constexpr (std::is_same_v<T, Whereabouts> || std::is_same_v<T, RollCall>) {
+            context.transport.reply_admin(message.client, message.reply);
+          } else if constexpr (std::is_same_v<T, AddressClaim> ||
+                               std::is_same_v<T, AddressChallenge>) {
             moves.on(message, origin);
           } else {
             election.on(message, origin);
@@ -81,14 +83,14 @@ class Node {
     return delivery;
   }
 
-  Office& office() {
-    check(election.office() != nullptr, "only the steerer writes the register");
-    return *election.office();
+  Leader& leader() {
+    check(election.leader() != nullptr, "only the steerer writes the register");
+    return *election.leader();
   }
 
   Context context;
   Election election;
-  Desk desk;
+  AdminHandler admin;
   Moves moves;
 
  private:
@@ -97,7 +99,7 @@ class Node {
   }
 
   LocalTime last_event_;
-  LocalTime content_at_;  // when it last had a seat and a steerer
+  LocalTime healthy_at_;  // when it last had a seat and a steerer
   Duration sleep_{};
   bool obstacle_told_ = false;
 };
@@ -112,17 +114,17 @@ Quorum::~Quorum() = default;
 
 Upcall Quorum::on_packet(const Incoming& packet, LocalTime now, Actions& out) {
   node_->begin(now);
-  quorum::Link& link = node_->context.link;
+  quorum::Transport& transport = node_->context.transport;
   Upcall upcall;
   if (const auto header = peek(packet.bytes); header && header->channel == Channel::admin_request) {
-    const auto asked = link.open_admin(packet);
+    const auto asked = transport.open_admin(packet);
     if (asked) node_->context.note_contact();
     if (asked && std::holds_alternative<AskStatus>(asked->request.ask)) {
       upcall.status_query = {packet.from, asked->request.nonce, asked->client.generation};
     } else if (asked) {
-      node_->desk.on_request(*asked, std::nullopt);
+      node_->admin.on_request(*asked, std::nullopt);
     }
-  } else if (auto received = link.open(packet); received && !node_->context.store.obstacle()) {
+  } else if (auto received = transport.open(packet); received && !node_->context.store.obstacle()) {
     upcall.delivery = node_->dispatch(*received);
   }
   node_->finish(out);
@@ -148,7 +150,7 @@ void Quorum::on_saved(uint64_t serial, bool succeeded, LocalTime now, Actions& o
 
 LocalTime Quorum::next_timer() const { return node_->next_timer(); }
 
-void Quorum::set_keys(const ServerKeys& keys) { node_->context.link.set_keys(keys); }
+void Quorum::set_keys(const ServerKeys& keys) { node_->context.transport.set_keys(keys); }
 
 void Quorum::set_seeds(std::vector<Address> seeds) { node_->election.set_seeds(std::move(seeds)); }
 
@@ -175,18 +177,18 @@ void Quorum::send(ServerId to, ByteView body, Route route, uint64_t tag, LocalTi
   check(body.size() <= kLargestBody, "a body is within its limit");
   quorum::Context& context = node_->context;
   const quorum::Packed message(
-      quorum::Carried{context.store.head().lineage.brief(), {body.begin(), body.end()}});
+      quorum::Carried{context.store.head().history.brief(), {body.begin(), body.end()}});
   if (route == Route::direct) {
-    context.link.send(to, message, 0, tag);
+    context.transport.send(to, message, 0, tag);
   } else {
-    context.link.send_any(to, message, context.now);
+    context.transport.send_any(to, message, context.now);
   }
-  context.link.flush(out);
+  context.transport.flush(out);
 }
 
 void Quorum::send_status(const StatusQuery& query, const ServerStatus& status, Actions& out) {
-  node_->context.link.reply_admin({query.from, query.generation}, {query.nonce, status});
-  node_->context.link.flush(out);
+  node_->context.transport.reply_admin({query.from, query.generation}, {query.nonce, status});
+  node_->context.transport.flush(out);
 }
 
 const std::shared_ptr<const Roster>& Quorum::roster() const {
@@ -194,16 +196,16 @@ const std::shared_ptr<const Roster>& Quorum::roster() const {
 }
 
 ChangeCount Quorum::changes() const {
-  const quorum::Lineage& lineage = node_->context.store.head().lineage;
-  return {lineage.changes, lineage.saved, epoch()};
+  const quorum::ChangeHistory& history = node_->context.store.head().history;
+  return {history.changes, history.saved, epoch()};
 }
 
 Standing Quorum::standing() const {
   const quorum::Store& store = node_->context.store;
   if (store.obstacle()) return Standing::catching_up;
-  if (node_->election.office()) return Standing::steering;
+  if (node_->election.leader()) return Standing::steering;
   if (!store.on_roster()) {
-    const bool removed = store.roster() && store.memory().was_member;
+    const bool removed = store.roster() && store.state().was_member;
     return removed ? Standing::removed : Standing::catching_up;
   }
   if (!store.seated()) return Standing::catching_up;
@@ -211,10 +213,10 @@ Standing Quorum::standing() const {
 }
 
 void Quorum::describe(ServerStatus& status) const {
-  const Roster* roster = node_->desk.shown_roster();
-  const quorum::Office* office = node_->election.office();
+  const Roster* roster = node_->admin.shown_roster();
+  const quorum::Leader* leader = node_->election.leader();
   status.roster_version = roster != nullptr ? roster->version : 0;
-  status.standing = office != nullptr && !office->established() ? Standing::candidate : standing();
+  status.standing = leader != nullptr && !leader->established() ? Standing::candidate : standing();
 }
 
 Epoch Quorum::epoch() const { return node_->context.store.head().position.epoch; }
@@ -223,7 +225,7 @@ ServerId Quorum::steerer() const {
   return node_->context.store.obstacle() ? 0 : node_->election.steerer();
 }
 
-KeyStage Quorum::key_stage() const { return node_->context.link.key_stage(); }
+KeyStage Quorum::key_stage() const { return node_->context.transport.key_stage(); }
 
 void Quorum::obstruct(Wait why, LocalTime now, Actions& out) {
   node_->begin(now);
@@ -233,11 +235,11 @@ void Quorum::obstruct(Wait why, LocalTime now, Actions& out) {
 
 std::optional<Wait> Quorum::wait(LocalTime now) const {
   auto wait = reason_to_wait(node_->context, node_->election);
-  if (wait && wait->so_far == 0ns) wait->so_far = node_->discontent_for(now);
+  if (wait && wait->so_far == 0ns) wait->so_far = node_->unhealthy_for(now);
   return wait;
 }
 
-uint64_t Quorum::rejected_packets() const { return node_->context.link.rejected(); }
+uint64_t Quorum::rejected_packets() const { return node_->context.transport.rejected(); }
 
 uint64_t Quorum::histories_left() const { return node_->context.store.histories_left(); }
 
@@ -258,47 +260,47 @@ Word Quorum::word() const { return node_->context.store.head().word; }
 bool Quorum::stalled() const { return node_->context.stalled(); }
 
 std::optional<Watch> Quorum::watch() const {
-  const quorum::Office* office = node_->election.office();
-  return office != nullptr ? office->followers().watch() : node_->context.watch();
+  const quorum::Leader* leader = node_->election.leader();
+  return leader != nullptr ? leader->followers().watch() : node_->context.watch();
 }
 
 Duration Quorum::frameless() const {
-  const quorum::Office* office = node_->election.office();
-  return office != nullptr ? office->followers().frameless() : node_->context.store.frameless();
+  const quorum::Leader* leader = node_->election.leader();
+  return leader != nullptr ? leader->followers().frameless() : node_->context.store.frameless();
 }
 
 const Reckoning& Quorum::reckoning() const {
   const quorum::Context& context = node_->context;
-  return context.hosts_reckoning ? *context.hosts_reckoning : context.store.memory().reckoning;
+  return context.hosts_reckoning ? *context.hosts_reckoning : context.store.state().reckoning;
 }
 
 std::optional<ClusterTime> Quorum::reckoned(uint64_t era) const {
-  const quorum::Office* office = node_->election.office();
-  if (office == nullptr || era != node_->context.own_time.era.id) return std::nullopt;
-  return office->followers().reckoned();
+  const quorum::Leader* leader = node_->election.leader();
+  if (leader == nullptr || era != node_->context.own_time.era.id) return std::nullopt;
+  return leader->followers().reckoned();
 }
 
 bool Quorum::settled() const {
-  const quorum::Office* office = node_->election.office();
-  return office != nullptr && office->settled();
+  const quorum::Leader* leader = node_->election.leader();
+  return leader != nullptr && leader->settled();
 }
 
 void Quorum::propose(Bytes payload, Durability durability, LocalTime now, Actions& out) {
   node_->begin(now);
-  node_->office().propose(std::move(payload), durability);
+  node_->leader().propose(std::move(payload), durability);
   node_->finish(out);
 }
 
 bool Quorum::payload_saved() const {
-  const quorum::Office* office = node_->election.office();
-  return office != nullptr && office->payload_saved();
+  const quorum::Leader* leader = node_->election.leader();
+  return leader != nullptr && leader->payload_saved();
 }
 
 bool Quorum::responsive(ServerId server, Duration within, LocalTime now) const {
-  const quorum::Office* office = node_->election.office();
-  if (!office) return false;
+  const quorum::Leader* leader = node_->election.leader();
+  if (!leader) return false;
   return server == node_->context.self ||
-         office->responsive(server, within - node_->awake_since_event(now));
+         leader->responsive(server, within - node_->awake_since_event(now));
 }
 
 }  // namespace sc

@@ -58,8 +58,8 @@ Wait unreadable(uint32_t format) {
 Bytes written(const DiskRecord& record) { return wrap(kDiskMagic, record); }
 Bytes written(const Note& note) { return wrap(kNoteMagic, note); }
 
-Digest digest_of_charter(const std::optional<Charter>& charter) {
-  return charter ? digest_of(encode(*charter)) : 0;
+Digest digest_of_configuration(const std::optional<Configuration>& configuration) {
+  return configuration ? digest_of(encode(*configuration)) : 0;
 }
 
 // A note that can't be read costs nothing but the incarnation, so it is no obstacle.

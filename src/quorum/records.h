@@ -21,12 +21,12 @@ struct Saved {
 };
 
 // The part that the note and the disk share.
-struct Memory {
+struct HardState {
   Incarnation incarnation = 0;
   Epoch promised = 0;  // no lower epoch is acknowledged, and none as low gets a vote
   uint64_t round = 0;  // the attempt that was promised that epoch, if any
   Epoch ceiling = 0;   // no epoch above it ever got this server's vote
-  Testimony testimony;
+  KnownSaved known_saved;
   Hearsay heard;  // until this server has a seat in a cluster that commits payloads
   bool was_member = false;
   Duration founded{};  // the wall clock when the founding record was made, or 0
@@ -34,7 +34,7 @@ struct Memory {
   Reckoning reckoning;
 
   void fields(auto& visit) {
-    visit(incarnation, promised, round, ceiling, testimony, heard, was_member, founded, head,
+    visit(incarnation, promised, round, ceiling, known_saved, heard, was_member, founded, head,
           reckoning, later());
   }
   bool valid() const { return promised <= kLargestCounter && ceiling <= kLargestCounter; }
@@ -42,24 +42,24 @@ struct Memory {
 
 struct DiskRecord {
   ClusterId cluster = 0;
-  Memory memory;
-  std::optional<Charter> charter;
+  HardState state;
+  std::optional<Configuration> configuration;
 
-  void fields(auto& visit) { visit(cluster, memory, charter, later()); }
+  void fields(auto& visit) { visit(cluster, state, configuration, later()); }
 };
 
 struct Note {
   ClusterId cluster = 0;
   ServerId server = 0;
-  Memory memory;
+  HardState state;
   Saved saved;
   uint64_t roster_version = 0;
-  bool changing = false;
-  std::optional<Charter> charter;  // only until it is on disk
+  bool joint = false;
+  std::optional<Configuration> configuration;  // only until it is on disk
   Duration frameless{};
 
   void fields(auto& visit) {
-    visit(cluster, server, memory, saved, roster_version, changing, charter, frameless, later());
+    visit(cluster, server, state, saved, roster_version, joint, configuration, frameless, later());
   }
 };
 
@@ -77,6 +77,6 @@ struct Stored {
 Stored read_stored(ByteView disk, ByteView note);
 
 // 0 for none.
-Digest digest_of_charter(const std::optional<Charter>& charter);
+Digest digest_of_configuration(const std::optional<Configuration>& configuration);
 
 }  // namespace sc::quorum

@@ -3,7 +3,7 @@
 namespace sc::quorum {
 
 bool Head::refutes(const Head& other) const {
-  return other.position > position && lineage.prevails(other.lineage);
+  return other.position > position && history.prevails(other.history);
 }
 
 }  // namespace sc::quorum

@@ -10,7 +10,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "cluster/roster.h"
-#include "quorum/lineage.h"
+#include "quorum/change_history.h"
 #include "quorum/pieces.h"
 #include "quorum/word.h"
 
@@ -51,17 +51,17 @@ struct Position {
 enum class Loss : uint8_t { none, unsaved, any };
 
 // What a server can say about the others' disks, even if its own has gone back.
-struct Testimony {
-  Position saved;               // the newest that it knew to be on a majority of disks
+struct KnownSaved {
+  Position position;            // the newest that it knew to be on a majority of disks
   uint64_t roster_version = 0;  // the roster's at that point
   bool blank = false;           // it started with nothing, and hasn't held a seat since
 
-  void fields(auto& visit) { visit(saved, roster_version, blank); }
+  void fields(auto& visit) { visit(position, roster_version, blank); }
 };
 
 struct Head {
   Position position;
-  Lineage lineage;
+  ChangeHistory history;
   Position durable;  // a disk that holds anything older is due a save
   Digest membership = 0;
   bool saving = false;         // `durable` isn't known to be on a majority of disks yet
@@ -83,7 +83,7 @@ struct Head {
   }
 
   void fields(auto& visit) {
-    visit(position, lineage, durable, membership, saving, payload_waits, loss, word, payload,
+    visit(position, history, durable, membership, saving, payload_waits, loss, word, payload,
           later());
   }
   bool valid() const {

@@ -25,8 +25,8 @@ class Store {
   // `fresh` is used if the server can't go on as the incarnation that it was.
   Store(const ServerSetup& setup, Incarnation fresh);
 
-  const Memory& memory() const { return memory_; }
-  const Head& head() const { return memory_.head; }
+  const HardState& state() const { return state_; }
+  const Head& head() const { return state_.head; }
   const Membership* membership() const { return membership_.get(); }
   const std::shared_ptr<const Roster>& roster() const { return roster_; }
   const Saved& saved() const { return saved_; }
@@ -37,7 +37,7 @@ class Store {
   // Counted since the payload arrived, or since a recovery that may have lost later ones.
   Duration frameless() const { return frameless_; }
   // Whether somebody knows of a saved change of roster that this register lacks.
-  bool contradicted() const { return memory_.heard.changes > head().lineage.changes; }
+  bool contradicted() const { return state_.heard.changes > head().history.changes; }
 
   // What the start found, for the log.
   const std::string& account() const { return account_; }
@@ -47,16 +47,16 @@ class Store {
   const std::optional<Wait>& obstacle() const { return obstacle_; }
   void obstruct(Wait obstacle) { obstacle_ = std::move(obstacle); }
   // Whether this release offers the charter's feature level. If not, that becomes an obstacle.
-  bool admit_level(const Charter& charter);
+  bool admit_level(const Configuration& configuration);
   // When saves began to fail, if the last one did.
   std::optional<LocalTime> failing_since() const { return failing_since_; }
 
   // Has this epoch and the next ones put on disk, without promising any.
   void reserve(Epoch epoch);
   // Whether a promise of this epoch amounts to a vote yet.
-  Verdict verdict_on(Epoch epoch) const;
+  VoteResult result_of_vote(Epoch epoch) const;
   // Says so if no vote could be saved, so that the candidate looks for a majority without it.
-  Verdict verdict_in_poll() const;
+  VoteResult result_of_pre_vote() const;
   void promise(Epoch epoch, uint64_t round);
   // `membership` may be left out if the head names the present one.
   void adopt(Head head, SharedMembership membership = nullptr);
@@ -87,7 +87,7 @@ class Store {
 
   ClusterId cluster_;
   ServerId self_;
-  Memory memory_;
+  HardState state_;
   SharedMembership membership_;
   std::shared_ptr<const Roster> roster_;
   std::string account_;

@@ -26,25 +26,25 @@ Wait as_outsider(const Store& store) {
             "start one that has kept its disk, and check the seeds and keys; if none has, put back "
             "the `state` files from the newest backup, or those that `spanclock init` wrote"};
   }
-  if (store.memory().was_member) {
+  if (store.state().was_member) {
     return {"this server has been removed from the cluster",
             "stop it, or take it back with `spanclock member add`"};
   }
   return {"this server is not a member", "run `spanclock member add`"};
 }
 
-Wait without_steerer(const Census& census, const Context& context) {
+Wait without_steerer(const Turnout& turnout, const Context& context) {
   const Membership& membership = context.membership();
   const size_t members = membership.seats().size();
-  if (census.steerer != 0) {
+  if (turnout.steerer != 0) {
     return {fmt::format("other servers hear the steerer {}, but this one doesn't",
-                        name_of(census.steerer, membership)),
+                        name_of(turnout.steerer, membership)),
             "check the network between them"};
   }
-  if (census.votes_unsaved) {
+  if (turnout.votes_unsaved) {
     return {"too few servers have saved their vote", "look for slow, full or failing disks"};
   }
-  if (census.watch.fed) {
+  if (turnout.watch.fed) {
     return {"hosts get new frames from servers that this one can't reach",
             "check the network between the servers"};
   }
@@ -53,27 +53,27 @@ Wait without_steerer(const Census& census, const Context& context) {
             "start or reconnect the servers that joined since; if they are down for good, accept "
             "the loss with `spanclock recover`"};
   }
-  if (census.roster_lost && census.answering >= nearly_all(members)) {
+  if (turnout.roster_lost && turnout.answering >= nearly_all(members)) {
     return {"the newest roster was on disks that have been emptied or rolled back",
             "put those disks back, or accept the loss with `spanclock recover`"};
   }
-  if (census.answering >= nearly_all(members) && !context.contacted()) {
+  if (turnout.answering >= nearly_all(members) && !context.contacted()) {
     return {"the servers have rebooted, and no host has reached them to confirm their disks",
             "check the network; failing that, they go on by themselves", 0ns,
             context.listens_until - context.now};
   }
-  if (census.silent.empty()) return {"the servers are electing a steerer", "wait"};
+  if (turnout.silent.empty()) return {"the servers are electing a steerer", "wait"};
   const std::string remedy =
       fmt::format("start or reconnect {}; if they are down for good, run `spanclock recover`",
-                  list(census.silent, membership));
-  if (census.answering < majority_of(members)) {
-    return {fmt::format("only {} of {} servers answer, and a majority is {}", census.answering,
+                  list(turnout.silent, membership));
+  if (turnout.answering < majority_of(members)) {
+    return {fmt::format("only {} of {} servers answer, and a majority is {}", turnout.answering,
                         members, majority_of(members)),
             remedy};
   }
   return {fmt::format("{} of {} servers answer, but only {} can vouch for their disks; going on by "
                       "the disks takes {}",
-                      census.answering, members, census.seated, nearly_all(members)),
+                      turnout.answering, members, turnout.seated, nearly_all(members)),
           remedy};
 }
 
@@ -91,12 +91,12 @@ std::optional<Wait> reason_to_wait(const Context& context, const Election& elect
     return Wait{"the state on this server's disk is damaged, and has yet to be replaced",
                 "it is, once the server has caught up; then look for the cause"};
   }
-  if (const Office* office = election.office()) {
-    if (office->doubted()) {
+  if (const Leader* leader = election.leader()) {
+    if (leader->lacks_majority()) {
       return Wait{"no majority answers this steerer", "check the other servers and the network"};
     }
-    const auto since = office->waiting_for_disks();
-    if (!since || context.now - *since < context.timing().patience()) return std::nullopt;
+    const auto since = leader->waiting_for_disks();
+    if (!since || context.now - *since < context.timing().longest_round_trip()) return std::nullopt;
     return Wait{"too few servers have saved the latest change",
                 "look for slow, full or failing disks", context.now - *since};
   }
@@ -104,7 +104,7 @@ std::optional<Wait> reason_to_wait(const Context& context, const Election& elect
     if (store.seated()) return std::nullopt;
     return Wait{"this server has started afresh, and the others have yet to admit it", "wait"};
   }
-  if (const auto census = election.census()) return without_steerer(*census, context);
+  if (const auto turnout = election.turnout()) return without_steerer(*turnout, context);
   return Wait{"no steerer is in office", "wait for the election"};
 }
 

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "quorum/lineage.h"
+#include "quorum/change_history.h"
 #include "quorum/reckoning.h"
 #include "quorum/word.h"
 #include "wire/address.h"

@@ -5,7 +5,7 @@
 #include <set>
 #include <utility>
 
-#include "quorum/lineage.h"
+#include "quorum/change_history.h"
 #include "time/exchange.h"
 
 namespace sc {

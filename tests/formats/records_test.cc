@@ -34,7 +34,7 @@ class Release : public testing::TestWithParam<const char*> {
     ASSERT_TRUE(store.roster()) << store.account();
     EXPECT_EQ(store.roster()->version, status_.at("roster_version"));
     EXPECT_EQ(store.head().position.epoch, status_.at("epoch"));
-    EXPECT_GT(store.memory().ceiling, status_.at("epoch"));
+    EXPECT_GT(store.state().ceiling, status_.at("epoch"));
     const Json settings = settings_json(store.roster()->settings);
     for (const auto& [key, value] : status_.at("settings").items())
       EXPECT_EQ(settings.at(key), value);
@@ -67,7 +67,7 @@ TEST_P(Release, FilesFromInitOpen) {
                                                 .floors = {{"east", "west", 0ns}},
                                                 .feature_level = 1}));
   EXPECT_TRUE(store.head().payload.empty());
-  EXPECT_GT(store.memory().founded, 0ns);
+  EXPECT_GT(store.state().founded, 0ns);
 }
 
 TEST_P(Release, ANoteKeepsTheSeatAndTheNewestFrame) {
@@ -88,7 +88,7 @@ TEST_P(Release, ADiskAloneKeepsAllButTheSeat) {
   const quorum::Store store(setup, kFresh);
   EXPECT_FALSE(store.seated());
   EXPECT_EQ(*store.roster(), *quorum::Store(ran("s1", true), kFresh).roster());
-  EXPECT_GT(store.memory().ceiling, status_.at("epoch"));
+  EXPECT_GT(store.state().ceiling, status_.at("epoch"));
   EXPECT_GT(store.head().payload.size(), 100);
   EXPECT_FALSE(std::ranges::search(setup.disk.value(), store.head().payload).empty());
   EXPECT_EQ(frame_in(store.head().payload).value().era.id, status_.at("era"));

@@ -7,8 +7,8 @@ namespace {
 
 void change_settings(World& world, Index server, int times) {
   for (int n = 0; n < times; ++n) {
-    const Duration poll = world.quorum(server).roster()->settings.host_poll + 1ms;
-    ASSERT_THAT(change(world, server, polling(poll)), kDone);
+    const Duration pre_vote = world.quorum(server).roster()->settings.host_poll + 1ms;
+    ASSERT_THAT(change(world, server, polling(pre_vote)), kDone);
   }
 }
 
@@ -51,9 +51,9 @@ TEST(Requests, ThatOpposeEachOtherAreEachConfirmed) {
 }
 
 // Each half is recovered in turn, on the word that the other is down.
-class TwoOrders : public World {
+class TwoForced : public World {
  public:
-  TwoOrders(uint64_t seed, Duration clock_of_second) : World({.members = 4, .seed = seed}) {
+  TwoForced(uint64_t seed, Duration clock_of_second) : World({.members = 4, .seed = seed}) {
     EXPECT_TRUE(calm_down());
     for (const Index n : {2, 3}) (*this)[n].wall_error = clock_of_second;
     isolate({0, 1});
@@ -76,7 +76,7 @@ class TwoOrders : public World {
 
 TEST(Conflict, OfTwoOrdersEndsForTheLaterAndRaisesAnAlarm) {
   for (uint64_t seed = 1; seed <= 32; ++seed) {
-    TwoOrders world(seed, 0s);
+    TwoForced world(seed, 0s);
     for (Index n = 0; n < 4; ++n) ASSERT_EQ(*world.quorum(n).roster(), world.rosters[1]) << seed;
     EXPECT_EQ(world.history.alarms(), 2);
   }
@@ -84,7 +84,7 @@ TEST(Conflict, OfTwoOrdersEndsForTheLaterAndRaisesAnAlarm) {
 
 TEST(Conflict, OfTwoOrdersRaisesAnAlarmThoughTheClocksHideWhichWasLater) {
   for (uint64_t seed = 1; seed <= 32; ++seed) {
-    TwoOrders world(seed, -1h);
+    TwoForced world(seed, -1h);
     for (Index n = 1; n < 4; ++n) ASSERT_EQ(*world.quorum(n).roster(), *world.quorum(0).roster());
     EXPECT_EQ(world.history.alarms(), 2);
   }

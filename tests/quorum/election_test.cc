@@ -9,16 +9,16 @@ namespace sc::test {
 namespace {
 
 using quorum::Ack;
-using quorum::Ballot;
-using quorum::Canvass;
 using quorum::Stage;
+using quorum::VoteReply;
+using quorum::VoteRequest;
 using testing::HasSubstr;
 
 constexpr Duration kSilence = 250ms;
 
 bool is_vote_request(const Packet& packet) {
-  const auto canvass = packet.as<Canvass>();
-  return canvass && canvass->stage == Stage::vote;
+  const auto request = packet.as<VoteRequest>();
+  return request && request->stage == Stage::vote;
 }
 
 TEST(Takeover, NeedsFourRoundTripsToTheNextPayloadAndNoDisk) {
@@ -42,7 +42,7 @@ TEST(Takeover, IsAsQuickWhenTheSteerersWholeSiteIsLost) {
   EXPECT_LE(world.takeover_time(), kSilence + 2ms);
 }
 
-TEST(Takeover, CostsOneShortTurnForEachHeirThatDiedToo) {
+TEST(Takeover, CostsOneShortTurnForEachSuccessorThatDiedToo) {
   Story world({.members = 9});
   for (Index n = 0; n < 4; ++n) world.kill(n);
   EXPECT_LE(world.takeover_time(), kSilence + 3 * 25ms + 2ms);
@@ -65,9 +65,9 @@ TEST(Takeover, IsQuickAndSingleWhicheverMinorityDies) {
         return round_trip / 2 + Duration(world.random.below(round_trip.count() / 16));
       };
       world.run(500ms);
-      quorum::Charter charter;
-      for (Index n = 0; n < members; ++n) charter.seats.push_back({world[n].member});
-      const quorum::Membership membership(charter);
+      quorum::Configuration configuration;
+      for (Index n = 0; n < members; ++n) configuration.seats.push_back({world[n].member});
+      const quorum::Membership membership(configuration);
       ASSERT_EQ(world.leader(), membership.succession().front());
       for (size_t n = 0; n < members / 2; ++n) world.kill(membership.succession()[n]);
       const uint64_t packets = world.packets;
@@ -116,7 +116,7 @@ TEST(Takeover, HappensOnceOnLongLossyLinksAndSlowDisks) {
   }
 }
 
-TEST(Takeover, BuildsOnAPayloadThatTheHeirMissed) {
+TEST(Takeover, BuildsOnAPayloadThatTheSuccessorMissed) {
   Story world({.members = 3});
   ASSERT_EQ(world.leader(), 0);
   world.isolate({1});
@@ -216,7 +216,7 @@ TEST(Steerer, ThatTalksButCannotHearIsReplacedAndStepsDown) {
   EXPECT_EQ(world.takeovers(), 1);
 }
 
-TEST(Steerer, IsNotKeptInOfficeByReplayedAnswers) {
+TEST(Steerer, IsNotKeptSteeringByReplayedAnswers) {
   Story world({.members = 3});
   std::vector<Packet> recorded;
   world.passes = [&](const Packet& packet) {
@@ -351,20 +351,22 @@ TEST(Voter, BacksOneCandidateInAnEpochEvenAcrossARestart) {
     return !is_vote_request(packet) && (packet.from > 2 || packet.to > 2);
   };
   ASSERT_TRUE(world.run_until([&] { return requests.contains(1) && requests.contains(2); }));
-  ASSERT_EQ(requests[1].as<Canvass>()->epoch, requests[2].as<Canvass>()->epoch);
-  std::vector<quorum::Verdict> verdicts;
+  ASSERT_EQ(requests[1].as<VoteRequest>()->epoch, requests[2].as<VoteRequest>()->epoch);
+  std::vector<quorum::VoteResult> results;
   world.passes = [&](const Packet& packet) {
-    if (packet.from == 4 && packet.as<Ballot>()) verdicts.push_back(packet.as<Ballot>()->verdict);
+    if (packet.from == 4 && packet.as<VoteReply>())
+      results.push_back(packet.as<VoteReply>()->result);
     return false;
   };
   world.run(1ms);
-  verdicts.clear();
+  results.clear();
   world.deliver(requests[1]);
   world.kill(4);
   world.start(4);
   world.run(200ms);
   world.deliver(requests[2]);
-  EXPECT_THAT(verdicts, testing::ElementsAre(quorum::Verdict::granted, quorum::Verdict::refused));
+  EXPECT_THAT(results,
+              testing::ElementsAre(quorum::VoteResult::granted, quorum::VoteResult::refused));
 }
 
 TEST(Majority, IsBackAtWorkSoonAfterALongPause) {

@@ -35,7 +35,7 @@ INSTANTIATE_TEST_SUITE_P(Bytes, Lossy,
                          testing::Values(std::pair{900, 1100}, std::pair{3000, 900},
                                          std::pair{kLargestPayload, 300}));
 
-TEST(LargePayload, ReachesACandidateInABallot) {
+TEST(LargePayload, ReachesACandidateWithAVote) {
   Story world({.members = 3});
   world.history.padding = kLargestPayload;
   const Index steerer = world.leader();
@@ -45,7 +45,7 @@ TEST(LargePayload, ReachesACandidateInABallot) {
   world.kill(steerer);
   // Only the one that is behind can stand.
   world.passes = [&](const Packet& packet) {
-    return packet.from == behind || !packet.as<quorum::Canvass>();
+    return packet.from == behind || !packet.as<quorum::VoteRequest>();
   };
   world.takeover_time();
   EXPECT_EQ(world.leader(), behind);

@@ -22,14 +22,14 @@ Bytes History::extend(const Quorum& steerer, Durability durability) {
 
 void History::on_settled(const Quorum& steerer) {
   const Payload payload = payload_of(steerer);
-  const Reign fresh{payload, payload, 0, steerer.payload_incomplete(),
-                    steerer.durable_payload_lost()};
-  Reign& reign = reigns_.try_emplace(steerer.epoch(), fresh).first->second;
-  reign.last = payload;
-  if (proposals_[payload].durable) reign.durable = payload;
+  const Term fresh{payload, payload, 0, steerer.payload_incomplete(),
+                   steerer.durable_payload_lost()};
+  Term& term = terms_.try_emplace(steerer.epoch(), fresh).first->second;
+  term.last = payload;
+  if (proposals_[payload].durable) term.durable = payload;
   // This holds of what earlier steerers asked for, too.
   if (steerer.payload_saved())
-    reign.durable = std::max(reign.durable, proposals_[payload].last_to_save);
+    term.durable = std::max(term.durable, proposals_[payload].last_to_save);
 }
 
 void History::on_event(const std::string& server, LocalTime now, const Event& event) {
@@ -64,19 +64,19 @@ std::vector<std::string> History::faults() const {
   std::vector<std::string> faults = faults_;
   Payload last = 0;
   Payload durable = 0;
-  for (const auto& [epoch, reign] : reigns_) {
-    if (reign.durable_lost) durable = 0;
-    if (!descends(reign.first, reign.incomplete ? durable : last)) {
+  for (const auto& [epoch, term] : terms_) {
+    if (term.durable_lost) durable = 0;
+    if (!descends(term.first, term.incomplete ? durable : last)) {
       faults.push_back(fmt::format("epoch {} lost a committed payload", epoch));
     }
-    last = reign.last;
-    durable = std::max(durable, reign.durable);
+    last = term.last;
+    durable = std::max(durable, term.durable);
   }
   return faults;
 }
 
 size_t History::lossy_epochs() const {
-  return std::ranges::count_if(reigns_, [](const auto& entry) { return entry.second.incomplete; });
+  return std::ranges::count_if(terms_, [](const auto& entry) { return entry.second.incomplete; });
 }
 
 }  // namespace sc::test

@@ -43,7 +43,7 @@ class History {
     bool durable = false;
     Payload last_to_save = 0;  // among it and its ancestors
   };
-  struct Reign {
+  struct Term {
     Payload first = 0;
     Payload last = 0;
     Payload durable = 0;
@@ -54,7 +54,7 @@ class History {
   bool descends(Payload payload, Payload ancestor) const;
 
   std::vector<Proposal> proposals_{1};
-  std::map<Epoch, Reign> reigns_;
+  std::map<Epoch, Term> terms_;
   std::map<Epoch, std::string> elected_;
   std::map<uint64_t, Roster> rosters_;
   std::vector<std::string> faults_;

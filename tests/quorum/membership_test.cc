@@ -192,7 +192,7 @@ TEST(Transfer, WaitsForNoTimeout) {
 TEST(Transfer, ToAServerThatCannotWinIsNotTriedAgainAndAgain) {
   Story world({.members = 5});
   world.passes = [](const Packet& packet) {
-    return packet.from != 4 || !packet.as<quorum::Canvass>();
+    return packet.from != 4 || !packet.as<quorum::VoteRequest>();
   };
   EXPECT_THAT(transfer(world, 2, 4), kStale);
   EXPECT_THAT(transfer(world, 2, 4), kRefused);
@@ -207,7 +207,7 @@ TEST(Transfer, ReachesAFarServerThatNearerOnesCouldOutrun) {
   EXPECT_EQ(world.takeovers(), 1);
 }
 
-TEST(Transfer, ToADeadServerLeavesTheSteererInOffice) {
+TEST(Transfer, ToADeadServerLeavesTheSteererAsItWas) {
   Story world({.members = 3});
   world.kill(2);
   world.run(1s);
@@ -241,7 +241,7 @@ TEST(LargestRoster, IsChangedSpreadAndReadUnderTheMtu) {
 TEST(Note, HoldsNoRosterOnceTheDiskDoes) {
   Story world({.members = 50, .long_names = true});
   // Its size is that of a lone server's, whatever the roster's.
-  EXPECT_FALSE(quorum::read_stored({}, *world[7].note).note.value().charter);
+  EXPECT_FALSE(quorum::read_stored({}, *world[7].note).note.value().configuration);
   EXPECT_EQ(world[7].note->size(), Story({.members = 1})[0].note->size());
   const uint64_t saves = world.saves;
   world.run(5s);

@@ -61,8 +61,8 @@ Outcome remove(World& world, Index server, Index leaver, Duration limit) {
   return change(world, server, RemoveMember{world[leaver].member.name}, limit);
 }
 
-Outcome transfer(World& world, Index server, Index heir, Duration limit) {
-  const AskTransfer ask{world[heir].member.id(), world.quorum(server).epoch()};
+Outcome transfer(World& world, Index server, Index successor, Duration limit) {
+  const AskTransfer ask{world[successor].member.id(), world.quorum(server).epoch()};
   return std::get<Outcome>(call(world, server, {ask}, limit));
 }
 

@@ -21,7 +21,7 @@ Roster fetch_roster(World& world, Index server);
 Outcome change(World& world, Index server, const Change& wanted, Duration limit = 10s);
 Outcome add(World& world, Index server, Index newcomer, Duration limit = 10s);
 Outcome remove(World& world, Index server, Index leaver, Duration limit = 10s);
-Outcome transfer(World& world, Index server, Index heir, Duration limit = 10s);
+Outcome transfer(World& world, Index server, Index successor, Duration limit = 10s);
 Outcome recover(World& world, Index server, Word word = Word::none);
 
 }  // namespace sc::test

@@ -18,8 +18,8 @@ enum class Damage : uint8_t {
 // Whether a vote or a change of membership is under way.
 bool is_delicate(const Packet& packet) {
   const quorum::Message message = packet.message();
-  const auto* ballot = std::get_if<quorum::Ballot>(&message);
-  return (ballot != nullptr && ballot->stage == quorum::Stage::vote) ||
+  const auto* reply = std::get_if<quorum::VoteReply>(&message);
+  return (reply != nullptr && reply->stage == quorum::Stage::vote) ||
          std::holds_alternative<quorum::Fetched>(message);
 }
 

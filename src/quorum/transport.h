@@ -30,9 +30,9 @@ struct Packed {
   std::vector<Bytes> datagrams;
 };
 
-class Link {
+class Transport {
  public:
-  Link(const ServerSetup& setup, const Store& store);
+  Transport(const ServerSetup& setup, const Store& store);
 
   void set_keys(const ServerKeys& keys) { keys_ = keys; }
   KeyStage key_stage() const { return KeyStage::of(keys_.server); }

@@ -10,19 +10,19 @@
 
 namespace sc::quorum {
 
-class Office {
+class Leader {
  public:
-  Office(Context& context, const Victory& victory);
+  Leader(Context& context, const ElectionResult& won);
 
   void on_ack(const Ack& ack, const Origin& origin);
   // Counts what is held and saved, takes the next step, and sends a heartbeat if one is due.
   void advance();
   LocalTime next_timer() const { return beat_at_; }
   // No majority has answered for a while, so this steerer stands in no candidate's way.
-  bool doubted() const { return context_->now >= doubt_at_; }
-  bool deserted() const;
-  // Gives the heartbeat that told the others. `chosen` may be 0.
-  Heartbeat resign(ServerId chosen);
+  bool lacks_majority() const { return context_->now >= majority_due_; }
+  bool must_resign() const;
+  // Gives the heartbeat that told the others. `transferee` may be 0.
+  Heartbeat resign(ServerId transferee);
 
   Epoch epoch() const { return epoch_; }
   bool settled() const;
@@ -43,37 +43,37 @@ class Office {
   // Whether the roster is on the disks of a majority of the old and of the new members.
   bool roster_saved() const;
   // Needs `roster_saved()`. Gives it a new version.
-  void change_roster(Charter charter);
+  void change_roster(Configuration configuration);
   // The same, for members that have moved. They would say so again if it were lost, so it is not
   // counted among the changes that tell one history from another.
-  void change_addresses(Charter charter);
+  void change_addresses(Configuration configuration);
   // The roster to show to administrators, which no takeover or power cut can undo: the last that
   // was saved. Until this steerer is `established`, it is the one that it began with, and may not
   // be.
   const Roster& lasting_roster() const { return *lasting_roster_; }
   bool established() const { return established_; }
   // Sends heartbeats to a server that isn't a member yet, for a while.
-  void court(const Member& member);
+  void add_learner(const Member& member);
 
  private:
-  struct Guest {
+  struct Learner {
     Member member;
     LocalTime until;
   };
 
-  Head successor() const;
-  void append(Head head, bool durable, std::optional<Charter> charter = std::nullopt);
-  void change(Charter charter);
+  Head next_head() const;
+  void append(Head head, bool durable, std::optional<Configuration> configuration = std::nullopt);
+  void change(Configuration configuration);
   void count();
   bool take_step();
   bool reseat();
-  Heartbeat broadcast(bool resigning, ServerId chosen);
+  Heartbeat broadcast(bool resigning, ServerId transferee);
 
   Context* context_;
   Epoch epoch_;
   Followers followers_;
-  std::vector<ServerId> heirs_;
-  std::optional<Guest> guest_;
+  std::vector<ServerId> successors_;
+  std::optional<Learner> learner_;
   std::shared_ptr<const Roster> lasting_roster_;
 
   // Sequences of this epoch.
@@ -92,7 +92,7 @@ class Office {
   uint64_t beat_ = 0;
   uint64_t confirmed_ = 0;
   LocalTime beat_at_;
-  LocalTime doubt_at_;
+  LocalTime majority_due_;
 };
 
 }  // namespace sc::quorum

@@ -14,7 +14,7 @@ constexpr uint32_t kRankAfterFailure = 4 * kMostServers;
 constexpr uint32_t kSingleTurns = 8;
 constexpr size_t kMostAsked = 4;
 
-constexpr std::array kMandateTexts{
+constexpr std::array kElectionTexts{
     "",
     "with servers that had restarted",
     "by the servers' disks",
@@ -43,18 +43,19 @@ bool Election::alone() const {
 uint32_t Election::rank() const {
   if (!context_->store.on_roster()) return kRankAfterFailure;
   const ServerId self = context_->self;
-  if (reign_.chosen == self && !failed_) return 0;
-  const auto& heirs = reign_.heirs;
-  size_t place = std::ranges::find(heirs, self) - heirs.begin();
-  if (place == heirs.size()) {
+  if (last_leader_.transferee == self && !failed_) return 0;
+  const auto& successors = last_leader_.successors;
+  size_t place = std::ranges::find(successors, self) - successors.begin();
+  if (place == successors.size()) {
     const Membership& membership = context_->membership();
     for (const size_t seat : membership.succession()) {
       const ServerId server = membership.id(seat);
-      if (server == reign_.origin.server || std::ranges::count(heirs, server) > 0) continue;
+      if (server == last_leader_.origin.server || std::ranges::count(successors, server) > 0)
+        continue;
       if (server == self) break;
       ++place;
     }
-    if (!context_->store.seated()) place += kMostHeirs;
+    if (!context_->store.seated()) place += kMostSuccessors;
   }
   return static_cast<uint32_t>(place) + (failed_ ? kRankAfterFailure : 0);
 }
@@ -62,95 +63,96 @@ uint32_t Election::rank() const {
 LocalTime Election::turn_at() const {
   if (!context_->store.on_roster()) return kNever;
   // Before the first turn, there is no need to work out the rank.
-  if (context_->now < ordered_until_ || context_->now < turns_from_) return turns_from_;
+  if (context_->now < forced_until_ || context_->now < turns_from_) return turns_from_;
   const uint32_t place = rank() % kRankAfterFailure;
   return turns_from_ + context_->timing().turn() * (failed_ ? place : turns_before(place));
 }
 
 void Election::advance() {
-  learner_.on_timer();
+  catch_up_.on_timer();
   if (histories_left_ != context_->store.histories_left()) leave_history();
   if (!context_->store.on_roster()) {
     inquire_at_ = std::min(inquire_at_, context_->now + context_->timing().takeover);
   }
-  if (!office_ && context_->now >= inquire_at_) inquire();
-  if (!office_ && !campaign_ && context_->now >= turn_at()) stand();
+  if (!leader_ && context_->now >= inquire_at_) inquire();
+  if (!leader_ && !campaign_ && context_->now >= turn_at()) start_campaign();
   if (campaign_) run_campaign();
-  if (office_) weigh_hearsay();
-  if (!office_) return;
-  if (context_->now >= ask_strangers_at_) ask_strangers();
-  office_->advance();
-  if (office_->deserted()) resign(0, "a majority no longer answers");
+  if (leader_) resign_if_disks_were_old();
+  if (!leader_) return;
+  if (context_->now >= ask_unlisted_at_) ask_unlisted_seed();
+  leader_->advance();
+  if (leader_->must_resign()) resign(0, "a majority no longer answers");
 }
 
 LocalTime Election::next_timer() const {
-  if (office_) return office_->next_timer();
+  if (leader_) return leader_->next_timer();
   return std::min(
-      {learner_.next_timer(), inquire_at_, campaign_ ? campaign_->next_timer() : turn_at()});
+      {catch_up_.next_timer(), inquire_at_, campaign_ ? campaign_->next_timer() : turn_at()});
 }
 
-void Election::stand() {
+void Election::start_campaign() {
   if (failed_) inquire();
-  learner_.abandon();  // its source may be the dead steerer; the poll will show who else has it
-  campaign_.emplace(*context_, Candidacy{rank(), resigned_, context_->now < ordered_until_});
+  catch_up_.abandon();  // its source may be the dead steerer; the poll will show who else has it
+  campaign_.emplace(*context_, Candidacy{rank(), resigned_, context_->now < forced_until_});
 }
 
 Packed Election::inquiry() const {
   const Head& head = context_->store.head();
-  return Packed(Canvass{.round = inquiry_round_, .held = head.position, .lineage = head.lineage});
+  return Packed(
+      VoteRequest{.round = inquiry_round_, .held = head.position, .history = head.history});
 }
 
 // For a server that no steerer writes to, since it may have been removed. The members that it knows
 // may all be gone, so the seeds are asked too.
 void Election::inquire() {
   const Store& store = context_->store;
-  Link& link = context_->link;
-  rumour_ = 0;
+  Transport& transport = context_->transport;
+  reported_steerer_ = 0;
   inquire_at_ = store.on_roster() ? kNever : context_->now + context_->timing().takeover;
   const Packed message = inquiry();
   with_a_few(seeds_.size(), context_->random,
-             [&](size_t seed) { link.send_at(seeds_[seed].control(), 0, message); });
+             [&](size_t seed) { transport.send_at(seeds_[seed].control(), 0, message); });
   if (const Membership* membership = store.membership()) {
     with_a_few(membership->seats().size(), context_->random, [&](size_t seat) {
-      if (membership->id(seat) != context_->self) link.send(membership->id(seat), message);
+      if (membership->id(seat) != context_->self) transport.send(membership->id(seat), message);
     });
   }
 }
 
-void Election::on(const Ballot& ballot, const Origin& origin) {
-  if (ballot.newer && confront(*ballot.newer, origin)) return;
-  if (office_ && ballot.newer && ballot.newer->position.epoch > office_->epoch()) {
+void Election::on(const VoteReply& reply, const Origin& origin) {
+  if (reply.newer && settle_split_brain(*reply.newer, origin)) return;
+  if (leader_ && reply.newer && reply.newer->position.epoch > leader_->epoch()) {
     step_down("a later epoch has begun");
   }
-  if (office_) return;
-  const bool inquired = ballot.stage == Stage::inquiry && ballot.round == inquiry_round_;
-  if (inquired && ballot.steerer() != 0) rumour_ = ballot.steerer();
-  if (ballot.newer) learner_.offer(*ballot.newer, origin);
-  if (campaign_) campaign_->on_ballot(ballot, origin);
+  if (leader_) return;
+  const bool inquired = reply.stage == Stage::inquiry && reply.round == inquiry_round_;
+  if (inquired && reply.steerer() != 0) reported_steerer_ = reply.steerer();
+  if (reply.newer) catch_up_.offer(*reply.newer, origin);
+  if (campaign_) campaign_->on_reply(reply, origin);
 }
 
 void Election::run_campaign() {
   if (campaign_->outdated()) {
     campaign_.reset();
-    if (context_->now >= turn_at()) stand();
+    if (context_->now >= turn_at()) start_campaign();
     if (!campaign_) return;
   }
-  const auto victory = campaign_->advance(learner_.fetching(), context_->now < rival_until_);
-  if (victory) {
+  const auto won = campaign_->advance(catch_up_.fetching(), context_->now < rival_until_);
+  if (won) {
     campaign_.reset();
-    learner_.abandon();
-    census_.reset();
+    catch_up_.abandon();
+    turnout_.reset();
     ++signs_of_life_;
     context_->had_steerer = true;
     inquire_at_ = kNever;
     failed_ = false;
-    ordered_until_ = context_->now;
-    office_.emplace(*context_, *victory);
-    context_->events.push_back({Event::Kind::elected, victory->epoch, 0,
-                                kMandateTexts.at(static_cast<size_t>(victory->mandate))});
+    forced_until_ = context_->now;
+    leader_.emplace(*context_, *won);
+    context_->events.push_back(
+        {Event::Kind::elected, won->epoch, 0, kElectionTexts.at(static_cast<size_t>(won->kind))});
   } else if (campaign_->failed()) {
-    census_ = campaign_->census();
-    rumour_ = census_->steerer;
+    turnout_ = campaign_->turnout();
+    reported_steerer_ = turnout_->steerer;
     campaign_.reset();
     failed_ = true;
     // The more servers, the rarer the turns of each, so that traffic stays linear.
@@ -160,16 +162,16 @@ void Election::run_campaign() {
   }
 }
 
-void Election::order_recovery(LocalTime until) {
-  ordered_until_ = until;
+void Election::force_election(LocalTime until) {
+  forced_until_ = until;
   turns_from_ = context_->now;
-  census_ = census();
+  turnout_ = turnout();
   campaign_.reset();
 }
 
-std::optional<Census> Election::census() const {
-  const bool ripe = campaign_ && !campaign_->outdated() && campaign_->ripe();
-  return ripe ? campaign_->census() : census_;
+std::optional<Turnout> Election::turnout() const {
+  const bool had_time = campaign_ && !campaign_->outdated() && campaign_->had_time();
+  return had_time ? campaign_->turnout() : turnout_;
 }
 
 }  // namespace sc::quorum

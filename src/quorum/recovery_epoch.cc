@@ -1,4 +1,4 @@
-#include "quorum/leap.h"
+#include "quorum/recovery_epoch.h"
 
 #include "quorum/register.h"
 
@@ -13,17 +13,17 @@ constexpr Duration kLatestWall = std::chrono::microseconds{int64_t{1} << 52};
 // More takeovers than a stray will count. Twice this, in microseconds, is less than a server
 // listens before it goes on by the disks, so later starts stay in order.
 constexpr uint64_t kGap = 100'000;
-// A failed attempt leaves a floor a little ahead of the clock.
+// A failed attempt leaves a above a little ahead of the clock.
 constexpr uint64_t kSlack = 10 * kGap;
 constexpr uint64_t kWideRange = uint64_t{1} << 36;
 
 }  // namespace
 
-Epoch leap(Epoch floor, Duration wall, Random& random) {
-  const Epoch least = advanced(floor, kGap);
+Epoch recovery_epoch(Epoch above, Duration wall, Random& random) {
+  const Epoch least = advanced(above, kGap);
   const bool plausible = wall >= kEarliestWall && wall <= kLatestWall;
   const Epoch date = plausible ? static_cast<Epoch>(wall / 1us) : 0;
-  if (plausible && floor < date + kSlack)
+  if (plausible && above < date + kSlack)
     return advanced(std::max(least, date), random.below(kGap));
   return advanced(least, random.below(kWideRange));
 }

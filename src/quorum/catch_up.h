@@ -8,9 +8,9 @@
 
 namespace sc::quorum {
 
-class Learner {
+class CatchUp {
  public:
-  explicit Learner(Context& context) : context_(&context) {}
+  explicit CatchUp(Context& context) : context_(&context) {}
 
   // It is safe to learn from anyone: only an acknowledgement makes a copy count.
   void offer(const Head& head, const Origin& origin);

@@ -1,4 +1,4 @@
-#include "quorum/link.h"
+#include "quorum/transport.h"
 
 #include <iterator>
 
@@ -14,8 +14,8 @@ constexpr size_t kMessageRoom = kLargestDatagram - kHeaderSize - sizeof(Envelope
 Bytes* bulk_of(Message& message) {
   if (auto* heartbeat = std::get_if<Heartbeat>(&message)) return &heartbeat->head.payload;
   if (auto* carried = std::get_if<Carried>(&message)) return &carried->body;
-  auto* ballot = std::get_if<Ballot>(&message);
-  return ballot != nullptr && ballot->newer ? &ballot->newer->payload : nullptr;
+  auto* reply = std::get_if<VoteReply>(&message);
+  return reply != nullptr && reply->newer ? &reply->newer->payload : nullptr;
 }
 
 }  // namespace
@@ -34,10 +34,10 @@ Packed::Packed(Message message) {
   }
 }
 
-Link::Link(const ServerSetup& setup, const Store& store)
+Transport::Transport(const ServerSetup& setup, const Store& store)
     : store_(&store), self_(setup.self.id()), site_(setup.self.site_id()), keys_(setup.keys) {}
 
-std::optional<Received> Link::open(const Incoming& packet) {
+std::optional<Received> Transport::open(const Incoming& packet) {
   const auto opened = open_sealed(packet.bytes, Channel::server, keys_.cluster, keys_.server);
   Decoder decoder(opened ? opened->body : ByteView{});
   Envelope envelope;
@@ -63,7 +63,7 @@ std::optional<Received> Link::open(const Incoming& packet) {
 
 // A heartbeat shows that the steerer lives even without its payload. Its last datagram always
 // counts, so that a large payload makes a takeover no likelier than a small one.
-bool Link::make_whole(ServerId sender, Message& message, const Fragment& fragment) {
+bool Transport::make_whole(ServerId sender, Message& message, const Fragment& fragment) {
   if (const Bytes* whole = reassembly_.add(sender, fragment)) {
     *bulk_of(message) = *whole;
     return whole->size() <= kLargestPayload;
@@ -74,7 +74,7 @@ bool Link::make_whole(ServerId sender, Message& message, const Fragment& fragmen
   return fragment.is_last();
 }
 
-std::optional<ForwardedRequest> Link::open_admin(const Incoming& packet) {
+std::optional<ForwardedRequest> Transport::open_admin(const Incoming& packet) {
   const auto opened = open_sealed(packet.bytes, Channel::admin_request, keys_.cluster, keys_.admin);
   auto request = opened ? decode<AdminRequest>(opened->body) : std::nullopt;
   if (!request) {
@@ -84,27 +84,27 @@ std::optional<ForwardedRequest> Link::open_admin(const Incoming& packet) {
   return ForwardedRequest{{packet.from, opened->key->generation}, std::move(*request)};
 }
 
-void Link::send(ServerId to, const Packed& message, ServerId via, uint64_t tag) {
+void Transport::send(ServerId to, const Packed& message, ServerId via, uint64_t tag) {
   if (const auto port = port_of(via != 0 ? via : to)) {
     post(*port, {self_, to, via}, message, tag);
   }
 }
 
-void Link::send_any(ServerId to, const Packed& message, LocalTime now) {
+void Transport::send_any(ServerId to, const Packed& message, LocalTime now) {
   send(to, message);
   if (const ServerId via = relay(to, now); via != 0) send(to, message, via);
 }
 
-void Link::send_at(const Address& port, ServerId to, const Packed& message) {
+void Transport::send_at(const Address& port, ServerId to, const Packed& message) {
   post(port, {self_, to, 0}, message);
 }
 
-void Link::reply(const Origin& origin, const Packed& message) {
+void Transport::reply(const Origin& origin, const Packed& message) {
   const auto port = port_of(origin.via != 0 ? origin.via : origin.server);
   post(port.value_or(origin.source), {self_, origin.server, origin.via}, message);
 }
 
-void Link::reply_admin(const Client& client, const AdminReply& reply) {
+void Transport::reply_admin(const Client& client, const AdminReply& reply) {
   const auto key = std::ranges::find(keys_.admin, client.generation, &Key::generation);
   if (key == keys_.admin.end()) return;
   for (Bytes& datagram : seal_admin_reply(reply, keys_.cluster, *key)) {
@@ -112,51 +112,52 @@ void Link::reply_admin(const Client& client, const AdminReply& reply) {
   }
 }
 
-ServerId Link::relay(ServerId to, LocalTime now) const {
+ServerId Transport::relay(ServerId to, LocalTime now) const {
   const auto found = relays_.find(to);
   return found != relays_.end() && now < found->second.until ? found->second.via : 0;
 }
 
-void Link::flush(Actions& out) {
+void Transport::flush(Actions& out) {
   std::ranges::move(outbox_, std::back_inserter(out.sends));
   outbox_.clear();
 }
 
-void Link::redirect(const Member& moved) {
+void Transport::redirect(const Member& moved) {
   if (const Member* member = listed(moved.id())) redirects_[moved.id()] = {*member, moved};
   drop_outdated_redirects();
 }
 
-void Link::drop_outdated_redirects() {
+void Transport::drop_outdated_redirects() {
   std::erase_if(redirects_, [this](const auto& entry) {
     const Member* member = listed(entry.first);
     return member == nullptr || *member != entry.second.listed || *member == entry.second.moved;
   });
 }
 
-const Member* Link::listed(ServerId server) const {
+const Member* Transport::listed(ServerId server) const {
   const Seat* seat = store_->membership() ? store_->membership()->find(server) : nullptr;
   return seat != nullptr ? &seat->member : nullptr;
 }
 
-const Member* Link::find(ServerId server) const {
+const Member* Transport::find(ServerId server) const {
   const auto redirected = redirects_.find(server);
   return redirected != redirects_.end() ? &redirected->second.moved : listed(server);
 }
 
-std::optional<Address> Link::port_of(ServerId server) const {
+std::optional<Address> Transport::port_of(ServerId server) const {
   const Member* member = find(server);
   return member != nullptr ? std::optional{port_of(*member)} : std::nullopt;
 }
 
-void Link::post(const Address& port, const Envelope& envelope, const Packed& message,
-                uint64_t tag) {
+void Transport::post(const Address& port, const Envelope& envelope, const Packed& message,
+                     uint64_t tag) {
   for (const Bytes& datagram : message.datagrams) {
     post(port, envelope, datagram, std::exchange(tag, 0));
   }
 }
 
-void Link::post(const Address& port, const Envelope& envelope, ByteView datagram, uint64_t tag) {
+void Transport::post(const Address& port, const Envelope& envelope, ByteView datagram,
+                     uint64_t tag) {
   if (keys_.server.empty()) return;
   Bytes body = encode(envelope);
   append(body, datagram);

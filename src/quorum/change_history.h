@@ -28,24 +28,24 @@ struct Branch {
 // As many as fit a ballot with the largest payload.
 inline constexpr size_t kMostBranches = 3;
 
-struct Lineage {
+struct ChangeHistory {
   uint64_t changes = 0;  // adding or removing a member takes two; an order leaps
   uint64_t saved = 0;    // those of them that are known to be on a majority of disks
   Epoch resumed_in = 0;
-  Epoch ordered_in = 0;          // the last resumption that was on an order
+  Epoch forced_in = 0;           // the last resumption that was on an order
   std::vector<Branch> branches;  // the last few that have a change, oldest first
 
   void count_changes_up_to(uint64_t count);
   // Whether `other` has a change that it knows to be saved, and that isn't here.
-  bool lacks(const Lineage& other) const;
+  bool lacks(const ChangeHistory& other) const;
   // Whether taking this in place of `other` undoes a saved change or an order.
-  bool undoes(const Lineage& other) const;
+  bool undoes(const ChangeHistory& other) const;
   // Whether this goes before `other`, whatever their epochs.
-  bool prevails(const Lineage& other) const;
+  bool prevails(const ChangeHistory& other) const;
   // With the last branch alone, which is enough to expose a stray that is in office.
-  Lineage brief() const;
+  ChangeHistory brief() const;
 
-  void fields(auto& visit) { visit(changes, saved, resumed_in, ordered_in, branches); }
+  void fields(auto& visit) { visit(changes, saved, resumed_in, forced_in, branches); }
   bool valid() const {
     return changes <= kLargestCounter && saved <= changes && branches.size() <= kMostBranches;
   }

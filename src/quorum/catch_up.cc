@@ -1,17 +1,17 @@
-#include "quorum/learner.h"
+#include "quorum/catch_up.h"
 
 #include "wire/codec.h"
 
 namespace sc::quorum {
 
-bool Learner::is_news(const Head& head) const {
+bool CatchUp::is_news(const Head& head) const {
   const Head& held = context_->store.head();
   // The same position has another membership on a server that lost its seats with its disk.
   return head.supersedes(held) ||
          (head.position == held.position && head.membership != held.membership);
 }
 
-void Learner::offer(const Head& head, const Origin& origin) {
+void CatchUp::offer(const Head& head, const Origin& origin) {
   if (head.payload_missing || !is_news(head)) return;
   Store& store = context_->store;
   if (store.membership() && head.membership == store.head().membership) {
@@ -22,42 +22,42 @@ void Learner::offer(const Head& head, const Origin& origin) {
     wanted_->holder = origin;
   } else if (!wanted_ || head.supersedes(wanted_->head)) {
     wanted_ = {head, origin};
-    wanted_->give_up_at = context_->now + context_->timing().patience();
-    context_->link.reply(origin, next_request());
+    wanted_->give_up_at = context_->now + context_->timing().longest_round_trip();
+    context_->transport.reply(origin, next_request());
   }
 }
 
-bool Learner::on_fetched(const Fetched& fetched) {
+bool CatchUp::on_fetched(const Fetched& fetched) {
   if (!wanted_ || fetched.membership != wanted_->head.membership) return false;
   wanted_->assembly.add(fetched.piece);
-  wanted_->give_up_at = context_->now + context_->timing().patience();
+  wanted_->give_up_at = context_->now + context_->timing().longest_round_trip();
   if (const auto missing = wanted_->assembly.missing(); !missing.empty()) {
     if (missing.front() >= wanted_->asked_below) {
-      context_->link.reply(wanted_->holder, next_request());
+      context_->transport.reply(wanted_->holder, next_request());
     }
     return false;
   }
   const Bytes whole = wanted_->assembly.whole();
   Head head = std::move(wanted_->head);
   wanted_.reset();
-  auto charter = decode<Charter>(whole);
-  if (!charter || digest_of(whole) != head.membership || !is_news(head)) return false;
-  if (!context_->store.admit_level(*charter) || encode(*charter) != whole) return false;
-  context_->store.learn(std::move(head), share(std::move(*charter)));
+  auto configuration = decode<Configuration>(whole);
+  if (!configuration || digest_of(whole) != head.membership || !is_news(head)) return false;
+  if (!context_->store.admit_level(*configuration) || encode(*configuration) != whole) return false;
+  context_->store.learn(std::move(head), share(std::move(*configuration)));
   return true;
 }
 
-void Learner::on_fetch(const Fetch& fetch, const Origin& origin) {
+void CatchUp::on_fetch(const Fetch& fetch, const Origin& origin) {
   const Membership* held = context_->store.membership();
   if (!held || held->digest() != fetch.membership) return;
   for (const Piece& piece : held->pieces()) {
     if (piece.index >= fetch.first && piece.index - fetch.first < kPiecesPerFetch) {
-      context_->link.reply(origin, Packed(Fetched{fetch.membership, piece}));
+      context_->transport.reply(origin, Packed(Fetched{fetch.membership, piece}));
     }
   }
 }
 
-void Learner::on_timer() {
+void CatchUp::on_timer() {
   if (context_->now < next_timer()) return;
   if (context_->now >= wanted_->give_up_at) {
     wanted_.reset();
@@ -66,16 +66,16 @@ void Learner::on_timer() {
   // The holder may have moved since the roster at hand was made, so try its source address too.
   const Origin& holder = wanted_->holder;
   if (holder.via == 0 && context_->random.below(2) == 0) {
-    context_->link.send_at(holder.source, holder.server, next_request());
+    context_->transport.send_at(holder.source, holder.server, next_request());
   } else {
-    context_->link.reply(holder, next_request());
+    context_->transport.reply(holder, next_request());
   }
 }
 
-Packed Learner::next_request() {
+Packed CatchUp::next_request() {
   const uint32_t first = wanted_->assembly.missing().front();
   wanted_->asked_below = first + kPiecesPerFetch;
-  wanted_->ask_at = context_->now + context_->timing().beat();
+  wanted_->ask_at = context_->now + context_->timing().heartbeat();
   return Packed(Fetch{wanted_->head.membership, first});
 }
 

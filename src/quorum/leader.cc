@@ -1,84 +1,83 @@
-#include "quorum/office.h"
+#include "quorum/leader.h"
 
 namespace sc::quorum {
 namespace {
 
 // A recovery seats its voters at once. An ordered one also drops the absent, if it must.
-Charter recovered_charter(const Membership& membership, const Victory& victory) {
-  Charter charter = membership.charter();
-  const bool outnumbered = !membership.enough([&](size_t n) { return victory.voters[n] != 0; });
-  for (size_t n = 0; n < charter.seats.size(); ++n) {
-    Seat& seat = charter.seats[n];
-    if (victory.voters[n] != 0) {
-      seat.holder = victory.voters[n];
+Configuration recovered_configuration(const Membership& membership, const ElectionResult& won) {
+  Configuration configuration = membership.configuration();
+  const bool outnumbered = !membership.enough([&](size_t n) { return won.voters[n] != 0; });
+  for (size_t n = 0; n < configuration.seats.size(); ++n) {
+    Seat& seat = configuration.seats[n];
+    if (won.voters[n] != 0) {
+      seat.holder = won.voters[n];
     } else if (outnumbered) {
-      seat.tenure = Tenure::leaving;
+      seat.transition = Transition::leaving;
     }
   }
   if (outnumbered) {
-    charter.conclude_change();
-    charter.forget_empty_anchor_sites();
+    configuration.leave_joint();
+    configuration.forget_empty_anchor_sites();
   }
   // An order may give up later rosters, whose versions hosts and witnesses still remember.
-  if (outnumbered || victory.mandate == Mandate::order) charter.raise_version(victory.epoch);
-  return charter;
+  if (outnumbered || won.kind == ElectionKind::forced) configuration.raise_version(won.epoch);
+  return configuration;
 }
 
 // Hosts go by the count alone, so an order's must be above any that the absent servers have
 // reached, by earlier orders too. Its epoch is, since epochs leap much further than counts rise.
-Lineage resumed(Lineage lineage, const Victory& victory, const Hearsay& heard) {
-  lineage.resumed_in = victory.epoch;
-  if (victory.mandate == Mandate::order) {
-    lineage.ordered_in = victory.epoch;
-    lineage.count_changes_up_to(
-        advanced(std::max({lineage.changes, heard.changes, victory.epoch})));
+ChangeHistory resumed(ChangeHistory history, const ElectionResult& won, const Hearsay& heard) {
+  history.resumed_in = won.epoch;
+  if (won.kind == ElectionKind::forced) {
+    history.forced_in = won.epoch;
+    history.count_changes_up_to(advanced(std::max({history.changes, heard.changes, won.epoch})));
   }
-  return lineage;
+  return history;
 }
 
 }  // namespace
 
-Office::Office(Context& context, const Victory& victory)
+Leader::Leader(Context& context, const ElectionResult& won)
     : context_(&context),
-      epoch_(victory.epoch),
-      followers_(context, victory.epoch),
+      epoch_(won.epoch),
+      followers_(context, won.epoch),
       saving_since_(context.now),
-      doubt_at_(context.now + context.timing().patience()) {
+      majority_due_(context.now + context.timing().longest_round_trip()) {
   context.store.promise(epoch_, 0);
-  Head head = successor();
-  std::optional<Charter> charter;
-  if (victory.mandate != Mandate::majority) {
-    charter = recovered_charter(context.membership(), victory);
-    head.loss = std::max(head.loss, victory.loss);
+  Head head = next_head();
+  std::optional<Configuration> configuration;
+  if (won.kind != ElectionKind::majority) {
+    configuration = recovered_configuration(context.membership(), won);
+    head.loss = std::max(head.loss, won.loss);
     head.word = Word::none;  // hosts may have come since it was given
   }
-  if (victory.mandate >= Mandate::disks)
-    head.lineage = resumed(head.lineage, victory, context.store.memory().heard);
+  if (won.kind >= ElectionKind::disks)
+    head.history = resumed(head.history, won, context.store.state().heard);
   // An unfinished save starts again under this epoch. Copies under the old one could lose, after a
   // power cut, to a rival value on a single disk.
-  const bool durable = head.saving || charter;
+  const bool durable = head.saving || configuration;
   payload_entry_ = membership_entry_ = head.position.sequence;
   if (durable) saving_entry_ = roster_entry_ = head.position.sequence;
-  append(std::move(head), durable, std::move(charter));
+  append(std::move(head), durable, std::move(configuration));
   lasting_roster_ = context.store.roster();
 }
 
-Head Office::successor() const {
+Head Leader::next_head() const {
   Head head = context_->store.head();
   head.position = {epoch_, advanced(head.position.sequence)};
-  if (roster_entry_ != 0 && saved_ >= roster_entry_) head.lineage.saved = head.lineage.changes;
+  if (roster_entry_ != 0 && saved_ >= roster_entry_) head.history.saved = head.history.changes;
   return head;
 }
 
-void Office::append(Head head, bool durable, std::optional<Charter> charter) {
+void Leader::append(Head head, bool durable, std::optional<Configuration> configuration) {
   if (durable) {
     if (!head.saving) saving_since_ = context_->now;
     head.durable = head.position;
     head.saving = true;
   }
   SharedMembership membership;
-  if (charter) {
-    membership = share(std::move(*charter));
+  if (configuration) {
+    membership = share(std::move(*configuration));
     head.membership = membership->digest();
     membership_entry_ = head.position.sequence;
   }
@@ -86,23 +85,23 @@ void Office::append(Head head, bool durable, std::optional<Charter> charter) {
   beat_at_ = context_->now;
 }
 
-void Office::on_ack(const Ack& ack, const Origin& origin) {
-  const bool is_guest = guest_ && guest_->member.id() == origin.server;
+void Leader::on_ack(const Ack& ack, const Origin& origin) {
+  const bool is_learner = learner_ && learner_->member.id() == origin.server;
   const Seat* seat = context_->membership().find(origin.server);
-  if (ack.beat > beat_ || (!seat && !is_guest)) return;
+  if (ack.beat > beat_ || (!seat && !is_learner)) return;
   followers_.on_ack(ack, origin);
   if (context_->store.head().untried()) context_->store.hear(ack.heard);
   reseat_due_ = reseat_due_ || (seat != nullptr && seat->holder != ack.incarnation);
 }
 
-void Office::advance() {
+void Leader::advance() {
   do {
     count();
   } while (take_step());
   if (context_->now >= beat_at_) broadcast(false, 0);
 }
 
-void Office::count() {
+void Leader::count() {
   const Head& head = context_->store.head();
   // What was held under an earlier membership was counted then, or doesn't count.
   if (committed_ < head.position.sequence) {
@@ -114,7 +113,7 @@ void Office::count() {
   }
   if (roster_saved()) lasting_roster_ = context_->store.roster();
   const bool was_saved =
-      context_->store.memory().testimony.roster_version == lasting_roster_->version;
+      context_->store.state().known_saved.roster_version == lasting_roster_->version;
   established_ = established_ || roster_saved() || (committed_ != 0 && was_saved);
   if (frame_pending_ && settled()) {
     frame_pending_ = false;
@@ -122,10 +121,10 @@ void Office::count() {
   }
 }
 
-bool Office::take_step() {
+bool Leader::take_step() {
   const Head& head = context_->store.head();
   if (head.saving && saved_ >= head.durable.sequence) {
-    Head next = successor();
+    Head next = next_head();
     next.saving = next.payload_waits = false;
     append(std::move(next), false);
     return true;
@@ -138,10 +137,10 @@ bool Office::take_step() {
     }
   }
   if (committed_ < membership_entry_) return false;
-  if (context_->membership().changing() && saved_ >= roster_entry_) {
-    Charter charter = context_->membership().charter();
-    charter.conclude_change();
-    change(std::move(charter));
+  if (context_->membership().joint() && saved_ >= roster_entry_) {
+    Configuration configuration = context_->membership().configuration();
+    configuration.leave_joint();
+    change(std::move(configuration));
     return true;
   }
   return std::exchange(reseat_due_, false) && reseat();
@@ -149,35 +148,36 @@ bool Office::take_step() {
 
 // A seat passes to a new incarnation in two commits: it is vacated, then filled. Every majority
 // before either step meets every majority after it, however many seats move at once.
-bool Office::reseat() {
+bool Leader::reseat() {
   const Membership& membership = context_->membership();
-  std::optional<Charter> charter;
+  std::optional<Configuration> configuration;
   for (size_t seat = 0; seat < membership.seats().size(); ++seat) {
     const Follower follower = followers_.find(membership.id(seat));
     const Incarnation holder = membership.seats()[seat].holder;
     if (follower.incarnation == 0 || follower.incarnation == holder) continue;
     if (holder == 0 && follower.held == 0) continue;  // it hasn't caught up
-    if (!charter) charter = membership.charter();
+    if (!configuration) configuration = membership.configuration();
     const bool fill = holder == 0;
-    charter->seats[seat].holder = fill ? follower.incarnation : 0;
-    if (fill) context_->notice(fmt::format("admitting {}", charter->seats[seat].member.name));
+    configuration->seats[seat].holder = fill ? follower.incarnation : 0;
+    if (fill) context_->notice(fmt::format("admitting {}", configuration->seats[seat].member.name));
   }
-  if (!charter) return false;
-  append(successor(), false, std::move(charter));
+  if (!configuration) return false;
+  append(next_head(), false, std::move(configuration));
   reseat_due_ = true;
   return true;
 }
 
-Heartbeat Office::broadcast(bool resigning, ServerId chosen) {
+Heartbeat Leader::broadcast(bool resigning, ServerId transferee) {
   const Timing timing = context_->timing();
   const uint64_t confirmed = std::min(beat_, followers_.reached(&Follower::beat));
   if (confirmed > confirmed_) {
     confirmed_ = confirmed;
-    doubt_at_ = context_->now + timing.doubt();
+    majority_due_ = context_->now + timing.quorum_check();
   }
-  if (auto heirs = followers_.heirs(); !resigning && !heirs.empty()) heirs_ = std::move(heirs);
+  if (auto successors = followers_.successors(); !resigning && !successors.empty())
+    successors_ = std::move(successors);
   beat_ = advanced(beat_);
-  beat_at_ = context_->now + timing.beat();
+  beat_at_ = context_->now + timing.heartbeat();
 
   const auto watch = followers_.watch();
   const auto hosts_time = watch ? watch->agreed_time(timing.takeover) : std::nullopt;
@@ -185,51 +185,52 @@ Heartbeat Office::broadcast(bool resigning, ServerId chosen) {
   Heartbeat heartbeat{beat_,
                       confirmed_,
                       resigning,
-                      chosen,
-                      heirs_,
+                      transferee,
+                      successors_,
                       context_->store.head(),
                       followers_.frameless(),
                       hosts_time};
   const Packed message(heartbeat);
   followers_.broadcast(message);
-  if (guest_ && context_->now >= guest_->until) guest_.reset();
-  if (guest_ && !context_->membership().find(guest_->member.id())) {
-    context_->link.send_at(context_->link.port_of(guest_->member), guest_->member.id(), message);
+  if (learner_ && context_->now >= learner_->until) learner_.reset();
+  if (learner_ && !context_->membership().find(learner_->member.id())) {
+    context_->transport.send_at(context_->transport.port_of(learner_->member),
+                                learner_->member.id(), message);
   }
   return heartbeat;
 }
 
-bool Office::deserted() const {
+bool Leader::must_resign() const {
   const Timing timing = context_->timing();
-  return context_->now >= doubt_at_ + timing.abdication() - timing.doubt();
+  return context_->now >= majority_due_ + timing.resign_after() - timing.quorum_check();
 }
 
-Heartbeat Office::resign(ServerId chosen) {
-  broadcast(true, chosen);  // twice, since nothing will repeat it
-  return broadcast(true, chosen);
+Heartbeat Leader::resign(ServerId transferee) {
+  broadcast(true, transferee);  // twice, since nothing will repeat it
+  return broadcast(true, transferee);
 }
 
-bool Office::settled() const {
+bool Leader::settled() const {
   return committed_ >= payload_entry_ &&
          (!context_->store.head().payload_waits || saved_ >= payload_entry_);
 }
 
-bool Office::responsive(ServerId server, Duration within) const {
+bool Leader::responsive(ServerId server, Duration within) const {
   const Follower follower = followers_.find(server);
   const Membership& membership = context_->membership();
   return membership.on_roster(server) && membership.seated(server, follower.incarnation) &&
          follower.held != 0 && followers_.heard_within(server, within);
 }
 
-std::optional<LocalTime> Office::waiting_for_disks() const {
+std::optional<LocalTime> Leader::waiting_for_disks() const {
   const bool held_up = context_->store.head().saving && committed_ >= payload_entry_;
   return held_up ? std::optional{saving_since_} : std::nullopt;
 }
 
-void Office::propose(Bytes payload, Durability durability) {
+void Leader::propose(Bytes payload, Durability durability) {
   check(settled(), "a proposal builds on a committed payload");
   check(payload.size() <= kLargestPayload, "a payload is within its limit");
-  Head head = successor();
+  Head head = next_head();
   head.payload_waits = durability == Durability::before_commit || head.payload.empty();
   head.payload = std::move(payload);
   head.loss = Loss::none;
@@ -243,38 +244,38 @@ void Office::propose(Bytes payload, Durability durability) {
   append(std::move(head), durable);
 }
 
-void Office::declare(Word word) {
-  Head head = successor();
+void Leader::declare(Word word) {
+  Head head = next_head();
   head.word = word;
   declaration_entry_ = head.position.sequence;
   append(std::move(head), false);
 }
 
-bool Office::roster_saved() const {
-  return committed_ >= membership_entry_ && !context_->membership().changing() &&
+bool Leader::roster_saved() const {
+  return committed_ >= membership_entry_ && !context_->membership().joint() &&
          saved_ >= roster_entry_;
 }
 
-void Office::change_roster(Charter charter) {
-  charter.raise_version(epoch_);
-  change(std::move(charter));
+void Leader::change_roster(Configuration configuration) {
+  configuration.raise_version(epoch_);
+  change(std::move(configuration));
 }
 
-void Office::change_addresses(Charter charter) {
-  charter.raise_version(epoch_);
-  append(successor(), true, std::move(charter));
+void Leader::change_addresses(Configuration configuration) {
+  configuration.raise_version(epoch_);
+  append(next_head(), true, std::move(configuration));
   roster_entry_ = membership_entry_;
 }
 
-void Office::change(Charter charter) {
-  Head head = successor();
-  head.lineage.count_changes_up_to(advanced(head.lineage.changes));
-  append(std::move(head), true, std::move(charter));
+void Leader::change(Configuration configuration) {
+  Head head = next_head();
+  head.history.count_changes_up_to(advanced(head.history.changes));
+  append(std::move(head), true, std::move(configuration));
   roster_entry_ = membership_entry_;
 }
 
-void Office::court(const Member& member) {
-  guest_ = {member, context_->now + context_->timing().patience()};
+void Leader::add_learner(const Member& member) {
+  learner_ = {member, context_->now + context_->timing().longest_round_trip()};
 }
 
 }  // namespace sc::quorum
