@@ -48,3 +48,11 @@ that and the steerer's census now rest in proportion to their cost.
 
 `doubtful` doesn't fail `status --check`. Like a server's alarm it is in the past, and a rolling restart shouldn't stand still
 for 15 minutes because of it.
+
+## A dead host that vanished
+
+A census tells the servers that a host has left to forget it. The first version told every server, and relied on each
+to forget only a host that is silent there. But a dead host turns silent on its servers a few milliseconds apart. A census
+in that gap took it for a host that had moved, and by the time its request arrived, the last server forgot the host too.
+It was then on no list, and `status --check` passed. A test that polls through that moment failed once in nine runs. Now
+the server with the freshest card is never told.

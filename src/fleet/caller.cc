@@ -33,10 +33,6 @@ void FleetCaller::ask(size_t server, Ask what, Then then) {
   unsent_.push_back({server, std::move(what), std::move(then)});
 }
 
-void FleetCaller::ask_all(const Ask& what, const Then& then) {
-  for (size_t server = 0; server < servers_.size(); ++server) ask(server, what, then);
-}
-
 void FleetCaller::send(uint64_t nonce, Call& call, Time now) {
   call.sent = now;
   const Server& server = servers_[call.server];

@@ -29,7 +29,6 @@ class FleetCaller {
 
   // `server` is an index into those of the constructor.
   void ask(size_t server, Ask what, Then then);
-  void ask_all(const Ask& what, const Then& then);
   // Until each request is answered, or its server is given up.
   void run();
 

@@ -1,6 +1,7 @@
 #include "fleet/census.h"
 
 #include <algorithm>
+#include <bitset>
 #include <map>
 #include <unordered_map>
 
@@ -37,25 +38,24 @@ std::vector<std::string> unanswered(const FleetCaller& caller, const CensusTarge
 
 using TakeVerdict = std::function<void(uint64_t host, const HostVerdict&, Time received)>;
 
-// Asks every server about each of `hosts`.
-void ask_verdicts(FleetCaller& caller, std::span<const uint64_t> hosts, bool forget,
+// Asks one server about each of `hosts`, which must outlive the caller's run.
+void ask_verdicts(FleetCaller& caller, size_t server, std::span<const uint64_t> hosts, bool forget,
                   const TakeVerdict& take) {
   while (!hosts.empty()) {
     const auto some = hosts.first(std::min(hosts.size(), kMostAskedHosts));
     hosts = hosts.subspan(some.size());
-    caller.ask_all(AskVerdicts{{some.begin(), some.end()}, forget},
-                   [some, &take](Answer& answer, Time received) {
-                     const auto& verdicts = std::get<Verdicts>(answer).hosts;
-                     for (size_t n = 0; n < std::min(some.size(), verdicts.size()); ++n) {
-                       if (const auto& verdict = verdicts[n]) take(some[n], *verdict, received);
-                     }
-                   });
+    caller.ask(server, AskVerdicts{{some.begin(), some.end()}, forget},
+               [some, take](Answer& answer, Time received) {
+                 const auto& verdicts = std::get<Verdicts>(answer).hosts;
+                 for (size_t n = 0; n < std::min(some.size(), verdicts.size()); ++n) {
+                   if (const auto& verdict = verdicts[n]) take(some[n], *verdict, received);
+                 }
+               });
   }
-  caller.run();
 }
 
-void ask_to_forget(FleetCaller& caller, std::span<const uint64_t> hosts) {
-  ask_verdicts(caller, hosts, /*forget=*/true, [](const auto&... /*verdict*/) {});
+void ask_to_forget(FleetCaller& caller, size_t server, std::span<const uint64_t> hosts) {
+  ask_verdicts(caller, server, hosts, /*forget=*/true, [](const auto&... /*verdict*/) {});
 }
 
 class CensusTaker {
@@ -69,14 +69,8 @@ class CensusTaker {
       list(server, {.all = all_}, /*split=*/true);
     }
     caller_.run();
-    // A server at which a host is well has not listed it.
-    ask_verdicts(caller_, ids([](const Host& host) { return host.record.verdict.troubles.any(); }),
-                 /*forget=*/false, [this](uint64_t id, const HostVerdict& verdict, Time received) {
-                   hosts_.at(id).hear(verdict, received);
-                 });
-    ask_to_forget(caller_, ids([](const Host& host) {
-                    return host.left_a_server && !host.record.verdict.troubles.has(Trouble::silent);
-                  }));
+    ask_about_the_troubled();
+    forget_where_hosts_have_left();
     return finish();
   }
 
@@ -84,18 +78,20 @@ class CensusTaker {
   struct Host {
     HostRecord record;
     Time heard = Time::min();
-    bool left_a_server = false;
+    size_t freshest = 0;  // the server that heard it then
+    std::bitset<kMostServers> silent_at;
     // Servers differ on these during a rotation or an upgrade. The most advanced one counts.
     bool old_key = false;
     bool old_version = false;
 
     // Returns whether this is the freshest word.
-    bool hear(const HostVerdict& verdict, Time received) {
-      left_a_server = left_a_server || verdict.troubles.has(Trouble::silent);
+    bool hear(size_t server, const HostVerdict& verdict, Time received) {
+      if (verdict.troubles.has(Trouble::silent)) silent_at.set(server);
       old_key = old_key || verdict.troubles.has(Trouble::old_key);
       old_version = old_version || verdict.troubles.has(Trouble::old_version);
       if (received - verdict.age <= heard) return false;
       heard = received - verdict.age;
+      freshest = server;
       record.verdict = verdict;
       return true;
     }
@@ -116,7 +112,7 @@ class CensusTaker {
       auto& [records, next] = std::get<HostPage>(answer);
       for (HostRecord& record : records) {
         Host& host = hosts_[record.last.card.id];
-        if (host.hear(record.verdict, received)) host.record.last = std::move(record.last);
+        if (host.hear(server, record.verdict, received)) host.record.last = std::move(record.last);
       }
       if (!next || *next <= range.first || *next > range.last) return;
       uint64_t first = *next;
@@ -128,12 +124,35 @@ class CensusTaker {
     });
   }
 
-  std::vector<uint64_t> ids(bool (*wanted)(const Host&)) const {
-    std::vector<uint64_t> ids;
+  // A server at which a host is well has not listed it.
+  void ask_about_the_troubled() {
+    std::vector<uint64_t> troubled;
     for (const auto& [id, host] : hosts_) {
-      if (wanted(host)) ids.push_back(id);
+      if (host.record.verdict.troubles.any()) troubled.push_back(id);
     }
-    return ids;
+    for (size_t server = 0; server < target_->servers.size(); ++server) {
+      ask_verdicts(caller_, server, troubled, /*forget=*/false,
+                   [this, server](uint64_t id, const HostVerdict& verdict, Time received) {
+                     hosts_.at(id).hear(server, verdict, received);
+                   });
+    }
+    caller_.run();
+  }
+
+  // The server with the freshest card always keeps it. A dead host may fall silent there too
+  // before the request arrives, and would then be on no list at all.
+  void forget_where_hosts_have_left() {
+    std::vector<std::vector<uint64_t>> left(target_->servers.size());
+    for (const auto& [id, host] : hosts_) {
+      if (host.record.verdict.troubles.has(Trouble::silent)) continue;
+      for (size_t server = 0; server < left.size(); ++server) {
+        if (host.silent_at[server] && server != host.freshest) left[server].push_back(id);
+      }
+    }
+    for (size_t server = 0; server < left.size(); ++server) {
+      ask_to_forget(caller_, server, left[server]);
+    }
+    caller_.run();
   }
 
   Census finish() {
@@ -169,7 +188,10 @@ Result<Census> take_census(const CensusTarget& target, bool all) {
 Result<std::vector<std::string>> forget_hosts(const CensusTarget& target,
                                               const std::vector<uint64_t>& hosts) {
   return open_caller(target).map([&](FleetCaller caller) {
-    ask_to_forget(caller, hosts);
+    for (size_t server = 0; server < target.servers.size(); ++server) {
+      ask_to_forget(caller, server, hosts);
+    }
+    caller.run();
     return unanswered(caller, target);
   });
 }

@@ -16,7 +16,7 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-// Three tables behind real sockets. Their time stands still at kNow.
+// Three tables behind real sockets. Their time starts at kNow, and moves by `step` a request.
 class Servers : public testing::Test {
  public:
   static constexpr Duration kNow = 1h;
@@ -55,6 +55,7 @@ class Servers : public testing::Test {
   CensusTarget target{admin_keys_of(keys), {}, kPatience};
   std::atomic<size_t> dead = 0;  // the first so many
   std::atomic<uint64_t> loss_percent = 0;
+  std::atomic<Duration> step = 0ns;
 
  private:
   void serve() {
@@ -64,7 +65,7 @@ class Servers : public testing::Test {
     const std::scoped_lock lock(mutex_);
     for (size_t n = 0; n < sockets_.size(); ++n) {
       for (const Received& request : sockets_[n].receive(buffer_)) {
-        const auto reply = tables_[n].respond(request.bytes, kNow);
+        const auto reply = tables_[n].respond(request.bytes, now_ += step);
         if (reply && n >= dead && random_() % 100 >= loss_percent)
           sockets_[n].send(request.from, *reply);
       }
@@ -75,6 +76,7 @@ class Servers : public testing::Test {
   std::vector<HostTable> tables_;
   ReceiveBuffer buffer_{64};
   Random random_{1};
+  Duration now_ = kNow;
   std::mutex mutex_;
   std::jthread thread_;
 };
@@ -92,6 +94,20 @@ TEST_F(Servers, TheFreshestCardDecides) {
   EXPECT_EQ(size(0), 3) << "the server that a host has left forgets it";
   EXPECT_THAT(listed(true), ElementsAre("dead:silent", "healed:", "moved:", "sick:wide"));
   EXPECT_EQ(must(take_census(target)).hosts.at(0).last.half_width, 2ms);
+}
+
+TEST_F(Servers, AHostThatFallsSilentDuringACensusStaysListed) {
+  std::vector<std::string> expected;
+  for (int n = 0; n < 400; ++n) {
+    const Sighting host = sighting(fmt::format("host-{:03}", n), keys);
+    hear(0, host, 1min);
+    hear(1, host, kSilentAfter - n * 10ms);
+    expected.push_back(host.card.name + ":silent");
+  }
+  step = 10ms;  // so some fall silent between any two requests
+  ASSERT_TRUE(take_census(target));
+  step = 1min;
+  EXPECT_EQ(listed(), expected);
 }
 
 TEST_F(Servers, ARetiredHostIsForgottenEverywhere) {
