@@ -35,3 +35,31 @@ asks, and no reply wakes it. The lab's packs of 500 agents left that out, and wo
 So the fix was to the lab, and not to the server: a pack now naps as an agent does. A reply then cost 11 to
 12 µs, and six runs gave 245, 339, 445, 466, 480 and 511 µs. The file, its limit and the first three seeds
 were the same. One run still misses; in it the guest's CPUs also waited longest for their host.
+
+## Three anchors at full size, against the release
+
+The release (919d50c) and the design with three anchors to a site (4f71367) ran in turn at the same seeds, on a
+32-vCPU guest that ran nothing else. [The measured runs](../docs/performance/lab.md) have the method.
+
+| | 919d50c | 4f71367 |
+| --- | --- | --- |
+| one-site (three seeds): median, µs | 87 to 92 | 51 to 54 |
+| headline, µs | 163 to 187 | 89 to 101 |
+| commit wait p99, µs | 325 to 358 | 191 to 199 |
+| harrowgate (two seeds): the widest site's median, ms | 4.211 to 4.227 | 4.088 |
+| headline, ms | 4.309 to 4.334 | 4.260 to 4.309 |
+| max, ms | 4.346 to 4.347 | 4.400 to 4.434 |
+| a steerer's crash added, ms | 0.02 to 0.08 | 0.15 to 0.28 |
+| requests in the second after a takeover, against normal | 100 to 105% | 103 to 148% |
+| million stamps a second | 3.00 | 2.76 to 2.93 |
+| control packets a second between sites | 2,070 | 7,900 |
+| CPU seconds: agents; stampers | 647 to 654; 178 to 184 | 707 to 732; 235 to 238 |
+
+The steady width improved as planned: the server's hop and its poll age went to zero, and geography fell by about
+0.1 ms. The worst second kept little of that gain, and the widest read got worse. Step 1's property also weakened:
+hosts' traffic now rises after some takeovers. In the one run whose seconds were listed, the site scope's worst
+came at the steerer's faults, in several sites at once.
+
+That points at the machine that all 20,000 hosts share, since a site's scope doesn't depend on another site. It
+is a guess. No run has yet separated a burst of requests from a stall of the guest, and the runs in which the
+guest waited longest for its host had the worst tails with scopes.
