@@ -127,12 +127,12 @@ struct ChangeCount {
 };
 
 // The most that a node has heard of the cluster's past. It exposes disks that have gone back.
-struct Hearsay {
+struct HighWaterMark {
   uint64_t changes = 0;  // that were saved
   Epoch epoch = 0;       // in which a host was given the time
 
-  bool operator==(const Hearsay&) const = default;
-  void add(const Hearsay& more) {
+  bool operator==(const HighWaterMark&) const = default;
+  void add(const HighWaterMark& more) {
     changes = std::max(changes, more.changes);
     epoch = std::max(epoch, more.epoch);
   }

@@ -327,7 +327,7 @@ Outcome AdminHandler::recover(Word word) {
   const auto watch = leader->followers().watch();
   if (word != Word::none && watch && !ticket_->declared) {
     if (auto failed = test(word, *watch)) return *failed;
-    if (word == Word::hosts_gone_walls_right && founded() && !leader->followers().reckoned()) {
+    if (word == Word::hosts_gone_walls_right && founded() && !leader->followers().wall_bound()) {
       return outcome(Kind::refused,
                      "most servers can't measure the outage: their wall clocks have gone back, or "
                      "their disks hold no span; correct the clocks, or leave out "

@@ -21,17 +21,17 @@ std::optional<Stall> Context::stall() const {
   const auto own = watch();
   if (!own) return std::nullopt;
   Stall stall{*own, store.frameless()};
-  auto span = store.state().reckoning.at(own_time.era, wall);
+  auto span = store.state().wall_estimate.at(own_time.era, wall);
   if (store.head().payload.empty()) span = Span{ClusterTime{wall}, ClusterTime{wall}};
-  if (span && Reckoning::dated(span->latest.time_since_epoch())) stall.reckoned = span->latest;
+  if (span && WallEstimate::dated(span->latest.time_since_epoch())) stall.wall_bound = span->latest;
   return stall;
 }
 
 // It has been to the steerer and back, so it may be behind by a round trip.
 void Context::note_hosts_time(const std::optional<HostTime>& agreed) {
-  hosts_reckoning.reset();
+  hosts_estimate.reset();
   if (agreed)
-    hosts_reckoning = {agreed->era, {agreed->time, agreed->time + timing().takeover}, wall};
+    hosts_estimate = {agreed->era, {agreed->time, agreed->time + timing().takeover}, wall};
 }
 
 }  // namespace sc::quorum

@@ -79,7 +79,7 @@ struct Context {
   LocalTime listens_until = now + timing().unheard_listening();  // before it may go on by the disks
   bool had_steerer = false;                                      // since this process began
   std::optional<Watcher> watcher;
-  std::optional<Reckoning> hosts_reckoning;  // from the last heartbeat
+  std::optional<WallEstimate> hosts_estimate;  // from the last heartbeat
   OwnTimeNews own_time;
   Duration wall{};
 };

@@ -180,11 +180,11 @@ Duration Followers::frameless() const {
       [&](size_t seat) { return stall_at(seat).value_or(Stall{}).frameless.count(); }));
 }
 
-std::optional<ClusterTime> Followers::reckoned() const {
+std::optional<ClusterTime> Followers::wall_bound() const {
   const uint64_t reached = context_->membership().reached([&](size_t seat) {
     return stall_at(seat)
         .value_or(Stall{})
-        .reckoned.value_or(ClusterTime{})
+        .wall_bound.value_or(ClusterTime{})
         .time_since_epoch()
         .count();
   });

@@ -39,7 +39,7 @@ class Followers {
   std::optional<Watch> watch() const;
   // These two are the highest that a majority have reached.
   Duration frameless() const;
-  std::optional<ClusterTime> reckoned() const;
+  std::optional<ClusterTime> wall_bound() const;
   // Well-connected seated servers of different sites, the steerer's own site last.
   std::vector<ServerId> successors() const;
 

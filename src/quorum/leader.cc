@@ -26,7 +26,8 @@ Configuration recovered_configuration(const Membership& membership, const Electi
 
 // Hosts go by the count alone, so an order's must be above any that the absent servers have
 // reached, by earlier orders too. Its epoch is, since epochs leap much further than counts rise.
-ChangeHistory resumed(ChangeHistory history, const ElectionResult& won, const Hearsay& heard) {
+ChangeHistory resumed(ChangeHistory history, const ElectionResult& won,
+                      const HighWaterMark& heard) {
   history.resumed_in = won.epoch;
   if (won.kind == ElectionKind::forced) {
     history.forced_in = won.epoch;

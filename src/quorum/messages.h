@@ -38,12 +38,12 @@ struct Heartbeat {
 struct Stall {
   Watch watch;
   Duration frameless{};
-  std::optional<ClusterTime> reckoned;
+  std::optional<ClusterTime> wall_bound;
 
-  void fields(auto& visit) { visit(watch, frameless, reckoned); }
+  void fields(auto& visit) { visit(watch, frameless, wall_bound); }
   bool valid() const {
     return frameless >= 0ns && frameless < kLargestDuration / 2 &&
-           (!reckoned || Reckoning::dated(reckoned->time_since_epoch()));
+           (!wall_bound || WallEstimate::dated(wall_bound->time_since_epoch()));
   }
 };
 
@@ -55,7 +55,7 @@ struct Ack {
   Epoch promised = 0;
   Position held;
   Position saved;
-  Hearsay heard;
+  HighWaterMark heard;
   uint32_t feature_level = kFeatureLevel;  // the highest that it offers
   std::optional<Stall> stall;
 

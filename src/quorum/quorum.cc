@@ -159,12 +159,12 @@ void Quorum::set_wall(Duration wall) { node_->context.wall = wall; }
 void Quorum::set_own_time(const OwnTimeNews& news) {
   quorum::Context& context = node_->context;
   context.own_time = news;
-  if (!news.reckoning) return;
-  context.store.reckon(*news.reckoning);
+  if (!news.wall_estimate) return;
+  context.store.set_wall_estimate(*news.wall_estimate);
   context.note_contact();  // a server that has kept its time is as good a witness as a host
 }
 
-void Quorum::hear_host(const Hearsay& heard, const HostClaim& claim) {
+void Quorum::hear_host(const HighWaterMark& heard, const HostClaim& claim) {
   quorum::Context& context = node_->context;
   context.note_contact();
   context.store.hear(heard);
@@ -269,15 +269,15 @@ Duration Quorum::frameless() const {
   return leader != nullptr ? leader->followers().frameless() : node_->context.store.frameless();
 }
 
-const Reckoning& Quorum::reckoning() const {
+const WallEstimate& Quorum::wall_estimate() const {
   const quorum::Context& context = node_->context;
-  return context.hosts_reckoning ? *context.hosts_reckoning : context.store.state().reckoning;
+  return context.hosts_estimate ? *context.hosts_estimate : context.store.state().wall_estimate;
 }
 
-std::optional<ClusterTime> Quorum::reckoned(uint64_t era) const {
+std::optional<ClusterTime> Quorum::wall_bound(uint64_t era) const {
   const quorum::Leader* leader = node_->election.leader();
   if (leader == nullptr || era != node_->context.own_time.era.id) return std::nullopt;
-  return leader->followers().reckoned();
+  return leader->followers().wall_bound();
 }
 
 bool Quorum::settled() const {

@@ -75,8 +75,8 @@ struct Upcall {
 
 // What the layer above knows of the time.
 struct OwnTimeNews {
-  Era era;                             // that of the newest payload
-  std::optional<Reckoning> reckoning;  // of the present instant, if the server has a span
+  Era era;                                    // that of the newest payload
+  std::optional<WallEstimate> wall_estimate;  // of the present instant, if the server has a span
   bool readable = false;
 };
 
@@ -101,7 +101,7 @@ class Quorum {
   void set_own_time(const OwnTimeNews& news);
   // For each host's request, while this server has no time or keeps a watch. The next event acts on
   // it.
-  void hear_host(const Hearsay& heard, const HostClaim& claim = {});
+  void hear_host(const HighWaterMark& heard, const HostClaim& claim = {});
 
   // For a payload that can't be decoded. The server resigns, takes no more part until it restarts,
   // and leaves its disk as it is.
@@ -149,7 +149,7 @@ class Quorum {
   // steerer goes by what a majority have counted, so no one counter can hasten it.
   Duration frameless() const;
   // What three or more of all the servers' hosts agree on, or else that from this server's disk.
-  const Reckoning& reckoning() const;
+  const WallEstimate& wall_estimate() const;
 
   // These are for the steerer alone.
   // Whether `payload()` is committed in this epoch, so that the next may be proposed.
@@ -161,7 +161,7 @@ class Quorum {
   bool payload_saved() const;
   // An upper edge for the present time of that era, by the reckonings of a majority. With no era
   // on the disks, it is their wall clock.
-  std::optional<ClusterTime> reckoned(uint64_t era) const;
+  std::optional<ClusterTime> wall_bound(uint64_t era) const;
   // Whether a member is caught up, and was heard from within `within`. True of the steerer itself.
   bool responsive(ServerId server, Duration within, LocalTime now) const;
 

@@ -6,7 +6,7 @@
 
 #include "cluster/status.h"
 #include "quorum/membership.h"
-#include "quorum/reckoning.h"
+#include "quorum/wall_estimate.h"
 #include "wire/keys.h"
 
 namespace sc::quorum {
@@ -27,15 +27,15 @@ struct HardState {
   uint64_t round = 0;  // the attempt that was promised that epoch, if any
   Epoch ceiling = 0;   // no epoch above it ever got this server's vote
   KnownSaved known_saved;
-  Hearsay heard;  // until this server has a seat in a cluster that commits payloads
+  HighWaterMark heard;  // until this server has a seat in a cluster that commits payloads
   bool was_member = false;
   Duration founded{};  // the wall clock when the founding record was made, or 0
   Head head;
-  Reckoning reckoning;
+  WallEstimate wall_estimate;
 
   void fields(auto& visit) {
     visit(incarnation, promised, round, ceiling, known_saved, heard, was_member, founded, head,
-          reckoning, later());
+          wall_estimate, later());
   }
   bool valid() const { return promised <= kLargestCounter && ceiling <= kLargestCounter; }
 };

@@ -166,11 +166,11 @@ void Store::learn(Head head, SharedMembership membership) {
   if (strayed || (counted && !seated())) ++histories_left_;
 }
 
-void Store::hear(const Hearsay& hearsay) {
-  const Hearsay before = state_.heard;
+void Store::hear(const HighWaterMark& mark) {
+  const HighWaterMark before = state_.heard;
   const uint64_t most = std::min(head().history.changes + kMostChangesMissed, kLargestCounter / 2);
-  state_.heard.add({hearsay.changes <= most ? hearsay.changes : 0,
-                    hearsay.epoch <= kLargestEpochHeard ? hearsay.epoch : 0});
+  state_.heard.add(
+      {mark.changes <= most ? mark.changes : 0, mark.epoch <= kLargestEpochHeard ? mark.epoch : 0});
   note_due_ = note_due_ || state_.heard != before;
 }
 
@@ -179,10 +179,10 @@ void Store::count_frameless(Duration count) {
   frameless_ = std::max(frameless_, count);
 }
 
-void Store::reckon(const Reckoning& reckoning) {
-  if (!reckoning.valid()) return;
-  reckoning_due_ = reckoning_due_ || reckoning.era != state_.reckoning.era;
-  state_.reckoning = reckoning;
+void Store::set_wall_estimate(const WallEstimate& wall_estimate) {
+  if (!wall_estimate.valid()) return;
+  wall_estimate_due_ = wall_estimate_due_ || wall_estimate.era != state_.wall_estimate.era;
+  state_.wall_estimate = wall_estimate;
 }
 
 void Store::reincarnate(Incarnation fresh) {
@@ -200,7 +200,7 @@ void Store::set_membership(SharedMembership membership) {
 }
 
 bool Store::save_due() const {
-  return !obstacle_ && (reckoning_due_ || saved_.position < head().durable ||
+  return !obstacle_ && (wall_estimate_due_ || saved_.position < head().durable ||
                         saved_.membership != head().membership || saved_.ceiling < state_.ceiling);
 }
 
@@ -228,7 +228,7 @@ void Store::flush(LocalTime now, Actions& out) {
     // From here on the disk may hold either membership.
     if (saved_.membership != head().membership) saved_.membership = 0;
     serial_ = advanced(serial_);
-    reckoning_due_ = false;
+    wall_estimate_due_ = false;
     out.save = {serial_, written(DiskRecord{cluster_, state_, configuration()})};
   }
   if (!std::exchange(note_due_, false)) return;

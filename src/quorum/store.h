@@ -65,11 +65,11 @@ class Store {
   void learn(Head head, SharedMembership membership);
   // The roster that `learn` last gave up with a saved change or an order in it. It is given once.
   std::shared_ptr<const Roster> take_undone() { return std::exchange(undone_, nullptr); }
-  void hear(const Hearsay& hearsay);
+  void hear(const HighWaterMark& mark);
   // Raises `frameless()` to this.
   void count_frameless(Duration count);
   // It reaches the disk with the next save, which is due at once for a new era.
-  void reckon(const Reckoning& reckoning);
+  void set_wall_estimate(const WallEstimate& wall_estimate);
   // Takes back all promises above the register's epoch, at the price of the seat.
   void reincarnate(Incarnation fresh);
 
@@ -97,7 +97,7 @@ class Store {
   uint64_t histories_left_ = 0;
   std::shared_ptr<const Roster> undone_;
   Duration frameless_{};
-  bool reckoning_due_ = false;
+  bool wall_estimate_due_ = false;
   bool note_due_ = true;
   Saved saved_;
   std::optional<Saved> under_way_;

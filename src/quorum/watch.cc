@@ -62,8 +62,8 @@ namespace quorum {
 
 void Watcher::hear(const HostClaim& claim, LocalTime now) {
   if (claim.era.id == 0 || claim.era.id > kLargestCounter ||
-      !Reckoning{claim.era, claim.span}.valid() ||
-      !Reckoning::dated(claim.basis.time_since_epoch())) {
+      !WallEstimate{claim.era, claim.span}.valid() ||
+      !WallEstimate::dated(claim.basis.time_since_epoch())) {
     return;
   }
   if (claim.live && claim.span.half_width() <= claim.era.refuse) {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "quorum/change_history.h"
-#include "quorum/reckoning.h"
+#include "quorum/wall_estimate.h"
 #include "quorum/word.h"
 #include "wire/address.h"
 
@@ -42,7 +42,7 @@ struct HostTime {
     return from.ip == other.from.ip || (clock != 0 && clock == other.clock);
   }
   void fields(auto& visit) { visit(from, era, time, clock, may_lag); }
-  bool valid() const { return Reckoning::dated(time.time_since_epoch()); }
+  bool valid() const { return WallEstimate::dated(time.time_since_epoch()); }
 };
 
 // So many hosts, at different addresses, outvote one that is wrong.
@@ -68,7 +68,7 @@ struct Watch {
   void fields(auto& visit) { visit(listened, keeps_time, readers, fed, era, basis); }
   bool valid() const {
     return readers.size() <= kEnoughHosts && era <= quorum::kLargestCounter &&
-           Reckoning::dated(basis.time_since_epoch());
+           WallEstimate::dated(basis.time_since_epoch());
   }
 };
 

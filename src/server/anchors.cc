@@ -18,17 +18,17 @@ constexpr uint32_t kOwnFault = 5;
 // other anchors some of their slew.
 constexpr uint32_t kLongestRest = 200 * kOwnFault;
 
-// The next running server of the site that has no seat, going backward through the roster since
+// The next running server of the site that has no post, going backward through the roster since
 // steerers succeed each other from its front. The steerer itself is the last resort: one crash
 // would take both.
-const Member* successor(const Anchors::Seat& seat, const std::vector<ServerId>& seated,
+const Member* successor(const Anchors::Post& post, const std::vector<ServerId>& appointed,
                         const Quorum& quorum, ServerId steerer, Duration within, LocalTime now) {
   const std::vector<Member>& members = quorum.roster()->members;
-  const size_t start = std::ranges::find(members, seat.server, &Member::id) - members.begin();
+  const size_t start = std::ranges::find(members, post.server, &Member::id) - members.begin();
   const Member* last_resort = nullptr;
   for (size_t back = 1; back <= members.size(); ++back) {
     const Member& member = members[(start + members.size() - back) % members.size()];
-    if (member.site_id() != seat.site || has(seated, member.id()) ||
+    if (member.site_id() != post.site || has(appointed, member.id()) ||
         !quorum.responsive(member.id(), within, now)) {
       continue;
     }
@@ -45,17 +45,17 @@ void Anchors::follow_roster(const Roster& roster, LocalTime now) {
   for (const Member& member : roster.members) sites[member.site_id()].push_back(member.id());
   const size_t each =
       std::min<size_t>(roster.settings.anchors_per_site, kMostAnchors / sites.size());
-  std::vector<Seat> seats;
+  std::vector<Post> posts;
   for (const auto& [site, servers] : sites) {
-    const size_t end = seats.size() + std::min(each, servers.size());
+    const size_t end = posts.size() + std::min(each, servers.size());
     for (const ServerId server : roster_ ? this->servers() : inherited_) {
-      if (!has(servers, server) || seats.size() == end) continue;
-      const Seat* held = seat_of(server);
-      seats.push_back(held ? *held : Seat{site, server, now});
+      if (!has(servers, server) || posts.size() == end) continue;
+      const Post* held = post_of(server);
+      posts.push_back(held ? *held : Post{site, server, now});
     }
-    seats.resize(end, {site, 0, now});
+    posts.resize(end, {site, 0, now});
   }
-  seats_ = std::move(seats);
+  posts_ = std::move(posts);
 }
 
 void Anchors::review(const Quorum& quorum, ServerId steerer, Duration patience, LocalTime now,
@@ -66,31 +66,31 @@ void Anchors::review(const Quorum& quorum, ServerId steerer, Duration patience, 
   // An anchor goes once it has been silent for takeover_after, and then for a little longer while
   // another server of its site was heard. So a site that is cut off and returns keeps its anchors.
   const Duration grace = 2 * settings.frame_period + patience;
-  for (Seat& seat : seats_) {
-    const bool vacant = seat.server == 0;
-    const bool unfit = seat.passed_over >= kMostPassedOver;
+  for (Post& post : posts_) {
+    const bool vacant = post.server == 0;
+    const bool unfit = post.passed_over >= kMostPassedOver;
     const bool silent =
-        now - seat.answered.value_or(seat.appointed) >= settings.takeover_after + patience;
+        now - post.answered.value_or(post.appointed) >= settings.takeover_after + patience;
     const Member* next = vacant || unfit || silent
-                             ? successor(seat, servers(), quorum, steerer,
+                             ? successor(post, servers(), quorum, steerer,
                                          patience + settings.takeover_after / 4, now)
                              : nullptr;
     if (!next) {
-      seat.doubted_since.reset();
+      post.doubted_since.reset();
       continue;
     }
-    if (!seat.doubted_since) seat.doubted_since = now;
+    if (!post.doubted_since) post.doubted_since = now;
     const bool at_once = unfit || (vacant && next->id() != steerer);
-    if (!at_once && now - *seat.doubted_since < grace) continue;
-    seat = {seat.site, next->id(), now};
+    if (!at_once && now - *post.doubted_since < grace) continue;
+    post = {post.site, next->id(), now};
     out.notice(fmt::format("{} is now an anchor of {}", next->name, next->site));
   }
 }
 
 std::vector<ProbeReply> Anchors::worth_pinning(std::vector<ProbeReply> replies) {
   const auto suspect = [&](const ProbeReply& reply) {
-    const Seat* seat = seat_of(reply.report.anchor);
-    return reply.shakes > 0 || !seat || seat->passed_over >= kMostPassedOver;
+    const Post* post = post_of(reply.report.anchor);
+    return reply.shakes > 0 || !post || post->passed_over >= kMostPassedOver;
   };
   std::map<SiteId, size_t> fit;
   for (const ProbeReply& reply : replies) fit[reply.report.site] += suspect(reply) ? 0 : 1;
@@ -103,29 +103,29 @@ std::vector<ProbeReply> Anchors::worth_pinning(std::vector<ProbeReply> replies) 
 void Anchors::on_frame(const Frame& frame, const std::vector<ProbeReply>& replies) {
   const std::vector<Row>& rows = frame.timelines.front().rows;
   for (const ProbeReply& reply : replies) {
-    Seat* seat = seat_of(reply.report.anchor);
-    if (!seat) continue;
+    Post* post = post_of(reply.report.anchor);
+    if (!post) continue;
     const auto pinned_here = [&](const Row& row) {
-      return row.site == seat->site && frame.is_fresh(row);
+      return row.site == post->site && frame.is_fresh(row);
     };
     if (std::ranges::count(rows, reply.report.at, &Row::at) > 0 ||
-        seat->passed_over > kLongestRest) {
-      seat->passed_over = 0;
+        post->passed_over > kLongestRest) {
+      post->passed_over = 0;
     } else {
-      seat->passed_over += std::ranges::any_of(rows, pinned_here) ? kOwnFault : 1;
+      post->passed_over += std::ranges::any_of(rows, pinned_here) ? kOwnFault : 1;
     }
   }
 }
 
-Anchors::Seat* Anchors::seat_of(ServerId server) {
-  const auto found = std::ranges::find(seats_, server, &Seat::server);
-  return found == seats_.end() ? nullptr : &*found;
+Anchors::Post* Anchors::post_of(ServerId server) {
+  const auto found = std::ranges::find(posts_, server, &Post::server);
+  return found == posts_.end() ? nullptr : &*found;
 }
 
 std::vector<ServerId> Anchors::servers() const {
   std::vector<ServerId> servers;
-  for (const Seat& seat : seats_) {
-    if (seat.server != 0) servers.push_back(seat.server);
+  for (const Post& post : posts_) {
+    if (post.server != 0) servers.push_back(post.server);
   }
   return servers;
 }

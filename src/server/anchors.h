@@ -13,7 +13,7 @@ namespace sc {
 
 class Anchors {
  public:
-  struct Seat {
+  struct Post {
     SiteId site = 0;
     ServerId server = 0;
     LocalTime appointed;
@@ -32,15 +32,15 @@ class Anchors {
   std::vector<ProbeReply> worth_pinning(std::vector<ProbeReply> replies);
   void on_frame(const Frame& frame, const std::vector<ProbeReply>& replies);
 
-  Seat* seat_of(ServerId server);
-  const std::vector<Seat>& seats() const { return seats_; }
+  Post* post_of(ServerId server);
+  const std::vector<Post>& posts() const { return posts_; }
   std::vector<ServerId> servers() const;
 
  private:
   void follow_roster(const Roster& roster, LocalTime now);
 
   std::vector<ServerId> inherited_;
-  std::vector<Seat> seats_;  // by site; a vacant one has server 0
+  std::vector<Post> posts_;  // by site; a vacant one has server 0
   std::shared_ptr<const Roster> roster_;
 };
 

@@ -32,7 +32,7 @@ History with_lost_frames(Frame last, const std::vector<ProbeReply>& replies,
 }
 
 // Above all that a read of an earlier era can give.
-ClusterTime era_floor(const History& old, const Watch& watch, const Quorum& quorum) {
+ClusterTime era_start(const History& old, const Watch& watch, const Quorum& quorum) {
   const Frame& last = old.frame;
   const Era era = last_era(last, quorum.roster()->settings);
   const ClusterTime saved = std::max(last.saved_horizon, old.lost_until.value_or(ClusterTime{}));
@@ -40,17 +40,17 @@ ClusterTime era_floor(const History& old, const Watch& watch, const Quorum& quor
   const ClusterTime steered = std::max(saved, watch.basis);
   if (steered == ClusterTime{}) {
     // An era that the disks have lost may have led the wall clocks, by as much as the wait.
-    const auto wall = quorum.word() == Word::hosts_gone ? quorum.reckoned(0) : std::nullopt;
+    const auto wall = quorum.word() == Word::hosts_gone ? quorum.wall_bound(0) : std::nullopt;
     return wall ? *wall + era_wait(last, quorum.roster()->settings) : ClusterTime{};
   }
-  ClusterTime floor = beyond_reads(era, steered);
-  if (const auto reckoned = quorum.reckoned(std::max(era.id, watch.era))) {
+  ClusterTime start = beyond_reads(era, steered);
+  if (const auto wall_bound = quorum.wall_bound(std::max(era.id, watch.era))) {
     // Steering may have gone on for any time beyond what the survivors' disks show.
-    if (quorum.durable_payload_lost()) floor = std::max(floor, *reckoned + era.refuse);
+    if (quorum.durable_payload_lost()) start = std::max(start, *wall_bound + era.refuse);
     if (quorum.word() == Word::hosts_gone_walls_right)
-      floor = std::min(floor, *reckoned + era.refuse);
+      start = std::min(start, *wall_bound + era.refuse);
   }
-  return floor;
+  return start;
 }
 
 }  // namespace
@@ -82,8 +82,8 @@ std::optional<History> Eras::begin(const History& old, const Quorum& quorum) con
                       (ends_old_spans(quorum.word()) && !watch.keeps_time);
   if (idle_rounds_ < kRoundsBeforeFounding || !unread || watch.fed) return std::nullopt;
   const uint64_t id = std::max({quorum.epoch(), old.frame.era.id + 1, watch.era + 1});
-  const ClusterTime floor = era_floor(old, watch, quorum);
-  return History{.frame = {.era = settings.era(id)}, .not_before = floor};
+  const ClusterTime start = era_start(old, watch, quorum);
+  return History{.frame = {.era = settings.era(id)}, .not_before = start};
 }
 
 }  // namespace sc

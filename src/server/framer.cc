@@ -15,8 +15,8 @@ namespace {
 constexpr Duration kWaitForAllSites = 3s;
 // One anchor alone moves the horizon by this much only after so many rounds in which no other
 // spoke.
-constexpr Duration kLeap = 1s;
-constexpr uint64_t kLoneLeaps = 8;
+constexpr Duration kLongAdvance = 1s;
+constexpr uint64_t kLoneAdvances = 8;
 
 std::vector<Report> reports_in(const Era& era, const std::vector<ProbeReply>& replies,
                                const Topology& topology) {
@@ -56,9 +56,9 @@ bool liars_explain(const Evidence& evidence, ptrdiff_t fewest) {
 
 // A liar's pins are outvoted, but they move the horizon, and while that is ahead no hold ends. With
 // two pins in the frame the policy has compared them.
-bool leaps_on_one_word(const Frame& next, const Frame& last) {
+bool advances_far_on_one_word(const Frame& next, const Frame& last) {
   const auto fresh = [&](const Row& row) { return next.is_fresh(row); };
-  return next.horizon > last.horizon + kLeap &&
+  return next.horizon > last.horizon + kLongAdvance &&
          std::ranges::count_if(next.timelines.front().rows, fresh) < 2;
 }
 
@@ -135,8 +135,8 @@ std::optional<Framer::Proposal> Framer::build(const Frame& last,
       frame = continued(*fresh, replies, anchors, out);
     if (!frame || awaits_sites(*frame, quorum, now)) return std::nullopt;
   }
-  lone_leaps_ = !founding && leaps_on_one_word(*frame, last) ? lone_leaps_ + 1 : 0;
-  if (lone_leaps_ > 0 && lone_leaps_ < kLoneLeaps) return std::nullopt;
+  lone_advances_ = !founding && advances_far_on_one_word(*frame, last) ? lone_advances_ + 1 : 0;
+  if (lone_advances_ > 0 && lone_advances_ < kLoneAdvances) return std::nullopt;
   if (founding) out.notice(fmt::format("era {} begins", frame->era.id));
   const bool durable =
       founding || history.lost_until || quorum.word() != Word::none || begins_a_scope(*frame, last);

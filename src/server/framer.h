@@ -36,7 +36,7 @@ class Framer {
   Topology topology_;
   bool floors_disproved_ = false;  // in that roster's settings
   bool repeated_ = false;          // the last frame, after a gap
-  uint64_t lone_leaps_ = 0;
+  uint64_t lone_advances_ = 0;
   std::optional<LocalTime> founding_since_;
 };
 

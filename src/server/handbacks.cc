@@ -124,7 +124,7 @@ bool servers_allow(const Handbacks::Known& known, Scope scope, const Era& era, c
 bool borne_out(const Handbacks::Known& known, const Era& era, const Span& span) {
   const Handbacks::Backing& backing = known.backing;
   return known.spans.cluster() || backing.hosts_vouched ||
-         backing.reckoning.bears_out(era, span, backing.wall);
+         backing.wall_estimate.bears_out(era, span, backing.wall);
 }
 
 std::vector<Vote> votes_of(const auto& entries, Scope scope, const Handbacks::Known& known,
@@ -221,8 +221,8 @@ bool Handbacks::has_room_for(const Entry& entry) const {
 void Handbacks::allow_for_freeze(Entry& entry, const Backing& backing, LocalTime now) {
   const Rates rates = entry.era.rates();
   if (backing.hosts_vouched ||
-      backing.reckoning.rules_out_freeze(entry.era, entry.estimates.cluster().at(now, rates),
-                                         entry.wall_step, backing.wall))
+      backing.wall_estimate.rules_out_freeze(entry.era, entry.estimates.cluster().at(now, rates),
+                                             entry.wall_step, backing.wall))
     return;
   for (Estimate& estimate : entry.estimates.all)
     estimate.span = aged(estimate.span, 0ns, entry.wall_step, rates);

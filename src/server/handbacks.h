@@ -24,7 +24,7 @@ class Handbacks {
   struct Backing {
     bool frames_lost = false;  // later frames may have been committed, and be on no disk
     bool hosts_vouched = false;
-    Reckoning reckoning;
+    WallEstimate wall_estimate;
     Duration wall{};
   };
   // What the server knows without the hosts.

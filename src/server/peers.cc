@@ -57,12 +57,12 @@ void Peers::forget_times(Scope scope) {
 
 std::optional<Estimate> Peers::borne_out(SiteId site, Scope scope, size_t needed, LocalTime now,
                                          const Rates& rates) const {
-  std::vector<Estimate> witnesses;
+  std::vector<Estimate> sources;
   for (const Peer& peer : peers_) {
     const auto& time = peer.times[scope];
-    if (peer.site == site && time && is_current(peer, now)) witnesses.push_back(*time);
+    if (peer.site == site && time && is_current(peer, now)) sources.push_back(*time);
   }
-  return sc::borne_out(witnesses, needed, now, rates);
+  return sc::borne_out(sources, needed, now, rates);
 }
 
 std::optional<Estimate> Peers::outer_edges(Duration widest, LocalTime now,
@@ -76,7 +76,7 @@ std::optional<Estimate> Peers::outer_edges(Duration widest, LocalTime now,
   return all;
 }
 
-size_t Peers::witnesses(SiteId site, LocalTime since) const {
+size_t Peers::sources(SiteId site, LocalTime since) const {
   return std::ranges::count_if(peers_, [&](const Peer& peer) {
     return peer.site == site && !peer.replaced && peer.heard >= since && peer.times.cluster();
   });
@@ -92,7 +92,7 @@ bool Peers::outvote(SiteId home, const Topology& topology, LocalTime now) const 
   }
   size_t against = 0;
   for (const auto& [site, count] : dissenters) {
-    if (count < topology.witnesses_needed(site)) continue;  // it may be that site's liar
+    if (count < topology.sources_needed(site)) continue;  // it may be that site's liar
     if (site == home) return true;
     against += count;
   }

@@ -40,7 +40,7 @@ class Peers {
   // Contains the cluster's time by each peer that has it within that half-width.
   std::optional<Estimate> outer_edges(Duration widest, LocalTime now, const Rates& rates) const;
   // How many of a site's peers gave the cluster's time since an instant.
-  size_t witnesses(SiteId site, LocalTime since) const;
+  size_t sources(SiteId site, LocalTime since) const;
   // Whether two of this server's own site disagree with it, or most of all that it hears.
   bool outvote(SiteId home, const Topology& topology, LocalTime now) const;
   // Those that the steerer can use: to the other anchors, and to the oscillators of the frame.

@@ -47,7 +47,7 @@ std::vector<ServerId> Polls::targets(const std::vector<ServerId>& anchors, const
   }
   if (needs.links) add_in_turn(far_anchors, kLinksPerRound, round_, targets);
   if (needs.far_time) add_in_turn(far_anchors, kTriesPerRound, round_, targets);
-  if (needs.witnesses) add_in_turn(near_, kTriesPerRound, round_, targets);
+  if (needs.sources) add_in_turn(near_, kTriesPerRound, round_, targets);
   if (needs.any_source) add_in_turn(far_, kTriesPerRound, round_, targets);
   ++round_;
   return targets;

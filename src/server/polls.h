@@ -19,7 +19,7 @@ class Polls {
   struct Needs {
     bool links = false;       // it is an anchor, and measures the others
     bool far_time = false;    // its own site's pins don't arrive
-    bool witnesses = false;   // too few of its site's anchors give it time
+    bool sources = false;     // too few of its site's anchors give it time
     bool any_source = false;  // it has no good time at all
   };
 

@@ -142,7 +142,7 @@ struct Server::Parts {
     OwnTimeNews news{.era = frame.era, .readable = has_time()};
     // A span that a freeze has left behind must not be recorded beside the corrected wall clock.
     if (const auto span = own_span(); span && !timekeeper.wall_just_stepped())
-      news.reckoning = {service.era, *span, wall};
+      news.wall_estimate = {service.era, *span, wall};
     quorum.set_own_time(news);
   }
 
@@ -212,7 +212,7 @@ struct Server::Parts {
     timekeeper.set_backing({.frames_lost = quorum.standing() != Standing::catching_up &&
                                            (quorum.payload_incomplete() || payload.empty()),
                             .hosts_vouched = quorum.word() == Word::hosts_right,
-                            .reckoning = quorum.reckoning(),
+                            .wall_estimate = quorum.wall_estimate(),
                             .wall = wall});
     if (quorum.standing() != Standing::steering || undecodable) {
       steerer.reset();

@@ -22,14 +22,14 @@ Steerer::Steerer(ServerId self, Epoch epoch, Frame adopted, uint64_t seed, Local
       next_probe_(now) {}
 
 void Steerer::on_reply(ServerId from, const ProbeReply& reply, LocalTime now) {
-  Anchors::Seat* seat = anchors_.seat_of(from);
-  if (!seat || reply.report.anchor != from || reply.report.site != seat->site) return;
+  Anchors::Post* post = anchors_.post_of(from);
+  if (!post || reply.report.anchor != from || reply.report.site != post->site) return;
   const bool current = round_ && round_->nonce == reply.nonce;
   const auto earlier = std::ranges::find(earlier_, reply.nonce, &Round::nonce);
   if (!current && earlier == earlier_.end()) return;
   const LocalTime asked = current ? round_->sent : earlier->sent;
-  if (seat->answered && asked <= *seat->answered) return;  // a duplicate, or overtaken
-  seat->answered = asked;
+  if (post->answered && asked <= *post->answered) return;  // a duplicate, or overtaken
+  post->answered = asked;
   // One very late reply, as from an anchor that was paused, must not hold up the other sites.
   const Duration took = now - asked;
   slowest_reply_ = std::max(slowest_reply_, std::min(took, patience_));
@@ -69,11 +69,11 @@ void Steerer::probe(const Quorum& quorum, LocalTime now, Mail& out) {
   round_ = Round{random_(), now};
   const std::vector<ServerId> anchors = anchors_.servers();
   std::erase_if(pins_, [&](const auto& held) { return !has(anchors, held.first); });
-  for (const Anchors::Seat& seat : anchors_.seats()) {
-    if (seat.server == 0) continue;
-    out.letters.push_back({seat.server, Probe{round_->nonce, anchors, pins_[seat.server]}});
-    if (now - seat.answered.value_or(seat.appointed) <= 3 * patience_)
-      round_->awaited.push_back(seat.server);
+  for (const Anchors::Post& post : anchors_.posts()) {
+    if (post.server == 0) continue;
+    out.letters.push_back({post.server, Probe{round_->nonce, anchors, pins_[post.server]}});
+    if (now - post.answered.value_or(post.appointed) <= 3 * patience_)
+      round_->awaited.push_back(post.server);
   }
   if (round_->awaited.empty()) round_->awaited = anchors;
   next_probe_ = now + period;

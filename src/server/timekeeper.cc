@@ -19,9 +19,9 @@ constexpr Duration kNeedlessWidth = 500us;
 // So is one of twice their width, for as long as one vote of the hosts takes. Later their spans
 // derive from the site's present servers, and could only bring a liar's time back.
 constexpr Duration kFirstVoteBy = 1500ms;
-// A server with no time settles for one witness once it has looked this long for a second, among
+// A server with no time settles for one source once it has looked this long for a second, among
 // servers and hosts. If no second clock has the time, nothing could ever outvote the first.
-constexpr Duration kLoneWitnessAfter = 2s;
+constexpr Duration kLoneSourceAfter = 2s;
 constexpr Duration kShakenFor = 3s;
 constexpr uint64_t kMostHastyStarts = 3;
 // A peer that was heard this recently counts as running.
@@ -169,11 +169,10 @@ void Timekeeper::on_timer(Mail& out) {
   if (ticks() - began_ >= period) hasty_starts_ = 0;
   peers_.prune(frame_, ticks());
   const bool lacking = std::ranges::any_of(kScopes, [&](Scope scope) { return lacks_time(scope); });
-  const Polls::Needs needs{
-      .links = has(anchors(), self_.id()),
-      .far_time = lacking || times_.cluster().home_is_stale(ticks()),
-      .witnesses = lacking || peers_.witnesses(site_, ticks() - 3 * period) < 2,
-      .any_source = lacks_time(Scope::cluster) && frame_.era.id != 0};
+  const Polls::Needs needs{.links = has(anchors(), self_.id()),
+                           .far_time = lacking || times_.cluster().home_is_stale(ticks()),
+                           .sources = lacking || peers_.sources(site_, ticks() - 3 * period) < 2,
+                           .any_source = lacks_time(Scope::cluster) && frame_.era.id != 0};
   for (const ServerId server : polls_.targets(anchors(), topology_, needs)) {
     const Poll poll{random_() | 1};
     polls_.sent(poll.nonce, server, ticks());
@@ -223,7 +222,7 @@ void Timekeeper::on_message(ServerId from, const PollReply& reply, LocalTime rec
   }
   if (wall_just_stepped()) {
     const auto elsewhere =
-        peers_.borne_out(site, Scope::cluster, topology_.witnesses_needed(site), ticks(), rates_);
+        peers_.borne_out(site, Scope::cluster, topology_.sources_needed(site), ticks(), rates_);
     if (elsewhere && lost_time(elsewhere->span, ticks(), out)) return;
   }
   if (peers_.outvote(site_, topology_, ticks()))
@@ -247,13 +246,13 @@ std::optional<Estimate> Timekeeper::last_resort() {
   const auto offer = peers_.outer_edges(era_.refuse, ticks(), rates_);
   if (!offer || readable(Scope::cluster)) return std::nullopt;
   if (ticks() - std::exchange(last_offer_, ticks()) > kLately) offered_since_ = ticks();
-  return ticks() - offered_since_ >= kLoneWitnessAfter ? offer : std::nullopt;
+  return ticks() - offered_since_ >= kLoneSourceAfter ? offer : std::nullopt;
 }
 
 void Timekeeper::learn_from(SiteId site, const PeerAnswer& given) {
   OwnTime& time = times_[given.scope];
   auto agreed =
-      peers_.borne_out(site, given.scope, topology_.witnesses_needed(site), ticks(), rates_);
+      peers_.borne_out(site, given.scope, topology_.sources_needed(site), ticks(), rates_);
   if (given.scope == Scope::cluster && (!agreed || agreed->span.half_width() > era_.refuse)) {
     if (const auto lone = last_resort()) agreed = lone;
   }
@@ -358,7 +357,7 @@ void Timekeeper::describe(Service& service) const {
                             time.parts(served ? served->span.half_width() : 0ns)};
   }
   if (service.anchors != frame_.anchors) service.anchors = frame_.anchors;
-  service.accompanied = peers_.witnesses(site_, ticks() - kLately) > 0;
+  service.accompanied = peers_.sources(site_, ticks() - kLately) > 0;
   service.wants_handback = wants_handback();
 }
 
@@ -386,7 +385,7 @@ void Timekeeper::describe(ServerStatus& status, LocalTime now) const {
       status.distances.push_back({site, link->round_trip(rates_)});
     }
   }
-  status.unmasked = peers_.witnesses(site_, ticks() - kLately) < 2;
+  status.unmasked = peers_.sources(site_, ticks() - kLately) < 2;
   status.clock_faults = clock_faults_;
 }
 

@@ -12,12 +12,13 @@ constexpr Duration kRoundSpread = 500ms;
 // Strain below this, plus a local round trip, come from jitter.
 constexpr Duration kOrdinaryStrain = 100us;
 
-// Until its links are measured again, a counter that leapt ahead would get a pin in the future.
+// Until its links are measured again, a counter that jumped ahead would get a pin in the future.
 // That would be outvoted, but it would drag the horizon along.
 bool runs_ahead(const Candidate& one, const Group& all, const Frame& last) {
-  const ClusterTime earliest = std::min(one.limit.ceiling, one.limit.floor);
+  const ClusterTime earliest = std::min(one.limit.highest_earliest, one.limit.lowest_latest);
   const auto behind = [&](const Candidate& other) {
-    return std::max(other.limit.ceiling, other.limit.floor) + kRoundSpread < earliest;
+    return std::max(other.limit.highest_earliest, other.limit.lowest_latest) + kRoundSpread <
+           earliest;
   };
   const auto count = static_cast<size_t>(std::ranges::count_if(all, behind));
   return earliest > last.horizon && count > 0 && 2 * count >= all.size() - 1;
@@ -34,8 +35,8 @@ Strain strain_of(const Candidate& one, const Group& all, const Evidence& evidenc
     if (&peer == &one || peer.report->site != one.report->site) continue;
     nearest = std::min(nearest.value_or(kLargestDuration), round_trip(evidence, one, peer));
   }
-  const Duration slow = one.row->pin.latest - one.row->own.limit.ceiling;
-  const Duration fast = one.row->own.limit.floor - one.row->pin.earliest;
+  const Duration slow = one.row->pin.latest - one.row->own.limit.highest_earliest;
+  const Duration fast = one.row->own.limit.lowest_latest - one.row->pin.earliest;
   if (std::max(slow, fast) - kOrdinaryStrain <= std::max(nearest.value_or(0ns), 0ns))
     return Strain::none;
   return slow > fast ? Strain::slow : Strain::fast;
@@ -97,8 +98,8 @@ std::vector<Candidate> candidates(const Frame& last, const Timeline& line, const
     // A narrower scope's row needs its date.
     if (line.scope != Scope::cluster && report.times.cluster().estimates.empty()) continue;
     const auto limit = Proofs(line, evidence, index).allowed();
-    if (limit &&
-        (limit->floor <= limit->ceiling || limit->floor - limit->ceiling < 2 * last.era.refuse)) {
+    if (limit && (limit->lowest_latest <= limit->highest_earliest ||
+                  limit->lowest_latest - limit->highest_earliest < 2 * last.era.refuse)) {
       allowed.push_back({index, &report, line.row(report.at.oscillator), *limit});
     }
   }

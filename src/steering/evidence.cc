@@ -74,7 +74,7 @@ void Evidence::chain_through(SiteId site) {
   for (size_t via = 0; via < reports_.size(); ++via) {
     if (nodes_[via].site == site) stops.push_back(via);
   }
-  const bool believed = topology_->witnesses_needed(site) == 1;
+  const bool believed = topology_->sources_needed(site) == 1;
   for (size_t a = 0; a < nodes_.size(); ++a) {
     for (size_t b = 0; b < nodes_.size(); ++b) {
       Duration best = kUnknown;

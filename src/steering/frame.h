@@ -28,12 +28,12 @@ inline bool plausible(const Span& span) {
 
 // What a set of pins allows a new pin at one instant. The two may be in either order.
 struct Limit {
-  ClusterTime ceiling;  // the highest lower edge
-  ClusterTime floor;    // the lowest upper edge
+  ClusterTime highest_earliest;
+  ClusterTime lowest_latest;
 
   bool operator==(const Limit&) const = default;
-  void fields(auto& visit) { visit(ceiling, floor); }
-  bool valid() const { return plausible(ceiling) && plausible(floor); }
+  void fields(auto& visit) { visit(highest_earliest, lowest_latest); }
+  bool valid() const { return plausible(highest_earliest) && plausible(lowest_latest); }
 };
 
 // A set of pins, summed up as their limit at a row's instant.

@@ -18,7 +18,8 @@ constexpr Limit kUnlimited{ClusterTime::max(), ClusterTime::min()};
 
 // Two proofs about the same pins: the better one counts.
 Limit looser(const Limit& a, const Limit& b) {
-  return {std::max(a.ceiling, b.ceiling), std::min(a.floor, b.floor)};
+  return {std::max(a.highest_earliest, b.highest_earliest),
+          std::min(a.lowest_latest, b.lowest_latest)};
 }
 
 // For how much real time after a row's instant the pins up to `horizon` may still hold.
@@ -31,13 +32,13 @@ Limit after(const Limit& limit, const Elapsed& elapsed, Duration holds_for, cons
   Limit there = kNothingProved;
   if (elapsed.least) {
     const Duration held = std::clamp(*elapsed.least, 0ns, holds_for);
-    there.ceiling = limit.ceiling + rates.held_per_real.fast.down(held) +
-                    rates.cluster_per_real.fast.down(*elapsed.least - held);
+    there.highest_earliest = limit.highest_earliest + rates.held_per_real.fast.down(held) +
+                             rates.cluster_per_real.fast.down(*elapsed.least - held);
   }
   if (elapsed.most) {
     const Duration held = std::clamp(*elapsed.most, 0ns, holds_for);
-    there.floor = limit.floor + rates.held_per_real.slow.up(held) +
-                  rates.cluster_per_real.slow.up(*elapsed.most - held);
+    there.lowest_latest = limit.lowest_latest + rates.held_per_real.slow.up(held) +
+                          rates.cluster_per_real.slow.up(*elapsed.most - held);
   }
   return there;
 }
@@ -45,7 +46,8 @@ Limit after(const Limit& limit, const Elapsed& elapsed, Duration holds_for, cons
 }  // namespace
 
 Limit tighter(const Limit& a, const Limit& b) {
-  return {std::min(a.ceiling, b.ceiling), std::max(a.floor, b.floor)};
+  return {std::min(a.highest_earliest, b.highest_earliest),
+          std::max(a.lowest_latest, b.lowest_latest)};
 }
 
 Proofs::Proofs(const Timeline& line, const Evidence& evidence, size_t report)
@@ -73,10 +75,10 @@ void Proofs::add_estimates_from_rows() {
     sites[row.site][row.anchor] = {{}, aged, row.own.horizon};
   }
   for (const auto& [site, servers] : sites) {
-    std::vector<Estimate> witnesses;
-    for (const auto& server : servers) witnesses.push_back(server.second);
-    const size_t needed = evidence_->topology().witnesses_needed(site);
-    if (const auto sound = borne_out(witnesses, needed, {}, rates)) estimates_.push_back(*sound);
+    std::vector<Estimate> sources;
+    for (const auto& server : servers) sources.push_back(server.second);
+    const size_t needed = evidence_->topology().sources_needed(site);
+    if (const auto sound = borne_out(sources, needed, {}, rates)) estimates_.push_back(*sound);
   }
 }
 
@@ -90,8 +92,8 @@ Limit Proofs::direct(const Row& row, const Bound& bound) const {
   // An oscillator's holds cost nothing on its own counter. So go by that as far as its new report,
   // and allow for them only in the short time between the two reports.
   const Duration ticks = evidence_->reports()[*same].at.ticks - row.at.ticks;
-  const Limit reported{bound.limit.ceiling + rates.held_per_tick.fast.down(ticks),
-                       bound.limit.floor + rates.held_per_tick.slow.up(ticks)};
+  const Limit reported{bound.limit.highest_earliest + rates.held_per_tick.fast.down(ticks),
+                       bound.limit.lowest_latest + rates.held_per_tick.slow.up(ticks)};
   return looser(plain, after(reported, evidence_->between(*same, report_), holds_for, rates));
 }
 
@@ -111,7 +113,7 @@ Limit Proofs::by_estimates(ClusterTime horizon) const {
 
 // By slewing from the oscillator's last pin, which was checked against all pins up to its frame.
 // This needs no other oscillator, so a liar's row can stop a sound one from narrowing at once, but
-// can't make it leap.
+// can't make it jump.
 Limit Proofs::by_own_pin(ClusterTime horizon) const {
   if (!own_ || own_->own.horizon < horizon) return kNothingProved;
   const Rates& rates = evidence_->rates();
@@ -133,10 +135,11 @@ std::optional<Limit> Proofs::allowed() const {
     limit = tighter(limit, moved(row, row.own).limit);
     if (row.legacy) limit = tighter(limit, moved(row, *row.legacy).limit);
   }
-  if (limit.ceiling == kNothingProved.ceiling || limit.floor == kNothingProved.floor)
+  if (limit.highest_earliest == kNothingProved.highest_earliest ||
+      limit.lowest_latest == kNothingProved.lowest_latest)
     return std::nullopt;
   // The first frame may have pinned only a liar, whose row binds nobody.
-  if (!line_->empty()) limit.floor = std::max(limit.floor, line_->not_before);
+  if (!line_->empty()) limit.lowest_latest = std::max(limit.lowest_latest, line_->not_before);
   return limit;
 }
 

@@ -149,8 +149,8 @@ Fit fit_of(const Group& group, const std::vector<Band>& shape, bool outvote) {
     std::vector<ClusterTime> most;
     for (size_t i = 0; i < group.size(); ++i) {
       if (group[i].report->site != site) continue;
-      least.push_back(group[i].limit.floor - shape[i].center - shape[i].half_width);
-      most.push_back(group[i].limit.ceiling - shape[i].center + shape[i].half_width);
+      least.push_back(group[i].limit.lowest_latest - shape[i].center - shape[i].half_width);
+      most.push_back(group[i].limit.highest_earliest - shape[i].center + shape[i].half_width);
     }
     std::ranges::sort(least, std::greater{});
     std::ranges::sort(most);
@@ -200,8 +200,8 @@ std::vector<Choice> pins_for(const Group& group, const Frame& last, const Timeli
     const ClusterTime center = origin + shape[i].center;
     const Duration kept = absent ? last.reserve(line.scope, line.id, site) : 0ns;
     choices.push_back({group[i].index,
-                       {std::min(center - shape[i].half_width, group[i].limit.ceiling),
-                        std::max(center + shape[i].half_width, group[i].limit.floor)},
+                       {std::min(center - shape[i].half_width, group[i].limit.highest_earliest),
+                        std::max(center + shape[i].half_width, group[i].limit.lowest_latest)},
                        kept > 0ns ? kept : shape[i].half_width,
                        skew[site]});
   }

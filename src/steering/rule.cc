@@ -39,7 +39,7 @@ Result<> check_pins(const Timeline& line, const Evidence& evidence,
       return fail("a first pin is not above the reads before it");
     const auto limit = Proofs(line, evidence, choice.report).allowed();
     if (!limit) return fail("a report is unrelated to the earlier pins");
-    if (choice.pin.earliest > limit->ceiling || choice.pin.latest < limit->floor)
+    if (choice.pin.earliest > limit->highest_earliest || choice.pin.latest < limit->lowest_latest)
       return fail("a pin is out of reach of the earlier ones");
   }
   return check_pairs(evidence, choices);
@@ -118,7 +118,7 @@ class Advance {
     return std::ranges::any_of(fresh, [&](const Row& one) {
       const auto peer = [&](const Row& row) { return row.site == one.site && heir(row); };
       return std::cmp_greater_equal(std::ranges::count_if(fresh, peer),
-                                    topology_->witnesses_needed(one.site));
+                                    topology_->sources_needed(one.site));
     });
   }
 
@@ -162,7 +162,7 @@ std::optional<ClusterTime> time_reached(const std::vector<Report>& reports,
       return other.site == one.site && theirs && theirs->earliest >= span->earliest;
     };
     if (std::cmp_greater_equal(std::ranges::count_if(reports, agrees),
-                               topology.witnesses_needed(one.site)))
+                               topology.sources_needed(one.site)))
       reached = std::max(reached.value_or(span->earliest), span->earliest);
   }
   return reached;

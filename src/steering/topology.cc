@@ -32,7 +32,7 @@ PerScope<ScopeId> Topology::scopes_of(SiteId site) const { return value_at(sites
 Duration Topology::floor(SiteId a, SiteId b) const { return value_at(floors_, {a, b}); }
 bool Topology::favours(SiteId site) const { return value_at(sites_, site).favoured; }
 
-size_t Topology::witnesses_needed(SiteId site) const {
+size_t Topology::sources_needed(SiteId site) const {
   return value_at(sites_, site).members == 1 ? 1 : 2;
 }
 

@@ -20,7 +20,7 @@ class Topology {
   PerScope<ScopeId> scopes_of(SiteId site) const;
   // How many of a site's servers must agree for one of them to be sound. That is two, since one may
   // lie; but a site with a single member has nothing to outvote it, and is believed.
-  size_t witnesses_needed(SiteId site) const;
+  size_t sources_needed(SiteId site) const;
   Duration floor(SiteId a, SiteId b) const;
   // Whether the settings ask for this site's pins to be narrow at the cost of the others'.
   bool favours(SiteId site) const;

@@ -42,7 +42,7 @@ struct HostRequest {
   Era era;            // id 0: the host holds no span
   PerScope<HandedTime> times;
   Instant echo_replied;  // from an earlier reply of this server; oscillator 0: none
-  Hearsay heard;
+  HighWaterMark heard;
   std::optional<HostCard> card;        // now and then
   std::optional<PresentTime> present;  // if `times` are from before an outage
   Duration wall_step{};                // forward, since its last sync

@@ -69,7 +69,7 @@ struct Handback {
   PerScope<HandedTime> times;
   Instant received;
   std::optional<Instant> echo_replied;  // when an earlier reply of this server left
-  Hearsay heard;
+  HighWaterMark heard;
   std::optional<PresentTime> present;  // if `times` are from before an outage
   OscillatorId clock =
       0;  // the host's, which has one vote however many addresses it uses; 0: unknown

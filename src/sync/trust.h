@@ -24,7 +24,7 @@ namespace sc {
 
 // What a host has learnt of the changes of membership, by which it knows a stray server.
 struct HostMemory {
-  Hearsay heard;               // never forgotten, so that servers on old disks find out
+  HighWaterMark heard;         // never forgotten, so that servers on old disks find out
   uint64_t saved_changes = 0;  // the most that any server has reported
   uint64_t era = 0;            // of the last server that gave time; 0: none has
   uint64_t era_changes = 0;    // those that it held

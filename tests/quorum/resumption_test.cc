@@ -70,7 +70,7 @@ TEST(Epochs, RiseAboveTheHostsThoughTheClockIsSteppedBack) {
     World world({.members = 3});
     ASSERT_TRUE(world.calm_down());
     const Disks disks = disks_of(world);
-    const Hearsay heard{.epoch = next_epoch(world, disks)};
+    const HighWaterMark heard{.epoch = next_epoch(world, disks)};
     for (Index n = 0; n < 3; ++n) world[n].wall_error = -1h;
     if (!late) world[2].host = heard;
     world.proposing = false;
@@ -147,11 +147,11 @@ TEST(Listening, KeepsFoundersFromGoingOnWhileTheNetworkWorks) {
   }
 }
 
-TEST(Hearsay, OfOneHostKeepsFoundersFromGoingOn) {
+TEST(HighWaterMark, OfOneHostKeepsFoundersFromGoingOn) {
   for (const size_t founders : {1, 2, 3, 4}) {
     Grown world(founders, founders + 1);
     const Roster roster = *world.quorum(0).roster();
-    world[founders - 1].host = Hearsay{world.quorum(0).changes().saved};
+    world[founders - 1].host = HighWaterMark{world.quorum(0).changes().saved};
     world.isolate({founders});
     restore(world, world.copies);
     const size_t elections = world.history.elections();
@@ -163,10 +163,10 @@ TEST(Hearsay, OfOneHostKeepsFoundersFromGoingOn) {
   }
 }
 
-TEST(Hearsay, UnseatsAStrayThatHasNoPayloadYetUntilAnOperatorSpeaks) {
+TEST(HighWaterMark, UnseatsAStrayThatHasNoPayloadYetUntilAnOperatorSpeaks) {
   for (const size_t founders : {1, 3}) {
     Grown world(founders, founders + 1);
-    const Hearsay heard{world.quorum(0).changes().saved};
+    const HighWaterMark heard{world.quorum(0).changes().saved};
     world.proposing = false;
     world.stray();
     world.quorum(founders - 1).hear_host(heard);
@@ -182,7 +182,7 @@ TEST(Hearsay, UnseatsAStrayThatHasNoPayloadYetUntilAnOperatorSpeaks) {
   }
 }
 
-TEST(Hearsay, CannotStopAClusterThatWorks) {
+TEST(HighWaterMark, CannotStopAClusterThatWorks) {
   Story world({.members = 3});
   for (Index n = 0; n < 3; ++n) world.quorum(n).hear_host({1'000'000, 1'000'000});
   world.kill(world.leader());
@@ -190,25 +190,26 @@ TEST(Hearsay, CannotStopAClusterThatWorks) {
   EXPECT_EQ(world.history.last_epoch(), 2);
 }
 
-TEST(Hearsay, CannotUseUpTheEpochs) {
+TEST(HighWaterMark, CannotUseUpTheEpochs) {
   Story world({.members = 1});
-  world[0].host = Hearsay{.epoch = quorum::kLargestCounter};
+  world[0].host = HighWaterMark{.epoch = quorum::kLargestCounter};
   world.reboot(0);
   ASSERT_TRUE(world.calm_down());
   EXPECT_LT(world.history.last_epoch(), kLargestExactInJson);
 }
 
-TEST(Hearsay, CannotUseUpTheCountOfChanges) {
+TEST(HighWaterMark, CannotUseUpTheCountOfChanges) {
   Story world({.members = 1});
-  world[0].host = Hearsay{.changes = quorum::kLargestCounter};
+  world[0].host = HighWaterMark{.changes = quorum::kLargestCounter};
   world.reboot(0);
   EXPECT_TRUE(world.calm_down());
 }
 
 // The forgery becomes the cluster's own counter, and honest hosts then repeat it for good.
-TEST(Hearsay, StillExposesOldDisksAfterAForgeryAtTheLimit) {
+TEST(HighWaterMark, StillExposesOldDisksAfterAForgeryAtTheLimit) {
   constexpr uint64_t kLimit = uint64_t{3} << 51;
-  for (const Hearsay forged : {Hearsay{.epoch = kLimit}, Hearsay{.changes = kLimit}}) {
+  for (const HighWaterMark forged :
+       {HighWaterMark{.epoch = kLimit}, HighWaterMark{.changes = kLimit}}) {
     Story world({.members = 1, .spares = 1});
     world[0].host = forged;
     world.reboot(0);
@@ -223,7 +224,7 @@ TEST(Hearsay, StillExposesOldDisksAfterAForgeryAtTheLimit) {
     ASSERT_TRUE(world.calm_down());
 
     const ChangeCount told = world.quorum(0).changes();
-    world[0].host = Hearsay{told.saved, told.epoch};
+    world[0].host = HighWaterMark{told.saved, told.epoch};
     world.kill(1);
     world.strays = 1;
     const size_t elections = world.history.elections();

@@ -115,7 +115,7 @@ TEST(Word, ThatTheWallClocksAreRightIsRefusedIfMostHaveGoneBack) {
     const Duration wall = kFirstDate + world.now().time_since_epoch();
     const ClusterTime time{wall + 1000s};
     for (Index n = 0; n < 3; ++n) {
-      world.quorum(n).set_own_time({kEra, Reckoning{kEra, {time, time}, wall}});
+      world.quorum(n).set_own_time({kEra, WallEstimate{kEra, {time, time}, wall}});
     }
     world.run(200ms);
     world.proposing = false;
@@ -129,8 +129,8 @@ TEST(Word, ThatTheWallClocksAreRightIsRefusedIfMostHaveGoneBack) {
     EXPECT_EQ(outcome.kind, wrong == 1 ? Outcome::Kind::done : Outcome::Kind::refused);
     if (wrong == 2) continue;
     const ClusterTime expected{kFirstDate + world.now().time_since_epoch() + 1000s};
-    const ClusterTime reckoned = world.quorum(world.leader()).reckoned(kEra.id).value();
-    EXPECT_LT(std::chrono::abs(reckoned - expected), 100ms);
+    const ClusterTime wall_bound = world.quorum(world.leader()).wall_bound(kEra.id).value();
+    EXPECT_LT(std::chrono::abs(wall_bound - expected), 100ms);
   }
 }
 

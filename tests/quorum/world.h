@@ -45,7 +45,7 @@ struct Machine {
   bool disk_fails = false;
   bool seedless = false;
   Duration wall_error{};
-  std::optional<Hearsay> host = Hearsay{};  // of one that it hears as it starts
+  std::optional<HighWaterMark> host = HighWaterMark{};  // of one that it hears as it starts
   std::vector<Delivery> deliveries;
 
   uint64_t process = 0;

@@ -70,8 +70,8 @@ TEST_F(HandingBack, AMinorityOfWrongHostsIsOutvoted) {
 class AfterAWallStep : public HandingBack {
  protected:
   AfterAWallStep() {
-    known.backing.reckoning = {kEra, Span{kTrue - 1s, kTrue - 1s}.padded(1ms),
-                               known.backing.wall - 2s};
+    known.backing.wall_estimate = {kEra, Span{kTrue - 1s, kTrue - 1s}.padded(1ms),
+                                   known.backing.wall - 2s};
   }
   void add_stepped(uint32_t count, Duration step, Duration error) {
     for (uint32_t n = 0; n < count; ++n) {
@@ -150,7 +150,7 @@ TEST_F(HandingBack, TheDiskTellsByHowMuchTheEraLedTheWallClock) {
   known.backing.wall -= 1000s;
   add_hosts(1);
   EXPECT_FALSE(take());
-  known.backing.reckoning = {kEra, {kTrue - 1min, kTrue - 1min}, known.backing.wall - 61s};
+  known.backing.wall_estimate = {kEra, {kTrue - 1min, kTrue - 1min}, known.backing.wall - 61s};
   add_hosts(1);
   EXPECT_TRUE(truth_wins());
 }

@@ -6,7 +6,7 @@ namespace sc {
 namespace {
 
 // Each peer's counter reads as this server's, until it jumps. Messages take 10 µs each way.
-class Witnesses : public testing::Test {
+class Sources : public testing::Test {
  protected:
   static constexpr SiteId kHere = 1;
   static constexpr ClusterTime kNoon{1000h};
@@ -29,7 +29,7 @@ class Witnesses : public testing::Test {
   Topology topology;  // in which no site has a single member
 };
 
-TEST_F(Witnesses, EachEdgeNeedsTwo) {
+TEST_F(Sources, EachEdgeNeedsTwo) {
   told(1, 5ms, 6ms);
   EXPECT_FALSE(agreed());
   told(2, 0ms, 2ms);
@@ -39,21 +39,21 @@ TEST_F(Witnesses, EachEdgeNeedsTwo) {
   EXPECT_LT(std::chrono::abs(span.latest - (kNoon + 3ms)), 10ns);
 }
 
-TEST_F(Witnesses, AServerIsOneWitnessHoweverManyOscillatorsItHas) {
+TEST_F(Sources, AServerIsOneSourceHoweverManyOscillatorsItHas) {
   told(1, 0ms, 1ms);
   peers.add(1, kHere, {99, {now, now}, {now, now}}, rates).times.cluster() = {now,
                                                                               {kNoon, kNoon + 1s}};
   EXPECT_FALSE(agreed());
 }
 
-TEST_F(Witnesses, AnOldWordDoesNotBearOutANewOne) {
+TEST_F(Sources, AnOldWordDoesNotBearOutANewOne) {
   told(1, 0ms, 1ms);
   now += 2s;
   told(2, 0ms, 1ms);
   EXPECT_FALSE(agreed());
 }
 
-TEST_F(Witnesses, TwoOfItsOwnSiteOutvoteThisServerAndOneInEachDoesNot) {
+TEST_F(Sources, TwoOfItsOwnSiteOutvoteThisServerAndOneInEachDoesNot) {
   for (ServerId server = 1; server <= 9; ++server) hear(server, 1 + server % 3);
   for (ServerId server = 1; server <= 3; ++server)
     EXPECT_TRUE(hear(server, 1 + server % 3, 50us).disputed);
@@ -65,7 +65,7 @@ TEST_F(Witnesses, TwoOfItsOwnSiteOutvoteThisServerAndOneInEachDoesNot) {
   EXPECT_TRUE(peers.outvote(kHere, topology, now));
 }
 
-TEST_F(Witnesses, LoneServersOfTwoSitesOutvoteAThird) {
+TEST_F(Sources, LoneServersOfTwoSitesOutvoteAThird) {
   topology = Topology({.members = {{"1", "b"}, {"2", "c"}}});
   hear(1, id_of("b"));
   hear(2, id_of("c"));
@@ -76,7 +76,7 @@ TEST_F(Witnesses, LoneServersOfTwoSitesOutvoteAThird) {
   EXPECT_FALSE(peers.outvote(kHere, {}, now)) << "each may be the liar of a larger site";
 }
 
-TEST_F(Witnesses, ALinkLastsAsLongAsItsOscillatorHasARow) {
+TEST_F(Sources, ALinkLastsAsLongAsItsOscillatorHasARow) {
   hear(1, kHere);
   hear(2, kHere);
   const Frame frame{.timelines = {{.rows = {{.at = {2}}}}}};

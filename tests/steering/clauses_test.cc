@@ -75,7 +75,7 @@ TEST_F(Clause, ALegacyCountsWhileItsHoldRunsOnAnotherCounter) {
   frame.timelines.front().rows.front().pin = around(0s, 1ms);
   frame = next({frame}, reports({1}, 1ms), around(1ms, 1ms)).value();
   ASSERT_TRUE(cluster(frame).rows.front().legacy);
-  EXPECT_LT(allowed({frame}, report(1, 1s)).value().ceiling, kPinned + 1s + 10us);
+  EXPECT_LT(allowed({frame}, report(1, 1s)).value().highest_earliest, kPinned + 1s + 10us);
 }
 
 TEST_F(Clause, ARemovedSitesRowsGoToTwoHeirsOfOneSite) {
@@ -136,10 +136,10 @@ TEST_F(Clause, TheClustersTimeBoundsTheRealTimeSinceARow) {
                   {Scope::site, {{1, around(1min)}, {2, around(1min)}}}};
   const Frame first = next(empty, knowing({1, 2}, 0s), pins).value();
   const Limit limit = allowed({first}, knowing({11}, 100s).front(), Scope::site).value();
-  EXPECT_LE(limit.ceiling, kPinned + 160s - 2ms);
-  EXPECT_GT(limit.ceiling, kPinned + 160s - 2ms - 1us);
-  EXPECT_GE(limit.floor, kPinned + 160s + 2ms);
-  EXPECT_LT(limit.floor, kPinned + 160s + 2ms + 1us);
+  EXPECT_LE(limit.highest_earliest, kPinned + 160s - 2ms);
+  EXPECT_GT(limit.highest_earliest, kPinned + 160s - 2ms - 1us);
+  EXPECT_GE(limit.lowest_latest, kPinned + 160s + 2ms);
+  EXPECT_LT(limit.lowest_latest, kPinned + 160s + 2ms + 1us);
 }
 
 TEST_F(Clause, FloorsCountOnlyWhenAskedFor) {

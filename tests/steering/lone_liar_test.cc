@@ -18,10 +18,10 @@ TEST_F(LoneLiar, InheritsNoRowsHoweverManyThereAre) {
     const auto limit =
         Proofs(frame.timelines.front(), {frame, {alone}, topology, true}, 0).allowed();
     if (!limit) break;  // the rows count as lost, and it has no span
-    const auto [low, high] = std::minmax(limit->ceiling, limit->floor);
+    const auto [low, high] = std::minmax(limit->highest_earliest, limit->lowest_latest);
     if (const auto made = next({frame}, {alone}, Span{low, high})) frame = *made;
   }
-  // Its counter leaps, and it gets a pin an hour ahead.
+  // Its counter jumps, and it gets a pin an hour ahead.
   if (const auto made = next({frame}, {report(liar, 1h)}, around(1h, 200ms))) frame = *made;
   // One second after its pin, server 1 can't be told that an hour has passed.
   Report sound = report(1, 1s);

@@ -29,9 +29,9 @@ void PinOracle::settle() {
   for (const auto& [real, span] : pending_) {
     const long double low = number(span.earliest);
     const long double high = number(span.latest);
-    ceiling_ = std::min(ceiling_, high - kFast * real);
-    floor_ = std::max(floor_, low - kSlow * real);
-    worst_ = std::max({worst_, low - kFast * real - ceiling_, floor_ - (high - kSlow * real)});
+    highest_ = std::min(highest_, high - kFast * real);
+    lowest_ = std::max(lowest_, low - kSlow * real);
+    worst_ = std::max({worst_, low - kFast * real - highest_, lowest_ - (high - kSlow * real)});
   }
   pending_.clear();
 }
@@ -53,7 +53,7 @@ World::World(Delays delays, double floor_share, uint64_t seed)
       rates_(history_.frame.era.rates()) {
   roster_.settings.regions = {{"near", {name_of(0), name_of(1)}}};
   for (size_t site = 0; site < delays_.size(); ++site) {
-    for (size_t server = 0; size_t& node : seats_.emplace_back()) {
+    for (size_t server = 0; size_t& node : posts_.emplace_back()) {
       roster_.members.push_back({name_of(site, server), name_of(site)});
       node = add_node(site, server++);
     }
@@ -73,15 +73,15 @@ size_t World::add_node(size_t site, size_t server) {
   return nodes_.size() - 1;
 }
 
-void World::kill_anchor(size_t site, size_t seat) {
-  Seats& seats = seats_[site];
-  seats[seat] = std::exchange(seats.back(), add_node(site, nodes_[seats[seat]].server));
+void World::kill_anchor(size_t site, size_t post) {
+  Posts& posts = posts_[site];
+  posts[post] = std::exchange(posts.back(), add_node(site, nodes_[posts[post]].server));
 }
 
 void World::reboot(size_t site, bool hosts_survive) {
   PerScope<std::optional<Estimate>> kept;
   for (const Scope scope : kScopes) kept[scope] = outvoted_by(site, scope);
-  for (size_t& node : seats_[site]) {
+  for (size_t& node : posts_[site]) {
     node = add_node(site, nodes_[node].server);
     for (const Scope scope : kScopes) {
       const auto& span = kept[scope];
@@ -99,7 +99,7 @@ void World::lose_frames() {
 }
 
 void World::lie(size_t site, Duration jump, double ppm) {
-  for (const size_t index : seats_[site]) {
+  for (const size_t index : posts_[site]) {
     Node& node = nodes_[index];
     if (node.server != kLiar) continue;
     node.lied = true;
@@ -135,7 +135,7 @@ std::optional<Estimate> World::held(size_t node, Scope scope, LocalTime at) cons
 // What a host with no delay would get.
 std::optional<Estimate> World::outvoted_by(size_t site, Scope scope) const {
   std::vector<Estimate> sources;
-  for (const size_t node : seats_[site]) {
+  for (const size_t node : posts_[site]) {
     if (const auto estimate = held(node, scope, ticks(node, 0)))
       sources.push_back({{}, estimate->span, estimate->basis});
   }
@@ -164,7 +164,7 @@ void World::poll_site(size_t from, size_t site) {
   const bool local = asker.site == site;
   const Duration floor = topology_.floor(id_of(name_of(asker.site)), id_of(name_of(site)));
   PerScope<std::vector<Estimate>> told;
-  for (const size_t to : std::span(seats_[site]).first(kAnchors)) {
+  for (const size_t to : std::span(posts_[site]).first(kAnchors)) {
     if (to == from) continue;
     const Link link = measure(from, to);
     for (const Scope scope : kScopes) {
@@ -185,10 +185,10 @@ void World::poll_site(size_t from, size_t site) {
 }
 
 void World::poll_all() {
-  for (size_t from = 0; from < seats_.size(); ++from) {
-    for (size_t to = 0; to < seats_.size(); ++to) {
+  for (size_t from = 0; from < posts_.size(); ++from) {
+    for (size_t to = 0; to < posts_.size(); ++to) {
       if (from != to && (cut_off.contains(from) || cut_off.contains(to))) continue;
-      for (const size_t node : std::span(seats_[from]).first(kAnchors + (from == to ? 1 : 0)))
+      for (const size_t node : std::span(posts_[from]).first(kAnchors + (from == to ? 1 : 0)))
         poll_site(node, to);
     }
   }
@@ -219,8 +219,9 @@ std::vector<Choice> World::choose(std::vector<Choice> choices, const Timeline& l
   const bool up = pins == Pins::one_at_its_limit ? random_.below(2) == 0 : wall_error > 0ns;
   for (Choice& choice : choices) {
     const Limit limit = Proofs(line, evidence, choice.report).allowed().value_or(Limit{});
-    choice.pin = up ? Span{limit.ceiling, std::max(limit.ceiling, limit.floor)}
-                    : Span{std::min(limit.ceiling, limit.floor), limit.floor};
+    choice.pin =
+        up ? Span{limit.highest_earliest, std::max(limit.highest_earliest, limit.lowest_latest)}
+           : Span{std::min(limit.highest_earliest, limit.lowest_latest), limit.lowest_latest};
   }
   for (Choice& low : choices) {
     for (Choice& high : choices) {
@@ -235,8 +236,8 @@ std::vector<Choice> World::choose(std::vector<Choice> choices, const Timeline& l
 void World::steer() {
   std::vector<Report> reports;
   Plan plan{.hold = hold};
-  for (size_t site = 0; site < seats_.size(); ++site) {
-    for (const size_t node : std::span(seats_[site]).first(kAnchors)) {
+  for (size_t site = 0; site < posts_.size(); ++site) {
+    for (const size_t node : std::span(posts_[site]).first(kAnchors)) {
       Report made = report(node, kStep * (0.7 + 0.25 * random_.fraction()));
       plan.anchors.push_back(made.anchor);
       if (!cut_off.contains(site) && random_.fraction() >= silent)
@@ -294,7 +295,7 @@ void World::advance() {
 }
 
 std::vector<Duration> World::run(Duration length, Scope scope) {
-  std::vector<Duration> widest(seats_.size());
+  std::vector<Duration> widest(posts_.size());
   for (auto steps = length / kPeriod; steps > 0; --steps) {
     poll_all();
     if (++rounds_ > 8 && steering) steer();

@@ -28,8 +28,8 @@ class PinOracle {
  private:
   static constexpr long double kInfinity = std::numeric_limits<long double>::infinity();
   std::vector<std::pair<long double, Span>> pending_;
-  long double ceiling_ = kInfinity;
-  long double floor_ = -kInfinity;
+  long double highest_ = kInfinity;
+  long double lowest_ = -kInfinity;
   long double worst_ = -kInfinity;
 };
 
@@ -56,7 +56,7 @@ class World {
   // Each site's greatest half-width, by the second-best edges of its anchors.
   std::vector<Duration> run(Duration length, Scope scope = Scope::cluster);
   // The standby takes its place, and it comes back as the standby with a new oscillator.
-  void kill_anchor(size_t site, size_t seat = 0);
+  void kill_anchor(size_t site, size_t post = 0);
   // All of a site's oscillators go. The new ones have only the spans that hosts kept, if any.
   void reboot(size_t site, bool hosts_survive = true);
   void lose_frames();
@@ -95,7 +95,7 @@ class World {
     std::map<size_t, Link> links;
     std::vector<Pin> holding;
   };
-  using Seats = std::array<size_t, kAnchors + 1>;  // nodes; the last is the standby
+  using Posts = std::array<size_t, kAnchors + 1>;  // nodes; the last is the standby
 
   size_t add_node(size_t site, size_t server);
   LocalTime ticks(size_t node, long double after) const;
@@ -117,7 +117,7 @@ class World {
   History history_;
   Rates rates_;
   std::vector<Node> nodes_;
-  std::vector<Seats> seats_;
+  std::vector<Posts> posts_;
   std::optional<Frame> saved_;
   long double real_ = 0;
   size_t rounds_ = 0;

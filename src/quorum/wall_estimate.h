@@ -11,7 +11,7 @@
 
 namespace sc {
 
-struct Reckoning {
+struct WallEstimate {
   Era era;  // id 0: the server has never had the time
   Span span;
   Duration wall{};

@@ -10,12 +10,12 @@ namespace sc {
 namespace {
 
 // Server 1 is under test. Servers 1 to 3 are in site a, and 4 and 5 in b. Packets take no time.
-class LoneWitness : public testing::Test {
+class LoneSource : public testing::Test {
  protected:
   static constexpr Era kEra{1, 100, 150, 250ms};
   static constexpr ClusterTime kStart{1000h};
 
-  LoneWitness() {
+  LoneSource() {
     Frame frame{.era = kEra};
     for (const Member& member : roster.members) frame.anchors.push_back(member.id());
     keeper.set_roster(std::make_shared<Roster>(roster));
@@ -68,25 +68,25 @@ class LoneWitness : public testing::Test {
   Timekeeper keeper{roster.members.front(), {}, 1, {{7, now}}};
 };
 
-TEST_F(LoneWitness, TwoPeersGiveTheTimeAtOnce) {
+TEST_F(LoneSource, TwoPeersGiveTheTimeAtOnce) {
   run(60ms, {{"2"}, {"3"}});
   EXPECT_TRUE(span());
   EXPECT_FALSE(is_wrong());
 }
 
-TEST_F(LoneWitness, TimeInWhichNobodyAnsweredIsNoSearch) {
+TEST_F(LoneSource, TimeInWhichNobodyAnsweredIsNoSearch) {
   run(60ms, {{"2"}});
   run(1min, {});
   run(60ms, {{"3", 100ms}});
   EXPECT_FALSE(is_wrong());
 }
 
-TEST_F(LoneWitness, IsNotBelievedWhileAnotherSitesServerContradictsIt) {
+TEST_F(LoneSource, IsNotBelievedWhileAnotherSitesServerContradictsIt) {
   run(5s, {{"3", 100ms}, {"4"}});
   EXPECT_FALSE(is_wrong());
 }
 
-TEST_F(LoneWitness, ARemovedServerDoesNotSpeakForTheLastOfItsSite) {
+TEST_F(LoneSource, ARemovedServerDoesNotSpeakForTheLastOfItsSite) {
   run(1s, {{"4", 0ms, 2ms}, {"5", 2ms, 1ms}});
   ASSERT_FALSE(is_wrong());
   roster.members.pop_back();
