@@ -1,6 +1,6 @@
 # One anchor per site
 
-Each site now has three anchors (three-anchors.md). The sharing of the distance, and the shape, are as here.
+**Partly replaced.** Each site now has [three anchors](three-anchors.md). The sharing of the distance, and the shape, are as here.
 
 ## The problem
 

@@ -1,9 +1,11 @@
 # Narrowing at once after oscillators are lost
 
+This was written with one anchor a site; there are now [three](three-anchors.md). The proof is unchanged.
+
 ## The problem
 
 After a gap, the first pin can be narrow only if someone can prove how much real time passed since
-the last one. The starting design's proof is an exchange with the last anchor's oscillator. When a far
+the last one. Our first design's proof is an exchange with the last anchor's oscillator. When a far
 site's servers all reboot, the only such exchanges cross the long link, and its model needed 12 to 42 s
 to get under 5 ms. It proposed that hosts hand their exchanges back.
 

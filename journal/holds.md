@@ -1,5 +1,7 @@
 # Pins that hold
 
+This was written with one anchor a site. Each of the [three](three-anchors.md) now holds its pins in this way.
+
 ## The problem
 
 While nobody steers, every span widens at 350 ppm. A takeover leaves 250 to 350 ms without a frame,
@@ -44,8 +46,8 @@ The starting rule lets a site slew from its own last pin at the full rate. With 
 and the oracle in `tests/steering` shows it within one seed (planted bug `holds-ignored`). Every proof
 now deducts for the holds that may still be running.
 
-That deduction broke the starting design's way of remembering history, one pair of tightest edges per
+That deduction broke our first design's way of remembering history, one pair of tightest edges per
 site. After an anchor change those edges are inverted for nearly a minute, and a hold renewed with each
 frame would have kept the deduction in force for all of it. So a row has two bounds: its own
 oscillator's, whose hold is renewed, and a legacy one, whose hold runs out. The same legacy bound
-absorbs removed sites and lost frames, which the starting design treated separately.
+absorbs removed sites and lost frames, which that design treated separately.

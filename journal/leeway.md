@@ -69,3 +69,70 @@ as the product's, and changed the model only where we could name the rule that f
   hosts ended 0.4 ms over their limit), and saves that queue on slow disks (up to 7 s without a frame).
 - What an anchored site's loss costs is allowed to the hosts of every site, and far more is allowed than is
   needed. A fault that widens hosts after such a loss can hide in that.
+
+## The rules, with their reasons
+
+### The limits of a seed
+
+Every seed has these limits, in each scope, beyond the checks of safety. *Usual* is the longest round trip, a second of
+the drift bound and 0.6 ms, rounded up to a millisecond.
+
+| key | limit |
+| --- | --- |
+| `max_stall_s` | a frame commits within 3 s, whenever one is [due](#what-each-fault-excuses) |
+| `max_half_width_ms` | healthy hosts stay within the usual width and 2 ms |
+| `max_recovery_s` | the others are back under that, or under 5 ms, within 3 s |
+| `final_half_width_ms`, `settled` | 6 s after the last fault the cluster is settled, and every host has the usual width |
+| `calm_width_factor` | in [calm stretches](#calm-stretches), widths are within twice what the network allows |
+
+### Calm stretches
+
+A stretch is calm from 3 s after a fault ends, or 2 s after the start, until the next fault. In each
+that lasts a second, the p90 of every site's reads in every scope, less the [leeway](#what-each-fault-excuses), is held
+against the sum of these (`lab/sim/calm.cc`):
+
+| part | half-width |
+| --- | --- |
+| geography | a quarter of the longest round trip in the scope, less its floors, by the best chain of sites. Half, with `anchor_sites` |
+| one hop | the delay and the mean jitter to the nearest server |
+| drift | the drift bound over one poll, one frame and the longest round trip |
+| margin | 10 µs |
+
+No stretch is calm while two servers disagree with no third to decide, or while pins slew: to a
+geography that a site has joined or left, or back from the drift over a server's lie and 2 s more. The report's `costs` give the worst factor.
+
+### What each fault excuses
+
+Some faults force a wait, or a width, on any cluster that keeps the rules of safety. The simulator works
+those out from the faults as they strike (`lab/sim/leeway.cc`). `max_stall_s` counts only the time in which a
+frame is due, and starts again at each fault that can unseat a steerer or an anchor. With `leeway = true`,
+each read's leeway is taken off its half-width, in the limits and in the report. No check of safety is
+affected. `--trace` prints each change as a `leeway` line.
+
+| no frame is due while | because |
+| --- | --- |
+| no majority is connected. During a change, that is of any roster that may be in force. A link that loses 20% counts as cut | nothing can commit |
+| fewer than half of the servers have kept their seats, and more than an eighth are away | the others may hold old disks |
+| a majority's disks have failed for 2.4 s, or a recovery needs them | no frame may pass the [saved horizon](saved-horizon.md) |
+| a majority's disks are slow, for four saves after a recovery or a gap, or while members change. Saves of over 1.2 s also hold up a takeover | the horizon is saved first, or queues behind other saves |
+| for 3 s after frames stop, if `recover` is left with fewer than half of the servers | a host may yet show that frames go on elsewhere |
+| no node that has the time is in reach, or none has it and the wait for a new era is not over | old spans may still be read. Only a reboot or a lost disk begins that wait again |
+
+A node that lost its seat or its time has it back after 2 s of calm. A frame that needs the hosts'
+spans gets one more second, since a server waits for a second host before it believes one.
+
+| a host may be wider by | until |
+| --- | --- |
+| the drift bound, over the time in which no frame was due, it could reach no server that it knows, or a link had 20% loss or 10 ms of jitter | 3 s after that ends |
+| any amount, if it lost its own clock meanwhile | the same |
+| the drift over 5.5 s, or over the outage if that is shorter, after more than half of the servers rebooted or lost their disks. Over the whole outage after trouble with disks, if all were old, or after a `recover` of fewer than half. In the last two cases ρ more, since a host covers two servers that have parted | it has faded at β−ρ |
+| the age of the surviving spans at the drift bound, after that or after all servers of a site lost their time. A lone survivor counts as none, unless three hosts bear it out | the same |
+| for such a site: if fewer than three of its hosts have the time, the longest round trip, and half the size of a jump of one clock, up to 5 ms | the same |
+| the drift bound, from a lie in its site while only two servers run there | a third is back, and it has faded |
+| in a site's or a region's scope: the drift bound, while none of the site's servers gets frames; any amount, while it may have no member, or if the host lost its clock meanwhile | 3 s after that ends |
+| there too, twice the cluster's width more, each time after the site's servers and all but two of its hosts lost the time, the site had no member, or the regions changed | it has faded at β−ρ |
+
+A `recover` whose survivors meet every majority leaves nothing, and neither does a new era.
+One site's loss gives no leeway to the hosts of another that has had an anchor of its own, with the time, throughout.
+
+The swarm prints for how much of its time no frame was due, and there was any leeway on width.

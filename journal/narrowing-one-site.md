@@ -1,6 +1,7 @@
 # The last microseconds in one site
 
-This was measured with one anchor a site, when hosts were two hops from it. three-anchors.md has the later figures.
+**Replaced.** This was measured with one anchor a site, when hosts were two hops from it. Hosts now ask
+[three anchors](three-anchors.md) directly, and read [delayed time](delayed-time.md).
 
 ## The problem
 

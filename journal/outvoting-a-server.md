@@ -1,6 +1,7 @@
 # Catching a server whose clocks all jump
 
-This was the design up to commit 919d50c. three-anchors.md says what replaced it, and why.
+**Replaced.** The margins and the vouching described here are gone. Each site now has [three anchors](three-anchors.md), among which
+every node outvotes a liar. This was the design of release 0.1.0.
 
 ## The problem
 

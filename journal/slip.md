@@ -1,6 +1,7 @@
 # Masking a clock that no peer can prove wrong
 
-This was the design up to commit 919d50c. three-anchors.md says what replaced it, and why.
+**Replaced.** Slip and the margins around it are gone. Each site now has [three anchors](three-anchors.md), among which
+every node outvotes a liar. This was the design of release 0.1.0.
 
 ## The problem
 

@@ -1,11 +1,13 @@
 # What the swarm found
 
+**Partly replaced.** These runs had one anchor a site. The margins, slip and vouching among the fixes have given way to
+[three anchors](three-anchors.md). [Drawing accidents](drawing-accidents.md) has the later runs.
+
 ## The problem
 
 The parts had their own tests, and the whole passed the written scenarios in the simulator at the first
 try. Of the first 1,500 drawn scenarios, 35 failed. None broke order. The table has the holes in the
 product that the swarm showed and that were closed; each is now a file in `tests/sim/`.
-[The measured runs](../docs/performance/simulator.md#the-swarm) list what still fails.
 
 | what happened | cause | fix |
 | --- | --- | --- |
@@ -49,7 +51,7 @@ With [slip](slip.md), no waivers and harder draws, three more runs of 100,000 fr
 | no steerer for 8 s | A candidate on a failing disk couldn't finish its own vote, and refused all other polls meanwhile. |
 | a span 4 µs wrong | What jitter hid of an anchor's jump loosened the limits on another site's pin. The fix needs all of the anchor's peers to have answered since, so with four servers or more one report may still lack it. |
 
-A fourth run failed four again, and docs/performance/simulator.md lists them.
+A fourth run failed four again.
 
 So a clean run bounds the rate of such faults, at a few in 100,000, and doesn't show that none is left. The worst
 ones came from narrower generators: seeds that all had a wild server, and runs of an hour at one fault.

@@ -2,8 +2,8 @@
 
 // What the faults force on any cluster that keeps the design's rules of safety: when no frame can
 // commit, and how much wider than usual a host may then be. It is worked out from the faults, not
-// from what the servers do, so that their own slowness excuses nothing. docs/internals/simulator.md
-// has the rules.
+// from what the servers do, so that their own slowness excuses nothing. journal/leeway.md has
+// the rules.
 
 #include <optional>
 #include <string_view>

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Proves that the tests can fail, by planting bugs in a copy of the tree.
 
-tests/planted/PART.toml lists the bugs for src/PART. docs/ci.md says how to write one.
+tests/planted/PART.toml lists the bugs for src/PART. docs/internals/ci.md says how to write one.
 """
 
 import argparse
