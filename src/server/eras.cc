@@ -14,7 +14,7 @@ Era last_era(const Frame& last, const Settings& settings) {
 }
 
 // Frames may be missing from `last`, so only spans can say what they allow.
-History with_lost_frames(Frame last, const std::vector<ProbeReply>& replies,
+History with_lost_frames(const Frame& last, const std::vector<ProbeReply>& replies,
                          bool saved_horizon_holds, Duration hold) {
   ClusterTime until = last.horizon;
   for (const ProbeReply& reply : replies) {
@@ -27,8 +27,9 @@ History with_lost_frames(Frame last, const std::vector<ProbeReply>& replies,
       }
     }
   }
-  if (saved_horizon_holds) until = std::min(until, last.saved_horizon);
-  return {std::move(last), until};
+  if (saved_horizon_holds) return {last, std::min(until, last.saved_horizon)};
+  // A scope's first frame is saved before it commits, so only old disks can hide that it began.
+  return {last, until, beyond_reads(last.era, until)};
 }
 
 // Above all that a read of an earlier era can give.

@@ -123,10 +123,7 @@ std::optional<Framer::Proposal> Framer::build(const Frame& last,
   if (!quorum.payload_incomplete())
     saved_horizon_.observe(last, quorum.payload_saved(), roster_->settings.frame_period, now);
   if (replies.empty()) return std::nullopt;
-  History history = eras_.history(last, replies, quorum);
-  // A scope's first frame is saved before it commits, so only such a loss can hide that it began.
-  if (history.lost_until && (quorum.durable_payload_lost() || history.frame.era != last.era))
-    history.not_before = beyond_reads(history.frame.era, *history.lost_until);
+  const History history = eras_.history(last, replies, quorum);
 
   auto frame = continued(history, replies, anchors, out);
   const bool founding = !frame;

@@ -69,6 +69,12 @@ class Advance {
       next_.lost_until.reset();
     }
     for (const Row& row : last_->rows) {
+      // A site's only member inherits alone. A newcomer shares that, in case the first lies later.
+      const auto newcomer = [&](const Row& heir) {
+        return heir.site == row.site && !last_->row(heir.at.oscillator);
+      };
+      if (row.legacy && std::ranges::count(last_->rows, row.site, &Row::site) == 1)
+        bequeath(newcomer, [&](const Proofs& heir) { return heir.moved(row, *row.legacy); });
       if (next_.row(row.at.oscillator)) continue;
       const auto nearby = [&](const Row& heir) { return heir.site == row.site; };
       const bool site_left = topology_->scopes_of(row.site)[next_.scope] != next_.id;
