@@ -83,3 +83,23 @@ the jump itself inflates; it now comes from a clipped mean.
 
 At `poll_ms = 500`, four requests a second, `one-site.toml` on 200 real hosts gave 91 / 209 µs, against 57 / 114 at ten. Both are single
 runs on a busy machine, with applications reading delayed time.
+
+## The hop as built
+
+`build/bench/host_hop` runs 500 agents for 30 s against three exact anchors and nine other servers, on modelled
+networks. Delay, jitter and loss are each way, and jitter is the mean of an exponential delay. The half-widths are the
+agent's own, without the margin.
+
+| delay, µs | jitter, µs | loss, % | median, µs | p99.9, µs | requests a second |
+| --- | --- | --- | --- | --- | --- |
+| 20 | 5 | 0 | 62 | 104 | 10.04 |
+| 20 | 20 | 0 | 83 | 138 | 10.13 |
+| 50 | 60 | 0 | 154 | 264 | 10.10 |
+| 150 | 150 | 0 | 305 | 414 | 9.90 |
+| 250 | 250 | 0 | 445 | 576 | 9.89 |
+| 550 | 500 | 0 | 822 | 1007 | 9.88 |
+| 100 | 2000 | 0 | 644 | 1340 | 9.90 |
+| 550 | 500 | 1 | 824 | 1020 | 10.02 |
+| 2000 | 400 | 20 | 2310 | 3480 | 12.35 |
+
+Rates above ten come from the allowance for lost packets, and from the 16 requests that a host may owe.

@@ -17,7 +17,7 @@
 8. **The network, at 100,000 hosts on separate machines:** [separate machines](separate-machines.md). This
    one is not fixed.
 
-Steps 2 to 5 were worked on side by side. [Where the design stops](../docs/performance/limits.md) has what
+Steps 2 to 5 were worked on side by side. [The limits page](../docs/performance/limits.md) has what
 is left.
 
 ## Holding servers to two cores

@@ -62,3 +62,16 @@ The hash now picks one of eight sorters, which merge side by side, and that doub
 8 cores. docs/performance/order.md has
 today's figures. In a profile of `seq`, simdjson took about 36% of the time and sorting with merging
 13%. Its DOM parser is kept, since it validates the whole line, so a line cut short is an error.
+
+## At full size
+
+Million events a second, on a 32-vCPU guest at a load of 20 to 30. 180 million events in 20,000 JSON Lines files (24.3 GB), on 4 cores:
+
+| `--by` | speed | peak memory |
+| --- | --- | --- |
+| `seq` | 2.6 to 3.8 | 458 MiB |
+| `after` | 3.1 to 3.7 | 538 MiB |
+
+An exchange writes 3 million a second. To keep up with spans in several scopes, use 8 cores: 10
+million such events went at 6.3 to 6.7 by `seq`, and 4.8 to 6.8 by `after`. Reading the files is one
+thread's work at a time, and so is the last merge of `--by seq`.

@@ -43,3 +43,8 @@ ties either to real time.
 A thread in the agent reads the page through the library, like any application. Writing the segments
 from the agent's own loop would have been a few lines, but would notice a step only at the next poll,
 and would put NTP requests in the way of syncing.
+
+## Cost
+
+With both feeds on, an agent took 0.27% of a core and 168 kB of private memory, and a plain one 0.10% and 132 kB. That is one
+run of 10 s on a busy 32-vCPU KVM guest. With both off, no thread is started.

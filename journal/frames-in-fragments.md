@@ -23,6 +23,15 @@ With 5 alone, a follower that missed a piece would hear no heartbeat, and takeov
 So the last datagram counts as a heartbeat even without its payload. Its head is marked, and is never adopted.
 A large frame is then exactly as likely to be heard as a small one.
 
-[The measured commit rates](../docs/performance/quorum.md#large-frames) show no takeover at any size.
+[The measured commit rates](#commit-rates) show no takeover at any size.
 
 Reports and statuses use the same code, but differ each time, so nothing adds up for them.
+
+## Commit rates
+
+Nine simulated servers lose a fifth of all datagrams for a minute, in which 1,200 frames are due. There was
+no takeover at any size. `build/tests/quorum_test --gtest_filter='Bytes/Lossy*'` prints these.
+
+| frame, bytes | 900 | 3,000 | 49,152 |
+| --- | --- | --- | --- |
+| committed | 1,175 | 1,078 | 494 |

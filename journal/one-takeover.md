@@ -72,3 +72,49 @@ gave the same: 0, 2, 18 and 12 takeovers in 30 s with 128, 192, 256 and 512 loop
 
 No timeout mends that, so the control thread now takes ten nice steps where it may. The same four runs
 then had none.
+
+## Measured on saturated cores
+
+Fifty real servers share two cores with busy loops, on a 32-vCPU AMD EPYC KVM guest that has other
+work too. Nothing fails, so every takeover is a false one. One run for each cell.
+
+```sh
+bench/quorum/saturated.py build/bin /tmp/saturated --loops 64 --seconds 1800
+```
+
+| loops | for | takeovers | in a build that leaves the control thread at nice 0 |
+| --- | --- | --- | --- |
+| 64 | 30 min | 0 | 14, all within 45 s; stopped after 16 min |
+| 16 | 7 min | not run | 2 |
+| 128 | 30 s | 0 | 0 |
+| 192 | 30 s | 0 | 2 |
+| 256 | 30 s | 0 | 18 |
+| 512 | 30 s | 0 | 12 |
+
+In the 30 minutes, the servers and loops had 79% of the two cores at the least. The two longer runs in
+the last column shared them with an unmeasured amount of other work. The 30 s runs were given
+precedence over that work.
+
+A steerer of 50 needs 2 to 2.5% of a core, and is replaced if it gets much less. So the control thread
+moves from nice 0 to -10. That takes root, or the `LimitNICE` that the systemd unit sets; otherwise the
+last column applies. Nice counts only within a session or control group, so it is no protection from
+a CPU quota or from other groups.
+
+## Measured when the successors die too
+
+Losing the steerer's whole site with it adds nothing. Each of the first eight heirs that died too adds
+25 ms, and so does each doubling of their number after that. In the worst case, the steerer dies with
+all who would stand next, short of a majority. One run each, with one takeover:
+
+```sh
+build/tests/quorum_test --gtest_filter='*WhicheverMinorityDies'
+```
+
+| round trip | 25 of 51 die | 127 of 255 die |
+| --- | --- | --- |
+| 0.2 ms | 551 ms | 601 ms |
+| 16 ms | 630 ms | 680 ms |
+| 140 ms | 1,238 ms | 1,297 ms |
+
+With 255 real servers from `spanclock cluster up`, on a busy machine, killing the first 85 gave
+a new steerer after 417, 426 and 458 ms.

@@ -51,3 +51,15 @@ what keeps a queue out of the width. None was adopted.
 or XDP might, but the first is often forbidden in containers and the second needs privileges; [AF_XDP](af-xdp.md)
 came later. On an idle machine, with the 180-byte packets of 0.1.0, sockets gave 185,000 replies a second on one core
 and 1,280,000 on eight.
+
+## The responder alone
+
+`build/bench/responder_bench` times the work between a request's bytes and its reply's, without
+sockets. Best and worst of three runs:
+
+| request | ns |
+| --- | --- |
+| time, one host key | 494 to 564 |
+| time, a million host keys | 476 to 596 |
+| directory, 48 servers | 2,440 to 3,040 |
+| wrong MAC | 178 to 215 |

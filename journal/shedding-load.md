@@ -40,3 +40,33 @@ Host keys derive from a master key and an id. With libsodium's KDF (BLAKE2b) tha
 of the 300 ns that a reply may cost, and a cache would be useless against a million distinct keys.
 SipHash, which the MAC already relies on as a keyed pseudorandom function, takes 27 ns. A reply then
 costs the same with one key as with a million, and there is no cache.
+
+## As measured at this density
+
+With modelled servers that take 6 µs a request, 20,000 hosts that start in the same instant all read within
+100 ms. They share 12 servers and 3 seeds, which are the bottleneck. The test
+`Polling.TwentyThousandColdHostsReadWithinATenthOfASecond` sets this up.
+
+`spanclock-lab sim bench/agent/overload.toml` has 62,500 hosts on 3 two-core servers, the density of a
+million on 48, and kills one server for 6 s. The target is a headline half-width of 500 µs.
+
+| cost of a reply (`reply_us`) | requests a second, with 3 and 2 servers | p99.9 with 3 servers | headline |
+| --- | --- | --- | --- |
+| 4 µs | 632,000, 650,000 | 150 µs | 273 µs |
+| 8 µs | 495,000, 367,000 | 195 µs | 291 µs |
+| 15 µs | 270,000, 205,000 | 285 µs | 421 µs |
+| 25 µs | 168,000, 149,000 | 400 µs | 766 µs, a miss |
+
+Hosts slow to one round a second at most, so a site needs capacity for 2.3 requests a second for each
+host. In the last row two servers have barely that, and drop packets.
+
+`spanclock-lab run bench/agent/overload.toml --server-cores 2` is the same on real processes, with each
+server held to two vCPUs and 500 agents in a process. Six seeds, at commit ce6ed08, on the guest with nothing
+else running; no read was wrong:
+
+| median | headline | max | requests a second | cost of a reply |
+| --- | --- | --- | --- | --- |
+| 111 to 123 µs | 245, 339, 445, 466, 480 and 511 µs, the last a miss | 392 to 712 µs | 347,000 to 383,000 | 11 to 12 µs |
+
+Each run's worst second came after the kill. On loopback a reply's cost includes its delivery to one of
+62,500 sockets.

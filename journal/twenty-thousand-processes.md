@@ -55,3 +55,18 @@ a core, became 700, with two cores set aside.
   It has not come back, and its cause is unknown. The message now includes the agent's own diagnosis.
 - The relay's threads for hosts' traffic stay in the lab's session. On a machine that others load
   heavily, hosts of a site without servers get their first reading through a starved relay.
+
+## The lab's own limits
+
+These were measured before release 0.1.0.
+
+| | measured |
+| --- | --- |
+| the relay's excess delay on 32 cores | median 0 to 3 µs; p99 48 to 281 µs |
+| the same on two cores | median 13 to 42 µs; p99 0.5 to 0.9 ms |
+| making 5,000 hosts deaf, or hearing again (on a busy machine) | 138 to 168 ms |
+| making 3,000 hosts mute, or heard again (on a busy machine) | 55 to 67 ms |
+
+A site without servers syncs through the relay, so there any stall of the machine shows as width. With
+other programs on 17 to 19 of the cores, 2,000 such hosts failed the 5 ms check in both of two runs, at 81
+and 132 ms. With those programs gone, their widest read was 2.8 ms.
