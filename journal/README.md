@@ -11,7 +11,7 @@ grew](bottlenecks-in-order.md).
 | --- | --- |
 | steering | [sharing the distance](anchor-per-site.md), [pins that hold](holds.md), [narrowing after a gap](credit-for-a-gap.md), [frames and slow disks](saved-horizon.md), [trying to break the argument](reviewing-the-argument.md) |
 | election | [one takeover](one-takeover.md), [epochs reserved ahead](epochs-reserved-ahead.md), [seats and incarnations](seats-and-incarnations.md), [servers that move](moving-servers.md) |
-| recovery | [trusting hosts](trusting-hosts.md), [the wait for an era](the-wait-for-an-era.md), [an operator's word](an-operators-word.md), [strays](strays.md) |
+| recovery | [trusting hosts](trusting-hosts.md), [the wait for an era](the-wait-for-an-era.md), [an operator's word](an-operators-word.md), [strays](strays.md), [a step or a freeze](a-step-or-a-freeze.md) |
 | hosts | [two servers a round](two-servers-a-round.md), [best edges](best-edges.md), [whom a host believes](whom-a-host-believes.md), [a host's own jump](a-hosts-own-jump.md), [shedding load](shedding-load.md) |
 | clocks | [the witness](witness-clock.md), [packet stamps](packet-stamps.md), [transmit stamps](transmit-stamps.md), [evidence at the reader](evidence-at-the-reader.md) |
 | reads | [the read path](read-path.md), [delayed time](delayed-time.md), [ids](ids.md) |

@@ -67,6 +67,11 @@ about eight times the polls between anchors. On an ordinary network three anchor
 - **"A straggler should be fitted around the others at any margin."** With no allowance for jitter, one-site's headline was 190 µs, and
   183 with one. Leaving the rule out gave the same in every scenario; it stays for an anchor with a slow path, which no
   scenario has.
+- **"Only a loss that the quorum knows of can hide that a scope began."** Old disks that only the hosts' bases
+  expose hide it too. A site's scope began again beside readable spans, in one seed of 100,000.
+- **"Once a second server joins a site, its first may lie."** What the first had inherited alone was still in its
+  row alone. A newcomer now shares that. Sharing the first's own pins as well made a newcomer with one poor link five
+  times too wide, so a sole member must still have been sound while it was believed.
 
 ## What it costs
 

@@ -51,5 +51,5 @@ for longer didn't cure it. A host now answers a rebooted server at once, and ask
 
 The audit froze three servers and two of four hosts for 2 s, and then set their wall clocks right. The servers dropped their time, and took the
 frozen hosts' back. We first raised the upper edge of a handback by the step. The servers then had a span 2 s wide, the frozen hosts counted
-that as a sync, and handed back their narrow wrong spans after all. Now an answer that wide leaves the step in the host's span, and after a step past
-the refusal limit a host hands back nothing. No read was out of order in four runs, but the two sound hosts alone did not bring the time back.
+that as a sync, and handed back their narrow wrong spans after all. So an answer that wide leaves the step in the host's span.
+[Who weighs the step](a-step-or-a-freeze.md) took two more attempts.
