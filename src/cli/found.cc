@@ -37,7 +37,8 @@ ExitCode run_found(const AdminOptions& options) {
   if (options.json) {
     print_json({{"founded", true}});
   } else {
-    say("The cluster is founded, and its servers give time.");
+    say("The cluster is founded, and its servers give time.\n"
+        "Each host has it after its next sync: `spanclock wait --ready` waits for that.");
   }
   return ExitCode::ok;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-// The bytes of the page. docs/internals/page.md describes them field by field.
+// The bytes of the page. docs/internals/page.md says how they are written and read.
 
 #include <array>
 #include <cstddef>
