@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "judge/health.h"
+#include "time/delay.h"
 
 namespace sc::lab {
 namespace {
@@ -76,9 +77,12 @@ void HostCheck::on_situation(RunTime now, const Situation& situation) {
       follow(host.trusted_from,
              node.wild || afflicted[id] || !all_paths(*scenario_, node.site, as_good), now);
     }
-    // A host that doesn't sync must take a forward step of its wall clock for time that it lost.
-    const bool leaps = node.bent || (node.wall_leaps && (afflicted[id] || !healthy(id, now)));
-    follow(host.steady_from, leaps || (afflicted[id] && now < host.steady_from.load()), now);
+    if (const Duration change = node.wall_step - std::exchange(host.wall_step, node.wall_step);
+        change != 0ns) {
+      host.stepped_at.store(node.wall_step > 0ns ? kEndOfTime : now);
+      host.wall_steps.store(host.wall_steps.load() + std::max(change, 0ns));
+    }
+    follow(host.steady_from, node.bent || (afflicted[id] && now < host.steady_from.load()), now);
     follow(host.healthy_from, afflicted[id], now);
   }
 }
@@ -92,6 +96,7 @@ void HostCheck::check(const Read& read, Tally& tally) {
   const Duration half_width = read.span->half_width();
   if (read.scope == Scope::cluster) follow_exposure(read, half_width, hosts_[read.host]);
   check_growth(read, half_width, hosts_[read.host], tally);
+  follow_syncs(read, half_width, hosts_[read.host]);
   if (half_width > scenario_->settings.refuse) {
     tally.overwide.add([&] {
       return fmt::format("{} answered with {:.3f} ms at {:.6f} s",
@@ -137,6 +142,32 @@ void HostCheck::follow_exposure(const Read& read, Duration half_width, Host& hos
   }
 }
 
+// Reads go on narrowing for a while after a sync, whose requests may have left a poll before it.
+void HostCheck::follow_syncs(const Read& read, Duration half_width, Host& host) const {
+  Track& track = host.tracks[read.scope];
+  track.widest = std::max(track.widest, half_width);
+  if (half_width + kGrowthSlack >= track.widest) return;
+  track.narrowed_at = read.began;
+  track.widest = half_width;
+  const Duration steps = host.wall_steps.load();
+  if (read.began - kDelay - scenario_->settings.host_poll > host.stepped_at.load())
+    track.steps_tested = steps;
+}
+
+// A host that isn't syncing must take a forward step of its wall clock for time that it lost. So
+// its upper edge may rise by that step, once, if some scope's reads haven't narrowed for two polls.
+Duration HostCheck::allowance_for_steps(const Read& read, const Host& host) const {
+  const Duration spent = host.tracks[read.scope].steps_spent;
+  Duration steps{};
+  for (const Track& track : host.tracks.all) {
+    if (track.base_at == -kEndOfTime) continue;
+    if (!healthy(read.host, read.ended) ||
+        read.ended - 2 * scenario_->settings.host_poll > track.narrowed_at)
+      steps = std::max(steps, host.wall_steps.load() - std::max(track.steps_tested, spent));
+  }
+  return scaled(steps, (1 + drift_bound_) / 2);
+}
+
 // The host's clock was read somewhere within each call, so the longest possible time counts.
 void HostCheck::check_growth(const Read& read, Duration half_width, Host& host,
                              Tally& tally) const {
@@ -147,7 +178,10 @@ void HostCheck::check_growth(const Read& read, Duration half_width, Host& host,
   const bool same_timescale = std::exchange(track.region, read.region) == read.region;
   const bool comparable = same_timescale && track.base_at > host.steady_from.load();
   const bool too_fast = comparable && half_width > allowed_at(read.ended) + kGrowthSlack;
-  if (too_fast) {
+  const Duration leap = half_width - allowed_at(read.ended) - kGrowthSlack;
+  if (too_fast && leap <= allowance_for_steps(read, host)) {
+    track.steps_spent += 2 * leap;
+  } else if (too_fast) {
     tally.growth.add([&] {
       return fmt::format("{} went from {:.4f} ms at {:.6f} s to {:.4f} ms at {:.6f} s",
                          name_in_scope((*nodes_)[read.host], read.scope),

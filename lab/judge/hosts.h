@@ -76,6 +76,10 @@ class HostCheck {
     Duration base_half_width{};
     RunTime recovered_for = -kEndOfTime;  // the `healthy_from` that it has recovered for
     bool wide = false;                    // its last read, while it recovers
+    RunTime narrowed_at = -kEndOfTime;    // which shows a sync
+    Duration widest{};                    // since then
+    Duration steps_tested{};              // the host's `wall_steps` that a sync has followed
+    Duration steps_spent{};               // and those that have excused growth
   };
 
   struct alignas(64) Host {
@@ -85,6 +89,9 @@ class HostCheck {
     std::atomic<RunTime> trusted_from{-kEndOfTime};
     std::atomic<RunTime> exposed_since{-kEndOfTime};
     std::atomic<bool> quiet_paths{true};  // to its servers, so that every sync tells it much
+    std::atomic<Duration> wall_steps{};   // the sum of those forward
+    std::atomic<RunTime> stepped_at{-kEndOfTime};  // kEndOfTime while one is in force
+    Duration wall_step{};                          // in force
     // Syncs since its clocks were last wild, as its reads show them.
     RunTime synced_for = -kEndOfTime;  // the `trusted_from` that they count toward
     RunTime synced_at = -kEndOfTime;
@@ -96,6 +103,8 @@ class HostCheck {
   };
 
   void follow_exposure(const Read& read, Duration half_width, Host& host) const;
+  void follow_syncs(const Read& read, Duration half_width, Host& host) const;
+  Duration allowance_for_steps(const Read& read, const Host& host) const;
   void check_growth(const Read& read, Duration half_width, Host& host, Tally& tally) const;
   void follow_recovery(const Read& read, RunTime healthy_from, Track& track, Tally& tally) const;
 

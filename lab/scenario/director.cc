@@ -215,7 +215,7 @@ class Director::Play {
   void impose(const Strike& strike, uint64_t bit, NodeSituation& node, Orders& orders) const {
     const Fault& fault = *strike.fault;
     if (fault.action == Action::jump && fault.clock == WhichClock::wall) {
-      node.wall_leaps |= fault.by > 0ns || fault.lasts;
+      if (fault.by > 0ns || fault.lasts) node.wall_step += std::chrono::abs(fault.by);
       return;
     }
     node.targeted = true;

@@ -11,14 +11,14 @@ namespace sc::lab {
 struct NodeSituation {
   SiteIndex site = 0;
   bool host = false;
-  bool member = false;      // or asked to be one
-  bool up = true;           // its process exists
-  bool powered = true;      // false until a reboot ends: nothing on the machine can read
-  bool frozen = false;      // paused or suspended
-  bool targeted = false;    // by a fault that makes a host unhealthy
-  bool bent = false;        // a counter of its own misbehaves, so its width may leap
-  bool wild = false;        // both do, so that it can't notice
-  bool wall_leaps = false;  // its wall clock is being stepped forward
+  bool member = false;    // or asked to be one
+  bool up = true;         // its process exists
+  bool powered = true;    // false until a reboot ends: nothing on the machine can read
+  bool frozen = false;    // paused or suspended
+  bool targeted = false;  // by a fault that makes a host unhealthy
+  bool bent = false;      // a counter of its own misbehaves, so its width may leap
+  bool wild = false;      // both do, so that it can't notice
+  Duration wall_step{};   // how far the faults in force step its wall clock forward, or will
   // One bit for each `isolate` in force.
   uint64_t isolated = 0;
   uint64_t deaf = 0;

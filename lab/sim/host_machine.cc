@@ -51,13 +51,20 @@ Read HostMachine::look(Scope scope) {
   const RunTime now = world().run_time();
   const auto& [slot, held, estimate] = slots_[scope].slot();
   const RawReading clocks = raw();
-  const SlotRead got = read_slot(slot, clocks, kLargestDuration, held);
+  // As the library does.
+  const auto& sync = published_.last_sync;
+  const bool covers = sync && (clocks.counter > sync->next_due || !agent_);
+  const auto covered = [&](const SlotRead& read) {
+    return covers ? cover_step(read, slot, clocks, wall_steps() - sync->wall_steps, slot.era.refuse)
+                  : read;
+  };
+  const SlotRead got = covered(read_slot(slot, clocks, kLargestDuration, held));
   if (got.refusal != Refusal::none) return {id(), now, now, std::nullopt, scope};
   const ScopeId scope_id = scope == Scope::cluster ? kClusterScope : published_.times[scope].id;
   if (!was_wild() || !world().judge.exposed(id(), now)) {
     const Timescale timescale{slot.era, scope, scope_id};
     // The agent's own estimate is checked as well, since a read is mostly looser.
-    const Span own = read_slot(slots_[scope].slot().undelayed(), clocks).span;
+    const Span own = covered(read_slot(slots_[scope].slot().undelayed(), clocks)).span;
     world().on_served(id(), timescale, own.padded(-kReadMargin));
     world().on_read(id(), timescale, got.span.padded(-kReadMargin));
   }

@@ -58,10 +58,7 @@ class Agent::Parts {
   Duration half_width(Scope scope = Scope::cluster) const;
   Duration excess() const;
   // What the counter may have lost in a freeze since the last sync, going by the wall clock.
-  Duration lost_time() const {
-    return std::clamp<Duration>(wall_steps_ - synced_steps_.value_or(wall_steps_), 0ns,
-                                WallStep::kMost);
-  }
+  Duration lost_time() const { return keeper_.steps().untested(); }
   Duration drift() const { return keeper_.rates().cluster_per_tick.most(poll()) - poll() + 1ns; }
   bool jittery() const {
     return keeper_.calm() && usual_lateness(finder_.active()) > kJitteryDrifts * drift();
@@ -93,9 +90,6 @@ class Agent::Parts {
   Budget budget_;
   AgentCounts counts_;
   std::optional<HostCard> card_;
-  Duration wall_steps_{};
-  Duration round_steps_{};                // as the round began
-  std::optional<Duration> synced_steps_;  // as the last round that gave time began
   Outage outage_;
   LocalTime outage_heard_;
   Instant now_;      // of the last event
@@ -187,7 +181,6 @@ void Agent::Parts::start_round(Outbox& out) {
   // Hosts that were frozen together would otherwise stay in step.
   if (now_.ticks - next_round_ > poll()) in_phase_ = false;
   ++counts_.rounds;
-  round_steps_ = wall_steps_;
   tally_ = Tally::too_few;
   settled_ = single_ = false;
   keeper_.begin_round();
@@ -318,11 +311,6 @@ void Agent::Parts::count_answers(Source& newest, const HostReply& reply) {
     newest.samples.reset();
     return;
   }
-  // An answer this wide can't tell whether a step of the wall clock meant anything.
-  if (lost_time() > 0ns && newest.half_width > half_width() + kPromisedHalfWidth) {
-    keeper_.cover(lost_time());
-    synced_steps_ = round_steps_ = wall_steps_;
-  }
   if (!keeper_.held() && deadline_ != kNever) burst_ = kColdBurst;
   tally_ = keeper_.tally(pool.sources(), counts_);
   // Before it doubts itself on one server's word, the host tries the silent ones once more.
@@ -361,7 +349,7 @@ void Agent::Parts::mark(AgentState state) {
     forget_earlier_rounds();
   } else {
     counts_.syncs += settled_ ? 0 : 1;
-    synced_steps_ = round_steps_;
+    keeper_.steps().note_sync(now_.ticks, std::max(poll(), finder_.active().pace()));
   }
   const bool retrying = !in_phase_ || finder_.active().mute_rounds() > 0;
   const bool paced = finder_.active().pace() > 0ns || next_round_ - now_.ticks > 2 * poll();
@@ -507,10 +495,7 @@ void Agent::set_card(HostCard card) {
   for (Source& source : parts_->finder_.active().sources()) source.carded.reset();
 }
 
-void Agent::set_wall_steps(Duration steps) {
-  parts_->wall_steps_ = steps;
-  if (!parts_->synced_steps_) parts_->synced_steps_ = steps;
-}
+void Agent::set_wall_steps(Duration steps) { parts_->keeper_.steps().observe(steps); }
 
 void Agent::stir(uint64_t entropy) { parts_->random_ = Random{parts_->random_() ^ entropy}; }
 
@@ -559,7 +544,7 @@ bool Agent::lost() const { return parts_->finder_.fruitless_rounds() >= kRoundsU
 Published Agent::published() const {
   const Parts& parts = *parts_;
   Published page{parts.keeper_.era(), parts.now_.oscillator, parts.keeper_.times(),
-                 parts.finder_.trust().memory()};
+                 parts.finder_.trust().memory(), parts.keeper_.steps().last_sync()};
   // One late packet can spoil a first span, and the next answers are about to mend it.
   if (parts.burst_ > 0) {
     for (HeldTime& time : page.times.all) time.estimate.reset();

@@ -9,7 +9,7 @@
 #include "agent/report.h"
 #include "cluster/roster.h"
 #include "sync/trust.h"
-#include "time/span.h"
+#include "time/last_sync.h"
 #include "wire/datagram.h"
 #include "wire/keys.h"
 
@@ -37,6 +37,7 @@ struct Published {
   OscillatorId oscillator = 0;
   PerScope<HeldTime> times;
   HostMemory memory;
+  std::optional<LastSync> last_sync;  // absent until the agent has been told of the wall clock
 
   bool operator==(const Published&) const = default;
 };

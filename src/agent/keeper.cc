@@ -130,11 +130,13 @@ bool Keeper::contested(LocalTime now) const {
 }
 
 bool Keeper::calm() const {
-  return held() && probation_ == 0 && std::ranges::none_of(scopes_.all, &Kept::wary);
+  return held() && probation_ == 0 && steps_.untested() == 0ns &&
+         std::ranges::none_of(scopes_.all, &Kept::wary);
 }
 
 void Keeper::resume(const Published& left) {
   enter(left.era);
+  if (left.last_sync) steps_.resume(*left.last_sync);
   for (const Scope scope : kScopes)
     scopes_[scope] = {left.times[scope].id, left.times[scope].estimate};
 }
@@ -166,6 +168,7 @@ void Keeper::expire(LocalTime now) {
 
 void Keeper::change_oscillator(const Parting* parting) {
   synced_ = LocalTime{-kLargestTicks};
+  if (parting != nullptr) steps_.move_counter(parting->after.ticks - parting->before.ticks);
   for (Kept& kept : scopes_.all) {
     kept = {kept.id,
             kept.held && parting != nullptr ? carried(*kept.held, *parting, rates_) : std::nullopt,
@@ -174,15 +177,6 @@ void Keeper::change_oscillator(const Parting* parting) {
             kept.server_parts,
             kept.hop};
   }
-}
-
-void Keeper::cover(Duration lost) {
-  for (Kept& kept : scopes_.all) {
-    for (auto* time : {&kept.held, &kept.before_outage}) {
-      if (*time) (*time)->span = aged((*time)->span, 0ns, lost, rates_);
-    }
-  }
-  forget_edges();
 }
 
 void Keeper::distrust_counter(Duration by, AgentCounts& counts) {
@@ -211,6 +205,7 @@ void Keeper::use_site(SiteId site, bool away) {
 }
 
 void Keeper::begin_round() {
+  steps_.begin_round();
   jumped_ = false;
   first_offset_.reset();
   probation_ -= probation_ > 0 ? 1 : 0;
@@ -298,10 +293,31 @@ void Keeper::Kept::follow_outage(LocalTime now, Duration prompt, bool away) {
   }
 }
 
+// News disproves a step of the wall clock if it is too low for the time to have been lost. Within
+// the grace it is enough that it is as narrow as the span, which then slides as after any slip.
+// Otherwise it only caps the upper edge.
+void Keeper::test_steps(const News& news) {
+  Duration too_low{};
+  for (const Scope scope : kScopes) {
+    const auto& [time, prompt, parts] = news[scope];
+    if (!held(scope)) continue;
+    if (!time) {
+      too_low = WallStep::kMost;
+      continue;
+    }
+    const Span own = held(scope)->at(time->as_of, rates_);
+    if (time->span.latest < own.earliest + steps_.untested() / 2) return steps_.bound(0ns);
+    if (steps_.overdue(time->as_of) || own.half_width() < prompt)
+      too_low = std::max(too_low, time->span.latest - own.latest);
+  }
+  steps_.bound(too_low);
+}
+
 // A held edge may stand in for one that a late packet spoiled. If the held span cuts more than that
 // off the news, the host's counter may have slipped unnoticed. The edge would then be wrong, so it
 // gives way by all that the other one gains, and the span slides toward the news.
 void Keeper::take(const News& news) {
+  if (!contested_) test_steps(news);
   for (const Scope scope : kScopes) {
     Kept& kept = scopes_[scope];
     const auto& [time, prompt, parts] = news[scope];
@@ -330,7 +346,7 @@ bool Keeper::add(const Source& source) {
   for (const Scope scope : kScopes) {
     Kept& kept = scopes_[scope];
     const auto& [time, prompt, parts] = source.samples->last[scope];
-    if (kept.wary > 0 || probation_ > 0) kept.edges = {};
+    if (kept.wary > 0 || probation_ > 0 || steps_.untested() > 0ns) kept.edges = {};
     if (!sound || !time || !kept.held) continue;
     const Estimate result = kept.edges.add(source.server.id, *time, *kept.held, rates_);
     if (result.span == kept.held->at(result.as_of, rates_)) continue;
@@ -441,8 +457,8 @@ bool Keeper::take_unmasked(const Source& source, bool only_member, AgentCounts& 
                        : std::nullopt;
     scopes_[scope].before_outage = own;
   }
-  take(outer);
   contested_ = true;
+  take(outer);
   return false;
 }
 

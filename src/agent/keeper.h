@@ -11,6 +11,7 @@
 
 #include "agent/agent.h"
 #include "agent/samples.h"
+#include "agent/wall_steps.h"
 #include "time/best_edges.h"
 #include "time/oscillator.h"
 
@@ -38,6 +39,8 @@ class Keeper {
   PerScope<HeldTime> times(bool for_home = false) const;
   PerScope<HostWidth> width() const;
   const Doubt& doubt() const { return doubt_; }
+  WallSteps& steps() { return steps_; }
+  const WallSteps& steps() const { return steps_; }
   bool jumped() const { return jumped_; }  // in this round
   // It has spans, and no recent sign that its own clocks have slipped.
   bool calm() const;
@@ -52,8 +55,6 @@ class Keeper {
   void expire(LocalTime now);
   // The counter was replaced. The spans go with it, unless `parting` bridges the two.
   void change_oscillator(const Parting* parting);
-  // The counter may have lost so much.
-  void cover(Duration lost);
   // The counter ran backward, which the next answers can only confirm.
   void distrust_counter(Duration by, AgentCounts& counts);
   // A round trip was too short for its floor. If the spans rest on that, they are in doubt.
@@ -102,6 +103,7 @@ class Keeper {
   };
 
   bool fits(const News& news) const;
+  void test_steps(const News& news);
   void take(const News& news);
   void outvote(Source& source, AgentCounts& counts);
   void drop();
@@ -115,6 +117,7 @@ class Keeper {
   ClusterTime confirmed_;  // before this, the host's clocks were sound as far as servers can tell
   LocalTime synced_{-kLargestTicks};  // the last time before this round
   Doubt doubt_;
+  WallSteps steps_;
   SiteId site_ = 0;
   Duration floor_used_{};                 // by the last answer
   std::optional<Duration> first_offset_;  // of the span from this round's first tally

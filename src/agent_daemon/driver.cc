@@ -179,8 +179,6 @@ void AgentDriver::step(bool receive) {
   }
   const uint64_t round = agent_.counts().rounds;
   agent_.on_timer(now_, out);
-  note_sync();
-  if (agent_.counts().rounds != round) wall_steps_ = clock_.wall_steps();
   // As a round begins, no reply that still counts is on its way to the old port.
   if (agent_.counts().rounds != round && std::exchange(port_worn_, false)) socket_.change_port();
   for (const Outgoing& packet : out) {
@@ -203,13 +201,6 @@ void AgentDriver::step(bool receive) {
   }
 }
 
-void AgentDriver::note_sync() {
-  // One round may be lost, and the next be slow.
-  constexpr int kRoundsOfGrace = 3;
-  if (std::exchange(syncs_noted_, agent_.counts().syncs) == agent_.counts().syncs) return;
-  page_.note_sync({wall_steps_, now_.ticks + kRoundsOfGrace * agent_.report().poll});
-}
-
 void AgentDriver::publish_slot(const AgentReport& report, const Doubt& doubt) {
   const Span stamps = doubt_in_delayed_time(doubt, published_.era);
   const DoubtfulWindow own{inherited_.count + report.counts.jumps, stamps.earliest, stamps.latest};
@@ -224,6 +215,8 @@ void AgentDriver::publish_slot(const AgentReport& report, const Doubt& doubt) {
   // A host may learn its region's id before its name.
   if (id_of(report.region) != scopes.ids[Scope::region]) scopes.names[Scope::region].clear();
   page_.publish(scopes, slots);
+  // After the slots, which may have taken over the covering of a step.
+  if (published_.last_sync) page_.note_sync(*published_.last_sync);
 }
 
 // Readers have the wrong span until the page has another, which may be long after the reply that

@@ -52,7 +52,6 @@ class AgentDriver {
   void step(bool receive);
   Instant read_clock();
   bool receive_batch(Outbox& out);
-  void note_sync();
   void publish_slot(const AgentReport& report, const Doubt& doubt);
   void close_doubt(const AgentReport& report);
   void renew_page();
@@ -82,8 +81,6 @@ class AgentDriver {
   size_t sends_ = 0;
   uint64_t next_look_up_ = 0;  // in rounds, as is the next
   uint64_t next_page_check_ = 0;
-  Duration wall_steps_{};  // as the last round began
-  uint64_t syncs_noted_ = 0;
   Duration nap_{};
 };
 

@@ -101,7 +101,7 @@ tl::expected<PageContents, PageFault> PageView::contents() const {
   if (!named) return tl::unexpected(named.error());
 
   PageContents contents{generation != 0 ? first.slot : Slot{}, std::move(written->clock),
-                        std::move(written->agent), written->memory};
+                        std::move(written->agent), written->memory, last_sync()};
   contents.slots.cluster() = {contents.slot, first_held, estimate};
   // An agent of format 1 leaves the second part as it finds it.
   if (!has_scopes() || first.scope_key != named->key(Scope::cluster)) return contents;

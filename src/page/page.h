@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "clock/options.h"
+#include "time/last_sync.h"
 #include "time/scope.h"
 #include "time/slot.h"
 
@@ -34,18 +35,12 @@ struct PageScopes {
   bool operator==(const PageScopes&) const = default;
 };
 
-// A machine that was frozen with all its clocks shows it when something sets its wall clock right.
-// So readers cover any step forward since the last sync, unless the next one will soon tell.
-struct LastSync {
-  Duration wall_steps{};  // Clock::wall_steps before its requests left
-  LocalTime next_due;     // after this, the host counts as not syncing
-};
-
 struct PageContents {
   Slot slot;  // the cluster's
   ClockOptions clock;
   Bytes notes;
   PageMemory memory{};
+  std::optional<LastSync> last_sync;
   PageScopes scopes;
   PerScope<DelayedSlot> slots;
 };

@@ -263,12 +263,8 @@ Reader::Checked Reader::read_record(const Attachment& attachment,
   const auto sync = record.scope_key != 0 ? attachment.page.last_sync() : std::nullopt;
   const Duration step = sync ? source.wall_steps() - sync->wall_steps : 0ns;
   if (!sync || step <= 0ns) return {result, now};
-  if (result.refusal == Refusal::none && (now.counter > sync->next_due || !has_writer(path_))) {
-    // The counter may have lost that much. What the witness gained on it is covered already.
-    const Duration lost = std::clamp(step - slot.baseline.gap(now).most(), 0ns, kLongestElapsed);
-    result.span.latest += slot.per_tick.most(lost);
-    if (result.span.half_width() > limit) result.refusal = Refusal::too_wide;
-  }
+  if (now.counter > sync->next_due || !has_writer(path_))
+    result = cover_step(result, slot, now, step, limit);
   return {result, now, true};
 }
 

@@ -15,6 +15,7 @@ namespace sc {
 class WallStep {
  public:
   static constexpr Duration kMost = 365 * 24h;
+  static constexpr Duration kSilence = 250ms;  // a round of the hosts' polls, by default
 
   // `steps` is the sum of the wall clock's steps against the counter so far.
   void observe(LocalTime now, Duration steps) {
@@ -44,8 +45,7 @@ class WallStep {
   Duration size(LocalTime now) const { return now >= at_ && now - at_ < kWatchFor ? step_ : 0ns; }
 
   static constexpr Duration kLeast = 1ms;
-  static constexpr Duration kSilence = 250ms;  // a round of the hosts' polls, by default
-  static constexpr Duration kWatchFor = 3s;    // and one of the slowest
+  static constexpr Duration kWatchFor = 3s;  // and one of the slowest
 
   std::optional<Duration> steps_;
   Duration last_{};

@@ -54,6 +54,12 @@ class Judging : public testing::Test {
     west.bent = west.wild = clocks;
     judge.on_situation(at, situation);
   }
+  void step_walls(RunTime at, Duration by) {
+    for (const Duration step : {by, Duration{}}) {
+      situation.nodes[kEast].wall_step = situation.nodes[kWest].wall_step = step;
+      judge.on_situation(at, situation);
+    }
+  }
   Report finish(const RunFacts& facts = {}) {
     read(kEast, 21s, 1ms);
     feed.reset();
@@ -104,13 +110,31 @@ TEST_F(Judging, AWallStepExcusesALeapOnlyOnAHostThatCannotSync) {
   afflict(1s, true);
   read(kEast, 2s, 1ms);
   read(kWest, 2s + 1us, 1ms);
-  situation.nodes[kEast].wall_leaps = situation.nodes[kWest].wall_leaps = true;
-  judge.on_situation(3s, situation);
+  step_walls(3s, 100ms);
+  read(kEast, 3900ms, 500us);
   read(kWest, 4s, 50ms);
   read(kEast, 4s + 1us, 50ms);
   const Report report = finish();
   EXPECT_EQ(report.growth_violations, 1U);
   EXPECT_THAT(report.failures, ElementsAre(HasSubstr("h1 went from")));
+}
+
+TEST_F(Judging, AWallStepExcusesHalfItsSizeOnce) {
+  read(kEast, 2s, 1ms);
+  read(kWest, 2s + 1us, 1ms);
+  step_walls(3s, 100ms);
+  read(kEast, 4s, 52ms);
+  read(kWest, 4s + 1us, 51ms);
+  read(kWest, 5s, 60ms);
+  EXPECT_EQ(finish().growth_violations, 2U);
+}
+
+TEST_F(Judging, AWallStepExcusesNothingAfterTheNextSync) {
+  read(kEast, 2s, 1ms);
+  step_walls(3s, 100ms);
+  read(kEast, 4s, 500us);
+  read(kEast, 8s, 20ms);
+  EXPECT_EQ(finish().growth_violations, 1U);
 }
 
 TEST_F(Judging, CatchesAnAnswerPastTheRefusalLimit) {
