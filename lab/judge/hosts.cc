@@ -87,6 +87,15 @@ void HostCheck::on_situation(RunTime now, const Situation& situation) {
   }
 }
 
+void HostCheck::prolong_exposure(NodeId host, RunTime now) {
+  std::atomic<RunTime>& from = hosts_[host].trusted_from;
+  from.store(std::max(from.load(), now + kGrace));
+}
+
+void HostCheck::on_span_replaced(NodeId host) {
+  for (Track& track : hosts_[host].tracks.all) track.base_at = -kEndOfTime;
+}
+
 void HostCheck::check(const Read& read, Tally& tally) {
   if (!read.span) {
     // A host may leave a region, or its site lose all members. It then joins the scope afresh.

@@ -62,6 +62,8 @@ class HostCheck {
 
   bool healthy(NodeId host, RunTime at) const { return at >= hosts_[host].healthy_from.load(); }
   bool exposed(NodeId host, RunTime at) const { return at < hosts_[host].trusted_from.load(); }
+  void prolong_exposure(NodeId host, RunTime now);
+  void on_span_replaced(NodeId host);
   RunTime exposed_since(NodeId host) const { return hosts_[host].exposed_since.load(); }
   // Whether any fault so far could make the host doubt its clocks.
   bool may_doubt(NodeId host) const { return hosts_[host].was_bent || server_was_wild_; }

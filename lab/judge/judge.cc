@@ -328,6 +328,12 @@ void Judge::on_failure(std::string what) {
   if (state_->failures.size() < kMostFailures) state_->failures.push_back(std::move(what));
 }
 
+void Judge::prolong_exposure(NodeId host, RunTime now) {
+  state_->hosts.prolong_exposure(host, now);
+}
+
+void Judge::on_span_replaced(NodeId host) { state_->hosts.on_span_replaced(host); }
+
 bool Judge::exposed(NodeId host, RunTime at) const { return state_->hosts.exposed(host, at); }
 
 std::vector<Moment> Judge::last_second() const {

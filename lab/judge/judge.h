@@ -85,6 +85,10 @@ class Judge : public Audience {
 
   // Whether all of the host's clocks went wrong, and it may not know yet.
   bool exposed(NodeId host, RunTime at) const;
+  // Nothing that the host can hear at this moment would set it right, so its grace starts again.
+  void prolong_exposure(NodeId host, RunTime now);
+  // A host whose clocks did go wrong has given up its span, so the next may be wider.
+  void on_span_replaced(NodeId host);
   std::vector<Moment> last_second() const;  // by site; empty until a second is complete
   // One line on the run so far.
   std::string progress(RunTime now) const;

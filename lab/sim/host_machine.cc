@@ -67,6 +67,8 @@ Read HostMachine::look(Scope scope) {
     const Span own = covered(read_slot(slots_[scope].slot().undelayed(), clocks)).span;
     world().on_served(id(), timescale, own.padded(-kReadMargin));
     world().on_read(id(), timescale, got.span.padded(-kReadMargin));
+  } else if (scope == Scope::cluster && world().outdoes_servers(got.span)) {
+    world().judge.prolong_exposure(id(), now);
   }
   return {id(), now, now, got.span, scope, scope == Scope::region ? scope_id : 0};
 }
@@ -169,9 +171,10 @@ void HostMachine::publish(const Published& published, const Agent& agent) {
       slot = Slot(baseline(), published.era, estimate);
     }
     if (scope_id != published_.times[scope].id) slots_[scope] = {};
-    slots_[scope].advance(slot, doubts);
+    slots_[scope].advance(slot, doubts, published.contested);
   }
   published_ = published;
+  if (doubts && was_wild()) world().judge.on_span_replaced(id());
   probe_all();
 }
 

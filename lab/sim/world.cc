@@ -134,9 +134,20 @@ bool World::owes(NodeId host, Scope scope) const {
 void World::on_served(NodeId node, const Timescale& timescale, const Span& span) {
   check_rates(rate_checks_, {node, now(), timescale, span});
   if (nodes[node].is_host()) return;
+  if (timescale.scope == Scope::cluster) served_[node] = {now(), span.half_width()};
   catch_up_delayed_time();
   to_delay_.push_back(
       {node, now() + kDelay, timescale, {span.earliest + kDelay, span.latest + kDelay}});
+}
+
+bool World::outdoes_servers(const Span& span) const {
+  // Widths vary by less than this from one frame to the next.
+  constexpr Duration kPlainly = 1ms;
+  Duration narrowest = kLargestDuration;
+  for (const auto& [node, last] : served_) {
+    if (now() - last.first < 1s) narrowest = std::min(narrowest, last.second);
+  }
+  return narrowest != kLargestDuration && span.half_width() + kPlainly < narrowest;
 }
 
 void World::on_read(NodeId host, const Timescale& timescale, const Span& span) {

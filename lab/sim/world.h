@@ -62,6 +62,8 @@ class World {
   void on_served(NodeId node, const Timescale& timescale, const Span& span);
   // The same for what an application read, which is in delayed time.
   void on_read(NodeId host, const Timescale& timescale, const Span& span);
+  // Whether a host's span is narrower than any that it can get. No answer then shows a slip.
+  bool outdoes_servers(const Span& span) const;
 
   bool tracing() const { return options.trace != nullptr; }
   void trace(std::string_view who, std::string_view what) const;
@@ -111,6 +113,7 @@ class World {
   std::deque<Served> to_delay_;  // servers' spans, as they will count in delayed time
   Duration margin_;
   std::set<NodeId> liars_;  // servers whose clocks have all gone wrong
+  std::map<NodeId, std::pair<RealTime, Duration>> served_;  // each server's last half-width
 };
 
 }  // namespace sc::lab

@@ -274,7 +274,7 @@ void Agent::Parts::receive(HostReply reply, LocalTime received, Outbox& out) {
   }
   if (Source* source = heard->source) {
     if (source->rebooted) keeper_.forget_edges(source->server.id);
-    source->accompanied |= keeper_.contested(received);
+    source->accompanied |= keeper_.contested();
     if (heard->usable) count_answers(*source, reply);
     if (source->rebooted && !source->fresh && source->replied.oscillator != 0)
       hand_back(*source, out);
@@ -314,7 +314,10 @@ void Agent::Parts::count_answers(Source& newest, const HostReply& reply) {
   if (!keeper_.held() && deadline_ != kNever) burst_ = kColdBurst;
   tally_ = keeper_.tally(pool.sources(), counts_);
   // Before it doubts itself on one server's word, the host tries the silent ones once more.
-  if (tally_ == Tally::too_few && pool.alone(newest)) {
+  // Sound ones fall silent after a step of their wall clocks, and the search must outlast that.
+  const bool searched =
+      pool.edition().site_servers == 1 || pool.lean_rounds() * poll() > WallStep::kSilence + poll();
+  if (tally_ == Tally::too_few && searched && pool.alone(newest)) {
     if (keeper_.disputes(newest) && pool.sources().size() > 1 && deadline_ != kNever) {
       tally_ = Tally::disputed;
     } else {
@@ -543,8 +546,9 @@ bool Agent::lost() const { return parts_->finder_.fruitless_rounds() >= kRoundsU
 
 Published Agent::published() const {
   const Parts& parts = *parts_;
-  Published page{parts.keeper_.era(), parts.now_.oscillator, parts.keeper_.times(),
-                 parts.finder_.trust().memory(), parts.keeper_.steps().last_sync()};
+  Published page{parts.keeper_.era(),       parts.now_.oscillator,
+                 parts.keeper_.times(),     parts.finder_.trust().memory(),
+                 parts.keeper_.contested(), parts.keeper_.steps().last_sync()};
   // One late packet can spoil a first span, and the next answers are about to mend it.
   if (parts.burst_ > 0) {
     for (HeldTime& time : page.times.all) time.estimate.reset();

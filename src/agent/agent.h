@@ -37,6 +37,7 @@ struct Published {
   OscillatorId oscillator = 0;
   PerScope<HeldTime> times;
   HostMemory memory;
+  bool contested = false;             // see SlotChain::advance
   std::optional<LastSync> last_sync;  // absent until the agent has been told of the wall clock
 
   bool operator==(const Published&) const = default;

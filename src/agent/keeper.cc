@@ -124,11 +124,6 @@ PerScope<HostWidth> Keeper::width() const {
   return widths;
 }
 
-bool Keeper::contested(LocalTime now) const {
-  const auto& own = scopes_.cluster().before_outage;
-  return contested_ && own && own->at(now, rates_).half_width() <= era_.refuse;
-}
-
 bool Keeper::calm() const {
   return held() && probation_ == 0 && steps_.untested() == 0ns &&
          std::ranges::none_of(scopes_.all, &Kept::wary);
@@ -158,6 +153,8 @@ void Keeper::expire(LocalTime now) {
   const auto refused = [&](const std::optional<Estimate>& time) {
     return time && time->at(now, rates_).half_width() > era_.refuse;
   };
+  const auto& own = scopes_.cluster().before_outage;
+  contested_ = contested_ && own && !refused(own);
   for (const Scope scope : kScopes) {
     Kept& kept = scopes_[scope];
     if (refused(kept.before_outage) && !refused(kept.held)) kept.before_outage.reset();

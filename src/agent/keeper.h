@@ -79,7 +79,7 @@ class Keeper {
   bool take_unmasked(const Source& source, bool only_member, AgentCounts& counts);
   // It takes two servers to narrow the spans again, for as long as the host's own would be
   // readable.
-  bool contested(LocalTime now) const;
+  bool contested() const { return contested_; }
   // No more answers will come to end a split. False if the spans had to go.
   bool break_tie(std::span<Source> sources, AgentCounts& counts);
   // Some assumption is wrong, and nobody can tell which.

@@ -266,8 +266,8 @@ void AgentDriver::publish(bool anew) {
     for (const Scope scope : kScopes) {
       const auto& [id, estimate] = fresh.times[scope];
       if (id != published_.times[scope].id) chains_[scope] = {};
-      chains_[scope].advance({clock_.baseline(), fresh.era, estimate},
-                             doubt.until != doubt_closed_);
+      chains_[scope].advance({clock_.baseline(), fresh.era, estimate}, doubt.until != doubt_closed_,
+                             fresh.contested);
     }
     published_ = fresh;
     published_baseline_ = clock_.baseline();

@@ -1,6 +1,7 @@
 #include "sync/responder.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "wire/codec.h"
 
@@ -65,6 +66,7 @@ void Responder::follow(const Service& service) {
     anchor_ = std::ranges::count(service.anchors, service.server) > 0;
     anchors_digest_ = atlas_.anchors_digest(service.site);
   }
+  if (std::exchange(salt_, service.salt) != service.salt) wall_step_.spend();
   if (service.era != era_) {
     era_ = service.era;
     rates_ = era_.rates();

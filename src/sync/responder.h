@@ -73,6 +73,7 @@ class Responder {
   Rates rates_;
   Duration pace_{};
   WallStep wall_step_;
+  uint64_t salt_ = 0;
   ResponderCounts counts_;
 };
 

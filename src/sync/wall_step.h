@@ -24,7 +24,10 @@ class WallStep {
     last_ = std::min(step, kMost);
     step_ = std::min(size(now) + last_, kMost);
     at_ = now;
+    spent_ = false;
   }
+  // The server has taken its time afresh since the step, which can then explain nothing.
+  void spend() { spent_ = true; }
 
   // Whether another node may yet show that a step made up for a freeze.
   bool recent(LocalTime now) const { return size(now) > 0ns; }
@@ -38,7 +41,8 @@ class WallStep {
       const Span corrected = Span{own.earliest + step, own.latest + step}.padded(step / 8);
       return !intersect(corrected, other).crossed();
     };
-    return size(now) > 0ns && other.earliest > own.latest && (matches(last_) || matches(step_));
+    return !spent_ && size(now) > 0ns && other.earliest > own.latest &&
+           (matches(last_) || matches(step_));
   }
 
  private:
@@ -51,6 +55,7 @@ class WallStep {
   Duration last_{};
   Duration step_{};  // the sum of the recent ones
   LocalTime at_;
+  bool spent_ = false;
 };
 
 }  // namespace sc

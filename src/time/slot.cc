@@ -100,22 +100,10 @@ DelayedSlot DelayedSlot::of(const Slot& undelayed, const DelayedSlot& last) {
   return next;
 }
 
-void SlotChain::advance(const Slot& undelayed, bool doubted) {
-  if (doubted) {
-    const auto own = aged_to(undelayed, slot_);
-    const auto aside = aged_to(undelayed, set_aside_);
-    if (own && (!aside || width(*own) <= width(*aside))) set_aside_ = slot_;
-    slot_ = {};
-  }
-  // An estimate that still has an edge of the old one rests on it, so readers may as well.
-  if (const auto old = aged_to(undelayed, set_aside_)) {
-    const Span& estimate = undelayed.estimate.span;
-    const Duration raised = estimate.earliest - old->earliest;
-    const Duration lowered = old->latest - estimate.latest;
-    if (std::chrono::abs(std::min(raised, lowered)) <= kRounding)
-      slot_ = std::exchange(set_aside_, {});
-  }
-  slot_ = DelayedSlot::of(undelayed, slot_);
+void SlotChain::advance(const Slot& undelayed, bool doubted, bool contested) {
+  if (contested && !set_aside_) set_aside_ = slot_;
+  if (!contested && set_aside_) slot_ = *std::exchange(set_aside_, std::nullopt);
+  slot_ = DelayedSlot::of(undelayed, doubted ? DelayedSlot{} : slot_);
 }
 
 Slot DelayedSlot::undelayed() const {

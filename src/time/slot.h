@@ -69,13 +69,14 @@ class SlotChain {
   SlotChain() = default;
   explicit SlotChain(const DelayedSlot& left) : slot_(left) {}
 
-  // `doubted`: the agent has found its own clocks in doubt since the last one.
-  void advance(const Slot& undelayed, bool doubted);
+  // `doubted`: the agent has found its own clocks in doubt since the last one. `contested`: the
+  // span also holds a lone server's time, and the agent will go back to the one that it had before.
+  void advance(const Slot& undelayed, bool doubted, bool contested);
   const DelayedSlot& slot() const { return slot_; }
 
  private:
   DelayedSlot slot_;
-  DelayedSlot set_aside_;  // at a doubt, in case the agent goes back to the span that it had
+  std::optional<DelayedSlot> set_aside_;  // the last one before a contest
 };
 
 enum class Refusal : uint8_t {

@@ -438,9 +438,9 @@ TEST(Safety, AHandbackTellsOfAStepOfTheWallClockUntilTheNextSync) {
     EXPECT_TRUE(last != nullptr && last->times.cluster().span.half_width() < 2ms);
     return last != nullptr ? last->wall_step : -1ns;
   };
-  host.agent.set_wall_steps(100ms);
+  host.wall_steps = 100ms;
   EXPECT_EQ(handed(), 100ms);
-  host.agent.set_wall_steps(2s);
+  host.wall_steps = 2s;
   EXPECT_EQ(handed(), 2s);
   for (FakeServer& server : site.servers) server.has_time = true;
   EXPECT_EQ(handed(), 0ns);
@@ -453,9 +453,38 @@ TEST(Safety, AWideAnswerDoesNotDisproveAStepOfTheWallClock) {
   site.loss = 1;
   site.run(1s);
   host.offset -= 20ms;  // it was frozen
-  host.agent.set_wall_steps(20ms);
+  host.wall_steps = 20ms;
   for (FakeServer& server : site.servers) server.half_width = 50ms;
   site.loss = 0;
+  site.run(1s);
+  EXPECT_EQ(site.run(2s).wrong, 0);
+}
+
+TEST(Safety, AWideAnswerDisprovesALongerStepOfTheWallClock) {
+  Site site(3, 5);
+  for (FakeServer& server : site.servers) server.half_width = 15ms;
+  for (FakeHost& host : site.hosts) host.wall_steps = 4s;
+  EXPECT_TRUE(healthy(site.run(2s), 1ms));
+}
+
+TEST(Safety, ASmallStepOfTheWallClockLeavesASyncingHostAlone) {
+  World site;
+  site.lan = 550us;
+  site.jitter = 500us;
+  site.add_servers("a", 3);
+  site.add_hosts("a", 50);
+  site.run(5s);
+  for (FakeHost& host : site.hosts) host.wall_steps = 1ms;
+  EXPECT_TRUE(healthy(site.run(3s), 1500us));
+}
+
+TEST(Safety, ARestartedAgentKnowsOfAnUntestedStepOfTheWallClock) {
+  Site site(3, 1);
+  FakeHost& host = site.hosts[0];
+  host.offset -= 20ms;
+  host.wall_steps = 20ms;
+  for (FakeServer& server : site.servers) server.half_width = 50ms;
+  site.restart(host);
   site.run(1s);
   EXPECT_EQ(site.run(2s).wrong, 0);
 }

@@ -59,7 +59,6 @@ void World::add_hosts(const std::string& site, size_t count, Duration poll) {
     hosts.push_back(
         {id_of(site), Agent(shared, random_(), {1, LocalTime{1h}}), n % 2 == 0 ? 99.9 : -99.9});
     hosts.back().offset = LocalTime{1h} - instant(hosts.back()).ticks;
-    hosts.back().agent.set_wall_steps({});
     wake(hosts.back());
   }
 }
@@ -102,7 +101,10 @@ std::optional<Span> World::span(const FakeHost& host, Scope scope) const {
   const Published page = host.agent.published();
   const auto& estimate = page.times[scope].estimate;
   if (!estimate || page.oscillator != host.oscillator) return std::nullopt;
-  return estimate->at(instant(host).ticks, page.era.rates());
+  Span span = estimate->at(instant(host).ticks, page.era.rates());
+  if (page.last_sync && instant(host).ticks > page.last_sync->next_due)
+    span.latest += std::max(host.wall_steps - page.last_sync->wall_steps, 0ns);
+  return span;
 }
 
 size_t World::hosts_in(AgentState state) const {
@@ -145,6 +147,7 @@ void World::happen(size_t index,
   const auto before = span(host);
   const Published published = host.agent.published();
   Outbox out;
+  host.agent.set_wall_steps(host.wall_steps);
   event(host.agent, instant(host), out);
   if (published != host.agent.published()) host.narrowed_at = now_;
   if (const auto after = span(host)) {

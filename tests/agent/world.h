@@ -42,6 +42,7 @@ struct FakeHost {
   Agent agent;
   double ppm = 0;
   Duration offset{};  // of its counter
+  Duration wall_steps{};
   OscillatorId oscillator = 1;
   uint64_t timer = 0;
   Duration narrowed_at{};  // when the span last changed

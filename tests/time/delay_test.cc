@@ -119,18 +119,19 @@ TEST(Delay, NoReadOutlastsTheAgentsOwnSpan) {
   EXPECT_GT(answers, 1000);
 }
 
-TEST(Delay, ADoubtDropsWhatReadersHadUnlessTheAgentKeepsItsSpan) {
+TEST(Delay, ADoubtDropsWhatReadersHadUnlessTheAgentGoesBackAfterAContest) {
   const Estimate first{LocalTime{}, Span{}.padded(1ms)};
   const LocalTime now{1s};
   const Span aged = first.at(now, kEra.rates());
-  for (const Duration gain : {0us, 5us}) {
+  for (const bool contested : {true, false}) {
     SlotChain chain;
-    chain.advance({Baseline{1}, kEra, first}, false);
+    chain.advance({Baseline{1}, kEra, first}, false, false);
     const Span was_read = chain.slot().at(now);
-    chain.advance({Baseline{1}, kEra, Estimate{LocalTime{500ms}, Span{}.padded(1s)}}, true);
-    chain.advance({Baseline{1}, kEra, Estimate{now, aged.padded(-gain)}}, true);
-    EXPECT_EQ(chain.slot().at(now),
-              gain == 0us ? was_read : delayed(aged.padded(-gain), kEra.rates()));
+    chain.advance({Baseline{1}, kEra, Estimate{LocalTime{500ms}, Span{}.padded(1s)}}, true,
+                  contested);
+    chain.advance({Baseline{1}, kEra, Estimate{now, aged}}, !contested, false);
+    // Without a contest, that the edges are the old ones is chance.
+    EXPECT_EQ(chain.slot().at(now), contested ? was_read : delayed(aged, kEra.rates()));
   }
 }
 
