@@ -125,6 +125,7 @@ spans gets one more second, since a server waits for a second host before it bel
 | --- | --- |
 | the drift bound, over the time in which no frame was due, it could reach no server that it knows, or a link had 20% loss or 10 ms of jitter | 3 s after that ends |
 | any amount, if it lost its own clock meanwhile | the same |
+| half of a forward step of its wall clock, if another fault may keep it from syncing | 3 s after that ends |
 | the drift over 5.5 s, or over the outage if that is shorter, after more than half of the servers rebooted or lost their disks. Over the whole outage after trouble with disks, if all were old, or after a `recover` of fewer than half. In the last two cases ρ more, since a host covers two servers that have parted | it has faded at β−ρ |
 | the age of the surviving spans at the drift bound, after that or after all servers of a site lost their time. A lone survivor counts as none, unless three hosts bear it out | the same |
 | for such a site: if fewer than three of its hosts have the time, the longest round trip, and half the size of a jump of one clock, up to 5 ms | the same |

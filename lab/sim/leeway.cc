@@ -128,6 +128,8 @@ void Leeway::on_strike(size_t /*number*/, const Strike& strike) {
   // Hosts bear on frames only while the servers need their spans.
   const bool hosts_only = fault.target.kind == Target::Kind::hosts && !servers_lack_time();
   if (disturbs(fault) && !hosts_only) disturbed_at_ = strike.ended.value_or(strike.began);
+  if (disturbs(fault))
+    troubled_until_ = std::max(troubled_until_, strike.began + fault.lasts.value_or(0ns) + kGrace);
   // A region's time may have to cross the longest link to its new sites, and back.
   if (fault.action == Action::regions) region_residue_ = 2 * usual_width();
   for (SiteStanding& site : sites_) site.self_reliant &= fault.action != Action::anchor_sites;
@@ -172,6 +174,9 @@ void Leeway::on_node_struck(const Strike& strike, Standing& node) {
   if (timeless && fault.action == Action::jump) node.jumped += std::chrono::abs(fault.by);
   if (fault.action == Action::jump && fault.clock == WhichClock::wall)
     node.wall_step = {now_, fault.by};
+  if (fault.action == Action::jump && fault.clock == WhichClock::wall &&
+      (!strike.ended || fault.lasts))
+    node.untested += std::max(strike.ended ? -fault.by : fault.by, 0ns);
   if (forgets || timeless) node.sound_since = now_;
   // The wait for an era outlasts takeovers, restarts and one liar, but not the clocks that count
   // it.
@@ -407,6 +412,7 @@ void Leeway::heal(Duration step) {
       node.informed_at = now_;
       node.blank = node.restarted = false;
       node.jumped = 0ns;
+      if (!may_not_sync(node) && now_ > node.wall_step.at + kGrace) node.untested = 0ns;
     }
   }
   if (frames_lost_ && enough(&Standing::seated, majority)) {
@@ -475,7 +481,8 @@ Duration Leeway::of(NodeId host, Scope scope) const {
   const bool memberless = site.informed_at <= site.memberless_at + kGrace;
   const bool homeless = memberless || site.informed_at <= node.lost_time_at;
   if (node.blank || (homeless && scope != Scope::cluster)) return scenario_->settings.refuse;
-  const Duration residue = site.self_reliant ? shared_residue_ : residue_;
+  const Duration residue = (site.self_reliant ? shared_residue_ : residue_) +
+                           (may_not_sync(node) ? node.untested / 2 : 0ns);
   // Between two servers that disagree, a host has only its own clock to go by.
   const RunTime informed_at =
       std::min(node.informed_at, memberless ? undecided_since() : site.undecided_since);

@@ -59,6 +59,7 @@ class Leeway : public Audience {
       RunTime at{};
       Duration by{};
     } wall_step;            // the last
+    Duration untested{};    // forward steps that no sync need have tested yet
     int failing_disks = 0;  // faults in force
     Duration slow_save{};
     RunTime slow_until{};
@@ -105,6 +106,10 @@ class Leeway : public Audience {
   void follow_liar(const Census& census, SiteStanding& site);
   void follow_site(SiteIndex index, RunTime last_frame);
   void heal(Duration step);
+  // Whether a fault may keep the host from the answers that would test a step of its wall clock.
+  bool may_not_sync(const Standing& host) const {
+    return now_ <= troubled_until_ || host.informed_at < now_;
+  }
   RunTime undecided_since() const;  // of any site
   Duration usual_width() const { return scenario_->expect.final_half_width.value_or(0ns); }
   Duration drift_over(Duration time) const;
@@ -130,6 +135,7 @@ class Leeway : public Audience {
   RunTime hosts_asked_until_ = -kEndOfTime;  // while no server has the time
   RunTime widening_until_ = -kEndOfTime;
   RunTime disturbed_at_ = -kEndOfTime;
+  RunTime troubled_until_ = -kEndOfTime;
   RunTime horizon_ = kEndOfTime;  // frames can go on until then without a save
   RunTime saving_since_ = kEndOfTime;
   RunTime timeless_since_ = kEndOfTime;
