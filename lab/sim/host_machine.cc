@@ -38,6 +38,7 @@ void HostMachine::start(DiskFate /*disk*/, bool reboot) {
 
 void HostMachine::kill() {
   agent_.reset();
+  writing_ = false;
   waiting_.clear();
   close_clock();
 }
@@ -53,7 +54,7 @@ Read HostMachine::look(Scope scope) {
   const RawReading clocks = raw();
   // As the library does.
   const auto& sync = published_.last_sync;
-  const bool covers = sync && (clocks.counter > sync->next_due || !agent_);
+  const bool covers = sync && (clocks.counter > sync->next_due || !writing_);
   const auto covered = [&](const SlotRead& read) {
     return covers ? cover_step(read, slot, clocks, wall_steps() - sync->wall_steps, slot.era.refuse)
                   : read;
@@ -150,6 +151,7 @@ void HostMachine::end_batch(Agent& agent, const Instant& now) {
   commons_.outbox.clear();
   if (const Published published = agent.published(); published != published_)
     publish(published, agent);
+  writing_ = true;
   if (agent.counts().jumps > 0 && !std::exchange(doubted_, true))
     world().judge.on_doubt_reported(id());
   set_timer(agent.next_timer(), now.ticks);

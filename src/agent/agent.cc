@@ -17,7 +17,6 @@ constexpr Duration kFirstRetry = 15ms;  // while a host has no span and nobody r
 constexpr Duration kLongestRetry = 600ms;
 constexpr Duration kSeedsRetry = 100ms;  // while seeds outside the roster have yet to answer
 constexpr Duration kSearchPeriod = 210ms;
-constexpr uint32_t kRoundsAfterAStep = 2;
 constexpr uint32_t kRoundsUntilLost = 8;
 // A host with no readable span remembers strays this long after the last server that was none.
 constexpr Duration kColdMemory = 5s;
@@ -150,7 +149,8 @@ Duration Agent::Parts::period() {
                     pool.dry_rounds() == pool.mute_rounds();
   // Servers whose wall clocks stepped too are silent for a moment, and readers soon cover the step.
   const uint32_t failed = std::max(pool.dry_rounds(), pool.lean_rounds());
-  if (lost_time() > 0ns && failed > 0 && failed <= kRoundsAfterAStep) return steady_period() / 2;
+  if (lost_time() > 0ns && failed > 0 && !keeper_.steps().overdue(now_.ticks))
+    return steady_period() / 2;
   // The span widens until a search has ended, so a slow poll must not draw that out.
   if (searching() && state_ != AgentState::unmasked)
     return std::min(steady_period(), kSearchPeriod);

@@ -131,7 +131,7 @@ bool Keeper::calm() const {
 
 void Keeper::resume(const Published& left) {
   enter(left.era);
-  if (left.last_sync) steps_.resume(*left.last_sync);
+  if (left.last_sync) steps_.resume(left.last_sync->wall_steps);
   for (const Scope scope : kScopes)
     scopes_[scope] = {left.times[scope].id, left.times[scope].estimate};
 }

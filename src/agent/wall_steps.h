@@ -18,12 +18,13 @@ class WallSteps {
  public:
   // `sum` is that of all steps against the counter so far.
   void observe(Duration sum) {
-    if (!sync_) resume({sum});
+    if (!sync_) resume(sum);
     sum_ = sum;
   }
-  void resume(const LastSync& sync) {
-    sync_ = sync;
-    sum_ = at_round_ = sync.wall_steps;
+  // With no grace, since readers give none while there is no agent.
+  void resume(Duration tested) {
+    sync_ = {tested, LocalTime{-kLargestTicks}};
+    sum_ = at_round_ = tested;
   }
   const std::optional<LastSync>& last_sync() const { return sync_; }
 

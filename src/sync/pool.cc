@@ -59,6 +59,7 @@ void Pool::adopt(const HostReply& reply, const Directory& directory) {
     source.server.anchor = listed && now->anchor;
     return !listed && !(same_roster && source.asked && source.misses == 0);
   });
+  if (sources_.empty()) lean_rounds_ = 0;
   sources_.reserve(directory.servers.size());
   for (const ListedServer& server : directory.servers) {
     const auto same = [&](const Source& source) { return source.server.id == server.id; };
