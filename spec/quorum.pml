@@ -8,7 +8,7 @@
  * One entry of the register, any one, is marked. The model checks that
  *   - no epoch is won twice, and
  *   - once the mark is committed, every later epoch begins with it. Going on by the disks is
- *     excused from that only for an entry that wasn't durable. An operator's order is not excused
+ *     excused from that only for an entry that wasn't durable. A forced election is not excused
  *     if its seated voters meet every majority.
  *
  * With STRAYS, the disk of a founder that was alone may go back, so that neither can hold. It then
@@ -89,7 +89,7 @@ byte ceiling[N];
 /* In the process. */
 byte role[N];
 byte epoch[N];
-byte polled[N];  /* the incarnations that a recovery may count; 0 in an ordinary election */
+byte pre_voted[N];  /* the incarnations that a recovery may count; 0 in an ordinary election */
 byte backers[N]; /* those that voted */
 byte counted[N]; /* the seated ones among them; for a steerer, those that hold its last entry */
 
@@ -142,7 +142,7 @@ inline judge() {
 inline retire(n) {
   role[n] = FOLLOWER;
   epoch[n] = 0;
-  polled[n] = 0;
+  pre_voted[n] = 0;
   backers[n] = 0;
   counted[n] = 0
 }
@@ -184,13 +184,13 @@ inline stand(e) {
   counted[me] = (SEATED(me, held[me]) -> BIT(me) : 0)
 }
 
-/* Polls everyone but `absent`, and stands above all that they have promised or reserved. */
+/* Takes a pre-vote of all but `absent`, and stands above all their promises and ceilings. */
 inline recover(absent) {
   stand(0);
   for (k : 0 .. N - 1) {
     if
     :: k != absent ->
-       polled[me] = WITH(polled[me], k, AT(incarnations, k));
+       pre_voted[me] = WITH(pre_voted[me], k, AT(incarnations, k));
        epoch[me] = (promised[k] >= epoch[me] -> promised[k] + 1 : epoch[me]);
        epoch[me] = (ceiling[k] >= epoch[me] -> ceiling[k] + 1 : epoch[me])
     :: else
@@ -201,7 +201,7 @@ inline recover(absent) {
 #define MAY_VOTE(n) \
   (role[me] == CANDIDATE && role[n] != STEERER && epoch[me] > promised[n] && \
    !REFUTES(held[n], held[me]) && !REFUTES(held[me], held[n]) && \
-   (polled[me] == 0 || AT(polled[me], n) == AT(incarnations, n)))
+   (pre_voted[me] == 0 || AT(pre_voted[me], n) == AT(incarnations, n)))
 
 inline vote(n) {
   promised[n] = epoch[me];
@@ -214,21 +214,22 @@ inline vote(n) {
 #endif
 }
 
-#define BY_MAJORITY (polled[me] == 0 && MAJORITY(counted[me], held[me]))
-#define BY_WITNESSES \
-  (polled[me] != 0 && BLOCKING(counted[me], held[me]) && MAJORITY(backers[me], held[me]))
-#define BY_DISKS (polled[me] != 0 && EVERYONE(backers[me], held[me]))
+#define BY_MAJORITY (pre_voted[me] == 0 && MAJORITY(counted[me], held[me]))
+#define BY_BLOCKING_SET \
+  (pre_voted[me] != 0 && BLOCKING(counted[me], held[me]) && MAJORITY(backers[me], held[me]))
+#define BY_DISKS (pre_voted[me] != 0 && EVERYONE(backers[me], held[me]))
 #define MAY_WIN \
-  (role[me] == CANDIDATE && promised[me] < epoch[me] && (BY_MAJORITY || BY_WITNESSES || BY_DISKS))
+  (role[me] == CANDIDATE && promised[me] < epoch[me] && \
+   (BY_MAJORITY || BY_BLOCKING_SET || BY_DISKS))
 
 /* The absent are down for good, on an operator's word, so the search need not go on from here. */
-#ifdef ORDER_BY_ANY_HALF
-#define ORDER_LOSES_NOTHING (polled[me] != 0 && BLOCKING(backers[me], held[me]))
+#ifdef FORCED_BY_ANY_HALF
+#define FORCING_LOSES_NOTHING (pre_voted[me] != 0 && BLOCKING(backers[me], held[me]))
 #else
-#define ORDER_LOSES_NOTHING (polled[me] != 0 && BLOCKING(counted[me], held[me]))
+#define FORCING_LOSES_NOTHING (pre_voted[me] != 0 && BLOCKING(counted[me], held[me]))
 #endif
 
-inline win_on_order() {
+inline win_forced() {
   WITHOUT_STRAYS(assert(mark_committed_in == 0 || mark_committed_in >= epoch[me] || mark_excused ||
                         held[me].marked))
 }
@@ -243,10 +244,10 @@ inline win() {
   WITHOUT_STRAYS(assert((won & BIT(epoch[me])) == 0));
   won = won | BIT(epoch[me]);
   won_unmarked = won_unmarked | (held[me].marked -> 0 : BIT(epoch[me]));
-  mark_excused = mark_excused || (BY_DISKS && !BY_WITNESSES && mark_made && !mark_durable);
+  mark_excused = mark_excused || (BY_DISKS && !BY_BLOCKING_SET && mark_made && !mark_durable);
   judge();
   WITH_STRAYS(if
-              :: BY_DISKS && !BY_WITNESSES ->
+              :: BY_DISKS && !BY_BLOCKING_SET ->
                  resumptions++; held[me].resumed_in = resumptions
               :: else
               fi);
@@ -254,18 +255,18 @@ inline win() {
   reserve(me, epoch[me]);
   for (k : 0 .. N - 1) {
     if
-    :: polled[me] != 0 && backers[me] & BIT(k) ->
-       held[me].seats = WITH(held[me].seats, k, AT(polled[me], k))
+    :: pre_voted[me] != 0 && backers[me] & BIT(k) ->
+       held[me].seats = WITH(held[me].seats, k, AT(pre_voted[me], k))
     :: else
     fi
   }
 #ifdef SAVE_NOT_RESTARTED
-  append(polled[me] != 0);
+  append(pre_voted[me] != 0);
 #else
-  append(held[me].durable || polled[me] != 0);
+  append(held[me].durable || pre_voted[me] != 0);
 #endif
   role[me] = STEERER;
-  polled[me] = 0;
+  pre_voted[me] = 0;
   backers[me] = 0
 }
 
@@ -409,7 +410,7 @@ end:
   STEP(MAY_STAND && SEATED(me, held[me]) && promised[me] + 1 < LAST_EPOCH, stand(promised[me] + 2))
   STEP(MAY_STAND && incarnations != FOUNDERS, recover(N))
   STEP(MAY_WIN, win())
-  STEP(role[me] == CANDIDATE && promised[me] < epoch[me] && ORDER_LOSES_NOTHING, win_on_order())
+  STEP(role[me] == CANDIDATE && promised[me] < epoch[me] && FORCING_LOSES_NOTHING, win_forced())
   STEP(COMMITTED && !mark_made, write(0))
   STEP(COMMITTED && !mark_made && REBOOTS > 0, write(1))
   STEP(MAY_CHANGE && held[me].old != held[me].new, conclude())

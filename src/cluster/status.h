@@ -70,7 +70,7 @@ struct ServerStatus {
   ServerId id = 0;
   Standing standing = Standing::catching_up;
   Epoch epoch = 0;
-  ServerId steerer = 0;  // 0: none in office
+  ServerId steerer = 0;  // 0: none
   uint64_t roster_version = 0;
   Era era;
   std::optional<Span> span;  // absent while it answers no host

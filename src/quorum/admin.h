@@ -64,7 +64,7 @@ struct AskChange {
   void fields(auto& visit) { visit(id, against, piece, later()); }
 };
 
-// Answered with an `Outcome`, which is `done` once the new steerer is in office.
+// Answered with an `Outcome`, which is `done` once the new steerer has a majority.
 struct AskTransfer {
   ServerId to = 0;    // 0: the next in the order of succession
   Epoch against = 0;  // the epoch that the client saw
@@ -87,7 +87,7 @@ struct AskRecover {
 
 struct RecoveryOffer {
   uint64_t ticket = 0;     // good for a minute, and for one recovery
-  bool needed = false;     // false: a steerer is in office
+  bool needed = false;     // false: there is a steerer
   uint32_t answering = 0;  // members that this server hears, itself included
   uint32_t members = 0;
   bool founded = false;  // the disks hold an era
@@ -120,9 +120,11 @@ struct AdminRequest {
 };
 
 struct AdminReply {
-  uint64_t nonce = 0;
   // A `Fragment` is of the encoded reply; see admin_replies.h.
-  std::variant<Outcome, ServerStatus, RosterPage, RecoveryOffer, Fragment> answer;
+  using Answer = std::variant<Outcome, ServerStatus, RosterPage, RecoveryOffer, Fragment>;
+
+  uint64_t nonce = 0;
+  Answer answer;
 
   void fields(auto& visit) { visit(nonce, answer); }
 };

@@ -1,12 +1,16 @@
 #include "quorum/campaign.h"
 
 #include "quorum/recovery_epoch.h"
+#include "quorum/succession.h"
 
 namespace sc::quorum {
 namespace {
 
-// This many meet every majority.
-constexpr size_t blocking(size_t members) { return members - majority_of(members) + 1; }
+// Requests are repeated after 1, 2, 4 and then every 8 turns, which is under a takeover timeout.
+constexpr unsigned kMostDoublings = 3;
+// A failed recovery can leave its voters a reserve of epochs ahead of the register. An epoch
+// further ahead than ten of those is taken for a stray's, which counts on from there.
+constexpr Epoch kForeignEpochLead = 10 * kEpochReserve;
 
 }  // namespace
 
@@ -16,8 +20,8 @@ Campaign::Campaign(Context& context, const Candidacy& candidacy)
       membership_(context.store.head().membership),
       round_(context.fresh_id()),
       own_seat_(context.membership().seat_of(context.self).value()),
-      pre_vote_(context.membership().seats().size()),
-      votes_(pre_vote_.size()),
+      pre_vote_(context),
+      votes_(context),
       started_(context.now) {
   enter(Stage::pre_vote);
 }
@@ -32,7 +36,7 @@ void Campaign::enter(Stage stage) {
 
 void Campaign::request_votes() {
   const Membership& membership = context_->membership();
-  const Answers& answers = voting() ? votes_ : pre_vote_;
+  const Tally& answers = voting() ? votes_ : pre_vote_;
   const Head& head = context_->store.head();
   const Packed message(VoteRequest{round_, stage_, epoch_, candidacy_.rank, candidacy_.resigned,
                                    head.position, head.history});
@@ -41,17 +45,17 @@ void Campaign::request_votes() {
     if (pre_vote_[seat] && seat != own_seat_) relays.push_back(membership.id(seat));
   }
   for (size_t seat = 0; seat < answers.size(); ++seat) {
-    const auto& answer = answers[seat];
-    const bool settled = backs(answers, seat) && answer->result == VoteResult::granted;
-    // An order goes by what the servers hear now.
-    if (seat == own_seat_ || (settled && (voting() || !candidacy_.forced))) continue;
+    // A forced election goes by what the servers hear from hosts now, so its pre-vote asks again.
+    const bool done = answers.granted(seat) && (voting() || !candidacy_.forced);
+    if (seat == own_seat_ || done) continue;
     context_->transport.send_any(membership.id(seat), message, context_->now);
-    if (!answer && requests_sent_ > 0 && !relays.empty()) {
+    if (!answers[seat] && requests_sent_ > 0 && !relays.empty()) {
       context_->transport.send(membership.id(seat), message,
                                relays[context_->random.below(relays.size())]);
     }
   }
-  request_at_ = context_->now + context_->timing().turn() * (1 << std::min(requests_sent_++, 3U));
+  request_at_ =
+      context_->now + context_->timing().turn() * (1 << std::min(requests_sent_++, kMostDoublings));
 }
 
 // The candidate promises the epoch only once it has won. A failed attempt thus leaves it free to
@@ -61,15 +65,13 @@ void Campaign::cast_own_vote() {
   const HardState& own = store.state();
   VoteResult result = store.result_of_pre_vote();
   if (voting()) result = own.promised < epoch_ ? store.result_of_vote(epoch_) : VoteResult::refused;
-  (voting() ? votes_ : pre_vote_)[own_seat_] = {result,
-                                                own.incarnation,
-                                                own.promised,
-                                                own.ceiling,
-                                                {},
-                                                own.known_saved,
-                                                0,
-                                                false,
-                                                context_->watch().value_or(Watch{})};
+  Tally& tally = voting() ? votes_ : pre_vote_;
+  tally[own_seat_] = {.result = result,
+                      .incarnation = own.incarnation,
+                      .promised = own.promised,
+                      .ceiling = own.ceiling,
+                      .known_saved = own.known_saved,
+                      .watch = context_->watch().value_or(Watch{})};
 }
 
 void Campaign::on_reply(const VoteReply& reply, const Origin& origin) {
@@ -84,25 +86,27 @@ void Campaign::on_reply(const VoteReply& reply, const Origin& origin) {
     context_->transport.use_relay(origin.server, origin.via,
                                   context_->now + timing.longest_round_trip());
   }
-  const Answer answer{reply.result,
-                      reply.incarnation,
-                      reply.promised,
-                      reply.ceiling,
-                      reply.newer ? reply.newer->position : Position{},
-                      reply.known_saved,
-                      reply.steerer(),
-                      reply.seated,
-                      reply.watch.value_or(Watch{})};
+  const Tally::Answer answer{reply.result,
+                             reply.incarnation,
+                             reply.promised,
+                             reply.ceiling,
+                             reply.newer ? reply.newer->position : Position{},
+                             reply.known_saved,
+                             reply.steerer(),
+                             reply.seated,
+                             reply.watch.value_or(Watch{})};
   if (!voting()) {
     pre_vote_[*seat] = answer;
     return;
   }
-  // Only those that were polled may make up a recovery. They were then all alive at one instant,
-  // so no earlier incarnation of theirs can be helping a rival.
+  // A recovery counts unseated voters, but only the incarnations that answered its pre-vote. Those
+  // were all alive at the moment when the vote began, so no earlier incarnation of the same servers
+  // can vote for a rival after it.
   const bool pre_voted = pre_vote_[*seat] && pre_vote_[*seat]->incarnation == reply.incarnation;
   if (kind_ != ElectionKind::majority && !pre_voted) return;
   if (votes_[*seat] && votes_[*seat]->result == VoteResult::granted) return;
   votes_[*seat] = answer;
+  // A slow disk is waited for. A voter that has promised as high an epoch shows a rival at work.
   if (reply.result == VoteResult::saving) {
     deadline_ = context_->now + timing.longest_round_trip();
   } else if (reply.result == VoteResult::refused && reply.promised >= epoch_) {
@@ -110,144 +114,64 @@ void Campaign::on_reply(const VoteReply& reply, const Origin& origin) {
   }
 }
 
-bool Campaign::backs(const Answers& answers, size_t seat) const {
-  const auto& answer = answers[seat];
-  return answer && answer->result != VoteResult::refused &&
-         answer->held <= context_->store.head().position;
-}
-
-bool Campaign::qualifies(const Answers& answers, ElectionKind kind) const {
-  const Membership& membership = context_->membership();
-  const auto backing = [&](size_t seat) { return backs(answers, seat); };
-  const auto seated = [&](size_t seat) {
-    return backing(seat) && membership.seated_at(seat, answers[seat]->incarnation);
-  };
-  const auto voted = [&](size_t seat) {
-    return backing(seat) && answers[seat]->result == VoteResult::granted;
-  };
-  switch (kind) {
-    case ElectionKind::majority:
-      return membership.enough([&](size_t seat) { return seated(seat) && voted(seat); });
-    case ElectionKind::blocking_set:
-      return membership.enough(seated, blocking) && membership.enough(voted);
-    case ElectionKind::disks:
-      return membership.enough(backing, nearly_all) && membership.enough(voted);
-    case ElectionKind::forced:
-      for (size_t seat = 0; seat < answers.size(); ++seat) {
-        if (pre_vote_[seat] && !voted(seat)) return membership.enough(voted);
-      }
-      return true;
-  }
-  return false;
-}
-
-bool Campaign::roster_lost() const {
-  return context_->store.contradicted() || std::ranges::any_of(pre_vote_, [&](const auto& answer) {
-           return answer && answer->known_saved.roster_version > context_->store.roster()->version;
-         });
-}
-
-Watch Campaign::watch() const {
-  Watch all{.listened = true};
-  for (const auto& answer : pre_vote_) {
-    if (answer) all.add(answer->watch);
-  }
-  return all;
-}
-
-// Each commit reaches a seated majority. Seated servers that meet every majority therefore hold the
-// last one, and none can follow without them.
-bool Campaign::seats_block(const Answers& answers) const {
-  const Membership& membership = context_->membership();
-  const auto seated_backer = [&](size_t seat) {
-    return backs(answers, seat) && membership.seated_at(seat, answers[seat]->incarnation);
-  };
-  return membership.enough(seated_backer, blocking) && !roster_lost();
-}
-
-bool Campaign::others_stopped() const {
-  const Watch all = watch();
-  return !all.fed && (all.listened || seats_block(pre_vote_));
-}
-
-Loss Campaign::loss() const {
-  if (kind_ < ElectionKind::disks) return Loss::none;
-  if (kind_ == ElectionKind::forced) return seats_block(votes_) ? Loss::none : Loss::any;
-  const Head& head = context_->store.head();
-  const bool missed = std::ranges::any_of(pre_vote_, [&](const auto& answer) {
-    return answer && answer->known_saved.position > head.position;
-  });
-  const auto kept = [&](size_t seat) {
-    return pre_vote_[seat] && !pre_vote_[seat]->known_saved.blank;
-  };
-  if (missed || !context_->membership().enough(kept, blocking)) return Loss::any;
-  // The first payload is durable, so none was committed if the disks have none.
-  return head.payload.empty() ? Loss::none : Loss::unsaved;
-}
-
-// This register may have lost its seats with its disk. A majority that kept theirs loses no frames.
-bool Campaign::others_kept_seats() const {
-  const auto seated = [&](size_t seat) { return pre_vote_[seat] && pre_vote_[seat]->seated; };
-  return !candidacy_.forced && context_->membership().enough(seated);
-}
-
-// For hosts and servers that could show the disks to be old.
-bool Campaign::has_listened() const { return context_->now >= context_->listens_until; }
-
+// The strongest kind of election that the pre-vote shows can be won, if it is time to try it.
 std::optional<ElectionKind> Campaign::kind_by_pre_vote() const {
   const Store& store = context_->store;
-  // Seats that came from going on by the disks are worth no more than those disks.
+  // Seats that a recovery by the disks gave out are worthless if those disks were old.
   const bool seats_count = !store.contradicted() || !store.head().untried();
-  if (seats_count && qualifies(pre_vote_, ElectionKind::majority)) {
+  if (seats_count && pre_vote_.has_quorum(ElectionKind::majority)) {
     return store.seated() ? std::optional{ElectionKind::majority} : std::nullopt;
   }
-  bool all_answered = true;
-  for (size_t seat = 0; seat < pre_vote_.size(); ++seat) {
-    if (pre_vote_[seat] && !backs(pre_vote_, seat)) return std::nullopt;
-    all_answered = all_answered && pre_vote_[seat];
-  }
-  // A worse mandate is taken only once the slower servers have had time to make up a better one.
-  if (!all_answered && !had_time()) return std::nullopt;
-  if (seats_count && qualifies(pre_vote_, ElectionKind::blocking_set))
+  // A weaker kind is taken only once slower servers have had time to make up a stronger one.
+  if (pre_vote_.opposed() || (!pre_vote_.all_answered() && !had_time())) return std::nullopt;
+  if (seats_count && pre_vote_.has_quorum(ElectionKind::blocking_set)) {
     return ElectionKind::blocking_set;
-  if (seats_count && others_kept_seats()) return std::nullopt;
-  if (qualifies(pre_vote_, ElectionKind::disks) && !roster_lost()) {
-    return has_listened() ? std::optional{ElectionKind::disks} : std::nullopt;
   }
-  const bool waited = context_->now >= started_ + context_->timing().quorum_check();
-  if (candidacy_.forced && (all_answered || waited) && others_stopped())
-    return ElectionKind::forced;
-  return std::nullopt;
+  // Then only this server has lost track of the seats. Another can win without losing frames.
+  if (seats_count && !candidacy_.forced && pre_vote_.majority_kept_seats()) return std::nullopt;
+  if (pre_vote_.has_quorum(ElectionKind::disks) && !pre_vote_.roster_lost()) {
+    const bool listened = context_->now >= context_->listens_until;
+    return listened ? std::optional{ElectionKind::disks} : std::nullopt;
+  }
+  return may_force() ? std::optional{ElectionKind::forced} : std::nullopt;
 }
 
+// The operator says that the silent servers are down. They might still steer, unless the seated
+// voters meet every majority, or the hosts have been watched long enough to show new frames.
+bool Campaign::may_force() const {
+  const bool waited = context_->now >= started_ + context_->timing().quorum_check();
+  if (!candidacy_.forced || !(pre_vote_.all_answered() || waited)) return false;
+  const Watch watch = pre_vote_.watch();
+  return !watch.fed && (watch.listened || (pre_vote_.seats_block() && !pre_vote_.roster_lost()));
+}
+
+// Whether epochs above those that the voters know may have been used.
 bool Campaign::skips_epochs() const {
   const Head& head = context_->store.head();
   const bool founding = kind_ == ElectionKind::disks && head.history.resumed_in == 0;
-  // An epoch far ahead of the register may be a stray's, which counts on from there.
-  const bool foreign = epoch_ > advanced(head.position.epoch, 10 * kEpochReserve);
+  const bool foreign = epoch_ > advanced(head.position.epoch, kForeignEpochLead);
   return (kind_ >= ElectionKind::disks && !founding) || foreign;
+}
+
+// Two votes at once would split the voters. So a rival of earlier rank gets as long as this
+// pre-vote took to finish its own, plus some turns, which keep those that yield from going on
+// together.
+bool Campaign::yields_to_rival() {
+  if (yield_until_ == kNever) {
+    const Timing timing = context_->timing();
+    yield_until_ = context_->now + std::min(context_->now - started_, timing.takeover) +
+                   timing.turn() * (1 + candidacy_.rank % kSingleTurns);
+    deadline_ = std::max(deadline_, yield_until_ + timing.turn());
+  }
+  return context_->now < yield_until_;
 }
 
 void Campaign::consider_pre_vote(bool rival) {
   const auto kind = kind_by_pre_vote();
-  if (!kind) return;
-  // Two votes at once would split the voters, so give the rival time to call its own. It has no
-  // order, though.
-  rival = rival && *kind != ElectionKind::forced;
-  if (rival && yield_until_ == kNever) {
-    const Timing timing = context_->timing();
-    yield_until_ = context_->now + std::min(context_->now - started_, timing.takeover) +
-                   timing.turn() * (1 + candidacy_.rank % 8);
-    deadline_ = std::max(deadline_, yield_until_ + timing.turn());
-  }
-  if (rival && context_->now < yield_until_) return;
+  // A rival can't win where only a forced election can.
+  if (!kind || (rival && *kind != ElectionKind::forced && yields_to_rival())) return;
   kind_ = *kind;
-  for (const auto& answer : pre_vote_) {
-    if (!answer) continue;
-    // A new incarnation doesn't know what it promised, only what it had reserved.
-    const bool recovery = kind_ != ElectionKind::majority;
-    epoch_ = std::max({epoch_, answer->promised, recovery ? answer->ceiling : 0});
-  }
+  epoch_ = pre_vote_.highest_epoch(kind_);
   if (context_->store.head().untried() || kind_ >= ElectionKind::disks) {
     epoch_ = std::max(epoch_, context_->store.state().heard.epoch);
   }
@@ -257,28 +181,41 @@ void Campaign::consider_pre_vote(bool rival) {
   enter(Stage::vote);
 }
 
-std::optional<ElectionResult> Campaign::count_votes() const {
-  if (!backs(votes_, own_seat_) || !qualifies(votes_, kind_)) return std::nullopt;
+// Short of a majority, a forced election needs the vote of everyone who answered its pre-vote.
+bool Campaign::has_won() const {
+  if (!votes_.backs(own_seat_)) return false;
+  if (votes_.has_quorum(kind_)) return true;
+  for (size_t seat = 0; seat < votes_.size(); ++seat) {
+    if (pre_vote_[seat] && !votes_.granted(seat)) return false;
+  }
+  return kind_ == ElectionKind::forced;
+}
+
+Loss Campaign::loss() const {
+  if (kind_ < ElectionKind::disks) return Loss::none;
+  if (kind_ == ElectionKind::disks) return pre_vote_.loss_by_disks();
+  return votes_.seats_block() && !pre_vote_.roster_lost() ? Loss::none : Loss::any;
+}
+
+ElectionResult Campaign::result() const {
   ElectionResult won{epoch_, kind_, loss(), {}};
   for (size_t seat = 0; seat < votes_.size(); ++seat) {
-    won.voters.push_back(backs(votes_, seat) ? votes_[seat]->incarnation : 0);
+    won.voters.push_back(votes_.backs(seat) ? votes_[seat]->incarnation : 0);
   }
   return won;
 }
 
 std::optional<ElectionResult> Campaign::advance(bool catching_up, bool rival) {
   cast_own_vote();
-  if (!voting() && candidacy_.forced && !watch().listened) {
-    deadline_ =
-        std::max(deadline_, std::min(context_->now + context_->timing().longest_round_trip(),
-                                     started_ + 2 * kHostsReturnIn));
+  const LocalTime next_round_trip = context_->now + context_->timing().longest_round_trip();
+  // A watch listens for kHostsReturnIn, and news of the last frames may prolong it by as much.
+  if (!voting() && candidacy_.forced && !pre_vote_.watch().listened) {
+    deadline_ = std::max(deadline_, std::min(next_round_trip, started_ + 2 * kHostsReturnIn));
   }
   if (!voting() && !catching_up) consider_pre_vote(rival);
   if (voting()) {
-    if (auto won = count_votes()) return won;
-    if (votes_[own_seat_]->result == VoteResult::saving) {
-      deadline_ = context_->now + context_->timing().longest_round_trip();
-    }
+    if (has_won()) return result();
+    if (votes_[own_seat_]->result == VoteResult::saving) deadline_ = next_round_trip;
   }
   if (context_->now >= request_at_) request_votes();
   return std::nullopt;
@@ -290,7 +227,7 @@ LocalTime Campaign::next_timer() const {
 
 Turnout Campaign::turnout() const {
   const Membership& membership = context_->membership();
-  Turnout turnout{.roster_lost = roster_lost(), .watch = watch()};
+  Turnout turnout{.roster_lost = pre_vote_.roster_lost(), .watch = pre_vote_.watch()};
   for (size_t seat = 0; seat < pre_vote_.size(); ++seat) {
     if (!pre_vote_[seat]) {
       turnout.silent.push_back(membership.id(seat));

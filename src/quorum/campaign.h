@@ -1,21 +1,17 @@
 #pragma once
 
-// One attempt to become the steerer: a poll, which binds nobody, and then a vote.
+// One attempt to become the steerer: a pre-vote, which binds nobody, and then a vote.
+//
+// As in Raft, the pre-vote keeps a server that can't win from raising anyone's epoch. Here it also
+// settles the kind of election, and an epoch above all that the voters can have promised. As in
+// Paxos, a candidate that is behind takes over its voters' newest register, and can still win.
 
 #include <optional>
 #include <vector>
 
-#include "quorum/context.h"
+#include "quorum/tally.h"
 
 namespace sc::quorum {
-
-// What entitles a winner to steer, from the best to the worst.
-enum class ElectionKind : uint8_t {
-  majority,      // of seated servers
-  blocking_set,  // seated servers that meet every majority, and enough others to make one
-  disks,         // nearly all members, whatever their disks hold
-  forced,        // an operator's word that the others are down
-};
 
 struct ElectionResult {
   Epoch epoch = 0;
@@ -24,7 +20,7 @@ struct ElectionResult {
   std::vector<Incarnation> voters;  // by seat; 0 for those that didn't promise
 };
 
-// Who answered a poll.
+// Who answered a pre-vote.
 struct Turnout {
   uint32_t answering = 0;
   uint32_t seated = 0;
@@ -36,29 +32,26 @@ struct Turnout {
 };
 
 struct Candidacy {
-  uint32_t rank = 0;
-  Epoch resigned = 0;
-  bool forced = false;
+  uint32_t rank = 0;    // in the order of succession
+  Epoch resigned = 0;   // the last epoch whose steerer is known to have resigned
+  bool forced = false;  // an operator allows a forced election
 };
-
-// How many members must answer for the cluster to go on by their disks.
-constexpr size_t nearly_all(size_t members) { return members - members / 8; }
 
 class Campaign {
  public:
   Campaign(Context& context, const Candidacy& candidacy);
 
-  // Any newer head in the ballot must have been offered to the learner first.
+  // Any newer head in the reply must have been offered to `CatchUp` first.
   void on_reply(const VoteReply& reply, const Origin& origin);
   // Moves on where it can. While `catching_up`, the register is known to be out of date.
   // `rival`: a server earlier in the order of succession stands too.
   std::optional<ElectionResult> advance(bool catching_up, bool rival);
   LocalTime next_timer() const;
 
-  // The ballots are by seat, so they mean nothing once the membership has changed.
+  // Replies are kept by seat, so they mean nothing once the membership has changed.
   bool outdated() const { return context_->store.head().membership != membership_; }
   bool failed() const { return context_->now >= deadline_; }
-  // Whether the poll has had time to be answered.
+  // Whether the pre-vote has had time to be answered.
   bool had_time() const { return context_->now >= started_ + context_->timing().takeover; }
   bool voting() const { return stage_ == Stage::vote; }
   Epoch epoch() const { return epoch_; }
@@ -66,35 +59,17 @@ class Campaign {
   Turnout turnout() const;
 
  private:
-  struct Answer {
-    VoteResult result = VoteResult::refused;
-    Incarnation incarnation = 0;
-    Epoch promised = 0;
-    Epoch ceiling = 0;
-    Position held;  // 0 unless newer than the candidate's was
-    KnownSaved known_saved;
-    ServerId steerer = 0;
-    bool seated = false;  // by its own register
-    Watch watch;
-  };
-  using Answers = std::vector<std::optional<Answer>>;
-
   void enter(Stage stage);
   void request_votes();
   void cast_own_vote();
-  bool backs(const Answers& answers, size_t seat) const;
-  bool qualifies(const Answers& answers, ElectionKind kind) const;
-  bool roster_lost() const;
-  bool has_listened() const;
-  bool seats_block(const Answers& answers) const;
-  Watch watch() const;
-  bool others_stopped() const;
+  bool may_force() const;
+  bool has_won() const;
   Loss loss() const;
-  bool others_kept_seats() const;
   std::optional<ElectionKind> kind_by_pre_vote() const;
   bool skips_epochs() const;
+  bool yields_to_rival();
   void consider_pre_vote(bool rival);
-  std::optional<ElectionResult> count_votes() const;
+  ElectionResult result() const;
 
   Context* context_;
   Candidacy candidacy_;
@@ -105,8 +80,8 @@ class Campaign {
   Stage stage_ = Stage::pre_vote;
   ElectionKind kind_ = ElectionKind::majority;
   Epoch epoch_ = 0;
-  Answers pre_vote_;
-  Answers votes_;
+  Tally pre_vote_;
+  Tally votes_;
 
   LocalTime started_;
   LocalTime deadline_;

@@ -6,7 +6,7 @@ namespace sc::quorum {
 
 bool CatchUp::is_news(const Head& head) const {
   const Head& held = context_->store.head();
-  // The same position has another membership on a server that lost its seats with its disk.
+  // A server that lost its seats with its disk has the same position with another configuration.
   return head.supersedes(held) ||
          (head.position == held.position && head.membership != held.membership);
 }

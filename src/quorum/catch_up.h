@@ -1,6 +1,7 @@
 #pragma once
 
-// Takes over a newer register, first fetching its membership if that differs.
+// Takes over a newer register from another server. A head names its configuration only by digest,
+// so one that differs is first fetched, in pieces. Head and configuration are adopted together.
 
 #include <optional>
 

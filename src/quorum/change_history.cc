@@ -46,7 +46,8 @@ bool ChangeHistory::lacks(const ChangeHistory& other) const {
 }
 
 bool ChangeHistory::undoes(const ChangeHistory& other) const {
-  // A disk may have an acknowledged order, and not yet the news that it was saved.
+  // A forced election may have been acknowledged although `other` doesn't yet count it as saved. So
+  // it is looked for among the branches, if those reach back far enough.
   const bool remembered = !branches.empty() && (branches.size() < kMostBranches ||
                                                 branches.front().resumed_in <= other.forced_in);
   const bool forced_lost = other.forced_in != 0 && other.forced_in != forced_in && remembered &&

@@ -1,9 +1,9 @@
 #pragma once
 
 // Enough of a register's ancestry to tell whether another holds its saved changes of roster, and to
-// choose between two histories that have parted.
+// choose between two histories after a split brain. It is like PostgreSQL's timeline history.
 //
-// Histories part only where one is resumed: by the disks, or on an operator's order. So a change is
+// Histories part only where one is resumed: by the disks, or by a forced election. So a change is
 // named by its count and by the epoch in which its history had last been resumed.
 
 #include <cstdint>
@@ -25,24 +25,25 @@ struct Branch {
   void fields(auto& visit) { visit(resumed_in, from); }
 };
 
-// As many as fit a ballot with the largest payload.
+// Bounds the size of a head, which must fit a datagram beside a fragment of its payload.
 inline constexpr size_t kMostBranches = 3;
 
 struct ChangeHistory {
-  uint64_t changes = 0;  // adding or removing a member takes two; an order leaps
+  uint64_t changes = 0;  // adding or removing a member takes two; a forced election skips many
   uint64_t saved = 0;    // those of them that are known to be on a majority of disks
   Epoch resumed_in = 0;
-  Epoch forced_in = 0;           // the last resumption that was on an order
+  Epoch forced_in = 0;           // the last resumption that was forced
   std::vector<Branch> branches;  // the last few that have a change, oldest first
 
   void count_changes_up_to(uint64_t count);
   // Whether `other` has a change that it knows to be saved, and that isn't here.
   bool lacks(const ChangeHistory& other) const;
-  // Whether taking this in place of `other` undoes a saved change or an order.
+  // Whether taking this in place of `other` undoes a saved change or a forced election.
   bool undoes(const ChangeHistory& other) const;
-  // Whether this goes before `other`, whatever their epochs.
+  // Whether this wins over `other`, whatever their epochs. The later forced election wins; else the
+  // one whose saved change the other lacks; and if each lacks one, the one that went on unbroken.
   bool prevails(const ChangeHistory& other) const;
-  // With the last branch alone, which is enough to expose a stray that is in office.
+  // With the last branch alone, which is enough to expose a stray that steers.
   ChangeHistory brief() const;
 
   void fields(auto& visit) { visit(changes, saved, resumed_in, forced_in, branches); }

@@ -5,6 +5,7 @@ namespace sc::quorum {
 void Context::keep_watch() {
   if (!stalled()) watcher.reset();
   if (!stalled() || watcher) return;
+  // No host can have backed off from a cluster that `init` made only a moment ago.
   const Duration founded = store.state().founded;
   const bool young = std::chrono::abs(wall - founded) <= kHostsReturnIn;
   watcher.emplace(now, young && store.head().payload.empty());
@@ -27,7 +28,7 @@ std::optional<Stall> Context::stall() const {
   return stall;
 }
 
-// It has been to the steerer and back, so it may be behind by a round trip.
+// The hosts' time has been to the steerer and back, so it may be behind by a round trip.
 void Context::note_hosts_time(const std::optional<HostTime>& agreed) {
   hosts_estimate.reset();
   if (agreed)

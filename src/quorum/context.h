@@ -12,7 +12,11 @@
 
 namespace sc::quorum {
 
-// Every timeout follows from one setting. None of them bears on safety.
+// How many servers are sent something at once, where any one that runs would do.
+inline constexpr size_t kFanOut = 4;
+
+// Every timeout follows from one setting. Only the listening bears on safety, and only once disks
+// have gone back.
 struct Timing {
   Duration takeover;
 
@@ -20,7 +24,7 @@ struct Timing {
   Duration heartbeat() const { return takeover / 4; }
   // Silence after which a member is also sent its heartbeats through a relay.
   Duration relay_after() const { return takeover * 2 / 5; }
-  // Silence after which a follower no longer stands by its steerer.
+  // Silence after which a follower will vote for another server.
   Duration stickiness() const { return takeover / 2; }
   // Between the turns of two servers in the order of succession.
   Duration turn() const { return takeover / 10; }
@@ -30,8 +34,13 @@ struct Timing {
   Duration resign_after() const { return takeover * 8; }
   // The longest round trip that is waited for.
   Duration longest_round_trip() const { return takeover * 4; }
-  // How long servers that hear nobody else take their network to be down.
-  Duration unheard_listening() const { return takeover * 240; }
+  // Before servers go on by their disks, they listen for anyone who knows those to be old: for this
+  // long after a host or an administrator first reaches them,
+  Duration listening() const { return takeover * 2; }
+  // and for this long, a minute by default, if none does.
+  Duration longest_listening() const { return takeover * 240; }
+  // How long without a new payload until frames count as stopped.
+  Duration stall() const { return takeover * 2; }
 };
 
 struct Context {
@@ -52,14 +61,14 @@ struct Context {
   void notice(std::string text) {
     events.push_back({Event::Kind::notice, store.head().position.epoch, 0, std::move(text)});
   }
-  // Going on by the disks is of use only to hosts and administrators. Until one is heard, the
-  // network may be down, and with it every witness that the disks are old.
-  bool contacted() const { return listens_until <= now + timing().quorum_check(); }
-  void note_contact() { listens_until = std::min(listens_until, now + timing().quorum_check()); }
+  // Whether a host or an administrator has reached this server. Until then the network may be down,
+  // so that nobody could object to old disks, and nobody has any use for the cluster either.
+  bool contacted() const { return listens_until <= now + timing().listening(); }
+  void note_contact() { listens_until = std::min(listens_until, now + timing().listening()); }
 
   // Whether frames have stopped, or have yet to begin for this server.
   bool stalled() const {
-    return store.frameless() >= timing().quorum_check() || store.head().untried() || !had_steerer;
+    return store.frameless() >= timing().stall() || store.head().untried() || !had_steerer;
   }
   // Starts or ends the watch. It follows every event.
   void keep_watch();
@@ -76,12 +85,12 @@ struct Context {
   // Counts only the time in which this process was running, so that its own pause isn't taken for
   // the silence of others.
   LocalTime now;
-  LocalTime listens_until = now + timing().unheard_listening();  // before it may go on by the disks
+  LocalTime listens_until = now + timing().longest_listening();  // before it may go on by the disks
   bool had_steerer = false;                                      // since this process began
   std::optional<Watcher> watcher;
   std::optional<WallEstimate> hosts_estimate;  // from the last heartbeat
   OwnTimeNews own_time;
-  Duration wall{};
+  Duration wall{};  // since the Unix epoch
 };
 
 }  // namespace sc::quorum

@@ -1,12 +1,17 @@
 #pragma once
 
-// A server's part in choosing and following a steerer. It is a follower and voter, and at times
-// runs a campaign or holds the office.
+// A server's role: it follows a steerer and votes, and at times is a candidate or the steerer.
+//
+// Two rules keep a replaced steerer from committing anything. An incarnation votes once in an
+// epoch, and it acknowledges no epoch below the highest that it has promised. The rest, which is
+// about when to stand and whom to support, only makes takeovers quick and rare. Each election_*.cc
+// has one side of the role.
 
 #include <optional>
 #include <vector>
 
 #include "quorum/catch_up.h"
+#include "quorum/inquiries.h"
 #include "quorum/leader.h"
 
 namespace sc::quorum {
@@ -30,8 +35,8 @@ class Election {
 
   Leader* leader() { return leader_ ? &*leader_ : nullptr; }
   const Leader* leader() const { return leader_ ? &*leader_ : nullptr; }
-  const std::vector<Address>& seeds() const { return seeds_; }
-  void set_seeds(std::vector<Address> seeds) { seeds_ = std::move(seeds); }
+  const std::vector<Address>& seeds() const { return inquiries_.seeds(); }
+  void set_seeds(std::vector<Address> seeds) { inquiries_.set_seeds(std::move(seeds)); }
   bool campaigning() const { return campaign_.has_value(); }
   // 0: none heard of late.
   ServerId steerer() const;
@@ -40,14 +45,14 @@ class Election {
   // From the last attempt that was given time to be answered, since the last steerer.
   std::optional<Turnout> turnout() const;
 
-  // Rises whenever a steerer shows that it is in office.
+  // Rises whenever a steerer shows that it is alive.
   uint64_t signs_of_life() const { return signs_of_life_; }
   // The server that the last steerer resigned in favour of, if that was a moment ago.
   ServerId recent_transferee() const;
 
   // `transferee` may be 0.
   void resign(ServerId transferee, std::string_view why);
-  // Stands at once, and until `until` may win with whoever answers.
+  // Campaigns at once, and until `until` may win with whoever answers.
   void force_election(LocalTime until);
 
  private:
@@ -60,9 +65,9 @@ class Election {
     LocalTime heard_until;
     ServerId transferee = 0;
     uint64_t confirmed = 0;
-    LocalTime majority_due;  // unless a majority answers it again by then
+    LocalTime majority_due;  // it is supported past this only if `confirmed` rises
   };
-  // A vote that was promised and may be lost, since the steerer goes on.
+  // This server has voted in a later epoch, but the steerer of `epoch` goes on.
   struct FailedVote {
     Epoch epoch = 0;
     uint64_t beat = 0;
@@ -83,7 +88,6 @@ class Election {
   void stand_down();
   void resign_if_disks_were_old();
   void leave_history();
-  void ask_unlisted_seed();
 
   VoteReply reply_to(const VoteRequest& request, VoteResult result) const;
   VoteResult decide(const VoteRequest& request, const Origin& origin);
@@ -97,34 +101,29 @@ class Election {
   void start_campaign();
   void run_campaign();
   void inquire();
-  Packed inquiry() const;
 
   Context* context_;
-  std::vector<Address> seeds_;
+  Inquiries inquiries_;
   CatchUp catch_up_;
   std::optional<Campaign> campaign_;
   std::optional<Leader> leader_;
 
   LastLeader last_leader_;
   uint64_t signs_of_life_ = 0;
-  Epoch resigned_ = 0;
+  Epoch resigned_ = 0;  // the last epoch whose steerer is known to have resigned
   std::optional<FailedVote> failed_vote_;
   ServerId reported_steerer_ = 0;
 
-  // Until `sticky_until_`, no candidate but `voted_for_` gets this server's support.
+  // Leader stickiness: until then, no candidate but `voted_for_` gets this server's support.
   ServerId voted_for_ = 0;
   LocalTime sticky_until_;
-  std::optional<std::pair<VoteRequest, Origin>> unsaved_vote_;
-  LocalTime rival_until_;
+  std::optional<std::pair<VoteRequest, Origin>> unsaved_vote_;  // to answer after the save
+  LocalTime rival_until_;  // a candidate of earlier rank is at work
 
   LocalTime turns_from_;  // when the first in the order of succession stands
-  bool failed_ = false;   // the last attempt did
+  bool failed_ = false;   // this server's last campaign failed
   LocalTime forced_until_;
   std::optional<Turnout> turnout_;
-  uint64_t inquiry_round_ = 0;
-  LocalTime inquire_at_;
-  LocalTime ask_unlisted_at_;
-  LocalTime ask_if_behind_at_;
   uint64_t histories_left_ = 0;
 };
 

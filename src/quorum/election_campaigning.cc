@@ -1,19 +1,18 @@
-// Election: whose turn it is, standing, and taking office.
+// Election: whose turn it is, campaigning, and becoming the steerer.
 
 #include <array>
-#include <bit>
 
 #include "quorum/election.h"
+#include "quorum/succession.h"
 
 namespace sc::quorum {
 namespace {
 
-// A server whose last attempt failed may be deaf, so all others go before it.
+// A server whose last attempt failed may be deaf, so all others go before it. This exceeds any
+// place in the order of succession.
 constexpr uint32_t kRankAfterFailure = 4 * kMostServers;
 
-constexpr uint32_t kSingleTurns = 8;
-constexpr size_t kMostAsked = 4;
-
+// For the log, by ElectionKind.
 constexpr std::array kElectionTexts{
     "",
     "with servers that had restarted",
@@ -21,25 +20,13 @@ constexpr std::array kElectionTexts{
     "on an operator's order",
 };
 
-// How many turns a rank waits. After the first few, each turn is shared by twice as many servers as
-// the one before, so that even half the roster dead in a row costs little.
-uint32_t turns_before(uint32_t rank) {
-  return rank < kSingleTurns ? rank : kSingleTurns - 1 + std::bit_width(rank - kSingleTurns + 1);
-}
-
-// Calls `use` with up to kMostAsked of the numbers below `count`.
-void with_a_few(size_t count, Random& random, const auto& use) {
-  const size_t first = random.below(count);
-  for (size_t n = 0; n < std::min(count, kMostAsked); ++n) use((first + n) % count);
-}
-
 }  // namespace
 
 bool Election::alone() const {
   return context_->store.on_roster() && context_->membership().seats().size() == 1;
 }
 
-// The chosen successor, the heirs that the steerer named, then the rest, and the steerer last.
+// The transferee, the successors that the steerer named, then the rest, and the steerer last.
 uint32_t Election::rank() const {
   if (!context_->store.on_roster()) return kRankAfterFailure;
   const ServerId self = context_->self;
@@ -71,52 +58,32 @@ LocalTime Election::turn_at() const {
 void Election::advance() {
   catch_up_.on_timer();
   if (histories_left_ != context_->store.histories_left()) leave_history();
-  if (!context_->store.on_roster()) {
-    inquire_at_ = std::min(inquire_at_, context_->now + context_->timing().takeover);
-  }
-  if (!leader_ && context_->now >= inquire_at_) inquire();
+  inquiries_.keep_asking_if_unlisted();
+  if (!leader_ && context_->now >= inquiries_.next_timer()) inquire();
   if (!leader_ && !campaign_ && context_->now >= turn_at()) start_campaign();
   if (campaign_) run_campaign();
   if (leader_) resign_if_disks_were_old();
   if (!leader_) return;
-  if (context_->now >= ask_unlisted_at_) ask_unlisted_seed();
+  inquiries_.ask_unlisted_seed();
   leader_->advance();
   if (leader_->must_resign()) resign(0, "a majority no longer answers");
 }
 
 LocalTime Election::next_timer() const {
   if (leader_) return leader_->next_timer();
-  return std::min(
-      {catch_up_.next_timer(), inquire_at_, campaign_ ? campaign_->next_timer() : turn_at()});
+  return std::min({catch_up_.next_timer(), inquiries_.next_timer(),
+                   campaign_ ? campaign_->next_timer() : turn_at()});
 }
 
 void Election::start_campaign() {
   if (failed_) inquire();
-  catch_up_.abandon();  // its source may be the dead steerer; the poll will show who else has it
+  catch_up_.abandon();  // its source may be the dead steerer; the pre-vote will find another
   campaign_.emplace(*context_, Candidacy{rank(), resigned_, context_->now < forced_until_});
 }
 
-Packed Election::inquiry() const {
-  const Head& head = context_->store.head();
-  return Packed(
-      VoteRequest{.round = inquiry_round_, .held = head.position, .history = head.history});
-}
-
-// For a server that no steerer writes to, since it may have been removed. The members that it knows
-// may all be gone, so the seeds are asked too.
 void Election::inquire() {
-  const Store& store = context_->store;
-  Transport& transport = context_->transport;
   reported_steerer_ = 0;
-  inquire_at_ = store.on_roster() ? kNever : context_->now + context_->timing().takeover;
-  const Packed message = inquiry();
-  with_a_few(seeds_.size(), context_->random,
-             [&](size_t seed) { transport.send_at(seeds_[seed].control(), 0, message); });
-  if (const Membership* membership = store.membership()) {
-    with_a_few(membership->seats().size(), context_->random, [&](size_t seat) {
-      if (membership->id(seat) != context_->self) transport.send(membership->id(seat), message);
-    });
-  }
+  inquiries_.ask_around();
 }
 
 void Election::on(const VoteReply& reply, const Origin& origin) {
@@ -125,8 +92,7 @@ void Election::on(const VoteReply& reply, const Origin& origin) {
     step_down("a later epoch has begun");
   }
   if (leader_) return;
-  const bool inquired = reply.stage == Stage::inquiry && reply.round == inquiry_round_;
-  if (inquired && reply.steerer() != 0) reported_steerer_ = reply.steerer();
+  if (inquiries_.is_answer(reply) && reply.steerer() != 0) reported_steerer_ = reply.steerer();
   if (reply.newer) catch_up_.offer(*reply.newer, origin);
   if (campaign_) campaign_->on_reply(reply, origin);
 }
@@ -144,7 +110,7 @@ void Election::run_campaign() {
     turnout_.reset();
     ++signs_of_life_;
     context_->had_steerer = true;
-    inquire_at_ = kNever;
+    inquiries_.stop();
     failed_ = false;
     forced_until_ = context_->now;
     leader_.emplace(*context_, *won);

@@ -5,15 +5,11 @@
 namespace sc::quorum {
 
 Election::Election(Context& context, std::vector<Address> seeds)
-    : context_(&context),
-      seeds_(std::move(seeds)),
-      catch_up_(context),
-      inquiry_round_(context.fresh_id()) {
-  // A server that has just started can't tell yet whether a steerer is in office.
+    : context_(&context), inquiries_(context, std::move(seeds)), catch_up_(context) {
+  // A server that has just started can't tell yet whether there is a steerer.
   Duration listening = context.timing().takeover;
-  if (alone()) listening = context.store.seated() ? 0ns : context.timing().quorum_check();
+  if (alone()) listening = context.store.seated() ? 0ns : context.timing().listening();
   turns_from_ = context.now + listening;
-  inquire_at_ = context.now + (context.store.on_roster() ? context.timing().heartbeat() : 0ns);
   sticky_until_ = context.now + context.timing().stickiness();
 }
 
@@ -28,12 +24,12 @@ void Election::on(const Heartbeat& heartbeat, const Origin& origin) {
   if (epoch >= context_->store.state().promised) {
     follow(heartbeat, origin);
   }
-  // A steerer that this server stands against may be deaf, and then no fetch from it would end.
-  const bool lacks_majority = campaign_ && context_->store.seated() &&
-                              !context_->store.head().untried() &&
-                              heartbeat.head.membership != context_->store.head().membership;
-  if (!lacks_majority) catch_up_.offer(heartbeat.head, origin);
-  // So the count outlives any number of reboots, one after another.
+  // A candidate waits for a fetch to end. But it may be standing because this steerer can't hear,
+  // and then a fetch from it would never end.
+  const bool futile = campaign_ && context_->store.seated() && !context_->store.head().untried() &&
+                      heartbeat.head.membership != context_->store.head().membership;
+  if (!futile) catch_up_.offer(heartbeat.head, origin);
+  // A server that has rebooted takes over the others' count of the time without frames.
   if (context_->store.head().position == heartbeat.head.position) {
     context_->store.count_frameless(heartbeat.frameless);
   }
@@ -51,6 +47,9 @@ void Election::follow(const Heartbeat& heartbeat, const Origin& origin) {
   if (epoch <= resigned_ || (epoch == last_leader_.epoch && heartbeat.beat == last_leader_.beat))
     return;
 
+  // A steerer that talks but isn't answered by a majority may be deaf, or its followers may be
+  // starved of the processor. It can't tell which, but they can, since their clocks count only the
+  // time in which they ran. So each follower makes the check of quorum for itself.
   if (epoch != last_leader_.epoch || heartbeat.confirmed > last_leader_.confirmed) {
     last_leader_.confirmed = heartbeat.confirmed;
     last_leader_.majority_due =
@@ -68,9 +67,7 @@ void Election::follow(const Heartbeat& heartbeat, const Origin& origin) {
   }
 }
 
-// A steerer that talks but isn't answered may be deaf, or its followers may be starved of the
-// processor. It can't tell which, but they can: a starved one hasn't been awake long enough to
-// doubt.
+// Takes the heartbeat as a sign of a working steerer, and puts off any campaign.
 void Election::support(const Heartbeat& heartbeat) {
   const LocalTime now = context_->now;
   const Timing timing = context_->timing();
@@ -79,19 +76,20 @@ void Election::support(const Heartbeat& heartbeat) {
   voted_for_ = 0;
   sticky_until_ = last_leader_.heard_until - timing.takeover + timing.stickiness();
   rival_until_ = forced_until_ = now;
-  inquire_at_ = kNever;
+  inquiries_.stop();
   context_->note_contact();
   reported_steerer_ = 0;
   failed_ = false;
   turnout_.reset();
   ++signs_of_life_;
   context_->had_steerer = true;
-  // A vote goes on to its end, since a majority may already have left this steerer.
+  // A vote in a later epoch goes on to its end, since a majority may already have promised it.
   if (campaign_ && campaign_->epoch() <= heartbeat.head.position.epoch) campaign_.reset();
 }
 
-// A server that voted in an election that failed can't acknowledge the steerer that stayed. Rather
-// than force a takeover, it gives up its incarnation, promise and all, and is admitted again.
+// A server that voted in an election that failed can't acknowledge the steerer that stayed. In Raft
+// it would force a new election. Here it gives up its incarnation, and with it the promise, and is
+// admitted again: that is as safe as a reboot, and costs no takeover.
 void Election::withdraw_failed_vote(const Heartbeat& heartbeat) {
   const Epoch epoch = heartbeat.head.position.epoch;
   Store& store = context_->store;
@@ -135,14 +133,15 @@ void Election::on(const Ack& ack, const Origin& origin) {
   if (!leader_) return;
   if (ack.held.epoch > leader_->epoch()) {
     step_down("a later epoch has begun");
-    context_->transport.reply(origin, inquiry());
+    inquiries_.ask(origin);
   } else {
     leader_->on_ack(ack, origin);
   }
 }
 
 void Election::note_resignation(Epoch epoch, bool successor_known) {
-  // An epoch that this server has never met may be a stray's, far above all that will follow.
+  // An epoch above all that this server has promised may be a stray's. To record it would make this
+  // server ignore every steerer below it.
   if (epoch <= resigned_ || epoch > context_->store.state().promised) return;
   resigned_ = epoch;
   if (epoch != last_leader_.epoch || last_leader_.heard_until <= context_->now) return;

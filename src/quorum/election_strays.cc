@@ -1,5 +1,6 @@
-// Election: meeting a stray, or being one. A stray went on from disks that had all gone back to an
-// earlier roster, which it couldn't tell from a reboot.
+// Election: split brain. A stray went on from disks that had all gone back to an earlier roster,
+// which it couldn't tell from a reboot. When two histories meet, change_history.h decides between
+// them, whatever their epochs, and the loser's servers join the winner's as new incarnations.
 
 #include "quorum/election.h"
 
@@ -25,20 +26,19 @@ bool Election::accepts_from(const ChangeHistory& theirs, const Origin& origin) {
   return true;
 }
 
-// Others may have no steerer to send heartbeats, but they still canvass and poll. A server that
-// has no seat, or only one from the disks, asks them for the register that they speak of.
+// The others may have no steerer to send heartbeats, but their vote requests and polls for the time
+// show their history. If that prevails, a server with no seat, or with one that came only from the
+// disks, asks for their register.
 void Election::ask_if_behind(const ChangeHistory& theirs, const Origin& origin) {
   Store& store = context_->store;
   const bool unsure = !store.seated() || store.head().untried();
   if (!unsure || !theirs.prevails(store.head().history)) return;
   store.hear({theirs.saved});
-  if (context_->now < ask_if_behind_at_) return;
-  ask_if_behind_at_ = context_->now + context_->timing().heartbeat();
-  context_->transport.reply(origin, inquiry());
+  inquiries_.ask_sparingly(origin);
 }
 
-// Hosts are heard only by a server that has no time, and matter only until the first payload. So
-// they can't stop a cluster that works.
+// Hosts' high-water marks count only until the first payload after a recovery, so no host can stop
+// a cluster that works.
 void Election::resign_if_disks_were_old() {
   const Store& store = context_->store;
   if (!store.head().untried()) return;
@@ -49,7 +49,7 @@ void Election::resign_if_disks_were_old() {
   }
 }
 
-// For long enough to fetch the others' register.
+// Neither steers nor campaigns for as long as it takes to fetch the others' register.
 void Election::stand_down() {
   if (leader_) step_down("other servers have a change of roster that this one lacks");
   campaign_.reset();
@@ -74,19 +74,6 @@ void Election::leave_history() {
   }
   context_->notice(
       "the others have gone on without the seat that this server had, so it joins anew");
-}
-
-// The real cluster may have removed this steerer, and then has no reason to write to it.
-void Election::ask_unlisted_seed() {
-  ask_unlisted_at_ = context_->now + context_->timing().longest_round_trip();
-  if (seeds_.empty()) return;
-  const Address& seed = seeds_[context_->random.below(seeds_.size())];
-  const auto is_at_seed = [&](const Seat& seat) {
-    return seat.member.address == seed || seat.member.wan_address == seed;
-  };
-  if (std::ranges::none_of(context_->membership().seats(), is_at_seed)) {
-    context_->transport.send_at(seed.control(), 0, inquiry());
-  }
 }
 
 }  // namespace sc::quorum

@@ -8,15 +8,16 @@ void Election::on(const VoteRequest& request, const Origin& origin) {
   const Head& own = context_->store.head();
   const Head theirs{request.held, request.history};
   VoteResult result = VoteResult::refused;
-  // Later payloads alone are no reason to wait: going on by the disks allows for their loss.
+  // A lone member needs no vote, so it must stop by itself on hearing of a later roster. Later
+  // payloads alone are no reason to: going on by the disks allows for their loss.
   const bool later_roster = theirs.history.changes > own.history.changes;
   if (theirs.refutes(own) || (alone() && later_roster && theirs.supersedes(own))) {
     stand_down();
-    context_->transport.reply(origin, inquiry());
+    inquiries_.ask(origin);
   } else if (!own.refutes(theirs)) {
     if (leader_ && theirs.supersedes(own)) {
       step_down("a later epoch has begun");
-      context_->transport.reply(origin, inquiry());
+      inquiries_.ask(origin);
     }
     ask_if_behind(theirs.history, origin);
     if (!leader_) note_resignation(request.resigned, true);
@@ -60,6 +61,8 @@ VoteResult Election::decide(const VoteRequest& request, const Origin& origin) {
     return store.result_of_pre_vote();
   }
   if (request.epoch <= store.state().promised) return VoteResult::refused;
+  // Of two candidates in their votes, the one with the higher epoch goes on, or else the earlier
+  // rank.
   if (voting && std::pair{request.epoch, ahead} < std::pair{campaign_->epoch(), true}) {
     return VoteResult::refused;
   }

@@ -5,8 +5,6 @@
 namespace sc::quorum {
 namespace {
 
-constexpr size_t kRelaysTriedAtOnce = 4;
-
 uint64_t sequence_in(Epoch epoch, const Position& position) {
   return position.epoch == epoch ? position.sequence : 0;
 }
@@ -67,21 +65,19 @@ void Followers::broadcast(const Packed& heartbeat) {
 // A cut usually lies between two sites, so the first tries go through one server of each. A server
 // that stays silent is more likely dead, and gets one try per beat, through anyone.
 void Followers::seek_relay(ServerId server, const Packed& heartbeat,
-                           const std::vector<size_t>& relay_candidates) {
-  if (relay_candidates.empty()) return;
+                           const std::vector<size_t>& relays) {
+  if (relays.empty()) return;
   const Membership& membership = context_->membership();
   Random& random = context_->random;
   if (context_->now - find(server).heard > context_->timing().longest_round_trip()) {
     const size_t seat = random.below(membership.seats().size());
-    const size_t relay =
-        answers_directly(seat) ? seat : relay_candidates[random.below(relay_candidates.size())];
+    const size_t relay = answers_directly(seat) ? seat : relays[random.below(relays.size())];
     context_->transport.send(server, heartbeat, membership.id(relay));
     return;
   }
-  const size_t first = random.below(relay_candidates.size());
-  for (size_t n = 0; n < std::min(kRelaysTriedAtOnce, relay_candidates.size()); ++n) {
-    context_->transport.send(
-        server, heartbeat, membership.id(relay_candidates[(first + n) % relay_candidates.size()]));
+  const size_t first = random.below(relays.size());
+  for (size_t n = 0; n < std::min(kFanOut, relays.size()); ++n) {
+    context_->transport.send(server, heartbeat, membership.id(relays[(first + n) % relays.size()]));
   }
 }
 
@@ -93,12 +89,11 @@ bool Followers::answers_directly(size_t seat) const {
 
 std::vector<size_t> Followers::relay_candidates() const {
   const Membership& membership = context_->membership();
-  std::vector<size_t> relay_candidates;
+  std::vector<size_t> relays;
   for (const size_t seat : membership.succession()) {
-    if (answers_directly(seat) && !has_site(relay_candidates, seat))
-      relay_candidates.push_back(seat);
+    if (answers_directly(seat) && !has_site(relays, seat)) relays.push_back(seat);
   }
-  return relay_candidates;
+  return relays;
 }
 
 bool Followers::has_site(const std::vector<size_t>& seats, size_t of) const {
@@ -115,15 +110,15 @@ std::vector<ServerId> Followers::successors() const {
   for (const size_t seat : membership.succession()) {
     if (successors.size() == kMostSuccessors) break;
     const ServerId server = membership.id(seat);
-    const bool doubled = has_site(sites_taken, seat);
-    if (doubled && reserves.size() == kMostSuccessors) continue;
+    const bool site_taken = has_site(sites_taken, seat);
+    if (site_taken && reserves.size() == kMostSuccessors) continue;
     if (server == context_->self || !heard_within(server, context_->timing().takeover) ||
         !membership.seated(server, find(server).incarnation) ||
         membership.seats()[seat].transition == Transition::leaving) {
       continue;
     }
-    (doubled ? reserves : successors).push_back(server);
-    if (!doubled) sites_taken.push_back(seat);
+    (site_taken ? reserves : successors).push_back(server);
+    if (!site_taken) sites_taken.push_back(seat);
   }
   for (const ServerId server : reserves) {
     if (successors.size() < kMostSuccessors) successors.push_back(server);
@@ -167,7 +162,8 @@ std::optional<Watch> Followers::watch() const {
   for (size_t seat = 0; all && seat < membership.seats().size(); ++seat) {
     const Follower follower = find(membership.id(seat));
     if (membership.id(seat) == context_->self) continue;
-    // One that hasn't answered in this epoch may have been about to.
+    // A member that hasn't answered yet counts as not having listened, until it has been silent for
+    // longer than any round trip.
     if (context_->now - follower.heard > context_->timing().longest_round_trip()) continue;
     all->add(follower.stall ? follower.stall->watch : Watch{});
   }

@@ -13,10 +13,10 @@ struct Follower {
   Incarnation incarnation = 0;  // 0: not heard in this epoch
   uint64_t beat = 0;            // the latest that it answered
   uint64_t direct_beat = 0;     // the same, with no relay either way
-  uint64_t held = 0;            // sequences of this epoch; 0: none
-  uint64_t saved = 0;           //
-  LocalTime heard;              // the start of the epoch at the earliest
-  LocalTime heard_directly;     //
+  uint64_t held = 0;            // the latest sequence of this epoch that it holds; 0: none
+  uint64_t saved = 0;           // the same, on its disk
+  LocalTime heard;              // when `beat` last rose, or else when the epoch began
+  LocalTime heard_directly;     // the same, of `direct_beat`
   uint32_t feature_level = kFeatureLevel;
   std::optional<Stall> stall;
 };
@@ -33,7 +33,7 @@ class Followers {
   // Also of the steerer itself, and of servers never heard.
   Follower find(ServerId server) const;
   bool heard_within(ServerId server, Duration within) const;
-  // `reached`, of a field of the seated servers.
+  // The highest value of that field that a majority of seated servers have reached.
   uint64_t reached(uint64_t Follower::* field) const;
   // Of all the members that answer. Nothing while frames come.
   std::optional<Watch> watch() const;
@@ -46,13 +46,11 @@ class Followers {
  private:
   // That of a member which answers, and holds the present payload.
   std::optional<Stall> stall_at(size_t seat) const;
-  // Whether a server answers directly.
   bool answers_directly(size_t seat) const;
   bool has_site(const std::vector<size_t>& seats, size_t of) const;
-  // The first near server of each site.
+  // The first server of each site that answers directly.
   std::vector<size_t> relay_candidates() const;
-  void seek_relay(ServerId server, const Packed& heartbeat,
-                  const std::vector<size_t>& relay_candidates);
+  void seek_relay(ServerId server, const Packed& heartbeat, const std::vector<size_t>& relays);
 
   Context* context_;
   Epoch epoch_;

@@ -67,7 +67,7 @@ struct OldNote {
   }
 };
 
-// Also enters the charter's old and new digests in `digests`.
+// Also enters the configuration's old and new digests in `digests`.
 template <class Old>
 std::optional<decltype(Old::now)> convert(ByteView body, std::map<Digest, Digest>& digests) {
   auto old = decode<Old>(body);
@@ -97,7 +97,7 @@ std::optional<Note> Format2::note(ByteView body) {
   return note;
 }
 
-// One whose charter is lost stays as it is, and so still names no charter at hand.
+// One whose configuration is lost stays as it is, and so still names no configuration at hand.
 Digest Format2::renamed(Digest old) const {
   const auto found = digests_.find(old);
   return found != digests_.end() ? found->second : old;

@@ -13,12 +13,12 @@ class Format2 {
  public:
   static constexpr uint32_t kFormat = 2;
 
-  // The disk goes first, since the note names the disk's charter by its digest.
+  // The disk goes first, since the note names the disk's configuration by its digest.
   std::optional<DiskRecord> disk(ByteView body);
   std::optional<Note> note(ByteView body);
 
  private:
-  // A charter's digest changes with its encoding, alike on every server.
+  // A configuration's digest changes with its encoding, alike on every server.
   Digest renamed(Digest old) const;
 
   std::map<Digest, Digest> digests_;

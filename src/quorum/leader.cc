@@ -3,7 +3,8 @@
 namespace sc::quorum {
 namespace {
 
-// A recovery seats its voters at once. An ordered one also drops the absent, if it must.
+// A recovery seats its voters at once. If they are no majority, which only a forced election
+// allows, it also removes the absent members.
 Configuration recovered_configuration(const Membership& membership, const ElectionResult& won) {
   Configuration configuration = membership.configuration();
   const bool outnumbered = !membership.enough([&](size_t n) { return won.voters[n] != 0; });
@@ -19,13 +20,14 @@ Configuration recovered_configuration(const Membership& membership, const Electi
     configuration.leave_joint();
     configuration.forget_empty_anchor_sites();
   }
-  // An order may give up later rosters, whose versions hosts and witnesses still remember.
+  // A forced election may give up later rosters, whose versions others still remember.
   if (outnumbered || won.kind == ElectionKind::forced) configuration.raise_version(won.epoch);
   return configuration;
 }
 
-// Hosts go by the count alone, so an order's must be above any that the absent servers have
-// reached, by earlier orders too. Its epoch is, since epochs leap much further than counts rise.
+// Hosts compare histories by their count of changes alone. So a forced election must raise the
+// count above any that the absent servers have reached. Its epoch is such a number, since a
+// recovery skips far more epochs than there are changes between recoveries.
 ChangeHistory resumed(ChangeHistory history, const ElectionResult& won,
                       const HighWaterMark& heard) {
   history.resumed_in = won.epoch;
@@ -104,7 +106,8 @@ void Leader::advance() {
 
 void Leader::count() {
   const Head& head = context_->store.head();
-  // What was held under an earlier membership was counted then, or doesn't count.
+  // An entry from before the present configuration commits only by the majority of its own, or
+  // along with a later entry.
   if (committed_ < head.position.sequence) {
     const uint64_t held = followers_.reached(&Follower::held);
     if (held >= membership_entry_) committed_ = std::max(committed_, held);

@@ -1,6 +1,11 @@
 #pragma once
 
-// The steerer, for the length of one epoch: it alone writes the register.
+// The steerer's side of the register, for one epoch: Raft's leader. It alone writes.
+//
+// An entry is committed once a majority of seated incarnations hold it or a later one of this
+// epoch. Each entry replaces the whole register, so there is no log to match. The first entry
+// repeats the inherited register under the new epoch, and no payload is built on it until that
+// commits. The configuration changes one step at a time, each after the one before is committed.
 
 #include <optional>
 #include <vector>
@@ -37,6 +42,7 @@ class Leader {
   std::optional<LocalTime> waiting_for_disks() const;
 
   void propose(Bytes payload, Durability durability);
+  // Writes an operator's word to the register, so that it outlives this steerer.
   void declare(Word word);
   bool declaration_committed() const { return committed_ >= declaration_entry_; }
 
@@ -47,9 +53,8 @@ class Leader {
   // The same, for members that have moved. They would say so again if it were lost, so it is not
   // counted among the changes that tell one history from another.
   void change_addresses(Configuration configuration);
-  // The roster to show to administrators, which no takeover or power cut can undo: the last that
-  // was saved. Until this steerer is `established`, it is the one that it began with, and may not
-  // be.
+  // The roster to show to administrators: the last that was saved, which no takeover or power cut
+  // can undo. Until this steerer is `established` it is the inherited one, which may be unsaved.
   const Roster& lasting_roster() const { return *lasting_roster_; }
   bool established() const { return established_; }
   // Sends heartbeats to a server that isn't a member yet, for a while.
@@ -76,16 +81,17 @@ class Leader {
   std::optional<Learner> learner_;
   std::shared_ptr<const Roster> lasting_roster_;
 
-  // Sequences of this epoch.
+  // Sequences of this epoch. How far a majority has got:
   uint64_t committed_ = 0;
   uint64_t saved_ = 0;
-  uint64_t payload_entry_ = 0;
-  uint64_t saving_entry_ = 0;  // the last with a payload that has to be saved
-  uint64_t membership_entry_ = 0;
-  uint64_t roster_entry_ = 0;
-  uint64_t declaration_entry_ = 0;
+  // The last entry that had:
+  uint64_t payload_entry_ = 0;      // a new payload
+  uint64_t saving_entry_ = 0;       // a payload that has to be saved
+  uint64_t membership_entry_ = 0;   // a new configuration, if only in its seats
+  uint64_t roster_entry_ = 0;       // a configuration that has to be saved
+  uint64_t declaration_entry_ = 0;  // an operator's word
   bool established_ = false;
-  bool frame_pending_ = false;
+  bool frame_pending_ = false;  // its commit has yet to be logged
   bool reseat_due_ = false;
   LocalTime saving_since_;
 

@@ -1,16 +1,13 @@
 #include "quorum/membership.h"
 
 #include <limits>
-#include <map>
 #include <numeric>
 
-#include "base/random.h"
+#include "quorum/succession.h"
 #include "wire/codec.h"
 
 namespace sc::quorum {
 namespace {
-
-constexpr size_t kOrderlySuccessors = 8;
 
 std::vector<size_t> seats_other_than(Transition excluded, const std::vector<Seat>& seats) {
   std::vector<size_t> voters;
@@ -62,23 +59,11 @@ Membership::Membership(Configuration configuration) : configuration_(std::move(c
   digest_ = digest_of(encoded);
   pieces_ = cut_into_pieces(encoded);
 
-  std::map<std::string_view, size_t> site_sizes;
-  std::vector<size_t> place_in_site;
-  for (const Seat& seat : seats()) {
-    ids_.push_back(seat.member.id());
-    place_in_site.push_back(site_sizes[seat.member.site]++);
-  }
+  for (const Seat& seat : seats()) ids_.push_back(seat.member.id());
   by_id_.resize(ids_.size());
   std::iota(by_id_.begin(), by_id_.end(), 0);
-  succession_ = by_id_;
   std::ranges::sort(by_id_, {}, [&](size_t seat) { return ids_[seat]; });
-  std::ranges::sort(succession_, {},
-                    [&](size_t seat) { return std::pair{place_in_site[seat], seat}; });
-  // Neighbours on the roster tend to fail together, and each dead one in a row costs a turn.
-  if (succession_.size() > kOrderlySuccessors) {
-    std::ranges::sort(std::span(succession_).subspan(kOrderlySuccessors), {},
-                      [&](size_t seat) { return Random(ids_[seat])(); });
-  }
+  succession_ = order_of_succession(seats());
 
   voter_sets_ = {seats_other_than(Transition::leaving, seats()),
                  seats_other_than(Transition::joining, seats())};

@@ -1,6 +1,10 @@
 #pragma once
 
-// Whose word counts: the roster, and which incarnation holds each member's seat.
+// Who votes: the roster, and which incarnation holds each member's seat.
+//
+// Safety needs every majority of one configuration to meet every majority of the next. So members
+// join and leave through a joint configuration, as in Raft, and a seat is vacated before it passes
+// to another incarnation. A vacant seat still counts toward the size of a majority.
 
 #include <algorithm>
 #include <functional>
@@ -14,7 +18,8 @@
 
 namespace sc::quorum {
 
-// While a member joins or leaves, every decision needs the old members and the new ones.
+// A configuration in which a member is joining or leaving is joint: every decision then needs a
+// majority of the old members and one of the new.
 enum class Transition : uint8_t { staying, joining, leaving };
 
 struct Seat {
@@ -46,7 +51,7 @@ struct Configuration {
 
 constexpr size_t majority_of(size_t members) { return members / 2 + 1; }
 
-// A charter with what is derived from it. It never changes.
+// A configuration with what is derived from it. It never changes.
 class Membership {
  public:
   explicit Membership(Configuration configuration);
@@ -65,7 +70,7 @@ class Membership {
   bool on_roster(ServerId server) const;
   bool seated(ServerId server, Incarnation incarnation) const;
   bool seated_at(size_t seat, Incarnation incarnation) const;
-  // All seats: a few from the front of each site in turn, then the rest, scattered.
+  // All seats, in the order of succession.
   const std::vector<size_t>& succession() const { return succession_; }
 
   // The highest `value(seat)` that a majority of the old members, and one of the new, have reached.
@@ -81,7 +86,7 @@ class Membership {
   std::vector<ServerId> ids_;
   std::vector<size_t> by_id_;
   std::vector<size_t> succession_;
-  std::vector<std::vector<size_t>> voter_sets_;
+  std::vector<std::vector<size_t>> voter_sets_;  // the new members, and the old if they differ
 };
 
 using SharedMembership = std::shared_ptr<const Membership>;

@@ -13,6 +13,7 @@
 
 namespace sc::quorum {
 
+// A steerer names so many running servers to stand first, so that no turn is spent on a dead one.
 inline constexpr size_t kMostSuccessors = 3;
 
 // From the steerer, whose epoch is that of the head.
@@ -48,8 +49,9 @@ struct Stall {
 };
 
 struct Ack {
-  Epoch epoch = 0;      // with `beat`, names the heartbeat that it answers
-  uint64_t beat = 0;    //
+  // These two name the heartbeat that it answers.
+  Epoch epoch = 0;
+  uint64_t beat = 0;
   bool direct = false;  // that heartbeat came through no relay
   Incarnation incarnation = 0;
   Epoch promised = 0;
@@ -65,7 +67,7 @@ struct Ack {
   }
 };
 
-// An inquiry only asks for news. A poll asks whether a vote would be granted, and binds nobody.
+// An inquiry only asks for news. A pre-vote asks whether a vote would be granted, and binds nobody.
 enum class Stage : uint8_t { inquiry, pre_vote, vote };
 
 struct VoteRequest {
@@ -88,7 +90,7 @@ enum class VoteResult : uint8_t {
   cannot_save,  // the same, and the last try failed
 };
 
-// A ballot has room for one of these two. A voter that hears a steerer tells that one its hearsay.
+// A reply has one of these two. A voter that hears a steerer tells that one its high-water mark.
 struct SteererHeard {
   ServerId steerer = 0;
 
@@ -131,6 +133,7 @@ struct VoteReply {
   }
 };
 
+// A burst of 16 KiB, which a socket's default buffer holds with ease.
 inline constexpr uint32_t kPiecesPerFetch = 16;
 
 // Asks for up to kPiecesPerFetch pieces of an encoded `Configuration`.
@@ -178,12 +181,12 @@ struct ForwardedReply {
   void fields(auto& visit) { visit(client, reply, later()); }
 };
 
-// Where a server's own configuration says that it is. See moves.h.
+// Where a server's own file says that it is. See moves.h.
 struct AddressClaim {
   ServerId server = 0;
   Address address;
   Address wan_address;
-  uint64_t round = 0;  // of the roll call that it answers, or 0
+  uint64_t round = 0;  // of the challenge that it answers, or 0
 
   void fields(auto& visit) { visit(server, address, wan_address, round, later()); }
 };

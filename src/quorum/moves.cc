@@ -3,9 +3,7 @@
 namespace sc::quorum {
 namespace {
 
-constexpr size_t kToldAtOnce = 4;  // of the seeds, and of the members
-
-// A configuration may leave `wan_address` out, which must not take it off the roster. And a
+// A server's file may leave `wan_address` out, which must not take it off the roster. And a
 // machine may resolve its own name to a loopback address.
 Member moved(Member member, const Address& address, const Address& wan_address) {
   if (address.is_loopback() && !member.address.is_loopback()) return member;
@@ -32,7 +30,7 @@ std::optional<Member> Moves::own_move() const {
   return member != seat->member ? std::optional{member} : std::nullopt;
 }
 
-// The caller may have moved too, so the answer goes to where the call came from.
+// The sender may have moved too, so the answer goes to where the challenge came from.
 void Moves::on(const AddressChallenge& challenge, const Origin& origin) {
   context_->transport.send_at(origin.source, origin.server, own_claim(challenge.round));
 }
@@ -91,7 +89,7 @@ void Moves::announce() {
   const auto& seeds = election_->seeds();
   const Membership* membership = context_->store.membership();
   const size_t members = membership != nullptr ? membership->seats().size() : 0;
-  for (size_t n = 0; n < kToldAtOnce; ++n, ++turn_) {
+  for (size_t n = 0; n < kFanOut; ++n, ++turn_) {
     if (n < seeds.size())
       context_->transport.send_at(seeds[turn_ % seeds.size()].control(), 0, message);
     if (n < members && membership->id(turn_ % members) != context_->self) {

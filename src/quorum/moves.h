@@ -2,8 +2,8 @@
 
 // Servers that come back at new addresses.
 //
-// Such a server tells its seeds and the members where it is. Each receiver calls the roll at both
-// addresses, and uses the new one once that has answered and the old one hasn't. So neither a
+// Such a server tells its seeds and the members where it is. Each receiver sends a challenge to
+// both addresses, and uses the new one once that has answered and the old one hasn't. So neither a
 // second process of the same name nor an address that can't be reached displaces a running member.
 // That is enough to elect a steerer, which then puts the address on the roster for hosts.
 
@@ -19,7 +19,7 @@ class Moves {
 
   void on(const AddressClaim& claim, const Origin& origin);
   void on(const AddressChallenge& challenge, const Origin& origin);
-  // Does whatever is due. It needs no timer of its own, since the quorum wakes once a beat.
+  // Does whatever is due. It needs no timer of its own, since the quorum wakes once a heartbeat.
   void advance();
 
  private:

@@ -49,7 +49,8 @@ class Node {
     std::ranges::move(context.events, std::back_inserter(out.events));
     context.events.clear();
     if (store.seated() && election.steerer() != 0) healthy_at_ = last_event_;
-    // A pause can pass for silence only up to the next timer, so that is never far off.
+    // A pause of this process passes for the silence of others only up to the next timer, so that
+    // is never far off. The extra eighth lets a heartbeat arrive first, which saves a wake-up.
     sleep_ = context.timing().heartbeat() * 9 / 8;
     if (store.obstacle()) return;
     const LocalTime due = std::min(election.next_timer(), store.next_timer());
@@ -161,7 +162,7 @@ void Quorum::set_own_time(const OwnTimeNews& news) {
   context.own_time = news;
   if (!news.wall_estimate) return;
   context.store.set_wall_estimate(*news.wall_estimate);
-  context.note_contact();  // a server that has kept its time is as good a witness as a host
+  context.note_contact();  // a server that has kept its time counts as a host
 }
 
 void Quorum::hear_host(const HighWaterMark& heard, const HostClaim& claim) {

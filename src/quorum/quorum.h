@@ -1,7 +1,19 @@
 #pragma once
 
-// Election, the replicated register, membership and recovery, as one pure state machine.
-// The register carries a payload that it never looks into: the newest frame.
+// Election, the replicated register, membership and recovery, as one pure state machine. The
+// register carries a payload that it never looks into: the newest frame.
+//
+// It guarantees that no epoch is won twice, that a committed entry is in the register of every
+// later epoch, and that an acknowledged change of roster survives the loss of power everywhere. A
+// recovery that can't promise the second says so, by `payload_incomplete`. spec/ checks these in a
+// model.
+//
+// The protocol is Raft with a log of one entry, and with pre-votes, leader stickiness, joint
+// configurations and leadership transfer. The steerer is Raft's leader, and an epoch is its term.
+// What it adds is distrust of disks. A vote belongs to one incarnation of a server, which ends when
+// the server may have forgotten anything; the others then have to seat the next.
+//
+// Read on in this order: register.h, membership.h, store.h, tally.h, leader.h, election.h.
 
 #include <memory>
 #include <optional>
@@ -40,11 +52,10 @@ struct Actions {
 struct ServerSetup {
   Member self;
   ServerKeys keys;
-  std::vector<Address>
-      seeds;  // other servers' addresses, for a start with an empty disk or a new address
-  std::optional<Bytes> disk;  // as found: perhaps old, torn or corrupt
-  std::optional<Bytes> note;  // only if written since this boot
-  uint64_t random_seed = 0;   // never the same for two starts
+  std::vector<Address> seeds;  // for a start with an empty disk or a new address
+  std::optional<Bytes> disk;   // as found: perhaps old, torn or corrupt
+  std::optional<Bytes> note;   // only if written since this boot
+  uint64_t random_seed = 0;    // never the same for two starts
 };
 
 // What `init` puts on each founding server's disk. A test may say where the counters start, but
@@ -96,7 +107,8 @@ class Quorum {
   LocalTime next_timer() const;
   void set_keys(const ServerKeys& keys);
   void set_seeds(std::vector<Address> seeds);
-  // Since the Unix epoch. It helps to choose an epoch that no lost disk knew, and to reckon.
+  // Since the Unix epoch. It helps to choose an epoch that no lost disk knew, and to estimate the
+  // time.
   void set_wall(Duration wall);
   void set_own_time(const OwnTimeNews& news);
   // For each host's request, while this server has no time or keeps a watch. The next event acts on
@@ -159,8 +171,8 @@ class Quorum {
   void propose(Bytes payload, Durability durability, LocalTime now, Actions& out);
   // Whether every save that a proposal has asked for so far, under any steerer, is done.
   bool payload_saved() const;
-  // An upper edge for the present time of that era, by the reckonings of a majority. With no era
-  // on the disks, it is their wall clock.
+  // An upper edge for the present time of that era, by the wall estimates of a majority. With no
+  // era on the disks, it is their wall clock.
   std::optional<ClusterTime> wall_bound(uint64_t era) const;
   // Whether a member is caught up, and was heard from within `within`. True of the steerer itself.
   bool responsive(ServerId server, Duration within, LocalTime now) const;

@@ -20,7 +20,7 @@ struct Saved {
   void fields(auto& visit) { visit(position, membership, ceiling); }
 };
 
-// The part that the note and the disk share.
+// What a server must not forget while it is one incarnation. The note and the disk both have it.
 struct HardState {
   Incarnation incarnation = 0;
   Epoch promised = 0;  // no lower epoch is acknowledged, and none as low gets a vote

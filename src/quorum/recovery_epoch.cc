@@ -13,8 +13,10 @@ constexpr Duration kLatestWall = std::chrono::microseconds{int64_t{1} << 52};
 // More takeovers than a stray will count. Twice this, in microseconds, is less than a server
 // listens before it goes on by the disks, so later starts stay in order.
 constexpr uint64_t kGap = 100'000;
-// A failed attempt leaves a above a little ahead of the clock.
+// Each failed attempt leaves the voters' epochs up to 2 * kGap ahead of the clock. This allows
+// five.
 constexpr uint64_t kSlack = 10 * kGap;
+// Two draws collide once in 7e10, and 2^16 of them still fit between 2^52 and 2^53.
 constexpr uint64_t kWideRange = uint64_t{1} << 36;
 
 }  // namespace

@@ -8,8 +8,8 @@
 
 namespace sc::quorum {
 
-// Always above `above`. While the wall clock is plausible, it is about that time in microseconds,
-// and so above those of earlier starts too. Otherwise it is drawn from a wide range.
+// Always higher than `above`. While the wall clock is plausible, it is about that time in
+// microseconds, and so above those of earlier starts too. Otherwise it is drawn from a wide range.
 Epoch recovery_epoch(Epoch above, Duration wall, Random& random);
 
 }  // namespace sc::quorum

@@ -1,6 +1,6 @@
 #pragma once
 
-// The replicated register, less its membership, which it names by digest.
+// The replicated register is a `Head` and the configuration that it names by digest.
 
 #include <algorithm>
 #include <compare>
@@ -50,7 +50,8 @@ struct Position {
 // Which committed payloads a recovery may have lost.
 enum class Loss : uint8_t { none, unsaved, any };
 
-// What a server can say about the others' disks, even if its own has gone back.
+// What a server knows of the others' disks. It is kept in the note, so it exposes disks that have
+// gone back, this server's own included.
 struct KnownSaved {
   Position position;            // the newest that it knew to be on a majority of disks
   uint64_t roster_version = 0;  // the roster's at that point
@@ -75,7 +76,7 @@ struct Head {
   // Whether no payload has been proposed since the founding, or since a recovery that may have lost
   // some. Until then nothing has shown that the disks were the newest.
   bool untried() const { return loss != Loss::none || payload.empty(); }
-  // Whether a register that claims to be later is a stray.
+  // Whether `other` is later by its position, and yet a stray's, because this history prevails.
   bool refutes(const Head& other) const;
   // Whether the holder of `other` should take this in its place.
   bool supersedes(const Head& other) const {

@@ -7,9 +7,11 @@ namespace sc::quorum {
 namespace {
 
 constexpr Duration kSaveRetry = 250ms;
-// No honest epoch gets here, and a host must not be able to use up the rest.
+// Recovery epochs begin below 2^52, so no honest one gets here. A host that forged a higher one
+// could use up the rest of the 2^53 that JSON holds exactly.
 constexpr Epoch kLargestEpochHeard = Epoch{3} << 51;
-// An order raises the count past any that was heard of, forged or not. So this limit moves with it.
+// An honest count exceeds ours by an epoch's number at most. The limit is relative, because a
+// forced election raises the count past any that was heard of, even a forged one.
 constexpr uint64_t kMostChangesMissed = uint64_t{1} << 53;
 
 }  // namespace
@@ -39,7 +41,7 @@ void Store::check_disk(std::optional<DiskRecord>& disk) {
     obstacle_ = {"the data directory belongs to another cluster than the keys do",
                  "correct the configuration, or empty the data directory, and restart"};
   }
-  // The digest of a later level's charter covers fields that this release has skipped.
+  // The digest of a later level's configuration covers fields that this release has skipped.
   if (disk && disk->configuration) admit_level(*disk->configuration);
   if (disk && disk->state.head.membership != digest_of_configuration(disk->configuration)) {
     damaged_ = true;
@@ -162,7 +164,8 @@ void Store::learn(Head head, SharedMembership membership) {
     saved_.position = {};
     if (under_way_) under_way_->position = {};
   }
-  // A stray that is also behind shows only by having had a seat that the others never gave it.
+  // A stray whose epoch is the lower isn't refuted. It shows by losing a seat that the others never
+  // gave it.
   if (strayed || (counted && !seated())) ++histories_left_;
 }
 
@@ -259,7 +262,8 @@ Bytes founding_record(ClusterId cluster, const Roster& roster,
   // Newer than an empty disk's, whatever the counters.
   state.head = {.position = {before, std::max<uint64_t>(before, 1)},
                 .membership = digest_of(encode(configuration))};
-  // This record may be put back one day, so its first start leaps as if it had been used before.
+  // This record may be put back one day, so its first start skips epochs as if it had been used
+  // before.
   if (!first_counter) state.head.history.resumed_in = 1;
   return written(DiskRecord{cluster, state, configuration});
 }

@@ -2,8 +2,11 @@
 
 // What one server remembers, and how it gets into the note and onto the disk.
 //
-// The note has everything that the server has told anyone, so a process that restarts with its
-// note is the same incarnation. The disk is for the day when too few notes are left.
+// A disk may be an old copy and look sound, so a server is never trusted on its disk alone. The
+// note has everything that the server has told anyone, and is lost with a reboot. A process that
+// restarts with its note is therefore the same incarnation, and any other is a new one, with no
+// seat. The disk is for the day when too few notes are left. It holds a ceiling above every epoch
+// in which this server has voted, so that no recovery reuses one.
 
 #include <memory>
 #include <optional>
@@ -46,16 +49,18 @@ class Store {
   // Set if the state belongs to another cluster or release. Then the server must do nothing at all.
   const std::optional<Wait>& obstacle() const { return obstacle_; }
   void obstruct(Wait obstacle) { obstacle_ = std::move(obstacle); }
-  // Whether this release offers the charter's feature level. If not, that becomes an obstacle.
+  // Whether this release offers the configuration's feature level. If not, that becomes an
+  // obstacle.
   bool admit_level(const Configuration& configuration);
   // When saves began to fail, if the last one did.
   std::optional<LocalTime> failing_since() const { return failing_since_; }
 
-  // Has this epoch and the next ones put on disk, without promising any.
+  // Has the ceiling on disk raised past this epoch, if it is near, without promising anything.
   void reserve(Epoch epoch);
   // Whether a promise of this epoch amounts to a vote yet.
   VoteResult result_of_vote(Epoch epoch) const;
-  // Says so if no vote could be saved, so that the candidate looks for a majority without it.
+  // Admits it if no vote could be saved, so that the candidate seeks a majority without this
+  // server.
   VoteResult result_of_pre_vote() const;
   void promise(Epoch epoch, uint64_t round);
   // `membership` may be left out if the head names the present one.
@@ -63,8 +68,10 @@ class Store {
   // Takes over a register from another server. If that shows this one to be a stray, the server
   // goes on as a new incarnation whose disk was empty.
   void learn(Head head, SharedMembership membership);
-  // The roster that `learn` last gave up with a saved change or an order in it. It is given once.
+  // The roster that `learn` last gave up with a saved change or a forced election in it. Given
+  // once.
   std::shared_ptr<const Roster> take_undone() { return std::exchange(undone_, nullptr); }
+  // Raises the high-water mark. Values that no honest node can have are ignored.
   void hear(const HighWaterMark& mark);
   // Raises `frameless()` to this.
   void count_frameless(Duration count);

@@ -1,6 +1,7 @@
 #pragma once
 
-// Addressing, authentication and relaying of messages between servers.
+// Addressing, authentication and relaying of messages between servers. A message may be lost, late
+// or repeated, but it can't be forged or altered. It takes at most one relay.
 
 #include <map>
 #include <optional>

@@ -7,6 +7,7 @@
 namespace sc {
 namespace {
 
+// Enough for a majority to outvote several wrong hosts, and few enough to sort at each heartbeat.
 constexpr size_t kMostPooled = 5 * kEnoughHosts;
 
 }  // namespace
@@ -74,7 +75,8 @@ void Watcher::hear(const HostClaim& claim, LocalTime now) {
   }
   if (claim.live && claim.ahead && claim.basis > basis_ &&
       claim.span.earliest < claim.basis + kHostsReturnIn) {
-    // At first this may be news of the last frames, so it only prolongs the listening.
+    // In the first seconds a host may merely have had the last frames before the stall, which this
+    // server missed. That prolongs the listening, but is no objection.
     if (now < began_ + kHostsReturnIn) {
       listens_until_ = now + kHostsReturnIn;
     } else {

@@ -101,7 +101,7 @@ def trial(folder: Path, bug: str, command: str) -> Optional[str]:
     path = f"{folder}/build/bin:{folder}/build/tests:{os.environ['PATH']}"
     done = subprocess.run(
         ["timeout", str(TIMEOUT_S), "bash", "-c", command], cwd=ROOT, text=True, errors="replace",
-        env={**os.environ, "PATH": path, "SPANCLOCK_BUG": bug},
+        env={**os.environ, "PATH": path, "SPANCLOCK_BUG": bug, "GTEST_FAIL_FAST": "1"},
         stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
     if done.returncode == TIMED_OUT:
         return f"timed out with the bug '{bug}': {command}"

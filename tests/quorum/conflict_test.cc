@@ -7,8 +7,8 @@ namespace {
 
 void change_settings(World& world, Index server, int times) {
   for (int n = 0; n < times; ++n) {
-    const Duration pre_vote = world.quorum(server).roster()->settings.host_poll + 1ms;
-    ASSERT_THAT(change(world, server, polling(pre_vote)), kDone);
+    const Duration poll = world.quorum(server).roster()->settings.host_poll + 1ms;
+    ASSERT_THAT(change(world, server, polling(poll)), kDone);
   }
 }
 

@@ -74,7 +74,7 @@ TEST(Stray, DoesNotLeadTheOthersIntoItsEpochs) {
   world.run(100ms);
   world.power_off(0);
   for (const Index n : {1, 2}) world.kill(n);
-  // It hears the others' polls, and answers first, but can't catch up yet.
+  // It hears the others' pre-votes, and answers first, but can't catch up yet.
   world.passes = [](const Packet& packet) {
     return packet.to != 0 || !packet.as<quorum::Fetched>();
   };
