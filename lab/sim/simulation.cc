@@ -196,16 +196,19 @@ class Simulation : public Stage, public Audience, public Actor {
     world_.agenda.after(scaled(1s, 0.5 + world_.random.fraction()), *this, kSample);
   }
 
-  // Each server's half-width, and how far its center is from true time.
+  // How far each server's center is from true time, and its half-width in each scope.
   void trace_servers() {
     std::string line;
     for (const ServerMachine& server : servers_) {
       const auto status = server.running() ? server.status() : std::nullopt;
       line += fmt::format("{} ", server.name());
       if (status && status->span) {
-        line += fmt::format("{:+.3f}~{:.3f}  ",
+        line += fmt::format("{:+.3f}~{:.3f}",
                             to_ms(status->span->center().time_since_epoch() - world_.date()),
                             to_ms(status->span->half_width()));
+        for (const ScopeStatus& scope : status->scopes)
+          line += fmt::format("/{:.3f}", to_ms(scope.span.half_width()));
+        line += "  ";
       } else {
         line += server.running() ? "-  " : "down  ";
       }
