@@ -1,5 +1,7 @@
 #include "quorum/campaign.h"
 
+#include <utility>
+
 #include "quorum/recovery_epoch.h"
 #include "quorum/succession.h"
 
@@ -96,7 +98,7 @@ void Campaign::on_reply(const VoteReply& reply, const Origin& origin) {
                              reply.seated,
                              reply.watch.value_or(Watch{})};
   if (!voting()) {
-    pre_vote_[*seat] = answer;
+    if (!std::exchange(pre_vote_[*seat], answer)) last_newcomer_ = context_->now;
     return;
   }
   // A recovery counts unseated voters, but only the incarnations that answered its pre-vote. Those

@@ -51,8 +51,11 @@ class Campaign {
   // Replies are kept by seat, so they mean nothing once the membership has changed.
   bool outdated() const { return context_->store.head().membership != membership_; }
   bool failed() const { return context_->now >= deadline_; }
-  // Whether the pre-vote has had time to be answered.
-  bool had_time() const { return context_->now >= started_ + context_->timing().takeover; }
+  // Whether the pre-vote has had time to be answered, and answers have stopped coming.
+  bool had_time() const {
+    const Timing timing = context_->timing();
+    return context_->now >= std::max(started_ + timing.takeover, last_newcomer_ + timing.turn());
+  }
   bool voting() const { return stage_ == Stage::vote; }
   Epoch epoch() const { return epoch_; }
   uint32_t rank() const { return candidacy_.rank; }
@@ -84,6 +87,7 @@ class Campaign {
   Tally votes_;
 
   LocalTime started_;
+  LocalTime last_newcomer_ = started_;  // when a server last gave its first answer
   LocalTime deadline_;
   LocalTime request_at_;
   unsigned requests_sent_ = 0;
