@@ -264,6 +264,7 @@ void Agent::Parts::receive(HostReply reply, LocalTime received, Outbox& out) {
   if (state_ == AgentState::searching) state_ = AgentState::waiting;
   outage_ = reply.outage;
   outage_heard_ = received;
+  if (reply.wants_handback) keeper_.on_need(received);
   if (heard->floor_disproved) keeper_.distrust_floor(finder_.active().floor(), counts_);
   if (heard->revised) keeper_.forget_edges();
   if (heard->listed) keeper_.set_scopes(finder_.directory().scopes(setup_->site));

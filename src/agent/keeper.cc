@@ -17,10 +17,9 @@ constexpr Duration kSameDoubt = 2s;
 constexpr uint8_t kWaryRounds = 4;
 // Where packets are usually later than this, the best edges of several exchanges beat any one.
 constexpr Duration kQuietLateness = 50us;
-// After so long without a sync, and for so long at most after the next, a host hands back its old
-// span.
-constexpr Duration kOutage = 1s;
-constexpr Duration kAfterOutage = 10s;
+// A span this far past its basis is worth handing back, until no server has asked for so long.
+constexpr Duration kOutage = 500ms;
+constexpr Duration kAfterOutage = 1s;
 // An edge that no news has bettered for so long may be from before a slip too small to notice.
 constexpr Duration kOldEdge = BestEdges::kMemory;
 
@@ -280,13 +279,15 @@ void Keeper::Kept::hold(const Estimate& result, const PackedParts& parts, const 
   }
 }
 
-void Keeper::Kept::follow_outage(LocalTime now, Duration prompt, bool away) {
-  if (away || (held && now - held->as_of > kOutage)) {
-    if (!before_outage) before_outage = held;
-    back_since = now;
-  } else if (before_outage && held &&
-             (now - back_since > kAfterOutage || prompt < before_outage->span.half_width())) {
-    before_outage.reset();
+// Once servers have been pinned since, an old span earns them nothing, and is only wider.
+void Keeper::follow_outage(Kept& kept, LocalTime now) {
+  const auto& held = kept.held;
+  if (!held) return;
+  if (away_ || held->at(now, rates_).earliest > held->basis + kOutage) {
+    if (!away_ || !kept.before_outage) kept.before_outage = held;
+    needed_ = now;
+  } else if (now - needed_ > kAfterOutage) {
+    kept.before_outage.reset();
   }
 }
 
@@ -319,7 +320,7 @@ void Keeper::take(const News& news) {
     Kept& kept = scopes_[scope];
     const auto& [time, prompt, parts] = news[scope];
     if (!time) continue;
-    kept.follow_outage(time->as_of, prompt, away_);
+    follow_outage(kept, time->as_of);
     Estimate result = *time;
     if (kept.held) {
       result = narrowed(*kept.held, *time, rates_);

@@ -34,8 +34,8 @@ class Keeper {
   const std::optional<Estimate>& held(Scope scope = Scope::cluster) const {
     return scopes_[scope].held;
   }
-  // With `for_home`, the spans from before an outage of the host's site, until that is as narrow
-  // again: their old basis lets servers that rebooted regain their width at once.
+  // With `for_home`, the spans from before an outage of the host's site, while servers ask for
+  // them: their old basis lets servers that rebooted regain their width at once.
   PerScope<HeldTime> times(bool for_home = false) const;
   PerScope<HostWidth> width() const;
   const Doubt& doubt() const { return doubt_; }
@@ -62,6 +62,8 @@ class Keeper {
   // Drops the edges that wait for a second: one server's, or with 0 all.
   void forget_edges(ServerId server = 0);
   void begin_round();
+  // A server has said that it wants the hosts' spans.
+  void on_need(LocalTime now) { needed_ = now; }
   // Before each answer: whose it is, and whether that is another site than the host's.
   void use_site(SiteId site, bool away);
 
@@ -94,14 +96,12 @@ class Keeper {
     PackedParts server_parts;  // these two add up to the half-width when it last narrowed
     Duration hop{};
     std::array<LocalTime, 2> bettered{};  // when each edge last was
-    LocalTime back_since;
-    uint8_t wary = 0;  // rounds in which it slides toward the news
+    uint8_t wary = 0;                     // rounds in which it slides toward the news
 
-    // Before news that would be `prompt` wide is taken.
-    void follow_outage(LocalTime now, Duration prompt, bool away);
     void hold(const Estimate& result, const PackedParts& parts, const Rates& rates);
   };
 
+  void follow_outage(Kept& kept, LocalTime now);  // before news is taken
   bool fits(const News& news) const;
   void test_steps(const News& news);
   void take(const News& news);
@@ -116,6 +116,7 @@ class Keeper {
   PerScope<Kept> scopes_;
   ClusterTime confirmed_;  // before this, the host's clocks were sound as far as servers can tell
   LocalTime synced_{-kLargestTicks};  // the last time before this round
+  LocalTime needed_;                  // when the spans from before an outage last were
   Doubt doubt_;
   WallSteps steps_;
   SiteId site_ = 0;
