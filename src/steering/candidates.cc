@@ -1,6 +1,7 @@
 #include "steering/candidates.h"
 
 #include <algorithm>
+#include <map>
 
 namespace sc {
 namespace {
@@ -22,6 +23,15 @@ bool runs_ahead(const Candidate& one, const Group& all, const Frame& last) {
   };
   const auto count = static_cast<size_t>(std::ranges::count_if(all, behind));
   return earliest > last.horizon && count > 0 && 2 * count >= all.size() - 1;
+}
+
+// A narrower scope's proofs lean on the cluster's time, and a row keeps for good whatever its next
+// pin fails to prove. So an anchor that is new or has been away gets that time first.
+bool well_dated(const Report& report, const Frame& last) {
+  const Timeline& cluster = last.timelines.front();
+  const Row* row = cluster.row(report.at.oscillator);
+  return row && row->own.horizon + last.hold >= cluster.horizon() &&
+         !report.times.cluster().estimates.empty();
 }
 
 enum class Strain : uint8_t { none, slow, fast };
@@ -64,6 +74,14 @@ Group without_strained(const Group& all, const Evidence& evidence) {
   return kept;
 }
 
+// Hosts need two pins in their site, and a third is only a spare.
+std::pair<size_t, size_t> worth(const Group& group) {
+  std::map<SiteId, size_t> pins;
+  size_t needed = 0;
+  for (const Candidate& one : group) needed += ++pins[one.report->site] <= 2 ? 1 : 0;
+  return {needed, group.size()};
+}
+
 Group largest_connected(const Group& usable, const Evidence& evidence, Duration refuse) {
   Group largest;
   for (const Candidate& first : usable) {
@@ -75,7 +93,7 @@ Group largest_connected(const Group& usable, const Evidence& evidence, Duration 
       };
       if (std::ranges::all_of(group, connected)) group.push_back(next);
     }
-    if (group.size() > largest.size()) largest = std::move(group);
+    if (worth(group) > worth(largest)) largest = std::move(group);
     if (largest.size() == usable.size()) break;
   }
   return largest;
@@ -95,8 +113,7 @@ std::vector<Candidate> candidates(const Frame& last, const Timeline& line, const
   for (const size_t index : reports) {
     const Report& report = evidence.reports()[index];
     if (evidence.topology().scopes_of(report.site)[line.scope] != line.id) continue;
-    // A narrower scope's row needs its date.
-    if (line.scope != Scope::cluster && report.times.cluster().estimates.empty()) continue;
+    if (line.scope != Scope::cluster && !well_dated(report, last)) continue;
     const auto limit = Proofs(line, evidence, index).allowed();
     if (limit && (limit->lowest_latest <= limit->highest_earliest ||
                   limit->lowest_latest - limit->highest_earliest < 2 * last.era.refuse)) {
@@ -107,7 +124,7 @@ std::vector<Candidate> candidates(const Frame& last, const Timeline& line, const
   for (const Candidate& one : allowed) {
     if (line.empty() || !runs_ahead(one, allowed, last)) usable.push_back(one);
   }
-  return largest_connected(without_strained(usable, evidence), evidence, last.era.refuse);
+  return without_strained(largest_connected(usable, evidence, last.era.refuse), evidence);
 }
 
 }  // namespace sc

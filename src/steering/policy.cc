@@ -116,14 +116,13 @@ std::vector<Band> kept_shape(const Frame& last, const Timeline& line, const Grou
   return bands_at(centers, room, reserve);
 }
 
-// Where the shape's origin would lie by the median wall clock, or by the cluster's time.
-ClusterTime aim_of(Scope scope, const Group& group, const std::vector<Band>& shape) {
+// Where the shape's origin would lie by the median wall clock, or by this frame's cluster pins.
+ClusterTime aim_of(const Group& group, const std::vector<Band>& shape,
+                   const std::vector<Choice>& cluster) {
   std::vector<ClusterTime> votes;
   for (size_t i = 0; i < group.size(); ++i) {
-    const Report& report = *group[i].report;
-    const ClusterTime now = scope == Scope::cluster
-                                ? report.wall
-                                : report.times.cluster().span().value_or(Span{}).center();
+    const auto pinned = std::ranges::find(cluster, group[i].index, &Choice::report);
+    const ClusterTime now = pinned == cluster.end() ? group[i].report->wall : pinned->pin.center();
     votes.push_back(now - shape[i].center);
   }
   return median(std::move(votes));
@@ -174,7 +173,8 @@ ClusterTime choose_origin(const Group& group, const std::vector<Band>& shape,
 }
 
 std::vector<Choice> pins_for(const Group& group, const Frame& last, const Timeline& line,
-                             const Evidence& evidence, Duration lean) {
+                             const Evidence& evidence, const std::vector<Choice>& cluster,
+                             Duration lean) {
   if (group.empty()) return {};
   const std::set<SiteId> present = sites_in(group);
   const bool absent = std::ranges::any_of(line.rows, [&](const Row& row) {
@@ -185,7 +185,7 @@ std::vector<Choice> pins_for(const Group& group, const Frame& last, const Timeli
   const std::vector<Band> shape =
       absent ? kept_shape(last, line, group, evidence, skew) : narrowest_shape(group, evidence);
 
-  ClusterTime origin = aim_of(line.scope, group, shape);
+  ClusterTime origin = aim_of(group, shape, cluster);
   if (line.empty()) {
     for (const Band& band : shape)
       origin = std::max(origin, line.not_before - band.center + band.half_width);
@@ -208,6 +208,13 @@ std::vector<Choice> pins_for(const Group& group, const Frame& last, const Timeli
   return choices;
 }
 
+// Hosts can't use one pin where two servers run, and it would keep the scope from beginning anew.
+bool lacks_a_second(const std::vector<Choice>& pins, const std::vector<Choice>& cluster,
+                    const Evidence& evidence) {
+  const auto site = [&](const Choice& pin) { return evidence.reports()[pin.report].site; };
+  return pins.size() == 1 && std::ranges::count(cluster, site(pins.front()), site) > 1;
+}
+
 }  // namespace
 
 std::vector<std::vector<Choice>> plan_pins(const Frame& last, const Evidence& evidence,
@@ -215,13 +222,18 @@ std::vector<std::vector<Choice>> plan_pins(const Frame& last, const Evidence& ev
   std::vector<size_t> reports(evidence.reports().size());
   std::iota(reports.begin(), reports.end(), 0);
   std::vector<std::vector<Choice>> plans;
+  std::vector<Choice> cluster;
   for (const Timeline& line : last.timelines) {
     plans.push_back(
-        pins_for(candidates(last, line, evidence, reports), last, line, evidence, lean));
-    if (line.scope != Scope::cluster) continue;
+        pins_for(candidates(last, line, evidence, reports), last, line, evidence, cluster, lean));
+    if (line.scope != Scope::cluster) {
+      if (lacks_a_second(plans.back(), cluster, evidence)) plans.back().clear();
+      continue;
+    }
     // The cluster's scope has the most anchors to compare, so the others go by its choice.
+    cluster = plans.back();
     reports.clear();
-    for (const Choice& choice : plans.back()) reports.push_back(choice.report);
+    for (const Choice& choice : cluster) reports.push_back(choice.report);
   }
   return plans;
 }

@@ -76,7 +76,9 @@ class Advance {
       if (row.legacy && std::ranges::count(last_->rows, row.site, &Row::site) == 1)
         bequeath(newcomer, [&](const Proofs& heir) { return heir.moved(row, *row.legacy); });
       if (next_.row(row.at.oscillator)) continue;
-      const auto nearby = [&](const Row& heir) { return heir.site == row.site; };
+      const auto nearby = [&](const Row& heir) {
+        return heir.site == row.site && (crowded || !held_open(heir));
+      };
       const bool site_left = topology_->scopes_of(row.site)[next_.scope] != next_.id;
       // Heirs far away lose a long round trip in taking a limit over, so an absent site's rows
       // wait.
@@ -126,6 +128,12 @@ class Advance {
       return std::cmp_greater_equal(std::ranges::count_if(fresh, peer),
                                     topology_->sources_needed(one.site));
     });
+  }
+
+  // Such a new row lacks a proof that may yet come, and as an heir it would lack it for good.
+  bool held_open(const Row& fresh) const {
+    const auto limit = proofs_[&fresh - next_.rows.data()].allowed();
+    return limit && fresh.pin == Span{limit->highest_earliest, limit->lowest_latest};
   }
 
   void bequeath(const auto& chosen, const auto& bound_at) {
