@@ -28,7 +28,7 @@ class Anchors {
   // `patience` is how long a report may take.
   void review(const Quorum& quorum, ServerId steerer, Duration patience, LocalTime now, Mail& out);
   // Without those of anchors whose clocks misbehaved lately, where two others in the site will do,
-  // or one other if the clocks keep misbehaving.
+  // or one other if the clocks may not be done.
   std::vector<ProbeReply> worth_pinning(std::vector<ProbeReply> replies);
   void on_frame(const Frame& frame, const std::vector<ProbeReply>& replies);
 

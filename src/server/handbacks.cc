@@ -23,6 +23,7 @@ constexpr Duration kWaitForAny = 1s;
 constexpr Duration kWaitForAwaited = 2 * kWaitForAny;
 // No frame's horizon is this far ahead of a span that derives from it.
 constexpr Duration kFarthestBasis = 6 * kLongestHold;
+constexpr Span kAnyTime{ClusterTime::min(), ClusterTime::max()};
 
 struct Vote {
   Address from;
@@ -116,9 +117,9 @@ bool frames_allow(const Handbacks::Known& known, Scope scope, const Era& era, co
 // Hosts may give a site back the width that it had, and no more.
 bool servers_allow(const Handbacks::Known& known, Scope scope, const Era& era, const Span& span) {
   const auto& own = known.spans[scope];
+  const Duration usual = known.frame->reserve(scope, known.scopes[scope], known.site);
   return !own || (era == known.era && overlap(*own, span) &&
-                  intersect(*own, span).half_width() >=
-                      known.frame->reserve(scope, known.scopes[scope], known.site) / 2);
+                  intersect(*own, span).half_width() >= std::min(usual, own->half_width()) / 2);
 }
 
 bool borne_out(const Handbacks::Known& known, const Era& era, const Span& span) {
@@ -146,7 +147,7 @@ bool enough_agree(const std::vector<Vote>& votes, const Span& median) {
 }
 
 // What votes of one era say of one scope, unless the server knows better.
-std::optional<Estimate> count(const std::vector<Vote>& votes, Scope scope, LocalTime now,
+std::optional<Estimate> count(std::vector<Vote> votes, Scope scope, LocalTime now,
                               const Handbacks::Known& known) {
   // A few that claim a later frame than this server's are wrong. If most do, its frame is old.
   const auto later = [&](const Vote& vote) {
@@ -154,6 +155,14 @@ std::optional<Estimate> count(const std::vector<Vote>& votes, Scope scope, Local
            (!known.backing.frames_lost || vote.basis - vote.span.latest > kFarthestBasis);
   };
   if (weight_of(votes, later) >= weight_of(votes, std::not_fn(later))) return std::nullopt;
+  // Old spans prove that nobody steered, which one newer edge would undo. So if most are old, the
+  // others count as allowing no edge.
+  const auto recent = [](const Vote& vote) { return vote.span.earliest <= vote.basis; };
+  if (weight_of(votes, recent) < weight_of(votes, std::not_fn(recent))) {
+    for (Vote& vote : votes) {
+      if (recent(vote)) vote = {vote.from, vote.weight, vote.site, vote.era, kAnyTime};
+    }
+  }
   Estimate agreed{now, agreed_span(votes, known.site), ClusterTime::min()};
   for (const Vote& vote : votes) {
     if (overlap(vote.span, agreed.span) && !later(vote))
@@ -202,9 +211,23 @@ void Handbacks::add(const Handback& handback, const Instant& now, LocalTime not_
            (other.from == entry.from || (entry.clock != 0 && other.clock == entry.clock));
   });
   if (known != entries_.end()) {
+    keep_best_edges(entry, *known);
     *known = entry;
   } else if (has_room_for(entry)) {
     entries_.push_back(entry);
+  }
+}
+
+// One late packet would otherwise spoil a host's vote, and with few hosts the result.
+void Handbacks::keep_best_edges(Entry& entry, const Entry& earlier) {
+  if (entry.era != earlier.era || entry.clock != earlier.clock) return;
+  for (const Scope scope : kScopes) {
+    Estimate& time = entry.estimates[scope];
+    if (entry.scopes[scope] != earlier.scopes[scope] ||
+        time.basis != earlier.estimates[scope].basis)
+      continue;
+    const Estimate best = narrowed(earlier.estimates[scope], time, entry.era.rates());
+    if (!best.span.crossed()) time = best;
   }
 }
 
@@ -272,14 +295,20 @@ std::optional<Handbacks::Agreed> Handbacks::take(LocalTime now, const Known& kno
   if (!few) better = median;
   Agreed agreed{*era};
   for (const Scope scope : kScopes) {
-    if (const auto votes = votes_in(scope);
-        !votes.empty() && better && !enough_agree(votes, median_of(votes))) {
-      if (scope == Scope::cluster) continue;
+    std::vector<Vote> votes = votes_in(scope);
+    auto& estimate = agreed.estimates[scope];
+    const auto& peer = known.peers[scope];
+    if (votes.empty()) continue;
+    if (known.searching && (!better || enough_agree(votes, median_of(votes)))) {
+      estimate = count(votes, scope, now, known);
+      if (scope == Scope::cluster && !estimate) return std::nullopt;
+    } else if (peer && era == known.era) {
+      if (const auto said = count(votes, scope, now, known))
+        estimate = outvoted(std::array{*said, *peer}, now, era->rates());
+    } else if (known.searching && scope != Scope::cluster) {
       for (Entry& entry : entries) allow_for_error(entry, scope, *better, now);
+      if (votes = votes_in(scope); !votes.empty()) estimate = count(votes, scope, now, known);
     }
-    if (const auto votes = votes_in(scope); !votes.empty())
-      agreed.estimates[scope] = count(votes, scope, now, known);
-    if (scope == Scope::cluster && !agreed.estimates.cluster()) return std::nullopt;
   }
   const auto given = [](const auto& estimate) { return estimate.has_value(); };
   return std::ranges::any_of(agreed.estimates.all, given) ? std::optional{agreed} : std::nullopt;

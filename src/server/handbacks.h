@@ -33,9 +33,11 @@ class Handbacks {
     Backing backing;
     SiteId site = 0;
     PerScope<ScopeId> scopes;
-    PerScope<std::optional<Span>> spans;  // its own at present, where they are readable
-    Era era;                              // of those spans
-    bool parted = false;                  // a jump of one of its own clocks made them wide
+    PerScope<std::optional<Span>> spans;      // its own at present, where they are readable
+    Era era;                                  // of those spans
+    bool parted = false;                      // a jump of one of its own clocks made them wide
+    PerScope<std::optional<Estimate>> peers;  // what a server of its site says, and no second
+    bool searching = true;                    // otherwise hosts only bear out such a peer
   };
 
   // Only those that echo a reply sent on this oscillator since `not_before` give a span.
@@ -56,6 +58,7 @@ class Handbacks {
     Duration wall_step{};
   };
 
+  static void keep_best_edges(Entry& entry, const Entry& earlier);
   bool has_room_for(const Entry& entry) const;
   static void allow_for_freeze(Entry& entry, const Backing& backing, LocalTime now);
   static void allow_for_error(Entry& entry, Scope scope, const Span& time, LocalTime now);

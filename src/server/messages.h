@@ -62,7 +62,7 @@ struct Probe {
 
 struct ProbeReply {
   uint64_t nonce = 0;
-  uint8_t shakes = 0;  // how often in a row its clocks have just misbehaved
+  uint8_t shakes = 0;  // 1: its clocks misbehaved lately; 2: so lately that they may not be done
   Era era;
   Report report;
 

@@ -96,7 +96,8 @@ bool Peers::outvote(SiteId home, const Topology& topology, LocalTime now) const 
     if (site == home) return true;
     against += count;
   }
-  return against > agreeing;
+  // Once another site bears it out, a lone dissenter of this one counts too.
+  return against > 0 && against + dissenters[home] > agreeing;
 }
 
 std::vector<Link> Peers::links(const std::vector<ServerId>& anchors, const Frame& frame) const {

@@ -38,7 +38,7 @@ Timekeeper::Timekeeper(Member self, ByteView saved, uint64_t seed, const Now& no
   for (const Scope scope : kScopes)
     times_[scope] = {note->times[scope].id, rates_, note->times[scope].held};
   oscillator_ = note->oscillator;
-  began_ = note->began;
+  began_ = searching_since_ = note->began;
   shaken_until_ = note->shaken_until;
   parted_ = note->parted;
 }
@@ -70,8 +70,7 @@ bool Timekeeper::enter(const Era& era) {
 
 void Timekeeper::begin_oscillator(bool shaken) {
   oscillator_ = random_() | 1;
-  began_ = ticks();
-  shakes_ = ticks() < shaken_until_ ? 2 : 1;
+  began_ = searching_since_ = ticks();
   shaken_until_ = ticks() + (shaken ? kShakenFor : 0ns);
   clock_faults_ += shaken ? 1 : 0;
   wall_step_ = {};
@@ -168,7 +167,7 @@ void Timekeeper::on_timer(Mail& out) {
   const Duration period = settings().frame_period;
   if (ticks() - began_ >= period) hasty_starts_ = 0;
   peers_.prune(frame_, ticks());
-  const bool lacking = std::ranges::any_of(kScopes, [&](Scope scope) { return lacks_time(scope); });
+  const bool lacking = searching();
   const Polls::Needs needs{.links = has(anchors(), self_.id()),
                            .far_time = lacking || times_.cluster().home_is_stale(ticks()),
                            .sources = lacking || peers_.sources(site_, ticks() - 3 * period) < 2,
@@ -276,9 +275,8 @@ void Timekeeper::on_message(ServerId from, const Probe& probe, LocalTime receive
                 .links = peers_.links(anchors(), frame_),
                 .wall = ClusterTime{std::clamp(now_.wall, 0ns, kLargestDuration / 3 * 2)}};
   for (const Scope scope : kScopes) report.times[scope] = times_[scope].reported(ticks());
-  out.letters.push_back(
-      {from, ProbeReply{probe.nonce, ticks() < shaken_until_ ? shakes_ : uint8_t{0}, era_,
-                        std::move(report)}});
+  const uint8_t shaken = ticks() >= shaken_until_ ? 0 : ticks() - began_ < kLately ? 2 : 1;
+  out.letters.push_back({from, ProbeReply{probe.nonce, shaken, era_, std::move(report)}});
 }
 
 void Timekeeper::on_message(ServerId /*from*/, const Pins& pins, LocalTime /*received*/,
@@ -301,16 +299,20 @@ void Timekeeper::on_handback(const Handback& handback, Mail& out) {
 
 void Timekeeper::take_handbacks() {
   const auto own = readable(Scope::cluster);
+  // Until an anchor has its first pin, it may be out of its hosts' reach as well.
+  if (has(anchors(), self_.id()) && !frame_.has_row_on(oscillator_)) searching_since_ = ticks();
   parted_ &= !own || own->half_width() >
                          kPromisedHalfWidth + frame_.reserve(Scope::cluster, kClusterScope, site_);
-  if (!wants_handback()) {
-    handbacks_ = {};
-    return;
-  }
-  Handbacks::Known known{&frame_, backing_, site_, {}, {}, era_, parted_};
+  Handbacks::Known known{&frame_, backing_, site_, {}, {}, era_, parted_, {}, searching()};
   for (const Scope scope : kScopes) {
     known.scopes[scope] = times_[scope].id();
     known.spans[scope] = readable(scope);
+    known.peers[scope] = better_nearby(scope);
+  }
+  needs_second_ = known.peers != decltype(known.peers){};
+  if (!wants_handback()) {
+    handbacks_ = {};
+    return;
   }
   const auto agreed = handbacks_.take(ticks(), known);
   if (!agreed || !enter(agreed->era)) return;
@@ -335,13 +337,25 @@ bool Timekeeper::lacks_time(Scope scope) const {
   if (!span || parted_) return true;
   const Duration usual = frame_.reserve(scope, id, site_);
   const Duration excess = span->half_width() - usual;
-  const Duration age = ticks() - began_;
+  const Duration age = ticks() - searching_since_;
   return (age < kSearchFor && excess > kNeedlessWidth) || (age < kFirstVoteBy && excess > usual);
 }
 
+bool Timekeeper::searching() const {
+  return std::ranges::any_of(kScopes, [&](Scope scope) { return lacks_time(scope); });
+}
+
+// What one peer of this site says, if that is much narrower than what two bear out.
+std::optional<Estimate> Timekeeper::better_nearby(Scope scope) const {
+  const auto peer = peers_.borne_out(site_, scope, 1, ticks(), rates_);
+  if (!peer || peer->span.crossed()) return std::nullopt;
+  const auto own = readable(scope);
+  const bool better = !own || own->half_width() > 2 * (peer->span.half_width() + kReadMargin);
+  return better ? peer : std::nullopt;
+}
+
 bool Timekeeper::wants_handback() const {
-  return ticks() - began_ >= kHandbackFrom &&
-         std::ranges::any_of(kScopes, [&](Scope scope) { return lacks_time(scope); });
+  return ticks() - began_ >= kHandbackFrom && (needs_second_ || searching());
 }
 
 void Timekeeper::describe(Service& service) const {

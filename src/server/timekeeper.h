@@ -68,6 +68,8 @@ class Timekeeper {
   void take_handbacks();
   std::optional<Span> readable(Scope scope) const;
   bool lacks_time(Scope scope) const;
+  bool searching() const;
+  std::optional<Estimate> better_nearby(Scope scope) const;
   bool wants_handback() const;
 
   Member self_;
@@ -87,9 +89,10 @@ class Timekeeper {
   // These are tied to one oscillator.
   OscillatorId oscillator_ = 0;  // the id that peers know
   LocalTime began_;
+  LocalTime searching_since_;  // then, or when it last waited for its first pin
   LocalTime shaken_until_;
-  uint8_t shakes_ = 0;   // until then: 2 if it was shaken already when this oscillator began
-  bool parted_ = false;  // and the span has been unhealthily wide ever since
+  bool parted_ = false;        // and the span has been unhealthily wide ever since
+  bool needs_second_ = false;  // to bear out a peer with a much narrower span
   WallStep wall_step_;
   Peers peers_;
   LocalTime offered_since_;  // these two bound a stretch in which only a last resort was to be had
