@@ -87,6 +87,13 @@ void Leeway::on_situation(RunTime now, const Situation& situation) {
     nodes_[id].in_doubt = true;
     if (situation.nodes[id].member) nodes_[id].joined_at = now;
     nodes_[id].seated &= !situation.nodes[id].member;
+    // Whoever joins, or was away as another left, has no link to the site's last pins.
+    nodes_[id].related &= !situation.nodes[id].member;
+    for (NodeId peer = 0; peer < servers_ && !situation.nodes[id].member; ++peer) {
+      Standing& other = nodes_[peer];
+      if (peer != id && situation.nodes[peer].site == situation.nodes[id].site)
+        other.related &= other.present && now - other.sound_since >= kCatchUp;
+    }
   }
   situation_ = situation;
   noisy_ = false;
@@ -119,6 +126,34 @@ void Leeway::survey() {
     if (!node.present) node.sound_since = now_;
     node.present = in_touch && situation_.nodes[id].running();
   }
+  unmeasured_ = sites_unmeasured();
+}
+
+// Votes can be relayed, but a bound on time needs a link that works both ways, or a chain of such
+// links through sites that outvote a liar.
+bool Leeway::sites_unmeasured() const {
+  const size_t count = sites_.size();
+  std::vector<size_t> members(count);
+  std::vector<size_t> running(count);
+  for (NodeId id = 0; id < servers_; ++id) {
+    const NodeSituation& place = situation_.nodes[id];
+    members[place.site] += place.member ? 1 : 0;
+    running[place.site] += place.member && nodes_[id].present ? 1 : 0;
+  }
+  std::vector<bool> linked(count * count);
+  for (SiteIndex a = 0; a < count; ++a) {
+    for (SiteIndex b = 0; b < count; ++b)
+      linked[a * count + b] = situation_.path(a, b).loss < 1 && situation_.path(b, a).loss < 1;
+  }
+  for (size_t via = 0; via < count; ++via) {
+    if (running[via] == 0 || running[via] < std::min<size_t>(members[via], 2)) continue;
+    for (size_t i = 0; i < linked.size(); ++i)
+      linked[i] = linked[i] || (linked[i - i % count + via] && linked[via * count + i % count]);
+  }
+  for (size_t i = 0; i < linked.size(); ++i) {
+    if (!linked[i] && running[i / count] > 0 && running[i % count] > 0) return true;
+  }
+  return false;
 }
 
 void Leeway::on_strike(size_t /*number*/, const Strike& strike) {
@@ -131,7 +166,8 @@ void Leeway::on_strike(size_t /*number*/, const Strike& strike) {
   if (disturbs(fault))
     troubled_until_ = std::max(troubled_until_, strike.began + fault.lasts.value_or(0ns) + kGrace);
   // A region's time may have to cross the longest link to its new sites, and back.
-  if (fault.action == Action::regions) region_residue_ = 2 * usual_width();
+  if (fault.action == Action::regions)
+    region_residue_ = scopes_unknown_ ? scenario_->settings.refuse : 2 * usual_width();
   for (SiteStanding& site : sites_) site.self_reliant &= fault.action != Action::anchor_sites;
   hosts_declared_gone_ |=
       ends_old_spans(fault.word) && std::ranges::none_of(nodes_, &Standing::has_time);
@@ -142,6 +178,8 @@ void Leeway::on_strike(size_t /*number*/, const Strike& strike) {
   }
   horizon_unknown_ |=
       fault.disk != DiskFate::kept && fault.target.kind == Target::Kind::all_servers;
+  scopes_unknown_ |= horizon_unknown_;
+  rows_lost_ |= fault.disk == DiskFate::init && fault.target.kind == Target::Kind::all_servers;
   for (const NodeId id : strike.targets) on_node_struck(strike, nodes_[id]);
 }
 
@@ -167,6 +205,7 @@ void Leeway::on_node_struck(const Strike& strike, Standing& node) {
   const bool timeless = loses_time(fault, scenario_->settings);
   node.seated &= !forgets;
   node.has_time &= !timeless;
+  node.may_have_time &= !timeless;
   node.blank |= timeless;
   if (timeless) node.lost_time_at = now_;
   node.lied |= is_lie(fault, scenario_->settings);
@@ -304,7 +343,9 @@ std::string_view Leeway::wait_for_time() {
   era_due_ = hosts_declared_gone_ = frames_lost_ = false;
   timeless_since_ = kEndOfTime;
   stopped_at_ = now_;
-  residue_ = shared_residue_ = gone ? 0ns : settings.refuse;  // a new era owes the old one nothing
+  // A new era owes the old one nothing.
+  const bool anew = std::ranges::none_of(nodes_, &Standing::may_have_time);
+  residue_ = shared_residue_ = anew ? 0ns : settings.refuse;
   for (NodeId id = 0; id < servers_; ++id) {
     nodes_[id].has_time |= nodes_[id].present;
     nodes_[id].seated |= nodes_[id].present;
@@ -323,7 +364,7 @@ void Leeway::advance(RunTime now, RunTime last_frame, bool changing) {
   if (!obstacle_.empty() || (frames_lost_ && !was_lost))
     stopped_at_ = std::max(stopped_at_, last_frame);
   for (SiteIndex site = 0; site < sites_.size(); ++site) follow_site(site, last_frame);
-  if (!obstacle_.empty() || frames_lost_ || noisy_) widening_until_ = now + kGrace;
+  if (!obstacle_.empty() || frames_lost_ || noisy_ || unmeasured_) widening_until_ = now + kGrace;
   if (servers_lack_time()) {
     // Servers wait for a second opinion before they believe one host, which may outlast the grace.
     hosts_asked_until_ = now - kCatchUp + kSecondOpinion;
@@ -343,10 +384,14 @@ Leeway::Census Leeway::count(SiteIndex site) {
     const NodeSituation& place = situation_.nodes[id];
     const Standing& node = nodes_[id];
     if (place.site != site) continue;
-    if (place.host) census.hosts += node.tells() ? 1 : 0;
+    if (place.host) {
+      census.hosts += node.tells() ? 1 : 0;
+      census.scope_hosts += node.tells() && node.lost_time_at < sites_[site].informed_at ? 1 : 0;
+      census.hosts_lost |= node.blank;
+    }
     if (!place.member && !node.in_doubt) continue;
-    census.sound += node.tells() && !node.lied ? 1 : 0;
-    census.lost |= !node.has_time;
+    census.sound += node.tells() && node.related && !node.lied ? 1 : 0;
+    census.lost |= !node.has_time || !node.related;
     census.kept |= node.tells() && place.member;
     census.lies |= node.lied && !node.has_time;
     census.jumped = std::max(census.jumped, node.jumped);
@@ -373,8 +418,9 @@ void Leeway::follow_site(SiteIndex index, RunTime last_frame) {
   const Census census = count(index);
   SiteStanding& site = sites_[index];
   follow_liar(census, site);
-  // A lone survivor may be the liar, so its peers can't go by its word alone.
-  const bool unborne = census.sound < 2 && census.hosts < kFewestHosts;
+  // A lone survivor may be the liar, so its peers can't go by its word alone. Beside a known liar,
+  // `follow_liar` has counted what the hosts lose.
+  const bool unborne = census.sound < 2 && (!census.lies || census.hosts < kFewestHosts);
   const bool timeless = census.lost && (!census.kept || unborne);
   // A site without members has no scope of its own, and begins one anew when it gets some.
   if (site.memberless_at == now_)
@@ -391,14 +437,19 @@ void Leeway::follow_site(SiteIndex index, RunTime last_frame) {
   }
   // With too few of its own hosts to say, a scope starts again at its old width, plus the cluster's
   // before the loss and after it.
-  if (census.hosts < kFewestHosts) {
+  if (census.scope_hosts < kFewestHosts) {
     const Duration cluster = usual_width() + residue_ + drift_over(now_ - site.informed_at);
     site.scope_residue = std::max(site.scope_residue, site.scope_residue_before + 2 * cluster);
   }
+  // With neither its rows nor a host, it has to wait until no old span can be read.
+  if (census.scope_hosts == 0 && rows_lost_ && frames_lost_)
+    site.scope_residue = scenario_->settings.refuse;
   Duration cost = drift_over(staleness());
   // Few hosts are believed only while the span that the servers carried over a jump is unhealthy.
-  if (census.hosts < kFewestHosts)
-    cost += longest_round_trip(situation_) + std::min(census.jumped / 2, kUnhealthy);
+  if (census.hosts < kFewestHosts) {
+    cost += longest_round_trip(situation_) +
+            (census.hosts_lost ? census.jumped / 2 : std::min(census.jumped / 2, kUnhealthy));
+  }
   residue_ = std::max(residue_, *site.residue_before + cost);
 }
 
@@ -408,6 +459,8 @@ void Leeway::heal(Duration step) {
   for (Standing& node : nodes_) {
     const Duration calm = node.present ? std::min(unhindered_for(), now_ - node.sound_since) : 0ns;
     node.has_time |= calm >= kCatchUp;
+    node.related |= calm >= kCatchUp;
+    node.may_have_time |= node.present;
     if (node.present && now_ > std::max(widening_until_, node.sound_since + kGrace)) {
       node.informed_at = now_;
       node.blank = node.restarted = false;

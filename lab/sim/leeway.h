@@ -48,8 +48,10 @@ class Leeway : public Audience {
     bool restarted = false;  // since it was last informed
     bool seated = true;
     bool has_time = true;
-    bool blank = false;  // it lost the time, and hasn't been informed since
-    bool lied = false;   // ever
+    bool may_have_time = true;  // it is not due to have it back yet, but could be early
+    bool related = true;        // it has measured each oscillator that was last pinned in its site
+    bool blank = false;         // it lost the time, and hasn't been informed since
+    bool lied = false;          // ever
     RunTime lost_time_at = -kEndOfTime;
     RunTime joined_at = -kEndOfTime;
     RunTime sound_since = -kEndOfTime;  // present, with its memory and clocks undisturbed
@@ -82,10 +84,12 @@ class Leeway : public Audience {
   };
   // One site's nodes at one moment.
   struct Census {
-    int64_t hosts = 0;  // that can tell the time
-    int64_t sound = 0;  // servers that can, and never lied
-    bool lost = false;  // a server lost its time
-    bool kept = false;  // a member can tell it
+    int64_t hosts = 0;        // that can tell the time
+    int64_t scope_hosts = 0;  // that can in the site's narrower scopes too
+    int64_t sound = 0;        // servers that can, and never lied
+    bool hosts_lost = false;  // one of them lost its time
+    bool lost = false;        // a server lost its time
+    bool kept = false;        // a member can tell it
     bool lies = false;
     Duration jumped{};
   };
@@ -93,6 +97,7 @@ class Leeway : public Audience {
   Duration unhindered_for() const { return now_ - std::max(hindered_at_, disturbed_at_); }
   bool servers_lack_time() const;
   void survey();
+  bool sites_unmeasured() const;
   Duration reshaping(const Strike& strike) const;
   void on_node_struck(const Strike& strike, Standing& node);
   // Whether enough members of each roster that may be in force are present, and pass `test`.
@@ -120,8 +125,9 @@ class Leeway : public Audience {
   Situation situation_;
   std::vector<Standing> nodes_;
   std::vector<SiteStanding> sites_;
-  size_t servers_ = 0;  // they come first
-  bool noisy_ = false;  // some link has heavy loss or jitter
+  size_t servers_ = 0;       // they come first
+  bool noisy_ = false;       // some link has heavy loss or jitter
+  bool unmeasured_ = false;  // two sites can't bound the offset of their clocks
 
   RunTime now_{};
   int in_force_ = 0;        // faults
@@ -142,6 +148,8 @@ class Leeway : public Audience {
   bool disks_troubled_ = false;   // ever; the saved horizon may then run further ahead
   bool frames_lost_ = false;      // in this outage
   bool horizon_unknown_ = false;  // in this outage: no disk that saved it is left
+  bool scopes_unknown_ = false;   // ever: frames that no disk has may have begun any scope
+  bool rows_lost_ = false;        // ever: all disks went back to the files from `init`
   bool era_due_ = false;
   bool hosts_declared_gone_ = false;
   Duration residue_{};         // width that only the slew can take away
