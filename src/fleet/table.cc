@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <map>
 
 #include "time/span.h"
 #include "wire/datagram.h"
@@ -36,9 +37,18 @@ void HostTable::add(Sighting sighting, Duration now) {
   const uint64_t id = sighting.card.id;
   if (hosts_.size() >= capacity_ && !hosts_.contains(id)) {
     turned_away_ = now;
-  } else {
-    hosts_[id] = {std::move(sighting), now};
+  } else if (hosts_.insert_or_assign(id, Entry{std::move(sighting), now}).second) {
+    ids_.push_back(id);
   }
+}
+
+void HostTable::sort_ids() {
+  if (sorted_ids_ == ids_.size()) return;
+  const auto newcomers = ids_.begin() + static_cast<ptrdiff_t>(sorted_ids_);
+  std::sort(newcomers, ids_.end());
+  std::inplace_merge(ids_.begin(), newcomers, ids_.end());
+  ids_.erase(std::unique(ids_.begin(), ids_.end()), ids_.end());
+  sorted_ids_ = ids_.size();
 }
 
 HostVerdict HostTable::judge(const Entry& entry, Duration now) const {
@@ -59,12 +69,15 @@ HostVerdict HostTable::judge(const Entry& entry, Duration now) const {
   return verdict;
 }
 
-HostPage HostTable::answer_to(const AskHosts& ask, Duration now) const {
+HostPage HostTable::answer_to(const AskHosts& ask, Duration now) {
+  sort_ids();
   HostPage page;
   size_t bytes = 0;
   size_t scanned = 0;
-  for (auto host = hosts_.lower_bound(ask.first); host != hosts_.end() && host->first <= ask.last;
-       ++host) {
+  for (auto id = std::ranges::lower_bound(ids_, ask.first); id != ids_.end() && *id <= ask.last;
+       ++id) {
+    const auto host = hosts_.find(*id);
+    if (host == hosts_.end()) continue;
     const HostVerdict verdict = judge(host->second, now);
     std::optional<HostRecord> record;
     if (ask.all || verdict.troubles.any()) {
@@ -88,6 +101,11 @@ Verdicts HostTable::answer_to(const AskVerdicts& ask, Duration now) {
     if (host == hosts_.end()) continue;
     verdict = judge(host->second, now);
     if (ask.forget && verdict->troubles.has(Trouble::silent)) hosts_.erase(host);
+  }
+  if (ids_.size() > 2 * hosts_.size()) {
+    sort_ids();
+    std::erase_if(ids_, [this](uint64_t id) { return !hosts_.contains(id); });
+    sorted_ids_ = ids_.size();
   }
   return verdicts;
 }

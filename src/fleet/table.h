@@ -3,8 +3,9 @@
 // One server's memory of hosts: the last card of each. It owns no socket and reads no clock, and
 // every `now` is on one timeline that never goes back.
 
-#include <map>
 #include <string>
+#include <unordered_map>
+#include <vector>
 
 #include "fleet/messages.h"
 #include "wire/keys.h"
@@ -38,8 +39,9 @@ class HostTable {
     Duration heard{};
   };
 
+  void sort_ids();
   HostVerdict judge(const Entry& entry, Duration now) const;
-  HostPage answer_to(const AskHosts& ask, Duration now) const;
+  HostPage answer_to(const AskHosts& ask, Duration now);
   Verdicts answer_to(const AskVerdicts& ask, Duration now);
   Spreads answer_to(const AskSpreads& /*ask*/, Duration /*now*/) const { return spreads_; }
 
@@ -47,7 +49,11 @@ class HostTable {
   std::string version_;
   ServerKeys keys_;
   size_t capacity_;
-  std::map<uint64_t, Entry> hosts_;  // ordered, so that a listing needs no state between its pages
+  std::unordered_map<uint64_t, Entry> hosts_;
+  // A listing goes in the order of ids, so that it needs no state between its pages. They are put
+  // in order only then, since cards come far more often. Forgotten hosts' ids linger.
+  std::vector<uint64_t> ids_;
+  size_t sorted_ids_ = 0;
   std::optional<Duration> turned_away_;
   Spreads spreads_;
 };

@@ -112,6 +112,18 @@ TEST_F(Table, ForgetsOnlySilentHosts) {
   EXPECT_EQ(left[0].last.card.name, "here");
 }
 
+TEST_F(Table, AForgottenHostThatReturnsIsListedOnce) {
+  for (const char* name : {"a", "b", "c"}) table.add(sighting(name, keys), 0s);
+  ask<HostPage>(AskHosts{.all = true});
+  ask<Verdicts>(AskVerdicts{{id_of("b")}, true}, 1min);
+  for (const char* name : {"b", "d"}) table.add(sighting(name, keys), 1min);
+  std::vector<uint64_t> ids;
+  for (const HostRecord& host : ask<HostPage>(AskHosts{.all = true}, 1min).hosts)
+    ids.push_back(host.last.card.id);
+  const std::set all{id_of("a"), id_of("b"), id_of("c"), id_of("d")};
+  EXPECT_THAT(ids, testing::ElementsAreArray(all));
+}
+
 TEST_F(Table, SpreadsLeaveOutSilentHostsAndKeepTheLargestSites) {
   table.add(sighting("gone", keys, 200ms), 0s);
   for (int n = 1; n <= 200; ++n) {
