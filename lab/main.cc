@@ -121,9 +121,15 @@ void add_run(CLI::App& app, Arguments& arguments, int& exit_code) {
   CLI::App& run = *app.add_subcommand("run", "Run a scenario on real processes");
   add_scenario(run, arguments);
   add_keep(run, arguments);
+  CLI::Option* crowd =
+      run.add_flag("--crowd", arguments.options.crowd,
+                   "Run all agents inside the lab, on shared sockets and with no pages");
+  run.add_flag("--xdp", arguments.options.xdp, "A crowd and its servers use AF_XDP; needs root")
+      ->needs(crowd);
   run.add_option("--hosts-per-process", arguments.options.hosts_per_process,
                  "Agents that share a process; by default 1 if the machine allows")
-      ->check(CLI::Range(1U, kLargestPack));
+      ->check(CLI::Range(1U, kLargestPack))
+      ->excludes(crowd);
   run.add_option("--server-cores", arguments.options.server_cores,
                  "Hold each server to this many cores, which nothing else of the run uses")
       ->check(CLI::Range(1U, 256U));

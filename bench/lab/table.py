@@ -24,6 +24,14 @@ COST_COLUMNS = (
     "fsyncs/s",
     "CPU s: servers / agents",
 )
+CROWD_COLUMNS = (
+    "hosts",
+    "requests/s",
+    "reads checked / out of order",
+    "median / headline / max, ms",
+    "CPU for a request, µs: servers / agents",
+    "result",
+)
 
 
 def joined(values: list[float | None], form: str) -> str:
@@ -57,12 +65,33 @@ def cost_row(report: dict[str, Any]) -> list[str]:
     ]
 
 
+def crowd_row(report: dict[str, Any]) -> list[str]:
+    widths, costs = report["half_width_ms"], report["costs"]
+    per_s = report["requests_per_s"]["mean"]
+    requests = per_s * report["duration_s"]
+    return [
+        f"{report['hosts']:,}",
+        f"{per_s:,.0f}",
+        joined([report["reads_checked"], report["order_violations"]], ","),
+        joined([widths["median"], widths["headline"], widths["max"]], ".3f"),
+        joined([costs[f"{role}_cpu_s"] * 1e6 / requests for role in ("server", "agent")], ".1f"),
+        "; ".join(report["failures"]) or "passed",
+    ]
+
+
+TABLES = {"widths": (COLUMNS, row), "costs": (COST_COLUMNS, cost_row),
+          "crowd": (CROWD_COLUMNS, crowd_row)}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("reports", nargs="+", type=Path)
-    parser.add_argument("--costs", action="store_true", help="show packets, fsyncs and CPU instead")
+    parser.add_argument("--costs", dest="table", action="store_const", const="costs",
+                        default="widths", help="show packets, fsyncs and CPU instead")
+    parser.add_argument("--crowd", dest="table", action="store_const", const="crowd",
+                        help="show requests, and what each one cost")
     options = parser.parse_args()
-    columns, row_of = (COST_COLUMNS, cost_row) if options.costs else (COLUMNS, row)
+    columns, row_of = TABLES[options.table]
     rows = [row_of(json.loads(path.read_text())) for path in options.reports]
     for cells in [list(columns), ["---"] * len(columns), *rows]:
         print(f"| {' | '.join(cells)} |")

@@ -1,2 +1,2 @@
-spanclock_part(run spanclock_judge spanclock_admin spanclock_agent_daemon spanclock)
+spanclock_part(run spanclock_judge spanclock_admin spanclock_agent_daemon spanclock_xdp spanclock)
 spanclock_embed(spanclock_run demo_scenario demo.toml)

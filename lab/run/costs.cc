@@ -33,7 +33,7 @@ void note_shortfalls(const Usage& usage, const Scenario& scenario, RunFacts& fac
         "the relay fell behind, and held hosts' packets {:.2f} ms too long as a rule; try --scale",
         to_ms(late)));
   }
-  if (usage.stampers.longest_gap > kLongestReadGap) {
+  if (usage.stampers.longest_gap > usage.watch_period + (kLongestReadGap - kWatchPeriod)) {
     facts.notes.push_back(
         fmt::format("the machine was so busy that a host once went unread for "
                     "{:.0f} ms",
@@ -80,7 +80,9 @@ MachineTimes MachineTimes::now(const Placement& placement) {
 
 std::string describe_processes(uint32_t hosts_per_process, const Placement& placement) {
   const std::string hosts =
-      hosts_per_process == 1
+      hosts_per_process == 0
+          ? "each server was a process of its own, and the agents ran as a crowd inside the lab"
+      : hosts_per_process == 1
           ? "each server and each host's agent was a process of its own"
           : fmt::format("each server was a process of its own, and up to {} real agents shared one",
                         hosts_per_process);
@@ -100,9 +102,10 @@ void add_usage(const Usage& usage, const Scenario& scenario, RunFacts& facts) {
   facts.stamps_per_s = per_s(usage.stampers.stamps);
   facts.costs = {
       {"server_cpu_s", to_seconds(after.cpu.servers - before.cpu.servers)},
-      {"agent_cpu_s", to_seconds(after.cpu.agents - before.cpu.agents)},
+      {"agent_cpu_s", to_seconds(after.cpu.agents - before.cpu.agents + usage.crowd_cpu)},
       {"stamper_cpu_s", to_seconds(usage.stampers.cpu)},
-      {"lab_cpu_s", to_seconds(after.machine.lab - before.machine.lab - usage.stampers.cpu)},
+      {"lab_cpu_s",
+       to_seconds(after.machine.lab - before.machine.lab - usage.stampers.cpu - usage.crowd_cpu)},
       {"fsyncs_per_s", per_s(after.fsyncs - before.fsyncs)},
       {"wan_control_packets_per_s",
        per_s(after.relay.control_packets - before.relay.control_packets)},
@@ -116,6 +119,10 @@ void add_usage(const Usage& usage, const Scenario& scenario, RunFacts& facts) {
       {"storm_requests", static_cast<double>(usage.storm.sent)},
       {"storm_replies", static_cast<double>(usage.storm.answered)},
   };
+  if (usage.watch_period != kWatchPeriod) {
+    facts.notes.push_back(fmt::format("besides its stamps, each host was read every {:.0f} ms",
+                                      to_ms(usage.watch_period)));
+  }
   note_shortfalls(usage, scenario, facts);
   note_disturbance(usage, scenario, facts);
 }

@@ -5,7 +5,7 @@
 #include "judge/judge.h"
 #include "run/fleet.h"
 #include "run/relay.h"
-#include "run/stampers.h"
+#include "run/stamper.h"
 #include "run/storm.h"
 
 namespace sc::lab {
@@ -30,12 +30,15 @@ struct Meters {
 
 struct Usage {
   Meters before;
-  Stampers::Counts stampers;
+  Stamper::Counts stampers;
+  Duration crowd_cpu{};  // of agents inside the lab's process
   Meters after;
   Storm::Counts storm;
   Duration host_hop{};
+  Duration watch_period = kWatchPeriod;
 };
 
+// `hosts_per_process` is 0 for a crowd.
 std::string describe_processes(uint32_t hosts_per_process, const Placement& placement);
 
 // Adds the costs, the stamps reached, and a note wherever the lab fell short of the scenario.

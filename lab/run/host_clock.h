@@ -9,17 +9,11 @@
 #include <string>
 
 #include "base/result.h"
-#include "time/scope.h"
-#include "time/span.h"
+#include "run/host_time.h"
 
 namespace sc::lab {
 
-struct Answer {
-  std::optional<Span> span;  // absent: refused, or the host has no such scope
-  ScopeId scope = 0;
-};
-
-class HostClock {
+class HostClock final : public HostTime {
  public:
   // `scopes` has the name of each narrower scope that is to be waited in, or is empty there.
   // The page need not exist yet.
@@ -28,12 +22,12 @@ class HostClock {
   // Null if it was not opened in that scope.
   spanclock* handle(Scope scope = Scope::cluster) const { return handles_[scope].get(); }
 
-  // One call, in the cluster's scope alone or in all that the host has.
-  PerScope<Answer> read(bool all_scopes) const;
   // Whether each scope that it was opened in answers.
   bool is_ready() const;
-  // How long until a read should be past `time`. Nothing if the host refuses.
-  std::optional<Duration> until_past(Scope scope, ClusterTime time) const;
+
+  PerScope<Answer> read(bool all_scopes) const override;
+  bool waits_in(Scope scope) const override { return handle(scope) != nullptr; }
+  std::optional<Duration> until_past(Scope scope, ClusterTime time) const override;
 
  private:
   struct Closer {

@@ -12,6 +12,8 @@ namespace sc::lab {
 struct RunOptions {
   uint32_t hosts_per_process = 0;  // 0: one where the machine allows
   unsigned server_cores = 0;       // of each server's own; 0: servers share theirs
+  bool crowd = false;              // the hosts run inside the lab: see crowd.h
+  bool xdp = false;                // a crowd and its servers use AF_XDP
   std::string keep;                // a folder for the run's files, which then stay
   std::vector<std::string> notes;  // for the report
 };

@@ -16,6 +16,7 @@ constexpr size_t kServersPerCore = 6;
 
 Work work_of_core(unsigned index, unsigned cores, Demands demands) {
   if (index == 0) return Work::relay;
+  if (demands.crowd) return index <= cores * 11 / 32 ? Work::servers : Work::agents;
   if (index <= cores / 16) return Work::lab;
   if (index <= cores * 5 / 16) return Work::servers;
   const unsigned last_stamper = cores * (demands.stamps_in_scopes ? 9 : 7) / 16;
@@ -48,6 +49,8 @@ Placement::Placement(size_t servers, size_t hosts, unsigned server_cores, Demand
     }
     ++index;
   }
+  if (cores_for(Work::lab) == 0)
+    sets_[static_cast<size_t>(Work::lab)] = sets_[static_cast<size_t>(Work::relay)];
   if (divided_) taken_for_lans_ = cores_for(Work::host_relay);
   if (cores_for(Work::host_relay) == 0) {
     sets_[static_cast<size_t>(Work::host_relay)] = sets_[static_cast<size_t>(Work::lab)];

@@ -13,10 +13,11 @@ namespace sc::lab {
 
 enum class Work : uint8_t { relay, host_relay, lab, servers, stampers, agents };
 
-// What a scenario asks of the lab beyond the usual. Each takes cores from the agents.
+// What a scenario asks of the lab beyond the usual. The first two take cores from the agents.
 struct Demands {
   bool relays_lans = false;  // every host's packets pass the relay
   bool stamps_in_scopes = false;
+  bool crowd = false;  // it needs all but one core for agents and servers
 };
 
 class Placement {

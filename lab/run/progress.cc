@@ -23,7 +23,7 @@ void Progress::on_start_up(const std::string& progress) {
 
 void Progress::on_begin(const Testbed& testbed, const Stampers& /*stampers*/) {
   if (testbed.scenario().duration > 5min) every_ = 30s;
-  fmt::print(stderr, "all {} hosts have a reading, after {:.1f} s\n", testbed.hosts(),
+  fmt::print(stderr, "all {} hosts have a reading, after {:.1f} s\n", testbed.all_hosts(),
              to_seconds(true_now() - started_));
 }
 

@@ -6,8 +6,10 @@
 #include "os/signals.h"
 #include "run/census.h"
 #include "run/costs.h"
+#include "run/crowd.h"
 #include "run/real_stage.h"
 #include "run/true_clock.h"
+#include "run/veth.h"
 
 namespace sc::lab {
 namespace {
@@ -56,6 +58,11 @@ Result<Equipment> equip(const Testbed& testbed, Crew& crew) {
   });
 }
 
+uint32_t hosts_per_process(const Testbed& testbed, const RunOptions& options) {
+  if (options.hosts_per_process != 0) return options.hosts_per_process;
+  return fitting_hosts_per_process(testbed.hosts(), testbed.placement().cores_beside_lans());
+}
+
 class Run : private Audience {
  public:
   Run(const Testbed& testbed, Crew& crew, Equipment&& equipment, const Signals& signals,
@@ -64,10 +71,7 @@ class Run : private Audience {
         signals_(signals),
         spectator_(spectator),
         notes_(options.notes),
-        hosts_per_process_(options.hosts_per_process != 0
-                               ? options.hosts_per_process
-                               : fitting_hosts_per_process(
-                                     testbed.hosts(), testbed.placement().cores_beside_lans())),
+        hosts_per_process_(hosts_per_process(testbed, options)),
         judge_(testbed.scenario(), testbed.nodes()),
         own_(std::move(equipment)),
         fleet_(testbed, own_.disks, crew, hosts_per_process_),
@@ -145,6 +149,11 @@ class Run : private Audience {
   }
 
   Result<> start_up() {
+    if (testbed_.hosts() < testbed_.all_hosts()) {
+      auto crowd = Crowd::open(testbed_, own_.relay->addresses());
+      if (!crowd) return tl::unexpected(crowd.error());
+      crowd_ = std::move(*crowd);
+    }
     stage_.set_network(director_.situation());
     std::vector<NodeId> founders = ids_from(0, testbed_.first_host());
     std::erase_if(founders, [&](NodeId id) { return testbed_.node(id).role == Node::Role::spare; });
@@ -153,10 +162,13 @@ class Run : private Audience {
       done = await([this] { return administrator_.found() ? "" : "no era has begun yet"; });
     }
     if (done) done = start_nodes(ids_from(testbed_.first_host(), testbed_.end()));
+    if (done && crowd_) done = crowd_->start();
     return done.and_then([this] { return await([this] { return unready(); }); });
   }
 
   std::string unready() {
+    if (const size_t hosts = crowd_ ? crowd_->unready() : 0; hosts > 0)
+      return fmt::format("{} hosts lack a reading", hosts);
     if (const auto host = own_.stampers->first_unready()) {
       return fmt::format("{} lacks a reading in one of its scopes ({})", testbed_.node(*host).name,
                          state_of(testbed_, *host));
@@ -171,6 +183,7 @@ class Run : private Audience {
     at_origin_ = meters();
     origin_ = true_now();
     own_.stampers->start(judge_, origin_);
+    if (crowd_) crowd_->begin(judge_, origin_);
     census_->start(origin_);
     administrator_.start();
     return {};
@@ -197,11 +210,12 @@ class Run : private Audience {
   }
 
   Report finish() {
-    const Usage usage{.before = at_origin_,
-                      .stampers = own_.stampers->stop(),
-                      .after = meters(),
-                      .storm = storm_.stop(),
-                      .host_hop = census_->stop()};
+    Usage usage{.before = at_origin_,
+                .stampers = own_.stampers->stop(),
+                .after = meters(),
+                .storm = storm_.stop(),
+                .host_hop = census_->stop()};
+    if (crowd_) crowd_->stop(usage);
     for (NodeId host = testbed_.first_host(); host < testbed_.end(); ++host) {
       spanclock_doubt doubt{};
       spanclock_doubtful(own_.stampers->clock_of(host), &doubt);
@@ -214,7 +228,8 @@ class Run : private Audience {
 
     RunFacts facts{.runner = "run", .processes = fleet_.processes(), .notes = notes_};
     facts.members = administrator_.final_members();
-    facts.notes.push_back(describe_processes(hosts_per_process_, testbed_.placement()));
+    facts.notes.push_back(
+        describe_processes(crowd_ ? 0 : hosts_per_process_, testbed_.placement()));
     if (census_->hosts_per_sample() > 1) {
       facts.notes.push_back(fmt::format("requests were counted on one host in {}, and scaled up",
                                         census_->hosts_per_sample()));
@@ -239,6 +254,7 @@ class Run : private Audience {
   Administrator administrator_;
   RealStage stage_;
   Director director_;
+  std::unique_ptr<Crowd> crowd_;
   std::unique_ptr<Census> census_;  // from the beginning of the measured time
   std::vector<LoggedEvent> unjudged_;
   Duration origin_{};
@@ -251,12 +267,16 @@ Result<Report> run_scenario(const Scenario& scenario, const RunOptions& options,
                             const Workspace& workspace, Spectator& spectator) {
   const Signals signals{SIGINT, SIGTERM, SIGHUP};
   raise_file_limit();
-  const Testbed testbed(scenario, workspace, options.server_cores);
+  if (const auto obstacle = options.crowd ? Crowd::obstacle(scenario) : std::nullopt)
+    return fail("--crowd can't play {}", *obstacle);
+  const Testbed testbed(scenario, workspace, options);
   if (const size_t needed = size_t{2} * testbed.first_host() * options.server_cores;
       needed > testbed.placement().cores()) {
     return fail("--server-cores {} needs {} cores, half of them for the servers, and there are {}",
                 options.server_cores, needed, testbed.placement().cores());
   }
+  if (auto entered = testbed.by_xdp() ? enter_own_network() : Result<>{}; !entered)
+    return tl::unexpected(entered.error());
   spectator.on_plan(testbed);
   Crew crew(std::min(testbed.placement().cores_for(Work::agents), 16U));
   testbed.placement().enter(Work::lab);

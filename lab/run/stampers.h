@@ -7,20 +7,14 @@
 #include <thread>
 #include <vector>
 
-#include "judge/judge.h"
 #include "run/host_clock.h"
+#include "run/stamper.h"
 #include "run/testbed.h"
 
 namespace sc::lab {
 
 class Stampers {
  public:
-  struct Counts {
-    uint64_t stamps = 0;     // answered ones, without the reads that only keep watch
-    Duration longest_gap{};  // between two reads of one host
-    Duration cpu{};
-  };
-
   // How many they need: one for each scope of each host.
   static size_t mappings(const Testbed& testbed);
   // Opens every host's page, which need not exist yet. `testbed` must outlive it.
@@ -35,13 +29,11 @@ class Stampers {
 
   // They stamp until the scenario's end. `origin` is the true time at which RunTime is zero.
   void start(Judge& judge, Duration origin);
-  Counts stop();
+  Stamper::Counts stop();
   // Nothing reads on a machine that is powered off.
   void set(const Situation& situation);
 
  private:
-  class Stamper;
-
   explicit Stampers(const Testbed& testbed);
 
   const Testbed& testbed_;
@@ -49,6 +41,7 @@ class Stampers {
   std::vector<std::atomic<bool>> powered_off_;  // by node
   NodeId unready_;
   std::vector<std::unique_ptr<Stamper>> stampers_;
+  std::vector<Stamper::Counts> counts_;  // of each, once it has finished
   std::vector<std::jthread> threads_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "run/lan.h"
+#include "run/veth.h"
 
 namespace sc::lab {
 namespace {
@@ -11,13 +12,15 @@ constexpr size_t kHostsPerReplyThread = 10'000;
 
 }  // namespace
 
-Testbed::Testbed(const Scenario& scenario, const Workspace& workspace, unsigned server_cores)
+Testbed::Testbed(const Scenario& scenario, const Workspace& workspace, const RunOptions& options)
     : scenario_(scenario),
       workspace_(workspace),
       nodes_(draw_nodes(scenario)),
       first_host_(std::ranges::find_if(nodes_, &Node::is_host) - nodes_.begin()),
-      placement_(first_host_, hosts(), server_cores,
-                 {relays_a_lan(scenario), scenario.load.scopes}),
+      end_(options.crowd ? first_host_ : nodes_.size()),
+      by_xdp_(options.xdp && hosts() < all_hosts()),
+      placement_(first_host_, all_hosts(), options.server_cores,
+                 {relays_a_lan(scenario), scenario.load.scopes, options.crowd}),
       layout_(workspace.disk() / "cluster"),
       // A daemon that logs to a busy disk would stall.
       logs_((workspace.kept() ? workspace.disk() : workspace.memory()) / "logs") {}
@@ -40,7 +43,7 @@ Member Testbed::member(NodeId server, const Addresses& addresses) const {
 }
 
 Result<SoftwareClocks> Testbed::make_clocks() const {
-  auto clocks = SoftwareClocks::open_or_create(workspace_.memory() / "clocks", nodes_.size());
+  auto clocks = SoftwareClocks::open_or_create(workspace_.memory() / "clocks", end_);
   for (NodeId id = 0; clocks && id < end(); ++id) {
     clocks->jump(id, Hand::wall, nodes_[id].wall_error);
     clocks->set_rate(id, nodes_[id].drift_ppm);
@@ -63,7 +66,10 @@ Result<> Testbed::lay_out_servers(const Addresses& addresses, const SoftwareCloc
     config.note_dir = note_dir(id);
     config.reply_threads = placement_.server_cores() != 0
                                ? placement_.server_cores()
-                               : 1 + hosts() / founders.size() / kHostsPerReplyThread;
+                               : 1 + std::min<size_t>(all_hosts() / kHostsPerReplyThread,
+                                                      placement_.cores_for(Work::servers)) /
+                                         founders.size();
+    if (by_xdp_) config.xdp_interface = servers_end(id);
     config.http.reset();
     config.software_clock = clocks.name(id);
     config.events = events();

@@ -9,6 +9,7 @@
 #include "config/layout.h"
 #include "run/addresses.h"
 #include "run/crew.h"
+#include "run/options.h"
 #include "run/placement.h"
 #include "run/workspace.h"
 #include "scenario/nodes.h"
@@ -19,14 +20,17 @@ namespace sc::lab {
 class Testbed {
  public:
   // The scenario and the workspace must outlive it.
-  Testbed(const Scenario& scenario, const Workspace& workspace, unsigned server_cores = 0);
+  Testbed(const Scenario& scenario, const Workspace& workspace, const RunOptions& options = {});
 
   const Scenario& scenario() const { return scenario_; }
   const std::vector<Node>& nodes() const { return nodes_; }
   const Node& node(NodeId id) const { return nodes_[id]; }
   NodeId first_host() const { return first_host_; }  // those before it are servers and spares
-  NodeId end() const { return static_cast<NodeId>(nodes_.size()); }
-  size_t hosts() const { return end() - first_host_; }
+  // These two are of the nodes that have files and processes, so they leave out a crowd.
+  NodeId end() const { return end_; }
+  size_t hosts() const { return end_ - first_host_; }
+  size_t all_hosts() const { return nodes_.size() - first_host_; }
+  bool by_xdp() const { return by_xdp_; }  // a crowd asks its own site's servers so
   const std::string& site_name(NodeId id) const { return scenario_.sites[nodes_[id].site].name; }
   std::optional<NodeId> server_named(std::string_view name) const;
   const Placement& placement() const { return placement_; }
@@ -56,6 +60,8 @@ class Testbed {
   const Workspace& workspace_;
   std::vector<Node> nodes_;
   NodeId first_host_;
+  NodeId end_;
+  bool by_xdp_;
   Placement placement_;
   Layout layout_;
   FilePath logs_;

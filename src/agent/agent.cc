@@ -6,6 +6,7 @@
 
 #include "agent/budget.h"
 #include "agent/keeper.h"
+#include "base/prefetch.h"
 #include "sync/finder.h"
 
 namespace sc {
@@ -558,6 +559,21 @@ Published Agent::published() const {
 }
 
 const AgentCounts& Agent::counts() const { return parts_->counts_; }
+
+void Agent::prefetch(int depth) const {
+  if (depth == 0) {
+    sc::prefetch(parts_.get());
+    return;
+  }
+  const auto sources = parts_->finder_.active().sources();
+  if (depth == 1) {
+    sc::prefetch(sources.data(), sources.size());
+    sc::prefetch(parts_->setup_.get());
+  } else {
+    for (const Source& source : sources) sc::prefetch(source.samples.get());
+    sc::prefetch(parts_->setup_->keys.ring.data());
+  }
+}
 
 AgentReport Agent::report() const {
   const Finder& finder = parts_->finder_;

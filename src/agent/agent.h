@@ -88,6 +88,11 @@ class Agent {
   const AgentCounts& counts() const;
   AgentReport report() const;
 
+  // For a thread with more agents than its cache holds: before their events, go over them once
+  // for each depth in turn, so that no load waits for another.
+  static constexpr int kDepths = 3;
+  void prefetch(int depth) const;
+
  private:
   class Parts;
   std::unique_ptr<Parts> parts_;
