@@ -9,13 +9,16 @@
 #include <vector>
 
 #include "cluster/status.h"
+#include "cluster/topology.h"
 #include "steering/frame.h"
-#include "steering/topology.h"
 
 namespace sc {
 
 class Peers {
  public:
+  // A peer that was heard this recently counts as running.
+  static constexpr Duration kLately = 500ms;
+
   struct Peer {
     ServerId server = 0;
     SiteId site = 0;

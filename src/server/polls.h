@@ -7,8 +7,8 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/topology.h"
 #include "server/messages.h"
-#include "steering/topology.h"
 #include "wire/datagram.h"
 
 namespace sc {

@@ -4,8 +4,8 @@
 #include <type_traits>
 
 #include "base/version.h"
+#include "quorum/outages.h"
 #include "server/eras.h"
-#include "server/outages.h"
 #include "server/steerer.h"
 #include "server/timekeeper.h"
 #include "steering/stored_frame.h"

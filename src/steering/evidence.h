@@ -9,8 +9,8 @@
 #include <set>
 #include <vector>
 
+#include "cluster/topology.h"
 #include "steering/frame.h"
-#include "steering/topology.h"
 
 namespace sc {
 

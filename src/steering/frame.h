@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "cluster/roster.h"
-#include "steering/link.h"
+#include "time/link.h"
 #include "time/span.h"
 #include "wire/codec.h"
 

@@ -1,4 +1,4 @@
-#include "server/outages.h"
+#include "quorum/outages.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "steering/topology.h"
+#include "cluster/topology.h"
 
 #include "base/contains.h"
 

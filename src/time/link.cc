@@ -1,4 +1,4 @@
-#include "steering/link.h"
+#include "time/link.h"
 
 namespace sc {
 namespace {

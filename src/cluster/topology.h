@@ -1,6 +1,6 @@
 #pragma once
 
-// What steering needs of a roster, worked out once.
+// What keeping and steering time need of a roster, worked out once.
 
 #include <map>
 #include <unordered_map>

@@ -1,0 +1,42 @@
+#pragma once
+
+// Gets the time back for a server that has lost it, where two peers of one site can't give it.
+//
+// Hosts come first, by a vote. One peer alone is believed only after a search has found no second.
+
+#include "server/handbacks.h"
+#include "server/time_state.h"
+
+namespace sc {
+
+// Lives as long as one oscillator.
+class TimeSearch {
+ public:
+  // `parted`: a jump of one of the server's clocks has made its spans wide.
+  TimeSearch(LocalTime began, bool parted)
+      : began_(began), since_(began), last_offer_(began - 1s), parted_(parted) {}
+
+  bool lacks_time(Scope scope, const TimeState& state, LocalTime now) const;
+  bool searching(const TimeState& state, LocalTime now) const;
+  bool wants_handback(const TimeState& state, LocalTime now) const;
+  bool parted() const { return parted_; }
+
+  void add(const Handback& handback, const Instant& now) { handbacks_.add(handback, now, began_); }
+  // Once a round. `awaits_pin`: it is an anchor, and has yet to be pinned.
+  void count_votes(TimeState& state, const Handbacks::Backing& backing, bool awaits_pin,
+                   LocalTime now);
+  // The outer edges of all peers that have the cluster's time, even if that is one. Other scopes
+  // restart from the cluster's.
+  std::optional<Estimate> last_resort(const TimeState& state, LocalTime now);
+
+ private:
+  LocalTime began_;
+  LocalTime since_;          // then, or when it last waited for its first pin
+  LocalTime offered_since_;  // these two bound a stretch in which only a last resort was to be had
+  LocalTime last_offer_;
+  bool parted_;                // and the span has been unhealthily wide ever since
+  bool needs_second_ = false;  // to bear out a peer with a much narrower span
+  Handbacks handbacks_;
+};
+
+}  // namespace sc
