@@ -1,5 +1,6 @@
-add_executable(audit_client client.cc)
-target_link_libraries(audit_client PRIVATE spanclock)
+add_executable(audit_client client.cc outputs.cc)
+target_link_libraries(audit_client PRIVATE spanclock clockbound)
+target_include_directories(audit_client PRIVATE ${PROJECT_SOURCE_DIR}/src)
 add_executable(audit_bend bend.cc)
 target_link_libraries(audit_bend PRIVATE spanclock_clock)
 add_executable(audit_relay relay.cc)

@@ -26,14 +26,17 @@ import episodes
 import forgeries
 import host_accidents
 import old_disks
+import output_checks
 import scopes
 import steering_checks
 import wild_clocks
 from cluster import Cluster, Plan
 from director import Director, Stuck
 from record import CLUSTER, COMMIT_WAIT, READ, SCOPES, Record
+from switch import Switch
 
 Episode = Callable[[Director], None]
+CLUSTER_CHECKS = steering_checks.CHECKS + output_checks.CHECKS
 SMALL = Plan({"a": 3, "b": 1, "c": 1}, 1, 1000, 8, 100, relay_lan=True, wan_ms=2,
              regions={"r1": ["a", "b"]})
 SMALL_STORY: list[Episode] = [
@@ -104,6 +107,8 @@ def run(cluster: Cluster, seed: int, story: Iterable[Episode]) -> None:
                 cluster.enter("episode", name=episode.__name__)
                 episode(director)
                 director.settle()
+            if cluster.switch:
+                cluster.count_fast_replies()
         except Stuck as stuck:
             cluster.enter("failure", text=str(stuck))
         finally:
@@ -115,7 +120,7 @@ def judge(record: Record) -> tuple[bool, str]:
     lines, failures = [], []
     for scope, name in SCOPES.items():
         view, counts = record.in_scope(scope), []
-        for check in checks.CHECKS + (steering_checks.CHECKS if scope == CLUSTER else []):
+        for check in checks.CHECKS + (CLUSTER_CHECKS if scope == CLUSTER else []):
             findings = list(check(view))
             broken = [finding for finding in findings if finding]
             counts.append(f"{check.__name__} {len(findings)}")
@@ -130,7 +135,8 @@ def audit(options: argparse.Namespace, seed: int) -> bool:
     small = options.mode == "small"
     plan = SMALL if small else draw_plan(seed)
     folder = Path(tempfile.mkdtemp(prefix=f"spanclock-audit-{seed}-", dir=options.keep)).resolve()
-    cluster = Cluster(plan, options.build.resolve(), folder)
+    releases = [build.resolve() for build in (options.build, options.next) if build]
+    cluster = Cluster(plan, releases, folder, Switch() if options.xdp else None)
     try:
         run(cluster, seed,
             SMALL_STORY if small else draw_episodes(seed, options.seconds, options.episode))
@@ -155,6 +161,10 @@ def main() -> int:
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("mode", choices=("small", "large", "check"))
     parser.add_argument("--build", type=Path, default=Path("build"))
+    parser.add_argument("--next", type=Path,
+                        help="the next release's build: each program starts as either release")
+    parser.add_argument("--xdp", action="store_true",
+                        help="servers answer by AF_XDP, in network namespaces; needs root")
     parser.add_argument("--seed", type=int, help="the first; by default 1 for small, else random")
     parser.add_argument("--seeds", type=int, default=1, help="how many")
     parser.add_argument("--jobs", type=int, default=1, help="how many at once")

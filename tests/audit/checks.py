@@ -20,9 +20,8 @@ STALL = 150 * MS
 
 
 def during(rows: list[Row], start: int, end: int) -> list[Row]:
-    first = bisect.bisect_left(rows, start, key=lambda row: row.start)
-    return list(itertools.takewhile(lambda row: row.end <= end,
-                                    itertools.islice(rows, first, None)))
+    first, last = (bisect.bisect_left(rows, at, key=lambda row: row.start) for at in (start, end + 1))
+    return [row for row in rows[first:last] if row.end <= end]
 
 
 def touches(row: Row, windows: list[Entry]) -> bool:
@@ -103,10 +102,13 @@ def beyond_rates(record: Record, earlier: list[Row],
                      lambda row: fast * (row.end - real) - low(row))
 
 
-def unbroken(rows: list[Row]) -> Iterator[list[Row]]:
-    """Splits them wherever nobody got an answer for a while."""
+def unbroken(record: Record, rows: list[Row]) -> Iterator[list[Row]]:
+    """Splits them wherever their clients got only refusals for a while."""
     rows = sorted(rows)
-    gaps = [n for n in range(1, len(rows)) if rows[n].start - rows[n - 1].start > STALL]
+    asked = [record.rows[client] for client in {row.client for row in rows}]
+    gaps = [n for n, (one, two) in enumerate(itertools.pairwise(rows), 1)
+            if two.start - one.start > STALL
+            and any(row.error for own in asked for row in during(own, one.start, two.start))]
     return (rows[begin:end] for begin, end in itertools.pairwise([0, *gaps, len(rows)]))
 
 
@@ -117,7 +119,7 @@ def one_timescale(record: Record) -> Findings:
     """
     rows = answers(record)[0]
     for named in grouped(rows, lambda row: (row.time_line, row.era)):
-        for within in [named] if record.scope == CLUSTER else unbroken(named):
+        for within in [named] if record.scope == CLUSTER else unbroken(record, named):
             yield from tell(record, beyond_rates(record, within, within))
 
 
@@ -201,11 +203,14 @@ def stalled(record: Record, window: Entry) -> bool:
                for one, two in itertools.pairwise(during(record.rows[host], start, end)))
 
 
+def is_lenient(record: Record, window: Entry) -> bool:
+    """With some oscillators, one takeover's worth of silence is already too much."""
+    return stalled(record, window) or drift_bound(record) * 250 * MS > HEALTHY
+
+
 def narrow(record: Record, window: Entry, after: int = 0) -> Findings:
-    if stalled(record, window):
+    if is_lenient(record, window):
         return
-    if drift_bound(record) * 250 * MS > HEALTHY:
-        return  # with such oscillators, one takeover's worth of silence is already too much
     for host in record.owed(window):
         for row in during(record.reads(host), window["start"] + after, window["end"]):
             kept = row.error == 0 and row.half_width < HEALTHY
@@ -270,6 +275,15 @@ def handle_keeps_its_time(record: Record) -> Findings:
                     f"at {record.when(two.start)}: {one} {two}")
 
 
+def cluster_is_named(record: Record) -> Findings:
+    """Order is judged within a time line, so no answer may escape that by naming another."""
+    misfiled = record.of("misfiled")
+    if record.scope == CLUSTER:
+        for row in itertools.chain(*answers(record)):
+            kept = row.time_line == (record.cluster, CLUSTER, 1) or touches(row, misfiled)
+            yield None if kept else f"at {record.when(row.start)}: {row}"
+
+
 def scopes_are_named(record: Record) -> Findings:
     """Two healthy hosts name the same timescale if they share a scope, and only then."""
     for calm in record.of("calm"):
@@ -282,4 +296,5 @@ def scopes_are_named(record: Record) -> Findings:
 CHECKS: list[Check] = [
     order, commit_wait, one_timescale, doubt_is_reported, no_false_doubt, wild_host_heals,
     creep_is_reported, center_rises, healthy_width, growth, recovery, never_too_wide,
-    stranded_refuses, ids_are_unique, ids_rise, handle_keeps_its_time, scopes_are_named]
+    stranded_refuses, ids_are_unique, ids_rise, handle_keeps_its_time, cluster_is_named,
+    scopes_are_named]

@@ -1,6 +1,6 @@
-// audit_client page|remote PATH BURST: asks for the time until it is killed, and writes what it got
-// to standard output. It has a thread for each kind of scope. It uses only the C
-// interface. record.py reads the rows.
+// audit_client remote CONFIG, or audit_client page PAGE BURST NTP_IP NTP_PORT CLOCKBOUND_DIR: asks
+// for the time until it is killed, and writes what it got to standard output. It has a thread for
+// each kind of scope, and on a host one for the other outputs. It uses only the C interface.
 
 #include <spanclock/spanclock.h>
 #include <sys/wait.h>
@@ -8,44 +8,16 @@
 
 #include <array>
 #include <cstdlib>
-#include <ctime>
 #include <string_view>
 #include <thread>
 
+#include "outputs.h"
+#include "row.h"
+
+namespace audit {
 namespace {
 
 constexpr int64_t kLongestCommitWait = 15'000'000;
-
-enum class Kind : uint8_t { read, monotonic, commit_wait, remote, doubt, id, forked_id };
-
-struct Row {
-  int64_t start = 0;  // on the machine's own counter, which no node is told
-  int64_t end = 0;
-  spanclock_span span{};
-  int64_t kind = 0;
-  int64_t error = 0;
-  spanclock_timescale timescale{};
-  uint64_t handle = 0;  // counts those that the thread has opened
-  uint64_t unique = 0;  // of an id, whose time is the span's upper edge
-};
-
-int64_t real_time() {
-  timespec now{};
-  clock_gettime(CLOCK_MONOTONIC_RAW, &now);
-  return now.tv_sec * 1'000'000'000 + now.tv_nsec;
-}
-
-Row timed(Kind kind, Row row, auto call) {
-  row.kind = static_cast<int64_t>(kind);
-  row.start = real_time();
-  row.error = call(row);
-  row.end = real_time();
-  return row;
-}
-
-void keep(const Row& row) {
-  if (write(STDOUT_FILENO, &row, sizeof row) != sizeof row) _exit(1);
-}
 
 int take(int error, const spanclock_reading& reading, Row& row) {
   if (error != 0) return error;
@@ -232,14 +204,19 @@ class Application {
 }
 
 }  // namespace
+}  // namespace audit
 
 int main(int argc, char** argv) {
-  if (argc != 4) return 2;
-  const auto run = [argv](spanclock_scope scope) {
-    if (std::string_view(argv[1]) == "remote") read_remotely(argv[2], scope);
-    Application(argv[2], scope, std::strtol(argv[3], nullptr, 10)).run();
+  const bool remote = argc == 3 && std::string_view(argv[1]) == "remote";
+  if (!remote && argc != 7) return 2;
+  const auto run = [&](spanclock_scope scope) {
+    if (remote) audit::read_remotely(argv[2], scope);
+    audit::Application(argv[2], scope, std::strtol(argv[3], nullptr, 10)).run();
   };
   const std::jthread region(run, SPANCLOCK_SCOPE_REGION);
   const std::jthread site(run, SPANCLOCK_SCOPE_SITE);
+  const std::jthread outputs([&] {
+    if (!remote) audit::read_outputs(argv[4], argv[5], argv[6]);
+  });
   run(SPANCLOCK_SCOPE_CLUSTER);
 }

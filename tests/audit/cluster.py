@@ -2,9 +2,11 @@
 
 import contextlib
 import dataclasses
+import http.client
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import struct
@@ -17,7 +19,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from record import MS, READ, ROW, SCOPES, Entry, Row, parse_rows, real_time
+from record import MS, READ, ROW, Entry, Row, parse_rows, real_time
+from switch import Switch
 
 SPARES = 2
 # From Linux's vmclock-abi.h: the magic number, the size and the version, and where restores count.
@@ -74,11 +77,15 @@ def toml(table: dict[str, Any]) -> str:
 
 
 class Cluster:
-    def __init__(self, plan: Plan, build: Path, folder: Path) -> None:
-        self.plan, self.build, self.folder = plan, build, folder
+    def __init__(self, plan: Plan, releases: list[Path], folder: Path,
+                 switch: Switch | None) -> None:
+        self.plan, self.releases, self.folder, self.switch = plan, releases, folder, switch
+        self.build = releases[0]
         # Addresses of its own, so that runs can share a machine.
         first, second = random.randrange(1, 255), random.randrange(0, 254, 2)
-        self.real, self.public = f"127.{first}.{second}", f"127.{first}.{second + 1}"
+        net = 10 if switch else 127
+        self.real, self.public = f"{net}.{first}.{second}", f"{net}.{first}.{second + 1}"
+        self.loopback = f"127.{first}.{second}"
         self.port = random.randrange(20000, 30000)
         self.memory = Path(tempfile.mkdtemp(prefix="spanclock-audit-", dir="/dev/shm"))
         self.entries = (folder / "entries.jsonl").open("w", buffering=1)
@@ -117,8 +124,18 @@ class Cluster:
         direct = site == server.site and not self.plan.relay_lan
         return f"{self.real if direct else self.public}.{server.last_byte}:{self.port}"
 
+    def http(self, server: Node) -> str:
+        return f"{self.real}.{server.last_byte}:{self.port + 2}"
+
     def page(self, host: Node) -> Path:
         return self.memory / f"{host.name}.page"
+
+    def segments(self, host: Node) -> Path:
+        return self.memory / f"{host.name}.clockbound"
+
+    def program(self, name: str) -> Path:
+        """Of any release, as in an upgrade that is rolled forward and back."""
+        return random.choice(self.releases) / "bin" / name
 
     def vmclock(self, node: Node) -> Path:
         return self.memory / f"{node.name}.vmclock"
@@ -158,15 +175,16 @@ class Cluster:
         shared = tomllib.loads(site_config.read_text())
         (self.folder / f"{host.name}.toml").write_text(toml({
             "site": shared["site"], "seeds": shared["seeds"], "name": host.name,
-            "keys": site_config.parent / shared["keys"], "vmclock": self.vmclock(host)}))
+            "keys": site_config.parent / shared["keys"], "vmclock": self.vmclock(host),
+            "ntp": f"{self.loopback}.{host.number}:{self.port}",
+            "clockbound_dir": self.segments(host)}))
 
     def configure(self, node: Node) -> None:
         clock = f"{self.memory}/clocks#{node.number}"
         config = self.folder / f"{node.name}.toml"
         if node.is_host:
             self.point_agent_at(node, self.site_config(node.site))
-            node.argv = [f"{self.build}/bin/spanclock-agent", "--software-clock", clock,
-                         "--config", str(config),
+            node.argv = ["spanclock-agent", "--software-clock", clock, "--config", str(config),
                          "--page", str(self.page(node)), "--listen", f"{self.real}.{node.number}:0"]
             return
         config.write_text(toml({
@@ -175,8 +193,9 @@ class Cluster:
             "keys": "files/servers/s1/server.keys", "data_dir": self.disk(node),
             "note_dir": self.note(node), "reply_threads": 1,
             "vmclock": self.vmclock(node),
+            **({"xdp_interface": "eth0", "http": self.http(node)} if self.switch else {}),
         }) + "[testing]\n" + toml({"software_clock": clock, "events": f"{node.name}.events"}))
-        node.argv = [f"{self.build}/bin/spanclock-server", "--config", str(config)]
+        node.argv = ["spanclock-server", "--config", str(config)]
 
     def init(self, folder: Path, *words: object) -> None:
         subprocess.run([self.build / "bin/spanclock", "init", "--dir", folder, *map(str, words)],
@@ -184,6 +203,9 @@ class Cluster:
 
     def set_up(self) -> None:
         self.enter("plan", **dataclasses.asdict(self.plan), slew_ppm=self.plan.slew_ppm)
+        if self.switch:
+            self.switch.lay_out(self.real, self.public,
+                                [server.number for server in self.servers + self.spares])
         (self.folder / "cluster.toml").write_text(self.describe())
         self.init(self.folder / "files", "--from", self.folder / "cluster.toml")
         for site in self.plan.sites:
@@ -237,20 +259,26 @@ class Cluster:
             raise RuntimeError(f"the {name} helper has ended")
 
     def start_clients(self) -> None:
-        clients = [(host.name, "page", self.page(host)) for host in self.hosts]
-        clients += [(f"remote-{site}", "remote", self.site_config(site))
-                    for site in self.plan.sites]
-        for name, mode, path in clients:
-            with (self.folder / f"{name}.rows").open("wb") as rows:
-                self.helpers[name] = subprocess.Popen(
-                    [self.build / "tests/audit_client", mode, path, str(self.plan.burst)],
-                    stdout=rows)
+        for host in self.hosts:
+            self.start_client(host.name, "page", self.page(host), self.plan.burst,
+                              f"{self.loopback}.{host.number}", self.port, self.segments(host))
+        for site in self.plan.sites:
+            self.start_client(f"remote-{site}", "remote", self.site_config(site))
+
+    def start_client(self, name: str, mode: str, path: Path, *more: object) -> None:
+        libraries = random.choice(self.releases) / "lib"
+        with (self.folder / f"{name}.rows").open("wb") as rows:
+            self.helpers[name] = subprocess.Popen(
+                [self.build / "tests/audit_client", mode, path, *map(str, more)], stdout=rows,
+                env={**os.environ, "SPANCLOCK_PAGE": path, "LD_LIBRARY_PATH": libraries})
 
     def close(self) -> None:
         for name, helper in reversed(self.helpers.items()):
             self.end(name, helper)
         for node in self.nodes:
             self.kill(node)
+        if self.switch:
+            self.switch.close()
         self.entries.close()
         shutil.rmtree(self.memory)
 
@@ -262,9 +290,12 @@ class Cluster:
 
     def start(self, node: Node) -> None:
         if node.process is None:
-            self.enter("start", node=node.name)
+            program = self.program(node.argv[0])
+            self.enter("start", node=node.name, program=str(program))
+            place = self.switch.way_into(node.number) if self.switch and not node.is_host else []
             with (self.folder / f"{node.name}.log").open("ab") as log:
-                node.process = subprocess.Popen(node.argv, stdout=log, stderr=log)
+                node.process = subprocess.Popen([*place, program, *node.argv[1:]],
+                                                stdout=log, stderr=log)
 
     def kill(self, node: Node) -> None:
         if node.process is not None:
@@ -304,7 +335,8 @@ class Cluster:
     def power_off(self, node: Node) -> None:
         self.kill(node)
         self.bend(node, "reboot")
-        shutil.rmtree(self.note(node), ignore_errors=True)
+        for memory in self.note(node), self.segments(node):
+            shutil.rmtree(memory, ignore_errors=True)
 
     def saved_state(self, server: Node) -> bytes | None:
         state = self.disk(server) / "state"
@@ -354,7 +386,7 @@ class Cluster:
             yield
 
     def command(self, *words: object) -> tuple[int, Entry]:
-        done = subprocess.run([self.build / "bin/spanclock", *map(str, words), "--json"],
+        done = subprocess.run([self.program("spanclock"), *map(str, words), "--json"],
                               capture_output=True, text=True, timeout=120)
         if done.returncode not in (0, 1, 3):
             self.enter("failure", text=f"{words} ended with {done.returncode}: {done.stderr}")
@@ -378,6 +410,17 @@ class Cluster:
         self.enter("status", start, **status)
         return status
 
+    def count_fast_replies(self) -> None:
+        """Sockets would give the same answers, so only a count shows the way that they took."""
+        for server in self.servers:
+            page = http.client.HTTPConnection(self.http(server), timeout=10)
+            page.request("GET", "/metrics")
+            count = re.findall(r"\nspanclock_server_xdp_requests_total\S* (\S+)",
+                               page.getresponse().read().decode())
+            if float(count[0]) > 0:
+                return
+        self.enter("failure", text="no server has answered by AF_XDP")
+
     def ask(self, kind: int, client: str, *words: object) -> bool:
         start = real_time()
         code, span = self.command(*words)
@@ -397,7 +440,7 @@ class Cluster:
 
     def latest_read(self, host: Node, scope: int) -> Row | None:
         with (self.folder / f"{host.name}.rows").open("rb") as rows:
-            rows.seek(max(rows.seek(0, os.SEEK_END) // ROW.size - 20 * len(SCOPES), 0) * ROW.size)
+            rows.seek(max(rows.seek(0, os.SEEK_END) // ROW.size - 100, 0) * ROW.size)
             reads = [row for row in parse_rows(rows.read(), host.name)
                      if row.kind == READ and row.scope == scope]
         return reads[-1] if reads and real_time() - reads[-1].end < 500 * MS else None

@@ -6,15 +6,20 @@ from dataclasses import replace
 from operator import itemgetter
 
 import checks
+import output_checks
 import steering_checks
 from checks import Check
-from record import (CLUSTER, COMMIT_WAIT, DOUBT, FORKED_ID, ID, MONOTONIC, MS, READ, REMOTE, SCOPES,
-                    SECOND, Entry, Record, Row)
+from record import (CLUSTER, COMMIT_WAIT, DOUBT, FORKED_ID, ID, LIBRARY, MONOTONIC, MS, NTP, READ,
+                    REMOTE, SCOPES, SECOND, SEGMENT, Entry, Record, Row)
 
 
 def with_row(record: Record, row: Row) -> Record:
     own = sorted(record.rows[row.client] + [row])
     return replace(record, rows={**record.rows, row.client: own})
+
+
+def with_output(record: Record, row: Row) -> Record:
+    return replace(record, outputs=sorted(record.outputs + [row]))
 
 
 def with_event(record: Record, *events: Entry) -> Record:
@@ -125,10 +130,25 @@ def forged_steering(record: Record) -> Iterator[tuple[Check, Record]]:
             record, events=[event for event in record.events if event["raw_ns"] < crash["start"]])
 
 
+def forged_outputs(record: Record) -> Iterator[tuple[Check, Record]]:
+    read = read_in(record, record.of("calm")[-1])
+    yield checks.cluster_is_named, with_row(record, read._replace(cluster=read.cluster ^ 1))
+    for check, kind, time in ((output_checks.ntp_holds_the_time, NTP, read.earliest - 1),
+                              (output_checks.library_holds_the_time, LIBRARY, read.latest + MS),
+                              (output_checks.segments_hold_the_time, SEGMENT, read.latest + MS)):
+        yield check, with_output(record, echo(read, time, time, kind))
+    for calm in [each for each in record.of("calm") if not checks.is_lenient(record, each)][:1]:
+        silence = read_in(record, calm)._replace(kind=NTP, error=-1)
+        yield output_checks.outputs_answer, with_output(record, silence)
+    for window in record.of("stranded")[:1]:
+        answer = read_in(record, window, host=window["nodes"][0])._replace(kind=LIBRARY, error=0)
+        yield output_checks.outputs_refuse, with_output(record, answer)
+
+
 def verdicts(record: Record) -> Iterator[tuple[str, bool]]:
     """Each forgery's check, and whether that caught it."""
     for scope, name in SCOPES.items():
         view = record.in_scope(scope)
-        for check, forged in itertools.chain(forged_reads(view),
-                                             forged_steering(view) if scope == CLUSTER else ()):
+        more = (forged_steering(view), forged_outputs(view)) if scope == CLUSTER else ()
+        for check, forged in itertools.chain(forged_reads(view), *more):
             yield f"{check.__name__} in the {name} scope", any(check(forged))

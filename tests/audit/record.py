@@ -13,7 +13,7 @@ Entry = dict[str, Any]
 MS = 1_000_000
 SECOND = 1000 * MS
 ROW = struct.Struct("6q6Q")
-READ, MONOTONIC, COMMIT_WAIT, REMOTE, DOUBT, ID, FORKED_ID = range(7)
+READ, MONOTONIC, COMMIT_WAIT, REMOTE, DOUBT, ID, FORKED_ID, NTP, LIBRARY, SEGMENT, UTC = range(11)
 CLUSTER, REGION, SITE = range(3)
 SCOPES = {CLUSTER: "cluster", REGION: "region", SITE: "site"}
 NOT_SYNCED, TOO_WIDE = 1, 2
@@ -70,6 +70,7 @@ class Record:
     rows: dict[str, list[Row]]  # by client; in order of time within each scope
     events: list[Entry]
     entries: list[Entry]  # each has `what`, `start` and `end`
+    outputs: list[Row]  # of the kinds from NTP on, in order of time
     scope: int = CLUSTER  # of the rows, after `in_scope`
 
     @staticmethod
@@ -79,7 +80,10 @@ class Record:
         entries = sorted(parse_lines(folder / "entries.jsonl"), key=itemgetter("start"))
         rows["command"] = [command_row(entry) for entry in entries if entry["what"] == "span"]
         events = [event for path in folder.glob("*.events") for event in parse_lines(path)]
-        return Record(rows, sorted(events, key=itemgetter("raw_ns")), entries)
+        return Record({client: [row for row in own if row.kind < NTP]
+                       for client, own in rows.items()},
+                      sorted(events, key=itemgetter("raw_ns")), entries,
+                      sorted(row for own in rows.values() for row in own if row.kind >= NTP))
 
     def in_scope(self, scope: int) -> "Record":
         rows = {client: [row for row in own if row.scope == scope]
@@ -101,6 +105,11 @@ class Record:
     @functools.cached_property
     def plan(self) -> Entry:
         return self.of("plan")[0]
+
+    @functools.cached_property
+    def cluster(self) -> int:
+        """The id of the audited one, which the first answer names."""
+        return min(row for row in self.reads("h1") if row.era).cluster
 
     @property
     def hosts(self) -> list[str]:
