@@ -11,7 +11,7 @@
 #include "quorum/store.h"
 #include "server/server.h"
 #include "sync/responder.h"
-#include "wire/codec.h"
+#include "tampering.h"
 
 namespace sc {
 namespace {
@@ -178,24 +178,12 @@ class World {
   std::deque<Packet> flying_;
 };
 
-Bytes some_bytes(FuzzedDataProvider& input, size_t most) {
-  return input.ConsumeBytes<uint8_t>(input.ConsumeIntegralInRange<size_t>(0, most));
-}
-
-void overwrite_part(Bytes& bytes, FuzzedDataProvider& input) {
-  auto at = input.ConsumeIntegralInRange<size_t>(0, bytes.size());
-  for (const uint8_t byte : some_bytes(input, 8))
-    if (at < bytes.size()) bytes[at++] = byte;
-}
-
 void alter_record(std::optional<Bytes>& record, FuzzedDataProvider& input) {
   if (!record || record->size() < sizeof(quorum::Digest) || input.ConsumeBool()) {
     record = some_bytes(input, 200);
     return;
   }
-  record->resize(record->size() - sizeof(quorum::Digest));
-  overwrite_part(*record, input);
-  Encoder{*record}(quorum::digest_of(*record));
+  overwrite_behind_checksum(*record, input);
 }
 
 void alter_packet(World& world, FuzzedDataProvider& input) {

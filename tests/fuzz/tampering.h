@@ -1,0 +1,29 @@
+#pragma once
+
+// Small changes to what the product has written.
+
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "quorum/records.h"
+#include "wire/codec.h"
+
+namespace sc {
+
+inline Bytes some_bytes(FuzzedDataProvider& input, size_t most) {
+  return input.ConsumeBytes<uint8_t>(input.ConsumeIntegralInRange<size_t>(0, most));
+}
+
+inline void overwrite_part(Bytes& bytes, FuzzedDataProvider& input) {
+  auto at = input.ConsumeIntegralInRange<size_t>(0, bytes.size());
+  for (const uint8_t byte : some_bytes(input, 8))
+    if (at < bytes.size()) bytes[at++] = byte;
+}
+
+// Of a disk's or a note's record.
+inline void overwrite_behind_checksum(Bytes& record, FuzzedDataProvider& input) {
+  record.resize(record.size() - sizeof(quorum::Digest));
+  overwrite_part(record, input);
+  Encoder{record}(quorum::digest_of(record));
+}
+
+}  // namespace sc
