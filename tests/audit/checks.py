@@ -20,7 +20,8 @@ STALL = 150 * MS
 
 
 def during(rows: list[Row], start: int, end: int) -> list[Row]:
-    first, last = (bisect.bisect_left(rows, at, key=lambda row: row.start) for at in (start, end + 1))
+    first = bisect.bisect_left(rows, start, key=lambda row: row.start)
+    last = bisect.bisect_right(rows, end, key=lambda row: row.start)
     return [row for row in rows[first:last] if row.end <= end]
 
 

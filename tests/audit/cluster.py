@@ -270,7 +270,7 @@ class Cluster:
         with (self.folder / f"{name}.rows").open("wb") as rows:
             self.helpers[name] = subprocess.Popen(
                 [self.build / "tests/audit_client", mode, path, *map(str, more)], stdout=rows,
-                env={**os.environ, "SPANCLOCK_PAGE": path, "LD_LIBRARY_PATH": libraries})
+                env={**os.environ, "SPANCLOCK_PAGE": str(path), "LD_LIBRARY_PATH": str(libraries)})
 
     def close(self) -> None:
         for name, helper in reversed(self.helpers.items()):
