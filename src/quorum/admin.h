@@ -90,7 +90,7 @@ struct RecoveryOffer {
   bool needed = false;     // false: there is a steerer
   uint32_t answering = 0;  // members that this server hears, itself included
   uint32_t members = 0;
-  bool founded = false;  // the disks hold an era
+  bool founded = false;  // the register holds an era
   bool stalled = false;  // no frames come
 
   void fields(auto& visit) { visit(ticket, needed, answering, members, founded, stalled, later()); }

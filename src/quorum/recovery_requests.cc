@@ -34,7 +34,7 @@ AdminReply::Answer RecoveryRequests::offer_recovery() {
   const auto members = static_cast<uint32_t>(store.roster()->members.size());
   RecoveryOffer offer{.needed = election_->leader() == nullptr,
                       .members = members,
-                      .founded = founded(),
+                      .founded = !store.head().payload.empty(),
                       .stalled = context_->stalled()};
   if (const Leader* leader = election_->leader()) {
     for (const Member& member : store.roster()->members) {
@@ -58,13 +58,13 @@ AdminReply::Answer RecoveryRequests::offer_recovery() {
   return offer;
 }
 
-bool RecoveryRequests::founded() const {
+bool RecoveryRequests::founding_done() const {
   const Head& head = context_->store.head();
   return !head.payload.empty() && !head.payload_waits;
 }
 
 Outcome RecoveryRequests::found() {
-  if (founded()) return {Kind::done};
+  if (founding_done()) return {Kind::done};
   Leader* leader = election_->leader();
   if (!leader) return {Kind::stale, "the steerer has changed"};
   const Head& head = context_->store.head();
@@ -107,7 +107,8 @@ Outcome RecoveryRequests::recover(Word word) {
   const auto watch = leader->followers().watch();
   if (word != Word::none && watch && !ticket_->declared) {
     if (auto failed = test(word, *watch)) return *failed;
-    if (word == Word::hosts_gone_walls_right && founded() && !leader->followers().wall_bound()) {
+    if (word == Word::hosts_gone_walls_right && founding_done() &&
+        !leader->followers().wall_bound()) {
       return {Kind::refused,
               "most servers can't measure the outage: their wall clocks have gone back, or "
               "their disks hold no span; correct the clocks, or leave out "

@@ -31,7 +31,8 @@ class RecoveryRequests {
   };
 
   AdminReply::Answer offer_recovery();
-  bool founded() const;
+  // Whether there is a payload, and it doesn't wait for the disks, as the first one does.
+  bool founding_done() const;
   Outcome found();
   Outcome recover(Word word);
   Outcome force(Word word);

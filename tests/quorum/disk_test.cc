@@ -81,6 +81,14 @@ TEST(SlowDisk, HoldsBackADurablePayload) {
   ASSERT_TRUE(world.calm_down());
 }
 
+TEST(SlowDisk, DoesNotMakeARunningClusterLookUnfounded) {
+  Story world({.members = 3});
+  for (Index n = 0; n < world.size(); ++n) world[n].fsync = 1s;
+  world.durable_percent = 100;
+  ASSERT_FALSE(world.commits(200ms));
+  EXPECT_TRUE(std::get<RecoveryOffer>(call(world, world.leader(), {AskRecover{}}, 200ms)).founded);
+}
+
 TEST(FailingDisk, AcknowledgesNoChangeAndHeals) {
   Story world({.members = 3, .spares = 1});
   world[1].disk_fails = world[2].disk_fails = true;
