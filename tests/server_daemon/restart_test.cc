@@ -1,6 +1,9 @@
 #include <fstream>
 
+#include "quorum/records.h"
 #include "running_cluster.h"
+#include "server_daemon/note_file.h"
+#include "wire/codec.h"
 
 namespace sc::test {
 namespace {
@@ -54,6 +57,22 @@ enum class Damage : uint8_t { empty, old, torn, corrupt, reboot, lost_note };
 
 class DamagedRestart : public Restart, public testing::WithParamInterface<Damage> {
  protected:
+  // Until a server knows that its configuration is saved, the note has a copy, and then it loses
+  // nothing with its disk. The running server locks its note, so this reads a copy.
+  bool note_leans_on_disk(size_t server) {
+    const Path folder = rig->memory() / "copied-notes";
+    copy(rig->notes(server), folder,
+         std::filesystem::copy_options::overwrite_existing |
+             std::filesystem::copy_options::recursive);
+    const auto memo =
+        must(NoteFile::open(folder, rig->keys().cluster, rig->member(server).name)).load();
+    const Bytes both = memo.value_or(Memo{}).note.value_or(Bytes{});
+    Decoder decoder(both);
+    decoder(uint8_t{}, Bytes{});  // the timekeeper's part
+    const auto note = quorum::read_stored({}, decoder.rest()).note;
+    return note && !note->configuration;
+  }
+
   void damage(size_t server, const std::string& old) {
     std::string state = read_file(rig->state(server)).value();
     switch (GetParam()) {
@@ -94,7 +113,7 @@ TEST_P(DamagedRestart, TheServerCatchesUpBeforeItAnswers) {
   const size_t victim = steerer();
   const std::string old = read_file(rig->state(victim)).value();
   ASSERT_TRUE(change_poll(301ms));
-  ASSERT_TRUE(eventually([&] { return read_file(rig->state(victim)) != old; }));
+  ASSERT_TRUE(eventually([&] { return note_leans_on_disk(victim); }));
   rig->kill(victim);
   damage(victim, old);
 
