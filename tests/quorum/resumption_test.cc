@@ -83,6 +83,17 @@ TEST(Epochs, RiseAboveTheHostsThoughTheClockIsSteppedBack) {
   }
 }
 
+// The power goes again before any disk has the winner's first entry, and the wall clocks are reset.
+TEST(Epochs, RiseAboveOneThatOnlyTheSavedCeilingsRemember) {
+  Story world({.members = 3});
+  for (Index n = 0; n < world.size(); ++n) world[n].fsync = 1s;
+  for (Index n = 0; n < world.size(); ++n) world.reboot(n);
+  ASSERT_TRUE(world.run_until([&] { return world.takeovers() == 1; }));
+  const Epoch won = world.history.last_epoch();
+  for (Index n = 0; n < world.size(); ++n) world[n].wall_error = -kFirstDate;
+  EXPECT_GT(next_epoch(world, disks_of(world)), won);
+}
+
 TEST(Listening, OfAnHonestLoneServerIsShort) {
   Story world({.members = 1});
   world.reboot(0);
