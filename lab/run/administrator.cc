@@ -120,7 +120,7 @@ std::optional<std::vector<NodeId>> Administrator::final_members() {
 
 std::optional<std::vector<NodeId>> Administrator::ask_for_members() {
   for (const Duration deadline = true_now() + kMembersTimeout; true_now() < deadline;) {
-    const AdminResult view = run(Look{Survey::Scope::steerer}, kLookTimeout);
+    const AdminResult view = run(Look{Survey::Extent::steerer}, kLookTimeout);
     const Member* steerer = view ? view->steerer() : nullptr;
     if (steerer == nullptr ||
         view->status_of(steerer->id())->roster_version != view->roster.version) {

@@ -48,7 +48,7 @@ void Operator::attempt(uint16_t port) {
   std::vector<Address> seeds;
   for (NodeId id = 0; id < world_.nodes.size() && !world_.nodes[id].is_host(); ++id)
     seeds.push_back(Network::wide_address(id));
-  task.errand
+  task.operation
       .emplace(AdminTarget{admin_keys_of(keys_), std::move(seeds), known_}, task.goal,
                world_.random(), now(), kPatience)
       .on_timer(now(), outbox_);
@@ -64,11 +64,11 @@ void Operator::wake(uint32_t reason, uint32_t detail) {
   const auto found = tasks_.find(detail);
   if (found == tasks_.end()) return;
   Task& task = found->second;
-  if (reason == kRetry && !task.errand) {
+  if (reason == kRetry && !task.operation) {
     attempt(detail);
-  } else if (task.errand && task.planned <= now()) {
+  } else if (task.operation && task.planned <= now()) {
     task.planned = kNever;
-    task.errand->on_timer(now(), outbox_);
+    task.operation->on_timer(now(), outbox_);
     follow_up(detail);
   }
 }
@@ -76,9 +76,9 @@ void Operator::wake(uint32_t reason, uint32_t detail) {
 void Operator::receive(Packet packet) {
   const auto found = tasks_.find(packet.port);
   if (found == tasks_.end()) return;
-  std::optional<Errand>& errand = found->second.errand;
-  if (!errand) return;
-  errand->on_packet(packet.bytes, now(), outbox_);
+  std::optional<Operation>& operation = found->second.operation;
+  if (!operation) return;
+  operation->on_packet(packet.bytes, now(), outbox_);
   follow_up(packet.port);
 }
 
@@ -86,13 +86,13 @@ void Operator::follow_up(uint16_t port) {
   for (Outgoing& send : std::exchange(outbox_, {}))
     world_.network.send(world_.network.operator_id(), port, send.to, std::move(send.bytes));
   Task& task = tasks_.at(port);
-  if (!task.errand) return;
-  if (const std::optional<AdminResult> result = task.errand->result()) {
+  if (!task.operation) return;
+  if (const std::optional<AdminResult> result = task.operation->result()) {
     conclude(port, *result);
-  } else if (const LocalTime due = std::max(task.errand->next_timer(), now() + 1us);
+  } else if (const LocalTime due = std::max(task.operation->next_timer(), now() + 1us);
              due < task.planned) {
     task.planned = due;
-    world_.agenda.after(due - now(), *this, kErrand, port);
+    world_.agenda.after(due - now(), *this, kOperation, port);
   }
 }
 
@@ -110,7 +110,7 @@ void Operator::conclude(uint16_t port, const AdminResult& result) {
     tasks_.erase(port);
     return;
   }
-  task.errand.reset();
+  task.operation.reset();
   world_.agenda.after(kRetryAfter, *this, kRetry, port);
 }
 

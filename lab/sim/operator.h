@@ -1,12 +1,12 @@
 #pragma once
 
-// The person at the command line, who changes the cluster through the product's own Errand.
+// The person at the command line, who changes the cluster through the product's own Operation.
 
 #include <functional>
 #include <map>
 #include <utility>
 
-#include "admin/errand.h"
+#include "admin/operation.h"
 #include "sim/world.h"
 
 namespace sc::lab {
@@ -28,11 +28,11 @@ class Operator : public Actor, public Endpoint {
   void rotate_keys();
 
  private:
-  enum Reason : uint8_t { kErrand, kRetry, kRotate };
+  enum Reason : uint8_t { kOperation, kRetry, kRotate };
   struct Task {
     Goal goal;
-    std::optional<NodeId> server;  // whose membership it changes
-    std::optional<Errand> errand;  // absent between tries
+    std::optional<NodeId> server;        // whose membership it changes
+    std::optional<Operation> operation;  // absent between tries
     LocalTime planned = kNever;
   };
 

@@ -34,16 +34,16 @@ AdminResult AdminClient::run(Goal goal, Duration timeout) {
     socket = std::make_shared<UdpSocket>(std::move(*opened));
   }
   ReceiveBuffer buffer(64);
-  Errand errand(target_, std::move(goal), random_u64(), steady_now(), timeout);
+  Operation operation(target_, std::move(goal), random_u64(), steady_now(), timeout);
   std::vector<Outgoing> sends;
   while (true) {
     // The queue is emptied first, so that a pause of this process makes no server look silent.
     for (auto batch = socket->receive(buffer); !batch.empty(); batch = socket->receive(buffer)) {
-      for (const Received& packet : batch) errand.on_packet(packet.bytes, steady_now(), sends);
-      if (batch.size() < buffer.capacity() || steady_now() > errand.deadline()) break;
+      for (const Received& packet : batch) operation.on_packet(packet.bytes, steady_now(), sends);
+      if (batch.size() < buffer.capacity() || steady_now() > operation.deadline()) break;
     }
-    errand.on_timer(steady_now(), sends);
-    if (const auto& result = errand.result()) {
+    operation.on_timer(steady_now(), sends);
+    if (const auto& result = operation.result()) {
       if (*result) {
         target_.known = (*result)->roster;
         socket_ = std::move(socket);
@@ -52,7 +52,7 @@ AdminResult AdminClient::run(Goal goal, Duration timeout) {
     }
     for (const Outgoing& outgoing : sends) socket->send(outgoing.to, outgoing.bytes);
     sends.clear();
-    wait_readable(socket->fd(), std::max(errand.next_timer() - steady_now(), 0ns));
+    wait_readable(socket->fd(), std::max(operation.next_timer() - steady_now(), 0ns));
   }
 }
 

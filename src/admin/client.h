@@ -1,10 +1,10 @@
 #pragma once
 
-// Runs errands over a real socket.
+// Runs operations over a real socket.
 
 #include <memory>
 
-#include "admin/errand.h"
+#include "admin/operation.h"
 #include "os/files.h"
 #include "os/udp.h"
 
@@ -14,7 +14,8 @@ namespace sc {
 // none does.
 Result<AdminTarget> load_admin_target(const Path& config_file);
 
-// Remembers the roster from one errand to the next, so it outlives its seeds. One thread at a time.
+// Remembers the roster from one operation to the next, so it outlives its seeds. One thread at a
+// time.
 class AdminClient {
  public:
   explicit AdminClient(AdminTarget target) : target_(std::move(target)) {}
@@ -22,8 +23,8 @@ class AdminClient {
   // Blocks for `timeout` at most. For example: run(Look{}, 2s), run(RemoveMember{"s3"}, 10s).
   AdminResult run(Goal goal, Duration timeout);
   const AdminKeys& keys() const { return target_.keys; }
-  // That of the last errand, if it went well. The next one uses it too, so that a command takes one
-  // entry in each firewall on the way.
+  // That of the last operation, if it went well. The next one uses it too, so that a command takes
+  // one entry in each firewall on the way.
   const std::shared_ptr<UdpSocket>& socket() const { return socket_; }
 
  private:

@@ -15,9 +15,9 @@ constexpr Duration kPatienceWithoutSteerer = 900ms;
 
 }  // namespace
 
-Survey::Survey(const std::vector<Address>& seeds, const Roster& known, Scope scope,
+Survey::Survey(const std::vector<Address>& seeds, const Roster& known, Extent extent,
                uint64_t first_nonce, LocalTime now)
-    : scope_(scope), first_nonce_(first_nonce), next_round_(now), last_news_(now) {
+    : extent_(extent), first_nonce_(first_nonce), next_round_(now), last_news_(now) {
   for (const Address& seed : seeds) add_contact(seed, 0);
   std::vector<AddressedRequest> left_to_first_round;
   adopt(known, left_to_first_round);
@@ -143,7 +143,7 @@ bool Survey::complete() const {
   // Servers that have rebooted may have been waiting to hear from anyone, and now hold an election.
   if (view_.steerer() == nullptr) return false;
   return roster_current() &&
-         (view_.statuses.size() == view_.roster.members.size() || scope_ == Scope::steerer);
+         (view_.statuses.size() == view_.roster.members.size() || extent_ == Extent::steerer);
 }
 
 bool Survey::finished(LocalTime now) const {

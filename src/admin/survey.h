@@ -21,20 +21,20 @@ struct AddressedRequest {
 
 class Survey {
  public:
-  enum class Scope : uint8_t {
+  enum class Extent : uint8_t {
     everyone,  // waits briefly for each member
     steerer,   // ends as soon as a majority names one
   };
 
   // `known`, if its version is still current, spares fetching it. Nonces count up from the first.
-  Survey(const std::vector<Address>& seeds, const Roster& known, Scope scope, uint64_t first_nonce,
-         LocalTime now);
+  Survey(const std::vector<Address>& seeds, const Roster& known, Extent extent,
+         uint64_t first_nonce, LocalTime now);
 
   void on_timer(LocalTime now, std::vector<AddressedRequest>& out);
   void on_reply(const AdminReply& reply, LocalTime now, std::vector<AddressedRequest>& out);
   LocalTime next_timer() const { return next_round_; }
 
-  // Whether all that the scope asks for has come.
+  // Whether all that the extent asks for has come.
   bool complete() const;
   // That, or the rest is overdue. Never true while no server has given a roster.
   bool finished(LocalTime now) const;
@@ -69,7 +69,7 @@ class Survey {
   const Answer* best_informed() const;
   bool roster_current() const;
 
-  Scope scope_;
+  Extent extent_;
   uint64_t first_nonce_;
   std::vector<Contact> contacts_;
   std::map<ServerId, Answer> answers_;  // also of servers that are no members

@@ -96,7 +96,7 @@ ExitCode list(const HostsOptions& options, const Session& session, const Cluster
 
 ExitCode run_hosts(const HostsOptions& options) {
   return with_view(
-      options, Survey::Scope::everyone,
+      options, Survey::Extent::everyone,
       [&](Session& session, const ClusterView& view) { return list(options, session, view); });
 }
 

@@ -122,7 +122,7 @@ ExitCode add(const MemberOptions& options, const Member& joiner, Session& sessio
 
 // The steerer holds back a change that would cost the majority, but only once it has noticed who is
 // silent. Waiting for every member first gives it the time, if one has only just died.
-constexpr auto kBeforeChange = Survey::Scope::everyone;
+constexpr auto kBeforeChange = Survey::Extent::everyone;
 
 }  // namespace
 
@@ -154,7 +154,7 @@ ExitCode run_member_remove(const MemberOptions& options) {
 
 ExitCode run_member_list(const AdminOptions& options) {
   return with_view(
-      options, Survey::Scope::steerer, [&](Session& /*session*/, const ClusterView& view) {
+      options, Survey::Extent::steerer, [&](Session& /*session*/, const ClusterView& view) {
         if (view.steerer() == nullptr)
           warn("no steerer is in office, so this list may be out of date");
         Json members = Json::array();

@@ -172,7 +172,7 @@ ExitCode recover(Session& session, const ClusterView& view, const RecoverOptions
 
 ExitCode run_recover(const RecoverOptions& options) {
   return with_view(
-      options, Survey::Scope::everyone,
+      options, Survey::Extent::everyone,
       [&](Session& session, const ClusterView& view) { return recover(session, view, options); });
 }
 

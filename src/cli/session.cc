@@ -96,11 +96,11 @@ ExitCode complain(const AdminError& error) {
       error.text);
 }
 
-ExitCode with_view(const AdminOptions& options, Survey::Scope scope,
+ExitCode with_view(const AdminOptions& options, Survey::Extent extent,
                    const std::function<ExitCode(Session&, const ClusterView&)>& then) {
   auto session = Session::open(options);
   if (!session) return complain(ExitCode::bad_input, session.error());
-  const AdminResult view = session->run(Look{scope});
+  const AdminResult view = session->run(Look{extent});
   return view ? then(*session, *view) : complain(view.error());
 }
 

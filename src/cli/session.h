@@ -15,7 +15,7 @@ class Session {
  public:
   static Result<Session> open(const AdminOptions& options);
 
-  // All errands share the command's one timeout, until `restart_timeout`.
+  // All operations share the command's one timeout, until `restart_timeout`.
   AdminResult run(Goal goal);
   void restart_timeout() { deadline_ = std::chrono::steady_clock::now() + timeout_; }
   bool timed_out() const { return std::chrono::steady_clock::now() >= deadline_; }
@@ -55,7 +55,7 @@ class Session {
 ExitCode complain(const AdminError& error);
 
 // Opens a session, looks at the cluster, and goes on with `then`.
-ExitCode with_view(const AdminOptions& options, Survey::Scope scope,
+ExitCode with_view(const AdminOptions& options, Survey::Extent extent,
                    const std::function<ExitCode(Session&, const ClusterView&)>& then);
 
 // For a name that the roster lacks.

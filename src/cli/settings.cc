@@ -78,7 +78,7 @@ Result<> check_region_sites(const Roster& wanted, const Settings& before) {
 }  // namespace
 
 ExitCode run_settings_show(const AdminOptions& options) {
-  return with_view(options, Survey::Scope::steerer,
+  return with_view(options, Survey::Extent::steerer,
                    [&](Session& /*session*/, const ClusterView& view) {
                      show(view.roster.settings, options.json);
                      return ExitCode::ok;
@@ -92,7 +92,7 @@ ExitCode run_settings_set(const SettingsOptions& options) {
   const auto edit = parse_settings(options.flags);
   if (!edit) return complain(ExitCode::bad_input, edit.error());
   return with_view(
-      options, Survey::Scope::everyone, [&](Session& session, const ClusterView& view) {
+      options, Survey::Extent::everyone, [&](Session& session, const ClusterView& view) {
         // Settings are sent whole, so those that this release doesn't know would be lost.
         if (view.roster.settings.feature_level > kFeatureLevel) {
           return complain(

@@ -1,6 +1,10 @@
 #pragma once
 
 // A node's clocks, as its daemon sees them: real or software, guarded, and with packet stamps.
+//
+// Two instants with the same oscillator id lie on one unbroken run of the counter, as far as the
+// witness and the machine's markers can tell. Packet stamps err only outward, arrivals late and
+// departures early, so they can shorten a round trip but never below the truth.
 
 #include <memory>
 #include <optional>

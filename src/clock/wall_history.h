@@ -28,9 +28,9 @@ struct WallSample {
 
 class WallHistory {
  public:
-  static constexpr int64_t kFastestSlew = 4;  // one part in; 10% of tick and 12.5% of PLL
-  static constexpr int64_t kGentleSlew =
-      1000;  // one part in; 500 ppm each of frequency and adjtime
+  // Each is one part in so many.
+  static constexpr int64_t kFastestSlew = 4;    // 10% of tick and 12.5% of PLL
+  static constexpr int64_t kGentleSlew = 1000;  // 500 ppm each of frequency and adjtime
 
   void add(const WallSample& next);
   void clear() { count_ = 0; }

@@ -98,9 +98,9 @@ struct ServerStatus {
 struct Event {
   enum class Kind : uint8_t {
     elected,          // this server steers in `epoch`
-    stepped_down,     //
+    stepped_down,     // it no longer does
     frame_proposed,   // `epoch` and `sequence` name the frame
-    frame_committed,  //
+    frame_committed,  // likewise
     notice,           // worth a line in the log
     alarm,            // an assumption was proved wrong
   };

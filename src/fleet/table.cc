@@ -11,7 +11,7 @@
 namespace sc {
 namespace {
 
-// What a reply's frame and its own fields leave for records.
+// What a reply's header, MAC and own fields leave for records.
 constexpr size_t kPageBytes = kLargestDatagram - kHeaderSize - kMacSize - 32;
 // A millisecond or two of work, so that cards don't pile up behind one request.
 constexpr size_t kMostScanned = 16'384;

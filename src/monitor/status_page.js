@@ -5,7 +5,7 @@ const POLL_MS = 250, TIMEOUT_MS = 4000, SHORTEST_S = 10, LONGEST_S = 300, MOST_E
 const lines = new Map();  // site -> [[seconds, ms or null]]
 const marks = [];
 const openFaults = new Map();  // what is amiss now -> its mark
-let ownPast = [], previous = null, epochInOffice = null;
+let ownPast = [], previous = null, steeredEpoch = null;
 
 const byId = (id) => document.getElementById(id);
 const seconds = () => performance.now() / 1000;
@@ -54,8 +54,8 @@ function faultsOf(status) {
 
 function markEvents(status) {
   if (status.steerer !== null) {
-    if (epochInOffice !== null && epochInOffice !== status.epoch) mark("takeover", `${status.steerer} takes over`);
-    epochInOffice = status.epoch;
+    if (steeredEpoch !== null && steeredEpoch !== status.epoch) mark("takeover", `${status.steerer} takes over`);
+    steeredEpoch = status.epoch;
   }
   for (const member of status.members) {
     const before = previous?.members.find((m) => m.name === member.name);

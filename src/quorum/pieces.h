@@ -19,6 +19,7 @@ Digest digest_of(ByteView bytes);
 
 namespace sc {
 
+// Leaves a datagram 200 bytes for its header, its MAC and the message around the piece.
 inline constexpr uint32_t kPieceSize = 1024;
 inline constexpr uint32_t kMostPieces = 160;  // the largest valid roster takes 120
 
@@ -50,6 +51,8 @@ class Assembly {
   std::vector<Bytes> pieces_;
 };
 
+// Enough for the largest payload, though each of its datagrams also repeats the rest of the
+// message.
 inline constexpr uint32_t kMostFragments = 72;
 
 // A piece that is sent unasked. It names its value, so that pieces from several attempts add up.
@@ -69,6 +72,7 @@ std::vector<Fragment> cut_into_fragments(ByteView whole, size_t room);
 // Collects the fragments of the values that were most lately heard of: 18 MiB of them at most.
 class Reassembly {
  public:
+  // A sender has a frame and a report or two on their way at once.
   static constexpr size_t kValuesPerSender = 4;
   static constexpr size_t kMostValues = 256;
 

@@ -33,6 +33,7 @@ namespace quorum {
 class Node;
 }
 
+// Of a message of the layer above. The largest is an anchor's report.
 inline constexpr size_t kLargestBody = size_t{8} << 10;
 
 // A record to put on disk in place of the last one, with fsync, and then report by its serial.

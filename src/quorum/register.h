@@ -16,6 +16,7 @@
 
 namespace sc {
 
+// Holds a frame with the rows of kMostAnchors in every scope.
 inline constexpr size_t kLargestPayload = size_t{48} << 10;
 
 // When a majority must have a payload, or a later one, on disk.

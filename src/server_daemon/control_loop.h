@@ -1,7 +1,8 @@
 #pragma once
 
 // Drives the pure Server: hands it packets, stamps, timers and finished saves, each with a fresh
-// reading of the clocks, and carries out its actions in the order that safety needs.
+// reading of the clocks. It stores the note before any datagram leaves, so that a restarted process
+// never knows less than it has told others, and it reports a save only after the fsync.
 
 #include <atomic>
 #include <deque>

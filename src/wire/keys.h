@@ -1,6 +1,9 @@
 #pragma once
 
-// The three kinds of key, and the authenticated frame around every packet.
+// The three kinds of key, and the header and MAC around every packet.
+//
+// The MAC covers the whole packet, with its channel and cluster, so none can be forged, altered or
+// taken for another kind. It hides nothing, and stops no replay: each protocol sees to that.
 
 #include <array>
 #include <cstdint>
@@ -29,7 +32,7 @@ using KeyRing = std::vector<Key>;
 struct KeyStage {
   uint32_t sends_with = 0;
   uint32_t oldest = 0;  // that it accepts
-  uint32_t newest = 0;  //
+  uint32_t newest = 0;  // likewise
 
   static KeyStage of(const KeyRing& ring);
   bool operator==(const KeyStage&) const = default;

@@ -5,7 +5,7 @@
 
 #include <deque>
 
-#include "admin/errand.h"
+#include "admin/operation.h"
 #include "agent/agent.h"
 #include "config/key_files.h"
 #include "quorum/store.h"
@@ -174,7 +174,7 @@ class World {
   Responder responder_{keys_};
   Agent agent_{std::make_shared<AgentSetup>(AgentSetup{host_keys_, id_of("a"), {address_of(0)}}), 1,
                Instant{1, time_}};
-  Errand founding_{{admin_keys_of(keys_), {address_of(0)}}, Found{}, 1, time_, 1min};
+  Operation founding_{{admin_keys_of(keys_), {address_of(0)}}, Found{}, 1, time_, 1min};
   std::deque<Packet> flying_;
 };
 

@@ -107,7 +107,7 @@ AdminResult Rig::administer(const Goal& goal, Duration timeout) const {
 std::optional<size_t> Rig::steerer() const {
   std::optional<size_t> found;
   const bool named = eventually([&] {
-    const auto view = administer(Look{Survey::Scope::steerer}, 1s);
+    const auto view = administer(Look{Survey::Extent::steerer}, 1s);
     if (view && view->steerer()) found = index_of(view->steerer()->id());
     return found.has_value();
   });

@@ -1,6 +1,6 @@
 #pragma once
 
-// One administrative errand from start to end, as a pure state machine: look at the cluster, ask
+// One administrative operation from start to end, as a pure state machine: look at the cluster, ask
 // the best server, and look again whenever that one falls silent or the request goes out of date.
 
 #include <functional>
@@ -19,7 +19,7 @@
 namespace sc {
 
 struct Look {
-  Survey::Scope scope = Survey::Scope::everyone;
+  Survey::Extent extent = Survey::Extent::everyone;
 };
 
 struct EditSettings {
@@ -65,16 +65,16 @@ struct AdminTarget {
 };
 
 // Call `on_timer` first. Every `now` is on one timeline that never goes back.
-class Errand {
+class Operation {
  public:
-  Errand(AdminTarget target, Goal goal, uint64_t random_seed, LocalTime now, Duration timeout);
+  Operation(AdminTarget target, Goal goal, uint64_t random_seed, LocalTime now, Duration timeout);
 
   void on_packet(ByteView packet, LocalTime now, std::vector<Outgoing>& out);
   void on_timer(LocalTime now, std::vector<Outgoing>& out);
   LocalTime next_timer() const;
   LocalTime deadline() const { return deadline_; }
 
-  // Set once the errand has ended.
+  // Set once the operation has ended.
   const std::optional<AdminResult>& result() const { return result_; }
 
  private:
@@ -85,8 +85,8 @@ class Errand {
     std::vector<AdminRequest> requests;
     LocalTime next_repeat;
     LocalTime give_up;
-    Duration pause =
-        4ms;  // it doubles; short at first, since only asking shows that a change is done
+    // It doubles. It is short at first, since only asking shows that a change is done.
+    Duration pause = 4ms;
   };
   using Ask = decltype(AdminRequest::ask);
 

@@ -1,4 +1,4 @@
-#include "admin/errand.h"
+#include "admin/operation.h"
 
 #include <fmt/format.h>
 
@@ -17,10 +17,10 @@ constexpr Duration kRecoverySilence = 2s;
 // The second is for a steerer that crashed during the first.
 constexpr size_t kTransferTries = 2;
 
-Survey::Scope scope_of(const Goal& goal) {
-  if (std::holds_alternative<Recover>(goal)) return Survey::Scope::everyone;
+Survey::Extent extent_of(const Goal& goal) {
+  if (std::holds_alternative<Recover>(goal)) return Survey::Extent::everyone;
   const auto* look = std::get_if<Look>(&goal);
-  return look != nullptr ? look->scope : Survey::Scope::steerer;
+  return look != nullptr ? look->extent : Survey::Extent::steerer;
 }
 
 // Nothing, unless the goal takes a ticket.
@@ -42,19 +42,20 @@ std::vector<std::string> unaccounted(const ClusterView& view, const std::vector<
 
 }  // namespace
 
-Errand::Errand(AdminTarget target, Goal goal, uint64_t random_seed, LocalTime now, Duration timeout)
+Operation::Operation(AdminTarget target, Goal goal, uint64_t random_seed, LocalTime now,
+                     Duration timeout)
     : target_(std::move(target)),
       goal_(std::move(goal)),
       random_(random_seed),
       deadline_(now + timeout),
-      survey_(target_.seeds, target_.known, scope_of(goal_), random_(), now) {}
+      survey_(target_.seeds, target_.known, extent_of(goal_), random_(), now) {}
 
-void Errand::look_again(LocalTime now) {
+void Operation::look_again(LocalTime now) {
   asking_.reset();
-  survey_ = Survey(target_.seeds, target_.known, scope_of(goal_), random_(), now);
+  survey_ = Survey(target_.seeds, target_.known, extent_of(goal_), random_(), now);
 }
 
-void Errand::on_packet(ByteView packet, LocalTime now, std::vector<Outgoing>& out) {
+void Operation::on_packet(ByteView packet, LocalTime now, std::vector<Outgoing>& out) {
   if (result_) return;
   const auto reply = replies_.open(packet, target_.keys);
   if (!reply) return;
@@ -70,7 +71,7 @@ void Errand::on_packet(ByteView packet, LocalTime now, std::vector<Outgoing>& ou
   advance(now, out);
 }
 
-void Errand::on_timer(LocalTime now, std::vector<Outgoing>& out) {
+void Operation::on_timer(LocalTime now, std::vector<Outgoing>& out) {
   advance(now, out);
   if (result_ || now < deadline_) return;
   if (std::holds_alternative<Look>(goal_) && survey_.finished(kNever)) {
@@ -80,13 +81,13 @@ void Errand::on_timer(LocalTime now, std::vector<Outgoing>& out) {
   }
 }
 
-LocalTime Errand::next_timer() const {
+LocalTime Operation::next_timer() const {
   if (result_) return kNever;
   return std::min(
       deadline_, asking_ ? std::min(asking_->next_repeat, asking_->give_up) : survey_.next_timer());
 }
 
-void Errand::advance(LocalTime now, std::vector<Outgoing>& out) {
+void Operation::advance(LocalTime now, std::vector<Outgoing>& out) {
   if (result_) return;
   if (asking_ && now >= asking_->give_up) look_again(now);
   if (!asking_ && survey_.finished(now)) on_surveyed(now);
@@ -102,7 +103,7 @@ void Errand::advance(LocalTime now, std::vector<Outgoing>& out) {
   for (const auto& request : requests) send(request, out);
 }
 
-void Errand::on_surveyed(LocalTime now) {
+void Operation::on_surveyed(LocalTime now) {
   const ClusterView& view = survey_.view();
   target_.known = view.roster;
   const std::vector<Ask> asks = asks_for(view);
@@ -119,13 +120,13 @@ void Errand::on_surveyed(LocalTime now) {
   }
 }
 
-void Errand::begin_asking(const Address& server, const std::vector<Ask>& asks, LocalTime now) {
+void Operation::begin_asking(const Address& server, const std::vector<Ask>& asks, LocalTime now) {
   Asking asking{server, random_(), {}, now, now + (asks.empty() ? kAskAgainAfter : kTurn)};
   for (const Ask& ask : asks) asking.requests.push_back({asking.nonce, ask});
   asking_ = std::move(asking);
 }
 
-std::vector<Errand::Ask> Errand::asks_for(const ClusterView& view) {
+std::vector<Operation::Ask> Operation::asks_for(const ClusterView& view) {
   if (const auto* add = std::get_if<AddMember>(&goal_)) return change_asks(*add, view);
   if (const auto* remove = std::get_if<RemoveMember>(&goal_)) return change_asks(*remove, view);
   if (const auto* transfer = std::get_if<Transfer>(&goal_)) return transfer_asks(*transfer, view);
@@ -140,8 +141,9 @@ std::vector<Errand::Ask> Errand::asks_for(const ClusterView& view) {
   return {};
 }
 
-std::vector<Errand::Ask> Errand::change_asks(const Change& change, const ClusterView& view) {
-  // A new request would be a new change, so one that outlasts a turn could never be confirmed.
+std::vector<Operation::Ask> Operation::change_asks(const Change& change, const ClusterView& view) {
+  // The same request is repeated from turn to turn. A new id would be a new change to the steerer,
+  // so one that takes longer than a turn could never be confirmed.
   if (std::exchange(change_epoch_, view.epoch()) != view.epoch()) change_.clear();
   if (!change_.empty()) return change_;
   const uint64_t id = random_();
@@ -151,11 +153,12 @@ std::vector<Errand::Ask> Errand::change_asks(const Change& change, const Cluster
   return change_;
 }
 
-std::vector<Errand::Ask> Errand::transfer_asks(const Transfer& transfer, const ClusterView& view) {
+std::vector<Operation::Ask> Operation::transfer_asks(const Transfer& transfer,
+                                                     const ClusterView& view) {
   const Member* steerer = view.steerer();
   if (steerer == nullptr) return {};
   if (first_steerer_ == 0) first_steerer_ = steerer->id();
-  // Without this test, a lost reply would move the office a second time.
+  // Done already, though the reply may have been lost. To ask again would move the steerer twice.
   if (transfer.to != 0 ? steerer->id() == transfer.to : steerer->id() != first_steerer_) {
     result_ = view;
     return {};
@@ -173,7 +176,7 @@ std::vector<Errand::Ask> Errand::transfer_asks(const Transfer& transfer, const C
   return {AskTransfer{transfer.to, view.epoch()}};
 }
 
-bool Errand::may_recover(Recover& recover, const RecoveryOffer& offer) {
+bool Operation::may_recover(Recover& recover, const RecoveryOffer& offer) {
   if (!offer.needed && !(offer.stalled && ends_old_spans(recover.word))) return true;
   const ClusterView& view = survey_.view();
   if (offer.needed && !recover.down) recover.down = view.silent();
@@ -191,7 +194,7 @@ bool Errand::may_recover(Recover& recover, const RecoveryOffer& offer) {
   return names.empty() && offer.answering >= view.statuses.size();
 }
 
-void Errand::on_offer(const RecoveryOffer& offer, LocalTime now) {
+void Operation::on_offer(const RecoveryOffer& offer, LocalTime now) {
   auto* recover = std::get_if<Recover>(&goal_);
   if (recover != nullptr && !may_recover(*recover, offer)) return;
   const auto* found = std::get_if<Found>(&goal_);
@@ -206,7 +209,7 @@ void Errand::on_offer(const RecoveryOffer& offer, LocalTime now) {
   }
 }
 
-void Errand::on_answer(const AdminReply& reply, LocalTime now) {
+void Operation::on_answer(const AdminReply& reply, LocalTime now) {
   if (!asking_) return;
   if (const auto* offer = std::get_if<RecoveryOffer>(&reply.answer)) {
     on_offer(*offer, now);
@@ -240,7 +243,7 @@ void Errand::on_answer(const AdminReply& reply, LocalTime now) {
   }
 }
 
-AdminError Errand::expiry() const {
+AdminError Operation::expiry() const {
   if (!asked_ && !waiting_for_.empty()) {
     return {AdminError::Kind::no_answer, "nothing was done: " + waiting_for_};
   }
@@ -263,7 +266,7 @@ AdminError Errand::expiry() const {
           "servers ignore a wrong key"};
 }
 
-void Errand::send(const AddressedRequest& request, std::vector<Outgoing>& out) const {
+void Operation::send(const AddressedRequest& request, std::vector<Outgoing>& out) const {
   out.push_back(
       {request.server.control(), seal(Channel::admin_request, target_.keys.cluster,
                                       target_.keys.ring.front(), encode(request.request))});

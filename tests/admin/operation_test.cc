@@ -1,6 +1,6 @@
 // The client against scripted servers, which lose packets, lag and die on cue.
 
-#include "admin/errand.h"
+#include "admin/operation.h"
 
 #include <gmock/gmock.h>
 
@@ -31,7 +31,7 @@ struct FakeServer {
   ServerId steerer = 0;
 };
 
-class ErrandTest : public testing::Test {
+class OperationTest : public testing::Test {
  protected:
   void found(const Roster& roster, size_t steerer, Epoch epoch = 1) {
     for (const Member& member : roster.members) {
@@ -41,18 +41,18 @@ class ErrandTest : public testing::Test {
 
   AdminResult run(Goal goal, size_t seed = 1, Duration timeout = 10s) {
     const LocalTime began = now;
-    Errand errand({keys, {numbered(seed).address}}, std::move(goal), 7, now, timeout);
+    Operation operation({keys, {numbered(seed).address}}, std::move(goal), 7, now, timeout);
     std::vector<Outgoing> out;
-    while (!errand.result()) {
-      errand.on_timer(now, out);
+    while (!operation.result()) {
+      operation.on_timer(now, out);
       const auto requests = std::exchange(out, {});
-      now = requests.empty() && !errand.result() ? errand.next_timer() : now + 1ms;
+      now = requests.empty() && !operation.result() ? operation.next_timer() : now + 1ms;
       for (const Outgoing& request : requests) {
-        if (const auto reply = serve(request)) errand.on_packet(*reply, now, out);
+        if (const auto reply = serve(request)) operation.on_packet(*reply, now, out);
       }
     }
     took = now - began;
-    return errand.result().value_or(ClusterView{});
+    return operation.result().value_or(ClusterView{});
   }
 
   std::map<std::string, FakeServer> servers;
@@ -93,7 +93,7 @@ class ErrandTest : public testing::Test {
   Random random_{3};
 };
 
-TEST_F(ErrandTest, FindsTheLargestClusterFromOneSeedInAFewRoundTrips) {
+TEST_F(OperationTest, FindsTheLargestClusterFromOneSeedInAFewRoundTrips) {
   found(roster_of(1, kMostServers, 1), 200);
   const AdminResult view = run(Look{});
   ASSERT_TRUE(view);
@@ -102,7 +102,7 @@ TEST_F(ErrandTest, FindsTheLargestClusterFromOneSeedInAFewRoundTrips) {
   EXPECT_LT(took, 10ms);
 }
 
-TEST_F(ErrandTest, RidesOutLoss) {
+TEST_F(OperationTest, RidesOutLoss) {
   found(roster_of(1, 50, 1), 20);
   loss = 0.2;
   const AdminResult view = run(Look{});
@@ -110,16 +110,16 @@ TEST_F(ErrandTest, RidesOutLoss) {
   EXPECT_EQ(view->statuses.size(), 50);
 }
 
-TEST_F(ErrandTest, WaitsOnceForAllTheDead) {
+TEST_F(OperationTest, WaitsOnceForAllTheDead) {
   found(roster_of(1, 50, 1), 1);
   for (size_t n = 30; n <= 50; ++n) servers.erase(numbered(n).name);
   ASSERT_TRUE(run(Look{}));
   EXPECT_LT(took, 350ms);
-  ASSERT_TRUE(run(Look{Survey::Scope::steerer}));
+  ASSERT_TRUE(run(Look{Survey::Extent::steerer}));
   EXPECT_LT(took, 10ms);
 }
 
-TEST_F(ErrandTest, FollowsAChainOfOldRostersToTheNewest) {
+TEST_F(OperationTest, FollowsAChainOfOldRostersToTheNewest) {
   found(roster_of(1, 3, 1), 1, 1);
   found(roster_of(3, 5, 5), 3, 2);
   found(roster_of(5, 7, 9), 7, 3);
@@ -130,7 +130,7 @@ TEST_F(ErrandTest, FollowsAChainOfOldRostersToTheNewest) {
   EXPECT_EQ(view->epoch(), 3);
 }
 
-TEST_F(ErrandTest, ASteerersOwnWordIsNotEnough) {
+TEST_F(OperationTest, ASteerersOwnWordIsNotEnough) {
   found(roster_of(1, 5, 1), 1);
   for (const char* name : {"s3", "s4", "s5"}) servers.erase(name);
   const AdminResult view = run(Look{});
@@ -139,14 +139,14 @@ TEST_F(ErrandTest, ASteerersOwnWordIsNotEnough) {
   EXPECT_THAT(summarize_waits(*view).at(0).wait.why, HasSubstr("only 2 of 5"));
 }
 
-TEST_F(ErrandTest, SilenceEndsAtTheDeadline) {
+TEST_F(OperationTest, SilenceEndsAtTheDeadline) {
   const AdminResult result = run(RemoveMember{"s1"}, 1, 2s);
   ASSERT_FALSE(result);
   EXPECT_EQ(result.error().kind, AdminError::Kind::no_answer);
   EXPECT_LT(std::chrono::abs(took - 2s), 5ms);
 }
 
-TEST_F(ErrandTest, AChangeMovesOnWhenItsServerDies) {
+TEST_F(OperationTest, AChangeMovesOnWhenItsServerDies) {
   found(roster_of(1, 3, 1), 1);
   decide = [&](const std::string& name, const AdminRequest& request) -> std::optional<Answer> {
     if (name == "s1") {
@@ -160,7 +160,7 @@ TEST_F(ErrandTest, AChangeMovesOnWhenItsServerDies) {
   EXPECT_TRUE(run(RemoveMember{"s3"}));
 }
 
-TEST_F(ErrandTest, AnEditIsAppliedToTheNewestSettings) {
+TEST_F(OperationTest, AnEditIsAppliedToTheNewestSettings) {
   Roster roster = roster_of(1, 3, 1);
   found(roster, 1);
   std::optional<Change> saved;
@@ -180,7 +180,7 @@ TEST_F(ErrandTest, AnEditIsAppliedToTheNewestSettings) {
   EXPECT_EQ(settings.host_poll, 1s);
 }
 
-TEST_F(ErrandTest, PendingIsNeverSuccess) {
+TEST_F(OperationTest, PendingIsNeverSuccess) {
   found(roster_of(1, 3, 1), 1);
   decide = [](const auto&...) -> Answer { return Outcome{Outcome::Kind::pending, "a slow disk"}; };
   const AdminResult result = run(RemoveMember{"s3"});
@@ -189,7 +189,7 @@ TEST_F(ErrandTest, PendingIsNeverSuccess) {
   EXPECT_THAT(result.error().text, HasSubstr("a slow disk"));
 }
 
-TEST_F(ErrandTest, ALostReplyDoesNotTransferTwice) {
+TEST_F(OperationTest, ALostReplyDoesNotTransferTwice) {
   found(roster_of(1, 3, 1), 1);
   std::set<Epoch> asked_in;
   decide = [&](const std::string& /*name*/, const AdminRequest& request) -> std::optional<Answer> {
@@ -203,7 +203,7 @@ TEST_F(ErrandTest, ALostReplyDoesNotTransferTwice) {
   EXPECT_THAT(asked_in, testing::ElementsAre(1));
 }
 
-TEST_F(ErrandTest, ATransferThatOthersKeepWinningIsGivenUp) {
+TEST_F(OperationTest, ATransferThatOthersKeepWinningIsGivenUp) {
   found(roster_of(1, 3, 1), 1);
   decide = [&](const std::string& /*name*/, const AdminRequest& request) -> Answer {
     const Epoch epoch = std::get<AskTransfer>(request.ask).against;
@@ -216,7 +216,7 @@ TEST_F(ErrandTest, ATransferThatOthersKeepWinningIsGivenUp) {
   EXPECT_EQ(servers["s1"].epoch, 3);
 }
 
-TEST_F(ErrandTest, RecoveryWaitsForTheServersThatTheOperatorSaw) {
+TEST_F(OperationTest, RecoveryWaitsForTheServersThatTheOperatorSaw) {
   found(roster_of(1, 5, 1), 5);
   for (const char* name : {"s3", "s4", "s5"}) servers.erase(name);
   uint32_t hears = 1;
