@@ -232,8 +232,6 @@ void Feed::record_probe(const Read& read) {
   state_->judge.hosts.check(read, state_->tally);
 }
 
-void Feed::record_order(const Read& read) { state_->note(read); }
-
 void Feed::record_commit_wait(NodeId host, Duration took, Scope scope) {
   const RunTime began = state_->watermark - took;
   if (began >= 0s && state_->judge.hosts.healthy(host, began))

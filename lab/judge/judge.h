@@ -30,8 +30,6 @@ class Feed {
   void record(const Read& read, Duration leeway = {});
   // As `record`, for a read at a chosen instant, which would bias the widths.
   void record_probe(const Read& read);
-  // Checks order alone, so any feed may take any host.
-  void record_order(const Read& read);
   void record_commit_wait(NodeId host, Duration took, Scope scope = Scope::cluster);
   // No later read of this feed begins before `now`.
   void idle(RunTime now);

@@ -24,7 +24,6 @@ class Actor {
 class Agenda {
  public:
   RealTime now() const { return now_; }
-  uint64_t wakes() const { return asked_ - waiting_; }
 
   void after(Duration delay, Actor& actor, uint32_t reason = 0, uint32_t detail = 0);
   // Wakes the next actor. There must be one.

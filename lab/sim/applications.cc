@@ -62,7 +62,7 @@ void Applications::stamp() {
 }
 
 void Applications::wait(const Wait& wait, const Span& span) {
-  HostMachine& host = hosts_[wait.host];
+  const HostMachine& host = hosts_[wait.host];
   if (span.earliest > wait.until) {
     world_.feed->record_commit_wait(host.id(), world_.now() - wait.began, wait.scope);
     return;

@@ -70,7 +70,7 @@ LeadBounds lead_of(const Source& source, Duration floor, const Rates& rates) {
 std::optional<LocalTime> own_shift(std::span<Source> sources) {
   auto watched =
       sources | std::views::filter([](const Source& source) { return source.samples != nullptr; });
-  for (Source& source : watched) {
+  for (const Source& source : watched) {
     const auto shift = source.samples->watch.shift();
     const auto clears = [&](const Source& other) {
       return other.samples->watch.clears(*shift, other.samples->path.last());

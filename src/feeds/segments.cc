@@ -46,6 +46,7 @@ bool left_its_course(const SegmentSample& earlier, const SegmentSample& later) {
 }
 
 template <class T>
+// NOLINTNEXTLINE(readability-non-const-parameter): it is written through the cast
 void store(uint8_t* segment, size_t at, T value,
            std::memory_order order = std::memory_order_relaxed) {
   std::atomic_ref(*reinterpret_cast<T*>(segment + at)).store(value, order);

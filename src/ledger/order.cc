@@ -181,7 +181,7 @@ Result<Findings> check_order(const Options& options) {
   if (!by) return tl::unexpected(by.error());
 
   constexpr std::array kChecks{check_by_seq, check_by_after, check_by_file};
-  Tally tally(options.examples);
+  Tally tally(options.examples);  // NOLINT(misc-const-correctness): the check changes it
   const auto events = kChecks[static_cast<size_t>(*by)](input, options, tally);
   if (!events) return tl::unexpected(events.error());
 

@@ -11,7 +11,7 @@ struct OldSeat {
   Seat now;
 
   void fields(auto& visit) {
-    Member& member = now.member;
+    auto& member = now.member;
     visit(member.name, member.site, member.address, member.wan_address, now.holder, now.transition);
   }
   bool valid() const { return now.valid(); }
@@ -28,7 +28,7 @@ struct OldConfiguration {
   }
 
   void fields(auto& visit) {
-    Settings& settings = now.settings;
+    auto& settings = now.settings;
     visit(now.version, now.made_in, settings.oscillator_ppm, settings.slew_ppm, settings.refuse,
           settings.frame_period, settings.takeover_after, settings.host_poll, settings.anchor_sites,
           settings.places, settings.floors, seats);

@@ -237,7 +237,7 @@ Bytes encode(const T& value) {
 template <class T>
 std::optional<T> decode(ByteView in) {
   T value{};
-  Decoder decoder(in);
+  Decoder decoder(in);  // NOLINT(misc-const-correctness): the call advances it
   decoder(value);
   if (!decoder.ok() || !decoder.rest().empty()) return std::nullopt;
   return value;

@@ -58,7 +58,7 @@ TEST(Segments, KeepTheirFilesAndHaveOneWriter) {
   const TempFolder folder;
   const Path link = folder / "link";
   {
-    Segments first = must(Segments::open(folder.path()));
+    const Segments first = must(Segments::open(folder.path()));
     create_hard_link(folder / "shm0", link);
     EXPECT_THAT(error_of(Segments::open(folder.path())), testing::HasSubstr("in use"));
   }

@@ -26,7 +26,7 @@ struct Specimens {
   template <class T>
   void add(std::string_view name) {
     for (size_t alternative = 0, all = 1; alternative < all; ++alternative) {
-      Specimen specimen(alternative);
+      Specimen specimen(alternative);  // NOLINT(misc-const-correctness): the call changes it
       T value{};
       specimen(value);
       all = specimen.alternatives();

@@ -8,8 +8,6 @@
 namespace sc::lab {
 namespace {
 
-using testing::HasSubstr;
-
 std::string site(std::string_view name, int servers, int hosts) {
   return fmt::format("[[site]]\nname = \"{}\"\nservers = {}\nhosts = {}\n", name, servers, hosts);
 }
