@@ -84,6 +84,7 @@ stage_chrony() {
     (cd build-ci/tools && apt-get download chrony && dpkg-deb -x chrony_*.deb .)
   fi
   build/tests/feeds_test --gtest_also_run_disabled_tests --gtest_filter='*Chrony*'
+  build/tests/utc_test --gtest_also_run_disabled_tests --gtest_filter='*FromChronyd'
 }
 
 stage_pages() {

@@ -36,11 +36,12 @@ enum spanclock_error {
   SPANCLOCK_ERR_VERSION = 8,    /* the page's format is too new, or too old for this call */
   SPANCLOCK_ERR_NO_CLOCK = 9,   /* a clock that the page names can't be opened */
   SPANCLOCK_ERR_ARGUMENT = 10,
-  SPANCLOCK_ERR_SYSTEM = 11,       /* out of memory, mappings or descriptors */
-  SPANCLOCK_ERR_CONFIG = 12,       /* remote reads: the configuration or its key can't be used */
-  SPANCLOCK_ERR_NO_SCOPE = 13,     /* this host is in no such scope */
-  SPANCLOCK_ERR_LEFT_SCOPE = 14,   /* it has left the scope that this handle has read */
-  SPANCLOCK_ERR_OTHER_CLUSTER = 15 /* its agent has left the cluster that this handle has read */
+  SPANCLOCK_ERR_SYSTEM = 11,        /* out of memory, mappings or descriptors */
+  SPANCLOCK_ERR_CONFIG = 12,        /* remote reads: the configuration or its key can't be used */
+  SPANCLOCK_ERR_NO_SCOPE = 13,      /* this host is in no such scope */
+  SPANCLOCK_ERR_LEFT_SCOPE = 14,    /* it has left the scope that this handle has read */
+  SPANCLOCK_ERR_OTHER_CLUSTER = 15, /* its agent has left the cluster that this handle has read */
+  SPANCLOCK_ERR_NO_UTC = 16 /* UTC is unknown, or its half-width is past the cluster's limit */
 };
 
 /* With `page` NULL: $SPANCLOCK_PAGE, or else /run/spanclock/page. The page's folder must exist.
@@ -139,6 +140,14 @@ int spanclock_timescale_to_text(const spanclock_timescale* timescale,
 /* The name of this host's site or region, or "cluster". `scope` is a spanclock_scope. */
 int spanclock_scope_name(spanclock* clock, int scope, char out[SPANCLOCK_NAME_SIZE]);
 
+/* An interval that contains UTC, as nanoseconds of Unix time, unless most of the cluster's
+ * references are wrong. It is no stamp: it proves no order, and steps at a leap second. It comes
+ * from the cluster's span, whatever the handle's scope, and fails when that does. */
+typedef struct {
+  int64_t earliest_ns, latest_ns;
+} spanclock_utc;
+int spanclock_now_utc(spanclock* clock, spanclock_utc* out);
+
 /* If all of a host's clocks jump together, its reads are wrong until the agent's next sync shows
  * it. `count` says how often that has happened. The latest time, reads whose spans touch `window`
  * may have been wrong. */
@@ -161,6 +170,8 @@ int spanclock_remote_open_scope(const char* config, const char* scope, spanclock
 int spanclock_remote_now(spanclock_remote* remote, int64_t timeout_ns, spanclock_span* out);
 /* The same, with the span's timescale. */
 int spanclock_remote_read(spanclock_remote* remote, int64_t timeout_ns, spanclock_reading* out);
+/* The interval contains UTC as it was at some moment during the call. */
+int spanclock_remote_now_utc(spanclock_remote* remote, int64_t timeout_ns, spanclock_utc* out);
 void spanclock_remote_close(spanclock_remote* remote);
 
 #ifdef __cplusplus

@@ -46,6 +46,17 @@ struct Span {
   Duration half_width() const { return latest - center(); }
 };
 
+// Contains UTC. It is no stamp, and proves no order.
+struct Utc {
+  using Time = std::chrono::time_point<std::chrono::system_clock, Duration>;
+
+  Time earliest;
+  Time latest;
+
+  Time center() const { return earliest + (latest - earliest) / 2; }
+  Duration half_width() const { return latest - center(); }
+};
+
 enum class Order : std::int8_t {
   before = SPANCLOCK_BEFORE,
   uncertain = SPANCLOCK_UNCERTAIN,
@@ -96,6 +107,9 @@ inline std::int64_t to_c(Time time) { return time.time_since_epoch().count(); }
 inline spanclock_span to_c(const Span& span) { return {to_c(span.earliest), to_c(span.latest)}; }
 inline Span from_c(const spanclock_span& span) {
   return {Time{Duration{span.earliest_ns}}, Time{Duration{span.latest_ns}}};
+}
+inline Utc from_c(const spanclock_utc& utc) {
+  return {Utc::Time{Duration{utc.earliest_ns}}, Utc::Time{Duration{utc.latest_ns}}};
 }
 inline Reading from_c(const spanclock_reading& reading) {
   const spanclock_timescale& scale = reading.timescale;
@@ -238,6 +252,11 @@ class Clock {
     detail::require(spanclock_now_monotonic(handle(), &span));
     return detail::from_c(span);
   }
+  Utc now_utc() const {
+    spanclock_utc utc{};
+    detail::require(spanclock_now_utc(handle(), &utc));
+    return detail::from_c(utc);
+  }
 
   // Commit wait: returns once `time` is certainly past, on every host.
   void wait_past(Time time) const {
@@ -295,6 +314,11 @@ class RemoteClock {
     spanclock_span span{};
     detail::require(spanclock_remote_now(handle_.get(), detail::timeout_ns(timeout), &span));
     return detail::from_c(span);
+  }
+  Utc now_utc(Duration timeout) const {
+    spanclock_utc utc{};
+    detail::require(spanclock_remote_now_utc(handle_.get(), detail::timeout_ns(timeout), &utc));
+    return detail::from_c(utc);
   }
   Reading read(Duration timeout) const {
     spanclock_reading reading{};

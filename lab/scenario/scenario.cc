@@ -166,6 +166,9 @@ Result<Scenario> read_scenario(const Table& top, const std::string& file_name) {
   scenario.machines = read_machines(top.table("machines"));
   scenario.expect = read_expect(top.table("expect"), scenario);
   read_faults(top, scenario);
+  size_t servers = 0;
+  for (const Site& site : scenario.sites) servers += site.servers;
+  scenario.utc = read_utc_plan(top.table("utc"), servers);
   // A misspelt [[link]] is better reported as that.
   if (top.finish()) require_links(site_tables, scenario);
   return top.finish(std::move(scenario));

@@ -15,6 +15,7 @@
 #include "base/result.h"
 #include "cluster/roster.h"
 #include "quorum/word.h"
+#include "scenario/utc_plan.h"
 
 namespace sc::lab {
 
@@ -185,6 +186,7 @@ struct Scenario {
   Load load;
   Machines machines;
   std::vector<Fault> faults;
+  UtcPlan utc;
   Expect expect;
 };
 

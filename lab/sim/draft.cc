@@ -28,6 +28,7 @@ class Drafter {
     write_machines();
     const Ordeal ordeal = draw_faults(shape_, dice_);
     write_expectations();
+    text_ += draw_utc(seed_, shape_, ordeal.healed_s);
     const std::string regions = draw_regions(shape_, dice_);
     return {fmt::format("name = \"swarm-{0}\"\nduration_s = {1}\nseed = {0}\nregion = {2}\n{3}",
                         seed_, std::ceil(ordeal.healed_s + kCalmEndSeconds), regions, text_),

@@ -62,6 +62,8 @@ struct Ordeal {
 };
 
 Ordeal draw_faults(const Shape& shape, Dice& dice);
+// A [utc] table, or nothing. It has dice of its own, so that it changes no other draw.
+std::string draw_utc(uint64_t seed, const Shape& shape, double healed_s);
 // Adds one to the ordeal, and returns when it is over. Only the `last` may leave servers down.
 double draw_accident(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins, bool last);
 

@@ -48,7 +48,7 @@ void HostMachine::set_keys(const ServerKeys& keys) {
   if (agent_) agent_->set_setup(setup_);
 }
 
-Read HostMachine::look(Scope scope) {
+Read HostMachine::look(Scope scope, bool measured) {
   const RunTime now = world().run_time();
   const auto& [slot, held, estimate] = slots_[scope].slot();
   const RawReading clocks = raw();
@@ -68,6 +68,10 @@ Read HostMachine::look(Scope scope) {
     const Span own = covered(read_slot(slots_[scope].slot().undelayed(), clocks)).span;
     world().on_served(id(), timescale, own.padded(-kReadMargin));
     world().on_read(id(), timescale, got.span.padded(-kReadMargin));
+    if (scope == Scope::cluster && !world().scenario.utc.references.empty()) {
+      world().on_utc_read(id(), slot.era, got.span, utc_, clocks.counter - slot.estimate.as_of < 1s,
+                          measured);
+    }
   } else if (scope == Scope::cluster && world().outdoes_servers(got.span)) {
     world().judge.prolong_exposure(id(), now);
   }
@@ -76,7 +80,7 @@ Read HostMachine::look(Scope scope) {
 
 std::optional<Span> HostMachine::read(Scope scope) {
   if (!can_read() || !world().owes(id(), scope)) return probe(scope);
-  const Read got = look(scope);
+  const Read got = look(scope, /*measured=*/true);
   const Duration leeway = world().scenario.expect.leeway ? world().leeway.of(id(), scope) : 0ns;
   world().feed->record(got, leeway);
   const Duration half_width = got.span ? got.span->half_width() : world().scenario.settings.refuse;
@@ -86,7 +90,7 @@ std::optional<Span> HostMachine::read(Scope scope) {
 
 std::optional<Span> HostMachine::probe(Scope scope) {
   if (!can_read()) return std::nullopt;
-  const Read got = look(scope);
+  const Read got = look(scope, /*measured=*/false);
   world().feed->record_probe(got);
   return got.span;
 }
@@ -149,6 +153,7 @@ void HostMachine::end_batch(Agent& agent, const Instant& now) {
   }
   world().counts.host_requests += commons_.outbox.size();
   commons_.outbox.clear();
+  if (const auto& offset = agent.utc()) utc_ = {agent.published().era.id, *offset};
   if (const Published published = agent.published(); published != published_)
     publish(published, agent);
   writing_ = true;

@@ -52,7 +52,7 @@ class HostMachine : public Machine {
   void thaw() override;
 
   bool can_read() const { return powered_ && !asleep(); }
-  Read look(Scope scope);
+  Read look(Scope scope, bool measured);
   void drain(Agent& agent);
   Instant begin_batch(Agent& agent);
   void end_batch(Agent& agent, const Instant& now);
@@ -65,13 +65,14 @@ class HostMachine : public Machine {
   std::optional<Agent> agent_;
   OscillatorId oscillator_ = 0;
   Published published_;
+  PublishedUtc utc_;
   PerScope<SlotChain> slots_;
   ClusterTime doubt_closed_;
   std::vector<Arrival> waiting_;  // while the agent is paused
   AgentState traced_ = AgentState::searching;
   bool powered_ = true;
   bool writing_ = false;  // an agent runs, and has taken over the page
-  bool ready_ = false;  // it has read in each scope that it has from the start
+  bool ready_ = false;    // it has read in each scope that it has from the start
   bool doubted_ = false;
 };
 

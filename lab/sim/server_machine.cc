@@ -4,6 +4,7 @@
 
 #include "admin/view.h"
 #include "base/check.h"
+#include "base/contains.h"
 #include "config/key_files.h"
 
 namespace sc::lab {
@@ -60,6 +61,10 @@ void ServerMachine::start(DiskFate disk, bool reboot) {
   const Now now{observe().instant, world().date() + clock().wall_error(), clock().wall_steps()};
   process_ = std::make_unique<Process>(setup, now, world().scenario.machines.server_cores);
   world().agenda.after(Responder::kLoadPeriod, *this, kLoad, ++starts_);
+  if (has(world().scenario.utc.references, name())) {
+    process_->reference.set_leap_list(world().references.leap_list());
+    world().agenda.after(0ns, *this, kReference, starts_);
+  }
   if (running()) on_timer();
 }
 
@@ -95,6 +100,9 @@ void ServerMachine::wake(uint32_t reason, uint32_t detail) {
   if (reason == kSaved) {
     process_->save_done = true;
     if (running()) on_saved();
+  } else if (reason == kReference) {
+    if (running()) on_reference();
+    world().agenda.after(kReferencePeriod, *this, kReference, starts_);
   } else if (reason == kLoad) {
     const Duration offered = Responder::kLoadPeriod * process_->requests.free_at.size();
     const double busy = to_seconds(std::exchange(process_->busy, 0ns)) / to_seconds(offered);
@@ -247,6 +255,22 @@ void ServerMachine::on_request(const Arrival& arrival) {
   const Now later = begin_batch();
   process_->server.on_handback(*response.handback, later);
   end_batch(later);
+}
+
+void ServerMachine::on_reference() {
+  const Now now = begin_batch();
+  const WallReading clocks{now.wall, now.instant.ticks};
+  const ReferenceNews news =
+      world()
+          .references.ask(name(), now.wall, world().now(), world().run_time())
+          .map([&](const Tracking& tracking) {
+            return process_->reference.read(tracking, now.instant.oscillator, clocks, clocks,
+                                            service().era.oscillator_ppm);
+          });
+  process_->server.on_reference(news, now, actions_);
+  end_batch(now);
+  if (news && service().member && service().times.cluster().estimate)
+    world().utc.on_vote(name(), world().run_time());
 }
 
 void ServerMachine::on_storm() {

@@ -31,7 +31,7 @@ class ServerMachine : public Machine {
   std::optional<ServerStatus> status() const;  // nothing until it has noticed a jump
 
  private:
-  enum Reason : uint8_t { kControl = kTimer + 1, kReply, kSaved, kLoad, kStorm };
+  enum Reason : uint8_t { kControl = kTimer + 1, kReply, kSaved, kLoad, kStorm, kReference };
 
   // Packets that wait for one of some threads, each of which takes a fixed time for one.
   struct Queue {
@@ -46,6 +46,7 @@ class ServerMachine : public Machine {
 
     Server server;
     Responder responder;
+    Reference reference;
     Queue control;
     Queue requests;
     OscillatorId oscillator;
@@ -69,6 +70,7 @@ class ServerMachine : public Machine {
   void on_control(const Arrival& arrival);
   void on_request(const Arrival& arrival);
   void on_storm();
+  void on_reference();
   void trace_state();
 
   ServerKeys keys_;

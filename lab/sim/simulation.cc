@@ -24,6 +24,7 @@ ServerKeys keys_for(const Scenario& scenario) {
 
 Roster founding_roster(const World& world) {
   Roster roster{.settings = world.scenario.settings};
+  roster.settings.utc_references = world.scenario.utc.references;
   for (NodeId id = 0; id < world.nodes.size() && world.nodes[id].role == Node::Role::server; ++id)
     roster.members.push_back(world.member(id));
   return roster;
@@ -257,6 +258,7 @@ class Simulation : public Stage, public Audience, public Actor {
                                              {"calm_s", to_seconds(world_.calm.judged())},
                                              {"calm_width_factor", world_.calm.worst().factor}});
     }
+    std::ranges::move(world_.utc.finish(), std::back_inserter(found.costs));
     if (world_.worst_excess > 0ns)
       found.costs.push_back({"worst_excess_ms", to_ms(world_.worst_excess)});
     if (sampled_share < 1) {

@@ -35,7 +35,7 @@ struct Verdict {
   void fields(auto& visit) { visit(failure, counts); }
 };
 
-uint64_t seconds_of(std::string_view cost, const Report& report) {
+uint64_t whole_figure(std::string_view cost, const Report& report) {
   const auto found = std::ranges::find(report.costs, cost, &Figure::name);
   return found == report.costs.end() ? 0 : std::llround(found->value);
 }
@@ -47,10 +47,11 @@ Verdict play(const Draft& draft) {
   Verdict verdict{
       report.passed() ? "" : report.failures.front(),
       {{"simulated seconds", static_cast<uint64_t>(report.duration / 1s)},
-       {"simulated seconds in which no frame was due", seconds_of("hindered_s", report)},
-       {"simulated seconds with leeway on width", seconds_of("leeway_s", report)},
-       {"simulated seconds judged as calm", seconds_of("calm_s", report)},
+       {"simulated seconds in which no frame was due", whole_figure("hindered_s", report)},
+       {"simulated seconds with leeway on width", whole_figure("leeway_s", report)},
+       {"simulated seconds judged as calm", whole_figure("calm_s", report)},
        {"reads", report.reads_checked},
+       {"reads of UTC", whole_figure("utc_reads_checked", report)},
        {"frames", report.frames},
        {"takeovers", report.takeovers.size()},
        {"acknowledged changes", report.acknowledged_changes},

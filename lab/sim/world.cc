@@ -12,7 +12,6 @@
 namespace sc::lab {
 namespace {
 
-constexpr Duration kFirstDate = 1'800'000'000s;
 constexpr size_t kSeedsPerSite = 3;
 
 // The margin is for clocks that misbehave. While none does, spans must be right without it.
@@ -52,6 +51,8 @@ World::World(const Scenario& to_play, const SimOptions& chosen)
       feed(judge.open_feed()),
       leeway(scenario, nodes, seeds_among(nodes, scenario.sites.size())),
       calm(scenario),
+      references(scenario),
+      utc(scenario, references, judge),
       margin_(margin_for(scenario)) {
   for (SiteIndex site = 0; site < scenario.sites.size(); ++site) {
     first_scopes_.push_back(stamped_scopes(scenario, site));
@@ -59,7 +60,7 @@ World::World(const Scenario& to_play, const SimOptions& chosen)
   }
 }
 
-Duration World::date() const { return kFirstDate + now(); }
+Duration World::date() const { return references.first_date() + now(); }
 
 Member World::member(NodeId server) const {
   return {nodes[server].name, scenario.sites[nodes[server].site].name,
@@ -95,6 +96,7 @@ std::vector<Address> World::seeds_for(SiteIndex site) const {
 void World::on_situation(const Situation& situation) {
   for (NodeId id = 0; id < nodes.size() && !nodes[id].is_host(); ++id) {
     if (!situation.nodes[id].wild || !liars_.insert(id).second) continue;
+    utc.on_liar(nodes[id].name);
     for (const Scope scope : kScopes) {
       for (auto& [scope_id, check] : rate_checks_[scope]) check.forget(id);
       for (auto& [scope_id, check] : delayed_checks_[scope]) check.forget(id);
@@ -153,6 +155,13 @@ bool World::outdoes_servers(const Span& span) const {
 void World::on_read(NodeId host, const Timescale& timescale, const Span& span) {
   catch_up_delayed_time();
   check_rates(delayed_checks_, {host, now(), timescale, span});
+}
+
+void World::on_utc_read(NodeId host, const Era& era, const Span& span,
+                        const PublishedUtc& published, bool syncing, bool measured) {
+  utc.on_read(
+      {nodes[host].name, now(), run_time(), era, span, kReadMargin - margin_, syncing, measured},
+      published);
 }
 
 void World::catch_up_delayed_time() {

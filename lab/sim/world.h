@@ -15,6 +15,7 @@
 #include "sim/network.h"
 #include "sim/rate_check.h"
 #include "sim/simulation.h"
+#include "sim/utc_check.h"
 #include "wire/keys.h"
 
 namespace sc::lab {
@@ -64,6 +65,9 @@ class World {
   void on_read(NodeId host, const Timescale& timescale, const Span& span);
   // Whether a host's span is narrower than any that it can get. No answer then shows a slip.
   bool outdoes_servers(const Span& span) const;
+  // `span` is the whole of such a read, in the cluster's scope.
+  void on_utc_read(NodeId host, const Era& era, const Span& span, const PublishedUtc& published,
+                   bool syncing, bool measured);
 
   bool tracing() const { return options.trace != nullptr; }
   void trace(std::string_view who, std::string_view what) const;
@@ -78,6 +82,8 @@ class World {
   std::unique_ptr<Feed> feed;
   Leeway leeway;
   CalmCheck calm;
+  References references;
+  UtcCheck utc;
   Counts counts;
   uint64_t hosts_ready = 0;
   Duration worst_excess{};  // of a span over the rate check

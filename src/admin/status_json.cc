@@ -1,4 +1,5 @@
 #include "admin/status_json.h"
+#include "admin/utc.h"
 
 #include <functional>
 #include <nlohmann/json.hpp>
@@ -127,6 +128,7 @@ Json settings_json(const Settings& settings) {
           {"anchors_per_site", settings.anchors_per_site},
           {"feature_level", settings.feature_level},
           {"host_sites", settings.host_sites},
+          {"utc_references", settings.utc_references},
           {"regions", array_of(settings.regions, region_json)},
           {"places", array_of(settings.places, place_json)},
           {"floors", array_of(settings.floors, floor_json)}};
@@ -145,6 +147,7 @@ Json status_json(const ClusterView& view) {
       {"warnings", summarize_warnings(view)},
       {"sites", array_of(summarize_sites(view), std::bind_front(site_json, std::cref(view)))},
       {"scopes", array_of(summarize_scopes(view), std::bind_front(scope_json, std::cref(view)))},
+      {"utc", utc_json(view)},
       {"links", array_of(measured_pairs(view), pair_json)},
       {"members", array_of(view.roster.members,
                            [&](const Member& member) { return server_json(view, member); })},

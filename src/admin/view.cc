@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "admin/utc.h"
 #include "base/contains.h"
 
 namespace sc {
@@ -38,7 +39,7 @@ void add_site_warnings(const SiteSummary& site, const Era& era,
   } else if (const std::string left = recovery_text(site.parts, era); !left.empty()) {
     warnings.push_back(fmt::format("in site {}, {}", site.name, left));
   }
-  if (site.unmasked) {
+  if (site.unmasked && site.serving > 0) {
     warnings.push_back(fmt::format(
         "site {} is unmasked: it takes three running servers to outvote a bad clock", site.name));
   }
@@ -283,6 +284,7 @@ std::vector<std::string> summarize_warnings(const ClusterView& view) {
     add_site_warnings(site, view.era(), warnings);
   add_scope_warnings(view, warnings);
   add_upgrade_warnings(view, warnings);
+  std::ranges::move(utc_warnings(view), std::back_inserter(warnings));
   return warnings;
 }
 

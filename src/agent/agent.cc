@@ -90,6 +90,7 @@ class Agent::Parts {
   Budget budget_;
   AgentCounts counts_;
   std::optional<HostCard> card_;
+  std::optional<UtcOffset> utc_;
   Outage outage_;
   LocalTime outage_heard_;
   Instant now_;      // of the last event
@@ -271,6 +272,7 @@ void Agent::Parts::receive(HostReply reply, LocalTime received, Outbox& out) {
   if (heard->listed) keeper_.set_scopes(finder_.directory().scopes(setup_->site));
   if (finder_.trust().era().id != keeper_.era().id) {
     keeper_.enter(finder_.trust().era());
+    utc_.reset();
     tally_ = Tally::too_few;
     state_ = AgentState::waiting;
   }
@@ -278,6 +280,7 @@ void Agent::Parts::receive(HostReply reply, LocalTime received, Outbox& out) {
     if (source->rebooted) keeper_.forget_edges(source->server.id);
     source->accompanied |= keeper_.contested();
     if (heard->usable) count_answers(*source, reply);
+    if (heard->usable) keep_better(utc_, reply.utc, reply.time(), keeper_.rates().real_per_cluster);
     if (source->rebooted && !source->fresh && source->replied.oscillator != 0)
       hand_back(*source, out);
   }
@@ -559,6 +562,7 @@ Published Agent::published() const {
 }
 
 const AgentCounts& Agent::counts() const { return parts_->counts_; }
+const std::optional<UtcOffset>& Agent::utc() const { return parts_->utc_; }
 
 void Agent::prefetch(int depth) const {
   if (depth == 0) {

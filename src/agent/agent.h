@@ -87,6 +87,8 @@ class Agent {
   Published published() const;
   const AgentCounts& counts() const;
   AgentReport report() const;
+  // Of the cluster's time, in the era of `published`.
+  const std::optional<UtcOffset>& utc() const;
 
   // For a thread with more agents than its cache holds: before their events, go over them once
   // for each depth in turn, so that no load waits for another.

@@ -256,6 +256,8 @@ void AgentDriver::update_card(const AgentReport& report) {
 
 void AgentDriver::publish(bool anew) {
   const Published fresh = agent_.published();
+  if (const auto& utc = agent_.utc(); utc && (std::exchange(published_utc_, utc) != utc || anew))
+    page_.publish_utc(setup_->keys.cluster, fresh.era, *utc);
   // A newer baseline of the same oscillator can wait for the replies.
   const bool changed =
       anew || fresh != published_ || (nap_ == 0ns && clock_.baseline() != published_baseline_);

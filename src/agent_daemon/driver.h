@@ -72,6 +72,7 @@ class AgentDriver {
   Instant now_;
   Agent agent_;
   Published published_;
+  std::optional<UtcOffset> published_utc_;
   PerScope<SlotChain> chains_;
   Baseline published_baseline_;
   DoubtfulWindow inherited_;

@@ -171,6 +171,7 @@ Prefer --place, which derives floors from the speed of light. Example:
       ->type_name("N")
       ->check(between(1, kFeatureLevel));
   set.add_option("--no-host-site", flags.no_host_sites, "Forget such a site")->type_name("SITE");
+  set.add_flag("--no-utc", flags.no_utc, "Undo --utc-references")->excludes("--utc-references");
   set.add_option("--no-region", flags.no_regions, "End a region")->type_name("NAME");
   add_admin_options(set, options);
 }
@@ -196,6 +197,10 @@ void add_settings_flags(CLI::App& command, SettingsFlags& flags) {
       ->check(between(kFewestAnchorsPerSite, kMostAnchorsPerSite));
   command.add_option("--region", flags.regions, "Sites that share a timescale of their own")
       ->type_name("NAME,SITE[,SITE...]");
+  command
+      .add_option("--utc-references", flags.utc_references, "Servers whose chronyds vote on UTC")
+      ->type_name("NAME,NAME,NAME")
+      ->delimiter(',');
   add_duration(command, "--frame-ms", flags.frame_period, 1ms, "Between steering frames");
   add_duration(command, "--takeover-ms", flags.takeover_after, 1ms,
                "The silence after which a steerer or anchor is replaced");

@@ -20,6 +20,7 @@ struct HostOptions {
 };
 
 struct NowOptions : HostOptions {
+  bool utc = false;
   bool remote = false;
   std::string config = kDefaultAgentConfig;
   Duration timeout = 2s;
@@ -108,6 +109,8 @@ struct SettingsFlags {
   std::optional<uint32_t> feature_level;
   std::vector<std::string> host_sites;
   std::vector<std::string> no_host_sites;
+  std::vector<std::string> utc_references;
+  bool no_utc = false;
   std::vector<std::string> regions;     // NAME,SITE[,SITE...]
   std::vector<std::string> no_regions;  // NAME
   std::vector<std::string> places;      // SITE,LATITUDE,LONGITUDE[,RADIUS_M]
@@ -141,6 +144,7 @@ struct InitOptions {
   std::vector<std::string> servers;      // NAME,SITE,ADDRESS[,WAN_ADDRESS]
   std::vector<std::string> round_trips;  // SITE,SITE,MS
   SettingsFlags settings;
+  std::string chronyd = "127.0.0.1:323";  // of each reference
   bool json = false;
 };
 

@@ -8,6 +8,7 @@
 #include "admin/text.h"
 #include "base/contains.h"
 #include "config/description.h"
+#include "config/suggest.h"
 #include "os/resolve.h"
 
 namespace sc::cli {
@@ -150,6 +151,16 @@ Result<> check_name(const std::string& name) {
   return {};
 }
 
+Result<> check_references(const std::vector<std::string>& references, const Roster& roster) {
+  std::vector<std::string> members(roster.members.size());
+  std::ranges::transform(roster.members, members.begin(), &Member::name);
+  for (const std::string& name : references) {
+    if (!has(members, name))
+      return fail("the reference '{}' is no server; {}", name, suggest(name, members));
+  }
+  return {};
+}
+
 Result<Member> make_member(const std::string& name, const std::string& site,
                            const std::string& address, const std::string& wan_address) {
   const auto near = resolve(address);
@@ -204,6 +215,8 @@ Result<SettingsEdit> parse_settings(const SettingsFlags& flags) {
     for (const DeclaredFloor& link : floors) erase_floor(settings, link);
     settings.floors.insert(settings.floors.end(), floors.begin(), floors.end());
     apply_sites(flags, regions, settings);
+    if (flags.no_utc || !flags.utc_references.empty())
+      settings.utc_references = flags.utc_references;
   };
   return edit;
 }

@@ -37,6 +37,16 @@ std::optional<LocalTime> local_now(const Path& page, const PageContents& content
   return now.oscillator == baseline.oscillator ? std::optional(now.ticks) : std::nullopt;
 }
 
+void inspect_utc(const std::string& page, const PageContents& contents, HostState& state) {
+  const Result<Span> span = read_span(page);
+  if (!span || !contents.utc) return;
+  const Era& era = contents.slot.era;
+  const RateRange rate = era.rates().real_per_cluster;
+  state.utc_offset = offset_of_stamp(*contents.utc, span->center(), rate);
+  if (const auto utc = utc_of(*span, *contents.utc, rate); utc.half_width() <= era.refuse)
+    state.utc_half_width = utc.half_width();
+}
+
 // As `spanclock_open_scope` takes it.
 std::string argument_for(const HostState& state) {
   return state.scope == Scope::region ? state.scope_name : name_of(state.scope);
@@ -77,9 +87,10 @@ Result<HostStates> inspect_scopes(const std::string& page) {
   const auto notes = decode<AgentNotes>(contents->notes);
   if (!notes)
     return fail("{}: its agent is still starting, or of another version", page_path(page));
-  const HostState shared{.report = notes->report,
-                         .now = local_now(page_path(page), *contents),
-                         .unused_vmclock = unused_vmclock(contents->clock)};
+  HostState shared{.report = notes->report,
+                   .now = local_now(page_path(page), *contents),
+                   .unused_vmclock = unused_vmclock(contents->clock)};
+  inspect_utc(page, *contents, shared);
   HostStates states;
   for (const Scope scope : kScopes) {
     const bool own = scope != Scope::cluster;

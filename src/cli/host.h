@@ -33,6 +33,9 @@ struct HostState {
   std::optional<LocalTime> now;  // absent if the clocks have left the page's oscillator
   std::optional<Duration> age;   // of the published span
   std::optional<std::string> unused_vmclock;
+  // Of the cluster's stamps, as of now. Absent if the host has none, or no span.
+  std::optional<UtcOffset> utc_offset;
+  std::optional<Duration> utc_half_width;  // of a read of UTC; absent if that is refused
 
   // The page claims a working sync, but has stood still for many rounds.
   bool agent_silent() const;

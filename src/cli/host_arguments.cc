@@ -34,6 +34,7 @@ void add_now(CLI::App& app, int& exit_code) {
       ->needs(remote);
   add_duration(command, "--timeout", options.timeout, 1s, "Give up after this long")->needs(remote);
   add_scope(command, options.scope);
+  command.add_flag("--utc", options.utc, "Print an interval that contains UTC instead");
   add_json_flag(command, options.json);
 }
 

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/contains.h"
 #include "cli/advice.h"
 #include "cli/fields.h"
 #include "cli/status_text.h"
@@ -48,6 +49,8 @@ Result<Description> describe(const InitOptions& options) {
 // Not part of `validate`, by which rosters that are stored already must go on opening.
 Result<> check_startable(const Description& description) {
   auto sound = check_reach(description.roster.members);
+  if (sound)
+    sound = check_references(description.roster.settings.utc_references, description.roster);
   for (const Member& member : description.roster.members) {
     if (sound) sound = check_name(member.name);
   }
@@ -133,7 +136,15 @@ ExitCode run_init(const InitOptions& options) {
   const auto pairs = geography(options, *description);
   if (!pairs) return complain(ExitCode::bad_input, pairs.error());
   const Layout layout(options.dir);
-  if (const auto written = lay_out_cluster(layout, *description); !written) {
+  const auto chronyd = Address::parse(options.chronyd);
+  if (!chronyd || !chronyd->is_loopback() || chronyd->port == 0)
+    return complain(ExitCode::bad_input, "--chronyd takes a loopback address, as 127.0.0.1:323");
+  const auto name_chronyd = [&](ServerConfig& server) {
+    if (has(description->roster.settings.utc_references, server.self.name))
+      server.chronyd = chronyd;
+  };
+  if (const auto written = lay_out_cluster(layout, *description, {.adjust_server = name_chronyd});
+      !written) {
     return complain(ExitCode::failed, written.error());
   }
   auto warnings = placement_warnings(description->roster);

@@ -51,6 +51,18 @@ void add_state(Exposition& out, const HostState& state) {
   add_counts(out, state);
 }
 
+void add_utc(Exposition& out, const HostState& state) {
+  out.gauge("utc_readable", "1 while reads of UTC succeed.", state.utc_half_width ? 1 : 0);
+  if (state.utc_offset) {
+    out.gauge("utc_offset_seconds", "UTC minus cluster time.",
+              in_seconds(state.utc_offset->center()));
+  }
+  if (state.utc_half_width) {
+    out.gauge("utc_half_width_seconds", "Half the width of a read of UTC.",
+              in_seconds(*state.utc_half_width));
+  }
+}
+
 void add_scopes(Exposition& out, std::span<const HostState> scopes) {
   const auto labels = [](const HostState& state) {
     return Exposition::Labels{{"kind", name_of(state.scope)}, {"scope", state.scope_name}};
@@ -75,6 +87,7 @@ std::string host_metrics(const std::string& page) {
             state != nullptr && state->span && state->syncing() ? 1 : 0);
   if (state != nullptr) {
     add_state(out, *state);
+    add_utc(out, *state);
     add_scopes(out, std::span{*states}.subspan(1));
   }
   return out.text();

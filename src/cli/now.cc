@@ -14,6 +14,12 @@ namespace {
 
 using Steady = std::chrono::steady_clock;
 
+std::string edges_text(const Span& span) {
+  return table_text({{"earliest", date_text(span.earliest), std::to_string(to_c(span).earliest_ns)},
+                     {"latest", date_text(span.latest), std::to_string(to_c(span).latest_ns)},
+                     {"half-width", duration_text(span.half_width())}});
+}
+
 ExitCode show(const spanclock_reading& reading, const HostOptions& options) {
   const Span span = span_of(reading.span);
   const std::string cluster = fmt::format("{:016x}", reading.timescale.cluster);
@@ -28,11 +34,22 @@ ExitCode show(const spanclock_reading& reading, const HostOptions& options) {
                 {"era", reading.timescale.era},
                 {"timescale", timescale.data()}});
   } else {
-    print(table_text(
-        {{"earliest", date_text(span.earliest), std::to_string(reading.span.earliest_ns)},
-         {"latest", date_text(span.latest), std::to_string(reading.span.latest_ns)},
-         {"half-width", duration_text(span.half_width())}}));
+    print(edges_text(span));
     say("timescale   {}", timescale.data());
+  }
+  return ExitCode::ok;
+}
+
+ExitCode show(const spanclock_utc& utc, const HostOptions& options) {
+  const Span span = span_of({utc.earliest_ns, utc.latest_ns});
+  if (options.json) {
+    print_json({{"earliest_ns", utc.earliest_ns},
+                {"latest_ns", utc.latest_ns},
+                {"half_width_ns", span.half_width().count()},
+                {"timescale", "utc"}});
+  } else {
+    print(edges_text(span));
+    say("timescale   UTC");
   }
   return ExitCode::ok;
 }
@@ -58,6 +75,10 @@ ExitCode read_remotely(const NowOptions& options) {
   if (error != 0) return refuse(error, options.config);
   const std::unique_ptr<spanclock_remote, decltype(&spanclock_remote_close)> remote(
       opened, spanclock_remote_close);
+  if (spanclock_utc utc{}; options.utc) {
+    error = spanclock_remote_now_utc(remote.get(), options.timeout.count(), &utc);
+    return error == 0 ? show(utc, options) : refuse(error, "asking the servers");
+  }
   spanclock_reading reading{};
   error = spanclock_remote_read(remote.get(), options.timeout.count(), &reading);
   return error == 0 ? show(reading, options) : refuse(error, "asking the servers");
@@ -79,9 +100,11 @@ ExitCode run_now(const NowOptions& options) {
   const auto clock = open_clock(options.page, options.scope);
   if (!clock) return complain(ExitCode::failed, clock.error());
   spanclock_reading reading{};
-  const int error = spanclock_read(clock->get(), &reading);
-  return error == 0 ? show(reading, options)
-                    : complain(ExitCode::failed, refusal_text(options, error));
+  spanclock_utc utc{};
+  const int error =
+      options.utc ? spanclock_now_utc(clock->get(), &utc) : spanclock_read(clock->get(), &reading);
+  if (error != 0) return complain(ExitCode::failed, refusal_text(options, error));
+  return options.utc ? show(utc, options) : show(reading, options);
 }
 
 ExitCode run_wait(const WaitOptions& options) {

@@ -34,6 +34,8 @@ void show(const Settings& settings, bool json) {
                            ? "(all)"
                            : fmt::format("{}", fmt::join(settings.anchor_sites, ", "))}};
   for (const std::string& site : settings.host_sites) rows.push_back({"host_site", site});
+  for (const std::string& server : settings.utc_references)
+    rows.push_back({"utc_reference", server});
   for (const auto& [name, sites] : settings.regions) {
     rows.push_back({"region", fmt::format("{}: {}", name, fmt::join(sites, ", "))});
   }
@@ -103,6 +105,7 @@ ExitCode run_settings_set(const SettingsOptions& options) {
         edit->apply(wanted.settings);
         auto sound = validate(wanted);
         if (sound) sound = check_region_sites(wanted, view.roster.settings);
+        if (sound) sound = check_references(options.flags.utc_references, wanted);
         if (!sound) return complain(ExitCode::bad_input, sound.error());
         for (const std::string& name : options.flags.no_regions) {
           if (std::ranges::count(view.roster.settings.regions, name, &Region::name) == 0) {

@@ -27,6 +27,9 @@ void add_init(CLI::App& app, int& exit_code) {
       ->type_name("PPM");
   add_duration(flags, "--refuse-ms", options.settings.refuse, 1ms,
                "Reads fail past this half-width [250]");
+  command.add_option("--chronyd", options.chronyd, "Where each reference for UTC asks its chronyd")
+      ->type_name("IP:PORT")
+      ->capture_default_str();
   command.add_option("--from", options.description, "A cluster description, in TOML")
       ->type_name("FILE");
   command

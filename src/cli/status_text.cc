@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "admin/text.h"
+#include "admin/utc.h"
 #include "cli/output.h"
 
 namespace sc::cli {
@@ -20,6 +21,9 @@ std::string summary_text(const ClusterView& view) {
       {"drift bound", fmt::format("{:.0f} ppm", view.drift_bound_ppm())}};
   if (const auto pairs = measured_pairs(view); !pairs.empty()) {
     rows.push_back({"geography", limit_text(pairs.front())});
+  }
+  if (const UtcSummary utc = summarize_utc(view); !utc.references.empty()) {
+    rows.push_back({"UTC", utc.offset ? "cluster time " + offset_text(*utc.offset) : "UNKNOWN"});
   }
   return table_text(rows);
 }
@@ -78,6 +82,16 @@ std::string hosts_text(const ClusterView& view, const Census& census) {
   return table_text(rows);
 }
 
+std::string references_text(const ClusterView& view) {
+  std::vector<Row> rows{{"UTC REFERENCE", "STATE", "UTC - CLUSTER TIME"}};
+  for (const ReferenceSummary& reference : summarize_utc(view).references) {
+    const auto offset = reference.status ? reference.status->reference : std::nullopt;
+    rows.push_back(
+        {reference.server, std::string(reference.state()), offset ? offset_text(*offset) : "-"});
+  }
+  return rows.size() == 1 ? "" : '\n' + table_text(rows);
+}
+
 std::string state_text(const ClusterView& view, const Member& member) {
   const ServerStatus* status = view.status_of(member.id());
   std::string state = status != nullptr ? name_of(status->standing) : "UNREACHABLE";
@@ -133,6 +147,7 @@ std::string status_text(const ClusterView& view, const Census& census) {
   std::string text =
       fmt::format("{}{}\n{}\n{}\n{}\n{}", summary_text(view), waits_text(view), sites_text(view),
                   scopes_text(view), servers_text(view), hosts_text(view, census));
+  text += references_text(view);
   auto warnings = summarize_warnings(view);
   std::ranges::move(host_warnings(census, view), std::back_inserter(warnings));
   if (!warnings.empty()) text += fmt::format("\nwarning: {}\n", fmt::join(warnings, "\nwarning: "));

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/text.h"
+#include "admin/utc.h"
 #include "cli/commands.h"
 #include "cli/explanation.h"
 #include "feeds/wall.h"
@@ -48,6 +49,13 @@ Json scopes_json(const HostStates& states) {
   return scopes;
 }
 
+Json utc_json(const HostState& state) {
+  if (!state.utc_offset) return {};
+  Json json = offset_json(state.utc_offset);
+  json["read_half_width_ns"] = ns_or_null(state.utc_half_width);
+  return json;
+}
+
 Json why_json(const HostState& state, const HostStates& all) {
   const Explanation why = explain(state);
   Json sources = Json::array();
@@ -63,6 +71,7 @@ Json why_json(const HostState& state, const HostStates& all) {
           {"refuses_in_ns", ns_or_null(why.refuses_in)},
           {"warnings", state.warnings()},
           {"scopes", scopes_json(all)},
+          {"utc", utc_json(state)},
           {"age_ns", ns_or_null(state.age)},
           {"poll_ns", state.report.poll.count()},
           {"other_site", state.report.other_site != 0},
@@ -86,6 +95,13 @@ std::string summary_text(const HostState& state) {
   if (state.age) {
     rows.push_back({"last sync", fmt::format("{} ago; it asks every {}", duration_text(*state.age),
                                              duration_text(state.report.poll))});
+  }
+  if (state.utc_offset) {
+    rows.push_back(
+        {"UTC", fmt::format("cluster time {}; {}", offset_text(*state.utc_offset),
+                            state.utc_half_width ? "a read has a half-width of " +
+                                                       duration_text(*state.utc_half_width)
+                                                 : "reads are REFUSED")});
   }
   if (state.report.other_site != 0) rows.push_back({"note", "its time comes from another site"});
   for (const std::string& warning : state.warnings()) rows.push_back({"WARNING", warning});

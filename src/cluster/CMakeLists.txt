@@ -1,1 +1,1 @@
-spanclock_part(cluster spanclock_wire)
+spanclock_part(cluster spanclock_utc)

@@ -27,6 +27,7 @@ inline constexpr size_t kMostSites = 32;
 inline constexpr size_t kMostHostSites = 256;
 inline constexpr size_t kMostAnchors = 96;  // in all sites together; a frame must hold their rows
 inline constexpr size_t kLongestName = 63;
+inline constexpr size_t kMostUtcReferences = 15;
 // Of `Settings::anchors_per_site`. It takes three to outvote a bad clock.
 inline constexpr uint32_t kFewestAnchorsPerSite = 3;
 inline constexpr uint32_t kMostAnchorsPerSite = 16;
@@ -98,9 +99,10 @@ struct Settings {
   std::vector<Place> places;
   std::vector<DeclaredFloor> floors;
   std::vector<Region> regions;
-  uint32_t anchors_per_site = 3;           // how many of a site's servers are pinned
-  std::vector<std::string> host_sites;     // sites that have hosts, and need have no server
-  uint32_t feature_level = kFeatureLevel;  // it never falls
+  uint32_t anchors_per_site = 3;            // how many of a site's servers are pinned
+  std::vector<std::string> host_sites;      // sites that have hosts, and need have no server
+  uint32_t feature_level = kFeatureLevel;   // it never falls
+  std::vector<std::string> utc_references;  // the servers whose chronyds vote on UTC
 
   // The era that would begin with these settings.
   Era era(uint64_t id) const { return {id, oscillator_ppm, slew_ppm, refuse}; }
@@ -109,11 +111,13 @@ struct Settings {
   // Null if the site is in none.
   const Region* region_of(SiteId site) const;
   PerScope<ScopeId> scopes_of(SiteId site) const;
+  std::vector<ServerId> reference_ids() const;
 
   bool operator==(const Settings&) const = default;
   void fields(auto& visit) {
     visit(oscillator_ppm, slew_ppm, refuse, frame_period, takeover_after, host_poll, anchor_sites,
-          places, floors, regions, anchors_per_site, host_sites, feature_level, later());
+          places, floors, regions, anchors_per_site, host_sites, feature_level,
+          later(utc_references));
   }
 };
 

@@ -9,6 +9,7 @@
 
 #include "cluster/roster.h"
 #include "time/span.h"
+#include "utc/status.h"
 #include "wire/keys.h"
 
 namespace sc {
@@ -87,11 +88,12 @@ struct ServerStatus {
   std::string version;         // of the program
   uint32_t feature_level = 0;  // the highest that it offers
   KeyStage keys;
+  UtcStatus utc;
 
   void fields(auto& visit) {
     visit(id, standing, epoch, steerer, roster_version, era, span, parts, scopes, anchors,
           distances, unmasked, wait, frames_committed, clock_faults, alarms, rejected_packets,
-          version, feature_level, keys, later());
+          version, feature_level, keys, later(utc));
   }
 };
 

@@ -184,6 +184,21 @@ Result<> validate_host_sites(const std::vector<std::string>& host_sites) {
   return {};
 }
 
+// One that is no member counts as silent, so that removing a server never lowers the majority.
+Result<> validate_references(const std::vector<std::string>& references) {
+  if (references.size() > kMostUtcReferences) {
+    return fail("{} references for UTC are too many; the limit is {}", references.size(),
+                kMostUtcReferences);
+  }
+  Names names("server");
+  for (const std::string& server : references) {
+    if (auto named = names.add(server); !named) return named;
+    if (std::ranges::count(references, server) > 1)
+      return fail("utc_references names '{}' twice; keep one", server);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> validate(const std::vector<Region>& regions) {
@@ -200,6 +215,7 @@ Result<> validate(const Roster& roster) {
   if (sound) sound = validate_anchors(roster, sites);
   if (sound) sound = validate_regions(roster.settings.regions, sites);
   if (sound) sound = validate_host_sites(roster.settings.host_sites);
+  if (sound) sound = validate_references(roster.settings.utc_references);
   if (sound && sites.size() > kMostSites) {
     return fail("{} sites are too many; the limit is {}", sites.size(), kMostSites);
   }

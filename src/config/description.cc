@@ -130,6 +130,7 @@ Result<Description> load_description(const Path& file) {
   settings.places = std::move(roster.settings.places);
   settings.floors = std::move(roster.settings.floors);
   settings.regions = read_regions(*top, description.sites);
+  settings.utc_references = table.texts("utc_references").value_or(settings.utc_references);
   for (const std::string& site : description.sites) {
     if (std::ranges::count(roster.members, site, &Member::site) == 0)
       settings.host_sites.push_back(site);

@@ -47,6 +47,13 @@ Result<ServerConfig> read_server(const Table& top) {
   config.xdp_interface = top.text("xdp_interface").value_or("");
   config.http = read_address(top, "http");
   config.vmclock = read_vmclock(top);
+  config.chronyd = read_address(top, "chronyd");
+  // chronyd speaks of its own machine's wall clock.
+  if (config.chronyd && (!config.chronyd->is_loopback() || config.chronyd->port == 0))
+    top.reject("chronyd", "must be a loopback address with a port, such as 127.0.0.1:323");
+  config.leap_list =
+      top.text("leap_list") == "none" ? Path{} : top.path("leap_list").value_or(config.leap_list);
+  config.utc_log_dir = top.path("utc_log_dir").value_or(Path{});
   const Table testing = top.table("testing");
   config.software_clock = testing.path("software_clock").value_or(Path{});
   config.events = testing.path("events").value_or(Path{});
@@ -139,6 +146,10 @@ Result<> write_config(const Path& file, const ServerConfig& config, Sync sync) {
   if (!config.xdp_interface.empty()) out.text("xdp_interface", config.xdp_interface);
   out.address("http", config.http);
   if (!config.vmclock.empty()) out.text("vmclock", config.vmclock);
+  out.address("chronyd", config.chronyd);
+  if (config.leap_list != kDefaultLeapList)
+    out.text("leap_list", config.leap_list.empty() ? "none" : config.leap_list.native());
+  out.path("utc_log_dir", config.utc_log_dir);
   out.section("testing");
   out.path("software_clock", config.software_clock);
   out.path("events", config.events);

@@ -16,6 +16,7 @@ namespace sc {
 inline constexpr const char* kDefaultServerConfig = "/etc/spanclock/server.toml";
 inline constexpr const char* kDefaultAgentConfig = "/etc/spanclock/agent.toml";
 inline constexpr const char* kDefaultAdminConfig = "/etc/spanclock/admin.toml";
+inline constexpr const char* kDefaultLeapList = "/usr/share/zoneinfo/leap-seconds.list";
 
 // Seeds are servers' addresses for hosts (not their control ports), as `resolve` takes them.
 using Seeds = std::vector<std::string>;
@@ -32,6 +33,9 @@ struct ServerConfig {
   std::string vmclock;                      // as in ClockOptions
   HostNames host_names;                     // of `self`
   std::string xdp_interface;                // where to answer hosts by AF_XDP; empty: nowhere
+  std::optional<Address> chronyd;     // the command port of this machine's, if it is a reference
+  Path leap_list = kDefaultLeapList;  // empty: that chronyd's sources never smear
+  Path utc_log_dir;                   // empty: `utc` in `data_dir`
   // [testing]
   Path software_clock;  // the file of a software clock to run on
   Path events;          // every event is appended to it, as JSON Lines

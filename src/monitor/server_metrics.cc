@@ -94,6 +94,26 @@ void add_scopes(Exposition& out, const ServerSnapshot& snapshot) {
   }
 }
 
+void add_utc(Exposition& out, const ServerSnapshot& snapshot) {
+  const UtcStatus& utc = snapshot.status.utc;
+  const size_t references = snapshot.roster ? snapshot.roster->settings.utc_references.size() : 0;
+  out.gauge("utc_references", "Servers that vote on UTC.", static_cast<double>(references));
+  out.gauge("utc_known", "1 while it knows UTC to within the refusal limit.",
+            flag(utc.offset && utc.offset->half_width() <= snapshot.status.era.refuse));
+  if (utc.offset) {
+    out.gauge("utc_offset_seconds", "UTC minus cluster time.", in_seconds(utc.offset->center()));
+    out.gauge("utc_half_width_seconds", "How far that may be off.",
+              in_seconds(utc.offset->half_width()));
+    out.gauge("utc_age_seconds", "Since the references gave that.", in_seconds(utc.age));
+  }
+  if (utc.state == ReferenceState::none) return;
+  out.begin_gauge("utc_reference_state", "1, with the state of its own chronyd as a label.");
+  out.sample({{"state", wording(utc.state).name}}, 1);
+  if (!utc.reference) return;
+  out.gauge("utc_reference_offset_seconds", "UTC minus cluster time, by its own chronyd alone.",
+            in_seconds(utc.reference->center()));
+}
+
 void add_hosts(Exposition& out, const Census& census, const Roster& roster) {
   const auto sites = summarize_hosts(census, roster);
   out.begin_gauge("hosts_heard", "A site's hosts with a span, at the server that hears most.");
@@ -129,6 +149,7 @@ std::string server_metrics(const ServerSnapshot& snapshot, Duration age, const C
   add_software(out, snapshot);
   add_widths(out, snapshot);
   add_scopes(out, snapshot);
+  add_utc(out, snapshot);
   if (census != nullptr && snapshot.roster) add_hosts(out, *census, *snapshot.roster);
   const ServerStatus& status = snapshot.status;
   out.counter("frames_committed", "Steering frames committed.", status.frames_committed);

@@ -11,6 +11,9 @@ const byId = (id) => document.getElementById(id);
 const seconds = () => performance.now() / 1000;
 const width = (ns) => (ns === null || ns === undefined ? "–" : drawChart.widthText(ns / 1e6));
 
+const offset = ({offset_ns: ns, half_width_ns: error}) =>
+  (ns === null ? "unknown" : `${ns < 0 ? "−" : "+"}${width(Math.abs(ns))} ± ${width(error)}`);
+
 function element(tag, text, className = "") {
   return Object.assign(document.createElement(tag), {textContent: text, className});
 }
@@ -109,6 +112,7 @@ function showSummary(status) {
                  ["servers answering", `${status.answered} of ${status.members.length}`],
                  ["drift bound", `${Math.round(status.drift_bound_ppm)} ppm`]];
   if (status.links.length) facts.push(["geography allows", width(status.links[0].least_half_width_ns)]);
+  if (status.utc) facts.push(["UTC − cluster time", offset(status.utc)]);
   byId("facts").replaceChildren(
       ...facts.map(([name, value]) => parent("div", [element("dt", name), element("dd", value)])));
   byId("notices").replaceChildren(...status.waits.map((wait) => element("p", waitText(wait), "bad")),
@@ -140,6 +144,10 @@ function showTables(status) {
   fillWidths("scopes", ["scope", "kind"], status.scopes, (scope) => [scope.name, scope.kind]);
   fillTable("hosts", ["site", "heard", "median", "90%", "99%", "widest", "in trouble"],
             (status.hosts?.sites ?? []).map(hostsRow));
+  byId("utc").hidden = !status.utc;
+  fillTable("references", ["server", "state", "UTC − cluster time"], (status.utc?.references ?? []).map((r) => ({
+    cells: [r.name, r.state.replace("_", " "), offset(r)], tone: r.state === "good" ? "" : "warn",
+  })));
   fillTable("servers", ["server", "site", "address", "state", "half-width", "version", "key"], status.members.map((m) => ({
     cells: [m.name, m.site, m.address, m.state.replace("_", " ") + (m.anchor ? ", anchor" : ""), width(m.half_width_ns),
             m.version ?? "–", m.keys?.sends_with ?? "–"],

@@ -1,1 +1,1 @@
-spanclock_part(page spanclock_clock)
+spanclock_part(page spanclock_clock spanclock_utc)

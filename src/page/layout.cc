@@ -106,6 +106,9 @@ tl::expected<PageContents, PageFault> PageView::contents() const {
   // An agent of format 1 leaves the second part as it finds it.
   if (!has_scopes() || first.scope_key != named->key(Scope::cluster)) return contents;
   contents.scopes = {named->cluster, named->ids};
+  if (const auto record = utc();
+      record && record->cluster == named->cluster && record->era == first.slot.era.id)
+    contents.utc = record->offset();
   for (const Scope scope : {Scope::region, Scope::site}) {
     contents.scopes.names[scope] = named->names[scope].data();
     const Loaded loaded = load(scope);

@@ -47,6 +47,20 @@ struct ScopesRecord {
   uint64_t key(Scope scope) const;
 };
 
+struct UtcRecord {
+  uint64_t cluster = 0;
+  uint64_t era = 0;  // 0: there is no offset
+  ClusterTime at;
+  Duration least{};
+  Duration most{};
+  uint64_t leap = 0;
+  RateRange real_per_cluster;
+  Duration refuse{};
+  uint64_t checksum = 0;
+
+  UtcOffset offset() const { return {at, least, most, leap != 0}; }
+};
+
 struct NotesRecord {
   uint64_t size = 0;
   std::array<uint8_t, 1680> bytes{};  // an encoded `Notes`
@@ -84,7 +98,8 @@ struct SecondPart {
   std::atomic<uint64_t> counter_is_cycles;  // 1 if the agent last found that to be so
   Twin<LastSync> last_sync;
   PerScope<Companion<HeldRecord>> held;
-  std::array<uint8_t, 1856> spare;
+  Twin<UtcRecord> utc;
+  std::array<uint8_t, 1600> spare;
 };
 
 struct PageLayout {
@@ -95,7 +110,8 @@ struct PageLayout {
 static_assert(sizeof(SlotRecord) == 192 && sizeof(FirstPart) == 4096 &&
               sizeof(PageLayout) == PageHeader{}.size);
 
-static_assert(offsetof(PageLayout, second.held) == 5760);
+static_assert(offsetof(PageLayout, second.held) == 5760 &&
+              offsetof(PageLayout, second.utc) == 6336);
 
 // Where in the file a scope's slot lies.
 inline constexpr PerScope<size_t> kSlotOffsets{{offsetof(PageLayout, first.slot),
@@ -152,6 +168,14 @@ class PageView {
   }
   // Nothing before the agent's first.
   std::optional<LastSync> last_sync() const;
+  // Nothing unless the page has an intact one.
+  std::optional<UtcRecord> utc() const {
+    if (!has_scopes()) return std::nullopt;
+    const UtcRecord record = file_->at<const PageLayout>()->second.utc.load().value;
+    if (record.era == 0 || record.checksum != checksum_of(record) || !record.offset().reasonable())
+      return std::nullopt;
+    return record;
+  }
   // These give empty values until an agent has written them.
   tl::expected<ScopesRecord, PageFault> scopes() const;
   tl::expected<Notes, PageFault> notes() const;

@@ -181,6 +181,19 @@ void PageWriter::publish(const PageScopes& scopes, const PerScope<DelayedSlot>& 
   }
 }
 
+void PageWriter::publish_utc(uint64_t cluster, const Era& era, const UtcOffset& offset) {
+  UtcRecord record{cluster,
+                   era.id,
+                   offset.at,
+                   offset.least,
+                   offset.most,
+                   offset.leap ? 1U : 0U,
+                   era.rates().real_per_cluster,
+                   era.refuse};
+  record.checksum = checksum_of(record);
+  file_->at<PageLayout>()->second.utc.store(record);
+}
+
 void PageWriter::note_sync(const LastSync& sync) {
   file_->at<PageLayout>()->second.last_sync.store(sync);
 }

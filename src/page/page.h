@@ -13,6 +13,7 @@
 #include "time/last_sync.h"
 #include "time/scope.h"
 #include "time/slot.h"
+#include "utc/offset.h"
 
 namespace sc {
 
@@ -43,6 +44,7 @@ struct PageContents {
   std::optional<LastSync> last_sync;
   PageScopes scopes;
   PerScope<DelayedSlot> slots;
+  std::optional<UtcOffset> utc;  // of the cluster's slot
 };
 
 // One consistent copy of each part, for tools. It is an error if no agent has written the page.
@@ -73,6 +75,8 @@ class PageWriter {
   // A few stores, and once a second a look at the clock source. Publish again whenever the
   // oscillator changes.
   void publish(const PageScopes& scopes, const PerScope<DelayedSlot>& slots);
+  // It names its timescale and never goes wrong with age, so it needn't keep step with the slots.
+  void publish_utc(uint64_t cluster, const Era& era, const UtcOffset& offset);
   // Before the slots that the sync gave.
   void note_sync(const LastSync& sync);
   // At most kLargestNotes bytes.

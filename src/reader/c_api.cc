@@ -59,6 +59,14 @@ int spanclock_now_monotonic(spanclock* clock, spanclock_span* out) {
   return error;
 }
 
+int spanclock_now_utc(spanclock* clock, spanclock_utc* out) {
+  if (clock == nullptr || out == nullptr) return SPANCLOCK_ERR_ARGUMENT;
+  sc::UtcSpan utc;
+  const int error = clock->read_utc(utc);
+  if (error == SPANCLOCK_OK) *out = utc_to_c(utc);
+  return error;
+}
+
 int spanclock_next_id(spanclock* clock, spanclock_id* out) {
   if (clock == nullptr || out == nullptr) [[unlikely]]
     return SPANCLOCK_ERR_ARGUMENT;
@@ -204,6 +212,8 @@ const char* spanclock_strerror(int error) {
       return "this host has left the site or region whose time this handle has read";
     case SPANCLOCK_ERR_OTHER_CLUSTER:
       return "the agent now serves another cluster than the one whose time this handle has read";
+    case SPANCLOCK_ERR_NO_UTC:
+      return "UTC is not known within the refusal limit; `spanclock status` shows the references";
     default:
       return "unknown error";
   }

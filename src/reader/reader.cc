@@ -348,6 +348,18 @@ int Reader::read_all(PerScope<spanclock_reading>& out) {
   return SPANCLOCK_OK;
 }
 
+int Reader::read_utc(UtcSpan& out) {
+  PerScope<spanclock_reading> all;
+  const int error = scope() == Scope::cluster ? read_named(all.cluster()) : read_all(all);
+  if (error != SPANCLOCK_OK) return error;
+  const auto& [span, timescale] = all.cluster();
+  const auto utc = attachment_.load(std::memory_order_acquire)->page.utc();
+  if (!utc || utc->cluster != timescale.cluster || utc->era != timescale.era)
+    return SPANCLOCK_ERR_NO_UTC;
+  out = utc_of(span_of(span), utc->offset(), utc->real_per_cluster);
+  return out.half_width() > utc->refuse ? SPANCLOCK_ERR_NO_UTC : SPANCLOCK_OK;
+}
+
 Duration Reader::limit() {
   Loaded loaded;
   return load(loaded) == SPANCLOCK_OK ? std::min(limit_.load(), loaded.record.slot.era.refuse)

@@ -41,6 +41,7 @@ class Reader {
   // In the handle's scope, and in the others that have a span.
   int read_all(PerScope<spanclock_reading>& out);
   int read_monotonic(Span& out);
+  int read_utc(UtcSpan& out);
   // How long, by the machine's timers, until a read should be past `time`. Zero if it is.
   int until_past(ClusterTime time, Duration& out);
   int doubtful(DoubtfulWindow& out);

@@ -64,6 +64,22 @@ class RemoteReader {
   }
 
   int read(Duration timeout, spanclock_reading& out) {
+    RemoteSpan got;
+    if (const int error = ask(timeout, got); error != SPANCLOCK_OK) return error;
+    out = {to_c(got.span), {cluster_, got.era.id, static_cast<uint64_t>(got.scope), got.scope_id}};
+    return SPANCLOCK_OK;
+  }
+
+  int read_utc(Duration timeout, spanclock_utc& out) {
+    RemoteSpan got;
+    if (const int error = ask(timeout, got); error != SPANCLOCK_OK) return error;
+    if (!got.utc || got.utc->half_width() > got.era.refuse) return SPANCLOCK_ERR_NO_UTC;
+    out = utc_to_c(*got.utc);
+    return SPANCLOCK_OK;
+  }
+
+ private:
+  int ask(Duration timeout, RemoteSpan& out) {
     const Deadline deadline(timeout);
     std::unique_ptr<Session> session = take_session();
     if (const int error = load_keys(*session); error != SPANCLOCK_OK) {
@@ -78,13 +94,10 @@ class RemoteReader {
     if (!result)
       return error == SPANCLOCK_ERR_NO_SCOPE && has_read_ ? SPANCLOCK_ERR_LEFT_SCOPE : error;
     has_read_ = true;
-    if (result->span.half_width() > result->era.refuse) return SPANCLOCK_ERR_TOO_WIDE;
-    out = {to_c(result->span),
-           {cluster_, result->era.id, static_cast<uint64_t>(result->scope), result->scope_id}};
-    return SPANCLOCK_OK;
+    out = *result;
+    return out.span.half_width() > out.era.refuse ? SPANCLOCK_ERR_TOO_WIDE : SPANCLOCK_OK;
   }
 
- private:
   // It remembers the site's servers, which saves later reads a round trip, and what it takes to
   // know a stray.
   struct Session {
@@ -130,6 +143,7 @@ class RemoteReader {
 
 struct spanclock_remote {  // NOLINT(readability-identifier-naming): the C name
   sc::RemoteReader reader;
+  sc::RemoteReader utc_reader;  // in the cluster's scope
 };
 
 extern "C" {
@@ -153,8 +167,8 @@ int spanclock_remote_open_scope(const char* config, const char* scope, spanclock
   const auto [seeds, problems] = sc::resolve_all(loaded->seeds);
   if (seeds.empty())
     return refuse(problems.empty() ? "the configuration has no seeds" : problems.back());
-  *out =
-      new spanclock_remote{{*loaded, keys->cluster, seeds, scope != nullptr ? scope : "cluster"}};
+  *out = new spanclock_remote{{*loaded, keys->cluster, seeds, scope != nullptr ? scope : "cluster"},
+                              {*loaded, keys->cluster, seeds, "cluster"}};
   return SPANCLOCK_OK;
 } catch (const std::exception&) {
   return SPANCLOCK_ERR_SYSTEM;
@@ -174,6 +188,13 @@ int spanclock_remote_now(spanclock_remote* remote, int64_t timeout_ns, spanclock
   const int error = spanclock_remote_read(remote, timeout_ns, &reading);
   if (error == SPANCLOCK_OK) *out = reading.span;
   return error;
+}
+
+int spanclock_remote_now_utc(spanclock_remote* remote, int64_t timeout_ns, spanclock_utc* out) try {
+  if (remote == nullptr || out == nullptr) return SPANCLOCK_ERR_ARGUMENT;
+  return remote->utc_reader.read_utc(sc::Duration{timeout_ns}, *out);
+} catch (const std::exception&) {
+  return SPANCLOCK_ERR_SYSTEM;
 }
 
 void spanclock_remote_close(spanclock_remote* remote) { delete remote; }

@@ -9,6 +9,7 @@
 #include "cluster/status.h"
 #include "steering/evidence.h"
 #include "time/exchange.h"
+#include "utc/keeper.h"
 
 namespace sc {
 
@@ -38,8 +39,11 @@ struct PollReply {
   LocalTime replied;
   Era era;
   std::vector<PeerAnswer> answers;  // in the scopes that the two servers share
+  std::optional<UtcOffset> utc;
 
-  void fields(auto& visit) { visit(nonce, oscillator, received, replied, era, answers, later()); }
+  void fields(auto& visit) {
+    visit(nonce, oscillator, received, replied, era, answers, later(utc));
+  }
   bool valid() const { return plausible(received) && plausible(replied); }
 };
 
@@ -69,7 +73,7 @@ struct ProbeReply {
   void fields(auto& visit) { visit(nonce, shakes, era, report, later()); }
 };
 
-using TimeMessage = std::variant<Poll, PollReply, Probe, ProbeReply, Pins>;
+using TimeMessage = std::variant<Poll, PollReply, Probe, ProbeReply, Pins, UtcVote>;
 
 // One batch of work from the parts of a server that keep and steer time.
 struct Mail {

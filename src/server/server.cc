@@ -78,7 +78,8 @@ struct Server::Parts {
         note(Note::read(setup.note.value_or(Bytes{}))),
         last(now.instant),
         quorum(with_note(setup, note), steady),
-        timekeeper(setup.self, note.time, random(), now) {
+        timekeeper(setup.self, note.time, random(), now),
+        utc(id) {
     follow_quorum();
     describe();
   }
@@ -110,6 +111,13 @@ struct Server::Parts {
     timekeeper.on_timer(mail);
   }
 
+  void on_reference(const ReferenceNews& news) {
+    if (timekeeper.wall_just_stepped()) return;
+    if (const auto vote = utc.on_reference(news, service.times.cluster().estimate, last)) {
+      for (const ServerId anchor : frame.anchors) mail.letters.push_back({anchor, *vote});
+    }
+  }
+
   LocalTime next_timer() const {
     const LocalTime due = std::min(quorum.next_timer(), steerer ? steerer->next_timer() : kNever);
     return std::min(timekeeper.next_timer(), last.ticks + std::min(due - steady, kLongestStep));
@@ -122,7 +130,9 @@ struct Server::Parts {
     last = now.instant;
     wall = now.wall;
     quorum.set_wall(wall);
-    timekeeper.advance(now, mail);
+    utc.advance(service.era, own_span(), steady);
+    // Time leans toward what the anchors report as their wall clocks.
+    timekeeper.advance({now.instant, utc.aim().value_or(wall), now.wall_steps}, mail);
     tell_own_time();
   }
 
@@ -151,7 +161,10 @@ struct Server::Parts {
         [&]<class Body>(const Body& body) {
           if constexpr (std::is_same_v<Body, ProbeReply>) {
             if (steerer) steerer->on_reply(from, body, steady);
+          } else if constexpr (std::is_same_v<Body, UtcVote>) {
+            utc.on_vote(from, body);
           } else {
+            if constexpr (std::is_same_v<Body, PollReply>) utc.on_offset(body.era.id, body.utc);
             timekeeper.on_message(from, body, received, mail);
           }
         },
@@ -185,7 +198,8 @@ struct Server::Parts {
                         .rejected_packets = quorum.rejected_packets(),
                         .version = std::string(version()),
                         .feature_level = kFeatureLevel,
-                        .keys = quorum.key_stage()};
+                        .keys = quorum.key_stage(),
+                        .utc = utc.status()};
     quorum.describe(status);
     timekeeper.describe(status, now);
     if (!service.member) status.span.reset();
@@ -196,10 +210,12 @@ struct Server::Parts {
   void follow_quorum() {
     if (std::exchange(histories_left, quorum.histories_left()) != quorum.histories_left()) {
       timekeeper.disown();
+      utc.forget();
     }
     if (quorum.roster() && quorum.roster() != roster) {
       roster = quorum.roster();
       timekeeper.set_roster(roster);
+      utc.set_references(roster->settings.reference_ids());
     }
     if (quorum.payload() != payload) {
       payload = quorum.payload();
@@ -224,7 +240,9 @@ struct Server::Parts {
   // True if a letter was for this server itself.
   bool post(Actions& out) {
     bool own = false;
-    for (const Mail::Letter& letter : std::exchange(mail.letters, {})) {
+    for (Mail::Letter& letter : std::exchange(mail.letters, {})) {
+      if (auto* reply = std::get_if<PollReply>(&letter.message))
+        reply->utc = utc.offset(reply->era);
       if (letter.to == id) {
         deliver(id, letter.message, last.ticks);
         own = true;
@@ -252,6 +270,7 @@ struct Server::Parts {
 
   void describe() {
     timekeeper.describe(service);
+    service.utc = utc.offset(service.era);
     if (service.roster != roster) service.roster = roster;
     service.changes = quorum.changes();
     service.wants_handback |= quorum.stalled();
@@ -272,6 +291,7 @@ struct Server::Parts {
   LocalTime steady;
   Quorum quorum;
   Timekeeper timekeeper;
+  UtcKeeper utc;
   std::optional<Steerer> steerer;
   Service service;
   Mail mail;
@@ -304,6 +324,10 @@ void Server::on_timer(const Now& now, Actions& out) {
 void Server::on_saved(uint64_t serial, bool succeeded, const Now& now, Actions& out) {
   parts_->handle(now, out,
                  [&] { parts_->quorum.on_saved(serial, succeeded, parts_->steady, out); });
+}
+
+void Server::on_reference(const ReferenceNews& news, const Now& now, Actions& out) {
+  parts_->handle(now, out, [&] { parts_->on_reference(news); });
 }
 
 void Server::on_departure(const Departure& departure, const Now& now) {

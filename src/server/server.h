@@ -23,6 +23,7 @@ class Server {
   void on_timer(const Now& now, Actions& out);
   void on_saved(uint64_t serial, bool succeeded, const Now& now, Actions& out);
   void on_handback(const Handback& handback, const Now& now);
+  void on_reference(const ReferenceNews& news, const Now& now, Actions& out);
   // Before the first event on the new oscillator. Without it, a new oscillator starts blank.
   void on_parting(const Parting& parting);
   void set_keys(const ServerKeys& keys);

@@ -71,6 +71,7 @@ Result<> ControlLoop::run() {
                                [this](auto batch) { take_packets(batch); });
     take_saved();
     take_handbacks();
+    consult_reference();
     if (before.oscillator == oscillator_ && server_.next_timer() <= before.ticks) {
       run_timer(read_clock());
     }
@@ -98,8 +99,10 @@ void ControlLoop::look_for_vmclock() {
 }
 
 void ControlLoop::sleep() {
-  const Duration longest = server_.service().wants_handback ? kHandbackPeriod : kSnapshotPeriod;
+  Duration longest = server_.service().wants_handback ? kHandbackPeriod : kSnapshotPeriod;
+  if (held_.chrony) longest = std::min(longest, held_.chrony->until_next_request());
   const auto rest = held_.control_port.watch(std::span{fds_}.first<kLanes>());
+  fds_[kLanes] = {.fd = held_.chrony ? held_.chrony->awaited_fd() : -1, .events = POLLIN};
   fds_.back() = {.fd = waker_.fd(), .events = POLLIN};
   wait_for(fds_,
            std::min({longest, rest.value_or(longest), held_.clock.until(server_.next_timer())}));
@@ -204,6 +207,16 @@ void ControlLoop::take_handbacks() {
       server_.on_handback(*handback, read_clock());
     }
   }
+}
+
+void ControlLoop::consult_reference() {
+  if (!held_.chrony) return;
+  const auto news = held_.chrony->step([this] { return read_clock().instant; },
+                                       server_.service().era.oscillator_ppm);
+  if (!news) return;
+  const Now now = read_clock();
+  server_.on_reference(*news, now, actions_);
+  act(now);
 }
 
 void ControlLoop::take_keys() {

@@ -52,6 +52,7 @@ class ControlLoop {
   void take_saved();
   void take_handbacks();
   void take_keys();
+  void consult_reference();
   void run_timer(const Now& now);
   bool store_note();
   void act(const Now& now, const Received* cause = nullptr);
@@ -76,7 +77,7 @@ class ControlLoop {
   bool saving_ = false;
   std::string save_error_;  // the last one, until a save succeeds
   Counts counts_;
-  std::array<pollfd, kLanes + 1> fds_{};
+  std::array<pollfd, kLanes + 2> fds_{};  // then chronyd's socket, and the waker
   std::vector<ControlPort::Stamped> stamps_;
   std::chrono::steady_clock::time_point next_snapshot_;
   std::chrono::steady_clock::time_point next_vmclock_look_;

@@ -103,9 +103,16 @@ Result<Holdings> take_holdings(const ServerConfig& config, const ServerKeys& key
   if (!host_sockets) return port_error(host_sockets.error());
   auto xdp = open_xdp(config.xdp_interface, local);
   if (!xdp) return tl::unexpected(xdp.error());
+  std::optional<ChronyClient> chrony;
+  if (config.chronyd) {
+    auto client = ChronyClient::open(*config.chronyd, config.leap_list);
+    if (!client) return tl::unexpected(client.error());
+    chrony = std::move(*client);
+  }
   return Holdings{std::move(setup),         std::move(*data_lock), state_file(config.data_dir),
                   std::move(*note_file),    std::move(*clock),     std::move(*control_port),
-                  std::move(*host_sockets), std::move(*xdp),       std::move(*seeds)};
+                  std::move(*host_sockets), std::move(*xdp),       std::move(*seeds),
+                  std::move(chrony)};
 }
 
 }  // namespace sc

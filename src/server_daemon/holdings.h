@@ -6,6 +6,7 @@
 #include "config/node_config.h"
 #include "os/seeds.h"
 #include "quorum/quorum.h"
+#include "server_daemon/chrony_client.h"
 #include "server_daemon/control_port.h"
 #include "server_daemon/note_file.h"
 #include "xdp/port.h"
@@ -22,6 +23,7 @@ struct Holdings {
   std::vector<UdpSocket> host_sockets;  // one for each reply thread
   XdpPort xdp;                          // empty without `xdp_interface`
   SeedList seeds;
+  std::optional<ChronyClient> chrony;
 };
 
 // Changes no stored state, so a server that can't start loses nothing.

@@ -20,7 +20,7 @@
 namespace sc {
 
 // Requests are padded to these sizes at least, and no reply is larger than its request. Both leave
-// 32 bytes for replies to grow by.
+// 32 bytes for a reply's later fields, of which the offset from UTC takes 26.
 inline constexpr size_t kTimePacket = 352;
 inline constexpr size_t kDirectoryPacket = 1056;
 
@@ -136,11 +136,14 @@ struct HostReply {
   Era era;                 // these two only with Offer::time
   PerScope<ScopeAnswer> times;
   std::optional<Directory> directory;
+  std::optional<UtcOffset> utc;  // only with Offer::time
 
   void fields(auto& visit) {
     visit(nonce, server, roster_version, anchors, changes, offer, accompanied, wants_handback,
-          outage, pace_us, replied, queued_ns, era, times, directory, later());
+          outage, pace_us, replied, queued_ns, era, times, directory, later(utc));
   }
+  // Roughly, in the cluster's scope.
+  ClusterTime time() const { return times.cluster().answer.earliest_at_reply; }
   // Of the cluster's span that this gives after a whole `round_trip`, but for drift.
   Duration half_width(Duration round_trip, Duration floor) const {
     const Answer& answer = times.cluster().answer;

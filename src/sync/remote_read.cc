@@ -41,6 +41,7 @@ void RemoteRead::start(uint64_t entropy, LocalTime now, std::vector<Outgoing>& o
   random_ = Random{entropy};
   result_.reset();
   told_.clear();
+  utc_.reset();
   silences_ = 0;
   heard_ = listed_ = false;
   Trust& trust = finder_.trust();
@@ -94,7 +95,10 @@ void RemoteRead::on_packet(ByteView packet, LocalTime now, std::vector<Outgoing>
   if (!reply || !heard) return;
   heard_ = true;
   listed_ = listed_ || heard->listed;
-  if (heard->revised) told_.clear();
+  if (heard->revised) {
+    told_.clear();
+    utc_.reset();
+  }
   const auto& [id, answer, parts] = reply->times[scope_];
   if (heard->usable && id != 0 && id == scope_id()) {
     // Each site may have a liar of its own.
@@ -105,6 +109,7 @@ void RemoteRead::on_packet(ByteView packet, LocalTime now, std::vector<Outgoing>
     // The lower edge holds at the read's end and the upper at its start, so they may be crossed.
     told_.push_back(
         {reply->server, site, id, {answer.earliest_at_reply, answer.latest_at_receipt}});
+    keep_better(utc_, reply->utc, reply->time(), reply->era.rates().real_per_cluster);
     const Pool& pool = finder_.active();
     const bool searched =
         was_alone_ || silences_ >= kSilencesBeforeUnmasked || pool.edition().site_servers == 1;
@@ -145,6 +150,8 @@ void RemoteRead::conclude(bool alone, bool patience_over) {
   const auto [earliest, latest] = std::minmax(span.earliest, span.latest);
   const Span span_read = delayed({earliest, latest}, era.rates()).padded(kReadMargin);
   result_ = RemoteSpan{span_read, era, alone, scope_, told_[0].scope};
+  if (utc_ && scope_ == Scope::cluster)
+    result_->utc = utc_of(span_read, *utc_, era.rates().real_per_cluster);
   was_alone_ = alone;
 }
 

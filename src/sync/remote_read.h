@@ -18,6 +18,7 @@ struct RemoteSpan {
   bool unmasked = false;  // only one server runs in the site
   Scope scope = Scope::cluster;
   ScopeId scope_id = 0;
+  std::optional<UtcSpan> utc;  // only in the cluster's scope; the caller refuses it likewise
 };
 
 class RemoteRead {
@@ -71,6 +72,7 @@ class RemoteRead {
   // The present read.
   Random random_{0};
   std::vector<Told> told_;
+  std::optional<UtcOffset> utc_;
   uint32_t silences_ = 0;
   bool heard_ = false;
   bool listed_ = false;  // a directory has come

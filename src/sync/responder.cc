@@ -82,6 +82,7 @@ void Responder::tell_time(const Service& service, LocalTime received, const Inst
     return;
   reply.offer = Offer::time;
   reply.era = service.era;
+  reply.utc = service.utc;
   for (const Scope scope : kScopes) {
     const ScopeTime& time = service.times[scope];
     if (!time.estimate) continue;

@@ -38,6 +38,7 @@ struct Service {
   // Mixed into the oscillator that replies name. It changes when the server finds that its counter
   // jumped, or else hosts would compare readings from both sides of the jump.
   uint64_t salt = 0;
+  std::optional<UtcOffset> utc;  // of the cluster's time, in `era`
 };
 
 // A host's own time in one of its scopes.

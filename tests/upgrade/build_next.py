@@ -30,7 +30,7 @@ EDITS = {
     "src/cluster/roster.h": [
         (r"(kFeatureLevel = \d+)", r"\1 + 1"),
         (r"(uint32_t feature_level = kFeatureLevel;)", r"\1 uint64_t new_setting = 0;"),
-        (r"(feature_level,\s+later\()", r"\1new_setting")],
+        (r"(feature_level,\s+later\([^)]+)", r"\1, new_setting")],
     "src/cli/fields.cc": [
         (r"(  settings.feature_level = .*)",
          r"\1 settings.new_setting = settings.feature_level == kFeatureLevel ? 7 : 0;")],
@@ -42,7 +42,10 @@ def grown(name: str, text: str) -> str:
         text, count = re.subn(pattern, replacement, text)
         if count != 1:
             raise SystemExit(f"{name} has {count} matches of {pattern}")
-    return text if name in REPLICATED else text.replace("later()", "later(grown())")
+    if name in REPLICATED:
+        return text
+    text = re.sub(r"later\(([\w, ]+)\)\);", r"later(\1, grown()));", text)
+    return text.replace("later()", "later(grown())")
 
 
 def main(folder: Path) -> None:

@@ -1,0 +1,82 @@
+#include "server_daemon/chrony_client.h"
+
+#include "clock/machine.h"
+#include "os/entropy.h"
+#include "os/log.h"
+#include "utc/chrony.h"
+
+namespace sc {
+namespace {
+
+constexpr uint32_t kRequestsUntilSilent = 20;
+constexpr Duration kLeapListPeriod = 1h;
+
+}  // namespace
+
+Result<ChronyClient> ChronyClient::open(const Address& chronyd, const Path& leap_list) {
+  auto socket = UdpSocket::open({chronyd.ip, 0});
+  if (!socket) return fail("can't ask chronyd at {}: {}", chronyd.text(), socket.error());
+  return ChronyClient(std::move(*socket), chronyd, leap_list);
+}
+
+ChronyClient::ChronyClient(UdpSocket socket, const Address& chronyd, Path leap_list)
+    : socket_(std::move(socket)), chronyd_(chronyd), leap_list_(std::move(leap_list)) {
+  if (leap_list_.empty()) reference_.set_leap_list(LeapList::needless());
+}
+
+// The machine's wall clock is the one that chronyd knows, even if the server runs on software
+// clocks.
+ChronyClient::Clocks ChronyClient::read_clocks(const std::function<Instant()>& now) {
+  const Instant before = now();
+  const Duration wall = system_clock(CLOCK_REALTIME);
+  const Instant after = now();
+  return {before.oscillator == after.oscillator ? after.oscillator : 0,
+          {wall, after.ticks, abs(after.ticks - before.ticks)}};
+}
+
+std::optional<ReferenceNews> ChronyClient::step(const std::function<Instant()>& now,
+                                                uint32_t oscillator_ppm) {
+  if (auto news = asked_ ? receive(now, oscillator_ppm) : std::nullopt) return news;
+  if (Steady::now() < next_request_) return std::nullopt;
+  next_request_ = Steady::now() + kReferencePeriod;
+  follow_leap_list();
+  sequence_ = static_cast<uint32_t>(random_u64());
+  asked_ = read_clocks(now);
+  socket_.send(chronyd_, tracking_request(sequence_));
+  if (++unanswered_ <= kRequestsUntilSilent) return std::nullopt;
+  return tl::unexpected(ReferenceState::silent);
+}
+
+std::optional<ReferenceNews> ChronyClient::receive(const std::function<Instant()>& now,
+                                                   uint32_t oscillator_ppm) {
+  for (const Received& packet : socket_.receive(buffer_)) {
+    const auto tracking = parse_tracking(packet.bytes, sequence_);
+    if (!asked_ || packet.from != chronyd_ || tracking == tl::unexpected(ReferenceState::silent))
+      continue;
+    const Clocks asked = *asked_;
+    const Clocks heard = read_clocks(now);
+    asked_.reset();
+    unanswered_ = 0;
+    if (!tracking) return tl::unexpected(tracking.error());
+    if (heard.oscillator == 0 || heard.oscillator != asked.oscillator) break;
+    return reference_.read(*tracking, heard.oscillator, asked.reading, heard.reading,
+                           oscillator_ppm);
+  }
+  return std::nullopt;
+}
+
+void ChronyClient::follow_leap_list() {
+  if (const auto text = loading_.collect()) {
+    const auto taken = text->and_then(LeapList::parse).map([this](const LeapList& list) {
+      reference_.set_leap_list(list);
+    });
+    if (!taken)
+      log(Level::warning, "can't use the leap list {}: {}; install tzdata, or set `leap_list`",
+          leap_list_.native(), taken.error());
+  }
+  if (leap_list_.empty() || loading_.running() || Steady::now() < next_load_) return;
+  next_load_ = Steady::now() + kLeapListPeriod;
+  loading_.start([file = leap_list_] { return read_file(file); });
+}
+
+}  // namespace sc

@@ -1,0 +1,54 @@
+#pragma once
+
+// Asks this machine's chronyd for UTC, from the control thread. No call here blocks.
+
+#include <functional>
+
+#include "os/background.h"
+#include "os/files.h"
+#include "os/udp.h"
+#include "utc/reference.h"
+
+namespace sc {
+
+class ChronyClient {
+ public:
+  // With no `leap_list`, chronyd's sources are taken never to smear.
+  static Result<ChronyClient> open(const Address& chronyd, const Path& leap_list);
+
+  // Readable once the answer may have come. Negative if none is awaited.
+  int awaited_fd() const { return asked_ ? socket_.fd() : -1; }
+  Duration until_next_request() const {
+    return std::max<Duration>(next_request_ - Steady::now(), 0ns);
+  }
+  // Call it at both of those times. `now` reads the server's counter.
+  std::optional<ReferenceNews> step(const std::function<Instant()>& now, uint32_t oscillator_ppm);
+
+ private:
+  using Steady = std::chrono::steady_clock;
+
+  struct Clocks {
+    OscillatorId oscillator = 0;  // 0: it changed while they were read
+    WallReading reading;
+  };
+
+  ChronyClient(UdpSocket socket, const Address& chronyd, Path leap_list);
+  static Clocks read_clocks(const std::function<Instant()>& now);
+  std::optional<ReferenceNews> receive(const std::function<Instant()>& now,
+                                       uint32_t oscillator_ppm);
+  void follow_leap_list();
+
+  UdpSocket socket_;
+  ReceiveBuffer buffer_{4};
+  Address chronyd_;
+  Reference reference_;
+  std::optional<Clocks> asked_;
+  uint32_t sequence_ = 0;
+  uint32_t unanswered_ = 0;
+  Steady::time_point next_request_;
+  Path leap_list_;
+  Background<Result<std::string>> loading_;
+  Steady::time_point next_load_;
+};
+
+}  // namespace sc

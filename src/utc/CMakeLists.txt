@@ -1,0 +1,1 @@
+spanclock_part(utc spanclock_wire)

@@ -1,0 +1,68 @@
+#pragma once
+
+// Keeps one server's offset from UTC. Each reference sends its own offset to the anchors. They
+// outvote the wrong ones, and the other servers take the result from the replies to their polls.
+
+#include <map>
+#include <vector>
+
+#include "utc/status.h"
+
+namespace sc {
+
+// From a reference to the anchors.
+struct UtcVote {
+  uint64_t era = 0;
+  UtcOffset offset;
+
+  void fields(auto& visit) { visit(era, offset, later()); }
+};
+
+class UtcKeeper {
+ public:
+  explicit UtcKeeper(uint64_t self) : self_(self) {}
+
+  // The ids of the servers that the settings list.
+  void set_references(std::vector<uint64_t> servers);
+  // Before each event. `steady` never goes back, and `time` is the server's own span.
+  void advance(const Era& era, const std::optional<Span>& time, LocalTime steady);
+  // For offsets that may be from a time that the cluster never had.
+  void forget();
+
+  // `estimate` is the server's, on the oscillator of `now`. Returns what to send to the anchors.
+  std::optional<UtcVote> on_reference(const ReferenceNews& news,
+                                      const std::optional<Estimate>& estimate, const Instant& now);
+  void on_vote(uint64_t from, const UtcVote& vote);
+  // What another server has concluded.
+  void on_offset(uint64_t era, const std::optional<UtcOffset>& offset);
+
+  // Nothing, unless it is of this era.
+  std::optional<UtcOffset> offset(const Era& era) const {
+    return era == era_ ? offset_ : std::nullopt;
+  }
+  // The best guess at UTC, if it is fresh and good enough for cluster time to lean toward.
+  std::optional<Duration> aim() const;
+  UtcStatus status() const;
+
+ private:
+  struct Heard {
+    std::optional<UtcOffset> offset;
+    LocalTime at;
+  };
+
+  void keep(const std::optional<UtcOffset>& offset);
+  std::optional<UtcOffset> at_present(const std::optional<UtcOffset>& offset) const;
+
+  uint64_t self_;
+  std::vector<uint64_t> references_;
+  Era era_;
+  Rates rates_;
+  std::optional<Span> time_;
+  LocalTime steady_;
+  std::map<uint64_t, Heard> votes_;
+  std::optional<UtcOffset> offset_;
+  ReferenceState state_ = ReferenceState::none;
+  std::optional<UtcOffset> own_;
+};
+
+}  // namespace sc

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <optional>
+
+#include "utc/reference.h"
+#include "wire/later.h"
+
+namespace sc {
+
+// What a server reports of UTC. The offsets are as of the report, if it has a span.
+struct UtcStatus {
+  std::optional<UtcOffset> offset;  // the one that it gives to hosts
+  Duration age{};                   // of that
+  ReferenceState state = ReferenceState::none;
+  std::optional<UtcOffset> reference;  // by its own reference alone
+
+  bool operator==(const UtcStatus&) const = default;
+  void fields(auto& visit) { visit(offset, age, state, reference, later()); }
+};
+
+}  // namespace sc

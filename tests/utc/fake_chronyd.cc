@@ -1,0 +1,60 @@
+#include "fake_chronyd.h"
+
+#include <endian.h>
+
+#include <cmath>
+#include <cstring>
+
+#include "support/basics.h"
+
+namespace sc::test {
+namespace {
+
+void put(Bytes& reply, size_t at, size_t size, uint32_t value) {
+  for (size_t n = size; n-- > 0; value >>= 8) reply.at(at + n) = static_cast<uint8_t>(value);
+}
+
+uint32_t packed(double seconds) {
+  int exponent = 0;
+  const double fraction = std::frexp(seconds, &exponent);
+  const auto coefficient = static_cast<int32_t>(std::ldexp(fraction, 24));
+  return static_cast<uint32_t>(exponent + 1) << 25 | (coefficient & 0x1ffffff);
+}
+
+}  // namespace
+
+Bytes tracking_reply(const Tracked& tracked, uint32_t sequence) {
+  Bytes reply{6, 2, 0, 0, 0, 33, 0, 5};
+  reply.resize(104);
+  put(reply, 16, 4, sequence);
+  put(reply, 28, 4, tracked.source);
+  put(reply, 52, 2, tracked.stratum);
+  put(reply, 54, 2, tracked.leap);
+  put(reply, 60, 4, tracked.updated);
+  put(reply, 68, 4, packed(tracked.correction));
+  put(reply, 92, 4, packed(tracked.delay));
+  put(reply, 96, 4, packed(tracked.dispersion));
+  put(reply, 100, 4, packed(tracked.interval));
+  return reply;
+}
+
+FakeChronyd::FakeChronyd()
+    : socket_(must(UdpSocket::open(Address::v4(0x7f000001, 0)))),
+      thread_([this](const std::stop_token& stop) { serve(stop); }) {}
+
+void FakeChronyd::serve(const std::stop_token& stop) {
+  ReceiveBuffer buffer(4);
+  while (!stop.stop_requested()) {
+    wait_readable(socket_.fd(), 20ms);
+    for (const Received& request : socket_.receive(buffer)) {
+      if (!answers || request.bytes.size() != 104) continue;
+      uint32_t sequence = 0;
+      std::memcpy(&sequence, &request.bytes[8], sizeof sequence);
+      const Tracked tracked{.correction = correction,
+                            .updated = static_cast<uint32_t>(std::time(nullptr))};
+      socket_.send(request.from, tracking_reply(tracked, be32toh(sequence)));
+    }
+  }
+}
+
+}  // namespace sc::test
