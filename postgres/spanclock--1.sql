@@ -71,14 +71,28 @@ END $$;
 -- Rows that the table has already are stamped with this transaction.
 CREATE PROCEDURE spanclock.make_ledger(ledger regclass)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  part pg_class;
 BEGIN
+  -- Partitions inherit triggers on rows, but none on TRUNCATE. Other children inherit neither.
+  FOR part IN SELECT * FROM pg_class
+      WHERE oid = ledger OR oid IN (SELECT relid FROM pg_partition_tree(ledger)) LOOP
+    IF part.relpersistence <> 'p' THEN
+      RAISE '% is unlogged or temporary, so a crash would change its past snapshots',
+        part.oid::regclass USING ERRCODE = 'wrong_object_type';
+    END IF;
+    IF part.relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = part.oid) THEN
+      RAISE 'other tables inherit from %, and their rows could be changed', part.oid::regclass
+        USING ERRCODE = 'wrong_object_type', HINT = 'Use PARTITION BY instead.';
+    END IF;
+    EXECUTE format('CREATE TRIGGER spanclock_truncate BEFORE TRUNCATE ON %s
+                      EXECUTE FUNCTION spanclock.refuse_change()', part.oid::regclass);
+  END LOOP;
   EXECUTE format($sql$
     ALTER TABLE %1$s ADD COLUMN txn bigint NOT NULL DEFAULT spanclock.txn();
     CREATE TRIGGER spanclock_insert BEFORE INSERT ON %1$s
       FOR EACH ROW WHEN (NEW.txn <> spanclock.txn()) EXECUTE FUNCTION spanclock.refuse_change();
     CREATE TRIGGER spanclock_change BEFORE UPDATE OR DELETE ON %1$s
       FOR EACH ROW EXECUTE FUNCTION spanclock.refuse_change();
-    CREATE TRIGGER spanclock_truncate BEFORE TRUNCATE ON %1$s
-      EXECUTE FUNCTION spanclock.refuse_change();
   $sql$, ledger);
 END $$;

@@ -315,6 +315,24 @@ class Extension(unittest.TestCase):
                        'TRUNCATE "Old rows"', 'INSERT INTO "Old rows" SELECT * FROM "Old rows"'):
             self.assertRaises(errors.IntegrityConstraintViolation, self.db.execute, change)
 
+    def test_so_does_each_of_its_partitions(self) -> None:
+        self.db.execute("""CREATE TABLE parted (amount int) PARTITION BY LIST (amount);
+                           CREATE TABLE ones PARTITION OF parted FOR VALUES IN (1);
+                           CALL spanclock.make_ledger('parted')""")
+        self.db.execute("INSERT INTO ones VALUES (1)")
+        self.assertEqual(
+            value(self.db, "SELECT amount FROM parted JOIN spanclock.commits USING (txn)"), 1)
+        for change in "DELETE FROM ones", "TRUNCATE ones", "TRUNCATE parted":
+            self.assertRaises(errors.IntegrityConstraintViolation, self.db.execute, change)
+
+    def test_a_table_that_could_lose_rows_is_no_ledger(self) -> None:
+        for table in ("UNLOGGED TABLE t ()", "TEMPORARY TABLE t ()",
+                      "TABLE t (); CREATE TABLE child () INHERITS (t)",
+                      """TABLE t (amount int) PARTITION BY LIST (amount);
+                         CREATE UNLOGGED TABLE part PARTITION OF t DEFAULT"""):
+            self.assertRaises(errors.WrongObjectType, self.db.execute,
+                              f"CREATE {table}; CALL spanclock.make_ledger('t')")
+
     def test_a_user_needs_rights_only_on_the_ledger(self) -> None:
         self.db.execute("CREATE USER teller; GRANT SELECT, INSERT ON entries TO teller")
         teller = self.connect(user="teller")
