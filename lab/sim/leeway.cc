@@ -212,7 +212,8 @@ void Leeway::on_node_struck(const Strike& strike, Standing& node) {
   node.restarted |= fault.action == Action::kill;
   if (timeless && fault.action == Action::jump) node.jumped += std::chrono::abs(fault.by);
   if (fault.action == Action::jump && fault.clock == WhichClock::wall)
-    node.wall_step = {now_, fault.by};
+    node.wall_step = {now_,
+                      fault.by + (now_ < node.wall_step.at + kStepSaved ? node.wall_step.by : 0ns)};
   if (fault.action == Action::jump && fault.clock == WhichClock::wall &&
       (!strike.ended || fault.lasts))
     node.untested += std::max(strike.ended ? -fault.by : fault.by, 0ns);
@@ -302,7 +303,9 @@ std::string_view Leeway::wait_for_disks(bool recovering) {
 // it. Nobody can then tell an ordinary correction from one that followed a freeze of those hosts.
 void Leeway::allow_for_wall_steps() {
   const auto servers = std::span{nodes_}.first(servers_);
-  if (std::ranges::any_of(servers, &Standing::has_time)) return;
+  for (NodeId id = 0; id < servers_; ++id) {
+    if (nodes_[id].has_time && situation_.nodes[id].member) return;
+  }
   const auto clear = [&](const Standing& host) {
     return host.tells() && (host.wall_step.by <= 0ns || host.wall_step.at + kGrace < stopped_at_);
   };
@@ -313,10 +316,21 @@ void Leeway::allow_for_wall_steps() {
     if (at + kStepSaved >= stopped_at_) step = std::max(step, std::chrono::abs(by));
   }
   const Duration refuse = scenario_->settings.refuse;
-  if (step > std::min(kWallTolerance, refuse)) walls_misled_at_ = kEndOfTime;
+  if (step > std::min(kWallTolerance, refuse)) {
+    walls_mislead_ = true;
+    walls_misled_at_ = now_;
+  }
   if (step > refuse) return;
   residue_ += step;
   shared_residue_ += step;
+}
+
+// The operator starts over after any new trouble.
+std::string_view Leeway::wait_for_word() {
+  const Duration waited = now_ - std::max({unelectable_at_, disturbed_at_, walls_misled_at_});
+  walls_mislead_ &= waited < kListen + kSecondOpinion;
+  if (!walls_mislead_) return {};
+  return waited < kListen ? "the operator has yet to see that time is lost" : kAwaitsWord;
 }
 
 std::string_view Leeway::wait_for_time() {
@@ -330,9 +344,7 @@ std::string_view Leeway::wait_for_time() {
                            settings.refuse);
   if (!era_due_) {
     if (!reachable) return "no node that has the time is in reach";
-    walls_misled_at_ = std::min(walls_misled_at_, now_);
-    if (now_ - kListen < walls_misled_at_) return "the operator has yet to see that time is lost";
-    return now_ - kListen - kSecondOpinion < walls_misled_at_ ? kAwaitsWord : "";
+    return wait_for_word();
   }
   timeless_since_ = std::min(timeless_since_, now_);
   if (!gone) timeless_since_ = std::max(timeless_since_, disturbed_at_);

@@ -60,7 +60,7 @@ class Leeway : public Audience {
     struct {
       RunTime at{};
       Duration by{};
-    } wall_step;            // the last
+    } wall_step;            // the last, with any just before it
     Duration untested{};    // forward steps that no sync need have tested yet
     int failing_disks = 0;  // faults in force
     Duration slow_save{};
@@ -105,6 +105,7 @@ class Leeway : public Audience {
   std::string_view find_obstacle();
   std::string_view wait_for_disks(bool recovering);
   void allow_for_wall_steps();
+  std::string_view wait_for_word();
   std::string_view wait_for_time();
   Duration save_takes() const;  // on a majority; 0 if they are quick
   Census count(SiteIndex site);
@@ -151,6 +152,7 @@ class Leeway : public Audience {
   bool scopes_unknown_ = false;   // ever: frames that no disk has may have begun any scope
   bool rows_lost_ = false;        // ever: all disks went back to the files from `init`
   bool era_due_ = false;
+  bool walls_mislead_ = false;
   bool hosts_declared_gone_ = false;
   Duration residue_{};         // width that only the slew can take away
   Duration region_residue_{};  // what a change of regions adds in their scopes

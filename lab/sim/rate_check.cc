@@ -35,8 +35,18 @@ std::optional<RateCheck::Conflict> RateCheck::add(const Era& era, RealTime now, 
   const Bounds own{{level(span.latest, corridor.fast_excess), node, now},
                    {level(span.earliest, corridor.slow_excess), node, now}};
   corridor.all.tighten(own);
+  const Duration left = scaled(era.refuse - span.half_width(), -1 / corridor.slow_excess);
+  corridor.readable_until = std::max(corridor.readable_until, now + left);
   (may_lie ? corridor.apart[node] : corridor.certain).tighten(own);
   return std::nullopt;
+}
+
+void RateCheck::allow_restart(const Era& era, RealTime now) {
+  const auto found = eras_.find(era.id);
+  if (found == eras_.end() || now <= found->second.readable_until) return;
+  Corridor& corridor = found->second;
+  corridor.all.ceiling = corridor.certain.ceiling = Bounds{}.ceiling;
+  for (auto& [node, bounds] : corridor.apart) bounds.ceiling = Bounds{}.ceiling;
 }
 
 void RateCheck::forget(NodeId liar) {

@@ -172,8 +172,10 @@ void World::catch_up_delayed_time() {
 void World::check_rates(RateChecks& checks, const Served& served) {
   const auto& [node, at, timescale, span] = served;
   if (liars_.contains(node)) return;
-  const auto conflict = checks[timescale.scope][timescale.id].add(
-      timescale.era, at, span.padded(margin_), node, !nodes[node].is_host());
+  RateCheck& rates = checks[timescale.scope][timescale.id];
+  if (timescale.scope != Scope::cluster) rates.allow_restart(timescale.era, at);
+  const auto conflict =
+      rates.add(timescale.era, at, span.padded(margin_), node, !nodes[node].is_host());
   if (!conflict) return;
   if (std::exchange(worst_excess, std::max(worst_excess, conflict->excess)) > 0ns) return;
   const std::string text = fmt::format(

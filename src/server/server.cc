@@ -112,7 +112,7 @@ struct Server::Parts {
   }
 
   void on_reference(const ReferenceNews& news) {
-    if (timekeeper.wall_just_stepped()) return;
+    if (timekeeper.clocks_in_doubt()) return;
     if (const auto vote = utc.on_reference(news, service.times.cluster().estimate, last)) {
       for (const ServerId anchor : frame.anchors) mail.letters.push_back({anchor, *vote});
     }
@@ -151,7 +151,7 @@ struct Server::Parts {
   void tell_own_time() {
     OwnTimeNews news{.era = frame.era, .readable = has_time()};
     // A span that a freeze has left behind must not be recorded beside the corrected wall clock.
-    if (const auto span = own_span(); span && !timekeeper.wall_just_stepped())
+    if (const auto span = own_span(); span && !timekeeper.clocks_in_doubt())
       news.wall_estimate = {service.era, *span, wall};
     quorum.set_own_time(news);
   }

@@ -194,7 +194,7 @@ void Timekeeper::on_message(ServerId from, const PollReply& reply, LocalTime rec
     peer.crosses |= own && intersect(own->span, news.span).crossed();
     learn_from(site, given);
   }
-  if (wall_just_stepped()) {
+  if (wall_step_.recent(ticks())) {
     const auto elsewhere = state_.peers.borne_out(
         site, Scope::cluster, topology_.sources_needed(site), ticks(), state_.rates);
     if (elsewhere && lost_time(elsewhere->span, ticks(), out)) return;

@@ -47,7 +47,8 @@ class Timekeeper {
   void describe(ServerStatus& status, LocalTime now) const;
   Bytes save() const;
   OscillatorId oscillator() const { return oscillator_; }
-  bool wall_just_stepped() const { return wall_step_.recent(ticks()); }
+  // Whether its span or its wall clock has just jumped, so that the two say little of each other.
+  bool clocks_in_doubt() const { return wall_step_.recent(ticks()) || search_.parted(); }
 
  private:
   LocalTime ticks() const { return now_.instant.ticks; }
