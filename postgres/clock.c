@@ -18,6 +18,8 @@
 static const int64 kFurthestAheadNs = 10000000000;
 /* How long a wait may go without noticing a cancel or a refusal. */
 static const int64 kSliceNs = 10000000;
+/* The whole of a usual wait in a site's scope. */
+static const int64 kAwakeNs = 200000;
 
 static char* page_setting;
 
@@ -114,7 +116,8 @@ spanclock_span read_clock(void) {
   return span;
 }
 
-void wait_past(int64 time_ns) {
+void wait_past(int64 time_ns, bool urgent) {
+  const int64 awake_ns = urgent ? kAwakeNs : 0;
   for (spanclock_span now = read_clock(); now.earliest_ns <= time_ns; now = read_clock()) {
     if (time_ns > now.latest_ns + kFurthestAheadNs)
       ereport(ERROR, errcode(ERRCODE_INVALID_PARAMETER_VALUE),
@@ -122,7 +125,9 @@ void wait_past(int64 time_ns) {
                      " is more than 10 s ahead of the clock, which reads " INT64_FORMAT,
                      time_ns, now.latest_ns));
     CHECK_FOR_INTERRUPTS();
-    spanclock_wait_past(handle, time_ns, kSliceNs); /* the next read tells how it went */
+    /* The next read tells how it went. */
+    if (now.earliest_ns <= time_ns - awake_ns)
+      spanclock_wait_past(handle, time_ns - awake_ns, kSliceNs);
   }
 }
 
@@ -144,7 +149,7 @@ Datum sql_now(PG_FUNCTION_ARGS) {
 PG_FUNCTION_INFO_V1(sql_wait_past);
 Datum sql_wait_past(PG_FUNCTION_ARGS) {
   lock_timescale(AccessShareLock);
-  wait_past(PG_GETARG_INT64(0));
+  wait_past(PG_GETARG_INT64(0), false);
   PG_RETURN_VOID();
 }
 

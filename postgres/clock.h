@@ -17,8 +17,9 @@ Oid lock_timescale(LOCKMODE mode);
 
 spanclock_span read_clock(void);
 
-/* Fails as soon as the clock refuses, or the query is cancelled. */
-void wait_past(int64 time_ns);
+/* Fails as soon as the clock refuses, or the query is cancelled. A sleep ends some tens of
+ * microseconds late, so an `urgent` wait stays awake for its last part. */
+void wait_past(int64 time_ns, bool urgent);
 
 /* The id of one of the extension's tables or sequences, which it locks. */
 Oid extension_relation(const char* name, LOCKMODE mode);

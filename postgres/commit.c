@@ -18,6 +18,7 @@
 #include <commands/sequence.h>
 #include <executor/executor.h>
 #include <executor/spi.h>
+#include <storage/lock.h>
 #include <utils/snapmgr.h>
 
 #include "clock.h"
@@ -81,6 +82,13 @@ static void record_stamp(void) {
   table_close(table, NoLock);
 }
 
+/* Whoever wants one of this transaction's rows waits for the lock on its id. */
+static bool holds_others_up(void) {
+  LOCKTAG own;
+  SET_LOCKTAG_TRANSACTION(own, GetTopTransactionId());
+  return LockHasWaiters(&own, ExclusiveLock, false);
+}
+
 static void stamp_and_wait(void) {
   if (!pending.proposed)
     propose();
@@ -93,7 +101,7 @@ static void stamp_and_wait(void) {
   record_stamp();
   /* A commit that a snapshot has shown must outlive a crash, even with synchronous_commit off. */
   ForceSyncCommit();
-  wait_past(pending.stamp_ns);
+  wait_past(pending.stamp_ns, holds_others_up());
 }
 
 static void on_transaction_event(XactEvent event, void* unused) {

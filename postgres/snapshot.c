@@ -39,7 +39,7 @@ Datum sql_read_at(PG_FUNCTION_ARGS) {
   require_final_view();
   const Oid table = lock_timescale(AccessShareLock);
   const int64 at_ns = PG_ARGISNULL(0) ? read_clock().latest_ns : PG_GETARG_INT64(0);
-  wait_past(at_ns);
+  wait_past(at_ns, false);
   LOCKTAG committers;
   SET_LOCKTAG_RELATION(committers, MyDatabaseId, table);
   WaitForLockers(committers, ShareLock, false);
