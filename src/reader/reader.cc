@@ -360,10 +360,9 @@ int Reader::read_utc(UtcSpan& out) {
   return out.half_width() > utc->refuse ? SPANCLOCK_ERR_NO_UTC : SPANCLOCK_OK;
 }
 
-Duration Reader::limit() {
-  Loaded loaded;
-  return load(loaded) == SPANCLOCK_OK ? std::min(limit_.load(), loaded.record.slot.era.refuse)
-                                      : 0ns;
+Duration Reader::limit() const {
+  const Look look(*attachment_.load(std::memory_order_acquire)->slot);
+  return std::min(limit_.load(), look.field<Duration>(offsetof(Slot, era.refuse)));
 }
 
 bool Reader::look_is_due(Duration coarse_wall) const {
@@ -391,7 +390,11 @@ int Reader::read_monotonic(Span& out) {
     if (half_width > limit()) return SPANCLOCK_ERR_TOO_WIDE;
     out.latest = highest + half_width;
   }
-  while (highest < out.center() && !highest_.center.compare_exchange_weak(highest, out.center())) {
+  // A thread that loses a race sets the mark a little ahead. All reads until then only load it,
+  // instead of queueing to write it.
+  constexpr Duration kAheadInARace = 4us;
+  for (Duration ahead{}; highest < out.center(); ahead = kAheadInARace) {
+    if (highest_.center.compare_exchange_strong(highest, out.center() + ahead)) break;
   }
   return SPANCLOCK_OK;
 }

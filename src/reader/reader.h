@@ -46,8 +46,8 @@ class Reader {
   int until_past(ClusterTime time, Duration& out);
   int doubtful(DoubtfulWindow& out);
   void set_limit(Duration limit) { limit_.store(limit, std::memory_order_relaxed); }
-  // The lower of the handle's and the cluster's.
-  Duration limit();
+  // The lower of the handle's and the cluster's. Call it after a read has succeeded.
+  Duration limit() const;
 
  private:
   // A slot this old, or a refusal, may mean that the page was deleted and made anew. The reader
