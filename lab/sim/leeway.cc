@@ -12,8 +12,9 @@ namespace sc::lab {
 namespace {
 
 // The design's figures are written out here, so that a change to the product can't move its limits.
-constexpr Duration kCatchUp = 2s;  // of a node that lost its seat or the time
-constexpr Duration kListen = 3s;   // for a host to show that frames go on elsewhere
+constexpr Duration kCatchUp = 2s;        // of a node that lost its seat or the time
+constexpr Duration kListen = 3s;         // for a host to show that frames go on elsewhere
+constexpr Duration kWaitForAHost = 60s;  // after a start, before going on by the disks
 constexpr Duration kSecondOpinion = 1s;
 constexpr Duration kLeastAhead = 2400ms;  // the saved horizon, of the newest frame's
 constexpr Duration kMostAhead = 5500ms;   // the same, with that frame's hold
@@ -180,6 +181,10 @@ void Leeway::on_strike(size_t /*number*/, const Strike& strike) {
       fault.disk != DiskFate::kept && fault.target.kind == Target::Kind::all_servers;
   scopes_unknown_ |= horizon_unknown_;
   rows_lost_ |= fault.disk == DiskFate::init && fault.target.kind == Target::Kind::all_servers;
+  const auto is_server = [&](NodeId id) { return id < servers_; };
+  if (fault.action == Action::kill && strike.ended &&
+      std::ranges::any_of(strike.targets, is_server))
+    started_at_ = *strike.ended;
   for (const NodeId id : strike.targets) on_node_struck(strike, nodes_[id]);
 }
 
@@ -248,12 +253,16 @@ bool Leeway::enough(const auto& test, size_t (*needed)(size_t)) const {
 
 std::string_view Leeway::find_obstacle() {
   const auto any = [](const Standing& /*node*/) { return true; };
+  if (std::ranges::any_of(std::span{nodes_}.subspan(servers_), &Standing::present))
+    hosts_met_at_ = now_;
   const bool witnessed = enough(&Standing::seated, half);
   std::string_view obstacle;
   if (!enough(any, majority)) {
     obstacle = "no majority is connected";
   } else if (!witnessed && !enough(any, nearly_all)) {
     obstacle = "too few servers can vouch for their disks";
+  } else if (!witnessed && hosts_met_at_ < started_at_ && now_ < started_at_ + kWaitForAHost) {
+    obstacle = "no host has had the chance to show that the disks are old";
   }
   if (obstacle.empty() && now_ < listening_until_)
     obstacle = "hosts may yet contradict the operator";
@@ -396,6 +405,8 @@ Leeway::Census Leeway::count(SiteIndex site) {
     const NodeSituation& place = situation_.nodes[id];
     const Standing& node = nodes_[id];
     if (place.site != site) continue;
+    if (node.tells() && !node.blank && (place.host || place.member))
+      census.informed_at = std::min(census.informed_at, node.informed_at);
     if (place.host) {
       census.hosts += node.tells() ? 1 : 0;
       census.scope_hosts += node.tells() && node.lost_time_at < sites_[site].informed_at ? 1 : 0;
@@ -456,7 +467,9 @@ void Leeway::follow_site(SiteIndex index, RunTime last_frame) {
   // With neither its rows nor a host, it has to wait until no old span can be read.
   if (census.scope_hosts == 0 && rows_lost_ && frames_lost_)
     site.scope_residue = scenario_->settings.refuse;
-  Duration cost = drift_over(staleness());
+  const bool at_home = census.kept && census.hosts >= kFewestHosts;
+  Duration cost =
+      drift_over(at_home ? stopped_at_ - std::min(census.informed_at, stopped_at_) : staleness());
   // Few hosts are believed only while the span that the servers carried over a jump is unhealthy.
   if (census.hosts < kFewestHosts) {
     cost += longest_round_trip(situation_) +

@@ -91,6 +91,7 @@ class Leeway : public Audience {
     bool lost = false;        // a server lost its time
     bool kept = false;        // a member can tell it
     bool lies = false;
+    RunTime informed_at = kEndOfTime;  // the earliest of those that can tell the time
     Duration jumped{};
   };
 
@@ -137,6 +138,8 @@ class Leeway : public Audience {
   RunTime hindered_at_ = -kEndOfTime;
   RunTime walls_misled_at_ = -kEndOfTime;
   RunTime listening_until_ = -kEndOfTime;
+  RunTime started_at_ = -kEndOfTime;  // a server's process, the latest
+  RunTime hosts_met_at_{};
   RunTime unelectable_at_ = -kEndOfTime;
   RunTime stopped_at_{};                     // the last frame before the newest obstacle or loss
   RunTime hosts_asked_until_ = -kEndOfTime;  // while no server has the time

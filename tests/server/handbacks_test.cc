@@ -378,6 +378,44 @@ TEST_F(HandingBack, HostsNeitherOverruleServersNorNarrowASitePastItsOwnWidth) {
   EXPECT_TRUE(truth_wins(kEra, 0s));
 }
 
+TEST_F(HandingBack, ARunningServerTakesOnlyEdgesThatBothItsHostsAndAPeerAllow) {
+  known.era = kEra;
+  known.searching = false;
+  known.spans.cluster() = Span{kTrue + 1s, kTrue + 1s}.padded(9ms);
+  add_hosts(3);
+  EXPECT_FALSE(take());
+  const Span peer = Span{kTrue + 1s + 3ms, kTrue + 1s + 3ms}.padded(10us);
+  known.peers.cluster() = {kNow.ticks + 1s, peer, kTrue + 2s};
+  for (const uint32_t hosts : {1, 3}) {
+    add_hosts(hosts);
+    const Estimate taken = take().value().estimates.cluster().value();
+    EXPECT_NEAR((kTrue + 1s - taken.span.earliest) / 1us, 1350, 1);
+    EXPECT_EQ(taken.span.latest, peer.latest);
+    EXPECT_EQ(taken.basis, kTrue + 2s);
+  }
+}
+
+TEST_F(HandingBack, ALatePacketDoesNotSpoilAHostsVote) {
+  for (uint32_t ip = 1; ip <= 2; ++ip) {
+    add(from_host(ip));
+    add(from_host(ip, 0ns, kEra, 100ms));
+  }
+  EXPECT_TRUE(truth_wins());
+}
+
+TEST_F(HandingBack, ARecentSpanNeitherEndsTheCreditOfMostNorLendsThemAnEdge) {
+  const auto add_recent = [&] {
+    Handback recent = from_host(++last_ip, 0ns, kEra, 10us);
+    recent.times.cluster().basis = kTrue + 2s;
+    add(recent);
+  };
+  add_hosts(2, 0ns, kEra, 500us);
+  add_hosts(1);
+  add_recent();
+  add_recent();
+  EXPECT_TRUE(truth_wins());
+}
+
 TEST_F(HandingBack, OneHostGivesASiteItsTimeOnlyAsFarAsTheClustersBearsOutItsClock) {
   known.era = kEra;
   known.spans.cluster() = Span{kTrue + 1s, kTrue + 1s}.padded(4ms);

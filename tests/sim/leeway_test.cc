@@ -174,6 +174,49 @@ TEST(Leeway, ALiarExcusesWidthOnlyUntilAThirdServerDecides) {
   EXPECT_EQ(among_two.extra_ms(), 0);
 }
 
+TEST(Leeway, ALoneSurvivorsPeerOwesOnlyWhatTheHostsHadDrifted) {
+  for (const Duration outage : {0s, 10s}) {
+    Model model;
+    model.dismiss({2, 3, 4});
+    model.run(5s);
+    model.suffer(kill(false), {0, 1}, outage);
+    model.run(100ms);
+    model.suffer({.action = Action::jump, .clock = WhichClock::counter, .by = 1s}, {0}, 10ms);
+    model.run(3100ms);
+    EXPECT_NEAR(model.extra_ms(), to_seconds(outage) * 0.35, 0.1);
+  }
+}
+
+TEST(Leeway, RebootedServersWaitAMinuteAtMostForAHost) {
+  Model model;
+  model.begin(kill(false), {5, 6, 7, 8});
+  model.suffer(kill(true), {0, 1, 2}, 1s);
+  model.run(59s);
+  EXPECT_THAT(model.obstacle(), HasSubstr("no host"));
+  model.run(2s);
+  EXPECT_EQ(model.obstacle(), "");
+}
+
+// The slow polls stand for a fault that widens every host.
+TEST(Leeway, ACutExcusesWidthOnlyIfNoSiteCanRelayTime) {
+  const auto failures = [](int killed) {
+    return simulate(parse_scenario(fmt::format(R"(duration_s = 20
+      site = [{{name = "a", servers = 3, hosts = 3}}, {{name = "b", servers = 3}}, {{name = "c", servers = 3}}]
+      link = [{{between = ["a", "b"], delay_ms = 1}}, {{between = ["a", "c"], delay_ms = 1}},
+              {{between = ["b", "c"], delay_ms = 1}}]
+      settings = {{poll_ms = 30000}}
+      expect = {{leeway = true, max_half_width_ms = 3}}
+      fault = [{{at_s = 0, do = "kill", target = "servers:{}@c"}},
+               {{at_s = 0, do = "cut", between = ["a", "b"]}}])",
+                                               killed),
+                                   "test.toml")
+                        .value())
+        .failures;
+  };
+  EXPECT_THAT(failures(1), Contains(HasSubstr("max_half_width_ms")));
+  EXPECT_THAT(failures(2), IsEmpty());
+}
+
 TEST(Leeway, RebootedServersMakeNoMajority) {
   Model model;
   model.begin(kill(false), {0});

@@ -1,0 +1,77 @@
+// Whom the policy pins, and where, in single rounds made by hand.
+
+#include <gmock/gmock.h>
+
+#include "rounds.h"
+#include "steering/policy.h"
+
+namespace sc::test {
+namespace {
+
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+class Choices : public Rounds {
+ protected:
+  // Each knows the cluster's time as well as the first frame's pins, aged, allow.
+  static std::vector<Report> aged_reports(const std::vector<OscillatorId>& oscillators,
+                                          Duration at) {
+    std::vector<Report> round = reports(oscillators, at);
+    for (Report& one : round) {
+      know(one, around(at, at * 350 / 1'000'000), kPinned);
+      one.wall = kPinned + at;
+    }
+    return round;
+  }
+  Frame first_frame(const std::vector<OscillatorId>& oscillators) const {
+    return next(empty, aged_reports(oscillators, 0s), around(0s), {Scope::cluster, Scope::site})
+        .value();
+  }
+  // For the first timeline of a scope.
+  std::map<OscillatorId, Span> planned(const Frame& frame, const std::vector<Report>& round,
+                                       Scope scope) const {
+    const Frame last = opened({frame}, round, topology);
+    const auto plans = plan_pins(last, {last, round, topology, true}, 15us);
+    const auto line = std::ranges::find(last.timelines, scope, &Timeline::scope);
+    std::map<OscillatorId, Span> pins;
+    for (const Choice& choice : plans.at(line - last.timelines.begin()))
+      pins[round[choice.report].at.oscillator] = choice.pin;
+    return pins;
+  }
+};
+
+TEST_F(Choices, AfterAGapAScopeGoesWhereTheClustersNewPinsDo) {
+  std::vector<Report> round = aged_reports({1, 2, 3}, 20s);
+  for (Report& one : round) one.wall += 2ms;
+  const Frame frame = first_frame({1, 2, 3});
+  for (const Scope scope : {Scope::cluster, Scope::site})
+    EXPECT_NEAR((planned(frame, round, scope).at(1).center() - kPinned - 20s) / 1us, 2000, 1);
+}
+
+TEST_F(Choices, ANewAnchorGetsTheClustersTimeBeforeAnyOther) {
+  const Frame frame = first_frame({1, 2});
+  const std::vector<Report> round = aged_reports({1, 2, 3}, 1s);
+  EXPECT_TRUE(planned(frame, round, Scope::cluster).contains(3));
+  EXPECT_THAT(planned(frame, round, Scope::site),
+              UnorderedElementsAre(testing::Key(1), testing::Key(2)));
+}
+
+TEST_F(Choices, AScopeGetsOnePinOnlyWhereOneServerRuns) {
+  const Frame frame = first_frame({1, 2});
+  EXPECT_THAT(planned(frame, aged_reports({1, 3}, 1s), Scope::site), IsEmpty());
+  EXPECT_TRUE(planned(frame, aged_reports({1}, 1s), Scope::site).contains(1));
+}
+
+TEST_F(Choices, AStrainedAnchorKeepsItsPinWhenAnotherOfItsSiteIsContradicted) {
+  Frame frame = first_frame({1, 2, 3, 4, 5, 6});
+  frame.timelines.front().rows.front().pin.latest += 2ms;
+  std::vector<Report> round = aged_reports({1, 2, 3, 4, 5, 6}, 1s);
+  EXPECT_FALSE(planned(frame, round, Scope::cluster).contains(1));
+  link(round[2], 4, 1ms);
+  link(round[2], 5, 1ms);
+  const auto pins = planned(frame, round, Scope::cluster);
+  EXPECT_TRUE(pins.contains(1) && pins.contains(2) && !pins.contains(3));
+}
+
+}  // namespace
+}  // namespace sc::test
