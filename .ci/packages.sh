@@ -5,7 +5,7 @@ declare -A packages=(
   [build]="g++ cmake ninja-build pkgconf libsodium-dev libfmt-dev libexpected-dev libcli11-dev
            libtomlplusplus-dev nlohmann-json3-dev libmicrohttpd-dev libsimdjson-dev
            clang libbpf-dev libxdp-dev"
-  [test]="iproute2 libgtest-dev libgmock-dev libbenchmark-dev librapidcheck-dev libcpp-httplib-dev python3
+  [test]="ethtool iproute2 libgtest-dev libgmock-dev libbenchmark-dev librapidcheck-dev libcpp-httplib-dev python3
           python3-dev python3-pip python3-setuptools python3-wheel golang-go cargo
           openjdk-17-jdk-headless"
   [lint]="git clang-format-19 clang-tidy-19 libclang-rt-19-dev shellcheck flake8 mypy

@@ -29,11 +29,12 @@ ControlLoop::ControlLoop(Holdings holdings, Reporter& reporter)
              held_.host_sockets.size()) {
   new_keys_.put(briefing_.keys);
   for (UdpSocket& socket : held_.host_sockets) {
-    std::vector<XdpQueue> queues;
+    std::vector<XdpSource> sources;
     for (size_t n = repliers_.size(); n < held_.xdp.queues.size(); n += held_.host_sockets.size()) {
-      queues.push_back(std::move(held_.xdp.queues[n]));
+      sources.push_back({std::move(held_.xdp.queues[n])});
+      if (!held_.xdp.lessors.empty()) sources.back().lessor = held_.xdp.lessors[n];
     }
-    repliers_.emplace_back(std::move(socket), std::move(queues), held_.clock.for_thread(),
+    repliers_.emplace_back(std::move(socket), std::move(sources), held_.clock.for_thread(),
                            briefing_, waker_, fleet_.inlet(repliers_.size()));
   }
 }
@@ -256,6 +257,7 @@ void ControlLoop::brief_reply_threads() {
   if (!store_note()) return;
   briefing_.service = server_.service();
   briefing_.baseline = memo_.baseline;
+  briefing_.may_lease = !held_.xdp.lessors.empty() && !why_no_leases(held_.clock.options());
   for (ReplyThread& replier : repliers_) replier.brief(briefing_);
 }
 
@@ -284,7 +286,8 @@ ServerSnapshot ControlLoop::snapshot(const Now& now) {
       server_.status(now),
       server_.service().roster,
       admin_keys_of(*briefing_.keys),
-      {{"replies", "Replies to hosts that gave the time.", sum.responder.answered},
+      {{"replies", "Replies to hosts that gave the time.", sum.responder.answered + sum.by_kernel},
+       {"kernel_replies", "Those of them that the XDP program made.", sum.by_kernel},
        {"xdp_requests", "Datagrams that came by AF_XDP, and not by a socket.", sum.by_xdp},
        {"timeless_replies", "Replies to hosts that had no time to give.", sum.responder.timeless},
        {"directories", "Replies to hosts that listed servers.", sum.responder.directories},

@@ -51,11 +51,18 @@ Result<std::vector<UdpSocket>> open_host_port(const ServerConfig& config, const 
   return open_shared_port(local, threads, {.stamps = true, .receive_bytes = kRequestQueueBytes});
 }
 
-Result<XdpPort> open_xdp(const std::string& interface, const Address& local) {
+Result<XdpPort> open_xdp(const std::string& interface, const Address& local, const Clock& clock) {
   if (interface.empty()) return XdpPort{};
   auto port = XdpPort::open(interface, local);
   if (!port) return fail("can't use xdp_interface {}: {}", interface, port.error());
   log(Level::info, "answering hosts by AF_XDP on {}, queues: {}", interface, port->queues.size());
+  const auto why_not = port->lessors.empty() ? "the interface can't send XDP frames"
+                                             : why_no_leases(clock.options());
+  if (why_not) {
+    log(Level::info, "the kernel won't answer hosts itself: {}", *why_not);
+  } else {
+    write_log(Level::info, "under load, the kernel will answer hosts itself");
+  }
   return port;
 }
 
@@ -101,7 +108,7 @@ Result<Holdings> take_holdings(const ServerConfig& config, const ServerKeys& key
   if (!control_port) return port_error(control_port.error());
   auto host_sockets = open_host_port(config, local);
   if (!host_sockets) return port_error(host_sockets.error());
-  auto xdp = open_xdp(config.xdp_interface, local);
+  auto xdp = open_xdp(config.xdp_interface, local, *clock);
   if (!xdp) return tl::unexpected(xdp.error());
   std::optional<ChronyClient> chrony;
   if (config.chronyd) {

@@ -11,6 +11,10 @@ using Stopwatch = std::chrono::steady_clock;
 constexpr int kNiceSteps = 4;
 // Requests that wait at once.
 constexpr size_t kBacklog = 16;
+// The kernel answers several times as fast as a thread, but less narrowly. So it gets leases only
+// from a backlog or this load on, which is still too low to slow hosts down, and until the next.
+constexpr double kCrowdedLoad = 0.5;
+constexpr double kCalmLoad = 0.2;
 
 }  // namespace
 
@@ -24,16 +28,17 @@ ReplyCounts& ReplyCounts::operator+=(const ReplyCounts& other) {
   unclocked += other.unclocked;
   dropped_cards += other.dropped_cards;
   by_xdp += other.by_xdp;
+  by_kernel += other.by_kernel;
   busy += other.busy;
   return *this;
 }
 
-ReplyThread::ReplyThread(UdpSocket socket, std::vector<XdpQueue> queues, ThreadClock clock,
+ReplyThread::ReplyThread(UdpSocket socket, std::vector<XdpSource> sources, ThreadClock clock,
                          const Briefing& first, const Waker& control, FleetThread::Inlet& fleet)
     : control_(&control),
       fleet_(&fleet),
       socket_(std::move(socket)),
-      queues_(std::move(queues)),
+      sources_(std::move(sources)),
       clock_(std::move(clock)),
       keys_(first.keys),
       responder_(*keys_) {
@@ -51,7 +56,9 @@ void ReplyThread::run() {
   name_this_thread("reply");
   lower_this_thread(kNiceSteps);
   std::vector<pollfd> fds{{socket_.fd(), POLLIN}, {stop_.fd(), POLLIN}};
-  for (const XdpQueue& queue : queues_) fds.push_back({queue.fd(), POLLIN});
+  for (const XdpSource& source : sources_) fds.push_back({source.queue.fd(), POLLIN});
+  // Or else a lease could run out within one time slice of the kernel's thread that receives.
+  if (!sources_.empty()) hasten_this_thread();
   auto period_start = Stopwatch::now();
   Duration busy{};
   while (!stopping_.load(std::memory_order_relaxed)) {
@@ -69,11 +76,13 @@ void ReplyThread::run() {
 
 bool ReplyThread::serve_sources() {
   bool more = false;
-  for (XdpQueue& queue : queues_) {
-    const auto batch = queue.receive();
+  for (XdpSource& source : sources_) {
+    const auto batch = source.queue.receive();
     if (batch.empty()) continue;
     counts_.by_xdp += batch.size();
-    serve(batch, &queue);
+    serve(batch, &source.queue);
+    crowded_ = crowded_ || batch.size() >= kBacklog;
+    if (source.lessor) source.lessor->replace(new_lease(*source.lessor));
     more = more || batch.size() == kBatch;
   }
   // Even an empty batch samples the wall clock, which later stamps are placed by.
@@ -136,8 +145,28 @@ void ReplyThread::answer(std::span<const Received> group, XdpQueue* queue,
   counts_.unsent += count - socket_.send({sendings.data(), count});
 }
 
+std::optional<Lease> ReplyThread::new_lease(const Lessor& lessor) {
+  const Briefing& briefing = briefing_.get();
+  if (!crowded_ || !briefing.may_lease) return std::nullopt;
+  const Duration before = lessor.boot_time();
+  const auto now = clock_.now(briefing.baseline);
+  const Duration after = lessor.boot_time();
+  if (!now) return std::nullopt;
+  responder_.on_wall_steps(now->ticks, clock_.wall_steps());
+  const auto common = responder_.common_reply(*now, briefing.service);
+  return common ? lease_of(*common, *briefing.keys, {before, after}) : std::nullopt;
+}
+
 void ReplyThread::report_load(Duration busy, Duration over) {
-  responder_.on_load(static_cast<double>(busy.count()) / static_cast<double>(over.count()), over);
+  for (XdpSource& source : sources_) {
+    if (!source.lessor) continue;
+    const KernelWork work = source.lessor->new_work();
+    counts_.by_kernel += work.replies;
+    busy += work.busy;
+  }
+  const double load = static_cast<double>(busy.count()) / static_cast<double>(over.count());
+  crowded_ = load > (crowded_ ? kCalmLoad : kCrowdedLoad);
+  responder_.on_load(load, over);
   counts_.responder = responder_.counts();
   counts_.busy += busy;
   published_counts_.put(counts_);

@@ -11,6 +11,7 @@
 #include "server_daemon/fleet_thread.h"
 #include "server_daemon/handoff.h"
 #include "sync/responder.h"
+#include "xdp/lessor.h"
 #include "xdp/queue.h"
 
 namespace sc {
@@ -20,6 +21,7 @@ struct Briefing {
   Service service;
   Baseline baseline;
   std::shared_ptr<const ServerKeys> keys;
+  bool may_lease = false;  // see why_no_leases
 };
 
 struct ReplyCounts {
@@ -27,10 +29,17 @@ struct ReplyCounts {
   uint64_t unsent = 0;     // replies that the kernel refused
   uint64_t unclocked = 0;  // requests dropped while the clocks were in doubt
   uint64_t dropped_cards = 0;
-  uint64_t by_xdp = 0;  // datagrams
+  uint64_t by_xdp = 0;     // datagrams
+  uint64_t by_kernel = 0;  // replies
   Duration busy{};
 
   ReplyCounts& operator+=(const ReplyCounts& other);
+};
+
+// One queue of the server's `xdp_interface`.
+struct XdpSource {
+  XdpQueue queue;
+  std::optional<Lessor> lessor;  // absent: the kernel can't send replies there
 };
 
 class ReplyThread {
@@ -38,7 +47,7 @@ class ReplyThread {
   static constexpr size_t kQueuedHandbacks = 64;
 
   // `control` is woken when the clocks leave the baseline. It and `fleet` must outlive this.
-  ReplyThread(UdpSocket socket, std::vector<XdpQueue> queues, ThreadClock clock,
+  ReplyThread(UdpSocket socket, std::vector<XdpSource> sources, ThreadClock clock,
               const Briefing& first, const Waker& control, FleetThread::Inlet& fleet);
   ReplyThread(const ReplyThread&) = delete;
   ReplyThread& operator=(const ReplyThread&) = delete;
@@ -60,6 +69,8 @@ class ReplyThread {
   void serve(std::span<const Received> batch, XdpQueue* queue);
   void answer(std::span<const Received> group, XdpQueue* queue, const Instant& arrived_by,
               const Briefing& briefing);
+  // Nothing, unless the kernel should answer for the next moment.
+  std::optional<Lease> new_lease(const Lessor& lessor);
   void report_load(Duration busy, Duration over);
 
   Latest<Briefing> briefing_;
@@ -72,13 +83,14 @@ class ReplyThread {
 
   // The thread's own.
   UdpSocket socket_;
-  std::vector<XdpQueue> queues_;
+  std::vector<XdpSource> sources_;
   ThreadClock clock_;
   std::shared_ptr<const ServerKeys> keys_;
   Responder responder_;
   ReceiveBuffer requests_{kBatch};
   std::array<ReplyBuffer, kLargestGroup> replies_{};
   ReplyCounts counts_;
+  bool crowded_ = false;
 
   std::thread thread_;
 };

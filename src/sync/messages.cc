@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "sync/leased.h"
 #include "wire/codec.h"
 
 namespace sc {
@@ -24,17 +25,26 @@ WidthParts PackedParts::unpacked() const {
 
 Bytes seal_request(const HostRequest& request, const HostKeys& keys) {
   check(!keys.ring.empty(), "a host has a key");
-  std::array<uint8_t, kDirectoryPacket> body{};
-  Room room{body};
-  EncoderTo{room}(request);
-  const size_t size = std::max(room.used, request.least_size() - kHeaderSize - kMacSize);
-  return seal(Channel::host_request, keys.cluster, keys.ring.front(), ByteView{body}.first(size),
-              keys.id);
+  const Key& key = keys.ring.front();
+  std::array<uint8_t, kDirectoryPacket> memory;
+  Room room{memory};
+  EncoderTo{room}(
+      Header{kWireVersion, Channel::host_request, keys.cluster, key.generation, keys.id}, request);
+  Bytes packet;
+  packet.reserve(request.least_size());
+  packet.assign(memory.begin(), memory.begin() + room.used);
+  packet.resize(std::max(packet.size(), request.least_size() - kMacSize));
+  if (request.listing == Listing::none && !request.card) {
+    check(room.used <= kPassAt, "a request leaves room for its pass");
+    std::ranges::copy(mac_of(ByteView{packet}.first(kPassCovers), key.secret), &packet[kPassAt]);
+  }
+  sign(packet, key.secret);
+  return packet;
 }
 
 std::optional<HostReply> open_reply(ByteView packet, const HostKeys& keys) {
   const auto opened = open_sealed(packet, Channel::host_reply, keys.cluster, keys.ring);
-  if (!opened) return std::nullopt;
+  if (!opened) return open_leased_reply(packet, keys);
   return decode<HostReply>(opened->body);
 }
 

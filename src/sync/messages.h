@@ -130,10 +130,10 @@ struct HostReply {
   bool accompanied = false;      // these three as in Service
   bool wants_handback = false;
   Outage outage;
-  uint32_t pace_us = 0;    // if not 0, the server is busy and asks for this long between rounds
-  Instant replied;         // no later than the reply left
-  uint32_t queued_ns = 0;  // at least this long before that, the request arrived
-  Era era;                 // these two only with Offer::time
+  uint32_t pace_us = 0;   // if not 0, the server is busy and asks for this long between rounds
+  Instant replied;        // no later than the reply left
+  int32_t queued_ns = 0;  // the request arrived by `replied` less this, which may be negative
+  Era era;                // these two only with Offer::time
   PerScope<ScopeAnswer> times;
   std::optional<Directory> directory;
   std::optional<UtcOffset> utc;  // only with Offer::time

@@ -94,6 +94,30 @@ void Responder::tell_time(const Service& service, LocalTime received, const Inst
   }
 }
 
+HostReply Responder::reply_at(LocalTime received, const Instant& now, const Service& service) {
+  follow(service);
+  HostReply reply{.server = service.server,
+                  .roster_version = service.roster ? service.roster->version : 0,
+                  .anchors = anchors_digest_,
+                  .changes = service.changes,
+                  .accompanied = service.accompanied,
+                  .wants_handback = service.wants_handback,
+                  .outage = service.outage,
+                  .pace_us = static_cast<uint32_t>(pace_ / 1us),
+                  .replied = {now.oscillator ^ service.salt, now.ticks},
+                  .queued_ns = static_cast<int32_t>(
+                      std::clamp<Duration>(now.ticks - received, 0s, kLongestQueue).count())};
+  tell_time(service, received, now, reply);
+  return reply;
+}
+
+std::optional<HostReply> Responder::common_reply(const Instant& now, const Service& service) {
+  if (service.wants_handback || wall_step_.recent(now.ticks)) return std::nullopt;
+  HostReply reply = reply_at(now.ticks, now, service);
+  if (reply.offer != Offer::time) return std::nullopt;
+  return reply;
+}
+
 Response Responder::respond(ByteView request, LocalTime received, const Instant& now,
                             const Service& service, ReplyBuffer& buffer) {
   if (now.ticks - received > kLongestQueue) {
@@ -105,21 +129,9 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
     ++counts_.rejected;
     return {};
   }
-  follow(service);
   const HostRequest& host = asked.request;
-  HostReply reply{.nonce = host.nonce,
-                  .server = service.server,
-                  .roster_version = service.roster ? service.roster->version : 0,
-                  .anchors = anchors_digest_,
-                  .changes = service.changes,
-                  .accompanied = service.accompanied,
-                  .wants_handback = service.wants_handback,
-                  .outage = service.outage,
-                  .pace_us = static_cast<uint32_t>(pace_ / 1us),
-                  .replied = {now.oscillator ^ service.salt, now.ticks},
-                  .queued_ns = static_cast<uint32_t>(
-                      std::clamp<Duration>(now.ticks - received, 0s, 4s).count())};
-  tell_time(service, received, now, reply);
+  HostReply reply = reply_at(received, now, service);
+  reply.nonce = host.nonce;
   const Answer& given = reply.times.cluster().answer;
   const bool in_doubt = wall_step_.unheard(now.ticks) ||
                         (reply.offer == Offer::time && host.era == reply.era &&

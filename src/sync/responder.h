@@ -42,6 +42,10 @@ class Responder {
   Response respond(ByteView request, LocalTime received, const Instant& now, const Service& service,
                    ReplyBuffer& buffer);
 
+  // The reply to every request with a pass that comes and is answered at `now`, but for its nonce.
+  // Nothing if there is no time to give, or if the spans in requests must be looked at.
+  std::optional<HostReply> common_reply(const Instant& now, const Service& service);
+
   // Before each batch of requests.
   void on_wall_steps(LocalTime now, Duration steps) { wall_step_.observe(now, steps); }
 
@@ -62,6 +66,7 @@ class Responder {
 
   bool open(ByteView packet, Asked& asked) const;
   void follow(const Service& service);
+  HostReply reply_at(LocalTime received, const Instant& now, const Service& service);
   void tell_time(const Service& service, LocalTime received, const Instant& now,
                  HostReply& reply) const;
 

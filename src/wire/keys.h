@@ -66,7 +66,8 @@ enum class Channel : uint8_t {
   admin_request,
   admin_reply,
   fleet_request,
-  fleet_reply
+  fleet_reply,
+  leased_reply  // to a host; see sync/leased.h
 };
 
 // Releases that only add later fields and messages keep it.

@@ -16,8 +16,6 @@ namespace {
 
 static_assert(sizeof(Arrival) == sizeof(ether_header));
 
-constexpr uint8_t kHopLimit = 64;
-
 template <class T>
 T take(ByteView& bytes) {
   T value;
@@ -36,14 +34,6 @@ uint32_t ipv4_of(const Address& address) {
   return take<uint32_t>(tail);
 }
 
-// The Internet checksum (RFC 1071) is the same in either byte order, and for words of any width.
-uint64_t sum_of(ByteView bytes) {
-  uint64_t sum = 0;
-  while (bytes.size() >= sizeof(uint32_t)) sum += take<uint32_t>(bytes);
-  for (size_t n = 0; n < bytes.size(); ++n) sum += uint64_t{bytes[n]} << (8 * n);
-  return sum;
-}
-
 uint16_t checksum(uint64_t sum) {
   while (sum > UINT16_MAX) sum = (sum & UINT16_MAX) + (sum >> 16);
   return ~sum;
@@ -59,7 +49,7 @@ uint64_t append_ipv4(Room& room, const Flow& flow, size_t udp_size) {
                .protocol = IPPROTO_UDP,
                .saddr = ipv4_of(flow.from),
                .daddr = ipv4_of(flow.to)};
-  header.check = checksum(sum_of(bytes_of(header)));
+  header.check = checksum(sum_for_checksum(bytes_of(header)));
   append(room, bytes_of(header));
   return uint64_t{header.saddr} + header.daddr;
 }
@@ -72,10 +62,17 @@ uint64_t append_ipv6(Room& room, const Flow& flow, size_t udp_size) {
   header.ip6_nxt = IPPROTO_UDP;
   header.ip6_hlim = kHopLimit;
   append(room, bytes_of(header));
-  return sum_of(flow.from.ip) + sum_of(flow.to.ip);
+  return sum_for_checksum(flow.from.ip) + sum_for_checksum(flow.to.ip);
 }
 
 }  // namespace
+
+uint64_t sum_for_checksum(ByteView bytes) {
+  uint64_t sum = 0;
+  while (bytes.size() >= sizeof(uint32_t)) sum += take<uint32_t>(bytes);
+  for (size_t n = 0; n < bytes.size(); ++n) sum += uint64_t{bytes[n]} << (8 * n);
+  return sum;
+}
 
 Redirected read_frame(ByteView frame) {
   check(frame.size() >= sizeof(Arrival) + sizeof(ip6_hdr) + sizeof(udphdr),
@@ -111,8 +108,8 @@ size_t write_frame(const Flow& flow, ByteView payload, std::span<uint8_t> memory
   udp.source = htons(flow.from.port);
   udp.dest = htons(flow.to.port);
   udp.len = htons(udp_size);
-  udp.check =
-      checksum(addresses + htons(IPPROTO_UDP) + udp.len + sum_of(bytes_of(udp)) + sum_of(payload));
+  udp.check = checksum(addresses + htons(IPPROTO_UDP) + udp.len + sum_for_checksum(bytes_of(udp)) +
+                       sum_for_checksum(payload));
   if (udp.check == 0) udp.check = UINT16_MAX;  // zero means that there is none
   append(room, bytes_of(udp));
   append(room, payload);

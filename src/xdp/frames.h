@@ -28,6 +28,9 @@ struct Redirected {
 // filled them in, and a request has a MAC.
 Redirected read_frame(ByteView frame);
 
+// The Internet checksum (RFC 1071) is the same in either byte order, and for words of any width.
+uint64_t sum_for_checksum(ByteView bytes);
+
 // Writes a whole frame with its checksums, and returns its size.
 size_t write_frame(const Flow& flow, ByteView payload, std::span<uint8_t> memory);
 

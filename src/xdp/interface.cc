@@ -2,6 +2,7 @@
 
 #include <ifaddrs.h>
 #include <linux/ethtool.h>
+#include <linux/genetlink.h>
 #include <linux/sockios.h>
 #include <net/if.h>
 #include <net/if_arp.h>
@@ -11,6 +12,7 @@
 #include <algorithm>
 
 #include "os/socket_address.h"
+#include "wire/codec.h"
 
 namespace sc {
 namespace {
@@ -24,6 +26,37 @@ unsigned count_queues(const std::string& name) {
   const Fd any(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   ioctl(any.get(), SIOCETHTOOL, &request);
   return std::max(1U, channels.rx_count + channels.combined_count);
+}
+
+// Asks a family of generic netlink about the thing that one attribute names, and returns another
+// attribute of it. `subject` is a whole number of 32-bit words.
+template <class T>
+std::optional<T> ask_netlink(uint16_t family, uint8_t command, uint16_t subject_type,
+                             ByteView subject, uint16_t wanted_type) {
+  constexpr size_t kHeaders = sizeof(nlmsghdr) + sizeof(genlmsghdr);
+  const uint16_t attribute_size = sizeof(nlattr) + subject.size();
+  Bytes message;
+  Encoder{message}(static_cast<uint32_t>(kHeaders + attribute_size), family,
+                   uint16_t{NLM_F_REQUEST}, uint64_t{0}, uint32_t{command}, attribute_size,
+                   subject_type);
+  append(message, subject);
+  const Fd kernel(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_GENERIC));
+  send(kernel.get(), message.data(), message.size(), 0);
+  message.resize(8192);
+  message.resize(
+      std::max<ssize_t>(recv(kernel.get(), message.data(), message.size(), MSG_DONTWAIT), 0));
+  uint32_t size = 0;
+  uint16_t type = 0;
+  Decoder{message}(size, type);
+  if (type != family) return std::nullopt;  // an error
+  uint16_t length = 0;
+  for (size_t at = kHeaders; at < message.size(); at += std::max(NLA_ALIGN(length), NLA_HDRLEN)) {
+    Decoder attribute(ByteView{message}.subspan(at));
+    T value{};
+    attribute(length, type, value);
+    if (attribute.ok() && type == wanted_type) return value;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -53,6 +86,21 @@ Result<Interface> Interface::find(const std::string& name) {
   if (found.index == 0) return fail("it is not an Ethernet interface");
   found.queues = count_queues(name);
   return found;
+}
+
+bool Interface::sends_xdp_frames() const {
+  // From linux/netdev.h, which Debian 12 lacks, as its libbpf lacks this query.
+  constexpr uint8_t kGetDevice = 1;
+  constexpr uint16_t kIndex = 1;
+  constexpr uint16_t kXdpFeatures = 3;
+  constexpr uint64_t kTransmits = 4;
+  constexpr std::array<uint8_t, 8> kName{"netdev"};
+  const auto family = ask_netlink<uint16_t>(GENL_ID_CTRL, CTRL_CMD_GETFAMILY, CTRL_ATTR_FAMILY_NAME,
+                                            kName, CTRL_ATTR_FAMILY_ID);
+  if (!family) return false;
+  const auto features =
+      ask_netlink<uint64_t>(*family, kGetDevice, kIndex, encode(index), kXdpFeatures);
+  return (features.value_or(0) & kTransmits) != 0;
 }
 
 }  // namespace sc

@@ -21,6 +21,10 @@ struct Interface {
 
   // Fails unless it is an Ethernet interface.
   static Result<Interface> find(const std::string& name);
+
+  // Whether the driver says that it can send what an XDP program makes. Many say so only once they
+  // have a program, and a veth only if its peer polls for frames. False before Linux 6.3.
+  bool sends_xdp_frames() const;
 };
 
 }  // namespace sc

@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
+#include <sys/mman.h>
 
 #include "xdp/redirect.h"
 
@@ -41,8 +42,10 @@ Result<Object> load(std::span<const Destination> destinations, std::span<const X
   if (!object) return fail("can't read the XDP program: {}", last_error());
   bpf_map* wanted = bpf_object__find_map_by_name(object.get(), "destinations");
   bpf_map* sockets = bpf_object__find_map_by_name(object.get(), "queues");
+  bpf_map* leases = bpf_object__find_map_by_name(object.get(), "leases");
   bool loaded = bpf_map__set_max_entries(wanted, destinations.size()) == 0 &&
                 bpf_map__set_max_entries(sockets, queues.size()) == 0 &&
+                bpf_map__set_max_entries(leases, queues.size()) == 0 &&
                 bpf_object__load(object.get()) == 0;
   for (const Destination& destination : destinations) {
     const uint8_t unused = 0;
@@ -58,6 +61,22 @@ Result<Object> load(std::span<const Destination> destinations, std::span<const X
                 last_error());
   }
   return object;
+}
+
+Result<std::vector<Lessor>> lessors_of(const Object& object, size_t queues) {
+  const auto machine = Machine::identify();
+  if (!machine) return tl::unexpected(machine.error());
+  const size_t size = queues * sizeof(Leases);
+  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED,
+                      bpf_object__find_map_fd_by_name(object.get(), "leases"), 0);
+  if (memory == MAP_FAILED) return fail("can't map the XDP program's memory: {}", last_error());
+  const std::shared_ptr<Leases> all(static_cast<Leases*>(memory),
+                                    [size](Leases* start) { munmap(start, size); });
+  std::vector<Lessor> lessors;
+  while (lessors.size() < queues) {
+    lessors.emplace_back(std::shared_ptr<Leases>(all, all.get() + lessors.size()), *machine);
+  }
+  return lessors;
 }
 
 Result<Fd> attach(const Object& object, const Interface& interface) {
@@ -83,9 +102,16 @@ Result<XdpPort> XdpPort::open(const std::string& interface, const Address& local
     if (!queue) return tl::unexpected(queue.error());
     port.queues.push_back(std::move(*queue));
   }
-  return load(destinations, port.queues)
-      .and_then([&](const Object& object) { return attach(object, *found); })
-      .map([&](Fd link) { return XdpPort{std::move(port.queues), std::move(link)}; });
+  const auto object = load(destinations, port.queues);
+  if (!object) return tl::unexpected(object.error());
+  auto link = attach(*object, *found);
+  if (!link) return tl::unexpected(link.error());
+  port.link = std::move(*link);
+  if (!found->sends_xdp_frames()) return port;
+  auto lessors = lessors_of(*object, found->queues);
+  if (!lessors) return tl::unexpected(lessors.error());
+  port.lessors = std::move(*lessors);
+  return port;
 }
 
 }  // namespace sc

@@ -2,12 +2,14 @@
 
 // A UDP port, taken from an interface before the kernel's network stack sees its datagrams.
 
+#include "xdp/lessor.h"
 #include "xdp/queue.h"
 
 namespace sc {
 
 struct XdpPort {
   std::vector<XdpQueue> queues;  // one for each of the interface's
+  std::vector<Lessor> lessors;   // by queue; none if the interface can't send the program's replies
   // Keeps redirect.bpf.c on the interface. The kernel takes the program off when this closes, so
   // also when the process dies.
   Fd link;

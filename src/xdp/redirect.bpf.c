@@ -1,5 +1,6 @@
-// Runs in the kernel for every frame that the interface receives. It stamps plain UDP datagrams for
-// the hosts' port, and hands them to the server. It answers nothing itself.
+// Runs in the kernel for every frame that the interface receives, and takes the plain UDP datagrams
+// for the hosts' port. Under a lease it answers those that it can. It stamps the others, and hands
+// them to the server.
 //
 // All else goes its usual way unchanged. That includes requests with a VLAN tag, IP options or
 // fragments, which so reach the server's sockets.
@@ -16,9 +17,18 @@
 #include <bpf/bpf_endian.h>
 #include <bpf/bpf_helpers.h>
 
-enum { kFragmentBits = 0x3fff, kLargestFrame = ETH_FRAME_LEN };
+#include "leased_reply.h"
 
-// The server sizes both maps before it loads them.
+enum {
+  kFragmentBits = 0x3fff,
+  kDontFragment = 0x4000,
+  kLargestFrame = ETH_FRAME_LEN,
+  kDatagramSize = sizeof(struct udphdr) + 8 * kPacketWords,
+  // Requests that follow each other more closely than this keep a core busy all the time between.
+  kBusyGapNs = 2000,
+};
+
+// The server sizes the maps before it loads them.
 struct {
   __uint(type, BPF_MAP_TYPE_HASH);
   __type(key, struct Destination);
@@ -31,7 +41,104 @@ struct {
   __type(value, __u32);
 } queues SEC(".maps");
 
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY);
+  __uint(map_flags, BPF_F_MMAPABLE);
+  __type(key, __u32);
+  __type(value, struct Leases);
+} leases SEC(".maps");
+
 // NOLINTBEGIN(clang-analyzer-security.insecureAPI.*): the kernel has no memcpy_s
+
+#define SC_SWAP(type, a, b)         \
+  do {                              \
+    const type first = *(type*)(a); \
+    *(type*)(a) = *(type*)(b);      \
+    *(type*)(b) = first;            \
+  } while (0)
+
+// The Internet checksum (RFC 1071) is the same in either byte order, and for words of any width.
+SC_INLINE __u64 sum_of(const void* bytes, __u32 size) {
+  __u64 sum = 0;
+#pragma GCC unroll 32
+  for (__u32 n = 0; n < size / 4; ++n) sum += ((const Packed32*)bytes)[n];
+  return sum;
+}
+
+SC_INLINE __u16 checksum(__u64 sum) {
+#pragma GCC unroll 4
+  for (int fold = 0; fold < 4; ++fold) sum = (sum & 0xffff) + (sum >> 16);
+  return ~sum;
+}
+
+// These make a request's headers those of its reply, which is just as long. The two for IP return
+// the sum of its addresses.
+SC_INLINE __u64 turn_ipv4(struct iphdr* ip) {
+  SC_SWAP(Packed32, &ip->saddr, &ip->daddr);
+  ip->tos = ip->id = ip->check = 0;
+  ip->tot_len = bpf_htons(sizeof(*ip) + kDatagramSize);
+  ip->frag_off = bpf_htons(kDontFragment);
+  ip->ttl = kHopLimit;
+  ip->check = checksum(sum_of(ip, sizeof(*ip)));
+  return sum_of(&ip->saddr, 2 * sizeof(ip->saddr));
+}
+
+SC_INLINE __u64 turn_ipv6(struct ipv6hdr* ip) {
+  SC_SWAP(Packed64, &ip->saddr, &ip->daddr);
+  SC_SWAP(Packed64, &ip->saddr.s6_addr[8], &ip->daddr.s6_addr[8]);
+  *(Packed32*)ip = bpf_htonl(6U << 28);
+  ip->payload_len = bpf_htons(kDatagramSize);
+  ip->hop_limit = kHopLimit;
+  return sum_of(&ip->saddr, 2 * sizeof(ip->saddr));
+}
+
+SC_INLINE void turn_around(struct ethhdr* ethernet, int is_v4, struct udphdr* udp, __u64 common) {
+  SC_SWAP(Packed32, ethernet->h_dest, ethernet->h_source);
+  SC_SWAP(Packed16, &ethernet->h_dest[4], &ethernet->h_source[4]);
+  const __u64 addresses =
+      is_v4 ? turn_ipv4((void*)(ethernet + 1)) : turn_ipv6((void*)(ethernet + 1));
+  SC_SWAP(Packed16, &udp->source, &udp->dest);
+  udp->check = 0;
+  const __u16 check = checksum(addresses + bpf_htons(IPPROTO_UDP) + udp->len +
+                               sum_of(udp, sizeof(*udp) + 8 * kMacCoversWords) + common +
+                               sum_of((Packed64*)(udp + 1) + kMacWord, sizeof(struct Tag)));
+  udp->check = check == 0 ? 0xffff : check;  // zero means that there is none
+}
+
+SC_INLINE void count_reply(struct LeaseUse* use, __u64 now_ns) {
+  const __u64 gap = now_ns - use->last_ns;
+  use->busy_ns += gap < kBusyGapNs ? gap : kBusyGapNs;
+  use->last_ns = now_ns;
+  ++use->replies;
+}
+
+// Returns XDP_PASS, with the frame unchanged, unless it has answered.
+//
+// Leases are granted only on x86-64, where loads stay in order unless the compiler moves them.
+SC_INLINE int answer(struct xdp_md* frame, struct ethhdr* ethernet, const __u8* end, int is_v4) {
+  struct udphdr* udp =
+      (void*)(ethernet + 1) + (is_v4 ? sizeof(struct iphdr) : sizeof(struct ipv6hdr));
+  const __u32 queue = frame->rx_queue_index;
+  struct Leases* own = bpf_map_lookup_elem(&leases, &queue);
+  if (!own || (__u8*)udp + kDatagramSize > end || udp->len != bpf_htons(kDatagramSize)) {
+    return XDP_PASS;
+  }
+  const __u64 serial = *(volatile __u64*)&own->serial;
+  const struct Lease* lease = serial % 2 == 0 ? &own->both[0] : &own->both[1];
+  const __u64 now_ns = bpf_ktime_get_boot_ns();
+  if (!lease_covers(lease, now_ns)) return XDP_PASS;
+  if (now_ns - lease->before_ns > kRenewAfterNs && own->use.renewing != serial) {
+    own->use.renewing = serial;
+    return XDP_PASS;
+  }
+  if (!reply_under(lease, now_ns, (__u8*)(udp + 1))) return XDP_PASS;
+  turn_around(ethernet, is_v4, udp, lease->sum);
+  asm volatile("" ::: "memory");
+  if (lease->serial != serial) return XDP_DROP;  // it was being rewritten
+  count_reply(&own->use, now_ns);
+  return XDP_TX;
+}
+
 SEC("xdp")
 int spanclock(struct xdp_md* frame) {
   // NOLINTBEGIN(performance-no-int-to-ptr): the kernel turns these two fields into pointers
@@ -45,9 +152,15 @@ int spanclock(struct xdp_md* frame) {
     return XDP_PASS;
   }
 
+  // A request's pass lies five cache lines on. This overlaps the wait for it with that for the
+  // headers.
+  const __u8* pass = (const __u8*)(v4 + 1) + sizeof(struct udphdr) + 8 * kPassWord + 8;
+  if ((void*)(pass + 1) <= end) (void)*(const volatile __u8*)pass;
+
   struct Destination to = {};
-  if (ethernet->h_proto == bpf_htons(ETH_P_IP) && v4->version == 4 && v4->ihl == sizeof(*v4) / 4 &&
-      v4->protocol == IPPROTO_UDP && (v4->frag_off & bpf_htons(kFragmentBits)) == 0) {
+  const int is_v4 = ethernet->h_proto == bpf_htons(ETH_P_IP);
+  if (is_v4 && v4->version == 4 && v4->ihl == sizeof(*v4) / 4 && v4->protocol == IPPROTO_UDP &&
+      (v4->frag_off & bpf_htons(kFragmentBits)) == 0) {
     to.port = ((const struct udphdr*)(v4 + 1))->dest;
     to.ip[10] = to.ip[11] = 0xff;
     __builtin_memcpy(&to.ip[12], &v4->daddr, sizeof(v4->daddr));
@@ -59,11 +172,12 @@ int spanclock(struct xdp_md* frame) {
     return XDP_PASS;
   }
   __builtin_memcpy(to.link_address, ethernet->h_dest, ETH_ALEN);
-  if (!bpf_map_lookup_elem(&destinations, &to) ||
-      bpf_redirect_map(&queues, frame->rx_queue_index, XDP_PASS) != XDP_REDIRECT) {
-    return XDP_PASS;
-  }
+  if (!bpf_map_lookup_elem(&destinations, &to)) return XDP_PASS;
 
+  const int verdict = answer(frame, ethernet, end, is_v4);
+  if (verdict != XDP_PASS) return verdict;
+
+  if (bpf_redirect_map(&queues, frame->rx_queue_index, XDP_PASS) != XDP_REDIRECT) return XDP_PASS;
   struct Arrival arrival = {.monotonic_ns = bpf_ktime_get_ns()};
   __builtin_memcpy(arrival.sender, ethernet->h_source, ETH_ALEN);
   __builtin_memcpy(ethernet, &arrival, sizeof(arrival));

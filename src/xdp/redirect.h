@@ -6,6 +6,8 @@
 
 // NOLINTBEGIN(modernize-avoid-c-arrays): this is C as well
 
+enum { kHopLimit = 64 };  // of replies. NOLINT(performance-enum-size)
+
 // Where the server is asked. A key of the map `destinations`.
 struct Destination {
   __u8 link_address[6];

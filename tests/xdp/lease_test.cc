@@ -1,0 +1,176 @@
+// The code of the kernel's program, run here between a real Responder and a real host's decoder.
+
+#include <gtest/gtest.h>
+
+#include "../sync/fixture.h"
+#include "base/random.h"
+#include "sync/leased.h"
+#include "xdp/leased_reply.h"
+#include "xdp/lessor.h"
+
+namespace sc::test {
+namespace {
+
+constexpr Duration kGranted = 1000s;  // on the boot clock
+
+class Leasing : public testing::Test {
+ protected:
+  std::optional<HostReply> common() { return responder.common_reply(kNow, service); }
+  Lease lease(Duration blur = {}) {
+    return lease_of(common().value(), keys, {kGranted - blur, kGranted + blur}).value();
+  }
+
+  // Empty if the program leaves the request to the server.
+  static Bytes answer(const Lease& lease, const Bytes& asking, Duration age = {}) {
+    Bytes packet = asking;
+    const auto now = static_cast<uint64_t>((kGranted + age).count());
+    if (packet.size() == kTimePacket && lease_covers(&lease, now) != 0 &&
+        reply_under(&lease, now, packet.data()) != 0) {
+      return packet;
+    }
+    EXPECT_EQ(packet, asking);
+    return {};
+  }
+
+  HostReply responders(Duration later) {
+    const Instant now{kNow.oscillator, kNow.ticks + later};
+    ReplyBuffer buffer;
+    return open_reply(responder.respond(request, now.ticks, now, service, buffer).reply,
+                      host_keys())
+        .value();
+  }
+
+  ServerKeys keys = server_keys();
+  Responder responder{keys};
+  Service service = service_of(roster_of({{"a", 3}}));
+  Bytes request = seal_request({.nonce = 42}, host_keys());
+};
+
+TEST_F(Leasing, ButForTheClockReadingsAReplyIsTheResponders) {
+  service.times[Scope::site] = service.times.cluster();
+  service.times[Scope::site].id = 77;
+  service.changes = {3, 2, 1};
+  service.salt = 5;
+  HostReply leased = open_reply(answer(lease(), request), host_keys()).value();
+  EXPECT_EQ(leased.times[Scope::region].answer.latest_at_receipt, ClusterTime{});
+  const HostReply expected = responders(0ns);
+  for (const Scope scope : {Scope::cluster, Scope::site}) {
+    ClusterTime& latest = leased.times[scope].answer.latest_at_receipt;
+    EXPECT_LT(latest - expected.times[scope].answer.latest_at_receipt, 10ns);
+    latest = expected.times[scope].answer.latest_at_receipt;
+  }
+  leased.queued_ns = 0;
+  EXPECT_EQ(encode(leased), encode(expected));
+}
+
+TEST_F(Leasing, AtAnySlewTheEdgesLieOutsideTheResponders) {
+  service.times[Scope::region] = service.times[Scope::site] = service.times.cluster();
+  Random random(1);
+  for (int trial = 0; trial < 3000; ++trial) {
+    const uint32_t ppm = trial % 2 == 0 ? 100 : kLargestPpm;
+    service.era.oscillator_ppm = service.era.slew_ppm = ppm;
+    const Duration blur{random.below(20'000)};
+    const Duration age = blur + Duration{random.below(kLeaseNs - 2 * blur.count())};
+    const HostReply leased = open_reply(answer(lease(blur), request, age), host_keys()).value();
+    // The counter's true advance, with the boot clock as slow and as fast as can be.
+    for (const Duration ticks : {(age + blur) * 4 / 3, (age - blur) * 4 / 5}) {
+      const HostReply exact = responders(ticks);
+      ASSERT_LE(leased.replied.ticks, exact.replied.ticks);
+      ASSERT_GE(leased.replied.ticks - Duration{leased.queued_ns}, exact.replied.ticks);
+      for (const Scope scope : kScopes) {
+        const Answer& given = leased.times[scope].answer;
+        ASSERT_LE(given.earliest_at_reply, exact.times[scope].answer.earliest_at_reply);
+        ASSERT_GE(given.latest_at_receipt, exact.times[scope].answer.latest_at_receipt);
+      }
+    }
+  }
+}
+
+TEST_F(Leasing, AgeCostsAQuarterOfItselfInHalfWidth) {
+  const HostReply reply = open_reply(answer(lease(), request, 60us), host_keys()).value();
+  EXPECT_NEAR(reply.half_width(0ns, 0ns) / 1.0us, 20 + 16, 0.1);
+}
+
+TEST_F(Leasing, ALeaseRunsOutAndDoesNotReachBack) {
+  EXPECT_FALSE(answer(lease(), request, 1ms - 1ns).empty());
+  EXPECT_TRUE(answer(lease(), request, 1ms).empty());
+  EXPECT_TRUE(answer(lease(), request, Duration{int64_t{1} << 32}).empty());
+  EXPECT_TRUE(answer(lease(), request, -1ns).empty());
+  EXPECT_TRUE(answer(lease(1ms), request, 1ms).empty()) << "its writer was held up";
+  EXPECT_TRUE(answer({}, request).empty());
+}
+
+TEST_F(Leasing, ThereIsNoneWithoutTimeOrWhileHostsSpansMatter) {
+  const Service sound = service;
+  for (const auto spoil : std::initializer_list<void (*)(Service&)>{
+           [](Service& own) { own.member = false; }, [](Service& own) { own.oscillator = 8; },
+           [](Service& own) { own.times.cluster().estimate.reset(); },
+           [](Service& own) { own.wants_handback = true; }}) {
+    spoil(service);
+    EXPECT_FALSE(common());
+    service = sound;
+  }
+  responder.on_wall_steps(kNow.ticks - 2s, 0s);
+  EXPECT_TRUE(common());
+  responder.on_wall_steps(kNow.ticks - 1s, 5ms);
+  EXPECT_FALSE(common());
+}
+
+TEST_F(Leasing, DirectoriesAndCardsAreLeftToTheServer) {
+  Bytes listing = seal_request({.listing = Listing::hosts_site}, host_keys());
+  listing.resize(kTimePacket);
+  EXPECT_TRUE(answer(lease(), listing).empty());
+  EXPECT_TRUE(answer(lease(), seal_request({.card = HostCard{}}, host_keys())).empty());
+  EXPECT_FALSE(answer(lease(), seal_request({.present = PresentTime{}}, host_keys())).empty());
+}
+
+TEST_F(Leasing, AnAlteredRequestGetsNoReplyOrTheSameOne) {
+  const Lease held = lease();
+  const Bytes reply = answer(held, request);
+  for (size_t at = 0; at < request.size(); ++at) {
+    Bytes altered = request;
+    altered[at] ^= 0x10;
+    const bool read = at < kPassCovers || (at >= kPassAt && at < kPassAt + kMacSize);
+    EXPECT_EQ(answer(held, altered), read ? Bytes{} : reply) << at;
+  }
+  EXPECT_TRUE(answer(held, reply).empty());
+}
+
+TEST_F(Leasing, AHostIgnoresAnyAlteredOrCutReply) {
+  const Bytes reply = answer(lease(), request, 60us);
+  EXPECT_EQ(open_reply(reply, host_keys()).value().nonce, 42);
+  EXPECT_FALSE(open_reply(reply, host_keys(6)));
+  for (size_t at = 0; at < reply.size(); ++at) {
+    Bytes altered = reply;
+    altered[at] ^= 0x10;
+    EXPECT_FALSE(open_reply(altered, host_keys())) << at;
+    EXPECT_FALSE(open_reply(ByteView{reply}.first(at), host_keys())) << at;
+  }
+}
+
+TEST_F(Leasing, TakesBothKeysOfARotationAndNoOthers) {
+  const Key next{2, {4, 5, 6}};
+  const HostKeys rotated{keys.cluster, 5, {derive_host_key(next, 5)}};
+  EXPECT_TRUE(answer(lease(), seal_request({}, rotated)).empty());
+  EXPECT_TRUE(
+      answer(lease(), seal_request({}, {keys.cluster, 5, {derive_host_key({}, 5)}})).empty());
+  EXPECT_TRUE(answer(lease(), seal_request({}, {10, 5, host_keys().ring})).empty());
+  EXPECT_TRUE(answer(lease(), seal_request({}, {keys.cluster, 6, host_keys().ring})).empty());
+  keys.host_master.push_back(next);
+  EXPECT_TRUE(open_reply(answer(lease(), seal_request({}, rotated)), rotated));
+  EXPECT_TRUE(open_reply(answer(lease(), request), host_keys()));
+}
+
+// A host checks with libsodium, so each reply that opens shows that three hashes agreed with it.
+TEST_F(Leasing, ItsSipHashIsLibsodiums) {
+  Random random(2);
+  for (int trial = 0; trial < 1000; ++trial) {
+    for (uint8_t& byte : keys.host_master[0].secret) byte = random();
+    const uint64_t id = random();
+    const HostKeys host{keys.cluster, id, {derive_host_key(keys.host_master[0], id)}};
+    ASSERT_TRUE(open_reply(answer(lease(), seal_request({.nonce = random()}, host)), host));
+  }
+}
+
+}  // namespace
+}  // namespace sc::test
