@@ -1,11 +1,7 @@
 #include "pressure.h"
 
-#include <sched.h>
-
-#include "base/check.h"
 #include "config/key_files.h"
-#include "rig/network.h"
-#include "sync/messages.h"
+#include "sync/leased.h"
 
 namespace sc {
 namespace {
@@ -13,33 +9,55 @@ namespace {
 using Stopwatch = std::chrono::steady_clock;
 
 constexpr size_t kPortsEach = 64;
-constexpr size_t kLargestBurst = kPortsEach * 32;
-// By AF_XDP, enough to keep a server's queue from running dry, and too few to fill it. Senders that
-// spin on a full ring slow its reader down by fighting for cache lines, as no network card would.
-constexpr size_t kMostWaiting = 1024;
-constexpr Duration kLostAfter = 50ms;
+constexpr size_t kSocketBurst = 32;
+constexpr size_t kCableBurst = 32;
+constexpr Duration kCountingPeriod = 100ms;
+constexpr Duration kLostAfter = 5ms;
+
+bool is_leased(ByteView packet) {
+  return packet.size() == kTimePacket && Channel{packet[1]} == Channel::leased_reply;
+}
+
+// Each thread has a copy of its own.
+class ReplyJudge {
+ public:
+  ReplyJudge(std::vector<HostKeys> hosts, int scopes) : hosts_(std::move(hosts)), scopes_(scopes) {}
+
+  bool operator()(ByteView packet) {
+    const Header header = peek(packet).value_or(Header{});
+    const HostKeys& host = hosts_[header.host_key % hosts_.size()];
+    const bool leased = is_leased(packet);
+    if (leased && header.cluster == host.cluster &&
+        std::ranges::equal(common_part(packet), common_)) {
+      return has_leased_mac(packet, digest_, host.ring.front().secret) &&
+             decode<uint64_t>(packet.subspan(kHeaderSize, sizeof(uint64_t))) == host.id &&
+             decode<LeaseAge>(packet.subspan(kLeaseAgeAt, sizeof(LeaseAge)));
+    }
+    const auto reply = open_reply(packet, host);
+    const auto given = [](const ScopeAnswer& time) { return time.id != 0; };
+    const bool right = reply && reply->offer == Offer::time && reply->nonce == host.id &&
+                       std::ranges::count_if(reply->times.all, given) >= scopes_;
+    if (right && leased) {
+      common_.assign(common_part(packet).begin(), common_part(packet).end());
+      digest_ = digest_of_common(packet);
+    }
+    return right;
+  }
+
+ private:
+  std::vector<HostKeys> hosts_;
+  int scopes_;
+  // Of the last leased reply that was right. Hashing and decoding these same bytes for every reply
+  // would make the judges slower than the server.
+  Bytes common_;
+  CommonDigest digest_{};
+};
 
 double seconds_since(Stopwatch::time_point start) {
   return std::chrono::duration<double>(Stopwatch::now() - start).count();
 }
 
 }  // namespace
-
-void on_cores(Cores cores, const std::function<void()>& work) {
-  cpu_set_t all;
-  cpu_set_t chosen;
-  sched_getaffinity(0, sizeof(all), &all);
-  CPU_ZERO(&chosen);
-  for (unsigned core = 0, rank = 0; core < CPU_SETSIZE; ++core) {
-    if (!CPU_ISSET(core, &all)) continue;
-    if (rank >= cores.first && rank < cores.first + cores.count) CPU_SET(core, &chosen);
-    ++rank;
-  }
-  check(CPU_COUNT(&chosen) == static_cast<int>(cores.count), "the machine has enough cores");
-  sched_setaffinity(0, sizeof(chosen), &chosen);
-  work();
-  sched_setaffinity(0, sizeof(all), &all);
-}
 
 void keep_doing(const std::function<void()>& step, Duration length) {
   for (const auto end = Stopwatch::now() + length; Stopwatch::now() < end;) {
@@ -48,89 +66,133 @@ void keep_doing(const std::function<void()>& step, Duration length) {
   }
 }
 
-Pressure::Pressure(const Address& target, Traffic traffic, Cores cores)
-    : traffic_(std::move(traffic)) {
-  start(cores, [this, target, cores](const std::stop_token& stop, unsigned thread) {
-    // Hosts have addresses of their own, and the kernel keeps some state by address.
-    const Address own =
-        Address::v4((target.is_loopback() ? 0x7f010000 : test::Network::kHosts) + thread, 0);
-    LoadSource source = LoadSource::open(own, kPortsEach, traffic_.datagrams).value();
-    push(
-        stop, cores.count, kLargestBurst, [&](size_t count) { return source.send(target, count); },
-        [&](const Inspect& inspect) { source.drain(inspect); });
-  });
-}
+// Holds one sender to its rate and to its lane's window.
+class Pressure::Throttle {
+ public:
+  Throttle(Lane& lane, double per_second, size_t window)
+      : lane_(&lane), per_second_(per_second), window_(static_cast<int64_t>(window)) {}
 
-Pressure::Pressure(std::span<XdpQueue> queues, const Flow& flow, Traffic traffic, Cores cores)
-    : traffic_(std::move(traffic)) {
-  start(cores, [this, queues, flow, cores](const std::stop_token& stop, unsigned thread) {
-    XdpQueue& queue = queues[thread];
-    const std::vector<Bytes>& datagrams = traffic_.datagrams;
-    size_t next = 0;
-    size_t waiting = 0;
-    auto heard = Stopwatch::now();
-    const auto send = [&](size_t count) {
-      if (waiting >= kMostWaiting && Stopwatch::now() - heard < kLostAfter) return size_t{0};
-      if (waiting >= kMostWaiting) waiting = 0;
-      size_t taken = 0;
-      while (taken < count && queue.stage(flow, datagrams[next++ % datagrams.size()])) ++taken;
-      queue.flush();
-      waiting += taken;
-      return taken;
-    };
-    push(stop, cores.count, XdpQueue::kBatch, send, [&](const Inspect& inspect) {
-      for (auto batch = queue.receive(); !batch.empty(); batch = queue.receive()) {
-        heard = Stopwatch::now();
-        waiting -= std::min(waiting, batch.size());
-        for (const Received& reply : batch) inspect(reply.bytes);
+  // How many to send now, up to `burst`. They count as offered.
+  size_t take(size_t burst) {
+    if (per_second_ > 0) {
+      burst = std::min(burst, static_cast<size_t>(seconds_since(start_) * per_second_) - taken_);
+    }
+    if (window_ > 0 && !has_room(static_cast<int64_t>(burst))) return 0;
+    taken_ += burst;
+    lane_->offered += burst;
+    return burst;
+  }
+
+ private:
+  // Lost requests would shrink the window for good. So in each period the senders let it empty
+  // once, and write off what doesn't come back.
+  bool has_room(int64_t burst) {
+    const auto waiting = static_cast<int64_t>(lane_->offered - lane_->answered - lane_->lost);
+    const Duration now = Stopwatch::now().time_since_epoch();
+    if (now / kCountingPeriod == lane_->period) return waiting + burst <= window_;
+    if (waiting > 0 && now % kCountingPeriod < kLostAfter) return false;
+    if (lane_->period.exchange(now / kCountingPeriod) != now / kCountingPeriod) {
+      lane_->lost += waiting;
+    }
+    return false;
+  }
+
+  Lane* lane_;
+  double per_second_;
+  int64_t window_;
+  size_t taken_ = 0;
+  Stopwatch::time_point start_ = Stopwatch::now();
+};
+
+Pressure::Pressure(const Address& target, Traffic traffic, Cores cores, unsigned server_threads)
+    : traffic_(std::move(traffic)), lanes_(cores.count) {
+  const size_t window = traffic_.window * server_threads / cores.count;
+  for (unsigned n = 0; n < cores.count; ++n) {
+    start(cores.nth(n), [=, this](const std::stop_token& stop) {
+      // Hosts have addresses of their own, and the kernel keeps some state by address.
+      const Address own = Address::v4(0x7f010000 + n, 0);
+      // With a window, every round must be short, and it reads every port.
+      const size_t ports = window > 0 ? 4 * server_threads : kPortsEach;
+      LoadSource source = LoadSource::open(own, ports, traffic_.datagrams).value();
+      const auto is_right = traffic_.is_right;
+      Lane& lane = lanes_[n];
+      Throttle throttle(lane, traffic_.per_second / cores.count, window);
+      while (!stop.stop_requested()) {
+        for (size_t port = 0; port < ports; ++port)
+          source.send(target, throttle.take(kSocketBurst));
+        source.drain([&](ByteView reply) { ++(is_right(reply) ? lane.answered : lane.wrong); });
       }
     });
-  });
-}
-
-void Pressure::start(Cores cores,
-                     const std::function<void(const std::stop_token&, unsigned)>& work) {
-  for (unsigned n = 0; n < cores.count; ++n) {
-    on_cores({cores.first + n}, [&] { threads_.emplace_back(work, n); });
   }
 }
 
-void Pressure::push(const std::stop_token& stop, unsigned threads, size_t largest_burst,
-                    const std::function<size_t(size_t)>& send,
-                    const std::function<void(const Inspect&)>& drain) {
-  const auto start = Stopwatch::now();
-  for (uint64_t sent = 0; !stop.stop_requested();) {
-    const auto due = static_cast<uint64_t>(seconds_since(start) * traffic_.per_second / threads);
-    const size_t burst =
-        traffic_.per_second == 0 ? largest_burst : std::min(due - sent, largest_burst);
-    sent += burst;
-    offered_ += send(burst);
-    uint64_t right = 0;
-    uint64_t wrong = 0;
-    drain([&](ByteView reply) { ++(traffic_.is_right(reply) ? right : wrong); });
-    answered_ += right;
-    wrong_ += wrong;
+Pressure::Pressure(test::Cable& cable, Traffic traffic, Cores senders, Cores judges, bool napping)
+    : traffic_(std::move(traffic)), lanes_(cable.inlets().size()) {
+  for (unsigned n = 0; n < cable.senders(); ++n) {
+    start(senders.nth(n), [=, this, &cable](const std::stop_token& stop) {
+      const std::vector<Bytes>& datagrams = traffic_.datagrams;
+      Bytes all;
+      for (size_t next = 0; next < datagrams.size() + kCableBurst; ++next) {
+        append(all, datagrams[next % datagrams.size()]);
+      }
+      Throttle throttle(lanes_[cable.queue_of_this_core()], traffic_.per_second / cable.senders(),
+                        traffic_.window);
+      for (size_t next = datagrams.size() * n / cable.senders(); !stop.stop_requested();) {
+        const size_t count = throttle.take(kCableBurst);
+        if (count > 0)
+          cable.send(n, ByteView{all}.subspan(next * kTimePacket, count * kTimePacket));
+        next = (next + count) % datagrams.size();
+      }
+    });
   }
+  for (unsigned n = 0; n < lanes_.size(); ++n) {
+    start(judges.nth(n), [=, this, &cable](const std::stop_token& stop) {
+      const auto is_right = traffic_.is_right;
+      while (!stop.stop_requested()) {
+        const auto batch = cable.inlets()[n].receive();
+        const size_t right = std::ranges::count_if(batch, std::cref(is_right), &Received::bytes);
+        if (right > 0) lanes_[n].answered += right;
+        lanes_[n].leased += std::ranges::count_if(batch, is_leased, &Received::bytes);
+        if (right < batch.size()) lanes_[n].wrong += batch.size() - right;
+        if (batch.empty() && napping) wait_readable(cable.inlets()[n].fd(), kLostAfter);
+      }
+    });
+  }
+}
+
+void Pressure::start(Cores cores, const std::function<void(const std::stop_token&)>& work) {
+  on_cores(cores, [&] { threads_.emplace_back(work); });
+}
+
+uint64_t Pressure::total(Count Lane::* count) const {
+  uint64_t sum = 0;
+  for (const Lane& lane : lanes_) sum += lane.*count;
+  return sum;
 }
 
 Throughput Pressure::during(const std::function<void()>& work) const {
-  const uint64_t offered = offered_;
-  const uint64_t answered = answered_;
   const auto start = Stopwatch::now();
+  const uint64_t offered = total(&Lane::offered);
+  const uint64_t answered = total(&Lane::answered);
+  const uint64_t leased = total(&Lane::leased);
   work();
+  const auto offered_since = static_cast<double>(total(&Lane::offered) - offered);
+  const auto answered_since = static_cast<double>(total(&Lane::answered) - answered);
   const double seconds = seconds_since(start);
-  return {static_cast<double>(offered_ - offered) / seconds,
-          static_cast<double>(answered_ - answered) / seconds, wrong_, seconds};
+  return {offered_since / seconds, answered_since / seconds, total(&Lane::wrong), seconds,
+          static_cast<double>(total(&Lane::leased) - leased) / answered_since};
 }
 
-Traffic host_traffic(const ServerKeys& keys, SiteId site, size_t count) {
+Traffic host_traffic(const ServerKeys& keys, SiteId site, size_t count, int scopes,
+                     size_t per_card) {
   std::vector<HostKeys> hosts(count);
   for (size_t id = 0; id < count; ++id) hosts[id] = host_keys_of(keys, id);
-  return {valid_requests(hosts, site, count), [hosts](ByteView packet) {
-            const uint64_t id = peek(packet).value_or(Header{}).host_key;
-            const auto reply = open_reply(packet, hosts[id % hosts.size()]);
-            return reply && reply->offer == Offer::time && reply->nonce == id;
-          }};
+  std::vector<Bytes> requests = valid_requests(hosts, site, count);
+  for (uint64_t id = 0; per_card > 0 && id < count; id += per_card) {
+    const HostCard card{id, fmt::format("host-{:06}", id), "site", "0.2.0"};
+    requests[id] = seal_request({.nonce = id, .host = id, .site = site, .card = card}, hosts[id]);
+  }
+  return {std::move(requests), ReplyJudge(std::move(hosts), scopes)};
 }
 
 }  // namespace sc

@@ -1,25 +1,18 @@
 #pragma once
 
-// Threads that send to one address until they are destroyed, each on a core of its own.
+// Threads that send to one address and judge every reply, until they are destroyed.
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <thread>
 
 #include "base/check.h"
+#include "cable.h"
+#include "cores.h"
 #include "rig/load.h"
-#include "xdp/queue.h"
 
 namespace sc {
-
-// Counted among the cores that this program may use.
-struct Cores {
-  unsigned first = 0;
-  unsigned count = 1;
-};
-
-// Runs `work` on those cores alone. Threads and processes that it starts stay there.
-void on_cores(Cores cores, const std::function<void()>& work);
 
 // Calls `step` about every millisecond.
 void keep_doing(const std::function<void()>& step, Duration length);
@@ -28,6 +21,9 @@ struct Traffic {
   std::vector<Bytes> datagrams;
   std::function<bool(ByteView)> is_right;  // judges every reply
   double per_second = 0;                   // 0: as many as the threads can send
+  // Requests that may be unanswered at once, for each of the server's threads; 0: any number.
+  // Senders that overrun a queue slow its reader down, by fighting for its cache lines.
+  size_t window = 0;
 };
 
 struct Throughput {
@@ -35,33 +31,44 @@ struct Throughput {
   double answered = 0;
   uint64_t wrong = 0;
   double seconds = 0;
+  double leased = 0;  // the share of replies that the server's kernel made
 };
 
 class Pressure {
  public:
-  Pressure(const Address& target, Traffic traffic, Cores cores);
-  // By AF_XDP, with a queue for each of the cores.
-  Pressure(std::span<XdpQueue> queues, const Flow& flow, Traffic traffic, Cores cores);
+  // By sockets, with a thread on each of the cores.
+  Pressure(const Address& target, Traffic traffic, Cores cores, unsigned server_threads = 1);
+  // With a thread for each of the cable's senders on `senders`, and for each inlet on `judges`.
+  // Judges spin, unless they are `napping` to leave their cores to others.
+  Pressure(test::Cable& cable, Traffic traffic, Cores senders, Cores judges, bool napping);
 
   // Counts for as long as `work` takes.
   Throughput during(const std::function<void()>& work) const;
 
  private:
-  using Inspect = std::function<void(ByteView)>;
+  struct alignas(64) Count : std::atomic<uint64_t> {};
+  // The counts of those who share a window.
+  struct Lane {
+    Count offered{};
+    Count lost{};
+    Count answered{};
+    Count leased{};
+    Count wrong{};
+    std::atomic<int64_t> period = 0;  // in which losses were last counted
+  };
+  class Throttle;
 
-  void start(Cores cores, const std::function<void(const std::stop_token&, unsigned)>& work);
-  void push(const std::stop_token& stop, unsigned threads, size_t largest_burst,
-            const std::function<size_t(size_t)>& send,
-            const std::function<void(const Inspect&)>& drain);
+  void start(Cores cores, const std::function<void(const std::stop_token&)>& work);
+  uint64_t total(Count Lane::* count) const;
 
   Traffic traffic_;
-  std::atomic<uint64_t> offered_ = 0;
-  std::atomic<uint64_t> answered_ = 0;
-  std::atomic<uint64_t> wrong_ = 0;
+  std::deque<Lane> lanes_;
   std::vector<std::jthread> threads_;
 };
 
-// Requests under `count` different host keys. A reply is right if it is authentic and has the time.
-Traffic host_traffic(const ServerKeys& keys, SiteId site, size_t count);
+// Requests under `count` different host keys. A reply is right if it is authentic, names its
+// request, and has the time in `scopes` scopes or more. One request in `per_card` carries a card.
+Traffic host_traffic(const ServerKeys& keys, SiteId site, size_t count, int scopes = 1,
+                     size_t per_card = 0);
 
 }  // namespace sc

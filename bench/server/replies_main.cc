@@ -1,5 +1,5 @@
-// Replies a second from one server on 1 to 8 cores, beside chronyd on one, and how long a reply
-// takes from its clock reading to the asker's socket.
+// Replies a second from one server on 1 to 8 cores, beside chronyd on one, and what an
+// exchange adds to a host's half-width.
 
 #include <pwd.h>
 #include <unistd.h>
@@ -9,8 +9,6 @@
 
 #include "clock/clock.h"
 #include "pressure.h"
-#include "rig/network.h"
-#include "xdp/port.h"
 
 namespace sc::test {
 namespace {
@@ -19,78 +17,102 @@ struct Options {
   std::string server = SPANCLOCK_SERVER;
   std::string chronyd;
   std::vector<unsigned> cores{1, 2, 4, 8};
+  std::vector<std::string> ways{"loopback", "cable", "xdp"};
   unsigned rounds = 3;
-  double seconds = 3;
+  double seconds = 1;
   double rate = 0;
+  size_t window = 224;  // a veth's ring has 256 places
+  size_t per_card = kCardPeriod / Settings{}.host_poll;
 };
 
 constexpr size_t kHostKeys = 20'000;
-constexpr unsigned kSendersPerCore = 2;
 
-// How requests reach a server. With no card between them, a core that sends a packet also does the
-// receiver's work in the kernel. So a server pays for one send and one receive of its own kind only
-// if its askers are of that kind too.
+// How requests reach a server.
 struct Way {
+  std::string_view option;
   std::string_view name;
-  bool veth = false;
-  bool xdp_server = false;
-  bool xdp_askers = false;
+  bool cable = false;
+  bool xdp = false;
 };
-constexpr Way kLoopback{"sockets, loopback"};
-constexpr Way kVeth{"sockets, veth", true};
-constexpr Way kXdpToSockets{"AF_XDP to sockets", true, true};
-constexpr Way kXdp{"AF_XDP, veth", true, true, true};
+// The second shows how the two links compare, since chronyd is run on loopback only.
+constexpr std::array kWays{Way{"loopback", "sockets, loopback"},
+                           Way{"cable", "sockets, cable", true},
+                           Way{"xdp", "XDP, cable", true, true}};
 
-Cores senders_for(unsigned cores) { return {cores, kSendersPerCore * cores}; }
+// The server has its cores to itself. The askers get four times as many, or share what is left.
+struct Seating {
+  Cores server;
+  Cores senders;
+  Cores judges;
+  Cores receivers;  // the kernel's threads at the askers' end of a cable
+
+  explicit Seating(unsigned cores) : server{0, cores} {
+    const unsigned shares = (usable_cores() - cores) / cores;
+    senders = {cores, shares > 2 ? 2 * cores : cores};
+    judges = shares > 1 ? Cores{senders.first + senders.count, cores} : senders;
+    receivers = shares > 3 ? Cores{judges.first + judges.count, cores} : judges;
+  }
+};
 
 struct Measured : Throughput {
   double cpu_us = 0;  // of the server's, for each reply. Other work on its cores changes this least
 };
 
-Measured measure(const Child& server, const Pressure& pressure, const Options& options,
+// `server` has its process, and any of the kernel's threads that work for it.
+Measured measure(const std::vector<pid_t>& server, const Pressure& pressure, const Options& options,
                  const std::function<void()>& meanwhile) {
-  std::this_thread::sleep_for(500ms);
-  clockid_t cpu{};
-  check(clock_getcpuclockid(server.pid(), &cpu) == 0, "the server runs");
-  const Duration before = system_clock(cpu);
+  const auto cpu_time = [&] {
+    Duration sum{};
+    for (const pid_t process : server) {
+      clockid_t clock{};
+      check(clock_getcpuclockid(process, &clock) == 0, "the server runs");
+      sum += system_clock(clock);
+    }
+    return sum;
+  };
+  std::this_thread::sleep_for(200ms);
+  const Duration before = cpu_time();
   const Throughput result = pressure.during(
       [&] { keep_doing(meanwhile, std::chrono::round<Duration>(options.seconds * 1s)); });
-  const std::chrono::duration<double, std::micro> used = system_clock(cpu) - before;
+  const std::chrono::duration<double, std::micro> used = cpu_time() - before;
   return {result, used.count() / (result.answered * result.seconds)};
 }
 
 void print_row(std::string_view name, unsigned cores, const Measured& result,
                std::string_view more) {
-  fmt::print("{:<18}{:>6}{:>11.0f}{:>11.0f}{:>10.0f}{:>9.2f}{:>7}  {}\n", name, cores,
-             result.offered, result.answered, result.answered / cores, result.cpu_us, result.wrong,
+  fmt::print("{:<18}{:>6}{:>11.0f}{:>11.0f}{:>10.0f}{:>9.2f}{:>7.0f}%{:>9.0f}%{:>7}  {}\n", name,
+             cores, result.offered, result.answered, result.answered / cores, result.cpu_us,
+             result.cpu_us * result.answered / cores / 1e4, 100 * result.leased, result.wrong,
              more);
   std::fflush(stdout);
 }
 
-// Asks now and then, and notes the time from the server's clock reading to the reply's arrival.
-// Both are on this machine's counter.
-class LagProbe {
+// Asks now and then, and notes what the exchange adds to the server's own half-width: the way there
+// and back, and all waiting that the server can't account for.
+class WidthProbe {
  public:
-  LagProbe(const Address& server, HostKeys keys) : server_(server), keys_(std::move(keys)) {}
+  WidthProbe(const Address& server, HostKeys keys) : server_(server), keys_(std::move(keys)) {}
 
   void probe() {
-    clock_.read();
-    socket_.send(server_, seal_request({}, keys_));
+    const Bytes request = seal_request({.nonce = ++nonce_}, keys_);
+    const LocalTime sent = clock_.read().instant.ticks;
+    socket_.send(server_, request);
     wait_readable(socket_.fd(), 20ms);
     const auto packets = socket_.receive(buffer_);
     clock_.read();
     for (const Received& packet : packets) {
       const auto reply = open_reply(packet.bytes, keys_);
-      if (reply && packet.stamp)
-        lags_.push_back(clock_.received(*packet.stamp) - reply->replied.ticks);
+      if (!reply || reply->nonce != nonce_ || !packet.stamp) continue;
+      added_.push_back(reply->half_width(clock_.received(*packet.stamp) - sent, 0ns) -
+                       reply->times.cluster().parts.unpacked().total());
     }
   }
 
   std::string summary() {
-    if (lags_.empty()) return "";
-    std::ranges::sort(lags_);
-    return fmt::format("{:.1f} / {:.1f}", lags_[lags_.size() / 2] / 1.0us,
-                       lags_[lags_.size() * 99 / 100] / 1.0us);
+    if (added_.empty()) return "";
+    std::ranges::sort(added_);
+    return fmt::format("{:.0f} / {:.0f}", added_[added_.size() / 2] / 1.0us,
+                       added_[added_.size() * 99 / 100] / 1.0us);
   }
 
  private:
@@ -99,43 +121,54 @@ class LagProbe {
   Clock clock_ = Clock::open({}).value();
   UdpSocket socket_ = UdpSocket::open(kAnyAddress, {.stamps = true}).value();
   ReceiveBuffer buffer_{8};
-  std::vector<Duration> lags_;
+  uint64_t nonce_ = 0;
+  std::vector<Duration> added_;
 };
 
 Throughput run_spanclock(const Way& way, unsigned cores, const Options& options) {
+  const Seating seats(cores);
   std::optional<Network> network;
-  if (way.veth) network.emplace(1, senders_for(cores).count);
+  std::optional<Cable> cable;
+  if (way.cable) cable.emplace(network.emplace(1, cores), seats.senders.count);
   const RigOptions alone{.servers = 1,
                          .program = options.server,
                          .software_clocks = false,
+                         .settings = {.regions = {{"all", {Rig::kSite}}}},
                          .adjust = [&](ServerConfig& config) {
                            config.reply_threads = cores;
                            config.events.clear();
-                           if (way.xdp_server) config.xdp_interface = Network::kInterface;
+                           if (way.xdp) config.xdp_interface = Network::kInterface;
                          }};
   Rig rig(network ? network->host(alone) : alone);
-  on_cores({0, cores}, [&] { rig.start(0); });
+  on_cores(seats.server, [&] { rig.start(0); });
   rig.found();
-  check(eventually([&] { return rig.serves(0); }), "the server comes up");
+  check(eventually([&] {
+          const auto reply = rig.ask(0, host_keys_of(rig.keys(), 1));
+          return reply && reply->times[Scope::region].id != 0 && reply->times[Scope::site].id != 0;
+        }),
+        "the server comes up in every scope");
   const Address& address = rig.member(0).address;
-  LagProbe lag(address, host_keys_of(rig.keys(), 1));
-  Traffic traffic = host_traffic(rig.keys(), id_of(Rig::kSite), kHostKeys);
+  WidthProbe width(address, host_keys_of(rig.keys(), 1));
+  Traffic traffic =
+      host_traffic(rig.keys(), id_of(Rig::kSite), kHostKeys, kScopes.size(), options.per_card);
   traffic.per_second = options.rate;
-  XdpPort port;
+  traffic.window = options.window;
+  std::vector<pid_t> server{rig.process(0).pid()};
   std::optional<Pressure> pressure;
-  if (way.xdp_askers) {
-    Flow flow{.from_link = must(Interface::find(Network::peer(0))).link_address,
-              .from = Address::v4(Network::kHosts, address.port),
-              .to = address};
-    network->within(
-        0, [&] { flow.to_link = must(Interface::find(Network::kInterface)).link_address; });
-    port = must(XdpPort::open(Network::peer(0), flow.from));
-    pressure.emplace(port.queues, flow, std::move(traffic), senders_for(cores));
+  if (network) {
+    cable->plug_in(way.xdp);
+    for (unsigned queue = 0; queue < cores; ++queue) {
+      server.push_back(cable->servers_threads()[queue]);
+      pin(server.back(), seats.server.nth(queue));
+      pin(cable->askers_threads()[queue], seats.receivers.nth(queue));
+    }
+    pressure.emplace(*cable, std::move(traffic), seats.senders, seats.judges,
+                     seats.judges.first == seats.receivers.first);
   } else {
-    pressure.emplace(address, std::move(traffic), senders_for(cores));
+    pressure.emplace(address, std::move(traffic), seats.senders, cores);
   }
-  const Measured result = measure(rig.process(0), *pressure, options, [&] { lag.probe(); });
-  print_row(way.name, cores, result, lag.summary());
+  const Measured result = measure(server, *pressure, options, [&] { width.probe(); });
+  print_row(way.name, cores, result, width.summary());
   return result;
 }
 
@@ -151,7 +184,8 @@ Throughput run_chronyd(const Options& options) {
           address.port, (folder / "pid").native()));
   const std::string user = getpwuid(geteuid())->pw_name;  // NOLINT(concurrency-mt-unsafe)
   Child daemon;
-  on_cores({}, [&] {
+  const Seating seats(1);
+  on_cores(seats.server, [&] {
     daemon = Child::spawn({options.chronyd, "-x", "-d", "-4", "-U", "-u", user, "-f", config},
                           {.output = folder / "log"})
                  .value();
@@ -163,7 +197,8 @@ Throughput run_chronyd(const Options& options) {
     return reply.size() == 48 && reply[0] == 0x24 && reply[1] == 1 && reply[31] == 1;
   };
   const Measured result =
-      measure(daemon, Pressure(address, {{request}, is_right, options.rate}, senders_for(1)),
+      measure({daemon.pid()},
+              Pressure(address, {{request}, is_right, options.rate, options.window}, seats.senders),
               options, [] {});
   check(!daemon.poll(), read_file(folder / "log").value_or("").c_str());
   print_row("chronyd, loopback", 1, result, "");
@@ -172,7 +207,8 @@ Throughput run_chronyd(const Options& options) {
 
 int compare(const std::vector<Way>& ways, const Options& options) {
   fmt::print(
-      "server             cores  offered/s  replies/s  per core   CPU us  wrong  lag p50 / p99, "
+      "server             cores  offered/s  replies/s  per core   CPU us    busy in kernel  wrong  "
+      "width p50 / p99, "
       "us\n");
   uint64_t wrong = 0;
   std::map<std::string_view, std::vector<double>> ratios;
@@ -180,8 +216,7 @@ int compare(const std::vector<Way>& ways, const Options& options) {
     const double peer = options.chronyd.empty() ? 0 : run_chronyd(options).answered;
     for (const unsigned cores : options.cores) {
       for (const Way& way : ways) {
-        // The other two only show what the veth pair and the askers cost.
-        if (cores > 1 && way.veth && !way.xdp_askers) continue;
+        if (cores > 1 && way.cable && !way.xdp) continue;
         const Throughput ours = run_spanclock(way, cores, options);
         wrong += ours.wrong;
         if (cores == 1 && peer > 0) ratios[way.name].push_back(ours.answered / peer);
@@ -201,7 +236,9 @@ int compare(const std::vector<Way>& ways, const Options& options) {
 
 int run(int argc, char** argv) {
   Options options;
-  CLI::App app{"Measures a server's replies a second. It needs three times the server's cores."};
+  CLI::App app{
+      "Measures a server's replies a second. It needs twice the server's cores, and five times to "
+      "be sure of saturating it."};
   app.add_option("--server", options.server, "Another build to measure")->check(CLI::ExistingFile);
   app.add_option("--chronyd", options.chronyd, "A chronyd to compare with")
       ->check(CLI::ExistingFile);
@@ -211,15 +248,21 @@ int run(int argc, char** argv) {
   app.add_option("--rounds", options.rounds)->check(CLI::PositiveNumber);
   app.add_option("--seconds", options.seconds, "Of each measurement")->check(CLI::PositiveNumber);
   app.add_option("--rate", options.rate, "Requests a second; 0: all that can be sent");
+  app.add_option("--ways", options.ways, "How requests reach the server")
+      ->delimiter(',')
+      ->check(CLI::IsMember(options.ways));
+  app.add_option("--window", options.window, "Requests on their way to each core; 0: any number");
+  app.add_option("--per-card", options.per_card, "Requests for each with a card; 0: no cards");
+  app.add_option("--first");
   CLI11_PARSE(app, argc, argv);
-  std::erase_if(options.cores,
-                [](unsigned cores) { return cores * (1 + kSendersPerCore) > usable_cores(); });
+  std::erase_if(options.cores, [](unsigned cores) { return 2 * cores > usable_cores(); });
   raise_file_limit();
-  std::vector<Way> ways{kLoopback, kVeth, kXdpToSockets, kXdp};
-  if (const auto why = Network::forbidden()) {
-    fmt::print("Without AF_XDP, since this process {}\n", *why);
-    ways = {kLoopback};
-  }
+  const auto forbidden = Cable::forbidden();
+  if (forbidden) fmt::print("Without XDP, since this process {}\n", *forbidden);
+  std::vector<Way> ways;
+  std::ranges::copy_if(kWays, std::back_inserter(ways), [&](const Way& way) {
+    return std::ranges::count(options.ways, way.option) > 0 && !(way.cable && forbidden);
+  });
   return compare(ways, options);
 }
 
