@@ -167,8 +167,7 @@ void Leeway::on_strike(size_t /*number*/, const Strike& strike) {
   if (disturbs(fault))
     troubled_until_ = std::max(troubled_until_, strike.began + fault.lasts.value_or(0ns) + kGrace);
   // A region's time may have to cross the longest link to its new sites, and back.
-  if (fault.action == Action::regions)
-    region_residue_ = scopes_unknown_ ? scenario_->settings.refuse : 2 * usual_width();
+  if (fault.action == Action::regions) region_residue_ = 2 * usual_width();
   for (SiteStanding& site : sites_) site.self_reliant &= fault.action != Action::anchor_sites;
   hosts_declared_gone_ |=
       ends_old_spans(fault.word) && std::ranges::none_of(nodes_, &Standing::has_time);
@@ -179,7 +178,7 @@ void Leeway::on_strike(size_t /*number*/, const Strike& strike) {
   }
   horizon_unknown_ |=
       fault.disk != DiskFate::kept && fault.target.kind == Target::Kind::all_servers;
-  scopes_unknown_ |= horizon_unknown_;
+  disk_lost_ |= fault.disk != DiskFate::kept;
   rows_lost_ |= fault.disk == DiskFate::init && fault.target.kind == Target::Kind::all_servers;
   const auto is_server = [&](NodeId id) { return id < servers_; };
   if (fault.action == Action::kill && strike.ended &&
@@ -272,6 +271,12 @@ std::string_view Leeway::find_obstacle() {
     return obstacle;
   }
   frames_lost_ |= !witnessed;
+  // A newcomer's disk is blank too.
+  const auto newcomer = [&](const Standing& node) {
+    return node.in_doubt || (!node.seated && node.joined_at > -kEndOfTime);
+  };
+  scopes_unknown_ |=
+      horizon_unknown_ || (!witnessed && (disk_lost_ || std::ranges::any_of(nodes_, newcomer)));
   obstacle = wait_for_disks(!enough(&Standing::seated, majority));
   if (!obstacle.empty()) {
     unelectable_at_ = now_;
@@ -347,6 +352,7 @@ std::string_view Leeway::wait_for_time() {
   const Settings& settings = scenario_->settings;
   const bool gone = std::ranges::none_of(nodes_, &Standing::has_time);
   const bool reachable = std::ranges::any_of(nodes_, &Standing::tells);
+  for (Standing& node : nodes_) node.may_have_time |= node.present && reachable;
   // Spans that are past the refusal limit may be steered back, or given up for a new era.
   era_due_ |= gone || (frames_lost_ &&
                        residue_ + drift_over(now_ - stopped_at_ + staleness()) + usual_width() >=
@@ -454,7 +460,10 @@ void Leeway::follow_site(SiteIndex index, RunTime last_frame) {
     return;
   }
   if (!site.residue_before) {
-    stopped_at_ = std::max(stopped_at_, last_frame);
+    // A frame that was under way may commit yet. Whoever is away misses the site's last pins.
+    stopped_at_ = std::max({stopped_at_, last_frame, due_at_});
+    for (Standing& node : std::span{nodes_}.first(servers_))
+      node.related &= node.present || !node.has_time;
     site.residue_before = residue_;
     site.scope_residue_before = site.scope_residue;
   }
@@ -479,13 +488,13 @@ void Leeway::follow_site(SiteIndex index, RunTime last_frame) {
 }
 
 void Leeway::heal(Duration step) {
+  due_at_ = now_;
   if (enough(&Standing::saves, majority) && (now_ <= horizon_ || now_ - hindered_at_ >= kGrace))
     horizon_ = now_ + std::max(kLeastAhead - save_takes(), kLeastAhead / 10);
   for (Standing& node : nodes_) {
     const Duration calm = node.present ? std::min(unhindered_for(), now_ - node.sound_since) : 0ns;
     node.has_time |= calm >= kCatchUp;
     node.related |= calm >= kCatchUp;
-    node.may_have_time |= node.present;
     if (node.present && now_ > std::max(widening_until_, node.sound_since + kGrace)) {
       node.informed_at = now_;
       node.blank = node.restarted = false;
@@ -565,6 +574,10 @@ Duration Leeway::of(NodeId host, Scope scope) const {
   const RunTime informed_at =
       std::min(node.informed_at, memberless ? undecided_since() : site.undecided_since);
   if (scope == Scope::cluster) return residue + drift_over(now_ - informed_at);
+  // A scope that is not on the disks waits for old spans, since a lost frame may have begun it.
+  const bool begins =
+      site.memberless_at > -kEndOfTime || (scope == Scope::region && region_residue_ > 0ns);
+  if (scopes_unknown_ && begins) return scenario_->settings.refuse;
   return residue + site.scope_residue + (scope == Scope::region ? region_residue_ : 0ns) +
          drift_over(now_ - informed_at_home(host));
 }

@@ -135,6 +135,7 @@ class Leeway : public Audience {
   int in_force_ = 0;        // faults
   RunTime calm_from_ = 2s;  // the first spans rest on few exchanges
   std::string_view obstacle_;
+  RunTime due_at_{};
   RunTime hindered_at_ = -kEndOfTime;
   RunTime walls_misled_at_ = -kEndOfTime;
   RunTime listening_until_ = -kEndOfTime;
@@ -154,6 +155,7 @@ class Leeway : public Audience {
   bool horizon_unknown_ = false;  // in this outage: no disk that saved it is left
   bool scopes_unknown_ = false;   // ever: frames that no disk has may have begun any scope
   bool rows_lost_ = false;        // ever: all disks went back to the files from `init`
+  bool disk_lost_ = false;        // ever
   bool era_due_ = false;
   bool walls_mislead_ = false;
   bool hosts_declared_gone_ = false;

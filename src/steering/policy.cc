@@ -13,6 +13,7 @@ namespace {
 
 using Group = std::vector<Candidate>;
 
+// The lean waits while the pins are over twice as wide as the shape, or wider by this much.
 constexpr Duration kNearlyNarrowest = 200us;
 constexpr Duration kFullLeanAt = 4ms;
 constexpr Duration kOrdinaryJitter = 50us;
@@ -132,10 +133,11 @@ ClusterTime aim_of(const Group& group, const std::vector<Band>& shape,
 struct Fit {
   ClusterTime least = ClusterTime::min();
   ClusterTime most = ClusterTime::max();
+  Duration tolerance{};  // how far they may cross
 
   ClusterTime middle() const { return least + (most - least) / 2; }
   ClusterTime nearest(ClusterTime aim, Duration pull) const {
-    if (least - most > kNearlyNarrowest) return middle();
+    if (least - most > tolerance) return middle();
     return std::clamp(aim, std::min(least, most - pull), std::max(most, least + pull));
   }
 };
@@ -156,6 +158,8 @@ Fit fit_of(const Group& group, const std::vector<Band>& shape, bool outvote) {
     const size_t skipped = outvote && least.size() >= 3 ? 1 : 0;
     fit = {std::max(fit.least, least[skipped]), std::min(fit.most, most[skipped])};
   }
+  const Duration widest = std::ranges::max(shape, {}, &Band::half_width).half_width;
+  fit.tolerance = std::min(2 * (widest + kReadMargin), kNearlyNarrowest);
   return fit;
 }
 
