@@ -357,10 +357,8 @@ std::string_view Leeway::wait_for_time() {
   era_due_ |= gone || (frames_lost_ &&
                        residue_ + drift_over(now_ - stopped_at_ + staleness()) + usual_width() >=
                            settings.refuse);
-  if (!era_due_) {
-    if (!reachable) return "no node that has the time is in reach";
-    return wait_for_word();
-  }
+  if (const auto word = reachable ? wait_for_word() : ""; !word.empty()) return word;
+  if (!era_due_) return reachable ? "" : "no node that has the time is in reach";
   timeless_since_ = std::min(timeless_since_, now_);
   if (!gone) timeless_since_ = std::max(timeless_since_, disturbed_at_);
   const Duration wait =
@@ -481,8 +479,10 @@ void Leeway::follow_site(SiteIndex index, RunTime last_frame) {
       drift_over(at_home ? stopped_at_ - std::min(census.informed_at, stopped_at_) : staleness());
   // Few hosts are believed only while the span that the servers carried over a jump is unhealthy.
   if (census.hosts < kFewestHosts) {
+    // Hosts that have lost their own time take that span, unless it is unreadable.
+    const bool stuck = census.hosts_lost && census.jumped / 2 < scenario_->settings.refuse;
     cost += longest_round_trip(situation_) +
-            (census.hosts_lost ? census.jumped / 2 : std::min(census.jumped / 2, kUnhealthy));
+            (stuck ? census.jumped / 2 : std::min(census.jumped / 2, kUnhealthy));
   }
   residue_ = std::max(residue_, *site.residue_before + cost);
 }
