@@ -91,7 +91,7 @@ class HostCheck {
     std::atomic<RunTime> trusted_from{-kEndOfTime};
     std::atomic<RunTime> exposed_since{-kEndOfTime};
     std::atomic<bool> quiet_paths{true};  // to its servers, so that every sync tells it much
-    std::atomic<Duration> wall_steps{};   // the sum of those forward
+    std::atomic<Duration> wall_steps;     // the sum of those forward
     std::atomic<RunTime> stepped_at{-kEndOfTime};  // kEndOfTime while one is in force
     Duration wall_step{};                          // in force
     // Syncs since its clocks were last wild, as its reads show them.

@@ -114,7 +114,8 @@ Machines read_machines(const Table& table) {
               table.integer("queue_packets", 1, 1'000'000).value_or(usual.queue_packets)),
           read_ms(table, "fsync_ms").value_or(usual.fsync),
           table.duration("start_spread_ms", 1ms, 0, 30'000).value_or(usual.start_spread),
-          table.number("sampled_stamps_per_s", 0, 1e10).value_or(usual.sampled_stamps_per_s)};
+          table.number("sampled_stamps_per_s", 0, 1e10).value_or(usual.sampled_stamps_per_s),
+          cost("packet_us").value_or(usual.packet_cost)};
 }
 
 Expect read_expect(const Table& table, const Scenario& scenario) {

@@ -27,9 +27,6 @@ using SiteIndex = uint32_t;  // into Scenario::sites
 
 inline double to_seconds(Duration d) { return static_cast<double>(d.count()) / 1e9; }
 inline double to_ms(Duration d) { return static_cast<double>(d.count()) / 1e6; }
-inline Duration scaled(Duration d, double factor) {
-  return Duration{std::llround(static_cast<double>(d.count()) * factor)};
-}
 
 // What a packet meets on its way in one direction.
 struct Path {
@@ -78,6 +75,7 @@ struct Machines {
   Duration fsync = 2ms;
   Duration start_spread = 100ms;        // nodes start at random within this
   double sampled_stamps_per_s = 20000;  // at most this many of the load's stamps are simulated
+  Duration packet_cost{};               // of a server's network interface, for one packet in or out
 };
 
 struct Target {

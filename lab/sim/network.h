@@ -2,6 +2,7 @@
 
 // Carries real datagrams, with delay, jitter, loss, duplicates and late replays.
 
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
@@ -32,7 +33,9 @@ class Network : public Actor {
   static Address local_address(NodeId node);
   static Address wide_address(NodeId node);
 
-  Network(Agenda& agenda, const Situation& situation, Random random);
+  // Each server's interface takes a mean of `packet_cost` for a packet, one at a time, in either
+  // direction. That queue lies outside the packets' stamps.
+  Network(Agenda& agenda, const Situation& situation, Random random, Duration packet_cost = 0ns);
 
   NodeId operator_id() const { return endpoints_.size() - 1; }
   void attach(NodeId node, Endpoint& endpoint) { endpoints_[node] = &endpoint; }
@@ -44,12 +47,16 @@ class Network : public Actor {
  private:
   void wake(uint32_t reason, uint32_t ticket) override;
   bool happens(double share) { return share > 0 && random_.fraction() < share; }
+  // How long a packet that comes now takes to pass the node's interface. Nothing if it is dropped.
+  std::optional<Duration> pass_interface(NodeId node);
   void launch(Packet packet, const Path& path, Duration wait);
 
   Agenda& agenda_;
   Random random_;
   Situation situation_;
   std::vector<Endpoint*> endpoints_;
+  Duration packet_cost_;
+  std::vector<RealTime> free_at_;  // of each server's interface; empty if they cost nothing
   Cloakroom<Packet> flying_;
 };
 

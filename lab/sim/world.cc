@@ -46,7 +46,8 @@ World::World(const Scenario& to_play, const SimOptions& chosen)
       options(chosen),
       nodes(draw_nodes(scenario)),
       random(random_for(scenario.seed, "machines")),
-      network(agenda, calm_situation(scenario, nodes), random_for(scenario.seed, "network")),
+      network(agenda, calm_situation(scenario, nodes), random_for(scenario.seed, "network"),
+              scenario.machines.packet_cost),
       judge(scenario, nodes),
       feed(judge.open_feed()),
       leeway(scenario, nodes, seeds_among(nodes, scenario.sites.size())),
@@ -136,7 +137,7 @@ bool World::owes(NodeId host, Scope scope) const {
 void World::on_served(NodeId node, const Timescale& timescale, const Span& span) {
   check_rates(rate_checks_, {node, now(), timescale, span});
   if (nodes[node].is_host()) return;
-  if (timescale.scope == Scope::cluster) served_[node] = {now(), span.half_width()};
+  if (timescale.scope == Scope::cluster) served_[node] = {now(), span};
   catch_up_delayed_time();
   to_delay_.push_back(
       {node, now() + kDelay, timescale, {span.earliest + kDelay, span.latest + kDelay}});
@@ -145,11 +146,16 @@ void World::on_served(NodeId node, const Timescale& timescale, const Span& span)
 bool World::outdoes_servers(const Span& span) const {
   // Widths vary by less than this from one frame to the next.
   constexpr Duration kPlainly = 1ms;
-  Duration narrowest = kLargestDuration;
+  bool any = false;
   for (const auto& [node, last] : served_) {
-    if (now() - last.first < 1s) narrowest = std::min(narrowest, last.second);
+    const Duration age = now() - last.first;
+    if (age >= 1s || liars_.contains(node)) continue;
+    const Span served{last.second.earliest + age, last.second.latest + age};
+    if (span.half_width() + kPlainly >= served.half_width() || intersect(span, served).crossed())
+      return false;
+    any = true;
   }
-  return narrowest != kLargestDuration && span.half_width() + kPlainly < narrowest;
+  return any;
 }
 
 void World::on_read(NodeId host, const Timescale& timescale, const Span& span) {

@@ -63,7 +63,8 @@ class World {
   void on_served(NodeId node, const Timescale& timescale, const Span& span);
   // The same for what an application read, which is in delayed time.
   void on_read(NodeId host, const Timescale& timescale, const Span& span);
-  // Whether a host's span is narrower than any that it can get. No answer then shows a slip.
+  // Whether a host's span is narrower than each sound server's, and overlaps it. No answer then
+  // shows a slip.
   bool outdoes_servers(const Span& span) const;
   // `span` is the whole of such a read, in the cluster's scope.
   void on_utc_read(NodeId host, const Era& era, const Span& span, const PublishedUtc& published,
@@ -118,8 +119,8 @@ class World {
   RateChecks delayed_checks_;
   std::deque<Served> to_delay_;  // servers' spans, as they will count in delayed time
   Duration margin_;
-  std::set<NodeId> liars_;  // servers whose clocks have all gone wrong
-  std::map<NodeId, std::pair<RealTime, Duration>> served_;  // each server's last half-width
+  std::set<NodeId> liars_;                              // servers whose clocks have all gone wrong
+  std::map<NodeId, std::pair<RealTime, Span>> served_;  // each server's last
 };
 
 }  // namespace sc::lab

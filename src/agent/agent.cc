@@ -8,6 +8,7 @@
 #include "agent/keeper.h"
 #include "base/prefetch.h"
 #include "sync/finder.h"
+#include "sync/pacer.h"
 
 namespace sc {
 namespace {
@@ -15,6 +16,7 @@ namespace {
 // The worst age counts, so the period varies only enough to keep hosts from falling into step.
 constexpr double kJitter = 0.04;
 constexpr Duration kFirstRetry = 15ms;  // while a host has no span and nobody replies
+constexpr uint32_t kQuickRetries = 2;
 constexpr Duration kLongestRetry = 600ms;
 constexpr Duration kSeedsRetry = 100ms;  // while seeds outside the roster have yet to answer
 constexpr Duration kSearchPeriod = 210ms;
@@ -24,16 +26,15 @@ constexpr Duration kColdMemory = 5s;
 // A first span has no older edges to fall back on. So unless the hop is short anyway, a cold host
 // sends a few more requests at once.
 constexpr uint8_t kColdBurst = 5;  // waves
+constexpr Duration kFloodMemory = 8s;
+constexpr Duration kTrial = 300ms;
+constexpr Duration kPacedTrial = 8s;
 // Where packets are usually late by more than this many periods' drift, luck counts for more than
 // age.
 constexpr int kJitteryDrifts = 2;
 constexpr Duration kShortHop = 100us;
 // So many servers failing in one round is more than lost packets, and the host asks all the rest.
 constexpr size_t kFailuresToSweep = 4;
-
-Duration scaled(Duration length, double factor) {
-  return std::chrono::duration_cast<Duration>(length * factor);
-}
 
 }  // namespace
 
@@ -53,13 +54,19 @@ class Agent::Parts {
   void observe(const Instant& now);
   void restart_clock();
   Duration poll() const;
+  Duration paced_poll() const;
+  bool keeps_phase() const { return std::chrono::abs(paced_poll() - period_) <= period_ / 4; }
+  bool spoiled() const;
+  bool starved() const;
   Duration steady_period();
   Duration period();
   Duration half_width(Scope scope = Scope::cluster) const;
   Duration excess() const;
   // What the counter may have lost in a freeze since the last sync, going by the wall clock.
   Duration lost_time() const { return keeper_.steps().untested(); }
-  Duration drift() const { return keeper_.rates().cluster_per_tick.most(poll()) - poll() + 1ns; }
+  Duration drift() const {
+    return keeper_.rates().cluster_per_tick.most(paced_poll()) - paced_poll() + 1ns;
+  }
   bool jittery() const {
     return keeper_.calm() && usual_lateness(finder_.active()) > kJitteryDrifts * drift();
   }
@@ -93,16 +100,18 @@ class Agent::Parts {
   std::optional<UtcOffset> utc_;
   Outage outage_;
   LocalTime outage_heard_;
-  Instant now_;      // of the last event
-  LocalTime began_;  // the last round
+  LocalTime offered_{-kLargestTicks};  // the last reply, if it had time
+  Instant now_;                        // of the last event
+  LocalTime began_;                    // the last round
   LocalTime next_round_;
+  Duration period_{};  // that it was drawn for; 0: it may be in step with other hosts' rounds
   LocalTime deadline_ = kNever;  // for the replies that the round still needs
   AgentState state_ = AgentState::searching;
   Tally tally_ = Tally::too_few;
-  uint8_t burst_ = 0;      // waves of requests left in a cold start
-  bool single_ = false;    // this round has left out its second request
-  bool settled_ = false;   // this round has had its effect on the state
-  bool in_phase_ = false;  // rounds no longer start when those of hosts started alongside do
+  uint8_t burst_ = 0;               // waves of requests left in a cold start
+  bool single_ = false;             // this round has left out its second request
+  bool settled_ = false;            // this round has had its effect on the state
+  std::optional<LocalTime> trial_;  // when a first span came that is being held back
 };
 
 void Agent::Parts::observe(const Instant& now) {
@@ -119,6 +128,7 @@ void Agent::Parts::restart_clock() {
   ++counts_.oscillator_changes;
   finder_.forget();
   burst_ = 0;
+  trial_.reset();
   deadline_ = kNever;
   // A clock that parts at every reading must not turn into a flood.
   next_round_ =
@@ -132,15 +142,18 @@ Duration Agent::Parts::poll() const {
   return finder_.directory().host_poll > 0ns ? finder_.directory().host_poll : Settings{}.host_poll;
 }
 
+Duration Agent::Parts::paced_poll() const {
+  return std::max({poll(), finder_.active().timeout(), finder_.active().pace()});
+}
+
+// Hosts that start together, or hear of a new period together, would ask together. So after such a
+// change the next round comes at any time within the period.
 Duration Agent::Parts::steady_period() {
-  const Pool& pool = finder_.active();
-  const Duration own = std::max(poll(), pool.timeout());
-  const Duration paced = std::max(own, pool.pace());
-  if (!std::exchange(in_phase_, true))
-    return pool.timeout() + scaled(paced - pool.timeout(), random_.fraction());
-  // A change of pace bunches hosts together, and it takes more jitter to spread them again.
-  const Duration spread = scaled(own, 1.25 * kJitter) + std::min(paced - own, paced / 4);
-  return paced + scaled(own, kJitter) - scaled(spread, random_.fraction());
+  const Duration least = finder_.active().timeout();
+  const bool in_phase = keeps_phase();
+  period_ = paced_poll();
+  if (!in_phase) return least + scaled(period_ - least, random_.fraction());
+  return scaled(period_, 1 + kJitter * (1 - 1.25 * random_.fraction()));
 }
 
 // While nobody replies the wait grows, from a short one if the host has no span yet.
@@ -156,10 +169,23 @@ Duration Agent::Parts::period() {
   // The span widens until a search has ended, so a slow poll must not draw that out.
   if (searching() && state_ != AgentState::unmasked)
     return std::min(steady_period(), kSearchPeriod);
+  if (starved()) {
+    const bool has_one =
+        mute > 0 && pool.pace() > 0ns && now_.ticks - offered_ < BestEdges::kMemory / 2;
+    return std::max(poll() / (has_one ? 4 : 1), pool.timeout());
+  }
   if (!cold && mute == 0) return steady_period();
-  if (cold) in_phase_ = false;
-  Duration wait = cold ? std::max(kFirstRetry, 2 * pool.timeout()) : poll();
-  const Duration longest = std::max(kLongestRetry, cold ? 0ns : std::max(wait, pool.pace()));
+  if (cold) period_ = 0ns;
+  // Two quick retries cover a lost packet or a dead seed. More would swamp the servers if the cause
+  // is that all hosts have started at once.
+  if (cold && mute < kQuickRetries)
+    return scaled(std::max(kFirstRetry, 2 * pool.timeout()) * (mute + 1),
+                  1 - random_.fraction() / 4);
+  if (cold)
+    return pool.timeout() + scaled(std::max(kLongestRetry, pool.pace()), random_.fraction());
+  Duration wait = poll();
+  const Duration longest = std::max({kLongestRetry, wait, pool.pace()});
+  wait = std::max(wait, pool.pace());
   for (uint32_t n = 0; n < mute && wait < longest; ++n) wait += wait / 2;
   return scaled(std::min(wait, longest), 1 - random_.fraction() / 4);
 }
@@ -169,9 +195,25 @@ Duration Agent::Parts::half_width(Scope scope) const {
   return held ? held->at(now_.ticks, keeper_.rates()).half_width() : kLargestDuration;
 }
 
+// Whether a flood that ignores the pace takes most replies. Two must then come close together, so
+// the host asks at its full rate. A pace beyond the threads' says that hosts themselves are the
+// load.
+bool Agent::Parts::starved() const {
+  const Pool& pool = finder_.active();
+  return keeper_.held() && now_.ticks - keeper_.held()->as_of > kSlowestPace &&
+         now_.ticks - offered_ < kFloodMemory && pool.pace() <= Pacer::kSlowestForThread;
+}
+
+// Whether late packets may take the span past the promised width, within two of the slowest rounds.
+bool Agent::Parts::spoiled() const {
+  const HostWidth width = keeper_.width().cluster();
+  const Duration aging = keeper_.rates().cluster_per_tick.most(2 * kSlowestPace) - 2 * kSlowestPace;
+  return half_width() + aging > kPromisedHalfWidth && width.hop + width.server.hop > 1ms;
+}
+
 Duration Agent::Parts::excess() const {
   const Pool& pool = finder_.active();
-  return half_width() - best_half_width(pool, now_.ticks - 4 * poll()) +
+  return half_width() - best_half_width(pool, now_.ticks - 4 * paced_poll()) +
          finder_.trust().floor(pool.floor(), now_.ticks);
 }
 
@@ -181,7 +223,7 @@ void Agent::Parts::start_round(Outbox& out) {
     state_ = keeper_.held() ? AgentState::coasting : AgentState::waiting;
   }
   // Hosts that were frozen together would otherwise stay in step.
-  if (now_.ticks - next_round_ > poll()) in_phase_ = false;
+  if (now_.ticks - next_round_ > poll()) period_ = 0ns;
   ++counts_.rounds;
   tally_ = Tally::too_few;
   settled_ = single_ = false;
@@ -207,13 +249,13 @@ void Agent::Parts::start_round(Outbox& out) {
 }
 
 // On a quiet path the same two servers are asked together, since drift is what widens the span. On
-// a jittery one three take turns, and on a congested one fewer requests make every host narrower.
+// a jittery one three take turns.
 void Agent::Parts::open_round(Pool& pool, Outbox& out) {
   pool.leave_busy(random_);
   Source* idle = pool.visit(counts_.rounds + phase_);
   const bool steady = pool.untroubled() && state_ == AgentState::synced && keeper_.calm() &&
-                      4 * poll() <= BestEdges::kMemory;
-  single_ = steady && (congested(pool) || (jittery() && budget_.can_spare(excess())));
+                      4 * paced_poll() <= BestEdges::kMemory;
+  single_ = steady && jittery() && budget_.can_spare(excess());
   for (size_t nth = 0; nth < (single_ ? 1 : 2); ++nth) {
     Source* source = single_ || (steady && jittery()) ? pool.next_in_turn() : pool.next(false);
     if (source != nullptr) ask(*source, finder_.listing_for(nth), out);
@@ -236,7 +278,8 @@ void Agent::Parts::send(const Inquiry& inquiry, Source* source, Outbox& out) {
   HostRequest request = finder_.request(inquiry);
   request.host = now_.oscillator;
   request.wall_step = lost_time();
-  const auto times = keeper_.times(finder_.home().awaiting(inquiry.nonce) != nullptr);
+  const auto times =
+      keeper_.times(keeper_.contested() || finder_.home().awaiting(inquiry.nonce) != nullptr);
   for (const Scope scope : kScopes) {
     const auto& [id, held] = times[scope];
     if (!held) continue;
@@ -267,6 +310,7 @@ void Agent::Parts::receive(HostReply reply, LocalTime received, Outbox& out) {
   outage_ = reply.outage;
   outage_heard_ = received;
   if (reply.wants_handback) keeper_.on_need(received);
+  offered_ = reply.offer == Offer::time ? received : LocalTime{-kLargestTicks};
   if (heard->floor_disproved) keeper_.distrust_floor(finder_.active().floor(), counts_);
   if (heard->revised) keeper_.forget_edges();
   if (heard->listed) keeper_.set_scopes(finder_.directory().scopes(setup_->site));
@@ -316,7 +360,10 @@ void Agent::Parts::count_answers(Source& newest, const HostReply& reply) {
     newest.samples.reset();
     return;
   }
-  if (!keeper_.held() && deadline_ != kNever) burst_ = kColdBurst;
+  if (!keeper_.held()) {
+    burst_ = deadline_ != kNever ? kColdBurst : 0;
+    trial_ = now_.ticks;
+  }
   tally_ = keeper_.tally(pool.sources(), counts_);
   // Before it doubts itself on one server's word, the host tries the silent ones once more.
   // Sound ones fall silent after a step of their wall clocks, and the search must outlast that.
@@ -359,9 +406,20 @@ void Agent::Parts::mark(AgentState state) {
     counts_.syncs += settled_ ? 0 : 1;
     keeper_.steps().note_sync(now_.ticks, std::max(poll(), finder_.active().pace()));
   }
-  const bool retrying = !in_phase_ || finder_.active().mute_rounds() > 0;
-  const bool paced = finder_.active().pace() > 0ns || next_round_ - now_.ticks > 2 * poll();
-  if (!settled_ && (retrying || paced)) next_round_ = now_.ticks + steady_period();
+  const Pool& pool = finder_.active();
+  const bool paced = std::ranges::any_of(pool.sources(), &Source::pace_us);
+  const bool queued =
+      !pool.untroubled() ||
+      (!finder_.is_away() && 2 * keeper_.width().cluster().hop > kPromisedHalfWidth);
+  const Duration patience = paced ? kPacedTrial : queued ? kSlowestPace : kTrial;
+  if (trial_ && (now_.ticks - *trial_ >= patience || !spoiled())) trial_.reset();
+  if (trial_ || (paced && spoiled())) {
+    next_round_ = now_.ticks + pool.timeout() + scaled(paced_poll(), random_.fraction());
+  } else if (!settled_ && (!keeps_phase() || finder_.active().mute_rounds() > 0)) {
+    next_round_ = now_.ticks + steady_period();
+  } else if (!settled_) {
+    next_round_ += paced_poll() - std::exchange(period_, paced_poll());
+  }
   settled_ = true;
   state_ = state;
 }
@@ -432,7 +490,7 @@ size_t Agent::Parts::ask_extra(Outbox& out) {
 // Whether one more answer is worth asking for, only to narrow the span.
 bool Agent::Parts::wants_extra() {
   const Pool& pool = finder_.active();
-  if (pool.pace() > 0ns || congested(pool)) return false;
+  if (pool.pace() > 0ns && (burst_ > 0 || !jittery())) return false;
   if (burst_ == 0) return budget_.affords_extra(excess());
   budget_.calibrate(usual_lateness(pool), drift());
   const bool long_hop = keeper_.width().cluster().hop > kShortHop;
@@ -555,7 +613,7 @@ Published Agent::published() const {
                  parts.keeper_.times(),     parts.finder_.trust().memory(),
                  parts.keeper_.contested(), parts.keeper_.steps().last_sync()};
   // One late packet can spoil a first span, and the next answers are about to mend it.
-  if (parts.burst_ > 0) {
+  if (parts.burst_ > 0 || parts.trial_) {
     for (HeldTime& time : page.times.all) time.estimate.reset();
   }
   return page;

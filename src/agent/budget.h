@@ -21,7 +21,9 @@ class Budget {
   // `polls` have passed since the last round. Returns the factor by which this one is longer.
   double begin_round(double polls, bool servers_busy) {
     allowance_ = std::min(allowance_ + 0.5, servers_busy ? 1.0 : kFullAllowance);
-    savings_ = std::min(savings_ + 2 * std::clamp(polls, 0.0, 1.25), kMostSaved);
+    most_saved_ = servers_busy ? 2 : kMostSaved;
+    savings_ =
+        std::min(savings_ + 2 * std::clamp(polls, 0.0, 1.25), most_saved_ + (servers_busy ? 2 : 0));
     return 1 + std::max(-savings_ / kMostSaved - 0.25, 0.0) * kMostSlowdown;
   }
   // Returns the share of a poll period by which the next round should come sooner.
@@ -45,13 +47,15 @@ class Budget {
     return excess < std::max(usual_excess_, kLeastExcess) *
                         (savings_ > 0 ? 1.4 - savings_ / 32 : 0.9 + price() / 2);
   }
-  bool affords_extra(Duration excess) const { return !can_spare(excess) && savings_ > -kMostSaved; }
+  bool affords_extra(Duration excess) const {
+    return !can_spare(excess) && savings_ > -most_saved_;
+  }
   void spend() { savings_ = std::max(savings_ - 1, -kMostSaved - 2); }
 
   // Pays for a request that stands in for one that failed. One that `must` go is paid for later.
   bool buy_follow_up(bool must = false) {
     if (allowance_ < 1 && !must) return false;
-    allowance_ = std::max(allowance_ - 1, -kFullAllowance);
+    allowance_ = std::max(allowance_ - 1, -kMostSaved);
     return true;
   }
 
@@ -67,6 +71,7 @@ class Budget {
   Duration usual_excess_{};  // both at the end of a round
   Duration usual_width_{};
   double savings_ = 0;
+  double most_saved_ = kMostSaved;
   double allowance_ = kFullAllowance;
 };
 

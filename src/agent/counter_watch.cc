@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "sync/messages.h"
+#include "time/span.h"
 
 namespace sc {
 namespace {
 
-constexpr Duration kRegularGap = 2 * kSlowestPace;
+constexpr Duration kRegularGap = 2s;  // exchanges that are further apart show no trend
 constexpr Duration kSameRound = 100ms;
 constexpr Duration kPlainShift = 5ms;  // more than drift can hide
 constexpr int kStepsOfACreep = 3;

@@ -304,7 +304,10 @@ void Keeper::test_steps(const News& news) {
       continue;
     }
     const Span own = held(scope)->at(time->as_of, rates_);
-    if (time->span.latest < own.earliest + steps_.untested() / 2) return steps_.bound(0ns);
+    if (time->span.latest < own.earliest + steps_.untested() / 2) {
+      too_low = 0ns;
+      break;
+    }
     if (steps_.overdue(time->as_of) || own.half_width() < prompt)
       too_low = std::max(too_low, time->span.latest - own.latest);
   }

@@ -27,10 +27,4 @@ Duration usual_lateness(const Pool& pool) {
   return sum / 2;
 }
 
-bool congested(const Pool& pool) {
-  return std::ranges::all_of(pool.sources() | std::views::take(2), [](const Source& source) {
-    return source.samples && source.samples->path.congested();
-  });
-}
-
 }  // namespace sc

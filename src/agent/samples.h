@@ -27,8 +27,7 @@ struct Samples {
 // The half-width that an exchange would give with every queue empty, and no floor. Only servers
 // heard `since` count.
 Duration best_half_width(const Pool& pool, LocalTime since);
-// These two are of the preferred servers. Lateness is of both packets together.
+// Of the preferred servers, and of both packets together.
 Duration usual_lateness(const Pool& pool);
-bool congested(const Pool& pool);
 
 }  // namespace sc

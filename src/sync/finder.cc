@@ -146,7 +146,8 @@ HostRequest Finder::request(const Inquiry& inquiry) const {
           .site = site_,
           .listing = inquiry.listing,
           .draw = draw_,
-          .heard = trust_.memory().heard};
+          .heard = trust_.memory().heard,
+          .round_trip_us = static_cast<uint32_t>(std::min(home_.last_flight(), 1s + 0ns) / 1us)};
 }
 
 void Finder::note_editions(const HostReply& reply, const Pool* asker) {

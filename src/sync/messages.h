@@ -27,8 +27,8 @@ inline constexpr size_t kDirectoryPacket = 1056;
 inline constexpr size_t kListedServers = 16;
 inline constexpr size_t kListedContacts = 8;
 
-// The slowest rate that a server can ask of a host: a second of age adds 0.35 ms.
-inline constexpr Duration kSlowestPace = 1s;
+// The slowest rate that a server can ask of a host: each second of age adds 0.35 ms.
+inline constexpr Duration kSlowestPace = 2s;
 
 // Whose servers a directory should list.
 enum class Listing : uint8_t { none, hosts_site, servers_site };
@@ -46,10 +46,11 @@ struct HostRequest {
   std::optional<HostCard> card;        // now and then
   std::optional<PresentTime> present;  // if `times` are from before an outage
   Duration wall_step{};                // forward, since its last sync
+  uint32_t round_trip_us = 0;          // its last within its site, less the server's queue; 0: none
 
   void fields(auto& visit) {
     visit(nonce, host, site, listing, draw, era, times, echo_replied, heard, card, present,
-          wall_step, later());
+          wall_step, round_trip_us, later());
   }
   bool valid() const {
     return listing <= Listing::servers_site && wall_step >= 0ns && wall_step <= WallStep::kMost;

@@ -1,6 +1,7 @@
 #include "sync/pool.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 #include <utility>
 
@@ -86,6 +87,8 @@ void Pool::hear(Source& source, const HostReply& reply, Verdict verdict, Duratio
   source.nonce = 0;
   source.slow = round_trip > timeout();
   time_reply(round_trip);
+  const Duration flight = std::max(round_trip - Duration{reply.queued_ns}, 0ns);
+  if (&source == sources_.data()) last_flight_ = flight;
   // A stray's emptied reply leaves nothing to echo, so it can't be handed the time.
   const Instant replied = reply.server == source.server.id ? reply.replied : Instant{};
   source.rebooted = std::exchange(source.replied, replied).oscillator != replied.oscillator;
@@ -99,7 +102,7 @@ void Pool::hear(Source& source, const HostReply& reply, Verdict verdict, Duratio
   source.fresh = verdict == Verdict::used;
   if (!source.fresh || source.rebooted) source.samples.reset();
   if (!source.fresh) return;
-  source.round_trip = std::max(round_trip - Duration{reply.queued_ns}, 0ns);
+  source.round_trip = flight;
   source.half_width = reply.half_width(round_trip, floor);
 }
 
@@ -233,12 +236,13 @@ Source* Pool::visit(uint64_t round) {
   return nullptr;
 }
 
+// One busy server is left, not obeyed. And one that is new to its hosts has yet to learn the pace.
 Duration Pool::pace() const {
-  if (sources_.empty()) return {};
-  const Duration first = sources_[0].pace_us * 1us;
-  const Duration second =
-      sources_.size() == 1 || lean_rounds_ > 0 ? first : sources_[1].pace_us * 1us;
-  return std::min({first, second, kSlowestPace});
+  std::array<Duration, 3> paces{};
+  const size_t count = std::min(sources_.size(), lean_rounds_ > 0 ? 1 : paces.size());
+  for (size_t n = 0; n < count; ++n) paces.at(n) = sources_[n].pace_us * 1us;
+  std::ranges::sort(paces, std::greater{});
+  return std::min(paces[count > 1 ? 1 : 0], kSlowestPace);
 }
 
 void Pool::forget() {

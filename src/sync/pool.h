@@ -47,7 +47,7 @@ class Pool {
   // server hears from hosts. One that is as good as the second takes its place; another is
   // returned.
   Source* visit(uint64_t round);
-  // The period that both preferred servers ask for, if both are busy.
+  // The period that two of the three preferred servers ask for; 0 if they have room.
   Duration pace() const;
   // Forgets all that was measured on the host's counter, and the requests in flight.
   void forget();
@@ -68,6 +68,9 @@ class Pool {
 
   void time_reply(Duration round_trip);
   Duration timeout() const;
+  // The last round trip to the first server, less its queue. The last to any would be the slowest
+  // of its round.
+  Duration last_flight() const { return last_flight_; }
   // The shortest of the servers' last round trips before this round; 0 until there is one.
   Duration distance() const { return distance_; }
 
@@ -82,6 +85,7 @@ class Pool {
   RoundTrips path_;  // as the host sees it, with the servers' queues
   Duration floor_{};
   Duration distance_{};
+  Duration last_flight_{};
   Duration poll_{};
   uint32_t dry_rounds_ = 0;
   uint32_t mute_rounds_ = 0;

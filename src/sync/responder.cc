@@ -11,12 +11,6 @@ namespace {
 // A host gives up on a request after about this long. Answering a deep queue in order would then
 // help nobody, and keep the queue deep.
 constexpr Duration kLongestQueue = 150ms;
-// The share of its time that a thread aims to work. The rest absorbs the hosts of a lost server.
-constexpr double kTargetLoad = 0.7;
-// Seconds of pace per second, for each unit of relative error in the load. A host learns a new pace
-// only once in each, so a gain that grew with the pace would oscillate.
-constexpr double kRisingGain = 0.4;
-constexpr double kFallingGain = 0.25;
 
 Handback handback_of(const HostRequest& request, uint64_t key, const Instant& received) {
   Handback handback{key, {}, request.site, request.era, request.times, received};
@@ -103,7 +97,7 @@ HostReply Responder::reply_at(LocalTime received, const Instant& now, const Serv
                   .accompanied = service.accompanied,
                   .wants_handback = service.wants_handback,
                   .outage = service.outage,
-                  .pace_us = static_cast<uint32_t>(pace_ / 1us),
+                  .pace_us = static_cast<uint32_t>(pace() / 1us),
                   .replied = {now.oscillator ^ service.salt, now.ticks},
                   .queued_ns = static_cast<int32_t>(
                       std::clamp<Duration>(now.ticks - received, 0s, kLongestQueue).count())};
@@ -130,6 +124,8 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
     return {};
   }
   const HostRequest& host = asked.request;
+  if (host.round_trip_us > 0 && host.site == service.site)
+    pacer_.on_round_trip(host.round_trip_us * 1us);
   HostReply reply = reply_at(received, now, service);
   reply.nonce = host.nonce;
   const Answer& given = reply.times.cluster().answer;
@@ -169,11 +165,7 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
 void Responder::on_load(double busy, Duration over) {
   const Duration usual =
       atlas_.roster() ? atlas_.roster()->settings.host_poll : Settings{}.host_poll;
-  const double error = std::clamp(busy, 0.0, 1.0) / kTargetLoad - 1;
-  const auto step =
-      std::min(over, 2 * kLoadPeriod) * error * (error > 0 ? kRisingGain : kFallingGain);
-  const Duration pace = std::max(pace_, usual) + std::chrono::duration_cast<Duration>(step);
-  pace_ = pace > usual && usual < kSlowestPace ? std::min(pace, kSlowestPace) : 0ns;
+  pacer_.on_load(busy, over, usual);
 }
 
 }  // namespace sc

@@ -8,6 +8,7 @@
 
 #include "sync/atlas.h"
 #include "sync/messages.h"
+#include "sync/pacer.h"
 #include "sync/service.h"
 #include "sync/wall_step.h"
 
@@ -49,11 +50,11 @@ class Responder {
   // Before each batch of requests.
   void on_wall_steps(LocalTime now, Duration steps) { wall_step_.observe(now, steps); }
 
-  // This thread worked for the share `busy` (0 to 1) of the last `over`. While that is high,
-  // replies tell hosts to move to another server, or else to slow down.
+  // This thread worked for the share `busy` (0 to 1) of the last `over`. While that is high, or
+  // hosts report queues, replies tell hosts to move to another server, or else to slow down.
   void on_load(double busy, Duration over);
   // What replies ask for between a host's rounds; 0 while there is room.
-  Duration pace() const { return pace_; }
+  Duration pace() const { return pacer_.pace(); }
 
   const ResponderCounts& counts() const { return counts_; }
 
@@ -76,7 +77,7 @@ class Responder {
   bool anchor_ = false;
   Era era_;
   Rates rates_;
-  Duration pace_{};
+  Pacer pacer_;
   WallStep wall_step_;
   uint64_t salt_ = 0;
   ResponderCounts counts_;

@@ -22,8 +22,6 @@ class RoundTrips {
   Duration usual_lateness() const { return usual_lateness_; }
   // The change from one round trip to the next: quick to rise, and slow to fall.
   Duration jitter() const { return jitter_; }
-  // Even the quickest of late waited in queues for longer than it travelled.
-  bool congested() const { return least_ > 2 * unloaded_ + jitter_ + 300us; }
   // Few replies take longer than this.
   Duration patience() const { return smoothed_ + 4 * deviation_; }
 

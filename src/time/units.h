@@ -23,6 +23,11 @@ inline constexpr Duration kLargestDuration{(int64_t{1} << 62) - 1};
 // A timer that is not set.
 inline constexpr LocalTime kNever{kLargestDuration};
 
+// For waits and estimates. Edges of a span are scaled by `Rates`, which rounds outward.
+inline Duration scaled(Duration length, double factor) {
+  return std::chrono::round<Duration>(length * factor);
+}
+
 // Names an unbroken run of one counter. A reboot, a suspend or a detected jump starts a new one.
 using OscillatorId = uint64_t;
 

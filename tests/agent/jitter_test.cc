@@ -95,14 +95,35 @@ TEST(Jitter, LiarsOfTwoSitesDoNotBearEachOtherOut) {
   }
 }
 
-TEST(Jitter, AStandingQueueHalvesTheRequests) {
-  Anchored world(100us, 5us);
-  world.run(5s);
-  world.lan = 2ms;
-  world.run(5s);
-  const Seen seen = world.run(10s);
-  EXPECT_TRUE(healthy(seen, 2200us));
-  EXPECT_LT(seen.requests, 100 * 10 * 6);
+// Each anchor's interface carries 2,500 requests a second, and would be asked for 5,000.
+TEST(Jitter, HostsSlowDownUntilQueuesThatServersCannotSeeAreShort) {
+  Anchored world(100us, 5us, 1500);
+  for (FakeServer& server : world.servers) server.hidden_cost = 400us;
+  world.run(15s);
+  for (int second = 0; second < 10; ++second) {
+    const Seen seen = world.run(1s);
+    EXPECT_TRUE(healthy(seen, 3ms));
+    EXPECT_LT(seen.requests, 3 * 2500 * 0.8);
+  }
+}
+
+TEST(Jitter, ALongerRouteSlowsHostsOnlyForAMoment) {
+  Anchored world(100us, 5us, 1500);
+  world.run(2s);
+  world.lan = 400us;
+  world.run(6s);
+  EXPECT_NEAR(static_cast<double>(world.run(1s).requests), 15'000, 1000);
+}
+
+TEST(Jitter, AFirstSpanThatOneLateReplySpoiledIsHeldBack) {
+  World world;
+  world.add_servers("a", 1);
+  world.servers[0].hidden_cost = 40ms;
+  world.add_hosts("a", 1);
+  world.run(200ms);
+  world.servers[0].hidden_cost = {};
+  EXPECT_LT(world.run(1s).widest, kHealthyWidth);
+  EXPECT_TRUE(healthy(world.run(1s)));
 }
 
 TEST(Jitter, ALossyNetworkKeepsASteadyWidth) {

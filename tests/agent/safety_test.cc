@@ -90,7 +90,7 @@ TEST(Safety, AJumpWithinTheRoundTripLeavesNoWrongEdgeBehind) {
   world.lan = 5ms;
   world.add_servers("a", 3);
   world.add_hosts("a", 20);
-  world.run(1s);
+  world.run(3s);
   for (FakeHost& host : world.hosts) host.offset += 3ms;
   world.run(500ms);
   for (const FakeHost& host : world.hosts)

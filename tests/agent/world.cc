@@ -179,7 +179,15 @@ void World::send(size_t host, const Outgoing& packet) {
     });
   }
   if (random_.fraction() >= loss)
-    at(send_delay + flight(request, outbound), [this, request] { arrive(request); });
+    at(send_delay + flight(request, outbound), [this, request] { enqueue(request); });
+}
+
+void World::enqueue(const Packet& request) {
+  FakeServer& server = servers[request.server];
+  if (server.hidden_cost == 0ns) return arrive(request);
+  if (server.interface_free_at > now_ + 100 * server.hidden_cost) return;
+  server.interface_free_at = std::max(server.interface_free_at, now_) + server.hidden_cost;
+  at(server.interface_free_at - now_, [this, request] { arrive(request); });
 }
 
 void World::arrive(const Packet& request) {

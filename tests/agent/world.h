@@ -29,11 +29,13 @@ struct FakeServer {
   Era era = kEra;
   Duration error{};  // of its time
   Duration half_width = 20us;
-  Duration cost{};  // of a request; it works through them one at a time
+  Duration cost{};         // of a request; it works through them one at a time
+  Duration hidden_cost{};  // the same, ahead of the request's stamp
   OscillatorId oscillator = 1;
   uint64_t requests = 0;
   std::vector<Handback> handbacks;
   Duration free_at{};
+  Duration interface_free_at{};
   Duration worked{};
 };
 
@@ -110,6 +112,7 @@ class World {
   void at(Duration delay, std::function<void()> action);
   void happen(size_t index, const std::function<void(Agent&, const Instant&, Outbox&)>& event);
   void send(size_t host, const Outgoing& packet);
+  void enqueue(const Packet& request);
   void arrive(const Packet& request);
   void answer(const Packet& request, Duration arrived);
   void report_load();

@@ -194,7 +194,7 @@ TEST_F(Responding, AsksForASlowerPaceOnlyWhileBusy) {
     return ask({}).pace_us * 1us;
   };
   EXPECT_EQ(work(0.6), 0s);
-  EXPECT_EQ(work(1.0), kSlowestPace);
+  EXPECT_EQ(work(1.0), Pacer::kSlowestForThread);
   EXPECT_EQ(work(0.3), 0s);
 }
 
