@@ -6,9 +6,11 @@ namespace sc::quorum {
 
 bool CatchUp::is_news(const Head& head) const {
   const Head& held = context_->store.head();
-  // A server that lost its seats with its disk has the same position with another configuration.
+  // A position names one register. Copies differ only where a server has lost the seats with its
+  // disk, and that one takes the other's.
   return head.supersedes(held) ||
-         (head.position == held.position && head.membership != held.membership);
+         (head.position == held.position && head.membership != held.membership &&
+          context_->store.lacks_seats(held));
 }
 
 void CatchUp::offer(const Head& head, const Origin& origin) {

@@ -101,6 +101,7 @@ class Election {
   void start_campaign();
   void run_campaign();
   void inquire();
+  bool would_waste_seat(const Head& head) const;
 
   Context* context_;
   Inquiries inquiries_;

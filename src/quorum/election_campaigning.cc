@@ -86,6 +86,16 @@ void Election::inquire() {
   inquiries_.ask_around();
 }
 
+// To take a register without seats would unseat this server, and might leave too few seated for an
+// election that loses nothing. Nobody needs it to: a seated majority holds every commit without
+// that register, and in a recovery by the disks its holder wins. Only a forced election must be won
+// here.
+bool Election::would_waste_seat(const Head& head) const {
+  const Store& store = context_->store;
+  return store.seated() && context_->now >= forced_until_ &&
+         head.membership != store.head().membership && store.lacks_seats(head);
+}
+
 void Election::on(const VoteReply& reply, const Origin& origin) {
   if (reply.newer && settle_split_brain(*reply.newer, origin)) return;
   if (leader_ && reply.newer && reply.newer->position.epoch > leader_->epoch()) {
@@ -93,7 +103,7 @@ void Election::on(const VoteReply& reply, const Origin& origin) {
   }
   if (leader_) return;
   if (inquiries_.is_answer(reply) && reply.steerer() != 0) reported_steerer_ = reply.steerer();
-  if (reply.newer) catch_up_.offer(*reply.newer, origin);
+  if (reply.newer && !would_waste_seat(*reply.newer)) catch_up_.offer(*reply.newer, origin);
   if (campaign_) campaign_->on_reply(reply, origin);
 }
 

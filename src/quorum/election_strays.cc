@@ -63,7 +63,9 @@ void Election::leave_history() {
   unsaved_vote_.reset();
   last_leader_ = {};
   resigned_ = 0;
-  forced_until_ = context_->now;
+  // An operator's word was given for the history that is left. It stands if this server has only
+  // taken a register without seats, in order to act on that word.
+  if (!context_->store.lacks_seats(context_->store.head())) forced_until_ = context_->now;
   if (const auto undone = context_->store.take_undone()) {
     context_->events.push_back(
         {Event::Kind::alarm, context_->store.head().position.epoch, 0,

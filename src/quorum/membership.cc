@@ -47,6 +47,13 @@ void Configuration::forget_empty_anchor_sites() {
   });
 }
 
+Configuration Configuration::without_seats() const {
+  Configuration vacant = *this;
+  vacant.leave_joint();
+  for (Seat& seat : vacant.seats) seat.holder = 0;
+  return vacant;
+}
+
 bool Configuration::valid() const {
   const auto stays = [](const Seat& seat) { return seat.transition == Transition::staying; };
   const bool timed = settings.takeover_after >= 1ms && settings.takeover_after <= 1h;

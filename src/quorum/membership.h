@@ -44,6 +44,9 @@ struct Configuration {
   // Ends any joining or leaving.
   void leave_joint();
   void forget_empty_anchor_sites();
+  // The same roster with every seat vacant. A server whose disk has lost the configuration that its
+  // note names makes do with this. No steerer ever wrote it, so it stands for "seats unknown".
+  Configuration without_seats() const;
 
   void fields(auto& visit) { visit(version, made_in, settings, seats, later()); }
   bool valid() const;

@@ -89,9 +89,7 @@ void Store::start_from_note(Note note, DiskRecord disk, Incarnation fresh) {
     account_ = "the disk has lost the membership that the note names, so this is a new incarnation";
     if (disk.configuration && disk.configuration->version == note.roster_version && !note.joint) {
       // Only the seats are lost, so the note's payload is still of use.
-      disk.configuration->leave_joint();
-      for (Seat& seat : disk.configuration->seats) seat.holder = 0;
-      set_membership(share(std::move(*disk.configuration)));
+      set_membership(share(disk.configuration->without_seats()));
       state_.head.membership = membership_->digest();
     } else {
       state_.head = std::move(disk.state.head);
@@ -105,6 +103,11 @@ void Store::start_from_note(Note note, DiskRecord disk, Incarnation fresh) {
 bool Store::seated() const { return membership_ && membership_->seated(self_, state_.incarnation); }
 
 bool Store::on_roster() const { return membership_ && membership_->on_roster(self_); }
+
+bool Store::lacks_seats(const Head& head) const {
+  return membership_ &&
+         head.membership == digest_of_configuration(membership_->configuration().without_seats());
+}
 
 void Store::reserve(Epoch epoch) {
   if (state_.ceiling >= advanced(epoch, kEpochReserve / 2)) return;

@@ -36,6 +36,8 @@ class Store {
   // Whether this incarnation counts, as far as its own register says.
   bool seated() const;
   bool on_roster() const;
+  // Whether `head` names this server's own roster, with its seats unknown.
+  bool lacks_seats(const Head& head) const;
   uint64_t histories_left() const { return histories_left_; }
   // Counted since the payload arrived, or since a recovery that may have lost later ones.
   Duration frameless() const { return frameless_; }

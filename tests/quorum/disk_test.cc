@@ -194,6 +194,35 @@ TEST(OldDisks, OnAllServersLoseNothingWhileTheNotesHaveIt) {
   ASSERT_TRUE(world.calm_down());
 }
 
+// Server 1 has the newest payload in its note, but the seats that went with it are gone.
+TEST(OldDisks, ThatLostTheSeatsCostNoOtherServerItsSeat) {
+  for (const bool steerer_returns : {true, false}) {
+    Story world({.members = 3});
+    const Disks copies = copy_disks(world);
+    world.reboot(2);
+    ASSERT_TRUE(world.calm_down());
+    world.run(1s);
+    ASSERT_EQ(world.leader(), 0);
+    world.isolate({2});
+    world.run(120ms);
+    world.kill(0);
+    world.kill(1);
+    world[1].disk = copies[1];
+    world.start(1);
+    world.heal();
+    world.run(5s);
+    EXPECT_EQ(world.quorum(2).histories_left(), 0);
+
+    if (steerer_returns) {
+      world.start(0);
+    } else {
+      EXPECT_THAT(recover(world, 2), kDone);
+    }
+    ASSERT_TRUE(world.calm_down());
+    EXPECT_EQ(world.history.lossy_epochs(), steerer_returns ? 0 : 1);
+  }
+}
+
 TEST(OldDisks, ThatAllLostAChangeWaitForTheOperator) {
   Story world({.members = 3});
   const Disks copies = copy_disks(world);
