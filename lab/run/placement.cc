@@ -16,10 +16,10 @@ constexpr size_t kServersPerCore = 6;
 
 Work work_of_core(unsigned index, unsigned cores, Demands demands) {
   if (index == 0) return Work::relay;
-  if (demands.crowd) return index <= cores * 11 / 32 ? Work::servers : Work::agents;
-  if (index <= cores / 16) return Work::lab;
-  if (index <= cores * 5 / 16) return Work::servers;
-  const unsigned last_stamper = cores * (demands.stamps_in_scopes ? 9 : 7) / 16;
+  if (demands.crowd) return index <= cores * 13 / 32 ? Work::servers : Work::agents;
+  if (index == 1) return Work::lab;
+  if (index <= 1 + cores * 7 / 32) return Work::servers;
+  const unsigned last_stamper = cores * (demands.stamps_in_scopes ? 16 : 13) / 32;
   if (index <= last_stamper) return Work::stampers;
   return demands.relays_lans && index <= last_stamper + cores / 4 ? Work::host_relay : Work::agents;
 }
