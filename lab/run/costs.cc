@@ -79,13 +79,13 @@ MachineTimes MachineTimes::now(const Placement& placement) {
 }
 
 std::string describe_processes(uint32_t hosts_per_process, const Placement& placement) {
-  const std::string hosts =
-      hosts_per_process == 0
-          ? "each server was a process of its own, and the agents ran as a crowd inside the lab"
-      : hosts_per_process == 1
-          ? "each server and each host's agent was a process of its own"
-          : fmt::format("each server was a process of its own, and up to {} real agents shared one",
+  std::string hosts = "each server and each host's agent was a process of its own";
+  if (hosts_per_process == 0) {
+    hosts = "each server was a process of its own, and the agents ran as a crowd inside the lab";
+  } else if (hosts_per_process > 1) {
+    hosts = fmt::format("each server was a process of its own, and up to {} real agents shared one",
                         hosts_per_process);
+  }
   const std::string confined =
       placement.server_cores() == 0
           ? ""

@@ -69,7 +69,7 @@ Duration CrowdPort::send_by_socket(std::span<const Request> requests) const {
                        .msg_iovlen = requests.size(),
                        .msg_control = option.data(),
                        .msg_controllen = option.size()};
-  cmsghdr& header = *CMSG_FIRSTHDR(&message);
+  cmsghdr& header = *static_cast<cmsghdr*>(message.msg_control);
   header.cmsg_len = CMSG_LEN(sizeof(uint16_t));
   header.cmsg_level = SOL_UDP;
   header.cmsg_type = UDP_SEGMENT;

@@ -46,8 +46,8 @@ void HostTable::sort_ids() {
   if (sorted_ids_ == ids_.size()) return;
   const auto newcomers = ids_.begin() + static_cast<ptrdiff_t>(sorted_ids_);
   std::sort(newcomers, ids_.end());
-  std::inplace_merge(ids_.begin(), newcomers, ids_.end());
-  ids_.erase(std::unique(ids_.begin(), ids_.end()), ids_.end());
+  std::ranges::inplace_merge(ids_, newcomers);
+  ids_.erase(std::ranges::unique(ids_).begin(), ids_.end());
   sorted_ids_ = ids_.size();
 }
 
