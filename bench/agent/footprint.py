@@ -44,7 +44,7 @@ def cold_start_ms(library: ctypes.CDLL, argv: list[str], page: Path) -> float:
 
 
 def show(what: str, values: list[float]) -> None:
-    print(f"{what:24} median {statistics.median(values):8.3f}   worst {max(values):8.3f}")
+    print(f"| {what} | {statistics.median(values):.3g} | {max(values):.3g} |")
 
 
 def measure(hosts: list[dict[str, Any]], build: Path, folder: Path, seconds: float) -> None:
@@ -53,6 +53,7 @@ def measure(hosts: list[dict[str, Any]], build: Path, folder: Path, seconds: flo
     time.sleep(seconds)
     after = [usage(pid) for pid in pids]
     pairs = list(zip(before, after))
+    print("| | median | worst agent |\n| --- | --- | --- |")
     show("% of a core", [(new[0] - old[0]) / seconds / 1e7 for old, new in pairs])
     show("wake-ups a second", [(new[1] - old[1]) / seconds for old, new in pairs])
     show("private kB", [proc_field(pid, "smaps_rollup", "Private_Dirty")

@@ -78,6 +78,7 @@ def main(programs: str, *sizes: str) -> None:
         with tempfile.TemporaryDirectory() as folder:
             columns.append(measure(f"{programs}/spanclock", Path(folder), *size.split(":")))
     print("| ms: median (worst) |", " | ".join(sizes), "|")
+    print("| --- " * (len(sizes) + 1) + "|")
     for name in columns[0]:
         print(f"| {name} |", " | ".join(summary(column[name]) for column in columns), "|")
 

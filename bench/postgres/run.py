@@ -40,7 +40,7 @@ def start_cluster(cleanup: ExitStack, build: Path) -> Path:
     kept = open_folder(cleanup) / "lab"
     lab = cleanup.enter_context(subprocess.Popen(
         [build / "bin/spanclock-lab", "run", HERE / "sites.toml", "--quiet", "--keep", kept],
-        stdout=subprocess.DEVNULL))
+        stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
     cleanup.callback(lab.terminate)
     wait_until((kept / "logs/h1.log").exists, "the lab")
     server = tomllib.loads((kept / "cluster/servers/s1/server.toml").read_text())
@@ -94,8 +94,9 @@ def main() -> None:
         server = Postgres(cleanup, install_extension(cleanup, args.build),
                           start_cluster(cleanup, args.build),
                           f"max_connections = {args.clients + 10}", "shared_buffers = 1GB")
-        print(f"{args.clients} clients; medians of {args.repeats} runs of {args.seconds} s\n"
-              "accounts  scope    half-width, ms  commits/s      (range)   cost", flush=True)
+        print(f"{args.clients} clients; medians of {args.repeats} runs of {args.seconds} s\n\n"
+              "| accounts | scope | half-width, ms | commits a second | range | cost |\n"
+              "| --- | --- | --- | --- | --- | --- |", flush=True)
         for skew in args.skews:
             runs: dict[str, list[tuple[float, float]]] = {scope: [] for scope in scopes}
             for scope in scopes * args.repeats:
@@ -105,8 +106,9 @@ def main() -> None:
             for scope in scopes:
                 widths, rates = zip(*runs[scope])
                 rate = statistics.median(rates)
-                print(f"{skew:9} {scope:8} {statistics.median(widths):14.3f} {rate:10.0f}  "
-                      f"{min(rates):5.0f}-{max(rates):<5.0f}  {1 - rate / plain:5.0%}", flush=True)
+                print(f"| `{skew}` | {scope} | {statistics.median(widths):.2f} | {rate:,.0f} | "
+                      f"{min(rates):,.0f} to {max(rates):,.0f} | {1 - rate / plain:.0%} |",
+                      flush=True)
 
 
 if __name__ == "__main__":
