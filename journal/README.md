@@ -10,7 +10,7 @@ grew](bottlenecks-in-order.md).
 | subject | entries |
 | --- | --- |
 | steering | [sharing the distance](anchor-per-site.md), [pins that hold](holds.md), [narrowing after a gap](credit-for-a-gap.md), [frames and slow disks](saved-horizon.md), [trying to break the argument](reviewing-the-argument.md) |
-| election | [one takeover](one-takeover.md), [epochs reserved ahead](epochs-reserved-ahead.md), [seats and incarnations](seats-and-incarnations.md), [servers that move](moving-servers.md) |
+| election | [one takeover](one-takeover.md), [epochs reserved ahead](epochs-reserved-ahead.md), [seats and incarnations](seats-and-incarnations.md), [servers that move](moving-servers.md), [the field's words](the-fields-words.md) |
 | recovery | [trusting hosts](trusting-hosts.md), [the wait for an era](the-wait-for-an-era.md), [an operator's word](an-operators-word.md), [strays](strays.md), [a step or a freeze](a-step-or-a-freeze.md) |
 | hosts | [two servers a round](two-servers-a-round.md), [best edges](best-edges.md), [whom a host believes](whom-a-host-believes.md), [a host's own jump](a-hosts-own-jump.md), [shedding load](shedding-load.md) |
 | clocks | [the witness](witness-clock.md), [packet stamps](packet-stamps.md), [transmit stamps](transmit-stamps.md), [evidence at the reader](evidence-at-the-reader.md) |
@@ -18,7 +18,7 @@ grew](bottlenecks-in-order.md).
 | the server process | [threads](server-threads.md), [control port queues](control-port-lanes.md), [reply batching](reply-batching.md), [AF_XDP](af-xdp.md), [nothing on the side](nothing-on-the-side.md) |
 | formats | [formats that grow](formats-that-grow.md), [frames in fragments](frames-in-fragments.md), [growing the page](growing-the-page.md) |
 | tools and integrations | [administration](administration.md), [a local cluster](local-cluster.md), [the fleet](a-view-of-the-fleet.md), [checking a ledger](checking-a-ledger.md), [PostgreSQL](snapshots-in-postgres.md), [ClockBound and NTP](feeds.md), [Kubernetes](kubernetes.md) |
-| simulation | [the oracle](the-oracle.md), [what the swarm found](what-the-swarm-found.md), [leeway](leeway.md), [drawing accidents](drawing-accidents.md) |
+| simulation | [the oracle](the-oracle.md), [what the swarm found](what-the-swarm-found.md), [leeway](leeway.md), [drawing accidents](drawing-accidents.md), [planted bugs](planted-bugs.md) |
 | real processes | [faults without root](faults-without-root.md), [20,000 processes](twenty-thousand-processes.md), [separate machines](separate-machines.md), [the audit](an-independent-audit.md), [CI on two cores](ci-on-two-cores.md) |
 | baselines | [the first working version](first-working.md), [other clocks](other-clocks.md) |
 | replaced by three anchors | [outvoting a server](outvoting-a-server.md), [slip](slip.md), [narrowing one site](narrowing-one-site.md) |

@@ -36,6 +36,10 @@ builds 25, and the tests under ASan 11. Commit 52db4d3, with 126 more tests and 
 That leaves little room: lint is the first place to look.
 It is an estimate: the whole has not been run on such a machine.
 
+CI later got 32 cores, and the 28 checks and the analyzer's deep mode came back. With `misc-const-correctness`, which we
+had thought would flag every short-lived local, those checks had 13 findings in 419 files. Five of its eight were false.
+[Planted bugs](planted-bugs.md) got a build of their own.
+
 ## What fuzzing found
 
 Two faults in toml++ 3.3, both within a minute: a table header such as `[=` broke an assertion that

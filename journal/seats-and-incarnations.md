@@ -54,3 +54,9 @@ names them. The price is a second fsync for each change.
   That in turn kept any change from being confirmed on slow disks, since the client made a new request
   every 500 ms: with 1 s for each fsync, one `add` and one `remove` reached roster version 96 in 40 s.
   The client now keeps its request, and no change begins until the last is saved.
+- **A register without seats spread.** A server whose disk has lost the configuration that its note names keeps the
+  note's payload, with every seat vacant. In the simulator's swarm a seated server took that register from it, lost its seat
+  and its time, and the cluster went by the disks: 4 times too wide for 30 s. Never taking such a register would stop a
+  forced election for good, since its holder backs no older candidate, and a lone stray must take one with a later roster.
+  So a seated server refuses it only for its own roster, which it can tell by the digest, and unless it is forcing an
+  election. Our first form of that exception hung, because losing the seat also cancelled the operator's word.

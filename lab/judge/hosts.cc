@@ -187,9 +187,9 @@ void HostCheck::check_growth(const Read& read, Duration half_width, Host& host,
   const bool same_timescale = std::exchange(track.region, read.region) == read.region;
   const bool comparable = same_timescale && track.base_at > host.steady_from.load();
   const bool too_fast = comparable && half_width > allowed_at(read.ended) + kGrowthSlack;
-  const Duration leap = half_width - allowed_at(read.ended) - kGrowthSlack;
-  if (too_fast && leap <= allowance_for_steps(read, host)) {
-    track.steps_spent += 2 * leap;
+  const Duration excess = half_width - allowed_at(read.ended) - kGrowthSlack;
+  if (too_fast && excess <= allowance_for_steps(read, host)) {
+    track.steps_spent += 2 * excess;
   } else if (too_fast) {
     tally.growth.add([&] {
       return fmt::format("{} went from {:.4f} ms at {:.6f} s to {:.4f} ms at {:.6f} s",

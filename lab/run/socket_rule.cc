@@ -41,13 +41,13 @@ class Program {
     give(verdict);
   }
   // Skips what follows, up to `land`.
-  void leap_if(uint16_t test, uint32_t value) {
+  void skip_if(uint16_t test, uint32_t value) {
     add(BPF_JMP | test, value, 0, 1);
     add(BPF_JMP | BPF_JA, 0);
-    leaps_.push_back(steps_.size());
+    skips_.push_back(steps_.size());
   }
   void land() {
-    for (const size_t after : leaps_) steps_[after - 1].k = steps_.size() - after;
+    for (const size_t after : skips_) steps_[after - 1].k = steps_.size() - after;
   }
 
   bool attach(int socket) {
@@ -61,7 +61,7 @@ class Program {
   }
 
   std::vector<sock_filter> steps_;
-  std::vector<size_t> leaps_;
+  std::vector<size_t> skips_;
 };
 
 Program compile(const SocketRule& rule) {
@@ -72,7 +72,7 @@ Program compile(const SocketRule& rule) {
     if (peer.blocked) {
       program.give_if(BPF_JEQ, Addresses::lan_ip(peer.node), kDrop);
     } else {
-      program.leap_if(BPF_JEQ, Addresses::lan_ip(peer.node));
+      program.skip_if(BPF_JEQ, Addresses::lan_ip(peer.node));
     }
   }
   if (rule.deaf) program.give(kDrop);

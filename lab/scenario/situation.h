@@ -16,7 +16,7 @@ struct NodeSituation {
   bool powered = true;    // false until a reboot ends: nothing on the machine can read
   bool frozen = false;    // paused or suspended
   bool targeted = false;  // by a fault that makes a host unhealthy
-  bool bent = false;      // a counter of its own misbehaves, so its width may leap
+  bool bent = false;      // a counter of its own misbehaves, so its width may jump
   bool wild = false;      // both do, so that it can't notice
   Duration wall_step{};   // how far the faults in force step its wall clock forward, or will
   // One bit for each `isolate` in force.

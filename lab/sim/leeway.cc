@@ -254,13 +254,13 @@ std::string_view Leeway::find_obstacle() {
   const auto any = [](const Standing& /*node*/) { return true; };
   if (std::ranges::any_of(std::span{nodes_}.subspan(servers_), &Standing::present))
     hosts_met_at_ = now_;
-  const bool witnessed = enough(&Standing::seated, half);
+  const bool seats_block = enough(&Standing::seated, half);
   std::string_view obstacle;
   if (!enough(any, majority)) {
     obstacle = "no majority is connected";
-  } else if (!witnessed && !enough(any, nearly_all)) {
+  } else if (!seats_block && !enough(any, nearly_all)) {
     obstacle = "too few servers can vouch for their disks";
-  } else if (!witnessed && hosts_met_at_ < started_at_ && now_ < started_at_ + kWaitForAHost) {
+  } else if (!seats_block && hosts_met_at_ < started_at_ && now_ < started_at_ + kWaitForAHost) {
     obstacle = "no host has had the chance to show that the disks are old";
   }
   if (obstacle.empty() && now_ < listening_until_)
@@ -270,13 +270,13 @@ std::string_view Leeway::find_obstacle() {
     unelectable_at_ = now_;
     return obstacle;
   }
-  frames_lost_ |= !witnessed;
+  frames_lost_ |= !seats_block;
   // A newcomer's disk is blank too.
   const auto newcomer = [&](const Standing& node) {
     return node.in_doubt || (!node.seated && node.joined_at > -kEndOfTime);
   };
   scopes_unknown_ |=
-      horizon_unknown_ || (!witnessed && (disk_lost_ || std::ranges::any_of(nodes_, newcomer)));
+      horizon_unknown_ || (!seats_block && (disk_lost_ || std::ranges::any_of(nodes_, newcomer)));
   obstacle = wait_for_disks(!enough(&Standing::seated, majority));
   if (!obstacle.empty()) {
     unelectable_at_ = now_;

@@ -45,7 +45,7 @@ bool CounterWatch::add(const LeadBounds& lead, const RoundTrips& path, LocalTime
     return false;
   }
   if (lead.at - bounds_->at >= kRegularGap) gain_foothold(lead, 0);
-  std::optional<Shift> found = leap(lead, rates);
+  std::optional<Shift> found = jump(lead, rates);
   if (!found) found = creep(lead, path.jitter(), rates);
   if (!found) return false;
   if (shift_ && found->since - shift_->seen < kRegularGap &&
@@ -86,7 +86,7 @@ void CounterWatch::dismiss() {
   steps_ = 0;
 }
 
-std::optional<Shift> CounterWatch::leap(const LeadBounds& lead, const Rates& rates) {
+std::optional<Shift> CounterWatch::jump(const LeadBounds& lead, const Rates& rates) {
   LeadBounds& bounds = bounds_.value();
   const Duration slack = counter_drift(lead.at - bounds.at, rates);
   bounds = {lead.at, bounds.least - slack, bounds.most + slack};

@@ -50,7 +50,7 @@ class CounterWatch {
   void restart(const LeadBounds& lead);
   void gain_foothold(const LeadBounds& lead, int steps);
   // An exchange that lies outside what all earlier ones allow. That is a proof.
-  std::optional<Shift> leap(const LeadBounds& lead, const Rates& rates);
+  std::optional<Shift> jump(const LeadBounds& lead, const Rates& rates);
   // Exchanges that move one way again and again, with the round trip unchanged. One such step may
   // be a change of route, but no network keeps speeding one direction up as it slows the other.
   std::optional<Shift> creep(const LeadBounds& lead, Duration jitter, const Rates& rates);

@@ -56,7 +56,7 @@ struct DelayedSlot {
 
   // From a slot with the agent's estimate. `last` is the one before in the same scope, unless the
   // agent has since found its own clocks wrong. At no later instant is the result wider than
-  // `last`, unless the estimate is; so no width leaps, however late the slot is published.
+  // `last`, unless the estimate is; so no width jumps, however late the slot is published.
   static DelayedSlot of(const Slot& undelayed, const DelayedSlot& last);
   // The other way.
   Slot undelayed() const;

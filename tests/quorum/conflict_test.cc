@@ -74,7 +74,7 @@ class TwoForced : public World {
   std::array<Roster, 2> rosters;
 };
 
-TEST(Conflict, OfTwoOrdersEndsForTheLaterAndRaisesAnAlarm) {
+TEST(Conflict, OfTwoForcedElectionsEndsForTheLaterAndRaisesAnAlarm) {
   for (uint64_t seed = 1; seed <= 32; ++seed) {
     TwoForced world(seed, 0s);
     for (Index n = 0; n < 4; ++n) ASSERT_EQ(*world.quorum(n).roster(), world.rosters[1]) << seed;
@@ -82,7 +82,7 @@ TEST(Conflict, OfTwoOrdersEndsForTheLaterAndRaisesAnAlarm) {
   }
 }
 
-TEST(Conflict, OfTwoOrdersRaisesAnAlarmThoughTheClocksHideWhichWasLater) {
+TEST(Conflict, OfTwoForcedElectionsRaisesAnAlarmThoughTheClocksHideWhichWasLater) {
   for (uint64_t seed = 1; seed <= 32; ++seed) {
     TwoForced world(seed, -1h);
     for (Index n = 1; n < 4; ++n) ASSERT_EQ(*world.quorum(n).roster(), *world.quorum(0).roster());
@@ -90,7 +90,7 @@ TEST(Conflict, OfTwoOrdersRaisesAnAlarmThoughTheClocksHideWhichWasLater) {
   }
 }
 
-TEST(Conflict, OfAnOrderWithTheServersThatItDeclaredDownEndsForTheOrder) {
+TEST(Conflict, OfAForcedElectionWithTheServersThatItDeclaredDownEndsInItsFavour) {
   for (const int changes : {0, 3}) {
     World world({.members = 5});
     ASSERT_TRUE(world.calm_down());
@@ -108,7 +108,7 @@ TEST(Conflict, OfAnOrderWithTheServersThatItDeclaredDownEndsForTheOrder) {
   }
 }
 
-TEST(Conflict, DoesNotAriseFromOneOrderAfterAnother) {
+TEST(Conflict, DoesNotAriseFromOneForcedElectionAfterAnother) {
   Story world({.members = 7});
   for (const Index left : {3, 1}) {
     for (Index n = left; n < 7; ++n) world.kill(n);

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "story.h"
+#include "grown.h"
 #include "wire/codec.h"
 
 namespace sc::test {
@@ -14,14 +14,6 @@ void reboot_all(World& world) {
   for (Index n = 0; n < world.size(); ++n) {
     if (world.runs(n)) world.reboot(n);
   }
-}
-
-using Disks = std::vector<std::optional<Bytes>>;
-
-Disks copy_disks(World& world) {
-  Disks copies(world.size());
-  for (Index n = 0; n < world.size(); ++n) copies[n] = world[n].disk;
-  return copies;
 }
 
 void restart_all_on(const Disks& disks, World& world) {
@@ -155,9 +147,7 @@ TEST_P(ForgottenChange, IsNotOutvoted) {
   Story world({.members = 3});
   const auto copy = world[1].disk;
   world.pause(2);
-  Settings settings;
-  settings.host_poll = 123ms;
-  ASSERT_THAT(change(world, 0, settings), kDone);
+  ASSERT_THAT(change(world, 0, polling(123ms)), kDone);
   world.kill(0);
   world.kill(2);
   world.kill(1);
@@ -171,7 +161,7 @@ TEST_P(ForgottenChange, IsNotOutvoted) {
   EXPECT_THAT(world.wait_of(2), HasSubstr("2 of 3 servers answer, but only 1 can vouch"));
   world.start(0);
   ASSERT_TRUE(world.calm_down());
-  EXPECT_EQ(world.quorum(1).roster()->settings, settings);
+  EXPECT_EQ(world.quorum(1).roster()->settings, polling(123ms));
   EXPECT_EQ(world.history.lossy_epochs(), 0);
 }
 
@@ -180,7 +170,7 @@ INSTANTIATE_TEST_SUITE_P(EmptyAndReboot, ForgottenChange,
 
 TEST(OldDisks, OnAllServersLoseNothingWhileTheNotesHaveIt) {
   Story world({.members = 5});
-  const Disks copies = copy_disks(world);
+  const Disks copies = disks_of(world);
   world.durable_percent = 20;
   world.run(2s);
   restart_all_on(copies, world);
@@ -198,7 +188,7 @@ TEST(OldDisks, OnAllServersLoseNothingWhileTheNotesHaveIt) {
 TEST(OldDisks, ThatLostTheSeatsCostNoOtherServerItsSeat) {
   for (const bool steerer_returns : {true, false}) {
     Story world({.members = 3});
-    const Disks copies = copy_disks(world);
+    const Disks copies = disks_of(world);
     world.reboot(2);
     ASSERT_TRUE(world.calm_down());
     world.run(1s);
@@ -225,10 +215,8 @@ TEST(OldDisks, ThatLostTheSeatsCostNoOtherServerItsSeat) {
 
 TEST(OldDisks, ThatAllLostAChangeWaitForTheOperator) {
   Story world({.members = 3});
-  const Disks copies = copy_disks(world);
-  Settings settings;
-  settings.host_poll = 123ms;
-  ASSERT_THAT(change(world, 0, settings), kDone);
+  const Disks copies = disks_of(world);
+  ASSERT_THAT(change(world, 0, polling(123ms)), kDone);
   world.run(100ms);
   for (int restart = 0; restart < 2; ++restart) {
     restart_all_on(copies, world);
@@ -242,10 +230,8 @@ TEST(OldDisks, ThatAllLostAChangeWaitForTheOperator) {
 
 TEST(OldDisks, ALostRostersVersionIsNotUsedAgainNorWaitedForTwice) {
   Story world({.members = 3});
-  const Disks copies = copy_disks(world);
-  Settings settings;
-  settings.host_poll = 123ms;
-  ASSERT_THAT(change(world, 0, settings), kDone);
+  const Disks copies = disks_of(world);
+  ASSERT_THAT(change(world, 0, polling(123ms)), kDone);
   world.run(100ms);
   const uint64_t lost = world.quorum(0).roster()->version;
   restart_all_on(copies, world);

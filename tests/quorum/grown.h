@@ -6,6 +6,12 @@ namespace sc::test {
 
 using Disks = std::vector<std::optional<Bytes>>;
 
+inline Disks disks_of(World& world) {
+  Disks disks;
+  for (Index n = 0; n < world.size(); ++n) disks.push_back(world[n].disk);
+  return disks;
+}
+
 inline Settings polling(Duration period) {
   Settings settings;
   settings.host_poll = period;

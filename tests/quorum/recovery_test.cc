@@ -98,7 +98,7 @@ TEST(Recovery, OfALoneServerWaitsForNoPayloadsThatARemovedOneHolds) {
   EXPECT_LT(world.takeover_time(), 1s);
 }
 
-TEST(Recovery, OnOrderDropsTheAbsentWhoLearnOfItOnReturning) {
+TEST(Recovery, WhenForcedDropsTheAbsentWhoLearnOfItOnReturning) {
   Story world({.members = 5});
   for (Index n = 0; n < 3; ++n) world.kill(n);
   world.run(2s);
@@ -121,7 +121,7 @@ TEST(Recovery, OnOrderDropsTheAbsentWhoLearnOfItOnReturning) {
   EXPECT_EQ(world.takeovers(), 1);
 }
 
-TEST(Recovery, OnOrderCannotBeReplayedInALaterPartition) {
+TEST(Recovery, WhenForcedCannotBeReplayedInALaterPartition) {
   Story world({.members = 5});
   for (Index n = 0; n < 3; ++n) world.pause(n);
   world.run(2s);
@@ -135,7 +135,7 @@ TEST(Recovery, OnOrderCannotBeReplayedInALaterPartition) {
   EXPECT_EQ(world.quorum(4).roster()->members.size(), 5);
 }
 
-TEST(Recovery, OnOrderLeavesAWorkingClusterAlone) {
+TEST(Recovery, WhenForcedLeavesAWorkingClusterAlone) {
   Story world({.members = 5});
   world.kill(4);
   EXPECT_THAT(recover(world, 2), kDone);

@@ -11,12 +11,6 @@ using testing::HasSubstr;
 
 constexpr Epoch kLargestExactInJson = Epoch{1} << 53;
 
-Disks disks_of(World& world) {
-  Disks disks;
-  for (Index n = 0; n < world.size(); ++n) disks.push_back(world[n].disk);
-  return disks;
-}
-
 // Reboots the first servers on these disks.
 void restore(World& world, const Disks& disks) {
   for (Index n = 0; n < disks.size(); ++n) {

@@ -145,7 +145,7 @@ TEST(Stray, YieldsToTheEighthThatItWentOnWithout) {
   EXPECT_TRUE(world.quorum(0).durable_payload_lost());
 }
 
-TEST(Stray, WinsOnAnOperatorsOrder) {
+TEST(Stray, WinsByAForcedElection) {
   Grown world(1, 3);
   world.kill(1);
   world.kill(2);
@@ -162,7 +162,7 @@ TEST(Stray, WinsOnAnOperatorsOrder) {
   EXPECT_EQ(world.quorum(1).standing(), Standing::removed);
 }
 
-TEST(Stray, WinsOnAnOrderThoughItsDiskHasLostAnEarlierOne) {
+TEST(Stray, WinsWhenForcedThoughItsDiskHasLostAnEarlierOne) {
   Grown world(1, 3);
   const auto recover_on_the_copy = [&] {
     for (Index n = 0; n < 3; ++n) world.kill(n);

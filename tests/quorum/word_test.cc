@@ -168,7 +168,7 @@ TEST(Word, ThatTheClusterNeverRanWaitsForHostsUnlessTheRecordIsNew) {
   }
 }
 
-TEST(Recovery, OnOrderLosesNothingIfTheSurvivorsMeetEveryMajority) {
+TEST(Recovery, WhenForcedLosesNothingIfTheSurvivorsMeetEveryMajority) {
   for (const size_t members : {6, 7}) {
     Story world({.members = members});
     for (Index n = 3; n < members; ++n) world.kill(n);
