@@ -1,0 +1,66 @@
+# Widths that stayed for minutes
+
+## The problem
+
+Once the swarm held calm stretches to twice what the network allows, 140 of 100,000 seeds failed on width. None gave a
+wrong answer. But an edge moves inward at 150 ppm at best, so a millisecond that is lost in one bad frame stays for
+seven seconds, and a hundred stay for eleven minutes.
+
+We shrank every seed. 44 were steps of wall clocks ([a step or a freeze](a-step-or-a-freeze.md)) or an agent's own
+polling. This is about the other 96. Nearly all had a site with one or two running servers, where no second server
+bears the first out.
+
+## What they had in common
+
+A server must show that its pin fits those of an oscillator that has died. If only one peer measured that oscillator,
+the peer's word is no proof. The evidence that is left is the hosts' spans and the cluster's time, and we lost it in
+three ways: by not asking for it, by spoiling it, and by recording a weak proof before the good one came.
+
+The count is of those 96 and a few later seeds that fail when that one fix is taken out again.
+
+| seeds | what happened | the missing invariant |
+| --- | --- | --- |
+| 14 | A liar among two was never caught, and every site widened at ρ to meet its row. Another site's only server contradicted it too, but one vote against one is no majority. | Once a site is conclusive, the liar's own peer counts as well. |
+| 8 | After two jumps, or one jump back, a server went unpinned for 3 s, and its hosts widened with it. | It waits half a second. The count of jumps is gone. |
+| 4 | A server came back beside one narrow peer, with narrow hosts, and stayed wide. Only a new oscillator asked hosts. | Hosts are a second source at any time: it takes the outer edges of the peer and their vote. |
+| 3 | Hosts were refused as "narrower than the site's usual width", though the server's own span was too. | They may halve the lesser of the two. |
+| 3 | One late packet made one of two hosts 146 ms wide, and the cluster with it. | A host's vote is its best edges in that round. |
+| 2 | Hosts handed back spans from an outage that had ended 10 s before. | They keep one only while servers ask. |
+| 2 | A server's 5 s of asking ran out while it was cut off. | They count from its first pin. |
+| 2 | A liar's link to a small site beat its floor, and the small site lost its pin. | The first two pins of a site are worth more than a third. |
+| 2 | One server kept a scope alive that no other could join, so no host could read it and it never began anew. | No lone pin where two servers run. |
+| 2 | On a quick LAN, two anchors stayed at 90 µs for as long as time chased a wall clock. | The lean waits until pins are within twice their shape, not within 100 µs of it. |
+| 1 | One host that had synced since an outage gave the vote its recent basis, which ended the credit of all. | If most spans are old, recent ones count as allowing no edge. |
+| 1 | A returning anchor was pinned in its site's scope while its cluster span was still 9 ms wide. Its row kept that proof. | It gets the cluster's time first. |
+| 1 | A dead row was retired into an heir that was 46 ms wide for half a second. | A pin that is held open makes no heir. |
+| 1 | A cut healed, and 11 of 12 answers were enough to go on by the disks, a millisecond before the answer that would have made half the seats. | The campaign waits until answers stop coming. |
+
+Two more were masked by these, and have unit tests. After a gap, a scope aimed at the center of the old cluster span
+while the cluster's pins went to the wall clock, 5 ms away. And a strained anchor was left out before it was known that
+another of its site would be.
+
+## Options that we did not take
+
+| option | why not |
+| --- | --- |
+| Believe the lone peer, as hosts do after a search | A reboot can be over before any host has believed it, so a liar among two would no longer be masked. [It once put a span 3.75 ms wrong](reviewing-the-argument.md). |
+| Let hosts narrow any wide server | In a stall every server is wide, and whoever holds a host key could then move them all. With a peer's word as well, it takes a liar besides. |
+| Begin a wide scope anew, under a new id | Stamps on either side would prove nothing about each other. It trades a width for a hole in the order. |
+| Have hosts send both their old and their present spans | It would end the guessing about which is wanted, for 120 bytes and a second vote. Two seeds still fail for lack of it, at 2.1 and 2.7 times the network's width. |
+
+## Wrong guesses
+
+- **"The few hosts that gave a first span may narrow it later."** By then the site's own hosts have taken the wide span,
+  and outvote them. Only the first vote matters.
+- **"Keep a row while it binds an heir."** Another row bound it by a hair, and the one that mattered was retired. What
+  counts is that the pin is held open, by anything.
+- **"An older basis should replace a narrower estimate on the server."** It hid the spoiled vote until the next one.
+  Mending the vote made it needless.
+- **"A host can drop its old span once the news is as narrow."** The news that it compared was that of the narrower
+  server, which is narrow at once.
+
+## What is forced
+
+The rest were errors of [the model](leeway.md#what-each-fault-excuses), each of which we first took for the product's.
+The commonest: after an outage, one frame pins a server narrowly, and then it loses its clock. Its hosts never saw that
+pin and one peer did, so it starts from the hosts' width.
