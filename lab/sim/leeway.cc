@@ -5,6 +5,7 @@
 #include <span>
 #include <utility>
 
+#include "base/contains.h"
 #include "judge/health.h"
 #include "time/rates.h"
 
@@ -141,18 +142,20 @@ bool Leeway::sites_unmeasured() const {
     members[place.site] += place.member ? 1 : 0;
     running[place.site] += place.member && nodes_[id].present ? 1 : 0;
   }
-  std::vector<bool> linked(count * count);
-  for (SiteIndex a = 0; a < count; ++a) {
-    for (SiteIndex b = 0; b < count; ++b)
-      linked[a * count + b] = situation_.path(a, b).loss < 1 && situation_.path(b, a).loss < 1;
-  }
-  for (size_t via = 0; via < count; ++via) {
-    if (running[via] == 0 || running[via] < std::min<size_t>(members[via], 2)) continue;
-    for (size_t i = 0; i < linked.size(); ++i)
-      linked[i] = linked[i] || (linked[i - i % count + via] && linked[via * count + i % count]);
-  }
-  for (size_t i = 0; i < linked.size(); ++i) {
-    if (!linked[i] && running[i / count] > 0 && running[i % count] > 0) return true;
+  const auto reaches_all = [&](SiteIndex from) {
+    std::vector<SiteIndex> found{from};
+    for (size_t n = 0; n < found.size(); ++n) {
+      const SiteIndex via = found[n];
+      if (via != from && running[via] < std::min<size_t>(members[via], 2)) continue;
+      for (SiteIndex to = 0; to < count; ++to) {
+        const bool linked = situation_.path(via, to).loss < 1 && situation_.path(to, via).loss < 1;
+        if (linked && running[to] > 0 && !has(found, to)) found.push_back(to);
+      }
+    }
+    return found.size() == count - std::ranges::count(running, 0U);
+  };
+  for (SiteIndex from = 0; from < count; ++from) {
+    if (running[from] > 0 && !reaches_all(from)) return true;
   }
   return false;
 }
@@ -402,6 +405,12 @@ void Leeway::advance(RunTime now, RunTime last_frame, bool changing) {
   }
 }
 
+void Leeway::Census::add_host(const Standing& host, const SiteStanding& site) {
+  hosts += host.tells() ? 1 : 0;
+  scope_hosts += host.tells() && host.lost_time_at < site.informed_at ? 1 : 0;
+  hosts_lost |= host.blank;
+}
+
 Leeway::Census Leeway::count(SiteIndex site) {
   Census census;
   bool staffed = false;
@@ -411,11 +420,7 @@ Leeway::Census Leeway::count(SiteIndex site) {
     if (place.site != site) continue;
     if (node.tells() && !node.blank && (place.host || place.member))
       census.informed_at = std::min(census.informed_at, node.informed_at);
-    if (place.host) {
-      census.hosts += node.tells() ? 1 : 0;
-      census.scope_hosts += node.tells() && node.lost_time_at < sites_[site].informed_at ? 1 : 0;
-      census.hosts_lost |= node.blank;
-    }
+    if (place.host) census.add_host(node, sites_[site]);
     if (!place.member && !node.in_doubt) continue;
     census.sound += node.tells() && node.related && !node.lied ? 1 : 0;
     census.lost |= !node.has_time || !node.related;

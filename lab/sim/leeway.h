@@ -93,6 +93,8 @@ class Leeway : public Audience {
     bool lies = false;
     RunTime informed_at = kEndOfTime;  // the earliest of those that can tell the time
     Duration jumped{};
+
+    void add_host(const Standing& host, const SiteStanding& site);
   };
 
   Duration unhindered_for() const { return now_ - std::max(hindered_at_, disturbed_at_); }

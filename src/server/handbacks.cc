@@ -261,6 +261,25 @@ void Handbacks::allow_for_error(Entry& entry, Scope scope, const Span& time, Loc
   if (!overlap(clock, time)) entry.scopes[scope] = 0;
 }
 
+// Without a `better` span of the cluster's time, the few are believed. Otherwise they can bear out
+// a peer, or count in a narrower scope as far as that span bears out their clocks.
+std::optional<Estimate> Handbacks::decide(std::vector<Entry> entries, Scope scope,
+                                          const std::optional<Span>& better, LocalTime now,
+                                          const Known& known) {
+  std::vector<Vote> votes = votes_of(entries, scope, known, now);
+  if (votes.empty()) return std::nullopt;
+  if (known.searching && (!better || enough_agree(votes, median_of(votes))))
+    return count(votes, scope, now, known);
+  if (const auto& peer = known.peers[scope]; peer && votes.front().era == known.era) {
+    const auto said = count(votes, scope, now, known);
+    return said ? std::optional{outvoted(std::array{*said, *peer}, now, known.era.rates())} : said;
+  }
+  if (!known.searching || !better || scope == Scope::cluster) return std::nullopt;
+  for (Entry& entry : entries) allow_for_error(entry, scope, *better, now);
+  votes = votes_of(entries, scope, known, now);
+  return votes.empty() ? std::nullopt : count(votes, scope, now, known);
+}
+
 bool Handbacks::ready(LocalTime now, const Known& known) const {
   const size_t count = addresses_in(entries_, [](const Entry&) { return true; });
   const Duration waited = now - first_;
@@ -289,27 +308,12 @@ std::optional<Handbacks::Agreed> Handbacks::take(LocalTime now, const Known& kno
     return few && !(overlap(span, median) && borne_out(known, *era, span));
   });
 
-  // Without better, the few are believed. Otherwise they decide nothing of the cluster's time, and
-  // in a narrower scope each counts only as far as that time bears out its clock.
   auto better = known.parted ? std::nullopt : known.spans.cluster();
   if (!few) better = median;
   Agreed agreed{*era};
-  for (const Scope scope : kScopes) {
-    std::vector<Vote> votes = votes_in(scope);
-    auto& estimate = agreed.estimates[scope];
-    const auto& peer = known.peers[scope];
-    if (votes.empty()) continue;
-    if (known.searching && (!better || enough_agree(votes, median_of(votes)))) {
-      estimate = count(votes, scope, now, known);
-      if (scope == Scope::cluster && !estimate) return std::nullopt;
-    } else if (peer && era == known.era) {
-      if (const auto said = count(votes, scope, now, known))
-        estimate = outvoted(std::array{*said, *peer}, now, era->rates());
-    } else if (known.searching && scope != Scope::cluster) {
-      for (Entry& entry : entries) allow_for_error(entry, scope, *better, now);
-      if (votes = votes_in(scope); !votes.empty()) estimate = count(votes, scope, now, known);
-    }
-  }
+  for (const Scope scope : kScopes)
+    agreed.estimates[scope] = decide(entries, scope, better, now, known);
+  if (known.searching && (!few || !better) && !agreed.estimates.cluster()) return std::nullopt;
   const auto given = [](const auto& estimate) { return estimate.has_value(); };
   return std::ranges::any_of(agreed.estimates.all, given) ? std::optional{agreed} : std::nullopt;
 }

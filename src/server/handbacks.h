@@ -62,6 +62,9 @@ class Handbacks {
   bool has_room_for(const Entry& entry) const;
   static void allow_for_freeze(Entry& entry, const Backing& backing, LocalTime now);
   static void allow_for_error(Entry& entry, Scope scope, const Span& time, LocalTime now);
+  static std::optional<Estimate> decide(std::vector<Entry> entries, Scope scope,
+                                        const std::optional<Span>& better, LocalTime now,
+                                        const Known& known);
   bool ready(LocalTime now, const Known& known) const;
 
   std::vector<Entry> entries_;

@@ -30,7 +30,7 @@ bool runs_ahead(const Candidate& one, const Group& all, const Frame& last) {
 bool well_dated(const Report& report, const Frame& last) {
   const Timeline& cluster = last.timelines.front();
   const Row* row = cluster.row(report.at.oscillator);
-  return row && row->own.horizon + last.hold >= cluster.horizon() &&
+  return row != nullptr && row->own.horizon + last.hold >= cluster.horizon() &&
          !report.times.cluster().estimates.empty();
 }
 
