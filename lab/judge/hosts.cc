@@ -103,7 +103,10 @@ void HostCheck::check(const Read& read, Tally& tally) {
     return;
   }
   const Duration half_width = read.span->half_width();
-  if (read.scope == Scope::cluster) follow_exposure(read, half_width, hosts_[read.host]);
+  // A far site's answers may narrow the cluster's span, and say nothing of the site's own.
+  const bool has_own = hosts_[read.host].tracks[Scope::site].widest > 0ns;
+  if (read.scope == (has_own ? Scope::site : Scope::cluster))
+    follow_exposure(read, half_width, hosts_[read.host]);
   check_growth(read, half_width, hosts_[read.host], tally);
   follow_syncs(read, half_width, hosts_[read.host]);
   if (half_width > scenario_->settings.refuse) {
@@ -189,7 +192,7 @@ void HostCheck::check_growth(const Read& read, Duration half_width, Host& host,
   const bool too_fast = comparable && half_width > allowed_at(read.ended) + kGrowthSlack;
   const Duration excess = half_width - allowed_at(read.ended) - kGrowthSlack;
   if (too_fast && excess <= allowance_for_steps(read, host)) {
-    track.steps_spent += 2 * excess;
+    track.steps_spent += scaled(excess, 2 / (1 + drift_bound_));
   } else if (too_fast) {
     tally.growth.add([&] {
       return fmt::format("{} went from {:.4f} ms at {:.6f} s to {:.4f} ms at {:.6f} s",

@@ -19,17 +19,6 @@ Duration floors(const Scenario& scenario, SiteIndex a, SiteIndex b) {
   return 2 * scenario.settings.floor(id_of(scenario.sites[a].name), id_of(scenario.sites[b].name));
 }
 
-// What a round trip leaves unknown about the offset of two clocks: its length, less both floors.
-// The quickest of several exchanges has about half of the mean jitter. One wrong floor discredits
-// them all.
-Duration slack(const Scenario& scenario, const Situation& calm, SiteIndex a, SiteIndex b) {
-  const bool wrong = std::ranges::any_of(scenario.links, [&](const Link& link) {
-    const auto [one, other] = link.between;
-    return floors(scenario, one, other) > round_trip(calm, one, other);
-  });
-  return round_trip(calm, a, b) + calm.path(a, b).jitter - (wrong ? 0ns : floors(scenario, a, b));
-}
-
 // The largest slack between two of `sites`, each pair by its best chain through the others.
 Duration diameter(const Scenario& scenario, const Situation& calm,
                   const std::vector<SiteIndex>& sites) {
@@ -47,6 +36,14 @@ Duration diameter(const Scenario& scenario, const Situation& calm,
 }
 
 }  // namespace
+
+Duration slack(const Scenario& scenario, const Situation& calm, SiteIndex a, SiteIndex b) {
+  const bool wrong = std::ranges::any_of(scenario.links, [&](const Link& link) {
+    const auto [one, other] = link.between;
+    return floors(scenario, one, other) > round_trip(calm, one, other);
+  });
+  return round_trip(calm, a, b) + calm.path(a, b).jitter - (wrong ? 0ns : floors(scenario, a, b));
+}
 
 Duration network_allows(const Scenario& scenario, SiteIndex site, Scope scope) {
   const Settings& settings = scenario.settings;

@@ -8,8 +8,14 @@
 
 #include "judge/histogram.h"
 #include "judge/read.h"
+#include "scenario/situation.h"
 
 namespace sc::lab {
+
+// What a round trip leaves unknown about the offset of two clocks: its length, less both floors.
+// The quickest of several exchanges has about half of the mean jitter. One wrong floor discredits
+// them all.
+Duration slack(const Scenario& scenario, const Situation& calm, SiteIndex a, SiteIndex b);
 
 // The half-width that geography, one hop to a server and the drift between two updates leave a host
 // of `site` with. It shares no arithmetic with the product.

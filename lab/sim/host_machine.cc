@@ -72,7 +72,7 @@ Read HostMachine::look(Scope scope, bool measured) {
       world().on_utc_read(id(), slot.era, got.span, utc_, clocks.counter - slot.estimate.as_of < 1s,
                           measured);
     }
-  } else if (scope == Scope::cluster && world().outdoes_servers(got.span)) {
+  } else if (scope == Scope::cluster && world().outdoes_servers(id(), got.span)) {
     world().judge.prolong_exposure(id(), now);
   }
   return {id(), now, now, got.span, scope, scope == Scope::region ? scope_id : 0};
@@ -170,7 +170,7 @@ void HostMachine::publish(const Published& published, const Agent& agent) {
   const bool doubts = std::exchange(doubt_closed_, until) != until;
   for (const Scope scope : scopes_read(world().scenario)) {
     Slot slot = slots_[scope].slot().slot;
-    const auto& [scope_id, estimate] = published.times[scope];
+    const auto& [scope_id, estimate, raised] = published.times[scope];
     if (estimate && published.era == slot.era) {
       slot.baseline = baseline();  // spares working out the rates again
       slot.estimate = *estimate;
@@ -178,7 +178,7 @@ void HostMachine::publish(const Published& published, const Agent& agent) {
       slot = Slot(baseline(), published.era, estimate);
     }
     if (scope_id != published_.times[scope].id) slots_[scope] = {};
-    slots_[scope].advance(slot, doubts, published.contested);
+    slots_[scope].advance(slot, doubts, published.contested, raised);
   }
   published_ = published;
   if (doubts && was_wild()) world().judge.on_span_replaced(id());

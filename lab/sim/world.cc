@@ -143,14 +143,16 @@ void World::on_served(NodeId node, const Timescale& timescale, const Span& span)
       {node, now() + kDelay, timescale, {span.earliest + kDelay, span.latest + kDelay}});
 }
 
-bool World::outdoes_servers(const Span& span) const {
+bool World::outdoes_servers(NodeId host, const Span& span) const {
   // Widths vary by less than this from one frame to the next.
   constexpr Duration kPlainly = 1ms;
   bool any = false;
   for (const auto& [node, last] : served_) {
     const Duration age = now() - last.first;
     if (age >= 1s || liars_.contains(node)) continue;
-    const Span served{last.second.earliest + age, last.second.latest + age};
+    const Duration hop =
+        slack(scenario, calm_situation(scenario, {}), nodes[host].site, nodes[node].site) / 2;
+    const Span served = Span{last.second.earliest + age, last.second.latest + age}.padded(hop);
     if (span.half_width() + kPlainly >= served.half_width() || intersect(span, served).crossed())
       return false;
     any = true;

@@ -63,9 +63,9 @@ class World {
   void on_served(NodeId node, const Timescale& timescale, const Span& span);
   // The same for what an application read, which is in delayed time.
   void on_read(NodeId host, const Timescale& timescale, const Span& span);
-  // Whether a host's span is narrower than each sound server's, and overlaps it. No answer then
-  // shows a slip.
-  bool outdoes_servers(const Span& span) const;
+  // Whether a host's span is narrower than each sound server's with the hop to it, and overlaps
+  // that. No answer then shows a slip.
+  bool outdoes_servers(NodeId host, const Span& span) const;
   // `span` is the whole of such a read, in the cluster's scope.
   void on_utc_read(NodeId host, const Era& era, const Span& span, const PublishedUtc& published,
                    bool syncing, bool measured);

@@ -163,9 +163,7 @@ Duration Agent::Parts::period() {
   const bool cold = (counts_.syncs == 0 || (!keeper_.held() && (pool.empty() || mute > 0))) &&
                     pool.dry_rounds() == pool.mute_rounds();
   // Servers whose wall clocks stepped too are silent for a moment, and readers soon cover the step.
-  const uint32_t failed = std::max(pool.dry_rounds(), pool.lean_rounds());
-  if (lost_time() > 0ns && failed > 0 && !keeper_.steps().overdue(now_.ticks))
-    return steady_period() / 2;
+  if (lost_time() > 0ns && !keeper_.steps().overdue(now_.ticks)) return steady_period() / 2;
   // The span widens until a search has ended, so a slow poll must not draw that out.
   if (searching() && state_ != AgentState::unmasked)
     return std::min(steady_period(), kSearchPeriod);
@@ -281,7 +279,7 @@ void Agent::Parts::send(const Inquiry& inquiry, Source* source, Outbox& out) {
   const auto times =
       keeper_.times(keeper_.contested() || finder_.home().awaiting(inquiry.nonce) != nullptr);
   for (const Scope scope : kScopes) {
-    const auto& [id, held] = times[scope];
+    const auto& [id, held, raised] = times[scope];
     if (!held) continue;
     request.era = keeper_.era();
     request.times[scope] = {scope == Scope::cluster ? kClusterScope : id,
@@ -368,7 +366,8 @@ void Agent::Parts::count_answers(Source& newest, const HostReply& reply) {
   // Before it doubts itself on one server's word, the host tries the silent ones once more.
   // Sound ones fall silent after a step of their wall clocks, and the search must outlast that.
   const bool searched =
-      pool.edition().site_servers == 1 || pool.lean_rounds() * poll() > WallStep::kSilence + poll();
+      pool.edition().site_servers == 1 ||
+      pool.lean_rounds() * poll() / (lost_time() > 0ns ? 2 : 1) > WallStep::kSilentUntil + poll();
   if (tally_ == Tally::too_few && searched && pool.alone(newest)) {
     if (keeper_.disputes(newest) && pool.sources().size() > 1 && deadline_ != kNever) {
       tally_ = Tally::disputed;
@@ -404,7 +403,7 @@ void Agent::Parts::mark(AgentState state) {
     forget_earlier_rounds();
   } else {
     counts_.syncs += settled_ ? 0 : 1;
-    keeper_.steps().note_sync(now_.ticks, std::max(poll(), finder_.active().pace()));
+    keeper_.steps().note_sync(began_, std::max(poll(), finder_.active().pace()));
   }
   const Pool& pool = finder_.active();
   const bool paced = std::ranges::any_of(pool.sources(), &Source::pace_us);

@@ -106,7 +106,8 @@ PerScope<HeldTime> Keeper::times(bool for_home) const {
   PerScope<HeldTime> times;
   for (const Scope scope : kScopes) {
     const Kept& kept = scopes_[scope];
-    times[scope] = {kept.id, for_home && kept.before_outage ? kept.before_outage : kept.held};
+    times[scope] = {kept.id, for_home && kept.before_outage ? kept.before_outage : kept.held,
+                    raised_[scope]};
   }
   return times;
 }
@@ -130,7 +131,7 @@ bool Keeper::calm() const {
 
 void Keeper::resume(const Published& left) {
   enter(left.era);
-  if (left.last_sync) steps_.resume(left.last_sync->wall_steps);
+  if (left.last_sync) steps_.observe(left.last_sync->wall_steps);
   for (const Scope scope : kScopes)
     scopes_[scope] = {left.times[scope].id, left.times[scope].estimate};
 }
@@ -293,25 +294,27 @@ void Keeper::follow_outage(Kept& kept, LocalTime now) {
 
 // News disproves a step of the wall clock if it is too low for the time to have been lost. Within
 // the grace it is enough that it is as narrow as the span, which then slides as after any slip.
-// Otherwise it only caps the upper edge.
 void Keeper::test_steps(const News& news) {
-  Duration too_low{};
+  const LocalTime now = news.cluster().time.value_or(Estimate{}).as_of;
+  const bool disproved = std::ranges::any_of(kScopes, [&](Scope scope) {
+    return held(scope) && news[scope].time &&
+           news[scope].time->span.latest <
+               held(scope)->at(now, rates_).earliest + steps_.untested(scope) / 2;
+  });
   for (const Scope scope : kScopes) {
-    const auto& [time, prompt, parts] = news[scope];
-    if (!held(scope)) continue;
-    if (!time) {
-      too_low = WallStep::kMost;
+    Kept& kept = scopes_[scope];
+    if (kept.held && !disproved && steps_.overdue(now)) {
+      const Duration lost = rates_.cluster_per_tick.most(steps_.untested(scope));
+      kept.held->span.latest += lost;
+      if (kept.before_outage) kept.before_outage->span.latest += lost;
+      raised_[scope] += lost;
+    } else if (kept.held && !disproved &&
+               (!news[scope].time ||
+                kept.held->at(now, rates_).half_width() < news[scope].prompt)) {
       continue;
     }
-    const Span own = held(scope)->at(time->as_of, rates_);
-    if (time->span.latest < own.earliest + steps_.untested() / 2) {
-      too_low = 0ns;
-      break;
-    }
-    if (steps_.overdue(time->as_of) || own.half_width() < prompt)
-      too_low = std::max(too_low, time->span.latest - own.latest);
+    steps_.pass(scope);
   }
-  steps_.bound(too_low);
 }
 
 // A held edge may stand in for one that a late packet spoiled. If the held span cuts more than that
@@ -347,7 +350,7 @@ bool Keeper::add(const Source& source) {
   for (const Scope scope : kScopes) {
     Kept& kept = scopes_[scope];
     const auto& [time, prompt, parts] = source.samples->last[scope];
-    if (kept.wary > 0 || probation_ > 0 || steps_.untested() > 0ns) kept.edges = {};
+    if (kept.wary > 0 || probation_ > 0 || steps_.untested(scope) > 0ns) kept.edges = {};
     if (!sound || !time || !kept.held) continue;
     const Estimate result = kept.edges.add(source.server.id, *time, *kept.held, rates_);
     if (result.span == kept.held->at(result.as_of, rates_)) continue;

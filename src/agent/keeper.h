@@ -119,6 +119,7 @@ class Keeper {
   LocalTime needed_;                  // when the spans from before an outage last were
   Doubt doubt_;
   WallSteps steps_;
+  PerScope<Duration> raised_;
   SiteId site_ = 0;
   Duration floor_used_{};                 // by the last answer
   std::optional<Duration> first_offset_;  // of the span from this round's first tally

@@ -1,16 +1,17 @@
 #pragma once
 
-// How far a host's upper edges may be too low, going by forward steps of its wall clock.
+// Which forward steps of the wall clock each span has yet to be tested against.
 //
-// A step may make up for a freeze in which the counter stood still. Nearly always it means nothing,
-// so a host that is syncing gets a grace in which answers can tell. After that, readers add what is
-// still untested to the upper edge.
+// A step may make up for a freeze in which the counter stood still, and then the upper edges are
+// too low by as much. Nearly always it means nothing, so a host that is syncing gets a grace in
+// which answers can tell. After that readers raise the edge, and at the next answer the agent does.
 
 #include <algorithm>
 #include <optional>
 
 #include "sync/wall_step.h"
 #include "time/last_sync.h"
+#include "time/scope.h"
 
 namespace sc {
 
@@ -18,42 +19,34 @@ class WallSteps {
  public:
   // `sum` is that of all steps against the counter so far.
   void observe(Duration sum) {
-    if (!sync_) resume(sum);
+    if (!sum_) tested_.all.fill(at_round_ = sum);
     sum_ = sum;
   }
-  // With no grace, since readers give none while there is no agent.
-  void resume(Duration tested) {
-    sync_ = {tested, LocalTime{-kLargestTicks}};
-    sum_ = at_round_ = tested;
+  std::optional<LastSync> last_sync() const {
+    return sum_ ? std::optional{LastSync{tested_.cluster(), due_}} : std::nullopt;
   }
-  const std::optional<LastSync>& last_sync() const { return sync_; }
-
-  Duration untested() const {
-    return sync_ ? std::clamp<Duration>(sum_ - sync_->wall_steps, 0ns, WallStep::kMost) : 0ns;
+  Duration untested(Scope scope = Scope::cluster) const {
+    return std::clamp<Duration>(sum_.value_or(0ns) - tested_[scope], 0ns, WallStep::kMost);
   }
-  bool overdue(LocalTime now) const { return sync_ && now > sync_->next_due; }
+  bool overdue(LocalTime now) const { return now > due_; }
 
   // A round's answers test only the steps that came before its requests.
-  void begin_round() { at_round_ = sum_; }
-  // They show that no upper edge is too low by more than `most`.
-  void bound(Duration most) {
-    if (sync_) sync_->wall_steps = std::max(sync_->wall_steps, at_round_ - most);
+  void begin_round() { at_round_ = sum_.value_or(0ns); }
+  void pass(Scope scope) { tested_[scope] = at_round_; }
+  // The round that `began` then gave time. If it left nothing untested, the grace starts again: a
+  // poll until the next round, the silence of servers whose wall clocks stepped too, and a poll.
+  void note_sync(LocalTime began, Duration poll) {
+    for (Duration& tested : tested_.all) tested = std::min(tested, at_round_);
+    if (std::ranges::min(tested_.all) == at_round_)
+      due_ = began + 2 * poll + std::max(poll, WallStep::kSilentUntil);
   }
-  // The round gave time. If it left nothing untested, the grace starts again: one poll until the
-  // next round, the silence of servers whose wall clocks stepped too, and one more poll.
-  void note_sync(LocalTime now, Duration poll) {
-    if (sync_ && sync_->wall_steps >= at_round_)
-      sync_ = {at_round_, now + 2 * poll + std::max(poll, WallStep::kSilence)};
-  }
-  // The counter was replaced by one that reads so much more.
-  void move_counter(Duration by) {
-    if (sync_) sync_->next_due += by;
-  }
+  void move_counter(Duration by) { due_ += by; }
 
  private:
-  std::optional<LastSync> sync_;  // absent until the first `observe`
-  Duration sum_{};
+  std::optional<Duration> sum_;
   Duration at_round_{};
+  PerScope<Duration> tested_;
+  LocalTime due_{-kLargestTicks};  // no grace at first, since readers give none without an agent
 };
 
 }  // namespace sc

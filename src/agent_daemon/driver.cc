@@ -266,10 +266,10 @@ void AgentDriver::publish(bool anew) {
   Doubt& doubt = notes.report.doubt;
   if (changed) {
     for (const Scope scope : kScopes) {
-      const auto& [id, estimate] = fresh.times[scope];
+      const auto& [id, estimate, raised] = fresh.times[scope];
       if (id != published_.times[scope].id) chains_[scope] = {};
       chains_[scope].advance({clock_.baseline(), fresh.era, estimate}, doubt.until != doubt_closed_,
-                             fresh.contested);
+                             fresh.contested, raised);
     }
     published_ = fresh;
     published_baseline_ = clock_.baseline();

@@ -69,6 +69,9 @@ void ReplyThread::run() {
     if (end - period_start >= Responder::kLoadPeriod) {
       report_load(std::exchange(busy, 0ns), end - period_start);
       period_start = end;
+      // So that the silence after a step of the wall clock starts even if nobody asks.
+      if (const auto now = clock_.now(briefing_.get().baseline))
+        responder_.on_wall_steps(now->ticks, clock_.wall_steps());
     }
     if (!more) wait_for(fds, Responder::kLoadPeriod);
   }

@@ -16,6 +16,8 @@ class WallStep {
  public:
   static constexpr Duration kMost = 365 * 24h;
   static constexpr Duration kSilence = 250ms;  // a round of the hosts' polls, by default
+  // It ends this long after the step at most, since an idle server looks ten times a second.
+  static constexpr Duration kSilentUntil = kSilence + 100ms;
 
   // `steps` is the sum of the wall clock's steps against the counter so far.
   void observe(LocalTime now, Duration steps) {
