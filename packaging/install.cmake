@@ -69,7 +69,7 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS
     "systemd | systemd-sysusers, systemd | systemd-tmpfiles, procps")
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS python3)  # for an example
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "chrony, tzdata, python3")  # for UTC, and for an example
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA postinst prerm postrm triggers)
 list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND ${here}/deb/)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)

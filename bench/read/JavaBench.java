@@ -26,6 +26,7 @@ public final class JavaBench {
       long[] batch = new long[32];
       time("`Instant.now`", () -> Instant.now().getNano());
       time("`now`", () -> clock.now().latestNs());
+      time("`nowUtc`", () -> clock.nowUtc().latestNs());
       time("`nextId`", () -> clock.nextId().timeNs());
       time("`nextIds`, for 1", () -> { clock.nextIds(pair); return pair[0]; });
       time("`nextIds`, for 16", () -> { clock.nextIds(batch); return batch[0]; });

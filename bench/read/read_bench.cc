@@ -39,6 +39,7 @@ class Publisher {
       : host_(page, options) {
     host_.move_to("region", "site");
     host_.sync(half_width);
+    host_.page().publish_utc(host_.scopes.cluster, kEra, {true_time()});
     thread_ = std::jthread([this, half_width](const std::stop_token& stop) {
       for (; !stop.stop_requested(); std::this_thread::sleep_for(100ms)) host_.sync(half_width);
     });
@@ -135,6 +136,7 @@ void reads(const TempFolder& folder) {
   }
   time_reads<next_batch, Batch>("`spanclock_next_ids`, for 16", clock, 1);
   time_reads<spanclock_read, spanclock_reading>("`spanclock_read`", clock, 1);
+  time_reads<spanclock_now_utc, spanclock_utc>("`spanclock_now_utc`", clock, 1);
   time_reads<read_all, Readings>("`spanclock_read_all`, for three scopes", clock, 1);
   time_reads<spanclock_now>("`spanclock_now` on a software clock",
                             spanclk::Clock(folder / "software"), 1);

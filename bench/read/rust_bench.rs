@@ -21,6 +21,7 @@ fn main() -> Result<(), spanclock::Error> {
     let mut batch = [Id::default(); 16];
     time("`SystemTime::now`", SystemTime::now);
     time("`now`", || clock.now().unwrap());
+    time("`now_utc`", || clock.now_utc().unwrap());
     time("`next_id`", || clock.next_id().unwrap());
     time("`fill_ids`, for 16", || clock.fill_ids(&mut batch).unwrap());
     Ok(())

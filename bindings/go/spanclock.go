@@ -77,6 +77,7 @@ const (
 	ErrNoScope      Error = C.SPANCLOCK_ERR_NO_SCOPE
 	ErrLeftScope    Error = C.SPANCLOCK_ERR_LEFT_SCOPE
 	ErrOtherCluster Error = C.SPANCLOCK_ERR_OTHER_CLUSTER
+	ErrNoUTC        Error = C.SPANCLOCK_ERR_NO_UTC
 )
 
 func (e Error) Error() string { return "spanclock: " + C.GoString(C.spanclock_strerror(C.int(e))) }

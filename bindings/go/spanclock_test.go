@@ -108,6 +108,18 @@ func TestRemoteReadsAgreeWithLocalOnes(t *testing.T) {
 	}
 }
 
+func TestUTCIsThatOfTheReference(t *testing.T) {
+	remote := must(OpenRemote(os.Getenv("AGENT_CONFIG")))
+	defer remote.Close()
+	ahead := must(time.ParseDuration(os.Getenv("UTC_AHEAD_S") + "s"))
+	before := time.Now().Add(ahead)
+	for _, utc := range []UTC{must(open(t, "").NowUTC()), must(remote.NowUTC(30 * time.Second))} {
+		if utc.Latest.Before(before) || utc.Earliest.After(time.Now().Add(ahead)) || utc.HalfWidth() <= 0 {
+			t.Errorf("%v is not just after %v", utc, before)
+		}
+	}
+}
+
 func TestIDsRiseInEachGoroutineAndNeverRepeat(t *testing.T) {
 	clock := open(t, "")
 	var seen sync.Map
@@ -197,6 +209,7 @@ func TestSpeed(t *testing.T) {
 	}
 	row("`time.Now`", func() { time.Now() })
 	row("`Now`", func() { must(clock.Now()) })
+	row("`NowUTC`", func() { must(clock.NowUTC()) })
 	row("`Next`", func() { must(ids.Next()) })
 	row("`Fill`, for 16", func() { must(0, ids.Fill(batch)) })
 

@@ -99,6 +99,17 @@ static PyObject* now_monotonic(PyObject* Py_UNUSED(module), PyObject* handle) {
   return read_with(spanclock_now_monotonic, handle);
 }
 
+static PyObject* utc_or_raise(int error, const spanclock_utc* utc) {
+  if (error != SPANCLOCK_OK) return raise_error(error);
+  return Py_BuildValue("LL", (long long)utc->earliest_ns, (long long)utc->latest_ns);
+}
+
+static PyObject* now_utc(PyObject* Py_UNUSED(module), PyObject* handle) {
+  spanclock* clock = unwrap(handle, kClock);
+  spanclock_utc utc;
+  return clock == NULL ? NULL : utc_or_raise(spanclock_now_utc(clock, &utc), &utc);
+}
+
 /* The arguments (handle, number), with an optional second number. */
 static void* handle_and(PyObject* arguments, const char* kind, long long numbers[2]) {
   PyObject* handle = NULL;
@@ -270,6 +281,17 @@ static PyObject* remote_read(PyObject* Py_UNUSED(module), PyObject* arguments) {
   return reading_or_raise(error, &reading);
 }
 
+static PyObject* remote_now_utc(PyObject* Py_UNUSED(module), PyObject* arguments) {
+  long long numbers[2] = {0, 0};
+  spanclock_remote* remote = handle_and(arguments, kRemote, numbers);
+  if (remote == NULL) return NULL;
+  spanclock_utc utc;
+  PyThreadState* thread = PyEval_SaveThread();
+  const int error = spanclock_remote_now_utc(remote, numbers[0], &utc);
+  PyEval_RestoreThread(thread);
+  return utc_or_raise(error, &utc);
+}
+
 static PyMethodDef methods[] = {
     {"bind", bind, METH_VARARGS, NULL},
     {"open_clock", open_clock, METH_VARARGS, NULL},
@@ -284,12 +306,14 @@ static PyMethodDef methods[] = {
     {"scope_name", scope_name, METH_VARARGS, NULL},
     {"now", now, METH_O, NULL},
     {"now_monotonic", now_monotonic, METH_O, NULL},
+    {"now_utc", now_utc, METH_O, NULL},
     {"wait_past", wait_past, METH_VARARGS, NULL},
     {"until_past", until_past, METH_VARARGS, NULL},
     {"set_limit", set_limit, METH_VARARGS, NULL},
     {"doubtful", doubtful, METH_O, NULL},
     {"open_remote", open_remote, METH_VARARGS, NULL},
     {"remote_read", remote_read, METH_VARARGS, NULL},
+    {"remote_now_utc", remote_now_utc, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 

@@ -108,6 +108,38 @@ groups:
         annotations:
           summary: A server has no room for more hosts, so new ones go unwatched.
 
+  - name: spanclock-utc
+    rules:
+      - alert: SpanclockUtcUnknown
+        expr: >
+          max by (cluster_id) (spanclock_server_utc_known) == 0
+          and max by (cluster_id) (spanclock_server_utc_references) > 0
+          or min by (cluster_id) (spanclock_server_utc_age_seconds) > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Too few references agree, so UTC is widening or refused.
+      # 50 ms is FINRA's limit for members. Put in the one that binds you.
+      - alert: SpanclockUtcFarOff
+        expr: >
+          min by (cluster_id)
+          (abs(spanclock_server_utc_offset_seconds) + spanclock_server_utc_half_width_seconds) > 0.05
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Cluster time may be {{ $value | humanizeDuration }} from UTC."
+      - alert: SpanclockUtcReferenceFaulty
+        expr: max by (cluster_id, server) (spanclock_server_utc_reference_state{state!="good"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The chronyd of {{ $labels.server }} is silent, unsynchronized or outvoted."
+      - alert: SpanclockUtcLogHasGaps
+        expr: increase(spanclock_server_utc_log_lost_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} can't write its log of UTC."
+
   - name: spanclock-hosts
     rules:
       - alert: SpanclockHostRefusesReads

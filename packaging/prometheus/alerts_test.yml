@@ -214,3 +214,35 @@ tests:
           - {labels: '{alertname="SpanclockHostTableFull"}', value: 1}
           - {labels: '{alertname="SpanclockScopeHasNoTime"}', value: 1}
           - {labels: '{alertname="SpanclockVmClockUnused"}', value: 1}
+  - name: UTC is missed only where it has references
+    interval: 1m
+    input_series:
+      - series: 'spanclock_server_utc_references{cluster_id="plain"}'
+        values: 0x20
+      - series: 'spanclock_server_utc_known{cluster_id="plain"}'
+        values: 0x20
+      - series: 'spanclock_server_utc_references{cluster_id="c"}'
+        values: 3x20
+      - series: 'spanclock_server_utc_known{cluster_id="c"}'
+        values: 1x4 0x15
+      - series: 'spanclock_server_utc_age_seconds{cluster_id="d"}'
+        values: 0x4 60+60x15
+      - series: 'spanclock_server_utc_offset_seconds{cluster_id="d"}'
+        values: -0.03x20
+      - series: 'spanclock_server_utc_half_width_seconds{cluster_id="d"}'
+        values: 0.001x4 0.03x15
+      - series: 'spanclock_server_utc_reference_state{cluster_id="d", server="s1", state="good"}'
+        values: 1x20
+      - series: 'spanclock_server_utc_reference_state{cluster_id="d", server="s2", state="silent"}'
+        values: _x5 1x15
+      - series: 'spanclock_server_utc_log_lost_total{cluster_id="d", server="s1"}'
+        values: 0x4 60+60x15
+    promql_expr_test:
+      - {eval_time: 4m, expr: *firing, exp_samples: []}
+      - eval_time: 12m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockUtcUnknown"}', value: 2}
+          - {labels: '{alertname="SpanclockUtcFarOff"}', value: 1}
+          - {labels: '{alertname="SpanclockUtcReferenceFaulty"}', value: 1}
+          - {labels: '{alertname="SpanclockUtcLogHasGaps"}', value: 1}

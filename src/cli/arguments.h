@@ -13,6 +13,7 @@ void add_host_commands(CLI::App& app, int& exit_code);
 void add_admin_commands(CLI::App& app, int& exit_code);
 void add_setup_commands(CLI::App& app, int& exit_code);
 void add_order_command(CLI::App& app, int& exit_code);
+void add_utc_commands(CLI::App& app, int& exit_code);
 
 void add_settings_flags(CLI::App& command, SettingsFlags& flags);
 

@@ -136,6 +136,29 @@ ExitCode run_recover(const RecoverOptions& options);
 ExitCode run_settings_show(const AdminOptions& options);
 ExitCode run_settings_set(const SettingsOptions& options);
 
+// On the servers' logs of UTC.
+
+struct UtcLogOptions {
+  std::vector<std::string> logs{"/var/lib/spanclock/utc"};
+  std::string scope = "cluster";
+  std::string timescale;
+  Duration margin{};
+  bool json = false;
+};
+
+struct UtcConvertOptions : UtcLogOptions {
+  std::vector<std::string> stamps;
+};
+
+struct UtcReportOptions : UtcLogOptions {
+  std::string from;
+  std::string to;
+  std::optional<Duration> limit;
+};
+
+ExitCode run_utc_convert(const UtcConvertOptions& options);
+ExitCode run_utc_report(const UtcReportOptions& options);
+
 // On a cluster's folder.
 
 struct InitOptions {

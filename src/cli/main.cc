@@ -59,6 +59,7 @@ int run(int argc, char** argv) {
   add_host_commands(app, exit_code);
   add_admin_commands(app, exit_code);
   add_order_command(app, exit_code);
+  add_utc_commands(app, exit_code);
   // Last, since commands inherit these from the moment that they are added.
   app.require_subcommand(1)->footer(kFooter);
   try {

@@ -31,7 +31,15 @@ Result<int64_t> parse_integer(std::string_view name, std::string_view text) {
   return fail("{} is {}, but must be a whole number in plain digits", name, shown(text));
 }
 
-// The time of an id from spanclock_next_id, written as text or as a UUID.
+Result<int64_t> parse_commit_stamp(std::string_view name, std::string_view text) {
+  if (const auto time = time_of_id(text)) return *time;
+  return parse_integer(name, text).map_error([](const std::string& error) {
+    return error + ". An id from spanclock_next_id will do too, as text or as a UUID";
+  });
+}
+
+}  // namespace
+
 std::optional<int64_t> time_of_id(std::string_view text) {
   spanclock_id id{};
   if (std::array<char, SPANCLOCK_ID_TEXT_SIZE> form{}; text.size() == form.size() - 1) {
@@ -47,15 +55,6 @@ std::optional<int64_t> time_of_id(std::string_view text) {
     return id.time_ns;
   return std::nullopt;
 }
-
-Result<int64_t> parse_commit_stamp(std::string_view name, std::string_view text) {
-  if (const auto time = time_of_id(text)) return *time;
-  return parse_integer(name, text).map_error([](const std::string& error) {
-    return error + ". An id from spanclock_next_id will do too, as text or as a UUID";
-  });
-}
-
-}  // namespace
 
 std::string_view trimmed(std::string_view text) {
   const auto blank = [](char c) { return c == ' ' || c == '\t' || c == '\r'; };

@@ -117,6 +117,8 @@ std::string_view trimmed(std::string_view text);
 std::string_view take_line(std::string_view& text);
 // For a message: in quotes, cut short, and with control characters escaped.
 std::string shown(std::string_view text);
+// The time of an id from spanclock_next_id, written as text or as a UUID.
+std::optional<int64_t> time_of_id(std::string_view text);
 // Why a number with a fraction or an exponent is no use.
 std::string rounded_number(std::string_view name, std::string_view text);
 

@@ -25,6 +25,7 @@ ControlLoop::ControlLoop(Holdings holdings, Reporter& reporter)
       briefing_{.baseline = held_.clock.baseline(),
                 .keys = std::make_shared<ServerKeys>(held_.setup.keys)},
       disk_(held_.state_file, waker_),
+      utc_log_(held_.utc_log_dir, held_.setup.self.name),
       fleet_(held_.setup.self.id(), briefing_.keys, held_.control_port.side_socket(),
              held_.host_sockets.size()) {
   new_keys_.put(briefing_.keys);
@@ -76,6 +77,7 @@ Result<> ControlLoop::run() {
     if (before.oscillator == oscillator_ && server_.next_timer() <= before.ticks) {
       run_timer(read_clock());
     }
+    utc_log_.offer(server_.service(), briefing_.keys->cluster, before);
     look_for_vmclock();
     brief_reply_threads();
     follow_roster();
@@ -304,6 +306,7 @@ ServerSnapshot ControlLoop::snapshot(const Now& now) {
        {"control_sent", "Datagrams sent from the control port.", counts_.sent},
        {"control_unsent", "Control datagrams that the kernel refused.", counts_.unsent},
        {"transmit_stamps", "Transmit stamps that the kernel gave.", counts_.transmit_stamps},
+       {"utc_log_lost", "Entries that did not reach the log of UTC.", utc_log_.lost_entries()},
        {"saves", "Records written to disk and fsynced.", counts_.saves},
        {"failed_saves", "Records that could not be written or fsynced.", counts_.failed_saves}},
       vmclock_unused_};

@@ -14,6 +14,7 @@
 #include "server_daemon/holdings.h"
 #include "server_daemon/reply_thread.h"
 #include "server_daemon/reporter.h"
+#include "server_daemon/utc_log_thread.h"
 
 namespace sc {
 
@@ -85,6 +86,7 @@ class ControlLoop {
   std::chrono::steady_clock::time_point next_look_up_;
 
   DiskThread disk_;
+  UtcLogThread utc_log_;
   FleetThread fleet_;
   std::deque<ReplyThread> repliers_;
   std::unique_ptr<Monitor> monitor_;

@@ -116,10 +116,17 @@ Result<Holdings> take_holdings(const ServerConfig& config, const ServerKeys& key
     if (!client) return tl::unexpected(client.error());
     chrony = std::move(*client);
   }
-  return Holdings{std::move(setup),         std::move(*data_lock), state_file(config.data_dir),
-                  std::move(*note_file),    std::move(*clock),     std::move(*control_port),
-                  std::move(*host_sockets), std::move(*xdp),       std::move(*seeds),
-                  std::move(chrony)};
+  return Holdings{std::move(setup),
+                  std::move(*data_lock),
+                  state_file(config.data_dir),
+                  std::move(*note_file),
+                  std::move(*clock),
+                  std::move(*control_port),
+                  std::move(*host_sockets),
+                  std::move(*xdp),
+                  std::move(*seeds),
+                  std::move(chrony),
+                  config.utc_log_dir.empty() ? config.data_dir / "utc" : config.utc_log_dir};
 }
 
 }  // namespace sc

@@ -24,6 +24,7 @@ struct Holdings {
   XdpPort xdp;                          // empty without `xdp_interface`
   SeedList seeds;
   std::optional<ChronyClient> chrony;
+  Path utc_log_dir;
 };
 
 // Changes no stored state, so a server that can't start loses nothing.

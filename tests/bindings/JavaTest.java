@@ -2,6 +2,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -137,6 +138,7 @@ public final class JavaTest {
     long before = threads.getCurrentThreadAllocatedBytes();
     for (int round = 0; round < 20_000; round++) {
       clock.now(pair);
+      clock.nowUtc(pair);
       clock.nextIds(pair);
       clock.nextIds(batch);
       clock.waitPast(0, LONG);
@@ -171,6 +173,17 @@ public final class JavaTest {
     }
   }
 
+  static void utcIsThatOfTheReference(Clock clock) {
+    long ahead = Long.parseLong(System.getenv("UTC_AHEAD_S"));
+    try (RemoteClock remote = RemoteClock.open(Path.of(System.getenv("AGENT_CONFIG")))) {
+      Instant before = Instant.now().plusSeconds(ahead);
+      for (Utc utc : List.of(clock.nowUtc(), remote.nowUtc(LONG))) {
+        assert !utc.latest().isBefore(before) && !utc.earliest().isAfter(Instant.now().plusSeconds(ahead));
+        assert utc.halfWidth().toMillis() <= 250;
+      }
+    }
+  }
+
   public static void main(String[] arguments) throws Exception {
     if (!JavaTest.class.desiredAssertionStatus()) throw new AssertionError("run it with -ea");
     Path folder = Files.createDirectory(Path.of("empty"));
@@ -181,6 +194,7 @@ public final class JavaTest {
     try (Clock clock = Clock.open()) {
       idsRiseAndNeverRepeat(clock);
       readingsNameTheirTimescales(clock);
+      utcIsThatOfTheReference(clock);
       waitsEndInEveryWay(clock, folder);
       theArrayFormsAllocateNothing(clock);
     }

@@ -5,6 +5,7 @@ import os
 import signal
 import tempfile
 import threading
+import time
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -100,6 +101,14 @@ class Live(unittest.TestCase):
             self.here.wait_past(2**63 - 1)
         threading.Timer(0.02, self.here.close).start()
         self.assertRaisesRegex(ValueError, "closed", self.here.wait_past, 2**63 - 1)
+
+    def test_utc_is_that_of_the_reference(self) -> None:
+        remote = spanclock.RemoteClock(os.environ["AGENT_CONFIG"])
+        ahead = int(os.environ["UTC_AHEAD_S"]) * 10**9
+        before = time.time_ns() + ahead
+        for utc in self.here.now_utc(), remote.now_utc(30):
+            self.assertTrue(utc.earliest_ns <= time.time_ns() + ahead and before <= utc.latest_ns)
+            self.assertTrue(0 < utc.half_width_ns <= 250_000_000)
 
     def test_errors(self) -> None:
         self.assertRaisesRegex(spanclock.Error, "not a Spanclock", spanclock.Clock, self.folder)

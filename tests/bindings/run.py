@@ -15,6 +15,8 @@ from pathlib import Path
 from typing import Iterator
 
 ROOT = Path(__file__).resolve().parents[2]
+sys.path.insert(0, str(ROOT / "tests/support"))
+from utc_reference import AHEAD_S, reference  # noqa: E402
 
 
 @contextlib.contextmanager
@@ -26,9 +28,10 @@ def cluster(program: Path, folder: Path, options: list[str]) -> Iterator[dict[st
             if not any(line.startswith("ready") for line in process.stdout or []):
                 sys.exit("the cluster did not start")
             first, second = json.loads((folder / "cluster.json").read_text())["hosts"]
-            yield {"SPANCLOCK_PAGE": first["page"], "OTHER_PAGE": second["page"],
-                   "SITE": first["site"],
-                   "AGENT_CONFIG": first["argv"][first["argv"].index("--config") + 1]}
+            with reference(program, folder):
+                yield {"SPANCLOCK_PAGE": first["page"], "OTHER_PAGE": second["page"],
+                       "SITE": first["site"], "UTC_AHEAD_S": str(AHEAD_S),
+                       "AGENT_CONFIG": first["argv"][first["argv"].index("--config") + 1]}
         finally:
             process.terminate()
     # The pages are in memory-backed storage, which outlives the cluster so that it can carry on.

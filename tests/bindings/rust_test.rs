@@ -5,7 +5,7 @@ use std::future::{ready, Future};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{env, thread};
 
 use spanclock::{Clock, Error, Id, RemoteClock, Scope};
@@ -139,5 +139,18 @@ fn remote_reads_agree_with_local_ones() {
             let (before, span) = (clock.now().unwrap(), remote.now(LONG).unwrap());
             assert!(!span.before(before) && !clock.now().unwrap().before(span));
         });
+    }
+}
+
+#[test]
+fn utc_is_that_of_the_reference() {
+    let ahead = Duration::from_secs(env::var("UTC_AHEAD_S").unwrap().parse().unwrap());
+    let truth = || (UNIX_EPOCH.elapsed().unwrap() + ahead).as_nanos() as i64;
+    let clock = ready_clock("SPANCLOCK_PAGE", "site");
+    let remote = RemoteClock::open(Some(&path_in("AGENT_CONFIG"))).unwrap();
+    let before = truth();
+    for utc in [clock.now_utc().unwrap(), remote.now_utc(LONG).unwrap()] {
+        assert!(utc.earliest_ns <= truth() && before <= utc.latest_ns);
+        assert!(utc.half_width() <= Duration::from_millis(250));
     }
 }

@@ -21,3 +21,4 @@ spanclock_fuzzer(migration spanclock_server spanclock_os)
 target_compile_definitions(fuzz_migration PRIVATE
                            SAMPLES="${PROJECT_SOURCE_DIR}/tests/formats/0.1.0/ran")
 spanclock_fuzzer(ntp spanclock_feeds)
+spanclock_fuzzer(utc spanclock_cli)

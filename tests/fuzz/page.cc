@@ -29,6 +29,7 @@ Bytes drawn_page(FuzzedDataProvider& input) {
   page.first.slot.store(slot);
   if (input.remaining_bytes() > 0) page.first.notes.store(drawn_record<NotesRecord>(input));
   if (input.remaining_bytes() > 0) page.second.scopes.store(drawn_record<ScopesRecord>(input));
+  if (input.remaining_bytes() > 0) page.second.utc.store(drawn_record<UtcRecord>(input));
   const auto* bytes = reinterpret_cast<const uint8_t*>(&page);
   return {bytes, bytes + sizeof page};
 }

@@ -105,6 +105,11 @@ def main(programs: str, screenshot: str = "") -> None:
 
         os.kill(watched["pid"], signal.SIGKILL)
         tab.await_text("#verdict", "unknown")
+
+        with local_cluster(Path(programs).resolve()) as (other, _), other.with_reference():
+            tab.call("Page.navigate", url=other.manifest["servers"][1]["status_page"])
+            tab.await_text("#references", "good")
+            tab.await_text("#facts", "UTC − cluster time+")
         expect(not tab.errors, f"no script fails: {tab.errors}")
     print("The page shows the fault and the takeover")
 

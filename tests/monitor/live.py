@@ -4,6 +4,7 @@ import contextlib
 import json
 import shutil
 import subprocess
+import sys
 import tempfile
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -11,6 +12,9 @@ from pathlib import Path
 from typing import Any
 
 # Valid as a name, and special in HTML, in a Prometheus label and in a shell.
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "support"))
+from utc_reference import reference  # noqa: E402
+
 AWKWARD_NAME = '<b id="x">s\\4</b> $(é)'
 
 
@@ -25,6 +29,9 @@ class Cluster:
 
     def admin(self, *arguments: str) -> Any:
         return json.loads(self.run(*arguments, "--json", "--config", self.manifest["admin_config"]))
+
+    def with_reference(self) -> contextlib.AbstractContextManager[None]:
+        return reference(self.program, Path(self.manifest["admin_config"]).parent)
 
 
 def expect(holds: bool, what: str) -> None:

@@ -167,5 +167,31 @@ TEST_F(Scopes, AHandleDoesNotFollowItsAgentIntoAnotherCluster) {
   }
 }
 
+TEST_F(PageTest, UtcComesFromTheClustersSpanAndAnOffsetOfItsEra) {
+  Host host(page);
+  host.move_to("", "east");
+  host.leads[Scope::site] = 1h;
+  host.sync(1ms);
+  const spanclk::Clock clock(page, "site");
+  const auto error_with = [&](uint64_t cluster, uint64_t era, Duration half_width, Duration age) {
+    host.page().publish_utc(cluster, {era, 100, 150, 250ms},
+                            {true_time() - age, 5s - half_width, 5s + half_width});
+    spanclock_utc utc{};
+    const Duration before = true_time().time_since_epoch() + 5s;
+    const int error = spanclock_now_utc(clock.handle(), &utc);
+    if (error != SPANCLOCK_OK) return error;
+    EXPECT_GE(utc.latest_ns, before.count());
+    EXPECT_LE(utc.earliest_ns, (true_time().time_since_epoch() + 5s).count());
+    return error;
+  };
+  EXPECT_THROW(clock.now_utc(), std::system_error);
+  EXPECT_EQ(error_with(7, kEra.id, 0s, 0s), SPANCLOCK_OK);
+  EXPECT_EQ(error_with(7, kEra.id, 0s, 10min), SPANCLOCK_OK);
+  EXPECT_EQ(error_with(7, kEra.id, 0s, 17min), SPANCLOCK_ERR_NO_UTC);
+  EXPECT_EQ(error_with(7, kEra.id, 250ms, 0s), SPANCLOCK_ERR_NO_UTC);
+  EXPECT_EQ(error_with(7, kEra.id + 1, 0s, 0s), SPANCLOCK_ERR_NO_UTC);
+  EXPECT_EQ(error_with(8, kEra.id, 0s, 0s), SPANCLOCK_ERR_NO_UTC);
+}
+
 }  // namespace
 }  // namespace sc::test

@@ -104,6 +104,39 @@ TEST_F(WithReferences, ThePageKeepsUtcThroughARestartOfTheAgent) {
   expect_utc_for_a_while(clock);
 }
 
+TEST_F(WithReferences, TheLogsBoundAStampInEveryScope) {
+  const std::string logs = cluster.dir() / "servers";
+  const Words report{"utc", "report", "--log", logs, "--limit-ms", "7250"};
+  ASSERT_TRUE(eventually([&] { return spanclock(report).code == 0; }));
+  for (const auto& [scope, name] : {std::pair("cluster", "cluster"), {"site", "a"}}) {
+    const Duration before = system_clock(CLOCK_REALTIME) + kAhead;
+    const spanclock_span span = spanclk::detail::to_c(spanclk::Clock(cluster.page(), scope).now());
+    const Duration after = system_clock(CLOCK_REALTIME) + kAhead;
+    const nlohmann::json utc =
+        spanclock({"utc", "convert", "--json", "--log", logs, "--scope", name,
+                   fmt::format("{},{}", span.earliest_ns, span.latest_ns)})
+            .json();
+    EXPECT_LE(utc.at("earliest_ns"), after.count());
+    EXPECT_GE(utc.at("latest_ns"), before.count());
+  }
+  EXPECT_THAT(spanclock({"utc", "report", "--log", logs, "--limit-ms", "1000"}).out,
+              HasSubstr("surely passed"));
+}
+
+TEST_F(WithReferences, ALogThatCannotBeWrittenHoldsNothingUp) {
+  const Path logs = cluster.dir() / "servers/s1/data/utc";
+  cluster.kill("s1");
+  remove_all(logs);
+  must(replace_file(logs, {}, Sync::none));
+  cluster.start("s1");
+  EXPECT_TRUE(eventually([&] {
+    return must(read_file(cluster.dir() / "logs/s1.log")).find("log of UTC has a gap") !=
+           std::string::npos;
+  }));
+  cluster.await_healthy();
+  expect_utc_for_a_while(clock);
+}
+
 // CI's stage `chrony` runs this, with $CHRONYD set. With -x, none of them sets a clock.
 TEST(Utc, DISABLED_ComesFromChronyd) {
   const char* program = secure_getenv("CHRONYD");

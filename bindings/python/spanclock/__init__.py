@@ -21,12 +21,12 @@ if TYPE_CHECKING:
     from uuid import UUID
 
 __all__ = ["Clock", "Doubt", "Error", "Id", "InvalidArgument", "Reading", "Refused", "RemoteClock",
-           "Scope", "Span", "Timeout"]
+           "Scope", "Span", "Timeout", "Utc"]
 
 # A wait returns to Python this often, so that it can be interrupted.
 _SLICE_S = 0.05
-# The codes in spanclock.h of NOT_SYNCED, TOO_WIDE, CLOCK_BREAK and NO_PAGE, and two more.
-_REFUSALS = (1, 2, 3, 5)
+# The codes in spanclock.h of NOT_SYNCED, TOO_WIDE, CLOCK_BREAK, NO_PAGE and NO_UTC, and two more.
+_REFUSALS = (1, 2, 3, 5, 16)
 _TIMEOUT = 4
 _ARGUMENT = 10
 
@@ -51,6 +51,17 @@ class Span(NamedTuple):
 
     def after(self, other: Span) -> bool:
         return other.before(self)
+
+
+class Utc(NamedTuple):
+    """Contains UTC, in nanoseconds of Unix time. It is no stamp, and proves no order."""
+
+    earliest_ns: int
+    latest_ns: int
+
+    @property
+    def half_width_ns(self) -> int:
+        return (self.latest_ns - self.earliest_ns + 1) // 2
 
 
 class Id(NamedTuple):
@@ -202,6 +213,10 @@ class Clock(_Handle):
         """As `now`, but the center never goes back between such reads of this clock."""
         return _native.now_monotonic(self._handle)
 
+    def now_utc(self) -> Utc:
+        """Raises Refused unless most of the cluster's references have lately agreed."""
+        return Utc(*_native.now_utc(self._handle))
+
     def wait_ready(self, timeout: float | None = None) -> None:
         """Waits until a read succeeds, or raises Timeout."""
         self.wait_past(-2**63, timeout)
@@ -248,3 +263,6 @@ class RemoteClock(_Handle):
 
     def read(self, timeout: float = 1.0) -> Reading:
         return _reading(*_native.remote_read(self._handle, int(max(0, timeout) * 1e9)))
+
+    def now_utc(self, timeout: float = 1.0) -> Utc:
+        return Utc(*_native.remote_now_utc(self._handle, int(max(0, timeout) * 1e9)))

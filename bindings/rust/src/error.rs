@@ -25,6 +25,7 @@ impl Error {
     pub const NO_SCOPE: Self = Self(13);
     pub const LEFT_SCOPE: Self = Self(14);
     pub const OTHER_CLUSTER: Self = Self(15);
+    pub const NO_UTC: Self = Self(16);
 
     /// There is no span now, but there may be one later. Waits ride these out.
     pub fn is_refusal(self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::os::raw::{c_char, c_int, c_void};
 
-use crate::{Doubt, Id, Span};
+use crate::{Doubt, Id, Span, Utc};
 
 pub const ID_TEXT_SIZE: usize = 46;
 pub const NAME_SIZE: usize = 64;
@@ -28,6 +28,7 @@ extern "C" {
     pub fn spanclock_strerror(error: c_int) -> *const c_char;
     pub fn spanclock_now(clock: Handle, out: &mut Span) -> c_int;
     pub fn spanclock_now_monotonic(clock: Handle, out: &mut Span) -> c_int;
+    pub fn spanclock_now_utc(clock: Handle, out: &mut Utc) -> c_int;
     pub fn spanclock_wait_past(clock: Handle, time_ns: i64, timeout_ns: i64) -> c_int;
     pub fn spanclock_until_past(clock: Handle, time_ns: i64, out_ns: &mut i64) -> c_int;
     pub fn spanclock_set_limit(clock: Handle, limit_ns: i64) -> c_int;
@@ -58,6 +59,7 @@ extern "C" {
         reason_size: u64,
     ) -> c_int;
     pub fn spanclock_remote_read(remote: Handle, timeout_ns: i64, out: &mut Reading) -> c_int;
+    pub fn spanclock_remote_now_utc(remote: Handle, timeout_ns: i64, out: &mut Utc) -> c_int;
     pub fn spanclock_remote_close(remote: Handle);
 }
 

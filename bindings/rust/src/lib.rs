@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use error::{check, written};
 pub use error::{Error, OpenError};
-pub use stamps::{Doubt, Id, Reading, Scope, Span, Timescale};
+pub use stamps::{Doubt, Id, Reading, Scope, Span, Timescale, Utc};
 
 fn nanoseconds(length: Duration) -> i64 {
     length.as_nanos().try_into().unwrap_or(i64::MAX)
@@ -99,6 +99,12 @@ impl Clock {
     /// As [`now`](Self::now), but the center never goes back between such reads of this clock.
     pub fn now_monotonic(&self) -> Result<Span, Error> {
         written(|span| unsafe { ffi::spanclock_now_monotonic(self.0, span) })
+    }
+
+    /// Gives [`Error::NO_UTC`] unless most of the cluster's references have lately agreed.
+    #[inline]
+    pub fn now_utc(&self) -> Result<Utc, Error> {
+        written(|utc| unsafe { ffi::spanclock_now_utc(self.0, utc) })
     }
 
     /// As [`now`](Self::now), with the span's timescale.
@@ -217,6 +223,11 @@ impl RemoteClock {
     pub fn read(&self, timeout: Duration) -> Result<Reading, Error> {
         written(|out| unsafe { ffi::spanclock_remote_read(self.0, nanoseconds(timeout), out) })
             .map(Reading::from_c)
+    }
+
+    /// The same, for UTC.
+    pub fn now_utc(&self, timeout: Duration) -> Result<Utc, Error> {
+        written(|out| unsafe { ffi::spanclock_remote_now_utc(self.0, nanoseconds(timeout), out) })
     }
 }
 

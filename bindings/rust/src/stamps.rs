@@ -35,6 +35,23 @@ impl Span {
     }
 }
 
+/// Contains UTC, in nanoseconds of Unix time. It is no stamp, and proves no order.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Utc {
+    /// UTC was at least this.
+    pub earliest_ns: i64,
+    /// And at most this.
+    pub latest_ns: i64,
+}
+
+impl Utc {
+    /// How far UTC may be from the middle.
+    pub fn half_width(self) -> Duration {
+        Duration::from_nanos((self.latest_ns.abs_diff(self.earliest_ns) + 1) / 2)
+    }
+}
+
 /// A unique stamp. Ids, their texts and their UUIDs all sort alike.
 ///
 /// The default is below all others, and fills the buffer for a batch.

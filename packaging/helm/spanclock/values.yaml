@@ -23,7 +23,11 @@ server:
   # Servers on one node share its clocks, and so can't outvote them. Turn this off only to try it.
   onePerNode: true
   http: "0.0.0.0:7342"  # "[::]:7342" where pods have IPv6
+  # For UTC: lines of chrony.conf, such as "server ntp1.example.com iburst". With any, each server
+  # gets a chronyd beside it, which sets no clock. `utc_references` says which of them vote.
+  chronySources: []
   storageClassName: ""
+  storage: 1Gi  # the log of UTC takes up to 5Gi a year
   priorityClassName: ""
   tolerations: []
   # No limit on CPU: a throttled server widens spans, and loses the steering.

@@ -8,6 +8,14 @@ data:
   admin.toml: |
     seeds = [{{ quote $domain }}]
     keys = "admin.keys"
+  {{- with .Values.server.chronySources }}
+  chrony.conf: |
+    {{- range . }}
+    {{ . }}
+    {{- end }}
+    cmdport 7323
+    bindcmdaddress /
+  {{- end }}
   {{- range $site := .Values.sites }}
   {{- if and (gt (len $.Values.sites) 1) (not $site.nodeSelector) }}
   {{- fail (printf "site %s needs a nodeSelector, as there are several sites" $site.name) }}
@@ -25,5 +33,8 @@ data:
     seeds = [{{ quote $domain }}]
     keys = "server.keys"
     http = {{ quote $.Values.server.http }}
+    {{- if $.Values.server.chronySources }}
+    chronyd = "127.0.0.1:7323"
+    {{- end }}
   {{- end }}
   {{- end }}

@@ -57,7 +57,21 @@ spec:
             - {name: config, mountPath: /etc/spanclock, readOnly: true}
             - {name: data, mountPath: /var/lib/spanclock}
             - {name: note, mountPath: /run/spanclock-server}
+        {{- if $.Values.server.chronySources }}
+        - name: chronyd
+          {{- include "spanclock.container" $ | nindent 10 }}
+          command: [/usr/sbin/chronyd, -x, -d, -U, -f, /etc/chrony/chrony.conf]
+          volumeMounts:
+            - {name: chrony-config, mountPath: /etc/chrony, readOnly: true}
+            - {name: chrony-run, mountPath: /run/chrony}
+        {{- end }}
       volumes:
+        {{- if $.Values.server.chronySources }}
+        - name: chrony-config
+          configMap: {name: {{ $.Release.Name }}, items: [{key: chrony.conf, path: chrony.conf}]}
+        - name: chrony-run
+          emptyDir: {medium: Memory}
+        {{- end }}
         - name: config
           projected:
             defaultMode: 0440
@@ -74,5 +88,5 @@ spec:
         {{- with $.Values.server.storageClassName }}
         storageClassName: {{ quote . }}
         {{- end }}
-        resources: {requests: {storage: 1Gi}}
+        resources: {requests: {storage: {{ $.Values.server.storage | default "1Gi" | quote }}}}
 {{- end }}

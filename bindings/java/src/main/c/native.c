@@ -27,6 +27,7 @@ NATIVE(jint, now, jlong clock, jlong out) { return spanclock_now(at(clock), at(o
 NATIVE(jint, nowMonotonic, jlong clock, jlong out) {
   return spanclock_now_monotonic(at(clock), at(out));
 }
+NATIVE(jint, nowUtc, jlong clock, jlong out) { return spanclock_now_utc(at(clock), at(out)); }
 NATIVE(jint, waitPast, jlong clock, jlong time, jlong timeout) {
   return spanclock_wait_past(at(clock), time, timeout);
 }
@@ -74,6 +75,9 @@ NATIVE(jint, remoteOpen, jlong config, jlong scope, jlong out, jlong reason, jin
 NATIVE(void, remoteClose, jlong remote) { spanclock_remote_close(at(remote)); }
 NATIVE(jint, remoteRead, jlong remote, jlong timeout, jlong out) {
   return spanclock_remote_read(at(remote), timeout, at(out));
+}
+NATIVE(jint, remoteNowUtc, jlong remote, jlong timeout, jlong out) {
+  return spanclock_remote_now_utc(at(remote), timeout, at(out));
 }
 /* NOLINTEND(performance-no-int-to-ptr, readability-identifier-naming, misc-use-internal-linkage,
  * misc-unused-parameters) */

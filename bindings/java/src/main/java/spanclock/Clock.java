@@ -93,6 +93,18 @@ public final class Clock implements AutoCloseable {
     return end(caller, Native.nowMonotonic(handle.pointer, caller.out.address)).span(0);
   }
 
+  /** Throws with the reason NO_UTC unless most of the cluster's references have lately agreed. */
+  public Utc nowUtc() {
+    return readUtc().utc();
+  }
+
+  /** As {@link #nowUtc()}, with the earliest in {@code out[0]} and the latest in {@code out[1]}. */
+  public void nowUtc(long[] out) {
+    Scratch utc = readUtc();
+    out[0] = utc.word(0);
+    out[1] = utc.word(1);
+  }
+
   /** As {@link #now()}, with the span's timescale. */
   public Reading read() {
     Caller caller = handle.enter();
@@ -188,6 +200,11 @@ public final class Clock implements AutoCloseable {
   private Scratch readSpan() {
     Caller caller = handle.enter();
     return end(caller, Native.now(handle.pointer, caller.out.address));
+  }
+
+  private Scratch readUtc() {
+    Caller caller = handle.enter();
+    return end(caller, Native.nowUtc(handle.pointer, caller.out.address));
   }
 
   private Scratch drawId() {

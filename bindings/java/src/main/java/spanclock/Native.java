@@ -21,6 +21,7 @@ final class Native {
   static native void close(long clock);
   static native int now(long clock, long out);
   static native int nowMonotonic(long clock, long out);
+  static native int nowUtc(long clock, long out);
   static native int waitPast(long clock, long timeNs, long timeoutNs);
   static native int untilPast(long clock, long timeNs, long out);
   static native int setLimit(long clock, long limitNs);
@@ -41,4 +42,5 @@ final class Native {
   static native int remoteOpen(long config, long scope, long out, long reason, int reasonSize);
   static native void remoteClose(long remote);
   static native int remoteRead(long remote, long timeoutNs, long out);
+  static native int remoteNowUtc(long remote, long timeoutNs, long out);
 }

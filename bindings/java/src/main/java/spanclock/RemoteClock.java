@@ -39,6 +39,15 @@ public final class RemoteClock implements AutoCloseable {
     return caller.out.reading(0);
   }
 
+  /** The same, for UTC. */
+  public Utc nowUtc(Duration timeout) {
+    long timeoutNs = Math.max(TimeUnit.NANOSECONDS.convert(timeout), 0);
+    Handle.Caller caller = handle.enter();
+    Native.check(
+        handle.leave(caller, Native.remoteNowUtc(handle.pointer, timeoutNs, caller.out.address)));
+    return caller.out.utc();
+  }
+
   /** Waits for the reads in progress. Later ones throw {@link IllegalStateException}. */
   @Override
   public void close() {

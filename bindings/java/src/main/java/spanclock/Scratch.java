@@ -44,6 +44,10 @@ final class Scratch {
     return new Reading(span(word), new Timescale(word(word + 2), word(word + 3), scope, word(word + 5)));
   }
 
+  Utc utc() {
+    return new Utc(word(0), word(1));
+  }
+
   Id id() {
     return new Id(word(0), word(1));
   }

@@ -22,7 +22,8 @@ public final class SpanclockException extends RuntimeException {
     CONFIG,
     NO_SCOPE,
     LEFT_SCOPE,
-    OTHER_CLUSTER;
+    OTHER_CLUSTER,
+    NO_UTC;
 
     private static final Reason[] ALL = values();
 

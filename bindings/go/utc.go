@@ -1,0 +1,48 @@
+package spanclock
+
+/*
+#include <spanclock/spanclock.h>
+
+// By value, as in spanclock.go.
+typedef struct { spanclock_utc utc; int error; } utc_reading;
+static utc_reading take_utc(uintptr_t clock) {
+  utc_reading r = {0};
+  r.error = spanclock_now_utc((spanclock *)clock, &r.utc);
+  return r;
+}
+*/
+import "C"
+
+import "time"
+
+// A UTC contains UTC. It is no stamp, and proves no order.
+type UTC struct {
+	Earliest time.Time `json:"earliest"`
+	Latest   time.Time `json:"latest"`
+}
+
+// HalfWidth is how far UTC may be from the middle.
+func (u UTC) HalfWidth() time.Duration { return (u.Latest.Sub(u.Earliest) + 1) / 2 }
+
+func toUTC(utc C.spanclock_utc, code C.int) (UTC, error) {
+	if err := toError(code); err != nil {
+		return UTC{}, err
+	}
+	return UTC{time.Unix(0, int64(utc.earliest_ns)).UTC(), time.Unix(0, int64(utc.latest_ns)).UTC()}, nil
+}
+
+// NowUTC gives ErrNoUTC unless most of the cluster's references have lately agreed.
+func (c *Clock) NowUTC() (UTC, error) {
+	read := C.take_utc(c.number())
+	return toUTC(read.utc, read.error)
+}
+
+// NowUTC is as Now, for UTC.
+func (r *RemoteClock) NowUTC(timeout time.Duration) (UTC, error) {
+	if timeout < 0 {
+		timeout = 0
+	}
+	var utc C.spanclock_utc
+	code := C.spanclock_remote_now_utc(r.handle, C.int64_t(timeout), &utc)
+	return toUTC(utc, code)
+}

@@ -1,0 +1,1 @@
+spanclock_part(utc_log spanclock_sync spanclock_os)

@@ -1,0 +1,55 @@
+"""Gives a cluster from `spanclock cluster up` a reference for UTC."""
+
+import contextlib
+import json
+import os
+import signal
+import socket
+import struct
+import subprocess
+import threading
+import time
+from pathlib import Path
+from typing import Iterator
+
+AHEAD_S = 8  # of the machine's wall clock
+
+
+def answer_as_chronyd(port: socket.socket) -> None:
+    """Numbers of seconds have an exponent of 7 bits, above a coefficient of 25."""
+    ahead, dispersion = 25 << 25 | AHEAD_S, 1 << 12
+    while True:
+        request, server = port.recvfrom(104)
+        reply = bytearray(b"\6\2\0\0\0\x21\0\5".ljust(104, b"\0"))
+        reply[16:20] = request[8:12]
+        for at, value in (60, int(time.time())), (68, ahead), (96, dispersion):
+            struct.pack_into(">I", reply, at, value)
+        port.sendto(reply, server)
+
+
+@contextlib.contextmanager
+def reference(program: Path, folder: Path) -> Iterator[None]:
+    """Restarts the first server with a stand-in for chronyd, and waits until hosts read UTC."""
+    port = socket.socket(type=socket.SOCK_DGRAM)
+    port.bind(("127.0.0.1", 0))
+    threading.Thread(target=answer_as_chronyd, args=[port], daemon=True).start()
+    cluster = json.loads((folder / "cluster.json").read_text())
+    first = cluster["servers"][0]
+    config = folder / "servers" / first["name"] / "server.toml"
+    config.write_text(f'chronyd = "127.0.0.1:{port.getsockname()[1]}"\nleap_list = "none"\n'
+                      + config.read_text())
+    subprocess.run([program, "settings", "set", "--utc-references", first["name"], "--config",
+                    cluster["admin_config"]], stdout=subprocess.DEVNULL, check=True)
+    os.kill(first["pid"], signal.SIGKILL)
+    with subprocess.Popen(first["argv"], stderr=subprocess.DEVNULL) as server:
+        try:
+            deadline = time.monotonic() + 60
+            for host in cluster["hosts"]:
+                while subprocess.run([program, "now", "--utc", "--page", host["page"]],
+                                     capture_output=True).returncode != 0:
+                    if time.monotonic() > deadline:
+                        raise TimeoutError("no host reads UTC")
+                    time.sleep(0.05)
+            yield
+        finally:
+            server.terminate()

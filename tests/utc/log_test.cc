@@ -1,0 +1,214 @@
+// Logs that the product's writer made, through `spanclock utc`.
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "spanclock/spanclock.hpp"
+#include "support/programs.h"
+#include "utc_log/writer.h"
+
+namespace sc::test {
+namespace {
+
+using testing::HasSubstr;
+using utc_log::Entry;
+using utc_log::Writer;
+
+constexpr ClusterTime kMidnight{1'799'280'000s};  // 2027-01-07
+constexpr ClusterTime kNoon = kMidnight - 12h;
+
+std::string ns(ClusterTime time) { return std::to_string(time.time_since_epoch().count()); }
+
+Entry entry(ClusterTime at, Duration center = 0s, uint64_t era = 1, bool leap = false) {
+  const UtcOffset offset{at - kDelay, center - 100us, center + 100us, leap};
+  return {{0xabc, era, 100, 150, {{kClusterScope, 0, id_of("east")}}}, {{offset, {}, offset}}};
+}
+
+class UtcLog : public testing::Test {
+ protected:
+  // One entry a second.
+  void write(ClusterTime from, Duration length, Duration center = 0s, uint64_t era = 1,
+             const std::string& server = "s1") const {
+    Writer writer(folder / server, server);
+    for (Duration n{}; n <= length; n += 1s) must(writer.append(entry(from + n, center, era)));
+  }
+  Ran utc(Words arguments) const {
+    arguments.insert(arguments.begin(), "utc");
+    arguments.insert(arguments.end(), {"--json", "--log", folder.path()});
+    return spanclock(arguments);
+  }
+  nlohmann::json report(const Words& more = {}) const {
+    Words arguments{"report", "--limit-ms", "1"};
+    arguments.insert(arguments.end(), more.begin(), more.end());
+    const Ran ran = utc(arguments);
+    EXPECT_EQ(ran.code, ran.json().at("limit_held") ? 0 : 1);
+    return ran.json();
+  }
+  // UTC less the stamp, in microseconds.
+  std::pair<int64_t, int64_t> offset_us(ClusterTime stamp, const Words& more = {}) const {
+    Words arguments{"convert", ns(stamp)};
+    arguments.insert(arguments.end(), more.begin(), more.end());
+    const nlohmann::json json = utc(arguments).json();
+    const auto edge = [&](const char* name) {
+      return std::chrono::round<std::chrono::microseconds>(json.at(name).get<int64_t>() * 1ns -
+                                                           stamp.time_since_epoch())
+          .count();
+    };
+    return {edge("earliest_ns"), edge("latest_ns")};
+  }
+  Path file() const { return folder / "s1/2027-01-06.s1.utc"; }
+
+  TempFolder folder;
+};
+
+MATCHER_P2(Between, least, most, "") { return arg.first == least && arg.second == most; }
+
+TEST_F(UtcLog, AStampIsBoundedFromBothSides) {
+  write(kNoon, 10s, 5ms);
+  EXPECT_THAT(offset_us(kNoon + 3s), Between(4900, 5100));
+  EXPECT_THAT(offset_us(kNoon + 3500ms), Between(4775, 5225));
+  EXPECT_THAT(offset_us(kNoon + 3900ms), Between(4875, 5125));
+  EXPECT_THAT(offset_us(kNoon + 3s, {"--scope", "east"}), Between(4900, 5100));
+}
+
+TEST_F(UtcLog, EveryFormOfAStampIsTaken) {
+  write(kNoon, 10s);
+  const spanclk::Id id(spanclock_id{(kNoon + 2s).time_since_epoch().count(), 5});
+  std::string uuid;
+  for (const uint8_t byte : id.uuid()) uuid += fmt::format("{:02X}", byte);
+  const std::string plain = utc({"convert", ns(kNoon + 2s)}).out;
+  const Path lines = folder.write(
+      "stamps", fmt::format("\xef\xbb\xbf{}\r\n\r\n\"{}\"\r\n2027-01-06T12:00:02Z\n{} {}\n",
+                            id.text(), uuid, ns(kNoon + 2s), ns(kNoon + 2s)));
+  const Ran ran = run({"sh", "-c", R"("$0" utc convert --json --log "$1" <"$2")",
+                       program("spanclock"), folder.path(), lines});
+  EXPECT_EQ(ran.out, plain + plain + plain + plain) << ran;
+  EXPECT_EQ(utc({"convert", ns(kNoon + 1s) + "," + ns(kNoon + 3s)}).json().at("half_width_ns"),
+            1'000'100'000);
+  for (const char* bad :
+       {"1799236800", "noon", "2027-02-30", "9e18", "1799236802000000000,1799236801000000000"})
+    EXPECT_EQ(utc({"convert", bad}).code, 2) << bad;
+}
+
+TEST_F(UtcLog, AStampOutsideTheLogNeedsItsTimescale) {
+  write(kNoon, 10s);
+  write(kNoon + 30min, 10s, -20min, 2);
+  const Ran unnamed = utc({"convert", ns(kNoon + 110s)});
+  EXPECT_EQ(unnamed.code, 1);
+  EXPECT_TRUE(unnamed.json().at("earliest_ns").is_null());
+  EXPECT_THAT(offset_us(kNoon + 14s, {"--timescale", "0000000000000abc/1/cluster"}),
+              Between(-1100, 1100));
+  EXPECT_EQ(utc({"convert", ns(kNoon + 30min)}).json().at("from_timescale"),
+            "0000000000000abc/2/cluster");
+  EXPECT_EQ(utc({"convert", ns(kNoon), "--timescale", "abc/1"}).code, 2);
+}
+
+TEST_F(UtcLog, TheReportHasTheWorstAndEachBreachAndGap) {
+  write(kMidnight - 30s, 40s);
+  const nlohmann::json calm = report();
+  EXPECT_TRUE(calm.at("limit_held"));
+  EXPECT_NEAR(calm.at("worst_ns"), 230'000, 10'000);
+  EXPECT_FALSE(report({"--margin-ms", "0.8"}).at("limit_held"));
+
+  write(kMidnight + 16s, 4s);
+  for (int n = 1; n <= 8; ++n) write(kMidnight + 20s + n * 1s, 0s, n * 200us);
+  write(kMidnight + 3h, 10s);
+  const nlohmann::json found = report();
+  const nlohmann::json& gaps = found.at("gaps");
+  ASSERT_EQ(gaps.size(), 2) << found;
+  EXPECT_NEAR(gaps[0].at("worst_ns"), 860'000, 15'000);
+  EXPECT_TRUE(gaps[1].at("worst_ns").is_null());
+  ASSERT_EQ(found.at("breaches").size(), 1) << found;
+  const nlohmann::json& breach = found.at("breaches")[0];
+  EXPECT_TRUE(breach.at("certain"));
+  EXPECT_NEAR((breach.at("from_ns").get<int64_t>() * 1ns - kMidnight.time_since_epoch()) / 1ms,
+              24'400, 150);
+  EXPECT_TRUE(report({"--from", "2027-01-07", "--to", "2027-01-07T00:00:20"}).at("limit_held"));
+  EXPECT_FALSE(report({"--from", "2001-01-01", "--to", "2100-01-01"}).at("limit_held"));
+}
+
+TEST_F(UtcLog, OneServersLogFillsAnothersGap) {
+  write(kNoon, 10s);
+  write(kNoon + 50s, 10s);
+  EXPECT_FALSE(report().at("limit_held"));
+  write(kNoon + 8s, 50s, 0s, 1, "s2");
+  EXPECT_THAT(report().at("gaps"), testing::IsEmpty());
+  EXPECT_TRUE(report().at("limit_held"));
+}
+
+TEST_F(UtcLog, ASitesOffsetTakesTwoServers) {
+  write(kNoon, 10s);
+  write(kNoon, 10s, 150us, 1, "s2");
+  EXPECT_THAT(offset_us(kNoon + 5s), Between(50, 100));
+  EXPECT_THAT(offset_us(kNoon + 5s, {"--scope", "east"}), Between(-100, 250));
+}
+
+TEST_F(UtcLog, EntriesThatContradictEachOtherAreReported) {
+  write(kNoon, 10s);
+  write(kNoon + 11s, 10s, 800us);
+  EXPECT_EQ(report().at("contradictions").size(), 1);
+  EXPECT_EQ(utc({"convert", ns(kNoon + 10'500ms)}).code, 1);
+}
+
+TEST_F(UtcLog, NoEntryIsCarriedAcrossALeapSecond) {
+  must(Writer(folder / "s1", "s1").append(entry(kMidnight - 20s, 0s, 1, true)));
+  write(kMidnight + 20s, 0s, -1s);
+  const auto [before_from, before_to] = offset_us(kMidnight - 10s);
+  EXPECT_TRUE(before_from <= 0 && before_to >= 0 && before_from > -10'000);
+  const auto [after_from, after_to] = offset_us(kMidnight + 10s);
+  EXPECT_TRUE(after_from <= -1'000'000 && after_to >= -1'000'000 && after_to < -990'000);
+  EXPECT_THAT(report().at("contradictions"), testing::IsEmpty());
+}
+
+TEST_F(UtcLog, ATornOrDamagedLineIsNeverMisread) {
+  write(kNoon, 1s);
+  write(kNoon + 1h, 0s, 7s, 2);
+  const std::string whole = must(read_file(file()));
+  const auto records = [](const std::string& text) {
+    std::set<std::tuple<uint64_t, Scope, ClusterTime, Duration, Duration>> all;
+    utc_log::Parser parser;
+    std::istringstream lines(text);
+    for (std::string line; std::getline(lines, line);) {
+      if (const auto record = must(parser.parse(line))) {
+        const UtcOffset& offset = record->offset;
+        all.insert({parser.header().era, record->scope, offset.at, offset.least, offset.most});
+      }
+    }
+    return all;
+  };
+  const auto sound = records(whole);
+  ASSERT_EQ(sound.size(), 6);
+  for (size_t at = 0; at < whole.size(); ++at) {
+    EXPECT_EQ(records(whole.substr(0, at) + whole), sound);
+    for (const char wrong : {'\0', '1', ' '})
+      EXPECT_THAT(records(std::string(whole).replace(at, 1, 1, wrong)), testing::IsSubsetOf(sound));
+  }
+}
+
+TEST_F(UtcLog, GoesOnAfterACrashAndCountsTheDamage) {
+  write(kNoon, 10s);
+  resize_file(file(), file_size(file()) - 20);
+  write(kNoon + 11s, 10s);
+  EXPECT_EQ(report().at("damaged_lines"), 1);
+  EXPECT_TRUE(report().at("limit_held"));
+}
+
+TEST_F(UtcLog, OfThisVersionIsReadForGoodAndALaterOneIsRefused) {
+  folder.write(
+      "2027-01-06.s1.utc",
+      "spanclock-utc 1 0000000000000abc 1 100 150 0000000000000000 0000000000000000 5e009bdf\r\n"
+      "c 1799236799860000000 -100000 100000 0 17589578\r\n");
+  EXPECT_THAT(offset_us(kNoon), Between(-100, 100));
+  folder.write("2027-01-06.s2.utc", "spanclock-utc 2 f27eaedb\n");
+  EXPECT_THAT(utc({"convert", ns(kNoon)}).err, HasSubstr("version 2"));
+}
+
+TEST_F(UtcLog, StopsShortOfAFullDisk) {
+  EXPECT_THAT(error_of(Writer(folder / "s1", "s1", UINTMAX_MAX / 2).append(entry(kNoon))),
+              HasSubstr("MiB free"));
+  EXPECT_THAT(utc({"convert", ns(kNoon)}).err, HasSubstr("holds none"));
+}
+
+}  // namespace
+}  // namespace sc::test

@@ -1,0 +1,160 @@
+#include <gmock/gmock.h>
+
+#include "base/random.h"
+#include "utc/keeper.h"
+#include "utc/vote.h"
+
+namespace sc {
+namespace {
+
+constexpr ClusterTime kNoon{1'800'014'400s};
+constexpr ClusterTime kMidnight = kNoon + 12h;
+constexpr Era kEra{7, 100, 150, 250ms};
+
+RateRange rate() { return kEra.rates().real_per_cluster; }
+
+UtcOffset around(Duration center, Duration half_width, ClusterTime at = kNoon, bool leap = false) {
+  return {at, center - half_width, center + half_width, leap};
+}
+
+// The time runs at one of its limits, and every span has the truth at one of its edges.
+TEST(UtcOffset, HoldsUtcAtTheVeryLimits) {
+  Random random(1);
+  const auto at_an_edge = [&](auto truth) {
+    const Duration width(random.below(5'000'000));
+    return random.below(2) == 0 ? std::pair(truth, truth + width) : std::pair(truth - width, truth);
+  };
+  for (int n = 0; n < 100'000; ++n) {
+    const __int128_t speed = n % 2 == 0 ? 1'000'100LL * 1'000'150 : 999'900LL * 999'850;
+    const auto time_at = [&](Duration real) {
+      return kNoon + Duration(static_cast<int64_t>(real.count() * speed / 1'000'000'000'000));
+    };
+    const UtcTime start{kNoon.time_since_epoch() + 37s};
+    const auto [utc_from, utc_to] = at_an_edge(start);
+    const auto [from, to] = at_an_edge(time_at(0s));
+    const UtcOffset offset = UtcOffset::of({utc_from, utc_to}, false, {from, to}, rate());
+
+    const Duration later(random.below(n % 4 < 2 ? 400'000'000 : 1'000'000'000'000));
+    const auto [earliest, latest] = at_an_edge(time_at(later - kDelay) + kDelay);
+    const UtcSpan utc = utc_of(Span{earliest, latest}.padded(1ns), offset, rate());
+    ASSERT_LE(utc.earliest, start + later) << n;
+    ASSERT_GE(utc.latest, start + later) << n;
+  }
+}
+
+TEST(UtcOffset, IsNarrowestForReadsOneDelayLater) {
+  const UtcOffset offset = around(0s, 100us);
+  EXPECT_EQ(offset_of_stamp(offset, kNoon + kDelay, rate()).half_width(), 100us);
+  EXPECT_NEAR(offset_of_stamp(offset, kNoon + kDelay + 1s, rate()).half_width() / 1us, 350, 1);
+}
+
+TEST(UtcOffset, AllowsForALeapSecondThatItCannotRuleOut) {
+  const auto allows = [](Duration from, Duration to, bool leap) {
+    return around(0s, 0s, kMidnight + from, leap).moved(kMidnight + to, rate()).half_width() -
+               abs(to - from) / 3000 >
+           100ms;
+  };
+  EXPECT_FALSE(allows(-10s, 10s, false));
+  EXPECT_FALSE(allows(-10s, -3s, true));
+  EXPECT_TRUE(allows(-10s, -1s, true));
+  EXPECT_TRUE(allows(-10s, 10s, true));
+  EXPECT_TRUE(allows(10s, -10s, false));
+  EXPECT_TRUE(allows(-61min, 1s, false));
+}
+
+TEST(UtcOffset, TheNarrowerIsKeptUnlessTheyContradict) {
+  std::optional<UtcOffset> held = around(0s, 1ms);
+  const auto takes = [&](const UtcOffset& news) {
+    keep_better(held, news, kNoon + 1s, rate());
+    return held == news;
+  };
+  EXPECT_FALSE(takes(around(0s, 2ms, kNoon + 1s)));
+  EXPECT_FALSE(takes(around(1s, 0s, kNoon - 1s)));
+  EXPECT_FALSE(takes({kNoon + 1s, 1ns, 0ns}));
+  EXPECT_FALSE(takes(around(kLargestDuration, 0s, kNoon + 1s)));
+  EXPECT_TRUE(takes(around(0s, 1100us, kNoon + 1s)));
+  EXPECT_TRUE(takes(around(1s, 2ms, kNoon + 1s)));
+}
+
+TEST(UtcVote, IsRightUnlessAMajorityIsWrong) {
+  Random random(2);
+  const auto some = [&](uint64_t limit) { return Duration(random.below(limit)); };
+  for (int n = 0; n < 100'000; ++n) {
+    const size_t references = 1 + random.below(7);
+    const size_t liars = random.below(references / 2 + 1);
+    std::vector<UtcOffset> heard;
+    for (size_t k = 0; k < references; ++k) {
+      if (random.below(5) == 0) continue;
+      heard.push_back(k < liars
+                          ? around(some(4000) - 2us, some(1000), kNoon + some(4'000'000) - 2ms)
+                          : UtcOffset{kNoon, -some(1000), some(1000), true});
+    }
+    const auto voted = outvoted(heard, references, rate());
+    ASSERT_EQ(voted.has_value(), heard.size() > references / 2) << n;
+    if (voted) {
+      ASSERT_FALSE(voted->misses(around(0s, 0s))) << n;
+      ASSERT_TRUE(voted->leap) << n;
+    }
+  }
+}
+
+TEST(UtcVote, MasksOneOfThreeAndRefusesWhenNoTwoAgree) {
+  std::vector heard{around(0s, 1ms), around(0s, 1ms), around(1h, 0s, kNoon + 1h, true)};
+  EXPECT_EQ(outvoted(heard, 3, rate()), around(0s, 1ms));
+  heard[1] = around(1s, 1ms);
+  heard[2] = around(2s, 1ms);
+  EXPECT_EQ(outvoted(heard, 3, rate()), std::nullopt);
+}
+
+class Keeping : public testing::Test {
+ protected:
+  Keeping() {
+    keeper.set_references({1, 2, 3});
+    pass(0s);
+  }
+  void pass(Duration time) {
+    now += time;
+    keeper.advance(kEra, Span{now, now}, LocalTime{now - kNoon});
+  }
+  void vote(uint64_t from, Duration center, uint64_t era = kEra.id) {
+    keeper.on_vote(from, {era, around(center, 100us, now)});
+  }
+
+  ClusterTime now = kNoon;
+  UtcKeeper keeper{9};
+};
+
+TEST_F(Keeping, CountsEachListedServerOnceAndOnlyInItsEra) {
+  vote(1, 0s);
+  vote(1, 0s);
+  vote(4, 0s);
+  vote(2, 0s, kEra.id - 1);
+  keeper.on_offset(kEra.id + 1, around(0s, 0s));
+  EXPECT_EQ(keeper.offset(kEra), std::nullopt);
+  vote(2, 0s);
+  EXPECT_EQ(keeper.offset(kEra), around(0s, 100us));
+  const Era next{kEra.id + 1, 100, 150, 250ms};
+  EXPECT_EQ(keeper.offset(next), std::nullopt);
+  keeper.advance(next, std::nullopt, {});
+  EXPECT_EQ(keeper.offset(next), std::nullopt);
+}
+
+TEST_F(Keeping, LiesThatAreFarApartDoNotAddUp) {
+  vote(1, 1s);
+  pass(4s);
+  vote(2, 1s);
+  EXPECT_EQ(keeper.offset(kEra), std::nullopt);
+}
+
+TEST_F(Keeping, LeansOnlyByAFreshOffset) {
+  vote(1, 5ms);
+  vote(2, 5ms);
+  pass(1s);
+  EXPECT_EQ(keeper.aim(), now.time_since_epoch() + 5ms);
+  pass(2s);
+  EXPECT_EQ(keeper.aim(), std::nullopt);
+  EXPECT_EQ(keeper.status().age, 3s);
+}
+
+}  // namespace
+}  // namespace sc

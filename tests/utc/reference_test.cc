@@ -1,0 +1,104 @@
+#include <gmock/gmock.h>
+
+#include "fake_chronyd.h"
+#include "support/basics.h"
+#include "utc/chrony.h"
+
+namespace sc::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr UtcTime kEndOfJune{1'814'400'000s};
+constexpr const char* kListWithLeap =
+    "#@ 4040000000\n3692217600 37\n4023388800 38 # 1 Jul 2027\n#h 0\n";
+constexpr const char* kListWithout = "#@ 4040000000\n3692217600 37\n#h 0\n";
+constexpr const char* kExpiredList = "#@ 3991593600\n3692217600 37\n#h 0\n";
+
+ReferenceState state_of(const Tracked& tracked) {
+  const auto tracking = parse_tracking(tracking_reply(tracked, 1), 1);
+  return tracking ? ReferenceState::good : tracking.error();
+}
+
+TEST(Chrony, AReplyGivesTheCorrectionAndItsBound) {
+  const Bytes reply = tracking_reply({.leap = 1, .correction = -0.25, .updated = 1000}, 0x01020304);
+  const Tracking tracking = parse_tracking(reply, 0x01020304).value();
+  EXPECT_EQ(tracking.correction, -250ms);
+  EXPECT_GE(tracking.bound, 100us);
+  EXPECT_LE(tracking.bound, 100'040ns);
+  EXPECT_EQ(tracking.updated, UtcTime{1000s});
+  EXPECT_EQ(tracking.interval, 64s);
+  EXPECT_TRUE(tracking.leap);
+  EXPECT_FALSE(parse_tracking(reply, 0x01020305));
+  EXPECT_FALSE(parse_tracking(ByteView(reply).first(103), 0x01020304));
+}
+
+TEST(Chrony, ALargeCorrectionIsRoundedWithinTheBound) {
+  const Tracking tracking =
+      parse_tracking(tracking_reply({.correction = 1e6 + 0.06}, 1), 1).value();
+  EXPECT_LE(abs(tracking.correction - (1'000'000s + 60ms)), tracking.bound);
+}
+
+TEST(Chrony, OnlyASourceOfUtcCounts) {
+  EXPECT_EQ(state_of({.leap = 3}), ReferenceState::unsynchronized);
+  EXPECT_EQ(state_of({.dispersion = -1}), ReferenceState::unsynchronized);
+  EXPECT_EQ(state_of({.correction = 1e12}), ReferenceState::unsynchronized);
+  EXPECT_EQ(state_of({.source = 0x7f7f0101}), ReferenceState::no_source);
+  EXPECT_EQ(state_of({.stratum = 16}), ReferenceState::no_source);
+  EXPECT_EQ(state_of({.stratum = 15}), ReferenceState::good);
+}
+
+ReferenceReading read_at(Reference& reference, UtcTime now, bool leap = false, Duration age = 0s) {
+  const WallReading clocks{now.time_since_epoch()};
+  return reference.read({0s, 100us, now - age, 64s, leap}, 1, clocks, clocks, 100);
+}
+
+TEST(Reference, AChronydThatHasLostItsSourcesAgesAtTheOscillatorsBound) {
+  Reference reference;
+  EXPECT_EQ(read_at(reference, kEndOfJune - 100h, false, 8 * 64s).utc.half_width(), 100us);
+  EXPECT_EQ(read_at(reference, kEndOfJune - 100h, false, 8 * 64s + 10s).utc.half_width(), 1100us);
+}
+
+TEST(Reference, AStepOfTheWallClockAfterTheAnswerIsCovered) {
+  const Duration wall = (kEndOfJune - 100h).time_since_epoch();
+  for (const Duration step : {-3s, 3s}) {
+    const UtcSpan utc = Reference()
+                            .read({0s, 0s, UtcTime{wall}, 64s}, 1, {wall, LocalTime{}},
+                                  {wall + 80us + step, LocalTime{80us}}, 100)
+                            .utc;
+    EXPECT_LE(utc.earliest, UtcTime{wall + 80us});
+    EXPECT_GE(utc.latest, UtcTime{wall + 80us});
+  }
+}
+
+TEST(Reference, IsDoubtedNearALeapSecondThatItHasNotAnnounced) {
+  const auto doubted = [](const LeapList& list, Duration when, bool announces) {
+    Reference reference;
+    reference.set_leap_list(list);
+    read_at(reference, kEndOfJune - 1h, announces);
+    const ReferenceReading reading = read_at(reference, kEndOfJune + when);
+    EXPECT_EQ(reading.utc.half_width() > 1s, reading.leap_doubt);
+    return reading.leap_doubt;
+  };
+  const LeapList leap = must(LeapList::parse(kListWithLeap));
+  EXPECT_TRUE(doubted(leap, -17h, false));
+  EXPECT_TRUE(doubted(leap, 17h, false));
+  EXPECT_FALSE(doubted(leap, 17h, true));
+  EXPECT_FALSE(doubted(leap, 19h, false));
+  EXPECT_FALSE(doubted(must(LeapList::parse(kListWithout)), 0s, false));
+  EXPECT_FALSE(doubted(LeapList::needless(), 0s, false));
+  EXPECT_TRUE(doubted(must(LeapList::parse(kExpiredList)), 0s, false));
+  EXPECT_FALSE(doubted(must(LeapList::parse(kExpiredList)), 31 * 24h, false));
+  EXPECT_TRUE(doubted(LeapList{}, 0s, false));
+}
+
+TEST(LeapList, ReadsFilesAsPeopleSaveThemAndNoBrokenOnes) {
+  const auto saved = LeapList::parse("\xef\xbb\xbf#@\t4040000000\r\n\r\n 4023388800\t38\r\n#h 0");
+  EXPECT_EQ(must(saved).may_be_smeared(kEndOfJune), kEndOfJune);
+  EXPECT_THAT(error_of(LeapList::parse("#@ 4040000000\n3692217600 37\n")), HasSubstr("cut short"));
+  EXPECT_THAT(error_of(LeapList::parse("#@ 4040000000\nLeap 2016\n#h")), HasSubstr("line 2"));
+  EXPECT_THAT(error_of(LeapList::parse("")), HasSubstr("expiry"));
+}
+
+}  // namespace
+}  // namespace sc::test
