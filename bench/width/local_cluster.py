@@ -25,7 +25,7 @@ def quantile(values: list[float], share: float) -> float:
 class Cluster:
     def __init__(self, stack: ExitStack, build: Path, servers: int, hosts: int) -> None:
         self._program = build / "bin/spanclock"
-        folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        self.folder = folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         leftovers = stack.enter_context(ExitStack())
         size = ["--servers", str(servers), "--hosts", str(hosts)]
         cluster = start(stack, [self._program, "cluster", "up", "--dir", folder, *size],
@@ -37,12 +37,12 @@ class Cluster:
         self._config = nodes["admin_config"]
         self.servers: dict[str, int] = {node["name"]: node["pid"] for node in nodes["servers"]}
         self.agents: list[int] = [node["pid"] for node in nodes["hosts"]]
-        self._library = ctypes.CDLL(str(build / "lib/libspanclock.so"))
-        self._clocks = [ctypes.c_void_p() for _ in self.agents]
-        for node, clock in zip(nodes["hosts"], self._clocks):
-            if self._library.spanclock_open(node["page"].encode(), ctypes.byref(clock)) != 0:
+        self.library = ctypes.CDLL(str(build / "lib/libspanclock.so"))
+        self.clocks = [ctypes.c_void_p() for _ in self.agents]
+        for node, clock in zip(nodes["hosts"], self.clocks):
+            if self.library.spanclock_open(node["page"].encode(), ctypes.byref(clock)) != 0:
                 raise SystemExit(f"can't open {node['page']}")
-            stack.callback(self._library.spanclock_close, clock)
+            stack.callback(self.library.spanclock_close, clock)
         self._passed = 0
 
     def administer(self, *words: str) -> Any:
@@ -53,8 +53,8 @@ class Cluster:
         """Reads each host in turn. A refusal or a read out of order ends the program."""
         span = (ctypes.c_int64 * 2)()
         widths = []
-        for clock in self._clocks:
-            if self._library.spanclock_now(clock, span) != 0 or span[1] < self._passed:
+        for clock in self.clocks:
+            if self.library.spanclock_now(clock, span) != 0 or span[1] < self._passed:
                 raise SystemExit("a read was refused or out of order")
             self._passed = max(self._passed, span[0])
             widths.append((span[1] - span[0]) / 2e3)

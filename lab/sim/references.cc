@@ -14,9 +14,7 @@ constexpr Duration kSmear = 24h;
 }  // namespace
 
 References::References(const Scenario& scenario)
-    : plan_(&scenario.utc),
-      first_date_(kUsualDate),
-      random_(random_for(scenario.seed, "references")) {
+    : plan_(&scenario.utc), first_date_(kUsualDate), seed_(scenario.seed) {
   // Unix time repeats the day's last second, or skips it.
   if (const auto& leap = plan_->leap)
     first_date_ = kLeapMidnight - leap->after - std::max(leap->step, 0ns);
@@ -33,9 +31,10 @@ LeapList References::leap_list() const {
 }
 
 tl::expected<Tracking, ReferenceState> References::ask(const std::string& server, Duration wall,
-                                                       RealTime now, RunTime run_time) {
+                                                       RealTime now, RunTime run_time) const {
   const auto& leap = plan_->leap;
-  UtcTime said = utc(now) + (random_.below(2) == 0 ? plan_->bound : -plan_->bound);
+  UtcTime said =
+      utc(now) + (random_for(seed_, server).below(2) == 0 ? plan_->bound : -plan_->bound);
   bool announces = leap && now < leap->after + 1s;
   for (const ReferenceFault& fault : plan_->faults) {
     if (fault.server != server || run_time < fault.at || run_time >= fault.until) continue;

@@ -2,8 +2,6 @@
 
 // True UTC, and the chronyds that servers ask for it.
 
-#include <set>
-
 #include "scenario/nodes.h"
 #include "sim/agenda.h"
 #include "utc/reference.h"
@@ -21,7 +19,7 @@ class References {
 
   // What a server's chronyd says, when the machine's wall clock reads `wall`.
   tl::expected<Tracking, ReferenceState> ask(const std::string& server, Duration wall, RealTime now,
-                                             RunTime run_time);
+                                             RunTime run_time) const;
   // Whether a fault has made it give a wrong answer, or none, at any time since `since`.
   bool lied(const std::string& server, RunTime since, RunTime now) const;
   bool failed(const std::string& server, RunTime since, RunTime now) const;
@@ -29,7 +27,7 @@ class References {
  private:
   const UtcPlan* plan_;
   Duration first_date_;
-  Random random_;
+  uint64_t seed_;
 };
 
 }  // namespace sc::lab

@@ -6,7 +6,7 @@
 namespace sc::lab {
 namespace {
 
-constexpr Duration kWrongFor = 4s;   // a vote's life, and its way through the network
+constexpr Duration kWrongFor = 4s;   // as the guarantee has it
 constexpr Duration kOwedAfter = 4s;  // of unbroken votes from a majority
 constexpr RunTime kMeasuredFrom = 1s;
 

@@ -4,6 +4,7 @@
 // been wrong at once, and measures the widths.
 
 #include <map>
+#include <set>
 
 #include "judge/histogram.h"
 #include "judge/judge.h"

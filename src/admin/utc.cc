@@ -17,7 +17,10 @@ std::string problem_of(const ReferenceSummary& reference, const Roster& roster) 
     return "it has a chronyd, but no vote; see `spanclock settings set --utc-references`";
   if (roster.find(id_of(reference.server)) == nullptr)
     return "it is no member; take it off `spanclock settings set --utc-references`";
-  return reference.status ? std::string(wording(reference.status->state).problem) : "";
+  const UtcStatus status = reference.status.value_or(UtcStatus{.state = ReferenceState::good});
+  if (status.state == ReferenceState::good && status.leap_list_expires)
+    return "its list of leap seconds is running out; update tzdata before June or December ends";
+  return std::string(wording(status.state).problem);
 }
 
 }  // namespace
@@ -64,7 +67,8 @@ std::vector<std::string> utc_warnings(const ClusterView& view) {
                                    listed / 2 + 1, listed));
   } else if (utc.age > kStale) {
     warnings.push_back(
-        fmt::format("UTC is widening: most references last agreed {} ago", duration_text(utc.age)));
+        fmt::format("UTC is widening: a majority of the references was last heard {} ago",
+                    duration_text(utc.age)));
   }
   if (listed < 3)
     warnings.emplace_back("UTC is unmasked: it takes three references to outvote one");

@@ -322,7 +322,7 @@ void Agent::Parts::receive(HostReply reply, LocalTime received, Outbox& out) {
     if (source->rebooted) keeper_.forget_edges(source->server.id);
     source->accompanied |= keeper_.contested();
     if (heard->usable) count_answers(*source, reply);
-    if (heard->usable) keep_better(utc_, reply.utc, reply.time(), keeper_.rates().real_per_cluster);
+    if (heard->usable) narrow(utc_, reply.utc, reply.time(), keeper_.rates().real_per_cluster);
     if (source->rebooted && !source->fresh && source->replied.oscillator != 0)
       hand_back(*source, out);
   }

@@ -130,7 +130,7 @@ struct Server::Parts {
     last = now.instant;
     wall = now.wall;
     quorum.set_wall(wall);
-    utc.advance(service.era, own_span(), steady);
+    utc.advance(service.era, own_span());
     // Time leans toward what the anchors report as their wall clocks.
     timekeeper.advance({now.instant, utc.aim().value_or(wall), now.wall_steps}, mail);
     tell_own_time();

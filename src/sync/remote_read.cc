@@ -109,7 +109,7 @@ void RemoteRead::on_packet(ByteView packet, LocalTime now, std::vector<Outgoing>
     // The lower edge holds at the read's end and the upper at its start, so they may be crossed.
     told_.push_back(
         {reply->server, site, id, {answer.earliest_at_reply, answer.latest_at_receipt}});
-    keep_better(utc_, reply->utc, reply->time(), reply->era.rates().real_per_cluster);
+    narrow(utc_, reply->utc, reply->time(), reply->era.rates().real_per_cluster);
     const Pool& pool = finder_.active();
     const bool searched =
         was_alone_ || silences_ >= kSilencesBeforeUnmasked || pool.edition().site_servers == 1;

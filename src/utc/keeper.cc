@@ -6,8 +6,9 @@
 namespace sc {
 namespace {
 
-// A vote counts for this long, so references that were wrong further apart can't add up.
-constexpr Duration kVoteLife = 3s;
+// A vote counts only this near to the present. So references that were wrong at different times
+// can't add up, even if their votes are replayed.
+constexpr Duration kVoteLife = 2s;
 // Time that leans by an older offset would overshoot.
 constexpr Duration kFreshAim = 2s;
 
@@ -19,9 +20,8 @@ void UtcKeeper::set_references(std::vector<uint64_t> servers) {
   if (references_.empty()) offset_.reset();
 }
 
-void UtcKeeper::advance(const Era& era, const std::optional<Span>& time, LocalTime steady) {
+void UtcKeeper::advance(const Era& era, const std::optional<Span>& time) {
   time_ = time;
-  steady_ = steady;
   if (era == era_) return;
   era_ = era;
   rates_ = era.rates();
@@ -38,6 +38,7 @@ std::optional<UtcVote> UtcKeeper::on_reference(const ReferenceNews& news,
                                                const std::optional<Estimate>& estimate,
                                                const Instant& now) {
   own_.reset();
+  leap_list_expires_ = news && news->leap_list_expires;
   state_ = news ? ReferenceState::no_time : news.error();
   if (!news || !time_ || !estimate || news->at.oscillator != now.oscillator) return std::nullopt;
   const UtcOffset own = UtcOffset::of(news->utc, news->leap, estimate->at(news->at.ticks, rates_),
@@ -50,14 +51,16 @@ std::optional<UtcVote> UtcKeeper::on_reference(const ReferenceNews& news,
 }
 
 void UtcKeeper::on_vote(uint64_t from, const UtcVote& vote) {
-  if (vote.era != era_.id || !has(references_, from) || !vote.offset.reasonable()) return;
-  std::erase_if(votes_, [&](const auto& old) { return steady_ - old.second.at > kVoteLife; });
-  Heard& heard = votes_[from];
-  keep_better(heard.offset, vote.offset, vote.offset.at, rates_.real_per_cluster);
-  if (heard.offset == vote.offset) heard.at = steady_;
-
+  if (!time_ || vote.era != era_.id || !has(references_, from) || !vote.offset.reasonable()) return;
+  const auto age = [now = time_->center()](const UtcOffset& offset) {
+    return abs(now - offset.at);
+  };
+  UtcOffset& last = votes_.try_emplace(from, vote.offset).first->second;
+  if (age(vote.offset) <= age(last)) last = vote.offset;
   std::vector<UtcOffset> offsets;
-  for (const auto& [server, said] : votes_) offsets.push_back(said.offset.value_or(vote.offset));
+  for (const auto& [server, offset] : votes_) {
+    if (age(offset) <= kVoteLife) offsets.push_back(offset);
+  }
   keep(outvoted(offsets, references_.size(), rates_.real_per_cluster));
 }
 
@@ -67,7 +70,7 @@ void UtcKeeper::on_offset(uint64_t era, const std::optional<UtcOffset>& offset) 
 
 void UtcKeeper::keep(const std::optional<UtcOffset>& offset) {
   if (offset)
-    keep_better(offset_, offset, time_ ? time_->center() : offset->at, rates_.real_per_cluster);
+    narrow(offset_, offset, time_ ? time_->center() : offset->at, rates_.real_per_cluster);
 }
 
 std::optional<UtcOffset> UtcKeeper::at_present(const std::optional<UtcOffset>& offset) const {
@@ -82,7 +85,10 @@ std::optional<Duration> UtcKeeper::aim() const {
 }
 
 UtcStatus UtcKeeper::status() const {
-  UtcStatus status{.offset = at_present(offset_), .state = state_, .reference = at_present(own_)};
+  UtcStatus status{.offset = at_present(offset_),
+                   .state = state_,
+                   .reference = at_present(own_),
+                   .leap_list_expires = leap_list_expires_};
   if (!offset_ || !status.offset) return status;
   status.age = std::max(status.offset->at - offset_->at, 0ns);
   if (time_ && status.reference && status.reference->misses(*status.offset))

@@ -24,8 +24,8 @@ class UtcKeeper {
 
   // The ids of the servers that the settings list.
   void set_references(std::vector<uint64_t> servers);
-  // Before each event. `steady` never goes back, and `time` is the server's own span.
-  void advance(const Era& era, const std::optional<Span>& time, LocalTime steady);
+  // Before each event, with the server's own span.
+  void advance(const Era& era, const std::optional<Span>& time);
   // For offsets that may be from a time that the cluster never had.
   void forget();
 
@@ -45,11 +45,6 @@ class UtcKeeper {
   UtcStatus status() const;
 
  private:
-  struct Heard {
-    std::optional<UtcOffset> offset;
-    LocalTime at;
-  };
-
   void keep(const std::optional<UtcOffset>& offset);
   std::optional<UtcOffset> at_present(const std::optional<UtcOffset>& offset) const;
 
@@ -58,11 +53,11 @@ class UtcKeeper {
   Era era_;
   Rates rates_;
   std::optional<Span> time_;
-  LocalTime steady_;
-  std::map<uint64_t, Heard> votes_;
+  std::map<uint64_t, UtcOffset> votes_;
   std::optional<UtcOffset> offset_;
   ReferenceState state_ = ReferenceState::none;
   std::optional<UtcOffset> own_;
+  bool leap_list_expires_ = false;
 };
 
 }  // namespace sc

@@ -20,17 +20,18 @@ void UtcOffset::allow_for_leaps_since(const UtcOffset& origin) {
   most += leaps;
 }
 
-void keep_better(std::optional<UtcOffset>& held, const std::optional<UtcOffset>& news,
-                 ClusterTime now, const RateRange& real_per_cluster) {
+void narrow(std::optional<UtcOffset>& held, const std::optional<UtcOffset>& news, ClusterTime now,
+            const RateRange& real_per_cluster) {
   if (!news || !news->reasonable() || news == held) return;
-  if (held) {
-    const UtcOffset old = held->moved(now, real_per_cluster);
-    const UtcOffset fresh = news->moved(now, real_per_cluster);
-    if (old.misses(fresh) ? abs(now - held->at) < abs(now - news->at)
-                          : old.half_width() < fresh.half_width())
-      return;
+  const UtcOffset old = held.value_or(*news);
+  const bool fresher = abs(now - news->at) <= abs(now - old.at);
+  UtcOffset near = fresher ? *news : old;
+  const UtcOffset far = (fresher ? old : *news).moved(near.at, real_per_cluster);
+  if (!far.misses(near)) {
+    near.least = std::max(near.least, far.least);
+    near.most = std::min(near.most, far.most);
   }
-  held = news;
+  held = near;
 }
 
 }  // namespace sc

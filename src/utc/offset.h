@@ -90,9 +90,9 @@ inline UtcSpan utc_of(const Span& read, const UtcOffset& offset,
           offset_of_stamp(offset, read.latest, real_per_cluster).utc().latest};
 }
 
-// Keeps the one that is narrower at about `now`. If the two contradict each other, the references
-// were wrong, and the one nearer to `now` wins.
-void keep_better(std::optional<UtcOffset>& held, const std::optional<UtcOffset>& news,
-                 ClusterTime now, const RateRange& real_per_cluster);
+// Takes the best edges of both, as of the one that is nearer to `now`. If they contradict each
+// other, the references were wrong, and that one wins.
+void narrow(std::optional<UtcOffset>& held, const std::optional<UtcOffset>& news, ClusterTime now,
+            const RateRange& real_per_cluster);
 
 }  // namespace sc

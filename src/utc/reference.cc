@@ -59,7 +59,8 @@ ReferenceReading Reference::read(const Tracking& tracking, OscillatorId oscillat
   return {{oscillator, heard.counter},
           UtcSpan{now, now}.padded(doubt ? bound + 1s : bound),
           tracking.leap || doubt,
-          doubt};
+          doubt,
+          leaps_.expires() < now + 30 * 24h};
 }
 
 }  // namespace sc

@@ -51,6 +51,7 @@ struct ReferenceReading {
   UtcSpan utc;
   bool leap = false;
   bool leap_doubt = false;
+  bool leap_list_expires = false;  // within a month, or it has
 };
 using ReferenceNews = tl::expected<ReferenceReading, ReferenceState>;
 

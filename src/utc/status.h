@@ -13,9 +13,10 @@ struct UtcStatus {
   Duration age{};                   // of that
   ReferenceState state = ReferenceState::none;
   std::optional<UtcOffset> reference;  // by its own reference alone
+  bool leap_list_expires = false;
 
   bool operator==(const UtcStatus&) const = default;
-  void fields(auto& visit) { visit(offset, age, state, reference, later()); }
+  void fields(auto& visit) { visit(offset, age, state, reference, leap_list_expires, later()); }
 };
 
 }  // namespace sc

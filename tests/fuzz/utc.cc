@@ -28,7 +28,7 @@ void use(const std::optional<UtcOffset>& offset) {
 void vote(ByteView bytes, const LeapList& leaps) {
   UtcKeeper keeper(0);
   keeper.set_references({0, 1, 2});
-  keeper.advance(kEra, Span{kNow, kNow}, {});
+  keeper.advance(kEra, Span{kNow, kNow});
   Reference reference;
   reference.set_leap_list(leaps);
   const WallReading clocks{kNow.time_since_epoch()};

@@ -14,7 +14,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "support"))
 from source_copy import ROOT, copy_tree  # noqa: E402
 
 TARGETS = ["spanclock", "spanclock-server", "spanclock-agent", "libspanclock.so"]
-# All servers must agree on a configuration's digest, so its later fields stay blank at the old level.
+# All servers must agree on a configuration's digest, so its new fields stay blank at the old level.
 REPLICATED = ["src/cluster/roster.h", "src/quorum/membership.h"]
 GROWN = """#include <cstdint>
 namespace sc {

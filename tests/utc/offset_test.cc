@@ -62,18 +62,19 @@ TEST(UtcOffset, AllowsForALeapSecondThatItCannotRuleOut) {
   EXPECT_TRUE(allows(-61min, 1s, false));
 }
 
-TEST(UtcOffset, TheNarrowerIsKeptUnlessTheyContradict) {
-  std::optional<UtcOffset> held = around(0s, 1ms);
-  const auto takes = [&](const UtcOffset& news) {
-    keep_better(held, news, kNoon + 1s, rate());
-    return held == news;
+TEST(UtcOffset, TheBestEdgesAreKeptUnlessTheyContradict) {
+  const auto after = [](const UtcOffset& news) {
+    std::optional<UtcOffset> held = around(0s, 1ms);
+    narrow(held, news, kNoon + 1s, rate());
+    return held.value();
   };
-  EXPECT_FALSE(takes(around(0s, 2ms, kNoon + 1s)));
-  EXPECT_FALSE(takes(around(1s, 0s, kNoon - 1s)));
-  EXPECT_FALSE(takes({kNoon + 1s, 1ns, 0ns}));
-  EXPECT_FALSE(takes(around(kLargestDuration, 0s, kNoon + 1s)));
-  EXPECT_TRUE(takes(around(0s, 1100us, kNoon + 1s)));
-  EXPECT_TRUE(takes(around(1s, 2ms, kNoon + 1s)));
+  const UtcOffset aged = around(0s, 1ms).moved(kNoon + 1s, rate());
+  EXPECT_EQ(after({kNoon + 1s, 0s, 1s}), (UtcOffset{kNoon + 1s, 0s, aged.most}));
+  EXPECT_EQ(after(around(1s, 2ms, kNoon + 1s)), around(1s, 2ms, kNoon + 1s));
+  for (const UtcOffset& useless :
+       {around(1s, 0s, kNoon - 1s), around(1h, 0s, kNoon + 1h), UtcOffset{kNoon + 1s, 1ns, 0ns},
+        around(kLargestDuration, 0s, kNoon + 1s)})
+    EXPECT_EQ(after(useless), around(0s, 1ms));
 }
 
 TEST(UtcVote, IsRightUnlessAMajorityIsWrong) {
@@ -114,7 +115,7 @@ class Keeping : public testing::Test {
   }
   void pass(Duration time) {
     now += time;
-    keeper.advance(kEra, Span{now, now}, LocalTime{now - kNoon});
+    keeper.advance(kEra, Span{now, now});
   }
   void vote(uint64_t from, Duration center, uint64_t era = kEra.id) {
     keeper.on_vote(from, {era, around(center, 100us, now)});
@@ -135,15 +136,26 @@ TEST_F(Keeping, CountsEachListedServerOnceAndOnlyInItsEra) {
   EXPECT_EQ(keeper.offset(kEra), around(0s, 100us));
   const Era next{kEra.id + 1, 100, 150, 250ms};
   EXPECT_EQ(keeper.offset(next), std::nullopt);
-  keeper.advance(next, std::nullopt, {});
+  keeper.advance(next, std::nullopt);
   EXPECT_EQ(keeper.offset(next), std::nullopt);
 }
 
-TEST_F(Keeping, LiesThatAreFarApartDoNotAddUp) {
-  vote(1, 1s);
+TEST_F(Keeping, LiesThatAreFarApartDoNotAddUpEvenIfReplayed) {
+  const UtcVote lie{kEra.id, around(1s, 100us, now)};
+  keeper.on_vote(1, lie);
   pass(4s);
+  keeper.on_vote(1, lie);
   vote(2, 1s);
   EXPECT_EQ(keeper.offset(kEra), std::nullopt);
+}
+
+TEST_F(Keeping, StaysFreshWhenTheReferencesBoundsGrow) {
+  vote(1, 0s);
+  vote(2, 0s);
+  pass(10s);
+  for (const uint64_t from : {1, 2}) keeper.on_vote(from, {kEra.id, around(0s, 20ms, now)});
+  EXPECT_EQ(keeper.status().age, 0s);
+  EXPECT_LT(keeper.offset(kEra).value().half_width(), 3ms);
 }
 
 TEST_F(Keeping, LeansOnlyByAFreshOffset) {

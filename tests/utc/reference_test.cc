@@ -92,6 +92,14 @@ TEST(Reference, IsDoubtedNearALeapSecondThatItHasNotAnnounced) {
   EXPECT_TRUE(doubted(LeapList{}, 0s, false));
 }
 
+TEST(Reference, WarnsAMonthBeforeItsListExpires) {
+  Reference reference;
+  const LeapList list = must(LeapList::parse(kListWithout));
+  reference.set_leap_list(list);
+  EXPECT_FALSE(read_at(reference, list.expires() - 31 * 24h).leap_list_expires);
+  EXPECT_TRUE(read_at(reference, list.expires() - 29 * 24h).leap_list_expires);
+}
+
 TEST(LeapList, ReadsFilesAsPeopleSaveThemAndNoBrokenOnes) {
   const auto saved = LeapList::parse("\xef\xbb\xbf#@\t4040000000\r\n\r\n 4023388800\t38\r\n#h 0");
   EXPECT_EQ(must(saved).may_be_smeared(kEndOfJune), kEndOfJune);

@@ -25,9 +25,14 @@ TEST_P(UtcScenario, Passes) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulated, UtcScenario,
-                         testing::Values("liar", "three-sites", "liar-left-alone", "two-references",
-                                         "leap-insert", "leap-delete", "all-smear", "lean",
-                                         "new-era", "frozen-site"));
+                         testing::Values("liar", "reference-down", "three-sites", "liar-left-alone",
+                                         "two-references", "leap-insert", "leap-delete",
+                                         "all-smear", "lean", "new-era", "frozen-site"),
+                         [](const auto& file) {
+                           std::string name = file.param;
+                           std::ranges::replace(name, '-', '_');
+                           return name;
+                         });
 
 TEST(Simulated, TimeLeansOnlyWithReferences) {
   Scenario without = scenario("lean");
