@@ -40,11 +40,12 @@ struct PollReply {
   Era era;
   std::vector<PeerAnswer> answers;  // in the scopes that the two servers share
   std::optional<UtcOffset> utc;
+  Duration floor{};  // between the two servers, by the replier's roster
 
   void fields(auto& visit) {
-    visit(nonce, oscillator, received, replied, era, answers, later(utc));
+    visit(nonce, oscillator, received, replied, era, answers, later(utc, floor));
   }
-  bool valid() const { return plausible(received) && plausible(replied); }
+  bool valid() const { return plausible(received) && plausible(replied) && floor >= 0ns; }
 };
 
 // From the steerer to an anchor, once their frame is committed.

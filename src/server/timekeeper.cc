@@ -160,6 +160,7 @@ void Timekeeper::on_message(ServerId from, const Poll& poll, LocalTime received,
   const SiteId site = topology_.site_of(from);
   const PerScope<ScopeId> theirs = topology_.scopes_of(site);
   PollReply reply{poll.nonce, oscillator_, received, ticks(), state_.era};
+  reply.floor = topology_.floor(state_.site, site);
   for (const Scope scope : kScopes) {
     const OwnTime& time = state_.times[scope];
     const auto given = site == state_.site ? time.local(ticks()) : time.served(ticks());
@@ -185,7 +186,7 @@ void Timekeeper::on_message(ServerId from, const PollReply& reply, LocalTime rec
   for (const PeerAnswer& given : reply.answers) {
     if (!has_time || given.id != state_.times[given.scope].id()) continue;
     const Estimate news = learn(given.answer, exchange->out.sent, received,
-                                floor_to(site, *exchange, out), state_.rates);
+                                floor_to(site, reply.floor, *exchange, out), state_.rates);
     if (news.span.crossed()) continue;
     auto& best = peer.times[given.scope];
     best = narrowed(best.value_or(news), news, state_.rates);
@@ -203,9 +204,10 @@ void Timekeeper::on_message(ServerId from, const PollReply& reply, LocalTime rec
     start_afresh("other servers prove that these clocks jumped or ran wild", out);
 }
 
-Duration Timekeeper::floor_to(SiteId site, const Link& exchange, Mail& out) {
+// Either server may have missed the lowering of their floor, so the lower of the two counts.
+Duration Timekeeper::floor_to(SiteId site, Duration theirs, const Link& exchange, Mail& out) {
   if (site == state_.site || has(disproved_floors_, site)) return 0ns;
-  const Duration floor = topology_.floor(state_.site, site);
+  const Duration floor = std::min(topology_.floor(state_.site, site), theirs);
   if (!exchange.beats(floor, state_.rates)) return floor;
   disproved_floors_.push_back(site);
   for (const Scope scope : kScopes) state_.peers.forget_times(scope);
@@ -240,7 +242,8 @@ void Timekeeper::on_message(ServerId from, const Probe& probe, LocalTime receive
                 .links = state_.peers.links(anchors(), state_.frame),
                 .wall = ClusterTime{std::clamp(now_.wall, 0ns, kLargestDuration / 3 * 2)}};
   for (const Scope scope : kScopes) report.times[scope] = state_.times[scope].reported(ticks());
-  const uint8_t shaken = ticks() >= shaken_until_ ? 0 : ticks() - began_ < Peers::kLately ? 2 : 1;
+  uint8_t shaken = 0;
+  if (ticks() < shaken_until_) shaken = ticks() - began_ < Peers::kLately ? 2 : 1;
   out.letters.push_back({from, ProbeReply{probe.nonce, shaken, state_.era, std::move(report)}});
 }
 

@@ -57,7 +57,7 @@ class Timekeeper {
   void begin_oscillator(bool shaken);
   void start_afresh(std::string_view why, Mail& out);
   bool lost_time(const Span& elsewhere, LocalTime at, Mail& out);
-  Duration floor_to(SiteId site, const Link& exchange, Mail& out);
+  Duration floor_to(SiteId site, Duration theirs, const Link& exchange, Mail& out);
   void learn_from(SiteId site, const PeerAnswer& given);
 
   Member self_;

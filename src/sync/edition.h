@@ -17,11 +17,13 @@ struct Edition {
     return {directory.site, reply.roster_version, reply.changes.held, directory.anchors,
             directory.site_servers};
   }
+  bool precedes_roster_of(const HostReply& reply) const {
+    return reply.changes.saved > changes || reply.roster_version > roster_version;
+  }
   // `reply` is from a server of `site`, which has a newer directory to give.
   bool outdated_by(const HostReply& reply) const {
-    return reply.changes.saved > changes || reply.roster_version > roster_version ||
-           (reply.roster_version == roster_version && reply.anchors != anchors &&
-            reply.anchors != 0);
+    return precedes_roster_of(reply) || (reply.roster_version == roster_version &&
+                                         reply.anchors != anchors && reply.anchors != 0);
   }
   // A stray's version may be the higher, but it lacks a saved change. While the servers listed are
   // `failing`, any that gives time will do: one that gives none may be removed, with an old roster.

@@ -182,6 +182,7 @@ std::optional<Finder::Heard> Finder::hear(HostReply& reply, LocalTime received,
   Heard heard;
   const uint32_t revision = trust_.revision();
   const Verdict verdict = trust_.admit(reply, asked != nullptr ? asked->server.id : 0, received);
+  away_.check_floor(reply);
   heard.floor_disproved =
       asked != nullptr && trust_.disproves(pool.floor(), received - asked->sent, received);
   heard.revised = trust_.revision() != revision;

@@ -104,6 +104,23 @@ TEST(Sites, AFloorStaysDisprovedWhenRoundTripsGrowPastIt) {
   EXPECT_EQ(world.hosts_in(AgentState::synced), 20);
 }
 
+// The round trip stays as it was, so only the replies' roster says that the floor has gone.
+TEST(Sites, AHostThatMissedTheLoweringOfAFloorDoesNotUseIt) {
+  World world;
+  world.add_servers("a", 3);
+  world.change_settings([](Settings& settings) { settings.floors = {{"a", "edge", 5ms}}; });
+  world.add_hosts("edge", 20);
+  world.run(1s);
+  ASSERT_TRUE(healthy(world.run(1s)));
+  world.loss = 1;
+  world.change_settings([](Settings& settings) { settings.floors.clear(); });
+  world.run(300ms);
+  world.outbound = 0.05;
+  world.loss = 0;
+  EXPECT_EQ(world.run(3s).wrong, 0);
+  EXPECT_EQ(world.total(&AgentCounts::alarms), 0);
+}
+
 TEST(Sites, ATrueFloorIsUsedAgainAfterASlowSpellOfTheHostsClocks) {
   Sites world("edge");
   world.change_settings([](Settings& settings) { settings.floors = {{"edge", "b", 1ms}}; });
