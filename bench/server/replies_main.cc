@@ -17,7 +17,7 @@ struct Options {
   std::string server = SPANCLOCK_SERVER;
   std::string chronyd;
   std::vector<unsigned> cores{1, 2, 4, 8};
-  std::vector<std::string> ways{"loopback", "cable", "xdp"};
+  std::vector<std::string> ways{"loopback", "cable", "af_xdp", "kernel"};
   unsigned rounds = 3;
   double seconds = 1;
   double rate = 0;
@@ -33,11 +33,12 @@ struct Way {
   std::string_view name;
   bool cable = false;
   bool xdp = false;
+  bool leases = false;
 };
 // The second shows how the two links compare, since chronyd is run on loopback only.
-constexpr std::array kWays{Way{"loopback", "sockets, loopback"},
-                           Way{"cable", "sockets, cable", true},
-                           Way{"xdp", "XDP, cable", true, true}};
+constexpr std::array kWays{
+    Way{"loopback", "sockets, loopback"}, Way{"cable", "sockets, cable", true},
+    Way{"af_xdp", "AF_XDP, cable", true, true}, Way{"kernel", "kernel, cable", true, true, true}};
 
 // The server has its cores to itself. The askers get four times as many, or share what is left.
 struct Seating {
@@ -130,6 +131,9 @@ Throughput run_spanclock(const Way& way, unsigned cores, const Options& options)
   std::optional<Network> network;
   std::optional<Cable> cable;
   if (way.cable) cable.emplace(network.emplace(1, cores), seats.senders.count);
+  // A server that watches a VMClock grants no leases.
+  const TempFolder folder;
+  const std::string vmclock = way.xdp && !way.leases ? Rig::fake_vmclock(folder) : "none";
   const RigOptions alone{.servers = 1,
                          .program = options.server,
                          .software_clocks = false,
@@ -137,6 +141,7 @@ Throughput run_spanclock(const Way& way, unsigned cores, const Options& options)
                          .adjust = [&](ServerConfig& config) {
                            config.reply_threads = cores;
                            config.events.clear();
+                           config.vmclock = vmclock;
                            if (way.xdp) config.xdp_interface = Network::kInterface;
                          }};
   Rig rig(network ? network->host(alone) : alone);
@@ -216,7 +221,7 @@ int compare(const std::vector<Way>& ways, const Options& options) {
     const double peer = options.chronyd.empty() ? 0 : run_chronyd(options).answered;
     for (const unsigned cores : options.cores) {
       for (const Way& way : ways) {
-        if (cores > 1 && way.cable && !way.xdp) continue;
+        if (cores > 1 && way.cable && !way.leases) continue;
         const Throughput ours = run_spanclock(way, cores, options);
         wrong += ours.wrong;
         if (cores == 1 && peer > 0) ratios[way.name].push_back(ours.answered / peer);

@@ -10,7 +10,6 @@ namespace {
 
 using testing::HasSubstr;
 using testing::Not;
-using namespace std::string_literals;
 
 // Sends bursts to each server in turn, and checks every reply. The servers count on this machine's
 // counter, so their readings can be checked exactly.
@@ -225,9 +224,7 @@ TEST_F(ByKernel, CardsDirectoriesGarbageAndOtherPortsAreAsWithoutIt) {
 
 TEST_F(ByKernel, NotWhereAVmClockIsWatched) {
   const TempFolder folder;
-  std::string device = "VCLK\0\x10\0\0\1"s;
-  device.resize(4096);
-  start(prepare(1, false, folder.write("vmclock", device)));
+  start(prepare(1, false, Rig::fake_vmclock(folder)));
   expect_only_threads_to_answer("it can't watch the VMClock");
 }
 

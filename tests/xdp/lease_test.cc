@@ -51,6 +51,7 @@ TEST_F(Leasing, ButForTheClockReadingsAReplyIsTheResponders) {
   service.times[Scope::site].id = 77;
   service.changes = {3, 2, 1};
   service.salt = 5;
+  service.utc.emplace();
   HostReply leased = open_reply(answer(lease(), request), host_keys()).value();
   EXPECT_EQ(leased.times[Scope::region].answer.latest_at_receipt, ClusterTime{});
   const HostReply expected = responders(0ns);

@@ -21,6 +21,12 @@ Rig::Rig(RigOptions options)
   must(lay_out_cluster(layout_, description, layout_options()));
 }
 
+std::string Rig::fake_vmclock(const TempFolder& folder) {
+  Bytes device = encode(std::array<uint32_t, 3>{0x4b4c4356, 4096, 1});  // magic, size, version
+  device.resize(4096);
+  return folder.write("vmclock", as_text(device));
+}
+
 void Rig::add_member(const Address& address) {
   members_.push_back({fmt::format("s{}", size()), kSite, address, address});
   processes_.emplace_back();

@@ -36,6 +36,9 @@ class Rig {
   // Lays the cluster out, and starts nothing.
   explicit Rig(RigOptions options = {});
 
+  // A file that passes for a VMClock, and never announces anything.
+  static std::string fake_vmclock(const TempFolder& folder);
+
   size_t size() const { return members_.size(); }
   const Member& member(size_t server) const { return members_.at(server); }
   const Layout& layout() const { return layout_; }
