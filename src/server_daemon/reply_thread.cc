@@ -80,6 +80,11 @@ void ReplyThread::run() {
 bool ReplyThread::serve_sources() {
   bool more = false;
   for (XdpSource& source : sources_) {
+    if (source.lessor) {
+      source.lessor->take_kept([this](const Address& from, ByteView request) {
+        pass_on(responder_.sighting_in(request), from);
+      });
+    }
     const auto batch = source.queue.receive();
     if (batch.empty()) continue;
     counts_.by_xdp += batch.size();
@@ -133,10 +138,7 @@ void ReplyThread::answer(std::span<const Received> group, XdpQueue* queue,
       response.handback->from = request.from;
       handbacks_.push(*response.handback);
     }
-    if (response.sighting) {
-      response.sighting->from = request.from;
-      if (!fleet_->put(std::move(*response.sighting))) ++counts_.dropped_cards;
-    }
+    pass_on(std::move(response.sighting), request.from);
     if (response.reply.empty()) continue;
     if (!queue) {
       sendings[count++] = {request.from, response.reply, request.to};
@@ -146,6 +148,12 @@ void ReplyThread::answer(std::span<const Received> group, XdpQueue* queue,
   }
   if (queue) queue->flush();
   counts_.unsent += count - socket_.send({sendings.data(), count});
+}
+
+void ReplyThread::pass_on(std::optional<Sighting>&& sighting, const Address& from) {
+  if (!sighting) return;
+  sighting->from = from;
+  if (!fleet_->put(std::move(*sighting))) ++counts_.dropped_cards;
 }
 
 std::optional<Lease> ReplyThread::new_lease(const Lessor& lessor) {
@@ -165,6 +173,7 @@ void ReplyThread::report_load(Duration busy, Duration over) {
     if (!source.lessor) continue;
     const KernelWork work = source.lessor->new_work();
     counts_.by_kernel += work.replies;
+    responder_.on_leased_replies(work.replies);
     busy += work.busy;
   }
   const double load = static_cast<double>(busy.count()) / static_cast<double>(over.count());

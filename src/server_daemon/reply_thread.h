@@ -69,6 +69,7 @@ class ReplyThread {
   void serve(std::span<const Received> batch, XdpQueue* queue);
   void answer(std::span<const Received> group, XdpQueue* queue, const Instant& arrived_by,
               const Briefing& briefing);
+  void pass_on(std::optional<Sighting>&& sighting, const Address& from);
   // Nothing, unless the kernel should answer for the next moment.
   std::optional<Lease> new_lease(const Lessor& lessor);
   void report_load(Duration busy, Duration over);

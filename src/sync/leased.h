@@ -4,7 +4,8 @@
 // is slow there, so neither of its two MACs runs over a whole packet.
 //
 // A request that any current reply would satisfy has a *pass* in its padding: the MAC of its header
-// and nonce. The kernel checks that, and reads nothing else.
+// and nonce. The kernel checks that, and decodes nothing else. If the byte before the pass is 1,
+// the request has a card, and the kernel keeps a copy for the server.
 //
 // A leased reply has kTimePacket bytes:
 //
@@ -19,6 +20,7 @@ namespace sc {
 
 inline constexpr size_t kPassCovers = 32;
 inline constexpr size_t kPassAt = kTimePacket - 2 * kMacSize;
+inline constexpr size_t kCardMarkAt = kPassAt - 1;
 inline constexpr size_t kLeaseAgeAt = kHeaderSize + sizeof(HostReply::nonce);
 inline constexpr size_t kCommonAt = 38;
 inline constexpr size_t kLeasedMacCovers = 40;

@@ -34,8 +34,8 @@ Bytes seal_request(const HostRequest& request, const HostKeys& keys) {
   packet.reserve(request.least_size());
   packet.assign(memory.begin(), memory.begin() + room.used);
   packet.resize(std::max(packet.size(), request.least_size() - kMacSize));
-  if (request.listing == Listing::none && !request.card) {
-    check(room.used <= kPassAt, "a request leaves room for its pass");
+  if (request.listing == Listing::none && room.used <= kCardMarkAt) {
+    packet[kCardMarkAt] = request.card ? 1 : 0;
     std::ranges::copy(mac_of(ByteView{packet}.first(kPassCovers), key.secret), &packet[kPassAt]);
   }
   sign(packet, key.secret);

@@ -25,6 +25,8 @@ constexpr double kProbe = 0.002;
 // A span drifts by one part in so many, at the default rates.
 constexpr int kTimePerDrift = 3000;
 
+double in_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+
 }  // namespace
 
 void Pacer::on_load(double busy, Duration over, Duration usual) {
@@ -39,13 +41,14 @@ void Pacer::on_load(double busy, Duration over, Duration usual) {
   if (reports_ >= kWindow) {
     auto* const median = round_trips_.begin() + kWindow / 2;
     std::ranges::nth_element(round_trips_, median);
-    follow_network(*median, static_cast<double>(reports_) / (gathered_for_ / 1.0s), usual);
+    follow_network(*median, static_cast<double>(reports_ + unread_) / in_seconds(gathered_for_),
+                   usual);
   } else if (gathered_for_ >= 1s) {
     for_network_ = 0ns;  // so few requests fill no queue
   } else {
     return;
   }
-  reports_ = 0;
+  reports_ = unread_ = 0;
   gathered_for_ = 0ns;
 }
 
@@ -59,9 +62,9 @@ void Pacer::follow_network(Duration median, double rate, Duration usual) {
   const Duration worth = (median - unloaded_ - unloaded_ / 8) * kTimePerDrift;
   if (worth <= usual) {
     const double room = 1 - rate / (kTargetTraffic * capacity_);
-    const double share = std::max<double>(room / (kPeriodsToRecover * (period / 1.0s)), kProbe);
+    const double share = std::max(room / (kPeriodsToRecover * in_seconds(period)), kProbe);
     if (for_network_ > 0ns && settling_ <= 0ns)
-      for_network_ -= scaled(for_network_, share * (gathered_for_ / 1.0s));
+      for_network_ -= scaled(for_network_, share * in_seconds(gathered_for_));
   } else if (settling_ > 0ns) {
     capacity_ = std::max(capacity_, rate);
     longest_ = std::max(longest_, median);

@@ -24,6 +24,8 @@ class Pacer {
 
   // A host of the server's own site reports its last round trip, less the server's queue.
   void on_round_trip(Duration round_trip) { round_trips_[reports_++ % kWindow] = round_trip; }
+  // So many more requests were answered by the kernel, which reads no reports.
+  void on_unread(size_t requests) { unread_ += requests; }
   // The thread worked for the share `busy` of the last `over`. Hosts' own period is `usual`.
   void on_load(double busy, Duration over, Duration usual);
   // 0 while there is room.
@@ -42,6 +44,7 @@ class Pacer {
   Duration for_network_{};
   std::array<Duration, kWindow> round_trips_{};
   size_t reports_ = 0;
+  size_t unread_ = 0;
   Duration gathered_for_{};
   Duration unloaded_ = kLongestLocalTrip;  // the median with the queues empty
   double capacity_ = 0;                    // reports a second at which queues last built up

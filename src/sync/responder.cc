@@ -22,6 +22,15 @@ Handback handback_of(const HostRequest& request, uint64_t key, const Instant& re
   return handback;
 }
 
+std::optional<Sighting> sighting_of(const Header& header, const HostRequest& host) {
+  if (!host.card) return std::nullopt;
+  Sighting sighting{*host.card, host.site, header.generation};
+  const Span& span = host.times.cluster().span;
+  const bool sane = ScopeAnswer::plausible(span.earliest) && ScopeAnswer::plausible(span.latest);
+  if (host.era.id != 0 && sane) sighting.half_width = span.half_width();
+  return sighting;
+}
+
 // As one function, this keeps its place in a register. A Room that calls share is stored and loaded
 // again for each field, since any byte that is written might be part of it.
 [[gnu::flatten]] Room encoded(const Header& header, const HostReply& reply,
@@ -37,7 +46,7 @@ Responder::Responder(ServerKeys keys) : keys_(std::move(keys)) {}
 
 void Responder::set_keys(ServerKeys keys) { keys_ = std::move(keys); }
 
-bool Responder::open(ByteView packet, Asked& asked) const {
+[[gnu::flatten]] bool Responder::open(ByteView packet, Asked& asked) const {
   if (packet.size() < kTimePacket) return false;
   Decoder decoder(packet);
   decoder(asked.header);
@@ -148,18 +157,17 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
   Room room = encoded(asked.header, reply,
                       std::span{buffer}.first(std::min(request.size(), buffer.size())));
   append(room, mac_of(room.filled(), asked.secret));
-  Response response{room.filled()};
-  if (host.card) {
-    response.sighting = {*host.card, host.site, asked.header.generation};
-    const Span& span = host.times.cluster().span;
-    const bool sane = ScopeAnswer::plausible(span.earliest) && ScopeAnswer::plausible(span.latest);
-    if (host.era.id != 0 && sane) response.sighting->half_width = span.half_width();
-  }
+  Response response{.reply = room.filled(), .sighting = sighting_of(asked.header, host)};
   if (service.wants_handback || in_doubt) {
     response.handback = handback_of(host, asked.header.host_key, {now.oscillator, received});
     if (auto& echo = response.handback->echo_replied) echo->oscillator ^= service.salt;
   }
   return response;
+}
+
+std::optional<Sighting> Responder::sighting_in(ByteView request) const {
+  Asked asked;
+  return open(request, asked) ? sighting_of(asked.header, asked.request) : std::nullopt;
 }
 
 void Responder::on_load(double busy, Duration over) {

@@ -46,6 +46,8 @@ class Responder {
   // The reply to every request with a pass that comes and is answered at `now`, but for its nonce.
   // Nothing if there is no time to give, or if the spans in requests must be looked at.
   std::optional<HostReply> common_reply(const Instant& now, const Service& service);
+  // For a request that has had such a reply.
+  std::optional<Sighting> sighting_in(ByteView request) const;
 
   // Before each batch of requests.
   void on_wall_steps(LocalTime now, Duration steps) { wall_step_.observe(now, steps); }
@@ -53,6 +55,8 @@ class Responder {
   // This thread worked for the share `busy` (0 to 1) of the last `over`. While that is high, or
   // hosts report queues, replies tell hosts to move to another server, or else to slow down.
   void on_load(double busy, Duration over);
+  // Before that, if the kernel has answered some.
+  void on_leased_replies(size_t count) { pacer_.on_unread(count); }
   // What replies ask for between a host's rounds; 0 while there is room.
   Duration pace() const { return pacer_.pace(); }
 

@@ -41,6 +41,7 @@ std::optional<T> ask_netlink(uint16_t family, uint8_t command, uint16_t subject_
                    subject_type);
   append(message, subject);
   const Fd kernel(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_GENERIC));
+  if (!kernel) return std::nullopt;
   send(kernel.get(), message.data(), message.size(), 0);
   message.resize(8192);
   message.resize(
@@ -51,6 +52,7 @@ std::optional<T> ask_netlink(uint16_t family, uint8_t command, uint16_t subject_
   if (type != family) return std::nullopt;  // an error
   uint16_t length = 0;
   for (size_t at = kHeaders; at < message.size(); at += std::max(NLA_ALIGN(length), NLA_HDRLEN)) {
+    // NOLINTNEXTLINE(misc-const-correctness): it is called through a template
     Decoder attribute(ByteView{message}.subspan(at));
     T value{};
     attribute(length, type, value);

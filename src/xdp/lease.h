@@ -27,6 +27,9 @@ enum {
   kPassCoversWords = 4,
   kMacCoversWords = 5,
   kDigestWords = 4,
+  kFrameWords = 52,  // with the headers of Ethernet, IPv6 and UDP
+
+  kKeptFrames = 64,
 };
 
 struct LeasedKey {
@@ -50,14 +53,18 @@ struct __attribute__((aligned(64))) LeaseUse {
   __u64 replies;
   __u64 busy_ns;
   __u64 last_ns;   // when it last answered
+  __u64 kept;      // frames
   __u64 renewing;  // the serial of the last lease whose renewal it asked for
 };
 
 // One for each queue. The program uses one lease while the other is being written.
 struct Leases {
   __u64 serial;  // of the newest, whose place is `serial % 2`
+  __u64 taken;   // of the kept frames
   struct Lease both[2];
   struct LeaseUse use;
+  // A ring of the requests with a card that the program has answered.
+  __u64 kept[kKeptFrames][kFrameWords];
 };
 
 // NOLINTEND(modernize-avoid-c-arrays, performance-enum-size)

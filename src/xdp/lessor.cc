@@ -13,6 +13,7 @@ static_assert(kWord * kPacketWords == kTimePacket && kWord * kMacWord == kTimePa
 static_assert(kWord * kPassWord == kPassAt && kWord * kPassCoversWords == kPassCovers);
 static_assert(kWord * kMacCoversWords == kLeasedMacCovers);
 static_assert(kWord * kDigestWords == sizeof(CommonDigest));
+static_assert(kCardMarkAt == kWord * kPassWord - 1);
 static_assert(kSlewParts == WallHistory::kFastestSlew);
 
 }  // namespace
@@ -52,6 +53,16 @@ void Lessor::replace(const std::optional<Lease>& lease) {
   place = lease.value_or(Lease{});
   std::atomic_ref(place.serial).store(serial, std::memory_order_release);
   std::atomic_ref(shared_->serial).store(serial, std::memory_order_release);
+}
+
+void Lessor::take_kept(const std::function<void(const Address&, ByteView)>& inspect) {
+  const __u64 kept = std::atomic_ref(shared_->use.kept).load(std::memory_order_acquire);
+  for (__u64 taken = shared_->taken; taken < kept; ++taken) {
+    const auto* frame = reinterpret_cast<const uint8_t*>(shared_->kept[taken % kKeptFrames]);
+    const Redirected request = read_frame({frame, kWord * kFrameWords});
+    inspect(request.flow.from, request.payload);
+    std::atomic_ref(shared_->taken).store(taken + 1, std::memory_order_release);
+  }
 }
 
 KernelWork Lessor::new_work() {

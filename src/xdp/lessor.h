@@ -2,6 +2,7 @@
 
 // A reply thread's side of the leases of one queue. See lease.h.
 
+#include <functional>
 #include <memory>
 
 #include "clock/machine.h"
@@ -38,6 +39,9 @@ class Lessor {
   Duration boot_time() const { return system_clock(CLOCK_BOOTTIME) - machine_.boottime_offset; }
   // Ends the last lease. The new one runs out by itself.
   void replace(const std::optional<Lease>& lease);
+  // Shows each request with a card that the program has answered since the last call. It has
+  // checked only their passes.
+  void take_kept(const std::function<void(const Address& from, ByteView request)>& inspect);
   // Since the last call.
   KernelWork new_work();
 

@@ -23,7 +23,7 @@ enum {
   kFragmentBits = 0x3fff,
   kDontFragment = 0x4000,
   kLargestFrame = ETH_FRAME_LEN,
-  kDatagramSize = sizeof(struct udphdr) + 8 * kPacketWords,
+  kDatagramSize = sizeof(struct udphdr) + sizeof(__u64) * kPacketWords,
   // Requests that follow each other more closely than this keep a core busy all the time between.
   kBusyGapNs = 2000,
 };
@@ -99,9 +99,10 @@ SC_INLINE void turn_around(struct ethhdr* ethernet, int is_v4, struct udphdr* ud
       is_v4 ? turn_ipv4((void*)(ethernet + 1)) : turn_ipv6((void*)(ethernet + 1));
   SC_SWAP(Packed16, &udp->source, &udp->dest);
   udp->check = 0;
-  const __u16 check = checksum(addresses + bpf_htons(IPPROTO_UDP) + udp->len +
-                               sum_of(udp, sizeof(*udp) + 8 * kMacCoversWords) + common +
-                               sum_of((Packed64*)(udp + 1) + kMacWord, sizeof(struct Tag)));
+  const __u16 check =
+      checksum(addresses + bpf_htons(IPPROTO_UDP) + udp->len +
+               sum_of(udp, sizeof(*udp) + sizeof(__u64) * kMacCoversWords) + common +
+               sum_of((Packed64*)(udp + 1) + kMacWord, sizeof(struct Tag)));
   udp->check = check == 0 ? 0xffff : check;  // zero means that there is none
 }
 
@@ -112,9 +113,24 @@ SC_INLINE void count_reply(struct LeaseUse* use, __u64 now_ns) {
   ++use->replies;
 }
 
+// Copies the frame to the next place in the ring, and returns whether there was one.
+SC_INLINE int keep(struct Leases* own, const void* frame, int is_v4) {
+  enum { kV4Size = sizeof(struct ethhdr) + sizeof(struct iphdr) + kDatagramSize };
+  enum { kV6Size = sizeof(struct ethhdr) + sizeof(struct ipv6hdr) + kDatagramSize };
+  const __u64 kept = own->use.kept;
+  if (kept - *(volatile __u64*)&own->taken >= kKeptFrames) return 0;
+  __u8* place = (__u8*)own->kept[kept % kKeptFrames];
+  const int size = is_v4 ? kV4Size : kV6Size;
+  for (int at = 0; at + 8 <= size; at += 8)
+    *(Packed64*)(place + at) = *(const Packed64*)(frame + at);
+  *(Packed64*)(place + size - 8) = *(const Packed64*)(frame + size - 8);
+  return 1;
+}
+
 // Returns XDP_PASS, with the frame unchanged, unless it has answered.
 //
-// Leases are granted only on x86-64, where loads stay in order unless the compiler moves them.
+// Leases are granted only on x86-64, where loads stay in order, and so do stores, unless the
+// compiler moves them.
 SC_INLINE int answer(struct xdp_md* frame, struct ethhdr* ethernet, const __u8* end, int is_v4) {
   struct udphdr* udp =
       (void*)(ethernet + 1) + (is_v4 ? sizeof(struct iphdr) : sizeof(struct ipv6hdr));
@@ -131,10 +147,14 @@ SC_INLINE int answer(struct xdp_md* frame, struct ethhdr* ethernet, const __u8* 
     own->use.renewing = serial;
     return XDP_PASS;
   }
-  if (!reply_under(lease, now_ns, (__u8*)(udp + 1))) return XDP_PASS;
+  __u8* packet = (__u8*)(udp + 1);
+  const int has_card = packet[8 * kPassWord - 1] != 0;
+  if ((has_card && !keep(own, ethernet, is_v4)) || !reply_under(lease, now_ns, packet))
+    return XDP_PASS;
   turn_around(ethernet, is_v4, udp, lease->sum);
   asm volatile("" ::: "memory");
   if (lease->serial != serial) return XDP_DROP;  // it was being rewritten
+  own->use.kept += has_card;
   count_reply(&own->use, now_ns);
   return XDP_TX;
 }
@@ -154,7 +174,8 @@ int spanclock(struct xdp_md* frame) {
 
   // A request's pass lies five cache lines on. This overlaps the wait for it with that for the
   // headers.
-  const __u8* pass = (const __u8*)(v4 + 1) + sizeof(struct udphdr) + 8 * kPassWord + 8;
+  const __u8* pass =
+      (const __u8*)(v4 + 1) + sizeof(struct udphdr) + sizeof(__u64) * (kPassWord + 1);
   if ((void*)(pass + 1) <= end) (void)*(const volatile __u8*)pass;
 
   struct Destination to = {};

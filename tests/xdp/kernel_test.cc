@@ -1,7 +1,10 @@
 // Real servers under so much load that their kernels answer.
 
+#include <map>
+
 #include "by_xdp.h"
 #include "clock/machine.h"
+#include "fleet/census.h"
 #include "rig/load.h"
 #include "sync/leased.h"
 
@@ -178,8 +181,8 @@ TEST_F(ByKernel, APausedServersKernelIsSilentAfterAMillisecond) {
   start(prepare(1));
   for (int round = 0; round < 5; ++round) {
     expect_all_kernels_to_answer();
-    auto source = must(LoadSource::open(kAnyAddress, 16, {request()}));
     pause(0);
+    auto source = must(LoadSource::open(kAnyAddress, 16, {request()}));
     std::this_thread::sleep_for(1ms);
     source.send(rig->member(0).address, 512);
     EXPECT_TRUE(reaches_a_socket({rig->member(0).address.ip, 9000}));
@@ -199,27 +202,60 @@ TEST_F(ByKernel, AKilledServerLeavesNothingBehind) {
   expect_all_to_serve();
 }
 
-TEST_F(ByKernel, CardsDirectoriesGarbageAndOtherPortsAreAsWithoutIt) {
+TEST_F(ByKernel, DirectoriesGarbageAndOtherPortsAreAsWithoutIt) {
   start(prepare(1));
   const Address& address = rig->member(0).address;
   auto noise = must(LoadSource::open(kAnyAddress, 16, garbage(rig->keys().cluster, 1000)));
-  for (const HostRequest& asked :
-       {HostRequest{.listing = Listing::servers_site}, HostRequest{.card = HostCard{}}}) {
-    for (int round = 0; round < 10; ++round) {
-      expect_all_kernels_to_answer();
-      noise.send(address, 100);
-      EXPECT_TRUE(eventually([&] { return reaches_a_socket({address.ip, 9000}); }));
-      UdpSocket socket = must(UdpSocket::open(kAnyAddress));
-      Bytes reply;
-      ASSERT_TRUE(eventually([&] {
-        socket.send(address, seal_request(asked, keys()));
-        return !(reply = next(socket, 200ms)).empty();
-      }));
-      EXPECT_EQ(peek(reply)->channel, Channel::host_reply);
-      EXPECT_EQ(open_reply(reply, keys()).value().directory.has_value(), !asked.card);
-    }
+  for (int round = 0; round < 10; ++round) {
+    expect_all_kernels_to_answer();
+    noise.send(address, 100);
+    EXPECT_TRUE(reaches_a_socket({address.ip, 9000}));
+    UdpSocket socket = must(UdpSocket::open(kAnyAddress));
+    std::optional<HostReply> reply;
+    ASSERT_TRUE(eventually([&] {
+      socket.send(address, seal_request({.listing = Listing::servers_site}, keys()));
+      return (reply = open_reply(next(socket, 200ms), keys())).has_value();
+    }));
+    EXPECT_TRUE(reply->directory);
   }
   EXPECT_EQ(noise.drain(), 0);
+}
+
+// The parameter is whether it is over IPv6.
+class CardsByKernel : public ByKernel, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Ipv4AndIpv6, CardsByKernel, testing::Bool());
+
+TEST_P(CardsByKernel, TheServerListsEveryHostWhoseCardItsKernelAnswered) {
+  start(prepare(1, GetParam()));
+  const HostKeys host = keys();
+  std::map<std::string, uint16_t> by_kernel;  // each host's port, by its name
+  uint64_t id = 0;
+  ASSERT_TRUE(eventually([&] {
+    for (int n = 0; n < 50 && by_kernel.size() < 100; ++n) {
+      // The port chooses the queue, and only the crowd's queue has a lease.
+      UdpSocket socket = must(UdpSocket::open(kAnyAddress));
+      const HostCard card{.id = ++id, .name = fmt::format("h{}", id), .site = Rig::kSite};
+      socket.send(rig->member(0).address, seal_request({.nonce = id, .card = card}, host));
+      const Bytes reply = next(socket, 200ms);
+      if (peek(reply).value_or(Header{}).channel == Channel::leased_reply &&
+          open_reply(reply, host).value().nonce == id) {
+        by_kernel[card.name] = socket.local().port;
+      }
+    }
+    return by_kernel.size() == 100;
+  }));
+  crowd.reset();
+  const ServerKeys all = rig->keys();
+  const CensusTarget target{{all.cluster, all.admin}, {rig->member(0)}, 1s};
+  const Address own = Address::parse(GetParam() ? "[fd00::1]:1" : "10.0.0.1:1").value();
+  EXPECT_TRUE(eventually([&] {
+    for (const HostRecord& record : take_census(target, true).value_or(Census{}).hosts) {
+      const auto listed = by_kernel.extract(record.last.card.name);
+      if (!listed) continue;
+      EXPECT_EQ(record.last.from, (Address{own.ip, listed.mapped()}));
+    }
+    return by_kernel.empty();
+  }));
 }
 
 TEST_F(ByKernel, NotWhereAVmClockIsWatched) {

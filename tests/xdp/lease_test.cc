@@ -117,11 +117,16 @@ TEST_F(Leasing, ThereIsNoneWithoutTimeOrWhileHostsSpansMatter) {
   EXPECT_FALSE(common());
 }
 
-TEST_F(Leasing, DirectoriesAndCardsAreLeftToTheServer) {
+TEST_F(Leasing, DirectoriesAndLongCardsAreLeftToTheServer) {
   Bytes listing = seal_request({.listing = Listing::hosts_site}, host_keys());
   listing.resize(kTimePacket);
   EXPECT_TRUE(answer(lease(), listing).empty());
-  EXPECT_TRUE(answer(lease(), seal_request({.card = HostCard{}}, host_keys())).empty());
+  for (HostCard card; card.name.size() <= kLongestName; card.name += 'x') {
+    const Bytes carded = seal_request({.card = card}, host_keys());
+    EXPECT_EQ(responder.sighting_in(carded).value().card, card);
+    const bool answered = !answer(lease(), carded).empty();
+    EXPECT_TRUE(answered ? carded[kCardMarkAt] == 1 : card.name.size() > 32) << card.name;
+  }
   EXPECT_FALSE(answer(lease(), seal_request({.present = PresentTime{}}, host_keys())).empty());
 }
 
