@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include "base/check.h"
+#include "os/process.h"
 
 namespace sc {
 namespace {
@@ -14,6 +15,13 @@ cpu_set_t present_cores() {
 }
 
 }  // namespace
+
+Seating::Seating(unsigned cores) : server{0, cores} {
+  const unsigned shares = (usable_cores() - cores) / cores;
+  senders = {cores, shares > 2 ? 2 * cores : cores};
+  judges = shares > 1 ? Cores{senders.first + senders.count, cores} : senders;
+  receivers = shares > 3 ? Cores{judges.first + judges.count, cores} : judges;
+}
 
 void pin(pid_t thread, Cores cores) {
   static const cpu_set_t all = present_cores();

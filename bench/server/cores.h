@@ -15,6 +15,17 @@ struct Cores {
 
   // One of them. Past the last, it starts again from the first.
   Cores nth(unsigned n) const { return {first + n % count}; }
+  bool operator==(const Cores&) const = default;
+};
+
+// The server has its cores to itself. The askers get four times as many, or share what is left.
+struct Seating {
+  Cores server;
+  Cores senders;
+  Cores judges;
+  Cores receivers;  // the kernel's threads at the askers' end of a cable
+
+  explicit Seating(unsigned cores);
 };
 
 // Confines a thread; 0 is the calling one.

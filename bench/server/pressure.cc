@@ -112,7 +112,7 @@ Pressure::Pressure(const Address& target, Traffic traffic, Cores cores, unsigned
       // Hosts have addresses of their own, and the kernel keeps some state by address.
       const Address own = Address::v4(0x7f010000 + n, 0);
       // With a window, every round must be short, and it reads every port.
-      const size_t ports = window > 0 ? 4 * server_threads : kPortsEach;
+      const size_t ports = window > 0 ? size_t{4} * server_threads : kPortsEach;
       LoadSource source = LoadSource::open(own, ports, traffic_.datagrams).value();
       const auto is_right = traffic_.is_right;
       Lane& lane = lanes_[n];
@@ -126,37 +126,49 @@ Pressure::Pressure(const Address& target, Traffic traffic, Cores cores, unsigned
   }
 }
 
-Pressure::Pressure(test::Cable& cable, Traffic traffic, Cores senders, Cores judges, bool napping)
+Pressure::Pressure(test::Cable& cable, Traffic traffic, const Seating& seats)
     : traffic_(std::move(traffic)), lanes_(cable.inlets().size()) {
   for (unsigned n = 0; n < cable.senders(); ++n) {
-    start(senders.nth(n), [=, this, &cable](const std::stop_token& stop) {
-      const std::vector<Bytes>& datagrams = traffic_.datagrams;
-      Bytes all;
-      for (size_t next = 0; next < datagrams.size() + kCableBurst; ++next) {
-        append(all, datagrams[next % datagrams.size()]);
-      }
-      Throttle throttle(lanes_[cable.queue_of_this_core()], traffic_.per_second / cable.senders(),
-                        traffic_.window);
-      for (size_t next = datagrams.size() * n / cable.senders(); !stop.stop_requested();) {
-        const size_t count = throttle.take(kCableBurst);
-        if (count > 0)
-          cable.send(n, ByteView{all}.subspan(next * kTimePacket, count * kTimePacket));
-        next = (next + count) % datagrams.size();
-      }
+    start(seats.senders.nth(n), [=, this, &cable](const std::stop_token& stop) {
+      send(cable, n, seats.senders == seats.judges, stop);
     });
   }
   for (unsigned n = 0; n < lanes_.size(); ++n) {
-    start(judges.nth(n), [=, this, &cable](const std::stop_token& stop) {
-      const auto is_right = traffic_.is_right;
-      while (!stop.stop_requested()) {
-        const auto batch = cable.inlets()[n].receive();
-        const size_t right = std::ranges::count_if(batch, std::cref(is_right), &Received::bytes);
-        if (right > 0) lanes_[n].answered += right;
-        lanes_[n].leased += std::ranges::count_if(batch, is_leased, &Received::bytes);
-        if (right < batch.size()) lanes_[n].wrong += batch.size() - right;
-        if (batch.empty() && napping) wait_readable(cable.inlets()[n].fd(), kLostAfter);
-      }
+    start(seats.judges.nth(n), [=, this, &cable](const std::stop_token& stop) {
+      judge(cable.inlets()[n], lanes_[n], seats.judges == seats.receivers, stop);
     });
+  }
+}
+
+void Pressure::send(const test::Cable& cable, unsigned sender, bool shares_core,
+                    const std::stop_token& stop) {
+  const std::vector<Bytes>& datagrams = traffic_.datagrams;
+  Bytes all;
+  for (size_t next = 0; next < datagrams.size() + kCableBurst; ++next) {
+    append(all, datagrams[next % datagrams.size()]);
+  }
+  Throttle throttle(lanes_[cable.queue_of_this_core()], traffic_.per_second / cable.senders(),
+                    traffic_.window);
+  for (size_t next = datagrams.size() * sender / cable.senders(); !stop.stop_requested();) {
+    const size_t count = throttle.take(kCableBurst);
+    if (count > 0)
+      cable.send(sender, ByteView{all}.subspan(next * kTimePacket, count * kTimePacket));
+    if (count == 0 && shares_core) std::this_thread::yield();
+    next = (next + count) % datagrams.size();
+  }
+}
+
+void Pressure::judge(XdpQueue& inlet, Lane& lane, bool shares_core,
+                     const std::stop_token& stop) const {
+  const auto is_right = traffic_.is_right;
+  while (!stop.stop_requested()) {
+    const auto batch = inlet.receive();
+    // By reference: the judge holds every host's key.
+    const size_t right = std::ranges::count_if(batch, std::cref(is_right), &Received::bytes);
+    if (right > 0) lane.answered += right;
+    if (right > 0) lane.leased += std::ranges::count_if(batch, is_leased, &Received::bytes);
+    if (right < batch.size()) lane.wrong += batch.size() - right;
+    if (batch.empty() && shares_core) wait_readable(inlet.fd(), kLostAfter);
   }
 }
 

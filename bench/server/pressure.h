@@ -38,9 +38,8 @@ class Pressure {
  public:
   // By sockets, with a thread on each of the cores.
   Pressure(const Address& target, Traffic traffic, Cores cores, unsigned server_threads = 1);
-  // With a thread for each of the cable's senders on `senders`, and for each inlet on `judges`.
-  // Judges spin, unless they are `napping` to leave their cores to others.
-  Pressure(test::Cable& cable, Traffic traffic, Cores senders, Cores judges, bool napping);
+  // With a thread for each of the cable's senders, and a judge for each of its inlets.
+  Pressure(test::Cable& cable, Traffic traffic, const Seating& seats);
 
   // Counts for as long as `work` takes.
   Throughput during(const std::function<void()>& work) const;
@@ -59,6 +58,10 @@ class Pressure {
   class Throttle;
 
   void start(Cores cores, const std::function<void(const std::stop_token&)>& work);
+  // The loops of a cable's threads. They spin, unless they share their core.
+  void send(const test::Cable& cable, unsigned sender, bool shares_core,
+            const std::stop_token& stop);
+  void judge(XdpQueue& inlet, Lane& lane, bool shares_core, const std::stop_token& stop) const;
   uint64_t total(Count Lane::* count) const;
 
   Traffic traffic_;

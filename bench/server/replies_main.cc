@@ -8,6 +8,7 @@
 #include <map>
 
 #include "clock/clock.h"
+#include "clock/machine.h"
 #include "pressure.h"
 
 namespace sc::test {
@@ -25,6 +26,8 @@ struct Options {
   size_t per_card = kCardPeriod / Settings{}.host_poll;
 };
 
+// For 1.5 s a new server may want its hosts' spans, and then grants no leases.
+constexpr Duration kSettling = 1500ms;
 constexpr size_t kHostKeys = 20'000;
 
 // How requests reach a server.
@@ -39,21 +42,6 @@ struct Way {
 constexpr std::array kWays{
     Way{"loopback", "sockets, loopback"}, Way{"cable", "sockets, cable", true},
     Way{"af_xdp", "AF_XDP, cable", true, true}, Way{"kernel", "kernel, cable", true, true, true}};
-
-// The server has its cores to itself. The askers get four times as many, or share what is left.
-struct Seating {
-  Cores server;
-  Cores senders;
-  Cores judges;
-  Cores receivers;  // the kernel's threads at the askers' end of a cable
-
-  explicit Seating(unsigned cores) : server{0, cores} {
-    const unsigned shares = (usable_cores() - cores) / cores;
-    senders = {cores, shares > 2 ? 2 * cores : cores};
-    judges = shares > 1 ? Cores{senders.first + senders.count, cores} : senders;
-    receivers = shares > 3 ? Cores{judges.first + judges.count, cores} : judges;
-  }
-};
 
 struct Measured : Throughput {
   double cpu_us = 0;  // of the server's, for each reply. Other work on its cores changes this least
@@ -152,6 +140,7 @@ Throughput run_spanclock(const Way& way, unsigned cores, const Options& options)
           return reply && reply->times[Scope::region].id != 0 && reply->times[Scope::site].id != 0;
         }),
         "the server comes up in every scope");
+  if (way.leases) std::this_thread::sleep_for(kSettling);
   const Address& address = rig.member(0).address;
   WidthProbe width(address, host_keys_of(rig.keys(), 1));
   Traffic traffic =
@@ -167,14 +156,24 @@ Throughput run_spanclock(const Way& way, unsigned cores, const Options& options)
       pin(server.back(), seats.server.nth(queue));
       pin(cable->askers_threads()[queue], seats.receivers.nth(queue));
     }
-    pressure.emplace(*cable, std::move(traffic), seats.senders, seats.judges,
-                     seats.judges.first == seats.receivers.first);
+    pressure.emplace(*cable, std::move(traffic), seats);
   } else {
     pressure.emplace(address, std::move(traffic), seats.senders, cores);
   }
   const Measured result = measure(server, *pressure, options, [&] { width.probe(); });
   print_row(way.name, cores, result, width.summary());
   return result;
+}
+
+// A step of the wall clock silences a server for a moment, and suspends leases for longer.
+Throughput run_undisturbed(const Way& way, unsigned cores, const Options& options) {
+  const Machine machine = must(Machine::identify());
+  const Duration before = machine.wall_steps();
+  const Throughput result = run_spanclock(way, cores, options);
+  const Duration step = machine.wall_steps() - before;
+  if (step == 0ns) return result;
+  fmt::print("The wall clock was stepped by {:.1f} ms, so that run is repeated.\n", step / 1.0ms);
+  return run_spanclock(way, cores, options);
 }
 
 // On loopback only, with no control of the machine's clock, and at its fastest: no client log.
@@ -222,7 +221,7 @@ int compare(const std::vector<Way>& ways, const Options& options) {
     for (const unsigned cores : options.cores) {
       for (const Way& way : ways) {
         if (cores > 1 && way.cable && !way.leases) continue;
-        const Throughput ours = run_spanclock(way, cores, options);
+        const Throughput ours = run_undisturbed(way, cores, options);
         wrong += ours.wrong;
         if (cores == 1 && peer > 0) ratios[way.name].push_back(ours.answered / peer);
       }
@@ -258,7 +257,6 @@ int run(int argc, char** argv) {
       ->check(CLI::IsMember(options.ways));
   app.add_option("--window", options.window, "Requests on their way to each core; 0: any number");
   app.add_option("--per-card", options.per_card, "Requests for each with a card; 0: no cards");
-  app.add_option("--first");
   CLI11_PARSE(app, argc, argv);
   std::erase_if(options.cores, [](unsigned cores) { return 2 * cores > usable_cores(); });
   raise_file_limit();
