@@ -83,6 +83,8 @@ Outcome ChangeRequests::change(const AskChange& ask, Leader& leader) {
   const Roster& roster = *context_->store.roster();
   // The roster has moved on from this change, so it was saved: no change begins before that.
   if (at_hand.version != 0 && at_hand.version != roster.version) return {Kind::done};
+  // A version that was never saved is no fence against a late request, which may name this one.
+  if (ask.against > roster.version) return {Kind::stale, "the roster has changed meanwhile"};
   if (is_made(*change, roster)) {
     // Nothing needs changing, but the version must rise. An opposite request against this version
     // may still be on its way, and would otherwise undo what is about to be acknowledged.
