@@ -1,5 +1,7 @@
 #include "sim/rate_check.h"
 
+#include <utility>
+
 namespace sc::lab {
 namespace {
 
@@ -45,8 +47,14 @@ void RateCheck::allow_restart(const Era& era, RealTime now) {
   const auto found = eras_.find(era.id);
   if (found == eras_.end() || now <= found->second.readable_until) return;
   Corridor& corridor = found->second;
-  corridor.all.ceiling = corridor.certain.ceiling = Bounds{}.ceiling;
-  for (auto& [node, bounds] : corridor.apart) bounds.ceiling = Bounds{}.ceiling;
+  const Duration unread = now - std::exchange(corridor.readable_until, now);
+  const auto lapse = [&](Bounds& bounds) {
+    bounds.ceiling = Bounds{}.ceiling;
+    bounds.floor.level -= (1 + corridor.slow_excess) * static_cast<double>(unread.count());
+  };
+  lapse(corridor.all);
+  lapse(corridor.certain);
+  for (auto& [node, bounds] : corridor.apart) lapse(bounds);
 }
 
 void RateCheck::forget(NodeId liar) {

@@ -27,8 +27,8 @@ class RateCheck {
   // passed to `forget` later.
   std::optional<Conflict> add(const Era& era, RealTime now, const Span& span, NodeId node,
                               bool may_lie = false);
-  // A site's or region's time may begin anew once none of its spans can be read, though only
-  // higher.
+  // A site's or region's time may begin anew once none of its spans can be read, though no lower
+  // than it stood then.
   void allow_restart(const Era& era, RealTime now);
   void forget(NodeId liar);  // all of its spans so far
 

@@ -24,7 +24,7 @@ Timekeeper::Timekeeper(Member self, ByteView saved, uint64_t seed, const Now& no
   if (!note || note->hardware != now.instant.oscillator || note->began > ticks()) return;
   state_.enter(note->era);
   for (const Scope scope : kScopes)
-    state_.times[scope] = {note->times[scope].id, state_.rates, note->times[scope].held};
+    state_.times[scope] = {scope, note->times[scope].id, state_.era, note->times[scope].held};
   oscillator_ = note->oscillator;
   began_ = note->began;
   shaken_until_ = note->shaken_until;
@@ -84,8 +84,7 @@ void Timekeeper::advance(const Now& now, Mail& out) {
     OwnTime& time = state_.times[scope];
     if (roster_ && !time.refresh(ticks(), settings().frame_period))
       out.alarm("this server's span crossed its committed pin");
-    // Such a scope begins anew once no span in it can be read, and the old ones then mean nothing.
-    if (scope != Scope::cluster && time.served(ticks()) && !state_.readable(scope, ticks()))
+    if (const auto served = time.served(ticks()); served && time.lapsed(served->span))
       state_.forget(scope, time.id());
   }
 }

@@ -123,7 +123,8 @@ TEST(RateCheck, LetsATimeBeginAnewOnlyHigherAndOnceNoSpanCanBeRead) {
   };
   EXPECT_TRUE(conflicts(1000s, 1s));
   EXPECT_FALSE(conflicts(1001s, 1s));
-  EXPECT_TRUE(conflicts(1001s, -1s));
+  EXPECT_FALSE(conflicts(1001s, -1s));
+  EXPECT_TRUE(conflicts(1001s, -1300ms));
 }
 
 TEST(RateCheck, CatchesSpansThatKeepOrderButNeedAnImpossibleRate) {
