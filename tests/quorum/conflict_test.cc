@@ -50,6 +50,17 @@ TEST(Requests, ThatOpposeEachOtherAreEachConfirmed) {
   EXPECT_EQ(world.quorum(0).roster()->settings, polling(222ms));
 }
 
+// The sender saw a roster that was never saved, and has been lost since.
+TEST(Requests, ThatChangeNothingAreNotConfirmedWhileALateOneCouldUndoThem) {
+  Story world({.members = 3});
+  const Roster roster = *world.quorum(0).roster();
+  const auto late = asks_for(polling(111ms), roster.version, world.random);
+  const auto keep = asks_for(roster.settings, roster.version + 1, world.random);
+  EXPECT_EQ(std::get<Outcome>(call(world, 0, keep)).kind, Outcome::Kind::stale);
+  ASSERT_THAT(change(world, 0, roster.settings), kDone);
+  EXPECT_EQ(std::get<Outcome>(call(world, 0, late)).kind, Outcome::Kind::stale);
+}
+
 // Each half is recovered in turn, on the word that the other is down.
 class TwoForced : public World {
  public:
