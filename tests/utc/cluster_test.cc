@@ -6,6 +6,7 @@
 
 #include <deque>
 
+#include "base/contains.h"
 #include "fake_chronyd.h"
 #include "referenced_cluster.h"
 #include "support/http_client.h"
@@ -24,17 +25,35 @@ void expect_utc_for_a_while(const spanclk::Clock& clock) {
   }
 }
 
+bool status_comes_to_say(const TestCluster& cluster, std::string_view text) {
+  return eventually([&] { return cluster.admin({"status"}).out.find(text) != std::string::npos; });
+}
+
 class WithReferences : public testing::Test {
  protected:
   void SetUp() override {
     for (FakeChronyd& chronyd : chronyds) chronyd.correction = kAhead / 1.0s;
     add_references(cluster, {chronyds[0].address(), chronyds[1].address(), chronyds[2].address()});
-    ASSERT_TRUE(eventually([&] { return holds_utc([&] { return clock.now_utc(); }, kAhead); }));
+    // Each node learns the offset in its own time, and a server's metrics lag behind it.
+    for (const spanclk::Clock* reader : {&clock, &site_clock})
+      ASSERT_TRUE(eventually([&] { return holds_utc([&] { return reader->now_utc(); }, kAhead); }));
+    for (const char* server : {"s1", "s2", "s3", "s4"}) {
+      ASSERT_TRUE(eventually([&] {
+        return metrics_of(server).find("spanclock_server_utc_offset_seconds{") != std::string::npos;
+      })) << metrics_of(server);
+    }
+  }
+
+  std::string metrics_of(const char* server) const {
+    const auto config =
+        must(load_server_config(cluster.dir() / "servers" / server / "server.toml"));
+    return http_get(fmt::format("http://{}/metrics", config.http.value().text())).body;
   }
 
   std::array<FakeChronyd, 3> chronyds;
   TestCluster cluster{{.servers = 4, .drift_ppm = 100}};
   spanclk::Clock clock{cluster.page()};
+  spanclk::Clock site_clock{cluster.page(), "site"};
 };
 
 TEST(WithoutReferences, UtcIsRefusedAndUnmentioned) {
@@ -48,12 +67,12 @@ TEST(WithoutReferences, UtcIsRefusedAndUnmentioned) {
   EXPECT_THAT(misspelt.err, HasSubstr("'s9' is no server"));
 
   ASSERT_EQ(cluster.admin({"settings", "set", "--utc-references", "s1"}).code, 0);
-  EXPECT_THAT(cluster.admin({"status"}).out, HasSubstr("set `chronyd` in its server.toml"));
+  EXPECT_TRUE(status_comes_to_say(cluster, "set `chronyd` in its server.toml"));
 }
 
 TEST_F(WithReferences, EveryKindOfReadHoldsUtc) {
   expect_utc_for_a_while(clock);
-  expect_utc_for_a_while(spanclk::Clock(cluster.page(), "site"));
+  expect_utc_for_a_while(site_clock);
   const std::string config = cluster.dir() / "hosts/a/agent.toml";
   const spanclk::RemoteClock remote(config.c_str(), "site");
   EXPECT_TRUE(holds_utc([&] { return remote.now_utc(kPatience); }, kAhead));
@@ -77,9 +96,8 @@ TEST_F(WithReferences, TheOffsetIsShown) {
   EXPECT_TRUE(near(spanclock({"why", "--json", "--page", cluster.page()}).json().at("utc")));
   EXPECT_THAT(spanclock({"metrics", "--page", cluster.page()}).out,
               HasSubstr("spanclock_host_utc_readable 1"));
-  const auto server = must(load_server_config(cluster.dir() / "servers/s1/server.toml"));
-  EXPECT_THAT(http_get(fmt::format("http://{}/metrics", server.http.value().text())).body,
-              HasSubstr("spanclock_server_utc_offset_seconds{"));
+  EXPECT_THAT(metrics_of("s1"),
+              testing::ContainsRegex(R"(spanclock_server_utc_offset_seconds[{][^}]*[}] [67]\.)"));
 }
 
 TEST_F(WithReferences, ALiarIsOutvotedAndNotBelievedWhenAlone) {
@@ -93,7 +111,8 @@ TEST_F(WithReferences, ALiarIsOutvotedAndNotBelievedWhenAlone) {
     expect_utc_for_a_while(clock);
     return cluster.admin({"status"}).out.find("UTC is widening") != std::string::npos;
   }));
-  EXPECT_EQ(reference_states(cluster), (Words{"silent", "outvoted", "silent"}));
+  EXPECT_TRUE(eventually(
+      [&] { return reference_states(cluster) == Words{"silent", "outvoted", "silent"}; }));
 }
 
 TEST_F(WithReferences, ThePageKeepsUtcThroughARestartOfTheAgent) {
@@ -112,10 +131,11 @@ TEST_F(WithReferences, TheLogsBoundAStampInEveryScope) {
     const Duration before = system_clock(CLOCK_REALTIME) + kAhead;
     const spanclock_span span = spanclk::detail::to_c(spanclk::Clock(cluster.page(), scope).now());
     const Duration after = system_clock(CLOCK_REALTIME) + kAhead;
-    const nlohmann::json utc =
-        spanclock({"utc", "convert", "--json", "--log", logs, "--scope", name,
-                   fmt::format("{},{}", span.earliest_ns, span.latest_ns)})
-            .json();
+    const Words convert{
+        "utc", "convert", "--json", "--log",
+        logs,  "--scope", name,     fmt::format("{},{}", span.earliest_ns, span.latest_ns)};
+    ASSERT_TRUE(eventually([&] { return spanclock(convert).code == 0; })) << spanclock(convert);
+    const nlohmann::json utc = spanclock(convert).json();
     EXPECT_LE(utc.at("earliest_ns"), after.count());
     EXPECT_GE(utc.at("latest_ns"), before.count());
   }
@@ -162,7 +182,7 @@ TEST(Utc, DISABLED_ComesFromChronyd) {
   }
   TestCluster cluster({.servers = 4, .drift_ppm = 100});
   add_references(cluster, ports);
-  ASSERT_TRUE(eventually([&] { return reference_states(cluster)[3] == "no_source"; }));
+  ASSERT_TRUE(eventually([&] { return has(reference_states(cluster), std::string("no_source")); }));
   ASSERT_EQ(cluster.admin({"settings", "set", "--utc-references", "s1,s2,s3"}).code, 0);
   const spanclk::Clock clock(cluster.page());
   EXPECT_TRUE(eventually([&] {

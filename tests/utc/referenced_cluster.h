@@ -43,6 +43,7 @@ inline bool holds_utc(const std::function<spanclk::Utc()>& read, Duration ahead)
 inline Words reference_states(const TestCluster& cluster) {
   Words states;
   const nlohmann::json status = cluster.status();
+  if (status.at("utc").is_null()) return states;
   for (const auto& reference : status.at("utc").at("references"))
     states.push_back(reference.at("state"));
   return states;
