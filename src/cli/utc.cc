@@ -105,7 +105,7 @@ std::string stretches_text(const char* title, const std::vector<Stretch>& stretc
     rows.push_back({date_text(stretch.period.earliest),
                     duration_text(stretch.period.latest - stretch.period.earliest),
                     stretch.worst ? duration_text(*stretch.worst) : "unknown",
-                    stretch.certain ? "surely passed" : "-"});
+                    stretch.certain ? "surely exceeded" : "-"});
   }
   return stretches.empty() ? "" : '\n' + table_text(rows);
 }

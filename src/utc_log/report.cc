@@ -20,6 +20,15 @@ void note(std::vector<Stretch>& stretches, const Stretch& step) {
   }
 }
 
+// Time with no bound stands apart, or it would hide the length and the size of a breach beside it.
+void note_breach(std::vector<Stretch>& breaches, const Stretch& step) {
+  if (!breaches.empty() && breaches.back().worst.has_value() != step.worst.has_value()) {
+    breaches.push_back(step);
+  } else {
+    note(breaches, step);
+  }
+}
+
 Stretch judge(const Span& period, const Evidence& evidence, const Question& question) {
   const Duration half = period.half_width();
   const RateRange& rate = evidence.real_per_cluster;
@@ -48,7 +57,7 @@ Result<Findings> examine(Archive& archive, const Question& question) {
                                       question.period.latest);
     }
     if (!evidence || evidence->in_gap) note(findings.gaps, step);
-    if (!step.worst || step.worst > question.limit) note(findings.breaches, step);
+    if (!step.worst || step.worst > question.limit) note_breach(findings.breaches, step);
     from = step.period.latest;
   }
   return findings;

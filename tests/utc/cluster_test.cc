@@ -140,7 +140,7 @@ TEST_F(WithReferences, TheLogsBoundAStampInEveryScope) {
     EXPECT_GE(utc.at("latest_ns"), before.count());
   }
   EXPECT_THAT(spanclock({"utc", "report", "--log", logs, "--limit-ms", "1000"}).out,
-              HasSubstr("surely passed"));
+              HasSubstr("surely exceeded"));
 }
 
 TEST_F(WithReferences, ALogThatCannotBeWrittenHoldsNothingUp) {

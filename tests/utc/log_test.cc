@@ -119,9 +119,16 @@ TEST_F(UtcLog, TheReportHasTheWorstAndEachBreachAndGap) {
   ASSERT_EQ(gaps.size(), 2) << found;
   EXPECT_NEAR(gaps[0].at("worst_ns"), 860'000, 15'000);
   EXPECT_TRUE(gaps[1].at("worst_ns").is_null());
-  ASSERT_EQ(found.at("breaches").size(), 1) << found;
-  const nlohmann::json& breach = found.at("breaches")[0];
+  // In the long gap the bound widens, is lost, and comes back ahead of the next entry.
+  const nlohmann::json& breaches = found.at("breaches");
+  ASSERT_EQ(breaches.size(), 3) << found;
+  const nlohmann::json& breach = breaches[0];
   EXPECT_TRUE(breach.at("certain"));
+  EXPECT_GT(breach.at("worst_ns"), 1'600'000);
+  EXPECT_TRUE(breaches[1].at("worst_ns").is_null());
+  EXPECT_FALSE(breaches[1].at("certain"));
+  EXPECT_EQ(breaches[1].at("from_ns"), breach.at("to_ns"));
+  EXPECT_EQ(breaches[1].at("to_ns"), breaches[2].at("from_ns"));
   EXPECT_NEAR((breach.at("from_ns").get<int64_t>() * 1ns - kMidnight.time_since_epoch()) / 1ms,
               24'400, 150);
   EXPECT_TRUE(report({"--from", "2027-01-07", "--to", "2027-01-07T00:00:20"}).at("limit_held"));
