@@ -81,9 +81,12 @@ std::vector<std::string> placement_warnings(const Roster& roster) {
   if (!small.empty()) {
     warnings.push_back(
         fmt::format("a bad clock can't be outvoted while its server runs alone in a site, so "
-                    "give each of these three servers: {}",
+                    "put three servers in each of these sites: {}",
                     fmt::join(small, ", ")));
   }
+  if (const size_t references = roster.settings.utc_references.size();
+      references > 0 && references < 3)
+    warnings.emplace_back("it takes three references for UTC to outvote a wrong one");
   return warnings;
 }
 

@@ -147,6 +147,8 @@ ExitCode report(const ClusterView& before, const ClusterView& after, bool json) 
   if (steerer != nullptr) say("{} steers, in epoch {}.", steerer->name, after.epoch());
   if (!removed.empty()) {
     say("Removed: {}. Empty their data folders before they start again.", fmt::join(removed, ", "));
+    if (!after.roster.settings.utc_references.empty())
+      say("First move their logs of UTC out of those folders.");
   }
   for (const std::string& line : aftermath(after)) say("{}", line);
   return ExitCode::ok;

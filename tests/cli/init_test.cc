@@ -26,6 +26,18 @@ class Init : public testing::Test {
   int runs_ = 0;
 };
 
+TEST_F(Init, GivesEachReferenceForUtcItsChronyd) {
+  ASSERT_TRUE(ended(init("aaa", {"--utc-references", "s1,s3", "--chronyd", "[::1]:7323"}), 0));
+  const auto chronyd = [&](const char* server) {
+    return must(load_server_config(Layout(folder / "1").server_config(server))).chronyd;
+  };
+  EXPECT_EQ(chronyd("s3"), Address::parse("[::1]:7323"));
+  EXPECT_EQ(chronyd("s2"), std::nullopt);
+  for (const char* list : {"s1,s4", "s1,s1"})
+    EXPECT_TRUE(ended(init("aaa", {"--utc-references", list}), 2)) << list;
+  EXPECT_TRUE(ended(init("aaa", {"--utc-references", "s1", "--chronyd", "192.0.2.1:323"}), 2));
+}
+
 TEST_F(Init, ItsFilesRunAClusterAsTheyAre) {
   const Address loopback = Address::v4(0x7f010000 + random_u64() % 0xff00 + 1, 0);
   const Address address = must(free_server_addresses(loopback, 1)).at(0);
@@ -120,6 +132,8 @@ TEST_F(Init, WarnsOfAPlacementThatOneSiteCanStop) {
   EXPECT_TRUE(
       ended(init("aaa", {"--host-site", "ａ", "--place", "ａ,1,1"}), 0, "spell it one way"));
   EXPECT_TRUE(ended(init("abc"), 0, "can't be outvoted"));
+  EXPECT_TRUE(ended(init("aaabbbccc", {"--utc-references", "s1,s4"}), 0, "three references"));
+  EXPECT_EQ(init("aaabbbccc", {"--utc-references", "s1,s4,s7"}).err, "");
 }
 
 TEST_F(Init, WarnsOfAGeographyThatCannotMeetThePromise) {
