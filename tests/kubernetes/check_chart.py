@@ -126,6 +126,9 @@ class Check:
         version = run("spanclock", "--version").split()[1]
         expect(f"appVersion: {version}\n" in (CHART / "Chart.yaml").read_text(), "versions match")
         run("bash", "-ec", blocks("sh")[1])
+        with_utc = run("helm", "template", "utc", CHART, "--set=server.chronySources={local}")
+        expect("name: chronyd" in with_utc, "sources of UTC bring a chronyd")
+        run("kubectl", "create", "--dry-run=server", "-f", "-", stdin=with_utc)
         self.await_rollout()
         self.until("the founding job ends", lambda: bool(
             get("job", "-n", "spanclock", "clock-found")["status"].get("succeeded")))
