@@ -39,7 +39,8 @@ Result<LeapList> LeapList::parse(std::string_view text) {
     text.remove_prefix(std::min(line.size() + 1, text.size()));
     whole |= line.starts_with("#h");
     const bool expiry = line.starts_with("#@");
-    if (!expiry && (line.starts_with('#') || line.find_first_not_of(kBlanks) == line.npos))
+    if (!expiry &&
+        (line.starts_with('#') || line.find_first_not_of(kBlanks) == std::string_view::npos))
       continue;
     const auto time = first_time_in(line.substr(expiry ? 2 : 0));
     if (!time) return fail("line {} doesn't begin with seconds since 1900", number);

@@ -62,14 +62,14 @@ class UtcLog : public testing::Test {
   TempFolder folder;
 };
 
-MATCHER_P2(Between, least, most, "") { return arg.first == least && arg.second == most; }
+MATCHER_P2(between, least, most, "") { return arg.first == least && arg.second == most; }
 
 TEST_F(UtcLog, AStampIsBoundedFromBothSides) {
   write(kNoon, 10s, 5ms);
-  EXPECT_THAT(offset_us(kNoon + 3s), Between(4900, 5100));
-  EXPECT_THAT(offset_us(kNoon + 3500ms), Between(4775, 5225));
-  EXPECT_THAT(offset_us(kNoon + 3900ms), Between(4875, 5125));
-  EXPECT_THAT(offset_us(kNoon + 3s, {"--scope", "east"}), Between(4900, 5100));
+  EXPECT_THAT(offset_us(kNoon + 3s), between(4900, 5100));
+  EXPECT_THAT(offset_us(kNoon + 3500ms), between(4775, 5225));
+  EXPECT_THAT(offset_us(kNoon + 3900ms), between(4875, 5125));
+  EXPECT_THAT(offset_us(kNoon + 3s, {"--scope", "east"}), between(4900, 5100));
 }
 
 TEST_F(UtcLog, EveryFormOfAStampIsTaken) {
@@ -98,7 +98,7 @@ TEST_F(UtcLog, AStampOutsideTheLogNeedsItsTimescale) {
   EXPECT_EQ(unnamed.code, 1);
   EXPECT_TRUE(unnamed.json().at("earliest_ns").is_null());
   EXPECT_THAT(offset_us(kNoon + 14s, {"--timescale", "0000000000000abc/1/cluster"}),
-              Between(-1100, 1100));
+              between(-1100, 1100));
   EXPECT_EQ(utc({"convert", ns(kNoon + 30min)}).json().at("from_timescale"),
             "0000000000000abc/2/cluster");
   EXPECT_EQ(utc({"convert", ns(kNoon), "--timescale", "abc/1"}).code, 2);
@@ -147,8 +147,8 @@ TEST_F(UtcLog, OneServersLogFillsAnothersGap) {
 TEST_F(UtcLog, ASitesOffsetTakesTwoServers) {
   write(kNoon, 10s);
   write(kNoon, 10s, 150us, 1, "s2");
-  EXPECT_THAT(offset_us(kNoon + 5s), Between(50, 100));
-  EXPECT_THAT(offset_us(kNoon + 5s, {"--scope", "east"}), Between(-100, 250));
+  EXPECT_THAT(offset_us(kNoon + 5s), between(50, 100));
+  EXPECT_THAT(offset_us(kNoon + 5s, {"--scope", "east"}), between(-100, 250));
 }
 
 TEST_F(UtcLog, EntriesThatContradictEachOtherAreReported) {
@@ -206,7 +206,7 @@ TEST_F(UtcLog, OfThisVersionIsReadForGoodAndALaterOneIsRefused) {
       "2027-01-06.s1.utc",
       "spanclock-utc 1 0000000000000abc 1 100 150 0000000000000000 0000000000000000 5e009bdf\r\n"
       "c 1799236799860000000 -100000 100000 0 17589578\r\n");
-  EXPECT_THAT(offset_us(kNoon), Between(-100, 100));
+  EXPECT_THAT(offset_us(kNoon), between(-100, 100));
   folder.write("2027-01-06.s2.utc", "spanclock-utc 2 f27eaedb\n");
   EXPECT_THAT(utc({"convert", ns(kNoon)}).err, HasSubstr("version 2"));
 }
