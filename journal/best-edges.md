@@ -52,7 +52,14 @@ In `cloud.toml` the steady p99.9 was 2.35 ms and the headline 3.26, all of it fr
 and lengthened it for nothing. Hosts had taken their directory before there were anchors, and began on followers.
 A host that gets replies without time now asks for a directory each round, and a first span is published only after the
 burst. The first second is at 2.57 with 2,000 hosts. With all 20,000 it was 3.01: some bursts were cut short by the
-next round, whose time is drawn at random. Letting them end gave 2.93, and we have not traced the rest.
+next round, whose time is drawn at random. Letting them end gave 2.93.
+
+The rest was not the burst's length either. Printing each answer of the widest host showed exchanges of 1.3 ms giving the
+width of 4 ms ones. An answer that is quicker than usual is padded to the usual round trip for one round, in case the counter
+jumped back during it. A host that had caught one late answer while the other anchors still had no time took that for usual, and
+padded its whole burst. And a host that began on another site lost its burst when its own site answered a moment later. Now
+nothing is padded until the first burst has ended, and the burst moves with the host. With 20 hosts a site, the widest
+first read was 2.40 to 3.50 ms in 20 seeds, and is 2.33 to 2.55 in 100.
 
 ## Quiet networks
 

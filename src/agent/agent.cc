@@ -331,7 +331,9 @@ void Agent::Parts::receive(HostReply reply, LocalTime received, Outbox& out) {
     send({*heard->needy, random_() | 1, Listing::none}, &far, out);
   }
   if (heard->restart) {
+    const bool cold = burst_ > 0;  // its burst moves to the better servers
     start_round(out);
+    if (cold && deadline_ != kNever) burst_ = kColdBurst;
   } else if (deadline_ != kNever) {
     pursue(false, out);
   }
@@ -351,8 +353,11 @@ void Agent::Parts::hand_back(const Source& rebooted, Outbox& out) {
 void Agent::Parts::count_answers(Source& newest, const HostReply& reply) {
   Pool& pool = finder_.active();
   keeper_.use_site(pool.edition().site, finder_.is_away());
+  // Until its first burst has ended, a host has only a stray round trip or two to call usual, and
+  // padding each answer to a slow one would undo the burst.
+  const bool cold = counts_.jumps == 0 && (!keeper_.held() || burst_ > 0);
   if (!keeper_.sample(newest, reply, finder_.trust().floor(pool.floor(), newest.heard),
-                      pool.distance())) {
+                      cold ? 0ns : pool.distance())) {
     newest.verdict = Verdict::impossible;
     newest.fresh = false;
     newest.samples.reset();
@@ -410,7 +415,8 @@ void Agent::Parts::mark(AgentState state) {
   const bool queued =
       !pool.untroubled() ||
       (!finder_.is_away() && 2 * keeper_.width().cluster().hop > kPromisedHalfWidth);
-  const Duration patience = paced ? kPacedTrial : queued ? kSlowestPace : kTrial;
+  Duration patience = queued ? kSlowestPace : kTrial;
+  if (paced) patience = kPacedTrial;
   if (trial_ && (now_.ticks - *trial_ >= patience || !spoiled())) trial_.reset();
   if (trial_ || (paced && spoiled())) {
     next_round_ = now_.ticks + pool.timeout() + scaled(paced_poll(), random_.fraction());

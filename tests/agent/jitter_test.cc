@@ -45,6 +45,21 @@ TEST(Anchors, AHostThatWaitedForTheFirstFrameStartsOnThem) {
   EXPECT_LT(world.run(1s).widest, 130us);
 }
 
+TEST(Jitter, OneSlowReplyBeforeTheFirstSpanDoesNotWidenIt) {
+  World world;
+  world.add_servers("a", 3);
+  world.add_hosts("a", 10);
+  for (FakeServer& server : world.servers) server.has_time = false;
+  world.run(1s);
+  world.servers[0].has_time = true;
+  world.lan = 1ms;
+  world.run(300ms);
+  world.lan = 20us;
+  for (FakeServer& server : world.servers) server.has_time = true;
+  EXPECT_LT(world.run(1s).widest, 2 * kHealthyWidth);
+  EXPECT_EQ(world.hosts_in(AgentState::synced), 10);
+}
+
 TEST(Anchors, EveryServerHearsFromAHostInTheEnd) {
   Anchored world(20us, 5us, 1);
   world.run(60s);
