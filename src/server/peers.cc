@@ -55,6 +55,12 @@ void Peers::forget_times(Scope scope) {
   }
 }
 
+void Peers::forget_below_floors(SiteId home, const Settings& before, const Settings& after) {
+  std::erase_if(peers_, [&](const Peer& peer) {
+    return after.floor(home, peer.site) > before.floor(home, peer.site);
+  });
+}
+
 std::optional<Estimate> Peers::borne_out(SiteId site, Scope scope, size_t needed, LocalTime now,
                                          const Rates& rates) const {
   std::vector<Estimate> sources;

@@ -36,6 +36,8 @@ class Peers {
   // Drops those that are silent, unless the frame still has a row on their oscillator.
   void prune(const Frame& frame, LocalTime now);
   void forget_times(Scope scope);
+  // Drops those whose floor to `home` rises. Their links hold packets that may have beaten it.
+  void forget_below_floors(SiteId home, const Settings& before, const Settings& after);
 
   // The edges that `needed` of a site's peers allow.
   std::optional<Estimate> borne_out(SiteId site, Scope scope, size_t needed, LocalTime now,

@@ -104,6 +104,7 @@ void Timekeeper::disown() {
 }
 
 void Timekeeper::set_roster(std::shared_ptr<const Roster> roster) {
+  if (roster_) state_.peers.forget_below_floors(state_.site, settings(), roster->settings);
   roster_ = std::move(roster);
   topology_ = Topology(*roster_);
   polls_.set_roster(*roster_, self_);

@@ -1,4 +1,4 @@
-// Which floor a server uses while its roster and a peer's differ.
+// Which floor a server uses while that is being changed.
 
 #include <gtest/gtest.h>
 
@@ -8,25 +8,29 @@ namespace sc {
 namespace {
 
 constexpr Era kEra{1, 100, 150, 250ms};
-constexpr Duration kRoundTrip = 20ms;
+constexpr LocalTime kSent{1s};
+constexpr LocalTime kBack = kSent + 20ms;
 
 ClusterTime truth(LocalTime at) { return ClusterTime{1000h} + at.time_since_epoch(); }
 
+std::shared_ptr<Roster> roster_with(Duration floor) {
+  auto roster = std::make_shared<Roster>(Roster{.members = {{"near", "a"}, {"far", "b"}}});
+  roster->settings.floors = {{"a", "b", floor}};
+  return roster;
+}
+
 Timekeeper server(size_t nth, Duration floor, LocalTime now) {
-  Roster roster{.members = {{"near", "a"}, {"far", "b"}}};
-  roster.settings.floors = {{"a", "b", floor}};
-  Timekeeper keeper(roster.members.at(nth), {}, 1, {{7, now}});
-  keeper.set_roster(std::make_shared<Roster>(roster));
+  const auto roster = roster_with(floor);
+  Timekeeper keeper(roster->members.at(nth), {}, 1, {{7, now}});
+  keeper.set_roster(roster);
   keeper.set_frame({.era = kEra, .anchors = {id_of("far")}});
   return keeper;
 }
 
-// The poller's span after one exchange, as errors. The far server knows the time exactly.
-std::pair<Duration, Duration> errors(Duration own_floor, Duration their_floor, Duration outbound) {
-  const LocalTime sent{1s};
-  const LocalTime arrived = sent + outbound;
-  const LocalTime back = sent + kRoundTrip;
-  Timekeeper near = server(0, own_floor, sent);
+// The poller after one exchange. The far server knows the time exactly.
+Timekeeper polled(Duration own_floor, Duration their_floor, Duration outbound) {
+  const LocalTime arrived = kSent + outbound;
+  Timekeeper near = server(0, own_floor, kSent);
   Mail mail;
   near.on_timer(mail);
   server(1, their_floor, arrived)
@@ -34,11 +38,16 @@ std::pair<Duration, Duration> errors(Duration own_floor, Duration their_floor, D
   auto reply = std::get<PollReply>(mail.letters.back().message);
   reply.era = kEra;
   reply.answers = {{Scope::cluster, kClusterScope, {truth(arrived), truth(arrived)}}};
-  near.advance({{7, back}}, mail);
-  near.on_message(id_of("far"), reply, back, mail);
+  near.advance({{7, kBack}}, mail);
+  near.on_message(id_of("far"), reply, kBack, mail);
+  return near;
+}
+
+// Of that poller's two edges.
+std::pair<Duration, Duration> errors(Duration own_floor, Duration their_floor, Duration outbound) {
   ServerStatus status;
-  near.describe(status, back);
-  return {status.span.value().earliest - truth(back), status.span.value().latest - truth(back)};
+  polled(own_floor, their_floor, outbound).describe(status, kBack);
+  return {status.span.value().earliest - truth(kBack), status.span.value().latest - truth(kBack)};
 }
 
 TEST(ServerFloors, OneThatBothKnowNarrowsTheSpan) {
@@ -55,6 +64,17 @@ TEST(ServerFloors, OneThatEitherKnowsToBeLoweredIsNotUsed) {
     EXPECT_GE(errors(own, theirs, 2ms).second, 0ns);
     EXPECT_LE(errors(own, theirs, 2ms).first, 0ns);
     EXPECT_GE(errors(own, theirs, 18ms).second, 0ns);
+  }
+}
+
+// The steerer would add the new floor to a packet that took less.
+TEST(ServerFloors, NoLinkFromBeforeARiseIsReported) {
+  for (const auto& [floor, links] : {std::pair{2ms, 1}, {1ms, 1}, {8ms, 0}}) {
+    Timekeeper near = polled(2ms, 2ms, 2ms);
+    near.set_roster(roster_with(floor));
+    Mail mail;
+    near.on_message(id_of("far"), Probe{1, {id_of("near"), id_of("far")}}, kBack, mail);
+    EXPECT_EQ(std::get<ProbeReply>(mail.letters.at(0).message).report.links.size(), links);
   }
 }
 
