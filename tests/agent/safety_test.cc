@@ -278,6 +278,21 @@ TEST(Safety, AHostMovesToALaterEraAndNeverBack) {
   }
 }
 
+TEST(Safety, AnOffsetFromUtcEndsWithItsEra) {
+  Site site(3, 1);
+  const Agent& agent = site.hosts[0].agent;
+  for (FakeServer& server : site.servers) server.utc = UtcOffset{site.truth(), 7s, 7s};
+  site.run(1s);
+  ASSERT_EQ(agent.utc(), site.servers[0].utc);
+  for (FakeServer& server : site.servers) {
+    server.era.id = 2;
+    server.utc.reset();
+  }
+  site.run(1s);
+  ASSERT_EQ(agent.published().era.id, 2);
+  EXPECT_EQ(agent.utc(), std::nullopt);
+}
+
 TEST(Safety, AServerThatLacksASavedChangeIsNeitherBelievedNorToldTheTime) {
   Site site(3, 20);
   for (FakeServer& server : site.servers) server.changes = {4, 4};

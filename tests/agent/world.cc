@@ -184,7 +184,10 @@ void World::send(size_t host, const Outgoing& packet) {
 
 void World::enqueue(const Packet& request) {
   FakeServer& server = servers[request.server];
-  if (server.hidden_cost == 0ns) return arrive(request);
+  if (server.hidden_cost == 0ns) {
+    arrive(request);
+    return;
+  }
   if (server.interface_free_at > now_ + 100 * server.hidden_cost) return;
   server.interface_free_at = std::max(server.interface_free_at, now_) + server.hidden_cost;
   at(server.interface_free_at - now_, [this, request] { arrive(request); });
@@ -225,6 +228,7 @@ void World::answer(const Packet& request, Duration arrived) {
   }
   service.wants_handback = server.wants_handback;
   service.changes = server.changes;
+  service.utc = server.utc;
   ReplyBuffer buffer;
   Response response =
       server.responder.respond(request.bytes, LocalTime{at_rate(arrived, servers_ppm)},

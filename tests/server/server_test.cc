@@ -88,5 +88,36 @@ TEST(Server, ClocksThatPartAtEveryReadingCauseNoFlood) {
   EXPECT_GT(polls_after(1, 100ms), 0);
 }
 
+// The step may be the correction after a freeze, and then the span is behind by as much.
+TEST(Server, ComparesNoSpanWithUtcJustAfterItsWallClockHasStepped) {
+  Roster roster = largest_roster();
+  roster.members.resize(1);
+  roster.settings = {.utc_references = {roster.members[0].name}};
+  ServerSetup setup{.self = roster.members[0], .keys = {7, {Key{}}}, .random_seed = 1};
+  Now now{{1, LocalTime{1s}}, 1'800'000'000s};
+  setup.disk = founding_record(setup.keys.cluster, roster, std::nullopt, now.wall);
+  Server server(setup, now);
+  const auto tick = [&] {
+    now.instant.ticks += 10ms;
+    now.wall += 10ms;
+    Actions out;
+    server.on_timer(now, out);
+    const UtcTime utc{now.wall};
+    server.on_reference(ReferenceReading{now.instant, {utc, utc}}, now, out);
+    while (const auto save = std::exchange(out.save, {}))
+      server.on_saved(save->serial, true, now, out);
+  };
+  for (int n = 0; n < 30min / 10ms; ++n) tick();  // past the wait for the first era
+  const std::optional<UtcOffset> before = server.service().utc;
+  tick();
+  const std::optional<UtcOffset> latest = server.service().utc;
+  ASSERT_TRUE(before && latest != before) << "each reading should count";
+
+  now.wall += 2s;
+  now.wall_steps += 2s;
+  tick();
+  EXPECT_EQ(server.service().utc, latest);
+}
+
 }  // namespace
 }  // namespace sc
