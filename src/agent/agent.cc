@@ -64,6 +64,8 @@ class Agent::Parts {
   Duration excess() const;
   // What the counter may have lost in a freeze since the last sync, going by the wall clock.
   Duration lost_time() const { return keeper_.steps().untested(); }
+  Duration least_period() const { return std::max(poll(), finder_.active().pace()); }
+  void note_sync() { keeper_.steps().note_sync(began_, now_.ticks, least_period()); }
   Duration drift() const {
     return keeper_.rates().cluster_per_tick.most(paced_poll()) - paced_poll() + 1ns;
   }
@@ -143,7 +145,7 @@ Duration Agent::Parts::poll() const {
 }
 
 Duration Agent::Parts::paced_poll() const {
-  return std::max({poll(), finder_.active().timeout(), finder_.active().pace()});
+  return std::max(least_period(), finder_.active().timeout());
 }
 
 // Hosts that start together, or hear of a new period together, would ask together. So after such a
@@ -382,7 +384,9 @@ void Agent::Parts::count_answers(Source& newest, const HostReply& reply) {
   } else if (tally_ == Tally::split) {
     if (deadline_ == kNever) end_pursuit();
   } else {
+    const Duration before = half_width();
     const bool sound = newest.good() && keeper_.add(newest);
+    if (half_width() < before) note_sync();
     if (tally_ == Tally::too_few && single_ && sound) tally_ = Tally::agreed;
     if (tally_ != Tally::too_few) mark(AgentState::synced);
   }
@@ -408,7 +412,7 @@ void Agent::Parts::mark(AgentState state) {
     forget_earlier_rounds();
   } else {
     counts_.syncs += settled_ ? 0 : 1;
-    keeper_.steps().note_sync(began_, std::max(poll(), finder_.active().pace()));
+    note_sync();
   }
   const Pool& pool = finder_.active();
   const bool paced = std::ranges::any_of(pool.sources(), &Source::pace_us);
@@ -646,7 +650,7 @@ AgentReport Agent::report() const {
   const Finder& finder = parts_->finder_;
   AgentReport report{.state = parts_->state_,
                      .other_site = static_cast<uint8_t>(finder.is_away()),
-                     .poll = std::max(parts_->poll(), finder.active().pace()),
+                     .poll = parts_->least_period(),
                      .width = parts_->keeper_.width(),
                      .region = finder.directory().region,
                      .unknown_site = finder.directory().site != 0 && !finder.directory().site_known,

@@ -304,7 +304,7 @@ void Keeper::test_steps(const News& news) {
   for (const Scope scope : kScopes) {
     Kept& kept = scopes_[scope];
     if (kept.held && !disproved && steps_.overdue(now)) {
-      const Duration lost = rates_.cluster_per_tick.most(steps_.untested(scope));
+      const Duration lost = rates_.cluster_per_tick.most(steps_.testable(scope));
       kept.held->span.latest += lost;
       if (kept.before_outage) kept.before_outage->span.latest += lost;
       raised_[scope] += lost;
@@ -319,7 +319,8 @@ void Keeper::test_steps(const News& news) {
 
 // A held edge may stand in for one that a late packet spoiled. If the held span cuts more than that
 // off the news, the host's counter may have slipped unnoticed. The edge would then be wrong, so it
-// gives way by all that the other one gains, and the span slides toward the news.
+// gives way by all that the other one gains, and the span slides toward the news. So it does
+// while a step of the wall clock is untested, since a freeze too would make the lower edge gain.
 void Keeper::take(const News& news) {
   if (!contested_) test_steps(news);
   for (const Scope scope : kScopes) {
@@ -335,7 +336,7 @@ void Keeper::take(const News& news) {
       if (probation_ > 0 && result.span.half_width() + kReadMargin / 2 < offered.half_width()) {
         doubt_open_ = true;
         result = {result.as_of, offered, time->basis};
-      } else if (kept.wary > 0) {
+      } else if (kept.wary > 0 || steps_.testable(scope) > 0ns) {
         result.span = slid(kept.held->at(result.as_of, rates_), offered);
       }
     }

@@ -32,12 +32,16 @@ class WallSteps {
 
   // A round's answers test only the steps that came before its requests.
   void begin_round() { at_round_ = sum_.value_or(0ns); }
+  Duration testable(Scope scope) const {
+    return std::clamp(at_round_ - tested_[scope], 0ns, untested(scope));
+  }
   void pass(Scope scope) { tested_[scope] = at_round_; }
   // The round that `began` then gave time. If it left nothing untested, the grace starts again: a
   // poll until the next round, the silence of servers whose wall clocks stepped too, and a poll.
-  void note_sync(LocalTime began, Duration poll) {
+  // A step that readers already cover stays covered.
+  void note_sync(LocalTime began, LocalTime now, Duration poll) {
     for (Duration& tested : tested_.all) tested = std::min(tested, at_round_);
-    if (std::ranges::min(tested_.all) == at_round_)
+    if (std::ranges::min(tested_.all) == at_round_ && !(overdue(now) && untested() > 0ns))
       due_ = began + 2 * poll + std::max(poll, WallStep::kSilentUntil);
   }
   void move_counter(Duration by) { due_ += by; }
