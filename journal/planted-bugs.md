@@ -28,6 +28,28 @@ We ran 20 bugs that had no simulator scenario against 101 scenario files, and ag
 For `handbacks-unchecked` we also wrote scenarios in which every host's clocks jump while the servers reboot. The bug
 changed nothing in them.
 
+## One seed is not a catch
+
+**Problem.** A regression was one seed that had once failed. Any change that draws one more random number, or sends one
+more packet, plays another run from that seed. Such changes had left five scenarios passing with their bugs.
+
+We played 40 pairs of bug and scenario with 41 seeds each. 18 failed on every seed or all but one, and 19 on some.
+Three failed on none, and one of the 19 only on its own seed. Without a bug, every run passed.
+
+| option | why, or why not |
+| --- | --- |
+| Find a new seed each time | It was what we did, and it lasts until the next change. |
+| Play every scenario with many seeds in the tests | The rare catches need a hundred seeds, and ASan would play them all too. |
+| **Play seeds in order until one fails with the bug** | Most stop at the first. Each seed played must also pass without the bug, so a failure has no other cause. |
+
+Three of the rarest got longer or larger faults, found by changing their numbers at random and keeping what raised the rate:
+
+| bug | change | seeds that catch it, before | after |
+| --- | --- | --- | --- |
+| `wrong-edge-kept` | the host drifts by 25,000 ppm, not 8,300 | 0 of 301 | 21 of 41 |
+| `search-ends-unheard` | a server is deaf for 14 s, not 4.3 | 1 of 301 | 12 of 41 |
+| `liar-unseats-a-site` | the liar drifts for 9.6 s, not 5.4, and a little more slowly | 4 of 301 | 5 of 41 |
+
 ## Surprises
 
 - **The epoch ceiling had no test of its own.** Its bug also switched off the skipping of epochs, which would have hidden

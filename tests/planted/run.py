@@ -16,11 +16,12 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from string import Template
-from typing import Iterator, Optional
+from typing import Iterator
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "support"))
 from source_copy import ROOT, copy_tree  # noqa: E402
 
+SEEDS = 300
 TIMEOUT_S = 600
 TIMED_OUT = 124  # timeout's exit status
 
@@ -95,30 +96,45 @@ def build(folder: Path, edited: dict[Path, str], bugs: list[Bug]) -> None:
                    check=True)
 
 
-def trial(folder: Path, bug: str, command: str) -> Optional[str]:
-    """What is wrong, if anything. With no bug, the command must pass."""
+def variants(command: str) -> list[str]:
+    """Any change to the product changes what a seed plays, so no scenario relies on one seed."""
+    seeds = range(1, SEEDS + 1) if command.startswith("spanclock-lab sim ") else ()
+    return [command, *(f"{command} --seed {seed}" for seed in seeds)]
+
+
+def run(folder: Path, bug: str, command: str) -> "subprocess.CompletedProcess[str]":
     start = time.monotonic()
     path = f"{folder}/build/bin:{folder}/build/tests:{os.environ['PATH']}"
     done = subprocess.run(
         ["timeout", str(TIMEOUT_S), "bash", "-c", command], cwd=ROOT, text=True, errors="replace",
         env={**os.environ, "PATH": path, "SPANCLOCK_BUG": bug, "GTEST_FAIL_FAST": "1"},
         stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
-    if done.returncode == TIMED_OUT:
-        return f"timed out with the bug '{bug}': {command}"
-    if not bug and done.returncode != 0:
-        return f"fails without any bug: {command}\n{done.stdout[-2000:]}"
-    if bug and done.returncode == 0:
-        return f"[{bug}] is not caught by: {command}"
     if (seconds := time.monotonic() - start) > 5:
         print(f"slow ({seconds:.0f} s): SPANCLOCK_BUG={bug} {command}")
-    return None
+    return done
+
+
+def trial(folder: Path, command: str, bugs: list[str]) -> list[str]:
+    """What is wrong. Each variant that is tried must pass with no bug, and one fail with each."""
+    for variant in variants(command):
+        if (clean := run(folder, "", variant)).returncode != 0:
+            return [f"fails without any bug: {variant}\n{clean.stdout[-2000:]}"]
+        codes = {bug: run(folder, bug, variant).returncode for bug in bugs}
+        if stuck := [bug for bug in bugs if codes[bug] == TIMED_OUT]:
+            return [f"timed out with the bug '{bug}': {variant}" for bug in stuck]
+        if not (bugs := [bug for bug in bugs if codes[bug] == 0]):
+            break
+    return [f"[{bug}] is not caught by: {command}" for bug in bugs]
 
 
 def uncaught(folder: Path, bugs: list[Bug]) -> list[str]:
-    trials = [(bug.name, command) for bug in bugs for command in bug.caught_by]
-    trials += sorted({("", command) for _, command in trials})
+    to_catch = defaultdict(list)
+    for bug in bugs:
+        for command in bug.caught_by:
+            to_catch[command].append(bug.name)
     with ThreadPoolExecutor((len(os.sched_getaffinity(0)) + 3) // 4) as pool:
-        return list(filter(None, pool.map(lambda t: trial(folder, *t), trials)))
+        trials = pool.map(lambda item: trial(folder, *item), to_catch.items())
+        return [problem for problems in trials for problem in problems]
 
 
 def main() -> int:
