@@ -68,10 +68,12 @@ std::optional<Duration> Network::pass_interface(NodeId node) {
 void Network::wake(uint32_t reason, uint32_t ticket) {
   Packet packet = flying_.collect(ticket);
   const auto queued = reason == kAtInterface ? pass_interface(packet.to) : 0ns;
-  if (queued > 0ns) agenda_.after(*queued, *this, kPastInterface, flying_.leave(std::move(packet)));
-  if (queued != 0ns) return;
-  Endpoint& endpoint = *endpoints_[packet.to];
-  endpoint.receive(std::move(packet));
+  if (queued > 0ns) {
+    agenda_.after(*queued, *this, kPastInterface, flying_.leave(std::move(packet)));
+  } else if (queued) {
+    Endpoint& endpoint = *endpoints_[packet.to];
+    endpoint.receive(std::move(packet));
+  }
 }
 
 }  // namespace sc::lab

@@ -13,7 +13,8 @@ Fd with_name(uint64_t cluster, auto call) {
   const char* end = fmt::format_to(address.sun_path + 1, "spanclock-server/{:016x}", cluster);
   const auto size = static_cast<socklen_t>(end - reinterpret_cast<const char*>(&address));
   Fd fd(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  if (call(fd.get(), reinterpret_cast<const sockaddr*>(&address), size) != 0) return {};
+  if (fd.get() < 0 || call(fd.get(), reinterpret_cast<const sockaddr*>(&address), size) != 0)
+    return {};
   return fd;
 }
 

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import select
 import signal
 import socket
 import struct
@@ -27,6 +28,13 @@ def answer_as_chronyd(port: socket.socket) -> None:
         port.sendto(reply, server)
 
 
+def kill(pid: int) -> None:
+    """Returns when the process has ended, and so has freed its ports and files."""
+    with open(os.pidfd_open(pid), "rb") as ended:
+        os.kill(pid, signal.SIGKILL)
+        select.select([ended], [], [])
+
+
 @contextlib.contextmanager
 def reference(program: Path, folder: Path) -> Iterator[None]:
     """Restarts the first server with a stand-in for chronyd, and waits until hosts read UTC."""
@@ -40,7 +48,7 @@ def reference(program: Path, folder: Path) -> Iterator[None]:
                       + config.read_text())
     subprocess.run([program, "settings", "set", "--utc-references", first["name"], "--config",
                     cluster["admin_config"]], stdout=subprocess.DEVNULL, check=True)
-    os.kill(first["pid"], signal.SIGKILL)
+    kill(first["pid"])
     with subprocess.Popen(first["argv"], stderr=subprocess.DEVNULL) as server:
         try:
             deadline = time.monotonic() + 60
