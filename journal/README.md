@@ -9,7 +9,7 @@ grew](bottlenecks-in-order.md).
 
 | subject | entries |
 | --- | --- |
-| steering | [sharing the distance](anchor-per-site.md), [pins that hold](holds.md), [narrowing after a gap](credit-for-a-gap.md), [frames and slow disks](saved-horizon.md), [trying to break the argument](reviewing-the-argument.md), [widths that stayed](widths-that-stay.md) |
+| steering | [sharing the distance](anchor-per-site.md), [pins that hold](holds.md), [narrowing after a gap](credit-for-a-gap.md), [frames and slow disks](saved-horizon.md), [trying to break the argument](reviewing-the-argument.md), [widths that stayed](widths-that-stay.md), [a smaller policy](a-smaller-policy.md) |
 | election | [one takeover](one-takeover.md), [epochs reserved ahead](epochs-reserved-ahead.md), [seats and incarnations](seats-and-incarnations.md), [servers that move](moving-servers.md), [the field's words](the-fields-words.md) |
 | recovery | [trusting hosts](trusting-hosts.md), [the wait for an era](the-wait-for-an-era.md), [an operator's word](an-operators-word.md), [strays](strays.md), [a step or a freeze](a-step-or-a-freeze.md) |
 | hosts | [two servers a round](two-servers-a-round.md), [best edges](best-edges.md), [whom a host believes](whom-a-host-believes.md), [a host's own jump](a-hosts-own-jump.md), [shedding load](shedding-load.md) |

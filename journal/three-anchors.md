@@ -65,8 +65,7 @@ about eight times the polls between anchors. On an ordinary network three anchor
 - **"A contradiction with the floors disproves them."** One liar then cost every site its floors for good.
   Now a link that beats its floor goes without, and the floors go for good only if no liars could explain it.
 - **"A straggler should be fitted around the others at any margin."** With no allowance for jitter, one-site's headline was 190 µs, and
-  183 with one. Leaving the rule out gave the same in every scenario; it stays for an anchor with a slow path, which no
-  scenario has.
+  183 with one. Leaving the rule out gave the same in every scenario, so [it went](a-smaller-policy.md).
 - **"Only a loss that the quorum knows of can hide that a scope began."** Old disks that only the hosts' bases
   expose hide it too. A site's scope began again beside readable spans, in one seed of 100,000.
 - **"Once a second server joins a site, its first may lie."** What the first had inherited alone was still in its

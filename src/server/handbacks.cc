@@ -175,6 +175,18 @@ std::optional<Estimate> count(std::vector<Vote> votes, Scope scope, LocalTime no
   return allowed && !agreed.span.crossed() ? std::optional{agreed} : std::nullopt;
 }
 
+// A few hosts are believed unless there is a `better` source of the cluster's time. Then they can
+// only bear out a peer.
+std::optional<Estimate> decide(const std::vector<Vote>& votes, Scope scope, bool better,
+                               LocalTime now, const Handbacks::Known& known) {
+  if (votes.empty()) return std::nullopt;
+  const auto said = count(votes, scope, now, known);
+  if (known.searching && (!better || enough_agree(votes, median_of(votes)))) return said;
+  const auto& peer = known.peers[scope];
+  if (!said || !peer || votes.front().era != known.era) return std::nullopt;
+  return outvoted(std::array{*said, *peer}, now, known.era.rates());
+}
+
 }  // namespace
 
 void Handbacks::add(const Handback& handback, const Instant& now, LocalTime not_before) {
@@ -252,38 +264,11 @@ void Handbacks::allow_for_freeze(Entry& entry, const Backing& backing, LocalTime
   if (entry.wall_step > entry.era.refuse) entry.scopes = {};
 }
 
-// The host's clock may be wrong by as much as its cluster span could be shifted and still hold the
-// time.
-void Handbacks::allow_for_error(Entry& entry, Scope scope, const Span& time, LocalTime now) {
-  const Span clock = entry.estimates.cluster().at(now, entry.era.rates());
-  entry.estimates[scope].span.earliest -= clock.latest - time.earliest;
-  entry.estimates[scope].span.latest += time.latest - clock.earliest;
-  if (!overlap(clock, time)) entry.scopes[scope] = 0;
-}
-
-// Without a `better` span of the cluster's time, the few are believed. Otherwise they can bear out
-// a peer, or count in a narrower scope as far as that span bears out their clocks.
-std::optional<Estimate> Handbacks::decide(std::vector<Entry> entries, Scope scope,
-                                          const std::optional<Span>& better, LocalTime now,
-                                          const Known& known) {
-  std::vector<Vote> votes = votes_of(entries, scope, known, now);
-  if (votes.empty()) return std::nullopt;
-  if (known.searching && (!better || enough_agree(votes, median_of(votes))))
-    return count(votes, scope, now, known);
-  if (const auto& peer = known.peers[scope]; peer && votes.front().era == known.era) {
-    const auto said = count(votes, scope, now, known);
-    return said ? std::optional{outvoted(std::array{*said, *peer}, now, known.era.rates())} : said;
-  }
-  if (!known.searching || !better || scope == Scope::cluster) return std::nullopt;
-  for (Entry& entry : entries) allow_for_error(entry, scope, *better, now);
-  votes = votes_of(entries, scope, known, now);
-  return votes.empty() ? std::nullopt : count(votes, scope, now, known);
-}
-
 bool Handbacks::ready(LocalTime now, const Known& known) const {
   const size_t count = addresses_in(entries_, [](const Entry&) { return true; });
   const Duration waited = now - first_;
   // The span that they narrow bounds the harm, and hosts soon lose the old spans that matter here.
+  if (count >= kEnoughHosts && !known.searching) return true;  // they only bear out a peer
   if (count >= kAddressesPerKey) return known.spans.cluster() || waited >= kWaitForMany;
   if (awaited_.size() >= count && waited < kWaitForAwaited) return false;
   return count > 0 && waited >= (count >= kEnoughHosts ? kWaitForMany : kWaitForAny);
@@ -308,11 +293,10 @@ std::optional<Handbacks::Agreed> Handbacks::take(LocalTime now, const Known& kno
     return few && !(overlap(span, median) && borne_out(known, *era, span));
   });
 
-  auto better = known.parted ? std::nullopt : known.spans.cluster();
-  if (!few) better = median;
+  const bool better = !few || (known.spans.cluster() && !known.parted);
   Agreed agreed{*era};
   for (const Scope scope : kScopes)
-    agreed.estimates[scope] = decide(entries, scope, better, now, known);
+    agreed.estimates[scope] = decide(votes_in(scope), scope, better, now, known);
   if (known.searching && (!few || !better) && !agreed.estimates.cluster()) return std::nullopt;
   const auto given = [](const auto& estimate) { return estimate.has_value(); };
   return std::ranges::any_of(agreed.estimates.all, given) ? std::optional{agreed} : std::nullopt;

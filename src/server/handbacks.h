@@ -61,10 +61,6 @@ class Handbacks {
   static void keep_best_edges(Entry& entry, const Entry& earlier);
   bool has_room_for(const Entry& entry) const;
   static void allow_for_freeze(Entry& entry, const Backing& backing, LocalTime now);
-  static void allow_for_error(Entry& entry, Scope scope, const Span& time, LocalTime now);
-  static std::optional<Estimate> decide(std::vector<Entry> entries, Scope scope,
-                                        const std::optional<Span>& better, LocalTime now,
-                                        const Known& known);
   bool ready(LocalTime now, const Known& known) const;
 
   std::vector<Entry> entries_;

@@ -13,6 +13,13 @@ constexpr Duration kRoundSpread = 500ms;
 // Strain below this, plus a local round trip, come from jitter.
 constexpr Duration kOrdinaryStrain = 100us;
 
+// An upper bound.
+Duration round_trip(const Evidence& evidence, const Candidate& a, const Candidate& b) {
+  const auto there = room(evidence, a.index, b.index);
+  const auto back = room(evidence, b.index, a.index);
+  return there && back ? -(*there + *back) : kLargestDuration;
+}
+
 // Until its links are measured again, a counter that jumped ahead would get a pin in the future.
 // That would be outvoted, but it would drag the horizon along.
 bool runs_ahead(const Candidate& one, const Group& all, const Frame& last) {
@@ -100,12 +107,6 @@ Group largest_connected(const Group& usable, const Evidence& evidence, Duration 
 }
 
 }  // namespace
-
-Duration round_trip(const Evidence& evidence, const Candidate& a, const Candidate& b) {
-  const auto there = room(evidence, a.index, b.index);
-  const auto back = room(evidence, b.index, a.index);
-  return there && back ? -(*there + *back) : kLargestDuration;
-}
 
 std::vector<Candidate> candidates(const Frame& last, const Timeline& line, const Evidence& evidence,
                                   const std::vector<size_t>& reports) {

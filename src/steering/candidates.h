@@ -20,7 +20,4 @@ struct Candidate {
 std::vector<Candidate> candidates(const Frame& last, const Timeline& line, const Evidence& evidence,
                                   const std::vector<size_t>& reports);
 
-// An upper bound on the round trip between two candidates.
-Duration round_trip(const Evidence& evidence, const Candidate& a, const Candidate& b);
-
 }  // namespace sc

@@ -16,7 +16,6 @@ using Group = std::vector<Candidate>;
 // The lean waits while the pins are over twice as wide as the shape, or wider by this much.
 constexpr Duration kNearlyNarrowest = 200us;
 constexpr Duration kFullLeanAt = 4ms;
-constexpr Duration kOrdinaryJitter = 50us;
 
 template <class T>
 T median(std::vector<T> values) {
@@ -41,43 +40,22 @@ std::set<SiteId> sites_in(const Group& group) {
   return sites;
 }
 
-// Whether one anchor's links are much slower than those of two others in its site, as when it has
-// only just begun to measure them.
-bool straggles(size_t one, const Group& group, const std::vector<Duration>& mean_trip) {
-  size_t quicker = 0;
-  for (size_t peer = 0; peer < group.size(); ++peer) {
-    if (group[peer].report->site == group[one].report->site &&
-        mean_trip[peer] + mean_trip[peer] / 16 + kOrdinaryJitter < mean_trip[one])
-      ++quicker;
-  }
-  return quicker >= 2;
+// The sites that the settings don't favour fit themselves around the others, so they go last.
+std::vector<Band> narrowest_shape(Group& group, const Evidence& evidence) {
+  const auto rest = std::ranges::stable_partition(
+      group, [&](const Candidate& one) { return evidence.topology().favours(one.report->site); });
+  const Group core(group.begin(), rest.size() == group.size() ? group.end() : rest.begin());
+  const Rooms room = rooms(evidence, core);
+  auto shape = overlapping(best_centers(room), room);
+  const Rooms all = rooms(evidence, group);
+  while (shape.size() < group.size()) shape.push_back(fitted(shape.size(), shape, all));
+  return shape;
 }
 
-// Stragglers, and the sites that the settings don't favour, fit themselves around the others.
-std::vector<Band> narrowest_shape(const Group& group, const Evidence& evidence) {
-  const Rooms all = rooms(evidence, group);
-  std::vector<Duration> mean_trip(group.size());
-  for (size_t i = 0; i < group.size(); ++i) {
-    for (size_t j = 0; j < group.size(); ++j)
-      mean_trip[i] -= (all[i][j] + all[j][i]) / static_cast<int64_t>(group.size());
-    mean_trip[i] = std::max(mean_trip[i], 0ns);
-  }
-  const auto favoured = [&](const Candidate& one) {
-    return evidence.topology().favours(one.report->site);
-  };
-  const bool any_favoured = std::ranges::any_of(group, favoured);
-  Group core;
-  std::vector<size_t> places;
-  for (size_t i = 0; i < group.size(); ++i) {
-    if ((any_favoured && !favoured(group[i])) || straggles(i, group, mean_trip)) continue;
-    core.push_back(group[i]);
-    places.push_back(i);
-  }
-  const Rooms room = rooms(evidence, core);
-  const auto shape = bands_at(best_centers(room), room, std::vector(core.size(), 0ns));
-  std::vector<std::optional<Band>> bands(group.size());
-  for (size_t n = 0; n < places.size(); ++n) bands[places[n]] = shape[n];
-  return fitted(std::move(bands), all);
+// That of its pin in the newest frame, carried on by its counter.
+std::optional<ClusterTime> last_center(const Candidate& one, const Timeline& line) {
+  if (one.row == nullptr || one.row->own.horizon != line.horizon()) return std::nullopt;
+  return one.row->pin.center() + (one.report->at.ticks - one.row->at.ticks);
 }
 
 // While a site is absent the others keep their widths and their places, which leaves its room free.
@@ -88,33 +66,28 @@ std::vector<Band> narrowest_shape(const Group& group, const Evidence& evidence) 
 std::vector<Band> kept_shape(const Frame& last, const Timeline& line, const Group& group,
                              const Evidence& evidence, std::map<SiteId, Duration>& skew) {
   const Rooms room = rooms(evidence, group);
-  std::vector<Duration> centers = midpoints(room);
+  std::vector<Band> least = midpoints(room);
   std::set<SiteId> before;
   for (const Row& row : line.rows) {
     if (row.own.horizon == line.horizon()) before.insert(row.site);
   }
   const bool changed = before != sites_in(group);
   std::map<SiteId, std::vector<Duration>> skews;
-  std::optional<ClusterTime> base;
   for (size_t i = 0; i < group.size(); ++i) {
-    const Row* row = group[i].row;
-    if (row == nullptr || row->own.horizon != line.horizon()) continue;
-    const ClusterTime origin =
-        row->pin.center() + (group[i].report->at.ticks - row->at.ticks) - centers[i];
-    base = base.value_or(origin);
-    skews[row->site].push_back(changed ? origin - *base : row->skew);
+    if (const auto center = last_center(group[i], line))
+      skews[group[i].row->site].push_back(changed ? center->time_since_epoch() - least[i].center
+                                                  : group[i].row->skew);
   }
   std::vector<Duration> all;
   all.reserve(skews.size());
   for (const auto& [site, rows] : skews) all.push_back(skew[site] = median(rows));
   for (auto& site : skew)
     site.second = std::clamp(site.second - median(all), -last.era.refuse, last.era.refuse);
-  std::vector<Duration> reserve;
   for (size_t i = 0; i < group.size(); ++i) {
-    centers[i] += skew[group[i].report->site];
-    reserve.push_back(last.reserve(line.scope, line.id, group[i].report->site));
+    const SiteId site = group[i].report->site;
+    least[i] = {least[i].center + skew[site], last.reserve(line.scope, line.id, site)};
   }
-  return bands_at(centers, room, reserve);
+  return overlapping(least, room);
 }
 
 // Where the shape's origin would lie by the median wall clock, or by this frame's cluster pins.
@@ -127,6 +100,19 @@ ClusterTime aim_of(const Group& group, const std::vector<Band>& shape,
     votes.push_back(now - shape[i].center);
   }
   return median(std::move(votes));
+}
+
+// Where it would lie if time ran midway between the fastest counter and the slowest. An absent site
+// can follow that, whereas it would have to make up for a lean on its return.
+std::optional<ClusterTime> steady_aim(const Group& group, const std::vector<Band>& shape,
+                                      const Timeline& line) {
+  std::vector<ClusterTime> votes;
+  for (size_t i = 0; i < group.size(); ++i) {
+    if (const auto center = last_center(group[i], line)) votes.push_back(*center - shape[i].center);
+  }
+  if (votes.empty()) return std::nullopt;
+  const auto [slowest, fastest] = std::ranges::minmax(votes);
+  return slowest + (fastest - slowest) / 2;
 }
 
 // The origins at which every band fits its limit. If the two cross, edges get clamped either way.
@@ -176,7 +162,7 @@ ClusterTime choose_origin(const Group& group, const std::vector<Band>& shape,
   return most.nearest(all.nearest(*aim, pull), pull);
 }
 
-std::vector<Choice> pins_for(const Group& group, const Frame& last, const Timeline& line,
+std::vector<Choice> pins_for(Group group, const Frame& last, const Timeline& line,
                              const Evidence& evidence, const std::vector<Choice>& cluster,
                              Duration lean) {
   if (group.empty()) return {};
@@ -194,8 +180,8 @@ std::vector<Choice> pins_for(const Group& group, const Frame& last, const Timeli
     for (const Band& band : shape)
       origin = std::max(origin, line.not_before - band.center + band.half_width);
   } else {
-    // An absent site can't follow a lean, and would have to make up for it on its return.
-    origin = choose_origin(group, shape, absent ? std::nullopt : std::optional{origin}, lean);
+    origin = absent ? choose_origin(group, shape, steady_aim(group, shape, line), 0ns)
+                    : choose_origin(group, shape, origin, lean);
   }
 
   std::vector<Choice> choices;

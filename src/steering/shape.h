@@ -2,7 +2,6 @@
 
 // The narrowest spans that overlap pairwise, up to a common shift.
 
-#include <optional>
 #include <vector>
 
 #include "time/span.h"
@@ -13,18 +12,17 @@ namespace sc {
 using Rooms = std::vector<std::vector<Duration>>;
 
 struct Band {
-  Duration center;
-  Duration half_width;
+  Duration center{};
+  Duration half_width{};
 };
 
-// Centers at which the widest band is as narrow as the rooms allow.
-std::vector<Duration> best_centers(const Rooms& room);
-// Centers that take every link for symmetric, as nearly as they all can be.
-std::vector<Duration> midpoints(const Rooms& room);
-// Each pair shares what it needs; then each band gives up what it can, down to its reserve.
-std::vector<Band> bands_at(const std::vector<Duration>& centers, const Rooms& room,
-                           const std::vector<Duration>& reserve);
-// Fills each gap with the narrowest band that asks nothing of those before it.
-std::vector<Band> fitted(std::vector<std::optional<Band>> bands, const Rooms& room);
+// Bands of no width that take every link for symmetric, as nearly as they all can be.
+std::vector<Band> midpoints(const Rooms& room);
+// Bands of no width, placed so that the widest will need the least.
+std::vector<Band> best_centers(const Rooms& room);
+// Widens each about its center until they all overlap.
+std::vector<Band> overlapping(const std::vector<Band>& least, const Rooms& room);
+// The narrowest band for one anchor that asks nothing of `others`, which are the first anchors'.
+Band fitted(size_t anchor, const std::vector<Band>& others, const Rooms& room);
 
 }  // namespace sc

@@ -191,10 +191,10 @@ TEST_F(HandingBackScopes, EachHasAVoteOfItsOwnHosts) {
   EXPECT_FALSE(estimates[Scope::region]);
 }
 
-TEST_F(HandingBackScopes, OneHostIsNoBetterInOneThanThreeShowItsClockToBe) {
+TEST_F(HandingBackScopes, OneHostIsNotBelievedInOneWhereThreeGiveTheClustersTime) {
   add_in(Scope::region, kRegion, 1);
   add_hosts(3);
-  EXPECT_GT(take().value().estimates[Scope::region].value().span.half_width(), 2ms);
+  EXPECT_FALSE(take().value().estimates[Scope::region]);
 }
 
 TEST_F(HandingBackScopes, HostsDoNotOverruleTheServersSpanInOne) {
@@ -416,24 +416,16 @@ TEST_F(HandingBack, ARecentSpanNeitherEndsTheCreditOfMostNorLendsThemAnEdge) {
   EXPECT_TRUE(truth_wins());
 }
 
-TEST_F(HandingBack, OneHostGivesASiteItsTimeOnlyAsFarAsTheClustersBearsOutItsClock) {
+TEST_F(HandingBack, OneHostGivesASiteNoTimeWhileTheServerHasTheClusters) {
   known.era = kEra;
   known.spans.cluster() = Span{kTrue + 1s, kTrue + 1s}.padded(4ms);
-  const auto site_span_from = [&](Duration jump) -> std::optional<Span> {
+  for (const Duration jump : {0ms, 3ms, -3ms, 20ms}) {
     Handback host = from_host(1, jump);
     const Span narrow = Span{kTrue + jump, kTrue + jump}.padded(50us);
     host.times[Scope::site] = {kSite, narrow, kTrue - 1s, narrow.latest};
     add(host);
-    const auto agreed = take().value_or(Handbacks::Agreed{});
-    EXPECT_FALSE(agreed.estimates.cluster());
-    const auto& site = agreed.estimates[Scope::site];
-    return site ? std::optional{site->span} : std::nullopt;
-  };
-  for (const Duration jump : {0ms, 3ms, -3ms}) {
-    const Span span = site_span_from(jump).value_or(Span{});
-    EXPECT_TRUE(span.earliest < kTrue + 1s && kTrue + 1s < span.latest) << jump.count();
+    EXPECT_FALSE(take()) << jump.count();
   }
-  EXPECT_FALSE(site_span_from(20ms));
 }
 
 }  // namespace
