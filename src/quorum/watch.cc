@@ -56,6 +56,14 @@ std::optional<std::string> Watch::objection(Word word) const {
   if (word == Word::hosts_right && listened && readers.empty()) {
     return "no host that can be reached has a readable span; see `spanclock status`";
   }
+  // Two readable spans that both hold the time are no further apart than this.
+  if (word == Word::hosts_right && readers.size() == 2 && readers[0].era == readers[1].era &&
+      std::chrono::abs(readers[0].time - readers[1].time) > 2 * readers[0].era.refuse) {
+    return fmt::format(
+        "the hosts at {} and {} disagree; compare `spanclock now` on them, and reboot the one that "
+        "is wrong",
+        readers[0].from.text(), readers[1].from.text());
+  }
   return std::nullopt;
 }
 

@@ -17,17 +17,19 @@ struct Host {
   }
 
   void ask() {
-    const ClusterTime time{kFirstDate + world.now().time_since_epoch()};
+    const ClusterTime time{kFirstDate + world.now().time_since_epoch() + error};
     if (fed) basis = time;
     if (polls && world.runs(server)) {
-      world.quorum(server).hear_host({}, {Address::v4(0x0a090909, 1), kEra,
-                                          Span{time, time}.padded(half_width), basis, live, fed});
+      world.quorum(server).hear_host(
+          {}, {Address::v4(ip, 1), kEra, Span{time, time}.padded(half_width), basis, live, fed});
     }
     world.after(200ms, [this] { ask(); });
   }
 
   World& world;
   Index server;
+  uint32_t ip = 0x0a090909;
+  Duration error{};
   bool polls = true;
   bool live = true;
   bool fed = false;  // with frames from elsewhere
@@ -106,6 +108,19 @@ TEST(Word, ThatTheHostsAreRightNeedsAHost) {
   EXPECT_THAT(recover(world, 0, Word::hosts_right), kRefused);
   const Host host(world, 2);
   world.run(500ms);
+  EXPECT_THAT(recover(world, 0, Word::hosts_right), kDone);
+}
+
+TEST(Word, ThatTheHostsAreRightIsRefusedWhileTheOnlyTwoDisagree) {
+  Timeless world;
+  const Host sound(world, 2);
+  Host jumped(world, 1);
+  ++jumped.ip;
+  jumped.error = 60s;
+  world.run(500ms);
+  EXPECT_THAT(recover(world, 0, Word::hosts_right), kRefused);
+  jumped.polls = false;
+  world.run(kHostsReturnIn + 500ms);
   EXPECT_THAT(recover(world, 0, Word::hosts_right), kDone);
 }
 
