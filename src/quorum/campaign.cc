@@ -177,6 +177,7 @@ void Campaign::consider_pre_vote(bool rival) {
   if (context_->store.head().untried() || kind_ >= ElectionKind::disks) {
     epoch_ = std::max(epoch_, context_->store.state().heard.epoch);
   }
+  if (!context_->had_steerer) epoch_ = std::max(epoch_, pre_vote_.watch().epoch);
   epoch_ =
       skips_epochs() ? recovery_epoch(epoch_, context_->wall, context_->random) : advanced(epoch_);
   context_->store.reserve(epoch_);

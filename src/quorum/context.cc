@@ -3,6 +3,7 @@
 namespace sc::quorum {
 
 void Context::keep_watch() {
+  had_payload = had_payload || (had_steerer && store.frameless() == 0ns);
   if (!stalled()) watcher.reset();
   if (!stalled() || watcher) return;
   // No host can have backed off from a cluster that `init` made only a moment ago.
@@ -15,6 +16,7 @@ std::optional<Watch> Context::watch() const {
   if (!watcher || !stalled()) return std::nullopt;
   Watch watch = watcher->watch(now);
   watch.keeps_time = own_time.readable;
+  watch.epoch = store.state().heard.epoch;
   return watch;
 }
 

@@ -68,7 +68,7 @@ struct Context {
 
   // Whether frames have stopped, or have yet to begin for this server.
   bool stalled() const {
-    return store.frameless() >= timing().stall() || store.head().untried() || !had_steerer;
+    return store.frameless() >= timing().stall() || store.head().untried() || !had_payload;
   }
   // Starts or ends the watch. It follows every event.
   void keep_watch();
@@ -87,6 +87,7 @@ struct Context {
   LocalTime now;
   LocalTime listens_until = now + timing().longest_listening();  // before it may go on by the disks
   bool had_steerer = false;                                      // since this process began
+  bool had_payload = false;                                      // a new one, from such a steerer
   std::optional<Watcher> watcher;
   std::optional<WallEstimate> hosts_estimate;  // from the last heartbeat
   OwnTimeNews own_time;

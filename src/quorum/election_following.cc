@@ -6,10 +6,9 @@ namespace sc::quorum {
 
 Election::Election(Context& context, std::vector<Address> seeds)
     : context_(&context), inquiries_(context, std::move(seeds)), catch_up_(context) {
-  // A server that has just started can't tell yet whether there is a steerer.
-  Duration listening = context.timing().takeover;
-  if (alone()) listening = context.store.seated() ? 0ns : context.timing().listening();
-  turns_from_ = context.now + listening;
+  // A server that has just started can't tell yet whether there is a steerer. Nor does its note
+  // prove that no copy of it ran elsewhere meanwhile, which only the hosts can tell it.
+  turns_from_ = context.now + context.timing().listening();
   sticky_until_ = context.now + context.timing().stickiness();
 }
 

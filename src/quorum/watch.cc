@@ -23,6 +23,7 @@ void Watch::add(const Watch& other) {
   if (!fed) fed = other.fed;
   era = std::max(era, other.era);
   basis = std::max(basis, other.basis);
+  epoch = std::max(epoch, other.epoch);
 }
 
 std::optional<HostTime> Watch::agreed_time(Duration tolerance) const {

@@ -56,6 +56,7 @@ struct Watch {
   // The newest that any host has shown. A host only copies these, so its clocks can't falsify them.
   uint64_t era = 0;
   ClusterTime basis;
+  Epoch epoch = 0;
 
   void add(const Watch& other);
   // What most of the readers agree on within `tolerance`, if they are enough. No one server may
@@ -65,9 +66,9 @@ struct Watch {
   // Word::none, and every other word includes that.
   std::optional<std::string> objection(Word word) const;
 
-  void fields(auto& visit) { visit(listened, keeps_time, readers, fed, era, basis); }
+  void fields(auto& visit) { visit(listened, keeps_time, readers, fed, era, basis, epoch); }
   bool valid() const {
-    return readers.size() <= kEnoughHosts && era <= quorum::kLargestCounter &&
+    return readers.size() <= kEnoughHosts && std::max(era, epoch) <= quorum::kLargestCounter &&
            WallEstimate::dated(basis.time_since_epoch());
   }
 };

@@ -70,9 +70,10 @@ History Eras::history(const Frame& last, const std::vector<ProbeReply>& replies,
     if (reply.era.id > era.id && reply.report.times.cluster().span()) era = reply.era;
   const Duration hold = hold_for(era, quorum.roster()->settings);
   if (era != last.era) return with_lost_frames({era}, replies, false, hold);
-  if (!quorum.payload_incomplete()) return {last};
-  // A host may hand back an older span than the one that shows the disks to be old.
-  const bool disks_old = quorum.watch().value_or(Watch{}).basis > last.saved_horizon;
+  // Hosts know of any frames that copies of these servers made, or that their disks have lost.
+  const ClusterTime basis = quorum.watch().value_or(Watch{}).basis;
+  if (!quorum.payload_incomplete() && basis <= last.horizon) return {last};
+  const bool disks_old = basis > last.saved_horizon || !quorum.payload_incomplete();
   return with_lost_frames(last, replies, !quorum.durable_payload_lost() && !disks_old, hold);
 }
 

@@ -77,6 +77,20 @@ TEST(Epochs, RiseAboveTheHostsThoughTheClockIsSteppedBack) {
   }
 }
 
+// Copies of the servers ran elsewhere for a while. The originals' notes are intact.
+TEST(Epochs, RiseAboveTheHostsAfterAllProcessesRestart) {
+  for (const size_t members : {1, 3}) {
+    Story world({.members = members});
+    const Epoch theirs = world.history.last_epoch() + 7;
+    for (Index n = 0; n < members; ++n) world.kill(n);
+    for (Index n = 0; n < members; ++n) world.start(n);
+    world.run(400ms);
+    for (Index n = members / 2; n < members; ++n) world.quorum(n).hear_host({.epoch = theirs});
+    ASSERT_TRUE(world.calm_down());
+    EXPECT_GT(world.history.last_commit_epoch(), theirs);
+  }
+}
+
 // The power goes again before any disk has the winner's first entry, and the wall clocks are reset.
 TEST(Epochs, RiseAboveOneThatOnlyTheSavedCeilingsRemember) {
   Story world({.members = 3});
