@@ -319,8 +319,7 @@ void Keeper::test_steps(const News& news) {
 
 // A held edge may stand in for one that a late packet spoiled. If the held span cuts more than that
 // off the news, the host's counter may have slipped unnoticed. The edge would then be wrong, so it
-// gives way by all that the other one gains, and the span slides toward the news. So it does
-// while a step of the wall clock is untested, since a freeze too would make the lower edge gain.
+// gives way by all that the other one gains, and the span slides toward the news.
 void Keeper::take(const News& news) {
   if (!contested_) test_steps(news);
   for (const Scope scope : kScopes) {
@@ -328,6 +327,8 @@ void Keeper::take(const News& news) {
     const auto& [time, prompt, parts] = news[scope];
     if (!time) continue;
     follow_outage(kept, time->as_of);
+    // News that is too wide to test a step of the wall clock is no sync.
+    if (kept.held && probation_ == 0 && !contested_ && steps_.testable(scope) > 0ns) continue;
     Estimate result = *time;
     if (kept.held) {
       result = narrowed(*kept.held, *time, rates_);
@@ -336,7 +337,7 @@ void Keeper::take(const News& news) {
       if (probation_ > 0 && result.span.half_width() + kReadMargin / 2 < offered.half_width()) {
         doubt_open_ = true;
         result = {result.as_of, offered, time->basis};
-      } else if (kept.wary > 0 || steps_.testable(scope) > 0ns) {
+      } else if (kept.wary > 0) {
         result.span = slid(kept.held->at(result.as_of, rates_), offered);
       }
     }
