@@ -1,5 +1,9 @@
 spanclock_part(server_bench spanclock_rig)
 
+spanclock_bpf(reflect reflect.h)
+set_source_files_properties(reflector.cc PROPERTIES OBJECT_DEPENDS ${object}
+                                                    COMPILE_DEFINITIONS REFLECT_OBJECT="${object}")
+
 foreach(name IN ITEMS replies flood)
   add_executable(server_${name}_bench ${name}_main.cc)
   target_link_libraries(server_${name}_bench PRIVATE spanclock_server_bench)

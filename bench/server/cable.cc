@@ -82,7 +82,10 @@ Cable::Cable(const Network& network, unsigned senders) : network_(&network) {
   const std::string server = Network::address(0).text();
   LinkAddress server_link{};
   network.within(0, [&] { server_link = must(Interface::find(Network::kInterface)).link_address; });
-  inlets_ = must(XdpPort::open(near.name, own));
+  reflector_.emplace(near, Flow{.from_link = near.link_address,
+                                .to_link = server_link,
+                                .from = own,
+                                .to = Network::address(0)});
   askers_threads_ = receive_in_threads(near.name, near.queues);
 
   Network::shell("echo 1 >/proc/sys/net/ipv6/conf/default/disable_ipv6");
@@ -111,10 +114,10 @@ void Cable::plug_in(bool server_uses_xdp) {
     // Only a veth with a program takes bare frames.
     if (!server_uses_xdp)
       programs_.push_back(attach(Network::kInterface, {assign(BPF_REG_0, XDP_PASS)}));
-    servers_threads_ = receive_in_threads(Network::kInterface, inlets_.queues.size());
+    servers_threads_ = receive_in_threads(Network::kInterface, queues());
   });
 }
 
-unsigned Cable::queue_of_this_core() const { return sched_getcpu() % inlets_.queues.size(); }
+unsigned Cable::queue_of_this_core() const { return sched_getcpu() % queues(); }
 
 }  // namespace sc::test

@@ -10,9 +10,11 @@
 //
 //   askers -> ask0 = ask0-on -> to0 = eth0 -> server
 //   askers <------------------- to0 = eth0 <- server
+//
+// A Reflector takes the replies from to0, and the requests that it makes go straight back.
 
+#include "reflector.h"
 #include "rig/network.h"
-#include "xdp/port.h"
 
 namespace sc::test {
 
@@ -32,7 +34,8 @@ class Cable {
   // The server's queue that gets what the calling thread sends. It goes by the thread's core.
   unsigned queue_of_this_core() const;
   // A reply comes back by the queue that its request went to.
-  std::span<XdpQueue> inlets() { return inlets_.queues; }
+  Reflector& reflector() { return *reflector_; }
+  unsigned queues() const { return askers_threads_.size(); }
 
   // The kernel's threads that receive at each end, by queue.
   const std::vector<pid_t>& servers_threads() const { return servers_threads_; }
@@ -40,7 +43,7 @@ class Cable {
 
  private:
   const Network* network_;
-  XdpPort inlets_;
+  std::optional<Reflector> reflector_;
   std::vector<Fd> outlets_;
   std::vector<Fd> programs_;
   std::vector<pid_t> servers_threads_;

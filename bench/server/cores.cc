@@ -19,8 +19,9 @@ cpu_set_t present_cores() {
 Seating::Seating(unsigned cores) : server{0, cores} {
   const unsigned shares = (usable_cores() - cores) / cores;
   senders = {cores, shares > 2 ? 2 * cores : cores};
-  judges = shares > 1 ? Cores{senders.first + senders.count, cores} : senders;
-  receivers = shares > 3 ? Cores{judges.first + judges.count, cores} : judges;
+  receivers = {cores, cores};
+  judges = shares > 1 ? Cores{2 * cores, cores} : receivers;
+  paced_senders = shares > 2 ? Cores{3 * cores, shares > 3 ? 2 * cores : cores} : judges;
 }
 
 void pin(pid_t thread, Cores cores) {

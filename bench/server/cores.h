@@ -21,9 +21,11 @@ struct Cores {
 // The server has its cores to itself. The askers get four times as many, or share what is left.
 struct Seating {
   Cores server;
-  Cores senders;
+  Cores senders;  // by sockets
+  // On a cable:
+  Cores receivers;  // the kernel's threads at the askers' end
   Cores judges;
-  Cores receivers;  // the kernel's threads at the askers' end of a cable
+  Cores paced_senders;
 
   explicit Seating(unsigned cores);
 };

@@ -13,6 +13,7 @@ constexpr size_t kSocketBurst = 32;
 constexpr size_t kCableBurst = 32;
 constexpr Duration kCountingPeriod = 100ms;
 constexpr Duration kLostAfter = 5ms;
+constexpr Duration kExpired = 200ms;  // a server answers no request that is older
 
 bool is_leased(ByteView packet) {
   return packet.size() == kTimePacket && Channel{packet[1]} == Channel::leased_reply;
@@ -127,48 +128,71 @@ Pressure::Pressure(const Address& target, Traffic traffic, Cores cores, unsigned
 }
 
 Pressure::Pressure(test::Cable& cable, Traffic traffic, const Seating& seats)
-    : traffic_(std::move(traffic)), lanes_(cable.inlets().size()) {
-  for (unsigned n = 0; n < cable.senders(); ++n) {
-    start(seats.senders.nth(n), [=, this, &cable](const std::stop_token& stop) {
-      send(cable, n, seats.senders == seats.judges, stop);
-    });
+    : traffic_(std::move(traffic)), lanes_(cable.queues()) {
+  const std::vector<Bytes>& datagrams = traffic_.datagrams;
+  for (size_t next = 0; next < datagrams.size() + kCableBurst; ++next) {
+    append(end_to_end_, datagrams[next % datagrams.size()]);
+  }
+  const bool paced = traffic_.per_second > 0;
+  if (!paced) cable.reflector().reflect(datagrams);
+  for (unsigned n = 0; paced && n < cable.senders(); ++n) {
+    start(seats.paced_senders.nth(n),
+          [=, this, &cable](const std::stop_token& stop) { send_paced(cable, n, stop); });
   }
   for (unsigned n = 0; n < lanes_.size(); ++n) {
-    start(seats.judges.nth(n), [=, this, &cable](const std::stop_token& stop) {
-      judge(cable.inlets()[n], lanes_[n], seats.judges == seats.receivers, stop);
-    });
+    start(seats.judges.nth(n),
+          [=, this, &cable](const std::stop_token& stop) { judge(cable, n, stop); });
   }
 }
 
-void Pressure::send(const test::Cable& cable, unsigned sender, bool shares_core,
-                    const std::stop_token& stop) {
-  const std::vector<Bytes>& datagrams = traffic_.datagrams;
-  Bytes all;
-  for (size_t next = 0; next < datagrams.size() + kCableBurst; ++next) {
-    append(all, datagrams[next % datagrams.size()]);
-  }
+ByteView Pressure::burst(size_t first, size_t count) const {
+  first %= traffic_.datagrams.size();
+  return ByteView{end_to_end_}.subspan(first * kTimePacket, count * kTimePacket);
+}
+
+void Pressure::send_paced(const test::Cable& cable, unsigned sender, const std::stop_token& stop) {
   Throttle throttle(lanes_[cable.queue_of_this_core()], traffic_.per_second / cable.senders(),
                     traffic_.window);
-  for (size_t next = datagrams.size() * sender / cable.senders(); !stop.stop_requested();) {
+  for (size_t next = traffic_.datagrams.size() * sender / cable.senders();
+       !stop.stop_requested();) {
     const size_t count = throttle.take(kCableBurst);
-    if (count > 0)
-      cable.send(sender, ByteView{all}.subspan(next * kTimePacket, count * kTimePacket));
-    if (count == 0 && shares_core) std::this_thread::yield();
-    next = (next + count) % datagrams.size();
+    if (count > 0) cable.send(sender, burst(next, count));
+    next += count;
   }
 }
 
-void Pressure::judge(XdpQueue& inlet, Lane& lane, bool shares_core,
-                     const std::stop_token& stop) const {
+// Unless requests are paced, it also keeps a window of them going round.
+void Pressure::judge(test::Cable& cable, unsigned queue, const std::stop_token& stop) {
+  test::Reflector& reflector = cable.reflector();
+  Lane& lane = lanes_[queue];
   const auto is_right = traffic_.is_right;
+  uint64_t sent = 0;
+  uint64_t lost = 0;
+  auto last_heard = Stopwatch::now();
   while (!stop.stop_requested()) {
-    const auto batch = inlet.receive();
-    // By reference: the judge holds every host's key.
-    const size_t right = std::ranges::count_if(batch, std::cref(is_right), &Received::bytes);
-    if (right > 0) lane.answered += right;
-    if (right > 0) lane.leased += std::ranges::count_if(batch, is_leased, &Received::bytes);
-    if (right < batch.size()) lane.wrong += batch.size() - right;
-    if (batch.empty() && shares_core) wait_readable(inlet.fd(), kLostAfter);
+    size_t right = 0;
+    size_t leased = 0;
+    const size_t replies = reflector.take(queue, [&](ByteView reply) {
+      right += is_right(reply) ? 1 : 0;
+      leased += is_leased(reply) ? 1 : 0;
+    });
+    lane.answered += right;
+    lane.leased += leased;
+    lane.wrong += replies - right;
+    if (traffic_.per_second > 0) continue;
+    // Looking more often would only take cache lines from the reflector.
+    std::this_thread::sleep_for(100us);
+
+    const uint64_t retired = reflector.retired(queue);
+    if (replies > 0) last_heard = Stopwatch::now();
+    if (Stopwatch::now() - last_heard > kExpired) {
+      lost = sent - retired;
+      last_heard = Stopwatch::now();
+    }
+    for (; sent + kCableBurst <= traffic_.window + retired + lost; sent += kCableBurst) {
+      cable.send(queue, burst(sent, kCableBurst));
+    }
+    lane.offered.store(sent + reflector.reflected(queue));
   }
 }
 

@@ -38,7 +38,7 @@ class Pressure {
  public:
   // By sockets, with a thread on each of the cores.
   Pressure(const Address& target, Traffic traffic, Cores cores, unsigned server_threads = 1);
-  // With a thread for each of the cable's senders, and a judge for each of its inlets.
+  // With a judge for each queue. It needs a window, or else a rate, which the cable's senders keep.
   Pressure(test::Cable& cable, Traffic traffic, const Seating& seats);
 
   // Counts for as long as `work` takes.
@@ -58,13 +58,14 @@ class Pressure {
   class Throttle;
 
   void start(Cores cores, const std::function<void(const std::stop_token&)>& work);
-  // The loops of a cable's threads. They spin, unless they share their core.
-  void send(const test::Cable& cable, unsigned sender, bool shares_core,
-            const std::stop_token& stop);
-  void judge(XdpQueue& inlet, Lane& lane, bool shares_core, const std::stop_token& stop) const;
+  // For a cable.
+  ByteView burst(size_t first, size_t count) const;
+  void send_paced(const test::Cable& cable, unsigned sender, const std::stop_token& stop);
+  void judge(test::Cable& cable, unsigned queue, const std::stop_token& stop);
   uint64_t total(Count Lane::* count) const;
 
   Traffic traffic_;
+  Bytes end_to_end_;  // the datagrams, and then one burst of them again
   std::deque<Lane> lanes_;
   std::vector<std::jthread> threads_;
 };

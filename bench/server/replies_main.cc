@@ -118,7 +118,7 @@ Throughput run_spanclock(const Way& way, unsigned cores, const Options& options)
   const Seating seats(cores);
   std::optional<Network> network;
   std::optional<Cable> cable;
-  if (way.cable) cable.emplace(network.emplace(1, cores), seats.senders.count);
+  if (way.cable) cable.emplace(network.emplace(1, cores), seats.paced_senders.count);
   // A server that watches a VMClock grants no leases.
   const TempFolder folder;
   const std::string vmclock = way.xdp && !way.leases ? Rig::fake_vmclock(folder) : "none";
@@ -241,7 +241,7 @@ int compare(const std::vector<Way>& ways, const Options& options) {
 int run(int argc, char** argv) {
   Options options;
   CLI::App app{
-      "Measures a server's replies a second. It needs twice the server's cores, and five times to "
+      "Measures a server's replies a second. It needs twice the server's cores, and three times to "
       "be sure of saturating it."};
   app.add_option("--server", options.server, "Another build to measure")->check(CLI::ExistingFile);
   app.add_option("--chronyd", options.chronyd, "A chronyd to compare with")
@@ -255,9 +255,11 @@ int run(int argc, char** argv) {
   app.add_option("--ways", options.ways, "How requests reach the server")
       ->delimiter(',')
       ->check(CLI::IsMember(options.ways));
-  app.add_option("--window", options.window, "Requests on their way to each core; 0: any number");
+  app.add_option("--window", options.window, "Requests on their way to each core")
+      ->check(CLI::Range(32, 4096));
   app.add_option("--per-card", options.per_card, "Requests for each with a card; 0: no cards");
   CLI11_PARSE(app, argc, argv);
+  options.server = std::filesystem::absolute(options.server);
   std::erase_if(options.cores, [](unsigned cores) { return 2 * cores > usable_cores(); });
   raise_file_limit();
   const auto forbidden = Cable::forbidden();
