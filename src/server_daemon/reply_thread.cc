@@ -15,6 +15,10 @@ constexpr size_t kBacklog = 16;
 // from a backlog or this load on, which is still too low to slow hosts down, and until the next.
 constexpr double kCrowdedLoad = 0.5;
 constexpr double kCalmLoad = 0.2;
+// Renewing this often takes a fifth of a core. A server that is slowing its hosts down costs them
+// more width than older leases do, so it renews less often.
+constexpr Duration kRenewal = 50us;
+constexpr Duration kRenewalWhilePacing = 200us;
 
 }  // namespace
 
@@ -165,7 +169,9 @@ std::optional<Lease> ReplyThread::new_lease(const Lessor& lessor) {
   if (!now) return std::nullopt;
   responder_.on_wall_steps(now->ticks, clock_.wall_steps());
   const auto common = responder_.common_reply(*now, briefing.service);
-  return common ? lease_of(*common, *briefing.keys, {before, after}) : std::nullopt;
+  if (!common) return std::nullopt;
+  return lease_of(*common, *briefing.keys, {before, after},
+                  responder_.pace() > 0ns ? kRenewalWhilePacing : kRenewal);
 }
 
 void ReplyThread::report_load(Duration busy, Duration over) {

@@ -15,8 +15,6 @@
 enum {
   // On CLOCK_BOOTTIME, which also counts a suspend.
   kLeaseNs = 1000000,
-  // The first request after this goes to the reply thread, and so wakes it.
-  kRenewAfterNs = 50000,
   kSlewParts = 4,   // a slew is at most one part in so many
   kLeasedKeys = 2,  // as many as a rotation has
 
@@ -42,6 +40,8 @@ struct Lease {
   // The reply's instant lies between these two, outside any time namespace.
   __u64 before_ns;
   __u64 after_ns;
+  // The first request from this age on goes to the reply thread, and so wakes it.
+  __u64 renew_after_ns;
   struct LeasedKey masters[kLeasedKeys];
   __u64 reply[kPacketWords];
   __u64 digest[kDigestWords];
@@ -52,9 +52,10 @@ struct Lease {
 struct __attribute__((aligned(64))) LeaseUse {
   __u64 replies;
   __u64 busy_ns;
-  __u64 last_ns;   // when it last answered
-  __u64 kept;      // frames
-  __u64 renewing;  // the serial of the last lease whose renewal it asked for
+  __u64 last_ns;         // when it last answered
+  __u64 kept;            // frames
+  __u64 renewing;        // the serial of the last lease whose renewal it asked for
+  __u64 destination[3];  // the last one that was the server's
 };
 
 // One for each queue. The program uses one lease while the other is being written.

@@ -25,11 +25,13 @@ std::optional<std::string_view> why_no_leases(const ClockOptions& clocks) {
   return std::nullopt;
 }
 
-std::optional<Lease> lease_of(const HostReply& common, const ServerKeys& keys, BootTimes instant) {
+std::optional<Lease> lease_of(const HostReply& common, const ServerKeys& keys, BootTimes instant,
+                              Duration renew_after) {
   const auto packet = blank_leased_reply(keys.cluster, common);
   if (!packet) return std::nullopt;
   Lease lease{.before_ns = static_cast<uint64_t>(instant.before.count()),
               .after_ns = static_cast<uint64_t>(instant.after.count()),
+              .renew_after_ns = static_cast<uint64_t>(renew_after.count()),
               .sum = sum_for_checksum(ByteView{*packet}.subspan(kLeasedMacCovers))};
   std::memcpy(lease.reply, packet->data(), sizeof(lease.reply));
   std::memcpy(lease.digest, digest_of_common(*packet).data(), sizeof(lease.digest));

@@ -23,7 +23,8 @@ struct BootTimes {
 };
 
 // `common` is the Responder's, of that instant. Nothing if it doesn't fit a leased reply.
-std::optional<Lease> lease_of(const HostReply& common, const ServerKeys& keys, BootTimes instant);
+std::optional<Lease> lease_of(const HostReply& common, const ServerKeys& keys, BootTimes instant,
+                              Duration renew_after);
 
 struct KernelWork {
   uint64_t replies = 0;

@@ -113,6 +113,17 @@ SC_INLINE void count_reply(struct LeaseUse* use, __u64 now_ns) {
   ++use->replies;
 }
 
+// Nearly all requests have one destination, so remembering the last saves hashing it. The map never
+// changes, and no server has port 0, as `last` does at first.
+SC_INLINE int is_servers(const struct Destination* to, __u64* last) {
+  _Static_assert(sizeof(*to) == 3 * sizeof(*last), "a destination has three words");
+  const Packed64* words = (const Packed64*)to;
+  if (to->port != 0 && words[0] == last[0] && words[1] == last[1] && words[2] == last[2]) return 1;
+  if (!bpf_map_lookup_elem(&destinations, to)) return 0;
+  for (int n = 0; n < 3; ++n) last[n] = words[n];
+  return 1;
+}
+
 // Copies the frame to the next place in the ring, and returns whether there was one.
 SC_INLINE int keep(struct Leases* own, const void* frame, int is_v4) {
   enum { kV4Size = sizeof(struct ethhdr) + sizeof(struct iphdr) + kDatagramSize };
@@ -131,19 +142,17 @@ SC_INLINE int keep(struct Leases* own, const void* frame, int is_v4) {
 //
 // Leases are granted only on x86-64, where loads stay in order, and so do stores, unless the
 // compiler moves them.
-SC_INLINE int answer(struct xdp_md* frame, struct ethhdr* ethernet, const __u8* end, int is_v4) {
+SC_INLINE int answer(struct Leases* own, struct ethhdr* ethernet, const __u8* end, int is_v4) {
   struct udphdr* udp =
       (void*)(ethernet + 1) + (is_v4 ? sizeof(struct iphdr) : sizeof(struct ipv6hdr));
-  const __u32 queue = frame->rx_queue_index;
-  struct Leases* own = bpf_map_lookup_elem(&leases, &queue);
-  if (!own || (__u8*)udp + kDatagramSize > end || udp->len != bpf_htons(kDatagramSize)) {
+  if ((__u8*)udp + kDatagramSize > end || udp->len != bpf_htons(kDatagramSize)) {
     return XDP_PASS;
   }
   const __u64 serial = *(volatile __u64*)&own->serial;
   const struct Lease* lease = serial % 2 == 0 ? &own->both[0] : &own->both[1];
   const __u64 now_ns = bpf_ktime_get_boot_ns();
   if (!lease_covers(lease, now_ns)) return XDP_PASS;
-  if (now_ns - lease->before_ns > kRenewAfterNs && own->use.renewing != serial) {
+  if (now_ns - lease->before_ns > lease->renew_after_ns && own->use.renewing != serial) {
     own->use.renewing = serial;
     return XDP_PASS;
   }
@@ -178,7 +187,7 @@ int spanclock(struct xdp_md* frame) {
       (const __u8*)(v4 + 1) + sizeof(struct udphdr) + sizeof(__u64) * (kPassWord + 1);
   if ((void*)(pass + 1) <= end) (void)*(const volatile __u8*)pass;
 
-  struct Destination to = {};
+  struct Destination to __attribute__((aligned(8))) = {};
   const int is_v4 = ethernet->h_proto == bpf_htons(ETH_P_IP);
   if (is_v4 && v4->version == 4 && v4->ihl == sizeof(*v4) / 4 && v4->protocol == IPPROTO_UDP &&
       (v4->frag_off & bpf_htons(kFragmentBits)) == 0) {
@@ -193,12 +202,14 @@ int spanclock(struct xdp_md* frame) {
     return XDP_PASS;
   }
   __builtin_memcpy(to.link_address, ethernet->h_dest, ETH_ALEN);
-  if (!bpf_map_lookup_elem(&destinations, &to)) return XDP_PASS;
+  const __u32 queue = frame->rx_queue_index;
+  struct Leases* own = bpf_map_lookup_elem(&leases, &queue);
+  if (!own || !is_servers(&to, own->use.destination)) return XDP_PASS;
 
-  const int verdict = answer(frame, ethernet, end, is_v4);
+  const int verdict = answer(own, ethernet, end, is_v4);
   if (verdict != XDP_PASS) return verdict;
 
-  if (bpf_redirect_map(&queues, frame->rx_queue_index, XDP_PASS) != XDP_REDIRECT) return XDP_PASS;
+  if (bpf_redirect_map(&queues, queue, XDP_PASS) != XDP_REDIRECT) return XDP_PASS;
   struct Arrival arrival = {.monotonic_ns = bpf_ktime_get_ns()};
   __builtin_memcpy(arrival.sender, ethernet->h_source, ETH_ALEN);
   __builtin_memcpy(ethernet, &arrival, sizeof(arrival));

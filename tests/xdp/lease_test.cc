@@ -17,7 +17,7 @@ class Leasing : public testing::Test {
  protected:
   std::optional<HostReply> common() { return responder.common_reply(kNow, service); }
   Lease lease(Duration blur = {}) {
-    return lease_of(common().value(), keys, {kGranted - blur, kGranted + blur}).value();
+    return lease_of(common().value(), keys, {kGranted - blur, kGranted + blur}, 50us).value();
   }
 
   // Empty if the program leaves the request to the server.
