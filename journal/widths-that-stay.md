@@ -39,6 +39,16 @@ Two more were masked by these, and have unit tests. After a gap, a scope aimed a
 while the cluster's pins went to the wall clock, 5 ms away. And a strained anchor was left out before it was known that
 another of its site would be.
 
+## The next 100,000 seeds
+
+Of those, 18 failed on width.
+
+| what happened | the missing invariant |
+| --- | --- |
+| A server with one narrow peer waited up to a second for its hosts' vote, while their spans aged or took its own width. | Three hosts bear out a peer at once, and fewer after 400 ms. The vote goes on. |
+| An anchor that rested for 10 s asked its hosts all that time, so they kept spans from an outage long past. | A search waits for a first pin only until hosts have voted. |
+| A scope had two rows left, one of a removed server, and could not begin again. | Such a row is one of two sources. It is only never believed alone. |
+
 ## Options that we did not take
 
 | option | why not |

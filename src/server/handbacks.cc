@@ -155,6 +155,12 @@ std::optional<Estimate> count(std::vector<Vote> votes, Scope scope, LocalTime no
            (!known.backing.frames_lost || vote.basis - vote.span.latest > kFarthestBasis);
   };
   if (weight_of(votes, later) >= weight_of(votes, std::not_fn(later))) return std::nullopt;
+  // A tie between hosts that are far apart gives their outer edges. Nobody could read those, and
+  // new hosts would hand them back, to outvote the sound one after the other has gone.
+  const Duration refuse = votes.front().era.refuse;
+  const auto readable = [&](const Vote& vote) { return vote.span.half_width() <= refuse; };
+  if (std::ranges::all_of(votes, readable) && median_of(votes).half_width() > refuse)
+    return std::nullopt;
   // Old spans prove that nobody steered, which one newer edge would undo. So if most are old, the
   // others count as allowing no edge.
   const auto recent = [](const Vote& vote) { return vote.span.earliest <= vote.basis; };
@@ -264,21 +270,29 @@ void Handbacks::allow_for_freeze(Entry& entry, const Backing& backing, LocalTime
   if (entry.wall_step > entry.era.refuse) entry.scopes = {};
 }
 
+size_t Handbacks::voters() const {
+  return addresses_in(entries_, [](const Entry&) { return true; });
+}
+
 bool Handbacks::ready(LocalTime now, const Known& known) const {
-  const size_t count = addresses_in(entries_, [](const Entry&) { return true; });
+  const size_t count = voters();
   const Duration waited = now - first_;
   // The span that they narrow bounds the harm, and hosts soon lose the old spans that matter here.
-  if (count >= kEnoughHosts && !known.searching) return true;  // they only bear out a peer
   if (count >= kAddressesPerKey) return known.spans.cluster() || waited >= kWaitForMany;
   if (awaited_.size() >= count && waited < kWaitForAwaited) return false;
   return count > 0 && waited >= (count >= kEnoughHosts ? kWaitForMany : kWaitForAny);
 }
 
-std::optional<Handbacks::Agreed> Handbacks::take(LocalTime now, const Known& known) {
+std::optional<Handbacks::Agreed> Handbacks::take(LocalTime now, Known known) {
   std::erase_if(entries_, [&](const Entry& entry) { return entry.era.id < known.frame->era.id; });
-  if (!ready(now, known)) return std::nullopt;
-  std::vector<Entry> entries = std::exchange(entries_, {});
-  awaited_.clear();
+  std::vector<Entry> entries = entries_;
+  if (ready(now, known)) {
+    *this = {};
+  } else if (voters() >= kEnoughHosts || now - first_ >= kWaitForMany) {
+    known.searching = false;  // their spans age while the vote lasts, so a peer need not wait
+  } else {
+    return std::nullopt;
+  }
   for (Entry& entry : entries) allow_for_freeze(entry, known.backing, now);
   std::erase_if(entries, [](const Entry& entry) { return entry.scopes.cluster() == 0; });
   const auto votes_in = [&](Scope scope) { return votes_of(entries, scope, known, now); };

@@ -44,7 +44,7 @@ class Handbacks {
   void add(const Handback& handback, const Instant& now, LocalTime not_before);
   // The median of each edge, which is right while most of the addresses are. It waits briefly for
   // many. Fewer than three are a last resort, and count only if something else bears them out.
-  std::optional<Agreed> take(LocalTime now, const Known& known);
+  std::optional<Agreed> take(LocalTime now, Known known);
 
  private:
   struct Entry {
@@ -61,6 +61,7 @@ class Handbacks {
   static void keep_best_edges(Entry& entry, const Entry& earlier);
   bool has_room_for(const Entry& entry) const;
   static void allow_for_freeze(Entry& entry, const Backing& backing, LocalTime now);
+  size_t voters() const;
   bool ready(LocalTime now, const Known& known) const;
 
   std::vector<Entry> entries_;

@@ -52,7 +52,7 @@ bool TimeSearch::wants_handback(const TimeState& state, LocalTime now) const {
 
 void TimeSearch::count_votes(TimeState& state, const Handbacks::Backing& backing, bool awaits_pin,
                              LocalTime now) {
-  if (awaits_pin) since_ = now;  // it may be out of its hosts' reach as well
+  if (awaits_pin && !answered_) since_ = now;  // it may be out of its hosts' reach as well
   const auto own = state.readable(Scope::cluster, now);
   parted_ &= !own ||
              own->half_width() > kPromisedHalfWidth +
@@ -68,6 +68,7 @@ void TimeSearch::count_votes(TimeState& state, const Handbacks::Backing& backing
   if (!wants_handback(state, now)) handbacks_ = {};
   const auto agreed = handbacks_.take(now, known);
   if (!agreed || !state.enter(agreed->era)) return;
+  answered_ = true;
   for (const Scope scope : kScopes) {
     if (const auto& estimate = agreed->estimates[scope])
       state.times[scope].learn(Provenance::hosts, *estimate, {});

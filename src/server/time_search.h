@@ -31,11 +31,12 @@ class TimeSearch {
 
  private:
   LocalTime began_;
-  LocalTime since_;          // then, or when it last waited for its first pin
+  LocalTime since_;          // then, or when it last had neither a pin nor a vote
   LocalTime offered_since_;  // these two bound a stretch in which only a last resort was to be had
   LocalTime last_offer_;
   bool parted_;                // and the span has been unhealthily wide ever since
   bool needs_second_ = false;  // to bear out a peer with a much narrower span
+  bool answered_ = false;      // by a vote of the hosts
   Handbacks handbacks_;
 };
 

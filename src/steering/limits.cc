@@ -65,11 +65,14 @@ Proofs::Proofs(const Timeline& line, const Evidence& evidence, size_t report)
 // all that is left of a scope whose servers and hosts all rebooted.
 void Proofs::add_estimates_from_rows() {
   const Rates& rates = evidence_->rates();
+  const Topology& topology = evidence_->topology();
   std::map<SiteId, std::map<ServerId, Estimate>> sites;
   for (const Row& row : line_->rows) {
     const Elapsed elapsed = evidence_->since(row, report_);
-    if (!elapsed.least || !elapsed.most || evidence_->topology().site_of(row.anchor) != row.site)
-      continue;
+    // A site's only member is believed alone, which a server that has left it must not be.
+    const bool counts =
+        topology.site_of(row.anchor) == row.site || topology.sources_needed(row.site) > 1;
+    if (!elapsed.least || !elapsed.most || !counts) continue;
     const Span aged{row.pin.earliest + rates.cluster_per_real.least(*elapsed.least),
                     row.pin.latest + rates.cluster_per_real.most(*elapsed.most)};
     sites[row.site][row.anchor] = {{}, aged, row.own.horizon};
@@ -77,8 +80,8 @@ void Proofs::add_estimates_from_rows() {
   for (const auto& [site, servers] : sites) {
     std::vector<Estimate> sources;
     for (const auto& server : servers) sources.push_back(server.second);
-    const size_t needed = evidence_->topology().sources_needed(site);
-    if (const auto sound = borne_out(sources, needed, {}, rates)) estimates_.push_back(*sound);
+    if (const auto sound = borne_out(sources, topology.sources_needed(site), {}, rates))
+      estimates_.push_back(*sound);
   }
 }
 

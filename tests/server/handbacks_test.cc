@@ -168,6 +168,15 @@ TEST_F(HandingBack, ThreeThatAgreeOrAnOperatorOutweighAWrongWallClock) {
   EXPECT_TRUE(truth_wins());
 }
 
+TEST_F(HandingBack, TwoVouchedHostsThatAreFarApartGiveNothing) {
+  known.backing.frames_lost = known.backing.hosts_vouched = true;
+  add_hosts(1, 60s);
+  add_hosts(1);
+  EXPECT_FALSE(take());
+  add_hosts(1);
+  EXPECT_TRUE(truth_wins());
+}
+
 class HandingBackScopes : public HandingBack {
  protected:
   // Their span in `scope` is 50 us to each side.
@@ -393,6 +402,19 @@ TEST_F(HandingBack, ARunningServerTakesOnlyEdgesThatBothItsHostsAndAPeerAllow) {
     EXPECT_EQ(taken.span.latest, peer.latest);
     EXPECT_EQ(taken.basis, kTrue + 2s);
   }
+}
+
+TEST_F(HandingBack, HostsBearOutAPeerWhileTheirOwnVoteGoesOn) {
+  known.era = kEra;
+  const Span peer = Span{kTrue + 3ms, kTrue + 3ms}.padded(10us);
+  add_hosts(2);
+  known.peers.cluster() = {kNow.ticks, peer, kTrue + 2s};
+  EXPECT_FALSE(take(0ms));
+  add_hosts(1);
+  EXPECT_EQ(take(0ms).value().estimates.cluster().value().span, (Span{kTrue - 1ms, peer.latest}));
+  known.peers = {};
+  EXPECT_FALSE(take(0ms));
+  EXPECT_TRUE(truth_wins());
 }
 
 TEST_F(HandingBack, ALatePacketDoesNotSpoilAHostsVote) {
