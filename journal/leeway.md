@@ -114,7 +114,7 @@ affected. `--trace` prints each change as a `leeway` line.
 | no majority is connected. During a change, that is of any roster that may be in force. A link that loses 20% counts as cut | nothing can commit |
 | fewer than half of the servers have kept their seats, and more than an eighth are away | the others may hold old disks |
 | a majority's disks have failed for 2.4 s, or a recovery needs them | no frame may pass the [saved horizon](saved-horizon.md) |
-| a majority's disks are slow, for four saves after a recovery or a gap, or while members change. Saves of over 1.2 s also hold up a takeover | the horizon is saved first, or queues behind other saves |
+| a majority's disks are slow, or so many that half of the seats can't do without one, for four saves after a recovery or a gap, or while members change. Saves of over 1.2 s also hold up a takeover | the horizon is saved first, or queues behind other saves |
 | for a minute after such a loss of seats, if no host has reached the servers | a host could show that the disks are old |
 | for 3 s after frames stop, if `recover` is left with fewer than half of the servers | a host may yet show that frames go on elsewhere |
 | no node that has the time is in reach, or none has it and the wait for a new era is not over | old spans may still be read. Only a reboot or a lost disk begins that wait again |
@@ -126,11 +126,11 @@ spans gets one more second, since a server waits for a second host before it bel
 | --- | --- |
 | the drift bound, over the time in which no frame was due, it could reach no server that it knows, a link had 20% loss or 10 ms of jitter, or two sites had no two-way link, even through sites that outvote a liar | 3 s after that ends |
 | any amount, if it lost its own clock meanwhile | the same |
-| half of a forward step of its wall clock, if another fault may keep it from syncing | 3 s after that ends |
+| half of a forward step of its wall clock, if another fault may keep it from syncing, such as two steps in a row on a server | 3 s after that ends |
 | the drift over 5.5 s, or over the outage if that is shorter, after more than half of the servers rebooted or lost their disks. Over the whole outage after trouble with disks, if all were old, or after a `recover` of fewer than half. In the last two cases ρ more, since a host covers two servers that have parted | it has faded at β−ρ |
-| the age of the surviving spans at the drift bound, after that or after all servers of a site lost their time. A lone survivor counts as none; if three hosts bear it out, only that site's spans count. A server that joins, or was away as another's pins ended, is no survivor | the same |
-| for such a site: if fewer than three of its hosts have the time, the longest round trip, and half the size of a jump of one clock, up to 5 ms unless one of those hosts lost its own time | the same |
-| the drift bound, from a lie in its site while only two servers run there | a third is back, and it has faded |
+| the age of the surviving spans at the drift bound, after that or after all servers of a site lost their time. A lone survivor counts as none; if three hosts bear it out, only that site's spans count. A server that joins, or was away as another's pins ended, is no survivor. That includes the pins of a site which has just one server left to vouch for them | the same |
+| for such a site: if fewer than three of its hosts have the time, the longest round trip with its jitter, and half the size of a jump of one clock, up to 5 ms unless one of those hosts lost its own time | the same |
+| the drift bound, from a lie in its site while only two servers run there; in any site, if its own has no server in touch | a third is back, and it has faded |
 | in a site's or a region's scope: the drift bound, while none of the site's servers gets frames; any amount, while it may have no member, or if the host lost its clock meanwhile | 3 s after that ends |
 | there too, twice the cluster's width more, each time after the site's servers and all but two of its hosts lost the time, the site had no member, or the regions changed | it has faded at β−ρ |
 | there too, any amount, for a scope that neither a disk nor a host may know, after a loss of saved frames | the run ends, since old spans stay readable for longer |

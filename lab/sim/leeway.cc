@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kCatchUp = 2s;        // of a node that lost its seat or the time
 constexpr Duration kListen = 3s;         // for a host to show that frames go on elsewhere
 constexpr Duration kWaitForAHost = 60s;  // after a start, before going on by the disks
+constexpr Duration kMeasure = 100ms;     // for a server that is back to exchange messages with all
 constexpr Duration kSecondOpinion = 1s;
 constexpr Duration kLeastAhead = 2400ms;  // the saved horizon, of the newest frame's
 constexpr Duration kMostAhead = 5500ms;   // the same, with that frame's hold
@@ -23,6 +24,7 @@ constexpr Duration kUnhealthy = 5ms;
 constexpr int64_t kFewestHosts = 3;  // that can narrow a span which came from elsewhere
 // A step of a server's wall clock is in doubt for 3 s, and then has to reach its disk.
 constexpr Duration kStepSaved = 3s + kMostAhead;
+constexpr Duration kSilence = 250ms;        // of a server, after its wall clock steps forward
 constexpr Duration kWallTolerance = 100ms;  // within which a wall clock bears a host out
 constexpr int kFsyncsPerSave = 2;
 // One that is under way, then the epoch, the register and the first frame.
@@ -54,14 +56,20 @@ bool disturbs(const Fault& fault) {
          (fault.action != Action::jump || fault.clock != WhichClock::wall);
 }
 
-// With what heavy jitter adds to the quickest of a few exchanges.
+// A wall clock goes forward, as the fault begins or as it is undone.
+bool steps_forward(const Strike& strike) {
+  const Fault& fault = *strike.fault;
+  return fault.action == Action::jump && fault.clock == WhichClock::wall &&
+         (strike.ended ? fault.lasts && fault.by < 0ns : fault.by > 0ns);
+}
+
+// With what jitter adds to the quickest of a few exchanges.
 Duration longest_round_trip(const Situation& situation) {
   Duration longest{};
   for (SiteIndex b = 0; b < situation.sites; ++b) {
     for (SiteIndex a = 0; a < b; ++a) {
       const Path& there = situation.path(a, b);
-      const Duration jitter = there.jitter >= kHeavyJitter ? there.jitter : 0ns;
-      longest = std::max(longest, there.delay + situation.path(b, a).delay + jitter);
+      longest = std::max(longest, there.delay + situation.path(b, a).delay + there.jitter);
     }
   }
   return longest;
@@ -126,6 +134,7 @@ void Leeway::survey() {
       return known && passes(situation_, id, server) && passes(situation_, server, id);
     });
     if (!node.present) node.sound_since = now_;
+    if (node.present && !(in_touch && situation_.nodes[id].running())) node.left_at = now_;
     node.present = in_touch && situation_.nodes[id].running();
   }
   unmeasured_ = sites_unmeasured();
@@ -187,6 +196,13 @@ void Leeway::on_strike(size_t /*number*/, const Strike& strike) {
   if (fault.action == Action::kill && strike.ended &&
       std::ranges::any_of(strike.targets, is_server))
     started_at_ = *strike.ended;
+  // A host's grace covers one silence of its servers, but not a second before it can ask again.
+  const auto still_silent = [&](NodeId id) {
+    const auto [at, by] = nodes_[id].wall_step;
+    return is_server(id) && by > 0ns && now_ < at + kSilence + scenario_->settings.host_poll;
+  };
+  if (steps_forward(strike) && std::ranges::any_of(strike.targets, still_silent))
+    troubled_until_ = std::max(troubled_until_, now_ + kSilence + kSecondOpinion);
   for (const NodeId id : strike.targets) on_node_struck(strike, nodes_[id]);
 }
 
@@ -221,9 +237,7 @@ void Leeway::on_node_struck(const Strike& strike, Standing& node) {
   if (fault.action == Action::jump && fault.clock == WhichClock::wall)
     node.wall_step = {now_,
                       fault.by + (now_ < node.wall_step.at + kStepSaved ? node.wall_step.by : 0ns)};
-  if (fault.action == Action::jump && fault.clock == WhichClock::wall &&
-      (!strike.ended || fault.lasts))
-    node.untested += std::max(strike.ended ? -fault.by : fault.by, 0ns);
+  if (steps_forward(strike)) node.untested += std::chrono::abs(fault.by);
   if (forgets || timeless) node.sound_since = now_;
   // The wait for an era outlasts takeovers, restarts and one liar, but not the clocks that count
   // it.
@@ -298,7 +312,10 @@ Duration Leeway::save_takes() const {
   for (const Standing& node : nodes_) {
     if (now_ < node.slow_until) longest = std::max(longest, node.slow_save);
   }
-  return longest == 0ns || enough(quick, majority) ? 0ns : longest;
+  // Half of the seats are needed too, where that many are left.
+  const auto quick_seat = [&](const Standing& node) { return node.seated && quick(node); };
+  const bool seats = enough(quick_seat, half) || !enough(&Standing::seated, half);
+  return longest == 0ns || (seats && enough(quick, majority)) ? 0ns : longest;
 }
 
 std::string_view Leeway::wait_for_disks(bool recovering) {
@@ -368,7 +385,7 @@ std::string_view Leeway::wait_for_time() {
       scaled(settings.refuse, 1.05e6 / (settings.oscillator_ppm + settings.slew_ppm));
   for (Standing& node : nodes_) node.blank = true;
   if (!hosts_declared_gone_ && now_ - timeless_since_ < wait) return "old spans may still be read";
-  era_due_ = hosts_declared_gone_ = frames_lost_ = false;
+  era_due_ = hosts_declared_gone_ = frames_lost_ = walls_mislead_ = false;
   timeless_since_ = kEndOfTime;
   stopped_at_ = now_;
   // A new era owes the old one nothing.
@@ -424,7 +441,8 @@ Leeway::Census Leeway::count(SiteIndex site) {
     if (!place.member && !node.in_doubt) continue;
     census.sound += node.tells() && node.related && !node.lied ? 1 : 0;
     census.lost |= !node.has_time || !node.related;
-    census.kept |= node.tells() && place.member;
+    census.members += place.member ? 1 : 0;
+    census.kept += node.tells() && place.member ? 1 : 0;
     census.lies |= node.lied && !node.has_time;
     census.jumped = std::max(census.jumped, node.jumped);
     if (node.in_doubt) continue;
@@ -444,20 +462,35 @@ void Leeway::follow_liar(const Census& census, SiteStanding& site) {
   }
 }
 
+// A lone server may be the liar, so it can't vouch for the last pins of its peers. A server of
+// another site that was away as they ended has no other link to them.
+void Leeway::follow_lone_server(const Census& census, SiteIndex site) {
+  RunTime& since = sites_[site].alone_since;
+  since = census.members >= 2 && census.kept < 2 ? std::min(since, now_) : kEndOfTime;
+  for (NodeId id = 0; id < servers_; ++id) {
+    Standing& node = nodes_[id];
+    const bool missed = node.left_at <= since && since <= node.sound_since + kMeasure;
+    if (missed && node.present && now_ - node.sound_since < kCatchUp &&
+        situation_.nodes[id].site != site)
+      node.related = false;
+  }
+}
+
 // A site whose servers all lost the time starts from the spans of others. Those may be old, or have
 // crossed a link, and a host that is cut off could still hold one as wide.
 void Leeway::follow_site(SiteIndex index, RunTime last_frame) {
   const Census census = count(index);
   SiteStanding& site = sites_[index];
   follow_liar(census, site);
+  follow_lone_server(census, index);
   // A lone survivor may be the liar, so its peers can't go by its word alone. Beside a known liar,
   // `follow_liar` has counted what the hosts lose.
   const bool unborne = census.sound < 2 && (!census.lies || census.hosts < kFewestHosts);
-  const bool timeless = census.lost && (!census.kept || unborne);
+  const bool timeless = census.lost && (census.kept == 0 || unborne);
   // A site without members has no scope of its own, and begins one anew when it gets some.
   if (site.memberless_at == now_)
     site.scope_residue = std::max(site.scope_residue, 2 * usual_width());
-  site.self_reliant &= census.kept && !timeless;
+  site.self_reliant &= census.kept > 0 && !timeless;
   if (!timeless) {
     site.residue_before.reset();
     return;
@@ -479,7 +512,7 @@ void Leeway::follow_site(SiteIndex index, RunTime last_frame) {
   // With neither its rows nor a host, it has to wait until no old span can be read.
   if (census.scope_hosts == 0 && rows_lost_ && frames_lost_)
     site.scope_residue = scenario_->settings.refuse;
-  const bool at_home = census.kept && census.hosts >= kFewestHosts;
+  const bool at_home = census.kept > 0 && census.hosts >= kFewestHosts;
   Duration cost =
       drift_over(at_home ? stopped_at_ - std::min(census.informed_at, stopped_at_) : staleness());
   // Few hosts are believed only while the span that the servers carried over a jump is unhealthy.
@@ -576,8 +609,9 @@ Duration Leeway::of(NodeId host, Scope scope) const {
   const Duration residue = (site.self_reliant ? shared_residue_ : residue_) +
                            (may_not_sync(node) ? node.untested / 2 : 0ns);
   // Between two servers that disagree, a host has only its own clock to go by.
+  const bool away = memberless || site.informed_at < node.informed_at;
   const RunTime informed_at =
-      std::min(node.informed_at, memberless ? undecided_since() : site.undecided_since);
+      std::min(node.informed_at, away ? undecided_since() : site.undecided_since);
   if (scope == Scope::cluster) return residue + drift_over(now_ - informed_at);
   // A scope that is not on the disks waits for old spans, since a lost frame may have begun it.
   const bool begins =

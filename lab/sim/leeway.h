@@ -54,6 +54,7 @@ class Leeway : public Audience {
     bool lied = false;          // ever
     RunTime lost_time_at = -kEndOfTime;
     RunTime joined_at = -kEndOfTime;
+    RunTime left_at = kEndOfTime;       // when it last ceased to be present
     RunTime sound_since = -kEndOfTime;  // present, with its memory and clocks undisturbed
     RunTime informed_at{};              // when its width was last due to be the usual one
     Duration jumped{};                  // since then
@@ -81,15 +82,17 @@ class Leeway : public Audience {
     RunTime memberless_at = -kEndOfTime;  // it may have had no member, and so no scope of its own
     // Two of its servers disagree, with no third to say which is the liar.
     RunTime undecided_since = kEndOfTime;
+    RunTime alone_since = kEndOfTime;  // it has several members, and one at most can tell the time
   };
   // One site's nodes at one moment.
   struct Census {
     int64_t hosts = 0;        // that can tell the time
     int64_t scope_hosts = 0;  // that can in the site's narrower scopes too
+    int64_t members = 0;
+    int64_t kept = 0;         // members that can tell the time
     int64_t sound = 0;        // servers that can, and never lied
     bool hosts_lost = false;  // one of them lost its time
     bool lost = false;        // a server lost its time
-    bool kept = false;        // a member can tell it
     bool lies = false;
     RunTime informed_at = kEndOfTime;  // the earliest of those that can tell the time
     Duration jumped{};
@@ -113,6 +116,7 @@ class Leeway : public Audience {
   Duration save_takes() const;  // on a majority; 0 if they are quick
   Census count(SiteIndex site);
   void follow_liar(const Census& census, SiteStanding& site);
+  void follow_lone_server(const Census& census, SiteIndex site);
   void follow_site(SiteIndex index, RunTime last_frame);
   void heal(Duration step);
   // Whether a fault may keep the host from the answers that would test a step of its wall clock.

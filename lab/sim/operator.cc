@@ -35,7 +35,9 @@ bool Operator::awaits_change() const {
                              [](const auto& entry) { return entry.second.server.has_value(); });
 }
 
-void Operator::run(Goal goal) { add({std::move(goal)}); }
+void Operator::run(Goal goal, std::optional<Goal> otherwise) {
+  add({.goal = std::move(goal), .otherwise = std::move(otherwise)});
+}
 
 void Operator::add(Task task) {
   while (tasks_.contains(next_port_)) ++next_port_;
@@ -106,7 +108,9 @@ void Operator::conclude(uint16_t port, const AdminResult& result) {
   if (result) known_ = result->roster;
   recovered_ |= result && std::holds_alternative<Recover>(task.goal);
   if (result && task.server) world_.judge.on_change_acknowledged(*task.server, adds);
-  if (result || (!task.server && !std::holds_alternative<Found>(task.goal))) {
+  if (!result && task.otherwise) {
+    task.goal = *std::exchange(task.otherwise, std::nullopt);
+  } else if (result || (!task.server && !std::holds_alternative<Found>(task.goal))) {
     tasks_.erase(port);
     return;
   }

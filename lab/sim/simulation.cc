@@ -160,7 +160,8 @@ class Simulation : public Stage, public Audience, public Actor {
     leeway.advance(now, now - frameless, operator_.awaits_change());
     if (std::exchange(obstacle_, leeway.obstacle()) != obstacle_) {
       world_.trace("leeway", obstacle_.empty() ? "frames are due" : obstacle_);
-      if (obstacle_ == Leeway::kAwaitsWord) operator_.run(recovery({.word = Word::hosts_right}));
+      if (obstacle_ == Leeway::kAwaitsWord)
+        operator_.run(recovery({.word = Word::hosts_right}), recovery({.word = Word::hosts_gone}));
     }
     world_.calm.advance(now, leeway.calm());
     if (!obstacle_.empty()) hindered_ += kTick;
