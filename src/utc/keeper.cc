@@ -31,6 +31,7 @@ void UtcKeeper::advance(const Era& era, const std::optional<Span>& time) {
 void UtcKeeper::forget() {
   votes_.clear();
   offset_.reset();
+  agreed_.reset();
   own_.reset();
 }
 
@@ -62,6 +63,8 @@ void UtcKeeper::on_vote(uint64_t from, const UtcVote& vote) {
     if (age(offset) <= kVoteLife) offsets.push_back(offset);
   }
   keep(outvoted(offsets, references_.size(), rates_.real_per_cluster));
+  if (majority_agrees(offsets, references_.size(), time_->center(), rates_.real_per_cluster))
+    agreed_ = time_->center();
 }
 
 void UtcKeeper::on_offset(uint64_t era, const std::optional<UtcOffset>& offset) {
@@ -78,7 +81,7 @@ std::optional<UtcOffset> UtcKeeper::at_present(const std::optional<UtcOffset>& o
 }
 
 std::optional<Duration> UtcKeeper::aim() const {
-  if (!offset_ || !time_ || abs(time_->center() - offset_->at) > kFreshAim ||
+  if (!offset_ || !time_ || !agreed_ || abs(time_->center() - *agreed_) > kFreshAim ||
       offset_->half_width() > era_.refuse)
     return std::nullopt;
   return time_->center().time_since_epoch() + offset_->center();

@@ -40,7 +40,7 @@ class UtcKeeper {
   std::optional<UtcOffset> offset(const Era& era) const {
     return era == era_ ? offset_ : std::nullopt;
   }
-  // The best guess at UTC, if it is fresh and good enough for cluster time to lean toward.
+  // The best guess at UTC for cluster time to lean toward, if most references have just agreed.
   std::optional<Duration> aim() const;
   UtcStatus status() const;
 
@@ -55,6 +55,7 @@ class UtcKeeper {
   std::optional<Span> time_;
   std::map<uint64_t, UtcOffset> votes_;
   std::optional<UtcOffset> offset_;
+  std::optional<ClusterTime> agreed_;  // when most votes last had a point in common
   ReferenceState state_ = ReferenceState::none;
   std::optional<UtcOffset> own_;
   bool leap_list_expires_ = false;

@@ -13,4 +13,8 @@ namespace sc {
 std::optional<UtcOffset> outvoted(std::span<const UtcOffset> heard, size_t references,
                                   const RateRange& real_per_cluster);
 
+// Whether some offset at `at` is allowed by a majority of all `references` at once.
+bool majority_agrees(std::span<const UtcOffset> heard, size_t references, ClusterTime at,
+                     const RateRange& real_per_cluster);
+
 }  // namespace sc

@@ -158,6 +158,20 @@ TEST_F(Keeping, StaysFreshWhenTheReferencesBoundsGrow) {
   EXPECT_LT(keeper.offset(kEra).value().half_width(), 3ms);
 }
 
+// The offset then widens on the liar's side only, and time would follow its center away from UTC.
+TEST_F(Keeping, DoesNotLeanWhileTheReferencesThatAreLeftDisagree) {
+  vote(1, 0s);
+  vote(2, 0s);
+  for (int n = 0; n < 5; ++n) {
+    pass(1s);
+    vote(1, 0s);
+    vote(3, 30s);
+  }
+  EXPECT_EQ(keeper.aim(), std::nullopt);
+  vote(2, 0s);
+  EXPECT_EQ(keeper.aim(), now.time_since_epoch());
+}
+
 TEST_F(Keeping, LeansOnlyByAFreshOffset) {
   vote(1, 5ms);
   vote(2, 5ms);
