@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "admin/text.h"
 #include "admin/utc.h"
 #include "base/contains.h"
 
@@ -56,7 +57,11 @@ void add_scope_warnings(const ClusterView& view, std::vector<std::string>& warni
       cluster.half_width = std::max(cluster.half_width, site.half_width);
     }
     const std::string name = fmt::format("the scope of {} {}", name_of(scope.kind), scope.name);
-    if (scope.serving < cluster.serving) {
+    if (scope.serving == 0 && cluster.serving > 0) {
+      warnings.push_back(
+          fmt::format("{} has no time; after an outage or a recovery, it may take {} to begin",
+                      name, duration_text(view.roster.settings.era(0).readable_for())));
+    } else if (scope.serving < cluster.serving) {
       warnings.push_back(fmt::format("{} server(s) give cluster time, but none in {}",
                                      cluster.serving - scope.serving, name));
     } else if (scope.half_width >= kPromisedHalfWidth && cluster.half_width < kPromisedHalfWidth) {

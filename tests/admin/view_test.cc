@@ -71,6 +71,10 @@ TEST(View, AScopeCountsOnlyTimeThatIsItsOwn) {
   EXPECT_THAT(rows, ElementsAre("region coast 1/2 300", "site east 2/2 70", "site west 1/1 50"));
   EXPECT_THAT(summarize_warnings(view),
               ElementsAre("1 server(s) give cluster time, but none in the scope of region coast"));
+  view.statuses[id_of("e1")].scopes.erase(view.statuses[id_of("e1")].scopes.begin());
+  EXPECT_THAT(summarize_warnings(view),
+              ElementsAre(HasSubstr("region coast has no time; after an outage or a recovery, it "
+                                    "may take 16.7 min to begin")));
 }
 
 TEST(View, FollowsAnUpgradeToItsLastStep) {
