@@ -14,11 +14,11 @@ grew](bottlenecks-in-order.md).
 | recovery | [trusting hosts](trusting-hosts.md), [the wait for an era](the-wait-for-an-era.md), [an operator's word](an-operators-word.md), [strays](strays.md), [a step or a freeze](a-step-or-a-freeze.md) |
 | hosts | [two servers a round](two-servers-a-round.md), [best edges](best-edges.md), [whom a host believes](whom-a-host-believes.md), [a host's own jump](a-hosts-own-jump.md), [shedding load](shedding-load.md) |
 | clocks | [the witness](witness-clock.md), [packet stamps](packet-stamps.md), [transmit stamps](transmit-stamps.md), [evidence at the reader](evidence-at-the-reader.md) |
-| reads | [the read path](read-path.md), [delayed time](delayed-time.md), [ids](ids.md) |
+| reads | [the read path](read-path.md), [delayed time](delayed-time.md), [ids](ids.md), [UTC](utc.md) |
 | the server process | [threads](server-threads.md), [control port queues](control-port-lanes.md), [reply batching](reply-batching.md), [AF_XDP](af-xdp.md), [nothing on the side](nothing-on-the-side.md) |
 | formats | [formats that grow](formats-that-grow.md), [frames in fragments](frames-in-fragments.md), [growing the page](growing-the-page.md) |
 | tools and integrations | [administration](administration.md), [a local cluster](local-cluster.md), [the fleet](a-view-of-the-fleet.md), [checking a ledger](checking-a-ledger.md), [PostgreSQL](snapshots-in-postgres.md), [ClockBound and NTP](feeds.md), [Kubernetes](kubernetes.md) |
 | simulation | [the oracle](the-oracle.md), [what the swarm found](what-the-swarm-found.md), [leeway](leeway.md), [drawing accidents](drawing-accidents.md), [planted bugs](planted-bugs.md) |
 | real processes | [faults without root](faults-without-root.md), [20,000 processes](twenty-thousand-processes.md), [separate machines](separate-machines.md), [the audit](an-independent-audit.md), [CI on two cores](ci-on-two-cores.md) |
 | baselines | [the first working version](first-working.md), [other clocks](other-clocks.md) |
-| replaced by three anchors | [outvoting a server](outvoting-a-server.md), [slip](slip.md), [narrowing one site](narrowing-one-site.md) |
+| replaced by three anchors | [outvoting a server](outvoting-a-server.md), [slip](slip.md), [narrowing one site](narrowing-one-site.md) and [its patch](narrowing-one-site.anchor-twice.patch) |
