@@ -103,10 +103,7 @@ void HostCheck::check(const Read& read, Tally& tally) {
     return;
   }
   const Duration half_width = read.span->half_width();
-  // A far site's answers may narrow the cluster's span, and say nothing of the site's own.
-  const bool has_own = hosts_[read.host].tracks[Scope::site].widest > 0ns;
-  if (read.scope == (has_own ? Scope::site : Scope::cluster))
-    follow_exposure(read, half_width, hosts_[read.host]);
+  follow_exposure(read, half_width, hosts_[read.host]);
   check_growth(read, half_width, hosts_[read.host], tally);
   follow_syncs(read, half_width, hosts_[read.host]);
   if (half_width > scenario_->settings.refuse) {
@@ -143,15 +140,27 @@ void HostCheck::measure(const Read& read, Tally& tally) {
 void HostCheck::follow_exposure(const Read& read, Duration half_width, Host& host) const {
   RunTime trusted_from = host.trusted_from.load();
   if (read.began >= trusted_from || trusted_from == kEndOfTime) return;
-  const Duration before = std::exchange(host.last_half_width, half_width);
-  if (std::exchange(host.synced_for, trusted_from) != trusted_from) {
-    host.syncs = 0;
+  Track& track = host.tracks[read.scope];
+  const Duration before = std::exchange(track.last_half_width, half_width);
+  if (std::exchange(track.synced_for, trusted_from) != trusted_from) {
+    track.syncs = 0;
+    track.healed = false;
   } else if (half_width + kGrowthSlack < before &&
-             read.began >= host.synced_at + scenario_->settings.host_poll / 2) {
-    host.synced_at = read.began;
-    if (++host.syncs >= kSyncsToHeal && host.quiet_paths.load())
+             read.began >= track.synced_at + scenario_->settings.host_poll / 2) {
+    track.synced_at = read.began;
+    track.healed = ++track.syncs >= kSyncsToHeal && host.quiet_paths.load();
+    // A far site's answers may narrow the cluster's span, and say nothing of the site's own.
+    const bool has_own = host.tracks[Scope::site].widest > 0ns;
+    if (track.healed && read.scope == (has_own ? Scope::site : Scope::cluster))
       host.trusted_from.compare_exchange_strong(trusted_from, read.ended + 1ns);
   }
+}
+
+bool HostCheck::exposed(const Read& read) const {
+  const RunTime trusted_from = hosts_[read.host].trusted_from.load();
+  const Track& track = hosts_[read.host].tracks[read.scope];
+  const bool healed = track.healed && track.synced_for == trusted_from;
+  return read.began < trusted_from && !(healed && read.began > track.synced_at);
 }
 
 // Reads go on narrowing for a while after a sync, whose requests may have left a poll before it.

@@ -62,6 +62,8 @@ class HostCheck {
 
   bool healthy(NodeId host, RunTime at) const { return at >= hosts_[host].healthy_from.load(); }
   bool exposed(NodeId host, RunTime at) const { return at < hosts_[host].trusted_from.load(); }
+  // The same for a read, on its host's thread. One scope may be set right before the others.
+  bool exposed(const Read& read) const;
   void prolong_exposure(NodeId host, RunTime now);
   void on_span_replaced(NodeId host);
   RunTime exposed_since(NodeId host) const { return hosts_[host].exposed_since.load(); }
@@ -82,6 +84,12 @@ class HostCheck {
     Duration widest{};                    // since then
     Duration steps_tested{};              // the host's `wall_steps` that a sync has followed
     Duration steps_spent{};               // and those that have excused growth
+    // Syncs since its clocks were last wild, as its reads show them.
+    RunTime synced_for = -kEndOfTime;  // the `trusted_from` that they count toward
+    RunTime synced_at = -kEndOfTime;
+    Duration last_half_width{};
+    int syncs = 0;
+    bool healed = false;  // they are enough
   };
 
   struct alignas(64) Host {
@@ -94,11 +102,6 @@ class HostCheck {
     std::atomic<Duration> wall_steps;     // the sum of those forward
     std::atomic<RunTime> stepped_at{-kEndOfTime};  // kEndOfTime while one is in force
     Duration wall_step{};                          // in force
-    // Syncs since its clocks were last wild, as its reads show them.
-    RunTime synced_for = -kEndOfTime;  // the `trusted_from` that they count toward
-    RunTime synced_at = -kEndOfTime;
-    Duration last_half_width{};
-    int syncs = 0;
     SiteIndex site = 0;
     bool was_bent = false;
     PerScope<Track> tracks;

@@ -166,7 +166,7 @@ struct Feed::State {
     advance(read.ended);
     ++tally.reads;
     if (!read.span) return;
-    const bool exposed = judge.hosts.exposed(read.host, read.began);
+    const bool exposed = judge.hosts.exposed(read);
     tally.exposed_reads += exposed ? 1 : 0;
     if (const auto timescale = judge.timescales.of(read, judge.nodes[read.host].site)) {
       stamps[*timescale].push_back({read.began, read.ended, *read.span, read.host, exposed});

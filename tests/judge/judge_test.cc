@@ -213,6 +213,22 @@ TEST_F(Judging, ExcusesAnExposedHostForThreeSyncsOnly) {
   EXPECT_EQ(report.order_violations, 1U);
 }
 
+TEST_F(Judging, EndsTheExcuseInOneScopeWhileAnotherHasYetToSync) {
+  read_in(Scope::site, read_of(kWest, 500ms, 1ms));
+  afflict(1s, true, true);
+  afflict(1s, false);
+  for (RunTime at = 1100ms; at <= 1500ms; at += 200ms) {
+    read(kWest, at - 1ms, 1070us);
+    read(kWest, at, 1ms);
+  }
+  read(kEast, 1501ms, 1ms);
+  read(kWest, 1502ms, 1ms, -1s);
+  read_in(Scope::site, read_of(kWest, 1503ms, 1ms, -2s));
+  const Report report = finish();
+  EXPECT_EQ(report.order_violations, 1U);
+  EXPECT_EQ(report.exposure.wrong_reads, 1U);
+}
+
 TEST_F(Judging, FailsASoundHostThatDoubtsItsClocks) {
   judge.on_doubt_reported(kEast);
   EXPECT_THAT(finish().failures, ElementsAre(HasSubstr("a sound host reported")));
