@@ -16,7 +16,7 @@ template <class T>
 std::optional<T> drawn(FuzzedDataProvider& input) {
   const std::string bytes = input.ConsumeRandomLengthString(kLargestDatagram);
   T value;
-  Decoder decoder(as_bytes(bytes));
+  Decoder decoder(as_bytes(bytes));  // NOLINT(misc-const-correctness): the call advances it
   decoder(value);
   return decoder.ok() ? std::optional(value) : std::nullopt;
 }

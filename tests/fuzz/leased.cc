@@ -23,7 +23,7 @@ Lease true_lease(const ServerKeys& keys) {
   service.times.all.fill(time);
   service.utc.emplace();
   const auto common = Responder(keys).common_reply(kNow, service);
-  return lease_of(common.value(), keys, {kGranted, kGranted}).value();
+  return lease_of(common.value(), keys, {kGranted, kGranted}, Duration{kLeaseNs / 2}).value();
 }
 
 // As a faulty server would grant it, with the right digest.

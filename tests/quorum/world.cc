@@ -185,7 +185,7 @@ void World::send(Index from, Index to, const Bytes& body, Route route) {
 void World::ask(Index server, const AdminRequest& request,
                 std::function<void(const AdminReply&)> reply) {
   askers_[request.nonce] = std::move(reply);
-  Bytes packet = seal(Channel::admin_request, kCluster, keys.admin.front(), encode(request));
+  const Bytes packet = seal(Channel::admin_request, kCluster, keys.admin.front(), encode(request));
   check(packet.size() <= kLargestDatagram, "a request fits one datagram");
   after(100us, [=, this] { receive(server, admin_address(), packet); });
 }

@@ -95,7 +95,7 @@ TEST(SharedPort, OpensThoughEachNewSocketIsCopied) {
     const int next = Fd(dup(STDERR_FILENO)).get();
     std::vector<Fd> copies;
     std::atomic<bool> watching = false;
-    std::jthread copier([&](const std::stop_token& stop) {
+    const std::jthread copier([&](const std::stop_token& stop) {
       while (!stop.stop_requested() && copies.empty()) {
         watching = true;
         if (Fd copy(fcntl(next, F_DUPFD_CLOEXEC, next + 100)); copy)

@@ -35,7 +35,7 @@ TEST_F(Clause, APinMustBeWellFormedAndInItsScope) {
   const Frame last = opened(empty, round, topology);
   const Evidence evidence(last, round, topology, true);
   const auto accepts = [&](std::vector<Choice> in_cluster, std::vector<Choice> in_site_a) {
-    Plan plan{{std::move(in_cluster), std::move(in_site_a), {}}};
+    const Plan plan{{std::move(in_cluster), std::move(in_site_a), {}}};
     return next_frame(last, evidence, plan).has_value();
   };
   const Span pin = around(0s, 1ms);

@@ -56,7 +56,7 @@ TEST_F(LoneLiar, DoesNotLetAnEraBeginBelowTheReadsBeforeIt) {
 TEST_F(LoneLiar, IsNotBelievedOnceItWasRemovedFromItsSite) {
   // Server 3 is pinned with the others. Then its counter gains a minute, and the others lose no
   // time in removing it, and server 2.
-  Frame frame = next(empty, reports({1, 2, 3}, 0s), around(0s)).value();
+  const Frame frame = next(empty, reports({1, 2, 3}, 0s), around(0s)).value();
   roster.members.erase(roster.members.begin() + 1, roster.members.begin() + 3);
   topology = Topology(roster);
   Report sound = report(4, 1s);

@@ -99,7 +99,7 @@ TEST(Delay, AnEdgeThatTheAgentLetsGiveWayGivesWayForReaders) {
     // The counter slips 1.4 ms, so that spans of 1 ms each way still overlap.
     const auto truth = [](LocalTime now) { return ClusterTime{now.time_since_epoch() + 1400us}; };
     Estimate held{LocalTime{}, Span{}.padded(1ms)};
-    DelayedSlot slot = next_slot(held, {});
+    const DelayedSlot slot = next_slot(held, {});
     held = {LocalTime{poll},
             slid(held.at(LocalTime{poll}, rates),
                  Span{truth(LocalTime{poll}), truth(LocalTime{poll})}.padded(1ms))};

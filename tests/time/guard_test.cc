@@ -72,7 +72,7 @@ TEST(Guard, VouchesForNothingAcrossABreak) {
     OscillatorGuard guard = node.start_guard();
     node.run(guard, 3s);
     const Baseline before = guard.baseline();
-    RawReading now = node.read();
+    RawReading now = node.read();  // NOLINT(misc-const-correctness): `disturb` changes it
     disturb(node, now);
     EXPECT_FALSE(before.instant(now));
     const auto seen = guard.observe(now);
