@@ -110,10 +110,12 @@ struct AgentReport {
   Doubt doubt;  // the latest, if counts.jumps > 0
   AgentCounts counts;
   std::array<SourceReport, 12> sources{};
+  std::string version;  // of the agent; its daemon fills in this and the next
+  KeyStage keys;
 
   void fields(auto& visit) {
     visit(state, other_site, poll, width, region, unknown_site, outage, outage_heard, doubt, counts,
-          sources, later());
+          sources, version, keys, later());
   }
 };
 

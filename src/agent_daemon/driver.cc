@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agent_daemon/inheritance.h"
+#include "base/version.h"
 #include "config/key_files.h"
 #include "os/entropy.h"
 #include "os/log.h"
@@ -263,6 +264,8 @@ void AgentDriver::publish(bool anew) {
       anew || fresh != published_ || (nap_ == 0ns && clock_.baseline() != published_baseline_);
   if (!changed && nap_ > 0ns) return;
   AgentNotes notes{.cluster = setup_->keys.cluster, .report = agent_.report()};
+  notes.report.version = version().substr(0, HostCard::kLongestVersion);
+  notes.report.keys = KeyStage::of(setup_->keys.ring);
   Doubt& doubt = notes.report.doubt;
   if (changed) {
     for (const Scope scope : kScopes) {

@@ -48,6 +48,7 @@ void add_state(Exposition& out, const HostState& state) {
             state.report.unknown_site ? 1 : 0);
   out.gauge("vmclock_unused", "1 if the machine has a VMClock that readers don't watch.",
             state.unused_vmclock ? 1 : 0);
+  add_version_and_keys(out, state.report.version, state.report.keys);
   add_counts(out, state);
 }
 

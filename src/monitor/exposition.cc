@@ -61,4 +61,13 @@ void Exposition::sample(const NamedParts& parts, Labels labels) {
   }
 }
 
+void add_version_and_keys(Exposition& out, std::string_view version, const KeyStage& keys) {
+  out.begin_gauge("version_info", "1, with the program's version as a label.");
+  out.sample({{"version", version}}, 1);
+  out.begin_gauge("key_generation", "The one that it sends with, and the range that it accepts.");
+  out.sample({{"key", "sends_with"}}, keys.sends_with);
+  out.sample({{"key", "oldest"}}, keys.oldest);
+  out.sample({{"key", "newest"}}, keys.newest);
+}
+
 }  // namespace sc

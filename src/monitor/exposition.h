@@ -39,6 +39,9 @@ class Exposition {
   std::string text_;
 };
 
+// The same two metrics for a server and for an agent.
+void add_version_and_keys(Exposition& out, std::string_view version, const KeyStage& keys);
+
 inline double in_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }

@@ -34,17 +34,12 @@ void add_roles(Exposition& out, const ServerSnapshot& snapshot) {
 
 void add_software(Exposition& out, const ServerSnapshot& snapshot) {
   const ServerStatus& status = snapshot.status;
-  out.begin_gauge("version_info", "1, with the program's version as a label.");
-  out.sample({{"version", status.version}}, 1);
+  add_version_and_keys(out, status.version, status.keys);
   out.gauge("offered_feature_level", "The highest that this program offers.", status.feature_level);
   if (snapshot.roster) {
     out.gauge("feature_level", "The one that the cluster uses.",
               snapshot.roster->settings.feature_level);
   }
-  out.begin_gauge("key_generation", "The one that it sends with, and the range that it accepts.");
-  out.sample({{"key", "sends_with"}}, status.keys.sends_with);
-  out.sample({{"key", "oldest"}}, status.keys.oldest);
-  out.sample({{"key", "newest"}}, status.keys.newest);
   out.gauge("vmclock_unused", "1 if the machine has a VMClock that this server doesn't watch.",
             flag(snapshot.vmclock_unused));
 }

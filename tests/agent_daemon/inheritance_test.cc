@@ -63,5 +63,12 @@ TEST(Inheritance, AHostWhoseSiteHasNoServerKeepsItsScopes) {
       testing::ElementsAre(HeldTime{kClusterScope, kEstimate}, HeldTime{8, kEstimate}, HeldTime{}));
 }
 
+TEST(AgentNotes, TheLargestFitThePage) {
+  AgentNotes notes;
+  notes.report.region.resize(kLongestName);
+  notes.report.version.resize(HostCard::kLongestVersion);
+  EXPECT_LE(encode(notes).size(), kLargestNotes);
+}
+
 }  // namespace
 }  // namespace sc

@@ -1,5 +1,6 @@
 // The commands that run on a host.
 
+#include "base/version.h"
 #include "checks.h"
 #include "clock/software_clocks.h"
 #include "support/http_client.h"
@@ -173,6 +174,9 @@ TEST(Host, HealthAndMetricsNoticeADeadAgentWhileReadsStillWork) {
   EXPECT_TRUE(eventually([&] { return spanclock(health).code == 0; }));
   EXPECT_TRUE(ended(spanclock({"health", "--limit-ms", "0.001", "--page", cluster.page()}), 4));
   EXPECT_THAT(http_get(url).body, HasSubstr("spanclock_host_half_width_seconds "));
+  EXPECT_THAT(http_get(url).body,
+              testing::AllOf(HasSubstr(fmt::format(R"(version_info{{version="{}"}} 1)", version())),
+                             HasSubstr(R"(spanclock_host_key_generation{key="sends_with"} 1)")));
 
   cluster.kill("h1");
   EXPECT_TRUE(eventually(
