@@ -131,6 +131,7 @@ spans gets one more second, since a server waits for a second host before it bel
 | the age of the surviving spans at the drift bound, after that or after all servers of a site lost their time. A lone survivor counts as none; if three hosts bear it out, only that site's spans count. A server that joins, or was away as another's pins ended, is no survivor. That includes the pins of a site which has just one server left to vouch for them | the same |
 | for such a site: if fewer than three of its hosts have the time, the longest round trip with its jitter, and half the size of a jump of one clock, up to 5 ms unless one of those hosts lost its own time | the same |
 | the drift bound, from a lie in its site while only two servers run there; in any site, if its own has no server in touch | a third is back, and it has faded |
+| the floor to another site, if it uses another site's servers and all its own clocks ever fell behind | the run ends, since it may doubt floors for 10 minutes |
 | in a site's or a region's scope: the drift bound, while none of the site's servers gets frames; any amount, while it may have no member, or if the host lost its clock meanwhile | 3 s after that ends |
 | there too, twice the cluster's width more, each time after the site's servers and all but two of its hosts lost the time, the site had no member, or the regions changed | it has faded at β−ρ |
 | there too, any amount, for a scope that neither a disk nor a host may know, after a loss of saved frames | the run ends, since old spans stay readable for longer |

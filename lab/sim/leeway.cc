@@ -232,6 +232,7 @@ void Leeway::on_node_struck(const Strike& strike, Standing& node) {
   node.blank |= timeless;
   if (timeless) node.lost_time_at = now_;
   node.lied |= is_lie(fault, scenario_->settings);
+  node.beat_floors |= is_lie(fault, scenario_->settings) && (fault.ppm < 0 || fault.by < 0ns);
   node.restarted |= fault.action == Action::kill;
   if (timeless && fault.action == Action::jump) node.jumped += std::chrono::abs(fault.by);
   if (fault.action == Action::jump && fault.clock == WhichClock::wall)
@@ -600,6 +601,16 @@ RunTime Leeway::informed_at_home(NodeId host) const {
   return std::min({nodes_[host].informed_at, site.informed_at, site.undecided_since});
 }
 
+// A host can't tell a wrong floor from its own slow clock, and goes without.
+Duration Leeway::doubted_floor(NodeId host) const {
+  if (!nodes_[host].beat_floors) return 0ns;
+  const SiteId home = id_of(scenario_->sites[situation_.nodes[host].site].name);
+  Duration highest{};
+  for (const Site& site : scenario_->sites)
+    highest = std::max(highest, scenario_->settings.floor(home, id_of(site.name)));
+  return highest;
+}
+
 Duration Leeway::of(NodeId host, Scope scope) const {
   const Standing& node = nodes_[host];
   const SiteStanding& site = sites_[situation_.nodes[host].site];
@@ -612,7 +623,8 @@ Duration Leeway::of(NodeId host, Scope scope) const {
   const bool away = memberless || site.informed_at < node.informed_at;
   const RunTime informed_at =
       std::min(node.informed_at, away ? undecided_since() : site.undecided_since);
-  if (scope == Scope::cluster) return residue + drift_over(now_ - informed_at);
+  if (scope == Scope::cluster)
+    return residue + drift_over(now_ - informed_at) + (away ? doubted_floor(host) : 0ns);
   // A scope that is not on the disks waits for old spans, since a lost frame may have begun it.
   const bool begins =
       site.memberless_at > -kEndOfTime || (scope == Scope::region && region_residue_ > 0ns);

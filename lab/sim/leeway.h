@@ -52,6 +52,7 @@ class Leeway : public Audience {
     bool related = true;        // it has measured each oscillator that was last pinned in its site
     bool blank = false;         // it lost the time, and hasn't been informed since
     bool lied = false;          // ever
+    bool beat_floors = false;   // ever: it lost time unawares, so a round trip seemed too quick
     RunTime lost_time_at = -kEndOfTime;
     RunTime joined_at = -kEndOfTime;
     RunTime left_at = kEndOfTime;       // when it last ceased to be present
@@ -125,6 +126,7 @@ class Leeway : public Audience {
   }
   RunTime undecided_since() const;  // of any site
   Duration usual_width() const { return scenario_->expect.final_half_width.value_or(0ns); }
+  Duration doubted_floor(NodeId host) const;
   Duration drift_over(Duration time) const;
   // How long before the outage the nodes that can give the time back had last been informed.
   Duration staleness() const;
