@@ -64,7 +64,7 @@ as the product's, and changed the model only where we could name the rule that f
 
 - A frame is not due for 17% of the simulated time, and there is some leeway on width for 59%. That
   includes what a loss leaves behind, which at the default rates fades at only 50 ppm in the model.
-- Three allowances are for our design, not for physics: a second for a lone host's span to be believed (one
+- Four allowances are for our design, not for physics: a server's silence after each step of its wall clock, a second for a lone host's span to be believed (one
   seed needed 3.1 s in all), a local round trip for each peer that passes on a host's span (50 servers with 4
   hosts ended 0.4 ms over their limit), and saves that queue on slow disks (up to 7 s without a frame).
 - What an anchored site's loss costs is allowed to the hosts of every site, and far more is allowed than is
@@ -126,11 +126,12 @@ spans gets one more second, since a server waits for a second host before it bel
 | --- | --- |
 | the drift bound, over the time in which no frame was due, it could reach no server that it knows, a link had 20% loss or 10 ms of jitter, or two sites had no two-way link, even through sites that outvote a liar | 3 s after that ends |
 | any amount, if it lost its own clock meanwhile | the same |
-| half of a forward step of its wall clock, if another fault may keep it from syncing, such as two steps in a row on a server | 3 s after that ends |
+| half of a forward step of its wall clock, if another fault may keep it from syncing, such as two steps in a row that leave its site fewer than two servers | 3 s after that ends |
 | the drift over 5.5 s, or over the outage if that is shorter, after more than half of the servers rebooted or lost their disks. Over the whole outage after trouble with disks, if all were old, or after a `recover` of fewer than half. In the last two cases ρ more, since a host covers two servers that have parted | it has faded at β−ρ |
 | the age of the surviving spans at the drift bound, after that or after all servers of a site lost their time. A lone survivor counts as none; if three hosts bear it out, only that site's spans count. A server that joins, or was away as another's pins ended, is no survivor. That includes the pins of a site which has just one server left to vouch for them | the same |
 | for such a site: if fewer than three of its hosts have the time, the longest round trip with its jitter, and half the size of a jump of one clock, up to 5 ms unless one of those hosts lost its own time | the same |
-| the drift bound, from a lie in its site while only two servers run there; in any site, if its own has no server in touch | a third is back, and it has faded |
+| for such a site with a lone survivor: half of a forward step, if a server's wall clock stepped too, and fewer than three hosts are clear of it | the same |
+| the drift bound, from a lie in its site while only two servers run there; in all sites that it can reach, if its own has no server in touch | a third is back, and it has faded |
 | the floor to another site, if it uses another site's servers and all its own clocks ever fell behind | the run ends, since it may doubt floors for 10 minutes |
 | in a site's or a region's scope: the drift bound, while none of the site's servers gets frames; any amount, while it may have no member, or if the host lost its clock meanwhile | 3 s after that ends |
 | there too, twice the cluster's width more, each time after the site's servers and all but two of its hosts lost the time, the site had no member, or the regions changed | it has faded at β−ρ |

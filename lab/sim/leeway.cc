@@ -196,14 +196,25 @@ void Leeway::on_strike(size_t /*number*/, const Strike& strike) {
   if (fault.action == Action::kill && strike.ended &&
       std::ranges::any_of(strike.targets, is_server))
     started_at_ = *strike.ended;
-  // A host's grace covers one silence of its servers, but not a second before it can ask again.
-  const auto still_silent = [&](NodeId id) {
-    const auto [at, by] = nodes_[id].wall_step;
-    return is_server(id) && by > 0ns && now_ < at + kSilence + scenario_->settings.host_poll;
-  };
-  if (steps_forward(strike) && std::ranges::any_of(strike.targets, still_silent))
+  if (steps_forward(strike) && silences_a_site_again(strike))
     troubled_until_ = std::max(troubled_until_, now_ + kSilence + kSecondOpinion);
   for (const NodeId id : strike.targets) on_node_struck(strike, nodes_[id]);
+}
+
+// A host's grace covers one silence of its servers, but not a second before it can ask again.
+bool Leeway::silences_a_site_again(const Strike& strike) const {
+  std::vector<int> silent(sites_.size());
+  std::vector<int> others(sites_.size());
+  for (NodeId id = 0; id < servers_; ++id) {
+    const auto [at, by] = nodes_[id].wall_step;
+    const bool again =
+        has(strike.targets, id) && by > 0ns && now_ < at + kSilence + scenario_->settings.host_poll;
+    if (situation_.nodes[id].member) ++(again ? silent : others)[situation_.nodes[id].site];
+  }
+  for (SiteIndex site = 0; site < sites_.size(); ++site) {
+    if (silent[site] > 0 && others[site] < 2) return true;
+  }
+  return false;
 }
 
 // Pins move inward only at the slew rate: after a liar's row has held them apart for as long as it
@@ -427,6 +438,8 @@ void Leeway::Census::add_host(const Standing& host, const SiteStanding& site) {
   hosts += host.tells() ? 1 : 0;
   scope_hosts += host.tells() && host.lost_time_at < site.informed_at ? 1 : 0;
   hosts_lost |= host.blank;
+  unstepped_hosts += host.tells() && host.untested == 0ns ? 1 : 0;
+  hosts_step = std::max(hosts_step, host.untested);
 }
 
 Leeway::Census Leeway::count(SiteIndex site) {
@@ -445,6 +458,7 @@ Leeway::Census Leeway::count(SiteIndex site) {
     census.members += place.member ? 1 : 0;
     census.kept += node.tells() && place.member ? 1 : 0;
     census.lies |= node.lied && !node.has_time;
+    census.stepped |= node.wall_step.by > 0ns && now_ < node.wall_step.at + kStepSaved;
     census.jumped = std::max(census.jumped, node.jumped);
     if (node.in_doubt) continue;
     staffed = true;
@@ -482,6 +496,7 @@ void Leeway::follow_lone_server(const Census& census, SiteIndex site) {
 void Leeway::follow_site(SiteIndex index, RunTime last_frame) {
   const Census census = count(index);
   SiteStanding& site = sites_[index];
+  if (census.kept == 0) site.silent_at = now_;
   follow_liar(census, site);
   follow_lone_server(census, index);
   // A lone survivor may be the liar, so its peers can't go by its word alone. Beside a known liar,
@@ -523,6 +538,10 @@ void Leeway::follow_site(SiteIndex index, RunTime last_frame) {
     cost += longest_round_trip(situation_) +
             (stuck ? census.jumped / 2 : std::min(census.jumped / 2, kUnhealthy));
   }
+  // If all walls stepped, the hosts may have been frozen together with the lone survivor.
+  if (census.kept > 0 && census.stepped && census.unstepped_hosts < kFewestHosts &&
+      census.hosts_step <= scenario_->settings.refuse)
+    cost += census.hosts_step / 2;
   residue_ = std::max(residue_, *site.residue_before + cost);
 }
 
@@ -595,6 +614,14 @@ RunTime Leeway::undecided_since() const {
   return std::ranges::min_element(sites_, {}, &SiteStanding::undecided_since)->undecided_since;
 }
 
+RunTime Leeway::undecided_in_reach_since() const {
+  std::optional<RunTime> latest;
+  for (const SiteStanding& site : sites_) {
+    if (site.silent_at < now_) latest = std::max(latest, {site.undecided_since});
+  }
+  return latest.value_or(kEndOfTime);
+}
+
 // Other sites' servers are no help in these scopes.
 RunTime Leeway::informed_at_home(NodeId host) const {
   const SiteStanding& site = sites_[situation_.nodes[host].site];
@@ -620,9 +647,10 @@ Duration Leeway::of(NodeId host, Scope scope) const {
   const Duration residue = (site.self_reliant ? shared_residue_ : residue_) +
                            (may_not_sync(node) ? node.untested / 2 : 0ns);
   // Between two servers that disagree, a host has only its own clock to go by.
-  const bool away = memberless || site.informed_at < node.informed_at;
-  const RunTime informed_at =
-      std::min(node.informed_at, away ? undecided_since() : site.undecided_since);
+  const bool away = now_ <= site.silent_at + kGrace;
+  RunTime informed_at =
+      std::min(node.informed_at, memberless ? undecided_since() : site.undecided_since);
+  if (away) informed_at = std::min(informed_at, undecided_in_reach_since());
   if (scope == Scope::cluster)
     return residue + drift_over(now_ - informed_at) + (away ? doubted_floor(host) : 0ns);
   // A scope that is not on the disks waits for old spans, since a lost frame may have begun it.

@@ -80,6 +80,7 @@ class Leeway : public Audience {
     Duration scope_residue{};
     Duration scope_residue_before{};
     RunTime informed_at{};                // the latest of its members'
+    RunTime silent_at = -kEndOfTime;      // no member could tell the time
     RunTime memberless_at = -kEndOfTime;  // it may have had no member, and so no scope of its own
     // Two of its servers disagree, with no third to say which is the liar.
     RunTime undecided_since = kEndOfTime;
@@ -97,6 +98,9 @@ class Leeway : public Audience {
     bool lies = false;
     RunTime informed_at = kEndOfTime;  // the earliest of those that can tell the time
     Duration jumped{};
+    bool stepped = false;         // a server's wall clock went forward of late
+    Duration hosts_step{};        // the largest that a host may not have tested
+    int64_t unstepped_hosts = 0;  // that can tell the time
 
     void add_host(const Standing& host, const SiteStanding& site);
   };
@@ -105,6 +109,7 @@ class Leeway : public Audience {
   bool servers_lack_time() const;
   void survey();
   bool sites_unmeasured() const;
+  bool silences_a_site_again(const Strike& strike) const;
   Duration reshaping(const Strike& strike) const;
   void on_node_struck(const Strike& strike, Standing& node);
   // Whether enough members of each roster that may be in force are present, and pass `test`.
@@ -124,7 +129,8 @@ class Leeway : public Audience {
   bool may_not_sync(const Standing& host) const {
     return now_ <= troubled_until_ || host.informed_at < now_;
   }
-  RunTime undecided_since() const;  // of any site
+  RunTime undecided_since() const;           // of any site
+  RunTime undecided_in_reach_since() const;  // of all sites that can tell the time
   Duration usual_width() const { return scenario_->expect.final_half_width.value_or(0ns); }
   Duration doubted_floor(NodeId host) const;
   Duration drift_over(Duration time) const;
