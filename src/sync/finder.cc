@@ -18,6 +18,8 @@ constexpr size_t kRacers = 3;            // when a whole site's hosts fall back 
 // A lost packet may let a farther site win, so a host with no site of its own races again: after 2,
 // 4, 8 rounds and so on, up to this.
 constexpr uint32_t kRoundsPerRematch = 64;
+// Or up to this while a racer gives no time, since its site may be the best once it is back.
+constexpr uint32_t kRoundsPerRetry = 8;
 
 constexpr Duration kLeastWidening = 200us;  // that is worth a race
 // Widths vary by this much with the age of a server's own last poll.
@@ -74,6 +76,7 @@ std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, LocalTim
     inquiries.push_back({racer, race_nonce_, Listing::servers_site});
     raced_width_ = search ? kLargestDuration : away_width_;
   }
+  if (!inquiries.empty()) race_ = {inquiries.size()};
   if (search && !seeds.empty()) {
     // The nonce lasts until a seed answers, so that a far one isn't outrun by the retries.
     if (seed_nonce_ == 0) seed_nonce_ = random() | 1;
@@ -92,8 +95,10 @@ std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, LocalTim
 
 std::vector<Address> Finder::racers(bool search) {
   if (!search && (!is_away_ || away_width_ == 0ns)) return {};
+  const uint32_t period =
+      race_.finished.size() < race_.racers ? kRoundsPerRetry : kRoundsPerRematch;
   const bool rematch =
-      home_.empty() && (away_rounds_ % kRoundsPerRematch == 0 ||
+      home_.empty() && (away_rounds_ % period == 0 ||
                         (away_rounds_ < kRoundsPerRematch && std::has_single_bit(away_rounds_)));
   // A site that is cut off from the majority goes on answering, ever wider.
   const bool widened = !search && clearly_narrower(settled_width_ + kLeastWidening, away_width_);
@@ -179,6 +184,7 @@ std::optional<Finder::Heard> Finder::hear(HostReply& reply, LocalTime received,
       reply.nonce != 0 && (reply.nonce == seed_nonce_ || reply.nonce == race_nonce_);
   if (asked == nullptr && !inquired && !trust_.take_inquiry(reply.nonce)) return std::nullopt;
 
+  if (reply.nonce == race_nonce_ && reply.offer == Offer::time) race_.finished.insert(reply.server);
   Heard heard;
   const uint32_t revision = trust_.revision();
   const Verdict verdict = trust_.admit(reply, asked != nullptr ? asked->server.id : 0, received);

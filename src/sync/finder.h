@@ -5,6 +5,7 @@
 // It finds those of its own site through the seeds, and for when that has none that
 // work, by a race, those of the other site that gives the narrowest span.
 
+#include <set>
 #include <vector>
 
 #include "sync/pool.h"
@@ -69,6 +70,11 @@ class Finder {
     Address server;
   };
 
+  struct Race {
+    size_t racers = 0;
+    std::set<ServerId> finished;
+  };
+
   enum class Found : uint8_t { nothing, directory, servers };
 
   Found take_directory(const HostReply& reply, const Directory& directory, LocalTime received);
@@ -87,6 +93,7 @@ class Finder {
   Pool away_;
   Directory directory_;
   Best best_;
+  Race race_;
   std::vector<Address> needy_;  // anchors that want the host's time; they are the next racers
   uint64_t seed_nonce_ = 0;
   uint64_t race_nonce_ = 0;

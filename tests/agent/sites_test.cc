@@ -41,6 +41,17 @@ TEST(Sites, AHostThatLostTheFirstRaceRacesAgain) {
   EXPECT_TRUE(healthy(world.run(1s), 1ms + kHealthyWidth));
 }
 
+TEST(Sites, AHostThatStartedWhileTheNearestSiteWasDownFindsItSoonAfter) {
+  for (const Duration outage : {13s, 16s}) {
+    Sites world("edge");
+    for (size_t n = 3; n < 6; ++n) world.servers[n].up = false;
+    world.run(outage);
+    for (size_t n = 3; n < 6; ++n) world.servers[n].up = true;
+    world.run(2500ms);
+    EXPECT_TRUE(healthy(world.run(1s), 1ms + kHealthyWidth)) << outage.count();
+  }
+}
+
 TEST(Sites, HostsFindTheNearestSiteDespiteLossAndReturnToItAfterAnOutage) {
   Sites world("edge");
   world.loss = 0.2;
