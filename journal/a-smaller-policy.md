@@ -8,7 +8,7 @@ we switched each off in turn, and played the 120 files in `tests/sim/`, 100 seed
 | switched off | what changed | outcome |
 | --- | --- | --- |
 | An anchor with slow links is fitted around its peers | nothing | Removed. Such an anchor now shares its extra round trip with the others, as a far site does. |
-| One or two hosts give a narrower scope its time, as far as the cluster's time bears out their clocks | nothing failed | Removed. Such a site's scope starts again from its rows. |
+| One or two hosts give a narrower scope its time, as far as the cluster's time bears out their clocks | nothing failed, nor did 4,000 fresh seeds | Removed, and put back. In the next 8,000, one scope lost its rows with the disks, and one of its three hosts had jumped. It then waited 17 minutes. |
 | Old rows stand in for a span after lost frames | 3 of the 100 failed | kept |
 | A strained anchor is left out | a liar cost the others 0.7 ms | kept |
 | A site's skew is kept while another is absent | the return cost 0.37 ms | kept |

@@ -128,15 +128,22 @@ bool borne_out(const Handbacks::Known& known, const Era& era, const Span& span) 
          backing.wall_estimate.bears_out(era, span, backing.wall);
 }
 
+// Given the cluster's `time`, each host's clock counts as wrong by as much as its own cluster span
+// could be shifted and still hold that time.
 std::vector<Vote> votes_of(const auto& entries, Scope scope, const Handbacks::Known& known,
-                           LocalTime now) {
+                           LocalTime now, const std::optional<Span>& time = {}) {
   std::vector<Vote> votes;
   for (const auto& host : entries) {
     if (host.scopes[scope] == 0 || host.scopes[scope] != known.scopes[scope]) continue;
     const int weight = kVote / static_cast<int>(ports_at(host.from, entries));
-    const Estimate& estimate = host.estimates[scope];
-    votes.push_back({host.from, weight, host.site, host.era, estimate.at(now, host.era.rates()),
-                     estimate.basis});
+    Span span = host.estimates[scope].at(now, host.era.rates());
+    if (time) {
+      const Span clock = host.estimates.cluster().at(now, host.era.rates());
+      if (!overlap(clock, *time)) continue;
+      span.earliest -= clock.latest - time->earliest;
+      span.latest += time->latest - clock.earliest;
+    }
+    votes.push_back({host.from, weight, host.site, host.era, span, host.estimates[scope].basis});
   }
   return votes;
 }
@@ -181,16 +188,19 @@ std::optional<Estimate> count(std::vector<Vote> votes, Scope scope, LocalTime no
   return allowed && !agreed.span.crossed() ? std::optional{agreed} : std::nullopt;
 }
 
-// A few hosts are believed unless there is a `better` source of the cluster's time. Then they can
-// only bear out a peer.
-std::optional<Estimate> decide(const std::vector<Vote>& votes, Scope scope, bool better,
+// Without a `better` span of the cluster's time, the few are believed. Otherwise they can bear out
+// a peer, or count in a narrower scope as far as that span bears out their clocks.
+std::optional<Estimate> decide(const auto& entries, Scope scope, const std::optional<Span>& better,
                                LocalTime now, const Handbacks::Known& known) {
+  const std::vector<Vote> votes = votes_of(entries, scope, known, now);
   if (votes.empty()) return std::nullopt;
   const auto said = count(votes, scope, now, known);
   if (known.searching && (!better || enough_agree(votes, median_of(votes)))) return said;
-  const auto& peer = known.peers[scope];
-  if (!said || !peer || votes.front().era != known.era) return std::nullopt;
-  return outvoted(std::array{*said, *peer}, now, known.era.rates());
+  if (const auto& peer = known.peers[scope]; peer && votes.front().era == known.era)
+    return said ? std::optional{outvoted(std::array{*said, *peer}, now, known.era.rates())} : said;
+  if (!known.searching || scope == Scope::cluster) return std::nullopt;
+  const std::vector<Vote> doubted = votes_of(entries, scope, known, now, better);
+  return doubted.empty() ? std::nullopt : count(doubted, scope, now, known);
 }
 
 }  // namespace
@@ -307,10 +317,11 @@ std::optional<Handbacks::Agreed> Handbacks::take(LocalTime now, Known known) {
     return few && !(overlap(span, median) && borne_out(known, *era, span));
   });
 
-  const bool better = !few || (known.spans.cluster() && !known.parted);
+  auto better = known.parted ? std::nullopt : known.spans.cluster();
+  if (!few) better = median;
   Agreed agreed{*era};
   for (const Scope scope : kScopes)
-    agreed.estimates[scope] = decide(votes_in(scope), scope, better, now, known);
+    agreed.estimates[scope] = decide(entries, scope, better, now, known);
   if (known.searching && (!few || !better) && !agreed.estimates.cluster()) return std::nullopt;
   const auto given = [](const auto& estimate) { return estimate.has_value(); };
   return std::ranges::any_of(agreed.estimates.all, given) ? std::optional{agreed} : std::nullopt;

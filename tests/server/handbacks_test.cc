@@ -200,10 +200,10 @@ TEST_F(HandingBackScopes, EachHasAVoteOfItsOwnHosts) {
   EXPECT_FALSE(estimates[Scope::region]);
 }
 
-TEST_F(HandingBackScopes, OneHostIsNotBelievedInOneWhereThreeGiveTheClustersTime) {
+TEST_F(HandingBackScopes, OneHostIsNoBetterInOneThanThreeShowItsClockToBe) {
   add_in(Scope::region, kRegion, 1);
   add_hosts(3);
-  EXPECT_FALSE(take().value().estimates[Scope::region]);
+  EXPECT_GT(take().value().estimates[Scope::region].value().span.half_width(), 2ms);
 }
 
 TEST_F(HandingBackScopes, HostsDoNotOverruleTheServersSpanInOne) {
@@ -438,16 +438,24 @@ TEST_F(HandingBack, ARecentSpanNeitherEndsTheCreditOfMostNorLendsThemAnEdge) {
   EXPECT_TRUE(truth_wins());
 }
 
-TEST_F(HandingBack, OneHostGivesASiteNoTimeWhileTheServerHasTheClusters) {
+TEST_F(HandingBack, OneHostGivesASiteItsTimeOnlyAsFarAsTheClustersBearsOutItsClock) {
   known.era = kEra;
   known.spans.cluster() = Span{kTrue + 1s, kTrue + 1s}.padded(4ms);
-  for (const Duration jump : {0ms, 3ms, -3ms, 20ms}) {
+  const auto site_span_from = [&](Duration jump) -> std::optional<Span> {
     Handback host = from_host(1, jump);
     const Span narrow = Span{kTrue + jump, kTrue + jump}.padded(50us);
     host.times[Scope::site] = {kSite, narrow, kTrue - 1s, narrow.latest};
     add(host);
-    EXPECT_FALSE(take()) << jump.count();
+    const auto agreed = take().value_or(Handbacks::Agreed{});
+    EXPECT_FALSE(agreed.estimates.cluster());
+    const auto& site = agreed.estimates[Scope::site];
+    return site ? std::optional{site->span} : std::nullopt;
+  };
+  for (const Duration jump : {0ms, 3ms, -3ms}) {
+    const Span span = site_span_from(jump).value_or(Span{});
+    EXPECT_TRUE(span.earliest < kTrue + 1s && kTrue + 1s < span.latest) << jump.count();
   }
+  EXPECT_FALSE(site_span_from(20ms));
 }
 
 }  // namespace
