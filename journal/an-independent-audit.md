@@ -58,6 +58,19 @@ answered remote reads for up to 45 ms before anyone contradicted them. Hosts tha
 handed the wrong time back. And the silence that closed the first gap made healthy hosts refuse for 10 ms
 after an ordinary step of every wall clock.
 
+**Floors that change.** The argument assumed that no packet beats "the" floor, as if all nodes held the same one. An
+episode changes floors by the book, and moves each link's delay from one direction to the other, so that no round trip
+tells. That and a second look at the code gave three faults:
+
+| fault | fix |
+| --- | --- |
+| A host that was away while a floor was lowered used the old one until its directory came. | It uses none once a reply names a later roster. |
+| A server did the same until its roster caught up. | A reply to a poll states its floor, and the lower one counts. |
+| A raised floor was added to packets from before the link got slower. A link keeps its best packet until drift outweighs it, which is for ever if both oscillators sit at their limits. | A server drops its links to a site when their floor rises. |
+
+The steerer may still get one report from before the rise. Closing that would take a roster version in each probe, and a
+round thrown away at each change. One frame moves a pin only by microseconds of slew, so we left it.
+
 Still open:
 
 - One wild host that restarts at three new addresses casts three votes, and can set the time after all servers reboot.
@@ -69,6 +82,12 @@ Still open:
 
 - A relay in Python was to be fast enough. With 14 servers on a loaded machine, two runs had no
   frames for seconds, which looked like a failed election. That did not come back with a relay in C++.
+- On a machine with 80 runnable processes, a run at low priority had no frames for seconds, while no client stalled.
+  Commits and remote reads were slow alike, which points to the relay. It now logs its own waits, and they excuse nothing.
+- The cluster counted as healthy once every host was narrow. After a migration was undone, hosts were narrow for one more
+  second while all servers were 39 ms wide. Some server must now be narrow too.
+- The forged answer of a host that fails to heal lay beyond that host's own span. The check compares with the other
+  hosts' spans, so it missed the forgery whenever those were wide.
 - A paused agent went on by itself. The audit had been left in an orphaned process group, to which
   the kernel sends SIGHUP and SIGCONT.
 - The 5 ms limit was at first applied to every setting. At 6,666 ppm, spans grow by 23 ms a second,

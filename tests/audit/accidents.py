@@ -111,6 +111,9 @@ def first_disks_are_put_back(director: Director) -> None:
         time.sleep(HOSTS_CALL_WITHIN)
         cluster.admin("found", timeout=1)
     director.recover()
+    # These disks have no frame, so only its hosts can say what time a site's scope had.
+    director.timeless_sites |= director.plan.sites.keys() - {
+        host.site for host in director.sound_hosts}
     vouch_for(director, director.sound_hosts)
 
 

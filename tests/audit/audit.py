@@ -26,9 +26,11 @@ import episodes
 import forgeries
 import host_accidents
 import old_disks
+import operations
 import output_checks
 import scopes
 import steering_checks
+import utc
 import wild_clocks
 from cluster import Cluster, Plan
 from director import Director, Stuck
@@ -38,11 +40,12 @@ from switch import Switch
 Episode = Callable[[Director], None]
 CLUSTER_CHECKS = steering_checks.CHECKS + output_checks.CHECKS
 SMALL = Plan({"a": 3, "b": 1, "c": 1}, 1, 1000, 8, 100, relay_lan=True, wan_ms=2,
-             regions={"r1": ["a", "b"]})
+             regions={"r1": ["a", "b"]}, utc_ahead_ms=-3000)
 SMALL_STORY: list[Episode] = [
     episodes.walls_are_wrong, episodes.steerer_crashes, episodes.steerer_wakes,
     episodes.steerer_returns, episodes.host_is_stranded, episodes.coordinator_crashes,
-    episodes.stale_servers_meet, episodes.one_clock_jumps, episodes.host_clocks_jump,
+    utc.references_fail, episodes.stale_servers_meet,
+    episodes.one_clock_jumps, episodes.host_clocks_jump,
     episodes.server_clocks_lie, wild_clocks.unheard_server_jumps, wild_clocks.far_host_jumps,
     episodes.machines_reboot, host_accidents.host_thaws, host_accidents.host_joins_staging,
     scopes.regions_change, accidents.one_of_two_jumps, accidents.wild_host_calls_first,
@@ -54,7 +57,9 @@ EPISODES = list(dict.fromkeys(SMALL_STORY + [
     wild_clocks.server_creeps, wild_clocks.unheard_server_keeps_jumping,
     wild_clocks.far_host_creeps, old_disks.founders_return, old_disks.founders_return_late,
     old_disks.founders_recover, old_disks.same_disks_return_twice, old_disks.two_recoveries,
-    episodes.changes_oppose, *scopes.EPISODES, *host_accidents.EPISODES, *accidents.EPISODES]))
+    episodes.changes_oppose, utc.utc_is_given_up,
+    *scopes.EPISODES, *host_accidents.EPISODES, *accidents.EPISODES,
+    *operations.EPISODES]))
 
 
 def draw_plan(seed: int) -> Plan:
@@ -69,11 +74,14 @@ def draw_plan(seed: int) -> Plan:
                 wan_ms=draw.choice((0.2, 1, 2) if ppm > 1000 or 0 in counts else (0.2, 2, 5)),
                 floor_ms=draw.choice((0, 0, 1, 8)), anchor_sites=draw.choice(((), (), ("a",))),
                 burst=200, founders=draw.choice((None, None, 1, 3)),
-                regions=scopes.draw_regions(draw, sites))
+                regions=scopes.draw_regions(draw, sites),
+                utc_ahead_ms=draw.choice((0, 30, -3000, 100_000)))
 
 
 def draw_episodes(seed: int, seconds: float, names: list[str]) -> Iterator[Episode]:
     draw, end = random.Random(f"episodes {seed}"), time.monotonic() + seconds
+    if seed % 2 and not names:
+        yield utc.references_fail
     choice = [each for each in EPISODES + [episodes.storm, accidents.accidents_combine] * 4
               if not names or each.__name__ in names]
     while time.monotonic() < end:
@@ -142,6 +150,7 @@ def audit(options: argparse.Namespace, seed: int) -> bool:
             SMALL_STORY if small else draw_episodes(seed, options.seconds, options.episode))
     finally:
         cluster.close()
+    utc.convert_past_reads(cluster)
     record = Record.load(folder)
     passed, report = judge(record)
     if passed and small:

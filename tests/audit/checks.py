@@ -131,7 +131,11 @@ def doubt_is_reported(record: Record) -> Findings:
         near = [row for row in sound if window["start"] - SECOND < row.start < window["end"]]
         own = [row for row in suspect
                if touches(row, [window]) and row.kind not in (MONOTONIC, ID)]
-        for _, row, excess in beyond_rates(record, near, own):
+        pairs = (pair for era in grouped(own, lambda row: row.era) for pair in beyond_rates(
+            record, [row for row in near if row.era == era[0].era], era))
+        # From one era to the next, only order is promised.
+        for _, row, excess in itertools.chain(
+                pairs, sweep(near, own, lambda row: row.earliest, lambda row: row.latest)):
             if excess > 0:
                 covered = any(row.earliest <= doubt.latest and doubt.earliest <= row.latest
                               for doubt in reported)

@@ -26,6 +26,11 @@ int take(int error, const spanclock_reading& reading, Row& row) {
   return 0;
 }
 
+int take(int error, const spanclock_utc& utc, Row& row) {
+  row.span = {utc.earliest_ns, utc.latest_ns};
+  return error;
+}
+
 bool has_left(int64_t error) {
   return error == SPANCLOCK_ERR_NO_SCOPE || error == SPANCLOCK_ERR_LEFT_SCOPE ||
          error == SPANCLOCK_ERR_OTHER_CLUSTER;
@@ -79,6 +84,12 @@ class Application {
       keep(timed(Kind::monotonic, blank_, [&](Row& row) {
         const int failed = read(row);
         return failed != 0 ? failed : spanclock_now_monotonic(clock_, &row.span);
+      }));
+    }
+    if (round % 2 == 1) {
+      keep(timed(Kind::utc, blank_, [&](Row& row) {
+        spanclock_utc utc{};
+        return take(spanclock_now_utc(clock_, &utc), utc, row);
       }));
     }
     if (round % 4 == 2) keep(timed(Kind::id, blank_, [&](Row& row) { return make_id(row); }));
@@ -198,6 +209,11 @@ class Application {
              spanclock_reading reading{};
              return take(spanclock_remote_read(remote, 2'000'000'000, &reading), reading, own);
            }));
+      if (scope != SPANCLOCK_SCOPE_SITE || row.error != 0) continue;
+      keep(timed(Kind::utc, blank, [&](Row& own) {
+        spanclock_utc utc{};
+        return take(spanclock_remote_now_utc(remote, 200'000'000, &utc), utc, own);
+      }));
     }
     spanclock_remote_close(remote);
   }

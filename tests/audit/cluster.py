@@ -15,11 +15,13 @@ import tempfile
 import threading
 import time
 import tomllib
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 from record import MS, READ, ROW, Entry, Row, parse_rows, real_time
+from references import References
 from switch import Switch
 
 SPARES = 2
@@ -41,6 +43,7 @@ class Plan:
     burst: int = 20
     founders: int | None = None  # all servers, or so many; the others are added at the start
     regions: dict[str, list[str]] = dataclasses.field(default_factory=dict)  # at the start
+    utc_ahead_ms: int = 0  # of this machine's wall clock
 
     @property
     def slew_ppm(self) -> int:
@@ -59,6 +62,11 @@ class Node:
     argv: list[str] = dataclasses.field(default_factory=list)
     process: subprocess.Popen[bytes] | None = None
     moved: bool = False  # a server, to its second address
+    elsewhere: bool = False  # a server, on its second machine
+
+    @property
+    def machine(self) -> int:
+        return self.number + 100 * self.elsewhere
 
     @property
     def last_byte(self) -> int:
@@ -101,10 +109,11 @@ class Cluster:
         self.nodes = everyone + self.hosts
         self.delays: dict[tuple[str, str], float] = {}
         self.detours: dict[tuple[int, int], float] = {}  # more delay between two nodes
-        self.walls = dict.fromkeys(self.nodes, 0)  # how far each wall clock is from the date
+        self.walls: Counter[int] = Counter()  # how far each machine's wall clock is from the date
         self.commanding = threading.Lock()
         self.cuts: set[tuple[int, int]] = set()
         self.weather = {"loss": 0.0, "jitter": 0.0, "replay": 0.0}
+        self.references = References(time.time_ns() + plan.utc_ahead_ms * MS - real_time())
 
     def enter(self, what: str, start: int | None = None, **details: Any) -> None:
         end = real_time()
@@ -180,7 +189,7 @@ class Cluster:
             "clockbound_dir": self.segments(host)}))
 
     def configure(self, node: Node) -> None:
-        clock = f"{self.memory}/clocks#{node.number}"
+        clock = f"{self.memory}/clocks#{node.machine}"
         config = self.folder / f"{node.name}.toml"
         if node.is_host:
             self.point_agent_at(node, self.site_config(node.site))
@@ -193,6 +202,7 @@ class Cluster:
             "keys": "files/servers/s1/server.keys", "data_dir": self.disk(node),
             "note_dir": self.note(node), "reply_threads": 1,
             "vmclock": self.vmclock(node),
+            "chronyd": f"{self.loopback}.{node.number}:{self.port + 3}", "leap_list": "none",
             **({"xdp_interface": "eth0", "http": self.http(node)} if self.switch else {}),
         }) + "[testing]\n" + toml({"software_clock": clock, "events": f"{node.name}.events"}))
         node.argv = ["spanclock-server", "--config", str(config)]
@@ -202,7 +212,8 @@ class Cluster:
                        check=True, capture_output=True)
 
     def set_up(self) -> None:
-        self.enter("plan", **dataclasses.asdict(self.plan), slew_ppm=self.plan.slew_ppm)
+        self.enter("plan", **dataclasses.asdict(self.plan), slew_ppm=self.plan.slew_ppm,
+                   utc_base=self.references.utc_base)
         if self.switch:
             self.switch.lay_out(self.real, self.public,
                                 [server.number for server in self.servers + self.spares])
@@ -218,6 +229,8 @@ class Cluster:
         for node in self.nodes:
             self.vmclock(node).write_bytes(VMCLOCK_HEAD.ljust(4096, b"\0"))
             self.configure(node)
+        for server in self.servers + self.spares:
+            self.references.add(server.name, f"{self.loopback}.{server.number}", self.port + 3)
         self.help("bend", self.build / "tests/audit_bend", self.memory / "clocks", 256)
         self.help("relay", self.build / "tests/audit_relay", self.real, self.public, self.port,
                   len(self.servers) + SPARES)
@@ -247,8 +260,9 @@ class Cluster:
         return files / "hosts" / site / "agent.toml"
 
     def help(self, name: str, *argv: object) -> None:
-        self.helpers[name] = subprocess.Popen([str(word) for word in argv],
-                                              stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        with (self.folder / f"{name}.log").open("wb") as log:
+            self.helpers[name] = subprocess.Popen([str(word) for word in argv], stderr=log,
+                                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
     def tell(self, name: str, line: str) -> None:
         helper = self.helpers[name]
@@ -279,6 +293,7 @@ class Cluster:
             self.kill(node)
         if self.switch:
             self.switch.close()
+        self.references.close()
         self.entries.close()
         shutil.rmtree(self.memory)
 
@@ -318,9 +333,9 @@ class Cluster:
 
     def bend(self, node: Node, verb: str, amount: int = 0) -> None:
         with self.window("bend", node=node.name, verb=verb, amount=amount):
-            self.tell("bend", f"{node.number} {verb} {amount}")
+            self.tell("bend", f"{node.machine} {verb} {amount}")
         if verb in ("wall", "all"):
-            self.walls[node] += amount
+            self.walls[node.machine] += amount
 
     def announce_restore(self, node: Node) -> None:
         with self.vmclock(node).open("r+b") as device:
@@ -330,7 +345,7 @@ class Cluster:
 
     def set_walls(self, date: int) -> None:
         for server in self.servers + self.spares:
-            self.bend(server, "wall", date - time.time_ns() - self.walls[server])
+            self.bend(server, "wall", date - time.time_ns() - self.walls[server.machine])
 
     def power_off(self, node: Node) -> None:
         self.kill(node)
@@ -344,6 +359,8 @@ class Cluster:
 
     def replace_disk(self, server: Node, state: bytes | None) -> None:
         self.kill(server)
+        with contextlib.suppress(FileNotFoundError):  # an operator archives these
+            (self.disk(server) / "utc").rename(self.folder / f"files/utc-{real_time()}")
         shutil.rmtree(self.disk(server), ignore_errors=True)
         if state is not None:
             self.disk(server).mkdir()

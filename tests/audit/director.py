@@ -31,6 +31,7 @@ class Director:
         # The regions that `recover` found on the disks, and until when no other can begin.
         self.recovered_regions: set[str] = set()
         self.regions_wait_until = 0.0
+        self.timeless_sites: set[str] = set()  # their scopes must wait as long
         self.sound_hosts = list(cluster.hosts)  # those that this episode has not picked
 
     @property
@@ -78,10 +79,13 @@ class Director:
         """Their names, by kind. A site with no running server has the cluster's alone."""
         if not any(server.site == host.site and server is not down for server in self.members):
             return ["cluster", None, None]
-        begun = self.recovered_regions.union(self.status["served"])
+        waited = time.monotonic() > self.regions_wait_until
+        begun = self.recovered_regions.union(self.status["served"],
+                                             self.plan.sites.keys() - self.timeless_sites)
         regions = [name for name, sites in self.status["regions"].items() if host.site in sites
-                   and (name in begun or time.monotonic() > self.regions_wait_until)]
-        return ["cluster", regions[0] if regions else None, host.site]
+                   and (name in begun or waited)]
+        return ["cluster", regions[0] if regions else None,
+                host.site if host.site in begun or waited else None]
 
     def read_in(self, host: Node, scope: int, name: str) -> Row | None:
         """The client's latest, unless that is still of a region that the host has left."""
@@ -103,10 +107,12 @@ class Director:
         # Leaves room for the drift until the next rounds, if the oscillators allow that at all.
         drift_per_ms = self.status["drift_bound_ppm"] or 0
         limit = max(4.5 * MS - 2 * self.plan.poll_ms * drift_per_ms, 500 * drift_per_ms)
+        members = self.status["members"].values()
+        # Hosts may still coast on narrow spans, while no server has one to give.
         return bool(self.status["steerer"]) and all(
-            state in ("steering", "following") and width is not None
-            for state, width in self.status["members"].values()
-        ) and all(read and read.error == 0 and read.half_width < limit for read in reads)
+            state in ("steering", "following") and width is not None for state, width in members
+        ) and any(width < limit for _, width in members) and all(
+            read and read.error == 0 and read.half_width < limit for read in reads)
 
     def wait_for(self, reached: Callable[[], bool], what: str) -> None:
         deadline = time.monotonic() + SETTLE_SECONDS
@@ -155,7 +161,7 @@ class Director:
         if words:
             self.cluster.admin("settings", "set", *words, timeout=timeout)
 
-    def settle(self) -> None:
+    def end_faults(self) -> None:
         cluster = self.cluster
         self.clean_up.close()
         self.sound_hosts = list(cluster.hosts)
@@ -166,6 +172,10 @@ class Director:
         for node in cluster.nodes:
             cluster.resume(node)
             cluster.start(node)
+
+    def settle(self) -> None:
+        cluster = self.cluster
+        self.end_faults()
         with self.until_settled, cluster.window("settle"):
             self.wait_for(self.healthy, "health")
         self.owe()

@@ -9,8 +9,8 @@ import checks
 import output_checks
 import steering_checks
 from checks import Check
-from record import (CLUSTER, COMMIT_WAIT, DOUBT, FORKED_ID, ID, LIBRARY, MONOTONIC, MS, NTP, READ,
-                    REMOTE, SCOPES, SECOND, SEGMENT, Entry, Record, Row)
+from record import (CLUSTER, COMMIT_WAIT, DOUBT, FORKED_ID, ID, LIBRARY, MONOTONIC, MS, NTP,
+                    PAST_UTC, READ, REMOTE, SCOPES, SECOND, SEGMENT, UTC, Entry, Record, Row)
 
 
 def with_row(record: Record, row: Row) -> Record:
@@ -40,8 +40,15 @@ def read_in(record: Record, window: Entry, kind: int = READ, host: str = "h1") -
     return [row for row in rows if row.kind == kind and (row.error == 0 or kind == READ)][-1]
 
 
+def last_calm(record: Record) -> Entry:
+    """In which h1 has this scope. A stall of the machine may have left it with no answer."""
+    return [calm for calm in record.of("calm") if "h1" in record.owed(calm) and any(
+        row.error == 0 for row in checks.during(record.reads("h1"), calm["start"], calm["end"])[-1:]
+    )][-1]
+
+
 def forged_reads(record: Record) -> Iterator[tuple[Check, Record]]:
-    last = [calm for calm in record.of("calm") if "h1" in record.owed(calm)][-1]
+    last = last_calm(record)
     read = read_in(record, last)
     wait, steady, made = (read_in(record, {**last, "start": 0}, kind)
                           for kind in (COMMIT_WAIT, MONOTONIC, ID))
@@ -71,9 +78,11 @@ def forged_reads(record: Record) -> Iterator[tuple[Check, Record]]:
             yield checks.stranded_refuses, with_row(record, refused._replace(error=0))
     for window in [each for each in record.of("healed") if not checks.stalled(record, each)
                    and each["node"] in record.owed(each)][:1]:
-        healed = read_in(record, window, host=window["node"])
-        ahead = healed.latest + 2 * window["error_ns"]
-        yield checks.wild_host_heals, with_row(record, echo(healed, ahead, ahead))
+        # A host is judged by the others' spans, so it errs by too much only beyond one of those.
+        sound = checks.during(sorted(checks.answers(record)[0]), window["start"], window["end"])[0]
+        ahead = sound.latest + 2 * window["error_ns"] + 2 * (sound.end - sound.start)
+        yield checks.wild_host_heals, with_row(
+            record, echo(sound, ahead, ahead)._replace(client=window["node"]))
     yield checks.creep_is_reported, with_entry(
         record, {"what": "creep", "node": read.client, "start": read.start, "end": read.start})
     if any(True for _ in checks.doubt_is_reported(record)):
@@ -131,12 +140,20 @@ def forged_steering(record: Record) -> Iterator[tuple[Check, Record]]:
 
 
 def forged_outputs(record: Record) -> Iterator[tuple[Check, Record]]:
-    read = read_in(record, record.of("calm")[-1])
+    read = read_in(record, last_calm(record))
     yield checks.cluster_is_named, with_row(record, read._replace(cluster=read.cluster ^ 1))
     for check, kind, time in ((output_checks.ntp_holds_the_time, NTP, read.earliest - 1),
                               (output_checks.library_holds_the_time, LIBRARY, read.latest + MS),
                               (output_checks.segments_hold_the_time, SEGMENT, read.latest + MS)):
         yield check, with_output(record, echo(read, time, time, kind))
+    utc = record.plan["utc_base"] + read.end
+    for check, kind in ((output_checks.utc_is_contained, UTC),
+                        (output_checks.past_utc_is_contained, PAST_UTC)):
+        answered = any(row.kind == kind and row.error == 0 for row in record.outputs)
+        for low, high in (utc - MS, utc), (utc + 3, utc + MS):
+            yield check, with_output(record, echo(read, low, high, kind)) if answered else record
+    yield output_checks.utc_is_contained, with_output(
+        record, echo(read, utc - SECOND, utc + SECOND, UTC))
     for calm in [each for each in record.of("calm") if not checks.is_lenient(record, each)][:1]:
         silence = read_in(record, calm)._replace(kind=NTP, error=-1)
         yield output_checks.outputs_answer, with_output(record, silence)

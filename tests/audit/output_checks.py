@@ -1,14 +1,14 @@
-"""The promises on the agent's NTP and on ClockBound's library and segments, as checks on a record.
+"""The promises on UTC, the agent's NTP and ClockBound's library and segments, as checks."""
 
-None of these names a timescale, so each answer must fit the audited cluster's spans of its moment.
-"""
+import math
 
 from checks import (HEALTHY, Check, Findings, answers, beyond_rates, during, grouped, is_lenient,
                     sweep, tell, touches)
-from record import LIBRARY, NTP, SEGMENT, Record
+from record import LIBRARY, MS, NTP, PAST_UTC, SEGMENT, UTC, Record
 
 
 def holds_the_time(record: Record, kind: int) -> Findings:
+    """These name no timescale, so each answer must fit the audited cluster's spans of its time."""
     spans = [row for row in answers(record)[0] if row.cluster == record.cluster]
     wrong = record.of("wild") + record.of("astray")
     if kind != LIBRARY:  # which alone can keep to its cluster when the agent leaves that
@@ -37,6 +37,23 @@ def segments_hold_the_time(record: Record) -> Findings:
     yield from holds_the_time(record, SEGMENT)
 
 
+def holds_utc(record: Record, kind: int, widest: float) -> Findings:
+    wild, base = record.of("wild") + record.of("astray"), record.plan["utc_base"]
+    for row in record.outputs:
+        if row.kind == kind and row.error == 0 and not touches(row, wild):
+            kept = row.earliest <= base + row.end and base + row.start <= row.latest and (
+                row.half_width <= widest)
+            yield None if kept else f"at {record.when(row.start)}, UTC {base + row.start}: {row}"
+
+
+def utc_is_contained(record: Record) -> Findings:
+    yield from holds_utc(record, UTC, record.plan["refuse_ms"] * MS)
+
+
+def past_utc_is_contained(record: Record) -> Findings:
+    yield from holds_utc(record, PAST_UTC, math.inf)
+
+
 def outputs_answer(record: Record) -> Findings:
     """On a healthy host. Segments may not, since the wall clock can be far from cluster time."""
     for calm in record.of("calm"):
@@ -51,9 +68,9 @@ def outputs_refuse(record: Record) -> Findings:
     """When reads are refused. Nothing can take back a segment whose agent has stopped."""
     for window in record.of("stranded"):
         for row in during(record.outputs, window["start"], window["end"]):
-            if row.client in window["nodes"] and row.kind in (NTP, LIBRARY):
+            if row.client in window["nodes"] and row.kind in (NTP, LIBRARY, UTC):
                 yield None if row.error != 0 else f"at {record.when(row.start)}: {row}"
 
 
 CHECKS: list[Check] = [ntp_holds_the_time, library_holds_the_time, segments_hold_the_time,
-                       outputs_answer, outputs_refuse]
+                       utc_is_contained, past_utc_is_contained, outputs_answer, outputs_refuse]

@@ -13,7 +13,8 @@ Entry = dict[str, Any]
 MS = 1_000_000
 SECOND = 1000 * MS
 ROW = struct.Struct("6q6Q")
-READ, MONOTONIC, COMMIT_WAIT, REMOTE, DOUBT, ID, FORKED_ID, NTP, LIBRARY, SEGMENT, UTC = range(11)
+READ, MONOTONIC, COMMIT_WAIT, REMOTE, DOUBT, ID, FORKED_ID = range(7)
+NTP, LIBRARY, SEGMENT, UTC, PAST_UTC = range(7, 12)
 CLUSTER, REGION, SITE = range(3)
 SCOPES = {CLUSTER: "cluster", REGION: "region", SITE: "site"}
 NOT_SYNCED, TOO_WIDE = 1, 2
@@ -42,6 +43,12 @@ class Row(NamedTuple):
     def time_line(self) -> tuple[int, int, int]:
         """Rows that share it are promised to be in order, also from one era to the next."""
         return self.cluster, self.scope, self.scope_id
+
+    @property
+    def timescale(self) -> str:
+        """As commands name it."""
+        own = "" if self.scope == CLUSTER else f":{self.scope_id:016x}"
+        return f"{self.cluster:016x}/{self.era}/{SCOPES[self.scope]}{own}"
 
     @property
     def half_width(self) -> float:

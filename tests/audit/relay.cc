@@ -3,14 +3,18 @@
 // Server N has a second pair of addresses, which end in 100 + N.
 // Each line of standard input replaces the rules, and is answered:
 //   JITTER_NS REPLAY_SHARE [FROM TO DELAY_NS LOSS_SHARE]...
+// On a busy machine it adds delay of its own. Standard error has the time of each long wait.
 
 #include <arpa/inet.h>
+#include <linux/sockios.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <chrono>
 #include <cmath>
 #include <iostream>
 #include <map>
@@ -25,6 +29,7 @@ constexpr int64_t kSecond = 1'000'000'000;
 constexpr uint32_t kOutside = 254;  // commands and remote readers, which bind no address
 constexpr uint32_t kSecondAddress = 100;
 constexpr int64_t kIdle = 20 * kSecond;
+constexpr int64_t kLate = kSecond / 100;
 
 using Address = std::pair<uint32_t, uint16_t>;
 
@@ -104,6 +109,16 @@ class Relay {
 
   double draw() { return std::uniform_real_distribution<>()(random_); }
 
+  // Of the packet that was just read.
+  void note_wait(int fd, int64_t now) {
+    timespec came{};
+    if (now < noted_ + kLate || ioctl(fd, SIOCGSTAMPNS, &came) != 0) return;
+    const std::chrono::nanoseconds wall = std::chrono::system_clock::now().time_since_epoch();
+    const int64_t waited = wall.count() - came.tv_sec * kSecond - came.tv_nsec;
+    if (waited > kLate) std::cerr << "at " << now << " a packet had waited " << waited << " ns\n";
+    noted_ = now;
+  }
+
   void receive(int fd) {
     sockaddr_in sender{};
     socklen_t size = sizeof sender;
@@ -114,6 +129,7 @@ class Relay {
                         owners_.at(fd),
                         {buffer_.data(), static_cast<size_t>(got)}};
     const int64_t now = real_time();
+    note_wait(fd, now);
     if (!stand_ins_.contains(packet.from)) {
       close_idle(now);
       stand_in_for(packet.from, 0);
@@ -161,6 +177,7 @@ class Relay {
   std::map<int, Address> owners_;
   std::map<std::pair<uint32_t, uint32_t>, Link> links_;
   std::multimap<int64_t, Packet> held_;
+  int64_t noted_ = 0;
   double jitter_ = 0;
   double replay_ = 0;
   std::mt19937_64 random_{std::random_device()()};

@@ -1,0 +1,63 @@
+"""Stand-ins for the servers' chronyds. They know UTC as a fixed distance from real time."""
+
+import math
+import random
+import selectors
+import socket
+import struct
+import threading
+import time
+
+from record import SECOND, real_time
+
+# From chrony's candm.h: the reply to `tracking`, with only the fields that say anything here.
+TRACKING = struct.Struct("!BB2xHHH6x4s8xI20xHH4xI4xI20x4xII")
+UNSYNCHRONIZED = 3
+
+
+def chrony_float(seconds: float) -> int:
+    """Seven bits of exponent and 25 of coefficient, rounded up."""
+    exponent = math.frexp(seconds)[1] + 2
+    return (exponent & 0x7f) << 25 | math.ceil(math.ldexp(seconds, 25 - exponent)) & 0x1ffffff
+
+
+class References:
+    def __init__(self, utc_base: int) -> None:
+        self.utc_base = utc_base
+        self.errors: dict[str, int] = {}  # in ns, by server, beyond what its chronyd admits
+        self.failures: dict[str, str] = {}  # "silent" or "unsynchronized"
+        self.sockets = selectors.DefaultSelector()
+        self.done = threading.Event()
+        self.thread = threading.Thread(target=self.serve)
+        self.thread.start()
+
+    def add(self, server: str, ip: str, port: int) -> None:
+        listener = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        listener.bind((ip, port))
+        self.sockets.register(listener, selectors.EVENT_READ, (server, listener))
+
+    def close(self) -> None:
+        self.done.set()
+        self.thread.join()
+        for key in self.sockets.get_map().values():
+            key.data[1].close()
+
+    def serve(self) -> None:
+        while not self.done.is_set():
+            for key, _ in self.sockets.select(0.1):
+                server, listener = key.data
+                request, asker = listener.recvfrom(TRACKING.size)
+                if self.failures.get(server) != "silent":
+                    listener.sendto(self.tracking(server, request[8:12]), asker)
+
+    def tracking(self, server: str, sequence: bytes) -> bytes:
+        """UTC lies at one edge of its bound."""
+        before, wall, after = real_time(), time.time_ns(), real_time()
+        admitted = random.choice((-1, 1)) * 200_000
+        utc = self.utc_base + before + admitted + self.errors.get(server, 0)
+        correction, bound = utc - wall, abs(admitted) + after - before
+        rounding = abs(correction) >> 22
+        return TRACKING.pack(
+            6, 2, 33, 5, 0, sequence, 1, 2, UNSYNCHRONIZED if server in self.failures else 0,
+            utc // SECOND, chrony_float(correction / SECOND),
+            chrony_float((bound + rounding) / SECOND), chrony_float(1))
