@@ -2,6 +2,7 @@
 // exchange adds to a host's half-width.
 
 #include <pwd.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -18,7 +19,7 @@ struct Options {
   std::string server = SPANCLOCK_SERVER;
   std::string chronyd;
   std::vector<unsigned> cores{1, 2, 4, 8};
-  std::vector<std::string> ways{"loopback", "cable", "af_xdp", "kernel"};
+  std::vector<std::string> ways{"loopback", "cable", "af_xdp", "kernel", "niced"};
   unsigned rounds = 3;
   double seconds = 1;
   double rate = 0;
@@ -37,11 +38,13 @@ struct Way {
   bool cable = false;
   bool xdp = false;
   bool leases = false;
+  bool niced = false;  // the threads that receive give way to the server's, as docs/xdp.md advises
 };
 // The second shows how the two links compare, since chronyd is run on loopback only.
 constexpr std::array kWays{
     Way{"loopback", "sockets, loopback"}, Way{"cable", "sockets, cable", true},
-    Way{"af_xdp", "AF_XDP, cable", true, true}, Way{"kernel", "kernel, cable", true, true, true}};
+    Way{"af_xdp", "AF_XDP, cable", true, true}, Way{"kernel", "kernel, cable", true, true, true},
+    Way{"niced", "kernel, niced", true, true, true, true}};
 
 struct Measured : Throughput {
   double cpu_us = 0;  // of the server's, for each reply. Other work on its cores changes this least
@@ -154,6 +157,7 @@ Throughput run_spanclock(const Way& way, unsigned cores, const Options& options)
     for (unsigned queue = 0; queue < cores; ++queue) {
       server.push_back(cable->servers_threads()[queue]);
       pin(server.back(), seats.server.nth(queue));
+      check(!way.niced || setpriority(PRIO_PROCESS, server.back(), 19) == 0, "a thread is niced");
       pin(cable->askers_threads()[queue], seats.receivers.nth(queue));
     }
     pressure.emplace(*cable, std::move(traffic), seats);
@@ -212,8 +216,7 @@ Throughput run_chronyd(const Options& options) {
 int compare(const std::vector<Way>& ways, const Options& options) {
   fmt::print(
       "server             cores  offered/s  replies/s  per core   CPU us    busy in kernel  wrong  "
-      "width p50 / p99, "
-      "us\n");
+      "width p50 / p99, us\n");
   uint64_t wrong = 0;
   std::map<std::string_view, std::vector<double>> ratios;
   for (unsigned round = 0; round < options.rounds; ++round) {
