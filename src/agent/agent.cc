@@ -4,10 +4,7 @@
 #include <ranges>
 #include <utility>
 
-#include "agent/budget.h"
-#include "agent/keeper.h"
 #include "base/prefetch.h"
-#include "sync/finder.h"
 #include "sync/pacer.h"
 
 namespace sc {
@@ -38,85 +35,15 @@ constexpr size_t kFailuresToSweep = 4;
 
 }  // namespace
 
-class Agent::Parts {
- public:
-  Parts(std::shared_ptr<const AgentSetup> setup, uint64_t entropy, const Instant& now)
-      : setup_(std::move(setup)),
-        random_(entropy),
-        phase_(random_()),
-        finder_(setup_->site, random_()),
-        now_(now),
-        next_round_(now.ticks) {}
+Agent::Agent(std::shared_ptr<const AgentSetup> setup, uint64_t entropy, const Instant& now)
+    : setup_(std::move(setup)),
+      random_(entropy),
+      phase_(random_()),
+      finder_(setup_->site, random_()),
+      now_(now),
+      next_round_(now.ticks) {}
 
- private:
-  friend class Agent;
-
-  void observe(const Instant& now);
-  void restart_clock();
-  Duration poll() const;
-  Duration paced_poll() const;
-  bool keeps_phase() const { return std::chrono::abs(paced_poll() - period_) <= period_ / 4; }
-  bool spoiled() const;
-  bool starved() const;
-  Duration steady_period();
-  Duration period();
-  Duration half_width(Scope scope = Scope::cluster) const;
-  Duration excess() const;
-  // What the counter may have lost in a freeze since the last sync, going by the wall clock.
-  Duration lost_time() const { return keeper_.steps().untested(); }
-  Duration least_period() const { return std::max(poll(), finder_.active().pace()); }
-  void note_sync() { keeper_.steps().note_sync(began_, now_.ticks, least_period()); }
-  Duration drift() const {
-    return keeper_.rates().cluster_per_tick.most(paced_poll()) - paced_poll() + 1ns;
-  }
-  bool jittery() const {
-    return keeper_.calm() && usual_lateness(finder_.active()) > kJitteryDrifts * drift();
-  }
-  void start_round(Outbox& out);
-  void open_round(Pool& pool, Outbox& out);
-  void ask(Source& source, Listing listing, Outbox& out);
-  void send(const Inquiry& inquiry, Source* source, Outbox& out);
-  void receive(HostReply reply, LocalTime received, Outbox& out);
-  void hand_back(const Source& rebooted, Outbox& out);
-  void count_answers(Source& newest, const HostReply& reply);
-  void forget_earlier_rounds();
-  void trust_alone(const Source& source);
-  void mark(AgentState state);
-  size_t answers_wanted() const;
-  void follow_up(Source& source, Outbox& out);
-  bool searching() const;
-  size_t sweep(Outbox& out);
-  size_t ask_extra(Outbox& out);
-  void pursue(bool timed_out, Outbox& out);
-  bool wants_extra();
-  void end_pursuit();
-
-  std::shared_ptr<const AgentSetup> setup_;
-  Random random_;
-  uint64_t phase_;  // of its visits to idle servers
-  Finder finder_;
-  Keeper keeper_;
-  Budget budget_;
-  AgentCounts counts_;
-  std::optional<HostCard> card_;
-  std::optional<UtcOffset> utc_;
-  Outage outage_;
-  LocalTime outage_heard_;
-  LocalTime offered_{-kLargestTicks};  // the last reply, if it had time
-  Instant now_;                        // of the last event
-  LocalTime began_;                    // the last round
-  LocalTime next_round_;
-  Duration period_{};  // that it was drawn for; 0: it may be in step with other hosts' rounds
-  LocalTime deadline_ = kNever;  // for the replies that the round still needs
-  AgentState state_ = AgentState::searching;
-  Tally tally_ = Tally::too_few;
-  uint8_t burst_ = 0;               // waves of requests left in a cold start
-  bool single_ = false;             // this round has left out its second request
-  bool settled_ = false;            // this round has had its effect on the state
-  std::optional<LocalTime> trial_;  // when a first span came that is being held back
-};
-
-void Agent::Parts::observe(const Instant& now) {
+void Agent::observe(const Instant& now) {
   const Instant before = std::exchange(now_, now);
   if (now.oscillator == before.oscillator) keeper_.expire(now.ticks);
   const bool went_back = now.ticks < before.ticks - kReadMargin;
@@ -126,7 +53,7 @@ void Agent::Parts::observe(const Instant& now) {
   restart_clock();
 }
 
-void Agent::Parts::restart_clock() {
+void Agent::restart_clock() {
   ++counts_.oscillator_changes;
   finder_.forget();
   burst_ = 0;
@@ -139,18 +66,16 @@ void Agent::Parts::restart_clock() {
     state_ = keeper_.held() ? AgentState::coasting : AgentState::waiting;
 }
 
-Duration Agent::Parts::poll() const {
+Duration Agent::poll() const {
   if (setup_->poll > 0ns) return setup_->poll;
   return finder_.directory().host_poll > 0ns ? finder_.directory().host_poll : Settings{}.host_poll;
 }
 
-Duration Agent::Parts::paced_poll() const {
-  return std::max(least_period(), finder_.active().timeout());
-}
+Duration Agent::paced_poll() const { return std::max(least_period(), finder_.active().timeout()); }
 
 // Hosts that start together, or hear of a new period together, would ask together. So after such a
 // change the next round comes at any time within the period.
-Duration Agent::Parts::steady_period() {
+Duration Agent::steady_period() {
   const Duration least = finder_.active().timeout();
   const bool in_phase = keeps_phase();
   period_ = paced_poll();
@@ -159,7 +84,7 @@ Duration Agent::Parts::steady_period() {
 }
 
 // While nobody replies the wait grows, from a short one if the host has no span yet.
-Duration Agent::Parts::period() {
+Duration Agent::period() {
   const Pool& pool = finder_.active();
   const uint32_t mute = pool.empty() ? finder_.fruitless_rounds() - 1 : pool.mute_rounds();
   const bool cold = (counts_.syncs == 0 || (!keeper_.held() && (pool.empty() || mute > 0))) &&
@@ -190,34 +115,38 @@ Duration Agent::Parts::period() {
   return scaled(std::min(wait, longest), 1 - random_.fraction() / 4);
 }
 
-Duration Agent::Parts::half_width(Scope scope) const {
+Duration Agent::half_width(Scope scope) const {
   const auto& held = keeper_.held(scope);
   return held ? held->at(now_.ticks, keeper_.rates()).half_width() : kLargestDuration;
+}
+
+bool Agent::jittery() const {
+  return keeper_.calm() && usual_lateness(finder_.active()) > kJitteryDrifts * drift();
 }
 
 // Whether a flood that ignores the pace takes most replies. Two must then come close together, so
 // the host asks at its full rate. A pace beyond the threads' says that hosts themselves are the
 // load.
-bool Agent::Parts::starved() const {
+bool Agent::starved() const {
   const Pool& pool = finder_.active();
   return keeper_.held() && now_.ticks - keeper_.held()->as_of > kSlowestPace &&
          now_.ticks - offered_ < kFloodMemory && pool.pace() <= Pacer::kSlowestForThread;
 }
 
 // Whether late packets may take the span past the promised width, within two of the slowest rounds.
-bool Agent::Parts::spoiled() const {
+bool Agent::spoiled() const {
   const HostWidth width = keeper_.width().cluster();
   const Duration aging = keeper_.rates().cluster_per_tick.most(2 * kSlowestPace) - 2 * kSlowestPace;
   return half_width() + aging > kPromisedHalfWidth && width.hop + width.server.hop > 1ms;
 }
 
-Duration Agent::Parts::excess() const {
+Duration Agent::excess() const {
   const Pool& pool = finder_.active();
   return half_width() - best_half_width(pool, now_.ticks - 4 * paced_poll()) +
          finder_.trust().floor(pool.floor(), now_.ticks);
 }
 
-void Agent::Parts::start_round(Outbox& out) {
+void Agent::start_round(Outbox& out) {
   if (deadline_ != kNever) end_pursuit();
   if (!settled_ && state_ != AgentState::no_majority && !finder_.active().empty()) {
     state_ = keeper_.held() ? AgentState::coasting : AgentState::waiting;
@@ -250,7 +179,7 @@ void Agent::Parts::start_round(Outbox& out) {
 
 // On a quiet path the same two servers are asked together, since drift is what widens the span. On
 // a jittery one three take turns.
-void Agent::Parts::open_round(Pool& pool, Outbox& out) {
+void Agent::open_round(Pool& pool, Outbox& out) {
   pool.leave_busy(random_);
   Source* idle = pool.visit(counts_.rounds + phase_);
   const bool steady = pool.untroubled() && state_ == AgentState::synced && keeper_.calm() &&
@@ -270,11 +199,11 @@ void Agent::Parts::open_round(Pool& pool, Outbox& out) {
   deadline_ = now_.ticks + pool.timeout();
 }
 
-void Agent::Parts::ask(Source& source, Listing listing, Outbox& out) {
+void Agent::ask(Source& source, Listing listing, Outbox& out) {
   send({source.server.address, source.ask(now_.ticks, random_()), listing}, &source, out);
 }
 
-void Agent::Parts::send(const Inquiry& inquiry, Source* source, Outbox& out) {
+void Agent::send(const Inquiry& inquiry, Source* source, Outbox& out) {
   HostRequest request = finder_.request(inquiry);
   request.host = now_.oscillator;
   request.wall_step = lost_time();
@@ -302,7 +231,7 @@ void Agent::Parts::send(const Inquiry& inquiry, Source* source, Outbox& out) {
   ++counts_.requests;
 }
 
-void Agent::Parts::receive(HostReply reply, LocalTime received, Outbox& out) {
+void Agent::receive(HostReply reply, LocalTime received, Outbox& out) {
   const auto heard = finder_.hear(reply, received, setup_->seeds);
   ++(heard ? counts_.replies : counts_.stale);
   if (!heard) return;
@@ -343,7 +272,7 @@ void Agent::Parts::receive(HostReply reply, LocalTime received, Outbox& out) {
 
 // A server that is back without time can use the host's only with an echo of its own reply. The
 // anchors have likely rebooted with it, and start narrow only if all get their time together.
-void Agent::Parts::hand_back(const Source& rebooted, Outbox& out) {
+void Agent::hand_back(const Source& rebooted, Outbox& out) {
   if (!keeper_.held()) return;
   for (Source& source : finder_.home().sources()) {
     if (&source == &rebooted || (source.server.anchor && !source.asked))
@@ -352,7 +281,7 @@ void Agent::Parts::hand_back(const Source& rebooted, Outbox& out) {
   next_round_ = std::min(next_round_, now_.ticks + poll());
 }
 
-void Agent::Parts::count_answers(Source& newest, const HostReply& reply) {
+void Agent::count_answers(Source& newest, const HostReply& reply) {
   Pool& pool = finder_.active();
   keeper_.use_site(pool.edition().site, finder_.is_away());
   // Until its first burst has ended, a host has only a stray round trip or two to call usual, and
@@ -394,20 +323,20 @@ void Agent::Parts::count_answers(Source& newest, const HostReply& reply) {
 }
 
 // They may lie on the other side of a jump.
-void Agent::Parts::forget_earlier_rounds() {
+void Agent::forget_earlier_rounds() {
   finder_.drop_samples(/*keep_fresh=*/true);
   for (const Source& source : finder_.active().sources()) {
     if (source.samples) source.samples->watch.dismiss();
   }
 }
 
-void Agent::Parts::trust_alone(const Source& source) {
+void Agent::trust_alone(const Source& source) {
   const bool only_member = finder_.active().edition().site_servers == 1;
   mark(keeper_.take_unmasked(source, only_member, counts_) ? AgentState::unmasked
                                                            : AgentState::no_majority);
 }
 
-void Agent::Parts::mark(AgentState state) {
+void Agent::mark(AgentState state) {
   if (state == AgentState::no_majority) {
     forget_earlier_rounds();
   } else {
@@ -433,7 +362,7 @@ void Agent::Parts::mark(AgentState state) {
   state_ = state;
 }
 
-size_t Agent::Parts::answers_wanted() const {
+size_t Agent::answers_wanted() const {
   const Pool& pool = finder_.active();
   if (tally_ != Tally::too_few) return tally_ == Tally::agreed ? 0 : 1;
   // Where the last round found nothing either, the rounds themselves go through the servers.
@@ -441,14 +370,14 @@ size_t Agent::Parts::answers_wanted() const {
   return single_ && pool.good() == 0 ? 1 : 2 - std::min<size_t>(pool.good(), 2);
 }
 
-void Agent::Parts::follow_up(Source& source, Outbox& out) {
+void Agent::follow_up(Source& source, Outbox& out) {
   ask(source, Listing::none, out);
   ++counts_.follow_ups;
   deadline_ = now_.ticks + finder_.active().timeout();
 }
 
 // Sends what the round still needs, after a reply or a timeout, and ends it if that is nothing.
-void Agent::Parts::pursue(bool timed_out, Outbox& out) {
+void Agent::pursue(bool timed_out, Outbox& out) {
   Pool& pool = finder_.active();
   const size_t wanted = answers_wanted();
   size_t expected = timed_out ? 0 : pool.awaited();
@@ -466,13 +395,13 @@ void Agent::Parts::pursue(bool timed_out, Outbox& out) {
 }
 
 // Most of the site may be down. A server that thinks so is believed only after such searches.
-bool Agent::Parts::searching() const {
+bool Agent::searching() const {
   const Pool& pool = finder_.active();
   return pool.lean_rounds() > 0 &&
          (!pool.sources().front().accompanied || state_ == AgentState::unmasked);
 }
 
-size_t Agent::Parts::sweep(Outbox& out) {
+size_t Agent::sweep(Outbox& out) {
   Pool& pool = finder_.active();
   size_t sent = 0;
   if (pool.failures() < kFailuresToSweep && !searching()) return sent;
@@ -484,7 +413,7 @@ size_t Agent::Parts::sweep(Outbox& out) {
 }
 
 // One request, or in a cold start one to each of the best servers.
-size_t Agent::Parts::ask_extra(Outbox& out) {
+size_t Agent::ask_extra(Outbox& out) {
   Pool& pool = finder_.active();
   size_t sent = 0;
   for (; sent == 0 || burst_ > 0; ++sent) {
@@ -497,7 +426,7 @@ size_t Agent::Parts::ask_extra(Outbox& out) {
 }
 
 // Whether one more answer is worth asking for, only to narrow the span.
-bool Agent::Parts::wants_extra() {
+bool Agent::wants_extra() {
   const Pool& pool = finder_.active();
   if (pool.pace() > 0ns && (burst_ > 0 || !jittery())) return false;
   if (burst_ == 0) return budget_.affords_extra(excess());
@@ -511,7 +440,7 @@ bool Agent::Parts::wants_extra() {
 }
 
 // Replies that come later in the round still count.
-void Agent::Parts::end_pursuit() {
+void Agent::end_pursuit() {
   deadline_ = kNever;
   Pool& pool = finder_.active();
   const auto impossible =
@@ -542,135 +471,110 @@ void Agent::Parts::end_pursuit() {
   burst_ = 0;
 }
 
-Agent::Agent(std::shared_ptr<const AgentSetup> setup, uint64_t entropy, const Instant& now)
-    : parts_(std::make_unique<Parts>(std::move(setup), entropy, now)) {}
-Agent::Agent(Agent&&) noexcept = default;
-Agent& Agent::operator=(Agent&&) noexcept = default;
-Agent::~Agent() = default;
-
 void Agent::resume(const Published& left) {
-  const Instant now = parts_->now_;
   const auto sound = [&](const HeldTime& time) {
-    return !time.estimate || (time.estimate->as_of <= now.ticks && !time.estimate->span.crossed());
+    return !time.estimate || (time.estimate->as_of <= now_.ticks && !time.estimate->span.crossed());
   };
-  if (left.oscillator == now.oscillator && left.era.id != 0 && left.era.valid() &&
+  if (left.oscillator == now_.oscillator && left.era.id != 0 && left.era.valid() &&
       left.times.cluster().estimate && std::ranges::all_of(left.times.all, sound)) {
-    parts_->keeper_.resume(left);
+    keeper_.resume(left);
   }
-  parts_->finder_.trust().resume(left.memory, parts_->keeper_.era(), now.ticks);
-}
-
-void Agent::set_setup(std::shared_ptr<const AgentSetup> setup) {
-  parts_->setup_ = std::move(setup);
+  finder_.trust().resume(left.memory, keeper_.era(), now_.ticks);
 }
 
 void Agent::set_card(HostCard card) {
-  if (parts_->card_ == card) return;
-  parts_->card_ = std::move(card);
-  for (Source& source : parts_->finder_.active().sources()) source.carded.reset();
+  if (card_ == card) return;
+  card_ = std::move(card);
+  for (Source& source : finder_.active().sources()) source.carded.reset();
 }
 
-void Agent::set_wall_steps(Duration steps) { parts_->keeper_.steps().observe(steps); }
-
-void Agent::stir(uint64_t entropy) { parts_->random_ = Random{parts_->random_() ^ entropy}; }
-
 void Agent::on_packet(const Incoming& packet, const Instant& now, Outbox& out) {
-  parts_->observe(now);
-  if (auto reply = open_reply(packet.bytes, parts_->setup_->keys)) {
-    parts_->receive(std::move(*reply), packet.received, out);
+  observe(now);
+  if (auto reply = open_reply(packet.bytes, setup_->keys)) {
+    receive(std::move(*reply), packet.received, out);
   } else {
-    ++parts_->counts_.rejected;
+    ++counts_.rejected;
   }
 }
 
 void Agent::on_departure(const Departure& departure, const Instant& now) {
-  parts_->observe(now);
-  for (Pool* pool : {&parts_->finder_.home(), &parts_->finder_.away()}) {
+  observe(now);
+  for (Pool* pool : {&finder_.home(), &finder_.away()}) {
     if (Source* source = pool->awaiting(departure.tag))
       source->sent = std::max(source->sent, departure.sent);
   }
 }
 
 void Agent::on_timer(const Instant& now, Outbox& out) {
-  parts_->observe(now);
-  if (parts_->burst_ == 0 && now.ticks >= parts_->next_round_) {
-    parts_->start_round(out);
-  } else if (now.ticks >= parts_->deadline_) {
-    parts_->pursue(true, out);
+  observe(now);
+  if (burst_ == 0 && now.ticks >= next_round_) {
+    start_round(out);
+  } else if (now.ticks >= deadline_) {
+    pursue(true, out);
   }
 }
 
 void Agent::on_parting(const Parting& parting) {
-  if (parting.before.oscillator != parts_->now_.oscillator) return;
-  parts_->keeper_.change_oscillator(&parting);
-  parts_->now_ = parting.after;
-  parts_->restart_clock();
+  if (parting.before.oscillator != now_.oscillator) return;
+  keeper_.change_oscillator(&parting);
+  now_ = parting.after;
+  restart_clock();
 }
 
 // A cold start's burst ends before the next round, however soon that has been drawn.
 LocalTime Agent::next_timer() const {
-  return parts_->burst_ > 0 ? parts_->deadline_ : std::min(parts_->next_round_, parts_->deadline_);
+  return burst_ > 0 ? deadline_ : std::min(next_round_, deadline_);
 }
 
-bool Agent::awaits_replies() const { return parts_->deadline_ != kNever; }
-
-bool Agent::lost() const { return parts_->finder_.fruitless_rounds() >= kRoundsUntilLost; }
+bool Agent::lost() const { return finder_.fruitless_rounds() >= kRoundsUntilLost; }
 
 Published Agent::published() const {
-  const Parts& parts = *parts_;
-  Published page{parts.keeper_.era(),       parts.now_.oscillator,
-                 parts.keeper_.times(),     parts.finder_.trust().memory(),
-                 parts.keeper_.contested(), parts.keeper_.steps().last_sync()};
+  Published page{keeper_.era(),       now_.oscillator,
+                 keeper_.times(),     finder_.trust().memory(),
+                 keeper_.contested(), keeper_.steps().last_sync()};
   // One late packet can spoil a first span, and the next answers are about to mend it.
-  if (parts.burst_ > 0 || parts.trial_) {
+  if (burst_ > 0 || trial_) {
     for (HeldTime& time : page.times.all) time.estimate.reset();
   }
   return page;
 }
 
-const AgentCounts& Agent::counts() const { return parts_->counts_; }
-const std::optional<UtcOffset>& Agent::utc() const { return parts_->utc_; }
-
 void Agent::prefetch(int depth) const {
+  const auto sources = finder_.active().sources();
   if (depth == 0) {
-    sc::prefetch(parts_.get());
-    return;
-  }
-  const auto sources = parts_->finder_.active().sources();
-  if (depth == 1) {
     sc::prefetch(sources.data(), sources.size());
-    sc::prefetch(parts_->setup_.get());
+    sc::prefetch(setup_.get());
   } else {
     for (const Source& source : sources) sc::prefetch(source.samples.get());
-    sc::prefetch(parts_->setup_->keys.ring.data());
+    sc::prefetch(setup_->keys.ring.data());
   }
 }
 
 AgentReport Agent::report() const {
-  const Finder& finder = parts_->finder_;
-  AgentReport report{.state = parts_->state_,
-                     .other_site = static_cast<uint8_t>(finder.is_away()),
-                     .poll = parts_->least_period(),
-                     .width = parts_->keeper_.width(),
-                     .region = finder.directory().region,
-                     .unknown_site = finder.directory().site != 0 && !finder.directory().site_known,
-                     .outage = parts_->outage_,
-                     .outage_heard = parts_->outage_heard_,
-                     .doubt = parts_->keeper_.doubt(),
-                     .counts = parts_->counts_};
-  const bool round_over = parts_->deadline_ == kNever;
+  AgentReport report{
+      .state = state_,
+      .other_site = static_cast<uint8_t>(finder_.is_away()),
+      .poll = least_period(),
+      .width = keeper_.width(),
+      .region = finder_.directory().region,
+      .unknown_site = finder_.directory().site != 0 && !finder_.directory().site_known,
+      .outage = outage_,
+      .outage_heard = outage_heard_,
+      .doubt = keeper_.doubt(),
+      .counts = counts_};
+  const bool round_over = deadline_ == kNever;
   size_t filled = 0;
-  for (const Pool* pool : {&finder.home(), &finder.away()}) {
-    const size_t most = report.sources.size() / (finder.is_away() ? 2 : 1);
+  for (const Pool* pool : {&finder_.home(), &finder_.away()}) {
+    const size_t most = report.sources.size() / (finder_.is_away() ? 2 : 1);
     for (const Source& source : pool->sources() | std::views::take(most)) {
       Verdict verdict =
           source.verdict == Verdict::used && !source.asked ? Verdict::spare : source.verdict;
-      if (round_over && source.nonce != 0 && !source.visited && pool == &finder.active())
+      if (round_over && source.nonce != 0 && !source.visited && pool == &finder_.active())
         verdict = Verdict::silent;
       if (filled == report.sources.size()) break;
       report.sources.at(filled++) = {
           source.server.id,  source.server.address,
-          verdict,           static_cast<uint8_t>(pool == &finder.away()),
+          verdict,           static_cast<uint8_t>(pool == &finder_.away()),
           source.round_trip, source.half_width,
           source.heard};
     }

@@ -6,10 +6,9 @@
 #include <optional>
 #include <vector>
 
-#include "agent/report.h"
-#include "cluster/roster.h"
-#include "sync/trust.h"
-#include "time/last_sync.h"
+#include "agent/budget.h"
+#include "agent/keeper.h"
+#include "sync/finder.h"
 #include "wire/datagram.h"
 #include "wire/keys.h"
 
@@ -23,27 +22,6 @@ struct AgentSetup {
   Duration poll{};             // between rounds; 0: the cluster's Settings::host_poll
 };
 
-// A host's time in one of its scopes.
-struct HeldTime {
-  ScopeId id = 0;                    // 0: it has no scope of this kind, or no server has said yet
-  std::optional<Estimate> estimate;  // without kReadMargin; absent: reads must fail
-  Duration raised{};                 // see SlotChain::advance
-
-  bool operator==(const HeldTime&) const = default;
-};
-
-// What belongs on the page.
-struct Published {
-  Era era;
-  OscillatorId oscillator = 0;
-  PerScope<HeldTime> times;
-  HostMemory memory;
-  bool contested = false;             // see SlotChain::advance
-  std::optional<LastSync> last_sync;  // absent until the agent has been told of the wall clock
-
-  bool operator==(const Published&) const = default;
-};
-
 // Events append to it. Send in order.
 using Outbox = std::vector<Outgoing>;
 
@@ -52,22 +30,19 @@ class Agent {
  public:
   // `entropy` must differ between hosts and between starts. The first timer is due at once.
   Agent(std::shared_ptr<const AgentSetup> setup, uint64_t entropy, const Instant& now);
-  Agent(Agent&& other) noexcept;
-  Agent& operator=(Agent&& other) noexcept;
-  ~Agent();
 
   // Before the first event: what an earlier agent of this cluster left on the page. The span is
   // taken up only if the oscillator is the same.
   void resume(const Published& left);
   // New keys, seeds or poll. The cluster and the site stay the same.
-  void set_setup(std::shared_ptr<const AgentSetup> setup);
+  void set_setup(std::shared_ptr<const AgentSetup> setup) { setup_ = std::move(setup); }
   // What to tell servers about this host. Until the first call, nothing.
   void set_card(HostCard card);
   // Fresh randomness for nonces. Give it before each event, since this memory may be a snapshot
   // that has run before.
-  void stir(uint64_t entropy);
+  void stir(uint64_t entropy) { random_ = Random{random_() ^ entropy}; }
   // The sum of the wall clock's steps against the counter so far. Give it before each event.
-  void set_wall_steps(Duration steps);
+  void set_wall_steps(Duration steps) { keeper_.steps().observe(steps); }
 
   void on_packet(const Incoming& packet, const Instant& now, Outbox& out);
   // Of use only before the reply's `on_packet`.
@@ -80,25 +55,84 @@ class Agent {
   // On the oscillator of the last event. If that changes, call `on_timer` at once.
   LocalTime next_timer() const;
   // The round still needs replies.
-  bool awaits_replies() const;
+  bool awaits_replies() const { return deadline_ != kNever; }
   // No server has answered for a while, so the seeds' names are worth resolving again.
   bool lost() const;
 
   // These three are as of the last event.
   Published published() const;
-  const AgentCounts& counts() const;
+  const AgentCounts& counts() const { return counts_; }
   AgentReport report() const;
   // Of the cluster's time, in the era of `published`.
-  const std::optional<UtcOffset>& utc() const;
+  const std::optional<UtcOffset>& utc() const { return utc_; }
 
-  // For a thread with more agents than its cache holds: before their events, go over them once
-  // for each depth in turn, so that no load waits for another.
-  static constexpr int kDepths = 3;
+  // For a thread with more agents than its cache holds: before their events, prefetch the
+  // agents, and then go over them once for each depth, so that no load waits for another.
+  static constexpr int kDepths = 2;
   void prefetch(int depth) const;
 
  private:
-  class Parts;
-  std::unique_ptr<Parts> parts_;
+  void observe(const Instant& now);
+  void restart_clock();
+  Duration poll() const;
+  Duration paced_poll() const;
+  bool keeps_phase() const { return std::chrono::abs(paced_poll() - period_) <= period_ / 4; }
+  bool spoiled() const;
+  bool starved() const;
+  Duration steady_period();
+  Duration period();
+  Duration half_width(Scope scope = Scope::cluster) const;
+  Duration excess() const;
+  // What the counter may have lost in a freeze since the last sync, going by the wall clock.
+  Duration lost_time() const { return keeper_.steps().untested(); }
+  Duration least_period() const { return std::max(poll(), finder_.active().pace()); }
+  void note_sync() { keeper_.steps().note_sync(began_, now_.ticks, least_period()); }
+  Duration drift() const {
+    return keeper_.rates().cluster_per_tick.most(paced_poll()) - paced_poll() + 1ns;
+  }
+  bool jittery() const;
+  void start_round(Outbox& out);
+  void open_round(Pool& pool, Outbox& out);
+  void ask(Source& source, Listing listing, Outbox& out);
+  void send(const Inquiry& inquiry, Source* source, Outbox& out);
+  void receive(HostReply reply, LocalTime received, Outbox& out);
+  void hand_back(const Source& rebooted, Outbox& out);
+  void count_answers(Source& newest, const HostReply& reply);
+  void forget_earlier_rounds();
+  void trust_alone(const Source& source);
+  void mark(AgentState state);
+  size_t answers_wanted() const;
+  void follow_up(Source& source, Outbox& out);
+  bool searching() const;
+  size_t sweep(Outbox& out);
+  size_t ask_extra(Outbox& out);
+  void pursue(bool timed_out, Outbox& out);
+  bool wants_extra();
+  void end_pursuit();
+
+  std::shared_ptr<const AgentSetup> setup_;
+  Random random_;
+  uint64_t phase_;  // of its visits to idle servers
+  Finder finder_;
+  Keeper keeper_;
+  Budget budget_;
+  AgentCounts counts_;
+  std::optional<HostCard> card_;
+  std::optional<UtcOffset> utc_;
+  Outage outage_;
+  LocalTime outage_heard_;
+  LocalTime offered_{-kLargestTicks};  // the last reply, if it had time
+  Instant now_;                        // of the last event
+  LocalTime began_;                    // the last round
+  LocalTime next_round_;
+  Duration period_{};  // that it was drawn for; 0: it may be in step with other hosts' rounds
+  LocalTime deadline_ = kNever;  // for the replies that the round still needs
+  AgentState state_ = AgentState::searching;
+  Tally tally_ = Tally::too_few;
+  uint8_t burst_ = 0;               // waves of requests left in a cold start
+  bool single_ = false;             // this round has left out its second request
+  bool settled_ = false;            // this round has had its effect on the state
+  std::optional<LocalTime> trial_;  // when a first span came that is being held back
 };
 
 }  // namespace sc

@@ -9,13 +9,35 @@
 #include <optional>
 #include <span>
 
-#include "agent/agent.h"
+#include "agent/report.h"
 #include "agent/samples.h"
 #include "agent/wall_steps.h"
+#include "sync/trust.h"
 #include "time/best_edges.h"
 #include "time/oscillator.h"
 
 namespace sc {
+
+// A host's time in one of its scopes.
+struct HeldTime {
+  ScopeId id = 0;                    // 0: it has no scope of this kind, or no server has said yet
+  std::optional<Estimate> estimate;  // without kReadMargin; absent: reads must fail
+  Duration raised{};                 // see SlotChain::advance
+
+  bool operator==(const HeldTime&) const = default;
+};
+
+// What belongs on the page.
+struct Published {
+  Era era;
+  OscillatorId oscillator = 0;
+  PerScope<HeldTime> times;
+  HostMemory memory;
+  bool contested = false;             // see SlotChain::advance
+  std::optional<LastSync> last_sync;  // absent until the agent has been told of the wall clock
+
+  bool operator==(const Published&) const = default;
+};
 
 // What a round's answers amount to so far.
 enum class Tally : uint8_t {
