@@ -253,9 +253,7 @@ void Agent::receive(HostReply reply, LocalTime received, Outbox& out) {
     if (source->rebooted) keeper_.forget_edges(source->server.id);
     source->accompanied |= keeper_.contested();
     if (heard->usable) count_answers(*source, reply);
-    if (heard->usable) narrow(utc_, reply.utc, reply.time(), keeper_.rates().real_per_cluster);
-    if (source->rebooted && !source->fresh && source->replied.oscillator != 0)
-      hand_back(*source, out);
+    if (source->rebooted) hand_back(*source, out);
   }
   if (heard->needy && keeper_.held()) {
     Source far{.heard = received, .replied = reply.replied, .carded = received};
@@ -273,7 +271,7 @@ void Agent::receive(HostReply reply, LocalTime received, Outbox& out) {
 // A server that is back without time can use the host's only with an echo of its own reply. The
 // anchors have likely rebooted with it, and start narrow only if all get their time together.
 void Agent::hand_back(const Source& rebooted, Outbox& out) {
-  if (!keeper_.held()) return;
+  if (!keeper_.held() || rebooted.fresh || rebooted.replied.oscillator == 0) return;
   for (Source& source : finder_.home().sources()) {
     if (&source == &rebooted || (source.server.anchor && !source.asked))
       ask(source, Listing::none, out);
@@ -294,6 +292,7 @@ void Agent::count_answers(Source& newest, const HostReply& reply) {
     newest.samples.reset();
     return;
   }
+  narrow(utc_, reply.utc, reply.time(), keeper_.rates().real_per_cluster);
   if (!keeper_.held()) {
     burst_ = deadline_ != kNever ? kColdBurst : 0;
     trial_ = now_.ticks;
@@ -305,11 +304,7 @@ void Agent::count_answers(Source& newest, const HostReply& reply) {
       pool.edition().site_servers == 1 ||
       pool.lean_rounds() * poll() / (lost_time() > 0ns ? 2 : 1) > WallStep::kSilentUntil + poll();
   if (tally_ == Tally::too_few && searched && pool.alone(newest)) {
-    if (keeper_.disputes(newest) && pool.sources().size() > 1 && deadline_ != kNever) {
-      tally_ = Tally::disputed;
-    } else {
-      trust_alone(newest);
-    }
+    trust_alone(newest);
   } else if (tally_ == Tally::split) {
     if (deadline_ == kNever) end_pursuit();
   } else {
@@ -448,7 +443,7 @@ void Agent::end_pursuit() {
         return source.asked && source.nonce == 0 && source.verdict == Verdict::impossible;
       }));
   const Tally tally = tally_;
-  if (tally == Tally::split || tally == Tally::disputed) tally_ = Tally::too_few;
+  if (tally == Tally::split) tally_ = Tally::too_few;
   if (tally == Tally::agreed) {
     const double sooner = budget_.end_round(
         half_width(keeper_.held(Scope::site) && !finder_.is_away() ? Scope::site : Scope::cluster),
@@ -458,9 +453,6 @@ void Agent::end_pursuit() {
   } else if (tally == Tally::split) {
     mark(keeper_.break_tie(pool.sources(), counts_) ? AgentState::unmasked
                                                     : AgentState::no_majority);
-  } else if (const auto lone = std::ranges::find_if(pool.sources(), &Source::fresh);
-             tally == Tally::disputed && lone != pool.sources().end()) {
-    trust_alone(*lone);
   } else if (!settled_ && impossible > 0 &&
              impossible >= std::min<size_t>(2, pool.sources().size())) {
     // The floor is wrong, or the host's counter lost time during the exchange.

@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kRegularGap = 2s;  // exchanges that are further apart show no trend
 constexpr Duration kSameRound = 100ms;
-constexpr Duration kPlainShift = 5ms;  // more than drift can hide
 constexpr int kStepsOfACreep = 3;
 constexpr uint8_t kExchangesToKnowAPath = 16;
 // A slow creep needs several exchanges for each step.
@@ -60,7 +59,7 @@ bool CounterWatch::add(const LeadBounds& lead, const RoundTrips& path, LocalTime
 
 void CounterWatch::restart(const LeadBounds& lead) {
   bounds_ = lead;
-  unbroken_since_ = least_met_ = most_met_ = lead.at;
+  least_met_ = most_met_ = lead.at;
   gain_foothold(lead, 0);
 }
 
@@ -73,12 +72,6 @@ void CounterWatch::gain_foothold(const LeadBounds& lead, int steps) {
 
 bool CounterWatch::conclusive() const {
   return shift_ && (shift_->proven || exchanges_ == kExchangesToKnowAPath);
-}
-
-bool CounterWatch::clears(const Shift& other, Duration round_trip) const {
-  const Duration size = std::min(std::chrono::abs(other.least), std::chrono::abs(other.most));
-  return bounds_ && unbroken_since_ <= other.since && bounds_->at > other.seen &&
-         size > 2 * round_trip + kPlainShift;
 }
 
 void CounterWatch::dismiss() {

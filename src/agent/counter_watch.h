@@ -42,8 +42,6 @@ class CounterWatch {
   const std::optional<Shift>& shift() const { return shift_; }
   // Whether that needs no second server. Until a path's jitter is known, it can pass for a creep.
   bool conclusive() const;
-  // Whether this watch has run unbroken through another server's shift, and so would have seen it.
-  bool clears(const Shift& other, Duration round_trip) const;
   void dismiss();
 
  private:
@@ -56,8 +54,7 @@ class CounterWatch {
   std::optional<Shift> creep(const LeadBounds& lead, Duration jitter, const Rates& rates);
 
   std::optional<LeadBounds> bounds_;  // from all exchanges since the last shift
-  LocalTime unbroken_since_;
-  LocalTime least_met_;  // when an exchange last came close to each
+  LocalTime least_met_;               // when an exchange last came close to each
   LocalTime most_met_;
   LeadBounds foothold_;  // where the next step is measured from
   LocalTime creeping_since_;

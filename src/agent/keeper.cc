@@ -66,18 +66,9 @@ LeadBounds lead_of(const Source& source, Duration floor, const Rates& rates) {
 }
 
 // If a shift of this round matches another server's: when the host's counter last kept step.
-// One that two other servers didn't see was that server's own, and must match no later one.
 std::optional<LocalTime> own_shift(std::span<Source> sources) {
   auto watched =
       sources | std::views::filter([](const Source& source) { return source.samples != nullptr; });
-  for (const Source& source : watched) {
-    const auto shift = source.samples->watch.shift();
-    const auto clears = [&](const Source& other) {
-      return other.samples->watch.clears(*shift, other.samples->path.last());
-    };
-    if (shift && !source.shifted && std::ranges::count_if(watched, clears) >= 2)
-      source.samples->watch.dismiss();
-  }
   std::optional<LocalTime> since;
   for (const Source& source : watched) {
     const auto& shift = source.samples->watch.shift();
@@ -179,9 +170,7 @@ void Keeper::change_oscillator(const Parting* parting) {
 void Keeper::distrust_counter(Duration by, AgentCounts& counts) {
   if (!held()) return;
   begin_round();
-  report_jump(by, counts);
-  probation_ = kRoundsOnProbation;
-  drop();
+  admit_jump(by, counts);
 }
 
 void Keeper::forget_edges(ServerId server) {
@@ -204,7 +193,6 @@ void Keeper::use_site(SiteId site, bool away) {
 void Keeper::begin_round() {
   steps_.begin_round();
   jumped_ = false;
-  first_offset_.reset();
   probation_ -= probation_ > 0 ? 1 : 0;
   for (Kept& kept : scopes_.all) kept.wary -= kept.wary > 0 ? 1 : 0;
   if (const auto& own = held()) {
@@ -213,7 +201,10 @@ void Keeper::begin_round() {
   }
 }
 
-void Keeper::report_jump(Duration jump, AgentCounts& counts) {
+// Drops the spans, and reports a doubtful window.
+void Keeper::admit_jump(Duration jump, AgentCounts& counts) {
+  probation_ = kRoundsOnProbation;
+  drop();
   if (jumped_) return;
   jumped_ = doubt_open_ = true;
   // A wild rate is caught again and again, and only the latest window is kept.
@@ -348,7 +339,7 @@ void Keeper::take(const News& news) {
 }
 
 bool Keeper::add(const Source& source) {
-  bool sound = !disputes(source);
+  bool sound = !held() || (!source.shifted && fits(source.samples->last));
   for (const Scope scope : kScopes) {
     Kept& kept = scopes_[scope];
     const auto& [time, prompt, parts] = source.samples->last[scope];
@@ -367,35 +358,15 @@ bool Keeper::fits(const News& news) const {
       kScopes, [&](Scope scope) { return apart(scopes_[scope].held, news[scope].time, rates_); });
 }
 
-bool Keeper::disputes(const Source& source) const {
-  return held() && (source.shifted || !fits(source.samples->last));
-}
-
-// Reports a jump of the host's clocks, and drops the spans unless the last syncs bear them out.
-// That spares a host that has healed since.
-void Keeper::judge_own_clock(const News& news, Duration jitter,
-                             std::optional<LocalTime> shifted_since, AgentCounts& counts) {
+void Keeper::judge_own_clock(const News& news, std::optional<LocalTime> shifted_since,
+                             AgentCounts& counts) {
   const auto& own = held();
   const auto& told = news.cluster().time;
   if (!own || !told) return;
-  if (!first_offset_) first_offset_ = own->at(told->as_of, rates_).center() - told->span.center();
   if (fits(news) && !shifted_since) return;
   if (shifted_since)
     confirmed_ = std::min(confirmed_, own->at(*shifted_since, rates_).earliest - kReadMargin);
-  report_jump(*first_offset_, counts);
-  const bool old = shifted_since && told->as_of - *shifted_since > kSameDoubt;
-  const auto borne_out = [&](Scope scope) {
-    const Kept& kept = scopes_[scope];
-    const auto& [time, prompt, parts] = news[scope];
-    if (!kept.held || !time) return !kept.held;
-    const Span both = narrowed(*kept.held, *time, rates_).span;
-    return !both.crossed() && (old ? both.half_width() + jitter >= prompt
-                                   : both.half_width() >= prompt && kept.wary == 0);
-  };
-  forget_edges();
-  if (probation_ == 0 && std::ranges::all_of(kScopes, borne_out)) return;
-  probation_ = kRoundsOnProbation;
-  drop();
+  admit_jump(own->at(told->as_of, rates_).center() - told->span.center(), counts);
 }
 
 void Keeper::outvote(Source& source, AgentCounts& counts) {
@@ -420,20 +391,18 @@ Tally Keeper::tally(std::span<Source> sources, AgentCounts& counts) {
            agree(source.samples->last, second, rates_);
   };
   if (std::ranges::count_if(voters, agrees) < 2) return Tally::split;
-  Duration jitter{};
   for (Source& source : voters) {
     if (agrees(source)) {
       const auto narrower = [&](const Source& other) {
         return other.samples->last.cluster().prompt < source.samples->last.cluster().prompt;
       };
       source.verdict = std::ranges::count_if(voters, narrower) >= 2 ? Verdict::wide : Verdict::used;
-      jitter = std::max(jitter, source.samples->path.jitter());
     } else {
       outvote(source, counts);
     }
   }
   const auto shifted_since = own_shift(sources);
-  judge_own_clock(second, jitter, shifted_since, counts);
+  judge_own_clock(second, shifted_since, counts);
   take(second);
   const bool unexplained =
       std::ranges::any_of(sources, &Source::shifted) && !shifted_since && !jumped_;
@@ -446,8 +415,7 @@ bool Keeper::take_unmasked(const Source& source, bool only_member, AgentCounts& 
   const auto& shift = watch.shift();
   const bool shifted = source.shifted && shift && watch.conclusive();
   // Either clock may be the one that jumped, so the window is doubtful in any case.
-  judge_own_clock(news, path.jitter(), shifted ? std::optional{shift->since} : std::nullopt,
-                  counts);
+  judge_own_clock(news, shifted ? std::optional{shift->since} : std::nullopt, counts);
   if (!before.cluster().held || held()) {
     take(news);
     return true;

@@ -42,9 +42,8 @@ struct Published {
 // What a round's answers amount to so far.
 enum class Tally : uint8_t {
   too_few,
-  disputed,  // the only one contradicts the host, and a second could tell who is wrong
-  split,     // they contradict each other, and one more could settle it
-  suspect,   // used, but a clock seems to have moved; one more could tell whose
+  split,    // they contradict each other, and one more could settle it
+  suspect,  // used, but a clock seems to have moved; one more could tell whose
   agreed,
 };
 
@@ -96,8 +95,6 @@ class Keeper {
   // Uses a source's news with other servers' best edges from earlier rounds. False if that hints at
   // a wrong clock, which takes a second answer in this round to settle.
   bool add(const Source& source);
-  // Whether a source's news says that either its server's clocks or the host's have jumped.
-  bool disputes(const Source& source) const;
   // Uses one server's news, with nothing to outvote it. False if it contradicts the spans. Unless
   // it is its site's `only_member`, they then widen to hold both, and are `contested`.
   bool take_unmasked(const Source& source, bool only_member, AgentCounts& counts);
@@ -129,9 +126,9 @@ class Keeper {
   void take(const News& news);
   void outvote(Source& source, AgentCounts& counts);
   void drop();
-  void judge_own_clock(const News& news, Duration jitter, std::optional<LocalTime> shifted_since,
+  void judge_own_clock(const News& news, std::optional<LocalTime> shifted_since,
                        AgentCounts& counts);
-  void report_jump(Duration jump, AgentCounts& counts);
+  void admit_jump(Duration jump, AgentCounts& counts);
 
   Era era_;
   Rates rates_;
@@ -143,8 +140,7 @@ class Keeper {
   WallSteps steps_;
   PerScope<Duration> raised_;
   SiteId site_ = 0;
-  Duration floor_used_{};                 // by the last answer
-  std::optional<Duration> first_offset_;  // of the span from this round's first tally
+  Duration floor_used_{};  // by the last answer
   uint8_t probation_ = 0;  // rounds in which spans yield to any news, since the clock was caught
   bool away_ = false;
   bool contested_ = false;

@@ -27,11 +27,7 @@ inline constexpr std::array<Wording, 6> kAgentStates{{
     {"no_majority", "servers contradict each other or this host, so reads are wide or refused"},
 }};
 
-// Takes any value, since a page is input.
-inline Wording wording(AgentState state) {
-  const auto index = static_cast<size_t>(state);
-  return index < kAgentStates.size() ? kAgentStates[index] : Wording{"unknown", "unknown"};
-}
+inline Wording wording(AgentState state) { return wording_in(kAgentStates, state); }
 
 struct SourceReport {
   ServerId id = 0;  // 0: an empty slot

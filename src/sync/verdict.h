@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 #include <string_view>
 
 namespace sc {
@@ -43,9 +44,10 @@ inline constexpr std::array<Wording, 11> kVerdicts{{
 }};
 
 // Takes any value, since a page is input.
-inline Wording wording(Verdict verdict) {
-  const auto index = static_cast<size_t>(verdict);
-  return index < kVerdicts.size() ? kVerdicts[index] : Wording{"unknown", "unknown"};
+inline Wording wording_in(std::span<const Wording> table, auto value) {
+  const auto index = static_cast<size_t>(value);
+  return index < table.size() ? table[index] : Wording{"unknown", "unknown"};
 }
+inline Wording wording(Verdict verdict) { return wording_in(kVerdicts, verdict); }
 
 }  // namespace sc
