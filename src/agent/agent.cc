@@ -298,12 +298,7 @@ void Agent::count_answers(Source& newest, const HostReply& reply) {
     trial_ = now_.ticks;
   }
   tally_ = keeper_.tally(pool.sources(), counts_);
-  // Before it doubts itself on one server's word, the host tries the silent ones once more.
-  // Sound ones fall silent after a step of their wall clocks, and the search must outlast that.
-  const bool searched =
-      pool.edition().site_servers == 1 ||
-      pool.lean_rounds() * poll() / (lost_time() > 0ns ? 2 : 1) > WallStep::kSilentUntil + poll();
-  if (tally_ == Tally::too_few && searched && pool.alone(newest)) {
+  if (tally_ == Tally::too_few && believes_alone(newest)) {
     trust_alone(newest);
   } else if (tally_ == Tally::split) {
     if (deadline_ == kNever) end_pursuit();
@@ -323,6 +318,14 @@ void Agent::forget_earlier_rounds() {
   for (const Source& source : finder_.active().sources()) {
     if (source.samples) source.samples->watch.dismiss();
   }
+}
+
+// Sound servers fall silent after a step of their wall clocks, and the search must outlast that.
+bool Agent::believes_alone(const Source& source) const {
+  const Pool& pool = finder_.active();
+  const Duration searched = pool.lean_rounds() * poll() / (lost_time() > 0ns ? 2 : 1);
+  return pool.alone(source) &&
+         (pool.edition().site_servers == 1 || searched > WallStep::kSilentUntil + poll());
 }
 
 void Agent::trust_alone(const Source& source) {

@@ -99,6 +99,7 @@ class Agent {
   void hand_back(const Source& rebooted, Outbox& out);
   void count_answers(Source& newest, const HostReply& reply);
   void forget_earlier_rounds();
+  bool believes_alone(const Source& source) const;
   void trust_alone(const Source& source);
   void mark(AgentState state);
   size_t answers_wanted() const;
