@@ -442,6 +442,16 @@ void Leeway::Census::add_host(const Standing& host, const SiteStanding& site) {
   hosts_step = std::max(hosts_step, host.untested);
 }
 
+void Leeway::Census::add_server(const Standing& server, bool member, RunTime now) {
+  sound += server.tells() && server.related && !server.lied ? 1 : 0;
+  lost |= !server.has_time || !server.related;
+  members += member ? 1 : 0;
+  kept += server.tells() && member ? 1 : 0;
+  lies |= server.lied && !server.has_time;
+  stepped |= server.wall_step.by > 0ns && now < server.wall_step.at + kStepSaved;
+  jumped = std::max(jumped, server.jumped);
+}
+
 Leeway::Census Leeway::count(SiteIndex site) {
   Census census;
   bool staffed = false;
@@ -453,13 +463,7 @@ Leeway::Census Leeway::count(SiteIndex site) {
       census.informed_at = std::min(census.informed_at, node.informed_at);
     if (place.host) census.add_host(node, sites_[site]);
     if (!place.member && !node.in_doubt) continue;
-    census.sound += node.tells() && node.related && !node.lied ? 1 : 0;
-    census.lost |= !node.has_time || !node.related;
-    census.members += place.member ? 1 : 0;
-    census.kept += node.tells() && place.member ? 1 : 0;
-    census.lies |= node.lied && !node.has_time;
-    census.stepped |= node.wall_step.by > 0ns && now_ < node.wall_step.at + kStepSaved;
-    census.jumped = std::max(census.jumped, node.jumped);
+    census.add_server(node, place.member, now_);
     if (node.in_doubt) continue;
     staffed = true;
     sites_[site].informed_at = std::max(sites_[site].informed_at, node.informed_at);

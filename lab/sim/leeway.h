@@ -102,6 +102,7 @@ class Leeway : public Audience {
     Duration hosts_step{};        // the largest that a host may not have tested
     int64_t unstepped_hosts = 0;  // that can tell the time
 
+    void add_server(const Standing& server, bool member, RunTime now);
     void add_host(const Standing& host, const SiteStanding& site);
   };
 
