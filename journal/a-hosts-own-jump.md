@@ -66,6 +66,18 @@ Two more rules only ever widen an answer:
 - A counter that runs 15% slow shortens every round trip, so the very exchange that catches it is 9 ms too
   narrow at 60 ms. A host that was caught yields to any news for three more rounds.
 
+## What we took out again
+
+We switched off 30 rules of the agent one at a time, and ran its tests and the fault scenarios. Three of those that
+nothing missed were deleted. The scenarios' widths stayed the same, and 6,000 seeds had no failure that was due to it.
+
+- A host that was caught kept its span if its last syncs bore it out. Now it always starts afresh.
+- A server's shift was forgotten if two others had not seen it. It can match only another within 2 s, which is a second liar.
+- Before believing a lone server that contradicted it, a host asked the silent ones once more. It takes the outer edges anyway.
+
+One that no test missed had to stay. Without the 16 exchanges, one of 4,000 sound hosts of a lone server gave a false
+window in its first seconds, at 0.5 ms of jitter.
+
 ## What can't be done
 
 One host held 0.012 ms, lost its link, jumped 0.8 ms, and from then on synced over a round trip of 60 ms. A

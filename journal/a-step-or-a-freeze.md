@@ -36,3 +36,15 @@ A server drops its time when another node is ahead by just its own wall clock's 
 15.3 s ahead, and the wall clocks then stepped by 16.6 s. Ignoring a peer that disagreed before the step would have
 cured it, and broken the case of a correction that comes late. The rule that we had left out is the usual one:
 it takes two servers of a site.
+
+## Covering a step once
+
+The swarm found hosts that grew by more than the step, or by the step while they seemed to sync. Each was a disagreement
+between the agent and its readers about what had been tested.
+
+| what happened | the rule now |
+| --- | --- |
+| A step came during a round. The agent added it to the edge but left it untested, so readers added it again. | The agent adds only the steps from before the round. |
+| A round from before the step restarted the grace, and the cover came and went. | A step that readers cover stays covered. |
+| A host on a lossy path narrowed by edges from different rounds, but had no grace. | That counts as a sync. |
+| Answers too wide to test the step still narrowed the lower edge, just as after a freeze. | They are not taken. We first let the span slide, and delayed reads narrowed all the same. |

@@ -53,6 +53,10 @@ servers' wall clock, so it has to [bear the host out](the-wait-for-an-era.md#the
 | **Require an overlap, within 100 ms** | Built. A lone host that jumped by less is still believed. |
 | Count three hosts at each server | Failed in the audit: four sites with one host each and stepped wall clocks waited for a new era. The steerer now pools what the servers hear. |
 
+With `--trust-hosts` and two hosts a minute apart, the median was their outer edges. That looked harmless, since nobody can
+read them. But a new host took them and handed them back, and so tied with the sound host after the wrong one had gone. Such a tie now gives
+nothing. The word is refused as well: left standing, it would pass to whichever host answered during the other's next silence.
+
 A lone *server* that jumped while its two peers rebooted did the same through the hosts: each yielded to it within 0.3 s,
 and handed its time on. A host now keeps the outer edges against a lone server, and hands back its own span.
 

@@ -189,13 +189,9 @@ std::optional<Finder::Heard> Finder::hear(HostReply& reply, LocalTime received,
   const uint32_t revision = trust_.revision();
   const Verdict verdict = trust_.admit(reply, asked != nullptr ? asked->server.id : 0, received);
   away_.check_floor(reply);
-  heard.floor_disproved =
-      asked != nullptr && trust_.disproves(pool.floor(), received - asked->sent, received);
-  heard.revised = trust_.revision() != revision;
-  if (heard.revised) drop_samples(/*keep_fresh=*/false);
   note_editions(reply, asked != nullptr ? &pool : nullptr);
 
-  // The directory comes first, since it may list another server or scope than was asked for.
+  // The directory comes first, since it may change the server, the scope or the floor.
   if (const auto& directory = reply.directory) {
     const Found found = take_directory(reply, *directory, received);
     heard.listed = found != Found::nothing;
@@ -205,6 +201,10 @@ std::optional<Finder::Heard> Finder::hear(HostReply& reply, LocalTime received,
   heard.needy = note_need(reply);
   heard.restart |= trust_.ready() && !was_ready;
   heard.source = pool.awaiting(reply.nonce);
+  heard.floor_disproved = heard.source != nullptr &&
+                          trust_.disproves(pool.floor(), received - heard.source->sent, received);
+  heard.revised = trust_.revision() != revision;
+  if (heard.revised) drop_samples(/*keep_fresh=*/false);
   if (heard.source == nullptr) return heard;
   pool.hear(*heard.source, reply, verdict, trust_.floor(pool.floor(), received), received);
   heard.usable = heard.source->fresh && &pool == &active() && trust_.ready();
