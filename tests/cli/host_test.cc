@@ -108,12 +108,18 @@ TEST(Host, EveryCommandKnowsSitesAndRegions) {
                     R"(spanclock_host_scope_half_width_seconds{kind="region",scope="coast"} )"));
 
   cluster.await_healthy();
-  const auto status = cluster.status();
+  nlohmann::json status;
+  EXPECT_TRUE(eventually([&] {
+    status = cluster.status();
+    return status.at("scopes").at(0).at("serving") == 6 &&
+           status.at("sites").at(0).at("anchors").size() == 3;
+  })) << status;
   EXPECT_EQ(status.at("scopes").at(0).at("name"), "coast");
-  EXPECT_EQ(status.at("scopes").at(0).at("serving"), 6);
-  EXPECT_EQ(status.at("sites").at(0).at("anchors").size(), 3);
-  EXPECT_THAT(http_get(cluster.node("s1").at("status_page").get<std::string>() + "metrics").body,
-              testing::ContainsRegex("scope_half_width_seconds.[^}]*kind=.site.,scope=.a"));
+  EXPECT_TRUE(eventually([&] {
+    return testing::Value(
+        http_get(cluster.node("s1").at("status_page").get<std::string>() + "metrics").body,
+        testing::ContainsRegex("scope_half_width_seconds.[^}]*kind=.site.,scope=.a"));
+  }));
 }
 
 TEST(Host, ThePagesAgeIsKnownInAContainerWithABootIdOfItsOwn) {

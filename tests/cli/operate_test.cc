@@ -10,8 +10,12 @@ TEST(Status, ShowsAnchorsAndWhatEachWidthIsMadeOf) {
   nlohmann::json status;
   ASSERT_TRUE(eventually([&] {
     status = cluster.status();
-    return status.at("links").size() == 1 && status.at("sites").at(1).at("anchor").is_string();
+    return status.at("links").size() == 1 &&
+           std::ranges::all_of(status.at("sites"), [](const auto& site) {
+             return site.at("anchor").is_string() && site.at("half_width_ns").is_number();
+           });
   })) << status;
+  EXPECT_EQ(status.at("sites").size(), 2);
   for (const auto& site : status.at("sites")) {
     int64_t sum = 0;
     for (const int64_t part : site.at("parts")) sum += part;
