@@ -75,8 +75,9 @@ nothing missed were deleted. The scenarios' widths stayed the same, and 6,000 se
 - A server's shift was forgotten if two others had not seen it. It can match only another within 2 s, which is a second liar.
 - Before believing a lone server that contradicted it, a host asked the silent ones once more. It takes the outer edges anyway.
 
-One that no test missed had to stay. Without the 16 exchanges, one of 4,000 sound hosts of a lone server gave a false
-window in its first seconds, at 0.5 ms of jitter.
+Two that no test missed had to stay. Unless an edge gives way once nothing has bettered it for 2 s, a wrong read
+lasts 20 s instead of 3.5 on the longest and most jittery path. Without the 16 exchanges, one of 4,000
+sound hosts of a lone server gave a false window in its first seconds, at 0.5 ms of jitter.
 
 ## What can't be done
 

@@ -119,5 +119,24 @@ TEST(SoundHost, DoubtsNothingWhileAQueueFillsOrDrains) {
   EXPECT_EQ(world.total(&AgentCounts::jumps), 0);
 }
 
+// The servers are exact, requests take all the delay, and cluster time runs against the error.
+TEST(WildHost, AnEdgeThatJitterNeverBettersGivesWayInTheEnd) {
+  for (const Duration jump : {250us, 500us, 1000us}) {
+    World world;
+    world.lan = 30ms;
+    world.jitter = 300us;
+    world.outbound = 1;
+    world.cluster_ppm = -249;
+    world.add_servers("a", 3);
+    for (FakeServer& server : world.servers) server.half_width = {};
+    world.add_hosts("a", 100);
+    for (FakeHost& host : world.hosts) world.set_rate(host, 99.9);
+    world.run(10s);
+    for (FakeHost& host : world.hosts) host.offset += jump;
+    world.run(4s);
+    EXPECT_LE(world.run(10s).worst, kReadMargin) << jump.count();
+  }
+}
+
 }  // namespace
 }  // namespace sc::test
