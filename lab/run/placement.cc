@@ -14,12 +14,16 @@ constexpr unsigned kFewestCoresToDivide = 16;
 constexpr size_t kFewestHostsToDivide = 2000;
 constexpr size_t kServersPerCore = 6;
 
+unsigned last_for_stampers(unsigned cores, bool in_scopes) {
+  return cores * (in_scopes ? 16 : 13) / 32;
+}
+
 Work work_of_core(unsigned index, unsigned cores, Demands demands) {
+  if (demands.crowd) return index < cores * 12 / 32 ? Work::servers : Work::agents;
   if (index == 0) return Work::relay;
-  if (demands.crowd) return index <= cores * 13 / 32 ? Work::servers : Work::agents;
   if (index == 1) return Work::lab;
   if (index <= 1 + cores * 7 / 32) return Work::servers;
-  const unsigned last_stamper = cores * (demands.stamps_in_scopes ? 16 : 13) / 32;
+  const unsigned last_stamper = last_for_stampers(cores, demands.stamps_in_scopes);
   if (index <= last_stamper) return Work::stampers;
   return demands.relays_lans && index <= last_stamper + cores / 4 ? Work::host_relay : Work::agents;
 }
@@ -49,9 +53,17 @@ Placement::Placement(size_t servers, size_t hosts, unsigned server_cores, Demand
     }
     ++index;
   }
+  if (cores_for(Work::relay) == 0) {
+    const Work host = cores_for(Work::servers) > 0 ? Work::servers : Work::agents;
+    sets_[static_cast<size_t>(Work::relay)] = sets_[static_cast<size_t>(host)];
+  }
   if (cores_for(Work::lab) == 0)
     sets_[static_cast<size_t>(Work::lab)] = sets_[static_cast<size_t>(Work::relay)];
-  if (divided_) taken_for_lans_ = cores_for(Work::host_relay);
+  if (divided_) {
+    taken_by_demands_ = cores_for(Work::host_relay) +
+                        last_for_stampers(cores_, demands.stamps_in_scopes) -
+                        last_for_stampers(cores_, false);
+  }
   if (cores_for(Work::host_relay) == 0) {
     sets_[static_cast<size_t>(Work::host_relay)] = sets_[static_cast<size_t>(Work::lab)];
   }

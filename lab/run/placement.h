@@ -17,7 +17,7 @@ enum class Work : uint8_t { relay, host_relay, lab, servers, stampers, agents };
 struct Demands {
   bool relays_lans = false;  // every host's packets pass the relay
   bool stamps_in_scopes = false;
-  bool crowd = false;  // it needs all but one core for agents and servers
+  bool crowd = false;  // it needs every core for agents and servers
 };
 
 class Placement {
@@ -27,7 +27,7 @@ class Placement {
   Placement(size_t servers, size_t hosts, unsigned server_cores = 0, Demands demands = {});
 
   unsigned cores() const { return cores_; }
-  unsigned cores_beside_lans() const { return cores_ - taken_for_lans_; }
+  unsigned cores_beside_demands() const { return cores_ - taken_by_demands_; }
   bool divided() const { return divided_; }
   unsigned server_cores() const { return server_cores_; }
   bool uses(unsigned core) const { return CPU_ISSET(core, &usable_); }
@@ -43,7 +43,7 @@ class Placement {
  private:
   unsigned cores_;
   unsigned server_cores_;
-  unsigned taken_for_lans_ = 0;
+  unsigned taken_by_demands_ = 0;
   bool divided_;
   bool crowded_;  // with so many servers that they would hold up the relay
   cpu_set_t usable_{};

@@ -18,6 +18,8 @@ constexpr Duration kTurn = 5ms;
 constexpr Duration kHurriedTurn = 200us;  // while a new process's sockets await their rule
 constexpr Duration kJudgeLag = 100ms;     // by which it has closed the second before
 constexpr Duration kPatience = 30s;       // of the start-up, for any step forward
+constexpr size_t kHostsPerWave = 100;
+constexpr Duration kBetweenWaves = 30ms;
 
 std::vector<NodeId> ids_from(NodeId first, NodeId end) {
   std::vector<NodeId> ids(end - first);
@@ -60,7 +62,7 @@ Result<Equipment> equip(const Testbed& testbed, Crew& crew) {
 
 uint32_t hosts_per_process(const Testbed& testbed, const RunOptions& options) {
   if (options.hosts_per_process != 0) return options.hosts_per_process;
-  return fitting_hosts_per_process(testbed.hosts(), testbed.placement().cores_beside_lans());
+  return fitting_hosts_per_process(testbed.hosts(), testbed.placement().cores_beside_demands());
 }
 
 class Run : private Audience {
@@ -148,6 +150,22 @@ class Run : private Audience {
     return take_turn(0ns);
   }
 
+  // This machine stands in for every site's network. Thousands of cold hosts at once would swamp
+  // it, and the measured time would begin with servers that had slowed their hosts down.
+  Result<> start_hosts() {
+    const auto waves = static_cast<NodeId>((testbed_.hosts() + kHostsPerWave - 1) / kHostsPerWave);
+    Result<> done;
+    for (NodeId wave = 0; done && wave < waves; ++wave) {
+      for (const Duration due = true_now() + kBetweenWaves; done && wave > 0 && true_now() < due;)
+        done = take_turn(due - true_now());
+      std::vector<NodeId> hosts;  // from all sites alike
+      for (NodeId host = testbed_.first_host() + wave; host < testbed_.end(); host += waves)
+        hosts.push_back(host);
+      if (done) done = start_nodes(hosts);
+    }
+    return done;
+  }
+
   Result<> start_up() {
     if (testbed_.hosts() < testbed_.all_hosts()) {
       auto crowd = Crowd::open(testbed_, own_.relay->addresses());
@@ -161,7 +179,7 @@ class Run : private Audience {
     if (done) {
       done = await([this] { return administrator_.found() ? "" : "no era has begun yet"; });
     }
-    if (done) done = start_nodes(ids_from(testbed_.first_host(), testbed_.end()));
+    if (done) done = start_hosts();
     if (done && crowd_) done = crowd_->start();
     return done.and_then([this] { return await([this] { return unready(); }); });
   }
