@@ -34,6 +34,29 @@ ten times as costly as named, and one server killed for 6 s. They are headline h
   that has waited 150 ms is now dropped unread. This was reasoned from one report of a cold host that
   got no time for 30 s on a starved machine, which was not reproduced.
 
+## Queues that a server can't see
+
+Requests also report their round trips, and a thread doubles its hosts' period when the median of 512 has risen by more than
+the drift that this adds. In the simulator that only ever helped. On real processes it was the whole of a site scope's tail.
+
+In `harrowgate-scopes` a site's p99.9 was 0.08 ms in a usual second, and 0.20 in the two after a steerer's kill, in all four sites
+at once. We blamed the lab's cores, and then the frames' age. The count of requests gave it away: 200,000 a second, then 270,000, then 130,000.
+A takeover widens every span a little, every host asks sooner, and on shared cores the median trip rises from 10 µs to about 100
+for half a second. Hosts heard of the pace when that was over, and paid 0.07 ms for it.
+
+| a queue counts | site headline on real processes, ms | `bench/agent/crowd.toml` in the simulator, seeds 1 and 2 |
+| --- | --- | --- |
+| at once | 0.201, 0.202, 0.209 | 4.16 and 4.06 |
+| after a second, or at once if it adds 0.7 ms | not measured on a quiet machine | 4.64 and 4.51 |
+| **after a second, or at once if trips are long** | 0.153, 0.160 | trips there are always long, so as in the first row |
+
+That scenario is touchy: with other changes on main, and the pacer acting alike, its seeds gave 4.15 and 4.41, and the second a widest read of 5.11 ms.
+
+One weakness is left. A standing queue is taken for the network's capacity, so hosts return to 60% of that rate and then quicken by 0.2% a second.
+If the queue had another cause, they stay at a period of 0.33 s for minutes, which costs 0.05 ms. The lab met this when it started 20,000 hosts
+at once through its own relay, and now starts them in waves. Waves that waited for each host's first reading were tried first: they filled one site after
+another, and took half a minute on a noisy machine.
+
 ## A key for every request
 
 Host keys derive from a master key and an id. With libsodium's KDF (BLAKE2b) that took 234 ns, most

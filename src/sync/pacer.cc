@@ -22,6 +22,10 @@ constexpr double kTargetTraffic = 0.6;
 constexpr double kPeriodsToRecover = 2;
 // Beyond it, the pace quickens by this share a second, in case the capacity has grown.
 constexpr double kProbe = 0.002;
+// While round trips stay short, a queue must stand for this long to count. A burst, such as hosts'
+// answer to a takeover, is gone before they have slowed down, which would only widen them more.
+constexpr Duration kStandingQueue = 1s;
+constexpr Duration kShortTrip = 1ms;
 // A span drifts by one part in so many, at the default rates.
 constexpr int kTimePerDrift = 3000;
 
@@ -60,6 +64,7 @@ void Pacer::follow_network(Duration median, double rate, Duration usual) {
   const Duration period = std::max(for_network_, usual);
   // Slowing down pays if the queues cost more than the drift that it adds.
   const Duration worth = (median - unloaded_ - unloaded_ / 8) * kTimePerDrift;
+  queued_for_ = worth > usual ? queued_for_ + gathered_for_ : 0ns;
   if (worth <= usual) {
     const double room = 1 - rate / (kTargetTraffic * capacity_);
     const double share = std::max(room / (kPeriodsToRecover * in_seconds(period)), kProbe);
@@ -73,7 +78,7 @@ void Pacer::follow_network(Duration median, double rate, Duration usual) {
     // What is left of the delay is not the hosts' doing. If that is most of it, they can go on.
     if (median - unloaded_ > longest_ - median) for_network_ = 0ns;
     unloaded_ = median;
-  } else {
+  } else if (median > kShortTrip || queued_for_ >= kStandingQueue) {
     capacity_ = rate;
     longest_ = median;
     for_network_ = std::min(std::max(2 * period, worth), kSlowestPace);

@@ -49,6 +49,7 @@ class Pacer {
   Duration unloaded_ = kLongestLocalTrip;  // the median with the queues empty
   double capacity_ = 0;                    // reports a second at which queues last built up
   Duration longest_{};                     // and the median then
+  Duration queued_for_{};                  // without a break
   Duration settling_{};                    // until the reports show what the last slowdown did
 };
 

@@ -211,9 +211,9 @@ TEST(Pacing, IsTheSameWhateverShareOfTheReportsIsRead) {
         all.push_back(pacer.pace());
       }
     };
-    run(20, 5'000, 0, 100us);
-    run(1, 20'000 - unread_at_peak, unread_at_peak, 500us);
-    run(40, 5'000, 0, 100us);
+    run(20, 5'000, 0, 1000us);
+    run(1, 20'000 - unread_at_peak, unread_at_peak, 1500us);
+    run(40, 5'000, 0, 1000us);
     return all;
   };
   EXPECT_GT(std::ranges::max(paces(0)), 1s);
