@@ -40,7 +40,7 @@ struct PollReply {
   Era era;
   std::vector<PeerAnswer> answers;  // in the scopes that the two servers share
   std::optional<UtcOffset> utc;
-  Duration floor{};  // between the two servers, by the replier's roster
+  Duration floor{};  // between the two servers, by the replier's roster; 0 if it has disproved that
 
   void fields(auto& visit) {
     visit(nonce, oscillator, received, replied, era, answers, later(utc, floor));

@@ -105,6 +105,7 @@ void Timekeeper::disown() {
 
 void Timekeeper::set_roster(std::shared_ptr<const Roster> roster) {
   if (roster_) state_.peers.forget_below_floors(state_.site, settings(), roster->settings);
+  if (roster_ && settings().floors != roster->settings.floors) disproved_floors_.clear();
   roster_ = std::move(roster);
   topology_ = Topology(*roster_);
   polls_.set_roster(*roster_, self_);
@@ -113,7 +114,6 @@ void Timekeeper::set_roster(std::shared_ptr<const Roster> roster) {
     if (state_.times[scope].id() != ids[scope]) state_.forget(scope, ids[scope]);
     state_.peers.forget_times(scope);  // one that gave it may no longer be a member
   }
-  disproved_floors_.clear();
   next_round_ = ticks();
 }
 
@@ -160,7 +160,7 @@ void Timekeeper::on_message(ServerId from, const Poll& poll, LocalTime received,
   const SiteId site = topology_.site_of(from);
   const PerScope<ScopeId> theirs = topology_.scopes_of(site);
   PollReply reply{poll.nonce, oscillator_, received, ticks(), state_.era};
-  reply.floor = topology_.floor(state_.site, site);
+  reply.floor = has(disproved_floors_, site) ? 0ns : topology_.floor(state_.site, site);
   for (const Scope scope : kScopes) {
     const OwnTime& time = state_.times[scope];
     const auto given = site == state_.site ? time.local(ticks()) : time.served(ticks());
@@ -204,7 +204,7 @@ void Timekeeper::on_message(ServerId from, const PollReply& reply, LocalTime rec
     start_afresh("other servers prove that these clocks jumped or ran wild", out);
 }
 
-// Either server may have missed the lowering of their floor, so the lower of the two counts.
+// Either server may have missed the lowering or the disproof of their floor, so the lower counts.
 Duration Timekeeper::floor_to(SiteId site, Duration theirs, const Link& exchange, Mail& out) {
   if (site == state_.site || has(disproved_floors_, site)) return 0ns;
   const Duration floor = std::min(topology_.floor(state_.site, site), theirs);

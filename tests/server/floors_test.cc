@@ -67,6 +67,19 @@ TEST(ServerFloors, OneThatEitherKnowsToBeLoweredIsNotUsed) {
   }
 }
 
+// The first reply that a new server gets may be too late to disprove the floor.
+TEST(ServerFloors, ADisproofOutlastsAChangeOfMembersAndIsPassedOn) {
+  Timekeeper near = polled(11ms, 11ms, 10ms);
+  const auto offered = [&](Duration floor) {
+    near.set_roster(roster_with(floor));
+    Mail mail;
+    near.on_message(id_of("far"), Poll{1}, kBack, mail);
+    return std::get<PollReply>(mail.letters.at(0).message).floor;
+  };
+  EXPECT_EQ(offered(11ms), 0ms);
+  EXPECT_EQ(offered(8ms), 8ms);
+}
+
 // The steerer would add the new floor to a packet that took less.
 TEST(ServerFloors, NoLinkFromBeforeARiseIsReported) {
   for (const auto& [floor, links] : {std::pair{2ms, 1}, {1ms, 1}, {8ms, 0}}) {
