@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints a Markdown table with a row for each report of `spanclock-lab run --json`."""
+"""Prints a Markdown table of reports from `spanclock-lab run --json`."""
 
 import argparse
 import json
@@ -8,12 +8,10 @@ from typing import Any
 
 COLUMNS = (
     "scenario",
-    "hosts / processes",
+    "seed",
     "median / headline / max, ms",
     "commit wait median / p99, ms",
-    "stamps/s",
-    "requests after takeovers",
-    "CPU s: servers / agents / stampers / lab",
+    "million stamps/s",
     "result",
 )
 COST_COLUMNS = (
@@ -38,49 +36,48 @@ def joined(values: list[float | None], form: str) -> str:
     return " / ".join("-" if value is None else format(value, form) for value in values)
 
 
-def row(report: dict[str, Any]) -> list[str]:
-    widths, waits, costs = report["half_width_ms"], report["commit_wait_ms"], report["costs"]
-    roles = ("server", "agent", "stamper", "lab")
-    return [
-        report["name"],
-        joined([report["hosts"], report["processes"]], ","),
-        joined([widths["median"], widths["headline"], widths["max"]], ".3f"),
-        joined([waits["median"], waits["p99"]], ".2f"),
-        f"{report['stamps_per_s']:,.0f}",
-        joined([event["request_ratio"] for event in report["takeover_events"]], ".0%"),
-        joined([costs[f"{role}_cpu_s"] for role in roles], ".0f"),
-        "; ".join(report["failures"]) or "passed",
-    ]
+def widths_and_waits(scope: dict[str, Any]) -> list[str]:
+    widths, waits = scope["half_width_ms"], scope["commit_wait_ms"]
+    return [joined([widths["median"], widths["headline"], widths["max"]], ".3f"),
+            joined([waits["median"], waits["p99"]], ".2f")]
 
 
-def cost_row(report: dict[str, Any]) -> list[str]:
+def width_rows(report: dict[str, Any]) -> list[list[str]]:
+    """One for cluster time, and one for each narrower scope that was stamped in."""
+    cluster = [report["name"], str(report["seed"]), *widths_and_waits(report),
+               f"{report['stamps_per_s'] / 1e6:.2f}", "; ".join(report["failures"]) or "passed"]
+    return [cluster, *([f"in a {kind}", "", *widths_and_waits(scope), "", ""]
+                       for kind, scope in (report["scopes"] or {}).items())]
+
+
+def cost_rows(report: dict[str, Any]) -> list[list[str]]:
     costs = report["costs"]
-    return [
+    return [[
         report["name"],
         str(report["seed"]),
         f"{report['requests_per_s']['mean']:,.0f}",
         f"{costs['wan_control_packets_per_s']:,.0f}",
         f"{costs['fsyncs_per_s']:.1f}",
         joined([costs["server_cpu_s"], costs["agent_cpu_s"]], ".1f"),
-    ]
+    ]]
 
 
-def crowd_row(report: dict[str, Any]) -> list[str]:
+def crowd_rows(report: dict[str, Any]) -> list[list[str]]:
     widths, costs = report["half_width_ms"], report["costs"]
     per_s = report["requests_per_s"]["mean"]
     requests = per_s * report["duration_s"]
-    return [
+    return [[
         f"{report['hosts']:,}",
         f"{per_s:,.0f}",
         joined([report["reads_checked"], report["order_violations"]], ","),
         joined([widths["median"], widths["headline"], widths["max"]], ".3f"),
         joined([costs[f"{role}_cpu_s"] * 1e6 / requests for role in ("server", "agent")], ".1f"),
         "; ".join(report["failures"]) or "passed",
-    ]
+    ]]
 
 
-TABLES = {"widths": (COLUMNS, row), "costs": (COST_COLUMNS, cost_row),
-          "crowd": (CROWD_COLUMNS, crowd_row)}
+TABLES = {"widths": (COLUMNS, width_rows), "costs": (COST_COLUMNS, cost_rows),
+          "crowd": (CROWD_COLUMNS, crowd_rows)}
 
 
 def main() -> None:
@@ -91,8 +88,8 @@ def main() -> None:
     parser.add_argument("--crowd", dest="table", action="store_const", const="crowd",
                         help="show requests, and what each one cost")
     options = parser.parse_args()
-    columns, row_of = TABLES[options.table]
-    rows = [row_of(json.loads(path.read_text())) for path in options.reports]
+    columns, rows_of = TABLES[options.table]
+    rows = [row for path in options.reports for row in rows_of(json.loads(path.read_text()))]
     for cells in [list(columns), ["---"] * len(columns), *rows]:
         print(f"| {' | '.join(cells)} |")
 
