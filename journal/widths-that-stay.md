@@ -45,7 +45,7 @@ Of those, 18 failed on width.
 
 | what happened | the missing invariant |
 | --- | --- |
-| A server with one narrow peer waited up to a second for its hosts' vote, while their spans aged or took its own width. | Three hosts bear out a peer at once, and fewer after 400 ms. The vote goes on. |
+| A server with one narrow peer waited up to a second for its hosts' vote, while their spans aged or took its own width. | Three hosts bear out a peer at once, and fewer after 400 ms. The vote goes on. Spans from before an outage wait for it: the peer's newer basis ended their credit in 4 seeds of 100,000. |
 | An anchor that rested for 10 s asked its hosts all that time, so they kept spans from an outage long past. | A search waits for a first pin only until hosts have voted. |
 | A scope had two rows left, one of a removed server, and could not begin again. | Such a row is one of two sources. It is only never believed alone. |
 

@@ -295,10 +295,17 @@ bool Handbacks::ready(LocalTime now, const Known& known) const {
 
 std::optional<Handbacks::Agreed> Handbacks::take(LocalTime now, Known known) {
   std::erase_if(entries_, [&](const Entry& entry) { return entry.era.id < known.frame->era.id; });
+  // Such a span proves that nobody steered, which the peer's basis would undo.
+  const auto predates_peer = [&](const Entry& entry) {
+    const Estimate& time = entry.estimates.cluster();
+    const auto& peer = known.peers.cluster();
+    return peer && time.span.earliest > time.basis && peer->basis > time.basis;
+  };
   std::vector<Entry> entries = entries_;
   if (ready(now, known)) {
     *this = {};
-  } else if (voters() >= kEnoughHosts || now - first_ >= kWaitForMany) {
+  } else if ((voters() >= kEnoughHosts || now - first_ >= kWaitForMany) &&
+             std::ranges::none_of(entries, predates_peer)) {
     known.searching = false;  // their spans age while the vote lasts, so a peer need not wait
   } else {
     return std::nullopt;

@@ -408,10 +408,12 @@ TEST_F(HandingBack, HostsBearOutAPeerWhileTheirOwnVoteGoesOn) {
   known.era = kEra;
   const Span peer = Span{kTrue + 3ms, kTrue + 3ms}.padded(10us);
   add_hosts(2);
-  known.peers.cluster() = {kNow.ticks, peer, kTrue + 2s};
+  known.peers.cluster() = {kNow.ticks, peer, kTrue - 1s};
   EXPECT_FALSE(take(0ms));
   add_hosts(1);
   EXPECT_EQ(take(0ms).value().estimates.cluster().value().span, (Span{kTrue - 1ms, peer.latest}));
+  known.peers.cluster().value().basis = kTrue + 2s;  // pinned since the hosts last synced
+  EXPECT_FALSE(take(0ms));
   known.peers = {};
   EXPECT_FALSE(take(0ms));
   EXPECT_TRUE(truth_wins());
