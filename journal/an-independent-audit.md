@@ -71,6 +71,13 @@ tells. That and a second look at the code gave three faults:
 The steerer may still get one report from before the rise. Closing that would take a roster version in each probe, and a
 round thrown away at each change. One frame moves a pin only by microseconds of slew, so we left it.
 
+**A liar that was caught, and then left alone.** One seed broke `one_timescale` in a site's scope, by 0.5 ms. A server's
+clocks had jumped, and it had started afresh. Four seconds later it was its site's only survivor of a `recover`. After
+lost frames, rows stand in for spans, and a site's only member is believed alone. That included its row on the oscillator
+that had jumped, which was still there because the scope was wide. A script of just these steps then broke the cluster's
+scope too, in one run of nine; 48 simulated tries did not. Now only that member's newest row counts, and no rows count
+against the report's own span.
+
 Still open:
 
 - One wild host that restarts at three new addresses casts three votes, and can set the time after all servers reboot.

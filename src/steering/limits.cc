@@ -69,19 +69,25 @@ void Proofs::add_estimates_from_rows() {
   std::map<SiteId, std::map<ServerId, Estimate>> sites;
   for (const Row& row : line_->rows) {
     const Elapsed elapsed = evidence_->since(row, report_);
-    // A site's only member is believed alone, which a server that has left it must not be.
-    const bool counts =
-        topology.site_of(row.anchor) == row.site || topology.sources_needed(row.site) > 1;
+    // A site's only member is believed alone. A server that has left it must not be, nor an
+    // oscillator that the member has given up, perhaps for lying. Newer rows come first.
+    const bool newest = &*std::ranges::find(line_->rows, row.anchor, &Row::anchor) == &row;
+    const bool counts = (topology.site_of(row.anchor) == row.site && newest) ||
+                        topology.sources_needed(row.site) > 1;
     if (!elapsed.least || !elapsed.most || !counts) continue;
     const Span aged{row.pin.earliest + rates.cluster_per_real.least(*elapsed.least),
                     row.pin.latest + rates.cluster_per_real.most(*elapsed.most)};
     sites[row.site][row.anchor] = {{}, aged, row.own.horizon};
   }
+  const std::vector<Estimate> own = estimates_;
   for (const auto& [site, servers] : sites) {
     std::vector<Estimate> sources;
     for (const auto& server : servers) sources.push_back(server.second);
-    if (const auto sound = borne_out(sources, topology.sources_needed(site), {}, rates))
-      estimates_.push_back(*sound);
+    const auto sound = borne_out(sources, topology.sources_needed(site), {}, rates);
+    const auto refutes = [&](const Estimate& one) {
+      return intersect(one.span, sound->span).crossed();
+    };
+    if (sound && std::ranges::none_of(own, refutes)) estimates_.push_back(*sound);
   }
 }
 

@@ -65,5 +65,41 @@ TEST_F(LoneLiar, IsNotBelievedOnceItWasRemovedFromItsSite) {
   EXPECT_FALSE(next(lost, {sound}, Span{kPinned + 1min, kPinned + 62s}));
 }
 
+// Server 3's counter loses a minute. It is caught, and goes on with another oscillator. Then frames
+// are lost, and so are servers 1 and 2.
+class CaughtAndLeftAlone : public Rounds {
+ protected:
+  // What the frame allows a pin of server 4.
+  Limit limit_after(const Frame& frame, const std::optional<Span>& own) {
+    roster.members.erase(roster.members.begin(), roster.members.begin() + 2);
+    topology = Topology(roster);
+    Report sound = report(4, 100s);
+    for (const OscillatorId peer : {1, 2, 13}) link(sound, peer);
+    link(sound, 3, -1min);
+    if (own) know(sound, *own, frame.horizon);
+    const Frame last = opened({frame, kPinned + 101s}, {sound}, topology);
+    return Proofs(last.timelines.front(), {last, {sound}, topology, true}, 0).allowed().value();
+  }
+
+  Frame first = next(empty, reports({1, 2, 3}, 0s), around(0s)).value();
+};
+
+TEST_F(CaughtAndLeftAlone, ItIsNotBelievedForTheOscillatorThatItGaveUp) {
+  Report fresh = report(13, 1s);
+  for (const OscillatorId peer : {1, 2, 3}) link(fresh, peer);
+  const Frame second = next({first}, {fresh}, around(1s, 1ms)).value();
+  // Servers 1 and 2 have no rows left, as if they had been retired.
+  Frame frame = second;
+  std::erase_if(frame.timelines.front().rows, [](const Row& row) { return row.at.oscillator < 3; });
+  const Limit limit = limit_after(frame, std::nullopt);
+  EXPECT_LT(limit.highest_earliest, kPinned + 100s - 20ms);
+  EXPECT_GT(limit.lowest_latest, kPinned + 100s + 20ms);
+}
+
+TEST_F(CaughtAndLeftAlone, ItsRowIsNotBelievedAgainstTheReportsOwnSpan) {
+  const Span own = around(100s, 25ms);
+  EXPECT_GE(limit_after(first, own).lowest_latest, own.latest);
+}
+
 }  // namespace
 }  // namespace sc::test
