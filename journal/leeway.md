@@ -116,7 +116,7 @@ affected. `--trace` prints each change as a `leeway` line.
 | a majority's disks have failed for 2.4 s, or a recovery needs them | no frame may pass the [saved horizon](saved-horizon.md) |
 | a majority's disks are slow, or so many that half of the seats can't do without one, for four saves after a recovery or a gap, or while members change. Saves of over 1.2 s also hold up a takeover | the horizon is saved first, or queues behind other saves |
 | for a minute after such a loss of seats, if no host has reached the servers | a host could show that the disks are old |
-| for 3 s after frames stop, if `recover` is left with fewer than half of the servers | a host may yet show that frames go on elsewhere |
+| for 3 s after frames stop or a server starts, if `recover` is left with fewer than half of the servers | a host may yet show that frames go on elsewhere |
 | no node that has the time is in reach, or none has it and the wait for a new era is not over | old spans may still be read. Only a reboot or a lost disk begins that wait again |
 
 A node that lost its seat or its time has it back after 2 s of calm. A frame that needs the hosts'

@@ -186,7 +186,7 @@ void Leeway::on_strike(size_t /*number*/, const Strike& strike) {
   // Survivors that don't meet every majority can't know that nobody steered without them.
   if (fault.action == Action::recover && !strike.ended && !enough(&Standing::seated, half)) {
     frames_lost_ = horizon_unknown_ = true;
-    listening_until_ = stopped_at_ + kListen;
+    listening_until_ = std::max(stopped_at_, started_at_) + kListen;
   }
   horizon_unknown_ |=
       fault.disk != DiskFate::kept && fault.target.kind == Target::Kind::all_servers;
