@@ -49,6 +49,16 @@ Of those, 18 failed on width.
 | An anchor that rested for 10 s asked its hosts all that time, so they kept spans from an outage long past. | A search waits for a first pin only until hosts have voted. |
 | A scope had two rows left, one of a removed server, and could not begin again. | Such a row is one of two sources. It is only never believed alone. |
 
+Each of these still fails about one seed in 100,000, on width alone:
+
+| what happens | why it stays |
+| --- | --- |
+| A site has two running servers, and one comes back wide. Its hosts follow it before it asks them. | A host drops its older edges on purpose, in case it has slipped. |
+| A lost answer makes the servers go on by their disks, though half had their seats. | Any wait for the last answer can be too short. |
+| A clock that is 4% past the bound contradicts only one server of another site, and that one loses its pins. | Two sites of two servers have nobody to say which lies. |
+| Hosts are refused as too narrow, after a link's delays changed and changed back. | That limit bounds what a stolen host key can do. |
+| After an outage, one surviving anchor is pinned before the others have asked its peers. | The second-best edge carries the newer basis, and so earns no credit. |
+
 ## Options that we did not take
 
 | option | why not |
