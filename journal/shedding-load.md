@@ -93,3 +93,22 @@ else running; no read was wrong:
 
 Each run's worst second came after the kill. On loopback a reply's cost includes its delivery to one of
 62,500 sockets.
+
+## Slow machines among paced servers
+
+On 112 virtual machines, with 25,000 hosts on 12 anchors, hosts were paced to a round every 1.2 s. The median was 1.8 ms and
+the p99.9 was 4.0. We guessed at the pace, and at the two seconds for which a best edge is kept. `spanclock why` on 2,500 hosts
+showed something else: 11 of the 14 widest were asking one of two servers that lost a fifth of their CPU to the
+hypervisor. Round trips to those were 4 ms, and 2 ms to the rest. A host calls a server wide only in a round with three answers,
+and a paced host hardly had one. Four variants then ran in turn on the same machines, once each:
+
+| paced hosts | median | the middle machine's usual p99.9 | headline |
+| --- | --- | --- | --- |
+| as they were | 1.83 ms | 3.45 | 5.10 |
+| ask a third server when wide, and a quicker pace | 1.74 | 2.74 | 5.49 |
+| **ask a third, and pick the anchors whose last answers were narrowest** | 1.56 | 2.52 | 4.38 |
+| both of those, and a quicker pace | 1.58 | 2.55 | 3.94 |
+
+The quicker pace slowed hosts further only when the queues cost more than the present period's drift. It gained nothing in the first two columns, and with three
+anchors the request rate swung between 29,000 and 77,000 a second. So it was left out. The headlines say little: each was set by two to
+four of the hosts' own machines, where even the median was near 3 ms.

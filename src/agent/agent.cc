@@ -181,6 +181,7 @@ void Agent::start_round(Outbox& out) {
 // a jittery one three take turns.
 void Agent::open_round(Pool& pool, Outbox& out) {
   pool.leave_busy(random_);
+  pool.leave_slow();
   Source* idle = pool.visit(counts_.rounds + phase_);
   const bool steady = pool.untroubled() && state_ == AgentState::synced && keeper_.calm() &&
                       4 * paced_poll() <= BestEdges::kMemory;
@@ -426,7 +427,7 @@ size_t Agent::ask_extra(Outbox& out) {
 // Whether one more answer is worth asking for, only to narrow the span.
 bool Agent::wants_extra() {
   const Pool& pool = finder_.active();
-  if (pool.pace() > 0ns && (burst_ > 0 || !jittery())) return false;
+  if (pool.pace() > 0ns && (burst_ > 0 || excess() < kJitteryDrifts * drift())) return false;
   if (burst_ == 0) return budget_.affords_extra(excess());
   budget_.calibrate(usual_lateness(pool), drift());
   const bool long_hop = keeper_.width().cluster().hop > kShortHop;

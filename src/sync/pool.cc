@@ -211,6 +211,21 @@ void Pool::leave_busy(Random& random) {
   }
 }
 
+// A host that is paced has too few rounds to wait for luck on a slow server's path. So it goes by
+// each server's last answer, and visits keep those from growing old.
+void Pool::leave_slow() {
+  if (pace() == 0ns || sources_.size() <= 2) return;
+  const auto width = [](const Source& source) {
+    return source.server.anchor && source.misses == 0 ? source.half_width : kLargestDuration;
+  };
+  const auto best = std::ranges::min_element(sources_.begin() + 2, sources_.end(), {}, width);
+  const Duration wider = std::max(sources_[0].half_width, sources_[1].half_width);
+  if (width(*best) > wider - pace() / kTimePerDrift / 2) return;
+  if (sources_[0].half_width == wider) std::swap(sources_[0], sources_[1]);
+  best->pace_us = sources_[1].pace_us;
+  std::rotate(sources_.begin() + 1, best, best + 1);
+}
+
 bool Pool::can_stand_in(const Source& source) const {
   return source.server.anchor || rank(sources_[1]) > kLesserAnchor;
 }

@@ -47,6 +47,7 @@ class Pool {
   // Ranks the servers by how they did, and clears the round. `poll` is the host's usual period.
   void close_round(Duration poll);
   void leave_busy(Random& random);
+  void leave_slow();
   // Idle servers are visited in turn, so that hosts spread evenly again after any change, and every
   // server hears from hosts. One that is as good as the second takes its place; another is
   // returned.

@@ -190,6 +190,22 @@ TEST(Polling, ADeepOverloadSettlesWithoutSwinging) {
   EXPECT_LT(most - least, most / 8);
 }
 
+TEST(Polling, PacedHostsKeepOffAServerWithASlowPath) {
+  World world;
+  world.add_servers("a", 6);
+  for (FakeServer& server : world.servers) {
+    server.anchor = true;
+    server.cost = 2400us;
+  }
+  world.servers[0].detour = 2ms;
+  world.add_hosts("a", 600);
+  world.run(20s);
+  world.servers[0].requests = 0;
+  const Seen seen = world.run(10s);
+  EXPECT_TRUE(healthy(seen, 1ms));
+  EXPECT_LT(world.servers[0].requests, seen.requests / 6 / 2);  // half of an even share
+}
+
 TEST(Polling, HostsLeaveOneBusyServerAndKeepTheirRate) {
   Site site(6, 300);
   site.servers[0].cost = 4ms;

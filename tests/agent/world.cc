@@ -167,7 +167,8 @@ Duration World::flight(const Packet& packet, double share) {
   const auto extra =
       std::chrono::duration_cast<Duration>(jitter * -std::log1p(-random_.fraction()));
   const Duration one_way = sites.first == sites.second ? lan : far;
-  return std::chrono::duration_cast<Duration>(2 * share * one_way) + extra;
+  return std::chrono::duration_cast<Duration>(2 * share * one_way) + extra +
+         servers[packet.server].detour;
 }
 
 void World::send(size_t host, const Outgoing& packet) {

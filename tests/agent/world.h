@@ -32,6 +32,7 @@ struct FakeServer {
   Duration half_width = 20us;
   Duration cost{};         // of a request; it works through them one at a time
   Duration hidden_cost{};  // the same, ahead of the request's stamp
+  Duration detour{};       // each way
   OscillatorId oscillator = 1;
   uint64_t requests = 0;
   std::vector<Handback> handbacks;
