@@ -142,11 +142,14 @@ NamedParts HostState::parts() const {
   const Duration hop = std::min(
       width.hop, std::ranges::max(report.sources, {}, &SourceReport::round_trip).round_trip);
   NamedParts parts = named_parts(width.server);
-  parts.insert(parts.end(), {{"host_hop", hop},
-                             {"servers_apart", width.hop - hop},
-                             {"host_poll_age",
-                              std::max(width.poll_age + span->half_width() - width.total(), 0ns)},
-                             {"margin", width.margin}});
+  parts.insert(parts.end(), {{"host_hop", hop}, {"servers_apart", width.hop - hop}});
+  // The span was read after the report, so it may be of a later round, and narrower than its parts.
+  Duration left = span->half_width() - width.margin;
+  for (auto& [name, size] : parts) {
+    size = std::min(size, left);
+    left -= size;
+  }
+  parts.insert(parts.end(), {{"host_poll_age", left}, {"margin", width.margin}});
   return parts;
 }
 

@@ -36,6 +36,21 @@ TEST(Explanation, DoesNotBlameTheNetworkForMoreThanItsRoundTrip) {
   EXPECT_THAT(explain(state).cause, HasSubstr("6 ms is the offset between"));
 }
 
+TEST(Explanation, ThePartsAddUpWhenTheSpanIsNewerThanTheReport) {
+  HostState state = host();
+  state.report.width.cluster().hop = 100us;
+  state.report.width.cluster().margin = 1us;
+  for (const Duration half_width : {3000us, 4050us, 5000us}) {
+    state.span = Span{}.padded(half_width);
+    Duration sum{};
+    for (const auto& [name, size] : state.parts()) {
+      EXPECT_GE(size, 0ns) << name;
+      sum += size;
+    }
+    EXPECT_EQ(sum, half_width);
+  }
+}
+
 TEST(Explanation, SaysHowLongARecoveryWidensOrRefuses) {
   EXPECT_THAT(explain(host(105ms)).text(),
               HasSubstr("a recovery, and will be slewed away in about 11.7 min"));
