@@ -15,7 +15,7 @@ grew](bottlenecks-in-order.md).
 | hosts | [two servers a round](two-servers-a-round.md), [best edges](best-edges.md), [whom a host believes](whom-a-host-believes.md), [a host's own jump](a-hosts-own-jump.md), [shedding load](shedding-load.md) |
 | clocks | [the witness](witness-clock.md), [packet stamps](packet-stamps.md), [transmit stamps](transmit-stamps.md), [evidence at the reader](evidence-at-the-reader.md) |
 | reads | [the read path](read-path.md), [delayed time](delayed-time.md), [ids](ids.md), [UTC](utc.md) |
-| the server process | [threads](server-threads.md), [control port queues](control-port-lanes.md), [reply batching](reply-batching.md), [AF_XDP](af-xdp.md), [nothing on the side](nothing-on-the-side.md) |
+| the server process | [threads](server-threads.md), [control port queues](control-port-lanes.md), [reply batching](reply-batching.md), [AF_XDP](af-xdp.md), [leased replies](leased-replies.md), [nothing on the side](nothing-on-the-side.md) |
 | formats | [formats that grow](formats-that-grow.md), [frames in fragments](frames-in-fragments.md), [growing the page](growing-the-page.md) |
 | tools and integrations | [administration](administration.md), [a local cluster](local-cluster.md), [the fleet](a-view-of-the-fleet.md), [checking a ledger](checking-a-ledger.md), [PostgreSQL](snapshots-in-postgres.md), [ClockBound and NTP](feeds.md), [Kubernetes](kubernetes.md) |
 | simulation | [the oracle](the-oracle.md), [what the swarm found](what-the-swarm-found.md), [leeway](leeway.md), [drawing accidents](drawing-accidents.md), [planted bugs](planted-bugs.md) |

@@ -1,5 +1,7 @@
 # Replies by AF_XDP, and why not in the kernel
 
+[Leased replies](leased-replies.md) later reversed the second half of this.
+
 **Problem.** A reply thread on sockets spent 92% of its time in the kernel, and was level with chronyd
 ([reply batching](reply-batching.md)). The aim was five times chronyd on one core. Prototypes had promised 7.6
 times by AF_XDP and 13 in the kernel. **The product reached 1.9.** All figures here are from a 32-vCPU guest whose

@@ -7,6 +7,7 @@
    density, deriving a host's key took most of a reply's budget, and then hosts' retries kept a full queue
    full: [shedding load](shedding-load.md).
 3. **The system call for each reply,** once there was a real server: [reply batching](reply-batching.md).
+   Later, the send itself, even by [AF_XDP](af-xdp.md), and then the eight in [leased replies](leased-replies.md#the-bottlenecks-in-order).
 4. **The scheduler, at 20,000 processes.** The lab's own relay starved first, and then the agents' cold
    caches were most of the CPU: [twenty thousand processes](twenty-thousand-processes.md) and
    [waking up](two-servers-a-round.md#waking-up).
