@@ -75,6 +75,8 @@ void Proofs::add_estimates_from_rows() {
     const bool counts = (topology.site_of(row.anchor) == row.site && newest) ||
                         topology.sources_needed(row.site) > 1;
     if (!elapsed.least || !elapsed.most || !counts) continue;
+    // Nor one whose counter the cluster's time contradicts.
+    if (*elapsed.least > *elapsed.most && topology.sources_needed(row.site) == 1) continue;
     const Span aged{row.pin.earliest + rates.cluster_per_real.least(*elapsed.least),
                     row.pin.latest + rates.cluster_per_real.most(*elapsed.most)};
     sites[row.site][row.anchor] = {{}, aged, row.own.horizon};

@@ -101,5 +101,23 @@ TEST_F(CaughtAndLeftAlone, ItsRowIsNotBelievedAgainstTheReportsOwnSpan) {
   EXPECT_GE(limit_after(first, own).lowest_latest, own.latest);
 }
 
+// Its peers died before it had the site's time again, so it has only the cluster's.
+TEST_F(CaughtAndLeftAlone, ItsRowIsNotBelievedAgainstTheClustersTime) {
+  auto round = reports({1, 2, 3}, 1s);
+  for (Report& one : round) know(one, around(1s, 1ms), first.horizon);
+  const Frame frame = next({first}, round, around(1s), {Scope::cluster, Scope::site}).value();
+  roster.members.erase(roster.members.begin(), roster.members.begin() + 2);
+  topology = Topology(roster);
+  for (const Duration lead : {0ms, -160ms, 160ms}) {
+    Report fresh = report(13, 5s);
+    know(fresh, around(5s, 2ms), frame.horizon);
+    link(fresh, 3, lead);
+    const Frame last = opened({frame, kPinned + 6s}, {fresh}, topology);
+    const Evidence evidence(last, {fresh}, topology, true);
+    const auto limit = Proofs(*last.timeline(Scope::site, id_of("a")), evidence, 0).allowed();
+    EXPECT_EQ(limit.has_value(), lead == 0ms);
+  }
+}
+
 }  // namespace
 }  // namespace sc::test
