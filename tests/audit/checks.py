@@ -151,11 +151,17 @@ def no_false_doubt(record: Record) -> Findings:
                 yield None if touches(row, wild) else f"at {record.when(row.start)}: {row}"
 
 
+def jittery(record: Record, window: Entry) -> bool:
+    """An error of a few times the jitter may last, and a host judges that by its last rounds."""
+    return stalled(record, window) or any(
+        window["start"] - SECOND < at < window["end"] for at in record.late)
+
+
 def wild_host_heals(record: Record) -> Findings:
     """An error that fits in the round trip goes with the next syncs, and doesn't add up."""
     sound, suspect = answers(record)
     for window in record.of("healed"):
-        if stalled(record, window):
+        if jittery(record, window):
             continue
         near = [row for row in sound if window["start"] - SECOND < row.start < window["end"]]
         own = [row for row in suspect if touches(row, [window]) and row.kind == READ]

@@ -76,7 +76,7 @@ def forged_reads(record: Record) -> Iterator[tuple[Check, Record]]:
         for host in set(window["nodes"]) & set(record.owed(window)):
             refused = read_in(record, window, host=host)
             yield checks.stranded_refuses, with_row(record, refused._replace(error=0))
-    for window in [each for each in record.of("healed") if not checks.stalled(record, each)
+    for window in [each for each in record.of("healed") if not checks.jittery(record, each)
                    and each["node"] in record.owed(each)][:1]:
         # A host is judged by the others' spans, so it errs by too much only beyond one of those.
         sound = checks.during(sorted(checks.answers(record)[0]), window["start"], window["end"])[0]

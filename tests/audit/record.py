@@ -3,6 +3,7 @@
 import dataclasses
 import functools
 import json
+import re
 import struct
 import time
 from operator import itemgetter
@@ -78,6 +79,7 @@ class Record:
     events: list[Entry]
     entries: list[Entry]  # each has `what`, `start` and `end`
     outputs: list[Row]  # of the kinds from NTP on, in order of time
+    late: list[int]  # when the machine had kept the relay from a packet for over a millisecond
     scope: int = CLUSTER  # of the rows, after `in_scope`
 
     @staticmethod
@@ -87,10 +89,12 @@ class Record:
         entries = sorted(parse_lines(folder / "entries.jsonl"), key=itemgetter("start"))
         rows["command"] = [command_row(entry) for entry in entries if entry["what"] == "span"]
         events = [event for path in folder.glob("*.events") for event in parse_lines(path)]
+        late = re.findall(r"^at (\d+)", (folder / "relay.log").read_text(), re.MULTILINE)
         return Record({client: [row for row in own if row.kind < NTP]
                        for client, own in rows.items()},
                       sorted(events, key=itemgetter("raw_ns")), entries,
-                      sorted(row for own in rows.values() for row in own if row.kind >= NTP))
+                      sorted(row for own in rows.values() for row in own if row.kind >= NTP),
+                      [int(at) for at in late])
 
     def in_scope(self, scope: int) -> "Record":
         rows = {client: [row for row in own if row.scope == scope]

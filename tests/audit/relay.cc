@@ -29,7 +29,7 @@ constexpr int64_t kSecond = 1'000'000'000;
 constexpr uint32_t kOutside = 254;  // commands and remote readers, which bind no address
 constexpr uint32_t kSecondAddress = 100;
 constexpr int64_t kIdle = 20 * kSecond;
-constexpr int64_t kLate = kSecond / 100;
+constexpr int64_t kLate = kSecond / 1000;
 
 using Address = std::pair<uint32_t, uint16_t>;
 
@@ -109,14 +109,19 @@ class Relay {
 
   double draw() { return std::uniform_real_distribution<>()(random_); }
 
-  // Of the packet that was just read.
-  void note_wait(int fd, int64_t now) {
-    timespec came{};
-    if (now < noted_ + kLate || ioctl(fd, SIOCGSTAMPNS, &came) != 0) return;
-    const std::chrono::nanoseconds wall = std::chrono::system_clock::now().time_since_epoch();
-    const int64_t waited = wall.count() - came.tv_sec * kSecond - came.tv_nsec;
-    if (waited > kLate) std::cerr << "at " << now << " a packet had waited " << waited << " ns\n";
+  void note_wait(int64_t now, int64_t waited) {
+    if (waited <= kLate || now < noted_ + kLate) return;
+    std::cerr << "at " + std::to_string(now) + " a packet had waited " + std::to_string(waited) +
+                     " ns\n";
     noted_ = now;
+  }
+
+  // Of the packet that was just read.
+  static int64_t time_queued(int fd) {
+    timespec came{};
+    if (ioctl(fd, SIOCGSTAMPNS, &came) != 0) return 0;
+    const std::chrono::nanoseconds wall = std::chrono::system_clock::now().time_since_epoch();
+    return wall.count() - came.tv_sec * kSecond - came.tv_nsec;
   }
 
   void receive(int fd) {
@@ -129,7 +134,7 @@ class Relay {
                         owners_.at(fd),
                         {buffer_.data(), static_cast<size_t>(got)}};
     const int64_t now = real_time();
-    note_wait(fd, now);
+    note_wait(now, time_queued(fd));
     if (!stand_ins_.contains(packet.from)) {
       close_idle(now);
       stand_in_for(packet.from, 0);
@@ -152,7 +157,9 @@ class Relay {
 
   void deliver() {
     for (; !held_.empty() && held_.begin()->first <= real_time(); held_.erase(held_.begin())) {
-      const Packet& packet = held_.begin()->second;
+      const auto& [due, packet] = *held_.begin();
+      const int64_t now = real_time();
+      note_wait(now, now - due);
       const sockaddr_in to = socket_address(packet.to);
       sendto(stand_ins_.at(packet.from).fd, packet.bytes.data(), packet.bytes.size(), 0,
              reinterpret_cast<const sockaddr*>(&to), sizeof to);
