@@ -94,7 +94,8 @@ Still open:
   Commits and remote reads were slow alike, which points to the relay. It now logs its own waits.
 - A far host that jumped was to heal within three polls on any machine. With 60 runnable processes it failed to in 2 of 88
   tries, both beside waits of 10 to 50 ms in the relay. Jitter hides such an error, as the docs say, so that one check now
-  needs a relay that was never 1 ms late. Letting the host settle first did not help.
+  needs a relay that was never 5 ms late. At 1 ms it was skipped in all of 110 tries, none of which had failed; at
+  5 ms, with 25 to 35 runnable processes, over half are judged. Letting the host settle first did not help.
 - The cluster counted as healthy once every host was narrow. After a migration was undone, hosts were narrow for one more
   second while all servers were 39 ms wide. Some server must now be narrow too.
 - The forged answer of a host that fails to heal lay beyond that host's own span. The check compares with the other

@@ -79,7 +79,7 @@ class Record:
     events: list[Entry]
     entries: list[Entry]  # each has `what`, `start` and `end`
     outputs: list[Row]  # of the kinds from NTP on, in order of time
-    late: list[int]  # when the machine had kept the relay from a packet for over a millisecond
+    late: list[int]  # when the machine had kept the relay from a packet for over 5 ms
     scope: int = CLUSTER  # of the rows, after `in_scope`
 
     @staticmethod

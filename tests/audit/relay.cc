@@ -29,7 +29,7 @@ constexpr int64_t kSecond = 1'000'000'000;
 constexpr uint32_t kOutside = 254;  // commands and remote readers, which bind no address
 constexpr uint32_t kSecondAddress = 100;
 constexpr int64_t kIdle = 20 * kSecond;
-constexpr int64_t kLate = kSecond / 1000;
+constexpr int64_t kLate = kSecond / 200;
 
 using Address = std::pair<uint32_t, uint16_t>;
 
