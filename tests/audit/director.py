@@ -190,6 +190,8 @@ class Director:
         self.until_settled.enter_context(self.cluster.window(what, node=node.name))
         if what in ("wild", "astray", "warned"):
             self.until_settled.callback(time.sleep, 1 + 5 * self.plan.poll_ms / 1000)
+        if what == "parted":  # a span can be narrow enough before the agent has woken to the jump
+            self.until_settled.callback(time.sleep, 2 * self.plan.poll_ms / 1000)
 
     def spoil_disk(self, server: Node, reboot: bool) -> None:
         old = self.random.choice(self.old_disks[server]) or b""
