@@ -88,7 +88,10 @@ Outcome ChangeRequests::change(const AskChange& ask, Leader& leader) {
   if (is_made(*change, roster)) {
     // Nothing needs changing, but the version must rise. An opposite request against this version
     // may still be on its way, and would otherwise undo what is about to be acknowledged.
-    if (ask.against == roster.version && leader.roster_saved()) {
+    if (at_hand.version == 0 && leader.roster_saved()) {
+      // The last change may have been this request's own. Replays of older ones must cost nothing.
+      if (ask.against + 1 < roster.version)
+        return {Kind::stale, "the roster has changed meanwhile"};
       return carry_out(context_->membership().configuration(), at_hand, leader);
     }
     // This steerer may have been replaced without knowing it. As for a read in Raft, a majority

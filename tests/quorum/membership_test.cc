@@ -144,6 +144,19 @@ TEST(Requests, ThatWereGivenUpOnCannotUndoOneThatChangedNothing) {
   EXPECT_TRUE(world.is_member(3));
 }
 
+TEST(Requests, ThatWereGivenUpOnCannotUndoOneThatSawAnOlderRoster) {
+  Story world({.members = 3, .spares = 1});
+  world.start(3);
+  const auto adding = asks_for(AddMember{world[3].member}, 1, world.random);
+  const auto ancient = asks_for(AddMember{world[3].member}, 1, world.random);
+  ASSERT_THAT(add(world, 1, 3), kDone);
+  const auto abandoned = asks_for(RemoveMember{"s3"}, 2, world.random);
+  ASSERT_THAT(std::get<Outcome>(call(world, 1, adding)), kDone);
+  EXPECT_THAT(std::get<Outcome>(call(world, 1, abandoned)), kStale);
+  EXPECT_THAT(std::get<Outcome>(call(world, 1, ancient)), kStale);
+  EXPECT_TRUE(world.is_member(3));
+}
+
 TEST(Requests, ToRemoveTheSteererUnseatItOnlyOnce) {
   Story world({.members = 3});
   const auto abandoned = asks_for(RemoveMember{"s0"}, 1, world.random);
