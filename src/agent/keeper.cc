@@ -378,11 +378,15 @@ Tally Keeper::tally(std::span<Source> sources, AgentCounts& counts) {
   auto voters = sources | std::views::filter(&Source::fresh);
   const auto votes = std::ranges::distance(voters);
   if (votes < 2) return Tally::too_few;
+  const News second = second_best(sources, rates_);
   if (std::exchange(contested_, false)) {
-    for (Kept& kept : scopes_.all) kept.held = kept.before_outage;
+    // The host's own span is still in dispute, so it comes back only where no other can be read.
+    const auto& told = second.cluster().time;
+    if (!told || told->span.half_width() > era_.refuse) {
+      for (Kept& kept : scopes_.all) kept.held = kept.before_outage;
+    }
     probation_ = 0;
   }
-  const News second = second_best(sources, rates_);
   const auto agrees = [&](const Source& source) {
     const auto seconds = [&](const Source& other) {
       return agree(source.samples->last, other.samples->last, rates_);
