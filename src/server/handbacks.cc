@@ -311,7 +311,12 @@ std::optional<Handbacks::Agreed> Handbacks::take(LocalTime now, Known known) {
     return std::nullopt;
   }
   for (Entry& entry : entries) allow_for_freeze(entry, known.backing, now);
-  std::erase_if(entries, [](const Entry& entry) { return entry.scopes.cluster() == 0; });
+  // The operator vouches for the hosts that can still read, and the others must not outvote them.
+  std::erase_if(entries, [&](const Entry& entry) {
+    return entry.scopes.cluster() == 0 ||
+           (known.backing.hosts_vouched &&
+            entry.estimates.cluster().span.half_width() > entry.era.refuse);
+  });
   const auto votes_in = [&](Scope scope) { return votes_of(entries, scope, known, now); };
   const auto era = leading_era(votes_in(Scope::cluster));
   if (!era) return std::nullopt;
