@@ -353,7 +353,7 @@ void Leeway::allow_for_wall_steps() {
     if (nodes_[id].has_time && situation_.nodes[id].member) return;
   }
   const auto clear = [&](const Standing& host) {
-    return host.tells() && (host.wall_step.by <= 0ns || host.wall_step.at + kGrace < stopped_at_);
+    return host.tells() && (host.untested == 0ns || host.wall_step.at + kGrace < stopped_at_);
   };
   if (std::ranges::count_if(std::span{nodes_}.subspan(servers_), clear) >= kFewestHosts) return;
   Duration step{};
