@@ -28,6 +28,9 @@ constexpr Duration kStandingQueue = 1s;
 constexpr Duration kShortTrip = 1ms;
 // A span drifts by one part in so many, at the default rates.
 constexpr int kTimePerDrift = 3000;
+// On a long path the widest hosts wait some three rounds for a good answer, and a queue adds only
+// half of its delay to a half-width.
+constexpr int kLongPathCost = 3 * 2;
 
 double in_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
 
@@ -62,8 +65,12 @@ void Pacer::follow_network(Duration median, double rate, Duration usual) {
   unloaded_ = std::min(unloaded_, median + (unloaded_ - median) / 4);
   settling_ -= gathered_for_;
   const Duration period = std::max(for_network_, usual);
+  // A virtual machine's neighbours can nearly double the median at any load, so that is no queue.
+  const Duration ordinary =
+      std::max(unloaded_ * 9 / 8, std::min(2 * unloaded_, kLongestLocalTrip * 9 / 8));
   // Slowing down pays if the queues cost more than the drift that it adds.
-  const Duration worth = (median - unloaded_ - unloaded_ / 8) * kTimePerDrift;
+  const Duration worth =
+      (median - ordinary) * kTimePerDrift / (unloaded_ > kShortTrip ? kLongPathCost : 1);
   queued_for_ = worth > usual ? queued_for_ + gathered_for_ : 0ns;
   if (worth <= usual) {
     const double room = 1 - rate / (kTargetTraffic * capacity_);

@@ -198,6 +198,22 @@ TEST_F(Responding, AsksForASlowerPaceOnlyWhileBusy) {
   EXPECT_EQ(work(0.3), 0s);
 }
 
+TEST(Pacing, OnALongPathIgnoresADoubledRoundTripAndSlowsGentlyBeyondIt) {
+  Pacer pacer;
+  const auto pace_after = [&](int periods, Duration round_trip) {
+    for (int period = 0; period < periods; ++period) {
+      for (int n = 0; n < 1000; ++n) pacer.on_round_trip(round_trip);
+      pacer.on_load(0.3, 100ms, 200ms);
+    }
+    return pacer.pace();
+  };
+  EXPECT_EQ(pace_after(20, 1500us), 0ns);
+  EXPECT_EQ(pace_after(50, 2900us), 0ns);
+  const Duration slowed = pace_after(1, 4ms);
+  EXPECT_GT(slowed, 200ms);
+  EXPECT_LT(slowed, 600ms);
+}
+
 // The kernel answers most requests at the peak, and none once hosts have slowed down.
 TEST(Pacing, IsTheSameWhateverShareOfTheReportsIsRead) {
   const auto paces = [](size_t unread_at_peak) {
@@ -212,7 +228,7 @@ TEST(Pacing, IsTheSameWhateverShareOfTheReportsIsRead) {
       }
     };
     run(20, 5'000, 0, 1000us);
-    run(1, 20'000 - unread_at_peak, unread_at_peak, 1500us);
+    run(1, 20'000 - unread_at_peak, unread_at_peak, 2375us);
     run(40, 5'000, 0, 1000us);
     return all;
   };
