@@ -26,7 +26,7 @@ Figures marked *busy* are from slices of 70,000 to 200,000 hosts, beside other w
 
 ## Where it stands
 
-A million hosts are at 0.45 to 0.47 ms until a server dies, and then at 0.8 to 1.0 ms for two seconds. So **the aim is missed**;
+In the best runs a million hosts are at 0.45 to 0.47 ms until a server dies. Then they reach 0.8 to 1.1 ms. So **the aim is missed**;
 [the docs](../docs/performance/million.md) have the runs. Counters in the agent, summed over each half second, showed why. No round failed,
 and no server asked for a pace. But the steady state takes 27 of the 32 cores, and a kill adds about one timeout and one request for each host.
 Requests stay at the machine's limit of 1.8 million a second, so rounds fall from 820,000 to 630,000 and start late. The width is the age of a late round.

@@ -64,3 +64,16 @@ came at the steerer's faults, in several sites at once.
 That points at the machine that all 20,000 hosts share, since a site's scope doesn't depend on another site. It
 is a guess. No run has yet separated a burst of requests from a stall of the guest, and the runs in which the
 guest waited longest for its host had the worst tails with scopes.
+
+Counters in the agents and the pacer later separated them. [Servers slowed hosts after each burst](shedding-load.md#queues-that-a-server-cant-see), and
+20,000 processes left the lab too few cores for stamps in scopes. With both mended, the two versions ran in turn again, at fresh seeds:
+
+| three runs each | 919d50c | 444dfdc |
+| --- | --- | --- |
+| one-site: median; headline, µs | 89 to 101; 167 to 188 | 51 to 54; 87 to 103 |
+| the same at four requests a second | | 84 to 85; 182 to 196 |
+| harrowgate: headline, ms | 4.260, 4.293, 4.309 | 4.170, 4.227, 4.293 |
+| requests in the second after a takeover | 100 to 103% | 100 to 132% |
+
+`harrowgate-lan` is not mended. Runs of 21 s gave 4.85 and 5.08 ms while the pacer acted at once there, and whole runs gave 5.8 to 6.1 once it waited
+a second below 1 ms of round trip, with a relay that was 40 to 60 ms late. One whole run before either change gave 5.37. So that limit of 1 ms may be too high.

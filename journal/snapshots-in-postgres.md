@@ -59,6 +59,9 @@ by each transfer, and a wait of 0.13 ms, with a wake-up, adds to that. With no b
 CPU time for a transfer rose from about 270 µs to between 330 and 380. Dropping the trigger that guards
 the column `txn` made no difference that stood out of the noise.
 
+On a quiet machine it was 18%. A sleep ended 25 µs late, so a commit that others queue behind now stays awake for its last 0.2 ms.
+That showed no gain there: 21% and 19% in two runs.
+
 Three ways to hide the wait, none built:
 
 | way | why not |
