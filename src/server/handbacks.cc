@@ -311,11 +311,21 @@ std::optional<Handbacks::Agreed> Handbacks::take(LocalTime now, Known known) {
     return std::nullopt;
   }
   for (Entry& entry : entries) allow_for_freeze(entry, known.backing, now);
-  // The operator vouches for the hosts that can still read, and the others must not outvote them.
+  std::erase_if(entries, [](const Entry& entry) { return entry.scopes.cluster() == 0; });
+  // Hosts that can't read must not outvote those that can, unless they contradict them and no
+  // operator has vouched. The servers would be left to believe one of their own alone.
+  const auto span_of = [&](const Entry& entry) {
+    return entry.estimates.cluster().at(now, entry.era.rates());
+  };
+  std::vector<Span> readable;
+  for (const Entry& entry : entries) {
+    if (span_of(entry).half_width() <= entry.era.refuse) readable.push_back(span_of(entry));
+  }
   std::erase_if(entries, [&](const Entry& entry) {
-    return entry.scopes.cluster() == 0 ||
-           (known.backing.hosts_vouched &&
-            entry.estimates.cluster().span.half_width() > entry.era.refuse);
+    const auto allows = [&](const Span& other) { return overlap(span_of(entry), other); };
+    return span_of(entry).half_width() > entry.era.refuse &&
+           (known.backing.hosts_vouched ||
+            (!readable.empty() && std::ranges::all_of(readable, allows)));
   });
   const auto votes_in = [&](Scope scope) { return votes_of(entries, scope, known, now); };
   const auto era = leading_era(votes_in(Scope::cluster));
@@ -325,8 +335,7 @@ std::optional<Handbacks::Agreed> Handbacks::take(LocalTime now, Known known) {
   const Span median = median_of(votes_in(Scope::cluster));
   const bool few = !enough_agree(votes_in(Scope::cluster), median);
   std::erase_if(entries, [&](const Entry& entry) {
-    const Span span = entry.estimates.cluster().at(now, era->rates());
-    return few && !(overlap(span, median) && borne_out(known, *era, span));
+    return few && !(overlap(span_of(entry), median) && borne_out(known, *era, span_of(entry)));
   });
 
   auto better = known.parted ? std::nullopt : known.spans.cluster();
