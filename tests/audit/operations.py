@@ -23,7 +23,7 @@ def floors_are_lowered(director: Director) -> None:
         director.wait_for(lambda: cluster.admin("settings", "set", *words)[0] == 0, "the floors")
 
     host, server = cluster.hosts[-1], draw.choice(director.members)
-    if 2 * plan.sites[server.site] < len(director.members) - 1:
+    if 2 * sum(each.site == server.site for each in director.members) < len(director.members):
         cluster.cut(director.in_site(server.site))
         director.sleep(0, 3)
     director.take_away(host)
