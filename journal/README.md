@@ -19,6 +19,6 @@ grew](bottlenecks-in-order.md).
 | formats | [formats that grow](formats-that-grow.md), [frames in fragments](frames-in-fragments.md), [growing the page](growing-the-page.md) |
 | tools and integrations | [administration](administration.md), [a local cluster](local-cluster.md), [the fleet](a-view-of-the-fleet.md), [checking a ledger](checking-a-ledger.md), [PostgreSQL](snapshots-in-postgres.md), [ClockBound and NTP](feeds.md), [Kubernetes](kubernetes.md) |
 | simulation | [the oracle](the-oracle.md), [what the swarm found](what-the-swarm-found.md), [leeway](leeway.md), [drawing accidents](drawing-accidents.md), [planted bugs](planted-bugs.md) |
-| real processes | [faults without root](faults-without-root.md), [20,000 processes](twenty-thousand-processes.md), [a million hosts](a-million-hosts.md), [separate machines](separate-machines.md), [the audit](an-independent-audit.md), [CI on two cores](ci-on-two-cores.md) |
+| real processes | [faults without root](faults-without-root.md), [20,000 processes](twenty-thousand-processes.md), [a million hosts](a-million-hosts.md), [separate machines](separate-machines.md), [what the large swarms found](what-the-large-swarms-found.md), [the audit](an-independent-audit.md), [CI on two cores](ci-on-two-cores.md) |
 | baselines | [the first working version](first-working.md), [other clocks](other-clocks.md) |
 | replaced by three anchors | [outvoting a server](outvoting-a-server.md), [slip](slip.md), [narrowing one site](narrowing-one-site.md) and [its patch](narrowing-one-site.anchor-twice.patch) |

@@ -15,8 +15,8 @@
 6. **Elections, among many or starved servers.** Starved followers made the steerer resign, and at 255
    servers dead heirs cost a turn each: [one takeover](one-takeover.md).
 7. **Waking the receiver, at 62,500 hosts on three two-core servers.** Told below.
-8. **The network, at 100,000 hosts on separate machines:** [separate machines](separate-machines.md). This
-   one is not fixed.
+8. **The network, at 100,000 hosts on separate machines:** [separate machines](separate-machines.md). Servers
+   now slow their hosts for it. Machines that wait for their hypervisor remain.
 
 Steps 2 to 5 were worked on side by side. [The limits page](../docs/performance/limits.md) has what
 is left.

@@ -31,7 +31,43 @@ At 100,000 hosts we first kept the request rate as it was, with a poll a second.
 next poll. We then ran the default poll, five times the traffic, and all widths doubled. No takeover was
 false in either, although heartbeats shared the tunnels with the hosts.
 
-The swarm found the same in three seeds, each a first answer from a late packet. A cold host now passes
-over up to two answers wider than 5 ms; that mends those seeds, and has not been tried on the machines.
-Not built: shedding should watch hosts' round trips as well as a server's own load,
-since a queue ahead of the kernel's stamp is invisible to the server.
+## The cause, found at a small size
+
+Three anchors and 6,250 hosts on 28 machines have the same load for each server. The tunnel took 85% of a core there, and the
+server 24%. The p99.9 was 2.2 to 3.0 ms at 21,000 requests a second, 1.65 to 1.9 at 9,000, and 2.0 to 2.1 at 4,800. So there
+is a best rate, and [servers now look for it](shedding-load.md) in the round trips that hosts report.
+
+With hosts one hop from the anchors, 20,000 hosts on 128 machines had a headline of 3.12 ms, and 2.68 with twelve anchors in a
+site (commit b37c3a5, before that pacing). We took the matter for settled, and tuned the pacing in the simulator.
+
+## The simulator has no neighbours
+
+Back on the machines, the same test gave 4.15 and 4.36 ms. Twelve anchors that each had only 4,000 requests a second slowed
+their hosts to a third of that. The median round trip wanders by a factor of two with the hypervisor's other guests, and each
+rise was taken for a queue. Variants then ran in turn on the same machines, with three anchors, for about 25 s each. The figure is a site's
+usual p99.9, in ms, as a mean over the four sites:
+
+| pacing | first set of machines | second set |
+| --- | --- | --- |
+| as it was | 3.51 | |
+| none | 3.02 | 3.37, 4.03 |
+| a doubled round trip is no queue | 2.87 | 3.47 |
+| that, and the queue must stand for a second | 3.14 | |
+| those, and a recovery 15 times as quick | 3.52 | |
+| **a doubled round trip is no queue, and slow down a sixth as much** | | 3.07, 3.83 |
+| that, with a threefold round trip | | 3.22, 3.55 |
+
+The third row looked good enough, and then had headlines of 5.16 and 5.19 ms in longer runs: one starved anchor still sent its site to a
+round in 2 s. We had priced a longer period at its drift. But the widest hosts go some three rounds without a good answer,
+and a queue adds only half its delay to a half-width. The last two rows can't be told apart. We kept the one whose request rate was steady.
+No pacing at all is no option, since 25,000 hosts would offer three anchors four times what their tunnels carry.
+
+The same variant differs more from one minute to the next than the variants do from each other. So we don't know how much of the
+step from 3.12 to today's 4.4 to 4.8 is the machines'. On the same machines no pacing was no better. A run of the old commit beside the
+new would tell, and was not made.
+
+## 100,000 hosts again
+
+The headline was 5.96 ms, from 8.98 at the same poll. We expected the servers' tunnels to decide it again. Instead it followed
+the CPU time that the *hosts'* machines lost: [the figures](../docs/performance/machines.md#what-sets-the-width). That run
+came before the changes above, which we found only by repeating the smaller test afterwards. It should have come first.
