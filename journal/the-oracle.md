@@ -51,3 +51,14 @@ found in the product was found this way.
   microseconds that a wild server passed to its peers, which no peer can see. Leaving servers out for 2 s
   after such a fault was not enough, nor was starting their check afresh then: a link keeps its best
   old message for longer. They now leave it for the rest of the run. Hosts' spans stayed in, and showed that those errors did reach them.
+
+## A false disorder
+
+One run with scopes reported a read out of order among 477 million, and its message was lost. Six reruns on a quiet machine were
+clean. We suspected `spanclock_read_all`, which takes one reading of the counter for three slots. On busy virtual machines, 94
+smaller runs gave 25 such reports in 5.2 billion reads, each run's first in a site's or a region's scope. In all 19 of those messages the
+"earlier" read had ended *after* the "later" one began.
+
+One call gives three spans, which are recorded one by one. The first moved its thread's watermark to the call's end. If a batch
+ended there, and the thread had been held up during the call, the other two arrived behind the watermark. The watermark now moves
+to the call's beginning. 96 more runs on such machines had no report in 4.9 billion reads.

@@ -163,7 +163,7 @@ struct Judge::State {
 
 struct Feed::State {
   void note(const Read& read) {
-    advance(read.ended);
+    advance(read.began);  // the same call's spans in other scopes may be yet to come
     ++tally.reads;
     if (!read.span) return;
     const bool exposed = judge.hosts.exposed(read);

@@ -199,6 +199,17 @@ TEST_F(Judging, CountsAnExposedHostApartAndOnlyForAWhile) {
   EXPECT_EQ(report.exposure.longest, 200ms + 100ns);
 }
 
+// One call gives a span in each scope, and a batch may end between them.
+TEST_F(Judging, DoesNotPutASlowCallAfterAReadThatItOverlaps) {
+  Read slow = read_of(kEast, 1500ms, 1ms);
+  slow.ended = 1600ms;
+  auto other = judge.open_feed();
+  other->record(read_of(kWest, 1550ms, 1ms));
+  other.reset();
+  for (int n = 0; n < 10'000; ++n) feed->record(slow);
+  EXPECT_EQ(finish().order_violations, 0U);
+}
+
 TEST_F(Judging, ExcusesAnExposedHostForThreeSyncsOnly) {
   afflict(1s, true, true);
   afflict(1s, false);
