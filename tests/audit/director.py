@@ -27,6 +27,7 @@ class Director:
         self.old_disks = {server: [disk if cluster.founders == cluster.servers else None]
                           for server, disk in self.first_disks.items()}
         self.until_settled = contextlib.ExitStack()
+        self.parted = False  # one clock of some node has jumped since `settle`
         self.clean_up = contextlib.ExitStack()  # runs as `settle` begins
         # The regions that `recover` found on the disks, and until when no other can begin.
         self.recovered_regions: set[str] = set()
@@ -178,6 +179,9 @@ class Director:
         self.end_faults()
         with self.until_settled, cluster.window("settle"):
             self.wait_for(self.healthy, "health")
+            if self.parted:  # a span can be narrow enough before the agent has woken to the jump
+                time.sleep(2 * self.plan.poll_ms / 1000)
+            self.parted = False
         self.owe()
         with cluster.window("calm"):
             time.sleep(0.4)
@@ -190,8 +194,7 @@ class Director:
         self.until_settled.enter_context(self.cluster.window(what, node=node.name))
         if what in ("wild", "astray", "warned"):
             self.until_settled.callback(time.sleep, 1 + 5 * self.plan.poll_ms / 1000)
-        if what == "parted":  # a span can be narrow enough before the agent has woken to the jump
-            self.until_settled.callback(time.sleep, 2 * self.plan.poll_ms / 1000)
+        self.parted |= what == "parted"
 
     def spoil_disk(self, server: Node, reboot: bool) -> None:
         old = self.random.choice(self.old_disks[server]) or b""

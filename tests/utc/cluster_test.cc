@@ -25,6 +25,22 @@ void expect_utc_for_a_while(const spanclk::Clock& clock) {
   }
 }
 
+// Refusals are waited out, and a wrong answer is not.
+bool first_answer_holds_utc(const spanclk::Clock& clock) {
+  bool answered = false;
+  bool holds = false;
+  const auto read = [&] {
+    const spanclk::Utc utc = clock.now_utc();
+    answered = true;
+    return utc;
+  };
+  return eventually([&] {
+           holds = holds_utc(read, kAhead);
+           return answered;
+         }) &&
+         holds;
+}
+
 bool status_comes_to_say(const TestCluster& cluster, std::string_view text) {
   return eventually([&] { return cluster.admin({"status"}).out.find(text) != std::string::npos; });
 }
@@ -36,7 +52,7 @@ class WithReferences : public testing::Test {
     add_references(cluster, {chronyds[0].address(), chronyds[1].address(), chronyds[2].address()});
     // Each node learns the offset in its own time, and a server's metrics lag behind it.
     for (const spanclk::Clock* reader : {&clock, &site_clock})
-      ASSERT_TRUE(eventually([&] { return holds_utc([&] { return reader->now_utc(); }, kAhead); }));
+      ASSERT_TRUE(first_answer_holds_utc(*reader));
     for (const char* server : {"s1", "s2", "s3", "s4"}) {
       ASSERT_TRUE(eventually([&] {
         return metrics_of(server).find("spanclock_server_utc_offset_seconds{") != std::string::npos;
@@ -111,8 +127,10 @@ TEST_F(WithReferences, ALiarIsOutvotedAndNotBelievedWhenAlone) {
     expect_utc_for_a_while(clock);
     return cluster.admin({"status"}).out.find("UTC is widening") != std::string::npos;
   }));
-  EXPECT_TRUE(eventually(
-      [&] { return reference_states(cluster) == Words{"silent", "outvoted", "silent"}; }));
+  EXPECT_TRUE(eventually([&] {
+    expect_utc_for_a_while(clock);
+    return reference_states(cluster) == Words{"silent", "outvoted", "silent"};
+  }));
 }
 
 TEST_F(WithReferences, ThePageKeepsUtcThroughARestartOfTheAgent) {

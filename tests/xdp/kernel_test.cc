@@ -182,8 +182,9 @@ TEST_F(ByKernel, APausedServersKernelIsSilentAfterAMillisecond) {
   for (int round = 0; round < 5; ++round) {
     expect_all_kernels_to_answer();
     pause(0);
+    const auto lease_ends = std::chrono::steady_clock::now() + 1ms;
     auto source = must(LoadSource::open(kAnyAddress, 16, {request()}));
-    std::this_thread::sleep_for(1ms);
+    std::this_thread::sleep_until(lease_ends);
     source.send(rig->member(0).address, 512);
     EXPECT_TRUE(reaches_a_socket({rig->member(0).address.ip, 9000}));
     EXPECT_EQ(source.drain(), 0);
