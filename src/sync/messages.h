@@ -29,6 +29,8 @@ inline constexpr size_t kListedContacts = 8;
 
 // The slowest rate that a server can ask of a host: each second of age adds 0.35 ms.
 inline constexpr Duration kSlowestPace = 2s;
+// For weighing a pace against a delay: a span drifts by about one part in so many by default.
+inline constexpr int kTimePerDrift = 3000;
 
 // Whose servers a directory should list.
 enum class Listing : uint8_t { none, hosts_site, servers_site };

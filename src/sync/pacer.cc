@@ -26,8 +26,6 @@ constexpr double kProbe = 0.002;
 // answer to a takeover, is gone before they have slowed down, which would only widen them more.
 constexpr Duration kStandingQueue = 1s;
 constexpr Duration kShortTrip = 1ms;
-// A span drifts by one part in so many, at the default rates.
-constexpr int kTimePerDrift = 3000;
 // On a long path the widest hosts wait some three rounds for a good answer, and a queue adds only
 // half of its delay to a half-width.
 constexpr int kLongPathCost = 3 * 2;

@@ -22,7 +22,6 @@ constexpr uint8_t kMissesToFail = 2;  // one may be a lost packet
 constexpr uint8_t kLossyMissesToFail = 6;
 constexpr uint8_t kRoundsLossy = 50;  // after a lost packet
 constexpr uint32_t kCountLimit = 1 << 30;
-constexpr int kTimePerDrift = 3000;  // a span drifts by about one part in so many
 
 enum Rank : uint8_t { kAnchor, kLesserAnchor, kFollower, kPoor, kFailed };
 
