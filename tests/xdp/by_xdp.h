@@ -63,6 +63,30 @@ class ByXdp : public RunningCluster {
     ASSERT_EQ(waitid(P_PID, rig->process(server).pid(), &info, WSTOPPED), 0);
   }
 
+  // Of three servers. `expect_all_back` follows the end of each fault.
+  void kill_pause_and_cut_off_the_steerer(const std::function<void()>& expect_all_back) {
+    const auto expect_a_successor = [&](size_t lost) {
+      EXPECT_TRUE(eventually([&] { return steerer() != lost && rig->serves((lost + 1) % 3); }));
+      EXPECT_FALSE(rig->serves(lost));
+    };
+    size_t lost = steerer();
+    rig->kill(lost);
+    expect_a_successor(lost);
+    rig->start(lost);
+    expect_all_back();
+
+    pause(lost = steerer());
+    expect_a_successor(lost);
+    rig->process(lost).signal(SIGCONT);
+    expect_all_back();
+
+    lost = steerer();
+    Network::shell(fmt::format("ip link set {} down", Network::peer(lost)));
+    expect_a_successor(lost);
+    Network::shell(fmt::format("ip link set {} up", Network::peer(lost)));
+    expect_all_back();
+  }
+
   HostKeys keys() { return host_keys_of(rig->keys(), 1); }
   Bytes request() { return seal_request({.site = id_of(Rig::kSite)}, keys()); }
 

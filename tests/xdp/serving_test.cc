@@ -100,26 +100,7 @@ TEST_F(ByXdp, TheSteererIsKilledPausedAndCutOffUnderLoad) {
           std::this_thread::sleep_for(1ms);
         }
       });
-  const auto expect_a_successor = [&](size_t lost) {
-    EXPECT_TRUE(eventually([&] { return steerer() != lost && rig->serves((lost + 1) % 3); }));
-    EXPECT_FALSE(rig->serves(lost));
-  };
-  size_t lost = steerer();
-  rig->kill(lost);
-  expect_a_successor(lost);
-  rig->start(lost);
-  expect_all_to_serve_by_xdp();
-
-  pause(lost = steerer());
-  expect_a_successor(lost);
-  rig->process(lost).signal(SIGCONT);
-  expect_all_to_serve_by_xdp();
-
-  lost = steerer();
-  Network::shell(fmt::format("ip link set {} down", Network::peer(lost)));
-  expect_a_successor(lost);
-  Network::shell(fmt::format("ip link set {} up", Network::peer(lost)));
-  expect_all_to_serve_by_xdp();
+  kill_pause_and_cut_off_the_steerer([this] { expect_all_to_serve_by_xdp(); });
 }
 
 TEST_F(ByXdp, ItsInterfaceGoesDownAndUp) {
