@@ -7,6 +7,7 @@
 #include "run/census.h"
 #include "run/costs.h"
 #include "run/crowd.h"
+#include "run/lan.h"
 #include "run/real_stage.h"
 #include "run/true_clock.h"
 #include "run/veth.h"
@@ -285,6 +286,13 @@ Result<Report> run_scenario(const Scenario& scenario, const RunOptions& options,
                             const Workspace& workspace, Spectator& spectator) {
   const Signals signals{SIGINT, SIGTERM, SIGHUP};
   raise_file_limit();
+  if (std::ranges::count(scenario.faults, Action::lag, &Fault::action) > 0 &&
+      !std::ranges::all_of(scenario.sites, has_relayed_lan)) {
+    return fail(
+        "a lag needs the relay, which sites with a quick network bypass; use `sim`, or give every "
+        "site a lan_delay_ms of {:g} or more",
+        to_ms(kQuickestRelayedLan));
+  }
   if (const auto obstacle = options.crowd ? Crowd::obstacle(scenario) : std::nullopt)
     return fail("--crowd can't play {}", *obstacle);
   const Testbed testbed(scenario, workspace, options);

@@ -197,6 +197,8 @@ class Director::Play {
     for (const auto& [number, strike] : in_force_) {
       const Fault& fault = *strike.fault;
       if (fault.action == Action::link) impose_on_link(fault, state.situation);
+      if (fault.action == Action::lag)
+        state.situation.lags.push_back({strike.targets, fault.lag, fault.jitter.value_or(0ns)});
       for (const NodeId id : strike.targets)
         impose(strike, bit, state.situation.nodes[id], state.orders[id]);
       if (fault.action == Action::isolate) bit = std::rotl(bit, 1);
@@ -260,7 +262,8 @@ class Director::Play {
 
   void reconcile(State wanted) {
     const State old = std::exchange(state_, std::move(wanted));
-    bool network_changed = old.situation.paths != state_.situation.paths;
+    bool network_changed = old.situation.paths != state_.situation.paths ||
+                           old.situation.lags != state_.situation.lags;
     for (NodeId id = 0; id < nodes_.size(); ++id) {
       const NodeSituation& was = old.situation.nodes[id];
       const NodeSituation& is = state_.situation.nodes[id];

@@ -4,6 +4,7 @@
 
 #include "config/description.h"
 #include "config/fields.h"
+#include "os/files.h"
 #include "scenario/fault_keys.h"
 
 namespace sc::lab {
@@ -104,7 +105,25 @@ Load read_load(const Table& table) {
       read_percent(table, "commit_wait_percent").value_or(0), table.flag("scopes").value_or(false)};
 }
 
-Machines read_machines(const Table& table) {
+std::shared_ptr<const Recording> read_trace(const Table& table, const std::vector<Site>& sites) {
+  const auto path = table.path("trace");
+  if (!path) return nullptr;
+  auto recording = read_file(*path).and_then(Recording::parse);
+  if (!recording) {
+    table.reject("trace", fmt::format("can't be used: {}", recording.error()));
+    return nullptr;
+  }
+  for (SiteIndex site = 0; site < sites.size(); ++site) {
+    if (sites[site].hosts == 0 || sites[site].servers == 0) continue;
+    if (const auto covered = recording->covers(site, sites[site].servers); !covered) {
+      table.reject("trace", fmt::format("can't stand for site {}: {}; both count from 0",
+                                        toml_string(sites[site].name), covered.error()));
+    }
+  }
+  return std::make_shared<const Recording>(std::move(*recording));
+}
+
+Machines read_machines(const Table& table, const std::vector<Site>& sites) {
   const Machines usual;
   const auto cost = [&](std::string_view key) { return table.duration(key, 1us, 0, 1e6); };
   return {static_cast<uint32_t>(table.integer("server_cores", 1, 256).value_or(usual.server_cores)),
@@ -115,7 +134,8 @@ Machines read_machines(const Table& table) {
           read_ms(table, "fsync_ms").value_or(usual.fsync),
           table.duration("start_spread_ms", 1ms, 0, 30'000).value_or(usual.start_spread),
           table.number("sampled_stamps_per_s", 0, 1e10).value_or(usual.sampled_stamps_per_s),
-          cost("packet_us").value_or(usual.packet_cost)};
+          cost("packet_us").value_or(usual.packet_cost),
+          read_trace(table, sites)};
 }
 
 Expect read_expect(const Table& table, const Scenario& scenario) {
@@ -164,7 +184,7 @@ Result<Scenario> read_scenario(const Table& top, const std::string& file_name) {
   for (const Table& table : top.tables("link")) read_link(table, scenario);
   scenario.clocks = read_clocks(top.table("clocks"));
   scenario.load = read_load(top.table("load"));
-  scenario.machines = read_machines(top.table("machines"));
+  scenario.machines = read_machines(top.table("machines"), scenario.sites);
   scenario.expect = read_expect(top.table("expect"), scenario);
   read_faults(top, scenario);
   size_t servers = 0;

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -15,6 +16,7 @@
 #include "base/result.h"
 #include "cluster/roster.h"
 #include "quorum/word.h"
+#include "scenario/recording.h"
 #include "scenario/utc_plan.h"
 
 namespace sc::lab {
@@ -76,6 +78,7 @@ struct Machines {
   Duration start_spread = 100ms;        // nodes start at random within this
   double sampled_stamps_per_s = 20000;  // at most this many of the load's stamps are simulated
   Duration packet_cost{};               // of a server's network interface, for one packet in or out
+  std::shared_ptr<const Recording> trace;  // delays between hosts and their site's founding servers
 };
 
 struct Target {
@@ -102,6 +105,7 @@ enum class Action : uint8_t {
   isolate,
   cut,
   link,
+  lag,
   jump,
   drift,
   storm,
@@ -138,6 +142,7 @@ struct Fault {
   std::optional<std::array<Duration, 2>> delay;  // link, as are the next two
   std::optional<Duration> jitter;
   std::optional<double> loss;
+  Duration lag{};                      // lag, which also takes `jitter`
   WhichClock clock = WhichClock::all;  // jump
   Duration by{};                       // jump
   double ppm = 0;                      // drift

@@ -1,6 +1,17 @@
 #include "scenario/situation.h"
 
+#include <algorithm>
+
 namespace sc::lab {
+
+Duration Situation::lag(NodeId from, NodeId to, Random& random) const {
+  Duration sum{};
+  for (const auto& [targets, delay, jitter] : lags) {
+    if (std::ranges::binary_search(targets, from) || std::ranges::binary_search(targets, to))
+      sum += delay + exponential(random, jitter);
+  }
+  return sum;
+}
 
 Situation calm_situation(const Scenario& scenario, const std::vector<Node>& nodes) {
   Situation situation{.sites = scenario.sites.size()};

@@ -27,10 +27,20 @@ struct NodeSituation {
   bool running() const { return up && !frozen; }
 };
 
+// One `lag` in force.
+struct Lag {
+  std::vector<NodeId> targets;  // in rising order
+  Duration delay{};
+  Duration jitter{};
+
+  bool operator==(const Lag&) const = default;
+};
+
 struct Situation {
   size_t sites = 0;
   std::vector<NodeSituation> nodes;
   std::vector<Path> paths;  // by pairs of sites; a cut loses everything
+  std::vector<Lag> lags;
 
   const Path& path(SiteIndex from, SiteIndex to) const { return paths[from * sites + to]; }
   Path& path(SiteIndex from, SiteIndex to) { return paths[from * sites + to]; }
@@ -40,6 +50,8 @@ struct Situation {
     const NodeSituation& b = nodes[to];
     return ((a.mute & ~b.isolated) | (b.deaf & ~a.isolated)) != 0;
   }
+  // Draws what the lags add to one packet.
+  Duration lag(NodeId from, NodeId to, Random& random) const;
 };
 
 Situation calm_situation(const Scenario& scenario, const std::vector<Node>& nodes);

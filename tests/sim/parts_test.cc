@@ -74,6 +74,46 @@ TEST_F(TwoSites, PacketsMeetTheStatedOdds) {
   EXPECT_NEAR(to_ms(jittered[5000]), 8 + std::log(2), 0.05);
 }
 
+// Nodes 0 and 1 are servers, and 2 to 4 hosts.
+class OneSite : public testing::Test {
+ protected:
+  Duration flight(Network& network, NodeId from, NodeId to, std::optional<RealTime> asked = {}) {
+    Diary receiver(agenda);
+    network.attach(to, receiver);
+    const RealTime sent = agenda.now();
+    network.send(from, 1, Network::local_address(to), {0}, 0ns, asked);
+    while (receiver.entries.empty()) agenda.step();
+    return agenda.now() - sent;
+  }
+
+  const Scenario scenario{.sites = {{"a", 2, 3, {50us}}}};
+  Situation situation = calm_situation(scenario, draw_nodes(scenario));
+  Agenda agenda;
+};
+
+TEST_F(OneSite, ALagHoldsEachPacketOfItsTargetsOnce) {
+  situation.lags = {{{0, 2}, 3ms}};
+  Network network(agenda, situation, Random(1));
+  EXPECT_EQ(flight(network, 0, 1), 3050us);
+  EXPECT_EQ(flight(network, 3, 0), 3050us);
+  EXPECT_EQ(flight(network, 0, 2), 3050us);
+  EXPECT_EQ(flight(network, 3, 1), 50us);
+}
+
+TEST_F(OneSite, AnExchangeTakesBothDelaysOfOneRecordedRow) {
+  const auto recording = Recording::parse(
+      "site,machine,server,sent_us,out_us,back_us\n"
+      "0,5,0,0,1,2\n0,5,1,0,9000,4\n0,5,1,10000,5,6\n0,9,0,0,7,8\n0,9,1,99000,9,10\n");
+  Network network(agenda, situation, Random(1),
+                  {.trace = std::make_shared<Recording>(recording.value())});
+  EXPECT_EQ(flight(network, 2, 1), 9000us);
+  EXPECT_EQ(flight(network, 1, 2, 0s), 4us);
+  EXPECT_EQ(flight(network, 2, 1), 5us);
+  EXPECT_EQ(flight(network, 3, 0), 7us);
+  EXPECT_EQ(flight(network, 4, 0), 1us);
+  EXPECT_EQ(flight(network, 0, 1), 50us);
+}
+
 // What a process may find after record 1 was backed up, 2 was saved, and 3 was cut short.
 std::set<std::optional<Bytes>> found_after(DiskFate fate, bool power_lost) {
   std::set<std::optional<Bytes>> found;
