@@ -34,3 +34,40 @@ ahead of the clock without bound.
 **Goroutines and virtual threads** move between threads, so "each thread's rise" promises them nothing. A shared
 maximum would bring the queue back. Instead the C call takes a floor, which Go keeps in a `Sequence` and Java in
 a `ThreadLocal`.
+
+## Three ways in which they still repeated or went back
+
+**A kernel that says yes to everything.** qemu-user 7.2 answers `MADV_WIPEONFORK` with success and does nothing, so two
+children went on with their parent's number.
+
+| option | why not |
+| --- | --- |
+| `pthread_atfork` as well | misses `_Fork` and a raw `clone`, on exactly those systems |
+| `getpid` in each id | a system call on every system, and process ids repeat across namespaces |
+| look for `wf` in `/proc/self/smaps` | parses every mapping of a process that may have thousands |
+| give advice that doesn't exist, and believe only a kernel that rejects it | chosen |
+
+Where the kernel isn't believed, or rejects the advice, each id draws its own number. Before, a rejection made every
+id an error. The common path has no new instruction: the stream is left with a mark that no read matches.
+
+**A map with a destructor.** The last times of other timescales were in a `thread_local` map, which an `atexit` handler
+used after its destructor. A `pthread_key` would free it later, but some other destructor can always come later still,
+and a map that is made anew has forgotten the times. A map that is never freed leaks with each thread. So it is a
+table of eight with no destructor. What it drops is folded into one floor, which can raise an id or refuse it, but
+can't let it go back.
+
+**Java kept the last id for each handle,** which the first paragraph of this page had already rejected for C. It is now
+kept for each thread and scope.
+
+## No error ends the caller
+
+A seccomp filter that denied `getrandom` ended the program, through a `check`. Giving that one call an error result
+would have left the other checks that the library links: rates, the codec, the key ring. A `check` that always throws
+would let a daemon's `catch` carry on past a broken invariant, and a second definition at link time can't serve
+`spanclock_static`, which the daemons and PostgreSQL both link. So the library's slow paths hold a `ChecksThrow`. The
+fast paths have no checks, and pay nothing.
+
+ClockBound 3 kept its functions' names and changed their arguments. Its `clockbound_open` has one, so our version 2
+wrote the error through whatever the second register held. No test of the first argument tells a path from a record
+that was never initialised. So version 3 has its own library, and version 2's `clockbound_open` writes to neither
+argument and leaves its error to the first read.

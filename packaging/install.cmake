@@ -30,6 +30,7 @@ install(TARGETS ${programs})
 install(TARGETS spanclock_disk_shim DESTINATION ${CMAKE_INSTALL_BINDIR})  # the lab looks there
 # In a folder of its own, so that it takes the place of ClockBound's only where that is asked for.
 install(TARGETS clockbound DESTINATION ${CMAKE_INSTALL_LIBDIR}/spanclock)
+install(TARGETS clockbound3 DESTINATION ${CMAKE_INSTALL_LIBDIR}/spanclock/clockbound3)
 install(DIRECTORY docs/ TYPE DOC)
 install(DIRECTORY examples scenarios
         DESTINATION ${CMAKE_INSTALL_DATADIR}/spanclock USE_SOURCE_PERMISSIONS)

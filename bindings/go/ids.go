@@ -4,10 +4,10 @@ package spanclock
 #include <spanclock/spanclock.h>
 
 // By value, as in spanclock.go.
-typedef struct { spanclock_id id; int error; } drawn;
+typedef struct { spanclock_id id; spanclock_span span; int error; } drawn;
 static drawn draw(uintptr_t clock, int64_t after_ns) {
   drawn d = {0};
-  d.error = spanclock_next_ids_after((spanclock *)clock, after_ns, &d.id, 1);
+  d.error = spanclock_next_id_span_after((spanclock *)clock, after_ns, &d.id, &d.span);
   return d;
 }
 */
@@ -84,14 +84,20 @@ type Sequence struct {
 // NewSequence starts one.
 func (c *Clock) NewSequence() *Sequence { return &Sequence{clock: c} }
 
-// Next stamps an event. Commit wait on the ID's Time puts IDs in real order.
+// Next stamps an event. All IDs that are taken after commit wait on its Time are higher.
 func (s *Sequence) Next() (ID, error) {
+	id, _, err := s.NextSpan()
+	return id, err
+}
+
+// NextSpan also gives the span that was read for the ID. Only spans prove which event came first.
+func (s *Sequence) NextSpan() (ID, Span, error) {
 	drawn := C.draw(s.clock.number(), C.int64_t(s.last))
 	if err := toError(drawn.error); err != nil {
-		return ID{}, err
+		return ID{}, Span{}, err
 	}
 	s.last = Time(drawn.id.time_ns)
-	return toID(drawn.id), nil
+	return toID(drawn.id), toSpan(drawn.span), nil
 }
 
 // Fill stamps up to 1<<24 events from one read. The IDs share one Time.

@@ -151,6 +151,15 @@ func TestIDsRiseInEachGoroutineAndNeverRepeat(t *testing.T) {
 	}
 }
 
+func TestAnIDComesWithItsSpan(t *testing.T) {
+	clock := open(t, "")
+	before := must(clock.Now())
+	id, span, err := clock.NewSequence().NextSpan()
+	if err != nil || id.Time < span.Latest || span.Before(before) || span.After(must(clock.Now())) {
+		t.Errorf("got %v in %v after %v: %v", id, span, before, err)
+	}
+}
+
 func TestIDsHaveTextAndUUIDs(t *testing.T) {
 	id := ID{1_645_557_742_000_999_999, 0xabc}
 	text, uuid := must(json.Marshal(id)), must(id.UUID())

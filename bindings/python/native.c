@@ -123,6 +123,16 @@ static PyObject* next_id(PyObject* Py_UNUSED(module), PyObject* handle) {
   return clock == NULL ? NULL : id_or_raise(spanclock_next_id(clock, &id), &id);
 }
 
+static PyObject* next_id_span(PyObject* Py_UNUSED(module), PyObject* handle) {
+  spanclock* clock = unwrap(handle, kClock);
+  if (clock == NULL) return NULL;
+  spanclock_id id;
+  spanclock_span span;
+  const int error = spanclock_next_id_span(clock, &id, &span);
+  if (error != SPANCLOCK_OK) return raise_error(error);
+  return Py_BuildValue("NN", id_or_raise(error, &id), span_or_raise(error, &span));
+}
+
 static PyObject* next_ids(PyObject* Py_UNUSED(module), PyObject* arguments) {
   long long numbers[2] = {0, 0};
   spanclock* clock = handle_and(arguments, kClock, numbers);
@@ -296,6 +306,7 @@ static PyMethodDef methods[] = {
     {"bind", bind, METH_VARARGS, NULL},
     {"open_clock", open_clock, METH_VARARGS, NULL},
     {"next_id", next_id, METH_O, NULL},
+    {"next_id_span", next_id_span, METH_O, NULL},
     {"next_ids", next_ids, METH_VARARGS, NULL},
     {"id_to_text", id_to_text, METH_VARARGS, NULL},
     {"id_to_uuid", id_to_uuid, METH_VARARGS, NULL},

@@ -36,7 +36,7 @@ enum spanclock_error {
   SPANCLOCK_ERR_VERSION = 8,    /* the page's format is too new, or too old for this call */
   SPANCLOCK_ERR_NO_CLOCK = 9,   /* a clock that the page names can't be opened */
   SPANCLOCK_ERR_ARGUMENT = 10,
-  SPANCLOCK_ERR_SYSTEM = 11,        /* out of memory, mappings or descriptors */
+  SPANCLOCK_ERR_SYSTEM = 11,        /* out of memory or descriptors, or a system call is denied */
   SPANCLOCK_ERR_CONFIG = 12,        /* remote reads: the configuration or its key can't be used */
   SPANCLOCK_ERR_NO_SCOPE = 13,      /* this host is in no such scope */
   SPANCLOCK_ERR_LEFT_SCOPE = 14,    /* it has left the scope that this handle has read */
@@ -83,7 +83,8 @@ enum spanclock_order spanclock_compare(spanclock_span a, spanclock_span b);
 
 /* Ids: the way to stamp an event. They are ordered by (time_ns, unique). No two are equal, and each
  * thread's rise within a scope. time_ns is at least the latest_ns of a read made in the call, so
- * commit wait on it puts ids in real order. `unique` is random, and below 2^54. */
+ * an id that is taken after commit wait on it has ended is higher. Two ids alone don't show which
+ * was taken first. `unique` is random, and below 2^54. */
 typedef struct {
   int64_t time_ns;
   uint64_t unique;
@@ -95,6 +96,11 @@ int spanclock_next_ids(spanclock* clock, spanclock_id* out, uint64_t count);
 /* The same, with a time_ns above after_ns. For tasks that move between threads, such as coroutines:
  * their ids rise if each passes the time of its last. */
 int spanclock_next_ids_after(spanclock* clock, int64_t after_ns, spanclock_id* out, uint64_t count);
+/* An id, and the span that was read for it. Ids give events one serial order, and spans prove their
+ * real order. `after_ns` is as above. */
+int spanclock_next_id_span(spanclock* clock, spanclock_id* id, spanclock_span* span);
+int spanclock_next_id_span_after(spanclock* clock, int64_t after_ns, spanclock_id* id,
+                                 spanclock_span* span);
 /* Negative, zero or positive, as `a` is below, equal to or above `b`. */
 int spanclock_id_compare(spanclock_id a, spanclock_id b);
 

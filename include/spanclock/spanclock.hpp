@@ -14,6 +14,7 @@
 #include <string>
 #include <system_error>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "spanclock.h"
@@ -199,11 +200,18 @@ class Clock {
   explicit Clock(const std::string& page) : Clock(page.c_str()) {}
   Clock(const std::string& page, const std::string& scope) : Clock(page.c_str(), scope.c_str()) {}
 
-  // Above this thread's earlier ids. Commit wait on its `time` puts ids in real order.
+  // Above this thread's earlier ids. All that are taken after commit wait on its `time` are higher.
   Id next_id() const {
     spanclock_id id{};
     detail::require(spanclock_next_id(handle(), &id));
     return Id(id);
+  }
+  // An id, and the span that was read for it. Only spans prove which event came first.
+  std::pair<Id, Span> next_id_span() const {
+    spanclock_id id{};
+    spanclock_span span{};
+    detail::require(spanclock_next_id_span(handle(), &id, &span));
+    return {Id(id), detail::from_c(span)};
   }
   // Rising ids from one read. They share one time.
   std::vector<Id> next_ids(std::size_t count) const {

@@ -13,4 +13,14 @@ inline void check(bool holds, const char* what,
     check_failed(what, where);
 }
 
+// A library must not end its caller's process. While one of these lives, a failed check on its
+// thread throws std::logic_error instead, for the library to turn into an error code.
+class ChecksThrow {
+ public:
+  ChecksThrow();
+  ChecksThrow(const ChecksThrow&) = delete;
+  ChecksThrow& operator=(const ChecksThrow&) = delete;
+  ~ChecksThrow();
+};
+
 }  // namespace sc

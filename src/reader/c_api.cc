@@ -6,13 +6,9 @@
 #include <memory>
 
 #include "reader/c_types.h"
+#include "reader/handle.h"
 #include "reader/ids.h"
-#include "reader/reader.h"
 #include "reader/waits.h"
-
-struct spanclock : sc::Reader {  // NOLINT(readability-identifier-naming): the C name
-  using Reader::Reader;
-};
 
 using sc::ClusterTime;
 using sc::Duration;
@@ -26,12 +22,11 @@ int spanclock_open(const char* page, spanclock** out) {
 int spanclock_open_scope(const char* page, const char* scope, spanclock** out) try {
   if (out == nullptr || (page != nullptr && *page == '\0') || (scope != nullptr && *scope == '\0'))
     return SPANCLOCK_ERR_ARGUMENT;
-  // Absolute, because the page may be opened again after the process has changed directory.
-  const auto path = std::filesystem::absolute(sc::page_path(page != nullptr ? page : ""));
-  auto clock = std::make_unique<spanclock>(path, scope != nullptr ? scope : "cluster");
+  auto clock = std::make_unique<spanclock>(page, scope);
   const int error = clock->attach();
   std::error_code ignored;
-  const bool may_come = error == SPANCLOCK_ERR_NO_PAGE && is_directory(path.parent_path(), ignored);
+  const bool may_come = error == SPANCLOCK_ERR_NO_PAGE &&
+                        is_directory(std::filesystem::path(clock->path()).parent_path(), ignored);
   if (error != SPANCLOCK_OK && !may_come) return error;
   if (clock->find_scope() == SPANCLOCK_ERR_NO_SCOPE) return SPANCLOCK_ERR_NO_SCOPE;
   *out = clock.release();
@@ -70,7 +65,23 @@ int spanclock_now_utc(spanclock* clock, spanclock_utc* out) {
 int spanclock_next_id(spanclock* clock, spanclock_id* out) {
   if (clock == nullptr || out == nullptr) [[unlikely]]
     return SPANCLOCK_ERR_ARGUMENT;
-  return next_id(*clock, ClusterTime::min(), *out);
+  sc::Span unused;
+  return next_id(*clock, ClusterTime::min(), *out, unused);
+}
+
+int spanclock_next_id_span(spanclock* clock, spanclock_id* id, spanclock_span* span) {
+  return spanclock_next_id_span_after(clock, 0, id, span);
+}
+
+int spanclock_next_id_span_after(spanclock* clock, int64_t after_ns, spanclock_id* id,
+                                 spanclock_span* span) {
+  if (clock == nullptr || id == nullptr || span == nullptr ||
+      Duration{after_ns} > sc::kLargestDuration) [[unlikely]]
+    return SPANCLOCK_ERR_ARGUMENT;
+  sc::Span read;
+  const int error = next_id(*clock, ClusterTime{Duration{after_ns}}, *id, read);
+  if (error == SPANCLOCK_OK) *span = to_c(read);
+  return error;
 }
 
 int spanclock_next_ids(spanclock* clock, spanclock_id* out, uint64_t count) {
@@ -83,7 +94,8 @@ int spanclock_next_ids_after(spanclock* clock, int64_t after_ns, spanclock_id* o
       Duration{after_ns} > sc::kLargestDuration) [[unlikely]]
     return SPANCLOCK_ERR_ARGUMENT;
   spanclock_id first{};
-  const int error = next_id(*clock, ClusterTime{Duration{after_ns}}, first);
+  sc::Span unused;
+  const int error = next_id(*clock, ClusterTime{Duration{after_ns}}, first, unused);
   if (error != SPANCLOCK_OK) return error;
   for (spanclock_id& id : std::span(out, count)) id = {first.time_ns, first.unique++};
   return SPANCLOCK_OK;
@@ -201,7 +213,7 @@ const char* spanclock_strerror(int error) {
     case SPANCLOCK_ERR_ARGUMENT:
       return "invalid argument";
     case SPANCLOCK_ERR_SYSTEM:
-      return "out of memory, mappings or file descriptors";
+      return "out of memory, mappings or file descriptors, or a system call is forbidden";
     case SPANCLOCK_ERR_CONFIG:
       return "the configuration or its key can't be used";
     case SPANCLOCK_ERR_NO_SCOPE:

@@ -5,7 +5,8 @@
 // A thread's ids rise because it remembers its last time. They differ from all other threads' by
 // a random number, which a copy of the process must not go on using. So the number is drawn anew
 // after a fork, at each tick of the coarse clock, and at each new slot. A restore that the
-// hypervisor announces refuses reads until there is a new slot.
+// hypervisor announces refuses reads until there is a new slot. Where a fork can't be noticed, each
+// id draws its own number.
 
 #include <array>
 #include <atomic>
@@ -33,13 +34,13 @@ extern constinit std::atomic<std::atomic<uint64_t>*> process_mark;
 
 [[gnu::noinline]] int renew(IdStream& stream, uint64_t scope_key, uint64_t edition);
 
-// An id whose time is above `after`. The SPANCLOCK_LARGEST_BATCH numbers from its `unique` up are
-// the caller's too.
-[[gnu::always_inline]] inline int next_id(Reader& reader, ClusterTime after, spanclock_id& out) {
+// An id whose time is above `after`, and the span that was read for it. The SPANCLOCK_LARGEST_BATCH
+// numbers from its `unique` up are the caller's too.
+[[gnu::always_inline]] inline int next_id(Reader& reader, ClusterTime after, spanclock_id& out,
+                                          Span& span) {
   // No healthy span is wider, so only a lead beyond this is worth a look at the limit.
   constexpr Duration kUsualLead = 2 * kPromisedHalfWidth;
 
-  Span span;
   uint64_t edition = 0;
   if (const int error = reader.read(span, edition); error != SPANCLOCK_OK) [[unlikely]]
     return error;

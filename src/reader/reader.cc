@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/check.h"
 #include "reader/c_types.h"
 
 namespace sc {
@@ -47,6 +48,7 @@ Reader::~Reader() {
 }
 
 int Reader::attach() try {
+  const ChecksThrow in_library;
   Attachment* current = attachment_.load(std::memory_order_acquire);
   auto page = PageView::open(path_);
   if (!page) return error_of(page.error());
@@ -268,7 +270,8 @@ Reader::Checked Reader::read_record(const Attachment& attachment,
   return {result, now, true};
 }
 
-int Reader::read_in_full(Span& out, uint64_t& edition) {
+int Reader::read_in_full(Span& out, uint64_t& edition) try {
+  const ChecksThrow in_library;
   for (;;) {
     Loaded loaded;
     if (const int error = load(loaded); error != SPANCLOCK_OK) return error;
@@ -297,6 +300,8 @@ int Reader::read_in_full(Span& out, uint64_t& edition) {
     edition = coarse_wall.count() + loaded.generation;
     return error_of(result.refusal);
   }
+} catch (const std::exception&) {
+  return SPANCLOCK_ERR_SYSTEM;
 }
 
 // The era is that of the span if the slot stayed the same throughout the read.
@@ -316,7 +321,8 @@ int Reader::read_named(spanclock_reading& out) {
   }
 }
 
-int Reader::read_all(PerScope<spanclock_reading>& out) {
+int Reader::read_all(PerScope<spanclock_reading>& out) try {
+  const ChecksThrow in_library;
   if (const int error = read_named(out[scope()]); error != SPANCLOCK_OK) return error;
   Attachment& attachment = *attachment_.load(std::memory_order_acquire);
   const auto scopes = attachment.page.scopes();
@@ -346,6 +352,8 @@ int Reader::read_all(PerScope<spanclock_reading>& out) {
         {scopes->cluster, record.slot.era.id, static_cast<uint8_t>(kind), scopes->id(kind)}};
   }
   return SPANCLOCK_OK;
+} catch (const std::exception&) {
+  return SPANCLOCK_ERR_SYSTEM;
 }
 
 int Reader::read_utc(UtcSpan& out) {

@@ -24,6 +24,7 @@ class Reader {
   // Maps the page and opens its clocks, unless that would change nothing.
   int attach();
 
+  const std::string& path() const { return path_; }
   Scope scope() const { return choice_.scope(); }
   // Names the cluster and the scope, once a read has succeeded. 0 under an agent of format 1.
   uint64_t scope_key() const { return choice_.key(); }

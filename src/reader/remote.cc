@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <memory>
 
+#include "base/check.h"
 #include "config/key_files.h"
 #include "config/node_config.h"
 #include "os/entropy.h"
@@ -80,6 +81,7 @@ class RemoteReader {
 
  private:
   int ask(Duration timeout, RemoteSpan& out) {
+    const ChecksThrow in_library;
     const Deadline deadline(timeout);
     std::unique_ptr<Session> session = take_session();
     if (const int error = load_keys(*session); error != SPANCLOCK_OK) {
@@ -156,6 +158,7 @@ int spanclock_remote_open(const char* config, spanclock_remote** out, char* reas
 int spanclock_remote_open_scope(const char* config, const char* scope, spanclock_remote** out,
                                 char* reason, uint64_t reason_size) try {
   if (out == nullptr) return SPANCLOCK_ERR_ARGUMENT;
+  const sc::ChecksThrow in_library;
   const auto refuse = [&](const std::string& why) {
     if (reason != nullptr) std::snprintf(reason, reason_size, "%s", why.c_str());
     return SPANCLOCK_ERR_CONFIG;

@@ -80,6 +80,35 @@ public final class JavaTest {
     assert all.size() == 4 * 12_500;
   }
 
+  /**
+   * A virtual thread takes its last id along to a thread whose ids are behind. Java 17 has none, so
+   * this puts the last id ahead by hand.
+   */
+  static void aThreadsLastIdBindsAllItsClocksOfOneScope(Clock clock) throws Exception {
+    long ahead = clock.nextId().timeNs() + 100_000_000;
+    Class<?> lastId = Class.forName("spanclock.LastId");
+    var in = lastId.getDeclaredMethod("in", Timescale.class);
+    var time = lastId.getDeclaredField("timeNs");
+    in.setAccessible(true);
+    time.setAccessible(true);
+    time.setLong(in.invoke(null, clock.read().timescale()), ahead);
+    try (Clock site = Clock.open(null, "site");
+        Clock second = Clock.open(OTHER_PAGE)) {
+      Stamp apart = site.nextIdSpan();
+      assert apart.id().timeNs() - apart.span().latestNs() < 50_000_000;
+      Stamp raised = second.nextIdSpan();
+      assert raised.id().timeNs() > ahead && !raised.span().isAfter(second.now());
+    }
+    clock.waitPast(ahead, LONG);
+  }
+
+  static void anIdComesWithItsSpan(Clock clock) {
+    Span before = clock.now();
+    Stamp stamp = clock.nextIdSpan();
+    assert !stamp.span().isBefore(before) && !stamp.span().isAfter(clock.now());
+    assert stamp.id().timeNs() >= stamp.span().latestNs() && clock.nextId().compareTo(stamp.id()) > 0;
+  }
+
   static void idsHaveTextAndUuids() {
     Id id = new Id(1_645_557_742_000_999_999L, 0xabc);
     assert id.toString().equals("2022-02-22T19:22:22.000999999Z-00000000000abc");
@@ -193,6 +222,8 @@ public final class JavaTest {
     }
     try (Clock clock = Clock.open()) {
       idsRiseAndNeverRepeat(clock);
+      aThreadsLastIdBindsAllItsClocksOfOneScope(clock);
+      anIdComesWithItsSpan(clock);
       readingsNameTheirTimescales(clock);
       utcIsThatOfTheReference(clock);
       waitsEndInEveryWay(clock, folder);

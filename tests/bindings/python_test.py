@@ -51,6 +51,11 @@ class Live(unittest.TestCase):
         with ThreadPoolExecutor(4) as pool:
             self.assertEqual(len({id for ids in pool.map(stamps, range(4)) for id in ids}), 32_000)
 
+    def test_an_id_comes_with_its_span(self) -> None:
+        before, (id, span), after = self.here.now(), self.here.next_id_span(), self.here.now()
+        self.assertFalse(span.before(before) or span.after(after))
+        self.assertTrue(span.latest_ns <= id.time_ns < self.here.next_id().time_ns)
+
     def test_ids_have_text_and_uuids(self) -> None:
         id = spanclock.Id(1_645_557_742_000_999_999, 0xabc)
         self.assertEqual(str(id), "2022-02-22T19:22:22.000999999Z-00000000000abc")

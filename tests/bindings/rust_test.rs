@@ -61,6 +61,16 @@ fn ids_rise_and_never_repeat() {
 }
 
 #[test]
+fn an_id_comes_with_its_span() {
+    let clock = Clock::open(None).unwrap();
+    let (before, (id, span)) = (clock.now().unwrap(), clock.next_id_span().unwrap());
+    assert!(!span.before(before) && !clock.now().unwrap().before(span));
+    assert!(id.time_ns() >= span.latest_ns);
+    let ahead = Id::new(id.time_ns() + 100_000_000, 0).unwrap();
+    assert!(clock.next_id_span_after(ahead).unwrap().0 > ahead);
+}
+
+#[test]
 fn ids_have_text_and_uuids() {
     let id = Id::new(1_645_557_742_000_999_999, 0xabc).unwrap();
     assert_eq!(id.to_string(), "2022-02-22T19:22:22.000999999Z-00000000000abc");

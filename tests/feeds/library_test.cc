@@ -1,3 +1,5 @@
+#include <dlfcn.h>
+
 #include "fixture.h"
 #include "libclockbound/abi.h"
 
@@ -52,6 +54,56 @@ TEST(ClockBoundLibrary, ARefusalLeavesNothingUsable) {
   EXPECT_NE(clockbound_now(nullptr, &now), nullptr);
   EXPECT_NE(clockbound_now(clock, nullptr), nullptr);
   clockbound_close(clock);
+}
+
+// A program for version 3 calls it with one argument, and leaves anything in the second's register.
+TEST(ClockBoundLibrary, ThePlainOpenLeavesItsErrorToTheFirstRead) {
+  setenv("SPANCLOCK_PAGE", (TempFolder() / "absent/page").c_str(), 1);
+  Error untouched;
+  ::spanclock* clock = clockbound_open("", &untouched);
+  EXPECT_EQ(untouched.kind, ErrorKind::none);
+  Now now;
+  const Error* refusal = clockbound_now(clock, &now);
+  ASSERT_NE(refusal, nullptr);
+  EXPECT_EQ(refusal->number, ENOENT);
+  clockbound_close(clock);
+}
+
+TEST(ClockBoundLibrary, Version3FillsInTheCallersRecord) {
+  static_assert(sizeof(Error3) == 136 && offsetof(Error3, detail) == 8);
+  void* library = dlopen(CLOCKBOUND3_LIBRARY, RTLD_NOW);
+  ASSERT_NE(library, nullptr);
+  const auto open = reinterpret_cast<void* (*)(const char*, const char*, Error3*)>(
+      dlsym(library, "clockbound_open_with"));
+  const auto read =
+      reinterpret_cast<Error3* (*)(void*, Now*, Error3*)>(dlsym(library, "clockbound_now"));
+  const auto close =
+      reinterpret_cast<Error3* (*)(void*, Error3*)>(dlsym(library, "clockbound_close"));
+  const TestCluster cluster({.servers = 1, .hosts = 1});
+  Error3 error;
+  Now now;
+
+  setenv("SPANCLOCK_PAGE", (cluster.dir() / "absent/page").c_str(), 1);
+  EXPECT_EQ(open("", "", &error), nullptr);
+  EXPECT_EQ(error.number, ENOENT);
+
+  setenv("SPANCLOCK_PAGE", (cluster.dir() / "to-come").c_str(), 1);
+  void* clock = open("", "", nullptr);
+  error = {};
+  EXPECT_EQ(read(clock, &now, &error), &error);
+  EXPECT_STREQ(error.detail.data(), spanclock_strerror(SPANCLOCK_ERR_NO_PAGE));
+  EXPECT_NE(read(clock, &now, nullptr), nullptr);
+  EXPECT_EQ(close(clock, &error), nullptr);
+
+  setenv("SPANCLOCK_PAGE", cluster.page("h1").c_str(), 1);
+  clock = open("", "", &error);
+  const spanclk::Clock own;
+  const Span before = read_now(own);
+  ASSERT_EQ(read(clock, &now, &error), nullptr);
+  EXPECT_EQ(now.status, Status::synchronized);
+  EXPECT_LE(before.earliest, time_of(now.latest));
+  EXPECT_LE(time_of(now.earliest), read_now(own).latest);
+  EXPECT_EQ(close(clock, &error), nullptr);
 }
 
 }  // namespace

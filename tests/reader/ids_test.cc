@@ -1,4 +1,7 @@
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 
 #include <set>
@@ -11,6 +14,17 @@ namespace {
 
 using Ids = PageTest;
 using spanclk::Id;
+
+// From now on the kernel answers that system call with `error`, which may be 0, and does nothing.
+void skip_system_call(uint32_t number, uint32_t error) {
+  std::array<sock_filter, 4> steps{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, number, 0, 1),
+                                    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | error),
+                                    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog filter{steps.size(), steps.data()};
+  ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1UL, 0UL, 0UL, 0UL), 0);
+  ASSERT_EQ(prctl(PR_SET_SECCOMP, uint64_t{SECCOMP_MODE_FILTER}, &filter), 0);
+}
 
 TEST_F(Ids, RiseInEachThreadAndNeverRepeatWhileSpansNarrow) {
   Host host(page);
@@ -45,7 +59,7 @@ TEST_F(Ids, RiseInEachThreadAndNeverRepeatWhileSpansNarrow) {
 }
 
 // Each copy is held at the same time as its parent, so only `unique` can tell their ids apart.
-TEST_F(Ids, DifferBetweenForkedCopiesOfAThread) {
+void expect_forked_copies_to_differ(const std::string& page) {
   Host host(page);
   host.sync(0ns, 400ms);
   const spanclk::Clock clock(page);
@@ -71,6 +85,88 @@ TEST_F(Ids, DifferBetweenForkedCopiesOfAThread) {
   }
   EXPECT_EQ(uniques.size(), kCopies);
   munmap(memory, ids.size_bytes());
+}
+
+TEST_F(Ids, DifferBetweenForkedCopiesOfAThread) { expect_forked_copies_to_differ(page); }
+
+// The library asks the kernel once, so each of these runs in a process that has taken no id yet.
+TEST(IdsDeathTest, DifferAfterAForkWhereTheKernelIgnoresOrRejectsAdvice) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto forks = [](uint32_t answer) {
+    skip_system_call(SYS_madvise, answer);
+    expect_forked_copies_to_differ(TempFolder() / "page");
+    _exit(static_cast<int>(testing::Test::HasFailure()));
+  };
+  EXPECT_EXIT(forks(0), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(forks(EINVAL), testing::ExitedWithCode(0), "");
+}
+
+TEST_F(Ids, AreAnErrorWithoutRandomNumbers) {
+  Host(page).sync();
+  Child child([&] {
+    skip_system_call(SYS_getrandom, EPERM);
+    const spanclk::Clock clock(page);
+    spanclock_id id{};
+    for (int i = 0; i < 3; ++i)
+      EXPECT_EQ(spanclock_next_id(clock.handle(), &id), SPANCLOCK_ERR_SYSTEM);
+    return settled_read(clock);
+  });
+  EXPECT_EQ(child.wait(), 0);
+}
+
+// In more timescales than a thread has room for, and then again after its destructors have run.
+TEST_F(Ids, RiseInEachOfManyTimescalesUntilTheThreadIsGone) {
+  struct Stamper {
+    std::vector<spanclk::Clock> clocks;
+    std::vector<Id> last;
+
+    void stamp() {
+      for (size_t n = 0; n < 3 * clocks.size(); ++n) {
+        const size_t which = n % clocks.size();
+        spanclock_id id{};
+        ASSERT_EQ(spanclock_next_id(clocks[which].handle(), &id), SPANCLOCK_OK);
+        EXPECT_GT(Id(id), std::exchange(last[which], Id(id)));
+      }
+    }
+    ~Stamper() { stamp(); }
+  };
+  for (const size_t clusters : {2, 20}) {
+    std::jthread([&] {
+      static thread_local Stamper stamper;  // made first, and so destroyed last
+      for (size_t i = 0; i < clusters; ++i) {
+        const std::string path = folder / std::to_string(i);
+        Host host(path);
+        host.scopes.cluster += i;
+        host.sync(0ns, 400ms - i * 10ms);
+        stamper.last.push_back(stamper.clocks.emplace_back(path).next_id());
+        host.sync();
+      }
+      stamper.stamp();
+    }).join();
+  }
+}
+
+TEST_F(Ids, ComeWithTheSpanThatWasReadForThem) {
+  Host host(page);
+  host.sync(0ns, 400ms);
+  const spanclk::Clock clock(page);
+  const auto [wide, wide_span] = clock.next_id_span();
+  EXPECT_GE(wide.time, wide_span.latest);
+  host.sync();
+  const Duration before = true_time().time_since_epoch();
+  const auto [id, span] = clock.next_id_span();
+  EXPECT_LE(span.earliest.time_since_epoch(), true_time().time_since_epoch());
+  EXPECT_GE(span.latest.time_since_epoch(), before);
+  EXPECT_LT(span.half_width(), 50ms) << "the id is raised above the last, and the span is not";
+  EXPECT_GT(id, wide);
+
+  spanclock_id unset{};
+  spanclock_span unread{};
+  EXPECT_EQ(spanclock_next_id_span(clock.handle(), &unset, nullptr), SPANCLOCK_ERR_ARGUMENT);
+  EXPECT_EQ(spanclock_next_id_span_after(clock.handle(), (id.time + 1h).time_since_epoch().count(),
+                                         &unset, &unread),
+            SPANCLOCK_ERR_TOO_WIDE);
+  EXPECT_TRUE(unset.time_ns == 0 && unread.latest_ns == 0);
 }
 
 // A restored snapshot has the thread's memory, and nothing in it says that it is a copy.

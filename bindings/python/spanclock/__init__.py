@@ -187,8 +187,12 @@ class Clock(_Handle):
             _native.set_limit(self._handle, limit_ns)
 
     def next_id(self) -> Id:
-        """Above this thread's earlier ids. Commit wait on its time puts ids in real order."""
+        """Above this thread's earlier ids. All that follow commit wait on its time are higher."""
         return _native.next_id(self._handle)
+
+    def next_id_span(self) -> tuple[Id, Span]:
+        """An id, and the span that was read for it. Only spans prove which event came first."""
+        return _native.next_id_span(self._handle)
 
     def next_ids(self, count: int) -> list[Id]:
         """Rising ids from one read, at most 2**24. They share one time."""

@@ -41,6 +41,12 @@ extern "C" {
         out: *mut Id,
         count: u64,
     ) -> c_int;
+    pub fn spanclock_next_id_span_after(
+        clock: Handle,
+        after_ns: i64,
+        id: &mut Id,
+        span: &mut Span,
+    ) -> c_int;
     pub fn spanclock_id_to_text(id: Id, out: &mut [u8; ID_TEXT_SIZE]) -> c_int;
     pub fn spanclock_id_from_text(text: *const c_char, out: &mut Id) -> c_int;
     pub fn spanclock_id_to_uuid(id: Id, out: &mut [u8; 16]) -> c_int;

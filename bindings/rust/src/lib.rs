@@ -67,8 +67,8 @@ impl Clock {
         Ok(Self(handle))
     }
 
-    /// Stamps an event, above this thread's earlier ids. Commit wait on its time puts ids in real
-    /// order.
+    /// Stamps an event, above this thread's earlier ids. All that are taken after commit wait on
+    /// its time are higher.
     #[inline]
     pub fn next_id(&self) -> Result<Id, Error> {
         written(|id| unsafe { ffi::spanclock_next_id(self.0, id) })
@@ -79,6 +79,20 @@ impl Clock {
     pub fn next_id_after(&self, last: Id) -> Result<Id, Error> {
         written(|id: &mut Id| unsafe {
             ffi::spanclock_next_ids_after(self.0, last.time_ns(), id, 1)
+        })
+    }
+
+    /// An id, and the span that was read for it. Only spans prove which event came first.
+    #[inline]
+    pub fn next_id_span(&self) -> Result<(Id, Span), Error> {
+        self.next_id_span_after(Id::default())
+    }
+
+    /// The same, and above `last`.
+    #[inline]
+    pub fn next_id_span_after(&self, last: Id) -> Result<(Id, Span), Error> {
+        written(|(id, span): &mut (Id, Span)| unsafe {
+            ffi::spanclock_next_id_span_after(self.0, last.time_ns(), id, span)
         })
     }
 

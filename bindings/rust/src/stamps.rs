@@ -70,7 +70,7 @@ impl Id {
         written(|uuid| unsafe { ffi::spanclock_id_to_uuid(id, uuid) }).map(|_| id)
     }
 
-    /// Commit wait on this puts ids in real order.
+    /// The time to commit-wait for.
     pub fn time_ns(self) -> i64 {
         self.time_ns
     }

@@ -38,7 +38,8 @@ NATIVE(jint, setLimit, jlong clock, jlong limit) { return spanclock_set_limit(at
 NATIVE(jint, doubtful, jlong clock, jlong out) { return spanclock_doubtful(at(clock), at(out)); }
 
 NATIVE(jint, nextId, jlong clock, jlong after, jlong out) {
-  return spanclock_next_ids_after(at(clock), after, at(out), 1);
+  return spanclock_next_id_span_after(at(clock), after, at(out),
+                                      at(out + (jlong)sizeof(spanclock_id)));
 }
 NATIVE(jint, nextIds, jlong clock, jlong after, jlongArray out, jint count) {
   void* ids = (*env)->GetPrimitiveArrayCritical(env, out, NULL);

@@ -53,9 +53,18 @@ public final class Clock implements AutoCloseable {
         Scratch.open(page, scope, (path, name, out, reason, size) -> Native.open(path, name, out)));
   }
 
-  /** Stamps an event, above this thread's earlier ids. Commit wait on its time orders ids. */
+  /**
+   * Stamps an event, above this thread's earlier ids. All that are taken after commit wait on its
+   * time are higher.
+   */
   public Id nextId() {
     return drawId().id();
+  }
+
+  /** As {@link #nextId}, with the span that was read for it. */
+  public Stamp nextIdSpan() {
+    Scratch both = drawId();
+    return new Stamp(both.id(), both.span(2));
   }
 
   /**
@@ -69,9 +78,9 @@ public final class Clock implements AutoCloseable {
       out[0] = id.word(0);
       out[1] = id.word(1);
     } else if (out.length > 0) {
-      Caller caller = handle.enter();
-      end(caller, Native.nextIds(handle.pointer, caller.lastIdNs, out, out.length / 2));
-      caller.lastIdNs = out[0];
+      Caller caller = enterForIds();
+      end(caller, Native.nextIds(handle.pointer, caller.lastId.timeNs, out, out.length / 2));
+      caller.lastId.timeNs = out[0];
     }
   }
 
@@ -207,10 +216,20 @@ public final class Clock implements AutoCloseable {
     return end(caller, Native.nowUtc(handle.pointer, caller.out.address));
   }
 
-  private Scratch drawId() {
+  private Caller enterForIds() {
     Caller caller = handle.enter();
-    Scratch id = end(caller, Native.nextId(handle.pointer, caller.lastIdNs, caller.out.address));
-    caller.lastIdNs = id.word(0);
+    if (caller.lastId != null) return caller;
+    // A handle stays with the scope of its first span.
+    Reading first = end(caller, Native.read(handle.pointer, caller.out.address)).reading(0);
+    caller.lastId = LastId.in(first.timescale());
+    return handle.enter();
+  }
+
+  /** The id, and after it its span. */
+  private Scratch drawId() {
+    Caller caller = enterForIds();
+    Scratch id = end(caller, Native.nextId(handle.pointer, caller.lastId.timeNs, caller.out.address));
+    caller.lastId.timeNs = id.word(0);
     return id;
   }
 

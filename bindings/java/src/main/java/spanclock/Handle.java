@@ -17,8 +17,8 @@ final class Handle {
   /** What one thread needs for its calls. */
   static final class Caller {
     final Scratch out = Scratch.own();
-    /** The time of its last id. A virtual thread moves between the threads that C knows of. */
-    long lastIdNs;
+    /** Null until its first id on this handle. */
+    LastId lastId;
     private final int lane;
 
     private Caller(int lane) {

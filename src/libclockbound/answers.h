@@ -1,3 +1,5 @@
+#pragma once
+
 // ClockBound's calls, answered by libspanclock from $SPANCLOCK_PAGE or the default page. The paths
 // that programs pass name ClockBound's own files, and are ignored.
 
@@ -6,12 +8,11 @@
 #include <cerrno>
 #include <cstdint>
 
-#include "libclockbound/abi.h"
+#include "libclockbound/records.h"
 
 namespace sc::clockbound {
-namespace {
 
-Error translated(int error) {
+inline Error translated(int error) {
   const char* detail = spanclock_strerror(error);
   switch (error) {
     case SPANCLOCK_ERR_NO_PAGE:
@@ -31,42 +32,20 @@ Error translated(int error) {
   }
 }
 
-timespec timespec_of(int64_t ns) {
+inline timespec timespec_of(int64_t ns) {
   constexpr int64_t kNsPerSecond = 1'000'000'000;
   return {ns / kNsPerSecond, ns % kNsPerSecond};
 }
 
-}  // namespace
-
-spanclock* clockbound_open(const char* /*segment*/, Error* error) {
-  spanclock* clock = nullptr;
-  const int failed = spanclock_open(nullptr, &clock);
-  if (failed != SPANCLOCK_OK && error != nullptr) *error = translated(failed);
-  return clock;
-}
-
-spanclock* clockbound_vmclock_open(const char* segment, const char* /*vmclock*/, Error* error) {
-  return clockbound_open(segment, error);
-}
-
 // Some programs look only at the error, some only at the status, and some at neither. So a refusal
 // gives an error, the status `unknown`, and an interval that holds all time.
-const Error* clockbound_now(spanclock* clock, Now* now) {
+inline int read(spanclock* clock, Now* now) {
+  if (now == nullptr) return SPANCLOCK_ERR_ARGUMENT;
   spanclock_span span{0, INT64_MAX};
-  const int failed = now == nullptr ? SPANCLOCK_ERR_ARGUMENT : spanclock_now(clock, &span);
-  if (now != nullptr)
-    *now = {timespec_of(span.earliest_ns), timespec_of(span.latest_ns),
-            failed == SPANCLOCK_OK ? Status::synchronized : Status::unknown};
-  if (failed == SPANCLOCK_OK) [[likely]]
-    return nullptr;
-  static thread_local Error error;
-  error = translated(failed);
-  return &error;
-}
-
-const Error* clockbound_close(spanclock* clock) {
-  spanclock_close(clock);
-  return nullptr;
+  const int failed = spanclock_now(clock, &span);
+  *now = {timespec_of(span.earliest_ns), timespec_of(span.latest_ns),
+          failed == SPANCLOCK_OK ? Status::synchronized : Status::unknown};
+  return failed;
 }
 
 }  // namespace sc::clockbound
