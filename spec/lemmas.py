@@ -1,0 +1,122 @@
+#!/usr/bin/python3
+"""Proves the arithmetic steps of docs/safety.md with z3, for all real numbers.
+
+Pins have no holds here, and the rate limits are the default ones. Each lemma is also tried with a
+planted fault, which z3 must refute. Debian's interpreter is named because python3-z3 is for it.
+"""
+
+import sys
+from dataclasses import dataclass
+from itertools import permutations
+from typing import Any, Callable
+
+from z3 import And, If, Not, Q, Real, Solver, sat, unsat  # type: ignore
+
+Term = Any
+Lemma = tuple[list[Term], Term]  # what is given, and what follows
+
+OSCILLATOR, SLEW = Q(100, 10**6), Q(150, 10**6)
+SLOW, FAST = (1 - OSCILLATOR) * (1 - SLEW), (1 + OSCILLATOR) * (1 + SLEW)
+
+
+def least(elapsed: Term) -> Term:
+    """The least that cluster time gains in so much real time, which may be negative."""
+    return If(elapsed >= 0, SLOW * elapsed, FAST * elapsed)
+
+
+def larger(a: Term, b: Term) -> Term:
+    return If(a > b, a, b)
+
+
+def within_rates(at: Term, time: Term, other_at: Term, other_time: Term) -> Term:
+    return And(least(other_at - at) <= other_time - time, least(at - other_at) <= time - other_time)
+
+
+@dataclass
+class Pin:
+    at: Term  # in real time
+    low: Term
+    high: Term
+
+    @staticmethod
+    def named(name: str) -> "Pin":
+        return Pin(Real(f"{name}.at"), Real(f"{name}.low"), Real(f"{name}.high"))
+
+    def holds(self, time: Term) -> Term:
+        return And(self.low <= time, time <= self.high)
+
+    def low_at(self, at: Term) -> Term:
+        return self.low + least(at - self.at)
+
+    def fits(self, other: "Pin") -> Term:
+        return And(self.low_at(other.at) <= other.high, other.low_at(self.at) <= self.high)
+
+
+def pairs_suffice(planted: bool) -> Lemma:
+    """If three pins fit in pairs, their highest lower edge is a valid T.
+
+    The fault checks each pin only against the one before it.
+    """
+    pins = [Pin.named(name) for name in "pqr"]
+    pairs = zip(pins, pins[1:]) if planted else permutations(pins, 2)
+
+    def time(at: Term) -> Term:
+        return larger(pins[0].low_at(at), larger(pins[1].low_at(at), pins[2].low_at(at)))
+
+    one, two = Real("one"), Real("two")
+    return ([pin.low <= pin.high for pin in pins] + [a.fits(b) for a, b in pairs],
+            And(*(pin.holds(time(pin.at)) for pin in pins),
+                within_rates(one, time(one), two, time(two))))
+
+
+def credit_for_a_gap(planted: bool) -> Lemma:
+    """Past the horizon, a pin whose edges lie inside the span's by the credit meets a valid T.
+
+    The fault measures the gap to the span's upper edge.
+    """
+    span, pin = Pin.named("span"), Pin.named("pin")
+    lowest, highest, horizon, gap = (Real(name) for name in ("lowest", "highest", "horizon", "gap"))
+    lowest_now, highest_now = lowest + SLOW * gap, highest + FAST * gap
+    credit = (FAST - SLOW) * larger((span.high if planted else span.low) - horizon, 0)
+    return ([gap >= 0, lowest <= highest, lowest <= horizon,
+             span.holds(lowest_now), span.holds(highest_now),
+             pin.low <= span.low + credit, pin.high >= span.high - credit],
+            And(pin.low <= highest_now, pin.high >= lowest_now))
+
+
+def padded_cluster_pin(planted: bool) -> Lemma:
+    """A scope's pin that, padded by D, covers its anchor's cluster pin fits every padded one.
+
+    The fault asks instead that the scope's pin lie inside its anchor's cluster pin.
+    """
+    own, cluster, other = (Pin.named(name) for name in ("own", "cluster", "other"))
+    d, here, there = Real("D"), Real("here"), Real("there")
+    checked = (And(cluster.low <= own.low, own.high <= cluster.high) if planted else
+               And(own.low - d <= cluster.low, own.high + d >= cluster.high))
+    return ([d >= 0, own.at == cluster.at, own.low <= own.high, checked,
+             cluster.holds(here), other.holds(there),
+             within_rates(cluster.at, here, other.at, there)],
+            own.fits(Pin(other.at, other.low - d, other.high + d)))
+
+
+def answer(terms: list[Term]) -> Any:
+    solver = Solver()
+    solver.add(*terms)
+    return solver.check()
+
+
+def check(lemma: Callable[[bool], Lemma]) -> None:
+    given, claim = lemma(False)
+    if answer(given) != sat:
+        sys.exit(f"FAILED: nothing meets the premises of {lemma.__name__}")
+    if answer([*given, Not(claim)]) != unsat:
+        sys.exit(f"FAILED: {lemma.__name__} is not proved")
+    given, claim = lemma(True)
+    if answer([*given, Not(claim)]) != sat:
+        sys.exit(f"FAILED: z3 misses the fault in {lemma.__name__}")
+    print(f"proves {lemma.__name__}, and finds its fault")
+
+
+if __name__ == "__main__":
+    for each in (pairs_suffice, credit_for_a_gap, padded_cluster_pin):
+        check(each)
