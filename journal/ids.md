@@ -35,7 +35,7 @@ ahead of the clock without bound.
 maximum would bring the queue back. Instead the C call takes a floor, which Go keeps in a `Sequence` and Java in
 a `ThreadLocal`.
 
-## Three ways in which they still repeated or went back
+## Four ways in which they still repeated or went back
 
 **A kernel that says yes to everything.** qemu-user 7.2 answers `MADV_WIPEONFORK` with success and does nothing, so two
 children went on with their parent's number.
@@ -58,6 +58,9 @@ can't let it go back.
 
 **Java kept the last id for each handle,** which the first paragraph of this page had already rejected for C. It is now
 kept for each thread and scope.
+
+**`dlclose`** unloaded the library with each thread's last time, so a plugin that was loaded again went back by as much
+as its last id had been ahead. The library is now linked as one that is never unloaded.
 
 ## No error ends the caller
 

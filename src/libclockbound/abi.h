@@ -4,7 +4,7 @@
 
 #include "libclockbound/records.h"
 
-struct spanclock;
+struct spanclock;  // NOLINT(readability-identifier-naming): the C name
 
 namespace sc::clockbound {
 

@@ -14,6 +14,8 @@ foreach(library spanclock spanclock_static)
 endforeach()
 
 set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
-target_link_options(spanclock PRIVATE LINKER:--version-script=${exports},--gc-sections,--as-needed)
+# It is never unloaded, because that would forget each thread's last id.
+target_link_options(spanclock PRIVATE
+  LINKER:--version-script=${exports},--gc-sections,--as-needed,-z,nodelete)
 set_target_properties(spanclock PROPERTIES
   VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR} LINK_DEPENDS ${exports})

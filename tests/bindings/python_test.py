@@ -3,6 +3,8 @@
 import asyncio
 import os
 import signal
+import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -50,6 +52,22 @@ class Live(unittest.TestCase):
 
         with ThreadPoolExecutor(4) as pool:
             self.assertEqual(len({id for ids in pool.map(stamps, range(4)) for id in ids}), 32_000)
+
+    def test_ids_rise_when_a_plugin_loads_the_library_again(self) -> None:
+        program = """if True:
+            import _ctypes, ctypes
+            times, id = [], (ctypes.c_int64 * 2)()
+            for lead in 200_000_000, None:
+                library, clock = ctypes.CDLL("libspanclock.so"), ctypes.c_void_p()
+                assert library.spanclock_open(None, ctypes.byref(clock)) == 0
+                assert library.spanclock_next_id(clock, id) == 0
+                after, count = ctypes.c_int64(id[0] + lead if lead else 0), ctypes.c_uint64(1)
+                assert library.spanclock_next_ids_after(clock, after, id, count) == 0
+                times.append(id[0])
+                library.spanclock_close(clock)
+                _ctypes.dlclose(library._handle)
+            assert times[0] < times[1]"""
+        subprocess.run([sys.executable, "-c", program], check=True)
 
     def test_an_id_comes_with_its_span(self) -> None:
         before, (id, span), after = self.here.now(), self.here.next_id_span(), self.here.now()
