@@ -22,6 +22,7 @@ The claimed order is that of `seq` over all files; without that field, that of `
 (the ids that an event followed); without either, that of each file's lines.
 A record may name its span's `timescale`, and add spans in narrower scopes, as
 `site_earliest_ns`, `site_latest_ns` and `site_timescale`, or the same with `region_`.
+Commit stamps and ids have a serial order, which need not be the order in real time.
 
 Exit codes: 0 proved, or before; 1 contradicted, or after; 2 bad input;
 3 unproved, uncertain or unrelated.)";
@@ -75,17 +76,11 @@ void add_field_names(CLI::App& command, ledger::Options& options) {
   add("timescale", ledger::kTimescale, std::nullopt);
   add("seq", ledger::kSeq, By::seq);
   add("after", ledger::kAfter, By::after);
-  auto* earliest = add("earliest", ledger::kEarliest, std::nullopt);
-  auto* latest = add("latest", ledger::kLatest, std::nullopt);
-  const auto both_edges = [&options](const std::string& name) {
-    options.names[ledger::kEarliest] = options.names[ledger::kLatest] = name;
-  };
-  command
-      .add_option_function<std::string>("--stamp-field", both_edges,
-                                        "Compare these commit-waited stamps or ids, not spans")
-      ->type_name("NAME")
-      ->group("Names of fields")
-      ->excludes(earliest, latest);
+  add("earliest", ledger::kEarliest, std::nullopt);
+  add("latest", ledger::kLatest, std::nullopt);
+  add("stamp", ledger::kStamp, std::nullopt)
+      ->description(
+          "Commit stamps or ids: check their serial order, or with --pair give both orders");
 }
 
 }  // namespace

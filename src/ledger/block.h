@@ -3,6 +3,7 @@
 // Input is cut into blocks of whole records, so that each can be parsed on its own thread.
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -18,8 +19,12 @@ inline constexpr size_t kBlockSize = size_t{1} << 20;
 struct Source {
   std::string path;  // "-" is standard input
   std::optional<CsvHeader> csv;
+  bool bare_carriage_returns = false;  // end its lines
 
   std::string_view name() const { return path == "-" ? "stdin" : std::string_view(path); }
+  // Goes by the end of the first line.
+  void find_line_end(std::string_view text);
+  void end_lines_in_line_feeds(std::span<char> text) const;
   // Finds the format from a file's first bytes, and takes a CSV header off their front.
   Result<> find_format(std::string_view& text, const FieldNames& names);
   // The length of the whole records at the front of `text`.
@@ -47,8 +52,7 @@ class BlockParser {
       const auto done = next(*block.source, text, line).and_then([&](const Event* event) {
         return event != nullptr ? take(*event) : Result<>{};
       });
-      if (!done)
-        return fail("{}:{}: {}", block.source->name(), block.first_line + place.line, done.error());
+      if (!done) return located(done.error(), block, place.line);
     }
     return {};
   }
@@ -57,6 +61,7 @@ class BlockParser {
   const Event* event_at(const Block& block, uint32_t line);
 
  private:
+  static Result<> located(std::string_view error, const Block& block, uint32_t line);
   Result<const Event*> next(const Source& source, std::string_view& text, uint32_t& line);
 
   EventBuilder builder_;

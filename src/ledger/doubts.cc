@@ -1,17 +1,17 @@
 #include "ledger/doubts.h"
 
 #include <algorithm>
+#include <cctype>
 
 namespace sc::ledger {
-namespace {
 
-// Twice the half-width past which hosts refuse.
-constexpr int64_t kWidestSpanNs = 500'000'000;
-
-}  // namespace
+bool Doubts::LessInAnyCase::operator()(std::string_view a, std::string_view b) const {
+  const auto lower = [](unsigned char c) { return std::tolower(c); };
+  return std::ranges::lexicographical_compare(a, b, {}, lower, lower);
+}
 
 void Doubts::add(std::string_view host, Edges window) {
-  auto& windows = windows_[std::string(host)];
+  auto& windows = hosts_[std::string(host)].windows;
   for (auto it = windows.lower_bound(window.earliest);
        it != windows.end() && it->second <= window.latest; it = windows.erase(it))
     window = {std::min(window.earliest, it->second), std::max(window.latest, it->first)};
@@ -19,14 +19,15 @@ void Doubts::add(std::string_view host, Edges window) {
 }
 
 void Doubts::widen(std::string_view host, bool commit_stamp, Stamp& stamp) const {
-  const auto found = windows_.find(host);
-  if (found == windows_.end()) return;
-  const auto& windows = found->second;
+  const auto found = hosts_.find(host);
+  if (found == hosts_.end()) return;
+  const auto& [windows, matched] = found->second;
+  if (!matched) matched = true;  // a store for every event would have the threads contend
   const Scope scope = stamp.widest_scope();
   const Edges span = stamp.spans[scope];
-  const int64_t reach = commit_stamp ? kWidestSpanNs : 0;
 
-  const auto first = windows.lower_bound(std::max(span.earliest, INT64_MIN + reach) - reach);
+  const auto first =
+      windows.lower_bound(commit_stamp ? earliest_behind(span.earliest) : span.earliest);
   if (first == windows.end() || first->second > span.latest) return;
   const auto last = windows.lower_bound(span.latest);
   const bool ends_inside = last != windows.end() && last->second <= span.latest;
@@ -36,6 +37,12 @@ void Doubts::widen(std::string_view host, bool commit_stamp, Stamp& stamp) const
   widened.spans[scope] = {std::min(span.earliest, first->second),
                           ends_inside ? last->first : span.latest};
   stamp = widened;
+}
+
+std::optional<std::string> Doubts::unmatched_host() const {
+  for (const auto& [name, host] : hosts_)
+    if (!host.matched) return name;
+  return std::nullopt;
 }
 
 }  // namespace sc::ledger

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <utility>
 
 namespace sc::ledger {
 namespace {
@@ -83,21 +84,23 @@ std::string rounded_number(std::string_view name, std::string_view text) {
       name, shown(text));
 }
 
+bool same_name(std::string_view a, std::string_view b) {
+  return !a.empty() && a.size() == b.size() &&
+         (a == b || std::ranges::equal(a, b, {}, folded, folded));
+}
+
 Field field_named(std::string_view name, const FieldNames& names) {
   name = trimmed(name);
-  if (name.empty()) return kOther;
-  const auto* const found = std::ranges::find_if(names, [name](std::string_view known) {
-    return known.size() == name.size() &&
-           (known == name || std::ranges::equal(known, name, {}, folded, folded));
-  });
+  const auto* const found = std::ranges::find_if(
+      names, [name](std::string_view known) { return same_name(known, name); });
   return static_cast<Field>(found - names.begin());
 }
 
-EventBuilder::EventBuilder(const Schema& schema)
-    : schema_(&schema),
-      commit_stamps_(field_named(names()[kLatest], names()) < kLatest),
-      id_is_stamp_(field_named(names()[kEarliest], names()) == kId),
-      origins_(schema.timescales) {}
+EventBuilder::EventBuilder(const Schema& schema) : schema_(&schema), origins_(schema.timescales) {
+  FieldNames later = names();
+  for (size_t field = 0; field < kOther; ++field)
+    namesakes_[field] = field_named(std::exchange(later[field], ""), later);
+}
 
 void EventBuilder::start(Place place) {
   event_.stamp = {.place = place};
@@ -108,13 +111,17 @@ void EventBuilder::start(Place place) {
 Result<> EventBuilder::set(Field field, std::string_view text) {
   text = trimmed(text);
   if (text.empty()) return {};
-  if (holds_integer(field)) {
-    const auto parse = commit_stamps_ && field == kEarliest ? parse_commit_stamp : parse_integer;
-    return parse(names()[field], text).map([&](int64_t value) { set_integer(field, value); });
+  for (; field != kOther; field = namesakes_[field]) {
+    if (holds_integer(field)) {
+      const auto value =
+          (field == kStamp ? parse_commit_stamp : parse_integer)(names()[field], text);
+      if (!value) return tl::unexpected(value.error());
+      integers_[field] = *value;
+    }
+    if (field == kAfter) event_.after.push_back(text);
+    texts_[field] = text;
+    given_ |= 1U << field;
   }
-  if (field == kAfter) event_.after.push_back(text);
-  texts_[field] = text;
-  given_ |= 1U << field;
   return {};
 }
 
@@ -126,7 +133,7 @@ void EventBuilder::set_integer(Field field, int64_t value) {
 Result<> EventBuilder::add_span(Scope scope, SpanFields fields, OriginNames& timescales) {
   const Edges span{integers_[fields.earliest], integers_[fields.latest]};
   if (span.earliest > span.latest)
-    return fail("{} ({}) is above {} ({}). Are they swapped, or is the line cut short?",
+    return fail("{} ({}) is above {} ({}). Are they swapped, or has one lost digits?",
                 names()[fields.earliest], span.earliest, names()[fields.latest], span.latest);
   if (timescales[scope])
     return fail("{} and {} are spans in the same scope", names()[kEarliest],
@@ -146,37 +153,51 @@ Result<> EventBuilder::add_narrower_span(Scope scope, SpanFields fields, OriginN
   return add_span(scope, fields, timescales);
 }
 
-Result<const Event*> EventBuilder::finish() {
-  event_.id = has(kId) ? texts_[kId] : "";
-  event_.host = has(kHost) ? texts_[kHost] : "";
-  event_.seq = has(kSeq) ? std::optional(integers_[kSeq]) : std::nullopt;
-  if (id_is_stamp_)
-    if (const auto done = set(kEarliest, event_.id); !done) return tl::unexpected(done.error());
-  if (commit_stamps_ && has(kEarliest)) set_integer(kLatest, integers_[kEarliest]);
-  if (!has(kEarliest) || !has(kLatest))
+// A record with a commit stamp needs no span of its own.
+Result<> EventBuilder::require_edges() {
+  const bool has_span = has(kEarliest) && has(kLatest);
+  if (names()[kStamp].empty()) {
+    if (has_span) [[likely]]
+      return {};
     return fail(
         "this event has no {}. If the field has another name, give it with --{}-field. "
         "For commit stamps or ids, use --stamp-field",
         names()[has(kEarliest) ? kLatest : kEarliest], has(kEarliest) ? "latest" : "earliest");
+  }
+  if (!has(kStamp)) return fail("this event has no {}", names()[kStamp]);
+  if (has_span) return {};
+  const int64_t stamp = integers_[kStamp];
+  set_integer(kEarliest, names()[kEarliest].empty() ? stamp : earliest_behind(stamp));
+  set_integer(kLatest, stamp);
+  return {};
+}
+
+Result<const Event*> EventBuilder::finish() {
+  event_.id = has(kId) ? texts_[kId] : "";
+  event_.host = has(kHost) ? texts_[kHost] : "";
+  event_.names_timescale = has(kTimescale);
+  event_.seq = has(kSeq) ? std::optional(integers_[kSeq]) : std::nullopt;
+  if (const auto edges = require_edges(); !edges) return tl::unexpected(edges.error());
 
   OriginNames timescales;
   const Scope scope = has(kTimescale) ? scope_of_timescale(texts_[kTimescale]) : Scope::cluster;
   Result<> added = add_span(scope, {kEarliest, kLatest, kTimescale}, timescales);
-  if (added && !commit_stamps_)
+  if (added)
     added = add_narrower_span(Scope::region, {kRegionEarliest, kRegionLatest, kRegionTimescale},
                               timescales);
-  if (added && !commit_stamps_)
+  if (added)
     added =
         add_narrower_span(Scope::site, {kSiteEarliest, kSiteLatest, kSiteTimescale}, timescales);
   if (!added) return tl::unexpected(added.error());
   const auto origin = origins_.origin(timescales);
   if (!origin) return tl::unexpected(origin.error());
   event_.stamp.origin = *origin;
+  if (has(kStamp)) event_.commit_stamp = {integers_[kStamp], (*origin)[scope]};
 
   if (schema_->doubts.empty()) return &event_;
   if (event_.host.empty())
     return fail("this event has no {}, so the doubtful windows can't be applied", names()[kHost]);
-  schema_->doubts.widen(event_.host, commit_stamps_, event_.stamp);
+  schema_->doubts.widen(event_.host, names()[kEarliest].empty(), event_.stamp);
   return &event_;
 }
 

@@ -29,11 +29,19 @@ enum Field : uint8_t {
   kSiteEarliest,
   kSiteLatest,
   kSiteTimescale,
+  kStamp,
   kOther
 };
 
-// What the ledger calls each field. A field with an empty name is not read. If kEarliest and
-// kLatest have one name, it is that of a commit stamp or an id, which stands for a single instant.
+constexpr bool holds_integer(Field field) {
+  return field == kEarliest || field == kLatest || field == kSeq || field == kRegionEarliest ||
+         field == kRegionLatest || field == kSiteEarliest || field == kSiteLatest ||
+         field == kStamp;
+}
+
+// What the ledger calls each field. A field with an empty name is not read, and several fields may
+// have one name. kStamp is a commit stamp or an id. If the edges have no names, it stands for a
+// single instant, so that the order of the spans is the serial order of the stamps.
 using FieldNames = std::array<std::string, kOther>;
 
 inline FieldNames usual_field_names() {
@@ -52,8 +60,9 @@ inline FieldNames usual_field_names() {
           "site_timescale"};
 }
 
-// Ignores letter case and surrounding blanks, and takes a space or a hyphen for an underscore.
-// Gives the first of the fields that have this name.
+// Ignores letter case, and takes a space or a hyphen for an underscore. An empty name is no match.
+bool same_name(std::string_view a, std::string_view b);
+// The first of the fields that have this name, without the blanks around it.
 Field field_named(std::string_view name, const FieldNames& names);
 
 // What all the threads that read one ledger share.
@@ -63,12 +72,21 @@ struct Schema {
   mutable Timescales timescales;
 };
 
+struct CommitStamp {
+  int64_t time = 0;
+  uint16_t timescale = 0;  // its number
+
+  bool operator==(const CommitStamp&) const = default;
+};
+
 // Its texts last until the next record is read.
 struct Event {
   Stamp stamp;
+  std::optional<CommitStamp> commit_stamp;
   std::optional<int64_t> seq;
   std::string_view id;
   std::string_view host;
+  bool names_timescale = false;
   std::vector<std::string_view> after;
 };
 
@@ -79,8 +97,12 @@ class EventBuilder {
 
   const FieldNames& names() const { return schema_->names; }
   void start(Place place);
-  // Blank text counts as a missing field.
+  // Sets the later fields of the same name too. Blank text counts as a missing field.
   Result<> set(Field field, std::string_view text);
+  // Whether `set_integer` will do in place of `set`.
+  bool takes_integer(Field field) const {
+    return holds_integer(field) && namesakes_[field] == kOther;
+  }
   void set_integer(Field field, int64_t value);
   Result<const Event*> finish();
 
@@ -92,12 +114,12 @@ class EventBuilder {
   };
 
   bool has(Field field) const { return (given_ >> field & 1U) != 0; }
+  Result<> require_edges();
   Result<> add_span(Scope scope, SpanFields fields, OriginNames& timescales);
   Result<> add_narrower_span(Scope scope, SpanFields fields, OriginNames& timescales);
 
   const Schema* schema_;
-  bool commit_stamps_;
-  bool id_is_stamp_;
+  std::array<Field, kOther> namesakes_{};  // the next field of the same name, or kOther
   OriginCache origins_;
 
   Event event_;
@@ -105,11 +127,6 @@ class EventBuilder {
   std::array<int64_t, kOther> integers_{};
   std::array<std::string_view, kOther> texts_;
 };
-
-constexpr bool holds_integer(Field field) {
-  return field == kEarliest || field == kLatest || field == kSeq || field == kRegionEarliest ||
-         field == kRegionLatest || field == kSiteEarliest || field == kSiteLatest;
-}
 
 // Without the blanks around it, or the byte order mark that some programs put before a file.
 std::string_view trimmed(std::string_view text);

@@ -61,6 +61,8 @@ Result<std::string_view> Input::read(char* buffer) {
   if (size < kBlockSize) file_.reset();
 
   std::string_view text(buffer, size);
+  if (fresh) source.find_line_end(text);
+  source.end_lines_in_line_feeds({buffer, size});
   if (fresh) {
     if (auto found = source.find_format(text, schema_.names); !found)
       return fail("{}: {}", source.name(), found.error());
@@ -68,8 +70,7 @@ Result<std::string_view> Input::read(char* buffer) {
   }
   const size_t whole = file_ ? source.whole_records(text) : text.size();
   if (whole == 0 && text.size() == kBlockSize)
-    return fail("{}:{}: this record is longer than the limit of 1 MiB{}", source.name(), line_,
-                source.csv ? ". Is a quote left open?" : "");
+    return fail("{}:{}: this record is longer than the limit of 1 MiB", source.name(), line_);
   unfinished_ = text.substr(whole);
   return text.substr(0, whole);
 }
@@ -118,6 +119,7 @@ Result<uint64_t> Input::scan(unsigned workers, const Take& take, const InTurn& i
   std::condition_variable turn_passed;
   uint32_t turn = 0;
   uint64_t events = 0;
+  bool any_timescale = false;
   std::optional<std::pair<uint32_t, std::string>> error;  // and its block
 
   const auto note_error = [&](uint32_t block, const std::string& message) {
@@ -138,15 +140,18 @@ Result<uint64_t> Input::scan(unsigned workers, const Take& take, const InTurn& i
     while (const auto block = next_block(buffer->data())) {
       uint64_t taken = 0;
       uint64_t doubtful = 0;
+      bool timescale = false;
       const auto parsed = parser.parse(*block, [&](const Event& event) {
         ++taken;
         doubtful += event.stamp.doubtful ? 1 : 0;
+        timescale |= event.names_timescale;
         return take(worker, event);
       });
       if (!parsed) note_error(block->index, parsed.error());
       std::unique_lock lock(finishing);
       events += taken;
       doubtful_ += doubtful;
+      any_timescale |= timescale;
       if (!in_turn) continue;
       turn_passed.wait(lock, [&] { return error || turn == block->index; });
       if (!error) in_turn(worker, *block->source);
@@ -160,7 +165,20 @@ Result<uint64_t> Input::scan(unsigned workers, const Take& take, const InTurn& i
   for (unsigned worker = 0; worker < workers; ++worker) threads.emplace_back(work, worker);
   threads.clear();
   if (error) return tl::unexpected(error->second);
-  return events;
+  return check_all_matched(any_timescale).map([&] { return events; });
+}
+
+// Either of these was given in order to hold back a proof, and a misspelling would let it through.
+Result<> Input::check_all_matched(bool any_timescale) const {
+  const std::string& timescale = schema_.names[kTimescale];
+  if (!any_timescale && !timescale.empty() && timescale != usual_field_names()[kTimescale])
+    return fail("no event has the field {}, which was given for the timescale", shown(timescale));
+  if (const auto host = schema_.doubts.unmatched_host())
+    return fail(
+        "{} has a doubtful window, but no event has that {}. Spell it as the ledger does, or take "
+        "the window out if that host stamped none of these events",
+        shown(*host), schema_.names[kHost]);
+  return {};
 }
 
 Mention Input::mention(const Stamp& stamp, std::optional<Scope> scope) const {
@@ -182,6 +200,7 @@ Mention Input::mention(const Stamp& stamp, std::optional<Scope> scope) const {
     std::ifstream(source.path)
         .seekg(static_cast<std::streamoff>(extent.offset))
         .read(text.data(), static_cast<std::streamsize>(extent.size));
+  source.end_lines_in_line_feeds(text);
   BlockParser parser(schema_);
   const Event* event =
       parser.event_at({.source = &source, .text = {text.data(), extent.size}}, stamp.place.line);

@@ -20,6 +20,7 @@ struct Mention {
   std::string id;  // empty, like `host`, if the event has none or lay deep in a pipe
   std::string host;
   std::optional<int64_t> seq;
+  std::optional<int64_t> commit_stamp;  // only in a pair
   int64_t earliest = 0;
   int64_t latest = 0;
   std::string timescale;  // of that span; empty if the ledger names none
@@ -38,7 +39,8 @@ class Input {
 
   // Gives each event to `take`, on one of `workers` threads. If there is an `in_turn`, the worker
   // calls it after each block, one worker at a time and in the order of the input.
-  // Returns the number of events, or the error that stands first in the input.
+  // Returns the number of events, or the error that stands first in the input. It is an error
+  // too if no event matches a doubtful window's host, or a name given to the timescale's field.
   Result<uint64_t> scan(unsigned workers, const Take& take, const InTurn& in_turn = {});
 
   // How many of the scanned events touched a doubtful window.
@@ -65,6 +67,7 @@ class Input {
   Result<std::optional<Block>> next(char* buffer);
   Result<std::string_view> read(char* buffer);
   void pass(std::string_view text);
+  Result<> check_all_matched(bool any_timescale) const;
 
   Schema schema_;
   uint64_t doubtful_ = 0;

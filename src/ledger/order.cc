@@ -29,7 +29,7 @@ tl::unexpected<std::string> fail_as_twins(const Input& input, const Stamp& a, co
                                           std::string_view field, std::string_view advice = "") {
   const Mention first = input.mention(a);
   const Mention second = input.mention(b);
-  return fail("{}:{}: this event has the same {} as the one at {}:{}, but another span{}",
+  return fail("{}:{}: this event has the same {} as the one at {}:{}, but another span or stamp{}",
               second.file, second.line, field, first.file, first.line, advice);
 }
 
@@ -152,12 +152,33 @@ Result<By> claimed_by(Input& input) {
 
 // A field that plays no part in the check can't be a reason to fail it.
 FieldNames names_for(std::optional<By> by, FieldNames names) {
-  if (by && by != By::seq) names[kSeq].clear();
+  // One field for both edges is a stamp, since no clock gives a span of no width.
+  if (same_name(names[kEarliest], names[kLatest])) {
+    names[kStamp] = names[kLatest];
+    for (const Field edge : {kEarliest, kLatest}) names[edge] = usual_field_names()[edge];
+  }
+  // Stamps that were sorted by themselves would always rise.
+  if ((by && by != By::seq) || same_name(names[kSeq], names[kStamp])) names[kSeq].clear();
   if (by && by != By::after) names[kAfter].clear();
   return names;
 }
 
+// Leaves each event its commit stamp alone, as an instant.
+FieldNames without_spans(FieldNames names) {
+  for (const Field edge :
+       {kEarliest, kLatest, kRegionEarliest, kRegionLatest, kSiteEarliest, kSiteLatest})
+    names[edge].clear();
+  return names;
+}
+
+Verdict judge_serial(const CommitStamp& first, const CommitStamp& second) {
+  if (first.timescale != second.timescale) return Verdict::unrelated;
+  return judge(Edges{first.time, first.time}, Edges{second.time, second.time});
+}
+
 Result<Doubts> read_doubts(const Options& options) {
+  if (std::ranges::count(options.paths, "-") + std::ranges::count(options.doubtful_paths, "-") > 1)
+    return fail("standard input is needed twice, but can be read only once");
   Doubts doubts;
   Input input(options.doubtful_paths, {"", "host", "from_ns", "to_ns"});
   const auto read = input.scan(1, [&](unsigned /*worker*/, const Event& window) -> Result<> {
@@ -176,7 +197,9 @@ Result<Doubts> read_doubts(const Options& options) {
 Result<Findings> check_order(const Options& options) {
   auto doubts = read_doubts(options);
   if (!doubts) return tl::unexpected(doubts.error());
-  Input input(options.paths, names_for(options.by, options.names), std::move(*doubts));
+  const FieldNames names = names_for(options.by, options.names);
+  const bool serial = !names[kStamp].empty();
+  Input input(options.paths, serial ? without_spans(names) : names, std::move(*doubts));
   const Result<By> by = options.by ? *options.by : claimed_by(input);
   if (!by) return tl::unexpected(by.error());
 
@@ -186,6 +209,7 @@ Result<Findings> check_order(const Options& options) {
   if (!events) return tl::unexpected(events.error());
 
   Findings findings{.by = *by,
+                    .serial = serial,
                     .events = *events,
                     .files = options.paths.size(),
                     .proved = tally.count(Verdict::proved),
@@ -210,14 +234,19 @@ Result<Claim> check_pair(const Options& options, std::string_view first, std::st
   Input input(options.paths, names_for(By::file, options.names), std::move(*doubts));
   const std::array ids{first, second};
   std::array<std::optional<Stamp>, 2> found;
+  std::array<std::optional<CommitStamp>, 2> commit_stamps;
   std::optional<std::pair<Stamp, Stamp>> twins;
   std::mutex mutex;
   const auto events = input.scan(options.threads, [&](unsigned /*worker*/, const Event& event) {
     if (event.id == first || event.id == second) {
       const std::scoped_lock lock(mutex);
-      std::optional<Stamp>& known = found[event.id == first ? 0 : 1];
-      if (!known) known = event.stamp;
-      if (!known->same_spans(event.stamp)) twins = {*known, event.stamp};
+      const size_t i = event.id == first ? 0 : 1;
+      if (!found[i]) {
+        found[i] = event.stamp;
+        commit_stamps[i] = event.commit_stamp;
+      }
+      if (!found[i]->same_spans(event.stamp) || commit_stamps[i] != event.commit_stamp)
+        twins = {*found[i], event.stamp};
     }
     return Result<>{};
   });
@@ -227,7 +256,13 @@ Result<Claim> check_pair(const Options& options, std::string_view first, std::st
     if (!found[i])
       return fail("none of the {} events has the {} {}", *events, options.names[kId],
                   shown(ids[i]));
-  return claim_of(found[0], *found[1], input);
+  Claim claim = claim_of(found[0], *found[1], input);
+  if (commit_stamps[0]) {
+    claim.serial = judge_serial(*commit_stamps[0], *commit_stamps[1]);
+    claim.first->commit_stamp = commit_stamps[0]->time;
+    claim.second.commit_stamp = commit_stamps[1]->time;
+  }
+  return claim;
 }
 
 }  // namespace sc::ledger

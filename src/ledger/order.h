@@ -2,6 +2,9 @@
 
 // What stamps prove about the order of a ledger's events. One event provably came before another
 // only if its latest edge is below the other's earliest, in the narrowest scope that they share.
+//
+// Commit stamps have a serial order, that of their values. It is not their real order: commit wait
+// ties the two only for an event that starts after the other's wait has ended.
 
 #include <algorithm>
 #include <string>
@@ -37,10 +40,13 @@ struct Claim {
   std::optional<Mention> first;  // nothing: the ledger lacks the event that `second` names
   Mention second;
   std::optional<Scope> scope;  // that decided
+  // For a pair with commit stamps, the verdict on their serial order. `verdict` is on the real one.
+  std::optional<Verdict> serial;
 };
 
 struct Findings {
   By by = By::file;
+  bool serial = false;  // what was judged is the serial order of commit stamps, not the real order
   uint64_t events = 0;
   uint64_t files = 0;
   uint64_t proved = 0;  // these four count claims

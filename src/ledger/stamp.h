@@ -2,6 +2,7 @@
 
 // What is kept of an event while its order is judged, and what two such records prove.
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -24,6 +25,14 @@ struct Edges {
 
   bool operator==(const Edges&) const = default;
 };
+
+// A commit stamp or an id was taken no earlier than this. It is the latest edge of a span, which is
+// at most 2 * 250 ms wide or else refused. To keep rising, an id may pass that edge by a healthy
+// span's 2 * 5 ms, and by one nanosecond more.
+constexpr int64_t earliest_behind(int64_t commit_stamp) {
+  constexpr int64_t kLongestLeadNs = 2 * (250'000'000 + 5'000'000) + 1;
+  return std::max(commit_stamp, INT64_MIN + kLongestLeadNs) - kLongestLeadNs;
+}
 
 // For each scope, the number of the timescale that an event has a span in, or 0 if it has none.
 using Origin = PerScope<uint16_t>;

@@ -21,5 +21,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     sc::check(back && back->distance_ns == forth->distance_ns && !both_forms(*back).empty(),
               "a pair is as far apart either way round");
   }
+  options.names[kStamp] = "latest_ns";
+  const auto stamped = check_pair(options, "a", "b");
+  if (forth && stamped)
+    sc::check(
+        stamped->verdict == forth->verdict && stamped->serial && !both_forms(*stamped).empty(),
+        "stamps change nothing that the spans say of the real order");
   return 0;
 }

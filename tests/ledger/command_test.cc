@@ -29,5 +29,27 @@ TEST_F(Command, EachDoubtfulOptionTakesOneFile) {
   EXPECT_EQ(ran.json()["doubtful"], 2);
 }
 
+// Reading it for the windows would leave nothing of the ledger's second file.
+TEST_F(Command, StandardInputIsNotReadTwice) {
+  add_file("host,earliest_ns,latest_ns\nh1,1,2\nh2,3,4\n");
+  options.paths.emplace_back("-");
+  options.doubtful_paths = {"-"};
+  EXPECT_THAT(outcome(), testing::HasSubstr("only once"));
+}
+
+// The cause's host has the wider span, so its stamp is above that of the effect.
+TEST_F(Command, StampsAloneDoNotPutAnEffectBeforeItsCause) {
+  add_file("id,seq,stamp\ncause,1,1800000000004000000\neffect,2,1800000000001000000\n");
+  const std::string& file = options.paths[0];
+  const test::Ran pair = test::spanclock(
+      {"order", file, "--stamp-field=stamp", "--json", "--pair", "effect", "cause"});
+  EXPECT_EQ(pair.code, 3);
+  EXPECT_EQ(pair.json()["order"], "uncertain");
+  EXPECT_EQ(pair.json()["serial_order"], "before");
+  const test::Ran all = test::spanclock({"order", file, "--stamp-field=stamp", "--json"});
+  EXPECT_EQ(all.code, 1);
+  EXPECT_EQ(all.json()["judged"], "serial_order");
+}
+
 }  // namespace
 }  // namespace sc::ledger

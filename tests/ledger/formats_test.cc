@@ -26,6 +26,23 @@ TEST_F(Formats, EverySpellingReadsAlike) {
            "Trades of \"Monday\n\nid;earliest_ns;latest_ns;\na; {} ;+{};\nb;{};{}\n\n",
            "id\tearliest_ns\tlatest_ns\na\t{}\t{}\nid\tearliest_ns\tlatest_ns\nb\t{}\t{}\n",
            "note,id,earliest_ns,latest_ns\n\"x,\n\"\"y\"\"\",a,{},{}\n5\" disk,b,{},{}\n",
+           "id,earliest_ns,latest_ns,note\ra,{},{},\"two\nlines\"\rb,{},{},\r",
+           R"({{"id":"a","earliest_ns":{},"latest_ns":{}}})"
+           "\r"
+           R"({{"id":"b","earliest_ns":{},"latest_ns":{}}})",
+           // psql -A, psql, the mysql client, and COPY.
+           "SET\nid|earliest_ns|latest_ns\na|{}|{}\nb|{}|{}\n(2 rows)\n",
+           " id | earliest_ns | latest_ns \n----+---+---\n a  | {} | {}\n b  | {} | {}\n(2 "
+           "Zeilen)\n\n",
+           "+----+--+--+\n| id | earliest_ns | latest_ns |\n+----+--+--+\n| a | {} | {} |\n"
+           "| b | {} | {} |\n+----+--+--+\n",
+           "id\tseq\tearliest_ns\tlatest_ns\na\t\\N\t{}\t{}\nb\t\\N\t{}\t{}\n",
+           // Whatever the ignored fields hold.
+           "id\tnote\tearliest_ns\tlatest_ns\na\t\"Soon,\" she said\t{}\t{}\nb\t\"cut "
+           "sho\t{}\t{}\n",
+           R"({{"id":"a","x":[NaN,Infinity,-Infinity],"earliest_ns":{},"latest_ns":{}}})"
+           "\n"
+           R"({{"id":"b","x":"\ude00 \\ud83d \ud83d","earliest_ns":{},"latest_ns":{}}})",
        }) {
     SCOPED_TRACE(spelling);
     constexpr int64_t kTime = 1'800'000'000'000'000'001;
@@ -61,9 +78,78 @@ TEST_F(Formats, ErrorsNameTheLineAndTheCause) {
            {json + R"({"earliest_ns":1,"latest_ns":true})", "whole number"},
            {json + R"({"earliest_ns":1,"latest_ns":2)", "cut short"},
            {json + R"({"earliest_ns":1,"latest_ns":2,"latest_ns":3})", "two fields"},
+           {csv + "b,3", "cut short"},
            {json + R"({"earliest_ns":1,"end":2})", "--latest-field"},
        })
     EXPECT_THAT(outcome_of(text), AllOf(HasSubstr("/0:4: "), HasSubstr(cause)));
+}
+
+TEST_F(Formats, AWholeRecordIsNotCalledCutShort) {
+  const std::string csv = "earliest_ns|latest_ns|note\n1|2|\n";
+  const std::string json = "{\"earliest_ns\":1,\"latest_ns\":2}\n";
+  const auto with_note = [&](const std::string& note) {
+    return json + R"({"earliest_ns":3,"latest_ns":4,"note":)" + note + "}\n";
+  };
+  for (const auto& [text, cause] : std::vector<std::pair<std::string, std::string>>{
+           {csv + "Time: 0.3 ms\n", "\"Time: 0.3 ms\" has 1 cells"},
+           {csv + "3|4|two\nlines\n", "line break"},
+           {csv + "3|4|a|b\n", "holds a \"|\""},
+           {csv + "3|4|\r5|6|\r", "bare carriage return"},
+           {csv + std::string(kBlockSize, 'x') + "\n", "limit of 1 MiB"},
+           {json + "done\n", "not a JSON object"},
+           {json + "{}{}\n", "exactly one"},
+           {json + "{},\n", "comma"},
+           {with_note("\"a\tb\""), "control character"},
+           {with_note(R"("C:\windows")"), "backslash"},
+           {with_note("\"caf\xE9\""), "UTF-8"},
+           {with_note(std::string(2000, '[') + std::string(2000, ']')), "nested"},
+       })
+    EXPECT_THAT(outcome_of(text), AllOf(HasSubstr(cause), testing::Not(HasSubstr("cut short"))));
+}
+
+TEST_F(Formats, ASurrogatePairSurvivesBesideHalfOfOne) {
+  add_file(R"({"id":"\ud83d\ude00","x":"\ud83d","earliest_ns":1,"latest_ns":2})"
+           "\n"
+           R"({"id":"b","earliest_ns":3,"latest_ns":4})");
+  EXPECT_TRUE(check_pair(options, "\U0001F600", "b"));
+}
+
+TEST_F(Formats, QuotesHideNoRows) {
+  for (const std::string_view rows : {
+           "1,ok,50,60\n2,\"cut sho,70,80\n3,ok,10,20\n4,pipe 5\",90,99\n",
+           "1,ok,50,60\n2,\"cut sho,10,20\n3,pipe 5\",90,99\n",
+           "1,ok,50,60\n2,\"cut, sho,10,20\n3,pipe, 5\",90,99\n",
+           "1,ok,50,60\n2,\",10,20\n3,\",90,99\n",
+       })
+    for (const char separator : {',', ';', '\t', '|'}) {
+      std::string text = fmt::format("seq,memo,earliest_ns,latest_ns\n{}", rows);
+      std::ranges::replace(text, ',', separator);
+      EXPECT_THAT(outcome_of(text), HasSubstr("/0:3: quotes join this line")) << text;
+    }
+  EXPECT_THAT(outcome_of("earliest_ns,latest_ns,memo\n5,6,\"a\n1,2,b\"\n7,8,c\n"),
+              HasSubstr("quotes join"));
+}
+
+TEST_F(Formats, AStrayQuoteIsTextWhereverABlockEnds) {
+  for (const int every : {1, 997, 150'000}) {
+    std::string text = "memo\tearliest_ns\tlatest_ns\n";
+    for (int i = 0; i < 300'000; ++i)
+      text += fmt::format("{}\t{}\t{}\n", i % every == 0 ? "\"a" : "b", 3 * i, 3 * i + 1);
+    EXPECT_EQ(outcome_of(text), "299999/0/0") << every;
+  }
+}
+
+TEST_F(Formats, ARowAboveTheHeaderIsNoTitle) {
+  const std::string rest = "earliest_ns,latest_ns\n1,2\n3,4\n";
+  for (const std::string_view row : {"8,9", R"("8","9")", R"({"earliest_ns":8,"latest_ns":9})"})
+    EXPECT_THAT(outcome_of(fmt::format("Trades\n{}\n{}", row, rest)),
+                AllOf(HasSubstr("line 2"), HasSubstr("above the header")));
+}
+
+// Taken as they stand, the cells would give the second event the span [0, 3].
+TEST_F(Formats, AnUnquotedSeparatorShiftsNoStamp) {
+  EXPECT_THAT(outcome_of("sum,earliest_ns,latest_ns,note\n7,1,2,\n1,000,3,9,\n7,5,6,\n"),
+              AllOf(HasSubstr(":3: "), HasSubstr("5 cells")));
 }
 
 TEST_F(Formats, ANumberOfAnySizeMayStandWhereNoIntegerIsNeeded) {
@@ -92,7 +178,8 @@ TEST_F(Formats, ACellMayBeFullOfQuotes) {
 TEST_F(Formats, FilesOfOtherKindsAreNamed) {
   EXPECT_THAT(outcome_of(std::string("\xFF\xFEi\0d\0", 6)), HasSubstr("UTF-16"));
   EXPECT_THAT(outcome_of("[{\"earliest_ns\":1}]"), HasSubstr("JSON array"));
-  EXPECT_THAT(outcome_of("earliest_ns,latest_ns\r1,2\r"), HasSubstr("carriage return"));
+  EXPECT_THAT(outcome_of("[\n  {\"earliest_ns\":1}\n]"), HasSubstr("JSON array"));
+  EXPECT_THAT(outcome_of("[info] started\n"), HasSubstr("starts with \"[info] started\""));
   EXPECT_THAT(outcome_of("from,to\n1,2\n"), HasSubstr("--earliest-field"));
   EXPECT_THAT(outcome_of("earliest_ns,latest_ns,latest_ns\n"), HasSubstr("two columns"));
   EXPECT_THAT(outcome_of("\n"), HasSubstr("no events"));
@@ -125,6 +212,15 @@ TEST_F(Formats, LinesAndIdsAreRightFarIntoAFile) {
   EXPECT_EQ(outcome_of(long_csv(40'000) + "late,,1,2\n"), "39999/0/1");
   ASSERT_EQ(findings.examples.size(), 1);
   EXPECT_EQ(findings.examples[0].first->id, "e40000");
+  EXPECT_EQ(findings.examples[0].second.id, "late");
+  EXPECT_EQ(findings.examples[0].second.line, 120'002);
+}
+
+TEST_F(Formats, BareCarriageReturnsEndLinesFarIntoAFile) {
+  std::string text = long_csv(40'000) + "late,,1,2\n";
+  std::ranges::replace(text, '\n', '\r');
+  EXPECT_EQ(outcome_of(text), "39999/0/1");
+  ASSERT_EQ(findings.examples.size(), 1);
   EXPECT_EQ(findings.examples[0].second.id, "late");
   EXPECT_EQ(findings.examples[0].second.line, 120'002);
 }

@@ -25,9 +25,7 @@ class Scopes : public LedgerFiles {
     options.doubtful_paths = {folder + "/windows"};
     std::ofstream(options.doubtful_paths[0]) << text;
   }
-  void use_stamp_field(const std::string& name) {
-    options.names[kEarliest] = options.names[kLatest] = name;
-  }
+  void use_stamp_field(const std::string& name) { options.names[kStamp] = name; }
 };
 
 std::string text_of(spanclock_timescale timescale) {
@@ -115,7 +113,10 @@ TEST_F(Scopes, IdsAreCommitStampsInEitherForm) {
   use_stamp_field("id");
   EXPECT_EQ(outcome_of("ID\n" + csv), "2/1/1");
   EXPECT_EQ(outcome_of(json), "2/1/1");
-  EXPECT_EQ(check_pair(options, ids[0], ids[1]).value().distance_ns, 1);
+  const Claim pair = check_pair(options, ids[0], ids[1]).value();
+  EXPECT_EQ(pair.serial, Verdict::proved);
+  EXPECT_EQ(pair.first->commit_stamp, kTime);
+  EXPECT_EQ(pair.second.commit_stamp, kTime + 1);
   EXPECT_THAT(outcome_of("id\n0b5e1f6c-3c1d-4a52-9f0e-6d2c8b7a4e11\n"), HasSubstr("as a UUID"));
 }
 
@@ -125,7 +126,7 @@ TEST_F(Scopes, ADoubtfulSpanProvesOnlyWhatItsWindowDoes) {
       "a,h1,1,2,1,2,s\nb,h1,50,51,50,51,s\nc,h2,19,20,19,20,s\nd,h1,70,71,70,71,s\n"
       "e,h2,91,92,91,92,s\n";
   EXPECT_EQ(outcome_of(ledger), "3/0/1");
-  set_windows("host,from_ns,to_ns\nh2,20,40\nh2,35,80\nh2,89,90\nh3,0,99\n");
+  set_windows("host,from_ns,to_ns\nh2,20,40\nh2,35,80\nh2,89,90\nh1,100,199\n");
   EXPECT_EQ(outcome_of(ledger), "2/2/0");
   EXPECT_EQ(findings.doubtful, 1);
   EXPECT_THAT(to_text(findings), HasSubstr("[19, 80], widened over a doubtful window"));
@@ -136,11 +137,41 @@ TEST_F(Scopes, ADoubtfulSpanProvesOnlyWhatItsWindowDoes) {
   EXPECT_THAT(outcome_of(ledger), HasSubstr("windows:1: this window has no host"));
 }
 
+TEST_F(Scopes, AWindowWhoseHostMatchesNoEventStopsEveryAnswer) {
+  add_file("id,host,seq,after,earliest_ns,latest_ns\na,h1.east,1,,1,2\nb,h2.east,2,a,3,4\n");
+  set_windows("host,from_ns,to_ns\nh1.east,50,60\nh2,0,9\n");
+  const auto unmatched = HasSubstr("\"h2\" has a doubtful window, but no event");
+  for (const By by : {By::seq, By::after, By::file}) {
+    options.by = by;
+    EXPECT_THAT(outcome(), unmatched);
+  }
+  EXPECT_THAT(check_pair(options, "a", "b").error(), unmatched);
+}
+
+TEST_F(Scopes, AWindowFindsItsHostInAnyLetterCase) {
+  set_windows("host,from_ns,to_ns\nh2,0,4\n");
+  EXPECT_EQ(outcome_of("host,earliest_ns,latest_ns\nh1,1,2\nH2,3,4\nh2,8,9\n"), "1/1/0");
+}
+
+TEST_F(Scopes, AMisspeltTimescaleFieldRelatesNothing) {
+  options.names[kTimescale] = "clokc";
+  EXPECT_THAT(outcome_of("earliest_ns,latest_ns,clock\n1,2,one\n3,4,two\n"),
+              HasSubstr("no event has the field \"clokc\""));
+}
+
+TEST_F(Scopes, OneColumnMayServeTwoFields) {
+  options.names[kTimescale] = "host";
+  EXPECT_EQ(outcome_of("host,earliest_ns,latest_ns\nh1,1,2\nh2,3,4\n"), "0/0/0/1");
+  options.names = usual_field_names();
+  options.names[kId] = "seq";
+  EXPECT_EQ(outcome_of("seq,earliest_ns,latest_ns\n2,1,2\n1,3,4\n"), "0/0/1");
+}
+
 TEST_F(Scopes, ACommitStampIsDoubtfulIfItsSpanMayHaveTouchedAWindow) {
   use_stamp_field("stamp");
   set_windows(R"({"host":"h2","from_ns":0,"to_ns":10})");
-  EXPECT_EQ(outcome_of("host,stamp\nh1,5\nh2,500000010\n"), "0/1/0");
-  EXPECT_EQ(outcome_of("host,stamp\nh1,5\nh2,500000011\n"), "1/0/0");
+  EXPECT_EQ(outcome_of("host,stamp\nh1,5\nh2,510000011\n"), "0/1/0");
+  EXPECT_EQ(outcome_of("host,stamp\nh1,5\nh2,510000012\n"), "1/0/0");
 }
 
 // From the widest scope to the narrowest. A timescale of 0 means no span.
