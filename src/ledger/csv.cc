@@ -222,8 +222,7 @@ Result<> CsvRecord::check_shape(const CsvHeader& header) const {
           "{} begins with a quote that is never closed within the limit of 1 MiB, or has text "
           "after its closing quote",
           shown(cells_[column]));
-  if (fits) [[likely]]
-    return {};
+  if (fits) return {};
   std::string_view rest = text_;
   return fail("{} has {} cells, but the header has {}. {}", shown(trimmed(take_line(rest))),
               cells_.size(), columns,
@@ -254,10 +253,10 @@ bool CsvRecord::holds_no_data(const CsvHeader& header) const {
 
 Result<const Event*> CsvRecord::event(const CsvHeader& header, EventBuilder& builder) const {
   if (std::ranges::all_of(cells_, is_blank)) return nullptr;
-  auto event =
-      check_shape(header).and_then([&] { return set_fields(header, builder); }).and_then([&] {
-        return builder.finish();
-      });
+  const bool plain = lines_ == 1 && stray_quotes_.empty() && cells_.size() == header.titles.size();
+  const Result<> shape = plain ? Result<>{} : check_shape(header);
+  const Result<> read = shape ? set_fields(header, builder) : shape;
+  auto event = read ? builder.finish() : tl::unexpected(read.error());
   if (!event && holds_no_data(header)) return nullptr;
   return event;
 }

@@ -57,14 +57,6 @@ std::optional<int64_t> time_of_id(std::string_view text) {
   return std::nullopt;
 }
 
-std::string_view trimmed(std::string_view text) {
-  const auto blank = [](char c) { return c == ' ' || c == '\t' || c == '\r'; };
-  if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
-  while (!text.empty() && blank(text.front())) text.remove_prefix(1);
-  while (!text.empty() && blank(text.back())) text.remove_suffix(1);
-  return text;
-}
-
 std::string_view take_line(std::string_view& text) {
   const std::string_view line = text.substr(0, text.find('\n'));
   text.remove_prefix(std::min(text.size(), line.size() + 1));
@@ -154,18 +146,14 @@ Result<> EventBuilder::add_narrower_span(Scope scope, SpanFields fields, OriginN
 }
 
 // A record with a commit stamp needs no span of its own.
-Result<> EventBuilder::require_edges() {
-  const bool has_span = has(kEarliest) && has(kLatest);
-  if (names()[kStamp].empty()) {
-    if (has_span) [[likely]]
-      return {};
+Result<> EventBuilder::take_edges_from_stamp() {
+  if (names()[kStamp].empty())
     return fail(
         "this event has no {}. If the field has another name, give it with --{}-field. "
         "For commit stamps or ids, use --stamp-field",
         names()[has(kEarliest) ? kLatest : kEarliest], has(kEarliest) ? "latest" : "earliest");
-  }
   if (!has(kStamp)) return fail("this event has no {}", names()[kStamp]);
-  if (has_span) return {};
+  if (has(kEarliest) && has(kLatest)) return {};
   const int64_t stamp = integers_[kStamp];
   set_integer(kEarliest, names()[kEarliest].empty() ? stamp : earliest_behind(stamp));
   set_integer(kLatest, stamp);
@@ -177,15 +165,16 @@ Result<const Event*> EventBuilder::finish() {
   event_.host = has(kHost) ? texts_[kHost] : "";
   event_.names_timescale = has(kTimescale);
   event_.seq = has(kSeq) ? std::optional(integers_[kSeq]) : std::nullopt;
-  if (const auto edges = require_edges(); !edges) return tl::unexpected(edges.error());
+  if (!has(kEarliest) || !has(kLatest) || !names()[kStamp].empty())
+    if (const auto edges = take_edges_from_stamp(); !edges) return tl::unexpected(edges.error());
 
   OriginNames timescales;
   const Scope scope = has(kTimescale) ? scope_of_timescale(texts_[kTimescale]) : Scope::cluster;
   Result<> added = add_span(scope, {kEarliest, kLatest, kTimescale}, timescales);
-  if (added)
+  if (added && (has(kRegionEarliest) || has(kRegionLatest)))
     added = add_narrower_span(Scope::region, {kRegionEarliest, kRegionLatest, kRegionTimescale},
                               timescales);
-  if (added)
+  if (added && (has(kSiteEarliest) || has(kSiteLatest)))
     added =
         add_narrower_span(Scope::site, {kSiteEarliest, kSiteLatest, kSiteTimescale}, timescales);
   if (!added) return tl::unexpected(added.error());

@@ -114,7 +114,7 @@ class EventBuilder {
   };
 
   bool has(Field field) const { return (given_ >> field & 1U) != 0; }
-  Result<> require_edges();
+  Result<> take_edges_from_stamp();
   Result<> add_span(Scope scope, SpanFields fields, OriginNames& timescales);
   Result<> add_narrower_span(Scope scope, SpanFields fields, OriginNames& timescales);
 
@@ -129,7 +129,14 @@ class EventBuilder {
 };
 
 // Without the blanks around it, or the byte order mark that some programs put before a file.
-std::string_view trimmed(std::string_view text);
+constexpr std::string_view trimmed(std::string_view text) {
+  const auto blank = [](char c) { return c == ' ' || c == '\t' || c == '\r'; };
+  if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
+  while (!text.empty() && blank(text.front())) text.remove_prefix(1);
+  while (!text.empty() && blank(text.back())) text.remove_suffix(1);
+  return text;
+}
+
 // Takes a line off the front of `text`, and returns it without its line feed.
 std::string_view take_line(std::string_view& text);
 // For a message: in quotes, cut short, and with control characters escaped.
