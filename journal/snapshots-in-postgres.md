@@ -18,11 +18,9 @@ The reader has to know who is in that state, and only the database can tell it.
 
 The last is `WaitForLockers`, which `CREATE INDEX CONCURRENTLY` uses. A weak lock on a table takes
 PostgreSQL's fast path, so writers don't contend for it. Prepared transactions, crash recovery,
-cancels, timeouts and deadlock detection all come with it. The price is that a reader also waits for
-writers whose stamps are above T: one commit wait at most, or until a prepared transaction is resolved.
-
-The lock is on the one-row table that names the scope, and not on the table of stamps. A reader
-would wait for a vacuum of that table too, which can take hours.
+cancels, timeouts and deadlock detection all come with it. The price was that a reader also waited for
+writers whose stamps are above T, so one forgotten prepared transaction stopped even a snapshot of last year.
+Each writer's lock now [names its time](postgres-ddl-and-replication.md#who-a-snapshot-waits-for).
 
 ## Where the stamp goes
 

@@ -7,10 +7,12 @@
 
 #include "clock.h"
 #include "commit.h"
+#include "guard.h"
 
 PG_MODULE_MAGIC;
 
 void _PG_init(void) { /* NOLINT(readability-identifier-naming): PostgreSQL's name */
   define_clock_settings();
   watch_commits();
+  watch_drops();
 }

@@ -100,15 +100,20 @@ def install_extension(cleanup: ExitStack, build: Path) -> Path:
 class Postgres:
     """A server on the host with this page, reached only through a socket in its folder."""
 
-    def __init__(self, cleanup: ExitStack, program: Path, page: Path, *settings: str) -> None:
+    def __init__(self, cleanup: ExitStack, program: Path, page: Path, *settings: str,
+                 standby_of: "Postgres | None" = None) -> None:
         self.program = program
         self.folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
         self.owner: dict[str, Any] = {"cwd": self.folder, "stdout": subprocess.DEVNULL}
         if os.geteuid() == 0:  # PostgreSQL refuses to run as root
             shutil.chown(self.folder, "postgres")
             self.owner.update(user="postgres", group="postgres", extra_groups=[])
-        subprocess.run([pg_config("--bindir") / "initdb", "--no-sync", "--no-locale", "-E", "UTF8",
-                        "-A", "trust", "-U", "bank", self.folder], check=True, **self.owner)
+        program_name, *options = (
+            ["pg_basebackup", "-R", "-c", "fast", "-d", standby_of.conninfo()] if standby_of else
+            ["initdb", "--no-locale", "-E", "UTF8", "-A", "trust", "-U", "bank"])
+        subprocess.run([pg_config("--bindir") / program_name, *options, "--no-sync",
+                        "-D", self.folder], check=True, **self.owner)
+        (self.folder / ".s.PGSQL.5432.lock").unlink(missing_ok=True)  # the primary's, copied
         with open(self.folder / "postgresql.conf", "a") as file:
             print(f"spanclock.page = '{page}'", "max_prepared_transactions = 20",
                   "listen_addresses = ''", f"unix_socket_directories = '{self.folder}'",

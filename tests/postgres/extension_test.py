@@ -1,128 +1,21 @@
 #!/usr/bin/python3
-"""The PostgreSQL extension, installed from the build in $BUILD, on a live cluster."""
+"""Commits and snapshots on one server."""
 
 import itertools
 import os
 import re
 import shutil
-import subprocess
 import time
 import unittest
-from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import ExitStack
 from pathlib import Path
-from typing import Any
 
+from fixtures import (SECOND, STAMPED, LedgerCase, earliest, latest, propose_entry, snapshot,
+                      stamps)
 from psycopg import errors, OperationalError
-from servers import (Cluster, Connection, Postgres, install_extension, open_folder, pg_config,
-                     value, wait_until)
-
-SECOND = 10**9
-STAMPED = "entries JOIN spanclock.commits USING (txn)"
+from servers import Cluster, Connection, open_folder, value, wait_until
 
 
-def latest(db: Connection) -> int:
-    return int(value(db, "SELECT latest_ns FROM spanclock.now()"))
-
-
-def earliest(db: Connection) -> int:
-    return int(value(db, "SELECT earliest_ns FROM spanclock.now()"))
-
-
-def stamps(db: Connection) -> dict[int, int]:
-    """Of every entry, by its amount. An entry that lacks one has None."""
-    return {amount: stamp for amount, stamp in db.execute(
-        "SELECT amount, stamp_ns FROM entries LEFT JOIN spanclock.commits USING (txn)")}
-
-
-def snapshot(db: Connection, at_ns: int) -> list[int]:
-    db.execute("CALL spanclock.read_at(%s)", [at_ns])
-    return [row[0] for row in db.execute(
-        f"SELECT amount FROM {STAMPED} WHERE stamp_ns <= %s ORDER BY amount", [at_ns])]
-
-
-def propose_entry(db: Connection, amount: int, ahead_ns: int = 0) -> int:
-    """Leaves a transaction open that will commit with the returned stamp."""
-    db.execute(f"BEGIN; INSERT INTO entries VALUES ({amount})")
-    stamp = int(value(db, "CALL spanclock.propose()")) + ahead_ns
-    db.execute("CALL spanclock.commit_at(%s)", [stamp])
-    return stamp
-
-
-class Extension(unittest.TestCase):
-    """Each test has a database of its own, with the ledger `entries`."""
-
-    cluster: Cluster
-    server: Postgres
-    shared = ExitStack()
-
-    @classmethod
-    def setUpClass(cls) -> None:
-        cls.addClassCleanup(cls.shared.close)
-        build = Path(os.environ["BUILD"])
-        cls.cluster = Cluster(cls.shared, build, "--hosts=2", "--sites=2", "--drift-ppm=100")
-        for page in cls.cluster.pages:
-            cls.cluster.await_scope(page, "site")
-        cls.server = Postgres(cls.shared, install_extension(cls.shared, build),
-                              cls.cluster.pages[0], "wal_writer_delay = 10s")
-
-    def setUp(self) -> None:
-        self.cleanup = self.enterContext(ExitStack())
-        self.pool = self.enterContext(ThreadPoolExecutor(8))
-        self.name = self.id().rsplit(".", 1)[1][:50]
-        self.db = self.create_database(self.name)
-        self.db.execute("CREATE EXTENSION spanclock; CREATE TABLE entries (amount int)")
-        self.db.execute("CALL spanclock.use_scope('site')")
-        self.db.execute("CALL spanclock.make_ledger('entries')")
-        self.other = self.connect()
-
-    def create_database(self, name: str) -> Connection:
-        with self.server.connect() as db:
-            db.execute(f"CREATE DATABASE {name}")
-        return self.connect(name)
-
-    def connect(self, name: str = "", user: str = "bank") -> Connection:
-        db = self.server.connect(name or self.name, user)
-        self.addCleanup(db.close)
-        return db
-
-    def psql(self, database: str, script: str) -> str:
-        return subprocess.check_output(
-            [pg_config("--bindir") / "psql", "-XqAt", "-v", "ON_ERROR_STOP=1",
-             self.server.conninfo(database)], input=script, text=True)
-
-    def use_page(self, page: Path) -> None:
-        def switch(to: Path) -> None:
-            with self.server.connect() as db:
-                db.execute("LOAD 'spanclock'")
-                db.execute(f"ALTER SYSTEM SET spanclock.page = '{to}'")
-                db.execute("SELECT pg_reload_conf()")
-                wait_until(lambda: value(db, "SHOW spanclock.page") == str(to), "the reload")
-
-        self.addCleanup(switch, self.cluster.pages[0])
-        switch(page)
-        for db in self.db, self.other:
-            wait_until(lambda: value(db, "SHOW spanclock.page") == str(page), "the reload")
-
-    def commit_slowly(self, amount: int, ahead_ns: int) -> "Future[Any]":
-        """Returns once self.db's commit has added its stamp, and so is in its wait."""
-        pid = self.db.info.backend_pid
-        propose_entry(self.db, amount, ahead_ns)
-        commit = self.pool.submit(self.db.execute, "COMMIT")
-        wait_until(lambda: value(self.other, """SELECT count(*) FROM pg_locks
-            WHERE pid = %s AND relation = 'spanclock.commits'::regclass""", pid), "the commit")
-        return commit
-
-    def assert_held_up(self, at_ns: int) -> None:
-        reader = self.connect()
-        reader.execute("SET lock_timeout = '100ms'")
-        self.assertRaises(errors.LockNotAvailable, snapshot, reader, at_ns)
-
-    def restart(self) -> None:
-        self.server.crash()
-        self.server.start()
-        self.db, self.other = self.connect(), self.connect()
-
+class Extension(LedgerCase):
     def test_the_stamp_is_taken_at_commit_and_is_past_on_return(self) -> None:
         for amount in range(100):
             self.db.execute(f"BEGIN; INSERT INTO entries VALUES ({amount})")
@@ -256,7 +149,8 @@ class Extension(unittest.TestCase):
         stamp = propose_entry(self.db, 1, SECOND // 4)
         self.db.execute("PREPARE TRANSACTION 'kept'")
         self.assertGreater(latest(self.db), stamp)
-        self.db.execute("BEGIN; INSERT INTO entries VALUES (2); PREPARE TRANSACTION 'dropped'")
+        propose_entry(self.db, 2)
+        self.db.execute("PREPARE TRANSACTION 'dropped'")
         at_ns = latest(self.db)
         self.assert_held_up(at_ns)
         self.restart()
@@ -266,6 +160,33 @@ class Extension(unittest.TestCase):
         self.db.execute("ROLLBACK PREPARED 'dropped'")
         self.assertEqual(snapshot(self.db, at_ns), [1])
         self.assertEqual(stamps(self.db), {1: stamp})
+
+    def test_a_prepared_transaction_holds_up_no_earlier_snapshot(self) -> None:
+        self.db.execute("INSERT INTO entries VALUES (1)")
+        before = stamps(self.db)[1]
+        propose_entry(self.db, 2)
+        self.db.execute("PREPARE TRANSACTION 'forgotten'")
+        self.restart()
+        self.db.execute("SET lock_timeout = '5s'")
+        self.assertEqual(snapshot(self.db, before), [1])
+        self.assert_held_up(latest(self.db))
+        self.db.execute("ROLLBACK PREPARED 'forgotten'")
+
+    def test_a_role_that_may_write_nothing_holds_up_no_snapshot(self) -> None:
+        self.db.execute("CREATE USER guest; SET lock_timeout = '5s'")
+        guest = self.connect(user="guest")
+        guest.execute("BEGIN; CREATE TEMPORARY TABLE own AS SELECT spanclock.txn()")
+        guest.execute("CALL spanclock.propose()")
+        self.assertEqual(snapshot(self.db, latest(self.db)), [])
+
+    def test_two_phase_commit_needs_an_agreed_stamp(self) -> None:
+        for steps in "", "CALL spanclock.propose();":
+            self.assertRaisesRegex(
+                errors.InvalidTransactionState, "agreed stamp", self.db.execute,
+                f"BEGIN; INSERT INTO entries VALUES (1); {steps} PREPARE TRANSACTION 'split'")
+        self.db.execute("BEGIN; CREATE TABLE notes (); PREPARE TRANSACTION 'unstamped'")
+        self.db.execute("COMMIT PREPARED 'unstamped'")
+        self.assertEqual(stamps(self.db), {})
 
     def test_a_crash_keeps_what_was_shown_and_drops_what_was_waiting(self) -> None:
         self.db.execute("SET synchronous_commit = off")
@@ -295,11 +216,13 @@ class Extension(unittest.TestCase):
                 file.write(content)
 
         self.use_page(page)
+        propose_entry(part := self.connect(), 3)
         commit = self.commit_slowly(1, 9 * SECOND)
         overwrite(bytes(len(good)))
         self.assertRaisesRegex(errors.SystemError, "Spanclock gives no time", commit.result)
-        for statement in ("INSERT INTO entries VALUES (2)", "CALL spanclock.read_at(0)",
-                          "BEGIN; INSERT INTO entries VALUES (3); PREPARE TRANSACTION 'refused'"):
+        self.assertRaisesRegex(errors.SystemError, "no time", part.execute,
+                               "PREPARE TRANSACTION 'refused'")
+        for statement in "INSERT INTO entries VALUES (2)", "CALL spanclock.read_at(0)":
             self.assertRaisesRegex(errors.SystemError, "no time", self.db.execute, statement)
         self.assertEqual(value(self.db, "SELECT count(*) FROM pg_prepared_xacts"), 0)
         overwrite(good)
@@ -345,8 +268,7 @@ class Extension(unittest.TestCase):
     def test_a_dump_keeps_stamps_and_their_numbering(self) -> None:
         self.db.execute("INSERT INTO entries VALUES (1)")
         copy = self.create_database("restored")
-        self.psql("restored", subprocess.check_output(
-            [pg_config("--bindir") / "pg_dump", self.server.conninfo(self.name)], text=True))
+        self.psql("restored", self.dump())
         copy.execute("INSERT INTO entries VALUES (2)")
         self.assertEqual(snapshot(copy, stamps(self.db)[1]), [1])
         self.assertEqual(snapshot(copy, latest(copy)), [1, 2])
@@ -377,7 +299,7 @@ class Extension(unittest.TestCase):
         self.db.execute("CALL spanclock.use_scope('cluster')")
         self.db.execute("INSERT INTO entries VALUES (1)")
         ahead = latest(self.db) + 3 * SECOND  # as if the old cluster's time had been ahead
-        self.db.execute("UPDATE spanclock.commits SET stamp_ns = %s", [ahead])
+        self.db.execute("INSERT INTO spanclock.commits VALUES (0, %s)", [ahead])
         self.use_page(Cluster(self.cleanup, Path(os.environ["BUILD"]), "--servers=1").pages[0])
         for statement in "INSERT INTO entries VALUES (2)", "CALL spanclock.read_at()":
             self.assertRaisesRegex(errors.ObjectNotInPrerequisiteState, "timescale",
@@ -385,6 +307,21 @@ class Extension(unittest.TestCase):
         self.db.execute("CALL spanclock.use_scope('cluster')")
         self.other.execute("INSERT INTO entries VALUES (3)")
         self.assertGreater(stamps(self.db)[3], ahead)
+
+    def test_a_snapshot_is_remembered_for_the_next_cluster(self) -> None:
+        self.db.execute("CALL spanclock.use_scope('cluster')")
+        with self.db.transaction(force_rollback=True):
+            self.db.execute("SET TRANSACTION READ ONLY")
+            at_ns = value(self.db, "CALL spanclock.read_at()")
+        self.restart()
+        self.assertGreaterEqual(value(self.db, "SELECT closed_ns FROM spanclock.marks"), at_ns)
+        ahead = latest(self.db) + 3 * SECOND  # as if the old cluster's time had been ahead
+        self.db.execute("UPDATE spanclock.marks SET closed_ns = %s", [ahead])
+        self.db.execute("VACUUM FULL spanclock.marks")
+        self.use_page(Cluster(self.cleanup, Path(os.environ["BUILD"]), "--servers=1").pages[0])
+        self.db.execute("CALL spanclock.use_scope('cluster')")
+        self.other.execute("INSERT INTO entries VALUES (1)")
+        self.assertGreater(stamps(self.db)[1], ahead)
 
 
 if __name__ == "__main__":

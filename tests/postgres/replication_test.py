@@ -1,0 +1,119 @@
+#!/usr/bin/python3
+"""No replication or promotion changes a finished snapshot."""
+
+import unittest
+
+from fixtures import LedgerCase, latest, snapshot, stamps
+from psycopg import errors
+from servers import Connection, Postgres, value, wait_until
+
+
+class Physical(LedgerCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.standby = Postgres(self.cleanup, self.server.program, self.cluster.pages[0],
+                                standby_of=self.server)
+
+    def name_synchronous_standbys(self, names: str) -> None:
+        with self.server.connect() as db:
+            db.execute(f"ALTER SYSTEM SET synchronous_standby_names = '{names}'")
+            db.execute("SELECT pg_reload_conf()")
+
+    def promote(self) -> Connection:
+        self.standby.crash()
+        (self.standby.folder / "postgresql.auto.conf").write_text("")  # it follows nobody now
+        self.standby.start()
+        db = self.cleanup.enter_context(self.standby.connect(self.name))
+        db.execute("SELECT pg_promote()")
+        return db
+
+    def test_no_snapshot_shows_what_the_synchronous_standby_lacks(self) -> None:
+        self.name_synchronous_standbys("*")
+        self.addCleanup(self.name_synchronous_standbys, "")
+        wait_until(lambda: value(self.db, """SELECT count(*) FROM pg_stat_replication
+                                             WHERE sync_state = 'sync'"""), "the standby")
+        self.db.execute("INSERT INTO entries VALUES (1)")
+        given = latest(self.db)
+        self.assertEqual(snapshot(self.db, given), [1])
+        self.standby.crash()
+        commit = self.pool.submit(self.db.execute, "INSERT INTO entries VALUES (2)")
+        wait_until(lambda: value(self.other, """SELECT count(*) FROM pg_stat_activity
+                                                WHERE wait_event = 'SyncRep'"""), "the commit")
+        self.db.cancel()
+        commit.result()
+        self.db.execute("SET synchronous_commit = local; SET statement_timeout = '300ms'")
+        self.assertRaises(errors.QueryCanceled, snapshot, self.db, latest(self.other))
+        promoted = self.promote()
+        self.assertEqual(snapshot(promoted, given), [1])
+        self.assertEqual(snapshot(promoted, latest(promoted)), [1])
+
+    def test_a_promoted_standby_refuses_the_times_that_it_may_lack(self) -> None:
+        self.db.execute("INSERT INTO entries VALUES (1)")
+        kept = value(self.db, "CALL spanclock.read_at()")
+        sent = value(self.db, "SELECT pg_current_wal_flush_lsn()")
+        wait_until(lambda: value(self.db, """SELECT count(*) FROM pg_stat_replication
+                                             WHERE flush_lsn >= %s""", sent), "the standby")
+        self.standby.crash()
+        self.db.execute("INSERT INTO entries VALUES (2)")
+        lost = latest(self.db)
+        self.assertEqual(snapshot(self.db, lost), [1, 2])
+        promoted = self.promote()
+        promoted.execute("BEGIN READ ONLY")
+        self.assertRaisesRegex(errors.SnapshotTooOld, "promoted", snapshot, promoted, lost)
+        promoted.rollback()
+        promoted.execute("INSERT INTO entries VALUES (3)")
+        self.assertEqual(snapshot(promoted, latest(promoted)), [1, 3])
+        self.standby.crash()
+        self.standby.start()
+        with self.standby.connect(self.name) as db:
+            self.assertRaises(errors.SnapshotTooOld, snapshot, db, lost)
+            self.assertEqual(snapshot(db, kept), [1])
+            self.assertEqual(db.execute("DELETE FROM spanclock.gaps").rowcount, 1)
+            self.assertEqual(snapshot(db, lost), [1])
+
+
+class Logical(LedgerCase):
+    """self.db publishes, and self.copy subscribes."""
+
+    def subscribe(self, tables: str) -> None:
+        self.copy = self.create_database(f"{self.name}_copy")
+        self.create_ledger(self.copy)
+        self.copy.execute("INSERT INTO entries VALUES (1)")
+        self.db.execute(f"CREATE PUBLICATION p FOR TABLE {tables}")
+        self.db.execute("SELECT pg_create_logical_replication_slot(%s, 'pgoutput')", [self.name])
+        self.copy.execute(f"""CREATE SUBSCRIPTION {self.name} CONNECTION
+            '{self.server.conninfo(self.name)}' PUBLICATION p
+            WITH (create_slot = false, copy_data = false, disable_on_error = true)""")
+        self.addCleanup(self.copy.execute, f"DROP SUBSCRIPTION {self.name}")
+
+    def test_rows_with_another_server_s_numbers_are_refused(self) -> None:
+        self.subscribe("entries")
+        at_ns = latest(self.copy)
+        self.assertEqual(snapshot(self.copy, at_ns), [1])
+        self.db.execute("INSERT INTO entries VALUES (2)")
+        wait_until(lambda: 2 in stamps(self.copy) or not value(
+            self.copy, "SELECT subenabled FROM pg_subscription"), "the row or its refusal")
+        self.assertEqual(snapshot(self.copy, at_ns), [1])
+
+    def test_rows_without_them_are_stamped_as_they_arrive(self) -> None:
+        self.subscribe("entries (amount)")
+        at_ns = value(self.copy, "CALL spanclock.read_at()")
+        self.db.execute("INSERT INTO entries VALUES (2)")
+        wait_until(lambda: 2 in stamps(self.copy), "the row")
+        self.assertEqual(snapshot(self.copy, at_ns), [1])
+        self.assertEqual(snapshot(self.copy, latest(self.copy)), [1, 2])
+
+    def test_a_subscriber_to_stamps_refuses_snapshots(self) -> None:
+        self.subscribe("entries, spanclock.commits")
+        self.assertRaisesRegex(errors.FeatureNotSupported, "subscriber", snapshot, self.copy, 0)
+
+    def test_a_publication_of_all_tables_hinders_nothing(self) -> None:
+        self.db.execute("CREATE PUBLICATION everything FOR ALL TABLES")
+        self.db.execute("CALL spanclock.use_scope('cluster')")
+        self.db.execute("CALL spanclock.discard_snapshots(); CALL spanclock.discard_snapshots()")
+        self.db.execute("INSERT INTO entries VALUES (1)")
+        self.assertEqual(snapshot(self.db, latest(self.db)), [1])
+
+
+if __name__ == "__main__":
+    unittest.main()
