@@ -323,6 +323,13 @@ class Extension(LedgerCase):
         self.other.execute("INSERT INTO entries VALUES (1)")
         self.assertGreater(stamps(self.db)[1], ahead)
 
+    def test_a_snapshot_outlasts_a_change_of_scope_that_is_rolled_back(self) -> None:
+        ahead = latest(self.db) + SECOND  # as if it was given in a scope whose time is ahead
+        self.db.execute("UPDATE spanclock.marks SET closed_ns = %s", [ahead])
+        self.db.execute("VACUUM FULL spanclock.marks")
+        self.db.execute("INSERT INTO entries VALUES (1)")
+        self.assertEqual(snapshot(self.db, ahead), [])
+
 
 if __name__ == "__main__":
     unittest.main()
