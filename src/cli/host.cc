@@ -39,7 +39,7 @@ std::optional<LocalTime> local_now(const Path& page, const PageContents& content
 
 void inspect_utc(const std::string& page, const PageContents& contents, HostState& state) {
   const Result<Span> span = read_span(page);
-  if (!span || !contents.utc) return;
+  if (!span || !contents.utc || !contents.utc->known()) return;
   const Era& era = contents.slot.era;
   const RateRange rate = era.rates().real_per_cluster;
   state.utc_offset = offset_of_stamp(*contents.utc, span->center(), rate);

@@ -1,5 +1,7 @@
 #include "server_daemon/chrony_client.h"
 
+#include <numeric>
+
 #include "clock/machine.h"
 #include "os/entropy.h"
 #include "os/log.h"
@@ -27,11 +29,13 @@ ChronyClient::ChronyClient(UdpSocket socket, const Address& chronyd, Path leap_l
 // The machine's wall clock is the one that chronyd knows, even if the server runs on software
 // clocks.
 ChronyClient::Clocks ChronyClient::read_clocks(const std::function<Instant()>& now) {
+  const WallSample sample = Machine{}.sample_wall();
   const Instant before = now();
   const Duration wall = system_clock(CLOCK_REALTIME);
   const Instant after = now();
   return {before.oscillator == after.oscillator ? after.oscillator : 0,
-          {wall, after.ticks, abs(after.ticks - before.ticks)}};
+          {wall, after.ticks, abs(after.ticks - before.ticks),
+           sample.wall - std::midpoint(sample.before.count(), sample.after.count()) * 1ns}};
 }
 
 std::optional<ReferenceNews> ChronyClient::step(const std::function<Instant()>& now,

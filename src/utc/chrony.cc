@@ -10,6 +10,7 @@ constexpr uint8_t kRequest = 1;
 constexpr uint8_t kReply = 2;
 constexpr uint8_t kTrackingCommand = 33;
 constexpr uint32_t kTrackingReply = 5;
+constexpr std::array<Duration, 3> kLeapSteps{0s, -1s, 1s};  // none, inserted, deleted
 constexpr uint32_t kUnsynchronized = 3;
 constexpr uint32_t kLocalReference = 0x7f7f0101;
 constexpr uint32_t kManualReference = 0x4d414e55;  // "MANU"
@@ -61,11 +62,15 @@ tl::expected<Tracking, ReferenceState> parse_tracking(ByteView reply, uint32_t s
   if (source == kLocalReference || source == kManualReference || stratum > kHighestStratum)
     return tl::unexpected(ReferenceState::no_source);
   // The low word of the seconds lasts until 2106.
-  return Tracking{.correction = rounded_up(correction),
-                  .bound = rounded_up(bound) + 1ns,
-                  .updated = UtcTime{big_endian(reply, 60, 4) * 1s},
-                  .interval = rounded_up(std::clamp(seconds_at(reply, 100), 0.0, kLargestSeconds)),
-                  .leap = leap != 0};
+  return Tracking{
+      .correction = rounded_up(correction),
+      .bound = rounded_up(bound) + 1ns,
+      .updated = UtcTime{big_endian(reply, 60, 4) * 1s + big_endian(reply, 64, 4) * 1ns},
+      .interval = rounded_up(std::clamp(seconds_at(reply, 100), 0.0, kLargestSeconds)),
+      .leap = kLeapSteps.at(leap),
+      .last_offset =
+          rounded_up(std::clamp(seconds_at(reply, 72), -kLargestSeconds, kLargestSeconds)),
+      .gain = seconds_at(reply, 80) / 1e6};
 }
 
 }  // namespace sc

@@ -9,15 +9,24 @@ namespace {
 // A vote counts only this near to the present. So references that were wrong at different times
 // can't add up, even if their votes are replayed.
 constexpr Duration kVoteLife = 2s;
+// While most references agree, only the tallies of this period and the last count. So an edge that
+// wrong references gave doesn't outlive their error, though sound ones may never contradict it.
+constexpr Duration kTallyPeriod = 500ms;
 // Time that leans by an older offset would overshoot.
 constexpr Duration kFreshAim = 2s;
 
 }  // namespace
 
 void UtcKeeper::set_references(std::vector<uint64_t> servers) {
+  const bool dismissed =
+      std::ranges::any_of(references_, [&](uint64_t server) { return !has(servers, server); });
   references_ = std::move(servers);
+  if (!dismissed) return;
   std::erase_if(votes_, [&](const auto& vote) { return !has(references_, vote.first); });
-  if (references_.empty()) offset_.reset();
+  agreed_.reset();
+  tallies_ = {};
+  // Whoever holds the old offset keeps it until there is a newer one.
+  if (offset_) offset_ = UtcOffset::unknown(time_ ? time_->center() : offset_->at + 1ns);
 }
 
 void UtcKeeper::advance(const Era& era, const std::optional<Span>& time) {
@@ -32,6 +41,7 @@ void UtcKeeper::forget() {
   votes_.clear();
   offset_.reset();
   agreed_.reset();
+  tallies_ = {};
   own_.reset();
 }
 
@@ -46,7 +56,7 @@ std::optional<UtcVote> UtcKeeper::on_reference(const ReferenceNews& news,
                                       rates_.real_per_cluster);
   state_ = ReferenceState::unsynchronized;
   if (!own.reasonable()) return std::nullopt;
-  state_ = news->leap_doubt ? ReferenceState::leap_doubt : ReferenceState::good;
+  state_ = news->state;
   own_ = own;
   return has(references_, self_) ? std::optional(UtcVote{era_.id, own}) : std::nullopt;
 }
@@ -62,9 +72,21 @@ void UtcKeeper::on_vote(uint64_t from, const UtcVote& vote) {
   for (const auto& [server, offset] : votes_) {
     if (age(offset) <= kVoteLife) offsets.push_back(offset);
   }
-  keep(outvoted(offsets, references_.size(), rates_.real_per_cluster));
-  if (majority_agrees(offsets, references_.size(), time_->center(), rates_.real_per_cluster))
-    agreed_ = time_->center();
+  const RateRange& rate = rates_.real_per_cluster;
+  const ClusterTime now = time_->center();
+  const auto tally = outvoted(offsets, references_.size(), rate);
+  if (!tally) return;
+  if (!majority_agrees(offsets, references_.size(), now, rate)) {
+    // One of them lies, and what most last agreed on limits how far it can pull an edge.
+    keep(best_edges(*tally, offset_, rate));
+    return;
+  }
+  agreed_ = now;
+  if (const Duration lasted = abs(now - tallies_.since); lasted >= kTallyPeriod)
+    tallies_ = {.since = now,
+                .before = lasted < 2 * kTallyPeriod ? tallies_.current : std::nullopt};
+  tallies_.current = best_edges(*tally, tallies_.current, rate);
+  keep(best_edges(*tallies_.current, tallies_.before, rate));
 }
 
 void UtcKeeper::on_offset(uint64_t era, const std::optional<UtcOffset>& offset) {
@@ -88,7 +110,7 @@ std::optional<Duration> UtcKeeper::aim() const {
 }
 
 UtcStatus UtcKeeper::status() const {
-  UtcStatus status{.offset = at_present(offset_),
+  UtcStatus status{.offset = offset_ && offset_->known() ? at_present(offset_) : std::nullopt,
                    .state = state_,
                    .reference = at_present(own_),
                    .leap_list_expires = leap_list_expires_};

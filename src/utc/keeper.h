@@ -22,7 +22,7 @@ class UtcKeeper {
  public:
   explicit UtcKeeper(uint64_t self) : self_(self) {}
 
-  // The ids of the servers that the settings list.
+  // The ids of the servers that the settings list. Taking one off withdraws the offset.
   void set_references(std::vector<uint64_t> servers);
   // Before each event, with the server's own span.
   void advance(const Era& era, const std::optional<Span>& time);
@@ -45,6 +45,13 @@ class UtcKeeper {
   UtcStatus status() const;
 
  private:
+  // The best edges of the votes on which most references agreed.
+  struct Tallies {
+    ClusterTime since;
+    std::optional<UtcOffset> current;
+    std::optional<UtcOffset> before;
+  };
+
   void keep(const std::optional<UtcOffset>& offset);
   std::optional<UtcOffset> at_present(const std::optional<UtcOffset>& offset) const;
 
@@ -54,6 +61,7 @@ class UtcKeeper {
   Rates rates_;
   std::optional<Span> time_;
   std::map<uint64_t, UtcOffset> votes_;
+  Tallies tallies_;
   std::optional<UtcOffset> offset_;
   std::optional<ClusterTime> agreed_;  // when most votes last had a point in common
   ReferenceState state_ = ReferenceState::none;

@@ -20,18 +20,20 @@ void UtcOffset::allow_for_leaps_since(const UtcOffset& origin) {
   most += leaps;
 }
 
+UtcOffset best_edges(UtcOffset newer, const std::optional<UtcOffset>& older,
+                     const RateRange& real_per_cluster) {
+  if (!older) return newer;
+  const UtcOffset aged = older->moved(newer.at, real_per_cluster);
+  if (aged.misses(newer)) return newer;
+  newer.least = std::max(newer.least, aged.least);
+  newer.most = std::min(newer.most, aged.most);
+  return newer;
+}
+
 void narrow(std::optional<UtcOffset>& held, const std::optional<UtcOffset>& news, ClusterTime now,
-            const RateRange& real_per_cluster) {
-  if (!news || !news->reasonable() || news == held) return;
-  const UtcOffset old = held.value_or(*news);
-  const bool fresher = abs(now - news->at) <= abs(now - old.at);
-  UtcOffset near = fresher ? *news : old;
-  const UtcOffset far = (fresher ? old : *news).moved(near.at, real_per_cluster);
-  if (!far.misses(near)) {
-    near.least = std::max(near.least, far.least);
-    near.most = std::min(near.most, far.most);
-  }
-  held = near;
+            const RateRange& /*real_per_cluster*/) {
+  if (news && news->reasonable() && (!held || abs(now - news->at) <= abs(now - held->at)))
+    held = news;
 }
 
 }  // namespace sc

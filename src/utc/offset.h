@@ -42,6 +42,10 @@ struct UtcOffset {
   static UtcOffset of(const UtcSpan& utc, bool leap, const Span& time,
                       const RateRange& real_per_cluster);
 
+  // It allows anything, and so withdraws an older offset from whoever gets it.
+  static UtcOffset unknown(ClusterTime at) { return {at, -kUnknown, kUnknown}; }
+  bool known() const { return half_width() < kUnknown; }
+
   // The same, as of another time.
   UtcOffset moved(ClusterTime to, const RateRange& real_per_cluster) const {
     const Duration elapsed = to - at;
@@ -71,6 +75,8 @@ struct UtcOffset {
   void fields(auto& visit) { visit(at, least, most, leap); }
 
  private:
+  static constexpr Duration kUnknown = kLargestDuration / 2;
+
   void allow_for_leaps_since(const UtcOffset& origin);
 };
 
@@ -90,8 +96,13 @@ inline UtcSpan utc_of(const Span& read, const UtcOffset& offset,
           offset_of_stamp(offset, read.latest, real_per_cluster).utc().latest};
 }
 
-// Takes the best edges of both, as of the one that is nearer to `now`. If they contradict each
-// other, the references were wrong, and that one wins.
+// `newer`, with each edge of `older` that is better. If they contradict each other, the references
+// were wrong, and `older` counts for nothing.
+UtcOffset best_edges(UtcOffset newer, const std::optional<UtcOffset>& older,
+                     const RateRange& real_per_cluster);
+
+// Keeps the one that is nearer to `now`, whole. Only the servers that count the votes can tell
+// whether an older edge still has references behind it.
 void narrow(std::optional<UtcOffset>& held, const std::optional<UtcOffset>& news, ClusterTime now,
             const RateRange& real_per_cluster);
 

@@ -2,11 +2,12 @@
 
 // A server's own reference: from what its chronyd says to bounds on UTC.
 
+#include <deque>
 #include <string_view>
 #include <tl/expected.hpp>
 
 #include "utc/leap_list.h"
-#include "utc/offset.h"
+#include "utc/wall_moves.h"
 
 namespace sc {
 
@@ -21,7 +22,8 @@ enum class ReferenceState : uint8_t {
   no_source,  // it follows its own clock, or Spanclock's
   no_time,    // the server has no span to compare it with
   outvoted,
-  leap_doubt,  // see LeapList::may_be_smeared
+  leap_doubt,   // see LeapList::may_be_smeared
+  clock_moved,  // see WallMoves
 };
 
 struct ReferenceWording {
@@ -30,28 +32,12 @@ struct ReferenceWording {
 };
 ReferenceWording wording(ReferenceState state);
 
-// What chronyd knows of the wall clock.
-struct Tracking {
-  Duration correction{};  // UTC, minus the wall clock
-  Duration bound{};       // on the error of that
-  UtcTime updated;        // when it last took a measurement
-  Duration interval{};    // between its last two
-  bool leap = false;      // it announces a leap second for tonight
-};
-
-// The wall clock, which was read at most `blur` before the counter.
-struct WallReading {
-  Duration wall{};
-  LocalTime counter;
-  Duration blur{};
-};
-
 struct ReferenceReading {
   Instant at;
   UtcSpan utc;
   bool leap = false;
-  bool leap_doubt = false;
-  bool leap_list_expires = false;  // within a month, or it has
+  ReferenceState state = ReferenceState::good;  // or why it is wider than chronyd says
+  bool leap_list_expires = false;               // within a month, or it has
 };
 using ReferenceNews = tl::expected<ReferenceReading, ReferenceState>;
 
@@ -64,8 +50,14 @@ class Reference {
                         const WallReading& heard, uint32_t oscillator_ppm);
 
  private:
+  Duration holdover(const Tracking& tracking, UtcTime now, uint32_t oscillator_ppm) const;
+
   LeapList leaps_;
   std::optional<UtcTime> announced_;  // the midnight of the last leap second that chronyd announced
+  Duration leap_due_{};               // its step, until that is over
+  std::optional<UtcTime> updated_;
+  std::deque<Duration> intervals_;  // between chronyd's latest updates
+  WallMoves moves_;
 };
 
 }  // namespace sc

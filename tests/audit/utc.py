@@ -40,7 +40,7 @@ def references_fail(director: Director) -> None:
 
 
 def utc_is_given_up(director: Director) -> None:
-    """Time leans toward the wall clocks again, while hosts go on with their last offset."""
+    """Time leans toward the wall clocks again, and hosts stop reading UTC."""
     director.cluster.admin("settings", "set", "--no-utc", timeout=20)
 
 

@@ -63,14 +63,20 @@ TEST(UtcOffset, AllowsForALeapSecondThatItCannotRuleOut) {
 }
 
 TEST(UtcOffset, TheBestEdgesAreKeptUnlessTheyContradict) {
+  const UtcOffset old = around(0s, 1ms);
+  const UtcOffset aged = old.moved(kNoon + 1s, rate());
+  EXPECT_EQ(best_edges({kNoon + 1s, 0s, 1s}, old, rate()), (UtcOffset{kNoon + 1s, 0s, aged.most}));
+  EXPECT_EQ(best_edges(around(1s, 2ms, kNoon + 1s), old, rate()), around(1s, 2ms, kNoon + 1s));
+}
+
+TEST(UtcOffset, WhoeverCountsNoVotesKeepsTheNewestWhole) {
   const auto after = [](const UtcOffset& news) {
     std::optional<UtcOffset> held = around(0s, 1ms);
     narrow(held, news, kNoon + 1s, rate());
     return held.value();
   };
-  const UtcOffset aged = around(0s, 1ms).moved(kNoon + 1s, rate());
-  EXPECT_EQ(after({kNoon + 1s, 0s, 1s}), (UtcOffset{kNoon + 1s, 0s, aged.most}));
-  EXPECT_EQ(after(around(1s, 2ms, kNoon + 1s)), around(1s, 2ms, kNoon + 1s));
+  for (const UtcOffset& newer : {around(20ms, 30ms, kNoon + 1s), UtcOffset::unknown(kNoon + 1s)})
+    EXPECT_EQ(after(newer), newer);
   for (const UtcOffset& useless :
        {around(1s, 0s, kNoon - 1s), around(1h, 0s, kNoon + 1h), UtcOffset{kNoon + 1s, 1ns, 0ns},
         around(kLargestDuration, 0s, kNoon + 1s)})
@@ -149,13 +155,45 @@ TEST_F(Keeping, LiesThatAreFarApartDoNotAddUpEvenIfReplayed) {
   EXPECT_EQ(keeper.offset(kEra), std::nullopt);
 }
 
-TEST_F(Keeping, StaysFreshWhenTheReferencesBoundsGrow) {
+// The sound ones are too wide to contradict what the wrong ones said.
+TEST_F(Keeping, AnErrorEndsASecondAfterMostReferencesAgreeAgain) {
+  for (Duration t{}; t < 10s; t += kReferencePeriod) {
+    pass(kReferencePeriod);
+    // Another server hands back what this one told it.
+    if (const auto told = keeper.offset(kEra)) keeper.on_offset(kEra.id, told->moved(now, rate()));
+    for (const uint64_t from : {1, 2, 3})
+      keeper.on_vote(from, {kEra.id, t < 5s ? around(20ms, 100us, now) : around(0s, 30ms, now)});
+    if (t > 6s) {
+      ASSERT_EQ(keeper.offset(kEra), around(0s, 30ms, now)) << t / 1ms;
+    }
+  }
+}
+
+TEST_F(Keeping, StaysFreshAndNarrowWhileALiarIsLeftWithOneOther) {
   vote(1, 0s);
   vote(2, 0s);
   pass(10s);
-  for (const uint64_t from : {1, 2}) keeper.on_vote(from, {kEra.id, around(0s, 20ms, now)});
+  vote(1, 0s);
+  vote(3, 1s);
   EXPECT_EQ(keeper.status().age, 0s);
   EXPECT_LT(keeper.offset(kEra).value().half_width(), 3ms);
+}
+
+TEST_F(Keeping, DismissingAReferenceWithdrawsTheOffsetFromHosts) {
+  for (const std::vector<uint64_t>& left : {std::vector<uint64_t>{3, 4}, {}}) {
+    keeper.set_references({1, 2, 3});
+    vote(1, 20ms);
+    vote(2, 20ms);
+    std::optional<UtcOffset> hosts = keeper.offset(kEra);
+    keeper.set_references({1, 2, 3, 4});
+    EXPECT_EQ(keeper.offset(kEra), around(20ms, 100us, now));
+    pass(1ms);
+    keeper.set_references(left);
+    narrow(hosts, keeper.offset(kEra), now, rate());
+    EXPECT_GT(utc_of({now, now}, hosts.value(), rate()).half_width(), kEra.refuse);
+    EXPECT_EQ(keeper.status().offset, std::nullopt);
+    EXPECT_EQ(keeper.aim(), std::nullopt);
+  }
 }
 
 // The offset then widens on the liar's side only, and time would follow its center away from UTC.

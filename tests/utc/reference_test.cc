@@ -21,14 +21,18 @@ ReferenceState state_of(const Tracked& tracked) {
 }
 
 TEST(Chrony, AReplyGivesTheCorrectionAndItsBound) {
-  const Bytes reply = tracking_reply({.leap = 1, .correction = -0.25, .updated = 1000}, 0x01020304);
+  const Bytes reply = tracking_reply(
+      {.leap = 1, .correction = -0.25, .updated = 1000, .last_offset = 0.5, .gain_ppm = -32},
+      0x01020304);
   const Tracking tracking = parse_tracking(reply, 0x01020304).value();
   EXPECT_EQ(tracking.correction, -250ms);
   EXPECT_GE(tracking.bound, 100us);
   EXPECT_LE(tracking.bound, 100'040ns);
   EXPECT_EQ(tracking.updated, UtcTime{1000s});
   EXPECT_EQ(tracking.interval, 64s);
-  EXPECT_TRUE(tracking.leap);
+  EXPECT_EQ(tracking.leap, -1s);
+  EXPECT_EQ(tracking.last_offset, 500ms);
+  EXPECT_DOUBLE_EQ(tracking.gain, -32e-6);
   EXPECT_FALSE(parse_tracking(reply, 0x01020305));
   EXPECT_FALSE(parse_tracking(ByteView(reply).first(103), 0x01020304));
 }
@@ -48,15 +52,31 @@ TEST(Chrony, OnlyASourceOfUtcCounts) {
   EXPECT_EQ(state_of({.stratum = 15}), ReferenceState::good);
 }
 
-ReferenceReading read_at(Reference& reference, UtcTime now, bool leap = false, Duration age = 0s) {
-  const WallReading clocks{now.time_since_epoch()};
-  return reference.read({0s, 100us, now - age, 64s, leap}, 1, clocks, clocks, 100);
+ReferenceReading read_at(Reference& reference, UtcTime now, bool leap = false, Duration age = 0s,
+                         Duration adjusted = 0s) {
+  const WallReading clocks{.wall = now.time_since_epoch(), .adjusted = adjusted};
+  return reference.read({0s, 100us, now - age, 64s, leap ? -1s : 0s}, 1, clocks, clocks, 100);
 }
 
 TEST(Reference, AChronydThatHasLostItsSourcesAgesAtTheOscillatorsBound) {
   Reference reference;
   EXPECT_EQ(read_at(reference, kEndOfJune - 100h, false, 8 * 64s).utc.half_width(), 100us);
   EXPECT_EQ(read_at(reference, kEndOfJune - 100h, false, 8 * 64s + 10s).utc.half_width(), 1100us);
+}
+
+TEST(Reference, AnOutageIsNotTakenForALongPoll) {
+  Reference reference;
+  UtcTime updated = kEndOfJune - 100h;
+  const auto half_width = [&](Duration interval, Duration age) {
+    const WallReading clocks{(updated + age).time_since_epoch()};
+    return reference.read({0s, 100us, updated, interval}, 1, clocks, clocks, 100).utc.half_width();
+  };
+  for (int n = 0; n < 20; ++n, updated += 2s) half_width(2s, 0s);
+  for (int flap = 0; flap < 5; ++flap, updated += 500s)
+    EXPECT_EQ(half_width(500s, 8 * 2s + 10s), 1100us);
+  // A poll that stays long is believed.
+  for (int n = 0; n < 5; ++n, updated += 500s) half_width(500s, 0s);
+  EXPECT_EQ(half_width(500s, 400s), 100us);
 }
 
 TEST(Reference, AStepOfTheWallClockAfterTheAnswerIsCovered) {
@@ -76,9 +96,11 @@ TEST(Reference, IsDoubtedNearALeapSecondThatItHasNotAnnounced) {
     Reference reference;
     reference.set_leap_list(list);
     read_at(reference, kEndOfJune - 1h, announces);
-    const ReferenceReading reading = read_at(reference, kEndOfJune + when);
-    EXPECT_EQ(reading.utc.half_width() > 1s, reading.leap_doubt);
-    return reading.leap_doubt;
+    const ReferenceReading reading =
+        read_at(reference, kEndOfJune + when, false, 0s, announces ? -1s : 0s);
+    const bool doubt = reading.state == ReferenceState::leap_doubt;
+    EXPECT_EQ(reading.utc.half_width() > 1s, doubt);
+    return doubt;
   };
   const LeapList leap = must(LeapList::parse(kListWithLeap));
   EXPECT_TRUE(doubted(leap, -17h, false));
