@@ -142,7 +142,7 @@ struct UtcLogOptions {
   std::vector<std::string> logs{"/var/lib/spanclock/utc"};
   std::string scope = "cluster";
   std::string timescale;
-  Duration margin{};
+  std::optional<Duration> margin;
   bool json = false;
 };
 

@@ -51,6 +51,7 @@ Result<std::vector<Span>> read_stamps(const std::vector<std::string>& arguments)
     if (ledger::trimmed(line).empty()) continue;
     if (const auto added = add(line); !added) return fail("line {}: {}", number, added.error());
   }
+  if (std::cin.bad()) return fail("can't read standard input: {}", last_error());
   return stamps;
 }
 
@@ -128,7 +129,8 @@ void show(const utc_log::Question& question, const utc_log::Findings& findings,
                 {"contradictions", stretches_json(findings.contradictions)},
                 {"timescales", timescales},
                 {"servers", archive.servers()},
-                {"damaged_lines", archive.damaged_lines()}});
+                {"damaged_lines", archive.damaged_lines()},
+                {"corrupt_files", findings.corrupt_files}});
     return;
   }
   print(table_text(
@@ -140,12 +142,16 @@ void show(const utc_log::Question& question, const utc_log::Findings& findings,
                           ? fmt::format("{} at most, at {}, wherever the logs give a bound",
                                         duration_text(*known.worst), date_text(known.worst_at))
                           : "unknown"},
-       {"margin", duration_text(question.margin)},
+       {"stamps", fmt::format("those of hosts whose spans were at most {} wide",
+                              duration_text(question.margin))},
        {"limit",
         fmt::format("{}: {}", duration_text(question.limit),
                     findings.limit_held() ? "held throughout" : "NOT SHOWN TO HAVE HELD")}}));
   print(stretches_text("BREACH", findings.breaches) + stretches_text("GAP", findings.gaps) +
         stretches_text("CONTRADICTION", findings.contradictions));
+  for (const std::string& file : findings.corrupt_files)
+    print(fmt::format(
+        "\n{} has damaged lines that no crash explains; restore it, or move it away\n", file));
 }
 
 Result<Span> period_of(const UtcReportOptions& options, Archive& archive) {
@@ -177,7 +183,7 @@ ExitCode run_utc_convert(const UtcConvertOptions& options) {
   std::ranges::sort(rising, {}, [&](size_t n) { return (*stamps)[n].earliest; });
   std::vector<Converted> results(stamps->size());
   for (const size_t n : rising) {
-    const auto converted = convert(*archive, (*stamps)[n].padded(options.margin));
+    const auto converted = convert(*archive, (*stamps)[n].padded(options.margin.value_or(0ns)));
     if (!converted) return complain(ExitCode::bad_input, converted.error());
     results[n] = *converted;
   }
@@ -195,10 +201,17 @@ ExitCode run_utc_convert(const UtcConvertOptions& options) {
 }
 
 ExitCode run_utc_report(const UtcReportOptions& options) {
+  if (!options.margin) {
+    return complain(
+        ExitCode::bad_input,
+        "give --margin-ms: a stamp lies up to its host's whole width from the time that "
+        "the logs bound. Twice the cluster's refuse_ms covers every stamp, and twice "
+        "the largest half-width that hosts had covers that period's");
+  }
   auto archive = open_logs(options);
   const auto period = archive.and_then([&](Archive& logs) { return period_of(options, logs); });
   if (!period) return complain(ExitCode::bad_input, period.error());
-  const utc_log::Question question{*period, options.limit.value_or(0ns), options.margin};
+  const utc_log::Question question{*period, options.limit.value_or(0ns), *options.margin};
   const auto findings = examine(*archive, question);
   if (!findings) return complain(ExitCode::bad_input, findings.error());
   show(question, *findings, *archive, options.json);

@@ -47,7 +47,8 @@ that value, which lies within a commit wait on it. Exits 1 if any stamp has no b
            ->group("Commands")
            ->footer(
                R"(A breach is any stretch in which the logs don't prove the limit. Exits 1 if there is one.
-  spanclock utc report --log logs --from 2027-01-06 --to 2027-01-07 --limit-ms 1)");
+The logs don't know how wide hosts were, so --margin-ms is required too.
+  spanclock utc report --log logs --from 2027-01-06 --to 2027-01-07 --limit-ms 50 --margin-ms 10)");
   auto& reporting = bind(report, run_utc_report, exit_code);
   report.add_option("--from", reporting.from, "A date or a stamp [the first entry]")
       ->type_name("TIME");

@@ -17,6 +17,25 @@ UtcOffset combined(std::span<const UtcOffset> offsets, size_t needed, const Rate
           std::ranges::max(offsets, {}, &UtcOffset::most).most};
 }
 
+auto refuse(const Path& file) {
+  return fail(
+      "{} may hold a log, and can't be read as one; unpack it and name it as "
+      "2027-01-06.s1.utc, or move it away",
+      file.native());
+}
+
+// As a signature or a checksum would.
+bool accompanies_a_log(const Path& file) {
+  return parse_file_name(file.stem().native()) && is_regular_file(file.parent_path() / file.stem());
+}
+
+std::string first_bytes_of(const Path& file) {
+  std::string bytes(4096, '\0');
+  std::ifstream stream(file);
+  bytes.resize(static_cast<size_t>(stream.read(bytes.data(), std::ssize(bytes)).gcount()));
+  return bytes;
+}
+
 }  // namespace
 
 bool Selection::admits(const Timescale& candidate) const {
@@ -25,23 +44,42 @@ bool Selection::admits(const Timescale& candidate) const {
                : candidate.scope == Scope::cluster;
 }
 
+// Whether it is, or may hold, a log.
+Result<bool> Archive::add(const Path& file, std::set<Path>& seen) {
+  if (is_directory(file)) return false;
+  if (is_symlink(file) && !exists(file)) return fail("{} is a link to nothing", file.native());
+  const std::string name = file.filename();
+  const auto log = parse_file_name(name);
+  if (log && is_regular_file(file)) {
+    if (seen.insert(canonical(file)).second) files_.insert({log->first, {file, log->second}});
+    return true;
+  }
+  // One that can't be opened goes by its name: a server's keys may lie beside its logs.
+  const std::string bytes = is_regular_file(file) ? first_bytes_of(file) : "";
+  if (!may_hold_a_log(accompanies_a_log(file) ? "" : name, bytes)) return false;
+  const auto day = name.find(".utc") != std::string::npos ? day_in_name(name) : std::nullopt;
+  if (!day) return refuse(file);
+  unreadable_.emplace(*day, file);
+  return true;
+}
+
 Result<Archive> Archive::open(const std::vector<Path>& paths, const Selection& selection) try {
   Archive archive;
   archive.selection_ = selection;
   std::set<Path> seen;
-  const auto add = [&](const Path& file) {
-    const auto name = parse_file_name(file.filename().native());
-    if (!name || !is_regular_file(file)) return false;
-    if (seen.insert(canonical(file)).second)
-      archive.files_.insert({name->first, {file, name->second}});
-    return true;
-  };
   for (const Path& path : paths) {
     if (!exists(path)) return fail("{} does not exist", path.native());
-    bool any = add(path);
+    std::vector<Path> files{path};
     if (is_directory(path)) {
-      for (const auto& entry : std::filesystem::recursive_directory_iterator(path))
-        any |= add(entry);
+      using Walk = std::filesystem::recursive_directory_iterator;
+      files.assign(Walk(path, std::filesystem::directory_options::follow_directory_symlink),
+                   Walk());
+    }
+    bool any = false;
+    for (const Path& file : files) {
+      const auto added = archive.add(file, seen);
+      if (!added) return tl::unexpected(added.error());
+      any |= *added;
     }
     if (!any)
       return fail("{} is no log and holds none; logs are named as 2027-01-06.s1.utc",
@@ -52,7 +90,7 @@ Result<Archive> Archive::open(const std::vector<Path>& paths, const Selection& s
   return fail("can't read {}: {}", error.path1().native(), error.code().message());
 }
 
-Result<> Archive::read(const Path& file, const std::string& server) {
+Result<> Archive::read(const Path& file, Day day, const std::string& server) {
   std::ifstream lines(file);
   if (!lines) return fail("can't read {}: {}", file.native(), last_error());
   Parser parser;
@@ -61,6 +99,10 @@ Result<> Archive::read(const Path& file, const std::string& server) {
     if (!parsed) return fail("{}: {}", file.native(), parsed.error());
     const std::optional<Parser::Record>& record = *parsed;
     if (!record) continue;
+    if (record->scope == Scope::cluster && day_of(record->offset.at) != day) {
+      return fail("{} holds entries of another day, which belong in {}", file.native(),
+                  file_name_for(day_of(record->offset.at), server));
+    }
     const Header& header = parser.header();
     const Timescale timescale{header.cluster, header.era, record->scope,
                               header.scopes[record->scope]};
@@ -72,18 +114,21 @@ Result<> Archive::read(const Path& file, const std::string& server) {
   }
   if (lines.bad()) return fail("can't read {}: {}", file.native(), last_error());
   damaged_[file] = parser.damaged();
+  if (parser.corrupt() > 0) corrupt_.insert(file);
   return {};
 }
 
 // Keeps what it can of the days that are loaded.
 Result<> Archive::load(Day first, Day last) {
   if (loaded_ && loaded_->first <= first && last <= loaded_->second) return {};
+  if (const auto file = unreadable_.lower_bound(first); file != unreadable_.upper_bound(last))
+    return refuse(file->second);
   const bool goes_on = loaded_ && loaded_->first <= first && first <= loaded_->second;
   const Day unread = goes_on ? loaded_->second + std::chrono::days{1} : first;
   if (!goes_on) timescales_.clear();
   loaded_.reset();
   for (auto file = files_.lower_bound(unread); file != files_.upper_bound(last); ++file) {
-    if (auto done = read(file->second.first, file->second.second); !done) return done;
+    if (auto done = read(file->second.first, file->first, file->second.second); !done) return done;
   }
   for (auto& [timescale, logs] : timescales_) {
     for (auto& [server, series] : logs) {
@@ -100,20 +145,31 @@ std::optional<Archive::Candidate> Archive::weigh(const Timescales::value_type& l
   Candidate found{{.timescale = logs.first}};
   Evidence& evidence = found.evidence;
   const ClusterTime time = stamp - kDelay;
+  const auto entries_around = [time](const Series& series) {
+    const auto next = std::ranges::upper_bound(series.offsets, time, {}, &UtcOffset::at);
+    return std::span(next == series.offsets.begin() ? next : next - 1,
+                     next == series.offsets.end() ? next : next + 1);
+  };
+  for (const auto& [server, series] : logs.second) {
+    for (const UtcOffset& entry : entries_around(series)) {
+      Duration& nearest = entry.at <= time ? found.before : found.after;
+      nearest = std::min(nearest, abs(entry.at - time));
+    }
+  }
+  // The last entry of a log that has ended may be from references that were since dismissed.
+  const Duration closest = std::min({found.before, found.after, kReach});
+  const Duration reach =
+      logs.first.scope == Scope::cluster ? std::min(closest + kGap, kReach) : kReach;
   std::vector<UtcOffset> by_server;
   for (const auto& [server, series] : logs.second) {
     evidence.real_per_cluster = series.real_per_cluster;
     std::array<UtcOffset, 2> around;
     size_t count = 0;
-    const auto take = [&](const UtcOffset& entry, Duration& nearest) {
-      if (abs(entry.at - time) > kReach) return;
-      nearest = std::min(nearest, abs(entry.at - time));
+    for (const UtcOffset& entry : entries_around(series)) {
+      if (abs(entry.at - time) > reach) continue;
       around.at(count) = offset_of_stamp(entry, stamp, series.real_per_cluster);
       around.at(count++).leap = false;  // it has been allowed for
-    };
-    const auto next = std::ranges::upper_bound(series.offsets, time, {}, &UtcOffset::at);
-    if (next != series.offsets.begin()) take(*std::prev(next), found.before);
-    if (next != series.offsets.end()) take(*next, found.after);
+    }
     if (count == 0) continue;
     by_server.push_back(combined(std::span(around).first(count), 1, series.real_per_cluster,
                                  evidence.contradicted));
@@ -159,6 +215,7 @@ ClusterTime Archive::next_entry(ClusterTime stamp) const {
 }
 
 Result<Span> Archive::extent() {
+  if (!unreadable_.empty()) return refuse(unreadable_.begin()->second);
   Span extent{ClusterTime::max(), ClusterTime::min()};
   const auto cover = [&](Day day) {
     return load(day, day).map([&] {
@@ -188,6 +245,10 @@ uint64_t Archive::damaged_lines() const {
   uint64_t lines = 0;
   for (const auto& [file, count] : damaged_) lines += count;
   return lines;
+}
+
+std::vector<std::string> Archive::corrupt_files() const {
+  return {corrupt_.begin(), corrupt_.end()};
 }
 
 std::set<std::string> Archive::servers() const {

@@ -42,6 +42,7 @@ class Archive {
   static constexpr Duration kReach = 1h;
 
   // Each path is a log, or a folder with logs at any depth. They are read a day at a time.
+  // A file that may hold a log, and can't be read as one, fails every call that it could bear on.
   static Result<Archive> open(const std::vector<Path>& paths, const Selection& selection);
 
   // Nothing if no entry is within reach. Without a timescale in the selection, also if the stamp
@@ -52,7 +53,9 @@ class Archive {
   // The first and the last entry's times, as stamps.
   Result<Span> extent();
 
-  uint64_t damaged_lines() const;  // in the files read so far
+  // These are of the files read so far.
+  uint64_t damaged_lines() const;
+  std::vector<std::string> corrupt_files() const;  // with damage that no crash explains
   std::set<std::string> servers() const;
 
  private:
@@ -69,15 +72,18 @@ class Archive {
     Duration after = Duration::max();
   };
 
-  Result<> read(const Path& file, const std::string& server);
+  Result<bool> add(const Path& file, std::set<Path>& seen);
+  Result<> read(const Path& file, Day day, const std::string& server);
   Result<> load(Day first, Day last);
   static std::optional<Candidate> weigh(const Timescales::value_type& logs, ClusterTime stamp);
 
   Selection selection_;
   std::multimap<Day, std::pair<Path, std::string>> files_;  // with their servers
+  std::map<Day, Path> unreadable_;
   std::optional<std::pair<Day, Day>> loaded_;
   Timescales timescales_;
   std::map<Path, uint64_t> damaged_;
+  std::set<Path> corrupt_;
 };
 
 }  // namespace sc::utc_log

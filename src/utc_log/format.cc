@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include <charconv>
+#include <utility>
 
 #include "os/files.h"
 
@@ -12,6 +13,7 @@ namespace {
 constexpr std::string_view kHeaderWord = "spanclock-utc ";
 constexpr std::string_view kScopeLetters = "crs";
 constexpr std::string_view kExtension = ".utc";
+constexpr size_t kDateAndDot = 11;
 constexpr std::string_view kBlanks = " \t\r";
 
 // The first eight digits that `b2sum` gives.
@@ -56,7 +58,8 @@ class Numbers {
 
 std::optional<Entry> entry_of(const Service& service, uint64_t cluster, const Instant& now) {
   const auto& estimate = service.times.cluster().estimate;
-  if (!service.utc || !service.member || !estimate || service.oscillator != now.oscillator)
+  if (!service.utc || !service.utc->known() || !service.member || !estimate ||
+      service.oscillator != now.oscillator)
     return std::nullopt;
   const Era& era = service.era;
   const Rates rates = era.rates();
@@ -99,17 +102,32 @@ std::string file_name_for(Day day, std::string_view server) {
                      unsigned{date.day()}, file_name(server), kExtension);
 }
 
-std::optional<std::pair<Day, std::string>> parse_file_name(std::string_view name) {
-  constexpr size_t kDateAndDot = 11;
-  if (name.size() <= kDateAndDot + kExtension.size() || !name.ends_with(kExtension))
-    return std::nullopt;
+std::optional<Day> day_in_name(std::string_view name) {
   Numbers numbers(name.substr(0, kDateAndDot));
   const std::chrono::year year{numbers.next<int16_t>()};
   const std::chrono::month month{numbers.next<uint8_t>()};
   const auto date = year / month / numbers.next<uint8_t>();
-  if (!numbers.ok() || !date.ok()) return std::nullopt;
+  return numbers.ok() && date.ok() ? std::optional(Day{date}) : std::nullopt;
+}
+
+std::optional<std::pair<Day, std::string>> parse_file_name(std::string_view name) {
+  const auto day = day_in_name(name);
+  if (!day || name.size() <= kDateAndDot + kExtension.size() || !name.ends_with(kExtension))
+    return std::nullopt;
   name.remove_suffix(kExtension.size());
-  return std::pair{Day{date}, std::string(name.substr(kDateAndDot))};
+  return std::pair{*day, std::string(name.substr(kDateAndDot))};
+}
+
+bool may_hold_a_log(std::string_view name, std::string_view first_bytes) {
+  // gzip, zstd, xz, bzip2, lz4, zip and 7z.
+  constexpr std::array<std::string_view, 7> kPacked{"\x1f\x8b",  "\x28\xb5\x2f\xfd", "\xfd\x37zXZ",
+                                                    "BZh",       "\x04\x22\x4d\x18", "PK\x03\x04",
+                                                    "7z\xbc\xaf"};
+  std::string lower(name);
+  for (char& letter : lower) letter = static_cast<char>(std::tolower(static_cast<uint8_t>(letter)));
+  return lower.find(kExtension) != std::string::npos || lower.ends_with(".tar") ||
+         first_bytes.find(fmt::format("{}{} ", kHeaderWord, kVersion)) != std::string_view::npos ||
+         std::ranges::any_of(kPacked, [&](auto magic) { return first_bytes.starts_with(magic); });
 }
 
 Result<std::optional<Parser::Record>> Parser::parse(std::string_view line) {
@@ -120,6 +138,10 @@ Result<std::optional<Parser::Record>> Parser::parse(std::string_view line) {
   const std::string_view text = line.substr(0, line.rfind(' '));
   const bool intact =
       line.substr(text.size()) == ' ' + checksum(is_header ? "" : header_text_, text);
+
+  // A header may be torn too, and then begins as one.
+  const bool restarts = is_header || kHeaderWord.starts_with(line);
+  if (std::exchange(torn_, false) && !restarts) ++corrupt_;
 
   if (intact && is_header) {
     Numbers numbers(text.substr(std::min(kHeaderWord.size(), text.size())));
@@ -145,6 +167,7 @@ Result<std::optional<Parser::Record>> Parser::parse(std::string_view line) {
       return Record{kScopes.at(scope), offset};
   }
   ++damaged_;
+  torn_ = true;
   return std::nullopt;
 }
 

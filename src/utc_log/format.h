@@ -46,6 +46,11 @@ std::string file_name_for(Day day, std::string_view server);
 // The day and the server. Nothing if this is no log's name.
 std::optional<std::pair<Day, std::string>> parse_file_name(std::string_view name);
 
+// Of any name that begins with a date.
+std::optional<Day> day_in_name(std::string_view name);
+// Whether a file of another name may hold a log: renamed, compressed, or packed with others.
+bool may_hold_a_log(std::string_view name, std::string_view first_bytes);
+
 // Takes the lines of one file in turn.
 class Parser {
  public:
@@ -58,11 +63,15 @@ class Parser {
   Result<std::optional<Record>> parse(std::string_view line);
   const Header& header() const { return header_; }  // of the last record
   uint64_t damaged() const { return damaged_; }
+  // Those that no crash explains. A crash tears only the last line before a header or the end.
+  uint64_t corrupt() const { return corrupt_ + (torn_ && header_text_.empty() ? 1 : 0); }
 
  private:
   Header header_;
   std::string header_text_;  // without its checksum; empty: there has been none
   uint64_t damaged_ = 0;
+  uint64_t corrupt_ = 0;
+  bool torn_ = false;  // the last line was damaged
 };
 
 }  // namespace sc::utc_log

@@ -60,6 +60,7 @@ Result<Findings> examine(Archive& archive, const Question& question) {
     if (!step.worst || step.worst > question.limit) note_breach(findings.breaches, step);
     from = step.period.latest;
   }
+  findings.corrupt_files = archive.corrupt_files();
   return findings;
 }
 

@@ -29,8 +29,11 @@ struct Findings {
   std::vector<Stretch> gaps;      // with no entries
   std::vector<Stretch> contradictions;
   std::set<Timescale> timescales;
+  std::vector<std::string> corrupt_files;  // what they have lost might have shown a breach
 
-  bool limit_held() const { return breaches.empty() && contradictions.empty(); }
+  bool limit_held() const {
+    return breaches.empty() && contradictions.empty() && corrupt_files.empty();
+  }
 };
 
 Result<Findings> examine(Archive& archive, const Question& question);

@@ -133,6 +133,18 @@ TEST_F(WithReferences, ALiarIsOutvotedAndNotBelievedWhenAlone) {
   }));
 }
 
+TEST_F(WithReferences, HostsStopReadingUtcOnceTheReferencesAreDismissed) {
+  for (FakeChronyd& chronyd : chronyds) chronyd.answers = false;
+  ASSERT_EQ(cluster.admin({"settings", "set", "--utc-references", "s4"}).code, 0);
+  EXPECT_TRUE(eventually([&] {
+    return spanclock({"now", "--utc", "--page", cluster.page()}).err.find("UTC is not known") !=
+           std::string::npos;
+  }));
+  for (FakeChronyd& chronyd : chronyds) chronyd.answers = true;
+  ASSERT_EQ(cluster.admin({"settings", "set", "--utc-references", "s1,s2,s3"}).code, 0);
+  EXPECT_TRUE(first_answer_holds_utc(clock));
+}
+
 TEST_F(WithReferences, ThePageKeepsUtcThroughARestartOfTheAgent) {
   for (FakeChronyd& chronyd : chronyds) chronyd.answers = false;
   cluster.kill("h1");
@@ -143,7 +155,7 @@ TEST_F(WithReferences, ThePageKeepsUtcThroughARestartOfTheAgent) {
 
 TEST_F(WithReferences, TheLogsBoundAStampInEveryScope) {
   const std::string logs = cluster.dir() / "servers";
-  const Words report{"utc", "report", "--log", logs, "--limit-ms", "7250"};
+  const Words report{"utc", "report", "--log", logs, "--limit-ms", "7250", "--margin-ms", "0"};
   ASSERT_TRUE(eventually([&] { return spanclock(report).code == 0; }));
   for (const auto& [scope, name] : {std::pair("cluster", "cluster"), {"site", "a"}}) {
     const Duration before = system_clock(CLOCK_REALTIME) + kAhead;
@@ -157,8 +169,9 @@ TEST_F(WithReferences, TheLogsBoundAStampInEveryScope) {
     EXPECT_LE(utc.at("earliest_ns"), after.count());
     EXPECT_GE(utc.at("latest_ns"), before.count());
   }
-  EXPECT_THAT(spanclock({"utc", "report", "--log", logs, "--limit-ms", "1000"}).out,
-              HasSubstr("surely exceeded"));
+  EXPECT_THAT(
+      spanclock({"utc", "report", "--log", logs, "--limit-ms", "1000", "--margin-ms", "500"}).out,
+      HasSubstr("surely exceeded"));
 }
 
 TEST_F(WithReferences, ALogThatCannotBeWrittenHoldsNothingUp) {

@@ -38,10 +38,13 @@ class UtcLog : public testing::Test {
     arguments.insert(arguments.end(), {"--json", "--log", folder.path()});
     return spanclock(arguments);
   }
-  nlohmann::json report(const Words& more = {}) const {
-    Words arguments{"report", "--limit-ms", "1"};
+  Ran run_report(const Words& more = {}, const char* margin_ms = "0") const {
+    Words arguments{"report", "--limit-ms", "1", "--margin-ms", margin_ms};
     arguments.insert(arguments.end(), more.begin(), more.end());
-    const Ran ran = utc(arguments);
+    return utc(arguments);
+  }
+  nlohmann::json report(const Words& more = {}, const char* margin_ms = "0") const {
+    const Ran ran = run_report(more, margin_ms);
     EXPECT_EQ(ran.code, ran.json().at("limit_held") ? 0 : 1);
     return ran.json();
   }
@@ -109,7 +112,7 @@ TEST_F(UtcLog, TheReportHasTheWorstAndEachBreachAndGap) {
   const nlohmann::json calm = report();
   EXPECT_TRUE(calm.at("limit_held"));
   EXPECT_NEAR(calm.at("worst_ns"), 230'000, 10'000);
-  EXPECT_FALSE(report({"--margin-ms", "0.8"}).at("limit_held"));
+  EXPECT_FALSE(report({}, "0.8").at("limit_held"));
 
   write(kMidnight + 16s, 4s);
   for (int n = 1; n <= 8; ++n) write(kMidnight + 20s + n * 1s, 0s, n * 200us);
@@ -199,6 +202,90 @@ TEST_F(UtcLog, GoesOnAfterACrashAndCountsTheDamage) {
   write(kNoon + 11s, 10s);
   EXPECT_EQ(report().at("damaged_lines"), 1);
   EXPECT_TRUE(report().at("limit_held"));
+}
+
+TEST_F(UtcLog, DamageThatNoCrashExplainsWithholdsTheVerdict) {
+  write(kNoon, 10s);
+  const std::string whole = must(read_file(file()));
+  folder.write("s1/2027-01-06.s1.utc", std::string(whole).replace(whole.size() / 2, 1, "#"));
+  EXPECT_FALSE(report().at("limit_held"));
+  EXPECT_THAT(report().at("corrupt_files"), testing::ElementsAre(file().native()));
+
+  folder.write("s1/2027-01-06.s1.utc", whole);
+  folder.write("s1/2027-01-05.s1.utc", "\x1f\x8b compressed under its old name");
+  EXPECT_FALSE(report().at("limit_held"));
+}
+
+TEST_F(UtcLog, NoFileThatMayHoldALogIsPassedOver) {
+  write(kNoon, 10s);
+  const std::string log = must(read_file(file()));
+  folder.write("README", "the logs of spanclock");
+  folder.write("s1/2027-01-06.s1.utc.sig", "a signature");
+  EXPECT_TRUE(report().at("limit_held"));
+  for (const auto& [name, bytes] :
+       std::map<std::string, std::string>{{"2027-01-01.s1.utc.gz", "\x1f\x8b"},
+                                          {"2027-01-01.s1.utc.gpg", "secret"},
+                                          {"2027-01-01.S1.UTC", ""},
+                                          {"s1/2027-01-06.s1.utc.1", log},
+                                          {"january.txt", log},
+                                          {"2026.tgz", "\x1f\x8b"},
+                                          {"2027-01-09.s1.utc", log}}) {
+    const Path other = folder.write(name, bytes);
+    const Ran ran = run_report();
+    EXPECT_EQ(ran.code, 2) << name;
+    EXPECT_THAT(ran.err, HasSubstr(name));
+    remove(other);
+  }
+  create_symlink("unmounted", folder / "older");
+  EXPECT_THAT(run_report().err, HasSubstr("link to nothing"));
+}
+
+TEST_F(UtcLog, ACompressedDayStopsOnlyWhatItBearsOn) {
+  write(kNoon, 10s);
+  folder.write("2027-01-01.s1.utc.gz", "\x1f\x8b");
+  const Words period{"--from", ns(kNoon), "--to", ns(kNoon + 10s)};
+  EXPECT_TRUE(report(period).at("limit_held"));
+  EXPECT_EQ(utc({"convert", "2027-01-01T12:00"}).code, 2);
+  folder.write("2027-01-06.s2.utc.gz", "\x1f\x8b");
+  EXPECT_EQ(run_report(period).code, 2);
+}
+
+TEST_F(UtcLog, ALinkedFolderIsRead) {
+  write(kNoon, 10s);
+  const TempFolder older;
+  must(Writer(older.path(), "s1").append(entry(kNoon - 24h, 50ms)));
+  create_directory_symlink(older.path(), folder / "older");
+  EXPECT_FALSE(report().at("limit_held"));
+}
+
+TEST_F(UtcLog, InputThatCannotBeReadIsAnError) {
+  write(kNoon, 10s);
+  const Ran ran = run(
+      {"sh", "-c", R"("$0" utc convert --log "$1" <"$1")", program("spanclock"), folder.path()});
+  EXPECT_EQ(ran.code, 2);
+  EXPECT_THAT(ran.err, HasSubstr("can't read standard input"));
+}
+
+TEST_F(UtcLog, AnEndedLogDoesNotNarrowLaterEntries) {
+  write(kNoon, 10s, 20ms);
+  Entry sound = entry(kNoon + 30s);
+  sound.offsets.cluster() = UtcOffset{kNoon + 30s - kDelay, -30ms, 30ms};
+  must(Writer(folder / "s2", "s2").append(sound));
+  EXPECT_THAT(offset_us(kNoon + 30s), between(-30'000, 30'000));
+}
+
+// Hosts are up to 5 ms wide on either side, and the offset twice that.
+TEST_F(UtcLog, TheReportDemandsAMarginAndTheManualsSuitsDistantSites) {
+  for (Duration n{}; n < 10s; n += 1s) {
+    Entry wide = entry(kNoon + n);
+    wide.offsets.cluster() = UtcOffset{kNoon + n - kDelay, -10ms, 10ms};
+    must(Writer(folder / "s1", "s1").append(wide));
+  }
+  const Ran without = utc({"report", "--limit-ms", "50"});
+  EXPECT_EQ(without.code, 2);
+  EXPECT_THAT(without.err, HasSubstr("give --margin-ms"));
+  EXPECT_EQ(utc({"report", "--limit-ms", "50", "--margin-ms", "10"}).code, 0);
+  EXPECT_EQ(utc({"report", "--limit-ms", "50", "--margin-ms", "41"}).code, 1);
 }
 
 TEST_F(UtcLog, OfThisVersionIsReadForGoodAndALaterOneIsRefused) {
