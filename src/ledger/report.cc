@@ -135,7 +135,7 @@ std::string to_text(const Findings& findings) {
                       findings.verdict() == Verdict::unrelated
                           ? "unproved: some stamps are unrelated"
                           : word(kVerdictWords, findings.verdict()));
-  if (findings.serial) text += "That does not say which event came first. Their spans can.\n";
+  if (findings.serial) text += "That does not say which event came first; only spans can.\n";
   return text;
 }
 
