@@ -45,7 +45,7 @@ std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, 
                           left.slot.doubtful,
                           servers_in(left.notes, version)};
   Decoder{left.memory}(inheritance.published.memory);
-  inheritance.published.last_sync = left.last_sync;
+  inheritance.published.wall_steps = left.wall_steps;
   // By name, since a site with no server has no id on the page.
   const bool same_scopes = id_of(left.scopes.names[Scope::site]) == site;
   for (const Scope scope : kScopes) {

@@ -144,13 +144,15 @@ void serve(AgentDriver& driver, const Signals& signals, const Options& options) 
   driver.on_report = [narrator = Narrator{}](const AgentReport& report) mutable {
     for (const auto& line : narrator.news(report)) write_log(line.level, line.text);
   };
-  std::array<pollfd, 2> fds{{{driver.fd(), POLLIN, 0}, {signals.fd(), POLLIN, 0}}};
-  auto& [socket, signal] = fds;
+  const WallStepAlarm wall_steps;
+  std::array<pollfd, 3> fds{
+      {{driver.fd(), POLLIN, 0}, {signals.fd(), POLLIN, 0}, {wall_steps.fd(), POLLIN, 0}}};
+  auto& [socket, signal, step] = fds;
   Background<Result<Files>> reading;  // their disk may hang
   while (true) {
-    socket.revents = signal.revents = 0;
     wait_for(fds, reading.running() ? std::min(driver.until_timer(), kReadingCheck)
                                     : driver.until_timer());
+    if (step.revents != 0) wall_steps.clear();
     if (signal.revents != 0) {
       if (signals.next() != SIGHUP) return;
       reading.start([options] { return read_files(options); });

@@ -28,9 +28,7 @@ struct Outage {
       case Cause::time_lost:
         return "no server or host that can be reached still has the time";
       case Cause::few_hosts:
-        return "only hosts still have the time, but fewer than three agree or their wall clocks "
-               "have just stepped, and the servers' disks "
-               "and wall clocks don't bear them out";
+        return "only hosts still have the time, and fewer than three agree";
       default:
         return "";
     }

@@ -15,6 +15,18 @@ const Member* Roster::find(ServerId id) const {
   return found == members.end() ? nullptr : &*found;
 }
 
+size_t Roster::members_in(SiteId site) const {
+  return std::ranges::count(members, site, &Member::site_id);
+}
+
+// A roster from before the setting existed declares each of its sites of one server.
+size_t Roster::sources_needed(SiteId site) const {
+  const bool unmasked = settings.feature_level < kDeclaredSitesLevel
+                            ? members_in(site) == 1
+                            : std::ranges::count(settings.unmasked_sites, site, id_of) > 0;
+  return unmasked ? 1 : 2;
+}
+
 const Region* Settings::region_of(SiteId site) const {
   const auto found = std::ranges::find_if(regions, [&](const Region& region) {
     return std::ranges::count(region.sites, site, id_of) > 0;

@@ -18,11 +18,11 @@ Topology::Topology(const Roster& roster) {
   for (const Member& member : roster.members) {
     site_of_[member.id()] = member.site_id();
     Site& site = sites_[member.site_id()];
-    ++site.members;
     site.favoured = settings.anchor_sites.empty() || has(settings.anchor_sites, member.site);
   }
   for (auto& [id, site] : sites_) {
-    site.scopes = settings.scopes_of(id);
+    site.sources_needed = roster.sources_needed(id);
+    if (roster.gives_time(id)) site.scopes = settings.scopes_of(id);
     for (const auto& other : sites_) floors_[{id, other.first}] = settings.floor(id, other.first);
   }
 }
@@ -32,8 +32,11 @@ PerScope<ScopeId> Topology::scopes_of(SiteId site) const { return value_at(sites
 Duration Topology::floor(SiteId a, SiteId b) const { return value_at(floors_, {a, b}); }
 bool Topology::favours(SiteId site) const { return value_at(sites_, site).favoured; }
 
-size_t Topology::sources_needed(SiteId site) const {
-  return value_at(sites_, site).members == 1 ? 1 : 2;
+size_t Topology::sites_with_time() const {
+  return std::ranges::count_if(sites_,
+                               [](const auto& site) { return site.second.scopes.cluster() != 0; });
 }
+
+size_t Topology::sources_needed(SiteId site) const { return value_at(sites_, site).sources_needed; }
 
 }  // namespace sc

@@ -16,18 +16,18 @@ class Topology {
 
   // 0 for a server that is no member.
   SiteId site_of(ServerId server) const;
-  // All 0 for a site with no member.
+  // All 0 for a site that gives no time.
   PerScope<ScopeId> scopes_of(SiteId site) const;
-  // How many of a site's servers must agree for one of them to be sound. That is two, since one may
-  // lie; but a site with a single member has nothing to outvote it, and is believed.
+  // As in Roster.
   size_t sources_needed(SiteId site) const;
+  size_t sites_with_time() const;
   Duration floor(SiteId a, SiteId b) const;
   // Whether the settings ask for this site's pins to be narrow at the cost of the others'.
   bool favours(SiteId site) const;
 
  private:
   struct Site {
-    size_t members = 0;
+    size_t sources_needed = 2;
     PerScope<ScopeId> scopes;
     bool favoured = false;
   };

@@ -1,8 +1,5 @@
 #include "feeds/feeds.h"
 
-#include <sys/timerfd.h>
-#include <unistd.h>
-
 #include "clock/machine.h"
 #include "feeds/ntp.h"
 #include "feeds/segments.h"
@@ -18,14 +15,6 @@ namespace {
 
 // Also how long a fast slew or a refusal can go unnoticed.
 constexpr Duration kSegmentPeriod = 20ms;
-
-// Becomes readable whenever the wall clock is set.
-Fd watch_wall_steps() {
-  Fd timer(timerfd_create(CLOCK_REALTIME, TFD_CLOEXEC | TFD_NONBLOCK));
-  const itimerspec never{.it_value = {.tv_sec = INT64_MAX}};
-  timerfd_settime(timer.get(), TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET, &never, nullptr);
-  return timer;
-}
 
 class FeedLoop {
  public:
@@ -45,18 +34,17 @@ class FeedLoop {
       auto segments = Segments::open(options.clockbound_dir);
       if (!segments) return tl::unexpected(segments.error());
       loop.segments_ = std::move(*segments);
-      loop.wall_steps_ = watch_wall_steps();
     }
     return loop;
   }
 
   void run(int stop_fd) {
     std::array<pollfd, 3> fds{
-        {{stop_fd, POLLIN}, {ntp_ ? ntp_->fd() : -1, POLLIN}, {wall_steps_.get(), POLLIN}}};
+        {{stop_fd, POLLIN}, {ntp_ ? ntp_->fd() : -1, POLLIN}, {wall_steps_.fd(), POLLIN}}};
     const auto& [stop, request, step] = fds;
     while (stop.revents == 0) {
       wait_for(fds, segments_ ? std::optional(kSegmentPeriod) : std::nullopt);
-      if (uint64_t count = 0; step.revents != 0) std::ignore = read(step.fd, &count, sizeof count);
+      if (step.revents != 0) wall_steps_.clear();
       if (segments_) segments_->write(judge_.next(sample()));
       if (request.revents != 0) answer_ntp();
     }
@@ -98,7 +86,7 @@ class FeedLoop {
   ReceiveBuffer requests_{4};
   bool warned_ = false;
   std::optional<Segments> segments_;
-  Fd wall_steps_;
+  WallStepAlarm wall_steps_;
   SegmentJudge judge_;
   Era era_;
 };

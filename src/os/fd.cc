@@ -1,6 +1,7 @@
 #include "os/fd.h"
 
 #include <sys/eventfd.h>
+#include <sys/timerfd.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -40,6 +41,16 @@ void Waker::wake() const { eventfd_write(fd(), 1); }
 void Waker::clear() const {
   eventfd_t count = 0;
   eventfd_read(fd(), &count);
+}
+
+WallStepAlarm::WallStepAlarm() : fd_(timerfd_create(CLOCK_REALTIME, TFD_CLOEXEC | TFD_NONBLOCK)) {
+  const itimerspec never{.it_value = {.tv_sec = INT64_MAX}};
+  timerfd_settime(fd(), TFD_TIMER_ABSTIME | TFD_TIMER_CANCEL_ON_SET, &never, nullptr);
+}
+
+void WallStepAlarm::clear() const {
+  uint64_t count = 0;
+  std::ignore = read(fd(), &count, sizeof count);
 }
 
 }  // namespace sc

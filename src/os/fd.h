@@ -52,4 +52,16 @@ class Waker {
   Fd fd_;
 };
 
+// Lets a thread that sleeps in `wait_for` wake when the wall clock is set.
+class WallStepAlarm {
+ public:
+  WallStepAlarm();
+
+  int fd() const { return fd_.get(); }  // readable from a step until `clear`
+  void clear() const;
+
+ private:
+  Fd fd_;
+};
+
 }  // namespace sc

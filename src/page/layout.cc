@@ -59,7 +59,9 @@ tl::expected<ScopesRecord, PageFault> PageView::scopes() const {
   return record;
 }
 
+// The agent writes the sum of the steps after the slots that cover them, so it is read first.
 PageView::Loaded PageView::load(Scope scope) const {
+  const auto steps = wall_steps();
   for (;;) {
     const Twin<SlotRecord>::Look look(slot(scope));
     const SlotRecord record = look.whole();
@@ -67,18 +69,22 @@ PageView::Loaded PageView::load(Scope scope) const {
     const HeldRecord more = has_more ? held(scope).load(look.generation()) : HeldRecord{};
     if (!look.current()) continue;
     if (!has_more) return {record, std::nullopt, {}, look.generation(), sc::intact(record)};
-    return {record, more.held, more.estimate, look.generation(),
+    return {record,
+            more.held,
+            more.estimate,
+            look.generation(),
             sc::intact(record) && more.checksum == checksum_of(more) &&
                 more.slot_checksum == record.checksum && reasonable(more.held) &&
-                reasonable(more.estimate)};
+                reasonable(more.estimate),
+            steps};
   }
 }
 
-std::optional<LastSync> PageView::last_sync() const {
+std::optional<Duration> PageView::wall_steps() const {
   if (!has_scopes()) return std::nullopt;
-  const auto [sync, generation] = file_->at<const PageLayout>()->second.last_sync.load();
+  const auto [record, generation] = file_->at<const PageLayout>()->second.wall_steps.load();
   if (generation == 0) return std::nullopt;
-  return LastSync{std::clamp(sync.wall_steps, -kLargestDuration, kLargestDuration), sync.next_due};
+  return std::clamp(record.sum, -kLargestDuration, kLargestDuration);
 }
 
 tl::expected<Notes, PageFault> PageView::notes() const {
@@ -93,7 +99,7 @@ tl::expected<Notes, PageFault> PageView::notes() const {
 }
 
 tl::expected<PageContents, PageFault> PageView::contents() const {
-  const auto [first, first_held, estimate, generation, whole] = load(Scope::cluster);
+  const auto [first, first_held, estimate, generation, whole, steps] = load(Scope::cluster);
   if (generation != 0 && !whole) return tl::unexpected(PageFault::damaged);
   auto written = notes();
   if (!written) return tl::unexpected(written.error());
@@ -101,7 +107,7 @@ tl::expected<PageContents, PageFault> PageView::contents() const {
   if (!named) return tl::unexpected(named.error());
 
   PageContents contents{generation != 0 ? first.slot : Slot{}, std::move(written->clock),
-                        std::move(written->agent), written->memory, last_sync()};
+                        std::move(written->agent), written->memory, steps};
   contents.slots.cluster() = {contents.slot, first_held, estimate};
   // An agent of format 1 leaves the second part as it finds it.
   if (!has_scopes() || first.scope_key != named->key(Scope::cluster)) return contents;

@@ -91,12 +91,17 @@ struct FirstPart {
 };
 
 // What format 2 adds.
+struct StepsRecord {
+  Duration sum{};
+  LocalTime unused{-kLargestTicks};  // until this, readers of release 0.2.0 leave a step uncovered
+};
+
 struct SecondPart {
   Twin<ScopesRecord> scopes;
   Twin<SlotRecord> region;
   Twin<SlotRecord> site;
   std::atomic<uint64_t> counter_is_cycles;  // 1 if the agent last found that to be so
-  Twin<LastSync> last_sync;
+  Twin<StepsRecord> wall_steps;
   PerScope<Companion<HeldRecord>> held;
   Twin<UtcRecord> utc;
   std::array<uint8_t, 1600> spare;
@@ -159,6 +164,7 @@ class PageView {
     Span estimate;
     uint64_t generation = 0;  // 0: never written
     bool intact = false;
+    std::optional<Duration> wall_steps;  // that it covers, at least
   };
   Loaded load(Scope scope) const;
   bool in_memory() const { return file_->in_memory(); }
@@ -166,8 +172,8 @@ class PageView {
     return has_scopes() && file_->at<const PageLayout>()->second.counter_is_cycles.load(
                                std::memory_order_relaxed) == 1;
   }
-  // Nothing before the agent's first.
-  std::optional<LastSync> last_sync() const;
+  // The sum of the wall clock's steps that the slots cover. Nothing before the agent's first.
+  std::optional<Duration> wall_steps() const;
   // Nothing unless the page has an intact one.
   std::optional<UtcRecord> utc() const {
     if (!has_scopes()) return std::nullopt;

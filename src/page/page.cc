@@ -125,11 +125,6 @@ Result<PageContents> read_page(const std::string& path) {
   return std::move(*contents);
 }
 
-bool has_writer(const std::string& path) {
-  const Fd fd(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
-  return fd && locked_by_a_writer(fd);
-}
-
 PageWriter::PageWriter(std::shared_ptr<Mapping> file) : file_(std::move(file)) {}
 
 Result<PageWriter> PageWriter::open(const std::string& path, Duration patience) {
@@ -194,8 +189,8 @@ void PageWriter::publish_utc(uint64_t cluster, const Era& era, const UtcOffset& 
   file_->at<PageLayout>()->second.utc.store(record);
 }
 
-void PageWriter::note_sync(const LastSync& sync) {
-  file_->at<PageLayout>()->second.last_sync.store(sync);
+void PageWriter::publish_wall_steps(Duration sum) {
+  file_->at<PageLayout>()->second.wall_steps.store({sum});
 }
 
 void PageWriter::write_notes(ByteView notes, const PageMemory& memory) {

@@ -10,7 +10,6 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "clock/options.h"
-#include "time/last_sync.h"
 #include "time/scope.h"
 #include "time/slot.h"
 #include "utc/offset.h"
@@ -41,7 +40,7 @@ struct PageContents {
   ClockOptions clock;
   Bytes notes;
   PageMemory memory{};
-  std::optional<LastSync> last_sync;
+  std::optional<Duration> wall_steps;  // the sum of those that the slots cover
   PageScopes scopes;
   PerScope<DelayedSlot> slots;
   std::optional<UtcOffset> utc;  // of the cluster's slot
@@ -49,9 +48,6 @@ struct PageContents {
 
 // One consistent copy of each part, for tools. It is an error if no agent has written the page.
 Result<PageContents> read_page(const std::string& path);
-
-// Whether a process, running or stopped, holds the page as its writer.
-bool has_writer(const std::string& path);
 
 class Mapping;
 
@@ -77,8 +73,8 @@ class PageWriter {
   void publish(const PageScopes& scopes, const PerScope<DelayedSlot>& slots);
   // It names its timescale and never goes wrong with age, so it needn't keep step with the slots.
   void publish_utc(uint64_t cluster, const Era& era, const UtcOffset& offset);
-  // Before the slots that the sync gave.
-  void note_sync(const LastSync& sync);
+  // The sum of the wall clock's steps, after the slots that cover them.
+  void publish_wall_steps(Duration sum);
   // At most kLargestNotes bytes.
   void write_notes(ByteView notes, const PageMemory& memory = {});
 

@@ -30,11 +30,4 @@ std::optional<Stall> Context::stall() const {
   return stall;
 }
 
-// The hosts' time has been to the steerer and back, so it may be behind by a round trip.
-void Context::note_hosts_time(const std::optional<HostTime>& agreed) {
-  hosts_estimate.reset();
-  if (agreed)
-    hosts_estimate = {agreed->era, {agreed->time, agreed->time + timing().takeover}, wall};
-}
-
 }  // namespace sc::quorum

@@ -75,7 +75,6 @@ struct Context {
   // This server's own; nothing while frames come.
   std::optional<Watch> watch() const;
   std::optional<Stall> stall() const;
-  void note_hosts_time(const std::optional<HostTime>& agreed);
 
   ServerId self;
   Random random;
@@ -89,7 +88,6 @@ struct Context {
   bool had_steerer = false;                                      // since this process began
   bool had_payload = false;                                      // a new one, from such a steerer
   std::optional<Watcher> watcher;
-  std::optional<WallEstimate> hosts_estimate;  // from the last heartbeat
   OwnTimeNews own_time;
   Duration wall{};  // since the Unix epoch
 };

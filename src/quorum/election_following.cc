@@ -59,7 +59,6 @@ void Election::follow(const Heartbeat& heartbeat, const Origin& origin) {
   last_leader_.beat = heartbeat.beat;
   last_leader_.successors = heartbeat.successors;
   last_leader_.transferee = heartbeat.transferee;
-  context_->note_hosts_time(heartbeat.hosts_time);
   if (now < last_leader_.majority_due) support(heartbeat);
   if (heartbeat.resigning) {
     note_resignation(epoch, heartbeat.transferee != 0 && heartbeat.transferee != context_->self);

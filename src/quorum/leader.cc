@@ -183,17 +183,13 @@ Heartbeat Leader::broadcast(bool resigning, ServerId transferee) {
   beat_ = advanced(beat_);
   beat_at_ = context_->now + timing.heartbeat();
 
-  const auto watch = followers_.watch();
-  const auto hosts_time = watch ? watch->agreed_time(timing.takeover) : std::nullopt;
-  context_->note_hosts_time(hosts_time);
   Heartbeat heartbeat{beat_,
                       confirmed_,
                       resigning,
                       transferee,
                       successors_,
                       context_->store.head(),
-                      followers_.frameless(),
-                      hosts_time};
+                      followers_.frameless()};
   const Packed message(heartbeat);
   followers_.broadcast(message);
   if (learner_ && context_->now >= learner_->until) learner_.reset();

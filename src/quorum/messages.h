@@ -24,11 +24,11 @@ struct Heartbeat {
   ServerId transferee = 0;           // the server that it resigns in favour of, if any
   std::vector<ServerId> successors;  // the start of the order of succession
   Head head;
-  Duration frameless{};                // as a majority have counted it
-  std::optional<HostTime> hosts_time;  // while no frames come: what all servers' hosts agree on
+  Duration frameless{};  // as a majority have counted it
 
   void fields(auto& visit) {
-    visit(beat, confirmed, resigning, transferee, successors, head, frameless, hosts_time, later());
+    visit(beat, confirmed, resigning, transferee, successors, head, frameless,
+          retired<std::optional<HostTime>>(), later());
   }
   bool valid() const {
     return successors.size() <= kMostSuccessors && frameless < kLargestDuration / 2;

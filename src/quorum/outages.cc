@@ -38,7 +38,7 @@ std::optional<Wait> wait_in(const Outage& outage, const Quorum& quorum) {
           "recover --no-host-survived`");
     case Cause::few_hosts:
       return wait(
-          "reconnect more hosts that kept running, or correct the servers' wall clocks; if "
+          "reconnect more hosts that kept running; if "
           "`spanclock now` is right on those hosts, run `spanclock recover --trust-hosts`");
     default:
       return std::nullopt;

@@ -270,11 +270,6 @@ Duration Quorum::frameless() const {
   return leader != nullptr ? leader->followers().frameless() : node_->context.store.frameless();
 }
 
-const WallEstimate& Quorum::wall_estimate() const {
-  const quorum::Context& context = node_->context;
-  return context.hosts_estimate ? *context.hosts_estimate : context.store.state().wall_estimate;
-}
-
 std::optional<ClusterTime> Quorum::wall_bound(uint64_t era) const {
   const quorum::Leader* leader = node_->election.leader();
   if (leader == nullptr || era != node_->context.own_time.era.id) return std::nullopt;

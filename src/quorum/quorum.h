@@ -161,8 +161,6 @@ class Quorum {
   // At least this long has passed since the last payload was proposed, lost ones included. The
   // steerer goes by what a majority have counted, so no one counter can hasten it.
   Duration frameless() const;
-  // What three or more of all the servers' hosts agree on, or else that from this server's disk.
-  const WallEstimate& wall_estimate() const;
 
   // These are for the steerer alone.
   // Whether `payload()` is committed in this epoch, so that the next may be proposed.

@@ -5,37 +5,19 @@
 #include <algorithm>
 
 namespace sc {
-namespace {
-
-// Enough for a majority to outvote several wrong hosts, and few enough to sort at each heartbeat.
-constexpr size_t kMostPooled = 5 * kEnoughHosts;
-
-}  // namespace
 
 void Watch::add(const Watch& other) {
   listened = listened && other.listened;
   keeps_time = keeps_time || other.keeps_time;
   for (const HostTime& reader : other.readers) {
     const auto same = [&](const HostTime& known) { return known.is_of_host(reader); };
-    if (readers.size() < kMostPooled && std::ranges::none_of(readers, same))
+    if (readers.size() < kEnoughHosts && std::ranges::none_of(readers, same))
       readers.push_back(reader);
   }
   if (!fed) fed = other.fed;
   era = std::max(era, other.era);
   basis = std::max(basis, other.basis);
   epoch = std::max(epoch, other.epoch);
-}
-
-std::optional<HostTime> Watch::agreed_time(Duration tolerance) const {
-  std::vector<HostTime> sorted = readers;
-  std::erase_if(sorted, [](const HostTime& reader) { return reader.may_lag; });
-  if (sorted.empty()) return std::nullopt;
-  std::ranges::sort(sorted, {}, &HostTime::time);
-  const HostTime& median = sorted[sorted.size() / 2];
-  const auto agree = static_cast<size_t>(std::ranges::count_if(sorted, [&](const HostTime& other) {
-    return other.era == median.era && std::chrono::abs(other.time - median.time) <= tolerance;
-  }));
-  return agree >= kEnoughHosts && 2 * agree > sorted.size() ? std::optional{median} : std::nullopt;
 }
 
 std::optional<std::string> Watch::objection(Word word) const {
@@ -77,7 +59,7 @@ void Watcher::hear(const HostClaim& claim, LocalTime now) {
     return;
   }
   if (claim.live && claim.span.half_width() <= claim.era.refuse) {
-    const HostTime said{claim.from, claim.era, claim.span.center(), claim.clock, claim.may_lag};
+    const HostTime said{claim.from, claim.era, claim.span.center(), claim.clock};
     std::erase_if(readers_, [&](const Reader& old) { return old.said.is_of_host(said); });
     if (readers_.size() == kEnoughHosts) readers_.erase(readers_.begin());
     readers_.push_back({said, now});
@@ -101,7 +83,7 @@ Watch Watcher::watch(LocalTime now) const {
   Watch watch{.listened = now >= listens_until_, .era = era_, .basis = basis_};
   if (now < fed_until_) watch.fed = fed_;
   for (const auto& [said, at] : readers_) {
-    const HostTime aged{said.from, said.era, said.time + (now - at), said.clock, said.may_lag};
+    const HostTime aged{said.from, said.era, said.time + (now - at), said.clock};
     if (now - at < kHostsReturnIn && aged.valid()) watch.readers.push_back(aged);
   }
   return watch;

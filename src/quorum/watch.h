@@ -12,6 +12,7 @@
 #include "quorum/wall_estimate.h"
 #include "quorum/word.h"
 #include "wire/address.h"
+#include "wire/later.h"
 
 namespace sc {
 
@@ -27,7 +28,6 @@ struct HostClaim {
   bool live = false;       // the request is no replay
   bool ahead = false;      // it derives from frames well after the server's newest
   OscillatorId clock = 0;  // 0: unknown
-  bool may_lag = false;    // its wall clock has stepped forward since its last sync
 };
 
 // The middle of a host's span, aged to the present.
@@ -36,12 +36,11 @@ struct HostTime {
   Era era;
   ClusterTime time;
   OscillatorId clock = 0;
-  bool may_lag = false;
 
   bool is_of_host(const HostTime& other) const {
     return from.ip == other.from.ip || (clock != 0 && clock == other.clock);
   }
-  void fields(auto& visit) { visit(from, era, time, clock, may_lag); }
+  void fields(auto& visit) { visit(from, era, time, clock, retired<bool>()); }
   bool valid() const { return WallEstimate::dated(time.time_since_epoch()); }
 };
 
@@ -59,9 +58,6 @@ struct Watch {
   Epoch epoch = 0;
 
   void add(const Watch& other);
-  // What most of the readers agree on within `tolerance`, if they are enough. No one server may
-  // hear as many, where each site has few hosts.
-  std::optional<HostTime> agreed_time(Duration tolerance) const;
   // What contradicts the word, and what to do instead. Going on without the silent servers is
   // Word::none, and every other word includes that.
   std::optional<std::string> objection(Word word) const;

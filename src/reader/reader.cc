@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "reader/c_types.h"
+#include "time/wall_steps.h"
 
 namespace sc {
 namespace {
@@ -260,14 +261,12 @@ Reader::Checked Reader::read_record(const Attachment& attachment,
   if (source.machine().boot_hidden && attachment.page.in_memory() && !source.is_software())
     now.markers.boot = slot.baseline.reading.markers.boot;
   const Duration limit = std::min(limit_.load(std::memory_order_relaxed), slot.era.refuse);
-  SlotRead result = read_slot(slot, now, limit, loaded.held);
+  const SlotRead result = read_slot(slot, now, limit, loaded.held);
 
-  const auto sync = record.scope_key != 0 ? attachment.page.last_sync() : std::nullopt;
-  const Duration step = sync ? source.wall_steps() - sync->wall_steps : 0ns;
-  if (!sync || step <= 0ns) return {result, now};
-  if (now.counter > sync->next_due || !has_writer(path_))
-    result = cover_step(result, slot, now, step, limit);
-  return {result, now, true};
+  const Duration lost =
+      loaded.wall_steps ? lost_time(*loaded.wall_steps, source.wall_steps()) : 0ns;
+  if (lost == 0ns) return {result, now};
+  return {cover_step(result, slot, now, lost, limit), now, true};
 }
 
 int Reader::read_in_full(Span& out, uint64_t& edition) try {

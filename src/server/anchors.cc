@@ -45,6 +45,7 @@ void Anchors::follow_roster(const Roster& roster, LocalTime now) {
   for (const Member& member : roster.members) sites[member.site_id()].push_back(member.id());
   const size_t each =
       std::min<size_t>(roster.settings.anchors_per_site, kMostAnchors / sites.size());
+  std::erase_if(sites, [&](const auto& site) { return !roster.gives_time(site.first); });
   std::vector<Post> posts;
   for (const auto& [site, servers] : sites) {
     const size_t end = posts.size() + std::min(each, servers.size());

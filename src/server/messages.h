@@ -41,9 +41,10 @@ struct PollReply {
   std::vector<PeerAnswer> answers;  // in the scopes that the two servers share
   std::optional<UtcOffset> utc;
   Duration floor{};  // between the two servers, by the replier's roster; 0 if it has disproved that
+  bool in_doubt = false;  // its counter may have stood still; see FreezeDoubt
 
   void fields(auto& visit) {
-    visit(nonce, oscillator, received, replied, era, answers, later(utc, floor));
+    visit(nonce, oscillator, received, replied, era, answers, later(utc, floor, in_doubt));
   }
   bool valid() const { return plausible(received) && plausible(replied) && floor >= 0ns; }
 };
@@ -71,7 +72,11 @@ struct ProbeReply {
   Era era;
   Report report;
 
-  void fields(auto& visit) { visit(nonce, shakes, era, report, later()); }
+  void fields(auto& visit) { visit(nonce, shakes, era, report, later(report.floors)); }
+  bool valid() const {
+    return std::ranges::all_of(report.floors,
+                               [](Duration floor) { return floor >= 0ns && floor <= 1min; });
+  }
 };
 
 using TimeMessage = std::variant<Poll, PollReply, Probe, ProbeReply, Pins, UtcVote>;

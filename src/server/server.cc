@@ -60,8 +60,7 @@ HostClaim claim_of(const Handback& handback, const ChangeCount& changes, const F
           time.basis,
           echoes || handback.heard.changes > changes.held,
           handback.era != frame.era || time.basis > frame.horizon + frame.hold,
-          handback.clock,
-          handback.wall_step > 0ns};
+          handback.clock};
 }
 
 ServerSetup with_note(ServerSetup setup, const Note& note) {
@@ -227,9 +226,7 @@ struct Server::Parts {
     // One that is still catching up doesn't know yet whether frames are lost.
     timekeeper.set_backing({.frames_lost = quorum.standing() != Standing::catching_up &&
                                            (quorum.payload_incomplete() || payload.empty()),
-                            .hosts_vouched = quorum.word() == Word::hosts_right,
-                            .wall_estimate = quorum.wall_estimate(),
-                            .wall = wall});
+                            .hosts_vouched = quorum.word() == Word::hosts_right});
     if (quorum.standing() != Standing::steering || undecodable) {
       steerer.reset();
     } else if (!steerer || steerer->epoch() != quorum.epoch()) {

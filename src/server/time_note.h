@@ -23,12 +23,13 @@ struct TimeNote {
   LocalTime shaken_until;
   Era era;
   PerScope<InScope> times;
-  bool parted = false;  // and the span has been unhealthily wide ever since
+  bool parted = false;                 // and the span has been unhealthily wide ever since
+  std::optional<Duration> wall_steps;  // the sum of those that the spans allow for
 
   static std::optional<TimeNote> read(ByteView bytes);
   Bytes written() const;
   void fields(auto& visit) {
-    visit(hardware, oscillator, began, shaken_until, era, times, parted, later());
+    visit(hardware, oscillator, began, shaken_until, era, times, parted, later(wall_steps));
   }
 };
 

@@ -11,11 +11,11 @@
 #include <vector>
 
 #include "base/random.h"
+#include "server/freeze_doubt.h"
 #include "server/messages.h"
 #include "server/now.h"
 #include "server/polls.h"
 #include "server/time_search.h"
-#include "sync/wall_step.h"
 #include "wire/datagram.h"
 
 namespace sc {
@@ -48,7 +48,7 @@ class Timekeeper {
   Bytes save() const;
   OscillatorId oscillator() const { return oscillator_; }
   // Whether its span or its wall clock has just jumped, so that the two say little of each other.
-  bool clocks_in_doubt() const { return wall_step_.recent(ticks()) || search_.parted(); }
+  bool clocks_in_doubt() const { return freeze_.open() || search_.parted(); }
 
  private:
   LocalTime ticks() const { return now_.instant.ticks; }
@@ -56,9 +56,12 @@ class Timekeeper {
   const std::vector<ServerId>& anchors() const;
   void begin_oscillator(bool shaken);
   void start_afresh(std::string_view why, Mail& out);
-  bool lost_time(const Span& elsewhere, LocalTime at, Mail& out);
-  Duration floor_to(SiteId site, Duration theirs, const Link& exchange, Mail& out);
+  void carry_over(Parting parting, bool shaken);
+  void settle(FreezeDoubt::Finding finding, Mail& out);
+  Duration floor_to(SiteId site, Duration theirs, const Link& exchange, const Rates& rates,
+                    Mail& out);
   void learn_from(SiteId site, const PeerAnswer& given);
+  void hear_in_doubt(ServerId from, const PollReply& reply, const Link& exchange, Mail& out);
 
   Member self_;
   Random random_;
@@ -70,16 +73,17 @@ class Timekeeper {
   LocalTime probed_until_ = LocalTime::min();
 
   TimeState state_;
+  FreezeDoubt freeze_;
   // These are tied to one oscillator.
   OscillatorId oscillator_ = 0;  // the id that peers know
   LocalTime began_;
   LocalTime shaken_until_;
-  WallStep wall_step_;
   Polls polls_;
   TimeSearch search_{{}, false};
+  std::vector<SiteId> disproved_floors_;
+  std::vector<ServerId> undoubted_;  // peers that have offered time since the step in doubt
 
   LocalTime next_round_;
-  std::vector<SiteId> disproved_floors_;
   uint64_t clock_faults_ = 0;
   uint64_t hasty_starts_ = 0;  // oscillators begun since one lasted a round
 };

@@ -73,9 +73,6 @@ void ReplyThread::run() {
     if (end - period_start >= Responder::kLoadPeriod) {
       report_load(std::exchange(busy, 0ns), end - period_start);
       period_start = end;
-      // So that the silence after a step of the wall clock starts even if nobody asks.
-      if (const auto now = clock_.now(briefing_.get().baseline))
-        responder_.on_wall_steps(now->ticks, clock_.wall_steps());
     }
     if (!more) wait_for(fds, Responder::kLoadPeriod);
   }
@@ -115,7 +112,7 @@ void ReplyThread::serve(std::span<const Received> batch, XdpQueue* queue) {
     control_->wake();
     return;
   }
-  responder_.on_wall_steps(arrived_by->ticks, clock_.wall_steps());
+  responder_.set_wall_steps(clock_.wall_steps());
   // A reply's wait for those ahead of it in one system call is width for its host. So each goes
   // alone, until a backlog makes the calls that it saves worth more.
   const size_t group = batch.size() >= kBacklog ? batch.size() / 4 : 1;
@@ -167,7 +164,7 @@ std::optional<Lease> ReplyThread::new_lease(const Lessor& lessor) {
   const auto now = clock_.now(briefing.baseline);
   const Duration after = lessor.boot_time();
   if (!now) return std::nullopt;
-  responder_.on_wall_steps(now->ticks, clock_.wall_steps());
+  responder_.set_wall_steps(clock_.wall_steps());
   const auto common = responder_.common_reply(*now, briefing.service);
   if (!common) return std::nullopt;
   return lease_of(*common, *briefing.keys, {before, after},

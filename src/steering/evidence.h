@@ -6,7 +6,6 @@
 // site. So it rests on a direct link, or on the second-best chain through one site's servers.
 
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "cluster/topology.h"
@@ -38,6 +37,9 @@ struct Report {
   PerScope<Knowledge> times;  // as of `at`, in the frame's era
   std::vector<Link> links;
   ClusterTime wall;  // its wall clock at `at`
+  // For each link, the least delay that both its ends held when its messages passed; 0 past the
+  // end.
+  std::vector<Duration> floors;
 
   void fields(auto& visit) { visit(site, anchor, at, times, links, wall); }
   bool valid() const { return plausible(at.ticks) && plausible(wall); }
@@ -52,8 +54,7 @@ struct Elapsed {
 class Evidence {
  public:
   // Each report is from another server. The topology must outlive this.
-  Evidence(const Frame& last, std::vector<Report> reports, const Topology& topology,
-           bool with_floors);
+  Evidence(const Frame& last, std::vector<Report> reports, const Topology& topology);
 
   const std::vector<Report>& reports() const { return reports_; }
   const Rates& rates() const { return rates_; }
@@ -64,9 +65,12 @@ class Evidence {
   Elapsed between(size_t from, size_t to) const { return from_node(from, 0ns, to); }
   // From the instant of a row of the last frame to that of a report.
   Elapsed since(const Row& row, size_t to) const;
-  // Whether messages put each of two reports after the other, or beat their floor. Then one of the
-  // two is unsound, or a floor is wrong.
+  // Whether messages put each of two reports after the other. Then one of the two is unsound, or a
+  // floor is wrong.
   bool contradict(size_t a, size_t b) const;
+  // What the pins of any narrower scope allow a report: what the cluster's do, padded by the
+  // scope offset. Nothing, if the report can't be related to the cluster's.
+  const std::optional<Limit>& near_cluster(size_t report) const { return near_cluster_[report]; }
 
  private:
   // An oscillator, at its report's instant or else its newest row's.
@@ -86,7 +90,7 @@ class Evidence {
   const Topology* topology_;
   std::vector<Node> nodes_;     // the reports' first, in their order
   std::vector<Duration> gaps_;  // lower bounds on the real time from one node to another
-  std::set<std::pair<size_t, size_t>> too_quick_;  // their link beat its floor, so it goes without
+  std::vector<std::optional<Limit>> near_cluster_;  // for each report
 };
 
 }  // namespace sc

@@ -53,6 +53,17 @@ Duration Frame::reserve(Scope scope, ScopeId id, SiteId site) const {
   return least.value_or(0ns);
 }
 
+// It stops at half of the refusal limit, so that a scope can be read even if all frames are lost.
+Duration raised_offset(const Frame& frame, ClusterTime horizon) {
+  const Duration rise = std::max(horizon - frame.horizon, 0ns) / 1'000'000 * frame.era.slew_ppm;
+  return std::max(frame.scope_offset, std::min(frame.scope_offset + rise, frame.era.refuse / 2));
+}
+
+// One half-width lets a scope's pins shrink to nothing. The rest lets them lie off center.
+Duration offset_for(const Era& era, Duration half_width) {
+  return std::min(2 * half_width + 500us, era.refuse / 2);
+}
+
 Duration hold_for(const Era& era, const Settings& settings) {
   return era.slew_ppm < era.oscillator_ppm ? 0ns
                                            : std::min(2 * settings.takeover_after, kLongestHold);

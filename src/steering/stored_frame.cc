@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "steering/limits.h"
+
 namespace sc {
 namespace {
 
@@ -37,6 +39,32 @@ struct FrameOfFormat2 {
   bool valid() const { return frame.valid() && rows.size() <= kMostAnchors; }
 };
 
+// For a frame from before scope offsets. A scope's rows sum up all its pins, so their limits show
+// how far from the cluster's pins those lie. Their holds add the drift over one hold at most.
+Frame with_offset(Frame frame) {
+  const Timeline* cluster = frame.timeline(Scope::cluster, kClusterScope);
+  if (frame.scope_offset > 0ns || !cluster) return frame;
+  const Duration unknown = frame.era.refuse / 2;
+  const Duration holds = frame.era.rates().cluster_per_tick.most(frame.hold) - frame.hold;
+  Duration& offset = frame.scope_offset;
+  for (const Row& row : cluster->rows)
+    offset = std::max(offset, offset_for(frame.era, row.reserve));
+  for (const Timeline& line : frame.timelines) {
+    if (&line == cluster) continue;
+    if (line.lost_until) offset = std::max(offset, unknown);
+    for (const Row& row : line.rows) {
+      const Row* same = cluster->row(row.at.oscillator);
+      const Limit limit = tighter(row.own.limit, row.legacy.value_or(row.own).limit);
+      offset = std::max(offset, same && same->at == row.at
+                                    ? holds + std::max(limit.lowest_latest - same->pin.earliest,
+                                                       same->pin.latest - limit.highest_earliest)
+                                    : unknown);
+    }
+  }
+  offset = std::min<Duration>(offset, 1h);
+  return frame;
+}
+
 }  // namespace
 
 Bytes payload_of(const Frame& frame) {
@@ -47,7 +75,7 @@ Bytes payload_of(const Frame& frame) {
 
 std::optional<Frame> frame_in(ByteView payload) {
   if (payload.empty()) return Frame{};
-  if (auto tagged = decode<Tagged>(payload)) return std::move(tagged->frame);
+  if (auto tagged = decode<Tagged>(payload)) return with_offset(std::move(tagged->frame));
   auto old = decode<FrameOfFormat2>(payload);
   if (!old) return std::nullopt;
   Timeline& cluster = old->frame.timelines.emplace_back(Timeline{Scope::cluster, kClusterScope});
@@ -55,7 +83,7 @@ std::optional<Frame> frame_in(ByteView payload) {
     cluster.rows.push_back(held.row);
     old->frame.anchors.push_back(held.row.anchor);
   }
-  return std::move(old->frame);
+  return with_offset(std::move(old->frame));
 }
 
 }  // namespace sc

@@ -27,6 +27,7 @@ Atlas::Atlas(std::shared_ptr<const Roster> roster, std::vector<ServerId> anchors
     if (site == sites_.end()) site = sites_.insert(site, Site{member.site_id()});
     site->servers.push_back({member.id(), &member, std::ranges::count(anchors_, member.id()) > 0});
   }
+  std::erase_if(sites_, [this](const Site& site) { return !roster_->gives_time(site.id); });
 }
 
 uint32_t Atlas::anchors_digest(SiteId site) const {
@@ -73,6 +74,7 @@ Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw) {
     if (site.id == listed) {
       directory.site_servers = static_cast<uint16_t>(site.servers.size());
       directory.floor = site.floor;
+      directory.unmasked = roster_->sources_needed(site.id) == 1;
       for (const Entry* entry : entries)
         directory.servers.push_back({entry->id, address(entry), entry->anchor});
     }
@@ -83,7 +85,8 @@ Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw) {
     directory.contacts.push_back(address(entries[0]));
     if (entries.size() > 1) reserves.push_back(address(entries[1]));
   }
-  directory.site_known = directory.site_scope || names_site(roster_->settings, hosts_site);
+  directory.site_known =
+      roster_->members_in(hosts_site) > 0 || names_site(roster_->settings, hosts_site);
   auto& contacts = directory.contacts;
   // With more sites than fit and no floors to rank them, each draw offers different ones.
   if (contacts.size() > kListedContacts && sites_.back().floor == 0ns) {

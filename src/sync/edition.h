@@ -12,10 +12,11 @@ struct Edition {
   uint64_t changes = 0;  // that its server held
   uint32_t anchors = 0;
   uint32_t site_servers = 0;
+  size_t sources_needed = 2;
 
   static Edition of(const HostReply& reply, const Directory& directory) {
-    return {directory.site, reply.roster_version, reply.changes.held, directory.anchors,
-            directory.site_servers};
+    return {directory.site,    reply.roster_version,   reply.changes.held,
+            directory.anchors, directory.site_servers, directory.sources_needed()};
   }
   bool precedes_roster_of(const HostReply& reply) const {
     return reply.changes.saved > changes || reply.roster_version > roster_version;

@@ -37,7 +37,8 @@ bool search_due(uint32_t dry_rounds) {
 }
 
 bool failing(const Pool& pool) {
-  return pool.empty() || pool.dry_rounds() >= kDryRoundsBeforeSearch;
+  return pool.empty() ||
+         std::max(pool.dry_rounds(), pool.unsteered_rounds()) >= kDryRoundsBeforeSearch;
 }
 
 }  // namespace
@@ -53,7 +54,9 @@ void Finder::measure_away() {
 }
 
 void Finder::choose_pool() {
-  if (!failing(home_) || (failing(away_) && !home_.empty())) away_ = Pool{};
+  if (!failing(home_) ||
+      (failing(away_) && !home_.empty() && (away_.dry_rounds() > 0 || home_.dry_rounds() == 0)))
+    away_ = Pool{};
   is_away_ = !away_.empty();
   away_rounds_ = is_away_ ? away_rounds_ + 1 : 0;
   empty_rounds_ = active().empty() ? std::min(empty_rounds_ + 1, 1U << 30) : 0;
@@ -67,8 +70,9 @@ std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, LocalTim
   choose_pool();
   if (home_.wants_others() || away_.wants_others()) draw_ = random();
 
-  const bool search =
-      active().empty() || search_due(active().dry_rounds()) || (second_look_ && failing(home_));
+  const bool search = active().empty() ||
+                      search_due(std::max(active().dry_rounds(), active().unsteered_rounds())) ||
+                      (second_look_ && failing(home_));
   looked_before_ = std::exchange(second_look_, false);
   std::vector<Inquiry> inquiries;
   for (const Address& racer : racers(search)) {
@@ -208,7 +212,7 @@ std::optional<Finder::Heard> Finder::hear(HostReply& reply, LocalTime received,
   if (heard.source == nullptr) return heard;
   pool.hear(*heard.source, reply, verdict, trust_.floor(pool.floor(), received), received);
   heard.usable = heard.source->fresh && &pool == &active() && trust_.ready();
-  heard.restart |= heard.source->fresh && &pool != &active() && !pool.stuck_with(*heard.source);
+  heard.restart |= heard.source->steered && &pool != &active() && !pool.stuck_with(*heard.source);
   return heard;
 }
 
@@ -246,6 +250,7 @@ Finder::Found Finder::adopt_away(const HostReply& reply, const Directory& direct
   if (racing) {
     if (reply.offer != Offer::time || directory.servers.empty() || !failing(home_))
       return Found::nothing;
+    if (!reply.steered() && !active().empty() && active().dry_rounds() == 0) return Found::nothing;
     // The edges cross by the time in the server's queue, which is long when many hosts race.
     const Duration width =
         2 * reply.half_width(received - inquired_at_, trust_.floor(directory.floor, received));

@@ -10,7 +10,6 @@
 #include "sync/messages.h"
 #include "sync/pacer.h"
 #include "sync/service.h"
-#include "sync/wall_step.h"
 
 namespace sc {
 
@@ -49,8 +48,8 @@ class Responder {
   // For a request that has had such a reply.
   std::optional<Sighting> sighting_in(ByteView request) const;
 
-  // Before each batch of requests.
-  void on_wall_steps(LocalTime now, Duration steps) { wall_step_.observe(now, steps); }
+  // Before each batch of requests: the sum of the wall clock's steps against the counter.
+  void set_wall_steps(Duration sum) { wall_steps_ = sum; }
 
   // This thread worked for the share `busy` (0 to 1) of the last `over`. While that is high, or
   // hosts report queues, replies tell hosts to move to another server, or else to slow down.
@@ -70,6 +69,7 @@ class Responder {
   };
 
   bool open(ByteView packet, Asked& asked) const;
+  bool in_doubt(const Service& service) const;
   void follow(const Service& service);
   HostReply reply_at(LocalTime received, const Instant& now, const Service& service);
   void tell_time(const Service& service, LocalTime received, const Instant& now,
@@ -82,8 +82,7 @@ class Responder {
   Era era_;
   Rates rates_;
   Pacer pacer_;
-  WallStep wall_step_;
-  uint64_t salt_ = 0;
+  Duration wall_steps_{};
   ResponderCounts counts_;
 };
 

@@ -21,4 +21,10 @@ Later<T...> later(T&... fields) {
   return {{fields...}};
 }
 
+// Holds the place of a field that is no longer used: it is written as `value`, and skipped.
+template <class T>
+T retired(T value = {}) {
+  return value;
+}
+
 }  // namespace sc

@@ -111,9 +111,9 @@ TEST_F(Leasing, ThereIsNoneWithoutTimeOrWhileHostsSpansMatter) {
     EXPECT_FALSE(common());
     service = sound;
   }
-  responder.on_wall_steps(kNow.ticks - 2s, 0s);
+  responder.set_wall_steps(0s);
   EXPECT_TRUE(common());
-  responder.on_wall_steps(kNow.ticks - 1s, 5ms);
+  responder.set_wall_steps(5ms);
   EXPECT_FALSE(common());
 }
 

@@ -1,0 +1,60 @@
+#include "server/freeze_doubt.h"
+
+#include "steering/frame.h"
+
+namespace sc {
+namespace {
+
+// Every host that is syncing asks within this time.
+constexpr Duration kHostsAskWithin = 250ms;
+
+}  // namespace
+
+bool FreezeDoubt::observe(Duration sum, LocalTime now) {
+  const Duration more = steps_.observe(sum);
+  if (more == 0ns) return false;
+  lost_ = std::min(lost_ + more, kLongestElapsed);
+  since_ = now;
+  return true;
+}
+
+// Covering adds half of the step to the half-width. Waiting adds the drift, and keeps a server out
+// of service, so it stops at a quarter of that.
+bool FreezeDoubt::overdue(const Era& era, LocalTime now) const {
+  const Duration drift = era.rates().cluster_per_tick.most(now - since_) - (now - since_);
+  return open() && 8 * drift >= std::min(lost_, 2 * era.refuse);
+}
+
+// Time that the counter lost makes a request seem slower by as much, and its reply quicker. Late
+// packets only ever seem slower, so they can put off either finding but cause neither.
+FreezeDoubt::Finding FreezeDoubt::by_link(const Link& before, const Link& exchange,
+                                          const Rates& rates) const {
+  if (before.peer != exchange.peer || before.back.received > since_) return Finding::none;
+  // At least how much quicker than the one before a message seemed, whatever the drift.
+  const auto gain = [&](const Crossing& old, const Crossing& fresh) {
+    return fresh.least_gap(old.sent, old.received, rates);
+  };
+  if (gain(before.back, exchange.back) > lost_ / 2) return Finding::lost_time;
+  return gain(before.out, exchange.out) > -lost_ / 2 ? Finding::kept_step : Finding::none;
+}
+
+// The host's lower edge came from this server's site. It has kept pace with the server's own, or
+// is ahead by the step.
+FreezeDoubt::Finding FreezeDoubt::by_host(const Handback& host, Scope scope, const Span& own,
+                                          bool only_site) const {
+  const Span& told = host.times[scope].span;
+  if (!plausible(told)) return Finding::none;
+  const Duration ahead = told.earliest - own.earliest;
+  if (ahead > lost_ / 2) return Finding::lost_time;
+  // A request that waited through the freeze would show no lead. An echo proves it to be later.
+  const Instant echo = host.echo_replied.value_or(Instant{});
+  const bool prompt = echo.oscillator == host.received.oscillator && echo.ticks >= since_;
+  if (!prompt || ahead < -lost_ / 2) return Finding::none;
+  if (told.latest < own.latest + lost_ / 2) return Finding::kept_step;
+  // The host covers a step of its own, and may have been frozen too. Where there is no other site,
+  // it is the best witness left once all other hosts have had their say.
+  return only_site && host.received.ticks - since_ >= kHostsAskWithin ? Finding::kept_step
+                                                                      : Finding::none;
+}
+
+}  // namespace sc

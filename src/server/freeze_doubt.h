@@ -1,0 +1,52 @@
+#pragma once
+
+// Whether a server's counter stood still, after a forward step of its wall clock.
+//
+// A freeze can strike all of a site's servers at once, which no vote among them would catch. So a
+// server in doubt gives nobody the time and gets no pin. The doubt ends in one of two ways:
+//
+// - The server *covers* the step: it raises its upper edges, and goes on as a new oscillator. That
+//   is always safe, and costs nothing where others can narrow it again.
+// - A witness from outside the site's servers *clears* it, by having kept step with the counter.
+//   Without this, one correction of all wall clocks would widen the whole cluster.
+
+#include <optional>
+
+#include "sync/service.h"
+#include "time/link.h"
+#include "time/wall_steps.h"
+
+namespace sc {
+
+class FreezeDoubt {
+ public:
+  enum class Finding : uint8_t { none, kept_step, lost_time };
+
+  // `settled` is what the last process on this boot left, if any.
+  explicit FreezeDoubt(std::optional<Duration> settled = std::nullopt) : steps_(settled) {}
+
+  // `sum` is that of the wall clock's steps. True if there was another one forward.
+  bool observe(Duration sum, LocalTime now);
+  void end() { lost_ = 0ns; }
+
+  bool open() const { return lost_ > 0ns; }
+  // What the counter may have lost.
+  Duration lost() const { return lost_; }
+  // The sum, without the steps that are in doubt.
+  Duration settled() const { return steps_.sum().value_or(0ns) - lost_; }
+  // Whether waiting for a witness has become dearer than covering the step.
+  bool overdue(const Era& era, LocalTime now) const;
+
+  // By an exchange with a server of another site, and the link to it from before the step.
+  Finding by_link(const Link& before, const Link& exchange, const Rates& rates) const;
+  // By a host's span, and this server's own in the same scope as the request arrived. With
+  // `only_site`, there is no other site to ask.
+  Finding by_host(const Handback& host, Scope scope, const Span& own, bool only_site) const;
+
+ private:
+  WallSteps steps_;
+  Duration lost_{};
+  LocalTime since_;  // the last step
+};
+
+}  // namespace sc
