@@ -435,30 +435,18 @@ TEST(Safety, ANewOscillatorDropsTheSpanAndSyncsAtOnce) {
   EXPECT_TRUE(healthy(site.run(1s)));
 }
 
-TEST(Safety, AHandbackTellsOfAStepOfTheWallClockUntilTheNextSync) {
+TEST(Safety, AHandbackCoversAStepOfTheWallClock) {
   Site site(3, 1);
-  FakeHost& host = site.hosts[0];
   for (FakeServer& server : site.servers) {
     server.has_time = false;
     server.wants_handback = true;
   }
-  const auto handed = [&] {
-    site.run(1s);
-    const Handback* last = nullptr;
-    for (const FakeServer& server : site.servers) {
-      if (server.handbacks.empty()) continue;
-      if (last == nullptr || server.handbacks.back().received.ticks > last->received.ticks)
-        last = &server.handbacks.back();
-    }
-    EXPECT_TRUE(last != nullptr && last->times.cluster().span.half_width() < 2ms);
-    return last != nullptr ? last->wall_step : -1ns;
-  };
-  host.wall_steps = 100ms;
-  EXPECT_EQ(handed(), 100ms);
-  host.wall_steps = 2s;
-  EXPECT_EQ(handed(), 2s);
-  for (FakeServer& server : site.servers) server.has_time = true;
-  EXPECT_EQ(handed(), 0ns);
+  site.hosts[0].wall_steps = 100ms;
+  site.run(1s);
+  for (const FakeServer& server : site.servers) {
+    ASSERT_FALSE(server.handbacks.empty());
+    EXPECT_GT(server.handbacks.back().times.cluster().span.half_width(), 50ms);
+  }
 }
 
 TEST(Safety, AWideAnswerDoesNotDisproveAStepOfTheWallClock) {

@@ -102,8 +102,7 @@ std::optional<Span> World::span(const FakeHost& host, Scope scope) const {
   const auto& estimate = page.times[scope].estimate;
   if (!estimate || page.oscillator != host.oscillator) return std::nullopt;
   Span span = estimate->at(instant(host).ticks, page.era.rates());
-  if (page.last_sync && instant(host).ticks > page.last_sync->next_due)
-    span.latest += std::max(host.wall_steps - page.last_sync->wall_steps, 0ns);
+  if (page.wall_steps) span.latest += lost_time(*page.wall_steps, host.wall_steps);
   return span;
 }
 
@@ -223,9 +222,6 @@ void World::answer(const Packet& request, Duration arrived) {
   }
   for (const FakeServer& other : servers) {
     if (other.anchor) service.anchors.push_back(other.member.id());
-    service.accompanied |= !server.own_roster && !other.own_roster && &other != &server &&
-                           other.member.site == server.member.site && other.up && other.has_time &&
-                           other.is_member;
   }
   service.wants_handback = server.wants_handback;
   service.changes = server.changes;

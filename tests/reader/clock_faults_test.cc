@@ -48,23 +48,19 @@ TEST_F(ClockFaults, SoDoesOneOfTheMachinesCounter) {
 }
 
 // The machine is frozen with counter and witness, and then its wall clock is set right.
-TEST_F(ClockFaults, AStepForwardOfTheWallClockWidensOnlyAHostThatIsNotSyncing) {
+TEST_F(ClockFaults, AStepForwardOfTheWallClockIsCoveredFromTheFirstRead) {
   std::optional<Host> host(std::in_place, page, ClockOptions{clocks.name(0)});
   const spanclk::Clock clock(page);
-  const auto sync = [&](Duration next_in) {
-    host->page().note_sync(
-        {host->clock().wall_steps(), host->clock().read().instant.ticks + next_in});
+  const auto sync = [&] {
+    host->page().publish_wall_steps(host->clock().wall_steps());
     host->sync();
   };
-  sync(1h);
-  clocks.jump(0, Hand::wall, 1h);
-  EXPECT_LT(clock.now().half_width(), 10ms);
-  sync(0s);
+  sync();
   clocks.jump(0, Hand::wall, -1h);
   EXPECT_LT(clock.now().half_width(), 10ms);
 
   for (const bool dead : {false, true}) {
-    sync(dead ? 1h : 0h);
+    sync();
     if (dead) host.reset();
     std::this_thread::sleep_for(60ms);
     clocks.jump(0, Hand::all, -50ms);
@@ -79,11 +75,11 @@ TEST_F(ClockFaults, AStepForwardOfTheWallClockWidensOnlyAHostThatIsNotSyncing) {
 // The machine's wall clock can't be stepped, but to a reader it is the same if the page's mark is.
 TEST_F(ClockFaults, SoDoesOneOfTheMachinesWallClock) {
   Host host(page);
-  host.page().note_sync({host.clock().wall_steps() - 100ms, LocalTime{}});
+  host.page().publish_wall_steps(host.clock().wall_steps() - 100ms);
   host.sync();
   const spanclk::Clock clock(page);
   for (int i = 0; i < 5; ++i) EXPECT_GT(clock.now().half_width(), 50ms);
-  host.page().note_sync({host.clock().wall_steps(), LocalTime{}});
+  host.page().publish_wall_steps(host.clock().wall_steps());
   host.sync();
   EXPECT_LT(clock.now().half_width(), 10ms);
 }

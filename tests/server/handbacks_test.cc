@@ -51,11 +51,8 @@ class HandingBack : public testing::Test {
       .timelines = {
           {.id = kClusterScope,
            .rows = {{.site = kSite, .pin = {kTrue - 2s, kTrue - 2s + 2ms}, .reserve = 1ms}}}}};
-  // Its wall clock is right.
-  Handbacks::Known known{.frame = &frame,
-                         .backing = {.wall = kTrue.time_since_epoch() + 1s},
-                         .site = kSite,
-                         .scopes = {{kClusterScope, kRegion, kSite}}};
+  Handbacks::Known known{
+      .frame = &frame, .site = kSite, .scopes = {{kClusterScope, kRegion, kSite}}};
   Handbacks handbacks;
   uint32_t last_ip = 100;
 };
@@ -66,47 +63,27 @@ TEST_F(HandingBack, AMinorityOfWrongHostsIsOutvoted) {
   EXPECT_TRUE(truth_wins());
 }
 
-// The server's disk has a span from two seconds before the vote.
-class AfterAWallStep : public HandingBack {
- protected:
-  AfterAWallStep() {
-    known.backing.wall_estimate = {kEra, Span{kTrue - 1s, kTrue - 1s}.padded(1ms),
-                                   known.backing.wall - 2s};
+// Hosts on one hypervisor freeze together, and their upper edges then cover the step.
+TEST_F(HandingBack, FrozenHostsThatCannotReadDoNotOutvoteSoundOnes) {
+  add_hosts(5, -450ms, kEra, 451ms);
+  add_hosts(3);
+  EXPECT_TRUE(truth_wins());
+}
+
+TEST_F(HandingBack, AShortFreezeWidensWhatHostsGive) {
+  add_hosts(3, -20ms, kEra, 21ms);
+  EXPECT_GT(take().value().estimates.cluster().value().span.latest, kTrue + 1s);
+}
+
+TEST_F(HandingBack, HostsThatCannotReadGiveNothingEvenOnAnOperatorsWord) {
+  for (const bool vouched : {false, true}) {
+    known.backing.hosts_vouched = vouched;
+    add_hosts(2);
+    add_hosts(vouched ? 0 : 5, 0ns, kEra, 251ms);
+    EXPECT_EQ(take().has_value(), vouched);
+    add_hosts(5, 0ns, kEra, 251ms);
+    EXPECT_FALSE(take());
   }
-  void add_stepped(uint32_t count, Duration step, Duration error) {
-    for (uint32_t n = 0; n < count; ++n) {
-      Handback handback = from_host(++last_ip, error);
-      handback.wall_step = step;
-      add(handback);
-    }
-  }
-};
-
-TEST_F(AfterAWallStep, HostsCountIfTheServersWallClockSawNoFreeze) {
-  add_stepped(3, 1h, 0ns);
-  EXPECT_TRUE(truth_wins());
-}
-
-TEST_F(AfterAWallStep, FrozenHostsDoNotOutvoteSoundOnes) {
-  add_stepped(5, 900ms, -900ms);
-  add_hosts(2);
-  EXPECT_TRUE(truth_wins());
-}
-
-TEST_F(AfterAWallStep, AShortFreezeWidensWhatHostsGive) {
-  add_stepped(3, 40ms, -40ms);
-  const auto agreed = take();
-  ASSERT_TRUE(agreed);
-  EXPECT_GT(agreed->estimates.cluster()->span.latest, kTrue + 1s);
-}
-
-TEST_F(AfterAWallStep, OnlyTheOperatorCanSayThatAStepOfAllWallClocksWasNoFreeze) {
-  known.backing.wall += 1h;
-  add_stepped(3, 1h, 0ns);
-  EXPECT_FALSE(take());
-  known.backing.hosts_vouched = true;
-  add_stepped(3, 1h, 0ns);
-  EXPECT_TRUE(truth_wins());
 }
 
 TEST_F(HandingBack, OneClockAtThreeAddressesIsOneHost) {
@@ -119,51 +96,28 @@ TEST_F(HandingBack, OneClockAtThreeAddressesIsOneHost) {
   EXPECT_FALSE(take());
 }
 
-TEST_F(HandingBack, OneHostCountsOnceAndOnlyAsALastResort) {
+TEST_F(HandingBack, OneHostCountsOnce) {
   for (int n = 0; n < 20; ++n) add(from_host(1));
-  EXPECT_FALSE(take(500ms));
-  known.spans.cluster() = Span{kTrue, kTrue + 2s}.padded(20ms);
-  known.era = kEra;
-  EXPECT_FALSE(take());
-  known.parted = true;
-  add(from_host(1));
-  EXPECT_TRUE(truth_wins());
-  known.spans = {};
-  add(from_host(1));
-  EXPECT_TRUE(truth_wins());
+  EXPECT_FALSE(take(1min));
 }
 
-TEST_F(HandingBack, FewerThanThreeCountOnlyIfTheWallClockBearsThemOut) {
-  known.backing.frames_lost = true;
-  for (const uint32_t hosts : {1, 2}) {
-    for (const Duration jump : {Duration{150ms}, Duration{1h}}) {
-      add_hosts(hosts, jump);
-      EXPECT_FALSE(take());
+TEST_F(HandingBack, FewerThanThreeThatAgreeGiveNothingHoweverLongTheyHaveWaited) {
+  for (const bool frames_lost : {false, true}) {
+    known.backing.frames_lost = frames_lost;
+    for (const uint32_t hosts : {1, 2}) {
+      add_hosts(hosts);
+      EXPECT_FALSE(take(1min));
     }
+    add_hosts(2);
+    add_hosts(1, 1h);
+    EXPECT_FALSE(take(1min));
+    add_hosts(3);
+    EXPECT_TRUE(truth_wins());
   }
-  add_hosts(1, 1h);
-  add_hosts(1);
-  EXPECT_TRUE(truth_wins());
 }
 
-TEST_F(HandingBack, TheDiskTellsByHowMuchTheEraLedTheWallClock) {
-  known.backing.wall -= 1000s;
-  add_hosts(1);
-  EXPECT_FALSE(take());
-  known.backing.wall_estimate = {kEra, {kTrue - 1min, kTrue - 1min}, known.backing.wall - 61s};
-  add_hosts(1);
-  EXPECT_TRUE(truth_wins());
-}
-
-TEST_F(HandingBack, ThreeThatAgreeOrAnOperatorOutweighAWrongWallClock) {
-  known.backing.frames_lost = true;
-  known.backing.wall += 1h;
-  add_hosts(3);
-  EXPECT_TRUE(truth_wins());
-  add_hosts(2);
-  add_hosts(1, 1h);
-  EXPECT_FALSE(take());
-  known.backing.hosts_vouched = true;
+TEST_F(HandingBack, OneHostIsEnoughOnAnOperatorsWord) {
+  known.backing.frames_lost = known.backing.hosts_vouched = true;
   add_hosts(1);
   EXPECT_TRUE(truth_wins());
 }
@@ -200,10 +154,10 @@ TEST_F(HandingBackScopes, EachHasAVoteOfItsOwnHosts) {
   EXPECT_FALSE(estimates[Scope::region]);
 }
 
-TEST_F(HandingBackScopes, OneHostIsNoBetterInOneThanThreeShowItsClockToBe) {
-  add_in(Scope::region, kRegion, 1);
+TEST_F(HandingBackScopes, EachNeedsThreeHostsOfItsOwn) {
+  add_in(Scope::region, kRegion, 2);
   add_hosts(3);
-  EXPECT_GT(take().value().estimates[Scope::region].value().span.half_width(), 2ms);
+  EXPECT_FALSE(take().value().estimates[Scope::region]);
 }
 
 TEST_F(HandingBackScopes, HostsDoNotOverruleTheServersSpanInOne) {
@@ -256,14 +210,13 @@ TEST_F(HandingBack, OneKeyCannotCrowdOutOrOutweighOthersWithForgedAddresses) {
 
 TEST_F(HandingBack, TheFirstHostDoesNotWinWhileOthersHaveYetToEcho) {
   add_hosts(1, 500ms);
-  for (const uint32_t ip : {1, 2}) {
+  for (const uint32_t ip : {1, 2, 3}) {
     Handback first = from_host(ip);
     first.echo_replied.reset();
     add(first);
   }
   EXPECT_FALSE(take(1500ms));
-  for (const uint32_t ip : {1, 2}) add(from_host(ip));
-  known.backing.wall += 500ms;
+  for (const uint32_t ip : {1, 2, 3}) add(from_host(ip));
   EXPECT_TRUE(truth_wins(kEra, 1500ms));
 }
 
@@ -354,7 +307,7 @@ TEST_F(HandingBack, NobodyChangesTheLimitsOfAKnownEraOrUsesUpTheIds) {
 TEST_F(HandingBack, HostsLeftBehindInAnEndedEraDoNotHoldBackTheNext) {
   known.backing.frames_lost = true;
   add_hosts(10, 0ns, kEra, 400ms);
-  add_hosts(2, 0ns, kLaterEra);
+  add_hosts(3, 0ns, kLaterEra);
   EXPECT_TRUE(truth_wins(kLaterEra));
 }
 
@@ -387,40 +340,8 @@ TEST_F(HandingBack, HostsNeitherOverruleServersNorNarrowASitePastItsOwnWidth) {
   EXPECT_TRUE(truth_wins(kEra, 0s));
 }
 
-TEST_F(HandingBack, ARunningServerTakesOnlyEdgesThatBothItsHostsAndAPeerAllow) {
-  known.era = kEra;
-  known.searching = false;
-  known.spans.cluster() = Span{kTrue + 1s, kTrue + 1s}.padded(9ms);
-  add_hosts(3);
-  EXPECT_FALSE(take());
-  const Span peer = Span{kTrue + 1s + 3ms, kTrue + 1s + 3ms}.padded(10us);
-  known.peers.cluster() = {kNow.ticks + 1s, peer, kTrue + 2s};
-  for (const uint32_t hosts : {1, 3}) {
-    add_hosts(hosts);
-    const Estimate taken = take().value().estimates.cluster().value();
-    EXPECT_NEAR((kTrue + 1s - taken.span.earliest) / 1us, 1350, 1);
-    EXPECT_EQ(taken.span.latest, peer.latest);
-    EXPECT_EQ(taken.basis, kTrue + 2s);
-  }
-}
-
-TEST_F(HandingBack, HostsBearOutAPeerWhileTheirOwnVoteGoesOn) {
-  known.era = kEra;
-  const Span peer = Span{kTrue + 3ms, kTrue + 3ms}.padded(10us);
-  add_hosts(2);
-  known.peers.cluster() = {kNow.ticks, peer, kTrue - 1s};
-  EXPECT_FALSE(take(0ms));
-  add_hosts(1);
-  EXPECT_EQ(take(0ms).value().estimates.cluster().value().span, (Span{kTrue - 1ms, peer.latest}));
-  known.peers.cluster().value().basis = kTrue + 2s;  // pinned since the hosts last synced
-  EXPECT_FALSE(take(0ms));
-  known.peers = {};
-  EXPECT_FALSE(take(0ms));
-  EXPECT_TRUE(truth_wins());
-}
-
 TEST_F(HandingBack, ALatePacketDoesNotSpoilAHostsVote) {
-  for (uint32_t ip = 1; ip <= 2; ++ip) {
+  for (uint32_t ip = 1; ip <= 3; ++ip) {
     add(from_host(ip));
     add(from_host(ip, 0ns, kEra, 100ms));
   }
@@ -438,26 +359,6 @@ TEST_F(HandingBack, ARecentSpanNeitherEndsTheCreditOfMostNorLendsThemAnEdge) {
   add_recent();
   add_recent();
   EXPECT_TRUE(truth_wins());
-}
-
-TEST_F(HandingBack, OneHostGivesASiteItsTimeOnlyAsFarAsTheClustersBearsOutItsClock) {
-  known.era = kEra;
-  known.spans.cluster() = Span{kTrue + 1s, kTrue + 1s}.padded(4ms);
-  const auto site_span_from = [&](Duration jump) -> std::optional<Span> {
-    Handback host = from_host(1, jump);
-    const Span narrow = Span{kTrue + jump, kTrue + jump}.padded(50us);
-    host.times[Scope::site] = {kSite, narrow, kTrue - 1s, narrow.latest};
-    add(host);
-    const auto agreed = take().value_or(Handbacks::Agreed{});
-    EXPECT_FALSE(agreed.estimates.cluster());
-    const auto& site = agreed.estimates[Scope::site];
-    return site ? std::optional{site->span} : std::nullopt;
-  };
-  for (const Duration jump : {0ms, 3ms, -3ms}) {
-    const Span span = site_span_from(jump).value_or(Span{});
-    EXPECT_TRUE(span.earliest < kTrue + 1s && kTrue + 1s < span.latest) << jump.count();
-  }
-  EXPECT_FALSE(site_span_from(20ms));
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ class Sources : public testing::Test {
   Peers::Peer& hear(ServerId server, SiteId site, Duration jump = 0ns) {
     now += 1ms;
     const LocalTime there = now - 10us + jump;
-    return peers.add(server, site, {server, {now - 20us, there}, {there, now}}, rates);
+    return peers.add(server, site, {server, {now - 20us, there}, {there, now}}, 0ns, rates);
   }
   void told(ServerId server, Duration earliest, Duration latest) {
     hear(server, kHere).times.cluster() = {LocalTime{1s}, {kNoon + earliest, kNoon + latest}};
@@ -41,8 +41,8 @@ TEST_F(Sources, EachEdgeNeedsTwo) {
 
 TEST_F(Sources, AServerIsOneSourceHoweverManyOscillatorsItHas) {
   told(1, 0ms, 1ms);
-  peers.add(1, kHere, {99, {now, now}, {now, now}}, rates).times.cluster() = {now,
-                                                                              {kNoon, kNoon + 1s}};
+  peers.add(1, kHere, {99, {now, now}, {now, now}}, 0ns, rates).times.cluster() = {
+      now, {kNoon, kNoon + 1s}};
   EXPECT_FALSE(agreed());
 }
 
@@ -66,7 +66,8 @@ TEST_F(Sources, TwoOfItsOwnSiteOutvoteThisServerAndOneInEachDoesNot) {
 }
 
 TEST_F(Sources, LoneServersOfTwoSitesOutvoteAThird) {
-  topology = Topology({.members = {{"1", "b"}, {"2", "c"}}});
+  topology =
+      Topology({.settings = {.unmasked_sites = {"b", "c"}}, .members = {{"1", "b"}, {"2", "c"}}});
   hear(1, id_of("b"));
   hear(2, id_of("c"));
   hear(1, id_of("b"), 1s);
@@ -82,7 +83,9 @@ TEST_F(Sources, ALinkLastsAsLongAsItsOscillatorHasARow) {
   const Frame frame{.timelines = {{.rows = {{.at = {2}}}}}};
   peers.prune(frame, now + 1min);
   EXPECT_EQ(peers.link_to(1), nullptr);
-  EXPECT_EQ(peers.links({}, frame).size(), 1);
+  Report report;
+  peers.report_links({}, frame, report);
+  EXPECT_EQ(report.links.size(), 1);
 }
 
 }  // namespace

@@ -152,21 +152,6 @@ TEST(RateCheck, ForgetsALiarsSpansAndNoOthers) {
   }
 }
 
-TEST(RateCheck, LetsATimeBeginAnewOnlyHigherAndOnceNoSpanCanBeRead) {
-  const Era era{1, 100, 150, 250ms};  // a point is past the limit within 1,000.06 s
-  const ClusterTime start{1'800'000'000s};
-  const auto conflicts = [&](Duration after, Duration gain) {
-    RateCheck check;
-    EXPECT_FALSE(check.add(era, 0s, {start, start}, 1));
-    check.allow_restart(era, after);
-    return check.add(era, after, {start + after + gain, start + after + gain}, 2).has_value();
-  };
-  EXPECT_TRUE(conflicts(1000s, 1s));
-  EXPECT_FALSE(conflicts(1001s, 1s));
-  EXPECT_FALSE(conflicts(1001s, -1s));
-  EXPECT_TRUE(conflicts(1001s, -1300ms));
-}
-
 TEST(RateCheck, CatchesSpansThatKeepOrderButNeedAnImpossibleRate) {
   const Era era{1, 100, 150, 250ms};  // cluster time gains 250,015 ns a second at most
   const auto after_a_second = [&](Duration gain, const Era& of) {

@@ -39,7 +39,7 @@ class Check : public testing::Test {
     Plan plan;
     plan.timelines.resize(last.timelines.size());
     plan.timelines.front() = std::move(choices);
-    return next_frame(last, {last, std::move(reports), topology, true}, plan);
+    return next_frame(last, {last, std::move(reports), topology}, plan);
   }
 
   Roster roster;
@@ -86,7 +86,7 @@ TEST_F(Check, AChainThroughASiteCountsAsItsSecondBest) {
     reports.push_back(report(stop, 1s));
     link(reports.back(), 1, one_way);
     link(reports.back(), 4, one_way);
-    const auto least = Evidence(empty.frame, reports, topology, true).between(0, 1).least;
+    const auto least = Evidence(empty.frame, reports, topology).between(0, 1).least;
     return least ? std::chrono::round<std::chrono::milliseconds>(*least).count() : 999;
   };
   EXPECT_EQ(least_with(7, 1ms), 999);
@@ -117,7 +117,7 @@ TEST_F(Check, AScopeThatMayHaveBegunInALostFrameDoesNotBeginAgain) {
   for (Report& one : reports) one.times.cluster() = {kClusterScope, {{{}, {kPinned, kPinned}}}};
   const auto may_begin = [&](ClusterTime not_before) {
     const Frame last = opened({empty.frame, kPinned, not_before}, reports, topology);
-    const Evidence evidence(last, reports, topology, true);
+    const Evidence evidence(last, reports, topology);
     return Proofs(*last.timeline(Scope::site, id_of("a")), evidence, 0).allowed().has_value();
   };
   EXPECT_TRUE(may_begin(kPinned));

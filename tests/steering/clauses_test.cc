@@ -24,7 +24,7 @@ class Clause : public Rounds {
                                Scope scope = Scope::cluster) const {
     const Frame last = opened(history, {one}, topology);
     const Timeline& line = *last.timeline(scope, topology.scopes_of(one.site)[scope]);
-    const Evidence evidence(last, {one}, topology, true);
+    const Evidence evidence(last, {one}, topology);
     return Proofs(line, evidence, 0).allowed();
   }
   static const Timeline& cluster(const Frame& frame) { return frame.timelines.front(); }
@@ -33,7 +33,7 @@ class Clause : public Rounds {
 TEST_F(Clause, APinMustBeWellFormedAndInItsScope) {
   const auto round = knowing({1, 4, 2}, 0s);
   const Frame last = opened(empty, round, topology);
-  const Evidence evidence(last, round, topology, true);
+  const Evidence evidence(last, round, topology);
   const auto accepts = [&](std::vector<Choice> in_cluster, std::vector<Choice> in_site_a) {
     const Plan plan{{std::move(in_cluster), std::move(in_site_a), {}}};
     return next_frame(last, evidence, plan).has_value();
@@ -142,11 +142,14 @@ TEST_F(Clause, TheClustersTimeBoundsTheRealTimeSinceARow) {
   EXPECT_LT(limit.lowest_latest, kPinned + 160s + 2ms + 1us);
 }
 
-TEST_F(Clause, FloorsCountOnlyWhenAskedFor) {
+// The roster's floor may have risen since the link's messages passed.
+TEST_F(Clause, OnlyTheFloorThatCameWithALinkCounts) {
   roster.settings.floors = {{"a", "b", 2ms}};
   topology = Topology(roster);
-  EXPECT_TRUE(Evidence(empty.frame, reports({1, 4}, 0s), topology, true).contradict(0, 1));
-  EXPECT_FALSE(Evidence(empty.frame, reports({1, 4}, 0s), topology, false).contradict(0, 1));
+  auto round = reports({1, 4}, 0s);
+  EXPECT_FALSE(Evidence(empty.frame, round, topology).contradict(0, 1));
+  for (Report& one : round) one.floors.assign(one.links.size(), 2ms);
+  EXPECT_TRUE(Evidence(empty.frame, round, topology).contradict(0, 1));
 }
 
 TEST_F(Clause, AChainMayPassThroughTheOnlyServerOfASite) {
@@ -155,7 +158,7 @@ TEST_F(Clause, AChainMayPassThroughTheOnlyServerOfASite) {
   std::vector round{report(1, 0s), report(4, 0s), report(7, 0s)};
   link(round[2], 1);
   link(round[2], 4);
-  EXPECT_EQ(Evidence(empty.frame, round, topology, true).between(0, 1).least, 0ns);
+  EXPECT_EQ(Evidence(empty.frame, round, topology).between(0, 1).least, 0ns);
 }
 
 }  // namespace

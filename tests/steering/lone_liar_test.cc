@@ -16,7 +16,7 @@ TEST_F(LoneLiar, InheritsNoRowsHoweverManyThereAre) {
     for (const Row& row : frame.timelines.front().rows) link(alone, row.at.oscillator, n * 1ms);
     liar += 10;
     const auto limit =
-        Proofs(frame.timelines.front(), {frame, {alone}, topology, true}, 0).allowed();
+        Proofs(frame.timelines.front(), {frame, {alone}, topology}, 0).allowed();
     if (!limit) break;  // the rows count as lost, and it has no span
     const auto [low, high] = std::minmax(limit->highest_earliest, limit->lowest_latest);
     if (const auto made = next({frame}, {alone}, Span{low, high})) frame = *made;
@@ -78,7 +78,7 @@ class CaughtAndLeftAlone : public Rounds {
     link(sound, 3, -1min);
     if (own) know(sound, *own, frame.horizon);
     const Frame last = opened({frame, kPinned + 101s}, {sound}, topology);
-    return Proofs(last.timelines.front(), {last, {sound}, topology, true}, 0).allowed().value();
+    return Proofs(last.timelines.front(), {last, {sound}, topology}, 0).allowed().value();
   }
 
   Frame first = next(empty, reports({1, 2, 3}, 0s), around(0s)).value();
@@ -113,7 +113,7 @@ TEST_F(CaughtAndLeftAlone, ItsRowIsNotBelievedAgainstTheClustersTime) {
     know(fresh, around(5s, 2ms), frame.horizon);
     link(fresh, 3, lead);
     const Frame last = opened({frame, kPinned + 6s}, {fresh}, topology);
-    const Evidence evidence(last, {fresh}, topology, true);
+    const Evidence evidence(last, {fresh}, topology);
     const auto limit = Proofs(*last.timeline(Scope::site, id_of("a")), evidence, 0).allowed();
     EXPECT_EQ(limit.has_value(), lead == 0ms);
   }

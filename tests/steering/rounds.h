@@ -68,7 +68,7 @@ class Rounds : public testing::Test {
           choices.push_back({n, chosen.at(round[n].at.oscillator)});
       }
     }
-    return next_frame(last, {last, round, topology, true}, plan);
+    return next_frame(last, {last, round, topology}, plan);
   }
   // Gives every report the same pin in each of `scopes`.
   Result<Frame> next(const History& history, const std::vector<Report>& round, const Span& pin,

@@ -47,9 +47,6 @@ class Remote : public testing::Test {
     Service service = service_of(strayed ? stray_roster : roster, server);
     service.changes = strayed ? ChangeCount{} : ChangeCount{4, 4};
     service.era.id = strayed ? 9 : 5;
-    for (size_t n = 0; n < service.roster->members.size(); ++n)
-      service.accompanied |=
-          n != server && !down.contains(n) && roster->members[n].site_id() == service.site;
     const auto ids = roster->settings.scopes_of(service.site);
     for (const Scope scope : kScopes) {
       const ClusterTime told =

@@ -119,20 +119,15 @@ TEST(Delay, NoReadOutlastsTheAgentsOwnSpan) {
   EXPECT_GT(answers, 1000);
 }
 
-TEST(Delay, ADoubtDropsWhatReadersHadUnlessTheAgentGoesBackAfterAContest) {
+TEST(Delay, ADoubtDropsWhatReadersHad) {
   const Estimate first{LocalTime{}, Span{}.padded(1ms)};
   const LocalTime now{1s};
   const Span aged = first.at(now, kEra.rates());
-  for (const bool contested : {true, false}) {
-    SlotChain chain;
-    chain.advance({Baseline{1}, kEra, first}, false, false);
-    const Span was_read = chain.slot().at(now);
-    chain.advance({Baseline{1}, kEra, Estimate{LocalTime{500ms}, Span{}.padded(1s)}}, true,
-                  contested);
-    chain.advance({Baseline{1}, kEra, Estimate{now, aged}}, !contested, false);
-    // Without a contest, that the edges are the old ones is chance.
-    EXPECT_EQ(chain.slot().at(now), contested ? was_read : delayed(aged, kEra.rates()));
-  }
+  SlotChain chain;
+  chain.advance({Baseline{1}, kEra, first}, /*doubted=*/false);
+  ASSERT_NE(chain.slot().at(now), delayed(aged, kEra.rates()));
+  chain.advance({Baseline{1}, kEra, Estimate{now, aged}}, /*doubted=*/true);
+  EXPECT_EQ(chain.slot().at(now), delayed(aged, kEra.rates()));
 }
 
 }  // namespace
