@@ -80,8 +80,7 @@ class HostCheck {
     Duration base_half_width{};
     RunTime recovered_for = -kEndOfTime;  // the `healthy_from` that it has recovered for
     bool wide = false;                    // its last read, while it recovers
-    RunTime narrowed_at = -kEndOfTime;    // which shows a sync
-    Duration widest{};                    // since then
+    Duration widest{};                    // since it last narrowed, which shows a sync
     Duration steps_tested{};              // the host's `wall_steps` that a sync has followed
     Duration steps_spent{};               // and those that have excused growth
     // Syncs since its clocks were last wild, as its reads show them.
@@ -100,8 +99,9 @@ class HostCheck {
     std::atomic<RunTime> exposed_since{-kEndOfTime};
     std::atomic<bool> quiet_paths{true};  // to its servers, so that every sync tells it much
     std::atomic<Duration> wall_steps;     // the sum of those forward
-    std::atomic<RunTime> stepped_at{-kEndOfTime};  // kEndOfTime while one is in force
-    Duration wall_step{};                          // in force
+    std::atomic<RunTime> stepped_at{-kEndOfTime};      // kEndOfTime while one is in force
+    std::atomic<RunTime> step_tested_by{-kEndOfTime};  // until then it may cover the last step
+    Duration wall_step{};                              // in force
     SiteIndex site = 0;
     bool was_bent = false;
     PerScope<Track> tracks;

@@ -219,11 +219,8 @@ Feed::~Feed() {
 void Feed::record(const Read& read, Duration leeway) {
   record_probe(read);
   Read counted = read;
-  if (leeway > 0ns) {
-    const Duration whole =
-        read.span ? read.span->half_width() : state_->judge.scenario.settings.refuse;
-    counted.span = Span{}.padded(std::max(whole - leeway, 0ns));
-  }
+  if (leeway > 0ns && read.span)
+    counted.span = Span{}.padded(std::max(read.span->half_width() - leeway, 0ns));
   state_->judge.hosts.measure(counted, state_->tally);
 }
 
@@ -371,9 +368,9 @@ Report Judge::finish(const RunFacts& facts) {
                     name_of(fault.action), to_seconds(fault.at)));
   }
   report.utc_offset = facts.utc_offset;
-  report.failures = state.failures;
   if (facts.members) state.look_for_changes(*facts.members);
   state.fill_safety(report, facts);
+  report.failures.insert(report.failures.end(), state.failures.begin(), state.failures.end());
   report.reads_checked = total.reads;
   report.acknowledged_changes = state.acknowledged_changes;
   report.healthy_refusals = total.healthy_refusals;

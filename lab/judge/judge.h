@@ -26,7 +26,7 @@ class Feed {
 
   // Call it right after the read. All of a host's `record`s go to the same feed. Reads in other
   // scopes than the cluster's need `[load] scopes`.
-  // `leeway` is taken off its half-width; given any, a refusal counts as just past the limit.
+  // `leeway` is taken off its half-width. A refusal stays one.
   void record(const Read& read, Duration leeway = {});
   // As `record`, for a read at a chosen instant, which would bias the widths.
   void record_probe(const Read& read);

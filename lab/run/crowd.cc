@@ -18,7 +18,8 @@ constexpr double kMostWatchesPerSecond = 2e6;
 bool may_hit_hosts(const Fault& fault) {
   using Kind = Target::Kind;
   const Kind kind = fault.target.kind;
-  return (kind == Kind::hosts || kind == Kind::site || kind == Kind::steerer_site) &&
+  return (kind == Kind::hosts || kind == Kind::site || kind == Kind::rack || kind == Kind::frozen ||
+          kind == Kind::steerer_site) &&
          !hits_only_servers(fault.action);
 }
 

@@ -293,6 +293,11 @@ Result<Report> run_scenario(const Scenario& scenario, const RunOptions& options,
         "site a lan_delay_ms of {:g} or more",
         to_ms(kQuickestRelayedLan));
   }
+  for (const Fault& fault : scenario.faults) {
+    if (fault.action == Action::freeze || fault.from != Peers::all || fault.only_site)
+      return fail("only `sim` can play the {} at {:g} s", name_of(fault.action),
+                  to_seconds(fault.at));
+  }
   if (const auto obstacle = options.crowd ? Crowd::obstacle(scenario) : std::nullopt)
     return fail("--crowd can't play {}", *obstacle);
   const Testbed testbed(scenario, workspace, options);

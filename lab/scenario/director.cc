@@ -201,6 +201,8 @@ class Director::Play {
         state.situation.lags.push_back({strike.targets, fault.lag, fault.jitter.value_or(0ns)});
       for (const NodeId id : strike.targets)
         impose(strike, bit, state.situation.nodes[id], state.orders[id]);
+      if (fault.from == Peers::servers) state.situation.spares_hosts |= bit;
+      if (fault.from == Peers::hosts) state.situation.spares_servers |= bit;
       if (fault.action == Action::isolate) bit = std::rotl(bit, 1);
     }
     for (const auto& [number, strike] : in_force_) {  // a cut outranks any change of the link
@@ -231,6 +233,10 @@ class Director::Play {
         break;
       case Action::suspend:
         node.frozen = node.bent = true;
+        break;
+      case Action::freeze:
+        node.frozen = node.bent = true;
+        node.wild |= !node.host;  // its own span is wrong, though it must not give that out
         break;
       case Action::isolate:
         node.isolated |= bit;
@@ -263,7 +269,9 @@ class Director::Play {
   void reconcile(State wanted) {
     const State old = std::exchange(state_, std::move(wanted));
     bool network_changed = old.situation.paths != state_.situation.paths ||
-                           old.situation.lags != state_.situation.lags;
+                           old.situation.lags != state_.situation.lags ||
+                           old.situation.spares_hosts != state_.situation.spares_hosts ||
+                           old.situation.spares_servers != state_.situation.spares_servers;
     for (NodeId id = 0; id < nodes_.size(); ++id) {
       const NodeSituation& was = old.situation.nodes[id];
       const NodeSituation& is = state_.situation.nodes[id];

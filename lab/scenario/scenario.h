@@ -88,10 +88,13 @@ struct Target {
     steerer_site,
     anchor,
     liar,
+    others,  // the rest of the liar's site's members
+    rack,    // the liar, and half of its site's hosts
     site,
     servers,
     hosts,
-    all_servers
+    all_servers,
+    frozen  // paused, suspended or frozen by another fault
   };
   Kind kind = Kind::none;
   double count = 0;
@@ -114,6 +117,7 @@ enum class Action : uint8_t {
   remove_server,
   // These go to Stage::apply_extra.
   suspend,       // the machine sleeps: its counters stand still
+  freeze,        // the same, unannounced; its wall clock is set right as it wakes (`sim`)
   bad_disk,      // every save fails, as on a full or broken disk
   transfer,      // `spanclock steer transfer` to the target
   rotate_keys,   // all three kinds, in steps
@@ -124,6 +128,7 @@ enum class Action : uint8_t {
 
 enum class DiskFate : uint8_t { kept, empty, old, torn, corrupt, init };
 enum class Direction : uint8_t { both, in, out };
+enum class Peers : uint8_t { all, servers, hosts };
 enum class WhichClock : uint8_t { wall, counter, witness, all };
 
 struct Fault {
@@ -137,6 +142,7 @@ struct Fault {
   DiskFate disk = DiskFate::kept;  // kill
   bool reboot = false;             // kill
   Direction direction = Direction::both;
+  Peers from = Peers::all;                       // isolate (`sim`, unless all)
   std::array<SiteIndex, 2> between{};            // cut, link
   bool one_way = false;                          // cut: only from the first site to the second
   std::optional<std::array<Duration, 2>> delay;  // link, as are the next two
@@ -152,7 +158,8 @@ struct Fault {
   std::vector<std::string> anchor_sites;
   std::optional<uint32_t> anchors_per_site;
   std::vector<Region> regions;
-  Word word = Word::none;  // recover
+  Word word = Word::none;              // recover
+  std::optional<SiteIndex> only_site;  // recover: the operator reaches no other (`sim`)
 };
 
 struct Expect {
@@ -169,7 +176,7 @@ struct Expect {
   bool settled = false;
   // The longest time without a frame, while nothing stands in the way of one (`sim`).
   std::optional<Duration> max_stall;
-  // Widths count only beyond what the faults force on any safe system of this design (`sim`).
+  // Only the reads that sim/leeway.h binds are held to the limits on width (`sim`).
   bool leeway = false;
   // In calm stretches, the most that widths may be over what the network allows (`sim`).
   std::optional<double> calm_width_factor;
@@ -198,6 +205,8 @@ Result<Scenario> load_scenario(const std::string& path);
 Result<Scenario> parse_scenario(std::string_view text, const std::string& file_name);
 
 std::string_view name_of(Action action);  // as `do` spells it
+// Whether it takes a clock, a disk or a seat from a server that it hits.
+bool takes_state(const Fault& fault);
 // What a fault does to the settings as it begins or ends; empty if nothing.
 std::function<void(Settings&)> settings_edit(const Fault& fault, const Scenario& scenario,
                                              bool begins);

@@ -41,6 +41,9 @@ struct Situation {
   std::vector<NodeSituation> nodes;
   std::vector<Path> paths;  // by pairs of sites; a cut loses everything
   std::vector<Lag> lags;
+  // The bits of each `isolate` that lets pass what goes between two servers, or any other packet.
+  uint64_t spares_servers = 0;
+  uint64_t spares_hosts = 0;
 
   const Path& path(SiteIndex from, SiteIndex to) const { return paths[from * sites + to]; }
   Path& path(SiteIndex from, SiteIndex to) { return paths[from * sites + to]; }
@@ -48,7 +51,8 @@ struct Situation {
   bool blocked(NodeId from, NodeId to) const {
     const NodeSituation& a = nodes[from];
     const NodeSituation& b = nodes[to];
-    return ((a.mute & ~b.isolated) | (b.deaf & ~a.isolated)) != 0;
+    const uint64_t spared = a.host || b.host ? spares_hosts : spares_servers;
+    return (((a.mute & ~b.isolated) | (b.deaf & ~a.isolated)) & ~spared) != 0;
   }
   // Draws what the lags add to one packet.
   Duration lag(NodeId from, NodeId to, Random& random) const;

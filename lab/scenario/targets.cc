@@ -39,14 +39,29 @@ Nodes counted(const Target& target, const Situation& situation, Random& random) 
 }
 
 // Mostly an anchor, since a lie there does the most harm.
-std::optional<Nodes> liar_of(SiteIndex site, const Situation& situation, Stage& stage,
-                             Random& random, Liars& liars) {
+std::optional<NodeId> liar_of(SiteIndex site, const Situation& situation, Stage& stage,
+                              Random& random, Liars& liars) {
   if (!liars.contains(site)) {
     const Nodes any = counted({Kind::servers, 1, false, site}, situation, random);
     if (any.empty()) return std::nullopt;
     liars[site] = random.below(2) == 0 ? any.front() : stage.anchor(site).value_or(any.front());
   }
-  return Nodes{liars[site]};
+  return liars[site];
+}
+
+// Of a target that is defined by its site's liar.
+Nodes around_liar(const Target& target, NodeId liar, const Situation& situation, Random& random) {
+  if (target.kind == Kind::liar) return {liar};
+  if (target.kind == Kind::rack) {
+    Nodes rack = counted({Kind::hosts, 50, true, target.site}, situation, random);
+    rack.insert(rack.begin(), liar);
+    return rack;
+  }
+  Nodes others = nodes_where(situation, [&](const NodeSituation& node) {
+    return node.member && node.site == target.site;
+  });
+  std::erase(others, liar);
+  return others;
 }
 
 std::optional<Nodes> choose(const Target& target, const Situation& situation, Stage& stage,
@@ -61,6 +76,8 @@ std::optional<Nodes> choose(const Target& target, const Situation& situation, St
       return counted(target, situation, random);
     case Kind::all_servers:
       return nodes_where(situation, [](const NodeSituation& node) { return node.member; });
+    case Kind::frozen:
+      return nodes_where(situation, [](const NodeSituation& node) { return node.frozen; });
     default:
       break;
   }
@@ -97,9 +114,13 @@ std::optional<Target> parse_count(Kind kind, std::string_view text, const Scenar
 
 std::optional<Nodes> choose_targets(const Fault& fault, const Situation& situation, Stage& stage,
                                     Random& random, Liars& liars) {
-  if (fault.target.kind == Kind::liar)
-    return liar_of(fault.target.site.value_or(0), situation, stage, random, liars);
-  auto chosen = choose(fault.target, situation, stage, random);
+  const Target& target = fault.target;
+  std::optional<Nodes> chosen;
+  if (target.kind != Kind::liar && target.kind != Kind::others && target.kind != Kind::rack) {
+    chosen = choose(target, situation, stage, random);
+  } else if (const auto liar = liar_of(target.site.value_or(0), situation, stage, random, liars)) {
+    chosen = around_liar(target, *liar, situation, random);
+  }
   if (chosen && hits_only_servers(fault.action))
     std::erase_if(*chosen, [&](NodeId id) { return situation.nodes[id].host; });
   return chosen;
@@ -109,11 +130,14 @@ std::optional<Target> parse_target(std::string_view text, const Scenario& scenar
   if (text == "steerer") return Target{.kind = Kind::steerer};
   if (text == "steerer-site") return Target{.kind = Kind::steerer_site};
   if (text == "all-servers") return Target{.kind = Kind::all_servers};
+  if (text == "frozen") return Target{.kind = Kind::frozen};
   const size_t split = text.find_first_of("@:") + 1;  // 0 if there is neither
   const std::string_view head = text.substr(0, split);
   const std::string_view rest = text.substr(split);
   if (head == "anchor@") return at_site({.kind = Kind::anchor}, rest, scenario);
   if (head == "liar@") return at_site({.kind = Kind::liar}, rest, scenario);
+  if (head == "others@") return at_site({.kind = Kind::others}, rest, scenario);
+  if (head == "rack@") return at_site({.kind = Kind::rack}, rest, scenario);
   if (head == "site:") return at_site({.kind = Kind::site}, rest, scenario);
   if (head == "servers:") return parse_count(Kind::servers, rest, scenario);
   if (head == "hosts:") return parse_count(Kind::hosts, rest, scenario);
@@ -133,10 +157,16 @@ std::string to_text(const Target& target, const Scenario& scenario) {
       return "anchor@" + site;
     case Kind::liar:
       return "liar@" + site;
+    case Kind::others:
+      return "others@" + site;
+    case Kind::rack:
+      return "rack@" + site;
     case Kind::site:
       return "site:" + site;
     case Kind::all_servers:
       return "all-servers";
+    case Kind::frozen:
+      return "frozen";
     default:
       return fmt::format("{}:{}{}{}{}", target.kind == Kind::hosts ? "hosts" : "servers",
                          target.count, target.percent ? "%" : "", target.site ? "@" : "", site);

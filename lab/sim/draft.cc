@@ -44,20 +44,42 @@ class Drafter {
     if (dice_.chance(share)) key(name, dice_.one_of(values));
   }
 
-  void draw_shape() {
-    shape_.servers =
-        dice_.chance(0.005) ? 50 : dice_.one_of({1, 2, 3, 3, 3, 4, 4, 5, 5, 6, 7, 9, 12});
+  void add_sites(int count, int fewest_hosts, int most_hosts) {
+    for (int i = 0; i < count; ++i) {
+      shape_.sites.push_back(
+          {std::string(1, static_cast<char>('a' + i)), 0, dice_.from(fewest_hosts, most_hosts)});
+    }
+  }
+
+  // Any number of servers, anywhere.
+  void draw_odd_sites() {
+    const int servers =
+        dice_.chance(0.003) ? 50 : dice_.one_of({1, 2, 3, 3, 3, 4, 4, 5, 5, 6, 7, 9, 12});
     const int sites = dice_.one_of({1, 1, 2, 2, 3, 3, 4, 5});
-    for (int i = 0; i < sites; ++i)
-      shape_.sites.push_back({std::string(1, static_cast<char>('a' + i)), 0, dice_.from(1, 3)});
+    add_sites(sites, 1, 3);
     shape_.sites[0].hosts += 2;
-    for (const Shape::Site& site : shape_.sites) shape_.hosts += site.hosts;
     const bool even = dice_.chance(0.5);
-    shape_.accident_prone = dice_.chance(0.2);
     // Hosts that outlive every server make the hardest accidents.
     const int served = shape_.accident_prone && sites > 1 && dice_.chance(0.5) ? sites - 1 : sites;
-    for (int i = 0; i < shape_.servers; ++i)
+    for (int i = 0; i < servers; ++i)
       ++shape_.sites[even ? i % served : dice_.from(0, served - 1)].servers;
+  }
+
+  void draw_shape() {
+    shape_.accident_prone = dice_.chance(0.2);
+    if (dice_.chance(0.01)) {  // sites of the real size
+      add_sites(dice_.one_of({1, 2, 3, 3}), 24, 48);
+      for (Shape::Site& site : shape_.sites) site.servers = 12;
+    } else if (dice_.chance(0.2)) {  // the smallest that the manual advises
+      add_sites(dice_.one_of({1, 2, 3, 3}), 3, 4);
+      for (Shape::Site& site : shape_.sites) site.servers = 3;
+    } else {
+      draw_odd_sites();
+    }
+    for (const Shape::Site& site : shape_.sites) {
+      shape_.servers += site.servers;
+      shape_.hosts += site.hosts;
+    }
     longest_trip_ms_ = dice_.one_of({0.2, 2.0, 2.0, 8.0, 16.0, 60.0});
   }
 
@@ -149,8 +171,6 @@ class Drafter {
     key("max_stall_s", 3);
     key("calm_width_factor", 2);
     key("final_half_width_ms", usual_ms);
-    key("recovered_ms", std::max(5.0, usual_ms + 2));
-    key("max_recovery_s", 3);
     key("max_half_width_ms", usual_ms + 2);
   }
 
@@ -164,6 +184,11 @@ class Drafter {
 }  // namespace
 
 std::string Draft::text() const { return fmt::format("{}{}", head, fmt::join(faults, "")); }
+
+const Shape::Site& Shape::site_with(int least, Dice& dice) const {
+  const Site& drawn = sites[dice.from(0, static_cast<int>(sites.size()) - 1)];
+  return drawn.servers >= least ? drawn : *std::ranges::max_element(sites, {}, &Site::servers);
+}
 
 double Shape::era_wait() const { return 1.05 * (readable_s + to_seconds(kLongestHold)); }
 
@@ -179,6 +204,11 @@ std::string jump_keys(std::string_view clock, Dice& dice) {
   const double largest_ms = dice.one_of({1.0, 3'600'000.0});
   const double by_ms = dice.either_sign(dice.magnitude(0.01, largest_ms));
   return fmt::format("clock = \"{}\"\nby_ms = {}\n", clock, by_ms);
+}
+
+std::string lag_keys(Dice& dice) {
+  const double delay_ms = dice.magnitude(0.1, 100);
+  return fmt::format("delay_ms = {}\njitter_ms = {}\n", delay_ms, dice.one_of({0.0, 0.5, 5.0}));
 }
 
 std::string gross_jump_keys(Dice& dice) {

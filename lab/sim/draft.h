@@ -43,11 +43,16 @@ struct Shape {
   bool accident_prone = false;
   double readable_s = 0;  // until an old span must have passed the refusal limit
 
+  // One with at least so many servers, or else the largest.
+  const Site& site_with(int least, Dice& dice) const;
   bool waits_are_short() const { return readable_s < 30; }
   double era_wait() const;
   // Under a low refusal limit, an outage may leave spans too wide to go on from.
   double short_era_wait() const { return waits_are_short() ? era_wait() : 0; }
 };
+
+// For the operator to see that the cluster waits for a command, and to run it.
+inline constexpr double kOperatorSeconds = 4.5;
 
 struct Ordeal {
   std::vector<std::string> faults;
@@ -66,12 +71,14 @@ Ordeal draw_faults(const Shape& shape, Dice& dice);
 std::string draw_utc(uint64_t seed, const Shape& shape, double healed_s);
 // Adds one to the ordeal, and returns when it is over. Only the `last` may leave servers down.
 double draw_accident(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins, bool last);
+double draw_mishap(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins);
 
 // A [[fault]] table. With `lasts` below 0 it is never undone.
 std::string fault_text(double at, double lasts, std::string_view action, const std::string& keys);
 std::string aim(const std::string& target);
 // A jump of any size, from 10 us to an hour.
 std::string jump_keys(std::string_view clock, Dice& dice);
+std::string lag_keys(Dice& dice);
 // Of all clocks, by so much that any exchange shows it.
 std::string gross_jump_keys(Dice& dice);
 

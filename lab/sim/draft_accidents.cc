@@ -18,9 +18,11 @@ class Accident {
   double draw(bool last) {
     const int kind = dice_.from(0, 9);
     double length = 0;
-    if (shape_.sites.size() > 1 && dice_.chance(shape_.waits_are_short() ? 0.4 : 0.1)) {
+    if (ordeal_.faults.empty() && dice_.chance(0.15)) {
+      length = era_from_backups();
+    } else if (shape_.sites.size() > 1 && dice_.chance(shape_.waits_are_short() ? 0.4 : 0.1)) {
       length = blackout_but_for_one_site();
-    } else if (kind <= 2 && last && shape_.servers > 1) {
+    } else if (kind <= 2 && last && shape_.servers > 1 && ordeal_.subtle_liars.empty()) {
       length = loss_for_good();
     } else if (kind == 8 && shape_.servers >= 3 && shape_.sites.size() > 1) {
       length = blackout_but_for_cut_off_servers();
@@ -51,7 +53,8 @@ class Accident {
     add(at, -1, "jump", aim(target) + jump_keys("wall", dice_));
   }
 
-  // Half of the servers or more are lost for good, and the operator says so.
+  // Half of the servers or more are lost for good, and the operator says so. A site may be left
+  // with one, which must then be believed, so it can't be a liar.
   double loss_for_good() {
     const int lost = dice_.chance(0.6) ? (shape_.servers + 1) / 2
                                        : dice_.from((shape_.servers + 1) / 2, shape_.servers - 1);
@@ -60,7 +63,7 @@ class Accident {
     if (dice_.chance(0.3)) add(at / 4, at / 4, dice_.one_of({"kill", "pause"}), aim("servers:1"));
     if (dice_.chance(0.2)) step_walls(at / 2);
     add(at, -1, "recover", "");
-    return at + 3 + shape_.short_era_wait();
+    return at + 3 + kOperatorSeconds + shape_.short_era_wait();
   }
 
   // The operator takes a passing fault for a disaster, and the servers can see that it is none.
@@ -101,7 +104,7 @@ class Accident {
         add(at, -1, "jump", aim("hosts:1") + gross_jump_keys(dice_));
       }
     }
-    return length + 2 + shape_.short_era_wait();
+    return length + kOperatorSeconds + shape_.short_era_wait();
   }
 
   // One site lives on, cut off. Its hosts can still read, so no era may begin without them.
@@ -113,7 +116,7 @@ class Accident {
       if (&site != &spared) reboot(0, dice_.between(0.1, 1), "site:" + site.name);
     }
     if (dice_.chance(0.7)) trouble_the_wait(length, &spared);
-    return length + shape_.short_era_wait();
+    return length + kOperatorSeconds + shape_.short_era_wait();
   }
 
   // The operator is right that no host survived, but doesn't know of servers that did.
@@ -126,7 +129,7 @@ class Accident {
       if (&site != &spared) reboot(0, dice_.between(0.1, 1), "servers:100%@" + site.name);
     }
     vouch_that_no_host_survived(dice_.between(1, 3));
-    return length + 2 + shape_.short_era_wait();
+    return length + kOperatorSeconds + shape_.short_era_wait();
   }
 
   // Every machine loses power. Then the cluster waits out all old spans, or the operator vouches.
@@ -140,6 +143,19 @@ class Accident {
     }
     if (dice_.chance(0.7)) trouble_the_wait(shape_.era_wait(), nullptr);
     return 4 + shape_.era_wait();
+  }
+
+  // An era begins on the operator's word, ahead of the date. After a second blackout, the servers
+  // get disks that don't know of it.
+  double era_from_backups() {
+    const double again = dice_.one_of({6.0, 20.0});
+    const std::string backups = fmt::format("disk = \"{}\"\n", dice_.one_of({"old", "init"}));
+    for (const double at : {0.0, again}) {
+      reboot(at, 0.5, "all-servers", at == 0 ? "" : backups);
+      reboot(at, 0.5, "hosts:100%");
+      vouch_that_no_host_survived(at + 2);
+    }
+    return again + 4;
   }
 
   // Neither may shorten the wait for an era, and a restart may not begin it again.

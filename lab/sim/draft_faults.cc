@@ -36,10 +36,10 @@ class Episode {
     if (kind <= 5) wild_servers();
     if (kind >= 17) power_cut();
     for (int left = dice_.from(1, 7); left > 0; --left) {
-      if (wild_ || dice_.chance(0.3)) {
+      if (wild_host_ || caught_liar_ || dice_.chance(wild_ ? 0.7 : 0.3)) {
         harmless_to_servers();
       } else {
-        dice_.chance(0.7) ? outage() : upset();
+        wild_ || dice_.chance(0.7) ? outage() : upset();
       }
     }
     return conclude();
@@ -50,10 +50,11 @@ class Episode {
   double conclude() {
     const int members = shape_.servers - removed_;
     const int untrusted = lost_clocks_ + lost_disks_;
-    const bool unlinked = lost_clocks_ > 0 && (2 * untrusted >= members ||
-                                               lost_clocks_ >= fewest_in_a_site() - removed_);
+    const bool unlinked =
+        lost_clocks_ > 0 && (2 * untrusted >= members ||
+                             lost_clocks_ + (wild_ ? 2 : 1) >= fewest_in_a_site() - removed_);
     ordeal_.unlinked |= unlinked;
-    return begins_ + length_ + (unlinked ? shape_.short_era_wait() : 0);
+    return begins_ + length_ + (unlinked ? kOperatorSeconds + shape_.short_era_wait() : 0);
   }
 
   void add_at(double at, double lasts, std::string_view action, const std::string& keys) {
@@ -219,7 +220,7 @@ class Episode {
       dice_.chance(0.5) ? add("rotate-keys", "", false) : change_regions();
     } else if (kind == 8 && !ordeal_.unlinked && !upsets_ && may_lose_clocks({.hosts = true})) {
       // Only a sync as narrow as its own span can set it right, so the servers are then left alone.
-      wild_ = true;
+      wild_ = wild_host_ = true;
       run_wild(aim("hosts:1"), 1.01);
     } else {
       const std::string keys = aim(servers().target);
@@ -256,9 +257,7 @@ class Episode {
 
   // One liar to a site, in one site or several. Anything may befall the sites without one.
   void wild_servers() {
-    const Shape::Site* drawn = &any_site();
-    if (drawn->servers < fewest_)
-      drawn = &*std::ranges::max_element(shape_.sites, {}, &Shape::Site::servers);
+    const Shape::Site* drawn = &shape_.site_with(fewest_, dice_);
     if (drawn->servers < fewest_) return;
     wild_ = true;
     if (dice_.chance(0.4)) {
@@ -291,12 +290,29 @@ class Episode {
     }
   }
 
+  // Nobody is left beside the liar to outvote it.
+  void leave_alone(const Shape::Site& site) {
+    upsets_ = true;
+    const std::string others = aim("others@" + site.name);
+    const double at = begins_ + dice_.one_of({0.0, dice_.between(0, length_ / 2)});
+    const double lasts = begins_ + length_ - at;
+    const int kind = dice_.from(0, 5);
+    if (kind <= 1) {
+      add_at(at, lasts, "isolate", aim("rack@" + site.name));
+    } else if (kind == 2 && may_lose_clocks({.servers = site.servers})) {
+      add_at(at, lasts, "kill", others + "reboot = true\n");
+    } else {
+      add_at(at, lasts, dice_.one_of({"kill", "pause", "isolate"}), others);
+    }
+  }
+
   void wild_server(const Shape::Site& site, const std::string& bystander) {
     const bool alone = site.servers == fewest_ || dice_.chance(0.5);
     upsets_ |= site.servers - (alone ? 0 : 1) == 2;  // the servers can set no wild host right
     const bool fresh = !ordeal_.subtle_liars.contains(site.name);
     // Where a liar is sure to be caught and started afresh, the next may be any server.
     if (fresh && alone && site.servers >= 3 && dice_.chance(0.3)) {
+      caught_liar_ = true;
       const std::string keys =
           aim((site.anchored && dice_.chance(0.5) ? "anchor@" : "servers:1@") + site.name);
       add("jump", keys + gross_jump_keys(dice_), false);
@@ -306,6 +322,7 @@ class Episode {
     const std::string liar = aim("liar@" + site.name);
     if (dice_.chance(0.3)) add("transfer", liar, false);
     for (int left = dice_.one_of({1, 1, 1, 2, 4}); left > 0; --left) run_wild(liar, 1.01);
+    if (dice_.chance(0.4)) return leave_alone(site);
     if (alone) return;
     const std::string other = dice_.chance(0.4) ? liar : aim(bystander);
     dice_.chance(0.6) ? stop(other) : bring_newcomer(site, other);
@@ -346,8 +363,10 @@ class Episode {
   int removed_ = 0;
   bool hosts_lost_clocks_ = false;
   bool added_ = false;
-  bool wild_ = false;
-  bool upsets_ = false;  // of servers, outages among them
+  bool wild_ = false;  // a server or a host
+  bool wild_host_ = false;
+  bool caught_liar_ = false;  // which must be, before the next server of its site may lie
+  bool upsets_ = false;       // of servers, outages among them
 };
 
 }  // namespace
@@ -356,9 +375,13 @@ Ordeal draw_faults(const Shape& shape, Dice& dice) {
   Ordeal ordeal;
   double begins = dice.between(0, 2) + dice.one_of({0, 3});
   for (int left = dice.from(1, 3); left > 0; --left) {
-    ordeal.healed_s = shape.accident_prone && dice.chance(0.7)
-                          ? draw_accident(shape, dice, ordeal, begins, left == 1)
-                          : Episode(shape, dice, ordeal, begins, left == 1).draw();
+    if (shape.accident_prone && dice.chance(0.7)) {
+      ordeal.healed_s = draw_accident(shape, dice, ordeal, begins, left == 1);
+    } else if (dice.chance(0.2)) {
+      ordeal.healed_s = draw_mishap(shape, dice, ordeal, begins);
+    } else {
+      ordeal.healed_s = Episode(shape, dice, ordeal, begins, left == 1).draw();
+    }
     begins = ordeal.healed_s + kCalmSeconds;
   }
   return ordeal;

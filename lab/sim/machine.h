@@ -24,7 +24,8 @@ class Machine : public Actor, public Endpoint {
   virtual void kill() = 0;
   virtual void set_keys(const ServerKeys& keys) = 0;
   void set_paused(bool paused);
-  void set_asleep(bool asleep);
+  // Unless the sleep is `announced`, only a step of the wall clock shows it afterwards.
+  void set_asleep(bool asleep, bool announced);
   void jump(WhichClock clock, Duration by);
   void set_drift(double ppm);
 

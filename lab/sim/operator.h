@@ -22,9 +22,9 @@ class Operator : public Actor, public Endpoint {
   bool awaits_change() const;
   // Whether a `recover` has been done since the last call.
   bool take_recovered() { return std::exchange(recovered_, false); }
-  // One try, as the command makes. Founding goes on until it is done. `otherwise` gets a try if
-  // `goal` fails.
-  void run(Goal goal, std::optional<Goal> otherwise = {});
+  // One try, as the command makes. Founding goes on until it is done. With `only_site`, no other
+  // site's servers can be reached.
+  void run(Goal goal, std::optional<SiteIndex> only_site = {});
   // Unless a rotation is under way.
   void rotate_keys();
 
@@ -35,7 +35,7 @@ class Operator : public Actor, public Endpoint {
     std::optional<NodeId> server;        // whose membership it changes
     std::optional<Operation> operation;  // absent between tries
     LocalTime planned = kNever;
-    std::optional<Goal> otherwise;
+    std::optional<SiteIndex> only_site;
   };
 
   void wake(uint32_t reason, uint32_t detail) override;

@@ -7,6 +7,7 @@
 #include <iosfwd>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "sim/draft.h"
 
@@ -20,8 +21,8 @@ struct SwarmOptions {
 };
 
 struct SwarmResult {
-  std::map<uint64_t, std::string> failures;  // by seed
-  std::map<std::string, uint64_t> counts;    // of faults by kind, and of what the runs held
+  std::map<uint64_t, std::vector<std::string>> failures;  // by seed; those of safety come first
+  std::map<std::string, uint64_t> counts;  // of faults by kind, and of what the runs held
 };
 
 SwarmResult run_swarm(const SwarmOptions& options);

@@ -32,8 +32,8 @@ int swarm(const SwarmArguments& arguments) {
     }
   }
   std::map<std::string, std::vector<uint64_t>> by_kind;
-  for (const auto& [seed, failure] : result.failures)
-    by_kind[kind_of_failure(failure)].push_back(seed);
+  for (const auto& [seed, failures] : result.failures)
+    by_kind[kind_of_failure(failures.front())].push_back(seed);
   for (const auto& [kind, seeds] : by_kind)
     std::cout << fmt::format("FAILED: {} seeds, first {}: {}\n", seeds.size(), seeds.front(), kind);
   if (result.failures.empty()) {

@@ -106,17 +106,14 @@ TEST_F(Judging, CatchesGrowthJustPastTheBoundHoweverDenseTheReads) {
   EXPECT_THAT(report.failures, ElementsAre(HasSubstr("h2 went from")));
 }
 
-TEST_F(Judging, AWallStepExcusesALeapOnlyOnAHostThatCannotSync) {
-  afflict(1s, true);
-  read(kEast, 2s, 1ms);
-  read(kWest, 2s + 1us, 1ms);
+TEST_F(Judging, AWallStepExcusesALeapAtOnceAndItsWidthOnlyUntilASyncIsDue) {
+  read(kEast, 2900ms, 1ms);
   step_walls(3s, 100ms);
-  read(kEast, 3900ms, 500us);
-  read(kWest, 4s, 50ms);
-  read(kEast, 4s + 1us, 50ms);
+  read(kEast, 3001ms, 51ms);
+  read(kEast, 3700ms, 20ms);
   const Report report = finish();
-  EXPECT_EQ(report.growth_violations, 1U);
-  EXPECT_THAT(report.failures, ElementsAre(HasSubstr("h1 went from")));
+  EXPECT_EQ(report.growth_violations, 0U);
+  EXPECT_NEAR(report.half_width.max, 20, 0.1);
 }
 
 TEST_F(Judging, AWallStepExcusesHalfItsSizeOnce) {

@@ -102,6 +102,29 @@ TEST(Director, ASitesLiarIsAlwaysTheSameServer) {
   EXPECT_THAT(run.strikes[0].targets, ElementsAre(testing::Lt(2U)));
 }
 
+TEST(Director, ALiarCanBeLeftAloneOrCutOffWithItsRack) {
+  Rehearsal run(R"(fault = [{at_s = 1, do = "pause", target = "others@a"},
+    {at_s = 2, do = "isolate", target = "rack@a"}, {at_s = 3, do = "pause", target = "liar@a"},
+    {at_s = 4, do = "lag", target = "frozen", delay_ms = 1}])");
+  run.play_until(4s);
+  const NodeId liar = run.strikes.at(2).targets.at(0);
+  EXPECT_THAT(run.strikes[0].targets, ElementsAre(1 - liar));
+  EXPECT_THAT(run.strikes[1].targets, ElementsAre(liar, testing::AnyOf(3U, 4U)));
+  EXPECT_THAT(run.situation().lags, ElementsAre(Lag{{0, 1}, 1ms}));
+}
+
+TEST(Director, AServerCanBeCutOffFromOtherServersAloneOrFromHostsAlone) {
+  Rehearsal run(R"(fault = [
+    {at_s = 1, do = "isolate", target = "servers:1@b", from = "servers", for_s = 1},
+    {at_s = 3, do = "isolate", target = "servers:1@b", from = "hosts"}])");
+  run.play_until(1s);
+  EXPECT_TRUE(run.situation().blocked(2, 0));
+  EXPECT_FALSE(run.situation().blocked(2, 5));
+  run.play_until(3s);
+  EXPECT_FALSE(run.situation().blocked(0, 2));
+  EXPECT_TRUE(run.situation().blocked(5, 2));
+}
+
 TEST(Director, AMachineIsOffUntilItsRebootEnds) {
   Rehearsal run(R"(fault = [{at_s = 1, do = "kill", target = "site:b", for_s = 9},
     {at_s = 2, do = "kill", target = "site:b", reboot = true, for_s = 1}])");

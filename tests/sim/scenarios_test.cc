@@ -61,7 +61,6 @@ TEST(Swarm, DrawsOnlyValidScenariosAndEveryKindOfFault) {
     ASSERT_TRUE(scenario) << seed << ": " << scenario.error();
     for (const Fault& fault : scenario->faults) actions.insert(fault.action);
   }
-  actions.insert(Action::lag);
   EXPECT_EQ(actions.size(), static_cast<size_t>(Action::recover) + 1);
 }
 

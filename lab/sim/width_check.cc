@@ -1,0 +1,44 @@
+#include "sim/width_check.h"
+
+#include "sim/calm.h"
+
+namespace sc::lab {
+
+std::optional<Duration> WidthCheck::admit(const Read& read) {
+  const auto extra = leeway_->of(read.host, read.scope);
+  if (!extra) return std::nullopt;
+  const Node& host = (*nodes_)[read.host];
+  const Duration limit = scenario_->expect.max_half_width.value_or(scenario_->settings.refuse);
+  ++bound_;
+  if (read.span && read.span->half_width() <= limit + *extra) {
+    excused_ += read.span->half_width() > limit ? 1 : 0;
+    return extra;
+  }
+  // An outage may leave a span that is too wide to be read.
+  if (!read.span && *extra > 0ns &&
+      network_allows(*scenario_, host.site, read.scope) + *extra >= scenario_->settings.refuse) {
+    ++excused_;
+    return std::nullopt;
+  }
+  const std::string kind =
+      fmt::format("reads {} {}", read.span ? "too wide" : "refused",
+                  leeway_->quiet() ? "with no fault in force" : "with steered servers in reach");
+  violations_[kind].add([&] {
+    const std::string who =
+        fmt::format("{} at {:.3f} s", name_in_scope(host, read.scope), to_seconds(read.began));
+    return !read.span ? who
+                      : fmt::format("{} had {:.3f} ms, where the limit is {:g} + {:.3f}", who,
+                                    to_ms(read.span->half_width()), to_ms(limit), to_ms(*extra));
+  });
+  return std::nullopt;
+}
+
+std::vector<std::string> WidthCheck::failures() const {
+  std::vector<std::string> texts;
+  texts.reserve(violations_.size());
+  for (const auto& [kind, found] : violations_)
+    texts.push_back(fmt::format("{} = {}; first: {}", kind, found.count, found.first));
+  return texts;
+}
+
+}  // namespace sc::lab
