@@ -43,7 +43,7 @@ The third row misses the target, and must: with two references heard, either may
 ## What was wrong at first
 
 - **Choosing the narrower offset.** A node kept the old one or the new one. When chronyd's bound grew, the old one went
-  on winning and its time stood still, which showed as gaps in the log. Offsets are now intersected.
+  on winning and its time stood still, which showed as gaps in the log. Offsets were then intersected, which had [a fault of its own](evidence-of-utc.md).
 - **Aging votes by their arrival.** A replayed vote then counted long after it was cast, so two references that lied
   at different times added up to a majority. A vote now ages by the cluster time that it names.
 - **Leaning by any fresh offset.** On real processes, we stopped one chronyd and put a second 30 s ahead. The interval

@@ -75,6 +75,7 @@ class Chronyd {
   double gain_error_ = 0;
 };
 
+double to_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
 Duration in_ns(double seconds) { return std::chrono::round<Duration>(seconds * 1.0s); }
 
 Outcome play(const Story& story) {
@@ -89,12 +90,12 @@ Outcome play(const Story& story) {
     const Duration raw = t + t / 33'333;
     const Duration left_alone = raw + story.moved(t - kMoveAt);
     if (t % kPoll == 0s) {
-      chronyd.measure(raw / 1.0s, (left_alone - utc) / 1.0s);
+      chronyd.measure(to_seconds(raw), to_seconds(left_alone - utc));
       updated = start + utc;
     }
     if (t < 10 * kPoll) continue;
-    const Duration said = left_alone - in_ns(chronyd.ahead_at(raw / 1.0s));
-    const Duration bound = kBound + in_ns(chronyd.dispersion_at(raw / 1.0s));
+    const Duration said = left_alone - in_ns(chronyd.ahead_at(to_seconds(raw)));
+    const Duration bound = kBound + in_ns(chronyd.dispersion_at(to_seconds(raw)));
     const Duration wall = start.time_since_epoch() + (story.steers ? said : left_alone);
     const WallReading clocks{wall, LocalTime{raw}, 0s, wall - raw};
     const ReferenceReading reading =
