@@ -30,7 +30,9 @@ struct Specimens {
       T value{};
       specimen(value);
       all = specimen.alternatives();
-      lines.push_back(fmt::format("{} {} {:02x}", name, alternative, fmt::join(encode(value), "")));
+      EXPECT_TRUE(specimen.has_retired() || specimen.bytes() == encode(value)) << name;
+      lines.push_back(
+          fmt::format("{} {} {:02x}", name, alternative, fmt::join(specimen.bytes(), "")));
       if (!specimen.ends_in_later()) fixed.push_back(fmt::format("{} {}", name, alternative));
     }
   }

@@ -10,12 +10,12 @@
 namespace sc::test {
 namespace {
 
-Frame frame_on_disk(const std::string& name) {
+Frame frame_on_disk(const std::string& name, std::string_view release = "0.1.0") {
   const TempFolder folder;
   ServerSetup setup;
   setup.self.name = name;
-  setup.keys = must(load_server_keys(copy_of_init("0.1.0", folder).cluster_keys()));
-  setup.disk = bytes_of(sample("0.1.0", "ran/" + name + ".state"));
+  setup.keys = must(load_server_keys(copy_of_init(release, folder).cluster_keys()));
+  setup.disk = bytes_of(sample(release, "ran/" + name + ".state"));
   return frame_in(quorum::Store(setup, 1).head().payload).value();
 }
 
@@ -57,6 +57,22 @@ TEST(ReleasedTime, ADamagedFrameIsNoEmptyOne) {
   Bytes payload = payload_of(frame_on_disk("s1"));
   payload.resize(payload.size() / 2);
   EXPECT_FALSE(frame_in(payload));
+}
+
+// That release kept no scope offset, so one is worked out from the rows.
+TEST(ReleasedTime, AFrameGetsAnOffsetThatCoversItsScopesPins) {
+  const Frame frame = frame_on_disk("s1", "0.2.0");
+  EXPECT_FALSE(frame.has_every_scope);
+  ASSERT_GT(frame.timelines.size(), 1);
+  for (const Timeline& line : frame.timelines) {
+    for (const Row& row : line.rows) {
+      const Span& pin = frame.timelines.front().row(row.at.oscillator)->pin;
+      EXPECT_EQ(intersect(row.pin.padded(frame.scope_offset), pin), pin);
+    }
+  }
+  EXPECT_GT(frame.scope_offset, 0ns);
+  EXPECT_LT(frame.scope_offset, 5ms);
+  EXPECT_EQ(frame_in(payload_of(frame)).value().scope_offset, frame.scope_offset);
 }
 
 }  // namespace

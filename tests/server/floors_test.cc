@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "server/timekeeper.h"
+#include "wire/codec.h"
 
 namespace sc {
 namespace {
@@ -16,6 +17,7 @@ ClusterTime truth(LocalTime at) { return ClusterTime{1000h} + at.time_since_epoc
 std::shared_ptr<Roster> roster_with(Duration floor) {
   auto roster = std::make_shared<Roster>(Roster{.members = {{"near", "a"}, {"far", "b"}}});
   roster->settings.floors = {{"a", "b", floor}};
+  roster->settings.unmasked_sites = {"a", "b"};
   return roster;
 }
 
@@ -80,14 +82,30 @@ TEST(ServerFloors, ADisproofOutlastsAChangeOfMembersAndIsPassedOn) {
   EXPECT_EQ(offered(8ms), 8ms);
 }
 
-// The steerer would add the new floor to a packet that took less.
-TEST(ServerFloors, NoLinkFromBeforeARiseIsReported) {
-  for (const auto& [floor, links] : {std::pair{2ms, 1}, {1ms, 1}, {8ms, 0}}) {
+// The steerer would add a raised floor to a packet that took less. It may know of the rise before
+// this server does, so each link says which floor its own packets kept to.
+TEST(ServerFloors, ALinkIsReportedWithTheFloorOfItsOwnTime) {
+  for (const Duration floor : {2ms, 8ms}) {
     Timekeeper near = polled(2ms, 2ms, 2ms);
     near.set_roster(roster_with(floor));
     Mail mail;
     near.on_message(id_of("far"), Probe{1, {id_of("near"), id_of("far")}}, kBack, mail);
-    EXPECT_EQ(std::get<ProbeReply>(mail.letters.at(0).message).report.links.size(), links);
+    const Bytes sent = encode(std::get<ProbeReply>(mail.letters.at(0).message));
+    const Report report = decode<ProbeReply>(sent).value().report;
+    EXPECT_EQ(report.links.size(), 1);
+    EXPECT_EQ(report.floors, std::vector<Duration>{2ms});
+  }
+}
+
+TEST(ServerFloors, ALinkBeginsAgainWhenItsFloorRises) {
+  const auto exchange = [](LocalTime at, Duration out, Duration back) {
+    return Link{1, {at, at + out}, {at + out, at + out + back}};
+  };
+  for (const auto& [floor, outbound] : {std::pair{2ms, 2ms}, {1ms, 2ms}, {8ms, 10ms}}) {
+    Peers peers;
+    peers.add(1, 1, exchange(kSent, 2ms, 18ms), 2ms, kEra.rates());
+    const Link link = peers.add(1, 1, exchange(kBack, 10ms, 18ms), floor, kEra.rates()).link;
+    EXPECT_EQ(link.out.received - link.out.sent, outbound);
   }
 }
 

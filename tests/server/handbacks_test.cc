@@ -122,13 +122,13 @@ TEST_F(HandingBack, OneHostIsEnoughOnAnOperatorsWord) {
   EXPECT_TRUE(truth_wins());
 }
 
-TEST_F(HandingBack, TwoVouchedHostsThatAreFarApartGiveNothing) {
+TEST_F(HandingBack, NeitherOfTwoVouchedHostsThatAreFarApartWins) {
   known.backing.frames_lost = known.backing.hosts_vouched = true;
   add_hosts(1, 60s);
   add_hosts(1);
-  EXPECT_FALSE(take());
-  add_hosts(1);
-  EXPECT_TRUE(truth_wins());
+  const Span span = take().value().estimates.cluster().value().span;
+  EXPECT_LT(span.earliest, kTrue + 1s);
+  EXPECT_GT(span.latest, kTrue + 61s);
 }
 
 class HandingBackScopes : public HandingBack {
@@ -183,18 +183,21 @@ TEST_F(HandingBack, AnAddressHasOneVoteHoweverManyPortsAndKeysItUses) {
     add(forged);
   }
   EXPECT_FALSE(take(0s));
-  add_hosts(2);
+  add_hosts(3);
   EXPECT_TRUE(truth_wins());
 }
 
-TEST_F(HandingBack, HostsBehindOneAddressOutvoteEachOther) {
-  for (uint16_t port = 0; port < 3; ++port) {
-    Handback handback = from_host(1, port == 1 ? 0ms : port * 250ms - 250ms);
-    handback.from.port = port;
-    handback.times.cluster().basis = kTrue - 1s;
-    add(handback);
+TEST_F(HandingBack, HostsBehindOneAddressCountAsOneAndOutvoteEachOther) {
+  for (const bool vouched : {false, true}) {
+    known.backing.hosts_vouched = vouched;
+    for (uint16_t port = 0; port < 5; ++port) {
+      Handback handback = from_host(1, port < 3 ? 0ms : port * 500ms - 1750ms);
+      handback.from.port = port;
+      handback.times.cluster().basis = kTrue - 1s;
+      add(handback);
+    }
+    EXPECT_EQ(truth_wins(), vouched);
   }
-  EXPECT_TRUE(truth_wins());
 }
 
 TEST_F(HandingBack, OneKeyCannotCrowdOutOrOutweighOthersWithForgedAddresses) {

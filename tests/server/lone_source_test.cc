@@ -1,4 +1,4 @@
-// When a server that has no time takes it on one peer's word.
+// A server takes the time on one peer's word only if that peer's site is declared unmasked.
 
 #include <gtest/gtest.h>
 
@@ -74,11 +74,31 @@ TEST_F(LoneSource, TwoPeersGiveTheTimeAtOnce) {
   EXPECT_FALSE(is_wrong());
 }
 
-TEST_F(LoneSource, TimeInWhichNobodyAnsweredIsNoSearch) {
-  run(60ms, {{"2"}});
-  run(1min, {});
-  run(60ms, {{"3", 100ms}});
-  EXPECT_FALSE(is_wrong());
+TEST_F(LoneSource, OnePeerOfEachSiteGivesNoTimeHoweverLongNoOtherAnswers) {
+  run(1min, {{"2"}});
+  run(1min, {{"2"}, {"4"}});
+  EXPECT_FALSE(span());
+}
+
+TEST_F(LoneSource, ASitesOnlyServerIsBelievedOnlyIfDeclared) {
+  roster.members.pop_back();
+  keeper.set_roster(std::make_shared<Roster>(roster));
+  run(1min, {{"4"}});
+  EXPECT_FALSE(span());
+  roster.settings.unmasked_sites = {"b"};
+  keeper.set_roster(std::make_shared<Roster>(roster));
+  run(60ms, {{"4"}});
+  EXPECT_TRUE(span());
+}
+
+TEST_F(LoneSource, ARosterFromBeforeDeclarationsDeclaresEachSiteOfOneServer) {
+  roster.members.pop_back();
+  roster.settings.feature_level = kDeclaredSitesLevel - 1;
+  keeper.set_roster(std::make_shared<Roster>(roster));
+  run(1s, {{"2"}});
+  EXPECT_FALSE(span());
+  run(60ms, {{"4"}});
+  EXPECT_TRUE(span());
 }
 
 TEST_F(LoneSource, IsNotBelievedWhileAnotherSitesServerContradictsIt) {
@@ -90,6 +110,7 @@ TEST_F(LoneSource, ARemovedServerDoesNotSpeakForTheLastOfItsSite) {
   run(1s, {{"4", 0ms, 2ms}, {"5", 2ms, 1ms}});
   ASSERT_FALSE(is_wrong());
   roster.members.pop_back();
+  roster.settings.unmasked_sites = {"b"};
   keeper.set_roster(std::make_shared<Roster>(roster));
   run(60ms, {{"4", 0ms, 2ms}});
   EXPECT_FALSE(is_wrong());

@@ -92,7 +92,8 @@ TEST(Server, ClocksThatPartAtEveryReadingCauseNoFlood) {
 TEST(Server, ComparesNoSpanWithUtcJustAfterItsWallClockHasStepped) {
   Roster roster = largest_roster();
   roster.members.resize(1);
-  roster.settings = {.utc_references = {roster.members[0].name}};
+  roster.settings = {.utc_references = {roster.members[0].name},
+                     .unmasked_sites = {roster.members[0].site}};
   ServerSetup setup{.self = roster.members[0], .keys = {7, {Key{}}}, .random_seed = 1};
   Now now{{1, LocalTime{1s}}, 1'800'000'000s};
   setup.disk = founding_record(setup.keys.cluster, roster, std::nullopt, now.wall);

@@ -74,10 +74,11 @@ TEST_F(Check, RefusesAFirstPinAmongTheReadsOfAnEarlierEra) {
 }
 
 TEST_F(Check, RefusesAMessageThatArrivedBeforeItLeft) {
-  roster.settings.floors = {{"a", "b", 2ms}};
-  topology = Topology(roster);
+  std::vector<Report> reports = two_sites(0s);
   const Span pin{kPinned - 5ms, kPinned + 5ms};
-  EXPECT_FALSE(next(empty, two_sites(0s), {{0, pin}, {1, pin}}));
+  EXPECT_TRUE(next(empty, reports, {{0, pin}, {1, pin}}));
+  reports[0].floors = {2ms};
+  EXPECT_FALSE(next(empty, reports, {{0, pin}, {1, pin}}));
 }
 
 TEST_F(Check, AChainThroughASiteCountsAsItsSecondBest) {
@@ -110,18 +111,6 @@ TEST_F(Check, ARowWaitsUntilTwoOfItsSiteCanInheritIt) {
   const History two = round(alone, 2s, {1, 2});
   ASSERT_EQ(two.frame.timelines.front().rows.size(), 2);
   for (const Row& heir : two.frame.timelines.front().rows) EXPECT_TRUE(heir.legacy);
-}
-
-TEST_F(Check, AScopeThatMayHaveBegunInALostFrameDoesNotBeginAgain) {
-  std::vector<Report> reports{report(1, 0s), report(2, 0s)};
-  for (Report& one : reports) one.times.cluster() = {kClusterScope, {{{}, {kPinned, kPinned}}}};
-  const auto may_begin = [&](ClusterTime not_before) {
-    const Frame last = opened({empty.frame, kPinned, not_before}, reports, topology);
-    const Evidence evidence(last, reports, topology);
-    return Proofs(*last.timeline(Scope::site, id_of("a")), evidence, 0).allowed().has_value();
-  };
-  EXPECT_TRUE(may_begin(kPinned));
-  EXPECT_FALSE(may_begin(kPinned + 1ns));
 }
 
 }  // namespace

@@ -94,20 +94,6 @@ TEST_F(Clause, RowsDoNotPileUpWhileTheirHoldsRun) {
   EXPECT_LT(cluster(frame).rows.size(), 200);
 }
 
-TEST_F(Clause, AScopeEndsOnlyOnceNoReadOfItCanSucceed) {
-  const Frame first = founded({1, 2, 4, 5});
-  const Duration last_read = first.era.readable_for();
-  EXPECT_TRUE(after(first, {1, 2}, last_read).timeline(Scope::site, id_of("b")));
-
-  auto round = knowing({1, 2}, last_read);
-  know(round[0], around(last_read + 1min), first.horizon);
-  EXPECT_TRUE(next({first}, round, around(last_read, 1ms))->timeline(Scope::site, id_of("b")));
-
-  const Frame ended = after(first, {1, 2}, last_read + 1s);
-  EXPECT_FALSE(ended.timeline(Scope::site, id_of("b")));
-  EXPECT_GT(ended.not_before, kPinned + last_read + first.era.refuse);
-}
-
 TEST_F(Clause, ASpanOfAnotherScopeProvesNothing) {
   const Frame first = founded({1, 2, 3});
   Report stranger = report(11, 1s);
@@ -117,29 +103,13 @@ TEST_F(Clause, ASpanOfAnotherScopeProvesNothing) {
   EXPECT_FALSE(allowed({first}, stranger, Scope::site));
 }
 
-TEST_F(Clause, AfterLostFramesRowsOfTwoServersStandInForASpan) {
-  const auto linked_to = [&](const Frame& frame, const std::vector<OscillatorId>& peers) {
-    Report one = report(4, 1s);
-    for (const OscillatorId peer : peers) link(one, peer);
-    return allowed({frame, kPinned + 1s}, one).has_value();
-  };
-  const Frame first = founded({1, 2, 3});
-  EXPECT_TRUE(linked_to(first, {1, 2}));
-  EXPECT_FALSE(linked_to(first, {3}));
-  EXPECT_FALSE(linked_to(after(first, {13}, 100ms), {3, 13}));
-}
-
-// The site's time is a minute ahead of the cluster's. Its row was dated to a millisecond, and so is
-// the report of a new oscillator 100 s later.
-TEST_F(Clause, TheClustersTimeBoundsTheRealTimeSinceARow) {
-  const Pins pins{{Scope::cluster, {{1, around(0s)}, {2, around(0s)}}},
-                  {Scope::site, {{1, around(1min)}, {2, around(1min)}}}};
-  const Frame first = next(empty, knowing({1, 2}, 0s), pins).value();
-  const Limit limit = allowed({first}, knowing({11}, 100s).front(), Scope::site).value();
-  EXPECT_LE(limit.highest_earliest, kPinned + 160s - 2ms);
-  EXPECT_GT(limit.highest_earliest, kPinned + 160s - 2ms - 1us);
-  EXPECT_GE(limit.lowest_latest, kPinned + 160s + 2ms);
-  EXPECT_LT(limit.lowest_latest, kPinned + 160s + 2ms + 1us);
+TEST_F(Clause, AfterLostFramesNoRowsStandInForASpan) {
+  const History lost{founded({1, 2, 3}), kPinned + 1s};
+  Report one = report(4, 1s);
+  for (const OscillatorId peer : {1, 2, 3}) link(one, peer);
+  EXPECT_FALSE(allowed(lost, one));
+  know(one, around(1s, 1ms), kPinned + 1s);
+  EXPECT_TRUE(allowed(lost, one));
 }
 
 // The roster's floor may have risen since the link's messages passed.
@@ -152,13 +122,29 @@ TEST_F(Clause, OnlyTheFloorThatCameWithALinkCounts) {
   EXPECT_TRUE(Evidence(empty.frame, round, topology).contradict(0, 1));
 }
 
-TEST_F(Clause, AChainMayPassThroughTheOnlyServerOfASite) {
+TEST_F(Clause, AChainPassesThroughOneServerOnlyInADeclaredSite) {
   roster.members.resize(7);
-  topology = Topology(roster);
   std::vector round{report(1, 0s), report(4, 0s), report(7, 0s)};
   link(round[2], 1);
   link(round[2], 4);
-  EXPECT_EQ(Evidence(empty.frame, round, topology).between(0, 1).least, 0ns);
+  EXPECT_FALSE(Evidence(empty.frame, round, Topology(roster)).between(0, 1).least);
+  roster.settings.unmasked_sites = {"c"};
+  EXPECT_EQ(Evidence(empty.frame, round, Topology(roster)).between(0, 1).least, 0ns);
+}
+
+TEST_F(Clause, AnUndeclaredSiteOfOneServerGetsNoPin) {
+  roster.members.resize(7);
+  const auto pinned = [&] {
+    topology = Topology(roster);
+    const auto round = reports({1, 2, 7}, 0s);
+    const Frame last = opened(empty, round, topology);
+    Plan plan{{{{0, around(0s)}, {1, around(0s)}, {2, around(0s)}}}};
+    plan.timelines.resize(last.timelines.size());
+    return next_frame(last, {last, round, topology}, plan).has_value();
+  };
+  EXPECT_FALSE(pinned());
+  roster.settings.unmasked_sites = {"c"};
+  EXPECT_TRUE(pinned());
 }
 
 }  // namespace

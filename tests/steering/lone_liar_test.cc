@@ -15,8 +15,7 @@ TEST_F(LoneLiar, InheritsNoRowsHoweverManyThereAre) {
     Report alone = report(liar + 10, 0s);
     for (const Row& row : frame.timelines.front().rows) link(alone, row.at.oscillator, n * 1ms);
     liar += 10;
-    const auto limit =
-        Proofs(frame.timelines.front(), {frame, {alone}, topology}, 0).allowed();
+    const auto limit = Proofs(frame.timelines.front(), {frame, {alone}, topology}, 0).allowed();
     if (!limit) break;  // the rows count as lost, and it has no span
     const auto [low, high] = std::minmax(limit->highest_earliest, limit->lowest_latest);
     if (const auto made = next({frame}, {alone}, Span{low, high})) frame = *made;
@@ -70,15 +69,19 @@ TEST_F(LoneLiar, IsNotBelievedOnceItWasRemovedFromItsSite) {
 class CaughtAndLeftAlone : public Rounds {
  protected:
   // What the frame allows a pin of server 4.
-  Limit limit_after(const Frame& frame, const std::optional<Span>& own) {
-    roster.members.erase(roster.members.begin(), roster.members.begin() + 2);
-    topology = Topology(roster);
+  std::optional<Limit> limit_after(const Frame& frame, const std::optional<Span>& own) {
+    declare_the_liar_alone();
     Report sound = report(4, 100s);
     for (const OscillatorId peer : {1, 2, 13}) link(sound, peer);
     link(sound, 3, -1min);
     if (own) know(sound, *own, frame.horizon);
     const Frame last = opened({frame, kPinned + 101s}, {sound}, topology);
-    return Proofs(last.timelines.front(), {last, {sound}, topology}, 0).allowed().value();
+    return Proofs(last.timelines.front(), {last, {sound}, topology}, 0).allowed();
+  }
+  void declare_the_liar_alone() {
+    roster.members.erase(roster.members.begin(), roster.members.begin() + 2);
+    roster.settings.unmasked_sites = {"a"};
+    topology = Topology(roster);
   }
 
   Frame first = next(empty, reports({1, 2, 3}, 0s), around(0s)).value();
@@ -91,14 +94,12 @@ TEST_F(CaughtAndLeftAlone, ItIsNotBelievedForTheOscillatorThatItGaveUp) {
   // Servers 1 and 2 have no rows left, as if they had been retired.
   Frame frame = second;
   std::erase_if(frame.timelines.front().rows, [](const Row& row) { return row.at.oscillator < 3; });
-  const Limit limit = limit_after(frame, std::nullopt);
-  EXPECT_LT(limit.highest_earliest, kPinned + 100s - 20ms);
-  EXPECT_GT(limit.lowest_latest, kPinned + 100s + 20ms);
+  EXPECT_FALSE(limit_after(frame, std::nullopt));
 }
 
 TEST_F(CaughtAndLeftAlone, ItsRowIsNotBelievedAgainstTheReportsOwnSpan) {
   const Span own = around(100s, 25ms);
-  EXPECT_GE(limit_after(first, own).lowest_latest, own.latest);
+  EXPECT_GE(limit_after(first, own).value().lowest_latest, own.latest);
 }
 
 // Its peers died before it had the site's time again, so it has only the cluster's.
@@ -106,8 +107,7 @@ TEST_F(CaughtAndLeftAlone, ItsRowIsNotBelievedAgainstTheClustersTime) {
   auto round = reports({1, 2, 3}, 1s);
   for (Report& one : round) know(one, around(1s, 1ms), first.horizon);
   const Frame frame = next({first}, round, around(1s), {Scope::cluster, Scope::site}).value();
-  roster.members.erase(roster.members.begin(), roster.members.begin() + 2);
-  topology = Topology(roster);
+  declare_the_liar_alone();
   for (const Duration lead : {0ms, -160ms, 160ms}) {
     Report fresh = report(13, 5s);
     know(fresh, around(5s, 2ms), frame.horizon);
@@ -115,7 +115,8 @@ TEST_F(CaughtAndLeftAlone, ItsRowIsNotBelievedAgainstTheClustersTime) {
     const Frame last = opened({frame, kPinned + 6s}, {fresh}, topology);
     const Evidence evidence(last, {fresh}, topology);
     const auto limit = Proofs(*last.timeline(Scope::site, id_of("a")), evidence, 0).allowed();
-    EXPECT_EQ(limit.has_value(), lead == 0ms);
+    EXPECT_LE(limit.value().highest_earliest, kPinned + 5s - 2ms);
+    EXPECT_GE(limit.value().lowest_latest, kPinned + 5s + 2ms);
   }
 }
 

@@ -17,6 +17,7 @@ Rig::Rig(RigOptions options)
       addresses_(must(free_server_addresses(options_.ip, options_.servers + kJoiners))) {
   std::ranges::transform(options_.places, addresses_.begin(), &Place::address);
   while (size() < options_.servers) add_member(addresses_[size()]);
+  if (members_.size() == 1) options_.settings.unmasked_sites = {kSite};
   const Description description{{.settings = options_.settings, .members = members_}, {kSite}};
   must(lay_out_cluster(layout_, description, layout_options()));
 }
