@@ -21,10 +21,12 @@ class SavedHorizon {
   // it. Nothing if the frame has to wait for a save that is under way.
   std::optional<Durability> cover(Frame& next, bool durable);
 
- private:
   // A renewal adds one step, when less than one is left. The steps are these, and their doubles.
   static constexpr Duration kShortestStep = 2500ms;
   static constexpr Duration kLongestStep = 16 * kShortestStep;
+  static constexpr Duration kFarthestAhead = 2 * kLongestStep;  // of the frames' horizon
+
+ private:
   static Duration longest_step_within(Duration length);
   void adapt(Duration save_took);
 
