@@ -1,11 +1,15 @@
 #include "server/freeze_doubt.h"
 
+#include <algorithm>
+#include <utility>
+
+#include "base/contains.h"
 #include "steering/frame.h"
 
 namespace sc {
 namespace {
 
-// Every host that is syncing asks within this time.
+// Under load, hosts ask this rarely however short their poll is.
 constexpr Duration kHostsAskWithin = 250ms;
 
 }  // namespace
@@ -15,6 +19,7 @@ bool FreezeDoubt::observe(Duration sum, LocalTime now) {
   if (more == 0ns) return false;
   lost_ = std::min(lost_ + more, kLongestElapsed);
   since_ = now;
+  findings_.clear();
   return true;
 }
 
@@ -23,6 +28,18 @@ bool FreezeDoubt::observe(Duration sum, LocalTime now) {
 bool FreezeDoubt::overdue(const Era& era, LocalTime now) const {
   const Duration drift = era.rates().cluster_per_tick.most(now - since_) - (now - since_);
   return open() && 8 * drift >= std::min(lost_, 2 * era.refuse);
+}
+
+bool FreezeDoubt::borne_out(Finding finding, const Witness& witness, size_t needed) {
+  const auto alike = [&](const auto& other) {
+    return other.first == finding && other.second.site == witness.site;
+  };
+  if (!has(findings_, std::pair{finding, witness})) findings_.emplace_back(finding, witness);
+  return std::cmp_greater_equal(std::ranges::count_if(findings_, alike), needed);
+}
+
+bool FreezeDoubt::hosts_have_asked(Duration poll, LocalTime now) const {
+  return now - since_ >= std::max(kHostsAskWithin, poll * 5 / 4);
 }
 
 // Time that the counter lost makes a request seem slower by as much, and its reply quicker. Late
@@ -41,7 +58,7 @@ FreezeDoubt::Finding FreezeDoubt::by_link(const Link& before, const Link& exchan
 // The host's lower edge came from this server's site. It has kept pace with the server's own, or
 // is ahead by the step.
 FreezeDoubt::Finding FreezeDoubt::by_host(const Handback& host, Scope scope, const Span& own,
-                                          bool only_site) const {
+                                          bool last_resort) const {
   const Span& told = host.times[scope].span;
   if (!plausible(told)) return Finding::none;
   const Duration ahead = told.earliest - own.earliest;
@@ -51,10 +68,8 @@ FreezeDoubt::Finding FreezeDoubt::by_host(const Handback& host, Scope scope, con
   const bool prompt = echo.oscillator == host.received.oscillator && echo.ticks >= since_;
   if (!prompt || ahead < -lost_ / 2) return Finding::none;
   if (told.latest < own.latest + lost_ / 2) return Finding::kept_step;
-  // The host covers a step of its own, and may have been frozen too. Where there is no other site,
-  // it is the best witness left once all other hosts have had their say.
-  return only_site && host.received.ticks - since_ >= kHostsAskWithin ? Finding::kept_step
-                                                                      : Finding::none;
+  // The host covers a step of its own, and may have been frozen too.
+  return last_resort ? Finding::kept_step : Finding::none;
 }
 
 }  // namespace sc

@@ -7,10 +7,13 @@
 //
 // - The server *covers* the step: it raises its upper edges, and goes on as a new oscillator. That
 //   is always safe, and costs nothing where others can narrow it again.
-// - A witness from outside the site's servers *clears* it, by having kept step with the counter.
-//   Without this, one correction of all wall clocks would widen the whole cluster.
+// - Witnesses from outside the site's servers *clear* it, by having kept step with the counter.
+//   Without this, one correction of all wall clocks would widen the whole cluster. It takes as many
+//   as a source of time does, since one may have lost time itself.
 
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "sync/service.h"
 #include "time/link.h"
@@ -20,7 +23,15 @@ namespace sc {
 
 class FreezeDoubt {
  public:
-  enum class Finding : uint8_t { none, kept_step, lost_time };
+  enum class Finding : uint8_t { none, kept_step, lost_time, has_time };
+  // A server of a site, or a host.
+  struct Witness {
+    SiteId site = 0;
+    ServerId server = 0;
+    decltype(Address::ip) host{};
+
+    bool operator==(const Witness&) const = default;
+  };
 
   // `settled` is what the last process on this boot left, if any.
   explicit FreezeDoubt(std::optional<Duration> settled = std::nullopt) : steps_(settled) {}
@@ -37,16 +48,22 @@ class FreezeDoubt {
   // Whether waiting for a witness has become dearer than covering the step.
   bool overdue(const Era& era, LocalTime now) const;
 
+  // Notes a finding. True once `needed` witnesses of its kind have made it since the last step.
+  bool borne_out(Finding finding, const Witness& witness, size_t needed);
+  // Whether every host that is syncing has asked since the last step.
+  bool hosts_have_asked(Duration poll, LocalTime now) const;
+
   // By an exchange with a server of another site, and the link to it from before the step.
   Finding by_link(const Link& before, const Link& exchange, const Rates& rates) const;
   // By a host's span, and this server's own in the same scope as the request arrived. With
-  // `only_site`, there is no other site to ask.
-  Finding by_host(const Handback& host, Scope scope, const Span& own, bool only_site) const;
+  // `last_resort`, no better witness is to come.
+  Finding by_host(const Handback& host, Scope scope, const Span& own, bool last_resort) const;
 
  private:
   WallSteps steps_;
   Duration lost_{};
   LocalTime since_;  // the last step
+  std::vector<std::pair<Finding, Witness>> findings_;
 };
 
 }  // namespace sc

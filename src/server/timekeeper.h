@@ -57,7 +57,8 @@ class Timekeeper {
   void begin_oscillator(bool shaken);
   void start_afresh(std::string_view why, Mail& out);
   void carry_over(Parting parting, bool shaken);
-  void settle(FreezeDoubt::Finding finding, Mail& out);
+  void settle(FreezeDoubt::Finding finding, const FreezeDoubt::Witness& witness, size_t needed,
+              Mail& out);
   Duration floor_to(SiteId site, Duration theirs, const Link& exchange, const Rates& rates,
                     Mail& out);
   void learn_from(SiteId site, const PeerAnswer& given);
@@ -81,7 +82,6 @@ class Timekeeper {
   Polls polls_;
   TimeSearch search_{{}, false};
   std::vector<SiteId> disproved_floors_;
-  std::vector<ServerId> undoubted_;  // peers that have offered time since the step in doubt
 
   LocalTime next_round_;
   uint64_t clock_faults_ = 0;
