@@ -11,6 +11,9 @@ namespace {
 
 // Under load, hosts ask this rarely however short their poll is.
 constexpr Duration kHostsAskWithin = 250ms;
+// After a thaw, the machines' wall clocks are set one by one, within this time. Until then a peer
+// that is in no doubt may be behind too, and would narrow a covered span to the wrong time.
+constexpr Duration kPeersStepWithin = 250ms;
 
 }  // namespace
 
@@ -20,6 +23,7 @@ bool FreezeDoubt::observe(Duration sum, LocalTime now) {
   lost_ = std::min(lost_ + more, kLongestElapsed);
   since_ = now;
   findings_.clear();
+  cover_ = false;
   return true;
 }
 
@@ -27,6 +31,7 @@ bool FreezeDoubt::observe(Duration sum, LocalTime now) {
 // of service, so it stops at a quarter of that.
 bool FreezeDoubt::overdue(const Era& era, LocalTime now) const {
   const Duration drift = era.rates().cluster_per_tick.most(now - since_) - (now - since_);
+  if (open() && (cover_ || proved_) && now - since_ >= kPeersStepWithin) return true;
   return open() && 8 * drift >= std::min(lost_, 2 * era.refuse);
 }
 

@@ -38,14 +38,19 @@ class FreezeDoubt {
 
   // `sum` is that of the wall clock's steps. True if there was another one forward.
   bool observe(Duration sum, LocalTime now);
-  void end() { lost_ = 0ns; }
+  void end() { *this = FreezeDoubt(steps_.sum()); }
+  // The step is to be covered: because peers can narrow the span again, or because a witness shows
+  // that time was lost. No others can clear it after that.
+  void cover_soon() { cover_ = true; }
+  void prove() { proved_ = true; }
 
   bool open() const { return lost_ > 0ns; }
+  bool proved() const { return proved_; }
   // What the counter may have lost.
   Duration lost() const { return lost_; }
   // The sum, without the steps that are in doubt.
   Duration settled() const { return steps_.sum().value_or(0ns) - lost_; }
-  // Whether waiting for a witness has become dearer than covering the step.
+  // Whether to cover the step now: as settled, or since waiting for witnesses has become dearer.
   bool overdue(const Era& era, LocalTime now) const;
 
   // Notes a finding. True once `needed` witnesses of its kind have made it since the last step.
@@ -64,6 +69,8 @@ class FreezeDoubt {
   Duration lost_{};
   LocalTime since_;  // the last step
   std::vector<std::pair<Finding, Witness>> findings_;
+  bool cover_ = false;
+  bool proved_ = false;
 };
 
 }  // namespace sc
