@@ -56,18 +56,20 @@ FreezeDoubt::Finding FreezeDoubt::by_link(const Link& before, const Link& exchan
   const auto gain = [&](const Crossing& old, const Crossing& fresh) {
     return fresh.least_gap(old.sent, old.received, rates);
   };
-  if (gain(before.back, exchange.back) > lost_ / 2) return Finding::lost_time;
+  // A step may correct an older error too, so any loss counts that no change of delays explains.
+  const Duration explained = before.round_trip(rates) + kContradictionTolerance;
+  if (gain(before.back, exchange.back) > std::min(lost_ / 2, explained)) return Finding::lost_time;
   return gain(before.out, exchange.out) > -lost_ / 2 ? Finding::kept_step : Finding::none;
 }
 
 // The host's lower edge came from this server's site. It has kept pace with the server's own, or
-// is ahead by the step.
+// is ahead by what the counter lost.
 FreezeDoubt::Finding FreezeDoubt::by_host(const Handback& host, Scope scope, const Span& own,
                                           bool last_resort) const {
   const Span& told = host.times[scope].span;
   if (!plausible(told)) return Finding::none;
   const Duration ahead = told.earliest - own.earliest;
-  if (ahead > lost_ / 2) return Finding::lost_time;
+  if (ahead > lost_ / 2 || told.earliest > own.latest) return Finding::lost_time;
   // A request that waited through the freeze would show no lead. An echo proves it to be later.
   const Instant echo = host.echo_replied.value_or(Instant{});
   const bool prompt = echo.oscillator == host.received.oscillator && echo.ticks >= since_;
