@@ -1,0 +1,231 @@
+// What ends a server's doubt after a forward step of its wall clock.
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <string>
+
+#include "server/timekeeper.h"
+
+namespace sc {
+namespace {
+
+// Server 1 is under test. Servers 1 to 3 are in site a, and 4 to 6 in b. Packets take no time.
+class AfterAStep : public testing::Test {
+ protected:
+  static constexpr Era kEra{1, 100, 150, 250ms};
+  static constexpr Duration kStep = 100ms;
+  using Names = std::vector<std::string>;
+
+  AfterAStep() {
+    configure();
+    run(100ms, {"2", "3", "4", "5", "6"});
+  }
+  void configure() {
+    Frame frame{.era = kEra};
+    for (const Member& member : roster.members) frame.anchors.push_back(member.id());
+    keeper.set_roster(std::make_shared<Roster>(roster));
+    keeper.set_frame(frame);
+  }
+  void step(bool frozen) {
+    steps += kStep;
+    lost += frozen ? kStep : 0ns;
+    run(0ms, {});
+  }
+
+  // Only the peers listed answer. Those in doubt give no time.
+  void run(Duration length, const Names& peers, bool in_doubt = false) {
+    const LocalTime end = now + length;
+    do {
+      now += 60ms;
+      Mail polls;
+      keeper.advance({{7, now}, {}, steps}, polls);
+      keeper.on_timer(polls);
+      for (const std::string& name : peers) {
+        const auto letter = std::ranges::find(polls.letters, id_of(name), &Mail::Letter::to);
+        if (letter == polls.letters.end()) continue;
+        const LocalTime theirs = now + lost - behind[name];
+        const Span span = around(behind[name]);
+        PollReply reply{std::get<Poll>(letter->message).nonce, letter->to, theirs, theirs, kEra};
+        reply.in_doubt = in_doubt;
+        if (!in_doubt)
+          reply.answers = {{Scope::cluster, kClusterScope, {span.latest, span.earliest}}};
+        keeper.on_message(letter->to, reply, now, mail);
+      }
+    } while (now < end);
+  }
+  // A request that left after a reply of this instant, unless it has `waited` since before the
+  // step.
+  void host(uint32_t ip, const Span& span, bool waited = false) {
+    keeper.on_handback({.from = Address::v4(ip, 1000),
+                        .site = id_of("a"),
+                        .era = kEra,
+                        .times = {{HandedTime{kClusterScope, span, {}, span.latest}}},
+                        .received = {7, now},
+                        .echo_replied = Instant{7, waited ? LocalTime{} : now}},
+                       mail);
+  }
+
+  Span around(Duration late = 0ns) const {
+    const ClusterTime time = ClusterTime{1000h} + (now + lost - late).time_since_epoch();
+    return Span{time, time}.padded(1ms);
+  }
+  // What hosts would be told.
+  std::optional<Span> given() const {
+    Service service;
+    keeper.describe(service);
+    const auto& estimate = service.times.cluster().estimate;
+    if (!estimate || service.wall_steps != steps) return std::nullopt;
+    return estimate->span;
+  }
+  bool cleared() const { return given() && keeper.oscillator() == first; }
+  bool covered() const {
+    const auto span = given();
+    return span && keeper.oscillator() != first && span->half_width() > kStep / 2 &&
+           span->latest > around().center();
+  }
+
+  Roster roster{
+      .members = {{"1", "a"}, {"2", "a"}, {"3", "a"}, {"4", "b"}, {"5", "b"}, {"6", "b"}}};
+  LocalTime now{1s};
+  Duration steps{};
+  Duration lost{};                         // by this server's counter
+  std::map<std::string, Duration> behind;  // what each peer's has lost
+  Mail mail;
+  Timekeeper keeper{roster.members.front(), {}, 1, {{7, now}}};
+  OscillatorId first = keeper.oscillator();
+};
+
+TEST_F(AfterAStep, AServerGivesNoTimeAndNoReportWhileNobodyIsHeard) {
+  ASSERT_TRUE(given());
+  step(true);
+  run(10s, {});
+  EXPECT_FALSE(given());
+  mail = {};
+  keeper.on_message(id_of("2"), Probe{1, {id_of("1")}}, now, mail);
+  keeper.on_message(id_of("2"), Poll{1}, now, mail);
+  ASSERT_EQ(mail.letters.size(), 1);
+  const auto& reply = std::get<PollReply>(mail.letters.front().message);
+  EXPECT_TRUE(reply.in_doubt && reply.answers.empty());
+}
+
+TEST_F(AfterAStep, TimeAloneNeverClearsTheDoubtButCoversTheStep) {
+  step(true);
+  run(1min, {});
+  EXPECT_TRUE(covered());
+}
+
+TEST_F(AfterAStep, AStepBackChangesNothingAndHidesNoLaterOne) {
+  steps -= 1h;
+  run(0ms, {});
+  EXPECT_TRUE(cleared());
+  step(true);
+  EXPECT_FALSE(given());
+}
+
+TEST_F(AfterAStep, TheDoubtOutlastsARestart) {
+  step(true);
+  keeper = Timekeeper(roster.members.front(), keeper.save(), 2, {{7, now}, {}, steps});
+  configure();
+  run(1s, {});
+  EXPECT_FALSE(given());
+}
+
+TEST_F(AfterAStep, TwoServersOfAnotherSiteClearItThoughTheyStepToo) {
+  step(false);
+  run(0ms, {"4", "5"}, /*in_doubt=*/true);
+  EXPECT_TRUE(cleared());
+}
+
+TEST_F(AfterAStep, ServersOfItsOwnSiteDoNot) {
+  step(true);
+  behind["2"] = behind["3"] = kStep;
+  run(5s, {"2", "3"}, /*in_doubt=*/true);
+  EXPECT_FALSE(given());
+}
+
+TEST_F(AfterAStep, NorDoesOneFarServerThatLostAsMuch) {
+  step(true);
+  behind["4"] = kStep;
+  run(5s, {"4"});
+  EXPECT_FALSE(given());
+}
+
+TEST_F(AfterAStep, OneWitnessOfLostTimeOutweighsAllOthers) {
+  step(true);
+  behind["5"] = behind["6"] = kStep;
+  run(400ms, {"4", "5", "6"}, /*in_doubt=*/true);
+  EXPECT_TRUE(covered());
+}
+
+TEST_F(AfterAStep, PeersThatHaveTimeLetItCoverTheStepAndNarrowAgain) {
+  step(true);
+  run(500ms, {"2", "3"});
+  EXPECT_NE(keeper.oscillator(), first);
+  EXPECT_EQ(intersect(given().value(), around()), around());
+  EXPECT_LT(given().value().half_width(), 2ms);
+}
+
+TEST_F(AfterAStep, FrozenPeersWhoseStepsComeALittleLaterDoNot) {
+  step(true);
+  behind["2"] = behind["3"] = kStep;
+  run(120ms, {"2", "3"});
+  run(1s, {"2", "3"}, /*in_doubt=*/true);
+  EXPECT_TRUE(covered());
+}
+
+TEST_F(AfterAStep, ThreeHostsClearItAndTwoDoNot) {
+  step(false);
+  run(1s, {});
+  for (const uint32_t ip : {1, 2, 1, 2}) host(ip, around());
+  EXPECT_FALSE(given());
+  host(3, around());
+  EXPECT_TRUE(cleared());
+}
+
+TEST_F(AfterAStep, RequestsThatWaitedThroughTheFreezeDoNot) {
+  step(true);
+  for (const uint32_t ip : {1, 2, 3}) host(ip, around(kStep), /*waited=*/true);
+  EXPECT_FALSE(given());
+}
+
+TEST_F(AfterAStep, HostsThatCoverAStepOfTheirOwnCountOnlyInTheOnlySiteOnceAllHaveAsked) {
+  const auto stepped_hosts_ask = [&] {
+    for (const uint32_t ip : {1, 2, 3}) host(ip, {around().earliest, around().latest + 2 * kStep});
+  };
+  roster.settings.host_poll = 1s;
+  configure();
+  step(false);
+  run(2s, {});
+  stepped_hosts_ask();
+  EXPECT_FALSE(given());
+
+  roster.members.resize(3);
+  configure();
+  step(false);
+  run(1s, {});
+  stepped_hosts_ask();
+  EXPECT_FALSE(given());
+  run(300ms, {});
+  stepped_hosts_ask();
+  EXPECT_TRUE(cleared());
+}
+
+// The wall clock was behind before the freeze.
+TEST_F(AfterAStep, ServersShowALossOfFarLessThanTheStep) {
+  lost += kStep / 10;
+  step(false);
+  run(400ms, {"4", "5"}, /*in_doubt=*/true);
+  EXPECT_TRUE(covered());
+}
+
+TEST_F(AfterAStep, AndSoDoHosts) {
+  lost += kStep / 10;
+  step(false);
+  for (const uint32_t ip : {1, 2, 3}) host(ip, around());
+  run(400ms, {});
+  EXPECT_TRUE(covered());
+}
+
+}  // namespace
+}  // namespace sc
