@@ -12,7 +12,7 @@
 
 #include "base/check.h"
 #include "clock/software_clocks.h"
-#include "reader/host.h"
+#include "publisher.h"
 
 namespace sc::test {
 namespace {
@@ -31,24 +31,6 @@ double ns_per_call(int calls, const auto& call) {
   for (int i = 0; i < calls; ++i) call();
   return static_cast<double>((system_clock(CLOCK_MONOTONIC) - start).count()) / calls;
 }
-
-// Keeps a page fresh.
-class Publisher {
- public:
-  Publisher(const std::string& page, Duration half_width, const ClockOptions& options = {})
-      : host_(page, options) {
-    host_.move_to("region", "site");
-    host_.sync(half_width);
-    host_.page().publish_utc(host_.scopes.cluster, kEra, {true_time()});
-    thread_ = std::jthread([this, half_width](const std::stop_token& stop) {
-      for (; !stop.stop_requested(); std::this_thread::sleep_for(100ms)) host_.sync(half_width);
-    });
-  }
-
- private:
-  Host host_;
-  std::jthread thread_;
-};
 
 // The clock reads that `spanclock_now` makes on the TSC, inline: the least that it could cost.
 int clocks_alone(spanclock* /*clock*/, spanclock_span* out) {

@@ -13,6 +13,7 @@
 #define SPANCLOCK_SPANCLOCK_H
 
 /* NOLINTBEGIN(modernize-*, performance-enum-size, readability-identifier-naming): this is C */
+#include <stddef.h>
 #include <stdint.h>
 
 #ifdef __cplusplus
@@ -41,7 +42,9 @@ enum spanclock_error {
   SPANCLOCK_ERR_NO_SCOPE = 13,      /* this host is in no such scope */
   SPANCLOCK_ERR_LEFT_SCOPE = 14,    /* it has left the scope that this handle has read */
   SPANCLOCK_ERR_OTHER_CLUSTER = 15, /* its agent has left the cluster that this handle has read */
-  SPANCLOCK_ERR_NO_UTC = 16 /* UTC is unknown, or its half-width is past the cluster's limit */
+  SPANCLOCK_ERR_NO_UTC = 16,        /* UTC is unknown, or wider than the cluster's limit */
+  SPANCLOCK_ERR_FULL = 17,          /* the queue holds SPANCLOCK_LARGEST_QUEUE waits */
+  SPANCLOCK_ERR_CLOSED = 18         /* the queue was shut down, or inherited through a fork */
 };
 
 /* With `page` NULL: $SPANCLOCK_PAGE, or else /run/spanclock/page. The page's folder must exist.
@@ -68,6 +71,30 @@ int spanclock_wait_past(spanclock* clock, int64_t time_ns, int64_t timeout_ns);
 /* Commit wait for event loops. Gives 0 if time_ns is certainly past, and otherwise how long to
  * sleep before asking again. Only a 0 proves anything. */
 int spanclock_until_past(spanclock* clock, int64_t time_ns, int64_t* out_ns);
+
+/* Commit waits in bulk, in the scope of `clock`, which must outlive the queue. Any thread may push
+ * or cancel, and one at a time may take. A queue holds one file descriptor, and starts no thread.
+ * In a forked child it gives SPANCLOCK_ERR_CLOSED, and the parent's waits go on. */
+typedef struct spanclock_queue spanclock_queue;
+enum { SPANCLOCK_LARGEST_QUEUE = 1 << 22 };
+int spanclock_queue_open(spanclock* clock, spanclock_queue** out);
+/* `tag` is any number of the caller's. A push works while the clock refuses. */
+int spanclock_queue_push(spanclock_queue* queue, int64_t time_ns, uint64_t tag);
+/* Gives up to `most` tags whose times are certainly past, lowest time first, and equal times in the
+ * order of their pushes. It waits for the first as spanclock_wait_past does, and gives
+ * SPANCLOCK_ERR_TIMEOUT if there is none by then. On any error `count` is 0, and no wait is lost.
+ */
+int spanclock_queue_take(spanclock_queue* queue, uint64_t* tags, size_t most, int64_t timeout_ns,
+                         size_t* count);
+/* Withdraws whatever has been pushed with this tag, and not yet taken. */
+int spanclock_queue_cancel(spanclock_queue* queue, uint64_t tag);
+/* For event loops: readable when it is worth calling take, which may still find nothing. Only poll
+ * it: take resets it. -1 in a forked child. */
+int spanclock_queue_fd(spanclock_queue* queue);
+/* Ends a take that is waiting. It, and all later pushes and takes, give SPANCLOCK_ERR_CLOSED. */
+void spanclock_queue_shutdown(spanclock_queue* queue);
+/* Drops the waits that are left. No other call on the queue may be running. NULL is allowed. */
+void spanclock_queue_close(spanclock_queue* queue);
 
 /* Makes this handle refuse past a half-width of limit_ns. The cluster's limit applies as well. */
 int spanclock_set_limit(spanclock* clock, int64_t limit_ns);

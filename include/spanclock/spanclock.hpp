@@ -303,6 +303,41 @@ class Clock {
   std::unique_ptr<spanclock, void (*)(spanclock*)> handle_{nullptr, spanclock_close};
 };
 
+// Commit waits in bulk. Any thread may push or cancel, and one at a time may take.
+class Queue {
+ public:
+  // The clock must outlive it.
+  explicit Queue(const Clock& clock) {
+    spanclock_queue* handle = nullptr;
+    detail::require(spanclock_queue_open(clock.handle(), &handle));
+    handle_.reset(handle);
+  }
+
+  void push(Time time, std::uint64_t tag) const {
+    detail::require(spanclock_queue_push(handle(), detail::to_c(time), tag));
+  }
+  // Gives up to `most` tags whose times are certainly past, lowest first, and returns how many. It
+  // waits for the first, and returns 0 after the timeout.
+  [[nodiscard]] std::size_t take(std::uint64_t* tags, std::size_t most,
+                                 Duration timeout = Duration::max()) const {
+    std::size_t count = 0;
+    detail::in_time(
+        spanclock_queue_take(handle(), tags, most, detail::timeout_ns(timeout), &count));
+    return count;
+  }
+  void cancel(std::uint64_t tag) const { detail::require(spanclock_queue_cancel(handle(), tag)); }
+  // For event loops: readable when it is worth calling `take`.
+  int fd() const noexcept { return spanclock_queue_fd(handle()); }
+  // A `take` that is waiting, and all later pushes and takes, throw SPANCLOCK_ERR_CLOSED.
+  void shutdown() const noexcept { spanclock_queue_shutdown(handle()); }
+
+  spanclock_queue* handle() const noexcept { return handle_.get(); }
+
+ private:
+  std::unique_ptr<spanclock_queue, void (*)(spanclock_queue*)> handle_{nullptr,
+                                                                       spanclock_queue_close};
+};
+
 // Asks the servers at every read, and so needs no agent and trusts no local clock.
 class RemoteClock {
  public:

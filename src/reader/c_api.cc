@@ -226,6 +226,10 @@ const char* spanclock_strerror(int error) {
       return "the agent now serves another cluster than the one whose time this handle has read";
     case SPANCLOCK_ERR_NO_UTC:
       return "UTC is not known within the refusal limit; `spanclock status` shows the references";
+    case SPANCLOCK_ERR_FULL:
+      return "the queue already holds its limit of 4,194,304 waits";
+    case SPANCLOCK_ERR_CLOSED:
+      return "the queue was shut down, or belongs to the process that this one was forked from";
     default:
       return "unknown error";
   }

@@ -1,7 +1,5 @@
 #include "reader/ids.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
 
 #include "base/check.h"
@@ -9,35 +7,6 @@
 
 namespace sc {
 namespace {
-
-// Where `process_mark` points before the first id, and if the kernel won't wipe a page. Both stay
-// 0.
-constinit std::atomic<uint64_t> unmarked = 0;
-constinit std::atomic<uint64_t> unmarkable = 0;
-
-// Emulators and sandboxes may answer any advice with success, and do nothing. So success counts
-// only from a kernel that also rejects advice that doesn't exist.
-bool wipe_on_fork(void* page, size_t size) {
-  constexpr int kNoSuchAdvice = -1;
-  return madvise(page, size, kNoSuchAdvice) != 0 && madvise(page, size, MADV_WIPEONFORK) == 0;
-}
-
-// A number that no forked child has, however it was forked. 0 if there can be none.
-uint64_t mark_process() {
-  std::atomic<uint64_t>* word = process_mark.load();
-  if (word == &unmarked) {
-    constexpr size_t kSize = sizeof *word;
-    void* page = mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (page == MAP_FAILED) return 0;
-    process_mark.compare_exchange_strong(
-        word, wipe_on_fork(page, kSize) ? static_cast<std::atomic<uint64_t>*>(page) : &unmarkable);
-    word = process_mark.load();
-    if (word != page) munmap(page, kSize);
-  }
-  if (uint64_t mark = word->load(); mark == 0 && word != &unmarkable)
-    word->compare_exchange_strong(mark, random_u64() | 1);
-  return word->load();
-}
 
 // The last times of the timescales that a thread has turned from, as it does if it stamps in
 // several clusters or for the hosts of several sites. It has no destructor, because exit handlers
@@ -74,7 +43,6 @@ constinit thread_local LastTimes last_times;
 }  // namespace
 
 constinit thread_local PerScope<IdStream> id_streams;
-constinit std::atomic<std::atomic<uint64_t>*> process_mark = &unmarked;
 
 int renew(IdStream& stream, uint64_t scope_key, uint64_t edition) try {
   if (scope_key == 0) return SPANCLOCK_ERR_VERSION;

@@ -8,9 +8,7 @@
 // hypervisor announces refuses reads until there is a new slot. Where a fork can't be noticed, each
 // id draws its own number.
 
-#include <array>
-#include <atomic>
-
+#include "reader/process_mark.h"
 #include "reader/reader.h"
 
 namespace sc {
@@ -29,8 +27,6 @@ struct IdStream {
 // Apart for each scope, or the cluster's wide spans would push the ids of a site ahead.
 // The default model of thread-local storage would cost each id a call into the dynamic linker.
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local PerScope<IdStream> id_streams;
-// Points to a word that differs between a process and its forked child.
-extern constinit std::atomic<std::atomic<uint64_t>*> process_mark;
 
 [[gnu::noinline]] int renew(IdStream& stream, uint64_t scope_key, uint64_t edition);
 
@@ -45,8 +41,8 @@ extern constinit std::atomic<std::atomic<uint64_t>*> process_mark;
   if (const int error = reader.read(span, edition); error != SPANCLOCK_OK) [[unlikely]]
     return error;
   IdStream& stream = id_streams[reader.scope()];
-  const uint64_t mark = process_mark.load(std::memory_order_acquire)->load();
-  if (stream.drawn_at != edition + mark || stream.scope_key != reader.scope_key()) [[unlikely]] {
+  if (stream.drawn_at != edition + process_mark() || stream.scope_key != reader.scope_key())
+      [[unlikely]] {
     if (const int error = renew(stream, reader.scope_key(), edition); error != SPANCLOCK_OK)
       return error;
   }

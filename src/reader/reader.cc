@@ -409,13 +409,16 @@ int Reader::read_monotonic(Span& out) {
 int Reader::until_past(ClusterTime time, Duration& out) {
   Span span;
   if (const int error = read(span); error != SPANCLOCK_OK) return error;
-  out = 0ns;
-  if (span.earliest > time) return SPANCLOCK_OK;
+  out = until_past(time, span);
+  return SPANCLOCK_OK;
+}
+
+Duration Reader::until_past(ClusterTime time, const Span& span) const {
+  if (span.earliest > time) return 0ns;
   // The lower edge moves slower than the counter, by 350 ppm at the default rates.
   const Duration behind = std::min(time, span.earliest + kLongestElapsed) - span.earliest + 1ns;
   const ClockSource& source = attachment_.load(std::memory_order_acquire)->source;
-  out = std::max(source.machine_duration(behind + behind / 2048), 1ns);
-  return SPANCLOCK_OK;
+  return std::max(source.machine_duration(behind + behind / 2048), 1ns);
 }
 
 int Reader::doubtful(DoubtfulWindow& out) {

@@ -45,6 +45,8 @@ class Reader {
   int read_utc(UtcSpan& out);
   // How long, by the machine's timers, until a read should be past `time`. Zero if it is.
   int until_past(ClusterTime time, Duration& out);
+  // The same, from a span that was just read.
+  Duration until_past(ClusterTime time, const Span& span) const;
   int doubtful(DoubtfulWindow& out);
   void set_limit(Duration limit) { limit_.store(limit, std::memory_order_relaxed); }
   // The lower of the handle's and the cluster's. Call it after a read has succeeded.

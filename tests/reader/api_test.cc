@@ -191,9 +191,9 @@ TEST_F(Api, NullArgumentsAreErrorsAndEveryErrorHasItsOwnText) {
         spanclock_remote_now(nullptr, 0, &span)})
     EXPECT_EQ(error, SPANCLOCK_ERR_ARGUMENT);
   std::set<std::string> texts;
-  for (int error = -1; error <= SPANCLOCK_ERR_OTHER_CLUSTER; ++error)
+  for (int error = -1; error <= SPANCLOCK_ERR_CLOSED; ++error)
     texts.insert(spanclock_strerror(error));
-  EXPECT_EQ(texts.size(), SPANCLOCK_ERR_OTHER_CLUSTER + 2);
+  EXPECT_EQ(texts.size(), SPANCLOCK_ERR_CLOSED + 2);
 }
 
 }  // namespace
