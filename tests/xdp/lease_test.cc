@@ -111,6 +111,7 @@ TEST_F(Leasing, ThereIsNoneWithoutTimeOrWhileHostsSpansMatter) {
     EXPECT_FALSE(common());
     service = sound;
   }
+  service.wall_steps = 0s;
   responder.set_wall_steps(0s);
   EXPECT_TRUE(common());
   responder.set_wall_steps(5ms);
