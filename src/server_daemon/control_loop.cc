@@ -161,11 +161,10 @@ void ControlLoop::run_timer(const Now& now) {
 }
 
 void ControlLoop::take_stamps() {
-  stamps_.clear();
-  while (const auto stamp = held_.control_port.next_stamp()) stamps_.push_back(*stamp);
-  if (stamps_.empty()) return;
+  const auto stamps = held_.control_port.take_stamps();
+  if (stamps.empty()) return;
   const Now now = read_clock();
-  for (const auto& [tag, before, stamp] : stamps_) {
+  for (const auto& [tag, before, stamp] : stamps) {
     if (before.oscillator != now.instant.oscillator) continue;
     server_.on_departure({tag, held_.clock.sent(stamp, before.ticks)}, now);
     ++counts_.transmit_stamps;

@@ -79,7 +79,6 @@ class ControlLoop {
   std::string save_error_;  // the last one, until a save succeeds
   Counts counts_;
   std::array<pollfd, kLanes + 2> fds_{};  // then chronyd's socket, and the waker
-  std::vector<ControlPort::Stamped> stamps_;
   std::chrono::steady_clock::time_point next_snapshot_;
   std::chrono::steady_clock::time_point next_vmclock_look_;
   bool vmclock_unused_ = false;

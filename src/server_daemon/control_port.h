@@ -1,9 +1,15 @@
 #pragma once
 
 // The control thread's sockets: which of them to listen to now, and what was sent with a tag.
+//
+// The kernel charges a datagram to its socket until it has left the machine, which for a neighbour
+// that answers no ARP takes seconds. So each member is sent to through a socket of its own, on the
+// same port, and can fill no other's buffer.
 
 #include <array>
 #include <chrono>
+#include <map>
+#include <optional>
 #include <span>
 
 #include "server_daemon/lanes.h"
@@ -14,7 +20,7 @@ class ControlPort {
  public:
   static Result<ControlPort> open(const Address& local, ClusterId cluster);
 
-  // Gives the members, as `site` reaches them, a queue of their own.
+  // Gives the members, as `site` reaches them, a lane to share and a sending socket each.
   Result<> favour(const std::vector<Member>& members, SiteId site);
 
   // Fills in what to poll for, and returns how long that holds, if not for ever.
@@ -49,7 +55,8 @@ class ControlPort {
     Instant before;
     Duration stamp{};
   };
-  std::optional<Stamped> next_stamp();
+  // Those that have come since the last call.
+  std::vector<Stamped> take_stamps();
 
  private:
   using Stopwatch = std::chrono::steady_clock;
@@ -65,7 +72,12 @@ class ControlPort {
   ControlPort(std::vector<UdpSocket> lanes, ClusterId cluster)
       : lanes_(std::move(lanes)), cluster_(cluster) {}
 
-  std::vector<UdpSocket> lanes_;  // all sending is from the first
+  UdpSocket& sender_to(const Address& to);
+
+  std::vector<UdpSocket> lanes_;  // the first also sends to all who are no members
+  // By the members' addresses. Each opens when first needed, and receives nothing.
+  std::map<Address, std::optional<UdpSocket>> senders_;
+  std::vector<UdpSocket*> stamping_;  // the sockets that have sent with a tag
   ClusterId cluster_;
   ReceiveBuffer buffer_{kBatch};
   std::array<Stopwatch::time_point, kLanes> rests_until_{};
