@@ -145,6 +145,17 @@ TEST_P(Regional, TimeFollowsTheWallClocks) {
   EXPECT_LT(std::chrono::abs(world.ahead_of_wall(Scope::site) - world.ahead_of_wall()) / 1us, 1400);
 }
 
+TEST_P(Regional, TimeStaysWithTheWallClocksWhileASiteIsAbsent) {
+  world.run(60s);
+  world.cut_off = {1, 2, 3};  // the three counters that are left may all drift one way
+  world.run(300s);
+  EXPECT_LT(std::chrono::abs(world.ahead_of_wall()) / 1us, 1400);
+  world.cut_off = {3};
+  world.wall_error = 3ms;
+  world.run(300s);
+  EXPECT_LT(std::chrono::abs(world.ahead_of_wall()) / 1us, 1400);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Regional, testing::Range<uint64_t>(0, 4));
 
 }  // namespace
