@@ -9,6 +9,9 @@
 
 namespace sc {
 
+// A row's limit may lie this far inside its pin from jitter alone.
+inline constexpr Duration kOrdinaryStrain = 100us;
+
 struct Candidate {
   size_t index = 0;  // into the evidence
   const Report* report = nullptr;

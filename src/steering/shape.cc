@@ -5,8 +5,7 @@
 
 namespace sc {
 
-std::vector<Band> midpoints(const Rooms& room) {
-  const size_t count = room.size();
+std::vector<Band> midpoints(size_t count, const Rooms& room) {
   std::vector<Band> points(count);
   for (size_t i = 0; i < count; ++i) {
     for (size_t j = 0; j < count; ++j) points[i].center += room[i][j] - room[j][i];
@@ -26,9 +25,9 @@ Band fitted(size_t anchor, const std::vector<Band>& others, const Rooms& room) {
 }
 
 // Osborne's balancing: each center in turn moves to where it lacks as much room above as below.
-std::vector<Band> best_centers(const Rooms& room) {
+std::vector<Band> best_centers(size_t count, const Rooms& room) {
   constexpr int kSweeps = 8;  // random geographies of up to eight sites settle in four
-  std::vector<Band> points = midpoints(room);
+  std::vector<Band> points = midpoints(count, room);
   for (int sweep = 0; sweep < kSweeps; ++sweep) {
     for (size_t i = 0; i < points.size(); ++i) points[i].center = fitted(i, points, room).center;
   }

@@ -16,10 +16,11 @@ struct Band {
   Duration half_width{};
 };
 
-// Bands of no width that take every link for symmetric, as nearly as they all can be.
-std::vector<Band> midpoints(const Rooms& room);
-// Bands of no width, placed so that the widest will need the least.
-std::vector<Band> best_centers(const Rooms& room);
+// Bands of no width for the first `count` anchors, which take their links for symmetric as nearly
+// as they all can be.
+std::vector<Band> midpoints(size_t count, const Rooms& room);
+// Bands of no width for the first `count` anchors, placed so that the widest will need the least.
+std::vector<Band> best_centers(size_t count, const Rooms& room);
 // Widens each about its center until they all overlap.
 std::vector<Band> overlapping(const std::vector<Band>& least, const Rooms& room);
 // The narrowest band for one anchor that asks nothing of `others`, which are the first anchors'.

@@ -1,0 +1,83 @@
+#include "steering/ranking.h"
+
+#include <algorithm>
+#include <map>
+
+namespace sc {
+namespace {
+
+// The two that a host needs, and one to outvote a liar.
+constexpr size_t kLeadersPerSite = 3;
+// If it shares its links' needs, an anchor whose round trips are longer by this costs the others a
+// quarter of it.
+constexpr Duration kMarkedlySlower = 100us;
+
+struct Merit {
+  bool slow = false;
+  bool unfavoured = false;
+  bool spare = false;
+  Duration round_trip{};  // the mean, to all others
+  size_t index = 0;
+
+  auto operator<=>(const Merit&) const = default;
+};
+
+// Between two anchors of one site, the difference is that of their links to all the rest.
+Duration mean_round_trip(size_t anchor, const Rooms& room) {
+  const auto rest = static_cast<int64_t>(std::max<size_t>(room.size(), 3) - 2);
+  Duration mean{};
+  for (size_t j = 0; j < room.size(); ++j) mean -= (room[anchor][j] + room[j][anchor]) / rest;
+  return mean;
+}
+
+std::vector<Merit> merits_of(const std::vector<Candidate>& group, const Rooms& room,
+                             const Topology& topology) {
+  std::map<SiteId, std::vector<Merit>> sites;
+  for (size_t i = 0; i < group.size(); ++i) {
+    const SiteId site = group[i].report->site;
+    sites[site].push_back({.unfavoured = !topology.favours(site),
+                           .round_trip = mean_round_trip(i, room),
+                           .index = i});
+  }
+  std::vector<Merit> all;
+  bool gives_time = false;  // some site does, without its slow anchors
+  for (auto& [site, merits] : sites) {
+    std::ranges::sort(merits);
+    // The best of three may be a liar.
+    const Duration usual = merits[merits.size() >= 3 ? 1 : 0].round_trip;
+    for (size_t n = 0; n < merits.size(); ++n) {
+      merits[n].slow = merits[n].round_trip > usual + kMarkedlySlower;
+      merits[n].spare = n >= kLeadersPerSite;
+      gives_time |= !merits[n].slow && n + 1 >= topology.sources_needed(site);
+      all.push_back(merits[n]);
+    }
+  }
+  for (Merit& merit : all) merit.slow &= gives_time;
+  std::ranges::sort(all);
+  return all;
+}
+
+}  // namespace
+
+Ranking rank(std::vector<Candidate>& group, const Evidence& evidence) {
+  Rooms unsorted(group.size());
+  for (size_t i = 0; i < group.size(); ++i) {
+    for (const Candidate& high : group)
+      unsorted[i].push_back(room(evidence, group[i].index, high.index).value_or(0ns));
+  }
+  const std::vector<Merit> merits = merits_of(group, unsorted, evidence.topology());
+  Ranking ranking;
+  std::vector<Candidate> sorted;
+  for (const Merit& merit : merits) {
+    sorted.push_back(group[merit.index]);
+    std::vector<Duration>& row = ranking.room.emplace_back();
+    for (const Merit& high : merits) row.push_back(unsorted[merit.index][high.index]);
+    ranking.quick += merit.slow ? 0 : 1;
+    ranking.leading +=
+        !merit.slow && !merit.spare && merit.unfavoured == merits.front().unfavoured ? 1 : 0;
+  }
+  group = std::move(sorted);
+  return ranking;
+}
+
+}  // namespace sc
