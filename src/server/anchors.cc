@@ -18,6 +18,22 @@ constexpr uint32_t kOwnFault = 5;
 // other anchors some of their slew.
 constexpr uint32_t kLongestRest = 200 * kOwnFault;
 
+// An anchor also goes if its pins are this much wider than its site's second best, for as many
+// frames. Its report is used until then, since without a pin it would be wider still.
+constexpr Duration kMuchWider = 250us;
+
+// Of the site's pins in this frame; the largest duration if there is none.
+Duration second_narrowest(const Frame& frame, SiteId site) {
+  Duration best = kLargestDuration;
+  Duration second = kLargestDuration;
+  for (const Row& row : frame.timelines.front().rows) {
+    if (row.site != site || !frame.is_fresh(row)) continue;
+    second = std::min(second, std::max(best, row.pin.half_width()));
+    best = std::min(best, row.pin.half_width());
+  }
+  return second;
+}
+
 // The next running server of the site that has no post, going backward through the roster since
 // steerers succeed each other from its front. The steerer itself is the last resort: one crash
 // would take both.
@@ -69,7 +85,7 @@ void Anchors::review(const Quorum& quorum, ServerId steerer, Duration patience, 
   const Duration grace = 2 * settings.frame_period + patience;
   for (Post& post : posts_) {
     const bool vacant = post.server == 0;
-    const bool unfit = post.passed_over >= kMostPassedOver;
+    const bool unfit = std::max(post.passed_over, post.wide_for) >= kMostPassedOver;
     const bool silent =
         now - post.answered.value_or(post.appointed) >= settings.takeover_after + patience;
     const Member* next = vacant || unfit || silent
@@ -103,18 +119,23 @@ std::vector<ProbeReply> Anchors::worth_pinning(std::vector<ProbeReply> replies) 
 
 void Anchors::on_frame(const Frame& frame, const std::vector<ProbeReply>& replies) {
   const std::vector<Row>& rows = frame.timelines.front().rows;
-  for (const ProbeReply& reply : replies) {
-    Post* post = post_of(reply.report.anchor);
-    if (!post) continue;
-    const auto pinned_here = [&](const Row& row) {
-      return row.site == post->site && frame.is_fresh(row);
+  const auto anchor_of = [](const ProbeReply& reply) { return reply.report.anchor; };
+  for (Post& post : posts_) {
+    const auto reply = std::ranges::find(replies, post.server, anchor_of);
+    if (reply == replies.end() && !post.late) continue;
+    const auto row =
+        reply == replies.end() ? rows.end() : std::ranges::find(rows, reply->report.at, &Row::at);
+    const auto pinned_here = [&](const Row& other) {
+      return other.site == post.site && frame.is_fresh(other);
     };
-    if (std::ranges::count(rows, reply.report.at, &Row::at) > 0 ||
-        post->passed_over > kLongestRest) {
-      post->passed_over = 0;
+    if (row != rows.end() || post.passed_over > kLongestRest) {
+      post.passed_over = 0;
     } else {
-      post->passed_over += std::ranges::any_of(rows, pinned_here) ? kOwnFault : 1;
+      post.passed_over += std::ranges::any_of(rows, pinned_here) ? kOwnFault : 1;
     }
+    if (row == rows.end()) continue;
+    const bool wide = row->pin.half_width() > second_narrowest(frame, post.site) + kMuchWider;
+    post.wide_for = wide ? post.wide_for + 1 : 0;
   }
 }
 

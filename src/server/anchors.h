@@ -1,7 +1,8 @@
 #pragma once
 
-// The steerer's choice of the servers to pin in each site. It keeps each until it fails, since a
-// new one's first pins are a local hop wider. Hosts need only two, so there is no hurry.
+// The steerer's choice of the servers to pin in each site. It keeps each until it fails or is
+// slow, since a new one's first pins are a local hop wider. Hosts need only two, so there is no
+// hurry.
 
 #include <optional>
 #include <vector>
@@ -20,6 +21,9 @@ class Anchors {
     std::optional<LocalTime> answered;  // when the newest probe that it answered was sent
     std::optional<LocalTime> doubted_since;
     uint32_t passed_over = 0;  // rises with each frame in a row in which its report was of no use
+    uint32_t wide_for =
+        0;              // frames in a row in which its pin was much wider than its site's others
+    bool late = false;  // its newest reply took longer than the steerer waits
   };
 
   // `inherited` are the last steerer's.

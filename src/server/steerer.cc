@@ -27,16 +27,36 @@ void Steerer::on_reply(ServerId from, const ProbeReply& reply, LocalTime now) {
   const bool current = round_ && round_->nonce == reply.nonce;
   const auto earlier = std::ranges::find(earlier_, reply.nonce, &Round::nonce);
   if (!current && earlier == earlier_.end()) return;
-  const LocalTime asked = current ? round_->sent : earlier->sent;
+  Round& round = current ? *round_ : *earlier;
+  const LocalTime asked = round.sent;
   if (post->answered && asked <= *post->answered) return;  // a duplicate, or overtaken
   post->answered = asked;
   // One very late reply, as from an anchor that was paused, must not hold up the other sites.
   const Duration took = now - asked;
-  slowest_reply_ = std::max(slowest_reply_, std::min(took, patience_));
+  if (worth_waiting_for(post->site, round, now))
+    slowest_reply_ = std::max(slowest_reply_, std::min(took, patience_));
+  ++round.answers[post->site];
+  post->late = took > patience_;
   // Only a reply to this round's probe is known to be later than every pin so far.
   if (!current) return;
   round_->replies.push_back(reply);
   std::erase(round_->awaited, from);
+}
+
+bool Steerer::answers_lately(const Anchors::Post& post, LocalTime now) const {
+  return post.server != 0 && now - post.answered.value_or(post.appointed) <= 3 * patience_;
+}
+
+// Whether a site's next reply should set the pace. Its first two do, but not its last, unless no
+// frame could be made without that.
+bool Steerer::worth_waiting_for(SiteId site, const Round& round, LocalTime now) const {
+  const auto before = round.answers.find(site);
+  if (before == round.answers.end()) return true;
+  const auto answering = std::ranges::count_if(anchors_.posts(), [&](const Anchors::Post& post) {
+    return post.site == site && answers_lately(post, now);
+  });
+  const auto has_two = [](const auto& answers) { return answers.second >= 2; };
+  return before->second == 1 && (answering > 2 || std::ranges::none_of(round.answers, has_two));
 }
 
 void Steerer::step(Quorum& quorum, LocalTime now, Actions& actions, Mail& out) {
@@ -51,7 +71,8 @@ void Steerer::step(Quorum& quorum, LocalTime now, Actions& actions, Mail& out) {
     const bool ready = quorum.settled() && (overdue || round_->awaited.empty());
     if (ready) conclude(*round_, quorum, now, actions, out);
     if (ready || overdue) {
-      earlier_.push_back({round_->nonce, round_->sent});
+      earlier_.push_back(
+          {.nonce = round_->nonce, .sent = round_->sent, .answers = round_->answers});
       if (earlier_.size() > kRoundsRemembered) earlier_.pop_front();
       round_.reset();
     }
@@ -72,8 +93,7 @@ void Steerer::probe(const Quorum& quorum, LocalTime now, Mail& out) {
   for (const Anchors::Post& post : anchors_.posts()) {
     if (post.server == 0) continue;
     out.letters.push_back({post.server, Probe{round_->nonce, anchors, pins_[post.server]}});
-    if (now - post.answered.value_or(post.appointed) <= 3 * patience_)
-      round_->awaited.push_back(post.server);
+    if (answers_lately(post, now) && !post.late) round_->awaited.push_back(post.server);
   }
   if (round_->awaited.empty()) round_->awaited = anchors;
   next_probe_ = now + period;

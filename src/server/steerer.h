@@ -30,10 +30,14 @@ class Steerer {
   struct Round {
     uint64_t nonce = 0;
     LocalTime sent;
-    std::vector<ServerId> awaited;  // have yet to answer this probe, but answered a recent one
+    std::vector<ServerId>
+        awaited;  // have yet to answer this probe, but answered a recent one in time
     std::vector<ProbeReply> replies;
+    std::map<SiteId, size_t> answers;  // late ones too
   };
 
+  bool answers_lately(const Anchors::Post& post, LocalTime now) const;
+  bool worth_waiting_for(SiteId site, const Round& round, LocalTime now) const;
   void probe(const Quorum& quorum, LocalTime now, Mail& out);
   void conclude(const Round& round, Quorum& quorum, LocalTime now, Actions& actions, Mail& out);
   void announce(Mail& out);
