@@ -9,12 +9,6 @@ from typing import Callable
 import spanclock
 
 
-def excess_ns(clock: spanclock.Clock) -> int:
-    start = time.perf_counter_ns()
-    clock.wait_past(clock.now().earliest_ns + 8_000_000)
-    return time.perf_counter_ns() - start - 8_000_000
-
-
 def main() -> None:
     clock = spanclock.Clock()
     remote = spanclock.RemoteClock(os.environ["AGENT_CONFIG"])
@@ -25,8 +19,6 @@ def main() -> None:
     for name, call, count in calls:
         seconds = statistics.median(timeit.repeat(call, number=count, repeat=9))
         print(f"| Python | `{name}` | {seconds / count * 1e9:.0f} |")
-    excess = statistics.median(excess_ns(clock) for _ in range(301))
-    print(f"| Python | excess of an 8 ms wait | {excess} |")
 
 
 if __name__ == "__main__":

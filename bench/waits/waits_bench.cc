@@ -1,7 +1,6 @@
 // The C and C++ side of run.py, which describes the loads and the output.
-//   waits_bench publish PAGE                   keeps a page fresh until its input ends
-//   waits_bench rate A_SECOND THREADS SECONDS
-//   waits_bench waiters 1 1 SECONDS
+// `waits_bench publish PAGE` keeps a page fresh until its input ends. Each batch that `take` gives
+// is checked against one read.
 
 #include <iostream>
 #include <spanclock/spanclock.hpp>
@@ -41,6 +40,8 @@ void arrive(const spanclk::Clock& clock, const spanclk::Queue& queue, int64_t a_
 void measure(bool one_waiter, int64_t a_second, int threads, Duration length) {
   const spanclk::Clock clock;
   const spanclk::Queue queue(clock);
+  std::vector<int64_t> late_us(1'000'000);
+  std::vector<int64_t> warm_up(1);
   const Duration start = steady();
   std::vector<std::jthread> pushers(one_waiter ? 0 : threads);
   for (std::jthread& pusher : pushers) {
@@ -48,24 +49,26 @@ void measure(bool one_waiter, int64_t a_second, int threads, Duration length) {
       arrive(clock, queue, a_second / threads, start, stop);
     });
   }
-  std::vector<int64_t> late_us(1'000'000);
-  std::array<uint64_t, 1024> tags{};
-  Duration cpu_before{};
-  while (steady() < start + kWarmUp + length) {
-    if (one_waiter) push_next(clock, queue);
-    const size_t count = queue.take(tags.data(), tags.size());
-    const Duration earliest = clock.now().earliest.time_since_epoch();
-    const bool counts = steady() >= start + kWarmUp;
-    for (const uint64_t tag : std::span(tags).first(count)) {
-      const Duration late = earliest - Duration{tag};
-      check(late > 0ns, "no wait ends early");
-      if (counts) ++late_us[std::min<size_t>(late / 1us, late_us.size() - 1)];
+  const auto take_until = [&](Duration end, std::vector<int64_t>& counts) {
+    for (std::array<uint64_t, 1024> tags{}; steady() < end;) {
+      if (one_waiter) push_next(clock, queue);
+      const size_t count = queue.take(tags.data(), tags.size());
+      const Duration earliest = clock.now().earliest.time_since_epoch();
+      for (const uint64_t tag : std::span(tags).first(count)) {
+        const Duration late = earliest - Duration{tag};
+        check(late > 0ns, "no wait ends early");
+        ++counts[std::min<size_t>(late / 1us, counts.size() - 1)];
+      }
     }
-    if (counts && cpu_before == 0ns) cpu_before = system_clock(CLOCK_THREAD_CPUTIME_ID);
-  }
-  fmt::print("cpu_ns {}\n", (system_clock(CLOCK_THREAD_CPUTIME_ID) - cpu_before).count());
+  };
+  take_until(start + kWarmUp, warm_up);
+  std::cout << "start\n" << std::flush;
+  const Duration cpu_before = system_clock(CLOCK_THREAD_CPUTIME_ID);
+  take_until(start + kWarmUp + length, late_us);
+  const Duration cpu = system_clock(CLOCK_THREAD_CPUTIME_ID) - cpu_before;
+  std::cout << "end\ntaker_cpu_ns " << cpu.count() << '\n' << std::flush;
   for (size_t us = 0; us < late_us.size(); ++us)
-    if (late_us[us] > 0) fmt::print("{} {}\n", us, late_us[us]);
+    if (late_us[us] > 0) std::cout << us << ' ' << late_us[us] << '\n';
 }
 
 }  // namespace

@@ -24,9 +24,7 @@ static reading take(uintptr_t clock, _Bool monotonic) {
 import "C"
 
 import (
-	"context"
 	"fmt"
-	"math"
 	"strings"
 	"time"
 	"unsafe"
@@ -78,6 +76,8 @@ const (
 	ErrLeftScope    Error = C.SPANCLOCK_ERR_LEFT_SCOPE
 	ErrOtherCluster Error = C.SPANCLOCK_ERR_OTHER_CLUSTER
 	ErrNoUTC        Error = C.SPANCLOCK_ERR_NO_UTC
+	ErrFull         Error = C.SPANCLOCK_ERR_FULL
+	ErrClosed       Error = C.SPANCLOCK_ERR_CLOSED
 )
 
 func (e Error) Error() string { return "spanclock: " + C.GoString(C.spanclock_strerror(C.int(e))) }
@@ -100,7 +100,10 @@ func toPath(path string) *C.char {
 }
 
 // A Clock reads the local agent's page. Any number of goroutines may share one.
-type Clock struct{ handle *C.spanclock }
+type Clock struct {
+	handle *C.spanclock
+	waits  waits
+}
 
 // Open takes "" for $SPANCLOCK_PAGE, or else /run/spanclock/page. The page may come later.
 func Open(page string) (*Clock, error) { return OpenScope(page, "cluster") }
@@ -121,10 +124,16 @@ func OpenScope(page, scope string) (*Clock, error) {
 	return clock, nil
 }
 
-// Close must not run beside another call. Later calls give ErrArgument.
+// Close ends waits with ErrClosed, and must not run beside any other call. Later calls give
+// ErrArgument.
 func (c *Clock) Close() error {
-	C.spanclock_close(c.handle)
+	c.waits.lockAll()
+	handle := c.handle
 	c.handle = nil
+	C.spanclock_queue_shutdown(c.waits.queue)
+	c.waits.unlockAll()
+	c.waits.releasing.Wait()
+	C.spanclock_close(handle)
 	return nil
 }
 
@@ -139,37 +148,6 @@ func (c *Clock) NowMonotonic() (Span, error) { return c.read(true) }
 func (c *Clock) read(monotonic bool) (Span, error) {
 	read := C.take(c.number(), C._Bool(monotonic))
 	return toSpan(read.span), toError(read.error)
-}
-
-// WaitReady waits until a read succeeds, or the context ends.
-func (c *Clock) WaitReady(ctx context.Context) error { return c.WaitPast(ctx, math.MinInt64) }
-
-// Go's timers may be a millisecond late, so the library waits out the end, which takes a thread.
-const (
-	lastStretch  = 1500 * time.Microsecond
-	longestSleep = 10 * time.Millisecond
-)
-
-// WaitPast is commit wait: it returns nil once t is certainly past. It rides out refusals until
-// the context ends.
-func (c *Clock) WaitPast(ctx context.Context, t Time) error {
-	for {
-		left, err := c.UntilPast(t)
-		switch {
-		case err == nil && left == 0:
-			return nil
-		case err != nil && err != ErrNoPage && err != ErrNotSynced && err != ErrTooWide && err != ErrClockBreak:
-			return err
-		case ctx.Err() != nil:
-			return ctx.Err()
-		case err != nil || left > lastStretch+longestSleep:
-			time.Sleep(longestSleep)
-		case left > lastStretch:
-			time.Sleep(left - lastStretch)
-		case C.spanclock_wait_past(c.handle, C.int64_t(t), C.int64_t(lastStretch)) == C.SPANCLOCK_OK:
-			return nil
-		}
-	}
 }
 
 // UntilPast gives zero if t is certainly past, or else how long to sleep before asking again.

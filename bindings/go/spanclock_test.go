@@ -7,13 +7,10 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
-	"flag"
-	"fmt"
 	"math"
 	"os"
 	"path/filepath"
 	"runtime"
-	"sort"
 	"strings"
 	"sync"
 	"testing"
@@ -74,6 +71,66 @@ func TestALongWaitEndsAndAnEndlessOneIsCancelled(t *testing.T) {
 	expectError(t, clock.WaitPast(ctx, math.MaxInt64), context.DeadlineExceeded)
 	expectError(t, open(t, filepath.Join(t.TempDir(), "page")).WaitReady(ctx), context.DeadlineExceeded)
 	expectError(t, clock.WaitReady(ctx), nil)
+}
+
+// waitsOn starts that many, and returns once all are in the queue.
+func waitsOn(ctx context.Context, clock *Clock, count int, at func(int) Time) chan error {
+	results := make(chan error, count)
+	for i := 0; i < count; i++ {
+		go func(t Time) {
+			err := clock.WaitPast(ctx, t)
+			if err == nil && must(clock.Now()).Earliest <= t {
+				err = errors.New("a wait ended early")
+			}
+			results <- err
+		}(at(i))
+	}
+	for queued(clock) < count {
+		time.Sleep(time.Millisecond)
+	}
+	return results
+}
+
+func queued(clock *Clock) (count int) {
+	clock.waits.lockAll()
+	defer clock.waits.unlockAll()
+	for i := range clock.waits.shards {
+		count += len(clock.waits.shards[i].waiting)
+	}
+	return count
+}
+
+func TestManyWaitsRideOutARefusal(t *testing.T) {
+	clock := open(t, "")
+	start := must(clock.Now()).Latest
+	expectError(t, clock.SetLimit(1), nil)
+	results := waitsOn(context.Background(), clock, 5000, func(i int) Time { return start + Time(i)*20_000 })
+	expectError(t, clock.SetLimit(time.Second), nil)
+	for i := 0; i < 5000; i++ {
+		expectError(t, <-results, nil)
+	}
+}
+
+func TestWaitsEndOnACancelAnErrorOrAClose(t *testing.T) {
+	page := filepath.Join(t.TempDir(), "page")
+	clock := open(t, page)
+	endAll := func(ctx context.Context, end func(), want error) {
+		results := waitsOn(ctx, clock, 100, func(int) Time { return math.MaxInt64 - 1 })
+		end()
+		for i := 0; i < 100; i++ {
+			expectError(t, <-results, want)
+		}
+		if left := queued(clock); left != 0 {
+			t.Errorf("%d waits are left", left)
+		}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	endAll(ctx, cancel, context.Canceled)
+	endAll(context.Background(), func() { must(0, os.Mkdir(page, 0o700)) }, ErrBadPage)
+	must(0, os.Remove(page))
+	must(0, os.Symlink(os.Getenv("OTHER_PAGE"), page))
+	expectError(t, clock.WaitPast(context.Background(), must(clock.Now()).Latest), nil)
+	endAll(context.Background(), func() { clock.Close() }, ErrClosed)
 }
 
 func TestErrors(t *testing.T) {
@@ -198,37 +255,4 @@ func TestReadingsNameTheirTimescales(t *testing.T) {
 	}
 	_, err := OpenScope("", "nowhere")
 	expectError(t, err, ErrNoScope)
-}
-
-var speed = flag.Bool("speed", false, "print rows for the table of costs")
-
-func TestSpeed(t *testing.T) {
-	if !*speed {
-		t.SkipNow()
-	}
-	clock := open(t, "")
-	ids, batch := clock.NewSequence(), make([]ID, 16)
-	row := func(name string, call func()) {
-		result := testing.Benchmark(func(b *testing.B) {
-			for i := 0; i < b.N; i++ {
-				call()
-			}
-		})
-		fmt.Printf("| Go | %s | %d |\n", name, result.NsPerOp())
-	}
-	row("`time.Now`", func() { time.Now() })
-	row("`Now`", func() { must(clock.Now()) })
-	row("`NowUTC`", func() { must(clock.NowUTC()) })
-	row("`Next`", func() { must(ids.Next()) })
-	row("`Fill`, for 16", func() { must(0, ids.Fill(batch)) })
-
-	excess := make([]time.Duration, 301)
-	for i := range excess {
-		start := time.Now()
-		stamp := must(clock.Now()).Earliest + Time(8*time.Millisecond)
-		must(0, clock.WaitPast(context.Background(), stamp))
-		excess[i] = time.Since(start) - 8*time.Millisecond
-	}
-	sort.Slice(excess, func(i, j int) bool { return excess[i] < excess[j] })
-	fmt.Printf("| Go | excess of an 8 ms wait | %d |\n", excess[len(excess)/2])
 }

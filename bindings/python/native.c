@@ -6,6 +6,7 @@
 #include <spanclock/spanclock.h>
 
 static const char kClock[] = "spanclock.Clock";
+static const char kQueue[] = "spanclock.Queue";
 static const char kRemote[] = "spanclock.RemoteClock";
 
 /* From `bind`: two named tuples, the function that makes an exception from a code and a text, and
@@ -248,13 +249,70 @@ static PyObject* until_past(PyObject* Py_UNUSED(module), PyObject* arguments) {
   return error != SPANCLOCK_OK ? raise_error(error) : PyLong_FromLongLong(left);
 }
 
+static PyObject* none_or_raise(int error) {
+  if (error != SPANCLOCK_OK) return raise_error(error);
+  Py_RETURN_NONE;
+}
+
+/* A queue's capsule holds a reference to its clock's. */
+static void close_queue(PyObject* capsule) {
+  spanclock_queue_close(unwrap(capsule, kQueue));
+  Py_DecRef(PyCapsule_GetContext(capsule));
+}
+
+/* As (queue, its file descriptor). */
+static PyObject* open_queue(PyObject* Py_UNUSED(module), PyObject* handle) {
+  spanclock* clock = unwrap(handle, kClock);
+  if (clock == NULL) return NULL;
+  spanclock_queue* queue = NULL;
+  const int error = spanclock_queue_open(clock, &queue);
+  if (error != SPANCLOCK_OK) return raise_error(error);
+  PyObject* capsule = PyCapsule_New(queue, kQueue, close_queue);
+  if (capsule != NULL && PyCapsule_SetContext(capsule, handle) == 0) Py_IncRef(handle);
+  return Py_BuildValue("Ni", capsule, spanclock_queue_fd(queue));
+}
+
+static PyObject* queue_push(PyObject* Py_UNUSED(module), PyObject* arguments) {
+  long long numbers[2] = {0, 0};
+  spanclock_queue* queue = handle_and(arguments, kQueue, numbers);
+  return queue == NULL ? NULL : none_or_raise(spanclock_queue_push(queue, numbers[0], numbers[1]));
+}
+
+static PyObject* queue_cancel(PyObject* Py_UNUSED(module), PyObject* arguments) {
+  long long numbers[2] = {0, 0};
+  spanclock_queue* queue = handle_and(arguments, kQueue, numbers);
+  if (queue == NULL) return NULL;
+  spanclock_queue_cancel(queue, numbers[0]); /* at worst, a tag comes that nobody waits for */
+  Py_RETURN_NONE;
+}
+
+/* A list of tags. It doesn't wait. */
+static PyObject* queue_take(PyObject* Py_UNUSED(module), PyObject* handle) {
+  spanclock_queue* queue = unwrap(handle, kQueue);
+  if (queue == NULL) return NULL;
+  uint64_t tags[1024];
+  size_t count = 0;
+  const int error = spanclock_queue_take(queue, tags, sizeof tags / sizeof *tags, 0, &count);
+  if (error != SPANCLOCK_OK && error != SPANCLOCK_ERR_TIMEOUT) return raise_error(error);
+  PyObject* list = PyList_New((Py_ssize_t)count);
+  for (size_t i = 0; list != NULL && i < count; ++i) {
+    PyObject* tag = PyLong_FromUnsignedLongLong(tags[i]);
+    if (tag == NULL || PyList_SetItem(list, (Py_ssize_t)i, tag) != 0) Py_CLEAR(list);
+  }
+  return list;
+}
+
+static PyObject* queue_shutdown(PyObject* Py_UNUSED(module), PyObject* handle) {
+  spanclock_queue* queue = unwrap(handle, kQueue);
+  if (queue == NULL) return NULL;
+  spanclock_queue_shutdown(queue);
+  Py_RETURN_NONE;
+}
+
 static PyObject* set_limit(PyObject* Py_UNUSED(module), PyObject* arguments) {
   long long numbers[2] = {0, 0};
   spanclock* clock = handle_and(arguments, kClock, numbers);
-  if (clock == NULL) return NULL;
-  const int error = spanclock_set_limit(clock, numbers[0]);
-  if (error != SPANCLOCK_OK) return raise_error(error);
-  Py_RETURN_NONE;
+  return clock == NULL ? NULL : none_or_raise(spanclock_set_limit(clock, numbers[0]));
 }
 
 static PyObject* doubtful(PyObject* Py_UNUSED(module), PyObject* handle) {
@@ -320,6 +378,11 @@ static PyMethodDef methods[] = {
     {"now_utc", now_utc, METH_O, NULL},
     {"wait_past", wait_past, METH_VARARGS, NULL},
     {"until_past", until_past, METH_VARARGS, NULL},
+    {"open_queue", open_queue, METH_O, NULL},
+    {"queue_push", queue_push, METH_VARARGS, NULL},
+    {"queue_cancel", queue_cancel, METH_VARARGS, NULL},
+    {"queue_take", queue_take, METH_O, NULL},
+    {"queue_shutdown", queue_shutdown, METH_O, NULL},
     {"set_limit", set_limit, METH_VARARGS, NULL},
     {"doubtful", doubtful, METH_O, NULL},
     {"open_remote", open_remote, METH_VARARGS, NULL},

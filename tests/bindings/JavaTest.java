@@ -10,8 +10,10 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import spanclock.*;
 import spanclock.SpanclockException.Reason;
 
@@ -148,10 +150,57 @@ public final class JavaTest {
     thrown(IllegalStateException.class, never::join);
   }
 
+  static void futuresEndInOrderBesideABusyCommonPool(Clock clock) {
+    var busy = new CompletableFuture<Void>();
+    for (int n = 0; n < ForkJoinPool.getCommonPoolParallelism(); n++) {
+      ForkJoinPool.commonPool().execute(() -> { while (!busy.isDone()) LockSupport.parkNanos(10_000_000); });
+    }
+    List<Long> ended = new ArrayList<>();
+    List<CompletableFuture<Void>> waits = new ArrayList<>();
+    try (Clock held = Clock.open()) {
+      held.setLimit(Duration.ofNanos(1)); // so that all are in the queue before one ends
+      long start = clock.now().latestNs() + 20_000_000;
+      for (long n = 0; n < 2000; n++) {
+        long time = start + n * 7919 % 2000 * 10_000;
+        waits.add(held.whenPast(time).thenRun(() -> {
+          assert held.now().earliestNs() > time;
+          ended.add(time);
+        }));
+      }
+      assert waits.stream().noneMatch(CompletableFuture::isDone);
+      held.setLimit(LONG);
+      CompletableFuture.allOf(waits.toArray(CompletableFuture[]::new)).orTimeout(30, TimeUnit.SECONDS).join();
+    }
+    busy.complete(null);
+    assert ended.size() == 2000 && ended.equals(ended.stream().sorted().toList());
+  }
+
+  static void cancelledFuturesMakeRoomAndAnActionMayClose() {
+    Clock clock = Clock.open();
+    for (int n = 0; n <= 1 << 22; n++) assert clock.whenPast(Long.MAX_VALUE).cancel(false);
+    CompletableFuture<Void> never = clock.whenPast(Long.MAX_VALUE);
+    clock.whenPast(clock.now().latestNs() + 20_000_000).thenRun(clock::close).join();
+    thrown(IllegalStateException.class, never::join);
+    thrown(IllegalStateException.class, clock.whenPast(0)::join);
+  }
+
+  static void anErrorEndsTheFuturesButNotTheClock(Path folder) throws Exception {
+    Path page = folder.resolve("link");
+    try (Clock clock = Clock.open(page)) {
+      CompletableFuture<Void> wait = clock.whenPast(0);
+      Files.createDirectory(page);
+      assert reason(wait::join) == Reason.BAD_PAGE;
+      Files.delete(page);
+      Files.createSymbolicLink(page, OTHER_PAGE);
+      clock.whenPast(0).join();
+    }
+  }
+
   static void aCloseEndsOtherThreadsCalls() {
     for (int round = 0; round < 50; round++) {
       Clock clock = Clock.open();
       var runs = onThreads(1, () -> clock.waitPast(Long.MAX_VALUE, Duration.ofDays(1)));
+      runs.addAll(onThreads(1, () -> { while (true) clock.whenPast(0).join(); }));
       runs.addAll(onThreads(2, () -> { while (true) clock.nextId(); }));
       clock.waitPast(clock.now().latestNs(), LONG);
       clock.close();
@@ -227,8 +276,11 @@ public final class JavaTest {
       readingsNameTheirTimescales(clock);
       utcIsThatOfTheReference(clock);
       waitsEndInEveryWay(clock, folder);
+      futuresEndInOrderBesideABusyCommonPool(clock);
       theArrayFormsAllocateNothing(clock);
     }
+    cancelledFuturesMakeRoomAndAnActionMayClose();
+    anErrorEndsTheFuturesButNotTheClock(folder);
     idsHaveTextAndUuids();
     aCloseEndsOtherThreadsCalls();
     errorsAreNamed(folder);

@@ -12,6 +12,7 @@ import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Callable
 
 import spanclock
 from spanclock import Scope
@@ -108,6 +109,72 @@ class Live(unittest.TestCase):
         self.assertEqual(self.here.until_past_ns(soon), 0)
         asyncio.run(self.here.wait_past_async(soon + 20_000_000))
         self.assertGreater(self.here.now().earliest_ns, soon + 20_000_000)
+
+    def test_tasks_wake_in_order_unless_cancelled(self) -> None:
+        start = self.here.now().latest_ns + 30_000_000
+        times = [start + n * 7919 % 1000 * 10_000 for n in range(1000)]
+        ended = []
+
+        async def wait(time_ns: int) -> None:
+            await self.here.wait_past_async(time_ns)
+            self.assertGreater(self.here.now().earliest_ns, time_ns)
+            ended.append(time_ns)
+
+        async def main() -> None:
+            tasks = [asyncio.create_task(wait(time_ns)) for time_ns in times]
+            await asyncio.sleep(0)
+            for task in tasks[::2]:
+                task.cancel()
+            await asyncio.gather(*tasks[1::2])
+
+        asyncio.run(main())
+        self.assertEqual(ended, sorted(times[1::2]))
+
+    def test_an_error_or_a_close_ends_the_tasks(self) -> None:
+        page = self.folder / "page"
+        clock = spanclock.Clock(page)
+
+        async def wait_beside(time_ns: int, event: Callable[[], object]) -> None:
+            asyncio.get_running_loop().call_later(0.005, event)
+            await clock.wait_past_async(time_ns)
+
+        async def main() -> None:
+            with self.assertRaisesRegex(spanclock.Error, "not a Spanclock"):
+                await wait_beside(0, page.mkdir)
+            page.rmdir()
+            await wait_beside(0, lambda: page.symlink_to(os.environ["OTHER_PAGE"]))
+            for _ in range(2):
+                with self.assertRaisesRegex(ValueError, "closed"):
+                    await wait_beside(2**63 - 1, clock.close)
+
+        asyncio.run(main())
+
+    def test_each_loop_has_a_queue_in_any_thread_or_child_and_leaves_no_descriptor(self) -> None:
+        def run(_: int) -> None:
+            asyncio.run(self.here.wait_past_async(self.here.next_id().time_ns))
+
+        async def forks_and_drops_clocks() -> None:
+            waiting = asyncio.create_task(
+                self.here.wait_past_async(self.here.now().latest_ns + 50_000_000))
+            for _ in range(20):
+                await spanclock.Clock().wait_past_async(0)
+            if (child := os.fork()) == 0:
+                try:
+                    run(0)
+                    self.here.close()
+                    os._exit(0)
+                finally:
+                    os._exit(1)
+            self.assertEqual(os.waitpid(child, 0)[1], 0)
+            await waiting
+            await self.here.wait_past_async(0)
+            self.assertLess(len(os.listdir("/proc/self/fd")), before + 10)
+
+        before = len(os.listdir("/proc/self/fd"))
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(run, range(40)))
+        self.assertLessEqual(len(os.listdir("/proc/self/fd")), before)
+        asyncio.run(forks_and_drops_clocks())
 
     def test_waits_time_out(self) -> None:
         self.assertRaises(TimeoutError, self.here.wait_past, 2**63 - 1, 0.01)

@@ -42,20 +42,20 @@ def run(*command: str | Path) -> None:
     subprocess.run(command, check=True)
 
 
-# Each of these installs into the present folder, and gives the command that tests or times the
-# package. All compiling is done here, so that no compiler starves the cluster.
+# Each of these installs into the present folder, and gives the command that runs the program
+# `bench` on the package, or else its tests. All compiling is done here, so that no compiler starves
+# the cluster.
 
 
-def python(bench: bool) -> list[str]:
+def python(bench: Path | None) -> list[str]:
     shutil.copytree(ROOT / "bindings/python", "source")  # pip builds in place
     run(sys.executable, "-m", "pip", "install", "--quiet", "--no-index", "--no-build-isolation",
         "--root-user-action=ignore", "--target", "packages", "./source")
     os.environ["PYTHONPATH"] = str(Path("packages").resolve())
-    script = "bench/read/python_bench.py" if bench else "tests/bindings/python_test.py"
-    return [sys.executable, str(ROOT / script)]
+    return [sys.executable, str(bench or ROOT / "tests/bindings/python_test.py")]
 
 
-def go(bench: bool) -> list[str]:
+def go(bench: Path | None) -> list[str]:
     """By `go get`, from a module proxy that is a local folder."""
     module = (ROOT / "bindings/go/go.mod").read_text().split()[1]
     versions = Path("proxy", module, "@v")
@@ -70,21 +70,24 @@ def go(bench: bool) -> list[str]:
                       GOMODCACHE=str(Path("modules").resolve()), GOFLAGS="-modcacherw -trimpath")
     Path("go.mod").write_text("module user\ngo 1.19\n")
     run("go", "get", f"{module}@v0.1.0")
-    run("go", "test", "-c", "-o", "test", module)
-    return ["./test", "-test.run=TestSpeed", "-speed"] if bench else ["./test"]
+    if bench:
+        run("go", "build", "-o", "program", shutil.copy(bench, "."))
+    else:
+        run("go", "test", "-c", "-o", "program", module)
+    return ["./program"]
 
 
-def java(bench: bool) -> list[str]:
-    source = ROOT / ("bench/read/JavaBench.java" if bench else "tests/bindings/JavaTest.java")
+def java(bench: Path | None) -> list[str]:
+    source = bench or ROOT / "tests/bindings/JavaTest.java"
     jar = "prefix/share/java/spanclock.jar"
     run("javac", "-encoding", "UTF-8", "-cp", jar, "-d", ".", source)
     checks = [] if bench else ["-ea", "-Xcheck:jni"]
     return ["java", *checks, "-cp", f"{jar}:.", source.stem]
 
 
-def rust(bench: bool) -> list[str]:
+def rust(bench: Path | None) -> list[str]:
     shutil.copytree(ROOT / "bindings/rust", "spanclock")
-    source = ROOT / ("bench/read/rust_bench.rs" if bench else "tests/bindings/rust_test.rs")
+    source = bench or ROOT / "tests/bindings/rust_test.rs"
     Path("Cargo.toml").write_text(f"""
         package = {{name = "user", version = "0.0.0", edition = "2021"}}
         dependencies = {{spanclock = {{path = "spanclock"}}}}
@@ -98,6 +101,28 @@ def rust(bench: bool) -> list[str]:
 LANGUAGES = {install.__name__: install for install in (python, go, java, rust)}
 
 
+@contextlib.contextmanager
+def installed(language: str, build: Path, bench: Path | None) -> Iterator[list[str]]:
+    """Moves to a scratch folder that has the package, and gives the command."""
+    with tempfile.TemporaryDirectory() as scratch, contextlib.chdir(scratch):
+        prefix = Path(scratch, "prefix")
+        shutil.copytree(ROOT / "include", prefix / "include")
+        (prefix / "lib").mkdir()
+        for library in build.glob("lib/libspanclock.so*"):
+            shutil.copy(library, prefix / "lib", follow_symlinks=False)
+        if language == "java":
+            subprocess.run(["cmake", "--install", str(build), "--prefix", str(prefix),
+                            "--component", "java"], stdout=subprocess.DEVNULL, check=True)
+        os.environ.update(CPATH=str(prefix / "include"), LIBRARY_PATH=str(prefix / "lib"),
+                          LD_LIBRARY_PATH=str(prefix / "lib"), GOCACHE=str(build / "go-cache"))
+        yield LANGUAGES[language](bench)
+
+
+def bench_in(folder: Path, language: str) -> Path:
+    return folder / {"python": "python_bench.py", "go": "go_bench.go", "java": "JavaBench.java",
+                     "rust": "rust_bench.rs"}[language]
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("language", choices=LANGUAGES)
@@ -106,21 +131,11 @@ def main() -> int:
     args = parser.parse_args()
     build = args.build.resolve()
 
-    with tempfile.TemporaryDirectory() as scratch, contextlib.chdir(scratch):
-        prefix = Path(scratch, "prefix")
-        shutil.copytree(ROOT / "include", prefix / "include")
-        (prefix / "lib").mkdir()
-        for library in build.glob("lib/libspanclock.so*"):
-            shutil.copy(library, prefix / "lib", follow_symlinks=False)
-        if args.language == "java":
-            subprocess.run(["cmake", "--install", str(build), "--prefix", str(prefix),
-                            "--component", "java"], stdout=subprocess.DEVNULL, check=True)
-        os.environ.update(CPATH=str(prefix / "include"), LIBRARY_PATH=str(prefix / "lib"),
-                          LD_LIBRARY_PATH=str(prefix / "lib"), GOCACHE=str(build / "go-cache"))
-        command = LANGUAGES[args.language](args.bench)
-        options = [] if args.bench else ["--drift-ppm", "100"]
-        with cluster(build / "bin/spanclock", Path(scratch, "cluster"), options) as hosts:
-            return subprocess.run(command, env=os.environ | hosts).returncode
+    bench = bench_in(ROOT / "bench/read", args.language) if args.bench else None
+    options = [] if args.bench else ["--drift-ppm", "100"]
+    with (installed(args.language, build, bench) as command,
+          cluster(build / "bin/spanclock", Path("cluster").resolve(), options) as hosts):
+        return subprocess.run(command, env=os.environ | hosts).returncode
 
 
 if __name__ == "__main__":

@@ -1,12 +1,15 @@
 //! The crate, on the live cluster that run.py starts.
 
-use std::collections::HashSet;
-use std::future::{ready, Future};
+use std::collections::{BTreeMap, HashSet};
+use std::future::{pending, Future};
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
+use std::pin::Pin;
+use std::sync::mpsc::{sync_channel, SyncSender};
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, UNIX_EPOCH};
-use std::{env, thread};
+use std::{env, fs, thread};
 
 use spanclock::{Clock, Error, Id, RemoteClock, Scope};
 
@@ -98,31 +101,58 @@ fn readings_name_their_timescales() {
     assert_eq!(clock.scope_name(Scope::Region), Err(Error::NO_SCOPE));
 }
 
+type Wait<'clock> = Pin<Box<dyn Future<Output = Result<(), Error>> + Send + 'clock>>;
+
+/// Polls with a waker that sends `number`.
+fn poll(wait: &mut Wait, number: i64, woken: &SyncSender<i64>) -> Poll<Result<(), Error>> {
+    struct Sends(i64, SyncSender<i64>);
+    impl Wake for Sends {
+        fn wake(self: Arc<Self>) {
+            self.1.send(self.0).unwrap();
+        }
+    }
+    let waker = Waker::from(Arc::new(Sends(number, woken.clone())));
+    wait.as_mut().poll(&mut Context::from_waker(&waker))
+}
+
 #[test]
-fn a_wait_can_be_awaited() {
-    struct Unused;
-    impl Wake for Unused {
-        fn wake(self: Arc<Self>) {}
-    }
-    fn sendable<T: Send>(future: T) -> T {
-        future
-    }
-
+fn waits_ride_out_a_refusal_and_wake_in_order_unless_dropped() {
     let clock = Clock::open(None).unwrap();
-    let waker = Waker::from(Arc::new(Unused));
-    let mut context = Context::from_waker(&waker);
-    let soon = clock.now_monotonic().unwrap().latest_ns + 30_000_000;
-    let sleep = |length| {
-        thread::sleep(length);
-        ready(())
-    };
-    let mut wait = Box::pin(sendable(clock.wait_past_async(soon, sleep)));
-    assert_eq!(wait.as_mut().poll(&mut context), Poll::Ready(Ok(())));
-    assert_eq!(clock.until_past(soon), Ok(Duration::ZERO));
+    let (sender, woken) = sync_channel(1000);
+    let start = clock.now().unwrap().latest_ns + 30_000_000;
+    clock.set_limit(Duration::from_nanos(1)).unwrap();
+    let mut waits = BTreeMap::new();
+    for time in (0..1000).map(|n| start + n * 7919 % 1000 * 10_000) {
+        let mut wait: Wait = Box::pin(clock.wait_past_async(time, |_| pending::<()>()));
+        assert_eq!(poll(&mut wait, 0, &sender), Poll::Pending);
+        assert_eq!(poll(&mut wait, time, &sender), Poll::Pending);
+        waits.insert(time, wait);
+    }
+    waits.retain(|time, _| time % 30_000 >= 10_000);
+    assert!(woken.recv_timeout(Duration::from_millis(10)).is_err());
+    clock.set_limit(LONG).unwrap();
+    for (time, mut wait) in waits {
+        assert_eq!(woken.recv_timeout(LONG), Ok(time));
+        assert!(clock.now().unwrap().earliest_ns > time);
+        assert_eq!(poll(&mut wait, 0, &sender), Poll::Ready(Ok(())));
+    }
+}
 
-    clock.set_limit(Duration::from_micros(1)).unwrap();
-    let mut refused = Box::pin(clock.wait_past_async(0, |_| std::future::pending::<()>()));
-    assert_eq!(refused.as_mut().poll(&mut context), Poll::Pending);
+#[test]
+fn an_error_ends_the_waits_but_not_the_clock() {
+    let page = Path::new("link");
+    let clock = Clock::open(Some(page)).unwrap();
+    let (sender, woken) = sync_channel(1);
+    let wait_beside = |event: &dyn Fn()| {
+        let mut wait: Wait = Box::pin(clock.when_past(0));
+        assert_eq!(poll(&mut wait, 1, &sender), Poll::Pending);
+        event();
+        woken.recv_timeout(LONG).unwrap();
+        poll(&mut wait, 1, &sender)
+    };
+    assert_eq!(wait_beside(&|| fs::create_dir(page).unwrap()), Poll::Ready(Err(Error::BAD_PAGE)));
+    fs::remove_dir(page).unwrap();
+    assert_eq!(wait_beside(&|| symlink(path_in("OTHER_PAGE"), page).unwrap()), Poll::Ready(Ok(())));
 }
 
 #[test]

@@ -12,12 +12,15 @@ from __future__ import annotations
 import enum
 import math
 import os
+import sys
 import time
+import weakref
 from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
 from . import _native
 
 if TYPE_CHECKING:
+    from asyncio import AbstractEventLoop, Future
     from uuid import UUID
 
 __all__ = ["Clock", "Doubt", "Error", "Id", "InvalidArgument", "Reading", "Refused", "RemoteClock",
@@ -25,10 +28,11 @@ __all__ = ["Clock", "Doubt", "Error", "Id", "InvalidArgument", "Reading", "Refus
 
 # A wait returns to Python this often, so that it can be interrupted.
 _SLICE_S = 0.05
-# The codes in spanclock.h of NOT_SYNCED, TOO_WIDE, CLOCK_BREAK, NO_PAGE and NO_UTC, and two more.
+# The codes in spanclock.h of NOT_SYNCED, TOO_WIDE, CLOCK_BREAK, NO_PAGE and NO_UTC, and of others.
 _REFUSALS = (1, 2, 3, 5, 16)
 _TIMEOUT = 4
 _ARGUMENT = 10
+_CLOSED = 18
 
 
 class Span(NamedTuple):
@@ -172,6 +176,33 @@ class _Handle:
         self.close()
 
 
+class _Waits:
+    """A spanclock_queue whose tags stand for futures. One event loop watches it, and owns it."""
+
+    def __init__(self, clock: object, loop: AbstractEventLoop) -> None:
+        self.queue, self.fd = _native.open_queue(clock)
+        self.loop = loop
+        self.futures: dict[int, Future[None]] = {}
+        self.last_tag = 0
+        self.ended = False
+        loop.add_reader(self.fd, self.release)
+
+    def release(self) -> None:
+        futures = self.futures
+        try:
+            for tag in _native.queue_take(self.queue):
+                future = futures.pop(tag, None)
+                if future is not None and not future.done():
+                    future.set_result(None)
+        except Error as error:
+            self.ended = True
+            self.loop.remove_reader(self.fd)
+            for future in futures.values():
+                if not future.done():
+                    future.set_exception(
+                        ValueError("the clock is closed") if error.code == _CLOSED else error)
+
+
 class Clock(_Handle):
     """Reads the local agent's page. Safe to share between threads, and across fork."""
 
@@ -183,8 +214,20 @@ class Clock(_Handle):
         Reads are refused past a half-width of `limit_ns`, as well as past the cluster's limit.
         """
         self._handle = _native.open_clock(_path(page), scope)
+        # By their loops' ids, which can't be reused while they live.
+        self._waits: weakref.WeakValueDictionary[int, _Waits] = weakref.WeakValueDictionary()
         if limit_ns is not None:
             _native.set_limit(self._handle, limit_ns)
+
+    def close(self) -> None:
+        """Waits, and later calls, raise ValueError."""
+        super().close()
+        for waits in list(self._waits.values()):
+            _native.queue_shutdown(waits.queue)
+
+    def __del__(self) -> None:
+        if hasattr(self, "_waits"):
+            self.close()
 
     def next_id(self) -> Id:
         """Above this thread's earlier ids. All that follow commit wait on its time are higher."""
@@ -235,14 +278,24 @@ class Clock(_Handle):
                 raise _error(_TIMEOUT, b"timed out")
 
     async def wait_past_async(self, time_ns: int) -> None:
-        """Commit wait for asyncio. Like `wait_past`, it rides out refusals."""
-        import asyncio  # here, because it takes longer to load than all the rest
+        """Commit wait for asyncio. Like `wait_past`, it rides out refusals.
 
-        while not _native.wait_past(self._handle, time_ns, 0):
-            try:
-                await asyncio.sleep(min(self.until_past_ns(time_ns) / 1e9, _SLICE_S))
-            except Refused:
-                await asyncio.sleep(0.001)
+        The waits of one clock and one loop end in the order of their times.
+        """
+        # It is loaded by now. Importing it at the top would take longer than all the rest.
+        loop = sys.modules["asyncio"].get_running_loop()
+        waits = self._waits.get(id(loop))
+        if waits is None or waits.ended or self._handle is None:
+            waits = self._waits[id(loop)] = _Waits(self._handle, loop)
+        tag = waits.last_tag = waits.last_tag + 1
+        _native.queue_push(waits.queue, time_ns, tag)
+        future = waits.futures[tag] = loop.create_future()
+        try:
+            await future
+        except BaseException:
+            waits.futures.pop(tag, None)
+            _native.queue_cancel(waits.queue, tag)
+            raise
 
     def until_past_ns(self, time_ns: int) -> int:
         """Zero if `time_ns` is certainly past, or else how long to sleep before asking again."""

@@ -26,6 +26,8 @@ impl Error {
     pub const LEFT_SCOPE: Self = Self(14);
     pub const OTHER_CLUSTER: Self = Self(15);
     pub const NO_UTC: Self = Self(16);
+    pub const FULL: Self = Self(17);
+    pub const CLOSED: Self = Self(18);
 
     /// There is no span now, but there may be one later. Waits ride these out.
     pub fn is_refusal(self) -> bool {

@@ -34,6 +34,19 @@ extern "C" {
     pub fn spanclock_set_limit(clock: Handle, limit_ns: i64) -> c_int;
     pub fn spanclock_doubtful(clock: Handle, out: &mut Doubt) -> c_int;
 
+    pub fn spanclock_queue_open(clock: Handle, out: &mut Handle) -> c_int;
+    pub fn spanclock_queue_push(queue: Handle, time_ns: i64, tag: u64) -> c_int;
+    pub fn spanclock_queue_take(
+        queue: Handle,
+        tags: *mut u64,
+        most: usize,
+        timeout_ns: i64,
+        count: &mut usize,
+    ) -> c_int;
+    pub fn spanclock_queue_cancel(queue: Handle, tag: u64) -> c_int;
+    pub fn spanclock_queue_shutdown(queue: Handle);
+    pub fn spanclock_queue_close(queue: Handle);
+
     pub fn spanclock_next_id(clock: Handle, out: &mut Id) -> c_int;
     pub fn spanclock_next_ids_after(
         clock: Handle,

@@ -12,6 +12,7 @@
 mod error;
 mod ffi;
 mod stamps;
+mod waits;
 
 use std::ffi::CString;
 use std::future::Future;
@@ -19,11 +20,13 @@ use std::os::raw::c_char;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::ptr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use error::{check, written};
 pub use error::{Error, OpenError};
 pub use stamps::{Doubt, Id, Reading, Scope, Span, Timescale, Utc};
+use waits::{Wait, Waits};
 
 fn nanoseconds(length: Duration) -> i64 {
     length.as_nanos().try_into().unwrap_or(i64::MAX)
@@ -43,13 +46,13 @@ fn with_names<T>(
 
 /// Reads the local agent's page. Any number of threads may share one.
 #[derive(Debug)]
-pub struct Clock(ffi::Handle);
+pub struct Clock(ffi::Handle, Arc<Waits>);
 
 // SAFETY: the library's handles may be shared between threads.
 unsafe impl Send for Clock {}
 unsafe impl Sync for Clock {}
 
-// SAFETY, for every call below: the handle is open until `drop`, and buffers have the sizes that
+// SAFETY, for every call below: `Waits` keeps the handle open, and buffers have the sizes that
 // spanclock.h asks for.
 impl Clock {
     /// The page is by default `$SPANCLOCK_PAGE`, or else /run/spanclock/page. It may come later.
@@ -64,7 +67,7 @@ impl Clock {
         check(with_names(page, scope, |page, scope| unsafe {
             ffi::spanclock_open_scope(page, scope, &mut handle)
         })?)?;
-        Ok(Self(handle))
+        Ok(Self(handle, Waits::new(handle)))
     }
 
     /// Stamps an event, above this thread's earlier ids. All that are taken after commit wait on
@@ -150,24 +153,19 @@ impl Clock {
         check(unsafe { ffi::spanclock_wait_past(self.0, time_ns, timeout.map_or(-1, nanoseconds)) })
     }
 
-    /// Commit wait on any runtime, given its timer: `wait_past_async(time, tokio::time::sleep)`.
-    /// It rides out refusals, and ends early if it is dropped.
+    /// Commit wait on any runtime. It rides out refusals, and is cancelled by being dropped. One
+    /// thread wakes all of a clock's waits, in the order of their times.
+    pub fn when_past(&self, time_ns: i64) -> impl Future<Output = Result<(), Error>> + '_ {
+        Wait::new(&self.1, time_ns)
+    }
+
+    /// As [`when_past`](Self::when_past). It never calls the runtime's timer, `_sleep`.
     pub async fn wait_past_async<Sleep: Future>(
         &self,
         time_ns: i64,
-        sleep: impl Fn(Duration) -> Sleep,
+        _sleep: impl Fn(Duration) -> Sleep,
     ) -> Result<(), Error> {
-        // A sync may bring the end forward.
-        const LONGEST_SLEEP: Duration = Duration::from_millis(10);
-        loop {
-            let length = match self.until_past(time_ns) {
-                Ok(Duration::ZERO) => return Ok(()),
-                Ok(left) => left.min(LONGEST_SLEEP),
-                Err(error) if error.is_refusal() => LONGEST_SLEEP,
-                Err(error) => return Err(error),
-            };
-            sleep(length).await;
-        }
+        self.when_past(time_ns).await
     }
 
     /// Zero if `time_ns` is certainly past, or else how long to sleep before asking again.
@@ -190,8 +188,7 @@ impl Clock {
 
 impl Drop for Clock {
     fn drop(&mut self) {
-        // SAFETY: no call can be running, since each borrows the clock.
-        unsafe { ffi::spanclock_close(self.0) }
+        self.1.shut_down();
     }
 }
 

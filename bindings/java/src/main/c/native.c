@@ -37,6 +37,18 @@ NATIVE(jint, untilPast, jlong clock, jlong time, jlong out) {
 NATIVE(jint, setLimit, jlong clock, jlong limit) { return spanclock_set_limit(at(clock), limit); }
 NATIVE(jint, doubtful, jlong clock, jlong out) { return spanclock_doubtful(at(clock), at(out)); }
 
+NATIVE(jint, queueOpen, jlong clock, jlong out) { return spanclock_queue_open(at(clock), at(out)); }
+NATIVE(jint, queuePush, jlong queue, jlong time, jlong tag) {
+  return spanclock_queue_push(at(queue), time, tag);
+}
+NATIVE(jint, queueTake, jlong queue, jlong count_and_tags, jint most) {
+  size_t* count = at(count_and_tags);
+  return spanclock_queue_take(at(queue), count + 1, most, -1, count);
+}
+NATIVE(jint, queueCancel, jlong queue, jlong tag) { return spanclock_queue_cancel(at(queue), tag); }
+NATIVE(void, queueShutdown, jlong queue) { spanclock_queue_shutdown(at(queue)); }
+NATIVE(void, queueClose, jlong queue) { spanclock_queue_close(at(queue)); }
+
 NATIVE(jint, nextId, jlong clock, jlong after, jlong out) {
   return spanclock_next_id_span_after(at(clock), after, at(out),
                                       at(out + (jlong)sizeof(spanclock_id)));

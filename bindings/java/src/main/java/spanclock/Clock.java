@@ -8,6 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import spanclock.Handle.Caller;
 import spanclock.SpanclockException.Reason;
 
@@ -25,11 +28,12 @@ import spanclock.SpanclockException.Reason;
  * nothing.
  */
 public final class Clock implements AutoCloseable {
-  /** A wait looks this often for an interrupt, a close, or a sync that brings its end forward. */
+  /** A wait looks this often for an interrupt or a close. */
   private static final long SLICE_NS = 10_000_000;
   private static final int WORDS_A_READING = 6;
 
   private final Handle handle;
+  private volatile Waits waits;
 
   private Clock(long pointer) {
     handle = new Handle(pointer, Native::close);
@@ -152,26 +156,35 @@ public final class Clock implements AutoCloseable {
   public void waitPast(long timeNs, Duration timeout) {
     long allowed = Math.max(NANOSECONDS.convert(timeout), 0);
     long start = System.nanoTime();
+    // A virtual thread that waited in C would hold its carrier. Java 17 has no Thread.isVirtual.
+    boolean virtual = Thread.currentThread().getClass().getName().equals("java.lang.VirtualThread");
+    long sliceNs = virtual ? 0 : SLICE_NS;
     for (long left = allowed; ; ) {
       Caller caller = handle.enter();
       int error =
-          handle.leave(caller, Native.waitPast(handle.pointer, timeNs, Math.min(left, SLICE_NS)));
+          handle.leave(caller, Native.waitPast(handle.pointer, timeNs, Math.min(left, sliceNs)));
       if (error == 0) return;
       left = allowed - (System.nanoTime() - start);
       if (Reason.of(error) != Reason.TIMEOUT || left <= 0 || Thread.currentThread().isInterrupted()) {
         Native.check(error);
       }
+      if (virtual) parkUntilPast(timeNs, left);
     }
   }
 
   /**
-   * Commit wait that holds no thread. It rides out refusals until the future is cancelled or
-   * otherwise completed, as by {@link CompletableFuture#orTimeout}.
+   * Commit wait that holds no thread of the caller's. It rides out refusals until the future is
+   * cancelled or otherwise completed, as by {@link CompletableFuture#orTimeout}.
+   *
+   * <p>One thread completes all of a clock's futures, in the order of their times. Actions that run
+   * there must be quick, and must not wait for another such future. Give others an executor.
    */
   public CompletableFuture<Void> whenPast(long timeNs) {
-    CompletableFuture<Void> past = new CompletableFuture<>();
-    poll(timeNs, past);
-    return past;
+    try {
+      return waits().push(timeNs);
+    } catch (SpanclockException | IllegalStateException error) {
+      return CompletableFuture.failedFuture(error);
+    }
   }
 
   /** Zero if {@code timeNs} is certainly past, or else how long to sleep before asking again. */
@@ -198,7 +211,10 @@ public final class Clock implements AutoCloseable {
   /** Safe beside other threads' calls. Later calls, and waits, throw IllegalStateException. */
   @Override
   public void close() {
-    handle.close();
+    synchronized (handle) {
+      endWaits();
+      handle.close();
+    }
   }
 
   private Scratch end(Caller caller, int error) {
@@ -233,17 +249,39 @@ public final class Clock implements AutoCloseable {
     return id;
   }
 
-  private void poll(long timeNs, CompletableFuture<Void> past) {
-    long sleepNs = SLICE_NS;
-    try {
-      sleepNs = Math.min(untilPastNs(timeNs), SLICE_NS);
-    } catch (SpanclockException error) {
-      if (!error.reason().isRefusal()) past.completeExceptionally(error);
-    } catch (IllegalStateException closed) {
-      past.completeExceptionally(closed);
+  /** Opens a queue at the first wait, and again after an error has ended one. */
+  private Waits waits() {
+    Waits open = waits;
+    if (open != null && !open.hasEnded()) return open;
+    synchronized (handle) {
+      if (waits != null && !waits.hasEnded()) return waits;
+      endWaits();
+      Caller caller = handle.enter();
+      try {
+        return waits = new Waits(handle.pointer);
+      } finally {
+        handle.leave(caller, 0);
+      }
     }
-    if (sleepNs == 0) past.complete(null);
-    if (past.isDone()) return;
-    CompletableFuture.delayedExecutor(sleepNs, NANOSECONDS).execute(() -> poll(timeNs, past));
+  }
+
+  /** Returns once no queue uses the clock. */
+  private void endWaits() {
+    if (waits != null) waits.end(new IllegalStateException("the clock is closed"));
+  }
+
+  /** Returns early on any trouble, which the caller's next look at the clock will meet too. */
+  private void parkUntilPast(long timeNs, long timeoutNs) {
+    CompletableFuture<Void> past = whenPast(timeNs);
+    try {
+      past.get(timeoutNs, NANOSECONDS);
+    } catch (InterruptedException interrupt) {
+      past.cancel(false);
+      Thread.currentThread().interrupt();
+    } catch (TimeoutException timeout) {
+      past.cancel(false);
+    } catch (ExecutionException error) {
+      LockSupport.parkNanos(Math.min(timeoutNs, SLICE_NS)); // the queue may be full
+    }
   }
 }

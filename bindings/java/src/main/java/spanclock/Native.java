@@ -27,6 +27,13 @@ final class Native {
   static native int setLimit(long clock, long limitNs);
   static native int doubtful(long clock, long out);
 
+  static native int queueOpen(long clock, long out);
+  static native int queuePush(long queue, long timeNs, long tag);
+  static native int queueTake(long queue, long countAndTags, int most);
+  static native int queueCancel(long queue, long tag);
+  static native void queueShutdown(long queue);
+  static native void queueClose(long queue);
+
   static native int nextId(long clock, long afterNs, long out);
   static native int nextIds(long clock, long afterNs, long[] out, int count);
   static native int idToText(long timeNs, long unique, long out);

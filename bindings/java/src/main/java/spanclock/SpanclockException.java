@@ -23,7 +23,9 @@ public final class SpanclockException extends RuntimeException {
     NO_SCOPE,
     LEFT_SCOPE,
     OTHER_CLUSTER,
-    NO_UTC;
+    NO_UTC,
+    FULL,
+    CLOSED;
 
     private static final Reason[] ALL = values();
 

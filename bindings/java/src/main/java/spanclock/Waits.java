@@ -1,0 +1,106 @@
+package spanclock;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import spanclock.Handle.Caller;
+
+/** A spanclock_queue whose tags stand for futures, and the thread that completes them. */
+final class Waits {
+  private static final int BATCH = 1024;
+
+  /** Leaves the queue if anything else completes it first, as a cancel or a timeout does. */
+  private final class Wait extends CompletableFuture<Void> {
+    final Long tag = tags.incrementAndGet();
+
+    void release() {
+      super.complete(null);
+    }
+
+    @Override
+    public boolean complete(Void value) {
+      withdraw(tag);
+      return super.complete(value);
+    }
+
+    @Override
+    public boolean completeExceptionally(Throwable error) {
+      withdraw(tag);
+      return super.completeExceptionally(error);
+    }
+
+    @Override
+    public boolean cancel(boolean interrupt) {
+      withdraw(tag);
+      return super.cancel(interrupt);
+    }
+  }
+
+  private final Handle queue;
+  private final AtomicLong tags = new AtomicLong();
+  private final ConcurrentHashMap<Long, Wait> pending = new ConcurrentHashMap<>();
+  private volatile RuntimeException whyEnded;
+
+  /** The clock must stay open until {@link #end} has returned. */
+  Waits(long clock) {
+    Scratch out = new Scratch((1 + BATCH) * Long.BYTES);
+    Native.check(Native.queueOpen(clock, out.address));
+    queue = new Handle(out.word(0), Native::queueClose);
+    Thread thread = new Thread(() -> release(out), "spanclock-waits");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  CompletableFuture<Void> push(long timeNs) {
+    Wait wait = new Wait();
+    pending.put(wait.tag, wait);
+    try {
+      Caller caller = queue.enter();
+      Native.check(queue.leave(caller, Native.queuePush(queue.pointer, timeNs, wait.tag)));
+    } catch (SpanclockException | IllegalStateException error) {
+      wait.completeExceptionally(hasEnded() ? whyEnded : error);
+    }
+    return wait;
+  }
+
+  boolean hasEnded() {
+    return whyEnded != null;
+  }
+
+  /** Closes the queue. Its thread then fails the waits that are left, and exits. */
+  synchronized void end(RuntimeException why) {
+    if (hasEnded()) return;
+    whyEnded = why;
+    Native.queueShutdown(queue.pointer);
+    queue.close();
+  }
+
+  private void withdraw(Long tag) {
+    if (pending.remove(tag) == null) return;
+    try {
+      Caller caller = queue.enter();
+      queue.leave(caller, Native.queueCancel(queue.pointer, tag));
+    } catch (IllegalStateException closed) {
+      // The wait went with the queue.
+    }
+  }
+
+  /** {@code out} takes a count, and that many tags. */
+  private void release(Scratch out) {
+    try {
+      while (true) {
+        Caller caller = queue.enter();
+        Native.check(queue.leave(caller, Native.queueTake(queue.pointer, out.address, BATCH)));
+        for (int n = 1; n <= out.word(0); n++) {
+          Wait wait = pending.remove(out.word(n));
+          if (wait != null) wait.release();
+        }
+      }
+    } catch (RuntimeException error) {
+      end(error);
+    } catch (Error error) {
+      end(new IllegalStateException("the thread that ends waits has failed", error));
+    }
+    pending.values().forEach(wait -> wait.completeExceptionally(whyEnded));
+  }
+}
