@@ -37,12 +37,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No server in site {{ $labels.site }} is under 5 ms."
-      - alert: SpanclockSiteUnmasked
-        expr: max by (cluster_id, site) (spanclock_server_unmasked) == 1
+      - alert: SpanclockSiteAtRisk
+        expr: >
+          sum by (cluster_id, site) (spanclock_server_serving) < 3
+          and max by (cluster_id, site) (spanclock_server_unmasked + spanclock_server_votes_only) == 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "Site {{ $labels.site }} has too few servers to outvote a bad clock."
+          summary: "Site {{ $labels.site }} has under three servers with time, and gives none with under two."
       - alert: SpanclockScopeHasNoTime
         expr: max by (cluster_id, kind, scope) (spanclock_server_scope_serving) == 0
         for: 30s

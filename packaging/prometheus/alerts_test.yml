@@ -89,17 +89,37 @@ tests:
         expr: *firing
         exp_samples:
           - {labels: '{alertname="SpanclockSiteTooWide"}', value: 1}
-  - name: A restart leaves a site unmasked only briefly
+  - name: A restart puts a site at risk only briefly, and a site of one server never is
     interval: 1m
     input_series:
+      - series: 'spanclock_server_serving{cluster_id="c", site="east", server="s1"}'
+        values: 1 0 0 1x6 0x20
+      - series: 'spanclock_server_serving{cluster_id="c", site="east", server="s2"}'
+        values: 1x30
+      - series: 'spanclock_server_serving{cluster_id="c", site="east", server="s3"}'
+        values: 1x30
       - series: 'spanclock_server_unmasked{cluster_id="c", site="east", server="s1"}'
-        values: 0 1 1 0x6 1x20
+        values: 0x30
+      - series: 'spanclock_server_votes_only{cluster_id="c", site="east", server="s1"}'
+        values: 0x30
+      - series: 'spanclock_server_serving{cluster_id="c", site="west", server="s4"}'
+        values: 1x30
+      - series: 'spanclock_server_unmasked{cluster_id="c", site="west", server="s4"}'
+        values: 1x30
+      - series: 'spanclock_server_votes_only{cluster_id="c", site="west", server="s4"}'
+        values: 0x30
+      - series: 'spanclock_server_serving{cluster_id="c", site="north", server="s5"}'
+        values: 0x30
+      - series: 'spanclock_server_unmasked{cluster_id="c", site="north", server="s5"}'
+        values: 0x30
+      - series: 'spanclock_server_votes_only{cluster_id="c", site="north", server="s5"}'
+        values: 1x30
     promql_expr_test:
       - {eval_time: 3m, expr: *firing, exp_samples: []}
       - eval_time: 21m
         expr: *firing
         exp_samples:
-          - {labels: '{alertname="SpanclockSiteUnmasked"}', value: 1}
+          - {labels: '{alertname="SpanclockSiteAtRisk"}', value: 1}
   - name: A server waits, and then sticks
     interval: 1m
     input_series:

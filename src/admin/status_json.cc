@@ -62,7 +62,8 @@ Json site_json(const ClusterView& view, const SiteSummary& site) {
             {"region", region != nullptr ? Json(region->name) : Json()},
             {"anchor", name_or_null(view.anchor_of(id_of(site.name)))},
             {"anchors", array_of(site.anchors, name_or_null)},
-            {"unmasked", site.unmasked}};
+            {"unmasked", site.unmasked},
+            {"votes_only", site.votes_only}};
   json.update(serving_json(site, view.era()));
   return json;
 }
@@ -128,6 +129,7 @@ Json settings_json(const Settings& settings) {
           {"anchors_per_site", settings.anchors_per_site},
           {"feature_level", settings.feature_level},
           {"host_sites", settings.host_sites},
+          {"unmasked_sites", settings.unmasked_sites},
           {"utc_references", settings.utc_references},
           {"regions", array_of(settings.regions, region_json)},
           {"places", array_of(settings.places, place_json)},

@@ -26,7 +26,7 @@ void add_server(Serving& sum, const ServerStatus* status, Scope scope, ScopeId i
 ScopeSummary summarize_scope(const ClusterView& view, Scope kind, const Region& scope) {
   ScopeSummary summary{{}, kind, scope.name, scope.sites};
   for (const Member& member : view.roster.members) {
-    if (has(scope.sites, member.site))
+    if (has(scope.sites, member.site) && view.roster.gives_time(member.site_id()))
       add_server(summary, view.status_of(member.id()), kind, id_of(scope.name));
   }
   return summary;
@@ -40,9 +40,15 @@ void add_site_warnings(const SiteSummary& site, const Era& era,
   } else if (const std::string left = recovery_text(site.parts, era); !left.empty()) {
     warnings.push_back(fmt::format("in site {}, {}", site.name, left));
   }
-  if (site.unmasked && site.serving > 0) {
+  if (site.unmasked) return;
+  if (site.serving == 1) {
     warnings.push_back(fmt::format(
-        "site {} is unmasked: it takes three running servers to outvote a bad clock", site.name));
+        "site {} gives no time, since only one of its servers has any, and it takes two",
+        site.name));
+  } else if (site.serving == 2) {
+    warnings.push_back(fmt::format(
+        "site {} gives time from only two servers, and none if either stops or has a bad clock",
+        site.name));
   }
 }
 
@@ -58,9 +64,7 @@ void add_scope_warnings(const ClusterView& view, std::vector<std::string>& warni
     }
     const std::string name = fmt::format("the scope of {} {}", name_of(scope.kind), scope.name);
     if (scope.serving == 0 && cluster.serving > 0) {
-      warnings.push_back(
-          fmt::format("{} has no time; after an outage or a recovery, it may take {} to begin",
-                      name, duration_text(view.roster.settings.era(0).readable_for())));
+      warnings.push_back(name + " has no time");
     } else if (scope.serving < cluster.serving) {
       warnings.push_back(fmt::format("{} server(s) give cluster time, but none in {}",
                                      cluster.serving - scope.serving, name));
@@ -223,10 +227,11 @@ std::vector<SiteSummary> summarize_sites(const ClusterView& view) {
     if (site.servers == 0) {
       site.name = member.site;
       site.anchors = view.anchors_of(member.site_id());
+      site.unmasked = view.roster.sources_needed(member.site_id()) == 1;
+      site.votes_only = !view.roster.gives_time(member.site_id());
     }
-    const ServerStatus* status = view.status_of(member.id());
-    add_server(site, status, Scope::cluster, kClusterScope);
-    site.unmasked = site.unmasked || (status != nullptr && status->unmasked);
+    add_server(site, site.votes_only ? nullptr : view.status_of(member.id()), Scope::cluster,
+               kClusterScope);
   }
   std::vector<SiteSummary> sites;
   sites.reserve(by_name.size());
@@ -268,7 +273,31 @@ std::vector<SharedWait> summarize_waits(const ClusterView& view) {
     shared->servers.push_back(member.name);
   }
   if (waits.empty() && view.steerer() == nullptr) waits.push_back({inferred_wait(view)});
+  if (view.steerer() != nullptr && !view.roster.any_site_gives_time()) {
+    waits.push_back({{"no site gives time, since none has two servers",
+                      "add a server to a site or, to believe a single server, run `spanclock "
+                      "settings set --unmasked-site SITE`"}});
+  }
   return waits;
+}
+
+std::vector<std::string> source_warnings(const Roster& roster) {
+  std::vector<std::string> warnings;
+  for (const SiteSummary& site : summarize_sites({roster})) {
+    if (site.votes_only) {
+      warnings.push_back(fmt::format(
+          "site {} has one server, which only votes: its hosts use another site, and it has no "
+          "scope; give it three servers, or declare it with --unmasked-site",
+          site.name));
+    } else if (site.unmasked) {
+      warnings.push_back(fmt::format(
+          "site {} is unmasked: the whole cluster trusts {}, so a bad clock there can put any "
+          "stamps out of order{}",
+          site.name, site.servers == 1 ? "its server" : "each of its servers",
+          site.servers == 1 ? "" : "; withdraw that with --no-unmasked-site"));
+    }
+  }
+  return warnings;
 }
 
 std::vector<std::string> summarize_warnings(const ClusterView& view) {
@@ -287,6 +316,7 @@ std::vector<std::string> summarize_warnings(const ClusterView& view) {
     warnings.push_back(fmt::format("no answer from {}", fmt::join(silent, ", ")));
   for (const SiteSummary& site : summarize_sites(view))
     add_site_warnings(site, view.era(), warnings);
+  std::ranges::move(source_warnings(view.roster), std::back_inserter(warnings));
   add_scope_warnings(view, warnings);
   add_upgrade_warnings(view, warnings);
   std::ranges::move(utc_warnings(view), std::back_inserter(warnings));

@@ -53,7 +53,8 @@ struct Serving {
 struct SiteSummary : Serving {
   std::string name;
   std::vector<const Member*> anchors;
-  bool unmasked = false;
+  bool unmasked = false;    // one of its servers is believed
+  bool votes_only = false;  // it has too few members to give time, so none counts as serving
 };
 
 // In order of name.
@@ -65,7 +66,7 @@ struct ScopeSummary : Serving {
   std::vector<std::string> sites;
 };
 
-// The regions and then the sites, in their own scopes. One with no server has none.
+// The regions and then the sites, in their own scopes. One that gives no time has none.
 std::vector<ScopeSummary> summarize_scopes(const ClusterView& view);
 
 struct SitePair {
@@ -88,6 +89,9 @@ struct SharedWait {
 };
 
 std::vector<SharedWait> summarize_waits(const ClusterView& view);
+
+// What the roster alone says of a site that is unmasked, or only votes.
+std::vector<std::string> source_warnings(const Roster& roster);
 
 // What is amiss although the cluster may go on.
 std::vector<std::string> summarize_warnings(const ClusterView& view);

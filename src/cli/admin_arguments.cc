@@ -129,13 +129,25 @@ void add_recover(CLI::App& app, int& exit_code) {
                R"(Use it only when `status` asks for it. It takes your word that the silent servers are
 DOWN and will stay so. If they are merely cut off and still steer, the cluster splits
 in two, and stamps can be wrong. It names all that you vouch for, and asks first. It
-refuses if anything that the servers hear contradicts you.)");
+refuses if anything that the servers hear contradicts you.
+
+--no-host-survived needs every host and every server, heard or not, to have rebooted
+since it last had time. The new era begins at least 17 minutes ahead of the wall
+clocks. If stamps led the date already, it adds to their lead, and you must never again
+restore a backup from before it. On restored disks it also needs wall clocks that are
+right, and were never fast.
+
+--trust-wall-clocks needs the servers' wall clocks never to have been fast, and to have
+kept running, with no step, since the disks were last written. It also needs disks that
+have missed no era: leave it out after restoring a backup.
+
+--trust-hosts needs every host that can still read to be right, heard or not.)");
   auto& options = bind(command, run_recover, exit_code);
   auto* gone = command.add_flag("--no-host-survived", options.no_host_survived,
-                                "Every host has rebooted too: begin a new era without the wait");
+                                "Every machine has rebooted: begin a new era without the wait");
   command
       .add_flag("--trust-wall-clocks", options.trust_wall_clocks,
-                "The servers' wall clocks are right: the new era needs no lead over them")
+                "Carry on from the disks by the wall clocks, with no lead over them")
       ->needs(gone);
   command
       .add_flag("--trust-hosts", options.trust_hosts,
@@ -171,6 +183,8 @@ Prefer --place, which derives floors from the speed of light. Example:
       ->type_name("N")
       ->check(between(1, kFeatureLevel));
   set.add_option("--no-host-site", flags.no_host_sites, "Forget such a site")->type_name("SITE");
+  set.add_option("--no-unmasked-site", flags.no_unmasked_sites, "Undo --unmasked-site")
+      ->type_name("SITE");
   set.add_flag("--no-utc", flags.no_utc, "Undo --utc-references")->excludes("--utc-references");
   set.add_option("--no-region", flags.no_regions, "End a region")->type_name("NAME");
   add_admin_options(set, options);
@@ -180,6 +194,10 @@ Prefer --place, which derives floors from the speed of light. Example:
 
 void add_settings_flags(CLI::App& command, SettingsFlags& flags) {
   command.add_option("--host-site", flags.host_sites, "A site with hosts but no server")
+      ->type_name("SITE");
+  command
+      .add_option("--unmasked-site", flags.unmasked_sites,
+                  "Believe one server of this site. Its bad clock can then put every site wrong")
       ->type_name("SITE");
   command.add_option("--place", flags.places, "A site's coordinates, in degrees")
       ->type_name("SITE,LAT,LON[,RADIUS_M]");

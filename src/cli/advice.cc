@@ -7,6 +7,7 @@
 
 #include "admin/text.h"
 #include "base/contains.h"
+#include "cli/output.h"
 #include "cli/status_text.h"
 
 namespace sc::cli {
@@ -15,13 +16,9 @@ namespace {
 // What a host's one hop, the age of frames and polls, and a takeover add to the geography.
 constexpr Duration kHeadroom = 400us;
 
-bool has_servers(const Roster& roster, const std::string& site) {
-  return std::ranges::count(roster.members, site, &Member::site) > 0;
-}
-
 // How narrow a site's pins are made. Where a link joins two ranks, the lower bears it alone.
 int rank_of(const Roster& roster, const std::string& site) {
-  if (!has_servers(roster, site)) return 0;
+  if (!roster.gives_time(id_of(site))) return 0;
   const auto& favoured = roster.settings.anchor_sites;
   return favoured.empty() || has(favoured, site) ? 2 : 1;
 }
@@ -30,6 +27,23 @@ int rank_of(const Roster& roster, const std::string& site) {
 std::string_view kind_of(const Address& address) {
   if (address.is_v4()) return address.is_loopback() ? "IPv4 loopback" : "routable IPv4";
   return address.is_loopback() ? "IPv6 loopback" : "routable IPv6";
+}
+
+// Sites that together have exactly half of the servers, if there are any.
+std::vector<std::string> even_half(const std::map<std::string, size_t>& counts, size_t total) {
+  std::map<size_t, std::vector<std::string>> sites_with{{0, {}}};  // by their sum of servers
+  for (const auto& [site, count] : counts) {
+    for (auto [sum, sites] : std::map(sites_with)) {
+      sites.push_back(site);
+      sites_with.emplace(sum + count, std::move(sites));
+    }
+  }
+  return total % 2 == 0 ? sites_with[total / 2] : std::vector<std::string>{};
+}
+
+std::string_view why_unfavoured(const Roster& roster, SiteId site) {
+  if (roster.gives_time(site)) return "is not among anchor_sites";
+  return roster.members_in(site) == 0 ? "has no server" : "gives no time";
 }
 
 }  // namespace
@@ -71,23 +85,37 @@ std::vector<std::string> placement_warnings(const Roster& roster) {
   }
   std::vector<std::string> small;
   for (const auto& [site, count] : counts) {
-    if (count < 3) small.push_back(site);
+    if (count == 2 && roster.sources_needed(id_of(site)) == 2) small.push_back(site);
     if (counts.size() == 1 || 2 * count < total) continue;
     warnings.push_back(fmt::format(
         "the cluster can't survive the loss of site {}, which has {} of {} servers; use three "
         "sites or more, each with under half",
         site, count, total));
   }
+  if (const auto half = even_half(counts, total); !half.empty()) {
+    warnings.push_back(
+        fmt::format("a cut between {} and the rest splits the servers evenly, so that neither side "
+                    "steers; use an odd number of servers",
+                    fmt::join(half, ", ")));
+  }
   if (!small.empty()) {
     warnings.push_back(
-        fmt::format("a bad clock can't be outvoted while its server runs alone in a site, so "
-                    "put three servers in each of these sites: {}",
+        fmt::format("a site of two servers gives no time while either is down or has a bad clock, "
+                    "so put three in each of these sites: {}",
                     fmt::join(small, ", ")));
   }
+  std::ranges::move(source_warnings(roster), std::back_inserter(warnings));
   if (const size_t references = roster.settings.utc_references.size();
       references > 0 && references < 3)
     warnings.emplace_back("it takes three references for UTC to outvote a wrong one");
   return warnings;
+}
+
+void warn_of_new_sources(const Roster& before, const Roster& after) {
+  const auto known = source_warnings(before);
+  for (const std::string& warning : source_warnings(after)) {
+    if (!has(known, warning)) warn(warning);
+  }
 }
 
 std::vector<SitePair> expected_pairs(const Roster& roster, std::vector<SitePair> known) {
@@ -114,7 +142,7 @@ std::vector<SitePair> expected_pairs(const Roster& roster, std::vector<SitePair>
 std::vector<std::string> geography_warnings(const Roster& roster,
                                             const std::vector<SitePair>& pairs) {
   std::vector<std::string> warnings;
-  // A site with no server asks the nearest. One that isn't favoured must fit all that are.
+  // A site that gives no time asks the nearest. One that isn't favoured must fit all that are.
   std::map<std::string, Duration> alone;
   for (const SitePair& pair : pairs) {
     const int a = rank_of(roster, pair.site_a);
@@ -132,8 +160,7 @@ std::vector<std::string> geography_warnings(const Roster& roster,
     if (least + kHeadroom <= kPromisedHalfWidth) continue;
     warnings.push_back(
         fmt::format("the geography can't meet 5 ms: site {} {}, which leaves it {} at best", site,
-                    has_servers(roster, site) ? "is not among anchor_sites" : "has no server",
-                    duration_text(least)));
+                    why_unfavoured(roster, id_of(site)), duration_text(least)));
   }
   return warnings;
 }

@@ -165,6 +165,7 @@ class Launch {
     }
     const Json manifest{{"admin_config", layout.admin_config()},
                         {"runtime_dir", cluster_.runtime_dir()},
+                        {"unmasked_sites", view_.roster.settings.unmasked_sites},
                         {"servers", servers},
                         {"hosts", nodes_json(hosts_, "page")}};
     return replace_file(layout.folder() / "cluster.json", as_bytes(manifest.dump(2) + '\n'),

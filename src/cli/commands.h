@@ -109,6 +109,8 @@ struct SettingsFlags {
   std::optional<uint32_t> feature_level;
   std::vector<std::string> host_sites;
   std::vector<std::string> no_host_sites;
+  std::vector<std::string> unmasked_sites;
+  std::vector<std::string> no_unmasked_sites;
   std::vector<std::string> utc_references;
   bool no_utc = false;
   std::vector<std::string> regions;     // NAME,SITE[,SITE...]

@@ -129,12 +129,18 @@ void erase_region(Settings& settings, const std::string& name) {
   std::erase_if(settings.regions, [&](const Region& region) { return region.name == name; });
 }
 
+void edit_list(std::vector<std::string>& list, const std::vector<std::string>& taken_off,
+               const std::vector<std::string>& put_on) {
+  for (const std::string& name : taken_off) std::erase(list, name);
+  for (const std::string& name : put_on) {
+    if (!has(list, name)) list.push_back(name);
+  }
+}
+
 void apply_sites(const SettingsFlags& flags, const std::vector<Region>& regions,
                  Settings& settings) {
-  for (const std::string& site : flags.no_host_sites) std::erase(settings.host_sites, site);
-  for (const std::string& site : flags.host_sites) {
-    if (!has(settings.host_sites, site)) settings.host_sites.push_back(site);
-  }
+  edit_list(settings.host_sites, flags.no_host_sites, flags.host_sites);
+  edit_list(settings.unmasked_sites, flags.no_unmasked_sites, flags.unmasked_sites);
   for (const std::string& name : flags.no_regions) erase_region(settings, name);
   for (const Region& region : regions) erase_region(settings, region.name);
   settings.regions.insert(settings.regions.end(), regions.begin(), regions.end());
@@ -196,7 +202,8 @@ Result<SettingsEdit> parse_settings(const SettingsFlags& flags) {
   if (!parsed) return tl::unexpected(parsed.error());
 
   SettingsEdit edit{.sites = flags.anchor_sites};
-  edit.sites.insert(edit.sites.end(), flags.no_places.begin(), flags.no_places.end());
+  for (const auto* sites : {&flags.no_places, &flags.unmasked_sites})
+    edit.sites.insert(edit.sites.end(), sites->begin(), sites->end());
   for (const Place& place : places) edit.sites.push_back(place.site);
   for (const Region& region : regions) {
     edit.sites.insert(edit.sites.end(), region.sites.begin(), region.sites.end());

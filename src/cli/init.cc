@@ -60,6 +60,12 @@ Result<> check_startable(const Description& description) {
   for (const std::string& site : description.sites) {
     if (sound) sound = check_name(site);
   }
+  if (sound && !description.roster.any_site_gives_time()) {
+    return fail(
+        "no site could give time, since that takes two servers in one site; give a site three or, "
+        "to believe a single server, declare its site with --unmasked-site SITE (in a file, "
+        "`unmasked_sites` under [settings])");
+  }
   return sound;
 }
 

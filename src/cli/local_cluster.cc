@@ -43,6 +43,7 @@ Description describe(const Shape& shape, const std::vector<Address>& addresses) 
     description.roster.members.push_back(
         {fmt::format("s{}", n + 1), site_name(n % shape.sites), addresses[n], addresses[n]});
   }
+  description.roster.declare_sites_of_one();
   // Clocks that drift past the cluster's bound would give wrong spans, so the bound makes room.
   Settings& settings = description.roster.settings;
   settings.oscillator_ppm = std::max(settings.oscillator_ppm,

@@ -35,7 +35,7 @@ Result<Member> describe_joiner(const MemberOptions& options, const Layout& layou
       });
 }
 
-Result<> check_fit(const Member& joiner, Roster roster) {
+Result<> check_fit(const Member& joiner, const Roster& roster) {
   const Member* holder = roster.find(joiner.id());
   if (holder != nullptr && *holder != joiner) {
     return fail(
@@ -48,10 +48,13 @@ Result<> check_fit(const Member& joiner, Roster roster) {
   if (const auto reach = check_reach({roster.members.front(), joiner}); !reach) {
     warn(reach.error() + ", or set listen = \"[::]:PORT\" on each");
   }
-  roster.members.push_back(joiner);
-  return validate(roster).and_then([&] { return check_name(joiner.name); }).and_then([&] {
-    return check_name(joiner.site);
-  });
+  Roster grown = roster;
+  grown.members.push_back(joiner);
+  auto sound = validate_change(roster, grown);
+  if (sound) sound = check_name(joiner.name);
+  if (sound) sound = check_name(joiner.site);
+  if (sound) warn_of_new_sources(roster, grown);
+  return sound;
 }
 
 Result<> write_files(const Layout& layout, const Member& joiner, ClusterId cluster,
@@ -141,8 +144,16 @@ ExitCode run_member_remove(const MemberOptions& options) {
     if (!session.has_seen(options.name) && !options.if_present) {
       return complain(ExitCode::failed, no_such_server(options.name, view.roster));
     }
+    // A steerer of the last release doesn't check this. Only a steerer knows the roster for sure.
+    Roster shrunk = view.roster;
+    std::erase_if(shrunk.members, [&](const Member& old) { return old.name == options.name; });
+    shrunk.settings.anchor_sites.clear();  // the steerer drops a site that is left empty
+    if (const auto sound = validate_change(view.roster, shrunk);
+        !sound && view.steerer() != nullptr)
+      return complain(ExitCode::failed, sound.error());
     const AdminResult removed = session.run(RemoveMember{options.name});
     if (!removed) return complain(removed.error());
+    warn_of_new_sources(view.roster, shrunk);
     if (options.json) {
       print_json({{"removed", options.name}});
     } else {

@@ -7,6 +7,7 @@
 
 #include "admin/text.h"
 #include "admin/width.h"
+#include "cli/advice.h"
 #include "cli/session.h"
 #include "cli/status_text.h"
 
@@ -36,23 +37,22 @@ Result<std::vector<ServerId>> vouched_down(const ClusterView& view, const Recove
   return view.steerer() == nullptr && down.empty() ? view.silent() : down;
 }
 
-// A new era starts above all that could be read by the end of the wait that it skips.
-Duration most_lead(const ClusterView& view) {
-  const ServerStatus* freshest = view.freshest();
-  if (view.steerer() != nullptr && freshest->wait && freshest->wait->left) {
-    return *freshest->wait->left;
-  }
-  return view.roster.settings.era(0).readable_for();
+void explain_losses(const ClusterView& view) {
+  note(fmt::format("This goes on with the {} of {} servers that answer.", view.statuses.size(),
+                   view.roster.members.size()));
+  note("Any change of members or settings that none of them has kept is lost.");
+  if (view.statuses.size() >= view.majority()) return;
+  note("The others will be removed from the cluster.");
+  Roster left = view.roster;
+  std::erase_if(left.members,
+                [&](const Member& member) { return view.status_of(member.id()) == nullptr; });
+  warn_of_new_sources(view.roster, left);
+  if (!left.any_site_gives_time())
+    note("No site will give time until you add a server to one, or declare one unmasked.");
 }
 
 void explain(const ClusterView& view, Word word, const std::vector<ServerId>& down) {
-  if (view.steerer() == nullptr) {
-    note(fmt::format("This goes on with the {} of {} servers that answer.", view.statuses.size(),
-                     view.roster.members.size()));
-    note("Any change of members or settings that none of them has kept is lost.");
-    if (view.statuses.size() < view.majority())
-      note("The others will be removed from the cluster.");
-  }
+  if (view.steerer() == nullptr) explain_losses(view);
   std::vector<std::string> names;
   names.reserve(down.size());
   for (const ServerId server : down) names.push_back(view.roster.find(server)->name);
@@ -60,20 +60,26 @@ void explain(const ClusterView& view, Word word, const std::vector<ServerId>& do
   if (!names.empty())
     note(fmt::format("  These are DOWN, not just cut off: {}", fmt::join(names, ", ")));
   if (word == Word::hosts_right) {
-    note("  The hosts that still have the time are right: none was frozen, restored or migrated.");
+    note(
+        "  Every host that can still read is right, also one that can't be reached now: none was "
+        "frozen, restored or migrated.");
   }
   if (ends_old_spans(word)) {
-    note("  Every host, and any server that was removed, has rebooted since it last had time.");
+    note("  Every host and server, also a silent or removed one, has rebooted since it had time.");
   }
   if (word == Word::hosts_gone_walls_right) {
     note(
-        "  The servers' wall clocks have not been set back, or stood still, since the outage "
-        "began.");
+        "  The servers' wall clocks were never fast, and have kept running, with no step, since "
+        "the disks were last written.\n"
+        "  The disks have missed no era. If they came from a backup, leave out "
+        "--trust-wall-clocks.");
   } else if (word == Word::hosts_gone) {
-    note(
-        fmt::format("Stamps will then lead the wall clocks by up to {} more, for months. If the "
-                    "servers' wall clocks are right, --trust-wall-clocks avoids that.",
-                    duration_text(most_lead(view))));
+    note(fmt::format(
+        "  If the disks came from a backup, the servers' wall clocks are right and were never "
+        "fast.\n"
+        "Stamps will then lead the wall clocks by at least {}, for months. If they led already, "
+        "this adds to the lead, and you must never restore a backup from before now.",
+        duration_text(view.roster.settings.era(0).readable_for())));
   }
 }
 

@@ -8,6 +8,7 @@
 #include "cli/advice.h"
 #include "cli/fields.h"
 #include "cli/session.h"
+#include "config/suggest.h"
 
 namespace sc::cli {
 namespace {
@@ -34,6 +35,7 @@ void show(const Settings& settings, bool json) {
                            ? "(all)"
                            : fmt::format("{}", fmt::join(settings.anchor_sites, ", "))}};
   for (const std::string& site : settings.host_sites) rows.push_back({"host_site", site});
+  for (const std::string& site : settings.unmasked_sites) rows.push_back({"unmasked_site", site});
   for (const std::string& server : settings.utc_references)
     rows.push_back({"utc_reference", server});
   for (const auto& [name, sites] : settings.regions) {
@@ -77,6 +79,20 @@ Result<> check_region_sites(const Roster& wanted, const Settings& before) {
   return {};
 }
 
+// A misspelt site would stay unmasked in silence.
+Result<> check_withdrawals(const std::vector<std::string>& withdrawn, const Roster& roster) {
+  if (!withdrawn.empty() && roster.settings.feature_level < kDeclaredSitesLevel) {
+    return fail(
+        "below feature level {} every site of one server is unmasked; raise the level first",
+        kDeclaredSitesLevel);
+  }
+  for (const std::string& site : withdrawn) {
+    if (!has(roster.settings.unmasked_sites, site) && roster.members_in(id_of(site)) == 0)
+      return fail("no site is named '{}'; {}", site, suggest(site, roster.settings.unmasked_sites));
+  }
+  return {};
+}
+
 }  // namespace
 
 ExitCode run_settings_show(const AdminOptions& options) {
@@ -101,9 +117,14 @@ ExitCode run_settings_set(const SettingsOptions& options) {
               ExitCode::failed,
               "the cluster has settings that this release of `spanclock` doesn't know; upgrade it");
         }
-        Roster wanted = view.roster;
-        edit->apply(wanted.settings);
-        auto sound = validate(wanted);
+        const auto edited = [&](const Roster& roster) {
+          Settings settings = roster.settings;
+          edit->apply(settings);
+          return roster.with(std::move(settings));
+        };
+        Roster wanted = edited(view.roster);
+        auto sound = check_withdrawals(options.flags.no_unmasked_sites, view.roster);
+        if (sound) sound = validate_change(view.roster, wanted);
         if (sound) sound = check_region_sites(wanted, view.roster.settings);
         if (sound) sound = check_references(options.flags.utc_references, wanted);
         if (!sound) return complain(ExitCode::bad_input, sound.error());
@@ -123,9 +144,9 @@ ExitCode run_settings_set(const SettingsOptions& options) {
         warn_of_unknown(edit->sites, wanted);
         const AdminResult before = session.run(EditSettings{edit->apply});
         if (!before) return complain(before.error());
-        wanted = before->roster;
-        edit->apply(wanted.settings);
+        wanted = edited(before->roster);
         show(wanted.settings, options.json);
+        warn_of_new_sources(view.roster, wanted);
         for (const auto& warning :
              geography_warnings(wanted, expected_pairs(wanted, measured_pairs(view)))) {
           warn(warning);

@@ -16,8 +16,9 @@ bool healthy(const ClusterView& view) {
   const auto well = [](const Serving& sum) {
     return sum.serving == sum.servers && sum.half_width < kPromisedHalfWidth;
   };
-  return view.steerer() != nullptr && summarize_waits(view).empty() &&
-         std::ranges::all_of(summarize_sites(view), well) &&
+  const auto site_well = [&](const SiteSummary& site) { return site.votes_only || well(site); };
+  return view.steerer() != nullptr && view.silent().empty() && summarize_waits(view).empty() &&
+         std::ranges::all_of(summarize_sites(view), site_well) &&
          std::ranges::all_of(summarize_scopes(view), well);
 }
 

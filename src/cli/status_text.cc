@@ -52,7 +52,9 @@ class WidthTable {
 std::string sites_text(const ClusterView& view) {
   WidthTable table("SITE", "ANCHORS");
   for (const SiteSummary& site : summarize_sites(view)) {
-    table.add(site.name, std::to_string(site.anchors.size()), site);
+    const std::string anchors =
+        site.votes_only ? "votes only" : std::to_string(site.anchors.size());
+    table.add(site.name, site.unmasked ? anchors + ", unmasked" : anchors, site);
   }
   return table.text();
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/contains.h"
+
 namespace sc {
 
 uint64_t id_of(std::string_view name) {
@@ -25,6 +27,26 @@ size_t Roster::sources_needed(SiteId site) const {
                             ? members_in(site) == 1
                             : std::ranges::count(settings.unmasked_sites, site, id_of) > 0;
   return unmasked ? 1 : 2;
+}
+
+bool Roster::any_site_gives_time() const {
+  return std::ranges::any_of(members,
+                             [this](const Member& member) { return gives_time(member.site_id()); });
+}
+
+void Roster::declare_sites_of_one() {
+  for (const Member& member : members) {
+    if (members_in(member.site_id()) == 1 && !has(settings.unmasked_sites, member.site))
+      settings.unmasked_sites.push_back(member.site);
+  }
+}
+
+Roster Roster::with(Settings changed) const {
+  Roster next{version, std::move(changed), members};
+  if (settings.feature_level < kDeclaredSitesLevel &&
+      next.settings.feature_level >= kDeclaredSitesLevel)
+    next.declare_sites_of_one();
+  return next;
 }
 
 const Region* Settings::region_of(SiteId site) const {

@@ -147,6 +147,24 @@ Result<> validate_anchors(const Roster& roster, Names& sites) {
   return {};
 }
 
+std::string raise_level() {
+  return fmt::format("first finish the upgrade with `spanclock settings set --feature-level {}`",
+                     kDeclaredSitesLevel);
+}
+
+Result<> validate_unmasked(const Settings& settings, Names& sites) {
+  const auto& declared = settings.unmasked_sites;
+  // An older release would drop the list, and so disagree about the roster.
+  if (!declared.empty() && settings.feature_level < kDeclaredSitesLevel)
+    return fail("no site can be declared unmasked yet; {}", raise_level());
+  for (const std::string& site : declared) {
+    if (auto named = sites.add(site); !named) return named;
+    if (std::ranges::count(declared, site) > 1)
+      return fail("unmasked_sites names '{}' twice; keep one", site);
+  }
+  return {};
+}
+
 Result<> validate_regions(const std::vector<Region>& regions, Names& sites) {
   Names names("region");
   std::map<std::string, std::string> region_of;
@@ -213,6 +231,7 @@ Result<> validate(const Roster& roster) {
   if (sound) sound = validate_places(roster.settings.places, sites);
   if (sound) sound = validate_floors(roster.settings.floors, sites);
   if (sound) sound = validate_anchors(roster, sites);
+  if (sound) sound = validate_unmasked(roster.settings, sites);
   if (sound) sound = validate_regions(roster.settings.regions, sites);
   if (sound) sound = validate_host_sites(roster.settings.host_sites);
   if (sound) sound = validate_references(roster.settings.utc_references);
@@ -220,6 +239,25 @@ Result<> validate(const Roster& roster) {
     return fail("{} sites are too many; the limit is {}", sites.size(), kMostSites);
   }
   return sound;
+}
+
+Result<> validate_change(const Roster& before, const Roster& after) {
+  if (auto sound = validate(after); !sound) return sound;
+  for (const Member& member : after.members) {
+    const SiteId site = member.site_id();
+    if (after.settings.feature_level < kDeclaredSitesLevel &&
+        after.sources_needed(site) < before.sources_needed(site)) {
+      return fail("site '{}' would have one server, which feature level {} believes; {}",
+                  member.site, after.settings.feature_level, raise_level());
+    }
+  }
+  // A recovery can leave no source of time, and the way back from that may take several changes.
+  if (before.any_site_gives_time() && !after.any_site_gives_time()) {
+    return fail(
+        "no site would give time, since that takes two servers in one site; first add one or, to "
+        "believe a single server, run `spanclock settings set --unmasked-site SITE`");
+  }
+  return {};
 }
 
 }  // namespace sc

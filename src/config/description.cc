@@ -131,6 +131,8 @@ Result<Description> load_description(const Path& file) {
   settings.floors = std::move(roster.settings.floors);
   settings.regions = read_regions(*top, description.sites);
   settings.utc_references = table.texts("utc_references").value_or(settings.utc_references);
+  settings.unmasked_sites = table.texts("unmasked_sites").value_or(settings.unmasked_sites);
+  check_sites(table, "unmasked_sites", settings.unmasked_sites, description.sites);
   for (const std::string& site : description.sites) {
     if (std::ranges::count(roster.members, site, &Member::site) == 0)
       settings.host_sites.push_back(site);

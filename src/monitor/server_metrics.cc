@@ -12,6 +12,12 @@ namespace {
 
 double flag(bool holds) { return holds ? 1 : 0; }
 
+// Such a server keeps a span for itself, but no host gets it.
+bool votes_only(const ServerSnapshot& snapshot) {
+  return snapshot.roster && snapshot.roster->find(snapshot.self.id()) != nullptr &&
+         !snapshot.roster->gives_time(snapshot.self.site_id());
+}
+
 void add_roles(Exposition& out, const ServerSnapshot& snapshot) {
   const ServerStatus& status = snapshot.status;
   out.begin_gauge("state", "1 for the server's present state.");
@@ -26,8 +32,10 @@ void add_roles(Exposition& out, const ServerSnapshot& snapshot) {
             static_cast<double>(status.epoch));
   out.gauge("members", "Servers in the cluster.",
             snapshot.roster ? static_cast<double>(snapshot.roster->members.size()) : 0);
-  out.gauge("unmasked", "1 while too few servers run in its site to outvote a bad clock.",
-            flag(status.unmasked));
+  out.gauge("unmasked", "1 if its site is declared unmasked, so that all trust this server alone.",
+            flag(snapshot.roster && snapshot.roster->sources_needed(snapshot.self.site_id()) == 1));
+  out.gauge("votes_only", "1 if its site has too few members to give time.",
+            flag(votes_only(snapshot)));
   out.gauge("waiting_seconds", "How long it has been unable to go on, or 0.",
             status.wait ? in_seconds(status.wait->so_far) : 0);
 }
@@ -46,8 +54,9 @@ void add_software(Exposition& out, const ServerSnapshot& snapshot) {
 
 void add_widths(Exposition& out, const ServerSnapshot& snapshot) {
   const ServerStatus& status = snapshot.status;
-  out.gauge("serving", "1 while it has time to give to hosts.", flag(status.span.has_value()));
-  if (status.span) {
+  const bool serving = status.span && !votes_only(snapshot);
+  out.gauge("serving", "1 while it has time to give to hosts.", flag(serving));
+  if (serving) {
     out.gauge("half_width_seconds", "Half the width of its span.",
               in_seconds(status.span->half_width()));
     out.begin_gauge("half_width_part_seconds", "The parts that add up to the half-width.");
@@ -63,6 +72,7 @@ void add_widths(Exposition& out, const ServerSnapshot& snapshot) {
 }
 
 void add_scopes(Exposition& out, const ServerSnapshot& snapshot) {
+  if (votes_only(snapshot)) return;
   struct Own {
     Exposition::Labels labels;
     std::optional<ScopeStatus> time;

@@ -126,7 +126,7 @@ function fillWidths(id, headings, groups, lead) {
             groups.map((group) => ({
               cells: [...lead(group), `${group.serving} of ${group.servers}`, width(group.half_width_ns),
                       ...parts.map((p) => width(group.parts?.[`${p}_ns`]))],
-              tone: group.serving ? "" : "bad",
+              tone: group.serving || group.votes_only ? "" : "bad",
             })));
 }
 
@@ -140,7 +140,8 @@ function hostsRow(site) {
 }
 
 function showTables(status) {
-  fillWidths("sites", ["site", "anchors"], status.sites, (site) => [site.name, site.anchors.length]);
+  fillWidths("sites", ["site", "anchors"], status.sites,
+             (site) => [site.name, site.votes_only ? "votes only" : site.anchors.length]);
   fillWidths("scopes", ["scope", "kind"], status.scopes, (scope) => [scope.name, scope.kind]);
   fillTable("hosts", ["site", "heard", "median", "90%", "99%", "widest", "in trouble"],
             (status.hosts?.sites ?? []).map(hostsRow));

@@ -32,7 +32,7 @@ Configuration amended(Configuration configuration, const Change& change,
     }
     configuration.forget_empty_anchor_sites();
   } else {
-    configuration.settings = std::get<Settings>(change);
+    configuration.settings = configuration.roster().with(std::get<Settings>(change)).settings;
   }
   return configuration;
 }
@@ -85,7 +85,7 @@ Outcome ChangeRequests::change(const AskChange& ask, Leader& leader) {
   if (at_hand.version != 0 && at_hand.version != roster.version) return {Kind::done};
   // A version that was never saved is no fence against a late request, which may name this one.
   if (ask.against > roster.version) return {Kind::stale, "the roster has changed meanwhile"};
-  if (is_made(*change, roster)) {
+  if (at_hand.version != 0 || is_made(*change, roster)) {
     // Nothing needs changing, but the version must rise. An opposite request against this version
     // may still be on its way, and would otherwise undo what is about to be acknowledged.
     if (at_hand.version == 0 && leader.roster_saved()) {
@@ -110,13 +110,9 @@ Outcome ChangeRequests::change(const AskChange& ask, Leader& leader) {
 Outcome ChangeRequests::begin(const Change& change, PendingChange& pending, Leader& leader) {
   const Followers& followers = leader.followers();
   Configuration configuration = amended(context_->membership().configuration(), change, followers);
-  if (const auto sound = validate(configuration.roster()); !sound) {
-    return {Kind::refused, sound.error()};
-  }
-  if (const auto offered = check_level(configuration.settings.feature_level, *context_, followers);
-      !offered) {
-    return {Kind::refused, offered.error()};
-  }
+  auto sound = check_level(configuration.settings.feature_level, *context_, followers);
+  if (sound) sound = validate_change(*context_->store.roster(), configuration.roster());
+  if (!sound) return {Kind::refused, sound.error()};
   // A change that too few could acknowledge would stop all commits.
   const Membership next(configuration);
   const bool viable = next.enough([&](size_t seat) {

@@ -11,7 +11,9 @@ using testing::HasSubstr;
 
 // e1 steers; e1 and w1 are anchors.
 ClusterView two_sites() {
-  ClusterView view{{1, {}, {{"e1", "east"}, {"e2", "east"}, {"w1", "west"}}}};
+  ClusterView view;
+  for (const char* name : {"e1", "e2", "e3", "w1", "w2", "w3"})
+    view.roster.members.push_back({name, name[0] == 'e' ? "east" : "west"});
   for (const Member& member : view.roster.members) {
     view.statuses[member.id()] = {
         .id = member.id(),
@@ -37,13 +39,30 @@ TEST(View, ASiteIsAsWideAsItsWidestServer) {
   EXPECT_THAT(summarize_warnings(view), ElementsAre(HasSubstr("site east is wider")));
 }
 
-TEST(View, NamesSilentServersAndUnmaskedSites) {
+TEST(View, NamesSilentServersAndWhatTheirSiteStillGives) {
   ClusterView view = two_sites();
   view.statuses.erase(id_of("w1"));
-  view.statuses[id_of("e2")].unmasked = true;
+  EXPECT_THAT(summarize_warnings(view),
+              ElementsAre("no answer from w1", HasSubstr("west gives time from only two")));
+  view.statuses.erase(id_of("w2"));
+  EXPECT_THAT(summarize_warnings(view), Contains(HasSubstr("site west gives no time")));
+  EXPECT_FALSE(summarize_sites(view).at(1).unmasked);
+  view.roster.settings.unmasked_sites = {"west"};
+  EXPECT_THAT(summarize_warnings(view),
+              ElementsAre("no answer from w1, w2", HasSubstr("site west is unmasked")));
+  view.statuses.erase(id_of("w3"));
   EXPECT_EQ(summarize_sites(view).at(1).half_width, std::nullopt);
-  EXPECT_THAT(summarize_warnings(view), Contains("no answer from w1"));
-  EXPECT_THAT(summarize_warnings(view), Contains(HasSubstr("site east is unmasked")));
+}
+
+TEST(View, AServerThatOnlyVotesHasNoWidthOrScopeToAnswerFor) {
+  ClusterView view = two_sites();
+  view.roster.members.resize(4);
+  view.statuses[id_of("w1")].span = Span{}.padded(12ms);
+  view.statuses[id_of("w1")].scopes.clear();
+  EXPECT_THAT(summarize_warnings(view), ElementsAre(HasSubstr("west has one server, which only")));
+  EXPECT_EQ(summarize_scopes(view).size(), 1);
+  view.roster.settings.feature_level = 1;
+  EXPECT_TRUE(summarize_sites(view).at(1).unmasked);
 }
 
 TEST(View, AWideSiteIsToldItsCauseAndHowLongItLasts) {
@@ -68,13 +87,11 @@ TEST(View, AScopeCountsOnlyTimeThatIsItsOwn) {
     rows.push_back(fmt::format("{} {} {}/{} {}", name_of(scope.kind), scope.name, scope.serving,
                                scope.servers, scope.half_width.value_or(0us) / 1us));
   }
-  EXPECT_THAT(rows, ElementsAre("region coast 1/2 300", "site east 2/2 70", "site west 1/1 50"));
+  EXPECT_THAT(rows, ElementsAre("region coast 1/3 300", "site east 3/3 70", "site west 3/3 50"));
   EXPECT_THAT(summarize_warnings(view),
-              ElementsAre("1 server(s) give cluster time, but none in the scope of region coast"));
+              ElementsAre("2 server(s) give cluster time, but none in the scope of region coast"));
   view.statuses[id_of("e1")].scopes.erase(view.statuses[id_of("e1")].scopes.begin());
-  EXPECT_THAT(summarize_warnings(view),
-              ElementsAre(HasSubstr("region coast has no time; after an outage or a recovery, it "
-                                    "may take 16.7 min to begin")));
+  EXPECT_THAT(summarize_warnings(view), ElementsAre("the scope of region coast has no time"));
 }
 
 TEST(View, FollowsAnUpgradeToItsLastStep) {

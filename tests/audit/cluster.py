@@ -163,6 +163,8 @@ class Cluster:
         text = "[settings]\n" + toml({
             "oscillator_ppm": plan.oscillator_ppm, "slew_ppm": plan.slew_ppm,
             "refuse_ms": plan.refuse_ms, "poll_ms": plan.poll_ms,
+            "unmasked_sites": [site for site in plan.sites
+                               if sum(server.site == site for server in self.founders) == 1],
             **({"anchor_sites": plan.anchor_sites} if plan.anchor_sites else {})})
         for server in self.founders:
             text += "[[server]]\n" + toml(self.member(server))
@@ -243,6 +245,7 @@ class Cluster:
             servers = [Node(f"s{n}", own, 200 + n) for n, own in enumerate(self.plan.sites, 1)]
             self.init(files, "--oscillator-ppm", self.plan.oscillator_ppm,
                       "--slew-ppm", self.plan.slew_ppm, "--poll-ms", self.plan.poll_ms,
+                      *(f"--unmasked-site={each.site}" for each in servers),
                       *(f"--server={each.name},{each.site},{self.real}.{each.number}:{self.port}"
                         for each in servers))
             for each in servers:

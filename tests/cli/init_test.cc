@@ -42,7 +42,9 @@ TEST_F(Init, ItsFilesRunAClusterAsTheyAre) {
   const Address loopback = Address::v4(0x7f010000 + random_u64() % 0xff00 + 1, 0);
   const Address address = must(free_server_addresses(loopback, 1)).at(0);
   const std::string description = fmt::format(
-      "\xef\xbb\xbf[[server]]\r\nname = 'one'\r\nsite = 'x'\r\naddress = '{}'\r\n", address.text());
+      "\xef\xbb\xbf[[server]]\r\nname = 'one'\r\nsite = 'x'\r\naddress = '{}'\r\n"
+      "[settings]\r\nunmasked_sites = ['x']\r\n",
+      address.text());
   must(replace_file(folder / "cluster.toml", as_bytes(description), Sync::none));
   const auto made =
       spanclock({"init", "--json", "--dir", folder / "c", "--from", folder / "cluster.toml"})
@@ -83,9 +85,9 @@ TEST_F(Init, ServersOnOneMachineAndPortAllGiveTimeOnceFounded) {
 
 TEST_F(Init, ItsFilesCopiedToAMachineAgainRepeatNeitherEpochNorEra) {
   const Address address = must(free_server_addresses(Address::v4(0x7f000001, 0), 1)).at(0);
-  const auto made =
-      spanclock({"init", "--json", "--dir", folder / "c", "--server", "one,x," + address.text()})
-          .json();
+  const auto made = spanclock({"init", "--json", "--dir", folder / "c", "--server",
+                               "one,x," + address.text(), "--unmasked-site", "x"})
+                        .json();
   const Path state = state_file(Layout(folder / "c").data_dir("one"));
   const std::string founding = must(read_file(state));
   const Running agent({program("spanclock-agent"), "--config", made["sites"][0]["agent_config"],
@@ -97,6 +99,14 @@ TEST_F(Init, ItsFilesCopiedToAMachineAgainRepeatNeitherEpochNorEra) {
                           "--note-dir", notes.path()});
     if (first) {
       EXPECT_TRUE(ended(spanclock({"found", "--config", made["admin_config"]}), 0));
+    } else {
+      // One host is no source of time by itself.
+      EXPECT_TRUE(eventually([&] {
+        return ended(spanclock({"status", "--check", "--config", made["admin_config"]}), 4,
+                     "--trust-hosts");
+      }));
+      EXPECT_TRUE(ended(
+          spanclock({"recover", "--trust-hosts", "--yes", "--config", made["admin_config"]}), 0));
     }
     Ran status;
     EXPECT_TRUE(eventually([&] {
@@ -115,8 +125,9 @@ TEST_F(Init, ItsFilesCopiedToAMachineAgainRepeatNeitherEpochNorEra) {
 TEST_F(Init, NeverOverwrites) {
   ASSERT_TRUE(ended(init("aaa"), 0, "Next:"));
   const std::string keys = must(read_file(folder / "1/cluster.keys"));
-  EXPECT_TRUE(
-      ended(spanclock({"init", "--dir", folder / "1", "--server", "x,a,127.0.0.1"}), 1, "already"));
+  EXPECT_TRUE(ended(spanclock({"init", "--dir", folder / "1", "--server", "x,a,127.0.0.1",
+                               "--unmasked-site", "a"}),
+                    1, "already"));
   EXPECT_TRUE(ended(spanclock({"cluster", "up", "--dir", folder / "1"}), 1, "already"));
   EXPECT_EQ(must(read_file(folder / "1/cluster.keys")), keys);
   EXPECT_EQ(status(folder / "1/cluster.keys").permissions(), std::filesystem::perms{0600});
@@ -131,9 +142,28 @@ TEST_F(Init, WarnsOfAPlacementThatOneSiteCanStop) {
   EXPECT_TRUE(ended(init("aaa"), 0, "one site"));
   EXPECT_TRUE(
       ended(init("aaa", {"--host-site", "ａ", "--place", "ａ,1,1"}), 0, "spell it one way"));
-  EXPECT_TRUE(ended(init("abc"), 0, "can't be outvoted"));
+  EXPECT_TRUE(ended(init("aaabbcc"), 0, "three in each of these sites: b, c"));
   EXPECT_TRUE(ended(init("aaabbbccc", {"--utc-references", "s1,s4"}), 0, "three references"));
   EXPECT_EQ(init("aaabbbccc", {"--utc-references", "s1,s4,s7"}).err, "");
+}
+
+TEST_F(Init, WarnsOfAPlacementThatOneCutSplitsEvenly) {
+  EXPECT_TRUE(
+      ended(init("aaabbbcccddd"), 0, "between a, b and the rest splits the servers evenly"));
+  EXPECT_TRUE(ended(init("aaabbbbcccccdddddd"), 0, "between b, c and the rest"));
+  EXPECT_EQ(init("aaabbbcccc").err, "");
+}
+
+TEST_F(Init, BelievesASingleServerOnlyWhereThatIsDeclared) {
+  for (const char* sites : {"a", "abc"})
+    EXPECT_TRUE(ended(init(sites), 2, "no site could give time")) << sites;
+  EXPECT_TRUE(ended(init("abc", {"--unmasked-site", "d"}), 2, "no site is named 'd'"));
+  EXPECT_TRUE(ended(init("a", {"--host-site", "d", "--unmasked-site", "d"}), 2, "could give time"));
+  EXPECT_TRUE(is_empty(folder.path()));
+  EXPECT_TRUE(ended(init("aaabbbc"), 0, "site c has one server, which only votes"));
+  const Ran two = init("abc", {"--unmasked-site", "a", "--unmasked-site", "b"});
+  EXPECT_TRUE(ended(two, 0, "site a is unmasked: the whole cluster trusts its server"));
+  EXPECT_THAT(two.err, AllOf(HasSubstr("site b is unmasked"), HasSubstr("site c has one server")));
 }
 
 TEST_F(Init, WarnsOfAGeographyThatCannotMeetThePromise) {
@@ -161,7 +191,7 @@ TEST_F(Init, RefusesWhatIsImpossibleAndWritesNothing) {
   EXPECT_TRUE(ended(init("a", {"--slew-ppm", "50"}), 2, "more than oscillator_ppm"));
   EXPECT_TRUE(ended(init("a", {"--refuse-ms", "300"}), 2, "250"));
   EXPECT_TRUE(ended(init("a", {"--from", "cluster.toml"}), 2, "excludes"));
-  EXPECT_TRUE(ended(init("ab", {"--round-trip", "a,b,10", "--floor", "a,b,6"}), 2, "round trip"));
+  EXPECT_TRUE(ended(init("aab", {"--round-trip", "a,b,10", "--floor", "a,b,6"}), 2, "round trip"));
   EXPECT_TRUE(ended(init("a", {"--server", "s2,a,[::1]"}), 2, "IPv6 loopback"));
   EXPECT_TRUE(ended(init("a", {"--server", "s2,b,127.0.0.2,192.0.2.1"}), 2, "routable IPv4"));
   EXPECT_TRUE(ended(init("", {"--server", "s1,a,192.0.2.1", "--server", "s2,a,[2001:db8::1]"}), 2,
@@ -173,7 +203,9 @@ TEST_F(Init, RefusesWhatIsImpossibleAndWritesNothing) {
 }
 
 TEST_F(Init, ANameStaysInsideTheFolder) {
-  ASSERT_TRUE(ended(init("", {"--server", "../../out,../../side,127.0.0.1"}), 0));
+  ASSERT_TRUE(ended(
+      init("", {"--server", "../../out,../../side,127.0.0.1", "--unmasked-site", "../../side"}),
+      0));
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(folder.path()), {}), 1);
 }
 

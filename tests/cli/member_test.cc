@@ -77,6 +77,39 @@ TEST(Member, GrowsFromOneAndShrinksBack) {
   for (const char* host : {"h1", "h2"}) await_sync(cluster, host);
 }
 
+TEST(Member, NoChangeTakesAwayTheLastSourceOfTime) {
+  TestCluster cluster;
+  const OrderWatch watch(cluster);
+  const auto set = [&](const char* flag, const char* site) {
+    return cluster.admin({"settings", "set", flag, site});
+  };
+  remove(cluster, "s1");
+  EXPECT_TRUE(ended(cluster.admin({"member", "remove", "s2"}), 1, "no site would give time"));
+  EXPECT_TRUE(ended(set("--unmasked-site", "a"), 0, "the whole cluster trusts"));
+  remove(cluster, "s2");
+  EXPECT_TRUE(ended(set("--no-unmasked-site", "a"), 2, "no site would give time"));
+  EXPECT_TRUE(ended(set("--no-unmasked-site", "aa"), 2, "no site is named 'aa'"));
+  cluster.await_healthy();
+  await_sync(cluster);
+}
+
+TEST(Member, ASiteOfOneServerOnlyVotesUnlessItIsDeclared) {
+  const TestCluster cluster({.servers = 3, .hosts = 2, .sites = 2});
+  const OrderWatch watch(cluster);
+  EXPECT_EQ(cluster.manifest().at("unmasked_sites"), Words{"b"});
+  EXPECT_EQ(cluster.status().at("settings").at("unmasked_sites"), Words{"b"});
+  EXPECT_EQ(cluster.status().at("sites").at(1).at("unmasked"), true);
+  EXPECT_TRUE(ended(cluster.admin({"settings", "show"}), 0, "unmasked_site"));
+
+  ASSERT_TRUE(
+      ended(cluster.admin({"settings", "set", "--no-unmasked-site", "b"}), 0, "only votes"));
+  EXPECT_TRUE(eventually([&] {
+    return spanclock({"why", "--json", "--page", cluster.page("h2")}).json().at("other_site");
+  }));
+  cluster.await_healthy();
+  EXPECT_EQ(cluster.status().at("sites").at(1).at("votes_only"), true);
+}
+
 TEST(Member, HostsAndAdministratorsOutliveAllTheirSeeds) {
   TestCluster cluster({.hosts = 2, .drift_ppm = 100});
   const OrderWatch watch(cluster);

@@ -10,6 +10,7 @@ namespace {
 class OldDisks : public testing::TestWithParam<int> {
  protected:
   OldDisks() {
+    cluster.separate_hosts();
     for (const std::string& name : founders) disks.push_back(must(read_file(state_of(name))));
   }
 
@@ -38,10 +39,10 @@ class OldDisks : public testing::TestWithParam<int> {
 
   void grow() {
     add(cluster, "new");
-    for (int round = 0; round < 2; ++round) await_sync(cluster);
+    for (const char* host : {"h1", "h1", "h2", "h3"}) await_sync(cluster, host);
   }
 
-  TestCluster cluster{{.servers = GetParam(), .hosts = 2, .drift_ppm = 100}};
+  TestCluster cluster{{.servers = GetParam(), .hosts = 3, .drift_ppm = 100}};
   Words founders = cluster.members();
   std::vector<std::string> disks;
 };
@@ -80,7 +81,8 @@ TEST_P(OldDisks, GoOnWithoutTheNewcomerOnAnOrderAndServeTheHostsAtOnce) {
 }
 
 TEST(DamagedDisks, OfEveryServerAreNamedAndAnOldCopyBringsTheClusterBack) {
-  TestCluster cluster({.servers = 1});
+  TestCluster cluster({.servers = 1, .hosts = 3, .drift_ppm = 100});
+  cluster.separate_hosts();
   const OrderWatch watch(cluster);
   const Path state = state_file(Layout(cluster.dir()).data_dir("s1"));
   const std::string copy = must(read_file(state));

@@ -26,9 +26,9 @@ void black_out(TestCluster& cluster, const Words& servers) {
 TEST(Found, IsSafeToRepeatButNotTakenForTheFilesOfAClusterThatHasRun) {
   const TempFolder folder;
   const Address address = must(free_server_addresses(Address::v4(0x7f000001, 0), 1)).at(0);
-  const auto made =
-      spanclock({"init", "--json", "--dir", folder / "c", "--server", "one,x," + address.text()})
-          .json();
+  const auto made = spanclock({"init", "--json", "--dir", folder / "c", "--server",
+                               "one,x," + address.text(), "--unmasked-site", "x"})
+                        .json();
   const auto admin = [&](Words words) {
     words.insert(words.end(), {"--config", made["admin_config"]});
     return spanclock(words);
@@ -72,6 +72,28 @@ TEST(Recover, GoesOnWithTheSurvivorsOnlyWhenConfirmed) {
   await_sync(cluster, "h2");
   EXPECT_GT(spanclock({"now", "--json", "--page", cluster.page("h2")}).json().at("earliest_ns"),
             earlier.at("latest_ns"));
+}
+
+TEST(Recover, DeclaresNoSiteUnmaskedAndSaysHowToGetTheTimeBack) {
+  TestCluster cluster;
+  const OrderWatch watch(cluster);
+  for (const char* name : {"s1", "s2"}) cluster.kill(name);
+  EXPECT_TRUE(ended(cluster.admin({"recover"}), 1, "No site will give time"));
+  EXPECT_TRUE(ended(cluster.admin({"recover", "--yes", "--timeout", "60"}), 0, "--unmasked-site"));
+  EXPECT_TRUE(ended(cluster.admin({"status", "--check"}), 4, "no site gives time"));
+  ASSERT_TRUE(ended(cluster.admin({"settings", "set", "--unmasked-site", "a"}), 0));
+  cluster.await_healthy();
+  await_sync(cluster);
+}
+
+TEST(Recover, GivesTimeAgainOnceASecondServerHasItFromThreeHosts) {
+  TestCluster cluster({.hosts = 3, .drift_ppm = 100});
+  cluster.separate_hosts();
+  const OrderWatch watch(cluster);
+  for (const char* name : {"s1", "s2"}) cluster.kill(name);
+  ASSERT_TRUE(ended(cluster.admin({"recover", "--yes", "--timeout", "60"}), 0));
+  add(cluster, "s4");
+  await_sync(cluster);
 }
 
 TEST(Recover, SkipsTheWaitForHostsOnlyOnTheOperatorsWordAndTellsTheLeadFirst) {

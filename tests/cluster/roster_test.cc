@@ -52,8 +52,52 @@ TEST(Validate, AcceptsTheLimitsAndPrivateAddressesThatSitesShare) {
   EXPECT_TRUE(verdict) << verdict.error();
 }
 
+// The site x0 has two servers, and x1 has one.
+Roster at_level(uint32_t level) {
+  Roster roster = roster_of(3, 2);
+  roster.settings.feature_level = level;
+  return roster;
+}
+
+std::string objection(const Roster& before, const std::function<void(Roster&)>& change) {
+  Roster after = before;
+  change(after);
+  const auto verdict = validate_change(before, after);
+  return verdict ? "" : verdict.error();
+}
+
+void remove_first(Roster& roster) { roster.members.erase(roster.members.begin()); }
+
+TEST(Unmasked, RaisingTheLevelWritesDownWhatItImpliedAndNoOtherChangeDoes) {
+  const Roster old = at_level(1);
+  EXPECT_THAT(old.with(old.settings).settings.unmasked_sites, testing::IsEmpty());
+  EXPECT_THAT(old.with({}).settings.unmasked_sites, testing::ElementsAre("x1"));
+  EXPECT_THAT(old.with({.unmasked_sites = {"x1", "x0"}}).settings.unmasked_sites,
+              testing::ElementsAre("x1", "x0"));
+  EXPECT_FALSE(at_level(2).with({}).gives_time(id_of("x1")));
+}
+
+TEST(Unmasked, NoSiteBecomesSoBelowTheLevel) {
+  const auto raise = testing::HasSubstr("--feature-level 2");
+  const Roster old = at_level(1);
+  EXPECT_THAT(objection(old, remove_first), raise);
+  EXPECT_THAT(objection(old, [](Roster& r) { r.members.push_back(roster_of(4, 4).members[3]); }),
+              raise);
+  EXPECT_THAT(objection(old, [](Roster& r) { r.settings.unmasked_sites = {"x1"}; }), raise);
+  EXPECT_EQ(objection(old, [](Roster& r) { r.members = roster_of(4, 2).members; }), "");
+}
+
+TEST(Unmasked, OnlyARosterThatGivesNoTimeMayChangeIntoAnotherSuch) {
+  Roster roster = at_level(2);
+  EXPECT_THAT(objection(roster, remove_first), testing::HasSubstr("no site would give time"));
+  roster.settings.unmasked_sites = {"x1"};
+  EXPECT_EQ(objection(roster, remove_first), "");
+  EXPECT_EQ(objection(roster_of(3, 3), remove_first), "");
+}
+
 TEST(Validate, NamesTheFault) {
   const std::vector<std::pair<std::function<void(Roster&)>, std::string>> cases{
+      {[](Roster& r) { r.settings.unmasked_sites.assign(2, "x0"); }, "names 'x0' twice"},
       {[](Roster& r) { r.members.clear(); }, "at least one server"},
       {[](Roster& r) { r = roster_of(kMostServers + 1, 1); }, "257 servers are too many"},
       {[](Roster& r) { r = roster_of(40, kMostSites + 1); }, "33 sites are too many"},

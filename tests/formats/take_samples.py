@@ -53,7 +53,7 @@ def main(stack: contextlib.ExitStack) -> None:
 
     *founders, joiner = SERVERS
     spanclock("init", "--dir", folder, "--place", "east,40.5,-74.25", "--floor", "east,west,0",
-              "--anchor-sites", "east,west", "--poll-ms", "100",
+              "--anchor-sites", "east,west", "--poll-ms", "100", "--unmasked-site", "west",
               *(f"--server={name},{SERVERS[name]},{address(name)}" for name in founders))
     shutil.copytree(folder, samples / "init", dirs_exist_ok=True)
     for name in founders:

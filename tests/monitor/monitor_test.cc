@@ -31,6 +31,23 @@ TEST(Metrics, NamesStayInsideTheirLabels) {
   EXPECT_THAT(server_metrics(snapshot, 0s), HasSubstr(R"(server="a\"} 1\\\\xff"} 0.0015)"));
 }
 
+TEST(Metrics, ASitesOnlyServerServesOnlyIfItIsDeclared) {
+  ServerSnapshot snapshot = serving();
+  for (const bool declared : {false, true}) {
+    Roster roster{.members = {snapshot.self}};
+    if (declared) roster.declare_sites_of_one();
+    snapshot.roster = std::make_shared<const Roster>(roster);
+    const std::string text = server_metrics(snapshot, 0s);
+    for (const auto& [name, value] :
+         {std::pair{"unmasked", declared}, {"serving", declared}, {"votes_only", !declared}}) {
+      EXPECT_THAT(text, testing::ContainsRegex(
+                            fmt::format("spanclock_server_{}\\{{[^\n]* {:d}\n", name, value)));
+    }
+    EXPECT_EQ(text.find("half_width") != std::string::npos, declared);
+    EXPECT_EQ(text.find("scope_serving") != std::string::npos, declared);
+  }
+}
+
 TEST(Metrics, AServerWithNoTimeHasNoWidth) {
   ServerSnapshot snapshot = serving();
   snapshot.status.span.reset();

@@ -83,12 +83,21 @@ void TestCluster::signal_all(int number) const {
   for (const auto& [name, id] : living_) ::kill(id, number);
 }
 
-void TestCluster::start(const std::string& name) {
+void TestCluster::start(const std::string& name, const Words& more_arguments) {
   const Path config = dir() / "servers" / name / "server.toml";
-  const Words argv = exists(config) ? Words{program("spanclock-server"), "--config", config}
-                                    : node(name).at("argv").get<Words>();
+  Words argv = exists(config) ? Words{program("spanclock-server"), "--config", config}
+                              : node(name).at("argv").get<Words>();
+  argv.insert(argv.end(), more_arguments.begin(), more_arguments.end());
   started_[name] = must(Child::spawn(argv, {.output = dir() / "logs" / (name + ".log")}));
   living_[name] = started_[name].pid();
+}
+
+void TestCluster::separate_hosts() {
+  int number = 0;
+  for (const auto& host : manifest_.at("hosts")) {
+    kill(host.at("name"));
+    start(host.at("name"), {"--listen", fmt::format("127.0.0.{}:0", ++number)});
+  }
 }
 
 Words TestCluster::admin_argv(const Words& arguments) const {

@@ -44,7 +44,10 @@ class TestCluster {
   void signal(const std::string& name, int number) const;
   void signal_all(int number) const;
   // A node that was killed, or a server that `member add` wrote.
-  void start(const std::string& name);
+  void start(const std::string& name, const Words& more_arguments = {});
+  // Restarts each agent at an address of its own. With `drift_ppm` too, servers then count them as
+  // separate machines.
+  void separate_hosts();
 
   // `spanclock ARGUMENTS --config ADMIN_CONFIG`
   Words admin_argv(const Words& arguments) const;

@@ -8,6 +8,7 @@ image:
 found: false
 
 # Each site gets a StatefulSet of servers, named RELEASE-SITE-0 and up, and a DaemonSet of agents.
+# A site of one server only votes, unless `spanclock init --unmasked-site` has declared it.
 # With several sites, each needs a nodeSelector, since a host's site must be true.
 sites:
   - name: main
