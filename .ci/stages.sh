@@ -48,18 +48,23 @@ stage_build_planted() { tests/planted/run.py build; }
 
 stage_planted() { tests/planted/run.py catch; }
 
-# The last release, from the history, and a stand-in for the next.
+# build_release VERSION COMMIT: from the history.
+build_release() {
+  mkdir -p "build-ci/$1/source"
+  git archive "$2" | tar -xC "build-ci/$1/source"
+  cmake -S "build-ci/$1/source" -B "build-ci/$1/build" -G Ninja -DSPANCLOCK_TESTS=OFF
+  cmake --build "build-ci/$1/build" --target spanclock{,-server,-agent} libspanclock.so
+}
+
 stage_build_releases() {
-  mkdir -p build-ci/0.1.0/source
-  git archive 919d50c | tar -xC build-ci/0.1.0/source
-  cmake -S build-ci/0.1.0/source -B build-ci/0.1.0/build -G Ninja -DSPANCLOCK_TESTS=OFF
-  cmake --build build-ci/0.1.0/build --target spanclock{,-server,-agent} libspanclock.so
-  tests/upgrade/build_next.py build-ci/next
+  build_release 0.1.0 919d50c
+  build_release 0.2.0 55b98ad
 }
 
 stage_upgrade() {
-  PYTHONPATH=tests/monitor tests/upgrade/restart.py build-ci/0.1.0/build build
-  PYTHONPATH=tests/monitor tests/upgrade/rolling.py build build-ci/next/build
+  export PYTHONPATH=tests/monitor:tests/support
+  tests/upgrade/restart.py build-ci/0.1.0/build build
+  tests/upgrade/rolling.py build-ci/0.2.0/build build
 }
 
 stage_fuzz() { SEED=1 tests/fuzz/run 10; }

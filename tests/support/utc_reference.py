@@ -35,17 +35,21 @@ def kill(pid: int) -> None:
         select.select([ended], [], [])
 
 
-@contextlib.contextmanager
-def reference(program: Path, folder: Path) -> Iterator[None]:
-    """Restarts the first server with a stand-in for chronyd, and waits until hosts read UTC."""
+def stand_in_for_chronyd(config: Path) -> None:
+    """Answers the server that next starts with this configuration."""
     port = socket.socket(type=socket.SOCK_DGRAM)
     port.bind(("127.0.0.1", 0))
     threading.Thread(target=answer_as_chronyd, args=[port], daemon=True).start()
-    cluster = json.loads((folder / "cluster.json").read_text())
-    first = cluster["servers"][0]
-    config = folder / "servers" / first["name"] / "server.toml"
     config.write_text(f'chronyd = "127.0.0.1:{port.getsockname()[1]}"\nleap_list = "none"\n'
                       + config.read_text())
+
+
+@contextlib.contextmanager
+def reference(program: Path, folder: Path) -> Iterator[None]:
+    """Restarts the first server with a stand-in for chronyd, and waits until hosts read UTC."""
+    cluster = json.loads((folder / "cluster.json").read_text())
+    first = cluster["servers"][0]
+    stand_in_for_chronyd(folder / "servers" / first["name"] / "server.toml")
     subprocess.run([program, "settings", "set", "--utc-references", first["name"], "--config",
                     cluster["admin_config"]], stdout=subprocess.DEVNULL, check=True)
     kill(first["pid"])

@@ -5,6 +5,7 @@ import collections
 import contextlib
 import itertools
 import json
+import re
 import shutil
 import struct
 import subprocess
@@ -30,6 +31,9 @@ class Read(NamedTuple):
     error: int
 
 
+Reads = dict[str, list[Read]]  # by the name of their scope
+
+
 def eventually(holds: Callable[[], object], what: str) -> None:
     deadline = time.monotonic() + PATIENCE_S
     while not holds():
@@ -45,12 +49,23 @@ def out_of_order(reads: list[Read]) -> int:
     return sum(read.latest < highest[bisect.bisect_left(ends, read.start)] for read in reads)
 
 
-def judge(reads: list[Read]) -> str:
+def expect_kept(before: Any, after: Any) -> None:
+    for key in ("name", "site", "address", "wan_address"):
+        expect([member[key] for member in after["members"]] ==
+               [member[key] for member in before["members"]], f"each member keeps its {key}")
+    expect(after["settings"] | before["settings"] == after["settings"], "the settings are kept")
+    expect(after["roster_version"] == before["roster_version"], "so is the roster's version")
+    expect(after["epoch"] > before["epoch"], "the epoch rises")
+
+
+def judge(scopes: Reads) -> str:
+    reads = [read for scope in scopes.values() for read in scope]
     refused = collections.Counter(read.error for read in reads if read.error != 0)
     expect(not refused, f"no read is refused, and not these by error: {refused}")
-    expect(out_of_order(reads) == 0, "all reads are in order")
+    for name, scope in scopes.items():
+        expect(out_of_order(scope) == 0, f"all reads in scope {name} are in order")
     widest = max(read.latest - read.earliest for read in reads if not read.remote) / 2e6
-    return (f"{len(reads)} recorded reads, none refused or out of order; "
+    return (f"{len(reads)} recorded reads in {len(scopes)} scope(s), none refused or out of order; "
             f"the largest half-width on a page was {widest:.2f} ms")
 
 
@@ -91,25 +106,40 @@ class Nodes:
         expect(done.returncode == 0, f"{arguments} succeeds, and not: {done.stderr}")
         return json.loads(done.stdout)
 
+    def remove(self, release: Path, name: str) -> None:
+        self.ask(release, "member", "remove", name)
+        self.stop(name)
+        del self.servers[name]
+
+    def stamp(self, release: Path) -> int:
+        now = subprocess.check_output(
+            [release / "spanclock", "now", "--json", "--page", self.hosts["h1"]["page"]])
+        return int(json.loads(now)["latest_ns"])
+
     def await_health(self, release: Path) -> None:
         eventually(lambda: self.admin(release, "status", "--check").returncode == 0,
                    "the servers are healthy")
         for host in self.hosts:
-            eventually(lambda: "synced" in self.log(host), f"{host} has synced")
+            eventually(lambda: re.search("synced|unmasked", self.log(host)), f"{host} has synced")
 
     @contextlib.contextmanager
-    def reading(self, this: Path, other: Path, reads: list[Read], remotely: bool) -> Iterator[None]:
-        """Each host has a reader with the library of each release."""
-        jobs = [(release, "page", host["page"])
+    def reading(self, this: Path, other: Path, reads: Reads, remotely: bool,
+                region: str = "") -> Iterator[None]:
+        """Each host has a reader with the library of each release, and with a region, also one in
+        each of its narrower scopes."""
+        jobs = [("cluster", release, "page", host["page"])
                 for host in self.hosts.values() for release in (this, other)]
         if remotely:
-            jobs.append((this, "remote", self.folder / "hosts/a/agent.toml"))
+            jobs.append(("cluster", this, "remote", self.folder / "hosts/a/agent.toml"))
+        for host in self.hosts.values() if region else ():
+            jobs.append((host["site"], other, "site", host["page"]))
+            jobs.append((region, this, region, host["page"]))
         expect((other.parent / "lib/libspanclock.so").exists(), "the other library is built")
         with contextlib.ExitStack() as stack:
             files = [stack.enter_context(tempfile.TemporaryFile()) for _ in jobs]
             readers = [subprocess.Popen([this.parent / "tests/upgrade_reader", *job], stdout=file,
                                         env={"LD_LIBRARY_PATH": release.parent / "lib"})
-                       for (release, *job), file in zip(jobs, files)]
+                       for (_, release, *job), file in zip(jobs, files)]
             try:
                 yield
                 expect(all(reader.poll() is None for reader in readers), "the readers run")
@@ -117,19 +147,33 @@ class Nodes:
                 for reader in readers:
                     reader.kill()
                     reader.wait()
-            for file in files:
+            for (scope, *_), file in zip(jobs, files):
                 file.seek(0)
                 rows = [Read(*row) for row in struct.iter_unpack("<6q", file.read())]
                 expect(len(rows) > 0, "each reader has read")
-                reads += rows
+                reads.setdefault(scope, []).extend(rows)
+
+
+def raise_level(nodes: Nodes, release: Path, sites_of_one: list[str]) -> None:
+    """Those sites are unmasked before and after, but listed only after."""
+    def expect_unmasked(listed: list[str]) -> None:
+        status = nodes.ask(release, "status")
+        expect(status["settings"]["unmasked_sites"] == listed, f"the settings list {listed}")
+        expect([site["name"] for site in status["sites"] if site["unmasked"]] == sites_of_one,
+               f"{sites_of_one} are unmasked")
+
+    expect_unmasked([])
+    nodes.ask(release, "settings", "set", "--feature-level", "2")
+    nodes.await_health(release)
+    expect_unmasked(sites_of_one)
 
 
 @contextlib.contextmanager
-def laid_out(release: Path) -> Iterator[Nodes]:
-    """Six servers and four hosts in two sites, founded by `release`, and now stopped."""
+def laid_out(release: Path, servers: int = 6, sites: int = 2) -> Iterator[Nodes]:
+    """The servers and four hosts, dealt over the sites, founded by `release`, and now stopped."""
     with tempfile.TemporaryDirectory() as folder:
         with running(release / "spanclock", "cluster", "up", "--dir", folder,
-                     "--servers", "6", "--hosts", "4", "--sites", "2") as up:
+                     f"--servers={servers}", "--hosts=4", f"--sites={sites}") as up:
             expect(up.stdout is not None and up.stdout.readline().startswith("ready"), "it starts")
         nodes = Nodes(Path(folder))
         try:

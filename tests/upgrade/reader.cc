@@ -1,11 +1,13 @@
-// upgrade_reader page|remote PATH: reads in bursts until it is killed, with only the calls that
-// every release's library has. It writes each refused read, and one in a thousand of the others.
+// upgrade_reader page|remote PATH, or SCOPE PAGE: reads in bursts until it is killed, with any
+// release's library. It writes each refused read, and one in a thousand of the others.
 
 #include <spanclock/spanclock.h>
 #include <unistd.h>
 
 #include <ctime>
 #include <string_view>
+
+#pragma weak spanclock_open_scope  // the library of 0.1.0 has no scopes
 
 namespace {
 
@@ -30,10 +32,11 @@ int main(int argc, char** argv) {
   spanclock* clock = nullptr;
   spanclock_remote* remote = nullptr;
   const bool remotely = std::string_view(argv[1]) == "remote";
-  if ((remotely ? spanclock_remote_open(argv[2], &remote, nullptr, 0)
-                : spanclock_open(argv[2], &clock)) != 0) {
-    return 1;
-  }
+  const auto open_page = [&] {
+    return std::string_view(argv[1]) == "page" ? spanclock_open(argv[2], &clock)
+                                               : spanclock_open_scope(argv[2], argv[1], &clock);
+  };
+  if ((remotely ? spanclock_remote_open(argv[2], &remote, nullptr, 0) : open_page()) != 0) return 1;
   for (uint64_t n = 0;; ++n) {
     Row row{.start = real_time(), .remote = remotely ? 1 : 0};
     row.error = remotely ? spanclock_remote_now(remote, 2'000'000'000, &row.span)

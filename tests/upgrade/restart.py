@@ -5,10 +5,9 @@ import contextlib
 import sys
 import time
 from pathlib import Path
-from typing import Any
 
 from live import expect
-from nodes import Nodes, Read, eventually, judge, laid_out
+from nodes import Nodes, Reads, eventually, expect_kept, judge, laid_out, raise_level
 
 OLD, THIS = (Path(build).resolve() / "bin" for build in sys.argv[1:3])
 
@@ -16,9 +15,7 @@ OLD, THIS = (Path(build).resolve() / "bin" for build in sys.argv[1:3])
 def give_a_history(nodes: Nodes) -> None:
     nodes.start(OLD, *nodes.servers, *nodes.hosts)
     nodes.await_health(OLD)
-    nodes.ask(OLD, "member", "remove", "s6")
-    nodes.stop("s6")
-    del nodes.servers["s6"]
+    nodes.remove(OLD, "s6")
     nodes.ask(OLD, "settings", "set", "--poll-ms", "50", "--place", "a,40.5,-74.25",
               "--anchor-sites", "a")
 
@@ -30,19 +27,11 @@ def erase(nodes: Nodes, pattern: str) -> None:
         file.unlink()
 
 
-def expect_kept(before: Any, after: Any) -> None:
-    for key in ("name", "site", "address", "wan_address"):
-        expect([member[key] for member in after["members"]] ==
-               [member[key] for member in before["members"]], f"each member keeps its {key}")
-    expect(after["settings"] | before["settings"] == after["settings"], "the settings are kept")
-    expect(after["roster_version"] == before["roster_version"], "so is the roster's version")
-    expect(after["epoch"] > before["epoch"], "the epoch rises")
-
-
-def upgrade(rebooted: set[str]) -> None:
-    reads: list[Read] = []
+def upgrade(rebooted: set[str], sites: int = 2) -> None:
+    """The third site, if there is one, is left with one server."""
+    reads: Reads = {}
     all_lost = rebooted == {"servers", "hosts"}
-    with laid_out(OLD) as nodes, contextlib.ExitStack() as applications:
+    with laid_out(OLD, sites=sites) as nodes, contextlib.ExitStack() as applications:
         give_a_history(nodes)
         applications.enter_context(nodes.reading(THIS, OLD, reads, remotely=False))
         time.sleep(1)
@@ -55,9 +44,11 @@ def upgrade(rebooted: set[str]) -> None:
             erase(nodes, "*.page")
         started = time.monotonic()
         nodes.start(THIS, *nodes.servers, *nodes.hosts)
-        if all_lost:
-            eventually(lambda: nodes.ask(THIS, "status")["steerer"], "there is a steerer")
-            nodes.ask(THIS, "recover", "--no-host-survived", "--yes")
+        if "servers" in rebooted:
+            # Hosts that share this machine's clocks count as one, which takes a word too.
+            word = "--no-host-survived" if all_lost else "--trust-hosts"
+            eventually(lambda: word in nodes.admin(THIS, "status").stdout, f"it asks for {word}")
+            nodes.ask(THIS, "recover", word, "--yes")
         nodes.await_health(THIS)
         took = time.monotonic() - started
         with nodes.reading(THIS, OLD, reads, remotely=True):
@@ -66,14 +57,15 @@ def upgrade(rebooted: set[str]) -> None:
         for server in nodes.servers:
             expect(("the same incarnation" in nodes.log(server)) != ("servers" in rebooted),
                    f"the note of {server} vouches for its disk, unless it was lost")
+        raise_level(nodes, THIS, ["c"] if sites == 3 else [])
     expect_kept(before, after)
     expect((after["era"] == before["era"]) != all_lost, "the era goes on if anyone has kept it")
-    print(f"rebooted {sorted(rebooted)}: healthy in {took:.1f} s; {judge(reads)}")
+    print(f"{sites} sites, rebooted {sorted(rebooted)}: healthy in {took:.1f} s; {judge(reads)}")
 
 
 def upgrade_singly() -> None:
     """As packages do it. Until the last is done, the releases are two sides of a partition."""
-    reads: list[Read] = []
+    reads: Reads = {}
     with laid_out(OLD) as nodes:
         give_a_history(nodes)
         before = nodes.ask(OLD, "status")
@@ -92,4 +84,5 @@ def upgrade_singly() -> None:
 if __name__ == "__main__":
     for machines in ((), ("servers",), ("hosts",), ("servers", "hosts")):
         upgrade(set(machines))
+    upgrade(set(), sites=3)
     upgrade_singly()

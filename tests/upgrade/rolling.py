@@ -1,42 +1,90 @@
 #!/usr/bin/env python3
-"""rolling.py BUILD NEXT_BUILD: upgrades and rolls back one node at a time, under load."""
+"""rolling.py OLD_BUILD BUILD: upgrades and rolls back one node at a time, under load."""
 
+import shutil
+import subprocess
 import sys
 import time
 from pathlib import Path
 
 from live import expect
-from nodes import Nodes, Read, eventually, judge, laid_out
+from nodes import Nodes, Reads, eventually, expect_kept, judge, laid_out, raise_level
+from utc_reference import stand_in_for_chronyd
 
-THIS, NEXT = (Path(build).resolve() / "bin" for build in sys.argv[1:3])
+OLD, THIS = (Path(build).resolve() / "bin" for build in sys.argv[1:3])
+LEVELS = {OLD: 1, THIS: 2}  # that each offers
+REGION = "north"
+
+
+def give_a_history(nodes: Nodes) -> None:
+    """Leaves site c with one server. The floor of 1 µs is true even on loopback."""
+    stand_in_for_chronyd(nodes.folder / "servers/s1/server.toml")
+    nodes.start(OLD, *nodes.servers, *nodes.hosts)
+    nodes.await_health(OLD)
+    if "s6" in nodes.servers:
+        nodes.remove(OLD, "s6")
+    nodes.ask(OLD, "settings", "set", "--poll-ms", "10", "--region", f"{REGION},a,b,c",
+              "--floor", "a,b,0.001", "--floor", "a,c,0.001", "--utc-references", "s1")
+    for name, host in nodes.hosts.items():
+        for option in ("--utc", f"--scope={REGION}", "--scope=site"):
+            eventually(lambda: run(OLD, "now", option, "--page", host["page"]),
+                       f"{name} reads with {option}")
+
+
+def run(release: Path, *arguments: str | Path) -> str:
+    """What it prints, or nothing if it fails."""
+    done = subprocess.run([release / "spanclock", *arguments], text=True, capture_output=True)
+    return done.stdout if done.returncode == 0 else ""
+
+
+def archive_a_stamp(nodes: Nodes, logs: Path) -> tuple[str, str]:
+    """A stamp, and its UTC by the old release from the logs that are now in `archive`."""
+    time.sleep(2)  # the log has an entry for each second
+    stamp = str(nodes.stamp(OLD))
+    time.sleep(2)
+    nodes.stop("s1")
+    shutil.copytree(logs, nodes.folder / "archive")
+    nodes.start(OLD, "s1")
+    nodes.await_health(OLD)
+    converted = run(OLD, "utc", "convert", "--log", nodes.folder / "archive", stamp)
+    expect(converted != "", "the old release has logged UTC")
+    return stamp, converted
 
 
 def roll(nodes: Nodes, release: Path, names: list[str]) -> None:
     for name in names:
         nodes.stop(name)
         nodes.start(release, name)
-        for asker in (THIS, NEXT):
+        for asker in (OLD, THIS):
             nodes.await_health(asker)
         time.sleep(0.5)  # under load in this mixture
+        members = {member["name"]: member for member in nodes.ask(THIS, "status")["members"]}
         if name in nodes.servers:
             expect("the same incarnation" in nodes.log(name), f"{name} keeps its note and disk")
-        members = {member["name"]: member for member in nodes.ask(THIS, "status")["members"]}
-        expect(name not in members or (members[name]["version"] == "0.99.0") == (release == NEXT),
-               f"status shows the version of {name}")
-        rejected = [member["rejected_packets"] for member in members.values()]
-        expect(not any(rejected), f"no server rejects a packet, and not {rejected}")
+            expect(members[name]["feature_level"] == LEVELS[release], f"{name} offers its level")
+        for count in ("rejected_packets", "alarms"):
+            counts = [member[count] for member in members.values()]
+            expect(not any(counts), f"no server has {count}, and not {counts}")
 
 
-def change_while_mixed(nodes: Nodes, level: str) -> None:
+def expect_refusal(nodes: Nodes, release: Path, words: str, *arguments: str) -> None:
+    done = nodes.admin(release, *arguments)
+    expect(done.returncode in (1, 2) and words in done.stderr,
+           f"{arguments} is refused with '{words}', and not: {done.stderr}")
+
+
+def change_while_mixed(nodes: Nodes) -> None:
     """Each release steers a change that the other's command asks for."""
-    for steerer, asker, poll_ms in (("s1", THIS, 12), ("s6", NEXT, 10)):
+    joiner = ("member", "add", "d1", "--site", "d", "--no-files")
+    for steerer, asker, poll_ms in (("s1", OLD, 12), ("s3", THIS, 10)):
         nodes.ask(asker, "steer", "transfer", steerer)
         nodes.ask(asker, "settings", "set", "--poll-ms", str(poll_ms))
-        for release in (THIS, NEXT):
+        for release in (OLD, THIS):
             expect(nodes.ask(release, "settings", "show")["host_poll_ns"] == poll_ms * 10**6,
                    "both releases show the change")
-        refusal = nodes.admin(NEXT, "settings", "set", "--feature-level", level).stderr
-        expect("upgrade it first" in refusal, f"the level waits for all, and not: {refusal}")
+        expect_refusal(nodes, THIS, "upgrade it first", "settings", "set", "--feature-level", "2")
+        expect_refusal(nodes, THIS, "--feature-level", "settings", "set", "--unmasked-site", "a")
+        expect_refusal(nodes, asker, "--feature-level", *joiner)
 
 
 def roll_back_too_late(nodes: Nodes, name: str) -> None:
@@ -44,42 +92,47 @@ def roll_back_too_late(nodes: Nodes, name: str) -> None:
     nodes.stop(name)
     for kept in ("its disk and note", "nothing"):
         before = state.exists() and state.read_bytes()
-        nodes.start(THIS, name)
-        eventually(lambda: "upgrade this server" in nodes.admin(NEXT, "status").stdout,
+        nodes.start(OLD, name)
+        eventually(lambda: "upgrade this server" in nodes.admin(THIS, "status").stdout,
                    f"a server of the old release that kept {kept} says why it waits")
-        expect(nodes.admin(NEXT, "status", "--check").returncode == 4, "the check fails")
+        expect(nodes.admin(THIS, "status", "--check").returncode == 4, "the check fails")
         nodes.stop(name)
         expect(not before or state.read_bytes() == before, "it leaves the disk alone")
         state.unlink(missing_ok=True)
         for note in Path(nodes.manifest["runtime_dir"]).rglob(f"*-{name}.note"):
             note.unlink()
-    nodes.start(NEXT, name)
-    nodes.await_health(NEXT)
+    nodes.start(THIS, name)
+    nodes.await_health(THIS)
 
 
-def main() -> None:
-    reads: list[Read] = []
-    with laid_out(THIS) as nodes:
-        first = ["s1", "h1", "s2", "s3", "h2"]
+def upgrade(servers: int, sites_of_one: list[str]) -> None:
+    reads: Reads = {}
+    with laid_out(OLD, servers, sites=3) as nodes:
+        give_a_history(nodes)
+        logs = nodes.folder / "servers/s1/data/utc"
+        old_stamp, old_utc = archive_a_stamp(nodes, logs)
+        first = ["s1", "h1", "s2", "h3"]
         others = [name for name in nodes.servers | nodes.hosts if name not in first]
-        nodes.start(THIS, *first, *others)
-        nodes.await_health(THIS)
-        settings = nodes.ask(THIS, "settings", "set", "--poll-ms", "10", "--region", "both,a,b")
-        level = str(settings["feature_level"] + 1)
-        era = nodes.ask(THIS, "status")["era"]
-        with nodes.reading(THIS, NEXT, reads, remotely=True):
-            roll(nodes, NEXT, first)
-            change_while_mixed(nodes, level)
-            roll(nodes, NEXT, others)
-            roll(nodes, THIS, first + others)
-            roll(nodes, NEXT, others + first)
-            nodes.ask(NEXT, "settings", "set", "--feature-level", level)
-            expect("upgrade it" in nodes.admin(THIS, "settings", "set", "--poll-ms", "20").stderr,
-                   "an old command can't erase the new settings")
+        with nodes.reading(THIS, OLD, reads, remotely=True, region=REGION):
+            roll(nodes, THIS, first)
+            change_while_mixed(nodes)
+            before = nodes.ask(OLD, "status")
+            roll(nodes, THIS, others)
+            roll(nodes, OLD, first + others)
+            roll(nodes, THIS, others + first)
+            expect_kept(before, nodes.ask(THIS, "status"))
+            raise_level(nodes, THIS, sites_of_one)
+            new_stamp = str(nodes.stamp(THIS))
+            expect_refusal(nodes, OLD, "upgrade it", "settings", "set", "--poll-ms", "20")
             roll_back_too_late(nodes, "s2")
-        expect(nodes.ask(THIS, "status")["era"] == era, "the era goes on")
-    print(judge(reads))
+        expect(nodes.ask(THIS, "status")["era"] == before["era"], "the era goes on")
+        expect(run(THIS, "utc", "convert", "--log", nodes.folder / "archive", old_stamp) == old_utc,
+               "an archived log gives the same UTC as before")
+        eventually(lambda: run(THIS, "utc", "convert", "--log", logs, old_stamp, new_stamp),
+                   "the log that both releases wrote covers the stamps of both")
+    print(f"sites of one server {sites_of_one}: {judge(reads)}")
 
 
 if __name__ == "__main__":
-    main()
+    upgrade(servers=8, sites_of_one=["c"])
+    upgrade(servers=3, sites_of_one=["a", "b", "c"])
