@@ -1,23 +1,27 @@
 #!/usr/bin/python3
 """What commit wait costs PostgreSQL: pgbench with no stamps, and in each scope.
 
-A transaction moves money between two accounts and adds two entries to the ledger. The lab runs the
-cluster in sites.toml. The rows take turns, so that a slow minute harms them all alike.
+A transaction moves money between two accounts and adds two entries to the ledger. One more client
+times a read of a row, and a call of read_at, now and then. The lab runs the cluster in sites.toml.
+The rows take turns, so that a slow minute harms them all alike.
 """
 
 import argparse
+import os
 import re
 import statistics
 import subprocess
 import sys
-import tomllib
+import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
+from typing import NamedTuple
 
 HERE = Path(__file__).resolve().parent
 sys.path.insert(0, str(HERE.parents[1] / "examples/ledger"))
-from servers import (BUILD, Postgres, install_extension, open_folder, pg_config,  # noqa: E402
-                     value, wait_until)
+from servers import (BUILD, Postgres, install_extension, pg_config, run_lab,  # noqa: E402
+                     value)
 
 ACCOUNTS = 100_000
 # Both accounts are locked in the order of their numbers, so that no two transfers deadlock.
@@ -33,26 +37,20 @@ INSERT INTO entries VALUES (:low, -1), (:high, 1);
 COMMIT;
 """
 SKEWS = {"zipf": f"random_zipfian(1, {ACCOUNTS}, 1.1)", "uniform": f"random(1, {ACCOUNTS})"}
+# Each is a scope, and whether commits release their locks before the wait.
+MODES = {"site": ("site", False), "site-early": ("site", True),
+         "cluster": ("cluster", False), "cluster-early": ("cluster", True)}
 
 
-def start_cluster(cleanup: ExitStack, build: Path) -> Path:
-    """Returns the page of the first site's host."""
-    kept = open_folder(cleanup) / "lab"
-    lab = cleanup.enter_context(subprocess.Popen(
-        [build / "bin/spanclock-lab", "run", HERE / "sites.toml", "--quiet", "--keep", kept],
-        stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
-    cleanup.callback(lab.terminate)
-    wait_until((kept / "logs/h1.log").exists, "the lab")
-    server = tomllib.loads((kept / "cluster/servers/s1/server.toml").read_text())
-    memory = Path(server["testing"]["software_clock"]).parent
-    memory.chmod(0o755)
-    page = memory / "pages/h1"
-    subprocess.run([build / "bin/spanclock", "wait", "--ready", "--scope=site", "--page", page],
-                   check=True, stdout=subprocess.DEVNULL)
-    return page
+class Run(NamedTuple):
+    half_width_ms: float
+    rate: float
+    read_ms: float
+    read_at_ms: float
+    load: float
 
 
-def prepare(server: Postgres, scope: str) -> float:
+def prepare(server: Postgres, mode: str) -> float:
     """Makes the database `bank` anew, and returns its clock's half-width in ms."""
     with server.connect() as db:
         db.execute("DROP DATABASE IF EXISTS bank")
@@ -63,8 +61,10 @@ def prepare(server: Postgres, scope: str) -> float:
                        CREATE TABLE entries (account int, amount bigint)""")
         db.execute("VACUUM ANALYZE")
         db.execute("CHECKPOINT")
-        if scope == "none":
+        if mode == "none":
             return 0
+        scope, early = MODES[mode]
+        db.execute(f"ALTER DATABASE bank SET spanclock.early_release = {early}")
         db.execute("CREATE EXTENSION spanclock")
         db.execute("CALL spanclock.use_scope(%s)", [scope])
         db.execute("CALL spanclock.make_ledger('entries')")
@@ -79,35 +79,55 @@ def pgbench(server: Postgres, skew: str, clients: int, seconds: int) -> float:
     return float(re.findall(r"tps = ([0-9.]+)", output)[0])
 
 
+def measure(server: Postgres, mode: str, skew: str, clients: int, seconds: int) -> Run:
+    half_width_ms = prepare(server, mode)
+    reads: list[float] = []
+    snapshots: list[float] = []
+    with ThreadPoolExecutor(1) as pool, server.connect("bank") as db:
+        def time_statement(statement: str) -> float:
+            time.sleep(0.05)
+            start = time.perf_counter()
+            db.execute(statement)
+            return (time.perf_counter() - start) * 1e3
+
+        rate = pool.submit(pgbench, server, skew, clients, seconds)
+        while not rate.done():
+            reads.append(time_statement("SELECT balance FROM accounts WHERE id = 5000"))
+            snapshots.append(0 if mode == "none" else time_statement("CALL spanclock.read_at()"))
+    return Run(half_width_ms, rate.result(), statistics.median(reads),
+               statistics.median(snapshots), os.getloadavg()[0])
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--build", type=Path, default=BUILD)
-    parser.add_argument("--scopes", nargs="+", default=["site", "cluster"])
+    parser.add_argument("--scopes", nargs="+", choices=MODES, default=list(MODES))
     parser.add_argument("--skews", nargs="+", choices=SKEWS, default=list(SKEWS))
     parser.add_argument("--clients", type=int, default=64)
     parser.add_argument("--seconds", type=int, default=8, help="of each run")
     parser.add_argument("--repeats", type=int, default=3)
     args = parser.parse_args()
-    scopes = ["none", *args.scopes]
+    modes = ["none", *args.scopes]
 
     with ExitStack() as cleanup:
-        server = Postgres(cleanup, install_extension(cleanup, args.build),
-                          start_cluster(cleanup, args.build),
-                          f"max_connections = {args.clients + 10}", "shared_buffers = 1GB")
+        page, = run_lab(cleanup, args.build, HERE / "sites.toml", {"h1": "site"})
+        server = Postgres(cleanup, install_extension(cleanup, args.build), page,
+                          f"max_connections = {args.clients + 10}", "shared_buffers = 1GB",
+                          "shared_preload_libraries = spanclock")
         print(f"{args.clients} clients; medians of {args.repeats} runs of {args.seconds} s\n\n"
-              "| accounts | scope | half-width, ms | commits a second | range | cost |\n"
-              "| --- | --- | --- | --- | --- | --- |", flush=True)
+              "| accounts | scope | half-width, ms | commits a second | range | cost | "
+              "a read, ms | `read_at`, ms | load |\n" + "| --- " * 9 + "|", flush=True)
         for skew in args.skews:
-            runs: dict[str, list[tuple[float, float]]] = {scope: [] for scope in scopes}
-            for scope in scopes * args.repeats:
-                runs[scope].append((prepare(server, scope),
-                                    pgbench(server, skew, args.clients, args.seconds)))
-            plain = statistics.median(rate for _, rate in runs["none"])
-            for scope in scopes:
-                widths, rates = zip(*runs[scope])
-                rate = statistics.median(rates)
-                print(f"| `{skew}` | {scope} | {statistics.median(widths):.2f} | {rate:,.0f} | "
-                      f"{min(rates):,.0f} to {max(rates):,.0f} | {1 - rate / plain:.0%} |",
+            runs: dict[str, list[Run]] = {mode: [] for mode in modes}
+            for mode in modes * args.repeats:
+                runs[mode].append(measure(server, mode, skew, args.clients, args.seconds))
+            plain = statistics.median(run.rate for run in runs["none"])
+            for mode in modes:
+                usual = Run(*[statistics.median(column) for column in zip(*runs[mode])])
+                rates = [run.rate for run in runs[mode]]
+                print(f"| `{skew}` | {mode} | {usual.half_width_ms:.2f} | {usual.rate:,.0f} | "
+                      f"{min(rates):,.0f} to {max(rates):,.0f} | {1 - usual.rate / plain:.0%} | "
+                      f"{usual.read_ms:.2f} | {usual.read_at_ms:.2f} | {usual.load:.0f} |",
                       flush=True)
 
 

@@ -11,6 +11,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import tomllib
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, Callable
@@ -72,6 +73,23 @@ class Cluster:
 
     def kill(self, name: str) -> None:
         os.kill(next(s["pid"] for s in self.nodes["servers"] if s["name"] == name), signal.SIGKILL)
+
+
+def run_lab(cleanup: ExitStack, build: Path, scenario: Path, scopes: dict[str, str]) -> list[Path]:
+    """Runs a cluster with distance in it. Returns these hosts' pages, each ready in its scope."""
+    kept = open_folder(cleanup) / "lab"
+    lab = cleanup.enter_context(subprocess.Popen(
+        [build / "bin/spanclock-lab", "run", scenario, "--quiet", "--keep", kept],
+        stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+    cleanup.callback(lab.terminate)
+    wait_until((kept / "logs/h1.log").exists, "the lab")
+    server = tomllib.loads((kept / "cluster/servers/s1/server.toml").read_text())
+    memory = Path(server["testing"]["software_clock"]).parent
+    memory.chmod(0o755)
+    for host, scope in scopes.items():
+        subprocess.run([build / "bin/spanclock", "wait", "--ready", "--scope", scope, "--page",
+                        memory / "pages" / host], check=True, stdout=subprocess.DEVNULL)
+    return [memory / "pages" / host for host in scopes]
 
 
 def pg_config(option: str) -> Path:

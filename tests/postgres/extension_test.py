@@ -290,6 +290,20 @@ class Extension(LedgerCase):
                                "CALL spanclock.use_scope('nowhere')")
         self.db.execute("INSERT INTO entries VALUES (1)")
 
+    def test_every_session_follows_a_change_of_scope_and_its_rollback(self) -> None:
+        self.use_page(self.cluster.pages[1])  # where the first site's scope is refused
+        self.assertRaises(errors.ObjectNotInPrerequisiteState, latest, self.other)
+        with self.db.transaction(force_rollback=True):
+            self.db.execute("CALL spanclock.use_scope('cluster')")
+            latest(self.db)
+        self.assertRaises(errors.ObjectNotInPrerequisiteState, latest, self.db)
+        self.db.execute("CALL spanclock.use_scope('cluster')")
+        self.other.execute("INSERT INTO entries VALUES (1)")
+        self.db.execute("DROP TABLE entries; DROP EXTENSION spanclock")
+        self.create_ledger(self.db)
+        self.other.execute("INSERT INTO entries VALUES (2)")
+        self.assertEqual(snapshot(self.other, latest(self.other)), [2])
+
     def test_another_site_is_refused(self) -> None:
         self.use_page(self.cluster.pages[1])
         self.assertRaisesRegex(errors.ObjectNotInPrerequisiteState, "timescale", self.db.execute,
@@ -300,7 +314,7 @@ class Extension(LedgerCase):
         self.db.execute("INSERT INTO entries VALUES (1)")
         ahead = latest(self.db) + 3 * SECOND  # as if the old cluster's time had been ahead
         self.db.execute("INSERT INTO spanclock.commits VALUES (0, %s)", [ahead])
-        self.use_page(Cluster(self.cleanup, Path(os.environ["BUILD"]), "--servers=1").pages[0])
+        self.use_page(Cluster(self.cleanup, Path(os.environ["BUILD"])).pages[0])
         for statement in "INSERT INTO entries VALUES (2)", "CALL spanclock.read_at()":
             self.assertRaisesRegex(errors.ObjectNotInPrerequisiteState, "timescale",
                                    self.db.execute, statement)
@@ -318,7 +332,7 @@ class Extension(LedgerCase):
         ahead = latest(self.db) + 3 * SECOND  # as if the old cluster's time had been ahead
         self.db.execute("UPDATE spanclock.marks SET closed_ns = %s", [ahead])
         self.db.execute("VACUUM FULL spanclock.marks")
-        self.use_page(Cluster(self.cleanup, Path(os.environ["BUILD"]), "--servers=1").pages[0])
+        self.use_page(Cluster(self.cleanup, Path(os.environ["BUILD"])).pages[0])
         self.db.execute("CALL spanclock.use_scope('cluster')")
         self.other.execute("INSERT INTO entries VALUES (1)")
         self.assertGreater(stamps(self.db)[1], ahead)
