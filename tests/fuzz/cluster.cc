@@ -167,7 +167,7 @@ class World {
 
   ServerKeys keys_{7, {{1, {1}}}, {{1, {2}}}, {{1, {3}}}};
   HostKeys host_keys_ = host_keys_of(keys_, 1);
-  Roster roster_{.version = 1};
+  Roster roster_{.version = 1, .settings = {.unmasked_sites = {"b"}}};
   LocalTime time_{1h};
   uint64_t starts_ = 0;
   std::array<Node, kServers> nodes_;
