@@ -6,7 +6,7 @@ second reading asked of each threshold what it takes for granted, and wrote a te
 
 | what was taken for granted | the test | before | after |
 | --- | --- | --- | --- |
-| One witness that kept step is sound. | `frozen-site-and-a-host-that-lags`: one host loses the same 100 ms, with no step | 1 of 20 seeds wrong by 96 ms | 0 of 40 |
+| One witness that kept step is sound. | `frozen-site-and-a-host-that-lags`: the only host in reach loses the same 100 ms, with no step | 13 of 16 seeds wrong by 97 ms | 0 of 16 |
 | The counter lost the whole step, or nothing. | `frozen-site-whose-walls-were-behind`: a freeze of 20 ms, and a step of 80 | 20 of 20 wrong by 19 ms | 0 of 40 |
 | A peer that is in no doubt was not frozen. | `AfterAStep.FrozenPeersWhoseStepsComeALittleLaterDoNot` | narrowed to the wrong time | covers the step |
 | An era that began at once leads by the wait. | `era-from-a-backup-after-slow-disks` | 20 of 20 went back, by 9 to 29 s | 0 of 40 |
@@ -14,7 +14,9 @@ second reading asked of each threshold what it takes for granted, and wrote a te
 **How many witnesses.** Clearing the doubt is taking an upper edge on somebody's word, so it needs what any source
 needs: two servers of one other site, or three hosts. Covering is always safe, so one witness of lost time is enough for
 that, and it outweighs all others. Of 600 swarm seeds the same ones failed before and after. In one more the operator
-had to step in: one site had rebooted, and the other, whose wall clocks stepped, had two hosts.
+had to step in: one site had rebooted, and the other, whose wall clocks stepped, had two hosts. A cluster of one site
+still settles for one host once all have had time to ask. With the second site taken out of the first row's scenario, 13
+of 16 seeds are wrong.
 
 **How much was lost.** Half of the step tells "all" from "nothing", but a step also corrects whatever error the wall
 clock had. So a host whose span crosses the server's, or a link that gains more than its old round trip, now shows lost
@@ -27,6 +29,7 @@ rows. So the server stays in doubt for 250 ms before it covers. That is an assum
 **How far an era leads.** It begins above the saved horizon, which runs ahead by up to two steps of 40 s on slow
 disks. The 2% of slack in the default wait, 20 s, had hidden the usual 5 s. The allowance now holds all 80 s.
 
-**A wrong guess.** The scenario meant for the third row stepped two wall clocks back and then forward again, and failed
-3 seeds of 30. It went on failing after the fix. The two steps forward had added up to twice the freeze, which is how
-the second row was found.
+**Two wrong guesses.** A first scenario for the first row failed one seed of 20, and none after the fix. But it did not
+catch the planted bug: the wrong reads had been the lagging host's own. The scenario meant for the third row stepped two
+wall clocks back and then forward again, and failed 3 seeds of 30. It went on failing after the fix. The two steps
+forward had added up to twice the freeze, which is how the second row was found.

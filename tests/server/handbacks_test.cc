@@ -364,5 +364,12 @@ TEST_F(HandingBack, ARecentSpanNeitherEndsTheCreditOfMostNorLendsThemAnEdge) {
   EXPECT_TRUE(truth_wins());
 }
 
+TEST_F(HandingBack, HostsMayBearOutASpanThatIsNarrowerThanItsPins) {
+  known.spans.cluster() = Span{kTrue, kTrue}.padded(200us);
+  known.era = kEra;
+  add_hosts(15);
+  EXPECT_TRUE(truth_wins(kEra, 0s));
+}
+
 }  // namespace
 }  // namespace sc

@@ -134,5 +134,22 @@ TEST_F(ScopeOffset, ItIsTheLargestWhereSuchAFramesRowsCannotTell) {
   EXPECT_EQ(migrated(lost).scope_offset, 125ms);
 }
 
+// As heirs they would keep the padded limit for good, though a link may yet prove a better one.
+TEST_F(ScopeOffset, AnchorsThatOnlyItRelatesToTheirScopeInheritNoRows) {
+  const Frame first = pinned(empty, 0s, 0s).value();
+  auto round = reports({11, 12}, 1s);
+  for (Report& one : round) know(one, around(1s), kPinned + 1s);
+  const auto keeps_old_rows = [&](Duration half_width) {
+    Pins pins;
+    for (const OscillatorId oscillator : {11, 12}) {
+      pins[Scope::cluster][oscillator] = around(1s);
+      pins[Scope::site][oscillator] = around(1s, half_width);
+    }
+    return next({first}, round, pins).value().timelines.back().row(1) != nullptr;
+  };
+  EXPECT_TRUE(keeps_old_rows(kOffset));
+  EXPECT_FALSE(keeps_old_rows(2 * kOffset));
+}
+
 }  // namespace
 }  // namespace sc::test

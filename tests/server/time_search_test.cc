@@ -1,0 +1,56 @@
+// For how long a server asks its hosts for the time.
+
+#include "server/time_search.h"
+
+#include <gtest/gtest.h>
+
+namespace sc {
+namespace {
+
+// A new oscillator, whose span is readable but far wider than its site's pins.
+class Searching : public testing::Test {
+ protected:
+  static constexpr Era kEra{1, 100, 150, 250ms};
+
+  Searching() {
+    state.frame = {.era = kEra, .horizon = around(0ms).latest + 1h};
+    state.enter(kEra);
+    state.forget(Scope::cluster, kClusterScope);
+    state.times.cluster().learn(Provenance::away, {now, around(20ms)}, {});
+  }
+  Span around(Duration half_width) const {
+    const ClusterTime time{1000h + now.time_since_epoch()};
+    return Span{time, time}.padded(half_width);
+  }
+  bool asks_after(Duration length, bool awaits_pin) {
+    for (const LocalTime end = now + length; now < end; now += 50ms)
+      search.count_votes(state, {}, awaits_pin, now);
+    return search.wants_handback(state, now);
+  }
+
+  LocalTime now{1s};
+  TimeState state;
+  TimeSearch search{now, /*parted=*/false};
+};
+
+TEST_F(Searching, GoesOnWhileAnAnchorHasNeitherAPinNorAVote) {
+  EXPECT_TRUE(asks_after(1min, /*awaits_pin=*/true));
+  EXPECT_FALSE(asks_after(6s, /*awaits_pin=*/false));
+}
+
+TEST_F(Searching, EndsSoonAfterAVoteThoughNoPinComes) {
+  ASSERT_TRUE(asks_after(1s, /*awaits_pin=*/true));
+  const Span span = around(10ms);
+  for (uint32_t ip = 1; ip <= 3; ++ip) {
+    search.add({.from = Address::v4(ip, 1000),
+                .era = kEra,
+                .times = {{HandedTime{kClusterScope, span, span.latest, span.latest}}},
+                .received = {7, now},
+                .echo_replied = Instant{7, now}},
+               {7, now});
+  }
+  EXPECT_FALSE(asks_after(6s, /*awaits_pin=*/true));
+}
+
+}  // namespace
+}  // namespace sc
