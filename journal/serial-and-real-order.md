@@ -33,3 +33,15 @@ its own, and often shares a column with another: `--stamp-field id`, or `latest_
 the first field of its name, with a special case for ids. That hid two more false proofs. `--id-field seq` hid `seq`, so
 the order of lines was checked in its place, and `--timescale-field host` hid the timescale. A column now goes to every
 field of its name, and the special case is gone.
+
+## What a second reader found
+
+Someone who had only the manual tried about 45 ledgers, and 600 pairs of live ids against the machine's clock. No pair was
+wrong. Four ledgers were "proved" on less than they held:
+
+| ledger | what was passed over | now |
+| --- | --- | --- |
+| `--stamp-field site_latest_ns`, or the site's edges as the edges | `site_timescale`, so two sites' times were compared | the scope's timescale comes with its edges |
+| a `site_timescale` beside the main span alone | the same | refused |
+| a site's spans, with the window that `why` gives by default | the 500 ms between scopes | added always, since a window doesn't name its scope |
+| a stray quote that hides a row with no span | that row, which alone would be an error | refused |

@@ -47,9 +47,14 @@ bool is_stamp(std::string_view cell) {
   return (!cell.empty() && cell.find_first_not_of("+-0123456789") == kNone) || time_of_id(cell);
 }
 
+bool is_missing(std::string_view cell) {
+  return is_blank(cell) || cell == kNullOfCopy || cell == "NULL";
+}
+
 // Whether this line has stamps where a row has them, if quotes are taken for text. It may have
 // separators to spare, so the columns are counted from either end.
-bool looks_like_row(std::string_view line, const CsvHeader& header) {
+bool looks_like_row(std::string_view line, const CsvHeader& header,
+                    bool (*fits)(std::string_view) = is_stamp) {
   if (std::cmp_less(std::ranges::count(line, header.separator), header.stamp_columns.back()))
     return false;
   std::vector<std::string_view> cells;
@@ -59,16 +64,27 @@ bool looks_like_row(std::string_view line, const CsvHeader& header) {
   }
   const auto has_stamps = [&](size_t shift) {
     return std::ranges::all_of(header.stamp_columns,
-                               [&](size_t column) { return is_stamp(cells[column + shift]); });
+                               [&](size_t column) { return fits(cells[column + shift]); });
   };
   return has_stamps(0) ||
          (cells.size() > header.fields.size() && has_stamps(cells.size() - header.fields.size()));
 }
 
-// What psql and its like print around a table: a rule, or a count such as "(2 rows)".
+// Such an event is an error. A blank line in a cell, or one that is short of cells, is none.
+bool looks_like_row_without_stamps(std::string_view line, const CsvHeader& header) {
+  return !is_blank(line) &&
+         std::cmp_greater_equal(std::ranges::count(line, header.separator) + 1,
+                                header.titles.size()) &&
+         looks_like_row(line, header, is_missing);
+}
+
+// What psql and its like print around a table: a rule, "(2 rows)" or "2 rows in set (0.01 sec)".
 bool is_frame(std::string_view line) {
   if (line.find_first_not_of("-+|: \t") == kNone) return line.find("--") != kNone;
   const size_t gap = line.find_first_not_of("0123456789", 1);
+  if (gap != kNone && line.ends_with(" sec)"))
+    return line.substr(gap).starts_with(" rows in set") ||
+           line.substr(gap).starts_with(" row in set");
   return line.starts_with('(') && line.ends_with(')') && gap > 1 && line[gap] == ' ' &&
          line.find_first_of("0123456789,;\t|", gap) == kNone;
 }
@@ -200,8 +216,10 @@ Result<> CsvRecord::check_shape(const CsvHeader& header) const {
   // In a file without quoting, two rows' quotes may pair up and swallow all between them.
   if (lines_ > 1) {
     int rows = 0;
-    for (std::string_view rest = text_; !rest.empty();)
-      rows += looks_like_row(take_line(rest), header) ? 1 : 0;
+    for (std::string_view rest = text_; !rest.empty();) {
+      const std::string_view line = take_line(rest);
+      rows += looks_like_row(line, header) || looks_like_row_without_stamps(line, header) ? 1 : 0;
+    }
     if (rows > 1)
       return fail(
           "quotes join this line and the next {} into one row, but {} of them look like rows "

@@ -11,7 +11,14 @@ bool Doubts::LessInAnyCase::operator()(std::string_view a, std::string_view b) c
 }
 
 void Doubts::add(std::string_view host, Edges window) {
-  auto& windows = hosts_[std::string(host)].windows;
+  Host& known = hosts_[std::string(host)];
+  join(known.in_cluster, window);
+  join(known.in_narrower_scope,
+       {std::max(window.earliest, INT64_MIN + kWidestSpanNs) - kWidestSpanNs,
+        std::min(window.latest, INT64_MAX - kWidestSpanNs) + kWidestSpanNs});
+}
+
+void Doubts::join(Windows& windows, Edges window) {
   for (auto it = windows.lower_bound(window.earliest);
        it != windows.end() && it->second <= window.latest; it = windows.erase(it))
     window = {std::min(window.earliest, it->second), std::max(window.latest, it->first)};
@@ -21,10 +28,11 @@ void Doubts::add(std::string_view host, Edges window) {
 void Doubts::widen(std::string_view host, bool commit_stamp, Stamp& stamp) const {
   const auto found = hosts_.find(host);
   if (found == hosts_.end()) return;
-  const auto& [windows, matched] = found->second;
+  const auto& [in_cluster, in_narrower_scope, matched] = found->second;
   if (!matched) matched = true;  // a store for every event would have the threads contend
   const Scope scope = stamp.widest_scope();
   const Edges span = stamp.spans[scope];
+  const Windows& windows = scope == Scope::cluster ? in_cluster : in_narrower_scope;
 
   const auto first =
       windows.lower_bound(commit_stamp ? earliest_behind(span.earliest) : span.earliest);

@@ -26,9 +26,15 @@ class Doubts {
   std::optional<std::string> unmatched_host() const;
 
  private:
+  // Each window's earliest edge by its latest. Windows that touch are joined.
+  using Windows = std::map<int64_t, int64_t>;
+  static void join(Windows& windows, Edges window);
+
   struct Host {
-    // Each window's earliest edge by its latest. Windows that touch are joined.
-    std::map<int64_t, int64_t> windows;
+    Windows in_cluster;
+    // A window doesn't say which scope it is from, and a narrower scope's time may be a whole span
+    // from the cluster's.
+    Windows in_narrower_scope;
     mutable std::atomic<bool> matched = false;
   };
   struct LessInAnyCase {

@@ -178,6 +178,14 @@ Result<const Event*> EventBuilder::finish() {
     added =
         add_narrower_span(Scope::site, {kSiteEarliest, kSiteLatest, kSiteTimescale}, timescales);
   if (!added) return tl::unexpected(added.error());
+  // It may be the main span's, and spans that name no timescale are all related.
+  for (const auto& [field, narrower] :
+       {std::pair{kRegionTimescale, Scope::region}, {kSiteTimescale, Scope::site}})
+    if (has(field) && !has(kTimescale) && !timescales[narrower] && !names()[kEarliest].empty())
+      return fail(
+          "this event has a {}, but no span in that scope. If it is the timescale of {}, give it "
+          "with --timescale-field",
+          names()[field], names()[kEarliest]);
   const auto origin = origins_.origin(timescales);
   if (!origin) return tl::unexpected(origin.error());
   event_.stamp.origin = *origin;

@@ -150,6 +150,24 @@ Result<By> claimed_by(Input& input) {
   return looked.map([&] { return by; });
 }
 
+// If a narrower scope's edge is given as an edge or the stamp, the rest of its span comes with it.
+// Otherwise the times of two sites would be compared as if they had one timescale.
+void promote_named_scope(FieldNames& names) {
+  constexpr std::array kMain{kEarliest, kLatest, kTimescale};
+  for (const auto& narrower : {std::array{kRegionEarliest, kRegionLatest, kRegionTimescale},
+                               std::array{kSiteEarliest, kSiteLatest, kSiteTimescale}}) {
+    const auto is_edge = [&](Field role) {
+      return same_name(names[role], names[narrower[0]]) ||
+             same_name(names[role], names[narrower[1]]);
+    };
+    if (!is_edge(kEarliest) && !is_edge(kLatest) && !is_edge(kStamp)) continue;
+    for (size_t i = 0; i < kMain.size(); ++i) {
+      std::string name = std::exchange(names[narrower[i]], "");
+      if (names[kMain[i]] == usual_field_names()[kMain[i]]) names[kMain[i]] = std::move(name);
+    }
+  }
+}
+
 // A field that plays no part in the check can't be a reason to fail it.
 FieldNames names_for(std::optional<By> by, FieldNames names) {
   // One field for both edges is a stamp, since no clock gives a span of no width.
@@ -157,6 +175,7 @@ FieldNames names_for(std::optional<By> by, FieldNames names) {
     names[kStamp] = names[kLatest];
     for (const Field edge : {kEarliest, kLatest}) names[edge] = usual_field_names()[edge];
   }
+  promote_named_scope(names);
   // Stamps that were sorted by themselves would always rise.
   if ((by && by != By::seq) || same_name(names[kSeq], names[kStamp])) names[kSeq].clear();
   if (by && by != By::after) names[kAfter].clear();

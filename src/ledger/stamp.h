@@ -26,11 +26,13 @@ struct Edges {
   bool operator==(const Edges&) const = default;
 };
 
-// A commit stamp or an id was taken no earlier than this. It is the latest edge of a span, which is
-// at most 2 * 250 ms wide or else refused. To keep rising, an id may pass that edge by a healthy
-// span's 2 * 5 ms, and by one nanosecond more.
+// A wider read is refused.
+inline constexpr int64_t kWidestSpanNs = 500'000'000;
+
+// A commit stamp or an id was taken no earlier than this. It is the latest edge of a span. To keep
+// rising, an id may pass that edge by a healthy span's 10 ms, and by one nanosecond more.
 constexpr int64_t earliest_behind(int64_t commit_stamp) {
-  constexpr int64_t kLongestLeadNs = 2 * (250'000'000 + 5'000'000) + 1;
+  constexpr int64_t kLongestLeadNs = kWidestSpanNs + 10'000'000 + 1;
   return std::max(commit_stamp, INT64_MIN + kLongestLeadNs) - kLongestLeadNs;
 }
 

@@ -35,7 +35,7 @@ TEST_F(Formats, EverySpellingReadsAlike) {
            " id | earliest_ns | latest_ns \n----+---+---\n a  | {} | {}\n b  | {} | {}\n(2 "
            "Zeilen)\n\n",
            "+----+--+--+\n| id | earliest_ns | latest_ns |\n+----+--+--+\n| a | {} | {} |\n"
-           "| b | {} | {} |\n+----+--+--+\n",
+           "| b | {} | {} |\n+----+--+--+\n2 rows in set (0.01 sec)\n",
            "id\tseq\tearliest_ns\tlatest_ns\na\t\\N\t{}\t{}\nb\t\\N\t{}\t{}\n",
            // Whatever the ignored fields hold.
            "id\tnote\tearliest_ns\tlatest_ns\na\t\"Soon,\" she said\t{}\t{}\nb\t\"cut "
@@ -112,6 +112,14 @@ TEST_F(Formats, ASurrogatePairSurvivesBesideHalfOfOne) {
            "\n"
            R"({"id":"b","earliest_ns":3,"latest_ns":4})");
   EXPECT_TRUE(check_pair(options, "\U0001F600", "b"));
+}
+
+TEST_F(Formats, QuotesHideNoRowThatLacksItsSpan) {
+  const std::string header = "id|earliest_ns|latest_ns|note\n";
+  for (const std::string_view missing : {"", "\\N", "NULL"})
+    EXPECT_THAT(outcome_of(header + fmt::format("a|1|2|\"x\nb|{0}|{0}|y\"\nc|3|4|\n", missing)),
+                HasSubstr("look like rows"));
+  EXPECT_EQ(outcome_of("Trades|||\n" + header + "a|1|2|\"x\n\ny||\"\nc|3|4|\n"), "1/0/0");
 }
 
 TEST_F(Formats, QuotesHideNoRows) {

@@ -159,6 +159,40 @@ TEST_F(Scopes, AMisspeltTimescaleFieldRelatesNothing) {
               HasSubstr("no event has the field \"clokc\""));
 }
 
+TEST_F(Scopes, ANarrowerScopesFieldsKeepTheirTimescaleInAnyRole) {
+  const auto row = [](char id, int at, uint64_t site) {
+    return fmt::format("{},0,99,{},,,,{},{},{}\n", id, text_of({1, 5, SPANCLOCK_SCOPE_CLUSTER, 1}),
+                       at, at + 1, text_of({1, 5, SPANCLOCK_SCOPE_SITE, site}));
+  };
+  for (const Field role : {kLatest, kStamp}) {
+    options.names = usual_field_names();
+    options.names[role] = "site_latest_ns";
+    EXPECT_EQ(outcome_of_rows(row('a', 10, 7) + row('b', 20, 7) + row('c', 30, 8)), "1/0/0/1");
+    EXPECT_EQ(check_pair(options, "a", "b").value().verdict, Verdict::proved);
+    EXPECT_EQ(check_pair(options, "a", "c").value().verdict, Verdict::unrelated);
+  }
+}
+
+TEST_F(Scopes, ATimescaleWithoutItsSpanIsNotPassedOver) {
+  EXPECT_THAT(outcome_of("earliest_ns,latest_ns,site_timescale\n1,2,one\n3,4,two\n"),
+              HasSubstr("--timescale-field"));
+  options.names[kTimescale] = "site_timescale";
+  EXPECT_EQ(outcome(), "0/0/0/1");
+}
+
+// `spanclock why` gives the window in cluster time unless it is asked for another scope.
+TEST_F(Scopes, AWindowReachesFurtherInANarrowerScope) {
+  set_windows("host,from_ns,to_ns\nh2,0,10\n");
+  const auto outcome_in = [&](uint64_t scope, int64_t at) {
+    return outcome_of(
+        fmt::format("host,earliest_ns,latest_ns,timescale\nh1,1,2,{0}\nh2,{1},{1},{0}",
+                    text_of({1, 5, scope, 1}), at));
+  };
+  EXPECT_EQ(outcome_in(SPANCLOCK_SCOPE_CLUSTER, 11), "1/0/0");
+  EXPECT_EQ(outcome_in(SPANCLOCK_SCOPE_SITE, 500'000'010), "0/1/0");
+  EXPECT_EQ(outcome_in(SPANCLOCK_SCOPE_SITE, 500'000'011), "1/0/0");
+}
+
 TEST_F(Scopes, OneColumnMayServeTwoFields) {
   options.names[kTimescale] = "host";
   EXPECT_EQ(outcome_of("host,earliest_ns,latest_ns\nh1,1,2\nh2,3,4\n"), "0/0/0/1");
