@@ -1,11 +1,11 @@
 #pragma once
 
-// What an agent's exchanges with one server have shown, and what those of a site's say together.
+// What an agent's exchanges with one server have shown.
 
 #include <optional>
 
 #include "agent/counter_watch.h"
-#include "sync/pool.h"
+#include "sync/source.h"
 
 namespace sc {
 
@@ -23,11 +23,5 @@ struct Samples {
   CounterWatch watch;
   bool slipped = false;  // the last two answers are further apart than late packets explain
 };
-
-// The half-width that an exchange would give with every queue empty, and no floor. Only servers
-// heard `since` count.
-Duration best_half_width(const Pool& pool, LocalTime since);
-// Of the preferred servers, and of both packets together.
-Duration usual_lateness(const Pool& pool);
 
 }  // namespace sc

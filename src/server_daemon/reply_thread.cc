@@ -176,7 +176,6 @@ void ReplyThread::report_load(Duration busy, Duration over) {
     if (!source.lessor) continue;
     const KernelWork work = source.lessor->new_work();
     counts_.by_kernel += work.replies;
-    responder_.on_leased_replies(work.replies);
     busy += work.busy;
   }
   const double load = static_cast<double>(busy.count()) / static_cast<double>(over.count());

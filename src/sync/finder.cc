@@ -29,6 +29,13 @@ bool clearly_narrower(Duration width, Duration than) {
   return width + kWidthNoise < than - than / 8;
 }
 
+// Only a site of the host's region can give it that scope. Such a site is preferred, unless it is
+// wider by the whole of the promise.
+Duration handicap(const HostReply& reply, const Directory& directory) {
+  const ScopeId region = directory.scopes(0)[Scope::region];
+  return region != 0 && reply.times[Scope::region].id != region ? 2 * kPromisedHalfWidth : 0ns;
+}
+
 // The first tries come in a row, since one lost packet would otherwise cost seconds.
 bool search_due(uint32_t dry_rounds) {
   return dry_rounds >= kDryRoundsBeforeSearch &&
@@ -37,51 +44,54 @@ bool search_due(uint32_t dry_rounds) {
 }
 
 bool failing(const Pool& pool) {
-  return pool.empty() ||
-         std::max(pool.dry_rounds(), pool.unsteered_rounds()) >= kDryRoundsBeforeSearch;
+  return pool.empty() || pool.poor_rounds() >= kDryRoundsBeforeSearch;
 }
 
 }  // namespace
 
 void Finder::measure_away() {
-  Duration least = kLargestDuration;
-  for (const Source& source : away_.sources()) {
-    if (source.good()) least = std::min(least, 2 * source.half_width);
-  }
-  if (least == kLargestDuration) return;
-  away_width_ = least;
-  settled_width_ = std::min(settled_width_, least);
+  if (away_rounds_ == 0 || away_.empty() || away_.dry_rounds() > 0) return;
+  away_width_ = 2 * away_.half_width() + away_handicap_;
+  settled_width_ = std::min(settled_width_, away_width_);
+}
+
+// Frames come first, since a site without them only widens.
+bool Finder::home_is_better() const {
+  if (!failing(home_)) return true;
+  if (home_.empty() || away_rounds_ == 0) return false;
+  if (away_.dry_rounds() > 0) return home_.dry_rounds() == 0 || failing(away_);
+  if (home_.dry_rounds() > 0 || home_.steered() != away_.steered())
+    return home_.dry_rounds() == 0 && home_.steered();
+  return home_.half_width() <= away_.half_width();
 }
 
 void Finder::choose_pool() {
-  if (!failing(home_) ||
-      (failing(away_) && !home_.empty() && (away_.dry_rounds() > 0 || home_.dry_rounds() == 0)))
-    away_ = Pool{};
+  if (home_is_better()) away_ = Pool{};
   is_away_ = !away_.empty();
   away_rounds_ = is_away_ ? away_rounds_ + 1 : 0;
   empty_rounds_ = active().empty() ? std::min(empty_rounds_ + 1, 1U << 30) : 0;
 }
 
 std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, LocalTime now,
-                                        Duration poll, Random& random) {
+                                        Random& random) {
+  home_.close_round();
+  away_.close_round();
   measure_away();
-  home_.close_round(poll);
-  away_.close_round(poll);
   choose_pool();
   if (home_.wants_others() || away_.wants_others()) draw_ = random();
 
-  const bool search = active().empty() ||
-                      search_due(std::max(active().dry_rounds(), active().unsteered_rounds())) ||
-                      (second_look_ && failing(home_));
+  const bool search =
+      active().empty() || search_due(active().poor_rounds()) || (second_look_ && failing(home_));
   looked_before_ = std::exchange(second_look_, false);
   std::vector<Inquiry> inquiries;
   for (const Address& racer : racers(search)) {
     if (inquiries.empty()) race_nonce_ = random() | 1;
     inquiries.push_back({racer, race_nonce_, Listing::servers_site});
-    raced_width_ = search ? kLargestDuration : away_width_;
+    const bool stands = !search || (active().dry_rounds() == 0 && active().steered());
+    raced_width_ = !stands ? kLargestDuration : is_away_ ? away_width_ : 2 * home_.half_width();
   }
   if (!inquiries.empty()) race_ = {inquiries.size()};
-  if (search && !seeds.empty()) {
+  if (search && !seeds.empty() && (active().empty() || active().dry_rounds() > 0)) {
     // The nonce lasts until a seed answers, so that a far one isn't outrun by the retries.
     if (seed_nonce_ == 0) seed_nonce_ = random() | 1;
     if (empty_rounds_ > 1) draw_ = random();
@@ -135,8 +145,10 @@ Listing Finder::listing_for(size_t nth) const {
   return stale || active().wants_others() ? Listing::servers_site : Listing::none;
 }
 
-bool Finder::probes_home() const {
-  return is_away_ && (home_.mute_rounds() == 0 || away_rounds_ % kRoundsPerProbe == 0);
+size_t Finder::home_probes() const {
+  if (!is_away_) return 0;
+  if (home_.mute_rounds() > 0) return away_rounds_ % kRoundsPerProbe == 0 ? 1 : 0;
+  return home_.needed();
 }
 
 void Finder::forget() {
@@ -156,7 +168,7 @@ HostRequest Finder::request(const Inquiry& inquiry) const {
           .listing = inquiry.listing,
           .draw = draw_,
           .heard = trust_.memory().heard,
-          .round_trip_us = static_cast<uint32_t>(std::min(home_.last_flight(), 1s + 0ns) / 1us)};
+          .round_trip_us = static_cast<uint32_t>(std::min(home_.path().last(), 1s + 0ns) / 1us)};
 }
 
 void Finder::note_editions(const HostReply& reply, const Pool* asker) {
@@ -210,9 +222,11 @@ std::optional<Finder::Heard> Finder::hear(HostReply& reply, LocalTime received,
   heard.revised = trust_.revision() != revision;
   if (heard.revised) drop_samples(/*keep_fresh=*/false);
   if (heard.source == nullptr) return heard;
-  pool.hear(*heard.source, reply, verdict, trust_.floor(pool.floor(), received), received);
-  heard.usable = heard.source->fresh && &pool == &active() && trust_.ready();
-  heard.restart |= heard.source->steered && &pool != &active() && !pool.stuck_with(*heard.source);
+  heard.pool = &pool;
+  heard.rebooted =
+      pool.hear(*heard.source, reply, verdict, trust_.floor(pool.floor(), received), received);
+  heard.usable = heard.source->fresh && trust_.ready();
+  if (heard.usable && &pool == &away_) away_handicap_ = handicap(reply, directory_);
   return heard;
 }
 
@@ -253,7 +267,8 @@ Finder::Found Finder::adopt_away(const HostReply& reply, const Directory& direct
     if (!reply.steered() && !active().empty() && active().dry_rounds() == 0) return Found::nothing;
     // The edges cross by the time in the server's queue, which is long when many hosts race.
     const Duration width =
-        2 * reply.half_width(received - inquired_at_, trust_.floor(directory.floor, received));
+        2 * reply.half_width(received - inquired_at_, trust_.floor(directory.floor, received)) +
+        handicap(reply, directory);
     // Servers that answer without time mostly get it a moment after other sites, as at the start.
     if (!is_away_ && !home_.empty() && home_.mute_rounds() == 0 && !looked_before_ &&
         width > 2 * kPromisedHalfWidth) {

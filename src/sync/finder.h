@@ -38,17 +38,18 @@ class Finder {
   }
 
   // Closes the last round, chooses the pool for the next, and returns whom else to ask.
-  std::vector<Inquiry> turn_round(std::span<const Address> seeds, LocalTime now, Duration poll,
-                                  Random& random);
+  std::vector<Inquiry> turn_round(std::span<const Address> seeds, LocalTime now, Random& random);
   // The directory that the round's nth request should ask for. It costs no packet of its own.
   Listing listing_for(size_t nth) const;
 
-  // Whether this round, which goes to another site, should ask a server of the host's own too.
-  bool probes_home() const;
+  // How many servers of the host's own site to ask in a round that goes to another.
+  size_t home_probes() const;
 
   struct Heard {
     Source* source = nullptr;  // null if the reply is to an inquiry
-    bool usable = false;       // it is of the pool in use, and gave time that counts
+    Pool* pool = nullptr;      // the source's
+    bool usable = false;       // it gave time that counts
+    bool rebooted = false;     // the source has a new oscillator
     bool revised = false;      // earlier replies no longer count
     bool floor_disproved = false;
     bool listed = false;           // `directory` is from this reply
@@ -81,6 +82,7 @@ class Finder {
   void note_editions(const HostReply& reply, const Pool* asker);
   std::optional<Address> note_need(const HostReply& reply);
   void measure_away();
+  bool home_is_better() const;
   void choose_pool();
   std::vector<Address> racers(bool search);
   Found adopt_home(const HostReply& reply, const Directory& directory);
@@ -102,6 +104,7 @@ class Finder {
   Duration away_width_{};     // in the last round that it answered; 0 until then
   Duration settled_width_{};  // its least since the last race
   Duration raced_width_{};    // of the site that is winning the race
+  Duration away_handicap_{};  // counted into them, if it lacks the host's region
   uint32_t next_seed_;
   uint32_t next_contact_ = 0;
   uint32_t empty_rounds_ = 0;

@@ -15,24 +15,18 @@ constexpr double kTargetLoad = 0.7;
 constexpr double kRisingGain = 0.4;
 constexpr double kFallingGain = 0.25;
 
-// The share of the network's capacity to aim for. If one anchor of three dies, the others get half
-// as much again, and still have room.
-constexpr double kTargetTraffic = 0.6;
-// The time constant with which traffic returns to that. Hosts take a period to follow a new pace.
-constexpr double kPeriodsToRecover = 2;
-// Beyond it, the pace quickens by this share a second, in case the capacity has grown.
-constexpr double kProbe = 0.002;
-// While round trips stay short, a queue must stand for this long to count. A burst, such as hosts'
-// answer to a takeover, is gone before they have slowed down, which would only widen them more.
-constexpr Duration kStandingQueue = 1s;
-constexpr Duration kShortTrip = 1ms;
-// On a long path the widest hosts wait some three rounds for a good answer, and a queue adds only
-// half of its delay to a half-width.
-constexpr int kLongPathCost = 3 * 2;
-
-double in_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+// Fewer requests a second than this fill no queue.
+constexpr int kLeastQueueingRate = 1500;
+// An aim that no host has renewed for so long would only hold the next one back.
+constexpr Duration kAimLifetime = 500ms;
 
 }  // namespace
+
+void Pacer::on_report(Duration aim, Duration round_trip) {
+  if (round_trip > 0ns) round_trips_[reports_++ % kWindow] = round_trip;
+  aims_ += aim;
+  aims_count_ += aim > 0ns ? 1 : 0;
+}
 
 void Pacer::on_load(double busy, Duration over, Duration usual) {
   const double error = std::clamp(busy, 0.0, 1.0) / kTargetLoad - 1;
@@ -42,55 +36,40 @@ void Pacer::on_load(double busy, Duration over, Duration usual) {
                kSlowestForThread);
   for_thread_ = pace > usual ? pace : 0ns;
 
+  aim_age_ = aims_count_ > 0 ? 0ns : aim_age_ + over;
+  if (aims_count_ > 0) aim_ = std::exchange(aims_, 0ns) / std::exchange(aims_count_, 0);
+  if (aim_age_ > kAimLifetime) aim_ = 0ns;
+
   gathered_for_ += over;
-  if (reports_ >= kWindow) {
-    auto* const median = round_trips_.begin() + kWindow / 2;
-    std::ranges::nth_element(round_trips_, median);
-    follow_network(*median, static_cast<double>(reports_ + unread_) / in_seconds(gathered_for_),
-                   usual);
-  } else if (gathered_for_ >= 1s) {
-    for_network_ = 0ns;  // so few requests fill no queue
-  } else {
-    return;
-  }
-  reports_ = unread_ = 0;
+  if (reports_ < kWindow && gathered_for_ < 1s) return;
+  // Hosts keep their best edges, so only a queue that delays the quicker exchanges costs them. A
+  // virtual machine's neighbours, who delay the slower ones at any load, don't.
+  const size_t count = std::min(reports_, kWindow);
+  const auto quartile = round_trips_.begin() + count / 4;
+  std::nth_element(round_trips_.begin(), quartile, round_trips_.begin() + count);
+  const bool loaded =
+      for_network_ > 0ns || std::cmp_greater(reports_, kLeastQueueingRate * gathered_for_ / 1s);
+  if (count > 0)
+    follow_network(loaded ? *quartile : std::min(*quartile, 2 * unloaded_), gathered_for_, usual);
+  if (count < kWindow / 8) for_network_ = 0ns;
+  reports_ = 0;
   gathered_for_ = 0ns;
 }
 
-// Like TCP's: a multiplicative decrease when delay builds up, a quick recovery to a share of the
-// rate at which it did, and a slow probe beyond that.
-void Pacer::follow_network(Duration median, double rate, Duration usual) {
-  unloaded_ = std::min(unloaded_, median + (unloaded_ - median) / 4);
-  settling_ -= gathered_for_;
+// The pace settles where its drift costs as much as the queue, which adds half of its delay to a
+// half-width. Hosts take one period to follow, so it rises no faster than that, and falls slower.
+void Pacer::follow_network(Duration round_trip, Duration over, Duration usual) {
   const Duration period = std::max(for_network_, usual);
-  // A virtual machine's neighbours can nearly double the median at any load, so that is no queue.
-  const Duration ordinary =
-      std::max(unloaded_ * 9 / 8, std::min(2 * unloaded_, kLongestLocalTrip * 9 / 8));
-  // Slowing down pays if the queues cost more than the drift that it adds.
-  const Duration worth =
-      (median - ordinary) * kTimePerDrift / (unloaded_ > kShortTrip ? kLongPathCost : 1);
-  queued_for_ = worth > usual ? queued_for_ + gathered_for_ : 0ns;
-  if (worth <= usual) {
-    const double room = 1 - rate / (kTargetTraffic * capacity_);
-    const double share = std::max(room / (kPeriodsToRecover * in_seconds(period)), kProbe);
-    if (for_network_ > 0ns && settling_ <= 0ns)
-      for_network_ -= scaled(for_network_, share * in_seconds(gathered_for_));
-  } else if (settling_ > 0ns) {
-    capacity_ = std::max(capacity_, rate);
-    longest_ = std::max(longest_, median);
-    for_network_ = std::max(for_network_, std::min(worth, kSlowestPace));
-  } else if (for_network_ > 0ns && rate < kTargetTraffic * capacity_) {
-    // What is left of the delay is not the hosts' doing. If that is most of it, they can go on.
-    if (median - unloaded_ > longest_ - median) for_network_ = 0ns;
-    unloaded_ = median;
-  } else if (median > kShortTrip || queued_for_ >= kStandingQueue) {
-    capacity_ = rate;
-    longest_ = median;
-    for_network_ = std::min(std::max(2 * period, worth), kSlowestPace);
-    // Hosts take one round to hear of it, and report that round's trips in the next.
-    settling_ = period + for_network_;
-  }
-  if (for_network_ <= usual) for_network_ = 0ns;
+  const Duration queue = round_trip - 2 * unloaded_;
+  const Duration wanted = std::min(usual + queue * kTimePerDrift / 2, kSlowestPace);
+  const double share = 1.0 * over / period / (wanted > period ? 2 : 5);
+  const Duration pace = period + scaled(std::max(wanted, usual / 2) - period, std::min(share, 0.5));
+  for_network_ = pace > usual ? pace : 0ns;
+  // A delay that slowing down doesn't shorten is the path's own.
+  slowed_for_ = for_network_ > usual * 3 / 2 ? slowed_for_ + over : 0ns;
+  longest_ = for_network_ > 0ns ? std::max(longest_, round_trip) : 0ns;
+  if (slowed_for_ > 2 * period && round_trip > longest_ * 7 / 8) unloaded_ = round_trip;
+  unloaded_ += scaled(round_trip - unloaded_, round_trip < unloaded_ ? 0.5 : 1.0 * over / 5min);
 }
 
 }  // namespace sc

@@ -15,7 +15,7 @@ namespace sc {
 struct RemoteSpan {
   Span span;  // with kReadMargin; the caller refuses it past era.refuse
   Era era;
-  bool unmasked = false;  // only one server runs in the site
+  bool unmasked = false;  // the site is declared unmasked, and this is one server's word
   Scope scope = Scope::cluster;
   ScopeId scope_id = 0;
   std::optional<UtcSpan> utc;  // only in the cluster's scope; the caller refuses it likewise

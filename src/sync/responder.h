@@ -54,8 +54,6 @@ class Responder {
   // This thread worked for the share `busy` (0 to 1) of the last `over`. While that is high, or
   // hosts report queues, replies tell hosts to move to another server, or else to slow down.
   void on_load(double busy, Duration over);
-  // Before that, if the kernel has answered some.
-  void on_leased_replies(size_t count) { pacer_.on_unread(count); }
   // What replies ask for between a host's rounds; 0 while there is room.
   Duration pace() const { return pacer_.pace(); }
 

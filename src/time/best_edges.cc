@@ -22,6 +22,14 @@ Estimate BestEdges::add(uint64_t source, const Estimate& news, const Estimate& h
   return result;
 }
 
+Span BestEdges::best(Span held, LocalTime now, const Rates& rates) const {
+  for (const Best* best : {&lower_, &upper_}) {
+    if (best->source != 0 && std::chrono::abs(now - best->said.as_of) < kMemory)
+      held = intersect(held, best->said.at(now, rates));
+  }
+  return held;
+}
+
 void BestEdges::forget(uint64_t source) {
   for (Best* best : {&lower_, &upper_}) {
     if (best->source == source) *best = {};

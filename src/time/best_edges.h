@@ -22,6 +22,8 @@ class BestEdges {
   // Takes in `news`, and returns `held` narrowed by what that and an earlier edge of another source
   // prove together. The result may be crossed.
   Estimate add(uint64_t source, const Estimate& news, const Estimate& held, const Rates& rates);
+  // `held`, narrowed by the edges that wait for a second source. It proves nothing.
+  Span best(Span held, LocalTime now, const Rates& rates) const;
   // For a source that was found wrong, or has a new oscillator.
   void forget(uint64_t source);
 

@@ -66,13 +66,13 @@ TEST(Anchors, EveryServerHearsFromAHostInTheEnd) {
   for (const FakeServer& server : world.servers) EXPECT_GT(server.requests, 0);
 }
 
-TEST(Anchors, HostsFindTheLastServerOfTheirSiteWithinASecond) {
+TEST(Anchors, HostsFindTheLastTwoServersOfTheirSiteWithinASecond) {
   for (const size_t left : {1, 2}) {
     Anchored world(20us, 5us);
     world.run(2s);
     for (size_t n = 0; n < 12 - left; ++n) world.servers[n].up = false;
     EXPECT_EQ(world.run(1s).wrong, 0);
-    EXPECT_EQ(world.hosts_in(left == 1 ? AgentState::unmasked : AgentState::synced), 100);
+    EXPECT_EQ(world.hosts_in(left == 1 ? AgentState::coasting : AgentState::synced), 100);
   }
 }
 
@@ -110,16 +110,63 @@ TEST(Jitter, LiarsOfTwoSitesDoNotBearEachOtherOut) {
   }
 }
 
-// Each anchor's interface carries 2,500 requests a second, and would be asked for 5,000.
+// Each interface carries 2,500 requests a second, and would be asked for 5,000.
 TEST(Jitter, HostsSlowDownUntilQueuesThatServersCannotSeeAreShort) {
   Anchored world(100us, 5us, 1500);
+  for (size_t n = 3; n < 12; ++n) world.remove_server(n);
   for (FakeServer& server : world.servers) server.hidden_cost = 400us;
   world.run(15s);
   for (int second = 0; second < 10; ++second) {
     const Seen seen = world.run(1s);
     EXPECT_TRUE(healthy(seen, 3ms));
-    EXPECT_LT(seen.requests, 3 * 2500 * 0.8);
+    EXPECT_LT(seen.requests, 3 * 2500);
   }
+}
+
+TEST(Jitter, HostsSpillOverFromAnchorsWhoseInterfacesAreFull) {
+  Anchored world(100us, 5us, 1500);
+  for (FakeServer& server : world.servers) server.hidden_cost = 400us;
+  world.run(15s);
+  EXPECT_TRUE(healthy(world.run(10s), 1500us));
+}
+
+TEST(Jitter, TheWidestHostsAskMostAndTheMeanStaysAtTenASecond) {
+  Anchored world(550us, 500us, 200);
+  world.run(10s);
+  const auto requests = [&](size_t first) {
+    uint64_t sum = 0;
+    for (size_t n = first; n < first + 20; ++n) sum += world.hosts[n].agent.counts().requests;
+    return sum;
+  };
+  for (size_t host = 0; host < 20; ++host) world.hosts[host].jitter = 1ms;
+  world.run(10s);
+  const uint64_t wide = requests(0);
+  const uint64_t narrow = requests(180);
+  const Seen seen = world.run(30s);
+  EXPECT_NEAR(static_cast<double>(seen.requests), 200 * 30 * 9.5, 200 * 30 * 0.5);
+  EXPECT_GT(requests(0) - wide, (requests(180) - narrow) * 3 / 2);
+  EXPECT_GE(requests(180) - narrow, 20 * 30 * 5);
+}
+
+TEST(Jitter, AHostThatCannotReachTheAimDoesNotFlood) {
+  Anchored world(20us, 5us, 200);
+  world.hosts[0].detour = 300us;
+  world.run(10s);
+  const uint64_t before = world.hosts[0].agent.counts().requests;
+  world.run(10s);
+  EXPECT_LT(world.hosts[0].agent.counts().requests - before, 10 * 25);
+}
+
+TEST(Jitter, ServersThatWidenInATakeoverCauseNoRequests) {
+  Anchored world(20us, 5us, 500);
+  world.run(10s);
+  const auto usual = static_cast<double>(world.run(1s).requests);
+  uint64_t requests = 0;
+  for (int step = 0; step < 20; ++step) {
+    for (FakeServer& server : world.servers) server.takeover += 7500ns;
+    requests += world.run(50ms).requests;
+  }
+  EXPECT_LT(static_cast<double>(requests), usual * 1.03);
 }
 
 TEST(Jitter, ALongerRouteSlowsHostsOnlyForAMoment) {

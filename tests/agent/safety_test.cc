@@ -137,36 +137,43 @@ TEST(Safety, WithNoMajorityAHostRefusesAndRaisesAnAlarm) {
   EXPECT_TRUE(healthy(site.run(1s)));
 }
 
-TEST(Safety, AHostIsUnmaskedOnlyWhileOneServerRuns) {
+TEST(Safety, OneServerIsBelievedOnlyInADeclaredSite) {
   Site single(1, 5);
   EXPECT_EQ(single.hosts_in(AgentState::unmasked), 5);
   EXPECT_TRUE(healthy(single.run(1s)));
 
   Site site(3, 50);
   site.servers[0].up = site.servers[1].up = false;
-  site.run(350ms);
-  EXPECT_EQ(site.hosts_in(AgentState::unmasked), 0);
-  site.run(650ms);
+  site.servers[2].error = 100us;
+  EXPECT_EQ(site.run(10s).wrong, 0);
+  EXPECT_EQ(site.hosts_in(AgentState::coasting), 50);
+  site.servers[2].error = {};
+  site.change_settings([](Settings& settings) { settings.unmasked_sites = {"a"}; });
+  site.run(1s);
   EXPECT_EQ(site.hosts_in(AgentState::unmasked), 50);
   EXPECT_TRUE(healthy(site.run(2s)));
+  site.change_settings([](Settings& settings) { settings.unmasked_sites.clear(); });
+  site.run(1s);
+  EXPECT_EQ(site.hosts_in(AgentState::coasting), 50);
   site.servers[1].up = true;
   site.run(700ms);
   EXPECT_EQ(site.hosts_in(AgentState::synced), 50);
 }
 
-TEST(Safety, AChangeOfSettingsDoesNotMakeAnUnmaskedHostSearchAgain) {
-  Site site(3, 20);
-  site.servers[0].up = site.servers[1].up = false;
-  site.run(2s);
-  site.change_settings([](Settings&) {});
-  EXPECT_TRUE(healthy(site.run(2s)));
+TEST(Safety, AnUndeclaredSiteOfOneServerSendsItsHostsElsewhere) {
+  World world;
+  world.add_servers("a", 1);
+  world.add_servers("b", 3);
+  world.change_settings([](Settings& settings) { settings.unmasked_sites.clear(); });
+  world.servers[0].error = 1s;
+  world.wan[{"a", "b"}] = 1ms;
+  world.add_hosts("a", 20);
+  EXPECT_EQ(world.run(1s).wrong, 0);
+  EXPECT_TRUE(healthy(world.run(5s), 1ms + kHealthyWidth));
 }
 
 TEST(Safety, AnUnmaskedHostSyncsAgainRightAfterALostRound) {
-  Site site(5, 50);
-  for (size_t n = 0; n < 4; ++n) site.servers[n].up = false;
-  site.run(4s);
-  ASSERT_EQ(site.hosts_in(AgentState::unmasked), 50);
+  Site site(1, 50);
   site.loss = 1;
   site.run(150ms);
   site.loss = 0;
@@ -174,14 +181,14 @@ TEST(Safety, AnUnmaskedHostSyncsAgainRightAfterALostRound) {
   EXPECT_EQ(site.hosts_in(AgentState::unmasked), 50);
 }
 
-TEST(Safety, AnUnmaskedHostAsksTheOthersBeforeItDoubtsItself) {
+TEST(Safety, AHostAsksTheOthersBeforeItDoubtsItself) {
   Site site(3, 50);
   site.servers[0].up = site.servers[1].up = false;
   site.run(2s);
-  ASSERT_EQ(site.hosts_in(AgentState::unmasked), 50);
   site.servers[0].up = site.servers[1].up = true;
   site.servers[2].error = 1s;
   EXPECT_EQ(site.run(1s).wrong, 0);
+  EXPECT_EQ(site.hosts_in(AgentState::synced), 50);
   for (const auto& host : site.hosts) EXPECT_EQ(host.agent.counts().jumps, 0);
 }
 
@@ -192,7 +199,7 @@ TEST(Safety, TheLastServerToRunCannotOverruleItsHosts) {
   site.servers[2].error = 10s;
   site.servers[2].wants_handback = true;
   EXPECT_EQ(site.run(5s).wrong, 0);
-  EXPECT_EQ(site.hosts_in(AgentState::no_majority), 20);
+  EXPECT_EQ(site.hosts_in(AgentState::coasting), 20);
   EXPECT_LT(site.servers[2].handbacks.back().times.cluster().span.half_width(), 3ms);
   site.servers[0].up = site.servers[1].up = true;
   EXPECT_EQ(site.run(2s).wrong, 0);
@@ -463,22 +470,30 @@ TEST(Safety, AWideAnswerDoesNotDisproveAStepOfTheWallClock) {
   EXPECT_EQ(site.run(2s).wrong, 0);
 }
 
-TEST(Safety, AWideAnswerDisprovesALongerStepOfTheWallClock) {
-  Site site(3, 5);
-  for (FakeServer& server : site.servers) server.half_width = 15ms;
-  for (FakeHost& host : site.hosts) host.wall_steps = 4s;
-  EXPECT_TRUE(healthy(site.run(2s), 1ms));
+TEST(Safety, AStepOfEveryHostsWallClockCostsARoundTripAndNoStorm) {
+  Site site(3, 500);
+  const uint64_t usual = site.run(1s).requests;
+  for (FakeHost& host : site.hosts) {
+    host.wall_steps = 4s;
+    EXPECT_GT(site.span(host).value().half_width(), 2s);
+    site.wake(host);
+  }
+  EXPECT_LT(site.run(1ms).requests, 2.1 * 500);
+  for (int slice = 0; slice < 10; ++slice) {
+    const Seen seen = site.run(100ms);
+    EXPECT_TRUE(healthy(seen));
+    EXPECT_LT(seen.requests, usual / 10 * 3 / 2);
+  }
 }
 
-TEST(Safety, ASmallStepOfTheWallClockLeavesASyncingHostAlone) {
-  World site;
-  site.lan = 550us;
-  site.jitter = 500us;
-  site.add_servers("a", 3);
-  site.add_hosts("a", 50);
-  site.run(5s);
-  for (FakeHost& host : site.hosts) host.wall_steps = 1ms;
-  EXPECT_TRUE(healthy(site.run(3s), 1500us));
+TEST(Safety, NoTimerEndsTheDoubtAfterAStepOfTheWallClock) {
+  Site site(3, 5);
+  site.loss = 1;
+  for (FakeHost& host : site.hosts) {
+    host.offset -= 20ms;  // it was frozen
+    host.wall_steps = 20ms;
+  }
+  EXPECT_EQ(site.run(60s).wrong, 0);
 }
 
 TEST(Safety, ARestartedAgentKnowsOfAnUntestedStepOfTheWallClock) {

@@ -80,15 +80,15 @@ TEST(Scopes, AnotherSitesOlderRosterDoesNotTakeTheRegionAway) {
   }
 }
 
-TEST(Scopes, ASpanPastTheRefusalLimitIsNotKept) {
+TEST(Scopes, ASpanPastTheRefusalLimitIsKeptSoThatNoWidthLeaps) {
   Regions world("a");
   for (FakeServer& server : world.servers) server.era = {2, 100, 150, 3ms};
   world.run(1s);
   world.set_site_a(false);
   world.run(8s);
   EXPECT_TRUE(world.span(world.hosts[0], Scope::site));
-  world.run(1s);
-  EXPECT_FALSE(world.span(world.hosts[0], Scope::site));
+  EXPECT_EQ(world.run(1s).growth, 0);
+  EXPECT_GT(world.span(world.hosts[0], Scope::site).value().half_width(), 3ms);
 }
 
 TEST(Scopes, ASiteComesBackWithItsOnlyServer) {

@@ -36,6 +36,8 @@ void World::add_servers(const std::string& site, size_t count) {
     roster_->members.push_back(member);
     servers.push_back({member, Responder(keys_)});
   }
+  std::erase(roster_->settings.unmasked_sites, site);
+  if (roster_->members_in(id_of(site)) == 1) roster_->settings.unmasked_sites.push_back(site);
 }
 
 void World::remove_server(size_t index) {
@@ -163,11 +165,12 @@ void World::happen(size_t index,
 Duration World::flight(const Packet& packet, double share) {
   const std::pair sites{site_names_[hosts[packet.host].site], servers[packet.server].member.site};
   const Duration far = wan.contains(sites) ? wan[sites] : 5ms;
-  const auto extra =
-      std::chrono::duration_cast<Duration>(jitter * -std::log1p(-random_.fraction()));
+  const FakeHost& host = hosts[packet.host];
+  const auto extra = std::chrono::duration_cast<Duration>((jitter + host.jitter) *
+                                                          -std::log1p(-random_.fraction()));
   const Duration one_way = sites.first == sites.second ? lan : far;
   return std::chrono::duration_cast<Duration>(2 * share * one_way) + extra +
-         servers[packet.server].detour;
+         servers[packet.server].detour + host.detour;
 }
 
 void World::send(size_t host, const Outgoing& packet) {
@@ -217,8 +220,8 @@ void World::answer(const Packet& request, Duration arrived) {
     const ClusterTime center = truth(scope) + server.error;
     service.times[scope] = {
         ids[scope],
-        Estimate{ticks, Span{center, center}.padded(server.half_width), truth()},
-        {server.half_width}};
+        Estimate{ticks, Span{center, center}.padded(server.half_width + server.takeover), truth()},
+        {.geography = server.half_width, .takeover = server.takeover}};
   }
   for (const FakeServer& other : servers) {
     if (other.anchor) service.anchors.push_back(other.member.id());

@@ -30,6 +30,7 @@ struct FakeServer {
   std::optional<UtcOffset> utc;
   Duration error{};  // of its time
   Duration half_width = 20us;
+  Duration takeover{};     // adds to that
   Duration cost{};         // of a request; it works through them one at a time
   Duration hidden_cost{};  // the same, ahead of the request's stamp
   Duration detour{};       // each way
@@ -47,6 +48,8 @@ struct FakeHost {
   double ppm = 0;
   Duration offset{};  // of its counter
   Duration wall_steps{};
+  Duration detour{};  // each way
+  Duration jitter{};  // beyond the network's
   OscillatorId oscillator = 1;
   uint64_t timer = 0;
   Duration narrowed_at{};  // when the span last changed
@@ -74,7 +77,7 @@ class World {
 
   World();
 
-  // Servers are named s0, s1, ... in the order of their adding.
+  // Servers are named s0, s1, ... in the order of their adding. A site of one is declared unmasked.
   void add_servers(const std::string& site, size_t count);
   void remove_server(size_t index);
   void change_settings(const std::function<void(Settings&)>& change);

@@ -19,6 +19,7 @@ inline HostKeys host_keys(uint64_t id = 5) {
 inline std::shared_ptr<Roster> roster_of(const std::vector<std::pair<std::string, int>>& sites) {
   auto roster = std::make_shared<Roster>(Roster{.version = 3});
   for (const auto& [site, count] : sites) {
+    if (count == 1) roster->settings.unmasked_sites.push_back(site);
     for (int n = 0; n < count; ++n) {
       const auto port = static_cast<uint16_t>(roster->members.size());
       roster->members.push_back(

@@ -22,7 +22,7 @@ class Congestion : public testing::Test {
     Duration slowest{};
     for (; time > 0ns; time -= kStep) {
       for (int64_t left = kHosts * kStep / period(); left > 0; --left)
-        pacer.on_round_trip(round_trip);
+        pacer.on_report(0ns, round_trip);
       pacer.on_load(0.1, kStep, kUsual);
       slowest = std::max(slowest, pacer.pace());
     }
@@ -32,14 +32,13 @@ class Congestion : public testing::Test {
   Pacer pacer;
 };
 
-TEST_F(Congestion, AQueueThatCostsLessThanDriftIsBorne) {
-  EXPECT_EQ(pass(10s, kEmptyPath + 60us), 0s);
-}
+TEST_F(Congestion, ADoubledRoundTripIsBorne) { EXPECT_EQ(pass(10s, 2 * kEmptyPath), 0s); }
 
-TEST_F(Congestion, BurstsSlowNobody) {
-  for (int burst = 0; burst < 5; ++burst) {
-    EXPECT_EQ(pass(800ms, kEmptyPath + 300us), 0s);
-    EXPECT_EQ(pass(200ms, kEmptyPath), 0s);
+TEST_F(Congestion, DelaysThatSpareTheQuickerExchangesSlowNobody) {
+  for (int step = 0; step < 50; ++step) {
+    for (int n = 0; n < 3000; ++n) pacer.on_report(0ns, n % 2 == 0 ? kEmptyPath : 20ms);
+    pacer.on_load(0.1, kStep, kUsual);
+    EXPECT_EQ(pacer.pace(), 0s);
   }
 }
 
@@ -47,19 +46,28 @@ TEST_F(Congestion, AShortQueueThatStandsSlowsHosts) {
   EXPECT_GE(pass(1100ms, kEmptyPath + 300us), 2 * kUsual);
 }
 
-TEST_F(Congestion, ALongQueueSlowsHostsAtOnce) { EXPECT_EQ(pass(kStep, kEmptyPath + 1ms), 2s); }
+TEST_F(Congestion, ALongQueueSlowsHostsAtOnce) {
+  EXPECT_GT(pass(kStep, kEmptyPath + 2ms), 3 * kUsual);
+}
 
-TEST_F(Congestion, HostsReturnToAShareOfTheRateThatFilledTheQueue) {
-  pass(kStep, kEmptyPath + 1ms);
-  pass(20s, kEmptyPath);
-  EXPECT_GT(period(), kUsual * 3 / 2);
-  EXPECT_LT(period(), kUsual * 2);
-  pass(300s, kEmptyPath);
+TEST_F(Congestion, HostsSpeedUpGraduallyOnceTheQueueIsGone) {
+  const Duration slowest = pass(500ms, kEmptyPath + 2ms);
+  pass(slowest, kEmptyPath);
+  EXPECT_GT(period(), slowest / 2);
+  pass(10s, kEmptyPath);
   EXPECT_EQ(pacer.pace(), 0s);
 }
 
+TEST_F(Congestion, TheAimIsTheMeanOfTheReportsAndLapsesWithoutThem) {
+  for (const Duration aim : {100us, 0us, 300us}) pacer.on_report(aim, 0ns);
+  pacer.on_load(0.1, kStep, kUsual);
+  EXPECT_EQ(pacer.aim(), 200us);
+  pass(1s, kEmptyPath);
+  EXPECT_EQ(pacer.aim(), 0ns);
+}
+
 TEST_F(Congestion, ADelayThatSlowingDoesNotShortenIsThePathsOwn) {
-  EXPECT_GT(pass(10s, kEmptyPath + 1ms), 0s);
+  EXPECT_GT(pass(15s, kEmptyPath + 1ms), 0s);
   EXPECT_EQ(pass(10s, kEmptyPath + 1ms), 0s);
 }
 

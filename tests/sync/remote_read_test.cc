@@ -52,7 +52,8 @@ class Remote : public testing::Test {
       const ClusterTime told =
           time + (server == 0 ? error : 0ns) + static_cast<int>(scope) * kScopesApart;
       if (ids[scope] != 0)
-        service.times[scope] = {ids[scope], Estimate{kNow.ticks, Span{told, told}.padded(5us)}};
+        service.times[scope] = {ids[scope],
+                                Estimate{kNow.ticks, Span{told, told}.padded(5us), told}};
     }
     ReplyBuffer buffer;
     const ByteView reply =
@@ -120,21 +121,18 @@ TEST_F(Remote, RepliesToAnEarlierReadDoNothing) {
   EXPECT_FALSE(reader.result());
 }
 
-TEST_F(Remote, ALoneServerIsUsedAndNamed) {
+TEST_F(Remote, AServerOfADeclaredSiteIsUsedAloneAndNamed) {
   open("b");
   EXPECT_TRUE(read().value_or(RemoteSpan{}).unmasked);
   EXPECT_EQ(silences, 0);
 }
 
-TEST_F(Remote, TheLastServerToRunIsBelievedAfterOneSearch) {
+TEST_F(Remote, TheLastServerToRunIsNeverBelieved) {
   roster = roster_of({{"a", 12}});
   read();
   down = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10};
-  const ClusterTime start = time;
-  EXPECT_TRUE(read().value_or(RemoteSpan{}).unmasked);
-  EXPECT_TRUE(time - start > 500ms && time - start < 1s);
-  EXPECT_TRUE(read().value_or(RemoteSpan{}).unmasked);
-  EXPECT_EQ(silences, 0);
+  EXPECT_FALSE(read());
+  EXPECT_FALSE(read());
   down.erase(4);
   EXPECT_FALSE(read().value_or(RemoteSpan{.unmasked = true}).unmasked);
 }

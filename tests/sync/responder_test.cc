@@ -198,44 +198,5 @@ TEST_F(Responding, AsksForASlowerPaceOnlyWhileBusy) {
   EXPECT_EQ(work(0.3), 0s);
 }
 
-TEST(Pacing, OnALongPathIgnoresADoubledRoundTripAndSlowsGentlyBeyondIt) {
-  Pacer pacer;
-  const auto pace_after = [&](int periods, Duration round_trip) {
-    for (int period = 0; period < periods; ++period) {
-      for (int n = 0; n < 1000; ++n) pacer.on_round_trip(round_trip);
-      pacer.on_load(0.3, 100ms, 200ms);
-    }
-    return pacer.pace();
-  };
-  EXPECT_EQ(pace_after(20, 1500us), 0ns);
-  EXPECT_EQ(pace_after(50, 2900us), 0ns);
-  const Duration slowed = pace_after(1, 4ms);
-  EXPECT_GT(slowed, 200ms);
-  EXPECT_LT(slowed, 600ms);
-}
-
-// The kernel answers most requests at the peak, and none once hosts have slowed down.
-TEST(Pacing, IsTheSameWhateverShareOfTheReportsIsRead) {
-  const auto paces = [](size_t unread_at_peak) {
-    Pacer pacer;
-    std::vector<Duration> all;
-    const auto run = [&](int periods, size_t read, size_t unread, Duration round_trip) {
-      for (int period = 0; period < periods; ++period) {
-        for (size_t n = 0; n < read; ++n) pacer.on_round_trip(round_trip);
-        pacer.on_unread(unread);
-        pacer.on_load(0.3, 100ms, 200ms);
-        all.push_back(pacer.pace());
-      }
-    };
-    run(20, 5'000, 0, 1000us);
-    run(1, 20'000 - unread_at_peak, unread_at_peak, 2375us);
-    run(40, 5'000, 0, 1000us);
-    return all;
-  };
-  EXPECT_GT(std::ranges::max(paces(0)), 1s);
-  EXPECT_LT(paces(0).back(), 500ms);
-  EXPECT_EQ(paces(19'000), paces(0));
-}
-
 }  // namespace
 }  // namespace sc::test
