@@ -11,9 +11,10 @@ struct Outage {
   enum class Cause : uint8_t {
     none,
     no_steerer,
-    unfounded,  // the disks hold no era
-    time_lost,  // nobody in reach has kept the era's time
-    few_hosts,  // hosts have, but too few agree to be believed
+    unfounded,    // the disks hold no era
+    time_lost,    // no host in reach has kept the era's time, nor have enough servers of a site
+    few_hosts,    // hosts have, but too few agree to be believed
+    few_servers,  // no site has enough running servers to be pinned
   };
   Cause cause = Cause::none;
   uint32_t seconds_left = 0;  // until it ends by itself; 0: not known
@@ -26,9 +27,11 @@ struct Outage {
         return "the cluster's time has not begun: it is new and needs `spanclock found`, or its "
                "servers' disks are old copies";
       case Cause::time_lost:
-        return "no server or host that can be reached still has the time";
+        return "no host that can be reached still has the time, nor do two servers of one site";
       case Cause::few_hosts:
         return "only hosts still have the time, and fewer than three agree";
+      case Cause::few_servers:
+        return "no site has two running servers, or one and is declared unmasked";
       default:
         return "";
     }
@@ -36,7 +39,7 @@ struct Outage {
 
   bool operator==(const Outage&) const = default;
   void fields(auto& visit) { visit(cause, seconds_left); }
-  bool valid() const { return cause <= Cause::few_hosts; }
+  bool valid() const { return cause <= Cause::few_servers; }
 };
 
 }  // namespace sc

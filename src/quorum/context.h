@@ -70,6 +70,10 @@ struct Context {
   bool stalled() const {
     return store.frameless() >= timing().stall() || store.head().untried() || !had_payload;
   }
+  // A recovery by the disks starts `frameless` again, and a restart the watch, but neither both.
+  Duration stalled_for() const {
+    return std::max(store.frameless(), watcher ? now - watcher->began() : 0ns);
+  }
   // Starts or ends the watch. It follows every event.
   void keep_watch();
   // This server's own; nothing while frames come.

@@ -40,6 +40,8 @@ class Election {
   bool campaigning() const { return campaign_.has_value(); }
   // 0: none heard of late.
   ServerId steerer() const;
+  // Why no frames come, as the steerer sees it.
+  Outage::Cause outage() const;
   // The steerer, or else one that another server said it hears.
   ServerId known_steerer() const;
   // From the last attempt that was given time to be answered, since the last steerer.
@@ -66,6 +68,7 @@ class Election {
     ServerId transferee = 0;
     uint64_t confirmed = 0;
     LocalTime majority_due;  // it is supported past this only if `confirmed` rises
+    Outage::Cause outage = Outage::Cause::none;
   };
   // This server has voted in a later epoch, but the steerer of `epoch` goes on.
   struct FailedVote {

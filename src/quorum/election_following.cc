@@ -59,6 +59,7 @@ void Election::follow(const Heartbeat& heartbeat, const Origin& origin) {
   last_leader_.beat = heartbeat.beat;
   last_leader_.successors = heartbeat.successors;
   last_leader_.transferee = heartbeat.transferee;
+  last_leader_.outage = heartbeat.outage.cause;
   if (now < last_leader_.majority_due) support(heartbeat);
   if (heartbeat.resigning) {
     note_resignation(epoch, heartbeat.transferee != 0 && heartbeat.transferee != context_->self);
@@ -165,6 +166,12 @@ ServerId Election::steerer() const {
   if (leader_) return context_->self;
   const bool current = last_leader_.epoch == context_->store.state().promised;
   return current && context_->now < last_leader_.heard_until ? last_leader_.origin.server : 0;
+}
+
+Outage::Cause Election::outage() const {
+  if (!context_->watch()) return Outage::Cause::none;
+  if (steerer() == 0) return Outage::Cause::no_steerer;
+  return leader_ ? leader_->followers().outage() : last_leader_.outage;
 }
 
 ServerId Election::recent_transferee() const {

@@ -5,6 +5,9 @@
 namespace sc::quorum {
 namespace {
 
+// An operator is called only once the hosts have had this long to give the time back.
+constexpr Duration kHandbacksTake = 2s;
+
 uint64_t sequence_in(Epoch epoch, const Position& position) {
   return position.epoch == epoch ? position.sequence : 0;
 }
@@ -162,18 +165,52 @@ std::optional<Watch> Followers::watch() const {
   for (size_t seat = 0; all && seat < membership.seats().size(); ++seat) {
     const Follower follower = find(membership.id(seat));
     if (membership.id(seat) == context_->self) continue;
-    // A member that hasn't answered yet counts as not having listened, until it has been silent for
-    // longer than any round trip.
-    if (context_->now - follower.heard > context_->timing().longest_round_trip()) continue;
-    all->add(follower.stall ? follower.stall->watch : Watch{});
+    // A member that hasn't answered yet counts as not having listened.
+    if (may_be_running(seat)) all->add(follower.stall ? follower.stall->watch : Watch{});
   }
   return all;
 }
 
+bool Followers::may_be_running(size_t seat) const {
+  return context_->now - find(context_->membership().id(seat)).heard <=
+         context_->timing().longest_round_trip();
+}
+
+uint64_t Followers::reached_in_a_site(const std::function<uint64_t(size_t)>& value) const {
+  const auto& seats = context_->membership().seats();
+  std::map<SiteId, std::vector<uint64_t>> sites;
+  for (size_t seat = 0; seat < seats.size(); ++seat)
+    sites[seats[seat].member.site_id()].push_back(value(seat));
+  uint64_t highest = 0;
+  for (auto& [site, values] : sites) {
+    const size_t needed = context_->store.roster()->sources_needed(site);
+    std::ranges::sort(values, std::greater{});
+    if (values.size() >= needed) highest = std::max(highest, values[needed - 1]);
+  }
+  return highest;
+}
+
+// A frame takes enough servers of one site, and they need the time.
+Outage::Cause Followers::outage() const {
+  using enum Outage::Cause;
+  const auto all = watch();
+  if (!all) return none;
+  if (reached_in_a_site([&](size_t seat) { return may_be_running(seat); }) == 0) return few_servers;
+  const auto keeps_time = [&](size_t seat) {
+    return stall_at(seat).value_or(Stall{}).watch.keeps_time;
+  };
+  if (reached_in_a_site(keeps_time) != 0) return none;
+  if (context_->store.head().payload.empty() && all->era == 0 && !all->keeps_time) return unfounded;
+  if (context_->stalled_for() < kHandbacksTake) return none;
+  return all->readers.empty() ? time_lost : few_hosts;
+}
+
 Duration Followers::frameless() const {
   if (!context_->stalled()) return 0ns;
-  return Duration(context_->membership().reached(
-      [&](size_t seat) { return stall_at(seat).value_or(Stall{}).frameless.count(); }));
+  const auto counted = [&](size_t seat) {
+    return stall_at(seat).value_or(Stall{}).frameless.count();
+  };
+  return Duration(std::min(context_->membership().reached(counted), reached_in_a_site(counted)));
 }
 
 std::optional<ClusterTime> Followers::wall_bound() const {

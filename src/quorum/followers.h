@@ -37,8 +37,11 @@ class Followers {
   uint64_t reached(uint64_t Follower::* field) const;
   // Of all the members that answer. Nothing while frames come.
   std::optional<Watch> watch() const;
-  // These two are the highest that a majority have reached.
+  // Why no frames come, unless they are about to.
+  Outage::Cause outage() const;
+  // What a majority have counted, and enough servers of one site. Either alone may all be liars.
   Duration frameless() const;
+  // The highest that a majority have reached.
   std::optional<ClusterTime> wall_bound() const;
   // Well-connected seated servers of different sites, the steerer's own site last.
   std::vector<ServerId> successors() const;
@@ -46,6 +49,11 @@ class Followers {
  private:
   // That of a member which answers, and holds the present payload.
   std::optional<Stall> stall_at(size_t seat) const;
+  // The highest `value(seat)` that so many servers of one site have reached as it takes to give
+  // time.
+  uint64_t reached_in_a_site(const std::function<uint64_t(size_t)>& value) const;
+  // One that hasn't answered yet counts until it has been silent for longer than any round trip.
+  bool may_be_running(size_t seat) const;
   bool answers_directly(size_t seat) const;
   bool has_site(const std::vector<size_t>& seats, size_t of) const;
   // The first server of each site that answers directly.

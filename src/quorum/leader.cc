@@ -189,7 +189,8 @@ Heartbeat Leader::broadcast(bool resigning, ServerId transferee) {
                       transferee,
                       successors_,
                       context_->store.head(),
-                      followers_.frameless()};
+                      followers_.frameless(),
+                      {followers_.outage()}};
   const Packed message(heartbeat);
   followers_.broadcast(message);
   if (learner_ && context_->now >= learner_->until) learner_.reset();

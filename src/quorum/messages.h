@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "cluster/outage.h"
 #include "quorum/admin.h"
 #include "quorum/pieces.h"
 #include "quorum/register.h"
@@ -24,11 +25,12 @@ struct Heartbeat {
   ServerId transferee = 0;           // the server that it resigns in favour of, if any
   std::vector<ServerId> successors;  // the start of the order of succession
   Head head;
-  Duration frameless{};  // as a majority have counted it
+  Duration frameless{};  // as `Followers` has counted it
+  Outage outage;         // why no frames come. Only the steerer hears enough to tell
 
   void fields(auto& visit) {
     visit(beat, confirmed, resigning, transferee, successors, head, frameless,
-          retired<std::optional<HostTime>>(), later());
+          retired<std::optional<HostTime>>(), later(outage));
   }
   bool valid() const {
     return successors.size() <= kMostSuccessors && frameless < kLargestDuration / 2;

@@ -9,8 +9,8 @@
 
 namespace sc {
 
-// `era_wait` is that after the newest frame. `has_time`: the server's own span is readable.
-Outage outage_of(const Quorum& quorum, Duration era_wait, bool has_time);
+// `era_wait` is that after the newest frame.
+Outage outage_of(const Quorum& quorum, Duration era_wait);
 
 // Nothing where the quorum has the better account.
 std::optional<Wait> wait_in(const Outage& outage, const Quorum& quorum);

@@ -265,6 +265,8 @@ std::optional<Watch> Quorum::watch() const {
   return leader != nullptr ? leader->followers().watch() : node_->context.watch();
 }
 
+Outage::Cause Quorum::outage() const { return node_->election.outage(); }
+
 Duration Quorum::frameless() const {
   const quorum::Leader* leader = node_->election.leader();
   return leader != nullptr ? leader->followers().frameless() : node_->context.store.frameless();

@@ -20,6 +20,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "cluster/outage.h"
 #include "cluster/roster.h"
 #include "cluster/status.h"
 #include "quorum/register.h"
@@ -158,6 +159,8 @@ class Quorum {
   bool stalled() const;
   // Nothing unless stalled. The steerer's has what all the members that answer it have seen.
   std::optional<Watch> watch() const;
+  // Why they have stopped. All servers that hear the steerer give its account.
+  Outage::Cause outage() const;
   // At least this long has passed since the last payload was proposed, lost ones included. The
   // steerer goes by what a majority have counted, so no one counter can hasten it.
   Duration frameless() const;

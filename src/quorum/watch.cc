@@ -27,8 +27,9 @@ std::optional<std::string> Watch::objection(Word word) const {
         "the network, or stop them",
         fed->text());
   }
-  if (word == Word::never_ran && era != 0) {
-    return "this cluster has run before, since hosts have had its time; see `spanclock status`";
+  if (word == Word::never_ran && (era != 0 || keeps_time)) {
+    return "this cluster has run before, since hosts or servers have had its time; see `spanclock "
+           "status`";
   }
   if (ends_old_spans(word) && !readers.empty()) {
     return fmt::format(

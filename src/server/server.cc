@@ -107,6 +107,10 @@ struct Server::Parts {
   void on_timer(Actions& out) {
     if (steady >= quorum.next_timer()) quorum.on_timer(steady, out);
     follow_quorum();
+    // No era begins while a server can read an older one. So on the operator's word, a server gives
+    // up a time that it alone can hand to nobody.
+    if (ends_old_spans(quorum.word()) && has_time() && quorum.outage() == Outage::Cause::time_lost)
+      timekeeper.disown();
     timekeeper.on_timer(mail);
   }
 
@@ -273,7 +277,7 @@ struct Server::Parts {
     service.wants_handback |= quorum.stalled();
     // In an outage the steerer goes through all members for this, so not at every event.
     if (roster && (!quorum.stalled() || steady >= next_outage)) {
-      service.outage = outage_of(quorum, era_wait(frame, roster->settings), has_time());
+      service.outage = outage_of(quorum, era_wait(frame, roster->settings));
       next_outage = steady + kOutagePeriod;
     }
     service.member =

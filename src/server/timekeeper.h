@@ -28,7 +28,7 @@ class Timekeeper {
   // Before each event.
   void advance(const Now& now, Mail& out);
   void on_parting(const Parting& parting);
-  // Drops the time and its era, which came from frames that the cluster never had.
+  // Drops the time and its era, which the cluster never had, or is about to end.
   void disown();
   void set_roster(std::shared_ptr<const Roster> roster);
   void set_frame(Frame frame);
