@@ -1,5 +1,7 @@
 # Limits that hold in every seed
 
+This is the first leeway. [A plain judge](a-plain-judge.md) has replaced it, and says why.
+
 ## The problem
 
 The swarm waived its limits on width and recovery, for a whole run, after any draw that might excuse
@@ -32,7 +34,7 @@ or disks, and 2 had failing disks. So nearly every waived run would have passed.
    behind. Not built.
 2. **Excuse whatever the servers say they wait for.** Then a server that waits needlessly excuses itself.
    Not built.
-3. **A model of what the faults force,** beside the product. Built; [the rules](../docs/internals/simulator.md#leeway).
+3. **A model of what the faults force,** beside the product. Built; [the rules](#the-rules-with-their-reasons).
    It takes only two facts from the run: whether a change is still unacknowledged, and when the last frame
    before a loss committed. It also allows a direct check, that a frame commits within 3 s when one is due.
 
