@@ -64,7 +64,8 @@ Result<std::vector<Row>> read_rows(std::string_view text) {
   std::optional<Places> places;
   std::vector<Row> rows;
   size_t number = 0;
-  for (const auto line : std::views::split(text, text.find('\n') == text.npos ? '\r' : '\n')) {
+  for (const auto line :
+       std::views::split(text, text.find('\n') == std::string_view::npos ? '\r' : '\n')) {
     ++number;
     const Cells cells = cells_of({line.begin(), line.end()});
     if (std::ranges::all_of(cells, &std::string_view::empty)) continue;

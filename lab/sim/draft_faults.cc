@@ -322,7 +322,10 @@ class Episode {
     const std::string liar = aim("liar@" + site.name);
     if (dice_.chance(0.3)) add("transfer", liar, false);
     for (int left = dice_.one_of({1, 1, 1, 2, 4}); left > 0; --left) run_wild(liar, 1.01);
-    if (dice_.chance(0.4)) return leave_alone(site);
+    if (dice_.chance(0.4)) {
+      leave_alone(site);
+      return;
+    }
     if (alone) return;
     const std::string other = dice_.chance(0.4) ? liar : aim(bystander);
     dice_.chance(0.6) ? stop(other) : bring_newcomer(site, other);
