@@ -37,6 +37,13 @@ Over 5,000 seeds the rule bound 65% of the reads in a scope that was owed, and 0
 | Take the allowance off calm widths | 14 of 1,500 seeds failed, most for one reason. A site's scope starts again at the *cluster's* width plus D, which is within the limit and far from calm. Such reads no longer count as calm |
 | The operator tries `--trust-hosts`, and then `--no-host-survived` | The second may be false. The operator now runs what `status` names, and only if it is true |
 
+## What it no longer sees
+
+We played 20 planted bugs against the regression files that use the leeway, with 26 seeds each. The plain judge caught 12.
+The old one caught five of the other eight on the same product. Four of those leave a calm width a few times too wide after
+a loss, inside exception 2. The fifth stalls frames while faults hit a majority. The five files now run with no leeway at all,
+and catch them again. In the swarm, such a fault would pass.
+
 ## Our wrong guesses
 
 - We took a host that can't read for one that has not survived. After a step of its wall clock it may refuse reads and
