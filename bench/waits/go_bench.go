@@ -72,7 +72,10 @@ func main() {
 	if number := int64(must(strconv.Atoi(os.Args[2]))); os.Args[1] == "waiters" {
 		go arrive(number*50, number, waiter)
 	} else {
-		go arrive(number, 1<<62, event)
+		threads := int64(must(strconv.Atoi(os.Args[3])))
+		for i := int64(0); i < threads; i++ {
+			go arrive(number/threads, 1<<62, event)
+		}
 	}
 	time.Sleep(500 * time.Millisecond)
 	fmt.Println("start")

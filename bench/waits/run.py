@@ -44,9 +44,12 @@ class Load(NamedTuple):
 
 ALONE = [Load("waiters", 1), Load("waiters", 1, cores=2)]
 THREADED = [Load("rate", 1_000_000, target_us=500), Load("waiters", 10_000, target_us=500), *ALONE]
+# A wait takes 8 ms, so Python's waiters make 100,000 a second. A new task for each would cost asyncio
+# alone a whole core.
 LOADS = {"c": [*(Load("rate", 3_000_000, threads, target_us=200) for threads in (1, 8)), *ALONE],
          "java": THREADED, "go": THREADED, "rust": THREADED,
-         "python": [Load("rate", 100_000, target_us=1000), *ALONE]}
+         "python": [Load("waiters", 850, target_us=1000), Load("rate", 30_000, target_us=1000),
+                    *ALONE]}
 
 
 def cpu_seconds(pid: int) -> float:

@@ -17,21 +17,17 @@ struct Task {
     worker: &'static SyncSender<Arc<Task>>,
 }
 
+impl Task {
+    fn run(self: Arc<Self>) {
+        let waker = Waker::from(self.clone());
+        let _ = self.future.lock().unwrap().as_mut().poll(&mut Context::from_waker(&waker));
+    }
+}
+
 impl Wake for Task {
     fn wake(self: Arc<Self>) {
         self.worker.send(self).unwrap();
     }
-}
-
-fn start_worker() -> &'static SyncSender<Arc<Task>> {
-    let (sender, ready) = sync_channel::<Arc<Task>>(1 << 20);
-    thread::spawn(move || {
-        for task in ready {
-            let waker = Waker::from(task.clone());
-            let _ = task.future.lock().unwrap().as_mut().poll(&mut Context::from_waker(&waker));
-        }
-    });
-    Box::leak(Box::new(sender))
 }
 
 struct Bench {
@@ -57,20 +53,24 @@ impl Bench {
         }
     }
 
-    fn arrive(&'static self, a_second: u64, most: u64, again: bool) {
-        let workers = [(); 2].map(|()| start_worker());
+    /// Starts tasks as they are due, and runs those that are woken.
+    fn work(&'static self, a_second: u64, most: u64, again: bool) {
+        let (sender, woken) = sync_channel::<Arc<Task>>(1 << 20);
+        let worker = &*Box::leak(Box::new(sender));
         let (start, mut made) = (Instant::now(), 0);
         while made < most {
             let elapsed = start.elapsed().as_micros() as u64;
             let part = elapsed % 20_000;
             let even = if part < 5000 { 2 * part } else { 10_000 + (part - 5000) * 2 / 3 };
             while made < most.min((elapsed - part + even) * a_second / 1_000_000) {
-                let worker = workers[made as usize % workers.len()];
-                Arc::new(Task { future: Mutex::new(Box::pin(self.events(again))), worker }).wake();
+                Arc::new(Task { future: Mutex::new(Box::pin(self.events(again))), worker }).run();
                 made += 1;
+                woken.try_iter().take(2).for_each(Task::run);
             }
-            thread::sleep(Duration::from_micros(1));
+            woken.recv_timeout(Duration::from_micros(1)).into_iter().for_each(Task::run);
+            woken.try_iter().take(100).for_each(Task::run);
         }
+        woken.into_iter().for_each(Task::run);
     }
 }
 
@@ -86,10 +86,12 @@ fn main() {
         late_us: (0..1_000_000).map(|_| AtomicU64::new(0)).collect(),
         counting: AtomicBool::new(false),
     }));
-    match arguments[1].as_str() {
-        "waiters" => thread::spawn(move || bench.arrive(number * 50, number, true)),
-        _ => thread::spawn(move || bench.arrive(number, u64::MAX, false)),
-    };
+    for share in [number / 2, number - number / 2] {
+        match arguments[1].as_str() {
+            "waiters" => thread::spawn(move || bench.work(share * 50, share, true)),
+            _ => thread::spawn(move || bench.work(share, u64::MAX, false)),
+        };
+    }
     thread::sleep(Duration::from_millis(500));
     println!("start");
     bench.counting.store(true, Relaxed);

@@ -92,10 +92,10 @@ func waitsOn(ctx context.Context, clock *Clock, count int, at func(int) Time) ch
 }
 
 func queued(clock *Clock) (count int) {
-	clock.waits.lockAll()
-	defer clock.waits.unlockAll()
-	for i := range clock.waits.shards {
-		count += len(clock.waits.shards[i].waiting)
+	clock.waits.mutex.Lock()
+	defer clock.waits.mutex.Unlock()
+	for _, group := range clock.waits.groups {
+		count += int(group.members.Load())
 	}
 	return count
 }

@@ -1,54 +1,68 @@
 package spanclock
 
-/*
-#include <spanclock/spanclock.h>
-
-// Numbers for pointers, as in spanclock.go.
-enum { already_past = -1 };
-static int push_unless_past(uintptr_t clock, uintptr_t queue, int64_t time_ns, uint64_t tag) {
-  int64_t left = 0;
-  if (spanclock_until_past((spanclock *)clock, time_ns, &left) == 0 && left == 0) return already_past;
-  return spanclock_queue_push((spanclock_queue *)queue, time_ns, tag);
-}
-*/
+// #include <spanclock/spanclock.h>
 import "C"
 
 import (
 	"context"
 	"math"
+	"runtime"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 )
 
-// waits is a spanclock_queue whose tags stand for goroutines. Any shard's lock keeps the queue and
-// the clock open, and changing either takes all the locks.
+// waits is a spanclock_queue whose tags stand for groups of goroutines.
 type waits struct {
-	queue     *C.spanclock_queue // nil before the first wait, and after an error
+	recent    [256]atomic.Pointer[group] // by step, so that joining one takes no lock
 	releasing sync.WaitGroup
-	shards    [32]shard
-	tags      atomic.Uint64
+
+	mutex   sync.Mutex         // keeps the clock and the queue open
+	queue   *C.spanclock_queue // nil before the first wait, and after an error
+	groups  map[C.uint64_t]*group
+	lastTag C.uint64_t
 }
 
-type shard struct {
-	sync.Mutex
-	waiting map[uint64]chan error
-	_       [112]byte // keeps shards off each other's cache lines
+// Waits whose times lie in one step of 33 µs, which is about the queue's shortest sleep, end
+// together.
+const step = 1 << 15
+
+// A group is goroutines that share a channel and a place in the queue. One of each for every
+// goroutine would cost more than all the rest of its wait.
+type group struct {
+	time    Time
+	tag     C.uint64_t
+	members atomic.Int32 // none may join unless this is positive
+	ended   chan struct{}
+	err     error
 }
 
-var channels = sync.Pool{New: func() any { return make(chan error, 1) }}
-
-func (w *waits) shardOf(tag uint64) *shard { return &w.shards[tag%uint64(len(w.shards))] }
-
-func (w *waits) lockAll() {
-	for i := range w.shards {
-		w.shards[i].Lock()
-	}
+func (g *group) end(err error) {
+	g.members.Store(math.MinInt32 / 2)
+	g.err = err
+	close(g.ended)
 }
 
-func (w *waits) unlockAll() {
-	for i := range w.shards {
-		w.shards[i].Unlock()
+// groupFor gives a group whose time is at least t, and reports whether it is new.
+func (w *waits) groupFor(t Time) (*group, bool) {
+	stepEnd := t | (step - 1)
+	place := &w.recent[uint64(t)/step%uint64(len(w.recent))]
+	for {
+		old, time := place.Load(), t // the first in a step waits for no more than it must
+		if old != nil && old.time|(step-1) == stepEnd {
+			if members := old.members.Load(); members > 0 && t <= old.time {
+				if old.members.CompareAndSwap(members, members+1) {
+					return old, false
+				}
+				continue
+			} else if members > 0 {
+				time = stepEnd
+			}
+		}
+		fresh := &group{time: time, ended: make(chan struct{})}
+		fresh.members.Store(1)
+		if place.CompareAndSwap(old, fresh) {
+			return fresh, true
+		}
 	}
 }
 
@@ -56,86 +70,66 @@ func (w *waits) unlockAll() {
 func (c *Clock) WaitReady(ctx context.Context) error { return c.WaitPast(ctx, math.MinInt64) }
 
 // WaitPast is commit wait: it returns nil once t is certainly past. It rides out refusals until
-// the context ends. All of a clock's waits share one thread, which wakes them in the order of their
-// times.
+// the context ends. All of a clock's waits share one thread.
 func (c *Clock) WaitPast(ctx context.Context, t Time) error {
-	tag := c.waits.tags.Add(1)
-	ended, err := c.push(t, tag)
-	if ended == nil {
-		return err
+	g, isNew := c.waits.groupFor(t)
+	if isNew {
+		if queued, err := c.push(g); !queued {
+			g.end(err)
+			return err
+		}
 	}
-	defer channels.Put(ended)
+	if ctx.Done() == nil { // which spares the select
+		<-g.ended
+		return g.err
+	}
 	select {
-	case err := <-ended:
-		return err
+	case <-g.ended:
+		return g.err
 	case <-ctx.Done():
-		if c.waits.cancel(tag) {
-			return ctx.Err()
-		}
-		return <-ended
+		c.waits.leave(g)
+		return ctx.Err()
 	}
 }
 
-// push gives no channel if the wait is already over.
-func (c *Clock) push(t Time, tag uint64) (chan error, error) {
-	shard := c.waits.shardOf(tag)
-	shard.Lock()
-	for c.waits.queue == nil || c.handle == nil {
-		shard.Unlock()
-		if err := c.openQueue(); err != nil {
-			return nil, err
-		}
-		shard.Lock()
-	}
-	defer shard.Unlock()
-	queue := C.uintptr_t(uintptr(unsafe.Pointer(c.waits.queue)))
-	switch code := C.push_unless_past(c.number(), queue, C.int64_t(t), C.uint64_t(tag)); code {
-	case C.already_past:
-		return nil, nil
-	case C.SPANCLOCK_OK:
-		ended := channels.Get().(chan error)
-		shard.waiting[tag] = ended
-		return ended, nil
-	default:
-		return nil, Error(code)
-	}
-}
-
-// cancel reports whether the wait was still in the queue.
-func (w *waits) cancel(tag uint64) bool {
-	shard := w.shardOf(tag)
-	shard.Lock()
-	defer shard.Unlock()
-	_, waiting := shard.waiting[tag]
-	if waiting {
-		delete(shard.waiting, tag)
-		C.spanclock_queue_cancel(w.queue, C.uint64_t(tag))
-	}
-	return waiting
-}
-
-func (c *Clock) openQueue() error {
+// push reports whether g is now in the queue. If not, and there is no error, its time is past.
+func (c *Clock) push(g *group) (bool, error) {
 	w := &c.waits
-	w.lockAll()
-	defer w.unlockAll()
-	if w.queue != nil && c.handle != nil {
-		return nil
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if left, err := c.UntilPast(g.time); err == ErrArgument || err == nil && left == 0 {
+		return false, err
 	}
-	var queue *C.spanclock_queue
-	if err := toError(C.spanclock_queue_open(c.handle, &queue)); err != nil {
-		return err
+	if w.queue == nil {
+		var queue *C.spanclock_queue
+		if err := toError(C.spanclock_queue_open(c.handle, &queue)); err != nil {
+			return false, err
+		}
+		w.queue, w.groups = queue, map[C.uint64_t]*group{}
+		w.releasing.Add(1)
+		go w.release(queue)
 	}
-	w.queue = queue
-	for i := range w.shards {
-		w.shards[i].waiting = map[uint64]chan error{}
+	w.lastTag++
+	g.tag = w.lastTag
+	if err := toError(C.spanclock_queue_push(w.queue, C.int64_t(g.time), g.tag)); err != nil {
+		return false, err
 	}
-	w.releasing.Add(1)
-	go w.release(queue)
-	return nil
+	w.groups[g.tag] = g
+	return true, nil
+}
+
+func (w *waits) leave(g *group) {
+	if g.members.Add(-1) == 0 {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		delete(w.groups, g.tag)
+		C.spanclock_queue_cancel(w.queue, g.tag)
+	}
 }
 
 // release runs until the queue gives an error, with which it ends the waits that are left.
 func (w *waits) release(queue *C.spanclock_queue) {
+	const few = 4 // waking more than this costs more than having another goroutine do it
 	defer w.releasing.Done()
 	var tags [1024]C.uint64_t
 	var count C.size_t
@@ -143,24 +137,24 @@ func (w *waits) release(queue *C.spanclock_queue) {
 	for err == nil {
 		err = toError(C.spanclock_queue_take(queue, &tags[0], C.size_t(len(tags)), -1, &count))
 		for _, tag := range tags[:count] {
-			shard := w.shardOf(uint64(tag))
-			shard.Lock()
-			ended := shard.waiting[uint64(tag)]
-			delete(shard.waiting, uint64(tag))
-			shard.Unlock()
-			if ended != nil {
-				ended <- nil
+			w.mutex.Lock()
+			g := w.groups[tag]
+			delete(w.groups, tag)
+			w.mutex.Unlock()
+			if g != nil && g.members.Load() > few {
+				go g.end(nil)
+			} else if g != nil {
+				g.end(nil)
 			}
 		}
+		// Or else those that were woken would wait for another thread to take them from this one.
+		runtime.Gosched()
 	}
-	w.lockAll()
-	defer w.unlockAll()
-	for i := range w.shards {
-		for _, ended := range w.shards[i].waiting {
-			ended <- err
-		}
-		w.shards[i].waiting = nil
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, g := range w.groups {
+		g.end(err)
 	}
-	w.queue = nil
+	w.queue, w.groups = nil, nil
 	C.spanclock_queue_close(queue)
 }

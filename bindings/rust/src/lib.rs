@@ -156,7 +156,7 @@ impl Clock {
     /// Commit wait on any runtime. It rides out refusals, and is cancelled by being dropped. One
     /// thread wakes all of a clock's waits, in the order of their times.
     pub fn when_past(&self, time_ns: i64) -> impl Future<Output = Result<(), Error>> + '_ {
-        Wait::new(&self.1, time_ns)
+        Wait::new(self, time_ns)
     }
 
     /// As [`when_past`](Self::when_past). It never calls the runtime's timer, `_sleep`.

@@ -1,15 +1,15 @@
-//! A `spanclock_queue` whose tags stand for futures, and the thread that wakes them.
+//! A `spanclock_queue` whose tags stand for futures, and the thread that wakes them. A woken
+//! future reads the clock itself, and so learns both that its time is past and any error.
 
-use std::collections::HashMap;
 use std::future::Future;
 use std::pin::Pin;
-use std::ptr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Waker};
-use std::thread;
+use std::time::Duration;
+use std::{mem, ptr, thread};
 
 use crate::error::{check, written};
-use crate::{ffi, Error};
+use crate::{ffi, Clock, Error};
 
 /// Owns the clock's handle, so that the thread can keep it open for as long as its queue.
 #[derive(Debug)]
@@ -22,9 +22,32 @@ pub struct Waits {
 struct Table {
     /// Null before the first wait, and after an error. Only the thread closes it, under the lock.
     queue: ffi::Handle,
-    last_tag: u64,
-    /// A wait that was released is absent.
-    waits: HashMap<u64, Result<Waker, Error>>,
+    /// The low half of a tag is its place here. The high half tells that place's users apart.
+    places: Vec<(u64, Option<Waker>)>,
+    free: Vec<u32>,
+}
+
+impl Table {
+    fn insert(&mut self, waker: Waker) -> u64 {
+        let place = self.free.pop().unwrap_or_else(|| {
+            self.places.push((self.places.len() as u64, None));
+            self.places.len() as u32 - 1
+        });
+        let (tag, room) = &mut self.places[place as usize];
+        *room = Some(waker);
+        *tag
+    }
+
+    fn get(&mut self, tag: u64) -> Option<&mut Waker> {
+        let (own, waker) = &mut self.places[tag as u32 as usize];
+        waker.as_mut().filter(|_| *own == tag)
+    }
+
+    fn remove(&mut self, tag: u64) -> Option<Waker> {
+        self.get(tag)?;
+        self.free.push(tag as u32);
+        mem::replace(&mut self.places[tag as u32 as usize], (tag.wrapping_add(1 << 32), None)).1
+    }
 }
 
 // SAFETY: the library's handles may be shared between threads.
@@ -35,7 +58,7 @@ unsafe impl Sync for Waits {}
 // table is locked, and only one thread takes from it.
 impl Waits {
     pub fn new(clock: ffi::Handle) -> Arc<Self> {
-        let table = Table { queue: ptr::null_mut(), last_tag: 0, waits: HashMap::new() };
+        let table = Table { queue: ptr::null_mut(), places: Vec::new(), free: Vec::new() };
         Arc::new(Self { clock, table: Mutex::new(table) })
     }
 
@@ -49,7 +72,7 @@ impl Waits {
         self.table.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn push(self: &Arc<Self>, time_ns: i64, waker: Waker) -> Result<u64, Error> {
+    fn push(self: &Arc<Self>, time_ns: i64, waker: &Waker) -> Result<u64, Error> {
         let mut table = self.table();
         if table.queue.is_null() {
             let mut queue = ptr::null_mut();
@@ -62,36 +85,34 @@ impl Waits {
             }
             table.queue = queue;
         }
-        table.last_tag += 1;
-        let tag = table.last_tag;
-        check(unsafe { ffi::spanclock_queue_push(table.queue, time_ns, tag) })?;
-        table.waits.insert(tag, Ok(waker));
-        Ok(tag)
+        let tag = table.insert(waker.clone());
+        let pushed = check(unsafe { ffi::spanclock_queue_push(table.queue, time_ns, tag) });
+        if pushed.is_err() {
+            table.remove(tag);
+        }
+        pushed.map(|()| tag)
     }
 
-    /// Runs until the queue gives an error, with which it ends the waits that are left. Wakers are
-    /// called outside the lock, because they may poll.
+    /// Runs until the queue gives an error, and then wakes all that are left. Wakers are called and
+    /// dropped outside the lock, because either may run a task's code.
     fn release(&self) {
         let queue = self.table().queue;
         let mut tags = [0; 1024];
         let mut wakers = Vec::new();
-        let error = loop {
-            let count = match written(|count| unsafe {
-                ffi::spanclock_queue_take(queue, tags.as_mut_ptr(), tags.len(), -1, count)
-            }) {
-                Ok(count) => count,
-                Err(error) => break error,
-            };
+        while let Ok(count) = written(|count| unsafe {
+            ffi::spanclock_queue_take(queue, tags.as_mut_ptr(), tags.len(), -1, count)
+        }) {
             let mut table = self.table();
-            wakers.extend(tags[..count].iter().filter_map(|tag| table.waits.remove(tag)?.ok()));
+            wakers.extend(tags[..count].iter().filter_map(|&tag| table.remove(tag)));
             drop(table);
             wakers.drain(..).for_each(Waker::wake);
-        };
+        }
         let mut table = self.table();
         table.queue = ptr::null_mut();
         unsafe { ffi::spanclock_queue_close(queue) };
-        for wait in table.waits.values_mut().filter(|wait| wait.is_ok()) {
-            wakers.extend(std::mem::replace(wait, Err(error)));
+        for place in 0..table.places.len() {
+            let tag = table.places[place].0;
+            wakers.extend(table.remove(tag));
         }
         drop(table);
         wakers.into_iter().for_each(Waker::wake);
@@ -104,16 +125,16 @@ impl Drop for Waits {
     }
 }
 
-/// In the queue from its first poll until it is ready or dropped.
+/// In the queue from its first poll, even if its time is past, so that it overtakes no other.
 pub struct Wait<'clock> {
-    waits: &'clock Arc<Waits>,
+    clock: &'clock Clock,
     time_ns: i64,
     tag: Option<u64>,
 }
 
 impl<'clock> Wait<'clock> {
-    pub fn new(waits: &'clock Arc<Waits>, time_ns: i64) -> Self {
-        Self { waits, time_ns, tag: None }
+    pub fn new(clock: &'clock Clock, time_ns: i64) -> Self {
+        Self { clock, time_ns, tag: None }
     }
 }
 
@@ -121,33 +142,36 @@ impl Future for Wait<'_> {
     type Output = Result<(), Error>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let tag = match self.tag {
-            Some(tag) => tag,
-            None => {
-                self.tag = Some(self.waits.push(self.time_ns, context.waker().clone())?);
+        let waits = &self.clock.1;
+        if let Some(tag) = self.tag {
+            match self.clock.until_past(self.time_ns) {
+                Ok(Duration::ZERO) => {
+                    self.tag = None; // the thread has removed it, or is about to
+                    return Poll::Ready(Ok(()));
+                }
+                Err(error) if !error.is_refusal() => return Poll::Ready(Err(error)),
+                _ => {}
+            }
+            let waker = context.waker().clone();
+            let replaced = waits.table().get(tag).map(|old| mem::replace(old, waker));
+            if replaced.is_some() {
                 return Poll::Pending;
             }
-        };
-        let mut table = self.waits.table();
-        if let Some(Ok(waker)) = table.waits.get_mut(&tag) {
-            let _replaced = std::mem::replace(waker, context.waker().clone());
-            drop(table); // first, since the last waker of a task drops that task's other waits
-            return Poll::Pending;
         }
-        self.tag = None;
-        Poll::Ready(table.waits.remove(&tag).transpose().map(drop))
+        self.tag = Some(waits.push(self.time_ns, context.waker())?);
+        Poll::Pending
     }
 }
 
 impl Drop for Wait<'_> {
     fn drop(&mut self) {
         if let Some(tag) = self.tag {
-            let mut table = self.waits.table();
-            let wait = table.waits.remove(&tag);
-            if let Some(Ok(_)) = wait {
+            let mut table = self.clock.1.table();
+            let waker = table.remove(tag);
+            if waker.is_some() {
                 unsafe { ffi::spanclock_queue_cancel(table.queue, tag) };
             }
-            drop(table); // before the waker, as in `poll`
+            drop(table); // before the waker
         }
     }
 }
