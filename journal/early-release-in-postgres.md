@@ -60,4 +60,7 @@ through five crashes. A second server beside the clock's servers is the witness.
 | the horizon | pass: a restart outlasts 30 ms | 3 fail |
 | the floors | fail | pass |
 
+The histories once showed a transaction that ended early. In that run psycopg had logged a `ROLLBACK` that a crash cut short, and had gone on as if it had
+ended. The test now sends the command itself, and then passed 20 runs of 20.
+
 A test of `LISTEN` first passed with the wait taken out, because the writer wakes listeners only after its own wait. It now has another session wake them.

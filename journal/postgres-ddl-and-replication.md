@@ -4,7 +4,7 @@
 a snapshot. Ordinary use found others: a logical subscriber (triggers don't fire there), `ATTACH PARTITION` (no trigger
 exists for it), and a `COMMIT` that is cancelled while it waits for the synchronous standby (its rows show at once). So we
 went through the ways in which rows can come, change or go, and asked for each: refuse the change, or refuse the snapshot?
-Against the first version, 12 of the 13 DDL tests and 5 of the 6 replication tests fail. The other two check what must stay allowed.
+Against the first version, 12 of the first 13 DDL tests and 5 of the 6 replication tests fail. The other two check what must stay allowed.
 
 ## DDL
 
@@ -19,11 +19,15 @@ change is refused. Old partitions must go some day, and `discard_snapshots` is t
 | Event triggers that load the library, and the hook on dropped objects | Chosen. |
 
 Every way of taking a partition from a ledger drops that partition's copy of the ledger's triggers, while its rows can still
-be read. That is one place to watch. The verdict waits for the command's end, since dropping the whole ledger is allowed: its
-queries then fail, and give no wrong answer. `DETACH CONCURRENTLY` commits halfway, so it is refused at its start.
+be read. That is one place to watch. `DETACH CONCURRENTLY` commits halfway, so it is refused at its start.
 
-Found on the way:
+Found on the way, or by trying 55 more uses afterwards:
 
+- We first allowed dropping a whole ledger, reasoning that its queries would then fail and give no wrong answer. But `pg_restore --clean`
+  drops it and puts an older one in its place. Refusing that too removed the list in which verdicts waited for the command's end.
+- A parallel restore makes a partitioned table's triggers while its partitions still load, and they refused the rows. Five trials had passed by luck.
+  A database that has never used the clock has given no snapshot, so until then it takes rows with any number.
+- Values also change through their types: an enum's renamed value, or a composite's dropped attribute.
 - The check of `txn` ran before the insert, so a user's trigger with a later name could still change the row. It runs after now.
 - A rewrite that keeps every value is not safe either. A `REPEATABLE READ` transaction that began before it sees an empty table.
 - A dump creates triggers one at a time, under the event triggers. The first now brings all the others, and the rest

@@ -57,13 +57,18 @@ class Client:
     def read(self) -> int:
         return int(value(self.wide, "TABLE counter"))
 
+    def roll_back(self, statement: str) -> int:
+        """Not with psycopg's transaction(), which takes a ROLLBACK that got no reply for done."""
+        self.wide.execute("BEGIN")
+        seen = int(value(self.wide, statement))
+        self.wide.execute("ROLLBACK")
+        return seen
+
     def read_and_roll_back(self) -> int:
-        with self.wide.transaction(force_rollback=True):
-            return self.read()
+        return self.roll_back("TABLE counter")
 
     def count_and_roll_back(self) -> int:
-        with self.wide.transaction(force_rollback=True):
-            return int(value(self.wide, COUNT)) - 1
+        return self.roll_back(COUNT) - 1
 
     def count_on_both(self) -> int:
         """The crash's recovery settles what this leaves prepared."""

@@ -140,6 +140,14 @@ class EarlyRelease(LedgerCase):
         self.db.execute("INSERT INTO entries VALUES (2)")
         self.assertEqual(snapshot(self.db, latest(self.db)), [1, 2])
 
+    def test_strangers_to_the_extension_are_not_hindered(self) -> None:
+        self.db.execute("""INSERT INTO entries VALUES (1); CREATE USER stranger;
+                           REVOKE ALL ON SCHEMA spanclock FROM PUBLIC""")
+        self.connect(user="stranger").execute("CREATE TEMPORARY TABLE own AS SELECT 1")
+        self.create_database("namesake").execute("""CREATE SCHEMA spanclock;
+            CREATE TABLE spanclock.marks AS SELECT 0::bigint a, 0::bigint b, 1::bigint c""")
+        self.assertEqual(value(self.connect("namesake"), "SELECT c FROM spanclock.marks"), 1)
+
 
 class NotPreloaded(LedgerCase):
     def test_it_is_refused(self) -> None:
