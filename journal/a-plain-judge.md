@@ -41,8 +41,8 @@ Over 5,000 seeds the rule bound 65% of the reads in a scope that was owed, and 0
 
 We played 20 planted bugs against the regression files that use the leeway, with 26 seeds each. The plain judge caught 12.
 The old one caught five of the other eight on the same product. Four of those leave a calm width a few times too wide after
-a loss, inside exception 2. The fifth stalls frames while faults hit a majority. The five files now run with no leeway at all,
-and catch them again. In the swarm, such a fault would pass.
+a loss, inside exception 2. The fifth stalls frames while faults hit a majority. With no leeway at all, the five files
+catch them again. Three now run so, and unit tests have replaced the other two. In the swarm, such a fault would pass.
 
 ## Our wrong guesses
 
