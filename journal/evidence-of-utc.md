@@ -21,6 +21,21 @@ therefore publishes an offset that allows any time. That needs no new field.
 The log had the same fault: the last entry of one server's log narrowed the others' for an hour. Only entries within 5 s of
 the nearest now count.
 
+## Evidence that a restart forgot
+
+The opposite fault was found by someone who had only the manual. The wall clocks were stepped by 50 ms behind three real
+chronyds with `-x`, and the servers were then restarted 6 s apart, as an upgrade would. Each had seen the step, and each
+forgot it. Reads were 47 ms wrong, at a half-width of 11 ms, for 42 s of the 55 that were watched, and the log kept the error.
+
+| way | why not |
+| --- | --- |
+| tell operators to restart chronyd too | a crashed server is restarted by no operator |
+| distrust chronyd for 16 updates after each start | every upgrade would cost 17 minutes of UTC, or more |
+| keep the reference's state beside the note | chosen |
+
+The state is measured against the raw oscillator, which runs from the boot. So a move while the server was down shows at
+its first reply, and needs no code of its own. A move before the first start of a boot is still unseen.
+
 ## The report
 
 It passed a limit of 10 ms for a period in which an id was 50 ms off, as the margin was zero unless given. Logging hosts'

@@ -6,6 +6,7 @@
 #include "os/entropy.h"
 #include "os/log.h"
 #include "utc/chrony.h"
+#include "wire/codec.h"
 
 namespace sc {
 namespace {
@@ -13,16 +14,32 @@ namespace {
 constexpr uint32_t kRequestsUntilSilent = 20;
 constexpr Duration kLeapListPeriod = 1h;
 
+struct History {
+  static constexpr uint32_t kVersion = 1;
+
+  uint32_t version = kVersion;
+  Reference reference;
+
+  void fields(auto& visit) { visit(version, reference); }
+  bool valid() const { return version == kVersion; }
+};
+
 }  // namespace
 
-Result<ChronyClient> ChronyClient::open(const Address& chronyd, const Path& leap_list) {
+Result<ChronyClient> ChronyClient::open(const Address& chronyd, const Path& leap_list,
+                                        const Path& history) {
   auto socket = UdpSocket::open({chronyd.ip, 0});
   if (!socket) return fail("can't ask chronyd at {}: {}", chronyd.text(), socket.error());
-  return ChronyClient(std::move(*socket), chronyd, leap_list);
+  return ChronyClient(std::move(*socket), chronyd, leap_list, history);
 }
 
-ChronyClient::ChronyClient(UdpSocket socket, const Address& chronyd, Path leap_list)
-    : socket_(std::move(socket)), chronyd_(chronyd), leap_list_(std::move(leap_list)) {
+ChronyClient::ChronyClient(UdpSocket socket, const Address& chronyd, Path leap_list, Path history)
+    : socket_(std::move(socket)),
+      chronyd_(chronyd),
+      leap_list_(std::move(leap_list)),
+      history_(std::move(history)) {
+  if (const auto kept = decode<History>(as_bytes(read_file(history_).value_or(""))))
+    reference_ = kept->reference;
   if (leap_list_.empty()) reference_.set_leap_list(LeapList::needless());
 }
 
@@ -63,10 +80,18 @@ std::optional<ReferenceNews> ChronyClient::receive(const std::function<Instant()
     unanswered_ = 0;
     if (!tracking) return tl::unexpected(tracking.error());
     if (heard.oscillator == 0 || heard.oscillator != asked.oscillator) break;
-    return reference_.read(*tracking, heard.oscillator, asked.reading, heard.reading,
-                           oscillator_ppm);
+    const ReferenceReading reading =
+        reference_.read(*tracking, heard.oscillator, asked.reading, heard.reading, oscillator_ppm);
+    keep_history();
+    return reading;
   }
   return std::nullopt;
+}
+
+// An older history will do too: a move of the clock since then shows at the first reply.
+void ChronyClient::keep_history() {
+  const auto kept = replace_file(history_, encode(History{.reference = reference_}), Sync::none);
+  if (!std::exchange(history_fails_, !kept) && !kept) write_log(Level::warning, kept.error());
 }
 
 void ChronyClient::follow_leap_list() {

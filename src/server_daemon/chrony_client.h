@@ -13,8 +13,11 @@ namespace sc {
 
 class ChronyClient {
  public:
-  // With no `leap_list`, chronyd's sources are taken never to smear.
-  static Result<ChronyClient> open(const Address& chronyd, const Path& leap_list);
+  // With no `leap_list`, chronyd's sources are taken never to smear. chronyd's error outlasts a
+  // restart of the server, so what shows it is kept in the file `history`, which a reboot must
+  // erase.
+  static Result<ChronyClient> open(const Address& chronyd, const Path& leap_list,
+                                   const Path& history);
 
   // Readable once the answer may have come. Negative if none is awaited.
   int awaited_fd() const { return asked_ ? socket_.fd() : -1; }
@@ -32,11 +35,12 @@ class ChronyClient {
     WallReading reading;
   };
 
-  ChronyClient(UdpSocket socket, const Address& chronyd, Path leap_list);
+  ChronyClient(UdpSocket socket, const Address& chronyd, Path leap_list, Path history);
   static Clocks read_clocks(const std::function<Instant()>& now);
   std::optional<ReferenceNews> receive(const std::function<Instant()>& now,
                                        uint32_t oscillator_ppm);
   void follow_leap_list();
+  void keep_history();
 
   UdpSocket socket_;
   ReceiveBuffer buffer_{4};
@@ -47,6 +51,8 @@ class ChronyClient {
   uint32_t unanswered_ = 0;
   Steady::time_point next_request_;
   Path leap_list_;
+  Path history_;
+  bool history_fails_ = false;
   Background<Result<std::string>> loading_;
   Steady::time_point next_load_;
 };

@@ -112,7 +112,8 @@ Result<Holdings> take_holdings(const ServerConfig& config, const ServerKeys& key
   if (!xdp) return tl::unexpected(xdp.error());
   std::optional<ChronyClient> chrony;
   if (config.chronyd) {
-    auto client = ChronyClient::open(*config.chronyd, config.leap_list);
+    auto client = ChronyClient::open(*config.chronyd, config.leap_list,
+                                     Path(note_file->path()).replace_extension("reference"));
     if (!client) return tl::unexpected(client.error());
     chrony = std::move(*client);
   }

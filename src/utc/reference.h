@@ -49,6 +49,10 @@ class Reference {
   ReferenceReading read(const Tracking& tracking, OscillatorId oscillator, const WallReading& asked,
                         const WallReading& heard, uint32_t oscillator_ppm);
 
+  // What it has seen of chronyd and the wall clock. That holds until the machine reboots.
+  void fields(auto& visit) { visit(announced_, leap_due_, updated_, intervals_, moves_); }
+  bool valid() const { return !updated_ || !intervals_.empty(); }
+
  private:
   Duration holdover(const Tracking& tracking, UtcTime now, uint32_t oscillator_ppm) const;
 

@@ -18,12 +18,14 @@ Duration clamped(std::chrono::duration<double, std::nano> time) {
 }  // namespace
 
 void WallMoves::Straying::add(Duration ahead, Duration elapsed) {
-  const Duration off = abs(clamped(1.0 * ahead - 1.0 * start_ - pace_ * elapsed));
+  const double pace = 1.0 * last_gain_ / last_leg_;
+  const Duration off = abs(clamped(1.0 * ahead - 1.0 * start_ - pace * elapsed));
   furthest_.back() = std::max(furthest_.back(), off);
 }
 
 void WallMoves::Straying::end_leg(Duration ahead, Duration elapsed) {
-  pace_ = (1.0 * ahead - 1.0 * start_) / elapsed;
+  last_gain_ = clamped(1.0 * ahead - 1.0 * start_);
+  last_leg_ = elapsed;
   start_ = ahead;
   furthest_.emplace_back();
   if (furthest_.size() > kUpdatesKept + 1) furthest_.pop_front();

@@ -27,6 +27,10 @@ class WallMoves {
   // What must be added to chronyd's bound.
   Duration unaccounted() const { return std::min(wall_.total(), believed_even_.total()); }
 
+  void fields(auto& visit) {
+    visit(wall_, believed_even_, corrections_, leaps_, last_reply_, leg_start_, leg_may_end_);
+  }
+
  private:
   // How far one clock has strayed from an even pace, against the raw oscillator.
   class Straying {
@@ -37,9 +41,14 @@ class WallMoves {
     void start(Duration ahead) { start_ = ahead; }
     Duration total() const;
 
+    void fields(auto& visit) { visit(start_, last_gain_, last_leg_, furthest_); }
+    bool valid() const { return last_leg_ > 0ns && !furthest_.empty(); }
+
    private:
     Duration start_{};
-    double pace_ = 0;  // over the last leg
+    // The pace is what the clock gained in the last leg, over that leg's length.
+    Duration last_gain_{};
+    Duration last_leg_ = 1s;
     // For each leg, the furthest from where the pace of the one before would have led.
     std::deque<Duration> furthest_{0ns};
   };

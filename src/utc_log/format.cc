@@ -135,6 +135,8 @@ Result<std::optional<Parser::Record>> Parser::parse(std::string_view line) {
   line = line.substr(0, line.find_last_not_of(kBlanks) + 1);
   if (line.empty()) return std::nullopt;
   const bool is_header = line.starts_with(kHeaderWord);
+  if (header_text_.empty() && line.find('\r', line.find(kHeaderWord)) != std::string_view::npos)
+    return fail("its lines end in bare carriage returns; turn those into line feeds");
   const std::string_view text = line.substr(0, line.rfind(' '));
   const bool intact =
       line.substr(text.size()) == ' ' + checksum(is_header ? "" : header_text_, text);

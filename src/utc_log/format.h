@@ -59,7 +59,8 @@ class Parser {
     UtcOffset offset;
   };
 
-  // Nothing for a header, a blank line or a damaged one. It fails only for a later version.
+  // Nothing for a header, a blank line or a damaged one. It fails only for a later version, or for
+  // a whole file in one line.
   Result<std::optional<Record>> parse(std::string_view line);
   const Header& header() const { return header_; }  // of the last record
   uint64_t damaged() const { return damaged_; }

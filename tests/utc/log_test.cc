@@ -216,6 +216,14 @@ TEST_F(UtcLog, DamageThatNoCrashExplainsWithholdsTheVerdict) {
   EXPECT_FALSE(report().at("limit_held"));
 }
 
+TEST_F(UtcLog, BareCarriageReturnsAreNamed) {
+  write(kNoon, 10s);
+  std::string log = must(read_file(file()));
+  std::ranges::replace(log, '\n', '\r');
+  folder.write("s1/2027-01-06.s1.utc", log);
+  EXPECT_THAT(run_report().err, HasSubstr("bare carriage returns"));
+}
+
 TEST_F(UtcLog, NoFileThatMayHoldALogIsPassedOver) {
   write(kNoon, 10s);
   const std::string log = must(read_file(file()));

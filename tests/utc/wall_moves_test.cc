@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "utc/reference.h"
+#include "wire/codec.h"
 
 namespace sc::test {
 namespace {
@@ -22,6 +23,7 @@ struct Story {
   bool steers = false;  // chronyd keeps the wall clock on its own time; otherwise, it has -x
   Duration leap{};      // of UTC, at kMoveAt
   size_t fitted = 6;    // chronyd's fewest
+  std::pair<Duration, Duration> down{0s, 0s};  // when the server stops and starts, from kMoveAt
 };
 
 struct Outcome {
@@ -93,7 +95,12 @@ Outcome play(const Story& story) {
       chronyd.measure(to_seconds(raw), to_seconds(left_alone - utc));
       updated = start + utc;
     }
-    if (t < 10 * kPoll) continue;
+    if (t < 10 * kPoll || (t - kMoveAt >= story.down.first && t - kMoveAt < story.down.second))
+      continue;
+    if (story.down.first != story.down.second && t - kMoveAt == story.down.second) {
+      reference = decode<Reference>(encode(reference)).value();
+      reference.set_leap_list(LeapList::needless());
+    }
     const Duration said = left_alone - in_ns(chronyd.ahead_at(to_seconds(raw)));
     const Duration bound = kBound + in_ns(chronyd.dispersion_at(to_seconds(raw)));
     const Duration wall = start.time_since_epoch() + (story.steers ? said : left_alone);
@@ -130,6 +137,25 @@ TEST(WallMoves, AStepIsCoveredUntilItHasLeftTheFit) {
       }
     }
   }
+}
+
+TEST(WallMoves, SoIsOneBeforeOrDuringARestartOfTheServer) {
+  for (const auto& down : {std::pair(2s, 3s), {-2s, 3s}, {-100s, 3s}, {10s, 30s}}) {
+    SCOPED_TRACE(down.first.count());
+    expect_covered_and_then_forgotten(
+        {.moved = [](Duration t) { return t < 0s ? 0s : 50ms; }, .down = down});
+    expect_covered_and_then_forgotten({.leap = -1s, .down = down});
+  }
+  // By now chronyd has measured the step, and its own bound covers most of it.
+  for (const Duration start : {20s, 30s, 60s})
+    EXPECT_EQ(play({.moved = [](Duration t) { return t < 0s ? 0s : 50ms; }, .down = {-2s, start}})
+                  .worst_miss,
+              0ns);
+}
+
+TEST(WallMoves, ARestartAloneCostsNothing) {
+  for (const bool steers : {false, true})
+    EXPECT_LT(play({.steers = steers, .down = {-100s, 100s}}).widest, 2 * kBound);
 }
 
 TEST(WallMoves, SoIsASlew) {
