@@ -125,7 +125,12 @@ bool may_hold_a_log(std::string_view name, std::string_view first_bytes) {
                                                     "7z\xbc\xaf"};
   std::string lower(name);
   for (char& letter : lower) letter = static_cast<char>(std::tolower(static_cast<uint8_t>(letter)));
-  return lower.find(kExtension) != std::string::npos || lower.ends_with(".tar") ||
+  // Only the name shows an archive that has been encrypted, or that we may not read.
+  constexpr std::array<std::string_view, 3> kArchives{".tar.", ".tgz.", ".zip."};
+  lower += '.';
+  return lower.find(kExtension) != std::string::npos ||
+         std::ranges::any_of(kArchives,
+                             [&](auto part) { return lower.find(part) != std::string::npos; }) ||
          first_bytes.find(fmt::format("{}{} ", kHeaderWord, kVersion)) != std::string_view::npos ||
          std::ranges::any_of(kPacked, [&](auto magic) { return first_bytes.starts_with(magic); });
 }

@@ -237,6 +237,8 @@ TEST_F(UtcLog, NoFileThatMayHoldALogIsPassedOver) {
                                           {"s1/2027-01-06.s1.utc.1", log},
                                           {"january.txt", log},
                                           {"2026.tgz", "\x1f\x8b"},
+                                          {"2026.tar.gz.gpg", "secret"},
+                                          {"2026.zip.age", "secret"},
                                           {"2027-01-09.s1.utc", log}}) {
     const Path other = folder.write(name, bytes);
     const Ran ran = run_report();
