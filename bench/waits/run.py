@@ -25,7 +25,7 @@ from typing import NamedTuple
 HERE = Path(__file__).resolve().parent
 BUILD = HERE.parents[1] / "build"
 sys.path.insert(0, str(HERE.parents[1] / "tests"))
-from bindings.run import bench_in, installed  # noqa: E402
+from bindings.run import bench_in, installed  # type: ignore[import]  # noqa: E402
 
 
 class Load(NamedTuple):
@@ -44,8 +44,8 @@ class Load(NamedTuple):
 
 ALONE = [Load("waiters", 1), Load("waiters", 1, cores=2)]
 THREADED = [Load("rate", 1_000_000, target_us=500), Load("waiters", 10_000, target_us=500), *ALONE]
-# A wait takes 8 ms, so Python's waiters make 100,000 a second. A new task for each would cost asyncio
-# alone a whole core.
+# A wait takes 8 ms, so Python's waiters make 100,000 a second. A new task for each would cost
+# asyncio alone a whole core.
 LOADS = {"c": [*(Load("rate", 3_000_000, threads, target_us=200) for threads in (1, 8)), *ALONE],
          "java": THREADED, "go": THREADED, "rust": THREADED,
          "python": [Load("waiters", 850, target_us=1000), Load("rate", 30_000, target_us=1000),
@@ -91,8 +91,8 @@ def main() -> None:
         parser.error(f"there is no benchmark for {', '.join(unknown)}")
     native = str(BUILD / "bench/waits_bench")
 
-    print(f"Lateness is in µs, at a half-width of 4 ms. The load average is {os.getloadavg()[0]:.1f}."
-          "\n\n| language | load | done a second | median | p99 | p99.9 | cores | target |\n|"
+    print(f"Lateness is in µs, at a half-width of 4 ms. Load average: {os.getloadavg()[0]:.1f}.\n")
+    print("| language | load | done a second | median | p99 | p99.9 | cores | target |\n|"
           + " --- |" * 8)
     with (tempfile.TemporaryDirectory(dir="/dev/shm") as folder,
           subprocess.Popen([native, "publish", f"{folder}/page"], stdin=subprocess.PIPE,

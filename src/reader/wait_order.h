@@ -21,6 +21,8 @@ struct Wait {
   }
 };
 
+inline constexpr auto kHigher = [](const Wait& a, const Wait& b) { return b < a; };
+
 class WaitOrder {
  public:
   size_t size() const { return rising_.size() + heap_.size(); }
@@ -60,8 +62,6 @@ class WaitOrder {
   }
 
  private:
-  static constexpr auto kHigher = [](const Wait& a, const Wait& b) { return b < a; };
-
   bool lowest_is_rising() const {
     return heap_.empty() || (!rising_.empty() && rising_.front() < heap_.front());
   }

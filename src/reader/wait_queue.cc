@@ -25,13 +25,6 @@ size_t own_lane_number() {
   return number;
 }
 
-// Keeps the room for an ordinary batch, but not for a backlog.
-void clear(std::vector<Wait>& waits) {
-  constexpr size_t kOrdinary = 1 << 14;
-  waits.clear();
-  if (waits.capacity() > kOrdinary) waits.shrink_to_fit();
-}
-
 // It is unreadable from now until it fires.
 void set_timer(const Fd& timer, Duration after) {
   const itimerspec setting{.it_value = {after / 1s, (after % 1s).count()}};
@@ -55,7 +48,7 @@ int WaitQueue::push(ClusterTime time, uint64_t tag) {
     return SPANCLOCK_ERR_FULL;
   }
   try {
-    Lane& lane = lanes_[own_lane_number() % lanes_.size()];
+    Lane& lane = lanes_[own_lane_number() % kLanes];
     const std::scoped_lock lock(lane.mutex);
     lane.waits.push_back({time, number, tag});
   } catch (const std::bad_alloc&) {
@@ -83,7 +76,8 @@ int WaitQueue::take(std::span<uint64_t> tags, Duration timeout, size_t& count) {
     if (const int error = release(tags, count); error != SPANCLOCK_OK && !may_pass(error))
       return error;
     if (count > 0 || left <= 0ns) {
-      if (watched_) set_alarm(0ns);
+      // An event loop spins by being called back at once.
+      if (watched_ && !set_alarm(count > 0 ? 0ns : kSpin)) set_timer(timer_, kAtOnce);
       return count > 0 ? SPANCLOCK_OK : SPANCLOCK_ERR_TIMEOUT;
     }
     const bool sleeps = set_alarm(spin);
@@ -117,22 +111,38 @@ void WaitQueue::shut_down() {
   set_timer(timer_, kAtOnce);
 }
 
+// The lanes are swapped out before any is merged, so that all end at nearly the same time, and the
+// next merge carries on from this one's end.
 void WaitQueue::collect() {
-  for (Lane& lane : lanes_) {
-    const std::scoped_lock lock(lane.mutex);
-    arrived_.insert(arrived_.end(), lane.waits.begin(), lane.waits.end());
-    clear(lane.waits);
+  // A queue that is idle gives back the room that a backlog took. A busy one would need it again.
+  constexpr size_t kOrdinaryBatch = 1 << 14;
+  merge_batches();  // what a lack of memory has left
+  for (size_t i = 0; i < kLanes; ++i) {
+    if (order_.empty() && batches_[i].capacity() > kOrdinaryBatch) batches_[i].shrink_to_fit();
+    const std::scoped_lock lock(lanes_[i].mutex);
+    batches_[i].swap(lanes_[i].waits);
   }
-  if (!std::is_sorted(arrived_.begin(), arrived_.end()))
-    std::sort(arrived_.begin(), arrived_.end());
-  auto next = arrived_.begin();
-  try {
-    for (; next != arrived_.end(); ++next) order_.insert(*next);
-  } catch (const std::bad_alloc&) {
-    arrived_.erase(arrived_.begin(), next);
-    throw;
+  merge_batches();
+}
+
+// One thread's times mostly rise, so a batch seldom needs sorting.
+void WaitQueue::merge_batches() {
+  std::array<std::vector<Wait>*, kLanes> left{};
+  size_t count = 0;
+  for (std::vector<Wait>& batch : batches_) {
+    if (batch.empty()) continue;
+    std::ranges::reverse(batch);
+    if (!std::ranges::is_sorted(batch, kHigher)) std::ranges::sort(batch, kHigher);
+    left[count++] = &batch;
   }
-  clear(arrived_);
+  while (count > 0) {
+    auto* const lowest =
+        std::ranges::min_element(left.data(), left.data() + count, std::less<Wait>{},
+                                 [](auto* batch) -> auto& { return batch->back(); });
+    order_.insert((*lowest)->back());
+    (*lowest)->pop_back();
+    if ((*lowest)->empty()) *lowest = left[--count];
+  }
 }
 
 int WaitQueue::release(std::span<uint64_t> tags, size_t& count) {

@@ -39,6 +39,7 @@ class WaitQueue {
  private:
   // x86 fetches cache lines in pairs.
   static constexpr size_t kApart = 128;
+  static constexpr size_t kLanes = 16;
 
   struct alignas(kApart) Lane {
     std::mutex mutex;
@@ -47,6 +48,7 @@ class WaitQueue {
 
   // These need `mutex_`.
   void collect();
+  void merge_batches();
   int release(std::span<uint64_t> tags, size_t& count);
   bool is_cancelled(const Wait& wait) const;
   // The timer fires `spin` early. They return false, and leave it alone, if less than that remains.
@@ -59,7 +61,7 @@ class WaitQueue {
   const uint64_t owner_mark_;
   const pid_t owner_;
   std::atomic<bool> shut_down_ = false;
-  std::array<Lane, 16> lanes_;
+  std::array<Lane, kLanes> lanes_;
   alignas(kApart) std::atomic<uint64_t> pushed_ = 0;
 
   // How many pushes have failed, been taken, or been cancelled and dropped.
@@ -68,7 +70,7 @@ class WaitQueue {
   std::atomic<ClusterTime> alarm_for_ = ClusterTime::max();
 
   alignas(kApart) std::mutex mutex_;
-  std::vector<Wait> arrived_;  // on their way from the lanes to `order_`
+  std::array<std::vector<Wait>, kLanes> batches_;  // on their way from the lanes to `order_`
   WaitOrder order_;
   // A tag's pushes below that number are cancelled.
   std::unordered_map<uint64_t, uint64_t> cancelled_;

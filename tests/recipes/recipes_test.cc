@@ -53,6 +53,28 @@ TEST_F(Recipes, KeysAreUniqueAndRise) {
 
 TEST_F(Recipes, CommitWaitOrdersIdsAcrossHosts) { expect_commits_in_order(clocks); }
 
+TEST_F(Recipes, AQueueAcknowledgesEachCommitOnceItIsPastEverywhere) {
+  std::vector<spanclk::Id> saved(20'000);
+  const spanclk::Queue waits(clocks[0]);
+  const std::jthread gateway([&] {
+    for (uint64_t request = 0; request < saved.size(); ++request)
+      submit(clocks[0], waits, request, [&](spanclk::Id id) { saved[request] = id; });
+  });
+  for (uint64_t next = 0; next < saved.size();) {
+    acknowledge(waits, 1s, [&](uint64_t request) {
+      EXPECT_EQ(request, next++);
+      EXPECT_GT(clocks[1].now().latest, saved.at(request).time);
+    });
+  }
+}
+
+TEST_F(Recipes, ALimitRefusesNewCommitsAndLetsSavedOnesEnd) {
+  const spanclk::Id saved = stamping_clock(cluster.page("h1"), 500ms).next_id();
+  const spanclk::Clock strict = stamping_clock(cluster.page("h1"), 2us);
+  EXPECT_THROW(strict.next_id(), std::system_error);
+  EXPECT_TRUE(clocks[0].wait_past(saved.time, 20s));
+}
+
 TEST_F(Recipes, ASiteOrdersItsOwnHosts) {
   const std::array site{site_clock(cluster.page("h1")), site_clock(cluster.page("h3"))};
   const spanclk::Clock elsewhere = site_clock(cluster.page("h2"));
