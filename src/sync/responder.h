@@ -77,6 +77,7 @@ class Responder {
   Atlas atlas_;
   uint32_t anchors_digest_ = 0;
   bool anchor_ = false;
+  bool unmasked_ = false;
   Era era_;
   Rates rates_;
   Pacer pacer_;
