@@ -178,6 +178,16 @@ std::vector<Operation::Ask> Operation::transfer_asks(const Transfer& transfer,
 
 bool Operation::may_recover(Recover& recover, const RecoveryOffer& offer) {
   if (!offer.needed && !(offer.stalled && ends_old_spans(recover.word))) return true;
+  if (recover.word == Word::hosts_gone_walls_right && offer.era != 0 &&
+      offer.era < recover.era_seen) {
+    result_ = tl::unexpected(AdminError{
+        AdminError::Kind::refused,
+        fmt::format(
+            "the servers' disks hold era {}, but era {} has been seen from here, so they are "
+            "old copies; leave out --trust-wall-clocks",
+            offer.era, recover.era_seen)});
+    return false;
+  }
   const ClusterView& view = survey_.view();
   if (offer.needed && !recover.down) recover.down = view.silent();
   const auto names = unaccounted(view, recover.down.value_or(std::vector<ServerId>{}));

@@ -36,6 +36,7 @@ struct Recover {
   // The members that the operator vouches are down. It is refused if any other is silent. Left out,
   // it is whoever is silent while there is no steerer.
   std::optional<std::vector<ServerId>> down;
+  uint64_t era_seen = 0;  // the caller's newest; disks that hold an earlier one have missed it
 };
 
 // Begins the first era, on the word that the cluster has never run. Done if it has an era already.

@@ -30,7 +30,7 @@ ExitCode run_found(const AdminOptions& options) {
   auto session = Session::open(options);
   if (!session) return complain(ExitCode::bad_input, session.error());
   const AdminResult view =
-      session->run(Found{session->has_seen_an_era()}).and_then([&](const auto& /*before*/) {
+      session->run(Found{session->era_seen() != 0}).and_then([&](const auto& /*before*/) {
         return await_time(*session);
       });
   if (!view) return complain(view.error());

@@ -170,9 +170,10 @@ ExitCode recover(Session& session, const ClusterView& view, const RecoverOptions
     return complain(ExitCode::failed, confirmed.error());
   }
   session.restart_timeout();
-  const AdminResult after = session.run(Recover{word, *down}).and_then([&](const auto& /*before*/) {
-    return await_outcome(session);
-  });
+  const AdminResult after =
+      session.run(Recover{word, *down, session.era_seen()}).and_then([&](const auto& /*before*/) {
+        return await_outcome(session);
+      });
   return after ? report(view, *after, options.json) : complain(after.error());
 }
 

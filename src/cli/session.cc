@@ -8,7 +8,8 @@
 namespace sc::cli {
 namespace {
 
-constexpr int64_t kSeenVersion = 1;
+constexpr int64_t kSeenVersion = 2;
+constexpr uint64_t kSomeEra = 1;  // no id is lower
 
 Path seen_file(const Path& config) { return config.native() + ".seen"; }
 
@@ -44,19 +45,23 @@ Result<Session> Session::open(const AdminOptions& options) {
 // It is only a cache, so one that is missing, damaged or another cluster's counts as empty.
 Session::Seen Session::load_seen(const Path& config, ClusterId cluster) {
   const auto table = Table::load(seen_file(config));
-  if (!table || !table->integer("version", kSeenVersion, kSeenVersion) ||
-      table->text("cluster") != cluster_text(cluster)) {
-    return {};
-  }
+  const auto version = table ? table->integer("version", 1, kSeenVersion) : std::nullopt;
+  if (!version || table->text("cluster") != cluster_text(cluster)) return {};
   const auto set_of = [&](std::string_view key) {
     const auto texts = table->texts(key).value_or(std::vector<std::string>{});
     return std::set(texts.begin(), texts.end());
   };
-  return {set_of("names"), set_of("addresses"), table->flag("era").value_or(false)};
+  Seen seen{set_of("names"), set_of("addresses")};
+  if (version == 1) {
+    seen.era = table->flag("era").value_or(false) ? kSomeEra : 0;
+  } else {
+    seen.era = table->integer("era", 0, std::numeric_limits<int64_t>::max()).value_or(0);
+  }
+  return seen;
 }
 
-void Session::remember(const std::vector<Member>& members, bool era) {
-  Seen seen{.names = seen_.names, .era = seen_.era || era};
+void Session::remember(const std::vector<Member>& members, uint64_t era) {
+  Seen seen{.names = seen_.names, .era = std::max(seen_.era, era)};
   for (const Member& member : members) {
     seen.names.insert(member.name);
     seen.addresses.insert({member.address.text(), member.wan_address.text()});
@@ -67,7 +72,7 @@ void Session::remember(const std::vector<Member>& members, bool era) {
   if (!only_writer) return;
   Seen stored = load_seen(config_, cluster_);
   seen_.names.merge(stored.names);
-  seen_.era |= stored.era;
+  seen_.era = std::max(seen_.era, stored.era);
   const std::string text = fmt::format(
       "# The servers that `spanclock` has seen. It is a cache, and may be deleted.\n"
       "version = {}\ncluster = \"{}\"\nnames = {}\naddresses = {}\nera = {}\n",
@@ -82,8 +87,7 @@ AdminResult Session::run(Goal goal) {
       std::move(goal), std::max<Duration>(deadline_ - std::chrono::steady_clock::now(), 0ns));
   // A view with no steerer may rest on an old roster, which must not displace a newer one.
   if (view && (view->steerer() != nullptr || seen_.addresses.empty())) {
-    const ServerStatus* freshest = view->freshest();
-    remember(view->roster.members, founds || (freshest != nullptr && freshest->era.id != 0));
+    remember(view->roster.members, std::max(view->era().id, founds ? kSomeEra : 0));
   } else if (view) {
     for (const Member& member : view->roster.members) seen_.names.insert(member.name);
   }

@@ -28,15 +28,16 @@ class Session {
   ClusterId cluster() const { return cluster_; }
   // Whether a server of this name was a member at any look through this configuration.
   bool has_seen(const std::string& name) const { return seen_.names.contains(name); }
-  bool has_seen_an_era() const { return seen_.era; }
+  // The id of the newest; 0: none.
+  uint64_t era_seen() const { return seen_.era; }
   // Notes servers, if the folder may be written.
-  void remember(const std::vector<Member>& members, bool era = false);
+  void remember(const std::vector<Member>& members, uint64_t era = 0);
 
  private:
   struct Seen {
     std::set<std::string> names;
     std::set<std::string> addresses;  // of the latest members
-    bool era = false;
+    uint64_t era = 0;
 
     bool operator==(const Seen&) const = default;
   };

@@ -92,8 +92,11 @@ struct RecoveryOffer {
   uint32_t members = 0;
   bool founded = false;  // the register holds an era
   bool stalled = false;  // no frames come
+  uint64_t era = 0;      // the id of the register's; 0: none, or not told
 
-  void fields(auto& visit) { visit(ticket, needed, answering, members, founded, stalled, later()); }
+  void fields(auto& visit) {
+    visit(ticket, needed, answering, members, founded, stalled, later(era));
+  }
 };
 
 struct Outcome {

@@ -35,7 +35,8 @@ AdminReply::Answer RecoveryRequests::offer_recovery() {
   RecoveryOffer offer{.needed = election_->leader() == nullptr,
                       .members = members,
                       .founded = !store.head().payload.empty(),
-                      .stalled = context_->stalled()};
+                      .stalled = context_->stalled(),
+                      .era = context_->own_time.era.id};
   if (const Leader* leader = election_->leader()) {
     for (const Member& member : store.roster()->members) {
       if (leader->followers().heard_within(member.id(), context_->timing().takeover)) {

@@ -112,6 +112,23 @@ TEST(Recover, SkipsTheWaitForHostsOnlyOnTheOperatorsWordAndTellsTheLeadFirst) {
   EXPECT_TRUE(eventually([&] { return ended(cluster.admin({"recover"}), 0, "Stamps lead"); }));
 }
 
+TEST(Recover, TrustsNoWallClockWithADiskThatMissedAnEraWhichItHasSeen) {
+  TestCluster cluster({.servers = 1});
+  const Path state = state_file(Layout(cluster.dir()).data_dir("s1"));
+  const Words trusting{"recover", "--no-host-survived", "--trust-wall-clocks", "--yes"};
+  black_out(cluster, {"s1"});
+  const std::string backup = must(read_file(state));
+  ASSERT_TRUE(ended(cluster.admin({"recover", "--no-host-survived", "--yes"}), 0, "Recovered"));
+  cluster.kill("s1");
+  cluster.reboot();
+  must(replace_file(state, as_bytes(backup), Sync::none));
+  cluster.start("s1");
+  ASSERT_TRUE(
+      eventually([&] { return ended(cluster.admin({"status"}), 0, "--no-host-survived"); }));
+  EXPECT_TRUE(ended(cluster.admin(trusting), 1, "old copies"));
+  EXPECT_TRUE(ended(cluster.admin({"recover", "--no-host-survived", "--yes"}), 0, "Recovered"));
+}
+
 TEST(Recover, BeginsNoEraWhileASilentServerIsUnaccountedFor) {
   TestCluster cluster({.servers = 8});
   black_out(cluster, {"s1", "s2", "s3", "s4", "s5", "s6", "s7"});
