@@ -40,10 +40,12 @@ class Aim {
     if (servers_aim > 0ns) aim_ += (servers_aim - aim_) / (aim_ > 0ns ? 2 : 1);
   }
   // A round sent `surplus` requests more than its share, which may be negative. Each moves the aim
-  // by a small part of what the hop varies by, so it settles within some tens of rounds.
+  // by a small part of what the hop varies by, so it settles within some tens of rounds. Hosts that
+  // share it must all move it alike, or the mean would favour those that move it more.
   void on_round(double surplus, const Path& path, bool shared) {
-    const Duration step = scaled(path.drift + path.luck, std::clamp(surplus, -2.0, 3.0) / 8);
-    aim_ = std::max((shared ? std::min(aim_, bounded(path)) : bounded(path)) + step, 1ns);
+    const Duration spread = path.drift + std::min<Duration>(aim_ / 2, 500us);
+    const Duration step = scaled(shared ? spread : path.drift + path.luck, std::clamp(surplus, -2.0, 3.0) / 8);
+    aim_ = std::max((shared ? std::min(aim_, bounded(path) + 2 * (path.drift + path.luck)) : bounded(path)) + step, 1ns);
   }
   // After a round that gave time.
   void on_hop(Duration hop, const Path& path) {

@@ -10,8 +10,8 @@ constexpr uint64_t kRoundsBetweenWarnings = 25;
 std::string doubt_text(const Doubt& doubt) {
   return fmt::format(
       "this host's clocks jumped by about {} ns; reads from {} to {} ns may have been wrong",
-      doubt.jump.count(), doubt.from.time_since_epoch().count(),
-      doubt.until.time_since_epoch().count());
+      doubt.jump.count(), doubt.stamps().earliest.time_since_epoch().count(),
+      doubt.stamps().latest.time_since_epoch().count());
 }
 
 }  // namespace

@@ -1,10 +1,12 @@
 #pragma once
 
 // A NAT or a firewall can go on dropping one flow for as long as it is used. An agent can't tell
-// that from a dead server, so while any server is silent it tries new source ports. It does so ever
-// more seldom, since each port takes entries in the connection tables on the way.
+// that from a dead server, so while silence keeps it from syncing it tries new source ports. It does
+// so ever more seldom, since each port takes entries in the connection tables on the way. A port
+// that gives time is never given up: if those tables are full, there may be no other.
 
 #include <algorithm>
+#include <utility>
 
 #include "agent/report.h"
 
@@ -21,12 +23,10 @@ class PortWatch {
                          std::ranges::any_of(report.sources, [](const SourceReport& source) {
                            return source.id != 0 && source.verdict == Verdict::silent;
                          });
-    // A new loss of sync gets a quick try, even though another server has long been dead.
-    if (!silence || (report.state != state_ && state_ == AgentState::synced)) {
+    if (std::exchange(syncs_, report.counts.syncs) != report.counts.syncs || !silence) {
       since_ = round;
       patience_ = kFirstRounds;
     }
-    state_ = report.state;
     if (round < since_ + patience_) return false;
     since_ = round;
     patience_ = std::min(2 * patience_, kMostRounds);
@@ -34,7 +34,7 @@ class PortWatch {
   }
 
  private:
-  AgentState state_ = AgentState::searching;
+  uint64_t syncs_ = 0;
   uint64_t since_ = 0;
   uint64_t patience_ = kFirstRounds;
 };

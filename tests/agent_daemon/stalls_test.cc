@@ -21,16 +21,21 @@ std::vector<uint64_t> changes(PortWatch& watch, AgentReport& report, uint64_t la
   return rounds;
 }
 
-TEST(PortWatch, BacksOffWhileAServerIsSilentButMeetsANewLossAtOnce) {
+TEST(PortWatch, KeepsAPortThatGivesTimeAndBacksOffWithoutIt) {
   PortWatch watch;
   AgentReport report{.state = AgentState::synced};
-  report.sources[0] = {.id = 1, .verdict = Verdict::used};
-  EXPECT_THAT(changes(watch, report, 1000), testing::IsEmpty());
-  report.sources[0].verdict = Verdict::silent;
+  report.sources[0] = {.id = 1, .verdict = Verdict::silent};
+  while (report.counts.rounds < 1000) {
+    report.counts.syncs = ++report.counts.rounds;
+    ASSERT_FALSE(watch.wants_new_port(report));
+  }
+  report.state = AgentState::coasting;
   EXPECT_THAT(changes(watch, report, 1800),
               testing::ElementsAre(1008, 1024, 1056, 1120, 1248, 1504, 1760));
-  report.state = AgentState::coasting;
+  ++report.counts.syncs;
   EXPECT_THAT(changes(watch, report, 1820), testing::ElementsAre(1809));
+  report.sources[0].verdict = Verdict::no_time;
+  EXPECT_THAT(changes(watch, report, 3000), testing::IsEmpty());
 }
 
 class Stalls : public testing::Test {
