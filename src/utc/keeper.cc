@@ -94,8 +94,7 @@ void UtcKeeper::on_offset(uint64_t era, const std::optional<UtcOffset>& offset) 
 }
 
 void UtcKeeper::keep(const std::optional<UtcOffset>& offset) {
-  if (offset)
-    narrow(offset_, offset, time_ ? time_->center() : offset->at, rates_.real_per_cluster);
+  if (offset) keep_newest(offset_, offset, time_ ? time_->center() : offset->at);
 }
 
 std::optional<UtcOffset> UtcKeeper::at_present(const std::optional<UtcOffset>& offset) const {

@@ -30,8 +30,8 @@ UtcOffset best_edges(UtcOffset newer, const std::optional<UtcOffset>& older,
   return newer;
 }
 
-void narrow(std::optional<UtcOffset>& held, const std::optional<UtcOffset>& news, ClusterTime now,
-            const RateRange& /*real_per_cluster*/) {
+void keep_newest(std::optional<UtcOffset>& held, const std::optional<UtcOffset>& news,
+                 ClusterTime now) {
   if (news && news->reasonable() && (!held || abs(now - news->at) <= abs(now - held->at)))
     held = news;
 }

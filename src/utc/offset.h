@@ -103,7 +103,7 @@ UtcOffset best_edges(UtcOffset newer, const std::optional<UtcOffset>& older,
 
 // Keeps the one that is nearer to `now`, whole. Only the servers that count the votes can tell
 // whether an older edge still has references behind it.
-void narrow(std::optional<UtcOffset>& held, const std::optional<UtcOffset>& news, ClusterTime now,
-            const RateRange& real_per_cluster);
+void keep_newest(std::optional<UtcOffset>& held, const std::optional<UtcOffset>& news,
+                 ClusterTime now);
 
 }  // namespace sc

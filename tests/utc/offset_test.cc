@@ -72,7 +72,7 @@ TEST(UtcOffset, TheBestEdgesAreKeptUnlessTheyContradict) {
 TEST(UtcOffset, WhoeverCountsNoVotesKeepsTheNewestWhole) {
   const auto after = [](const UtcOffset& news) {
     std::optional<UtcOffset> held = around(0s, 1ms);
-    narrow(held, news, kNoon + 1s, rate());
+    keep_newest(held, news, kNoon + 1s);
     return held.value();
   };
   for (const UtcOffset& newer : {around(20ms, 30ms, kNoon + 1s), UtcOffset::unknown(kNoon + 1s)})
@@ -189,7 +189,7 @@ TEST_F(Keeping, DismissingAReferenceWithdrawsTheOffsetFromHosts) {
     EXPECT_EQ(keeper.offset(kEra), around(20ms, 100us, now));
     pass(1ms);
     keeper.set_references(left);
-    narrow(hosts, keeper.offset(kEra), now, rate());
+    keep_newest(hosts, keeper.offset(kEra), now);
     EXPECT_GT(utc_of({now, now}, hosts.value(), rate()).half_width(), kEra.refuse);
     EXPECT_EQ(keeper.status().offset, std::nullopt);
     EXPECT_EQ(keeper.aim(), std::nullopt);
