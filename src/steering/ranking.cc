@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 namespace sc {
 namespace {
@@ -11,6 +12,10 @@ constexpr size_t kLeadersPerSite = 3;
 // If it shares its links' needs, an anchor whose round trips are longer by this costs the others a
 // quarter of it.
 constexpr Duration kMarkedlySlower = 100us;
+
+// A site whose own round trips are so much longer than another's can't keep the promised width, and
+// the same delay is likely in all its links.
+constexpr Duration kSlowSite = 3ms;
 
 struct Merit {
   bool slow = false;
@@ -30,6 +35,26 @@ Duration mean_round_trip(size_t anchor, const Rooms& room) {
   return mean;
 }
 
+// The sites in which even the quickest two anchors are far apart.
+std::set<SiteId> slow_sites(const std::vector<Candidate>& group, const Rooms& room) {
+  std::map<SiteId, Duration> local;
+  Duration best = kLargestDuration;
+  for (size_t i = 0; i < group.size(); ++i) {
+    for (size_t j = 0; j < i; ++j) {
+      if (group[i].report->site != group[j].report->site) continue;
+      const Duration trip = std::max(-(room[i][j] + room[j][i]), 0ns);
+      Duration& least = local.try_emplace(group[i].report->site, trip).first->second;
+      least = std::min(least, trip);
+      best = std::min(best, trip);
+    }
+  }
+  std::set<SiteId> slow;
+  for (const auto& [site, trip] : local) {
+    if (trip > best + kSlowSite) slow.insert(site);
+  }
+  return slow;
+}
+
 std::vector<Merit> merits_of(const std::vector<Candidate>& group, const Rooms& room,
                              const Topology& topology) {
   std::map<SiteId, std::vector<Merit>> sites;
@@ -39,6 +64,7 @@ std::vector<Merit> merits_of(const std::vector<Candidate>& group, const Rooms& r
                            .round_trip = mean_round_trip(i, room),
                            .index = i});
   }
+  const std::set<SiteId> slow = slow_sites(group, room);
   std::vector<Merit> all;
   bool gives_time = false;  // some site does, without its slow anchors
   for (auto& [site, merits] : sites) {
@@ -46,7 +72,7 @@ std::vector<Merit> merits_of(const std::vector<Candidate>& group, const Rooms& r
     // The best of three may be a liar.
     const Duration usual = merits[merits.size() >= 3 ? 1 : 0].round_trip;
     for (size_t n = 0; n < merits.size(); ++n) {
-      merits[n].slow = merits[n].round_trip > usual + kMarkedlySlower;
+      merits[n].slow = slow.contains(site) || merits[n].round_trip > usual + kMarkedlySlower;
       merits[n].spare = n >= kLeadersPerSite;
       gives_time |= !merits[n].slow && n + 1 >= topology.sources_needed(site);
       all.push_back(merits[n]);

@@ -14,7 +14,7 @@ struct Ranking {
   Rooms room;
   size_t leading =
       0;             // so many share what their links need. Each later one fits itself around them
-  size_t quick = 0;  // the rest are markedly slower than others of their site
+  size_t quick = 0;  // the rest are markedly slower than others of their site, or their site is
 };
 
 // Sorts `group`, which must not be empty, into the order of fitting.

@@ -37,9 +37,9 @@ Outcome play(int servers, const std::string& faults) {
   return outcome;
 }
 
-std::string lag(double delay_ms, double jitter_ms) {
+std::string lag(double delay_ms, double jitter_ms, std::string_view target = "anchor@c") {
   return fmt::format(
-      R"(fault = [{{at_s = 1, do = "lag", target = "anchor@c", delay_ms = {}, jitter_ms = {}}}])",
+      R"(fault = [{{at_s = 1, do = "lag", target = "{}", delay_ms = {}, jitter_ms = {}}}])", target,
       delay_ms, jitter_ms);
 }
 
@@ -63,6 +63,13 @@ TEST_P(SlowServer, WidensNoOtherSiteAndHoldsUpNoFrame) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Among, SlowServer, testing::Values(2, 3, 5));
+
+TEST(SlowSite, CostsTheOthersLessThanAMillisecond) {
+  const Outcome calm = play(3, "");
+  const Outcome slow = play(3, lag(20, 1, "servers:100%@c"));
+  for (const SiteIndex site : {0, 1})
+    EXPECT_LT(slow.report.sites[site].half_width.max, calm.report.sites[site].half_width.max + 1);
+}
 
 TEST(SlowAnchor, GivesWayToAQuickServerOnce) {
   const size_t founding = play(5, "").appointments;
