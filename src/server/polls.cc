@@ -8,9 +8,11 @@ namespace sc {
 namespace {
 
 constexpr Duration kReplyLifetime = 3s;
-// With more far anchors than this, each is asked in turn. Links then age a few rounds, which costs
-// microseconds between sites that are milliseconds apart.
-constexpr size_t kLinksPerRound = 12;
+// A round asks so many anchors at most, in its own site and in all others.
+constexpr size_t kNearPerRound = 3;
+constexpr size_t kFarPerRound = 9;
+// With so many polls unanswered, a peer is asked only in its turn.
+constexpr ptrdiff_t kMostUnanswered = 3;
 // Enough for two of a site to answer.
 constexpr size_t kTriesPerRound = 3;
 
@@ -37,15 +39,31 @@ void Polls::set_roster(const Roster& roster, const Member& self) {
   }
 }
 
+// A third of the polls go round, so that every link stays known, and the rest to the tightest
+// links.
+void Polls::add_links(const std::vector<ServerId>& ring, size_t most,
+                      const std::vector<ServerId>& tightest, std::vector<ServerId>& targets) const {
+  const size_t end = targets.size() + most;
+  add_in_turn(ring, ring.size() <= most || tightest.empty() ? most : most / 3, round_, targets);
+  for (const ServerId server : tightest) {
+    if (targets.size() < end && has(ring, server) && !has(targets, server) &&
+        std::ranges::count(asked_, server, &Asked::server) < kMostUnanswered)
+      targets.push_back(server);
+  }
+}
+
 std::vector<ServerId> Polls::targets(const std::vector<ServerId>& anchors, const Topology& topology,
                                      const Needs& needs) {
-  std::vector<ServerId> targets;
+  std::vector<ServerId> near_anchors;
   std::vector<ServerId> far_anchors;
   for (const ServerId anchor : anchors) {
     const SiteId site = topology.site_of(anchor);
-    if (anchor != self_ && site != 0) (site == site_ ? targets : far_anchors).push_back(anchor);
+    if (anchor != self_ && site != 0)
+      (site == site_ ? near_anchors : far_anchors).push_back(anchor);
   }
-  if (needs.links) add_in_turn(far_anchors, kLinksPerRound, round_, targets);
+  std::vector<ServerId> targets;
+  add_links(near_anchors, kNearPerRound, needs.tightest, targets);
+  if (needs.links) add_links(far_anchors, kFarPerRound, needs.tightest, targets);
   if (needs.far_time) add_in_turn(far_anchors, kTriesPerRound, round_, targets);
   if (needs.sources) add_in_turn(near_, kTriesPerRound, round_, targets);
   if (needs.any_source) add_in_turn(far_, kTriesPerRound, round_, targets);

@@ -15,12 +15,13 @@ namespace sc {
 
 class Polls {
  public:
-  // What a server needs beyond the anchors of its own site, which it always asks.
+  // What a server needs beyond time from its own site's anchors, which it always asks for.
   struct Needs {
-    bool links = false;       // it is an anchor, and measures the others
-    bool far_time = false;    // its own site's pins don't arrive
-    bool sources = false;     // too few of its site's anchors give it time
-    bool any_source = false;  // it has no good time at all
+    bool links = false;              // it is an anchor, and measures the others
+    bool far_time = false;           // its own site's pins don't arrive
+    bool sources = false;            // too few of its site's anchors give it time
+    bool any_source = false;         // it has no good time at all
+    std::vector<ServerId> tightest;  // as in Peers, if it measures links
   };
 
   void set_roster(const Roster& roster, const Member& self);
@@ -40,6 +41,9 @@ class Polls {
     ServerId server = 0;
     LocalTime sent;
   };
+
+  void add_links(const std::vector<ServerId>& ring, size_t most,
+                 const std::vector<ServerId>& tightest, std::vector<ServerId>& targets) const;
 
   ServerId self_ = 0;
   SiteId site_ = 0;
