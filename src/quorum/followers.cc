@@ -1,12 +1,23 @@
 #include "quorum/followers.h"
 
+#include <algorithm>
 #include <limits>
+#include <utility>
 
 namespace sc::quorum {
 namespace {
 
 // An operator is called only once the hosts have had this long to give the time back.
 constexpr Duration kHandbacksTake = 2s;
+
+// Up to so many datagrams, or followers, the steerer sends each follower the payload itself.
+constexpr size_t kMostDatagrams = 256;
+constexpr size_t kFewFollowers = 16;
+constexpr uint32_t kSpreadLevel = 2;
+// Beyond that it sends so many copies, which reach the largest roster in two hops.
+constexpr size_t kCopies = kMostServers / kMostOnward;
+// One is usual, since a heartbeat takes one hop and its payload two.
+constexpr uint32_t kMostMisses = 1;
 
 uint64_t sequence_in(Epoch epoch, const Position& position) {
   return position.epoch == epoch ? position.sequence : 0;
@@ -27,6 +38,11 @@ void Followers::on_ack(const Ack& ack, const Origin& origin) {
     if (ack.beat <= follower.beat) return;  // late, from an incarnation that has ended
     follower.incarnation = ack.incarnation;
     follower.held = follower.saved = 0;
+  }
+  if (sequence_in(epoch_, ack.held) > follower.held || follower.held >= payload_entry_) {
+    follower.misses = 0;
+  } else if (ack.beat > follower.beat) {
+    ++follower.misses;
   }
   follower.held = std::max(follower.held, sequence_in(epoch_, ack.held));
   follower.saved = std::max(follower.saved, sequence_in(epoch_, ack.saved));
@@ -49,20 +65,59 @@ void Followers::on_ack(const Ack& ack, const Origin& origin) {
     context_->transport.use_relay(origin.server, origin.via, now + timing.relay_after());
 }
 
-void Followers::broadcast(const Packed& heartbeat) {
+void Followers::broadcast(const Heartbeat& heartbeat, const Packed& whole) {
   const Membership& membership = context_->membership();
   const LocalTime now = context_->now;
+  const size_t followers = membership.seats().size() - 1;
+  std::optional<Packed> brief;
+  if (followers > kFewFollowers && followers * whole.datagrams.size() > kMostDatagrams &&
+      membership.configuration().settings.feature_level >= kSpreadLevel) {
+    Heartbeat without = heartbeat;
+    without.spread = digest_of(std::exchange(without.head.payload, {}));
+    brief.emplace(std::move(without));
+  }
+  std::vector<size_t> lacking;
   std::optional<std::vector<size_t>> relays;
   for (const size_t seat : membership.succession()) {
     const ServerId server = membership.id(seat);
     if (server == context_->self) continue;
-    context_->transport.send_any(server, heartbeat, now);
-    const bool cut_off = now - find(server).heard_directly >= context_->timing().relay_after();
+    const Follower follower = find(server);
+    const bool lacks = follower.held < payload_entry_ &&
+                       now - follower.heard <= context_->timing().longest_round_trip();
+    const bool by_itself = !brief || (lacks && follower.misses > kMostMisses);
+    if (lacks && !by_itself) lacking.push_back(seat);
+    const Packed& message = by_itself ? whole : *brief;
+    context_->transport.send_any(server, message, now);
+    const bool cut_off = now - follower.heard_directly >= context_->timing().relay_after();
     if (cut_off && context_->transport.relay(server, now) == 0) {
       if (!relays) relays = relay_candidates();
-      seek_relay(server, heartbeat, *relays);
+      seek_relay(server, message, *relays);
     }
   }
+  if (!lacking.empty() && !heartbeat.head.payload.empty()) spread(heartbeat, std::move(lacking));
+}
+
+// Those of one site stay together, and take turns to pass it on.
+void Followers::spread(const Heartbeat& heartbeat, std::vector<size_t> seats) {
+  const Membership& membership = context_->membership();
+  std::ranges::stable_sort(seats, {}, [&](size_t seat) -> const std::string& {
+    return membership.seats()[seat].member.site;
+  });
+  const size_t each = std::min((seats.size() + kCopies - 1) / kCopies, kMostOnward + 1);
+  std::vector<std::vector<ServerId>> groups;
+  for (size_t n = 0; n < seats.size(); ++n) {
+    if (n % each == 0) groups.emplace_back();
+    groups.back().push_back(membership.id(seats[n]));
+  }
+  const auto in_reach = [&](ServerId server) {
+    return context_->now - find(server).heard_directly < context_->timing().relay_after();
+  };
+  for (std::vector<ServerId>& group : groups) {
+    std::ranges::rotate(group,
+                        group.begin() + static_cast<ptrdiff_t>(heartbeat.beat % group.size()));
+    std::ranges::rotate(group, std::ranges::find_if(group, in_reach));
+  }
+  context_->transport.spread(heartbeat.head.payload, groups);
 }
 
 // A cut usually lies between two sites, so the first tries go through one server of each. A server
@@ -138,6 +193,7 @@ Follower Followers::find(ServerId server) const {
             kEveryBeat,
             store.head().position.sequence,
             sequence_in(epoch_, store.saved().position),
+            0,
             context_->now,
             context_->now};
   }

@@ -15,8 +15,9 @@ struct Follower {
   uint64_t direct_beat = 0;     // the same, with no relay either way
   uint64_t held = 0;            // the latest sequence of this epoch that it holds; 0: none
   uint64_t saved = 0;           // the same, on its disk
-  LocalTime heard;              // when `beat` last rose, or else when the epoch began
-  LocalTime heard_directly;     // the same, of `direct_beat`
+  uint32_t misses = 0;  // beats that it has answered without the payload, since `held` last rose
+  LocalTime heard;      // when `beat` last rose, or else when the epoch began
+  LocalTime heard_directly;  // the same, of `direct_beat`
   uint32_t feature_level = kFeatureLevel;
   std::optional<Stall> stall;
 };
@@ -28,7 +29,8 @@ class Followers {
   void on_ack(const Ack& ack, const Origin& origin);
   void on_proposal(uint64_t sequence) { payload_entry_ = sequence; }
   // To every member, and through a relay to those that don't answer directly.
-  void broadcast(const Packed& heartbeat);
+  // Where that would take many datagrams, followers pass the payload on to each other.
+  void broadcast(const Heartbeat& heartbeat, const Packed& whole);
 
   // Also of the steerer itself, and of servers never heard.
   Follower find(ServerId server) const;
@@ -54,6 +56,8 @@ class Followers {
   uint64_t reached_in_a_site(const std::function<uint64_t(size_t)>& value) const;
   // One that hasn't answered yet counts until it has been silent for longer than any round trip.
   bool may_be_running(size_t seat) const;
+
+  void spread(const Heartbeat& heartbeat, std::vector<size_t> seats);
   bool answers_directly(size_t seat) const;
   bool has_site(const std::vector<size_t>& seats, size_t of) const;
   // The first server of each site that answers directly.

@@ -192,7 +192,7 @@ Heartbeat Leader::broadcast(bool resigning, ServerId transferee) {
                       followers_.frameless(),
                       {followers_.outage()}};
   const Packed message(heartbeat);
-  followers_.broadcast(message);
+  followers_.broadcast(heartbeat, message);
   if (learner_ && context_->now >= learner_->until) learner_.reset();
   if (learner_ && !context_->membership().find(learner_->member.id())) {
     context_->transport.send_at(context_->transport.port_of(learner_->member),

@@ -27,14 +27,26 @@ struct Heartbeat {
   Head head;
   Duration frameless{};  // as `Followers` has counted it
   Outage outage;         // why no frames come. Only the steerer hears enough to tell
+  Digest spread = 0;     // if not 0, the payload is left out, and comes in `Spread`s. From level 2
 
   void fields(auto& visit) {
     visit(beat, confirmed, resigning, transferee, successors, head, frameless,
-          retired<std::optional<HostTime>>(), later(outage));
+          retired<std::optional<HostTime>>(), later(outage, spread));
   }
   bool valid() const {
     return successors.size() <= kMostSuccessors && frameless < kLargestDuration / 2;
   }
+};
+
+inline constexpr size_t kMostOnward = 32;
+
+// Part of a payload, on its way from the steerer to one follower, and from that to a few others.
+struct Spread {
+  std::vector<ServerId> onward;
+  Fragment fragment;
+
+  void fields(auto& visit) { visit(onward, fragment, later()); }
+  bool valid() const { return onward.size() <= kMostOnward; }
 };
 
 // What a follower adds to its answer while no frames come.
@@ -200,8 +212,9 @@ struct AddressChallenge {
   void fields(auto& visit) { visit(round, later()); }
 };
 
-using Message = std::variant<Heartbeat, Ack, VoteRequest, VoteReply, Fetch, Fetched, Carried,
-                             ForwardedRequest, ForwardedReply, AddressClaim, AddressChallenge>;
+using Message =
+    std::variant<Heartbeat, Ack, VoteRequest, VoteReply, Fetch, Fetched, Carried, ForwardedRequest,
+                 ForwardedReply, AddressClaim, AddressChallenge, Spread>;
 
 // Goes before each message.
 struct Envelope {

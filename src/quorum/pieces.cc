@@ -75,6 +75,13 @@ const Bytes* Reassembly::add(uint64_t sender, const Fragment& fragment) {
   return &value.whole;
 }
 
+const Bytes* Reassembly::find(uint64_t sender, Digest digest) const {
+  const auto found = std::ranges::find_if(values_, [&](const Value& value) {
+    return value.sender == sender && value.digest == digest && !value.whole.empty();
+  });
+  return found == values_.end() ? nullptr : &found->whole;
+}
+
 Reassembly::Value& Reassembly::touch(uint64_t sender, Digest digest) {
   const auto known = std::ranges::find_if(values_, [&](const Value& value) {
     return value.sender == sender && value.digest == digest;

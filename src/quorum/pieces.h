@@ -79,6 +79,8 @@ class Reassembly {
   // The value, if this fragment completes it, or is the last of a repeat of it. Otherwise null.
   // It lasts until the next call.
   const Bytes* add(uint64_t sender, const Fragment& fragment);
+  // The value, if it is complete. Otherwise null.
+  const Bytes* find(uint64_t sender, quorum::Digest digest) const;
   size_t values() const { return values_.size(); }
 
  private:

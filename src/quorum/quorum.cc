@@ -76,7 +76,7 @@ class Node {
           } else if constexpr (std::is_same_v<T, AddressClaim> ||
                                std::is_same_v<T, AddressChallenge>) {
             moves.on(message, origin);
-          } else {
+          } else if constexpr (!std::is_same_v<T, Spread>) {  // those end in the transport
             election.on(message, origin);
           }
         },

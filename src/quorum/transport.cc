@@ -58,7 +58,47 @@ std::optional<Received> Transport::open(const Incoming& packet) {
     return std::nullopt;
   }
   if (fragment && !make_whole(envelope.from, message, *fragment)) return std::nullopt;
-  return Received{{envelope.from, envelope.via, packet.from}, std::move(message)};
+  if (const auto* spread = std::get_if<Spread>(&message)) return on_spread(envelope.from, *spread);
+  Received received{{envelope.from, envelope.via, packet.from}, std::move(message)};
+  const auto* heartbeat = std::get_if<Heartbeat>(&received.message);
+  if (heartbeat != nullptr && heartbeat->spread != 0) add_payload(received);
+  return received;
+}
+
+// Without it the heartbeat still counts, and is delivered again once the payload has come.
+void Transport::add_payload(Received& heartbeat) {
+  auto& message = std::get<Heartbeat>(heartbeat.message);
+  const Bytes* payload = reassembly_.find(heartbeat.origin.server, message.spread);
+  if (!payload && digest_of(store_->head().payload) == message.spread)
+    payload = &store_->head().payload;
+  message.head.payload_missing = !payload || payload->size() > kLargestPayload;
+  if (!message.head.payload_missing) message.head.payload = *payload;
+  if (!payload) awaiting_ = heartbeat;
+}
+
+std::optional<Received> Transport::on_spread(ServerId steerer, const Spread& spread) {
+  if (!spread.onward.empty()) {
+    const Packed onward(Spread{{}, spread.fragment});
+    for (const ServerId server : spread.onward) {
+      if (const auto port = port_of(server)) post(*port, {steerer, server, 0}, onward);
+    }
+  }
+  if (!reassembly_.add(steerer, spread.fragment) || !awaiting_ ||
+      awaiting_->origin.server != steerer ||
+      std::get<Heartbeat>(awaiting_->message).spread != spread.fragment.whole)
+    return std::nullopt;
+  auto heartbeat = std::exchange(awaiting_, std::nullopt);
+  add_payload(*heartbeat);
+  return heartbeat;
+}
+
+void Transport::spread(ByteView payload, const std::vector<std::vector<ServerId>>& groups) {
+  const size_t around = encode(Message{Spread{std::vector<ServerId>(kMostOnward)}}).size() -
+                        encode(Fragment{}).size();
+  for (const Fragment& fragment : cut_into_fragments(payload, kMessageRoom - around)) {
+    for (const std::vector<ServerId>& group : groups)
+      send(group.front(), Packed(Spread{{group.begin() + 1, group.end()}, fragment}));
+  }
 }
 
 // A heartbeat shows that the steerer lives even without its payload. Its last datagram always

@@ -49,6 +49,8 @@ class Transport {
   void send_any(ServerId to, const Packed& message, LocalTime now);
   // To a control port, for servers that are on no known roster. `to` may be 0.
   void send_at(const Address& port, ServerId to, const Packed& message);
+  // To the first of each group, which passes it on to the rest. A heartbeat must name it.
+  void spread(ByteView payload, const std::vector<std::vector<ServerId>>& groups);
   void reply(const Origin& origin, const Packed& message);
   void reply_admin(const Client& client, const AdminReply& reply);
 
@@ -79,6 +81,8 @@ class Transport {
 
   const Member* listed(ServerId server) const;
   std::optional<Address> port_of(ServerId server) const;
+  std::optional<Received> on_spread(ServerId steerer, const Spread& spread);
+  void add_payload(Received& heartbeat);
   bool make_whole(ServerId sender, Message& message, const Fragment& fragment);
   void post(const Address& port, const Envelope& envelope, const Packed& message, uint64_t tag = 0);
   void post(const Address& port, const Envelope& envelope, ByteView datagram, uint64_t tag = 0);
@@ -90,6 +94,7 @@ class Transport {
   std::map<ServerId, Relay> relays_;
   std::map<ServerId, Redirect> redirects_;
   Reassembly reassembly_;
+  std::optional<Received> awaiting_;  // the last heartbeat that came before the payload it names
   std::vector<Outgoing> outbox_;
   uint64_t rejected_ = 0;
 };

@@ -116,5 +116,58 @@ TEST(Traffic, IsLinearInTheServers) {
   }
 }
 
+// The frame of 96 anchors takes about this much.
+constexpr size_t kLargeFrame = 20'000;
+
+bool all_hold_a_recent_payload(World& world) {
+  const uint64_t newest = payload_of(world.quorum(world.steerer().value()));
+  return std::ranges::all_of(world.followers(),
+                             [&](Index n) { return payload_of(world.quorum(n)) + 4 >= newest; });
+}
+
+TEST(Traffic, NoServerSendsALargePayloadMoreThanAFewTimes) {
+  Story world({.members = 256, .sites = 32});
+  world.history.padding = kLargeFrame;
+  for (Index n = 248; n < 256; ++n) world.kill(n);
+  world.run(2s);
+  std::vector<size_t> sent(world.size());
+  world.passes = [&](const Packet& packet) {
+    sent[packet.from] += packet.bytes.size();
+    return true;
+  };
+  const uint64_t before = world.history.commits();
+  world.run(2s);
+  EXPECT_GE(world.history.commits() - before, 39);
+  EXPECT_LT(std::ranges::max(sent) / 40, 16 * kLargeFrame);
+  EXPECT_TRUE(all_hold_a_recent_payload(world));
+}
+
+TEST(Spread, PayloadsReachFollowersThatCannotReachEachOther) {
+  Story world({.members = 40, .sites = 4});
+  world.history.padding = kLargeFrame;
+  const Index steerer = world.leader();
+  world.passes = [&](const Packet& packet) {
+    return packet.from == steerer || packet.to == steerer;
+  };
+  const uint64_t before = world.history.commits();
+  world.run(5s);
+  EXPECT_GE(world.history.commits() - before, 30);
+  EXPECT_TRUE(all_hold_a_recent_payload(world));
+  EXPECT_EQ(world.takeovers(), 0);
+}
+
+TEST(Spread, SurvivesLossAndATakeover) {
+  Story world({.members = 40, .sites = 4});
+  world.history.padding = kLargeFrame;
+  world.passes = [&](const Packet&) { return world.random.below(100) != 0; };
+  const uint64_t before = world.history.commits();
+  world.run(5s);
+  EXPECT_GE(world.history.commits() - before, 80);
+  EXPECT_EQ(world.takeovers(), 0);
+  world.kill(world.leader());
+  EXPECT_LT(world.takeover_time(), 400ms);
+  EXPECT_EQ(world.quorum(world.leader()).payload().size(), kLargeFrame);
+}
+
 }  // namespace
 }  // namespace sc::test
