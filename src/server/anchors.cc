@@ -22,6 +22,12 @@ constexpr uint32_t kLongestRest = 200 * kOwnFault;
 // frames. Its report is used until then, since without a pin it would be wider still.
 constexpr Duration kMuchWider = 250us;
 
+// On virtual machines, 17,000 requests a second queued ahead of a server's stamps and 4,000 did
+// not. This leaves room for the hosts of a server that dies.
+constexpr size_t kRequestsPerAnchor = 2500;
+// Anchors are added at once, and taken away one at a time, after so long without need.
+constexpr Duration kSpareFor = 10s;
+
 // Of the site's pins in this frame; the largest duration if there is none.
 Duration second_narrowest(const Frame& frame, SiteId site) {
   Duration best = kLargestDuration;
@@ -56,15 +62,35 @@ const Member* successor(const Anchors::Post& post, const std::vector<ServerId>& 
 
 }  // namespace
 
-void Anchors::follow_roster(const Roster& roster, LocalTime now) {
+bool Anchors::follow_load(LocalTime now) {
+  std::map<SiteId, size_t> loads;
+  for (const Post& post : posts_) loads[post.site] += post.requests_per_s;
+  bool changed = false;
+  for (const auto& [site, load] : loads) {
+    const size_t wanted =
+        std::min<size_t>((load + kRequestsPerAnchor - 1) / kRequestsPerAnchor, kMostAnchorsPerSite);
+    Demand& demand = demands_[site];
+    if (wanted < demand.anchors && now - demand.since < kSpareFor) continue;
+    changed |= wanted != demand.anchors;
+    demand = {wanted < demand.anchors ? demand.anchors - 1 : wanted, now};
+  }
+  return changed;
+}
+
+void Anchors::make_posts(const Roster& roster, LocalTime now) {
   std::map<SiteId, std::vector<ServerId>> sites;
   for (const Member& member : roster.members) sites[member.site_id()].push_back(member.id());
-  const size_t each =
-      std::min<size_t>(roster.settings.anchors_per_site, kMostAnchors / sites.size());
+  const size_t most = kMostAnchors / sites.size();
   std::erase_if(sites, [&](const auto& site) { return !roster.gives_time(site.first); });
   std::vector<Post> posts;
   for (const auto& [site, servers] : sites) {
-    const size_t end = posts.size() + std::min(each, servers.size());
+    if (!roster_) {
+      const auto here = [&own = servers](ServerId server) { return has(own, server); };
+      demands_[site] = {static_cast<size_t>(std::ranges::count_if(inherited_, here)), now};
+    }
+    const size_t wanted =
+        std::max<size_t>(roster.settings.anchors_per_site, demands_[site].anchors);
+    const size_t end = posts.size() + std::min({wanted, most, servers.size()});
     for (const ServerId server : roster_ ? this->servers() : inherited_) {
       if (!has(servers, server) || posts.size() == end) continue;
       const Post* held = post_of(server);
@@ -77,7 +103,7 @@ void Anchors::follow_roster(const Roster& roster, LocalTime now) {
 
 void Anchors::review(const Quorum& quorum, ServerId steerer, Duration patience, LocalTime now,
                      Mail& out) {
-  if (roster_ != quorum.roster()) follow_roster(*quorum.roster(), now);
+  if (follow_load(now) || roster_ != quorum.roster()) make_posts(*quorum.roster(), now);
   roster_ = quorum.roster();
   const Settings& settings = roster_->settings;
   // An anchor goes once it has been silent for takeover_after, and then for a little longer while

@@ -3,7 +3,10 @@
 // The steerer's choice of the servers to pin in each site. It keeps each until it fails or is
 // slow, since a new one's first pins are a local hop wider. Hosts need only two, so there is no
 // hurry.
+//
+// A site has `anchors_per_site` of them, or more while its hosts ask more than those should carry.
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -21,9 +24,9 @@ class Anchors {
     std::optional<LocalTime> answered;  // when the newest probe that it answered was sent
     std::optional<LocalTime> doubted_since;
     uint32_t passed_over = 0;  // rises with each frame in a row in which its report was of no use
-    uint32_t wide_for =
-        0;              // frames in a row in which its pin was much wider than its site's others
-    bool late = false;  // its newest reply took longer than the steerer waits
+    uint32_t wide_for = 0;     // frames in a row with a pin much wider than its site's others
+    bool late = false;         // its newest reply took longer than the steerer waits
+    uint32_t requests_per_s = 0;  // by that reply
   };
 
   // `inherited` are the last steerer's.
@@ -41,10 +44,19 @@ class Anchors {
   std::vector<ServerId> servers() const;
 
  private:
-  void follow_roster(const Roster& roster, LocalTime now);
+  // How many anchors a site's load calls for.
+  struct Demand {
+    size_t anchors = 0;
+    LocalTime since;  // the load last bore that out
+  };
+
+  // True if a site's demand has changed.
+  bool follow_load(LocalTime now);
+  void make_posts(const Roster& roster, LocalTime now);
 
   std::vector<ServerId> inherited_;
   std::vector<Post> posts_;  // by site; a vacant one has server 0
+  std::map<SiteId, Demand> demands_;
   std::shared_ptr<const Roster> roster_;
 };
 

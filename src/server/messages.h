@@ -71,8 +71,11 @@ struct ProbeReply {
   uint8_t shakes = 0;  // 1: its clocks misbehaved lately; 2: so lately that they may not be done
   Era era;
   Report report;
+  uint32_t requests_per_s = 0;  // from hosts, lately
 
-  void fields(auto& visit) { visit(nonce, shakes, era, report, later(report.floors)); }
+  void fields(auto& visit) {
+    visit(nonce, shakes, era, report, later(report.floors, requests_per_s));
+  }
   bool valid() const {
     return std::ranges::all_of(report.floors,
                                [](Duration floor) { return floor >= 0ns && floor <= 1min; });

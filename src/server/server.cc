@@ -244,6 +244,8 @@ struct Server::Parts {
     for (Mail::Letter& letter : std::exchange(mail.letters, {})) {
       if (auto* reply = std::get_if<PollReply>(&letter.message))
         reply->utc = utc.offset(reply->era);
+      if (auto* reply = std::get_if<ProbeReply>(&letter.message))
+        reply->requests_per_s = requests_per_s;
       if (letter.to == id) {
         deliver(id, letter.message, last.ticks);
         own = true;
@@ -303,6 +305,7 @@ struct Server::Parts {
   OscillatorId noted_oscillator = 0;
   LocalTime next_time_note;
   LocalTime next_outage;
+  uint32_t requests_per_s = 0;
   uint64_t histories_left = 0;
   uint64_t alarms = 0;
   uint64_t frames_committed = 0;
@@ -342,6 +345,10 @@ void Server::on_handback(const Handback& handback, const Now& /*now*/) {
 }
 
 void Server::on_parting(const Parting& parting) { parts_->timekeeper.on_parting(parting); }
+void Server::set_load(double requests_per_s) {
+  parts_->requests_per_s = static_cast<uint32_t>(std::min(requests_per_s, 1e9));
+}
+
 void Server::set_keys(const ServerKeys& keys) { parts_->quorum.set_keys(keys); }
 void Server::set_seeds(std::vector<Address> seeds) { parts_->quorum.set_seeds(std::move(seeds)); }
 LocalTime Server::next_timer() const { return parts_->next_timer(); }

@@ -26,6 +26,9 @@ class Server {
   void on_reference(const ReferenceNews& news, const Now& now, Actions& out);
   // Before the first event on the new oscillator. Without it, a new oscillator starts blank.
   void on_parting(const Parting& parting);
+  // How many requests of hosts it has lately answered. The steerer pins more of a busy site's
+  // servers.
+  void set_load(double requests_per_s);
   void set_keys(const ServerKeys& keys);
   void set_seeds(std::vector<Address> seeds);
 

@@ -66,6 +66,7 @@ Result<> ControlLoop::run() {
   }
   while (!stopping_ && outcome_) {
     take_keys();
+    server_.set_load(reply_counts().requests_per_s);
     // A timer runs only once all that arrived before it was due has been read. A thread that was
     // starved or stopped would otherwise take its own delay for the others' silence.
     const Instant before = read_clock().instant;
@@ -279,9 +280,14 @@ void ControlLoop::follow_seeds() {
   if (server_.status(read_clock()).steerer == 0) held_.seeds.look_up();
 }
 
-ServerSnapshot ControlLoop::snapshot(const Now& now) {
+ReplyCounts ControlLoop::reply_counts() {
   ReplyCounts sum;
   for (ReplyThread& replier : repliers_) sum += replier.counts();
+  return sum;
+}
+
+ServerSnapshot ControlLoop::snapshot(const Now& now) {
+  const ReplyCounts sum = reply_counts();
   return {
       held_.setup.self,
       server_.status(now),

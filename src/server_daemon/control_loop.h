@@ -60,6 +60,7 @@ class ControlLoop {
   void brief_reply_threads();
   void follow_roster();
   void follow_seeds();
+  ReplyCounts reply_counts();
   ServerSnapshot snapshot(const Now& now);
 
   Holdings held_;

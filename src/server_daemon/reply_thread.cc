@@ -34,6 +34,7 @@ ReplyCounts& ReplyCounts::operator+=(const ReplyCounts& other) {
   by_xdp += other.by_xdp;
   by_kernel += other.by_kernel;
   busy += other.busy;
+  requests_per_s += other.requests_per_s;
   return *this;
 }
 
@@ -172,6 +173,7 @@ std::optional<Lease> ReplyThread::new_lease(const Lessor& lessor) {
 }
 
 void ReplyThread::report_load(Duration busy, Duration over) {
+  const uint64_t before = counts_.replies();
   for (XdpSource& source : sources_) {
     if (!source.lessor) continue;
     const KernelWork work = source.lessor->new_work();
@@ -183,6 +185,8 @@ void ReplyThread::report_load(Duration busy, Duration over) {
   responder_.on_load(load, over);
   counts_.responder = responder_.counts();
   counts_.busy += busy;
+  counts_.requests_per_s =
+      static_cast<double>(counts_.replies() - before) / std::chrono::duration<double>(over).count();
   published_counts_.put(counts_);
 }
 

@@ -32,6 +32,9 @@ struct ReplyCounts {
   uint64_t by_xdp = 0;     // datagrams
   uint64_t by_kernel = 0;  // replies
   Duration busy{};
+  double requests_per_s = 0;  // answered, in the last load period
+
+  uint64_t replies() const { return responder.answered + responder.timeless + by_kernel; }
 
   ReplyCounts& operator+=(const ReplyCounts& other);
 };
