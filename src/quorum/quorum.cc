@@ -248,6 +248,8 @@ bool Quorum::contradicted() const { return node_->context.store.contradicted(); 
 
 const Bytes& Quorum::payload() const { return node_->context.store.head().payload; }
 
+uint64_t Quorum::payloads() const { return node_->context.store.payloads(); }
+
 bool Quorum::payload_incomplete() const {
   return node_->context.store.head().loss != quorum::Loss::none;
 }

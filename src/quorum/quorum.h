@@ -146,6 +146,8 @@ class Quorum {
 
   // The newest payload that this server holds, committed or not. Empty in a new cluster.
   const Bytes& payload() const;
+  // Rises with each change of that, from 1.
+  uint64_t payloads() const;
   // True from a recovery that may have lost committed payloads (those not proposed as durable, or
   // any after `spanclock recover`) until the next proposal. It survives a change of steerer.
   bool payload_incomplete() const;

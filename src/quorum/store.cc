@@ -149,7 +149,9 @@ void Store::adopt(Head head, SharedMembership membership) {
   known_saved.blank = known_saved.blank && !seated();
   if (seated() && !head.untried()) state_.heard = {};
   const bool resumed = head.history.resumed_in != state_.head.history.resumed_in;
-  if (head.payload != state_.head.payload || (resumed && head.untried())) frameless_ = 0ns;
+  const bool news = head.payload != state_.head.payload;
+  payloads_ += news ? 1 : 0;
+  if (news || (resumed && head.untried())) frameless_ = 0ns;
   state_.head = std::move(head);
   note_due_ = true;
 }

@@ -38,6 +38,8 @@ class Store {
   bool on_roster() const;
   // Whether `head` names this server's own roster, with its seats unknown.
   bool lacks_seats(const Head& head) const;
+  // Rises with each change of the head's payload, from 1.
+  uint64_t payloads() const { return payloads_; }
   uint64_t histories_left() const { return histories_left_; }
   // Counted since the payload arrived, or since a recovery that may have lost later ones.
   Duration frameless() const { return frameless_; }
@@ -103,6 +105,7 @@ class Store {
   std::optional<Wait> obstacle_;
   bool damaged_ = false;
 
+  uint64_t payloads_ = 1;
   uint64_t histories_left_ = 0;
   std::shared_ptr<const Roster> undone_;
   Duration frameless_{};

@@ -220,8 +220,8 @@ struct Server::Parts {
       timekeeper.set_roster(roster);
       utc.set_references(roster->settings.reference_ids());
     }
-    if (quorum.payload() != payload) {
-      payload = quorum.payload();
+    const Bytes& payload = quorum.payload();
+    if (std::exchange(payloads, quorum.payloads()) != quorum.payloads()) {
       const auto decoded = frame_in(payload);
       undecodable = !decoded;
       frame = decoded.value_or(frame);
@@ -299,7 +299,7 @@ struct Server::Parts {
   Service service;
   Mail mail;
   std::shared_ptr<const Roster> roster;
-  Bytes payload;
+  uint64_t payloads = 0;
   Frame frame;               // the payload, decoded
   bool undecodable = false;  // and the quorum has yet to be told
   OscillatorId noted_oscillator = 0;
