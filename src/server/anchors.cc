@@ -25,6 +25,9 @@ constexpr Duration kMuchWider = 250us;
 // On virtual machines, 17,000 requests a second queued ahead of a server's stamps and 4,000 did
 // not. This leaves room for the hosts of a server that dies.
 constexpr size_t kRequestsPerAnchor = 2500;
+// A server without a pin is wider by half a local round trip, which is twice the geography of its
+// site's scope. Below this, hosts lose less by that than more pins would cost them.
+constexpr Duration kQuickLan = 50us;
 // Anchors are added at once, and taken away one at a time, after so long without need.
 constexpr Duration kSpareFor = 10s;
 
@@ -67,12 +70,13 @@ bool Anchors::follow_load(LocalTime now) {
   for (const Post& post : posts_) loads[post.site] += post.requests_per_s;
   bool changed = false;
   for (const auto& [site, load] : loads) {
-    const size_t wanted =
-        std::min<size_t>((load + kRequestsPerAnchor - 1) / kRequestsPerAnchor, kMostAnchorsPerSite);
     Demand& demand = demands_[site];
+    const size_t needed = (load + kRequestsPerAnchor - 1) / kRequestsPerAnchor;
+    const size_t wanted = demand.quick_lan ? 0 : std::min(needed, demand.most);
     if (wanted < demand.anchors && now - demand.since < kSpareFor) continue;
     changed |= wanted != demand.anchors;
-    demand = {wanted < demand.anchors ? demand.anchors - 1 : wanted, now};
+    demand.anchors = wanted < demand.anchors ? demand.anchors - 1 : wanted;
+    demand.since = now;
   }
   return changed;
 }
@@ -84,13 +88,15 @@ void Anchors::make_posts(const Roster& roster, LocalTime now) {
   std::erase_if(sites, [&](const auto& site) { return !roster.gives_time(site.first); });
   std::vector<Post> posts;
   for (const auto& [site, servers] : sites) {
+    Demand& demand = demands_[site];
+    demand.most = std::min({size_t{kMostAnchorsPerSite}, most, servers.size()});
     if (!roster_) {
       const auto here = [&own = servers](ServerId server) { return has(own, server); };
-      demands_[site] = {static_cast<size_t>(std::ranges::count_if(inherited_, here)), now};
+      demand.anchors = std::ranges::count_if(inherited_, here);
+      demand.since = now;
     }
-    const size_t wanted =
-        std::max<size_t>(roster.settings.anchors_per_site, demands_[site].anchors);
-    const size_t end = posts.size() + std::min({wanted, most, servers.size()});
+    const size_t wanted = std::max<size_t>(roster.settings.anchors_per_site, demand.anchors);
+    const size_t end = posts.size() + std::min(wanted, demand.most);
     for (const ServerId server : roster_ ? this->servers() : inherited_) {
       if (!has(servers, server) || posts.size() == end) continue;
       const Post* held = post_of(server);
@@ -145,6 +151,8 @@ std::vector<ProbeReply> Anchors::worth_pinning(std::vector<ProbeReply> replies) 
 
 void Anchors::on_frame(const Frame& frame, const std::vector<ProbeReply>& replies) {
   const std::vector<Row>& rows = frame.timelines.front().rows;
+  for (auto& [site, demand] : demands_)
+    demand.quick_lan = frame.reserve(Scope::site, site, site) < kQuickLan;
   const auto anchor_of = [](const ProbeReply& reply) { return reply.report.anchor; };
   for (Post& post : posts_) {
     const auto reply = std::ranges::find(replies, post.server, anchor_of);

@@ -4,7 +4,8 @@
 // slow, since a new one's first pins are a local hop wider. Hosts need only two, so there is no
 // hurry.
 //
-// A site has `anchors_per_site` of them, or more while its hosts ask more than those should carry.
+// A site has `anchors_per_site` of them, or more while its hosts ask more than those should carry,
+// unless its network is so quick that the other servers are as good without pins.
 
 #include <map>
 #include <optional>
@@ -47,7 +48,9 @@ class Anchors {
   // How many anchors a site's load calls for.
   struct Demand {
     size_t anchors = 0;
+    size_t most = 0;  // that the site can have
     LocalTime since;  // the load last bore that out
+    bool quick_lan = true;
   };
 
   // True if a site's demand has changed.
