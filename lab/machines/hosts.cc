@@ -1,5 +1,7 @@
 #include "machines/hosts.h"
 
+#include <thread>
+
 #include <unistd.h>
 
 #include "clock/software_clocks.h"
@@ -7,6 +9,8 @@
 #include "run/true_clock.h"
 
 namespace sc::lab {
+
+constexpr size_t kSpawnsPerWatch = 10;
 
 MachineHosts::~MachineHosts() {
   hosts_.clear();
@@ -31,26 +35,34 @@ Result<Era> MachineHosts::start(const MachineOptions& options) {
     }
     auto agent = Child::spawn(argv, {.output = folder_ / "log"});
     if (!agent) return tl::unexpected(agent.error());
-    hosts_.push_back({page, std::move(*agent)});
+    auto clock = HostClock::open(page, options.scopes());
+    if (!clock) return tl::unexpected(clock.error());
+    hosts_.push_back({page, std::move(*agent), std::move(*clock)});
+    if (n % kSpawnsPerWatch == 0) watch_start();
   }
   const Duration deadline = true_now() + std::chrono::seconds{options.ready_s};
   for (Host& host : hosts_) {
-    auto clock = HostClock::open(host.page, options.scopes());
-    if (!clock) return tl::unexpected(clock.error());
-    host.clock = std::move(*clock);
-    int error = 0;
-    for (const Scope scope : kScopes) {
-      if (spanclock* handle = host.clock.handle(scope); handle != nullptr && error == 0)
-        error = spanclock_wait_ready(handle, std::max(deadline - true_now(), 0ns).count());
+    while (!host.clock.is_ready() && true_now() < deadline) {
+      std::this_thread::sleep_for(kWatchEvery);
+      watch_start();
     }
     auto view = PageView::open(host.page);
-    if (error != 0 || !view) {
+    if (!host.clock.is_ready() || !view) {
       const std::string log = read_file(folder_ / "log").value_or("");
-      return fail("a host has no reading: {}\n{}", spanclock_strerror(error), log.substr(0, 500));
+      return fail("a host has no reading: {}\n{}",
+                  spanclock_strerror(spanclock_wait_ready(host.clock.handle(), 0)),
+                  log.substr(0, 500));
     }
     host.view = std::move(*view);
   }
   return read_page(hosts_.front().page).map([](const PageContents& page) { return page.slot.era; });
+}
+
+void MachineHosts::watch_start() {
+  for (const Host& host : hosts_) {
+    if (const auto span = host.clock.read(/*all_scopes=*/false).cluster().span)
+      widest_at_start_ = std::max(widest_at_start_, span->half_width());
+  }
 }
 
 uint64_t MachineHosts::new_requests() {

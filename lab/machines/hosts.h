@@ -14,6 +14,8 @@ namespace sc::lab {
 
 class MachineHosts {
  public:
+  static constexpr Duration kWatchEvery = 20ms;
+
   MachineHosts() = default;
   MachineHosts(const MachineHosts&) = delete;
   MachineHosts& operator=(const MachineHosts&) = delete;
@@ -22,6 +24,9 @@ class MachineHosts {
   // Returns the era, once every host has a reading in each scope.
   Result<Era> start(const MachineOptions& options);
   const HostClock& clock(size_t host) const { return hosts_[host].clock; }
+  // Reads every host that can be read, until the load begins.
+  void watch_start();
+  Duration widest_at_start() const { return widest_at_start_; }
   // Of all agents, since the last call.
   uint64_t new_requests();
 
@@ -36,6 +41,7 @@ class MachineHosts {
   Path folder_;
   std::vector<Host> hosts_;
   uint64_t requests_ = 0;
+  Duration widest_at_start_{};
 };
 
 }  // namespace sc::lab

@@ -56,7 +56,8 @@ class MachineLoad {
 
   MachineRecord run(const Signals& stop) {
     const auto first = std::chrono::ceil<std::chrono::seconds>(read_clock(CLOCK_REALTIME));
-    std::this_thread::sleep_for(first - read_clock(CLOCK_REALTIME));
+    for (Duration left{}; (left = first - read_clock(CLOCK_REALTIME)) > 0ns; hosts_.watch_start())
+      std::this_thread::sleep_for(std::min(left, MachineHosts::kWatchEvery));
     origin_ = true_now();
     hosts_.new_requests();
     MachineRecord record{.first_second = first.count()};
@@ -194,6 +195,7 @@ Result<MachineRecord> run_machine(const MachineOptions& options) {
       MachineLoad(options, hosts, *era, std::move(*socket), std::move(peers)).run(stop);
   record.site = config->site;
   record.hosts = options.hosts;
+  record.widest_at_start = hosts.widest_at_start();
   return record;
 }
 

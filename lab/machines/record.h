@@ -41,19 +41,22 @@ struct ScopeRecord {
 };
 
 struct MachineRecord {
-  uint8_t version = 2;
+  uint8_t version = 3;
   std::string site;
   uint32_t hosts = 0;
   int64_t first_second = 0;        // by the wall clock, since the Unix epoch
   std::vector<uint64_t> requests;  // of its agents to servers, in each second
   PerScope<ScopeRecord> scopes;
+  Duration widest_at_start{};  // from each host's first read until `first_second`
 
-  void fields(auto& visit) { visit(version, site, hosts, first_second, requests, scopes); }
+  void fields(auto& visit) {
+    visit(version, site, hosts, first_second, requests, scopes, widest_at_start);
+  }
   bool valid() const {
     for (const ScopeRecord& scope : scopes.all) {
       if (!scope.seconds.empty() && scope.seconds.size() != requests.size()) return false;
     }
-    return version == 2 && first_second >= 0 && first_second < kLargestDuration / 1s;
+    return version == 3 && first_second >= 0 && first_second < kLargestDuration / 1s;
   }
 };
 

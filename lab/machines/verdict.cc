@@ -7,6 +7,7 @@
 #include <limits>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <set>
 
 #include "judge/histogram.h"
@@ -145,6 +146,19 @@ std::string describe(const ScopeRecord& sum, uint64_t reads) {
                       : fmt::format(", cleared by {:.3f} ms at least", to_ms(sum.chain_slack)));
 }
 
+// In the cluster's scope, from each host's first read until every machine is under load.
+double widest_at_start_ms(const std::vector<MachineRecord>& records, const Window& window) {
+  Duration widest{};
+  for (const MachineRecord& record : records) {
+    widest = std::max(widest, record.widest_at_start);
+    const auto early = static_cast<size_t>(window.from - record.first_second);
+    for (const auto& second : record.scopes.cluster().seconds | std::views::take(early)) {
+      for (const Step& step : second.half_widths) widest = std::max(widest, Duration{step.top_ns});
+    }
+  }
+  return to_ms(widest);
+}
+
 // Machines that share a scope, and exchanged no message in it, prove no order.
 bool needs_chains(const std::vector<MachineRecord>& records, Scope scope) {
   std::set<ScopeId> seen;
@@ -177,6 +191,10 @@ FleetVerdict judge_machines(const std::vector<MachineRecord>& records,
     widths.json.update({{"reads", widths.reads}, {"chains", sum.chains}});
     (scope == Scope::cluster ? json : json["scopes"][kind_name(scope)]).update(widths.json);
   }
+  const double start_ms = widest_at_start_ms(records, window);
+  verdict.passed = verdict.passed && start_ms <= to_ms(limit);
+  verdict.text += fmt::format("the widest read before that: {:.3f} ms\n", start_ms);
+  json["widest_at_start_ms"] = start_ms;
   verdict.text += verdict.passed ? "PASSED\n" : "FAILED\n";
   json.update({{"passed", verdict.passed},
                {"order_violations", total.order_violations},
