@@ -41,18 +41,21 @@ class Leeway {
     int sound = 0;        // members that no fault has hit for 3 s
     bool serves = false;  // they are enough to be believed, and have a route to a sound majority
     RunTime out_until = -kEndOfTime;  // the last moment at which it should have served, and didn't
-    Duration inherited{};             // the width that outages had left at `troubled_since_`
+    PerScope<Duration> inherited{};   // the width that outages had left at `troubled_since_`
   };
 
   void mark(Strike& strike);
+  void note_outage(int members);
   int needed(SiteIndex site) const { return has(unmasked_, scenario_->sites[site].name) ? 1 : 2; }
   bool linked(SiteIndex a, SiteIndex b) const { return !bad_links_[a * sites_.size() + b]; }
   int sound_in_reach(SiteIndex home) const;
   Duration faded(Duration width, RunTime since) const;
-  Duration left_by_outages(const SiteState& site) const;
+  Duration left_by_outages(const SiteState& site, Scope scope) const;
 
   const Scenario* scenario_;
-  Duration scope_offset_;
+  Duration first_offset_;                      // D as an era begins
+  Duration offset_;                            // and as lost frames may have raised it
+  std::map<size_t, Duration> untested_steps_;  // of wall clocks, by the latest strikes
   Situation situation_;
   std::vector<std::string> unmasked_;
   std::map<size_t, Strike> strikes_;  // in force, or ended in the last 3 s

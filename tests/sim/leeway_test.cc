@@ -124,6 +124,37 @@ TEST_F(Leeways, LostClocksLeaveTheirSiteTheDriftAndTheOffsetWhichFade) {
   EXPECT_EQ(extra_ms(kHostOfA), 0);
 }
 
+TEST_F(Leeways, AWallStepLeavesHalfOfItselfOnlyIfItIsForwardAndNobodyCanTestIt) {
+  const std::vector<NodeId> servers{0, 1, 2, 3, 4, 5, 6, 7, 8};
+  const auto step = [&](Duration by, const std::vector<NodeId>& targets) {
+    suffer({.action = Action::jump, .clock = WhichClock::wall, .by = by}, targets, 0s);
+  };
+  step(100ms, servers);
+  run(3s);
+  EXPECT_EQ(extra_ms(kHostOfA), 0);
+  step(100ms, {kHostOfA});
+  suffer(kill, {0, 1}, 0s);
+  run(3s);
+  EXPECT_EQ(extra_ms(kHostOfA), 0);
+  step(100ms, {kHostOfA});
+  step(-200ms, {kHostOfB});
+  suffer(reboot, servers, 0s);
+  run(3s);
+  EXPECT_NEAR(extra_ms(kHostOfA), 3 * 0.35 + 2 + 50, 0.01);
+}
+
+TEST_F(Leeways, LostFramesRaiseTheOffsetOfNarrowerScopesAlone) {
+  const std::vector<NodeId> servers{0, 1, 2, 3, 4, 5, 6, 7, 8};
+  suffer(reboot, servers, 0s);
+  run(3s);
+  EXPECT_NEAR(extra_ms(kHostOfA, Scope::site) - extra_ms(kHostOfA), 4 * 0.15, 0.01);
+  leeway.on_new_era();
+  suffer({.action = Action::kill, .disk = DiskFate::init, .reboot = true}, servers, 0s);
+  run(3s);
+  EXPECT_NEAR(extra_ms(kHostOfA), 3 * 0.35 + 2, 0.01);
+  EXPECT_NEAR(extra_ms(kHostOfA, Scope::site), 3 * 0.35 + 125, 0.01);
+}
+
 TEST_F(Leeways, AWaitCountsAsAFaultOnlyAfterALoss) {
   run(5s, /*waiting=*/true);
   EXPECT_TRUE(leeway.quiet());
