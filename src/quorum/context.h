@@ -53,9 +53,11 @@ struct Context {
   Context& operator=(const Context&) = delete;
 
   uint64_t fresh_id() { return random() | 1; }
-  Timing timing() const {
-    return {store.roster() ? store.roster()->settings.takeover_after : Settings{}.takeover_after};
+  const Settings& settings() const {
+    static const Settings kDefaults;
+    return store.roster() ? store.roster()->settings : kDefaults;
   }
+  Timing timing() const { return {settings().takeover_after}; }
   // Only for those that know there is one.
   const Membership& membership() const { return *store.membership(); }
   void notice(std::string text) {

@@ -53,6 +53,9 @@ std::optional<std::string> Watch::objection(Word word) const {
 
 namespace quorum {
 
+// Twice the longest poll period that a host may set.
+constexpr Duration kLongestSearchRound = 2min;
+
 void Watcher::hear(const HostClaim& claim, LocalTime now) {
   if (claim.era.id == 0 || claim.era.id > kLargestCounter ||
       !WallEstimate{claim.era, claim.span}.valid() ||
@@ -66,16 +69,19 @@ void Watcher::hear(const HostClaim& claim, LocalTime now) {
     readers_.push_back({said, now});
   }
   if (claim.live && claim.ahead && claim.basis > basis_ &&
-      claim.span.earliest < claim.basis + kHostsReturnIn) {
+      claim.span.earliest < claim.basis + window_) {
     // In the first seconds a host may merely have had the last frames before the stall, which this
     // server missed. That prolongs the listening, but is no objection.
-    if (now < began_ + kHostsReturnIn) {
-      listens_until_ = now + kHostsReturnIn;
+    if (now < began_ + window_) {
+      listens_until_ = std::max(listens_until_, now + window_);
     } else {
       fed_ = claim.from;
-      fed_until_ = now + kHostsReturnIn;
+      fed_until_ = now + window_;
     }
   }
+  // A host that hasn't looked elsewhere yet is no witness that nobody steers there.
+  if (claim.live)
+    listens_until_ = std::max(listens_until_, now + std::min(claim.searching, kLongestSearchRound));
   era_ = std::max(era_, claim.era.id);
   basis_ = std::max(basis_, claim.basis);
 }
@@ -85,7 +91,7 @@ Watch Watcher::watch(LocalTime now) const {
   if (now < fed_until_) watch.fed = fed_;
   for (const auto& [said, at] : readers_) {
     const HostTime aged{said.from, said.era, said.time + (now - at), said.clock};
-    if (now - at < kHostsReturnIn && aged.valid()) watch.readers.push_back(aged);
+    if (now - at < window_ && aged.valid()) watch.readers.push_back(aged);
   }
   return watch;
 }

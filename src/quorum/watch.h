@@ -16,8 +16,9 @@
 
 namespace sc {
 
-// Hosts that have long had no reply reach a server again within this time.
+// Hosts that have long had no reply reach a server again within this time, or two of their polls.
 inline constexpr Duration kHostsReturnIn = 3s;
+inline Duration hosts_return_in(Duration poll) { return std::max(kHostsReturnIn, 2 * poll); }
 
 // The cluster's time as one request of a host shows it.
 struct HostClaim {
@@ -28,6 +29,7 @@ struct HostClaim {
   bool live = false;       // the request is no replay
   bool ahead = false;      // it derives from frames well after the server's newest
   OscillatorId clock = 0;  // 0: unknown
+  Duration searching{};    // it may yet find frames elsewhere, and will say so within this
 };
 
 // The middle of a host's span, aged to the present.
@@ -48,7 +50,7 @@ struct HostTime {
 inline constexpr size_t kEnoughHosts = 3;
 
 struct Watch {
-  bool listened = false;          // for long enough that the hosts' silence means something
+  bool listened = false;          // long enough for every host to look for frames and tell
   bool keeps_time = false;        // the server's own span is readable
   std::vector<HostTime> readers;  // a few hosts that lately had a readable span
   std::optional<Address> fed;     // a host that lately had news of a frame
@@ -75,8 +77,10 @@ namespace quorum {
 class Watcher {
  public:
   // `new_cluster`: it is too young for any host to have backed off.
-  Watcher(LocalTime now, bool new_cluster)
-      : began_(now), listens_until_(now + (new_cluster ? 0ns : kHostsReturnIn)) {}
+  Watcher(LocalTime now, Duration host_poll, bool new_cluster)
+      : began_(now),
+        window_(hosts_return_in(host_poll)),
+        listens_until_(now + (new_cluster ? 0ns : window_)) {}
 
   void hear(const HostClaim& claim, LocalTime now);
   Watch watch(LocalTime now) const;
@@ -89,6 +93,7 @@ class Watcher {
   };
 
   LocalTime began_;
+  Duration window_;  // in which every host in reach is heard
   LocalTime listens_until_;
   std::vector<Reader> readers_;  // the latest, at different addresses
   Address fed_;

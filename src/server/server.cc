@@ -48,19 +48,21 @@ struct Note {
 
 // A request is live if it echoes a recent reply. A host echoes nothing to a server that lacks a
 // change of roster.
-HostClaim claim_of(const Handback& handback, const ChangeCount& changes, const Frame& frame) {
+HostClaim claim_of(const Handback& handback, const Quorum& quorum, const Frame& frame) {
+  const Duration poll = quorum.roster() ? quorum.roster()->settings.host_poll : 0ns;
   const Instant echo = handback.echo_replied.value_or(Instant{});
   const bool echoes = echo.oscillator == handback.received.oscillator &&
-                      echo.ticks > handback.received.ticks - 2 * kHostsReturnIn;
+                      echo.ticks > handback.received.ticks - 2 * hosts_return_in(poll);
   const HandedTime& handed = handback.times.cluster();
   const PresentTime time = handback.present.value_or(PresentTime{handed.span, handed.basis});
   return {handback.from,
           handback.era,
           time.span,
           time.basis,
-          echoes || handback.heard.changes > changes.held,
+          echoes || handback.heard.changes > quorum.changes().held,
           handback.era != frame.era || time.basis > frame.horizon + frame.hold,
-          handback.clock};
+          handback.clock,
+          handback.searching};
 }
 
 ServerSetup with_note(ServerSetup setup, const Note& note) {
@@ -152,7 +154,7 @@ struct Server::Parts {
   }
 
   void tell_own_time() {
-    OwnTimeNews news{.era = frame.era, .readable = has_time()};
+    OwnTimeNews news{.era = frame.era, .readable = has_time() && !timekeeper.in_dispute()};
     // A span that a freeze has left behind must not be recorded beside the corrected wall clock.
     if (const auto span = own_span(); span && !timekeeper.clocks_in_doubt())
       news.wall_estimate = {service.era, *span, wall};
@@ -339,8 +341,7 @@ void Server::on_departure(const Departure& departure, const Now& now) {
 }
 
 void Server::on_handback(const Handback& handback, const Now& /*now*/) {
-  parts_->quorum.hear_host(handback.heard,
-                           claim_of(handback, parts_->quorum.changes(), parts_->frame));
+  parts_->quorum.hear_host(handback.heard, claim_of(handback, parts_->quorum, parts_->frame));
   if (!parts_->quorum.contradicted()) parts_->timekeeper.on_handback(handback, parts_->mail);
 }
 

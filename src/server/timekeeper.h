@@ -47,6 +47,7 @@ class Timekeeper {
   void describe(ServerStatus& status, LocalTime now) const;
   Bytes save() const;
   OscillatorId oscillator() const { return oscillator_; }
+  bool in_dispute() const { return state_.in_dispute(ticks()); }
   // Whether its span or its wall clock has just jumped, so that the two say little of each other.
   bool clocks_in_doubt() const { return freeze_.open() || search_.parted(); }
 

@@ -93,6 +93,11 @@ Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw) {
     std::ranges::rotate(contacts,
                         contacts.begin() + static_cast<ptrdiff_t>(draw % contacts.size()));
   }
+  // While no site gives time, a host must still know where to ask. Its seeds may be gone for good.
+  if (sites_.empty()) {
+    for (const Member& member : roster_->members)
+      contacts.push_back(member.address_from(hosts_site));
+  }
   contacts.insert(contacts.end(), reserves.begin(), reserves.end());
   contacts.resize(std::min(contacts.size(), kListedContacts));
   return directory;

@@ -5,6 +5,8 @@
 #include <iterator>
 #include <utility>
 
+#include "base/contains.h"
+
 namespace sc {
 namespace {
 
@@ -72,6 +74,11 @@ void Finder::choose_pool() {
   empty_rounds_ = active().empty() ? std::min(empty_rounds_ + 1, 1U << 30) : 0;
 }
 
+bool Finder::searched_in_vain() const {
+  constexpr uint32_t kSearches = (kListedContacts + kRacers - 1) / kRacers;
+  return active().empty() || active().poor_rounds() >= kDryRoundsBeforeSearch + kSearches;
+}
+
 std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, LocalTime now,
                                         Random& random) {
   home_.close_round();
@@ -108,7 +115,7 @@ std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, LocalTim
 }
 
 std::vector<Address> Finder::racers(bool search) {
-  if (!search && (!is_away_ || away_width_ == 0ns)) return {};
+  if (!search && (!is_away_ || away_width_ == 0ns)) return std::exchange(needy_, {});
   const uint32_t period =
       race_.finished.size() < race_.racers ? kRoundsPerRetry : kRoundsPerRematch;
   const bool rematch =
@@ -177,15 +184,17 @@ void Finder::note_editions(const HostReply& reply, const Pool* asker) {
   away_stale_ |= asker == &away_ && away_.edition().outdated_by(reply);
 }
 
-// A host with no site of its own may hold the only narrow time that another site can reach.
+// A host with no site of its own may hold the only narrow time that another site can reach. And
+// where few hosts have the time, they must all ask the same servers, to make up three votes.
 std::optional<Address> Finder::note_need(const HostReply& reply) {
-  if (reply.nonce != race_nonce_ || !reply.wants_handback || !reply.directory || !home_.empty() ||
-      reply.directory->site == away_.edition().site)
-    return std::nullopt;
+  if (reply.nonce != race_nonce_ || !reply.wants_handback || !reply.directory) return std::nullopt;
+  const bool wanted =
+      home_.empty() || (reply.outage.cause == Outage::Cause::few_hosts && trust_.era().id != 0);
+  if (!wanted || reply.directory->site == active().edition().site) return std::nullopt;
   std::optional<Address> sender;
-  needy_.clear();
   for (const ListedServer& server : reply.directory->servers) {
-    if (server.anchor) needy_.push_back(server.address);
+    if (server.anchor && needy_.size() < kListedServers && !has(needy_, server.address))
+      needy_.push_back(server.address);
     if (server.id == reply.server) sender = server.address;
   }
   return sender;

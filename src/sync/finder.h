@@ -37,6 +37,9 @@ class Finder {
     return active().empty() ? empty_rounds_ : active().dry_rounds();
   }
 
+  // Whether its servers get no frames, and it has since asked every contact for better ones.
+  bool searched_in_vain() const;
+
   // Closes the last round, chooses the pool for the next, and returns whom else to ask.
   std::vector<Inquiry> turn_round(std::span<const Address> seeds, LocalTime now, Random& random);
   // The directory that the round's nth request should ask for. It costs no packet of its own.

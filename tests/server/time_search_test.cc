@@ -24,7 +24,7 @@ class Searching : public testing::Test {
   }
   bool asks_after(Duration length, bool awaits_pin) {
     for (const LocalTime end = now + length; now < end; now += 50ms)
-      search.count_votes(state, {}, awaits_pin, now);
+      EXPECT_TRUE(search.count_votes(state, {}, awaits_pin, now));
     return search.wants_handback(state, now);
   }
 
