@@ -10,6 +10,7 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <map>
 
 #include "os/socket_address.h"
 #include "wire/codec.h"
@@ -25,7 +26,7 @@ unsigned count_queues(const std::string& name) {
   request.ifr_data = reinterpret_cast<char*>(&channels);
   const Fd any(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   ioctl(any.get(), SIOCETHTOOL, &request);
-  return std::max(1U, channels.rx_count + channels.combined_count);
+  return std::max(1U, channels.combined_count + std::min(channels.rx_count, channels.tx_count));
 }
 
 // Asks a family of generic netlink about the thing that one attribute names, and returns another
@@ -68,24 +69,30 @@ Result<Interface> Interface::find(const std::string& name) {
   if (getifaddrs(&list) != 0) return fail("can't list the interfaces: {}", last_error());
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(list, freeifaddrs);
   Interface found{name};
-  bool exists = false;
+  std::map<std::string, LinkAddress> others;
   for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_name != name) continue;
-    exists = true;
+    // An IPv4 address may have a label, such as eth0:1.
+    const bool own = std::string(entry->ifa_name, strcspn(entry->ifa_name, ":")) == name;
     const int family = entry->ifa_addr ? entry->ifa_addr->sa_family : AF_UNSPEC;
-    if (family == AF_INET || family == AF_INET6) {
+    if (own && (family == AF_INET || family == AF_INET6)) {
       SocketAddress address;
       std::memcpy(address.raw(), entry->ifa_addr,
                   family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
       found.ips.push_back(address.address().ip);
     } else if (family == AF_PACKET) {
       const auto* link = reinterpret_cast<const sockaddr_ll*>(entry->ifa_addr);
-      if (link->sll_hatype == ARPHRD_ETHER) found.index = link->sll_ifindex;
-      std::copy_n(link->sll_addr, found.link_address.size(), found.link_address.begin());
+      if (link->sll_hatype != ARPHRD_ETHER) continue;
+      if (own && (entry->ifa_flags & IFF_MASTER) != 0) return fail("it is a bond");
+      if (own) found.index = link->sll_ifindex;
+      LinkAddress& address = own ? found.link_address : others[entry->ifa_name];
+      std::copy_n(link->sll_addr, address.size(), address.begin());
     }
   }
-  if (!exists) return fail("there is no such interface");
+  if (if_nametoindex(name.c_str()) == 0) return fail("there is no such interface");
   if (found.index == 0) return fail("it is not an Ethernet interface");
+  for (const auto& [other, address] : others) {
+    if (address == found.link_address) return fail("it shares its Ethernet address with {}", other);
+  }
   found.queues = count_queues(name);
   return found;
 }

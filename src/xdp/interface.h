@@ -17,9 +17,10 @@ struct Interface {
   int index = 0;
   LinkAddress link_address{};
   std::vector<Ip> ips;
-  unsigned queues = 1;  // that receive
+  unsigned queues = 1;  // that both receive and send, as a reply leaves on its request's
 
-  // Fails unless it is an Ethernet interface.
+  // Fails unless it is an Ethernet interface, and the frames for its Ethernet address are its own.
+  // A bond's are its members', and a VLAN's reach the card's program with their tags stripped.
   static Result<Interface> find(const std::string& name);
 
   // Whether the driver says that it can send what an XDP program makes. Many say so only once they

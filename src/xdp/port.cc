@@ -21,12 +21,12 @@ namespace {
 
 using Object = std::unique_ptr<bpf_object, decltype(&bpf_object__close)>;
 
+// Only the interface's own addresses: a request for another may have had a VLAN tag.
 std::vector<Destination> destinations_of(const Interface& interface, const Address& local) {
-  const bool any = local.ip == Ip{};
   const bool any_v4 = local.ip == Address::v4(INADDR_ANY, 0).ip;
   std::vector<Destination> all;
-  for (const Ip& ip : any || any_v4 ? interface.ips : std::vector{local.ip}) {
-    if (any_v4 && !Address{ip}.is_v4()) continue;
+  for (const Ip& ip : interface.ips) {
+    if (local.ip != ip && local.ip != Ip{} && !(any_v4 && Address{ip}.is_v4())) continue;
     Destination& one = all.emplace_back(Destination{.port = htons(local.port)});
     std::ranges::copy(interface.link_address, one.link_address);
     std::ranges::copy(ip, one.ip);

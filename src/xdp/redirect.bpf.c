@@ -3,7 +3,7 @@
 // them to the server.
 //
 // All else goes its usual way unchanged. That includes requests with a VLAN tag, IP options or
-// fragments, which so reach the server's sockets.
+// fragments, or on a queue that the server didn't take, which so reach its sockets.
 
 #include "redirect.h"
 

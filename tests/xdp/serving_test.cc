@@ -33,6 +33,20 @@ TEST_F(ByXdp, EveryRequestOnEveryQueueGetsItsOwnReply) {
   EXPECT_TRUE(eventually([&] { return count(0, "xdp_requests") >= kRequests; }));
 }
 
+TEST_F(ByXdp, TheSocketsAnswerForAQueueThatCannotSend) {
+  const RigOptions options = connect(1);
+  shell_in(0, "ethtool -L eth0 tx 2");
+  bring_up(options);
+  shell_in(0, "! ethtool -L eth0 tx 1");  // the kernel keeps the queues that are in use
+  constexpr size_t kPorts = 200;          // which spread over the queues
+  for (size_t n = 0; n < kPorts; ++n) {
+    UdpSocket socket = must(UdpSocket::open(kAnyAddress));
+    socket.send(rig->member(0).address, request());
+    ASSERT_TRUE(open_reply(next(socket), keys())) << n;
+  }
+  EXPECT_TRUE(eventually([&] { return count(0, "xdp_requests") >= kPorts / 4; }));
+}
+
 TEST_F(ByXdp, OverIpv6) {
   bring_up(connect(3, {}, true));
   expect_all_to_serve_by_xdp();
@@ -197,6 +211,8 @@ class Attaching : public ByXdp {
 TEST_F(Attaching, AServerThatCannotSaysWhy) {
   bring_up(connect(1));
   shell_in(0, "ip link add eth1 type veth peer name eth2");
+  EXPECT_THAT(complaint("eth1"), HasSubstr("it has no address that 10.0.0.2:7350 covers"));
+  shell_in(0, "ip address add 10.0.0.2/32 dev eth1 label eth1:alias");
   EXPECT_THAT(complaint("eth9"), HasSubstr("xdp_interface eth9: there is no such interface"));
   EXPECT_THAT(complaint("lo"), HasSubstr("not an Ethernet interface"));
   EXPECT_THAT(complaint("eth0"), HasSubstr("another program's AF_XDP socket has queue 0"));
@@ -204,6 +220,14 @@ TEST_F(Attaching, AServerThatCannotSaysWhy) {
   EXPECT_THAT(complaint("eth1", {"setpriv", "--bounding-set=-all,+net_raw,+ipc_lock"}),
               HasSubstr("CAP_BPF"));
   expect_all_to_serve_by_xdp();
+}
+
+TEST_F(Attaching, NotToAnInterfaceWhoseEthernetAddressAnotherHas) {
+  connect(1);
+  shell_in(0,
+           "ip link set eth0 address 02:00:00:00:00:01\n"
+           "ip link add eth1 address 02:00:00:00:00:01 type veth peer name eth2");
+  EXPECT_THAT(complaint("eth0"), HasSubstr("it shares its Ethernet address with eth1"));
 }
 
 TEST_F(Attaching, TheCapabilitiesThatTheDocsNameAreEnough) {
