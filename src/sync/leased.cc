@@ -15,6 +15,7 @@ HostReply aged(HostReply reply, const LeaseAge& age) {
   const Duration most{age.most_ns};
   const RateRange rate = reply.era.rates().cluster_per_tick;
   reply.replied.ticks += least;
+  reply.aim_ns = reply.queued_ns;
   reply.queued_ns = static_cast<int32_t>((least - most).count());
   for (ScopeAnswer& time : reply.times.all) {
     if (time.id == 0) continue;
@@ -27,8 +28,8 @@ HostReply aged(HostReply reply, const LeaseAge& age) {
 }  // namespace
 
 // Flattened for the same reason as the Responder's encoder.
-[[gnu::flatten]] std::optional<TimePacket> blank_leased_reply(ClusterId cluster,
-                                                              const HostReply& common) {
+[[gnu::flatten]] std::optional<TimePacket> blank_leased_reply(ClusterId cluster, HostReply common) {
+  common.queued_ns = static_cast<int32_t>(std::exchange(common.aim_ns, 0));
   // The age takes as much room as the nonce that the common part is encoded with.
   static_assert(sizeof(LeaseAge) == kNonceSize);
   std::array<uint8_t, kDirectoryPacket> memory;

@@ -11,7 +11,8 @@
 //
 //   header, nonce  as in the request, but for the channel
 //   LeaseAge       how much later this reply is than the common one
-//   common part    the server's HostReply of that earlier instant, after the nonce; then zeros
+//   common part    the server's HostReply of that earlier instant, after the nonce; then zeros.
+//                  For want of room, `aim_ns` lies in `queued_ns`, which the age takes the place of
 //   MAC            of the first 40 bytes, followed by the BLAKE2b-256 of the common part
 
 #include "sync/messages.h"
@@ -39,7 +40,7 @@ using TimePacket = std::array<uint8_t, kTimePacket>;
 using CommonDigest = std::array<uint8_t, 32>;
 
 // A leased reply with only its cluster and common part filled in. Nothing if that doesn't fit.
-std::optional<TimePacket> blank_leased_reply(ClusterId cluster, const HostReply& common);
+std::optional<TimePacket> blank_leased_reply(ClusterId cluster, HostReply common);
 
 // These take a packet of kTimePacket bytes.
 ByteView common_part(ByteView reply);

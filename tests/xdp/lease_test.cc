@@ -68,7 +68,7 @@ TEST_F(Leasing, TheLongestCommonReplyFits) {
   service.times[Scope::region] = service.times[Scope::site] = service.times.cluster();
   service.utc = UtcOffset{ClusterTime{1s}, -3ms, 4ms, true};
   HostReply longest = common().value();
-  longest.aim_ns = 0xfedcba98;
+  longest.aim_ns = packed_aim(1s);
   const Lease held = lease_of(longest, keys, {kGranted, kGranted}, 50us).value();
   const HostReply leased = open_reply(answer(held, request), host_keys()).value();
   EXPECT_EQ(leased.utc, service.utc);
