@@ -1,5 +1,6 @@
 #include "server_daemon/note_file.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -12,7 +13,10 @@ namespace {
 constexpr uint32_t kVersion = 2;
 constexpr uint32_t kVersionWithoutLater = 1;  // of release 0.1.0
 constexpr size_t kPointerRoom = 4096;
-constexpr size_t kSlotRoom = size_t{1} << 20;  // only what is written takes memory
+constexpr size_t kSlotRoom = size_t{1} << 20;  // only what is written or reserved takes memory
+// Of each slot, so that a folder that fills up later doesn't stop the server. Most notes take under
+// 1 kB, and one that holds a change of membership about 100 bytes more for each server.
+constexpr off_t kReserved = 64 << 10;
 
 // It lies within one page, so a fatal signal can't cut its write short.
 struct Pointer {
@@ -59,6 +63,10 @@ Result<NoteFile> NoteFile::open(const Path& folder, ClusterId cluster, std::stri
   struct stat facts{};
   if (fstat(file->get(), &facts) != 0 || facts.st_uid != geteuid()) {
     return fail("{} belongs to another user; remove it", path.native());
+  }
+  for (const off_t at : {off_t{0}, offset_of(0), offset_of(1)}) {
+    if (const int error = posix_fallocate(file->get(), at, kReserved); error != 0)
+      return fail("can't write {}: {}", path.native(), error_text(error));
   }
   NoteFile result(path, std::move(*file));
   result.slot_ = read_pointer(result.file_).value_or(Pointer{}).slot;

@@ -1,13 +1,16 @@
 #include "server_daemon/note_file.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <thread>
 
+#include "cluster/roster.h"
 #include "support/basics.h"
+#include "wire/codec.h"
 
 namespace sc::test {
 namespace {
@@ -32,6 +35,30 @@ TEST_F(Notes, TheNewestMemoOutlivesItsWriter) {
     EXPECT_EQ(open().load(), memo);
   }
   EXPECT_EQ(open("s2").load(), std::nullopt);
+}
+
+TEST_F(Notes, TheLargestRosterNeedsNoMoreRoomThanOpeningTook) {
+  NoteFile file = open();
+  const auto blocks = [&] {
+    struct stat status{};
+    EXPECT_EQ(stat(file.path().c_str(), &status), 0);
+    return status.st_blocks;
+  };
+  const auto reserved = blocks();
+  Roster roster;
+  roster.members.resize(kMostServers, {"time-17.example.org", "us-east-1a"});
+  const Bytes rosters(2 * encode(roster).size());  // before and after a change
+  for (int slot = 0; slot < 2; ++slot) ASSERT_TRUE(file.store({.note = rosters}));
+  EXPECT_EQ(blocks(), reserved);
+}
+
+TEST_F(Notes, AnEmptiedFileHasNoMemoUntilTheNextStore) {
+  NoteFile file = open();
+  ASSERT_TRUE(file.store(memo_number(1)));
+  resize_file(file.path(), 0);
+  EXPECT_EQ(file.load(), std::nullopt);
+  ASSERT_TRUE(file.store(memo_number(2)));
+  EXPECT_EQ(file.load(), memo_number(2));
 }
 
 TEST_F(Notes, AWriterKilledAtAnyMomentLeavesAWholeMemo) {
