@@ -7,6 +7,7 @@
 
 #include "agent_daemon/driver.h"
 #include "agent_daemon/narrator.h"
+#include "clock/mapping.h"
 #include "config/key_files.h"
 #include "feeds/feeds.h"
 #include "os/background.h"
@@ -184,6 +185,7 @@ int run(int argc, char** argv) {
   }
   const Signals signals{SIGHUP, SIGINT, SIGTERM};
   std::signal(SIGPIPE, SIG_IGN);  // a log that has gone is no reason to stop
+  Mapping::survive_faults();
   resolve_without_plugins();
   const auto config = load(*options);
   if (!config) return complain(config.error(), kBadInput);

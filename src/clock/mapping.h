@@ -29,11 +29,21 @@ class Mapping {
   static OrError of(int fd, bool writable);
   static OrError read_only(const std::string& path);
 
+  // A touch of memory whose file was cut short, or has no room for it, ends a process with SIGBUS.
+  // After this it finds private zeros instead. It sets a signal handler, so it is not for
+  // libraries.
+  static void survive_faults();
+  // How often that has happened. Any mapping from before the last time may have left its file.
+  static uint64_t faults();
+
   Mapping(void* data, size_t size, FileId id, bool in_memory)
       : data_(data), size_(size), id_(id), in_memory_(in_memory) {}
   Mapping(const Mapping&) = delete;
   Mapping& operator=(const Mapping&) = delete;
   ~Mapping();
+
+  // Closes the file, and leaves private zeros in its place.
+  void detach() const;
 
   size_t size() const { return size_; }
   FileId id() const { return id_; }

@@ -1,6 +1,7 @@
 #include "feeds/feeds.h"
 
 #include "clock/machine.h"
+#include "clock/mapping.h"
 #include "feeds/ntp.h"
 #include "feeds/segments.h"
 #include "os/log.h"
@@ -21,10 +22,8 @@ class FeedLoop {
   static Result<FeedLoop> open(const FeedOptions& options) {
     FeedLoop loop;
     loop.page_ = options.page;
-    spanclock* clock = nullptr;
-    if (const int error = spanclock_open(options.page.c_str(), &clock); error != SPANCLOCK_OK)
+    if (const int error = loop.open_page(); error != SPANCLOCK_OK)
       return fail("can't read {}: {}", loop.page_, spanclock_strerror(error));
-    loop.clock_.reset(clock);
     if (options.ntp) {
       auto socket = UdpSocket::open(*options.ntp);
       if (!socket) return fail("can't serve NTP: {}", socket.error());
@@ -42,16 +41,32 @@ class FeedLoop {
     std::array<pollfd, 3> fds{
         {{stop_fd, POLLIN}, {ntp_ ? ntp_->fd() : -1, POLLIN}, {wall_steps_.fd(), POLLIN}}};
     const auto& [stop, request, step] = fds;
+    judge_.next(sample());  // so that the first write needn't say "unknown"
     while (stop.revents == 0) {
       wait_for(fds, segments_ ? std::optional(kSegmentPeriod) : std::nullopt);
       if (step.revents != 0) wall_steps_.clear();
-      if (segments_) segments_->write(judge_.next(sample()));
+      if (faults_ != Mapping::faults()) open_page();
+      if (segments_) write_segments();
       if (request.revents != 0) answer_ntp();
     }
-    if (segments_) segments_->write(std::nullopt);
   }
 
  private:
+  int open_page() {
+    const uint64_t faults = Mapping::faults();
+    spanclock* clock = nullptr;
+    if (const int error = spanclock_open(page_.c_str(), &clock); error != SPANCLOCK_OK)
+      return error;
+    clock_.reset(clock);
+    faults_ = faults;
+    return SPANCLOCK_OK;
+  }
+
+  void write_segments() {
+    const auto written = segments_->write(judge_.next(sample()));
+    if (!std::exchange(failing_, !written) && !written) write_log(Level::error, written.error());
+  }
+
   SegmentSample sample() {
     spanclock_reading now{};
     if (spanclock_read(clock_.get(), &now) == SPANCLOCK_OK && now.timescale.era != era_.id)
@@ -82,10 +97,12 @@ class FeedLoop {
 
   std::string page_;
   std::unique_ptr<spanclock, decltype(&spanclock_close)> clock_{nullptr, spanclock_close};
+  uint64_t faults_ = 0;  // of the process, when that was opened
   std::optional<UdpSocket> ntp_;
   ReceiveBuffer requests_{4};
   bool warned_ = false;
   std::optional<Segments> segments_;
+  bool failing_ = false;
   WallStepAlarm wall_steps_;
   SegmentJudge judge_;
   Era era_;

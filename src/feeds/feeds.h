@@ -22,7 +22,7 @@ struct FeedOptions {
 
 class Feeds {
  public:
-  // Null if no feed is asked for. Segments say "unknown" once the object is gone.
+  // Null if no feed is asked for. Segments outlast the object, as the page outlasts its agent.
   static Result<std::unique_ptr<Feeds>> start(const FeedOptions& options);
   Feeds(const Feeds&) = delete;
   Feeds& operator=(const Feeds&) = delete;

@@ -1,12 +1,12 @@
 #include "feeds/segments.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <atomic>
-#include <cstring>
+
+#include "wire/codec.h"
 
 namespace sc {
 namespace {
@@ -19,18 +19,15 @@ constexpr Duration kVoidAfter = 1s;
 // The two clocks round their readings separately.
 constexpr Duration kRounding = 100ns;
 
-constexpr size_t kMappedSize = 80;
-constexpr size_t kGenerationAt = 14;
+constexpr uint64_t kMagic = 0x43420200'414D5A4E;
+constexpr off_t kGenerationAt = 14;
 
-// The first 56 bytes are alike in both layouts. These are the rest's offsets.
 struct Layout {
+  const char* name;
   uint16_t version;
   uint32_t size;
-  size_t drift_at;
-  size_t status_at;
 };
-constexpr Layout kFirst{1, 72, 56, 64};
-constexpr Layout kSecond{2, 80, 64, 68};
+constexpr std::array<Layout, 2> kLayouts{{{"shm", 1, 72}, {"shm0", 2, 80}}};
 
 Duration ppm_of(Duration length, uint32_t ppm) {
   return Duration{static_cast<int64_t>(__int128_t{length.count()} * ppm / 1'000'000 + 1)};
@@ -45,42 +42,31 @@ bool left_its_course(const SegmentSample& earlier, const SegmentSample& later) {
   return wall > most + allowed || wall < least - allowed;
 }
 
-template <class T>
-// NOLINTNEXTLINE(readability-non-const-parameter): it is written through the cast
-void store(uint8_t* segment, size_t at, T value,
-           std::memory_order order = std::memory_order_relaxed) {
-  std::atomic_ref(*reinterpret_cast<T*>(segment + at)).store(value, order);
-}
-
-void store_time(uint8_t* segment, size_t at, Duration time) {
-  store<int64_t>(segment, at, time / 1s);
-  store<int64_t>(segment, at + 8, (time % 1s).count());
-}
-
 // A sequence lock: the generation is odd during a write, and 0 means that there has been none.
-void write_segment(uint8_t* segment, const Layout& layout,
-                   const std::optional<SegmentBound>& known) {
+bool write_segment(const Fd& file, const Layout& layout, const std::optional<SegmentBound>& known) {
+  const auto put = [&](ByteView bytes, off_t at) {
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    return std::cmp_equal(pwrite(file.get(), bytes.data(), bytes.size(), at), bytes.size());
+  };
   uint16_t generation = 0;
-  std::memcpy(&generation, segment + kGenerationAt, sizeof generation);
+  if (pread(file.get(), &generation, sizeof generation, kGenerationAt) < 0) return false;
   generation |= 1U;
-  store(segment, kGenerationAt, generation);
-  std::atomic_thread_fence(std::memory_order_release);
 
-  store<uint32_t>(segment, 0, 0x414D5A4E);
-  store<uint32_t>(segment, 4, 0x43420200);
-  store(segment, 8, layout.size);
-  store(segment, 12, layout.version);
   // An unknown bound is also as wide as readers can add up, for those that ignore the status.
   const SegmentBound bound = known.value_or(SegmentBound{.bound = 365 * 24h});
-  store_time(segment, 16, bound.as_of);
-  store_time(segment, 32, bound.as_of + kVoidAfter);
-  store<int64_t>(segment, 48, bound.bound.count());
-  store(segment, layout.drift_at, bound.drift_ppb);
-  store<int32_t>(segment, layout.status_at, known ? 1 : 0);
-  if (layout.version == 2) store<uint8_t>(segment, 72, 0);  // readers need no VMClock
+  std::array<uint8_t, 80> memory{};  // a zero after the status: readers need no VMClock
+  Room room{memory};
+  EncoderTo out{room};
+  out(kMagic, layout.size, layout.version, generation);
+  for (const Duration time : {bound.as_of, bound.as_of + kVoidAfter}) out(time / 1s, time % 1s);
+  out(bound.bound);
+  const int32_t status = known ? 1 : 0;
+  if (layout.version == 1) out(bound.drift_ppb, uint32_t{0}, status);
+  if (layout.version == 2) out(uint64_t{0}, bound.drift_ppb, status);
 
-  store<uint16_t>(segment, kGenerationAt, generation == UINT16_MAX ? 2 : generation + 1,
-                  std::memory_order_release);
+  const uint16_t next = generation == UINT16_MAX ? 2 : generation + 1;
+  return put(encode(generation), kGenerationAt) && put(ByteView{memory}.first(layout.size), 0) &&
+         put(encode(next), kGenerationAt);
 }
 
 }  // namespace
@@ -100,35 +86,29 @@ std::optional<SegmentBound> SegmentJudge::next(const SegmentSample& sample) {
   return SegmentBound{sample.coarse, bound, ppm * 1000};
 }
 
-void Segments::Unmap::operator()(uint8_t* bytes) const { munmap(bytes, kMappedSize); }
-
-Result<Segments::Mapped> Segments::map(const Path& file, size_t size) {
-  const Fd fd(::open(file.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0644));
-  void* bytes = MAP_FAILED;
-  if (fd && fchmod(fd.get(), 0644) == 0 && ftruncate(fd.get(), static_cast<off_t>(size)) == 0)
-    bytes = mmap(nullptr, kMappedSize, PROT_READ | PROT_WRITE, MAP_SHARED, fd.get(), 0);
-  if (bytes == MAP_FAILED) return fail("can't write {}: {}", file.native(), last_error());
-  return Mapped(static_cast<uint8_t*>(bytes));
-}
-
 Result<Segments> Segments::open(const Path& folder) {
   auto lock = make_folder(folder).and_then([&] { return lock_file(folder, kLockPatience); });
   if (!lock) return tl::unexpected(lock.error());
-  auto first = map(folder / "shm", kFirst.size);
-  if (!first) return tl::unexpected(first.error());
-  auto second = map(folder / "shm0", kSecond.size);
-  if (!second) return tl::unexpected(second.error());
   Segments segments;
   segments.lock_ = std::move(*lock);
-  segments.first_ = std::move(*first);
-  segments.second_ = std::move(*second);
-  segments.write(std::nullopt);
+  for (size_t n = 0; n < kLayouts.size(); ++n) {
+    const Path path = folder / kLayouts.at(n).name;
+    Fd& file = segments.files_.at(n);
+    file = Fd(::open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0644));
+    if (!file || fchmod(file.get(), 0644) != 0)
+      return fail("can't write {}: {}", path.native(), last_error());
+    if (lseek(file.get(), 0, SEEK_END) == 0) write_segment(file, kLayouts.at(n), std::nullopt);
+  }
   return segments;
 }
 
-void Segments::write(const std::optional<SegmentBound>& bound) {
-  write_segment(first_.get(), kFirst, bound);
-  write_segment(second_.get(), kSecond, bound);
+Result<> Segments::write(const std::optional<SegmentBound>& bound) {
+  Result<> written;
+  for (size_t n = 0; n < kLayouts.size(); ++n) {
+    if (!write_segment(files_.at(n), kLayouts.at(n), bound))
+      written = fail("can't write ClockBound's {}: {}", kLayouts.at(n).name, last_error());
+  }
+  return written;
 }
 
 }  // namespace sc

@@ -3,7 +3,7 @@
 // ClockBound's shared-memory segments of layouts 1 and 2. Their readers take their own wall clock
 // for the centre, and `bound`, grown by `drift_ppb` since `as_of`, for the half-width.
 
-#include <memory>
+#include <array>
 #include <optional>
 
 #include "base/result.h"
@@ -41,22 +41,16 @@ class SegmentJudge {
 };
 
 // The files `shm` and `shm0` in a folder. Readers map them once, so they are rewritten in place.
+// The writer maps nothing: a file that was emptied is whole again after the next write.
 class Segments {
  public:
+  // Readers see no change in segments that are there, until the first `write`.
   static Result<Segments> open(const Path& folder);
-  void write(const std::optional<SegmentBound>& bound);
+  Result<> write(const std::optional<SegmentBound>& bound);
 
  private:
-  struct Unmap {
-    void operator()(uint8_t* bytes) const;
-  };
-  using Mapped = std::unique_ptr<uint8_t, Unmap>;
-
-  static Result<Mapped> map(const Path& file, size_t size);
-
   Fd lock_;
-  Mapped first_;
-  Mapped second_;
+  std::array<Fd, 2> files_;
 };
 
 }  // namespace sc

@@ -104,7 +104,8 @@ struct SecondPart {
   Twin<StepsRecord> wall_steps;
   PerScope<Companion<HeldRecord>> held;
   Twin<UtcRecord> utc;
-  std::array<uint8_t, 1600> spare;
+  std::array<uint8_t, 1592> spare;
+  uint64_t end;  // kPageMagic, by which the writer knows that the file is still whole
 };
 
 struct PageLayout {

@@ -36,14 +36,14 @@ const char* wording(PageFault fault) {
   return "can't be mapped";
 }
 
+using PageWords = std::array<uint64_t, sizeof(PageLayout) / 8>;
+
 // Writing, unlike growing the file, makes a full disk an error now and not a SIGBUS later.
-// The first `kept` bytes stay, but for the header. That comes last, so that it never claims more
-// than the file has.
-bool write_blank_page(int fd, size_t kept) {
-  const Bytes zeros(sizeof(PageLayout) - kept);
+// The header comes last, so that it never claims more than the file has.
+bool write_page(int fd, const PageWords& words = {}) {
   const PageHeader header;
-  return std::cmp_equal(pwrite(fd, zeros.data(), zeros.size(), static_cast<off_t>(kept)),
-                        zeros.size()) &&
+  errno = ENOSPC;  // what a short write means
+  return std::cmp_equal(pwrite(fd, words.data(), sizeof words, 0), sizeof words) &&
          std::cmp_equal(pwrite(fd, &header, sizeof header, 0), sizeof header);
 }
 
@@ -65,7 +65,7 @@ Result<Fd> create(const std::string& path) {
   Fd fd(mkostemp(draft.data(), O_CLOEXEC));
   if (!fd) return fail("can't create the page {}: {}", path, last_error());
   Result<> made;
-  if (!lock_for_writing(fd) || fchmod(fd.get(), 0644) != 0 || !write_blank_page(fd.get(), 0) ||
+  if (!lock_for_writing(fd) || fchmod(fd.get(), 0644) != 0 || !write_page(fd.get()) ||
       link(draft.c_str(), path.c_str()) != 0)
     made = fail("can't create the page {}: {}", path, last_error());
   unlink(draft.c_str());
@@ -77,17 +77,17 @@ Result<Fd> create(const std::string& path) {
 // someone's data.
 Result<> make_usable(int fd, const std::string& path) {
   struct stat status{};
-  std::array<uint64_t, sizeof(PageLayout) / 8> words{};
+  PageWords words{};
   if (fstat(fd, &status) != 0 || !S_ISREG(status.st_mode) ||
       pread(fd, words.data(), sizeof words, 0) < 0)
     return fail("{} is not an ordinary file, so it can't be the page", path);
   const bool ours = words[0] == kPageMagic;
   const bool readable = ours && static_cast<uint32_t>(words[1]) == kOldestPageVersion &&
                         std::cmp_greater_equal(status.st_size, sizeof(FirstPart));
-  if (!ours && (words != decltype(words){} || std::cmp_greater(status.st_size, sizeof words)))
+  if (!ours && (words != PageWords{} || std::cmp_greater(status.st_size, sizeof words)))
     return fail("{} is not a Spanclock page; move it away or choose another path", path);
-  const size_t kept = readable ? std::min<size_t>(status.st_size, sizeof(PageLayout)) : 0;
-  if (!write_blank_page(fd, kept)) return fail("can't write the page {}: {}", path, last_error());
+  if (!write_page(fd, readable ? words : PageWords{}))
+    return fail("can't write the page {}: {}", path, last_error());
   return {};
 }
 
@@ -125,7 +125,8 @@ Result<PageContents> read_page(const std::string& path) {
   return std::move(*contents);
 }
 
-PageWriter::PageWriter(std::shared_ptr<Mapping> file) : file_(std::move(file)) {}
+PageWriter::PageWriter(std::shared_ptr<Mapping> file)
+    : file_(std::move(file)), faults_(Mapping::faults()) {}
 
 Result<PageWriter> PageWriter::open(const std::string& path, Duration patience) {
   const auto fd = claim(path, patience);
@@ -134,12 +135,24 @@ Result<PageWriter> PageWriter::open(const std::string& path, Duration patience) 
   if (!file) return fail("can't map the page {}: {}", path, error_text(file.error()));
 
   PageWriter writer(*file);
+  (*file)->at<PageLayout>()->second.end = kPageMagic;
   auto found = PageView::of(*file).and_then(&PageView::contents);
   if (found && found->slot.baseline.oscillator != 0) writer.found_ = std::move(*found);
   return writer;
 }
 
-bool PageWriter::is_at(const std::string& path) const { return FileId::at(path) == file_->id(); }
+bool PageWriter::is_at(const std::string& path) const {
+  return !dropped_ && FileId::at(path) == file_->id();
+}
+
+bool PageWriter::drop_if_damaged() {
+  // A cut within a memory page zeroes the rest of it, and causes no fault.
+  const PageLayout& page = *file_->at<PageLayout>();
+  const bool whole = page.first.header.magic == kPageMagic && page.second.end == kPageMagic;
+  if (dropped_ || (whole && faults_ == Mapping::faults())) return false;
+  file_->detach();
+  return dropped_ = true;
+}
 
 Result<> PageWriter::name_clock(const ClockOptions& clock) {
   if (encode(Notes{clock, Bytes(kLargestNotes)}).size() > sizeof(NotesRecord::bytes))

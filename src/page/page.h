@@ -63,8 +63,11 @@ class PageWriter {
   // still holds if the first reading is on that baseline's oscillator.
   const std::optional<PageContents>& found() const { return found_; }
 
-  // False once the file has been deleted or replaced, so that no new reader would find it.
+  // False once the file has been deleted, replaced or dropped, so that new readers would miss it.
   bool is_at(const std::string& path) const;
+  // If the file may have been cut short or overwritten, this lets go of it, so that `open` can mend
+  // it. Later writes then reach nobody. It says so only once. See Mapping::survive_faults.
+  bool drop_if_damaged();
 
   // Names the clocks (Clock::options()). Call it before `publish`, and when they change.
   Result<> name_clock(const ClockOptions& clock);
@@ -85,6 +88,8 @@ class PageWriter {
   std::optional<PageContents> found_;
   Bytes encoded_clock_;
   uint64_t clock_key_ = 0;
+  uint64_t faults_;  // of the process, when the file was mapped
+  bool dropped_ = false;
 };
 
 }  // namespace sc

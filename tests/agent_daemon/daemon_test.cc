@@ -4,6 +4,7 @@
 #include <spanclock/spanclock.h>
 
 #include <csignal>
+#include <fstream>
 #include <mutex>
 #include <thread>
 
@@ -100,10 +101,10 @@ class Servers {
 
 class Daemon : public testing::Test {
  public:
-  void start(const Words& flags = {}) {
+  void start(const Words& flags = {}, Words argv = {}) {
     must(write_keys(config.keys, host_keys_of(keys, 1), Sync::none));
     must(write_config(folder / "agent.toml", config, Sync::none));
-    Words argv{program("spanclock-agent"), "--config", folder / "agent.toml"};
+    argv.insert(argv.end(), {program("spanclock-agent"), "--config", folder / "agent.toml"});
     argv.insert(argv.end(), flags.begin(), flags.end());
     agent.reset();
     agent = std::make_unique<Running>(argv);
@@ -165,6 +166,54 @@ TEST_F(Daemon, ADeletedPageComesBack) {
   ASSERT_TRUE(syncs_again());
   std::filesystem::remove(config.page);
   EXPECT_TRUE(eventually([&] { return reads_right(); })) << agent->err();
+}
+
+TEST_F(Daemon, APageThatIsCutShortIsMendedInPlace) {
+  config.poll = 10ms;
+  start();
+  ASSERT_TRUE(syncs_again());
+  const Path link = folder / "link";
+  create_hard_link(Path(config.page), link);
+  for (const uintmax_t size : {0, 100, 4096, 5000}) {
+    resize_file(link, size);
+    ASSERT_TRUE(eventually([&] { return file_size(link) == 8192 && reads_right(); }))
+        << size << agent->err();
+    EXPECT_TRUE(syncs_again());
+  }
+  EXPECT_TRUE(equivalent(link, Path(config.page)));
+}
+
+TEST_F(Daemon, OutlivesAFullFolderAndFilesThatAreEmptiedInIt) {
+  const Path run = folder / "run";
+  create_directory(run);
+  // The folder is full but for the page, before the segments are made.
+  Words own_tmpfs{
+      "unshare", "--map-root-user",
+      "--mount", "sh",
+      "-ec",     R"(mount -t tmpfs -o size=16k none "$0"; fallocate -l 8k "$0/filler"; exec "$@")",
+      run};
+  Words probe = own_tmpfs;
+  probe.emplace_back("true");
+  if (Running(probe).finish().code != 0) GTEST_SKIP() << "this user may not mount a tmpfs";
+  config.poll = 10ms;
+  config.page = run / "page";
+  config.clockbound_dir = run / "clockbound";
+  start({}, own_tmpfs);
+  const Path seen = fmt::format("/proc/{}/root{}", agent->child().pid(), run.native());
+  config.page = seen / "page";
+  ASSERT_TRUE(syncs_again()) << agent->err();
+
+  agent->child().signal(SIGSTOP);
+  std::this_thread::sleep_for(50ms);
+  resize_file(seen / "page", 0);
+  std::ofstream(seen / "filler") << std::string(16 << 10, 'x');
+  agent->child().signal(SIGCONT);
+  ASSERT_TRUE(
+      eventually([&] { return agent->err().find("the page is gone") != std::string::npos; }));
+  remove(seen / "filler");
+  EXPECT_TRUE(eventually([&] { return reads_right(); })) << agent->err();
+  EXPECT_TRUE(eventually([&] { return file_size(seen / "clockbound/shm") == 72; }));
+  EXPECT_THAT(agent->err(), HasSubstr("can't write ClockBound's shm0: No space left"));
 }
 
 TEST_F(Daemon, OutlivesTheReaderOfItsLog) {

@@ -37,21 +37,35 @@ std::optional<Span> read_segment(const Path& file, int version) {
                                      1'000'000'000);
 }
 
-TEST(Segments, HoldClusterTimeUntilTheAgentStops) {
+TEST(Segments, HoldClusterTimeThroughARestartOfTheAgent) {
   FedHost host(100);
   const std::array files{host.folder / "clockbound/shm", host.folder / "clockbound/shm0"};
   ASSERT_TRUE(eventually([&] { return read_segment(files[1], 2).has_value(); }));
   for (int i = 0; i < 2000; ++i, std::this_thread::sleep_for(500us)) {
+    if (i == 500) {
+      host.agent->child().signal(SIGTERM);
+      EXPECT_EQ(host.agent->finish().code, 0);
+    }
+    if (i == 600) host.agent.emplace(host.argv);
     const Span before = read_now(host.other);
     const std::optional<Span> span = read_segment(files.at(i % 2), 1 + i % 2);
     ASSERT_TRUE(span);
     ASSERT_LE(before.earliest, span->latest);
     ASSERT_LE(span->earliest, read_now(host.other).latest);
   }
-  ::kill(host.agent->child().pid(), SIGTERM);
-  EXPECT_EQ(host.agent->finish().code, 0);
-  EXPECT_FALSE(read_segment(files[0], 1));
-  EXPECT_FALSE(read_segment(files[1], 2));
+}
+
+TEST(Segments, ComeBackAfterTheyOrThePageAreEmptied) {
+  const FedHost host(100);
+  const Path segment = host.folder / "clockbound/shm0";
+  const auto known = [&] { return file_size(segment) == 80 && read_segment(segment, 2); };
+  ASSERT_TRUE(eventually([&] { return exists(segment) && known(); }));
+  for (const Path& file : {segment, Path(host.cluster.page("h1"))}) {
+    resize_file(file, 0);
+    std::this_thread::sleep_for(100ms);  // for the feed to meet it
+    resize_file(segment, 0);
+    ASSERT_TRUE(eventually(known)) << file << host.agent->err();
+  }
 }
 
 TEST(Segments, KeepTheirFilesAndHaveOneWriter) {
@@ -64,7 +78,7 @@ TEST(Segments, KeepTheirFilesAndHaveOneWriter) {
   }
   Segments second = must(Segments::open(folder.path()));
   for (int i = 0; i < 33'000; ++i) {  // past the generation's wrap
-    second.write(SegmentBound{system_clock(CLOCK_MONOTONIC_COARSE), 7ms, 0});
+    must(second.write(SegmentBound{system_clock(CLOCK_MONOTONIC_COARSE), 7ms, 0}));
     ASSERT_EQ(read_segment(link, 2).value_or(Span{}).half_width(), 7ms);
   }
 }
@@ -109,6 +123,15 @@ TEST_F(SegmentJudging, AStepOrAFastSlewIsUnknownForASecond) {
     EXPECT_FALSE(after(900ms));
     EXPECT_TRUE(after(200ms));
   }
+}
+
+// Readers center on the wall clock, so their upper edge rises with a step before the writer knows.
+TEST_F(SegmentJudging, TimeLostInAFreezeIsCoveredByTheOldBoundAndTheNextIsUnknown) {
+  const SegmentBound before = after(20ms).value();
+  time += 40ms;
+  wall += 40ms;
+  EXPECT_GE(wall + before.bound, time.time_since_epoch() + 100us);
+  EXPECT_FALSE(after(1us));
 }
 
 TEST_F(SegmentJudging, ARefusalOrAWallClockFarOffIsUnknown) {
