@@ -17,6 +17,9 @@ constexpr uint32_t kPatientRounds = 6;
 constexpr size_t kRoundsPerTurn = 4;
 constexpr uint32_t kRoundsPerProbe = 3;  // of the host's own site, while that is silent
 constexpr size_t kRacers = 3;            // when a whole site's hosts fall back at once
+// After so many rounds without frames, every contact has been asked.
+constexpr uint32_t kRoundsOfAFullSearch =
+    kDryRoundsBeforeSearch + (kListedContacts + kRacers - 1) / kRacers;
 // A lost packet may let a farther site win, so a host with no site of its own races again: after 2,
 // 4, 8 rounds and so on, up to this.
 constexpr uint32_t kRoundsPerRematch = 64;
@@ -74,15 +77,14 @@ void Finder::choose_pool() {
   empty_rounds_ = active().empty() ? std::min(empty_rounds_ + 1, 1U << 30) : 0;
 }
 
-bool Finder::searched_in_vain() const {
-  constexpr uint32_t kSearches = (kListedContacts + kRacers - 1) / kRacers;
-  return active().empty() || active().poor_rounds() >= kDryRoundsBeforeSearch + kSearches;
-}
+bool Finder::searched_in_vain() const { return unsteered_rounds_ == kRoundsOfAFullSearch; }
 
 std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, LocalTime now,
                                         Random& random) {
   home_.close_round();
   away_.close_round();
+  unsteered_rounds_ =
+      active().steered() ? 0 : std::min(unsteered_rounds_ + 1, kRoundsOfAFullSearch);
   measure_away();
   choose_pool();
   if (home_.wants_others() || away_.wants_others()) draw_ = random();
