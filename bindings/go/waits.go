@@ -36,6 +36,14 @@ type group struct {
 	err     error
 }
 
+// membersIn is 0 unless g is a group of that step.
+func (g *group) membersIn(stepEnd Time) int32 {
+	if g == nil || g.time|(step-1) != stepEnd {
+		return 0
+	}
+	return g.members.Load()
+}
+
 func (g *group) end(err error) {
 	g.members.Store(math.MinInt32 / 2)
 	g.err = err
@@ -45,18 +53,19 @@ func (g *group) end(err error) {
 // groupFor gives a group whose time is at least t, and reports whether it is new.
 func (w *waits) groupFor(t Time) (*group, bool) {
 	stepEnd := t | (step - 1)
-	place := &w.recent[uint64(t)/step%uint64(len(w.recent))]
+	number, places := uint64(t)/step, uint64(len(w.recent))
+	place := &w.recent[number%places]
 	for {
-		old, time := place.Load(), t // the first in a step waits for no more than it must
-		if old != nil && old.time|(step-1) == stepEnd {
-			if members := old.members.Load(); members > 0 && t <= old.time {
-				if old.members.CompareAndSwap(members, members+1) {
-					return old, false
-				}
-				continue
-			} else if members > 0 {
-				time = stepEnd
+		old := place.Load()
+		if members := old.membersIn(stepEnd); members > 0 && t <= old.time {
+			if old.members.CompareAndSwap(members, members+1) {
+				return old, false
 			}
+			continue
+		}
+		time := t // one that is alone waits no longer than it must
+		if old.membersIn(stepEnd) > 0 || w.recent[(number-1)%places].Load().membersIn(stepEnd-step) > 0 {
+			time = stepEnd
 		}
 		fresh := &group{time: time, ended: make(chan struct{})}
 		fresh.members.Store(1)

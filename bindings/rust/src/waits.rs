@@ -2,7 +2,9 @@
 //! future reads the clock itself, and so learns both that its time is past and any error.
 
 use std::future::Future;
+use std::os::raw::c_void;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicPtr, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -11,70 +13,84 @@ use std::{mem, ptr, thread};
 use crate::error::{check, written};
 use crate::{ffi, Clock, Error};
 
-/// Owns the clock's handle, so that the thread can keep it open for as long as its queue.
+/// Owns the clock's handle, so that the thread can keep it open for as long as the queue.
 #[derive(Debug)]
 pub struct Waits {
     clock: ffi::Handle,
-    table: Mutex<Table>,
+    /// Null until the first wait, which opens it under `opening`.
+    queue: AtomicPtr<c_void>,
+    opening: Mutex<()>,
+    /// Each thread uses one, so that they seldom share a lock.
+    tables: [Mutex<Table>; TABLES],
 }
 
-#[derive(Debug)]
+const TABLES: usize = 16;
+
+/// Wakers are called and dropped outside its lock, because either may run a task's code.
+#[derive(Debug, Default)]
+#[repr(align(128))]
 struct Table {
-    /// Null before the first wait, and after an error. Only the thread closes it, under the lock.
-    queue: ffi::Handle,
-    /// The low half of a tag is its place here. The high half tells that place's users apart.
+    /// The low half of a tag is `place * TABLES + table`. The high half counts the place's uses.
     places: Vec<(u64, Option<Waker>)>,
-    free: Vec<u32>,
+    free: Vec<usize>,
 }
 
 impl Table {
-    fn insert(&mut self, waker: Waker) -> u64 {
+    fn insert(&mut self, table: usize, waker: Waker) -> u64 {
         let place = self.free.pop().unwrap_or_else(|| {
-            self.places.push((self.places.len() as u64, None));
-            self.places.len() as u32 - 1
+            self.places.push(((self.places.len() * TABLES + table) as u64, None));
+            self.places.len() - 1
         });
-        let (tag, room) = &mut self.places[place as usize];
+        let (tag, room) = &mut self.places[place];
         *room = Some(waker);
         *tag
     }
 
     fn get(&mut self, tag: u64) -> Option<&mut Waker> {
-        let (own, waker) = &mut self.places[tag as u32 as usize];
+        let (own, waker) = &mut self.places[tag as u32 as usize / TABLES];
         waker.as_mut().filter(|_| *own == tag)
     }
 
     fn remove(&mut self, tag: u64) -> Option<Waker> {
         self.get(tag)?;
-        self.free.push(tag as u32);
-        mem::replace(&mut self.places[tag as u32 as usize], (tag.wrapping_add(1 << 32), None)).1
+        let place = tag as u32 as usize / TABLES;
+        self.free.push(place);
+        mem::replace(&mut self.places[place], (tag.wrapping_add(1 << 32), None)).1
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 // SAFETY: the library's handles may be shared between threads.
 unsafe impl Send for Waits {}
 unsafe impl Sync for Waits {}
 
-// SAFETY, for every call below: the clock is open until `drop`, the queue is open or null while the
-// table is locked, and only one thread takes from it.
+// SAFETY, for every call below: the clock and the queue are open until `drop`, and only one thread
+// takes from the queue.
 impl Waits {
     pub fn new(clock: ffi::Handle) -> Arc<Self> {
-        let table = Table { queue: ptr::null_mut(), places: Vec::new(), free: Vec::new() };
-        Arc::new(Self { clock, table: Mutex::new(table) })
+        let (queue, opening, tables) = Default::default();
+        Arc::new(Self { clock, queue, opening, tables })
     }
 
     /// Lets the thread exit.
     pub fn shut_down(&self) {
-        let table = self.table();
-        unsafe { ffi::spanclock_queue_shutdown(table.queue) }
+        unsafe { ffi::spanclock_queue_shutdown(self.queue()) }
     }
 
-    fn table(&self) -> MutexGuard<'_, Table> {
-        self.table.lock().unwrap_or_else(PoisonError::into_inner)
+    fn queue(&self) -> ffi::Handle {
+        self.queue.load(Ordering::Acquire)
     }
 
-    fn push(self: &Arc<Self>, time_ns: i64, waker: &Waker) -> Result<u64, Error> {
-        let mut table = self.table();
-        if table.queue.is_null() {
+    fn table_of(&self, tag: u64) -> MutexGuard<'_, Table> {
+        lock(&self.tables[tag as usize % TABLES])
+    }
+
+    fn open(self: &Arc<Self>) -> Result<(), Error> {
+        let _opening = lock(&self.opening);
+        if self.queue().is_null() {
             let mut queue = ptr::null_mut();
             check(unsafe { ffi::spanclock_queue_open(self.clock, &mut queue) })?;
             let waits = Arc::clone(self);
@@ -83,45 +99,71 @@ impl Waits {
                 unsafe { ffi::spanclock_queue_close(queue) };
                 return Err(Error::SYSTEM);
             }
-            table.queue = queue;
+            self.queue.store(queue, Ordering::Release);
         }
-        let tag = table.insert(waker.clone());
-        let pushed = check(unsafe { ffi::spanclock_queue_push(table.queue, time_ns, tag) });
+        Ok(())
+    }
+
+    fn push(self: &Arc<Self>, time_ns: i64, waker: &Waker) -> Result<u64, Error> {
+        static THREADS: AtomicUsize = AtomicUsize::new(0);
+        thread_local!(static OWN_TABLE: usize = THREADS.fetch_add(1, Ordering::Relaxed) % TABLES);
+        if self.queue().is_null() {
+            self.open()?;
+        }
+        let own = OWN_TABLE.with(|own| *own);
+        let mut table = lock(&self.tables[own]);
+        let tag = table.insert(own, waker.clone());
+        let pushed = check(unsafe { ffi::spanclock_queue_push(self.queue(), time_ns, tag) });
         if pushed.is_err() {
             table.remove(tag);
         }
         pushed.map(|()| tag)
     }
 
-    /// Runs until the queue gives an error, and then wakes all that are left. Wakers are called and
-    /// dropped outside the lock, because either may run a task's code.
+    fn cancel(&self, tag: u64) -> Option<Waker> {
+        let waker = self.table_of(tag).remove(tag)?;
+        unsafe { ffi::spanclock_queue_cancel(self.queue(), tag) };
+        Some(waker)
+    }
+
     fn release(&self) {
-        let queue = self.table().queue;
+        drop(lock(&self.opening));
         let mut tags = [0; 1024];
-        let mut wakers = Vec::new();
-        while let Ok(count) = written(|count| unsafe {
-            ffi::spanclock_queue_take(queue, tags.as_mut_ptr(), tags.len(), -1, count)
-        }) {
-            let mut table = self.table();
-            wakers.extend(tags[..count].iter().filter_map(|&tag| table.remove(tag)));
-            drop(table);
-            wakers.drain(..).for_each(Waker::wake);
+        loop {
+            match written(|count| unsafe {
+                ffi::spanclock_queue_take(self.queue(), tags.as_mut_ptr(), tags.len(), -1, count)
+            }) {
+                Ok(count) => self.wake(&tags[..count]),
+                Err(Error::CLOSED) => return,
+                Err(_) => self.wake_all(),
+            }
         }
-        let mut table = self.table();
-        table.queue = ptr::null_mut();
-        unsafe { ffi::spanclock_queue_close(queue) };
-        for place in 0..table.places.len() {
-            let tag = table.places[place].0;
-            wakers.extend(table.remove(tag));
-        }
-        drop(table);
+    }
+
+    fn wake(&self, tags: &[u64]) {
+        let mut tables = [(); TABLES].map(|()| None);
+        let wakers = tags.iter().filter_map(|&tag| {
+            tables[tag as usize % TABLES].get_or_insert_with(|| self.table_of(tag)).remove(tag)
+        });
+        let wakers: Vec<_> = wakers.collect();
+        drop(tables);
         wakers.into_iter().for_each(Waker::wake);
+    }
+
+    fn wake_all(&self) {
+        for table in &self.tables {
+            let tags: Vec<_> = lock(table).places.iter().map(|place| place.0).collect();
+            tags.into_iter().filter_map(|tag| self.cancel(tag)).for_each(Waker::wake);
+        }
     }
 }
 
 impl Drop for Waits {
     fn drop(&mut self) {
-        unsafe { ffi::spanclock_close(self.clock) }
+        unsafe {
+            ffi::spanclock_queue_close(self.queue());
+            ffi::spanclock_close(self.clock);
+        }
     }
 }
 
@@ -153,7 +195,7 @@ impl Future for Wait<'_> {
                 _ => {}
             }
             let waker = context.waker().clone();
-            let replaced = waits.table().get(tag).map(|old| mem::replace(old, waker));
+            let replaced = waits.table_of(tag).get(tag).map(|old| mem::replace(old, waker));
             if replaced.is_some() {
                 return Poll::Pending;
             }
@@ -166,12 +208,7 @@ impl Future for Wait<'_> {
 impl Drop for Wait<'_> {
     fn drop(&mut self) {
         if let Some(tag) = self.tag {
-            let mut table = self.clock.1.table();
-            let waker = table.remove(tag);
-            if waker.is_some() {
-                unsafe { ffi::spanclock_queue_cancel(table.queue, tag) };
-            }
-            drop(table); // before the waker
+            self.clock.1.cancel(tag);
         }
     }
 }

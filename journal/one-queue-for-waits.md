@@ -1,0 +1,104 @@
+# One queue for commit waits
+
+**Problem.** Only a single blocking wait had been timed, and the scenarios waited for 1% of their stamps. Each language had
+its own timer for each asynchronous wait, and under a gateway's load each was late or collapsed. Java's also ran on the common
+pool, so it took 2 s beside a busy one, and acknowledged out of order.
+
+All figures here are from a 32-vCPU guest that other builds shared, with 15 to 90 threads runnable. Options ran alternately,
+for 2 s each. Rates, medians and CPU time are usable. A tail mostly shows the machine, where one lone waiter had a p99 of 0.2 to 5 ms.
+
+| at a half-width of 4 ms | own timers | the queue |
+| --- | --- | --- |
+| Java, 1 million a second | 179,000 done, median 660 ms | all, 71 µs |
+| Java, 10,000 waiters | 444,000 a second, 13 ms | 1.13 million, 94 µs |
+| Java 25, 10,000 virtual threads in `waitPast` | 3,900 a second | 435,000 |
+| tokio, 10,000 waiters | 681,000, 6.8 ms | 940,000, 2.1 ms (before the tables below) |
+| tokio, one waiter | 1,124 µs | 57 |
+| asyncio, 850 waiters | 66,000, 4.9 ms | 94,000, 0.41 ms |
+| asyncio, one waiter | 2,286 µs | 67 |
+| Go, 10,000 waiters | 620,000 on 4.2 cores, p99 91 ms | 680,000 on 2.5 cores, 55 ms |
+| Go, one waiter | 11 µs | 48 |
+
+**The roofline.** A wait is 24 bytes that cross from one core to another, one shared counter, and a step through a list: some
+tens of nanoseconds, or a tenth of a core at 3 million a second. One read and one timer serve a whole batch. Lateness can't be
+below half the gap between batches plus a wake, which takes 25 to 60 µs in this guest. The queue ends at 40 to 50 ns a push,
+22 to 57 ns a take, and a median of 25 to 50 µs.
+
+## Keeping the order
+
+| 3 million a second | taker's cores | median, µs |
+| --- | --- | --- |
+| one heap; 1 thread | 0.69 to 0.74 | 71 to 85 |
+| a list for rising times, and the heap for the rest; 1 thread | 0.49 to 0.53 | 11 to 23 |
+| the same; 8 threads | 0.64 to 0.74, and twice in four runs it fell over 70 ms behind | 64 to 20,000 |
+| sorting each batch first; 8 threads | 0.44 to 0.55 | 43 to 178 |
+| merging the lanes (chosen); 8 threads | 0.46 to 0.51 | 37 to 47 |
+
+I had guessed 60 to 100 ns for a heap of 24,000, and would have stopped there. It cost about 70 ns *more* than the list.
+
+Sorting looked finished, until a run under `perf` filled the queue. A sort costs more for each wait the longer the batch is: 78 ns
+at 8,192 and 110 to 149 at a million, with the page faults of vectors that were shrunk after every large batch. So a taker that had
+been held up got a longer batch each time. With 65 to 98 threads runnable it overflowed in three runs of three. Merging costs 30 to 50 ns at
+8,192 and 35 to 57 at a million, and overflowed in none.
+
+**Lanes.** With one lock for all pushes, eight threads made only 2.57 million a second in one run of four, since a holder that is
+preempted stops them all. Sixteen lanes kept the rate. Their price is that they are emptied one by one, so the taker could see a
+push and miss the one before it. Each push takes a number, and a take releases none whose number it had not seen beforehand. The same
+counter breaks ties and enforces the limit.
+
+## Sleeping
+
+One `timerfd` serves a blocking take and an event loop. It has no timer slack, and a lower push sets it directly, so the library needs
+no thread.
+
+| one waiter | median, µs |
+| --- | --- |
+| one sleep | 123 to 139 |
+| naps over the last 0.5 ms | 36 to 61 |
+| and a spin over the last 30 µs (chosen) | 10 to 14 |
+| asyncio, with naps | 77 to 104 |
+| asyncio, with the descriptor readable through the last 30 µs too (chosen) | 49 to 59 |
+
+Under load something is always within 30 µs, so the first sleep of a take never spins, and has a floor. With eight threads, no floor
+cost the taker 0.57 to 0.78 cores, 25 µs cost 0.44 to 0.55, and 50 µs cost 0.38 to 0.56 with a median of 54 µs or more.
+
+## Cancel, close and fork
+
+A wait for a distant time that is cancelled would hold its room for good, so there is a `cancel`. It notes the tag, and the queue is
+swept once half of it is cancelled. A refusing clock releases nothing, so a pushed sentinel can't stop a taker, and there is a `shutdown`.
+
+A forked child shares the timer, and may find any lock held. Copying the waits would also acknowledge each commit twice. So the child
+gets an error, by the same wiped page that ids use.
+
+## The languages
+
+**Java** needed only a map from tags to futures, and one thread.
+
+**Rust** began with one locked `HashMap`, which a future also locked to learn its result.
+
+| 10,000 waiters | a second | median |
+| --- | --- | --- |
+| one `HashMap` | 670,000 to 970,000 | 1.0 to 5.2 ms |
+| a slab, and a woken future reads the clock in place of the table | 1.01 to 1.06 million | 0.8 to 1.1 ms |
+| a slab for each thread (chosen) | 1.18 to 1.19 million | 0.19 to 0.23 ms |
+
+That read also removed every error state: the thread only wakes, and the future finds the error itself.
+
+**Go** is the one that misses, and where the queue gained least. Its old wait used the runtime's timers, which are spread over all
+processors. One goroutine that wakes all the others is a serial step, with cache misses on each channel and stack.
+
+| 10,000 waiters | a second |
+| --- | --- |
+| a channel and a map entry for each goroutine | 320,000 to 510,000 |
+| goroutines with close times share one; the latest group is joined without a lock | 440,000 to 620,000 |
+| groups found by their time, with no lock | 580,000 to 660,000 |
+| another goroutine wakes each large group | 640,000 to 910,000 |
+| eight sets of groups, to spread the channel's lock (dropped) | 730,000 to 810,000, beside 830,000 to 910,000 |
+| one group for each step, not two, when the step before has one (chosen) | 720,000 to 850,000, beside 480,000 to 650,000 |
+
+The second row failed by a convoy: goroutines that had slept on the lock came with times too old for the latest group, and each made its
+own. A `Gosched` after each batch took a lone waiter from 163 to 179 µs down to about 70, because the woken goroutine otherwise waits to be stolen from a
+thread that is back in C. What remains is the runtime's: a collection scans 10,000 stacks for 10 to 25 ms, twice a second.
+
+**Python.** A task for each event at 100,000 a second collapsed, and would with no wait at all: asyncio takes 8.9 µs for a new task, and
+3.2 to resume one. With the wait those are 9.1 and 4.6.
