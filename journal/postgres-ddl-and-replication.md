@@ -27,6 +27,7 @@ Found on the way, or by trying 55 more uses afterwards:
   drops it and puts an older one in its place. Refusing that too removed the list in which verdicts waited for the command's end.
 - A parallel restore makes a partitioned table's triggers while its partitions still load, and they refused the rows. Five trials had passed by luck.
   A database that has never used the clock has given no snapshot, so until then it takes rows with any number.
+- One ledger's dump, loaded into another database, joined that one's stamps by its own numbers. The triggers are refused there now.
 - Values also change through their types: an enum's renamed value, or a composite's dropped attribute.
 - The check of `txn` ran before the insert, so a user's trigger with a later name could still change the row. It runs after now.
 - A rewrite that keeps every value is not safe either. A `REPEATABLE READ` transaction that began before it sees an empty table.
