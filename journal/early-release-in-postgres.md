@@ -64,3 +64,33 @@ The histories once showed a transaction that ended early. In that run psycopg ha
 ended. The test now sends the command itself, and then passed 20 runs of 20.
 
 A test of `LISTEN` first passed with the wait taken out, because the writer wakes listeners only after its own wait. It now has another session wake them.
+
+## What it gained
+
+All runs shared 32 cores with other work. The aim was 75% of the rate without stamps, on skewed transfers from 64 clients in the cluster's scope.
+
+| runs | load | no stamps | wait under the locks | early release |
+| --- | --- | --- | --- | --- |
+| 3 of 3 s, before the cuts below | 41 | 1,099 (762 to 1,630) | 242 | 690 (591 to 1,558) |
+| 5 of 5 s | 30 | 2,573 (765 to 2,623) | 350 | 2,346 (935 to 2,515) |
+| 11 of 2 s | 31 | 2,028 (790 to 2,671) | 320 | 2,037 (574 to 2,369) |
+
+The first row's 63% is below the aim, but its runs differ twofold among themselves. A read beside the transfers went from 0.8 to 8.2 ms, and
+`read_at` from 9.7 to 17.6 ms, since it waits for T and then again at its end.
+
+## The bookkeeping
+
+The other aim was that a site's scope should cost uniform rows under 12%. It had cost 17% on a quiet machine. Rates were too noisy to show a point or two,
+so these are shares of the backends' CPU time, by `perf`, in two runs each.
+
+| part | before | after | change |
+| --- | --- | --- | --- |
+| finding the timescale's table and reading its row | 1.6, 1.8 | under 0.1 | remembered until a trigger announces a change |
+| `txn()` | 0.8, 0.8 | 0.3, 0.4 | the sequence's id is remembered too |
+| checking the inserted rows | 1.7, 1.7 | 0.7, 0.7 | in C; a `WHEN` clause is parsed for each statement |
+| the floor and the marks | 0.6, 0.8 | 0.5, 0.8 | |
+| the row in `commits` | 3.2, 3.5 | 3.7, 3.4 | none: it is written during the wait |
+
+We had guessed that six points could go, and three did. **The default still misses the aim:** 21% at a load of 33, and 19% at 63. The rest is the wait itself. With
+servers side by side under one load, a transfer took 40% more CPU time than without stamps, and 12% more with the wait cut out (medians of seven). One plain sleep in place of the library's naps and spin
+gave 32%, within the noise, and only spinning gave 52%. Early release has no such sleep, because the flush outlasts a site's wait. It cost 9% and 12% in the same two runs.

@@ -3,7 +3,8 @@
 
 A transaction moves money between two accounts and adds two entries to the ledger. One more client
 times a read of a row, and a call of read_at, now and then. The lab runs the cluster in sites.toml.
-The rows take turns, so that a slow minute harms them all alike.
+The rows take short turns, and each turn is compared with that round's turn without stamps, so that
+a slow minute harms them all alike.
 """
 
 import argparse
@@ -104,9 +105,11 @@ def main() -> None:
     parser.add_argument("--scopes", nargs="+", choices=MODES, default=list(MODES))
     parser.add_argument("--skews", nargs="+", choices=SKEWS, default=list(SKEWS))
     parser.add_argument("--clients", type=int, default=64)
-    parser.add_argument("--seconds", type=int, default=8, help="of each run")
-    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--seconds", type=int, default=2, help="of each run")
+    parser.add_argument("--repeats", type=int, default=11)
     args = parser.parse_args()
+    if args.repeats < 2:
+        parser.error("--repeats must be at least 2")
     modes = ["none", *args.scopes]
 
     with ExitStack() as cleanup:
@@ -116,19 +119,20 @@ def main() -> None:
                           "shared_preload_libraries = spanclock")
         print(f"{args.clients} clients; medians of {args.repeats} runs of {args.seconds} s\n\n"
               "| accounts | scope | half-width, ms | commits a second | range | cost | "
-              "a read, ms | `read_at`, ms | load |\n" + "| --- " * 9 + "|", flush=True)
+              "quartiles | a read, ms | `read_at`, ms | load |\n" + "| --- " * 10 + "|", flush=True)
         for skew in args.skews:
             runs: dict[str, list[Run]] = {mode: [] for mode in modes}
             for mode in modes * args.repeats:
                 runs[mode].append(measure(server, mode, skew, args.clients, args.seconds))
-            plain = statistics.median(run.rate for run in runs["none"])
             for mode in modes:
                 usual = Run(*[statistics.median(column) for column in zip(*runs[mode])])
                 rates = [run.rate for run in runs[mode]]
+                costs = [1 - rate / plain.rate for rate, plain in zip(rates, runs["none"])]
+                low, cost, high = statistics.quantiles(costs, method="inclusive")
                 print(f"| `{skew}` | {mode} | {usual.half_width_ms:.2f} | {usual.rate:,.0f} | "
-                      f"{min(rates):,.0f} to {max(rates):,.0f} | {1 - usual.rate / plain:.0%} | "
-                      f"{usual.read_ms:.2f} | {usual.read_at_ms:.2f} | {usual.load:.0f} |",
-                      flush=True)
+                      f"{min(rates):,.0f} to {max(rates):,.0f} | {cost:.0%} | "
+                      f"{low:.0%} to {high:.0%} | {usual.read_ms:.2f} | {usual.read_at_ms:.2f} | "
+                      f"{usual.load:.0f} |", flush=True)
 
 
 if __name__ == "__main__":
