@@ -28,7 +28,8 @@ class Episode {
         begins_(begins),
         length_(dice.one_of({0.5, 2.0, 2.0, 5.0, 5.0, 15.0}) * (dice.chance(0.02) ? 6 : 1)),
         lone_clock_(dice.one_of({"counter", "witness"})),
-        fewest_(last ? 2 : 3) {}
+        fewest_(last ? 2 : 3),
+        ends_run_(last) {}
 
   // Returns when it is over.
   double draw() {
@@ -54,7 +55,9 @@ class Episode {
         lost_clocks_ > 0 && (2 * untrusted >= members ||
                              lost_clocks_ + (wild_ ? 2 : 1) >= fewest_in_a_site() - removed_);
     ordeal_.unlinked |= unlinked;
-    return begins_ + length_ + (unlinked ? kOperatorSeconds + shape_.short_era_wait() : 0);
+    // A step that nobody can test may end the era too, and the run must not end before the next.
+    const bool may_wait = unlinked || (stepped_walls_ && ends_run_);
+    return begins_ + length_ + (may_wait ? kOperatorSeconds + shape_.short_era_wait() : 0);
   }
 
   void add_at(double at, double lasts, std::string_view action, const std::string& keys) {
@@ -209,6 +212,7 @@ class Episode {
       trouble_link(shape_.links[dice_.from(0, count(shape_.links) - 1)]);
     } else if (kind <= 4) {
       jump(aim(anyone().target), "wall");
+      stepped_walls_ = true;
     } else if (kind == 5) {
       add("storm", aim(servers().target) + "requests_per_s = 2000\n");
     } else if (kind == 6) {
@@ -360,6 +364,8 @@ class Episode {
   // Servers that run in a liar's site. Two never learn which of them it was, so neither may be left
   // alone afterwards.
   int fewest_;
+  bool ends_run_;
+  bool stepped_walls_ = false;
   double last_ = 0;
   int lost_clocks_ = 0;
   int lost_disks_ = 0;

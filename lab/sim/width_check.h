@@ -23,10 +23,7 @@ class WidthCheck {
   uint64_t bound() const { return bound_; }
   uint64_t excused() const { return excused_; }  // of those, past the limit but for an exception
 
-  RunTime last_excused_refusal() const { return last_excused_refusal_; }
-
  private:
-  RunTime last_excused_refusal_ = -kEndOfTime;
   const Scenario* scenario_;
   const std::vector<Node>* nodes_;
   const Leeway* leeway_;
