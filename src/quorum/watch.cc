@@ -56,6 +56,18 @@ namespace quorum {
 // Twice the longest poll period that a host may set.
 constexpr Duration kLongestSearchRound = 2min;
 
+void Watcher::hear_reader(const HostTime& said, LocalTime now) {
+  const auto same = [&](const Reader& old) { return old.said.is_of_host(said); };
+  // A request that is late or replayed shows too early a time, as if its host disagreed.
+  const auto known = std::ranges::find_if(readers_, same);
+  if (known != readers_.end() && now - known->at < window_ && known->said.era == said.era &&
+      said.time + said.era.refuse / 2 < known->said.time + (now - known->at))
+    return;
+  std::erase_if(readers_, same);
+  if (readers_.size() == kEnoughHosts) readers_.erase(readers_.begin());
+  readers_.push_back({said, now});
+}
+
 void Watcher::hear(const HostClaim& claim, LocalTime now) {
   if (claim.era.id == 0 || claim.era.id > kLargestCounter ||
       !WallEstimate{claim.era, claim.span}.valid() ||
@@ -64,9 +76,7 @@ void Watcher::hear(const HostClaim& claim, LocalTime now) {
   }
   if (claim.live && claim.span.half_width() <= claim.era.refuse) {
     const HostTime said{claim.from, claim.era, claim.span.center(), claim.clock};
-    std::erase_if(readers_, [&](const Reader& old) { return old.said.is_of_host(said); });
-    if (readers_.size() == kEnoughHosts) readers_.erase(readers_.begin());
-    readers_.push_back({said, now});
+    hear_reader(said, now);
   }
   if (claim.live && claim.ahead && claim.basis > basis_ &&
       claim.span.earliest < claim.basis + window_) {

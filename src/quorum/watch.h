@@ -92,6 +92,8 @@ class Watcher {
     LocalTime at;
   };
 
+  void hear_reader(const HostTime& said, LocalTime now);
+
   LocalTime began_;
   Duration window_;  // in which every host in reach is heard
   LocalTime listens_until_;
