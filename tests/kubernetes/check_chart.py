@@ -23,6 +23,7 @@ from nodes import Nodes, get, run
 
 ROOT = Path(__file__).resolve().parents[2]
 CHART = ROOT / "packaging/helm/spanclock"
+LEAP_LIST = Path("/usr/share/zoneinfo/leap-seconds.list")
 ZONES = {f"node{n}": "east-1" if n <= 4 else "west-1" for n in range(1, 8)}
 
 
@@ -78,6 +79,28 @@ def start_control_plane() -> None:
 
 def blocks(language: str) -> list[str]:
     return re.findall(f"```{language}\n(.*?)```", (ROOT / "docs/kubernetes.md").read_text(), re.S)
+
+
+def check_values_reach_pods() -> None:
+    """A change of a value replaces the pods that read it, and no others."""
+    def pods(*values: str) -> dict[str, Any]:
+        listed = run("kubectl", "create", "--dry-run=server", "-o", "jsonpath={@}{'\\n'}", "-f", "-",
+                     stdin=run("helm", "template", "other", CHART, "-f", "-", *values, stdin=base))
+        made = map(json.loads, listed.splitlines())
+        return {m["kind"]: m["spec"]["template"] for m in made if m["kind"].endswith("Set")}
+
+    base = "server: {chronySources: [server old.test]}"
+    before = pods()
+    for value, replaced in (("--set=server.chronySources={server new.test}", {"StatefulSet"}),
+                            ("--set=server.http=[::]:7342", {"StatefulSet"}),
+                            ("--set=server.leapList=none", {"StatefulSet"}),
+                            (f"--set-file=server.leapList={LEAP_LIST}", {"StatefulSet"}),
+                            ("--set=clusterDomain=other.test", {"StatefulSet", "DaemonSet"}),
+                            ("--set=sites[0].name=main,sites[0].servers=4", set())):
+        changed = {kind for kind, pod in pods(value).items() if pod != before[kind]}
+        expect(changed == replaced, f"{value} replaces the pods of {replaced}, not of {changed}")
+    expect(not succeeds("helm", "template", CHART, f"--set=server.leapList={LEAP_LIST}"),
+           "a path is no list")
 
 
 class Check:
@@ -151,8 +174,11 @@ class Check:
         reader.start()
         old = {uid for uid, pod in self.nodes.pods.items() if "found" not in pod.name}
         run("helm", "upgrade", "clock", CHART, "-n", "spanclock", "--reuse-values",
-            "--set=image.tag=next")
+            "--set=image.tag=next", f"--set-file=server.leapList={LEAP_LIST}")
         self.await_rollout()
+        named = self.nodes.pod("clock-east-0").execute(
+            "sh", "-c", "cd /etc/spanclock && cat $(sed -n 's/^leap_list = //p' *-east-0.toml | xargs)")
+        expect(named.stdout == LEAP_LIST.read_text(), "a server has the new list of leap seconds")
         expect(len(old & self.nodes.pods.keys()) == 2, "only the applications' pods have stayed")
         values = Path("values.yaml")
         values.write_text(values.read_text().replace("servers: 3", "servers: 4", 1))
@@ -194,6 +220,7 @@ def main(tools: str, programs: str, root: str = "") -> None:
     os.chdir(folder)
     try:
         start_control_plane()
+        check_values_reach_pods()
         check = Check(nodes)
         check.install()
         check.upgrade()

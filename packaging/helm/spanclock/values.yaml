@@ -27,6 +27,9 @@ server:
   # For UTC: lines of chrony.conf, such as "server ntp1.example.com iburst". With any, each server
   # gets a chronyd beside it, which sets no clock. `utc_references` says which of them vote.
   chronySources: []
+  # The text of a leap-seconds.list that is newer than the image's: give it with --set-file. Or "none",
+  # if those sources never smear.
+  leapList: ""
   storageClassName: ""
   storage: 1Gi  # the log of UTC takes up to 5Gi a year
   priorityClassName: ""

@@ -37,3 +37,34 @@ securityContext:
   readOnlyRootFilesystem: true
   capabilities: {drop: [ALL]}
 {{- end }}
+
+{{/* The files that programs read as they start. Pods carry checksums of these, so that a change replaces them. */}}
+{{- define "spanclock.seeds" -}}
+seeds = [{{ include "spanclock.domain" . | quote }}]
+{{- end }}
+
+{{- define "spanclock.agentToml" -}}
+{{ include "spanclock.seeds" . }}
+keys = "host.keys"
+{{- end }}
+
+{{- define "spanclock.serverToml" -}}
+{{ include "spanclock.seeds" . }}
+keys = "server.keys"
+http = {{ quote .Values.server.http }}
+{{- if .Values.server.chronySources }}
+chronyd = "127.0.0.1:7323"
+{{- end }}
+{{- with .Values.server.leapList }}
+leap_list = {{ eq . "none" | ternary "none" "leap-seconds.list" | quote }}
+{{- end }}
+{{- end }}
+
+{{- define "spanclock.utcFiles" -}}
+{{- with .Values.server.chronySources }}
+chrony.conf: {{ printf "%s\ncmdport 7323\nbindcmdaddress /\n" (join "\n" .) | toJson }}
+{{- end }}
+{{- with .Values.server.leapList }}
+leap-seconds.list: {{ toJson . }}
+{{- end }}
+{{- end }}

@@ -18,6 +18,8 @@ spec:
   template:
     metadata:
       labels: *labels
+      annotations:
+        checksum/config: {{ include "spanclock.agentToml" $ | sha256sum | quote }}
     spec:
       {{- include "spanclock.pod" $ | nindent 6 }}
       nodeSelector: {{ toJson ($site.nodeSelector | default dict) }}
@@ -42,8 +44,9 @@ spec:
           command: [spanclock-agent, --name, $(NODE)]
           env:
             - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+          # Only the cluster's scope, so that a site whose servers are down can still replace its agents.
           readinessProbe:
-            exec: {command: [spanclock, health, --limit-ms, "250"]}
+            exec: {command: [spanclock, health, --scope, cluster, --limit-ms, "250"]}
             periodSeconds: 5
             timeoutSeconds: 3
             failureThreshold: 1

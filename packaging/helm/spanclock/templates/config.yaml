@@ -6,35 +6,22 @@ metadata:
   labels: {{- include "spanclock.labels" . | nindent 4 }}
 data:
   admin.toml: |
-    seeds = [{{ quote $domain }}]
+    {{ include "spanclock.seeds" . }}
     keys = "admin.keys"
-  {{- with .Values.server.chronySources }}
-  chrony.conf: |
-    {{- range . }}
-    {{ . }}
-    {{- end }}
-    cmdport 7323
-    bindcmdaddress /
-  {{- end }}
+  {{- include "spanclock.utcFiles" . | nindent 2 }}
   {{- range $site := .Values.sites }}
   {{- if and (gt (len $.Values.sites) 1) (not $site.nodeSelector) }}
   {{- fail (printf "site %s needs a nodeSelector, as there are several sites" $site.name) }}
   {{- end }}
   agent.{{ $site.name }}.toml: |
     site = {{ quote $site.name }}
-    seeds = [{{ quote $domain }}]
-    keys = "host.keys"
+    {{- include "spanclock.agentToml" $ | nindent 4 }}
   {{- range until (int $site.servers) }}
   {{- $name := printf "%s-%s-%d" $.Release.Name $site.name . }}
   {{ $name }}.toml: |
     name = {{ quote $name }}
     site = {{ quote $site.name }}
     address = "{{ $name }}.{{ $domain }}"
-    seeds = [{{ quote $domain }}]
-    keys = "server.keys"
-    http = {{ quote $.Values.server.http }}
-    {{- if $.Values.server.chronySources }}
-    chronyd = "127.0.0.1:7323"
-    {{- end }}
+    {{- include "spanclock.serverToml" $ | nindent 4 }}
   {{- end }}
   {{- end }}

@@ -19,6 +19,8 @@ spec:
   template:
     metadata:
       labels: *labels
+      annotations:
+        checksum/config: {{ cat (include "spanclock.serverToml" $) (include "spanclock.utcFiles" $) | sha256sum | quote }}
     spec:
       {{- include "spanclock.pod" $ | nindent 6 }}
       nodeSelector: {{ toJson ($site.nodeSelector | default dict) }}
