@@ -11,8 +11,9 @@
 namespace sc {
 
 // Reads an admin configuration and its keys. A seed that doesn't resolve is passed over, unless
-// none does.
-Result<AdminTarget> load_admin_target(const Path& config_file);
+// that leaves none, even with those that `remembered` gives for the cluster.
+Result<AdminTarget> load_admin_target(
+    const Path& config_file, const std::function<std::vector<Address>(ClusterId)>& remembered = {});
 
 // Remembers the roster from one operation to the next, so it outlives its seeds. One thread at a
 // time.

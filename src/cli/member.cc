@@ -5,6 +5,7 @@
 #include "cli/fields.h"
 #include "cli/local_cluster.h"
 #include "cli/session.h"
+#include "os/resolve.h"
 
 namespace sc::cli {
 namespace {
@@ -130,6 +131,7 @@ constexpr auto kBeforeChange = Survey::Extent::everyone;
 }  // namespace
 
 ExitCode run_member_add(const MemberOptions& options) {
+  limit_look_ups(options.timeout / 2);
   const auto joiner = describe_joiner(options, layout_of(options));
   if (!joiner) return complain(ExitCode::bad_input, joiner.error());
   return with_view(options, kBeforeChange, [&](Session& session, const ClusterView& view) {

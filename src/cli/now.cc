@@ -7,6 +7,7 @@
 #include "admin/text.h"
 #include "cli/commands.h"
 #include "cli/explanation.h"
+#include "os/resolve.h"
 #include "page/page.h"
 
 namespace sc::cli {
@@ -67,6 +68,8 @@ ExitCode refuse(int error, std::string_view context) {
 }
 
 ExitCode read_remotely(const NowOptions& options) {
+  const auto deadline = Steady::now() + options.timeout;
+  limit_look_ups(options.timeout / 2);
   std::array<char, 512> reason{};
   spanclock_remote* opened = nullptr;
   int error = spanclock_remote_open_scope(options.config.c_str(), options.scope.c_str(), &opened,
@@ -75,12 +78,13 @@ ExitCode read_remotely(const NowOptions& options) {
   if (error != 0) return refuse(error, options.config);
   const std::unique_ptr<spanclock_remote, decltype(&spanclock_remote_close)> remote(
       opened, spanclock_remote_close);
+  const int64_t left = std::max<Duration>(deadline - Steady::now(), 0ns).count();
   if (spanclock_utc utc{}; options.utc) {
-    error = spanclock_remote_now_utc(remote.get(), options.timeout.count(), &utc);
+    error = spanclock_remote_now_utc(remote.get(), left, &utc);
     return error == 0 ? show(utc, options) : refuse(error, "asking the servers");
   }
   spanclock_reading reading{};
-  error = spanclock_remote_read(remote.get(), options.timeout.count(), &reading);
+  error = spanclock_remote_read(remote.get(), left, &reading);
   return error == 0 ? show(reading, options) : refuse(error, "asking the servers");
 }
 

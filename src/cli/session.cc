@@ -4,6 +4,7 @@
 
 #include "config/suggest.h"
 #include "config/table.h"
+#include "os/resolve.h"
 
 namespace sc::cli {
 namespace {
@@ -23,23 +24,29 @@ std::string toml_list(const std::set<std::string>& texts) {
 
 }  // namespace
 
-Session::Session(const AdminOptions& options, const AdminTarget& target, Seen seen)
+Session::Session(const AdminOptions& options, const AdminTarget& target, Seen seen,
+                 std::chrono::steady_clock::time_point deadline)
     : config_(weakly_canonical(Path(options.config))),
       cluster_(target.keys.cluster),
       client_(target),
       seen_(std::move(seen)),
-      timeout_(options.timeout) {
-  restart_timeout();
-}
+      timeout_(options.timeout),
+      deadline_(deadline) {}
 
 Result<Session> Session::open(const AdminOptions& options) {
-  auto target = load_admin_target(options.config);
+  const auto deadline = std::chrono::steady_clock::now() + options.timeout;
+  limit_look_ups(options.timeout / 2);
+  Seen seen;
+  const auto target = load_admin_target(options.config, [&](ClusterId cluster) {
+    seen = load_seen(options.config, cluster);
+    std::vector<Address> addresses;
+    for (const std::string& text : seen.addresses) {
+      if (const auto address = Address::parse(text)) addresses.push_back(*address);
+    }
+    return addresses;
+  });
   if (!target) return tl::unexpected(target.error());
-  Seen seen = load_seen(options.config, target->keys.cluster);
-  for (const std::string& text : seen.addresses) {
-    if (const auto address = Address::parse(text)) target->seeds.push_back(*address);
-  }
-  return Session(options, *target, std::move(seen));
+  return Session(options, *target, std::move(seen), deadline);
 }
 
 // It is only a cache, so one that is missing, damaged or another cluster's counts as empty.

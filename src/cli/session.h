@@ -13,6 +13,7 @@ namespace sc::cli {
 
 class Session {
  public:
+  // Names may take half of the timeout. The rest is for the addresses that are known without them.
   static Result<Session> open(const AdminOptions& options);
 
   // All operations share the command's one timeout, until `restart_timeout`.
@@ -42,7 +43,8 @@ class Session {
     bool operator==(const Seen&) const = default;
   };
 
-  Session(const AdminOptions& options, const AdminTarget& target, Seen seen);
+  Session(const AdminOptions& options, const AdminTarget& target, Seen seen,
+          std::chrono::steady_clock::time_point deadline);
   static Seen load_seen(const Path& config, ClusterId cluster);
 
   Path config_;

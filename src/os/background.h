@@ -27,9 +27,9 @@ class Background {
     }
   }
 
-  // The result, once.
-  std::optional<T> collect() {
-    if (!running() || result_.wait_for(0s) != std::future_status::ready) return std::nullopt;
+  // The result, once, if it comes within `patience`.
+  std::optional<T> collect(Duration patience = 0s) {
+    if (!running() || result_.wait_for(patience) != std::future_status::ready) return std::nullopt;
     return result_.get();
   }
 

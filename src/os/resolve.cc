@@ -4,12 +4,37 @@
 #include <nss.h>
 
 #include <algorithm>
+#include <atomic>
 #include <charconv>
 #include <memory>
 
+#include "os/background.h"
 #include "os/socket_address.h"
 
 namespace sc {
+namespace {
+
+constexpr Duration kUnlimited = Duration::max();
+std::atomic<Duration> patience = kUnlimited;
+
+Result<std::vector<Address>> look_up(const HostAndPort& parts) {
+  const addrinfo hints{.ai_family = AF_UNSPEC, .ai_socktype = SOCK_DGRAM};
+  addrinfo* list = nullptr;
+  if (const int error = getaddrinfo(parts.host.c_str(), nullptr, &hints, &list); error != 0) {
+    return fail("can't resolve \"{}\": {}", parts.host, gai_strerror(error));
+  }
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(list, freeaddrinfo);
+  std::vector<Address> addresses;
+  for (const addrinfo* entry = list; entry != nullptr; entry = entry->ai_next) {
+    SocketAddress found;
+    std::memcpy(found.raw(), entry->ai_addr, std::min(entry->ai_addrlen, found.size));
+    const Address address{found.address().ip, parts.port};
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+  }
+  return addresses;
+}
+
+}  // namespace
 
 std::optional<Address> HostAndPort::numeric() const {
   const bool ipv6 = host.find(':') != std::string::npos;
@@ -53,27 +78,23 @@ Result<std::vector<Address>> resolve(std::string_view text) {
       parts->host.find_first_not_of("0123456789.") == std::string::npos) {
     return fail("\"{}\" is no valid IP address", parts->host);
   }
-
-  const addrinfo hints{.ai_family = AF_UNSPEC, .ai_socktype = SOCK_DGRAM};
-  addrinfo* list = nullptr;
-  if (const int error = getaddrinfo(parts->host.c_str(), nullptr, &hints, &list); error != 0) {
-    return fail("can't resolve \"{}\": {}", parts->host, gai_strerror(error));
-  }
-  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(list, freeaddrinfo);
-  std::vector<Address> addresses;
-  for (const addrinfo* entry = list; entry != nullptr; entry = entry->ai_next) {
-    SocketAddress found;
-    std::memcpy(found.raw(), entry->ai_addr, std::min(entry->ai_addrlen, found.size));
-    const Address address{found.address().ip, parts->port};
-    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
-  }
-  return addresses;
+  const Duration limit = patience;
+  if (limit == kUnlimited) return look_up(*parts);
+  Background<Result<std::vector<Address>>> work;
+  work.start([name = *parts] { return look_up(name); });
+  return work.collect(limit).value_or(
+      fail("can't resolve \"{}\": no answer from the name server", parts->host));
 }
 
 Resolved resolve_all(const std::vector<std::string>& texts) {
+  // Under a limit they all wait side by side.
+  const auto launch = patience.load() == kUnlimited ? std::launch::deferred : std::launch::async;
+  std::vector<std::future<Result<std::vector<Address>>>> answers;
+  answers.reserve(texts.size());
+  for (const std::string& text : texts) answers.push_back(std::async(launch, resolve, text));
   Resolved all;
-  for (const std::string& text : texts) {
-    if (const auto found = resolve(text)) {
+  for (auto& answer : answers) {
+    if (const auto found = answer.get()) {
       all.addresses.insert(all.addresses.end(), found->begin(), found->end());
     } else {
       all.problems.push_back(found.error());
@@ -81,6 +102,8 @@ Resolved resolve_all(const std::vector<std::string>& texts) {
   }
   return all;
 }
+
+void limit_look_ups(Duration limit) { patience = limit; }
 
 void resolve_without_plugins() { __nss_configure_lookup("hosts", "files dns"); }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "time/units.h"
 #include "wire/address.h"
 
 namespace sc {
@@ -31,6 +32,10 @@ struct Resolved {
   std::vector<std::string> problems;
 };
 Resolved resolve_all(const std::vector<std::string>& texts);
+
+// From now on, this process waits no longer than this for a name, or for a list of them. A command
+// that has a timeout calls it before it reads any file.
+void limit_look_ups(Duration limit);
 
 // Limits `resolve` to /etc/hosts and DNS. A statically linked program calls it once at its start,
 // because glibc would load its other name services as shared libraries.

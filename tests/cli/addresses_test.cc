@@ -28,6 +28,42 @@ TEST(HostNames, AreKeptInEveryFileAndOneThatIsGoneHoldsNothingUp) {
   EXPECT_THAT(must(read_file(dir / "hosts/b/agent.toml")), HasSubstr("\"localhost:7000\""));
 }
 
+TEST(HostNames, ThatNeverResolveKeepNoCommandPastItsTimeout) {
+  const TestCluster cluster;
+  const TempFolder folder;
+  // Nothing writes to this pipe, so each look-up hangs in /etc/hosts for good, and asks nobody.
+  const auto hanging = [&](const Words& command) {
+    Words argv{
+        "unshare",
+        "-Urm",
+        "sh",
+        "-c",
+        R"(mount --bind "$0/pipe" /etc/hosts && mount --bind "$0/nss" /etc/nsswitch.conf && timeout 60 "$@")",
+        folder / ""};
+    argv.insert(argv.end(), command.begin(), command.end());
+    return run(argv);
+  };
+  ASSERT_EQ(run({"mkfifo", folder / "pipe"}).code, 0);
+  folder.write("nss", "hosts: files\n");
+  if (hanging({"true"}).code != 0) GTEST_SKIP() << "no user namespaces";
+  cluster.await_healthy();
+  const Path agent = cluster.dir() / "hosts/a/agent.toml";
+  replace_in(agent, R"(seeds = \[)", R"(seeds = ["a.test", "b.test", "c.test", )");
+  replace_in(cluster.dir() / "admin.toml", R"(seeds = \[[^\]]*\])",
+             R"(seeds = ["a.test", "b.test", "c.test"])");
+
+  const Words status = cluster.admin_argv({"status", "--timeout", "4"});
+  EXPECT_TRUE(ended(hanging(status), 0, "3 of 3 answer"));
+  EXPECT_TRUE(
+      ended(hanging({program("spanclock"), "now", "--remote", "--timeout", "4", "--config", agent}),
+            0, "earliest"));
+  EXPECT_TRUE(ended(hanging(cluster.admin_argv({"member", "add", "s4", "--site", "a", "--address",
+                                                "d.test", "--timeout", "1"})),
+                    2, "no answer from the name server"));
+  remove(cluster.dir() / "admin.toml.seen");
+  EXPECT_TRUE(ended(hanging(status), 2, "no answer from the name server"));
+}
+
 TEST(Address, ChangesInPlaceAndHostsFollow) {
   TestCluster cluster;
   const OrderWatch watch(cluster);
