@@ -25,8 +25,9 @@ std::string_view meaning_of(std::string_view part) {
       {"recovery", "left from an outage or a recovery"},
       {"host_hop", "the round trip from this host to its servers"},
       {"servers_apart",
-       "the offset between this host's servers, as while they narrow after a recovery"},
-      {"host_poll_age", "drift since this host's last sync; poll_ms sets it"},
+       "the offset between this host's servers, or drift while they gave nothing narrower"},
+      {"host_poll_age",
+       "drift since this host's last sync; poll_ms sets it, or servers that are busy"},
       {"margin", "fixed, for skew between CPUs"}};
   return meanings.at(part);
 }

@@ -54,7 +54,7 @@ std::string Explanation::text() const {
 Explanation explain(const HostState& state) {
   const bool outage = state.report.outage.cause != Outage::Cause::none;
   if (state.syncing() && !outage) return explain_width(state);
-  Explanation why{std::string(wording(state.report.state).meaning)};
+  Explanation why{std::string(wording(state.state()).meaning)};
   if (state.age && state.agent_silent()) {
     why.cause = fmt::format("the page is {} old: the agent has stopped, or is stuck",
                             duration_text(*state.age));

@@ -121,11 +121,26 @@ Result<HostState> inspect_host(const std::string& page, const std::string& scope
       [&](const HostStates& all) { return choose_scope(all, scope); });
 }
 
-bool HostState::agent_silent() const {
-  return claims_sync(report.state) && age > std::max(kLeastSilence, kSilentRounds * report.poll);
+const HostState& worst_scope(const HostStates& states, Duration limit) {
+  return *std::ranges::max_element(states, {}, [&](const HostState& state) {
+    return state.health(limit) ? state.span->half_width() : Duration::max();
+  });
 }
 
-bool HostState::syncing() const { return claims_sync(report.state) && !agent_silent(); }
+Duration HostState::patience() const {
+  return std::max(kLeastSilence, kSilentRounds * report.poll);
+}
+
+bool HostState::agent_silent() const {
+  return claims_sync(report.state) && age > patience() && now &&
+         *now - report.outage_heard > patience();
+}
+
+AgentState HostState::state() const {
+  return claims_sync(report.state) && age > patience() ? AgentState::coasting : report.state;
+}
+
+bool HostState::syncing() const { return claims_sync(state()); }
 
 std::vector<std::string> HostState::warnings() const {
   std::vector<std::string> warnings;
@@ -142,24 +157,34 @@ NamedParts HostState::parts() const {
   const Duration hop = std::min(
       width.hop, std::ranges::max(report.sources, {}, &SourceReport::round_trip).round_trip);
   NamedParts parts = named_parts(width.server);
-  parts.insert(parts.end(), {{"host_hop", hop}, {"servers_apart", width.hop - hop}});
+  parts.emplace_back("host_hop", hop);
   // The span was read after the report, so it may be of a later round, and narrower than its parts.
   Duration left = span->half_width() - width.margin;
   for (auto& [name, size] : parts) {
     size = std::min(size, left);
     left -= size;
   }
-  parts.insert(parts.end(), {{"host_poll_age", left}, {"margin", width.margin}});
+  // A running agent asks in each poll period. A span that has grown for much longer than that has
+  // had nothing narrower from its servers.
+  const double drift = drift_bound_ppm(era.oscillator_ppm, era.slew_ppm) / 1e6;
+  Duration aged = left - std::min(width.hop - hop, left);
+  if (aged > kSilentRounds * report.poll * drift && !agent_silent())
+    aged = std::chrono::floor<Duration>(report.poll * drift);
+  parts.insert(parts.end(),
+               {{"servers_apart", left - aged}, {"host_poll_age", aged}, {"margin", width.margin}});
   return parts;
 }
 
 Result<> HostState::health(Duration limit) const {
-  if (!span) return fail("{}: {}", span.error(), explain(*this).text());
+  const std::string where =
+      scope == Scope::cluster ? ""
+                              : fmt::format("in the scope of {} {}, ", name_of(scope), scope_name);
+  if (!span) return fail("{}{}: {}", where, span.error(), explain(*this).text());
   if (report.unknown_site) return tl::unexpected(std::string(kUnknownSite));
-  if (!syncing()) return tl::unexpected(explain(*this).text());
+  if (!syncing()) return tl::unexpected(where + explain(*this).text());
   if (span->half_width() >= limit) {
-    return fail("the half-width is {}, not under {}: {}", duration_text(span->half_width()),
-                duration_text(limit), explain(*this).text());
+    return fail("{}the half-width is {}, not under {}: {}", where,
+                duration_text(span->half_width()), duration_text(limit), explain(*this).text());
   }
   return {};
 }

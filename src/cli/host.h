@@ -37,13 +37,18 @@ struct HostState {
   std::optional<UtcOffset> utc_offset;
   std::optional<Duration> utc_half_width;  // of a read of UTC; absent if that is refused
 
-  // The page claims a working sync, but has stood still for many rounds.
+  // The page claims a working sync, but no reply has been noted on it for many rounds.
   bool agent_silent() const;
+  // The agent's state is of the cluster's scope. It may get no time in a narrower one all the same.
+  AgentState state() const;
   bool syncing() const;
   // They add up to the half-width. Empty if the read was refused.
   NamedParts parts() const;
   std::vector<std::string> warnings() const;
   Result<> health(Duration limit) const;
+
+ private:
+  Duration patience() const;
 };
 
 // One for each of the host's scopes, the cluster's first.
@@ -51,6 +56,8 @@ using HostStates = std::vector<HostState>;
 Result<HostStates> inspect_scopes(const std::string& page);
 // The one that `scope` names, as the library takes it.
 Result<HostState> choose_scope(const HostStates& states, const std::string& scope);
+// The first that is unhealthy, or else the widest.
+const HostState& worst_scope(const HostStates& states, Duration limit);
 Result<HostState> inspect_host(const std::string& page, const std::string& scope = "cluster");
 
 }  // namespace sc::cli

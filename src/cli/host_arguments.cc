@@ -68,8 +68,10 @@ void add_why(CLI::App& app, int& exit_code) {
 
 void add_health(CLI::App& app, int& exit_code) {
   auto& command = add_command(app, "health", "Check that this host reads a narrow, fresh span",
-                              "Exits 0 if it does, and 4 with the reason if it doesn't.");
+                              "Exits 0 if it does, and 4 with the reason if it doesn't. Without "
+                              "--scope,\nit checks every scope that this host has.");
   auto& options = bind(command, run_health, exit_code);
+  options.scope.clear();
   add_page(command, options.page);
   add_duration(command, "--limit-ms", options.limit, 1ms, "The half-width to stay under");
   add_duration(command, "--wall-offset-ms", options.wall_offset, 1ms,

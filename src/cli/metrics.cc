@@ -84,8 +84,9 @@ std::string host_metrics(const std::string& page) {
   const HostState* state = states ? &states->front() : nullptr;
   Exposition out("spanclock_host_");
   out.gauge("readable", "1 while reads succeed.", state != nullptr && state->span ? 1 : 0);
-  out.gauge("syncing", "1 while the agent runs and gets time from servers.",
-            state != nullptr && state->span && state->syncing() ? 1 : 0);
+  out.gauge(
+      "syncing", "1 while the agent runs and gets time in each of its scopes.",
+      state != nullptr && state->span && std::ranges::all_of(*states, &HostState::syncing) ? 1 : 0);
   if (state != nullptr) {
     add_state(out, *state);
     add_utc(out, *state);
@@ -99,8 +100,8 @@ ExitCode serve(const MetricsOptions& options) {
   if (!address) return complain(ExitCode::bad_input, "--listen takes 127.0.0.1:7343 or [::1]:7343");
   const auto metrics = [&] { return HttpReply{200, host_metrics(options.page), kExpositionType}; };
   const auto health = [&] {
-    return verdict_reply(inspect_host(options.page).and_then([](const HostState& state) {
-      return state.health(kPromisedHalfWidth);
+    return verdict_reply(inspect_scopes(options.page).and_then([](const HostStates& all) {
+      return worst_scope(all, kPromisedHalfWidth).health(kPromisedHalfWidth);
     }));
   };
   const Signals signals{SIGINT, SIGTERM};

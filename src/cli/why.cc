@@ -62,7 +62,7 @@ Json why_json(const HostState& state, const HostStates& all) {
   for (const SourceReport& source : sources_of(state))
     sources.push_back(source_json(source, state));
   const DoubtfulWindow& doubt = state.doubtful;
-  return {{"state", state.agent_silent() ? "stopped" : wording(state.report.state).name},
+  return {{"state", state.agent_silent() ? "stopped" : wording(state.state()).name},
           {"scope", state.scope_name},
           {"half_width_ns", half_width_json(state)},
           {"refusal", state.span ? Json() : Json(state.span.error())},
@@ -87,7 +87,7 @@ std::string summary_text(const HostState& state) {
   const Wording agent =
       state.agent_silent()
           ? Wording{"stopped", "the page stands still, so the span widens at the drift bound"}
-          : wording(state.report.state);
+          : wording(state.state());
   std::vector<Row> rows{{"half-width", state.span ? duration_text(state.span->half_width())
                                                   : "REFUSED: " + state.span.error()},
                         {"cause", explain(state).text()},
@@ -152,7 +152,7 @@ std::string sources_text(const HostState& state) {
 
 // The best of a few tries, since a pause between the clocks' readings adds to one.
 Result<Duration> wall_offset_bound(const HostOptions& options) {
-  const auto clock = open_clock(options.page, options.scope);
+  const auto clock = open_clock(options.page, options.scope.empty() ? "cluster" : options.scope);
   if (!clock) return tl::unexpected(clock.error());
   Duration least = Duration::max();
   for (int i = 0; i < 3; ++i) {
@@ -180,7 +180,10 @@ ExitCode run_why(const HostOptions& options) {
 }
 
 ExitCode run_health(const HealthOptions& options) {
-  const auto state = inspect_host(options.page, options.scope);
+  const auto state = inspect_scopes(options.page).and_then([&](const HostStates& all) {
+    return options.scope.empty() ? worst_scope(all, options.limit)
+                                 : choose_scope(all, options.scope);
+  });
   const auto warnings = state ? state->warnings() : std::vector<std::string>{};
   Result<> health = state.and_then([&](const HostState& s) { return s.health(options.limit); });
   const Result<Duration> wall_offset = wall_offset_bound(options);

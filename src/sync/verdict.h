@@ -17,7 +17,7 @@ enum class Verdict : uint8_t {
   no_time,
   not_member,
   old_era,
-  wide,
+  wide,  // these two are given only by older agents
   busy,
   disagrees,
   impossible,

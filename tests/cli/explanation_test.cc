@@ -71,6 +71,21 @@ TEST(Explanation, GivesTheServersOutageAndNotThePollsAge) {
   EXPECT_THAT(why.text(), HasSubstr("reads are refused in 100 s"));
 }
 
+TEST(Explanation, AnAgentThatHearsRepliesIsNotBlamedForAnOldSpan) {
+  HostState state = host();
+  state.report.outage_heard = kNow - 100ms;
+  state.age = 30s;
+  EXPECT_THAT(explain(state).cause, HasSubstr("too few servers give time"));
+}
+
+TEST(Explanation, ThePollIsNotBlamedWhileServersGiveNothingNarrower) {
+  HostState state = host();
+  state.span = Span{}.padded(14ms);
+  EXPECT_THAT(explain(state).cause, HasSubstr("they gave nothing narrower"));
+  state.report.poll = 30s;
+  EXPECT_THAT(explain(state).cause, HasSubstr("poll_ms sets it"));
+}
+
 TEST(Explanation, ADeadAgentOutranksWhatItLastHeard) {
   HostState state = host();
   state.report.outage = {Outage::Cause::no_steerer};
