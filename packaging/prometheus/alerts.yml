@@ -31,6 +31,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The steerer changed more than three times in 15 minutes.
+      # Any one server that follows the steerer can tell the first. The second is for a site that has
+      # no servers of its own to lose.
+      - alert: SpanclockSiteLost
+        expr: >
+          max by (cluster_id, host_site) (spanclock_server_site_steered) == 0
+          or max by (cluster_id, host_site) (spanclock_server_hosts_heard) == 0
+          and max by (cluster_id, host_site) (spanclock_server_hosts_in_trouble{trouble="silent"}) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Site {{ $labels.host_site }} is down or cut off, or too few of its servers run."
+      - alert: SpanclockScopeTooWide
+        expr: min by (cluster_id, kind, scope) (spanclock_server_scope_half_width_seconds) >= 0.005
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No server is under 5 ms in the scope of {{ $labels.kind }} {{ $labels.scope }}."
       - alert: SpanclockSiteTooWide
         expr: min by (cluster_id, site) (spanclock_server_half_width_seconds) >= 0.005
         for: 30s
@@ -85,7 +102,7 @@ groups:
       - alert: SpanclockHostsInTrouble
         expr: >
           max by (cluster_id, host_site, trouble) (max_over_time(
-          spanclock_server_hosts_in_trouble{trouble=~"silent|refusing|wide|not_syncing"}[30s])) > 0
+          spanclock_server_hosts_in_trouble{trouble=~"silent|refusing|wide|not_syncing|duplicate"}[30s])) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -145,19 +162,21 @@ groups:
   - name: spanclock-hosts
     rules:
       - alert: SpanclockHostRefusesReads
-        expr: spanclock_host_readable == 0
+        expr: spanclock_host_readable == 0 or ignoring (kind, scope) spanclock_host_scope_readable == 0
         for: 10s
         labels: {severity: critical}
         annotations:
-          summary: "Applications on {{ $labels.instance }} get no time."
+          summary: "Applications on {{ $labels.instance }} get no time{{ with $labels.scope }} in the scope {{ . }}{{ end }}."
       - alert: SpanclockHostNotSyncing
         expr: spanclock_host_syncing == 0 and spanclock_host_readable == 1
         for: 30s
         labels: {severity: warning}
         annotations:
-          summary: "The agent on {{ $labels.instance }} is stopped or cut off."
+          summary: "The agent on {{ $labels.instance }} is stopped, or cut off from a scope's servers."
       - alert: SpanclockHostTooWide
-        expr: spanclock_host_half_width_seconds >= 0.005
+        expr: >
+          spanclock_host_half_width_seconds >= 0.005
+          or ignoring (kind, scope) spanclock_host_scope_half_width_seconds >= 0.005
         for: 1m
         labels: {severity: warning}
         annotations:

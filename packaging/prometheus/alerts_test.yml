@@ -179,6 +179,59 @@ tests:
         expr: *firing
         exp_samples:
           - {labels: '{alertname="SpanclockHostRefusesReads"}', value: 1}
+  - name: One scope alone widens, until a host refuses it
+    interval: 1m
+    input_series:
+      - series: 'spanclock_host_readable{instance="h1"}'
+        values: 1x20
+      - series: 'spanclock_host_half_width_seconds{instance="h1"}'
+        values: 0.003x20
+      - series: 'spanclock_host_scope_readable{instance="h1", kind="site", scope="east"}'
+        values: 1x13 0x5
+      - series: 'spanclock_host_scope_half_width_seconds{instance="h1", kind="site", scope="east"}'
+        values: 0.0001 0.0001 0.002+0.021x11 stale
+      - series: 'spanclock_server_scope_half_width_seconds{cluster_id="c", server="s1", kind="site", scope="east"}'
+        values: 0.0001x13 0.02x5
+    promql_expr_test:
+      - {eval_time: 3m, expr: *firing, exp_samples: []}
+      - eval_time: 5m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockHostTooWide"}', value: 1}
+      - eval_time: 16m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockHostRefusesReads"}', value: 1}
+          - {labels: '{alertname="SpanclockScopeTooWide"}', value: 1}
+  - name: One follower tells of a site that is lost at 60 s, and not of a frame that missed it
+    interval: 15s
+    input_series:
+      - series: 'spanclock_server_site_steered{cluster_id="c", server="s2", host_site="west"}'
+        values: 1 0 1 1 1 0x10
+    promql_expr_test:
+      - {eval_time: 30s, expr: *firing, exp_samples: []}
+      - {eval_time: 70s, expr: *firing, exp_samples: []}
+      - eval_time: 100s
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockSiteLost"}', value: 1}
+  - name: A site of hosts alone is lost at 50 s, and an empty one never is
+    interval: 15s
+    input_series:
+      - series: 'spanclock_server_hosts_heard{cluster_id="c", host_site="office"}'
+        values: 9x4 0x10
+      - series: 'spanclock_server_hosts_in_trouble{cluster_id="c", host_site="office", trouble="silent"}'
+        values: 0x4 9x10
+      - series: 'spanclock_server_hosts_heard{cluster_id="c", host_site="empty"}'
+        values: 0x15
+      - series: 'spanclock_server_hosts_in_trouble{cluster_id="c", host_site="empty", trouble="silent"}'
+        values: 0x15
+    promql_expr_test:
+      - {eval_time: 70s, expr: *firing, exp_samples: []}
+      - eval_time: 100s
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockSiteLost"}', value: 1}
   - name: All of a host's clocks jump
     interval: 1m
     input_series:

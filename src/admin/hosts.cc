@@ -23,6 +23,7 @@ Json site_json(const SiteHosts& site) {
   }
   return {{"name", site.name},
           {"heard", site.spread.hosts},
+          {"unknown", site.unknown},
           {"half_width", widths},
           {"troubles", troubled}};
 }
@@ -42,11 +43,20 @@ std::optional<Duration> half_width_of(const HostRecord& host, const ClusterView&
   return *last + std::chrono::ceil<Duration>(host.verdict.age * (view.drift_bound_ppm() / 1e6));
 }
 
+std::vector<std::string> lost_sites(const Census& census, const Roster& roster) {
+  std::vector<std::string> lost;
+  for (const std::string& site : sites_of(roster)) {
+    if (roster.gives_time(id_of(site)) && !census.sites.contains(site)) lost.push_back(site);
+  }
+  return lost;
+}
+
 std::vector<SiteHosts> summarize_hosts(const Census& census, const Roster& roster) {
   // Hosts may claim any site, and each would be a row and a metric's label.
   constexpr SiteId kOthers = 0;
   std::map<SiteId, SiteHosts> by_id;
   for (const std::string& site : sites_of(roster)) by_id[id_of(site)].name = site;
+  for (const std::string& site : lost_sites(census, roster)) by_id[id_of(site)].unknown = true;
   const auto row_of = [&](SiteId site) -> SiteHosts& {
     const auto known = by_id.find(site);
     return known != by_id.end() ? known->second
@@ -66,8 +76,13 @@ std::vector<SiteHosts> summarize_hosts(const Census& census, const Roster& roste
   return sites;
 }
 
-std::vector<std::string> census_warnings(const Census& census) {
+std::vector<std::string> census_warnings(const Census& census, const Roster& roster) {
   std::vector<std::string> warnings;
+  for (const std::string& site : lost_sites(census, roster)) {
+    warnings.push_back(fmt::format(
+        "site {} is lost: none of its servers answers, so the state of its hosts is unknown",
+        site));
+  }
   if (!census.unanswered.empty()) {
     warnings.push_back(
         fmt::format("no full list of hosts from {}, so some may be missed or misjudged",
@@ -82,10 +97,10 @@ std::vector<std::string> census_warnings(const Census& census) {
 }
 
 std::vector<std::string> host_warnings(const Census& census, const ClusterView& view) {
-  Census gaps{.unanswered = census.unanswered, .full = census.full};
+  Census gaps{.unanswered = census.unanswered, .sites = census.sites, .full = census.full};
   std::erase_if(gaps.unanswered,
                 [&](const std::string& name) { return view.status_of(id_of(name)) == nullptr; });
-  std::vector<std::string> warnings = census_warnings(gaps);
+  std::vector<std::string> warnings = census_warnings(gaps, view.roster);
   for (size_t n = 0; n < kTroubleNames.size(); ++n) {
     size_t count = 0;
     std::vector<std::string_view> named;

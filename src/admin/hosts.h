@@ -19,7 +19,12 @@ struct SiteHosts {
   std::string name;
   Spread spread;
   std::array<size_t, kTroubleNames.size()> troubled{};  // a host may count under several
+  bool unknown = false;                                 // it is among the `lost_sites`
 };
+
+// Those that give time, and of which no server answered. Their hosts tell no other while they are
+// cut off too, so nothing is known of them.
+std::vector<std::string> lost_sites(const Census& census, const Roster& roster);
 
 // Each site that has servers or hosts, in order of name.
 std::vector<SiteHosts> summarize_hosts(const Census& census, const Roster& roster);
@@ -27,7 +32,7 @@ std::vector<SiteHosts> summarize_hosts(const Census& census, const Roster& roste
 // One for each kind of trouble, and for each gap in the census that `view` doesn't show.
 std::vector<std::string> host_warnings(const Census& census, const ClusterView& view);
 // The gaps alone.
-std::vector<std::string> census_warnings(const Census& census);
+std::vector<std::string> census_warnings(const Census& census, const Roster& roster);
 
 Json host_json(const HostRecord& host, const ClusterView& view);
 // `status_json`, with the hosts' summary and warnings.

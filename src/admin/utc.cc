@@ -19,8 +19,8 @@ std::string problem_of(const ReferenceSummary& reference, const Roster& roster) 
     return "it is no member; take it off `spanclock settings set --utc-references`";
   const UtcStatus status = reference.status.value_or(UtcStatus{.state = ReferenceState::good});
   if (status.state == ReferenceState::good && status.leap_list_expires)
-    return "its list of leap seconds has expired or soon will; update tzdata before June or "
-           "December ends";
+    return "its list of leap seconds has expired or soon will; update tzdata, or the chart's "
+           "leapList, before June or December ends";
   return std::string(wording(status.state).problem);
 }
 

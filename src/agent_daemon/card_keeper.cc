@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/version.h"
+#include "os/entropy.h"
 
 namespace sc {
 namespace {
@@ -21,14 +22,16 @@ std::string machine_name() {
 CardKeeper::CardKeeper(const AgentConfig& config)
     : card_{.name = (config.name.empty() ? machine_name() : config.name).substr(0, kLongestName),
             .site = config.site,
-            .version = std::string(version().substr(0, HostCard::kLongestVersion))} {
+            .version = std::string(version().substr(0, HostCard::kLongestVersion)),
+            .run = static_cast<uint16_t>(1 + random_u64() % UINT16_MAX)} {
   // Machines may share a name, and agents a machine. Were two taken for one, the live one would
   // hide the other's death.
   card_.id = id_of(fmt::format("{}\n{}\n{}", card_.name, config.page.native(),
                                read_file("/etc/machine-id").value_or("")));
 }
 
-const HostCard* CardKeeper::update(const AgentReport& report, const HostKeys& keys, bool doubtful) {
+const HostCard* CardKeeper::update(const AgentReport& report, const Published& page,
+                                   const HostKeys& keys, bool doubtful) {
   const AgentCounts& counts = report.counts;
   if (std::exchange(syncs_, counts.syncs) != counts.syncs) synced_in_round_ = counts.rounds;
   const bool in_touch = counts.rounds < synced_in_round_ + kPatientRounds;
@@ -41,7 +44,12 @@ const HostCard* CardKeeper::update(const AgentReport& report, const HostKeys& ke
   set(card_.newest_key, KeyStage::of(keys.ring).newest);
   set(card_.poll_ms,
       static_cast<uint32_t>(std::chrono::ceil<std::chrono::seconds>(report.poll) / 1ms));
-  set(card_.syncing, in_touch && !report.unknown_site);
+  // A request shows how wide each span is, but not which scopes lack one.
+  const bool lacking = page.times.cluster().estimate &&
+                       std::ranges::any_of(page.times.all, [](const HeldTime& time) {
+                         return time.id != 0 && !time.estimate;
+                       });
+  set(card_.syncing, in_touch && !report.unknown_site && !lacking);
   set(card_.wide, report.width.cluster().total() >= kPromisedHalfWidth);
   set(card_.doubtful, doubtful);
   return changed ? &card_ : nullptr;

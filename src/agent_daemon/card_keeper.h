@@ -17,7 +17,8 @@ class CardKeeper {
 
   // Returns the card if it has changed, and otherwise null. There is none until the agent has had
   // a fair chance to sync, so that a start is not taken for trouble.
-  const HostCard* update(const AgentReport& report, const HostKeys& keys, bool doubtful);
+  const HostCard* update(const AgentReport& report, const Published& page, const HostKeys& keys,
+                         bool doubtful);
 
  private:
   HostCard card_;

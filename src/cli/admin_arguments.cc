@@ -48,13 +48,15 @@ void add_hosts(CLI::App& app, int& exit_code) {
                        ->group(kGroup)
                        ->footer(R"(A host's state is the gravest of:
   silent       no word for 20 s: its agent is dead or cut off
-  refusing     it has no time to give
-  wide         its half-width is not under 5 ms
-  not_syncing  its agent gets no time, or the cluster doesn't know its site
+  refusing     it refuses reads in one of its scopes
+  wide         its half-width is not under 5 ms in one of its scopes
+  not_syncing  its agent gets no time in some scope, or nobody knows its site
   doubtful     its clocks jumped in the last 15 minutes
   old_key      it is a step behind in a rotation of keys
   old_version  its agent is older than a server
-The first four fail `status --check`. Exits 3 if the list was cut short.)");
+  duplicate    hosts share its name and machine id: rename them, then --forget it
+The first four and the last fail `status --check`. Exits 3 if the list was cut
+short, or if no server of some site answers, so that its hosts are unknown.)");
   auto& options = bind(command, run_hosts, exit_code);
   auto* all = command.add_flag("--all", options.all, "List the healthy ones too");
   auto* named = command.add_option("--forget", options.forget, "Forget retired hosts, once silent")

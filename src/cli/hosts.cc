@@ -39,10 +39,12 @@ std::string hosts_text(const Census& census, const ClusterView& view) {
 
 // Leaves in `census` only the hosts that were forgotten.
 ExitCode forget(const HostsOptions& options, const CensusTarget& target, Census& census) {
-  const auto is_silent = [](const HostRecord& host) {
-    return host.verdict.troubles.has(Trouble::silent);
-  };
-  std::erase_if(census.hosts, std::not_fn(is_silent));
+  std::erase_if(census.hosts, [&](const HostRecord& host) {
+    const Troubles& troubles = host.verdict.troubles;
+    return options.forget_silent
+               ? !troubles.has(Trouble::silent)
+               : !troubles.forgettable() || !has(options.forget, host.last.card.name);
+  });
   for (const std::string& name : options.forget) {
     if (std::ranges::any_of(census.hosts,
                             [&](const auto& host) { return host.last.card.name == name; }))
@@ -52,9 +54,6 @@ ExitCode forget(const HostsOptions& options, const CensusTarget& target, Census&
                                 "silent 20 s after its agent stops",
                                 name));
   }
-  std::erase_if(census.hosts, [&](const HostRecord& host) {
-    return !options.forget_silent && !has(options.forget, host.last.card.name);
-  });
   std::vector<uint64_t> ids(census.hosts.size());
   std::ranges::transform(census.hosts, ids.begin(),
                          [](const auto& host) { return host.last.card.id; });
@@ -70,6 +69,7 @@ ExitCode list(const HostsOptions& options, const Session& session, const Cluster
   auto census = take_census(target, options.all);
   if (!census) return complain(ExitCode::failed, census.error());
   const bool cut_short = !census->unanswered.empty();
+  const auto lost = lost_sites(*census, view.roster);
   for (const Member& member : view.roster.members) {
     if (view.status_of(member.id()) == nullptr) census->unanswered.push_back(member.name);
   }
@@ -78,18 +78,22 @@ ExitCode list(const HostsOptions& options, const Session& session, const Cluster
       code != ExitCode::ok) {
     return code;
   }
-  const auto warnings = census_warnings(*census);
+  const auto warnings = census_warnings(*census, view.roster);
   if (options.json) {
     print_hosts_json(*census, view, warnings);
   } else if (forgetting) {
     say("Forgot {} host(s).", census->hosts.size());
-  } else if (census->hosts.empty()) {
-    print(options.all ? "No host has been heard.\n" : "No host is in trouble.\n");
-  } else {
+  } else if (!census->hosts.empty()) {
     print(hosts_text(*census, view));
+  } else if (!lost.empty()) {
+    say("The hosts of {} are unknown.", fmt::join(lost, ", "));
+  } else if (!warnings.empty()) {
+    print("The list is empty, but incomplete.\n");
+  } else {
+    print(options.all ? "No host has been heard.\n" : "No host is in trouble.\n");
   }
   for (const std::string& warning : warnings) warn(warning);
-  return cut_short ? ExitCode::unavailable : ExitCode::ok;
+  return cut_short || (!lost.empty() && !forgetting) ? ExitCode::unavailable : ExitCode::ok;
 }
 
 }  // namespace

@@ -23,7 +23,8 @@ bool healthy(const ClusterView& view) {
 }
 
 bool healthy(const Census& census) {
-  return std::ranges::none_of(census.hosts,
+  return census.unanswered.empty() && census.full.empty() &&
+         std::ranges::none_of(census.hosts,
                               [](const HostRecord& host) { return host.verdict.troubles.acute(); });
 }
 

@@ -79,7 +79,7 @@ struct ServerStatus {
   std::vector<ScopeStatus> scopes;      // those in which it has a span
   std::vector<SiteAnchor> anchors;      // several to a site
   std::vector<SiteDistance> distances;  // measured by anchors only
-  bool unmasked = false;                // too few servers run in its site to outvote a bad clock
+  std::vector<SiteId> pinned_sites;     // by its newest frame. Not sent: only its metrics use it
   std::optional<Wait> wait;
   uint64_t frames_committed = 0;  // by this process, as are the next three
   uint64_t clock_faults = 0;
@@ -92,7 +92,7 @@ struct ServerStatus {
 
   void fields(auto& visit) {
     visit(id, standing, epoch, steerer, roster_version, era, span, parts, scopes, anchors,
-          distances, unmasked, wait, frames_committed, clock_faults, alarms, rejected_packets,
+          distances, retired(false), wait, frames_committed, clock_faults, alarms, rejected_packets,
           version, feature_level, keys, later(utc));
   }
 };

@@ -16,6 +16,9 @@ using Answer = FleetCaller::Answer;
 constexpr int kQueueBytes = 1 << 20;
 // A listing that outgrows one page is fetched in this many ranges of ids at once.
 constexpr uint64_t kRanges = 64;
+// One server's word is enough for these, however old. Servers differ on the first two during a
+// rotation or an upgrade, and only one that hears both of two hosts can see the last.
+constexpr Troubles kByAnyServer{Trouble::old_key, Trouble::old_version, Trouble::duplicate};
 
 Result<FleetCaller> open_caller(const CensusTarget& target) {
   auto socket = target.socket;
@@ -80,15 +83,12 @@ class CensusTaker {
     Time heard = Time::min();
     size_t freshest = 0;  // the server that heard it then
     std::bitset<kMostServers> silent_at;
-    // Servers differ on these during a rotation or an upgrade. The most advanced one counts.
-    bool old_key = false;
-    bool old_version = false;
+    Troubles anywhere;
 
     // Returns whether this is the freshest word.
     bool hear(size_t server, const HostVerdict& verdict, Time received) {
       if (verdict.troubles.has(Trouble::silent)) silent_at.set(server);
-      old_key = old_key || verdict.troubles.has(Trouble::old_key);
-      old_version = old_version || verdict.troubles.has(Trouble::old_version);
+      anywhere.take(verdict.troubles, kByAnyServer);
       if (received - verdict.age <= heard) return false;
       heard = received - verdict.age;
       freshest = server;
@@ -144,7 +144,9 @@ class CensusTaker {
   void forget_where_hosts_have_left() {
     std::vector<std::vector<uint64_t>> left(target_->servers.size());
     for (const auto& [id, host] : hosts_) {
-      if (host.record.verdict.troubles.has(Trouble::silent)) continue;
+      if (host.record.verdict.troubles.has(Trouble::silent) ||
+          host.anywhere.has(Trouble::duplicate))
+        continue;
       for (size_t server = 0; server < left.size(); ++server) {
         if (host.silent_at[server] && server != host.freshest) left[server].push_back(id);
       }
@@ -158,8 +160,7 @@ class CensusTaker {
   Census finish() {
     for (auto& [id, host] : hosts_) {
       Troubles& troubles = host.record.verdict.troubles;
-      troubles.add(Trouble::old_key, host.old_key);
-      troubles.add(Trouble::old_version, host.old_version);
+      troubles.take(host.anywhere, kByAnyServer);
       if (all_ || troubles.any()) census_.hosts.push_back(std::move(host.record));
     }
     std::ranges::sort(census_.hosts, {}, [](const HostRecord& host) {
@@ -167,6 +168,9 @@ class CensusTaker {
     });
     for (const auto& [site, spread] : spreads_) census_.spreads.push_back(spread);
     census_.unanswered = unanswered(caller_, *target_);
+    for (size_t server = 0; server < target_->servers.size(); ++server) {
+      if (caller_.answered(server)) census_.sites.insert(target_->servers[server].site);
+    }
     return std::move(census_);
   }
 

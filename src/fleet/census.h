@@ -5,6 +5,7 @@
 // counts.
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,7 @@ struct Census {
   std::vector<HostRecord> hosts;        // by site and name
   std::vector<Spread> spreads;          // for each site, the most that any server says
   std::vector<std::string> unanswered;  // servers, whose hosts may be missing or falsely silent
+  std::set<std::string> sites;          // in which some server answered
   std::vector<std::string> full;        // servers that have had to turn hosts away
 };
 
@@ -32,7 +34,7 @@ struct CensusTarget {
 // Lists the hosts in trouble, or `all`. Servers that a host has left are told to forget it.
 Result<Census> take_census(const CensusTarget& target, bool all = false);
 
-// Has each server forget those of `hosts` that are silent there. Returns who didn't answer.
+// Has each server forget those of `hosts` that it may. Returns who didn't answer.
 Result<std::vector<std::string>> forget_hosts(const CensusTarget& target,
                                               const std::vector<uint64_t>& hosts);
 

@@ -16,32 +16,38 @@
 
 namespace sc {
 
-// The gravest first.
+// The gravest first, but for the last. Widths and refusals are of any scope that the host has.
 enum class Trouble : uint8_t {
   silent,       // no card for too long: its agent is dead or cut off
-  refusing,     // it holds no span
+  refusing,     // it holds no span that may be read
   wide,         // not under the promised half-width
   not_syncing,  // its agent runs, but isn't given the time, or has a site that nobody knows
   doubtful,     // its clocks have lately jumped
   old_key,      // a step behind in a rotation
   old_version,  // older than a server
+  duplicate,    // several agents have used its id at once, so one may hide another's death
 };
 
-inline constexpr std::array<std::string_view, 7> kTroubleNames{
-    "silent", "refusing", "wide", "not_syncing", "doubtful", "old_key", "old_version"};
+inline constexpr std::array<std::string_view, 8> kTroubleNames{
+    "silent", "refusing", "wide", "not_syncing", "doubtful", "old_key", "old_version", "duplicate"};
 
 class Troubles {
  public:
   Troubles() = default;
-  Troubles(std::initializer_list<Trouble> all) {
+  constexpr Troubles(std::initializer_list<Trouble> all) {
     for (const Trouble trouble : all) add(trouble);
   }
 
-  void add(Trouble trouble, bool holds = true) { bits_ |= holds ? bit(trouble) : 0U; }
+  constexpr void add(Trouble trouble, bool holds = true) { bits_ |= holds ? bit(trouble) : 0U; }
+  void take(Troubles from, Troubles which) { bits_ |= from.bits_ & which.bits_; }
   bool has(Trouble trouble) const { return (bits_ & bit(trouble)) != 0; }
   bool any() const { return bits_ != 0; }
-  // Whether the host's applications suffer now.
-  bool acute() const { return (bits_ & (bit(Trouble::doubtful) - 1)) != 0; }
+  // Whether the host's applications suffer now, or may do so unseen.
+  bool acute() const {
+    return (bits_ & (bit(Trouble::doubtful) - 1)) != 0 || has(Trouble::duplicate);
+  }
+  // These last until an operator has the host forgotten.
+  bool forgettable() const { return has(Trouble::silent) || has(Trouble::duplicate); }
   // The gravest first.
   std::vector<std::string_view> names() const {
     std::vector<std::string_view> names;
@@ -55,7 +61,7 @@ class Troubles {
   void fields(auto& visit) { visit(bits_); }
 
  private:
-  static uint32_t bit(Trouble trouble) { return 1U << static_cast<unsigned>(trouble); }
+  static constexpr uint32_t bit(Trouble trouble) { return 1U << static_cast<unsigned>(trouble); }
 
   uint32_t bits_ = 0;
 };
@@ -98,7 +104,7 @@ inline constexpr size_t kMostAskedHosts = 80;
 // Answered with `Verdicts`, in the same order.
 struct AskVerdicts {
   std::vector<uint64_t> hosts;
-  bool forget = false;  // drop those that are silent here. The answer is from before that
+  bool forget = false;  // drop those that are forgettable. The answer is from before that
 
   void fields(auto& visit) { visit(hosts, forget, later()); }
   bool valid() const { return hosts.size() <= kMostAskedHosts; }

@@ -33,13 +33,29 @@ Spread spread_of(SiteId site, std::vector<uint32_t>& widths) {
 
 }  // namespace
 
+void HostTable::Entry::note_run(const HostCard& card, Duration now) {
+  const Duration since = now - displaced_at;
+  if (displaced != 0 && !silent(card, since)) {
+    // Any sooner, it may be the last card from before a restart, which was overtaken on its way.
+    duplicate |= card.run == displaced && since > kCardPeriod / 2;
+  } else if (card.run != last.card.run) {
+    displaced = last.card.run;
+    displaced_at = now;
+  }
+}
+
 void HostTable::add(Sighting sighting, Duration now) {
   const uint64_t id = sighting.card.id;
   if (hosts_.size() >= capacity_ && !hosts_.contains(id)) {
     turned_away_ = now;
-  } else if (hosts_.insert_or_assign(id, Entry{std::move(sighting), now}).second) {
-    ids_.push_back(id);
+    return;
   }
+  const auto [host, is_new] = hosts_.try_emplace(id);
+  if (is_new) ids_.push_back(id);
+  Entry& entry = host->second;
+  entry.note_run(sighting.card, now);
+  entry.last = std::move(sighting);
+  entry.heard = now;
 }
 
 void HostTable::sort_ids() {
@@ -55,6 +71,7 @@ HostVerdict HostTable::judge(const Entry& entry, Duration now) const {
   const HostCard& card = entry.last.card;
   HostVerdict verdict{now - entry.heard};
   Troubles& troubles = verdict.troubles;
+  troubles.add(Trouble::duplicate, entry.duplicate);
   if (silent(card, verdict.age)) {
     troubles.add(Trouble::silent);
     return verdict;
@@ -100,7 +117,7 @@ Verdicts HostTable::answer_to(const AskVerdicts& ask, Duration now) {
     const auto host = hosts_.find(id);
     if (host == hosts_.end()) continue;
     verdict = judge(host->second, now);
-    if (ask.forget && verdict->troubles.has(Trouble::silent)) hosts_.erase(host);
+    if (ask.forget && verdict->troubles.forgettable()) hosts_.erase(host);
   }
   if (ids_.size() > 2 * hosts_.size()) {
     sort_ids();

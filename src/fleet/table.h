@@ -37,6 +37,13 @@ class HostTable {
   struct Entry {
     Sighting last;
     Duration heard{};
+    // An earlier card's `run`, and when another took its place. An agent that was restarted is not
+    // heard again, so one that is has a twin.
+    uint16_t displaced = 0;
+    Duration displaced_at{};
+    bool duplicate = false;
+
+    void note_run(const HostCard& card, Duration now);
   };
 
   void sort_ids();

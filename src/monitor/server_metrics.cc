@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "admin/hosts.h"
+#include "base/contains.h"
 #include "monitor/exposition.h"
 
 namespace sc {
@@ -68,6 +69,16 @@ void add_widths(Exposition& out, const ServerSnapshot& snapshot) {
   for (const SiteDistance& distance : status.distances) {
     const auto far = std::ranges::find(members, distance.site, &Member::site_id);
     if (far != members.end()) out.sample({{"to", far->site}}, in_seconds(distance.round_trip));
+  }
+}
+
+// Every server gets the frames, so each can tell of a lost site without asking anyone.
+void add_sites(Exposition& out, const ServerStatus& status, const Roster& roster) {
+  if (status.steerer == 0 || status.pinned_sites.empty()) return;
+  out.begin_gauge("site_steered", "1 while steering frames give that site its time.");
+  for (const std::string& site : sites_of(roster)) {
+    if (roster.gives_time(id_of(site)))
+      out.sample({{"host_site", site}}, flag(has(status.pinned_sites, id_of(site))));
   }
 }
 
@@ -137,6 +148,8 @@ void add_hosts(Exposition& out, const Census& census, const Roster& roster) {
                  static_cast<double>(site.troubled.at(n)));
     }
   }
+  out.begin_gauge("hosts_unknown", "1 while none of the servers that a site's hosts use answers.");
+  for (const SiteHosts& site : sites) out.sample({{"host_site", site.name}}, flag(site.unknown));
   out.gauge("hosts_table_full", "1 while some server has no room for new hosts.",
             flag(!census.full.empty()));
 }
@@ -153,6 +166,7 @@ std::string server_metrics(const ServerSnapshot& snapshot, Duration age, const C
   add_roles(out, snapshot);
   add_software(out, snapshot);
   add_widths(out, snapshot);
+  if (snapshot.roster) add_sites(out, snapshot.status, *snapshot.roster);
   add_scopes(out, snapshot);
   add_utc(out, snapshot);
   if (census != nullptr && snapshot.roster) add_hosts(out, *census, *snapshot.roster);

@@ -105,6 +105,8 @@ function waitText(wait) {
 
 function showSummary(status) {
   if (status.steerer === null) showVerdict("no steerer", "bad");
+  else if (status.hosts?.sites.some((site) => site.unknown)) showVerdict("a site is lost", "bad");
+  else if (!status.hosts) showVerdict("steering; hosts not yet known", "warn");
   else if (status.waits.length || status.warnings.length) showVerdict("steering, with warnings", "warn");
   else showVerdict("healthy", "good");
   byId("source").textContent = `as seen from ${status.seen_from}`;
@@ -131,11 +133,13 @@ function fillWidths(id, headings, groups, lead) {
 }
 
 function hostsRow(site) {
-  const troubles = Object.entries(site.troubles).filter(([, count]) => count > 0);
+  const troubles = Object.entries(site.troubles).filter(([, count]) => count > 0)
+      .map(([name, count]) => `${count} ${name.replace("_", " ")}`);
+  if (site.unknown) troubles.unshift("unknown");
   return {
     cells: [site.name, site.heard, ...["p50", "p90", "p99", "max"].map((q) => width(site.half_width?.[`${q}_ns`])),
-            troubles.map(([name, count]) => `${count} ${name.replace("_", " ")}`).join(", ") || "none"],
-    tone: troubles.length ? "warn" : "",
+            troubles.join(", ") || "none"],
+    tone: site.unknown ? "bad" : troubles.length ? "warn" : "",
   };
 }
 

@@ -22,15 +22,16 @@ struct HostCard {
   std::string version;      // of the agent
   uint32_t newest_key = 0;  // the highest generation that it accepts
   uint32_t poll_ms = 0;     // between its rounds
-  bool syncing = false;
-  bool wide = false;      // not under the promised half-width
-  bool doubtful = false;  // its clocks have lately jumped
+  bool syncing = false;     // and has a span in each of its scopes
+  bool wide = false;        // not under the promised half-width
+  bool doubtful = false;    // its clocks have lately jumped
+  uint16_t run = 0;         // drawn at each start of the agent; 0: an older one
 
   static constexpr size_t kLongestVersion = 15;
 
   bool operator==(const HostCard&) const = default;
   void fields(auto& visit) {
-    visit(id, name, site, version, newest_key, poll_ms, syncing, wide, doubtful, later());
+    visit(id, name, site, version, newest_key, poll_ms, syncing, wide, doubtful, later(run));
   }
   bool valid() const {
     return name.size() <= kLongestName && site.size() <= kLongestName &&
@@ -43,7 +44,7 @@ struct Sighting {
   HostCard card;
   SiteId site = 0;
   uint32_t key = 0;                    // the generation that signed the request
-  std::optional<Duration> half_width;  // of its cluster span; absent: it holds none
+  std::optional<Duration> half_width;  // in its widest scope; absent: reads are refused
   Address from;                        // set by whoever has the socket
 };
 

@@ -48,6 +48,77 @@ TEST(Hosts, ADeadAgentFailsTheCheckUntilItIsBackOrForgotten) {
   EXPECT_THAT(states(cluster, {"hosts", "--json", "--all"}), ElementsAre("h1 ok", "h3 ok"));
 }
 
+TEST(Hosts, ThoseOfALostSiteAreUnknownAndEverySurvivorSaysSo) {
+  TestCluster cluster({.servers = 3, .hosts = 3, .sites = 3});
+  const auto exports = [&](const std::string& server, const char* pattern) {
+    const std::string url = cluster.node(server).at("status_page");
+    return eventually([&] {
+      return testing::Value(http_get(url + "metrics").body, testing::ContainsRegex(pattern));
+    });
+  };
+  EXPECT_TRUE(exports("s1", "site_steered[^\n]*\"c\"} 1"));
+  cluster.kill("s3");
+  cluster.kill("h3");
+  for (const char* server : {"s1", "s2"}) {
+    EXPECT_TRUE(exports(server, "site_steered[^\n]*\"c\"} 0"));
+    EXPECT_TRUE(exports(server, "site_steered[^\n]*\"b\"} 1"));
+  }
+  EXPECT_TRUE(exports(cluster.steerer("s3"), "hosts_unknown[^\n]*\"c\"} 1"));
+  const Ran listed = cluster.admin({"hosts"});
+  EXPECT_TRUE(ended(listed, 3, "site c is lost"));
+  EXPECT_THAT(listed.out, Not(HasSubstr("No host")));
+  EXPECT_TRUE(ended(cluster.admin({"status", "--check"}), 4, "UNKNOWN"));
+  const auto sites = cluster.status().at("hosts").at("sites");
+  EXPECT_EQ(sites.at(1).at("unknown"), false);
+  EXPECT_EQ(sites.at(2).at("unknown"), true);
+}
+
+TEST(Hosts, OneThatLosesOnlyItsSitesScopeIsInTroubleAndItsAgentIsNotBlamed) {
+  TestCluster cluster({.servers = 3, .hosts = 3, .sites = 3});
+  const auto on_host = [&](Words words) {
+    words.insert(words.end(), {"--page", cluster.page("h3")});
+    return spanclock(words);
+  };
+  cluster.kill("s3");
+  ASSERT_TRUE(eventually([&] { return states(cluster) == Words{"h3 wide"}; }));
+  EXPECT_TRUE(eventually([&] { return on_host({"health", "--scope", "cluster"}).code == 0; }));
+  EXPECT_TRUE(ended(on_host({"health"}), 4, "in the scope of site c, too few servers give time"));
+  EXPECT_TRUE(ended(on_host({"metrics"}), 0, "\nspanclock_host_syncing 0\n"));
+  const auto why = on_host({"why", "--json", "--scope", "site"}).json();
+  EXPECT_EQ(why.at("state"), "coasting");
+  EXPECT_LT(why.at("parts").at("host_poll_age_ns"), why.at("parts").at("servers_apart_ns"));
+
+  // With no page to go on from, it has no span at all in that scope.
+  cluster.kill("h3");
+  remove(Path(cluster.page("h3")));
+  cluster.start("h3");
+  EXPECT_TRUE(eventually([&] { return states(cluster) == Words{"h3 not_syncing"}; }));
+  EXPECT_TRUE(ended(on_host({"health"}), 4, "in the scope of site c"));
+}
+
+TEST(Hosts, TwoWithOneIdentityFailTheCheckUntilOneIsGoneAndTheyAreForgotten) {
+  const TestCluster cluster;
+  // The id covers the page's path as it was given.
+  const auto clone_in = [&](const TempFolder& folder) {
+    return Words{"env",       "-C",
+                 folder / "", program("spanclock-agent"),
+                 "--config",  cluster.dir() / "hosts/a/agent.toml",
+                 "--page",    "/proc/self/cwd/page",
+                 "--name",    "vm"};
+  };
+  const TempFolder first;
+  const TempFolder second;
+  const Running survivor(clone_in(first));
+  {
+    const Running twin(clone_in(second));
+    ASSERT_TRUE(eventually([&] { return states(cluster) == Words{"vm duplicate"}; }));
+  }
+  EXPECT_TRUE(ended(cluster.admin({"status", "--check"}), 4, "duplicate: 1 host(s), vm"));
+  EXPECT_TRUE(ended(cluster.admin({"hosts", "--forget", "vm"}), 0, "Forgot 1 host"));
+  EXPECT_TRUE(eventually(
+      [&] { return states(cluster, {"hosts", "--json", "--all"}) == Words{"h1 ok", "vm ok"}; }));
+}
+
 TEST(Hosts, AJumpIsListedAndANameStaysText) {
   const TestCluster cluster({.drift_ppm = 0});
   const Running odd({program("spanclock-agent"), "--config", cluster.dir() / "hosts/a/agent.toml",

@@ -110,6 +110,16 @@ TEST_F(Servers, AHostThatFallsSilentDuringACensusStaysListed) {
   EXPECT_EQ(listed(), expected);
 }
 
+TEST_F(Servers, ADuplicateStaysListedAfterItHasLeftTheServerThatSawIt) {
+  Sighting host = sighting("vm", keys);
+  for (int n = 0; n < 3; ++n) {
+    host.card.run = 1 + n % 2;
+    hear(0, host, 1min - n * kCardPeriod);
+  }
+  hear(1, host);
+  for (int n = 0; n < 2; ++n) EXPECT_THAT(listed(), ElementsAre("vm:duplicate"));
+}
+
 TEST_F(Servers, ARetiredHostIsForgottenEverywhere) {
   for (size_t server = 0; server < 3; ++server) hear(server, sighting("retired", keys), 1min);
   EXPECT_THAT(must(forget_hosts(target, {id_of("retired")})), IsEmpty());

@@ -70,6 +70,31 @@ TEST_F(Table, AHostIsOnAnOldKeyUntilItTakesEachStep) {
   EXPECT_THAT(troubles(host), IsEmpty());
 }
 
+TEST_F(Table, TellsHostsWithOneIdFromAnAgentThatRestarts) {
+  // Each character is half a second: a card of that run, or none.
+  const auto duplicate_after = [&](std::string_view runs) {
+    table = {1, "1.10.0", keys};
+    Sighting host = sighting("h", keys);
+    Duration now = 1h;
+    for (const char run : runs) {
+      now += 500ms;
+      host.card.run = run - '0';
+      if (run != ' ') table.add(host, now);
+    }
+    return ask<HostPage>(AskHosts{.all = true}, now + 1h)
+        .hosts.at(0)
+        .verdict.troubles.has(Trouble::duplicate);
+  };
+  EXPECT_TRUE(duplicate_after("12      12"));
+  EXPECT_TRUE(duplicate_after("1      21      21"));
+  EXPECT_TRUE(duplicate_after("12345678123"));
+  EXPECT_TRUE(duplicate_after("12" + std::string(60, ' ') + "2 3     2"));
+  EXPECT_FALSE(duplicate_after("1  2  3  4  5       5"));
+  EXPECT_FALSE(duplicate_after("121       2       2")) << "a late card";
+  EXPECT_FALSE(duplicate_after("0   1       0       2")) << "an upgrade and a rollback";
+  EXPECT_FALSE(duplicate_after("12" + std::string(60, ' ') + "1       1")) << "a run drawn again";
+}
+
 TEST_F(Table, PagesOfTheLongestCardsFitADatagramAndMissNoHost) {
   std::set<uint64_t> wide;
   for (int n = 0; n < 50'000; ++n) {

@@ -103,6 +103,13 @@ def main(programs: str, screenshot: str = "") -> None:
         tab.value("document.body.replaceChildren(), location.reload()")
         tab.await_text("#events", "takes over")  # from the server's memory, this time
 
+        site = "b" if watched["site"] == "c" else "c"
+        for name, server in servers.items():
+            if server["site"] == site and name != steerer:
+                os.kill(server["pid"], signal.SIGKILL)
+        tab.await_text("#hosts .bad", "unknown")
+        tab.await_text("#notices", f"site {site} is lost")
+
         os.kill(watched["pid"], signal.SIGKILL)
         tab.await_text("#verdict", "unknown")
 

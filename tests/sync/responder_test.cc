@@ -178,6 +178,13 @@ TEST_F(Responding, PassesOnAHostsCard) {
   EXPECT_EQ(seen.card, card);
   EXPECT_EQ(seen.site, 4);
   EXPECT_EQ(seen.half_width, 1ms);
+
+  const auto with_site_scope = [&](Duration half_width) {
+    request.times[Scope::site].span = Span{kNoon, kNoon}.padded(half_width);
+    return respond(seal_request(request, host_keys())).sighting.value_or(Sighting{}).half_width;
+  };
+  EXPECT_EQ(with_site_scope(9ms), 9ms);
+  EXPECT_EQ(with_site_scope(service.era.refuse + 1ms), std::nullopt);
 }
 
 TEST_F(Responding, DrawsEachServerFirstEquallyOften) {

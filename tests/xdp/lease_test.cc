@@ -133,8 +133,8 @@ TEST_F(Leasing, DirectoriesAndLongCardsAreLeftToTheServer) {
   Bytes listing = seal_request({.listing = Listing::hosts_site}, host_keys());
   listing.resize(kTimePacket);
   EXPECT_TRUE(answer(lease(), listing).empty());
-  for (HostCard card; card.name.size() <= kLongestName; card.name += 'x') {
-    const Bytes carded = seal_request({.card = card}, host_keys());
+  for (HostCard card{.run = 1}; card.name.size() <= kLongestName; card.name += 'x') {
+    const Bytes carded = seal_request({.card = card, .aim_ns = 1}, host_keys());
     EXPECT_EQ(responder.sighting_in(carded).value().card, card);
     const bool answered = !answer(lease(), carded).empty();
     EXPECT_TRUE(answered ? carded[kCardMarkAt] == 1 : card.name.size() > 32) << card.name;
