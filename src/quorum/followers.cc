@@ -16,8 +16,6 @@ constexpr size_t kFewFollowers = 16;
 constexpr uint32_t kSpreadLevel = 2;
 // Beyond that it sends so many copies, which reach the largest roster in two hops.
 constexpr size_t kCopies = kMostServers / kMostOnward;
-// One is usual, since a heartbeat takes one hop and its payload two.
-constexpr uint32_t kMostMisses = 1;
 
 uint64_t sequence_in(Epoch epoch, const Position& position) {
   return position.epoch == epoch ? position.sequence : 0;
@@ -40,9 +38,9 @@ void Followers::on_ack(const Ack& ack, const Origin& origin) {
     follower.held = follower.saved = 0;
   }
   if (sequence_in(epoch_, ack.held) > follower.held || follower.held >= payload_entry_) {
-    follower.misses = 0;
+    follower.missed = false;
   } else if (ack.beat > follower.beat) {
-    ++follower.misses;
+    follower.missed = true;
   }
   follower.held = std::max(follower.held, sequence_in(epoch_, ack.held));
   follower.saved = std::max(follower.saved, sequence_in(epoch_, ack.saved));
@@ -84,7 +82,7 @@ void Followers::broadcast(const Heartbeat& heartbeat, const Packed& whole) {
     const Follower follower = find(server);
     const bool lacks = follower.held < payload_entry_ &&
                        now - follower.heard <= context_->timing().longest_round_trip();
-    const bool by_itself = !brief || (lacks && follower.misses > kMostMisses);
+    const bool by_itself = !brief || (lacks && follower.missed);
     if (lacks && !by_itself) lacking.push_back(seat);
     const Packed& message = by_itself ? whole : *brief;
     context_->transport.send_any(server, message, now);
@@ -193,7 +191,7 @@ Follower Followers::find(ServerId server) const {
             kEveryBeat,
             store.head().position.sequence,
             sequence_in(epoch_, store.saved().position),
-            0,
+            false,
             context_->now,
             context_->now};
   }

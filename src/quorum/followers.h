@@ -15,9 +15,9 @@ struct Follower {
   uint64_t direct_beat = 0;     // the same, with no relay either way
   uint64_t held = 0;            // the latest sequence of this epoch that it holds; 0: none
   uint64_t saved = 0;           // the same, on its disk
-  uint32_t misses = 0;  // beats that it has answered without the payload, since `held` last rose
-  LocalTime heard;      // when `beat` last rose, or else when the epoch began
-  LocalTime heard_directly;  // the same, of `direct_beat`
+  bool missed = false;          // it has answered a beat without the payload since `held` last rose
+  LocalTime heard;              // when `beat` last rose, or else when the epoch began
+  LocalTime heard_directly;     // the same, of `direct_beat`
   uint32_t feature_level = kFeatureLevel;
   std::optional<Stall> stall;
 };

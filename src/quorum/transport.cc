@@ -61,19 +61,26 @@ std::optional<Received> Transport::open(const Incoming& packet) {
   if (const auto* spread = std::get_if<Spread>(&message)) return on_spread(envelope.from, *spread);
   Received received{{envelope.from, envelope.via, packet.from}, std::move(message)};
   const auto* heartbeat = std::get_if<Heartbeat>(&received.message);
-  if (heartbeat != nullptr && heartbeat->spread != 0) add_payload(received);
-  return received;
+  if (heartbeat == nullptr || heartbeat->spread == 0) return received;
+  if (add_payload(received)) {
+    awaiting_.reset();
+    return received;
+  }
+  // It waits for its payload. If the last one waited in vain, it also counts now, as a sign of
+  // life.
+  const bool missed = std::exchange(awaiting_, received).has_value();
+  return missed ? std::optional{std::move(received)} : std::nullopt;
 }
 
-// Without it the heartbeat still counts, and is delivered again once the payload has come.
-void Transport::add_payload(Received& heartbeat) {
+// False if it has not come.
+bool Transport::add_payload(Received& heartbeat) {
   auto& message = std::get<Heartbeat>(heartbeat.message);
   const Bytes* payload = reassembly_.find(heartbeat.origin.server, message.spread);
   if (!payload && digest_of(store_->head().payload) == message.spread)
     payload = &store_->head().payload;
   message.head.payload_missing = !payload || payload->size() > kLargestPayload;
   if (!message.head.payload_missing) message.head.payload = *payload;
-  if (!payload) awaiting_ = heartbeat;
+  return !message.head.payload_missing;
 }
 
 std::optional<Received> Transport::on_spread(ServerId steerer, const Spread& spread) {

@@ -82,7 +82,7 @@ class Transport {
   const Member* listed(ServerId server) const;
   std::optional<Address> port_of(ServerId server) const;
   std::optional<Received> on_spread(ServerId steerer, const Spread& spread);
-  void add_payload(Received& heartbeat);
+  bool add_payload(Received& heartbeat);
   bool make_whole(ServerId sender, Message& message, const Fragment& fragment);
   void post(const Address& port, const Envelope& envelope, const Packed& message, uint64_t tag = 0);
   void post(const Address& port, const Envelope& envelope, ByteView datagram, uint64_t tag = 0);
