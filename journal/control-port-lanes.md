@@ -45,3 +45,9 @@ A server once got "address in use" from its own trial; we infer that the lab's f
 it. Retrying hid that, and left a gap in which two servers could both pass. Now the first real socket is
 bound unshared and gets the option afterwards, which Linux honours for those that join. A test for each
 flaw fails with the trial socket.
+
+**A dead neighbour.** Powering off 4 of 12 servers on the steerer's LAN caused 19 takeovers in 30 s, and the kernel refused 10,949
+datagrams. One that waits for ARP stays charged to its socket, and a neighbour's queue is as large as a socket's buffer. A larger buffer
+needs a privilege. A second socket for silent peers would let the dead hold up those that return. So each member
+has a sending socket of its own in the port's group, opened when first needed. The sorting program never picks those, so they don't have the
+gap that ruled out connected sockets. The same trial then had no takeover and no refusal.
