@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/contains.h"
 
@@ -25,9 +26,9 @@ constexpr Duration kMuchWider = 250us;
 // On virtual machines, 17,000 requests a second queued ahead of a server's stamps and 4,000 did
 // not. This leaves room for the hosts of a server that dies.
 constexpr size_t kRequestsPerAnchor = 2500;
-// A server without a pin is wider by half a local round trip, which is twice the geography of its
-// site's scope. Below this, hosts lose less by that than more pins would cost them.
-constexpr Duration kQuickLan = 50us;
+// A server without a pin is wider by half a local round trip. With shorter ones than this, hosts
+// lose less by that than more pins would cost them.
+constexpr Duration kQuickLan = 200us;
 // Anchors are added at once, and taken away one at a time, after so long without need.
 constexpr Duration kSpareFor = 10s;
 
@@ -67,12 +68,16 @@ const Member* successor(const Anchors::Post& post, const std::vector<ServerId>& 
 
 bool Anchors::follow_load(LocalTime now) {
   std::map<SiteId, size_t> loads;
-  for (const Post& post : posts_) loads[post.site] += post.requests_per_s;
+  std::set<SiteId> quick;
+  for (const Post& post : posts_) {
+    loads[post.site] += post.requests_per_s;
+    if (post.nearest && *post.nearest < kQuickLan) quick.insert(post.site);
+  }
   bool changed = false;
   for (const auto& [site, load] : loads) {
     Demand& demand = demands_[site];
     const size_t needed = (load + kRequestsPerAnchor - 1) / kRequestsPerAnchor;
-    const size_t wanted = demand.quick_lan ? 0 : std::min(needed, demand.most);
+    const size_t wanted = quick.contains(site) ? 0 : std::min(needed, demand.most);
     if (wanted < demand.anchors && now - demand.since < kSpareFor) continue;
     changed |= wanted != demand.anchors;
     demand.anchors = wanted < demand.anchors ? demand.anchors - 1 : wanted;
@@ -81,7 +86,7 @@ bool Anchors::follow_load(LocalTime now) {
   return changed;
 }
 
-void Anchors::make_posts(const Roster& roster, LocalTime now) {
+void Anchors::make_posts(const Roster& roster, ServerId steerer, LocalTime now) {
   std::map<SiteId, std::vector<ServerId>> sites;
   for (const Member& member : roster.members) sites[member.site_id()].push_back(member.id());
   const size_t most = kMostAnchors / sites.size();
@@ -95,10 +100,14 @@ void Anchors::make_posts(const Roster& roster, LocalTime now) {
       demand.anchors = std::ranges::count_if(inherited_, here);
       demand.since = now;
     }
-    const size_t wanted = std::max<size_t>(roster.settings.anchors_per_site, demand.anchors);
-    const size_t end = posts.size() + std::min(wanted, demand.most);
+    // Load is no reason to pin the steerer, whose own traffic would then queue behind its hosts'.
+    const size_t least = roster.settings.anchors_per_site;
+    const size_t for_load =
+        std::min(demand.anchors, servers.size() - (has(servers, steerer) ? 1 : 0));
+    const size_t end = posts.size() + std::min(std::max(least, for_load), demand.most);
     for (const ServerId server : roster_ ? this->servers() : inherited_) {
-      if (!has(servers, server) || posts.size() == end) continue;
+      if (!has(servers, server) || posts.size() == end || (server == steerer && for_load > least))
+        continue;
       const Post* held = post_of(server);
       posts.push_back(held ? *held : Post{site, server, now});
     }
@@ -109,7 +118,7 @@ void Anchors::make_posts(const Roster& roster, LocalTime now) {
 
 void Anchors::review(const Quorum& quorum, ServerId steerer, Duration patience, LocalTime now,
                      Mail& out) {
-  if (follow_load(now) || roster_ != quorum.roster()) make_posts(*quorum.roster(), now);
+  if (follow_load(now) || roster_ != quorum.roster()) make_posts(*quorum.roster(), steerer, now);
   roster_ = quorum.roster();
   const Settings& settings = roster_->settings;
   // An anchor goes once it has been silent for takeover_after, and then for a little longer while
@@ -151,8 +160,6 @@ std::vector<ProbeReply> Anchors::worth_pinning(std::vector<ProbeReply> replies) 
 
 void Anchors::on_frame(const Frame& frame, const std::vector<ProbeReply>& replies) {
   const std::vector<Row>& rows = frame.timelines.front().rows;
-  for (auto& [site, demand] : demands_)
-    demand.quick_lan = frame.reserve(Scope::site, site, site) < kQuickLan;
   const auto anchor_of = [](const ProbeReply& reply) { return reply.report.anchor; };
   for (Post& post : posts_) {
     const auto reply = std::ranges::find(replies, post.server, anchor_of);
@@ -171,6 +178,14 @@ void Anchors::on_frame(const Frame& frame, const std::vector<ProbeReply>& replie
     const bool wide = row->pin.half_width() > second_narrowest(frame, post.site) + kMuchWider;
     post.wide_for = wide ? post.wide_for + 1 : 0;
   }
+}
+
+void Anchors::note_load(Post& post, const ProbeReply& reply) const {
+  const Rates rates = roster_->settings.era(0).rates();
+  post.nearest.reset();
+  for (const Link& link : reply.report.links)
+    post.nearest = std::min(post.nearest.value_or(kLargestDuration), link.round_trip(rates));
+  post.requests_per_s = post.nearest ? reply.requests_per_s : 0;
 }
 
 Anchors::Post* Anchors::post_of(ServerId server) {

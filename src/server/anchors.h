@@ -27,7 +27,8 @@ class Anchors {
     uint32_t passed_over = 0;  // rises with each frame in a row in which its report was of no use
     uint32_t wide_for = 0;     // frames in a row with a pin much wider than its site's others
     bool late = false;         // its newest reply took longer than the steerer waits
-    uint32_t requests_per_s = 0;  // by that reply
+    uint32_t requests_per_s = 0;      // by that reply
+    std::optional<Duration> nearest;  // its shortest round trip to another anchor, likewise
   };
 
   // `inherited` are the last steerer's.
@@ -39,6 +40,7 @@ class Anchors {
   // or one other if the clocks may not be done.
   std::vector<ProbeReply> worth_pinning(std::vector<ProbeReply> replies);
   void on_frame(const Frame& frame, const std::vector<ProbeReply>& replies);
+  void note_load(Post& post, const ProbeReply& reply) const;
 
   Post* post_of(ServerId server);
   const std::vector<Post>& posts() const { return posts_; }
@@ -50,12 +52,11 @@ class Anchors {
     size_t anchors = 0;
     size_t most = 0;  // that the site can have
     LocalTime since;  // the load last bore that out
-    bool quick_lan = true;
   };
 
   // True if a site's demand has changed.
   bool follow_load(LocalTime now);
-  void make_posts(const Roster& roster, LocalTime now);
+  void make_posts(const Roster& roster, ServerId steerer, LocalTime now);
 
   std::vector<ServerId> inherited_;
   std::vector<Post> posts_;  // by site; a vacant one has server 0

@@ -37,7 +37,7 @@ void Steerer::on_reply(ServerId from, const ProbeReply& reply, LocalTime now) {
     slowest_reply_ = std::max(slowest_reply_, std::min(took, patience_));
   ++round.answers[post->site];
   post->late = took > patience_;
-  post->requests_per_s = reply.requests_per_s;
+  anchors_.note_load(*post, reply);
   // Only a reply to this round's probe is known to be later than every pin so far.
   if (!current) return;
   round_->replies.push_back(reply);

@@ -48,9 +48,8 @@ TEST(Anchors, AreAddedAtOnceUnderLoadAndGoSlowlyAfterIt) {
              {at_s = 4, do = "kill", target = "steerer", for_s = 0.3}])"));
   const auto at = [&](double second) { return std::prev(counts.upper_bound(second))->second; };
   EXPECT_EQ(at(2), 3);
-  EXPECT_GE(at(2.25), 5);  // the steerer itself comes last
-  EXPECT_EQ(at(2.5), 6);
-  EXPECT_EQ(at(12), 6);
+  EXPECT_EQ(at(2.25), 5);  // all but the steerer
+  EXPECT_EQ(at(12), 5);
   EXPECT_EQ(at(45), 3);
 }
 
