@@ -2,7 +2,7 @@
 
 // What the steerer knows of each other server, and the ways to reach them.
 
-#include <map>
+#include <unordered_map>
 #include <vector>
 
 #include "quorum/context.h"
@@ -68,7 +68,7 @@ class Followers {
   Epoch epoch_;
   uint64_t payload_entry_ = 1;
   Follower unheard_;
-  std::map<ServerId, Follower> followers_;
+  std::unordered_map<ServerId, Follower> followers_;
 };
 
 }  // namespace sc::quorum

@@ -78,7 +78,7 @@ bool Transport::add_payload(Received& heartbeat) {
   const Bytes* payload = reassembly_.find(heartbeat.origin.server, message.spread);
   if (!payload && digest_of(store_->head().payload) == message.spread)
     payload = &store_->head().payload;
-  message.head.payload_missing = !payload || payload->size() > kLargestPayload;
+  message.head.payload_missing = payload == nullptr || payload->size() > kLargestPayload;
   if (!message.head.payload_missing) message.head.payload = *payload;
   return !message.head.payload_missing;
 }
