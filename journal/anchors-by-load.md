@@ -64,3 +64,5 @@ What comes in is mostly the anchors' reports, which grow with the square of thei
 
 On a busy shared machine the steerer's state machine took 5 to 6 ms a frame with 48 anchors, and 27 ms with 96 among 256 servers.
 The policy and the check are the smaller part of that; most is the fixed cost of each packet.
+
+On real processes, 48 servers that were all pinned took 400,000 requests a second for 15 s. The one takeover was that of the steerer that we killed.
