@@ -69,7 +69,7 @@ Result<Interface> Interface::find(const std::string& name) {
   if (getifaddrs(&list) != 0) return fail("can't list the interfaces: {}", last_error());
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(list, freeifaddrs);
   Interface found{name};
-  std::map<std::string, LinkAddress> others;
+  std::map<std::string, LinkAddress> links;
   for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
     // An IPv4 address may have a label, such as eth0:1.
     const bool own = std::string(entry->ifa_name, strcspn(entry->ifa_name, ":")) == name;
@@ -79,20 +79,20 @@ Result<Interface> Interface::find(const std::string& name) {
       std::memcpy(address.raw(), entry->ifa_addr,
                   family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
       found.ips.push_back(address.address().ip);
-    } else if (family == AF_PACKET) {
-      const auto* link = reinterpret_cast<const sockaddr_ll*>(entry->ifa_addr);
-      if (link->sll_hatype != ARPHRD_ETHER) continue;
-      if (own && (entry->ifa_flags & IFF_MASTER) != 0) return fail("it is a bond");
-      if (own) found.index = link->sll_ifindex;
-      LinkAddress& address = own ? found.link_address : others[entry->ifa_name];
-      std::copy_n(link->sll_addr, address.size(), address.begin());
     }
+    const auto* link = reinterpret_cast<const sockaddr_ll*>(entry->ifa_addr);
+    if (family != AF_PACKET || link->sll_hatype != ARPHRD_ETHER) continue;
+    std::copy_n(link->sll_addr, sizeof(LinkAddress), links[entry->ifa_name].begin());
+    if (!own) continue;
+    if ((entry->ifa_flags & IFF_MASTER) != 0) return fail("it is a bond");
+    found.index = link->sll_ifindex;
   }
   if (if_nametoindex(name.c_str()) == 0) return fail("there is no such interface");
   if (found.index == 0) return fail("it is not an Ethernet interface");
-  for (const auto& [other, address] : others) {
-    if (address == found.link_address) return fail("it shares its Ethernet address with {}", other);
-  }
+  found.link_address = links.extract(name).mapped();
+  const auto twin =
+      std::ranges::find(links, found.link_address, &decltype(links)::value_type::second);
+  if (twin != links.end()) return fail("it shares its Ethernet address with {}", twin->first);
   found.queues = count_queues(name);
   return found;
 }

@@ -187,7 +187,7 @@ TEST_F(Daemon, OutlivesAFullFolderAndFilesThatAreEmptiedInIt) {
   const Path run = folder / "run";
   create_directory(run);
   // The folder is full but for the page, before the segments are made.
-  Words own_tmpfs{
+  const Words own_tmpfs{
       "unshare", "--map-root-user",
       "--mount", "sh",
       "-ec",     R"(mount -t tmpfs -o size=16k none "$0"; fallocate -l 8k "$0/filler"; exec "$@")",
