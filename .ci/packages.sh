@@ -11,7 +11,7 @@ declare -A packages=(
   [lint]="git clang-format-19 clang-tidy-19 libclang-rt-19-dev shellcheck flake8 mypy
           golang-go rustfmt"
   [java]="openjdk-17-jdk-headless"
-  [package]="dpkg-dev file"
+  [package]="dpkg-dev file postgresql-server-dev-15"
   [ledger]="postgresql-15 postgresql-server-dev-15 python3-psycopg"
   [ci]="clang-19 llvm-19 spin python3-z3 systemd chromium lintian bubblewrap iproute2 openssl"
 )

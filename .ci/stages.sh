@@ -56,9 +56,14 @@ build_release() {
   cmake --build "build-ci/$1/build" --target spanclock{,-server,-agent} libspanclock.so
 }
 
+package_last_release() {
+  build_release 0.2.0 55b98ad
+  cmake --build build-ci/0.2.0/build --target package
+}
+
 stage_build_releases() {
   build_release 0.1.0 919d50c
-  build_release 0.2.0 55b98ad
+  package_last_release
 }
 
 stage_upgrade() {

@@ -20,3 +20,4 @@ include(GNUInstallDirs)
 install(TARGETS spanclock_jni DESTINATION ${CMAKE_INSTALL_LIBDIR} COMPONENT java EXCLUDE_FROM_ALL)
 install(FILES ${PROJECT_BINARY_DIR}/java/spanclock.jar TYPE DATA RENAME java/spanclock.jar
         COMPONENT java EXCLUDE_FROM_ALL)
+install(FILES pom.xml TYPE DATA RENAME spanclock/pom.xml COMPONENT java EXCLUDE_FROM_ALL)
