@@ -1,7 +1,7 @@
 # One account of why no frames come
 
 **Problem.** Under the rule of two sources a cluster stops more often, on purpose. The plain judge allows that only
-while `status` names a command or a wait. Of 3,000 seeds, 72 failed, and over half of those were stops that `status`
+while `status` names a command or a wait. Of 3,000 seeds, 72 failed, and about half of those were stops that `status`
 didn't name, or named wrongly:
 
 | what happened | what the servers said |
@@ -17,7 +17,8 @@ didn't name, or named wrongly:
 **The rule.** The steerer counts as a frame does, by site, and its heartbeat carries the cause. One function gives the
 highest value that enough servers of one site have reached. It answers whether enough run, whether enough have the
 time, and how long they have waited for an era. The last closes a hole that the model found: a majority of 2+1 servers
-may be two liars. On the same 3,000 seeds this alone took the failures from 72 to 35, and left one stop unnamed.
+may be two liars. On the same 3,000 seeds, and together with four fixes to freezes and eras, failures fell from 72 to 35.
+None of those was an unnamed stop.
 
 ## A lone server and `--no-host-survived`
 
@@ -35,6 +36,9 @@ In a cluster whose only site with time has two servers, one that drifted stayed 
 jumped stopped frames for good. Hosts could take the hull of the two, but that is as wide as the lie. The hosts
 already know which is wrong, because their own spans miss it. So a server that is crossed by a peer, and borne out by
 none, asks them, and starts afresh if three cross it too. Dropping a span needs no proof, so this adds no source.
+
+The first version asked only servers that could read. A jump of 14 minutes also widens a span past the limit, and that
+unreadable span then kept out every vote, even on `--trust-hosts`: 2 seeds of 3,000. Now either kind yields.
 
 ## A hasty `recover`
 

@@ -71,6 +71,8 @@ bool Finder::home_is_better() const {
 }
 
 void Finder::choose_pool() {
+  unsteered_rounds_ =
+      active().steered() ? 0 : std::min(unsteered_rounds_ + 1, kRoundsOfAFullSearch);
   if (home_is_better()) away_ = Pool{};
   is_away_ = !away_.empty();
   away_rounds_ = is_away_ ? away_rounds_ + 1 : 0;
@@ -83,8 +85,6 @@ std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, LocalTim
                                         Random& random) {
   home_.close_round();
   away_.close_round();
-  unsteered_rounds_ =
-      active().steered() ? 0 : std::min(unsteered_rounds_ + 1, kRoundsOfAFullSearch);
   measure_away();
   choose_pool();
   if (home_.wants_others() || away_.wants_others()) draw_ = random();
@@ -93,13 +93,15 @@ std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, LocalTim
       active().empty() || search_due(active().poor_rounds()) || (second_look_ && failing(home_));
   looked_before_ = std::exchange(second_look_, false);
   std::vector<Inquiry> inquiries;
-  for (const Address& racer : racers(search)) {
-    if (inquiries.empty()) race_nonce_ = random() | 1;
-    inquiries.push_back({racer, race_nonce_, Listing::servers_site});
+  if (const auto entrants = racers(search); !entrants.empty()) {
+    race_nonce_ = random() | 1;
+    race_ = {entrants.size()};
     const bool stands = !search || (active().dry_rounds() == 0 && active().steered());
-    raced_width_ = !stands ? kLargestDuration : is_away_ ? away_width_ : 2 * home_.half_width();
+    const Duration present = is_away_ ? away_width_ : 2 * home_.half_width();
+    raced_width_ = stands ? present : kLargestDuration;
+    for (const Address& racer : entrants)
+      inquiries.push_back({racer, race_nonce_, Listing::servers_site});
   }
-  if (!inquiries.empty()) race_ = {inquiries.size()};
   if (search && !seeds.empty() && (active().empty() || active().dry_rounds() > 0)) {
     // The nonce lasts until a seed answers, so that a far one isn't outrun by the retries.
     if (seed_nonce_ == 0) seed_nonce_ = random() | 1;
