@@ -72,9 +72,9 @@ struct Context {
   bool stalled() const {
     return store.frameless() >= timing().stall() || store.head().untried() || !had_payload;
   }
-  // A recovery by the disks starts `frameless` again, and a restart the watch, but neither both.
+  // A recovery starts `frameless` again, but hosts could reach this process before it.
   Duration stalled_for() const {
-    return std::max(store.frameless(), watcher ? now - watcher->began() : 0ns);
+    return store.head().untried() ? now.time_since_epoch() : store.frameless();
   }
   // Starts or ends the watch. It follows every event.
   void keep_watch();

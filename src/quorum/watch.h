@@ -84,7 +84,6 @@ class Watcher {
 
   void hear(const HostClaim& claim, LocalTime now);
   Watch watch(LocalTime now) const;
-  LocalTime began() const { return began_; }
 
  private:
   struct Reader {
