@@ -84,6 +84,10 @@ gets an error, by the same wiped page that ids use.
 
 That read also removed every error state: the thread only wakes, and the future finds the error itself.
 
+A lone waiter was late by 45 µs on the busy machine and by 140 to 165 on an idle one, where the runtime's thread sleeps on a halted vCPU.
+Waking the task once, 250 µs early, gained nothing there (118 to 152), because the vCPU halts again. So a clock's only wait is woken 150 µs
+early and yields until it is past: 9 to 12 µs, and 15 to 44 on tokio. It must be the only one, or a task that was woken early could overtake another.
+
 **Go** is the one that misses, and where the queue gained least. Its old wait used the runtime's timers, which are spread over all
 processors. One goroutine that wakes all the others is a serial step, with cache misses on each channel and stack.
 

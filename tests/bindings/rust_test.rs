@@ -139,10 +139,24 @@ fn waits_ride_out_a_refusal_and_wake_in_order_unless_dropped() {
 }
 
 #[test]
+fn a_lone_wait_is_ready_only_once_it_is_past() {
+    let clock = ready_clock("SPANCLOCK_PAGE", "cluster");
+    let (sender, woken) = sync_channel(1000);
+    for _ in 0..50 {
+        let time = clock.now().unwrap().latest_ns + 1_000_000;
+        let mut wait: Wait = Box::pin(clock.when_past(time));
+        while poll(&mut wait, 0, &sender) != Poll::Ready(Ok(())) {
+            woken.recv_timeout(LONG).unwrap();
+        }
+        assert!(clock.now().unwrap().earliest_ns > time);
+    }
+}
+
+#[test]
 fn an_error_ends_the_waits_but_not_the_clock() {
     let page = Path::new("link");
     let clock = Clock::open(Some(page)).unwrap();
-    let (sender, woken) = sync_channel(1);
+    let (sender, woken) = sync_channel(10);
     let wait_beside = |event: &dyn Fn()| {
         let mut wait: Wait = Box::pin(clock.when_past(0));
         assert_eq!(poll(&mut wait, 1, &sender), Poll::Pending);

@@ -26,6 +26,11 @@ pub struct Waits {
 
 const TABLES: usize = 16;
 
+/// Waking a runtime's thread on an idle CPU may take this long. So a clock's only wait is woken that
+/// much early, by a second tag with the bit `EARLY`, and yields in a loop until it is past.
+const WAKE_TIME: Duration = Duration::from_micros(150);
+const EARLY: u64 = 1 << 31;
+
 /// Wakers are called and dropped outside its lock, because either may run a task's code.
 #[derive(Debug, Default)]
 #[repr(align(128))]
@@ -36,6 +41,10 @@ struct Table {
 }
 
 impl Table {
+    fn len(&self) -> usize {
+        self.places.len() - self.free.len()
+    }
+
     fn insert(&mut self, table: usize, waker: Waker) -> u64 {
         let place = self.free.pop().unwrap_or_else(|| {
             self.places.push(((self.places.len() * TABLES + table) as u64, None));
@@ -88,6 +97,10 @@ impl Waits {
         lock(&self.tables[tag as usize % TABLES])
     }
 
+    fn has_one_wait(&self) -> bool {
+        self.tables.iter().map(|table| lock(table).len()).sum::<usize>() == 1
+    }
+
     fn open(self: &Arc<Self>) -> Result<(), Error> {
         let _opening = lock(&self.opening);
         if self.queue().is_null() {
@@ -116,13 +129,18 @@ impl Waits {
         let pushed = check(unsafe { ffi::spanclock_queue_push(self.queue(), time_ns, tag) });
         if pushed.is_err() {
             table.remove(tag);
+        } else if table.len() == 1 {
+            let early_ns = time_ns.saturating_sub(WAKE_TIME.as_nanos() as i64);
+            unsafe { ffi::spanclock_queue_push(self.queue(), early_ns, tag | EARLY) };
         }
         pushed.map(|()| tag)
     }
 
     fn cancel(&self, tag: u64) -> Option<Waker> {
         let waker = self.table_of(tag).remove(tag)?;
-        unsafe { ffi::spanclock_queue_cancel(self.queue(), tag) };
+        for tag in [tag, tag | EARLY] {
+            unsafe { ffi::spanclock_queue_cancel(self.queue(), tag) };
+        }
         Some(waker)
     }
 
@@ -142,12 +160,18 @@ impl Waits {
 
     fn wake(&self, tags: &[u64]) {
         let mut tables = [(); TABLES].map(|()| None);
-        let wakers = tags.iter().filter_map(|&tag| {
+        let wakers = tags.iter().filter(|&tag| tag & EARLY == 0).filter_map(|&tag| {
             tables[tag as usize % TABLES].get_or_insert_with(|| self.table_of(tag)).remove(tag)
         });
         let wakers: Vec<_> = wakers.collect();
         drop(tables);
         wakers.into_iter().for_each(Waker::wake);
+        if let [tag] = *tags {
+            if tag & EARLY != 0 && self.has_one_wait() {
+                let waker = self.table_of(tag).get(tag & !EARLY).cloned();
+                waker.into_iter().for_each(Waker::wake);
+            }
+        }
     }
 
     fn wake_all(&self) {
@@ -172,11 +196,12 @@ pub struct Wait<'clock> {
     clock: &'clock Clock,
     time_ns: i64,
     tag: Option<u64>,
+    yielded: bool,
 }
 
 impl<'clock> Wait<'clock> {
     pub fn new(clock: &'clock Clock, time_ns: i64) -> Self {
-        Self { clock, time_ns, tag: None }
+        Self { clock, time_ns, tag: None, yielded: false }
     }
 }
 
@@ -188,8 +213,15 @@ impl Future for Wait<'_> {
         if let Some(tag) = self.tag {
             match self.clock.until_past(self.time_ns) {
                 Ok(Duration::ZERO) => {
-                    self.tag = None; // the thread has removed it, or is about to
+                    if !self.yielded {
+                        self.tag = None; // the thread has removed it, or is about to
+                    }
                     return Poll::Ready(Ok(()));
+                }
+                Ok(left) if left < WAKE_TIME && waits.has_one_wait() => {
+                    self.yielded = true;
+                    context.waker().wake_by_ref();
+                    return Poll::Pending;
                 }
                 Err(error) if !error.is_refusal() => return Poll::Ready(Err(error)),
                 _ => {}
