@@ -17,6 +17,7 @@ inline std::string hosts_end(NodeId server) { return fmt::format("hosts{}", serv
 // For this thread, and those that it starts from now on. The namespace ends with the run.
 Result<> enter_own_network();
 // A reply comes back on the queue that its request took.
-Result<> add_pair(NodeId server, size_t queues);
+// Its ends get the addresses of `server` and `host`.
+Result<> add_pair(NodeId server, NodeId host, size_t queues);
 
 }  // namespace sc::lab
