@@ -38,7 +38,7 @@ groups:
           max by (cluster_id, host_site) (spanclock_server_site_steered) == 0
           or max by (cluster_id, host_site) (spanclock_server_hosts_heard) == 0
           and max by (cluster_id, host_site) (spanclock_server_hosts_in_trouble{trouble="silent"}) > 0
-        for: 15s
+        for: 10s
         labels: {severity: critical}
         annotations:
           summary: "Site {{ $labels.host_site }} is down or cut off, or too few of its servers run."

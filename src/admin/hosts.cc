@@ -119,11 +119,10 @@ std::vector<std::string> host_warnings(const Census& census, const ClusterView& 
 Json host_json(const HostRecord& host, const ClusterView& view) {
   const HostCard& card = host.last.card;
   const auto troubles = host.verdict.troubles.names();
-  const auto half_width = half_width_of(host, view);
   return {{"name", card.name},
           {"site", card.site},
           {"address", host.last.from.text()},
-          {"half_width_ns", half_width ? Json(half_width->count()) : Json()},
+          {"half_width_ns", ns_or_null(half_width_of(host, view))},
           {"state", troubles.empty() ? "ok" : troubles.front()},
           {"troubles", troubles},
           {"heard_ago_ns", host.verdict.age.count()},

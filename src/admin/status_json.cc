@@ -8,7 +8,6 @@ namespace sc {
 namespace {
 
 Json name_or_null(const Member* member) { return member != nullptr ? Json(member->name) : Json(); }
-Json ns_or_null(std::optional<Duration> value) { return value ? Json(value->count()) : Json(); }
 
 template <class Range, class Convert>
 Json array_of(const Range& range, Convert convert) {
@@ -104,6 +103,8 @@ Json floor_json(const DeclaredFloor& floor) {
 }
 
 }  // namespace
+
+Json ns_or_null(std::optional<Duration> value) { return value ? Json(value->count()) : Json(); }
 
 Json member_json(const Member& member) {
   return {{"name", member.name},

@@ -12,6 +12,7 @@ namespace sc {
 using Json = nlohmann::ordered_json;
 
 Json status_json(const ClusterView& view);
+Json ns_or_null(std::optional<Duration> value);
 Json member_json(const Member& member);
 Json parts_json(const NamedParts& parts);
 Json settings_json(const Settings& settings);

@@ -58,9 +58,9 @@ ExitCode check_rotation(const Layout& layout, RotationStep step, Duration timeou
       !possible) {
     return complain(ExitCode::failed, possible.error());
   }
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
   auto session = Session::open({.config = layout.admin_config(), .timeout = timeout});
   if (!session) return complain(ExitCode::bad_input, session.error());
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
   while (true) {
     session->restart_timeout();
     const AdminResult view = session->run(Look{});

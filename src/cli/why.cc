@@ -12,8 +12,6 @@
 namespace sc::cli {
 namespace {
 
-Json ns_or_null(std::optional<Duration> value) { return value ? Json(value->count()) : Json(); }
-
 Json half_width_json(const HostState& state) {
   return state.span ? Json(state.span->half_width().count()) : Json();
 }

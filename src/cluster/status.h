@@ -79,7 +79,7 @@ struct ServerStatus {
   std::vector<ScopeStatus> scopes;      // those in which it has a span
   std::vector<SiteAnchor> anchors;      // several to a site
   std::vector<SiteDistance> distances;  // measured by anchors only
-  std::vector<SiteId> pinned_sites;     // by its newest frame. Not sent: only its metrics use it
+  std::vector<SiteId> pinned_sites;     // by its last frames. Not sent: only its metrics use it
   std::optional<Wait> wait;
   uint64_t frames_committed = 0;  // by this process, as are the next three
   uint64_t clock_faults = 0;
