@@ -84,7 +84,7 @@ def blocks(language: str) -> list[str]:
 def check_values_reach_pods() -> None:
     """A change of a value replaces the pods that read it, and no others."""
     def pods(*values: str) -> dict[str, Any]:
-        listed = run("kubectl", "create", "--dry-run=server", "-o", "jsonpath={@}{'\\n'}", "-f", "-",
+        listed = run("kubectl", "create", "--dry-run=server", "-o", "jsonpath={@}{'\\n'}", "-f-",
                      stdin=run("helm", "template", "other", CHART, "-f", "-", *values, stdin=base))
         made = map(json.loads, listed.splitlines())
         return {m["kind"]: m["spec"]["template"] for m in made if m["kind"].endswith("Set")}
@@ -176,8 +176,8 @@ class Check:
         run("helm", "upgrade", "clock", CHART, "-n", "spanclock", "--reuse-values",
             "--set=image.tag=next", f"--set-file=server.leapList={LEAP_LIST}")
         self.await_rollout()
-        named = self.nodes.pod("clock-east-0").execute(
-            "sh", "-c", "cd /etc/spanclock && cat $(sed -n 's/^leap_list = //p' *-east-0.toml | xargs)")
+        script = "cd /etc/spanclock && sed -n 's/^leap_list = //p' clock-east-0.toml | xargs cat"
+        named = self.nodes.pod("clock-east-0").execute("sh", "-c", script)
         expect(named.stdout == LEAP_LIST.read_text(), "a server has the new list of leap seconds")
         expect(len(old & self.nodes.pods.keys()) == 2, "only the applications' pods have stayed")
         values = Path("values.yaml")
