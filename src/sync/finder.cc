@@ -97,8 +97,7 @@ std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, LocalTim
     race_nonce_ = random() | 1;
     race_ = {entrants.size()};
     const bool stands = !search || (active().dry_rounds() == 0 && active().steered());
-    const Duration present = is_away_ ? away_width_ : 2 * home_.half_width();
-    raced_width_ = stands ? present : kLargestDuration;
+    raced_width_ = stands ? active_width() : kLargestDuration;
     for (const Address& racer : entrants)
       inquiries.push_back({racer, race_nonce_, Listing::servers_site});
   }

@@ -85,6 +85,7 @@ class Finder {
   void note_editions(const HostReply& reply, const Pool* asker);
   std::optional<Address> note_need(const HostReply& reply);
   void measure_away();
+  Duration active_width() const { return is_away_ ? away_width_ : 2 * home_.half_width(); }
   bool home_is_better() const;
   void choose_pool();
   std::vector<Address> racers(bool search);
