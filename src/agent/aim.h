@@ -21,8 +21,8 @@ class Aim {
     Duration luck{};
     Duration least{};  // no hop can be shorter
 
-    Path(const Pool& pool, Duration period)
-        : drift(period / kTimePerDrift),
+    Path(const Pool& pool, Duration drift_of_period)
+        : drift(drift_of_period),
           luck(pool.luck()),
           least(std::max(pool.path().least() / 2 - pool.floor(), 1ns)) {}
     // Whether luck does more for an edge than being new does.
@@ -44,8 +44,12 @@ class Aim {
   // share it must all move it alike, or the mean would favour those that move it more.
   void on_round(double surplus, const Path& path, bool shared) {
     const Duration spread = path.drift + std::min<Duration>(aim_ / 2, 500us);
-    const Duration step = scaled(shared ? spread : path.drift + path.luck, std::clamp(surplus, -2.0, 3.0) / 8);
-    aim_ = std::max((shared ? std::min(aim_, bounded(path) + 2 * (path.drift + path.luck)) : bounded(path)) + step, 1ns);
+    const Duration step =
+        scaled(shared ? spread : path.drift + path.luck, std::clamp(surplus, -2.0, 3.0) / 8);
+    aim_ = std::max(
+        (shared ? std::min(aim_, bounded(path) + 2 * (path.drift + path.luck)) : bounded(path)) +
+            step,
+        1ns);
   }
   // After a round that gave time.
   void on_hop(Duration hop, const Path& path) {

@@ -22,7 +22,9 @@ inline constexpr std::array<Wording, 6> kAgentStates{{
     {"searching", "no seed has answered: check the seeds, the network and the host key"},
     {"waiting", "has found servers, but too few of them give time"},
     {"synced", "servers agree, and a wrong one would be outvoted"},
-    {"unmasked", "one server is believed, since its site is declared unmasked or the other misses this host's span"},
+    {"unmasked",
+     "one server is believed, since its site is declared unmasked or the other misses this host's "
+     "span"},
     {"coasting", "too few servers give time, so the span widens at the drift bound"},
     {"no_majority", "servers contradict each other or this host, so reads are wide or refused"},
 }};

@@ -278,9 +278,9 @@ Finder::Found Finder::adopt_away(const HostReply& reply, const Directory& direct
       return Found::nothing;
     if (!reply.steered() && !active().empty() && active().dry_rounds() == 0) return Found::nothing;
     // The edges cross by the time in the server's queue, which is long when many hosts race.
-    const Duration width =
-        2 * reply.half_width(received - inquired_at_, trust_.floor(directory.floor, received)) +
-        handicap(reply, directory);
+    const Duration round_trip = received - inquired_at_;
+    const Duration floor = possible_floor(trust_.floor(directory.floor, received), round_trip);
+    const Duration width = 2 * reply.half_width(round_trip, floor) + handicap(reply, directory);
     // Servers that answer without time mostly get it a moment after other sites, as at the start.
     if (!is_away_ && !home_.empty() && home_.mute_rounds() == 0 && !looked_before_ &&
         width > 2 * kPromisedHalfWidth) {
@@ -298,7 +298,7 @@ Finder::Found Finder::adopt_away(const HostReply& reply, const Directory& direct
     away_width_ = 0ns;
     settled_width_ = kLargestDuration;
     away_.adopt(reply, directory);
-    away_.time_reply(received - inquired_at_);
+    away_.time_reply(round_trip);
   } else {
     if (directory.site != away_.edition().site || !away_.edition().yields_to(reply, failing(away_)))
       return Found::nothing;
