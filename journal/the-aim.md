@@ -1,0 +1,57 @@
+# One aim for a site's hosts
+
+## The problem
+
+On 128 machines the headline was 4.2 to 5.4 ms, while plain exchanges recorded beside the run allowed about 2.5. Three
+anchors queued while nine servers idled, and the widest hosts asked no more often than the narrowest. The agent had a
+budget, a pacer, bursts and trials, each with flags.
+
+## The rule
+
+A host asks once a period, and again whenever its *hop* is over the *aim*. Each round moves the aim up if the host asked
+more than its share, and down if less. Servers average the aims that hosts report. So all hosts of a site share one, and
+requests go to the widest, at ten a second on average. Hosts rank servers by the spans that they give.
+
+## What each change gained
+
+Simulated headlines in ms, on cut-down copies of the scenario files with all twelve servers pinned, one seed each.
+
+| change | figure |
+| --- | --- |
+| the aim and the ranking, on cloud-busy | 3.94 to 2.97 |
+| the pin's width from the best two servers, not the last one asked, on cloud-recorded | 3.1 to 2.87 |
+| a site's scope on harrowgate-scopes | 0.185 to 0.169 |
+| one-site | 0.138 to 0.151, a loss |
+| harrowgate-lan | 4.46 to 4.47 |
+
+The aim alone, with three anchors, was a disaster: cloud-busy reached 26 ms, with 450,000 requests a second on three
+servers. It needs [anchors that follow the load](anchors-by-load.md).
+
+## What failed
+
+- **Single requests on quiet paths.** They lost the gain of delayed time, which needs both edges new: a median of 0.108 ms
+  against 0.091. So hosts ask two servers together where drift matters, and one where luck does.
+- **The aim wound up** to 5 ms in the rush of a start, and took many seconds to come down. It is now bounded by the host's own hop.
+- **Steps in proportion to a host's own luck** biased the mean: sites settled at 8.8 or 11.3 requests a second. All hosts
+  that share an aim now move it alike.
+- **No least spacing.** Twelve round trips between requests is no spacing on a link with no delay, and a warming host asked
+  without pause. The swarm found it twice in 5,000 seeds.
+
+## Spacing, on real machines
+
+The simulator showed no difference between 6 and 12 round trips per request, so we guessed that it didn't matter. On real
+machines it does. Hosts over the aim are mostly on the machines with the least time to spare, and asking more takes more of it.
+Two runs each, in turn, on 125 of 128 machines' records:
+
+| round trips per request | headline, ms | p99 of commit wait, ms |
+| --- | --- | --- |
+| 12 | 2.67, 2.67 | 13.5, 23.1 |
+| **24** | 2.71, 2.52 | 9.4, 10.3 |
+| 48 | 3.00, 2.99 | 7.6, 8.4 |
+
+## What the headline still depends on
+
+An hour earlier, on other machines, the same agent with 12 had headlines of 4.60 and 4.65 against the old one's 4.54. Its
+usual second was better, 3.1 against 4.0. But in each run one machine's own probe showed a hop of 2.0 ms for many seconds, and
+one machine is 5% of a site. We first blamed the steerer's pause, since both climbs followed it. The records by machine
+showed that the others had not moved. No agent can mend a host whose every packet is late.
