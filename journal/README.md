@@ -4,22 +4,22 @@ Each file is one design decision: the problem, the options with their numbers, a
 the code as it was then, in the words and figures of that time. [The manual](../docs/README.md) describes the
 present.
 
-Start with [pins, not leases](pins-not-leases.md), [three anchors](three-anchors.md) and [what broke as it
-grew](bottlenecks-in-order.md).
+Start with [pins, not leases](pins-not-leases.md), [three anchors](three-anchors.md), [two sources or
+none](two-sources-or-none.md) and [what broke as it grew](bottlenecks-in-order.md).
 
 | subject | entries |
 | --- | --- |
 | steering | [sharing the distance](anchor-per-site.md), [pins that hold](holds.md), [narrowing after a gap](credit-for-a-gap.md), [frames and slow disks](saved-horizon.md), [trying to break the argument](reviewing-the-argument.md), [widths that stayed](widths-that-stay.md), [a smaller policy](a-smaller-policy.md), [a slow server pays](a-slow-server-pays.md), [anchors by load](anchors-by-load.md), [while a site is away](time-while-a-site-is-away.md) |
-| sources of time | [modelling them](modelling-time-sources.md), [declaring a site](declaring-a-site.md) |
+| sources of time | [two or none](two-sources-or-none.md), [modelling them](modelling-time-sources.md), [declaring a site](declaring-a-site.md) |
 | election | [one takeover](one-takeover.md), [epochs reserved ahead](epochs-reserved-ahead.md), [seats and incarnations](seats-and-incarnations.md), [servers that move](moving-servers.md), [the field's words](the-fields-words.md) |
 | recovery | [trusting hosts](trusting-hosts.md), [the wait for an era](the-wait-for-an-era.md), [an operator's word](an-operators-word.md), [strays](strays.md), [a step or a freeze](a-step-or-a-freeze.md), [witnesses of a freeze](witnesses-of-a-freeze.md), [naming an outage](naming-an-outage.md) |
-| hosts | [two servers a round](two-servers-a-round.md), [best edges](best-edges.md), [whom a host believes](whom-a-host-believes.md), [a host's own jump](a-hosts-own-jump.md), [shedding load](shedding-load.md) |
+| hosts | [two servers a round](two-servers-a-round.md), [best edges](best-edges.md), [whom a host believes](whom-a-host-believes.md), [a host's own jump](a-hosts-own-jump.md), [shedding load](shedding-load.md), [the aim](the-aim.md) |
 | clocks | [the witness](witness-clock.md), [packet stamps](packet-stamps.md), [transmit stamps](transmit-stamps.md), [evidence at the reader](evidence-at-the-reader.md) |
 | reads | [the read path](read-path.md), [delayed time](delayed-time.md), [ids](ids.md), [one queue for waits](one-queue-for-waits.md), [the light cone](the-light-cone.md) |
 | UTC | [an interval for it](utc.md), [clocks behind chronyd](clocks-behind-chronyd.md), [evidence of UTC](evidence-of-utc.md) |
 | the server process | [threads](server-threads.md), [control port queues](control-port-lanes.md), [reply batching](reply-batching.md), [AF_XDP](af-xdp.md), [leased replies](leased-replies.md), [nothing on the side](nothing-on-the-side.md), [files and interfaces that fail](files-and-interfaces-that-fail.md) |
 | formats | [formats that grow](formats-that-grow.md), [frames in fragments](frames-in-fragments.md), [growing the page](growing-the-page.md) |
-| tools and integrations | [administration](administration.md), [a local cluster](local-cluster.md), [the fleet](a-view-of-the-fleet.md), [ClockBound and NTP](feeds.md), [Kubernetes](kubernetes.md) |
+| tools and integrations | [administration](administration.md), [a local cluster](local-cluster.md), [the fleet](a-view-of-the-fleet.md), [what is not seen](what-is-not-seen.md), [ClockBound and NTP](feeds.md), [Kubernetes](kubernetes.md) |
 | ledgers | [checking one](checking-a-ledger.md), [serial and real order](serial-and-real-order.md), [input that was not read](input-that-was-not-read.md) |
 | PostgreSQL | [snapshots](snapshots-in-postgres.md), [DDL and replication](postgres-ddl-and-replication.md), [early release](early-release-in-postgres.md) |
 | simulation | [the oracle](the-oracle.md), [what the swarm found](what-the-swarm-found.md), [leeway](leeway.md), [a plain judge](a-plain-judge.md), [recorded delays](recorded-delays.md), [drawing accidents](drawing-accidents.md), [planted bugs](planted-bugs.md) |
