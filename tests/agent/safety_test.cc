@@ -486,6 +486,14 @@ TEST(Safety, AStepOfEveryHostsWallClockCostsARoundTripAndNoStorm) {
   }
 }
 
+TEST(Safety, AWideAnswerNarrowsTheCoverOfALongerStepOfTheWallClock) {
+  Site site(3, 5);
+  for (FakeServer& server : site.servers) server.half_width = 15ms;
+  for (FakeHost& host : site.hosts) host.wall_steps = 4s;
+  site.run(300ms);
+  EXPECT_TRUE(healthy(site.run(2s), 15ms + kHealthyWidth));
+}
+
 TEST(Safety, NoTimerEndsTheDoubtAfterAStepOfTheWallClock) {
   Site site(3, 5);
   site.loss = 1;

@@ -67,8 +67,24 @@ TEST_F(Congestion, TheAimIsTheMeanOfTheReportsAndLapsesWithoutThem) {
 }
 
 TEST_F(Congestion, ADelayThatSlowingDoesNotShortenIsThePathsOwn) {
-  EXPECT_GT(pass(15s, kEmptyPath + 1ms), 0s);
+  EXPECT_GT(pass(10s, kEmptyPath + 1ms), 0s);
   EXPECT_EQ(pass(10s, kEmptyPath + 1ms), 0s);
+}
+
+TEST(Pacing, OnALongPathIgnoresADoubledRoundTripAndSlowsGentlyBeyondIt) {
+  Pacer pacer;
+  const auto pace_after = [&](int periods, Duration round_trip) {
+    for (int period = 0; period < periods; ++period) {
+      for (int n = 0; n < 1000; ++n) pacer.on_report(0ns, round_trip);
+      pacer.on_load(0.3, kStep, kUsual);
+    }
+    return pacer.pace();
+  };
+  EXPECT_EQ(pace_after(20, 1500us), 0ns);
+  EXPECT_EQ(pace_after(50, 2900us), 0ns);
+  const Duration slowed = pace_after(1, 4ms);
+  EXPECT_GT(slowed, kUsual);
+  EXPECT_LT(slowed, 3 * kUsual);
 }
 
 }  // namespace
