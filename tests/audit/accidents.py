@@ -111,9 +111,6 @@ def first_disks_are_put_back(director: Director) -> None:
         time.sleep(HOSTS_CALL_WITHIN)
         cluster.admin("found", timeout=1)
     director.recover()
-    # These disks have no frame, so only its hosts can say what time a site's scope had.
-    director.timeless_sites |= director.plan.sites.keys() - {
-        host.site for host in director.sound_hosts}
     vouch_for(director, director.sound_hosts)
 
 
@@ -150,6 +147,29 @@ def one_of_two_jumps(director: Director) -> None:
     director.sleep(0, 3)
     director.lie(wild, MS // 2)
     director.sleep(1, 2)
+
+
+def lone_server_lies(director: Director) -> None:
+    """Its site's other servers are away, or its rack is cut off with a host."""
+    cluster, draw = director.cluster, director.random
+    candidates = director.maskable()
+    if not candidates:
+        return
+    wild = draw.choice(candidates)
+    if director.plan.relay_lan and draw.random() < 0.5:
+        near = [host for host in director.sound_hosts if host.site == wild.site][:1]
+        cluster.cut([wild, *near])
+    else:
+        for peer in director.in_site(wild.site):
+            if peer is not wild and not peer.is_host:
+                director.take_away(peer)
+    time.sleep(while_readable(director, draw.uniform(0, 3)))
+    if draw.random() < 0.5:
+        director.lie(wild, MS // 2)
+    else:
+        cluster.bend(wild, "rate", director.jump(2 * director.plan.oscillator_ppm, 50_000))
+    director.sleep(1, 3)
+    director.drift(wild)
 
 
 def steerer_runs_wild_in_the_wait(director: Director) -> None:
@@ -270,7 +290,7 @@ def servers_move(director: Director) -> None:
 COMBINABLE = [survivor_is_cut_off, survivor_is_overlooked, recovery_is_hasty,
               first_disks_are_put_back, wild_host_calls_first, one_of_two_jumps,
               steerer_runs_wild_in_the_wait, deaf_steerer_is_asked, snapshots_are_restored,
-              servers_thaw]
+              servers_thaw, lone_server_lies]
 
 
 def accidents_combine(director: Director) -> None:

@@ -49,7 +49,7 @@ SMALL_STORY: list[Episode] = [
     episodes.server_clocks_lie, wild_clocks.unheard_server_jumps, wild_clocks.far_host_jumps,
     episodes.machines_reboot, host_accidents.host_thaws, host_accidents.host_joins_staging,
     scopes.regions_change, accidents.one_of_two_jumps, accidents.wild_host_calls_first,
-    episodes.storm]
+    episodes.storm, accidents.lone_server_lies]
 EPISODES = list(dict.fromkeys(SMALL_STORY + [
     episodes.members_leave_and_return, episodes.majority_is_lost, episodes.everything_reboots,
     episodes.liar_in_a_storm, episodes.liar_returns, episodes.wild_host_meets_reboot,

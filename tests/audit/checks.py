@@ -8,8 +8,8 @@ import itertools
 import math
 from collections.abc import Callable, Hashable, Iterable, Iterator
 
-from record import (CLUSTER, COMMIT_WAIT, DOUBT, FORKED_ID, ID, MONOTONIC, MS, NOT_SYNCED, READ,
-                    SECOND, Entry, Record, Row)
+from record import (CLUSTER, COMMIT_WAIT, DOUBT, FORKED_ID, ID, MONOTONIC, MS, READ, SECOND,
+                    Entry, Record, Row)
 
 # None where the promise was kept.
 Findings = Iterator[str | None]
@@ -103,25 +103,14 @@ def beyond_rates(record: Record, earlier: list[Row],
                      lambda row: fast * (row.end - real) - low(row))
 
 
-def unbroken(record: Record, rows: list[Row]) -> Iterator[list[Row]]:
-    """Splits them wherever their clients got only refusals for a while."""
-    rows = sorted(rows)
-    asked = [record.rows[client] for client in {row.client for row in rows}]
-    gaps = [n for n, (one, two) in enumerate(itertools.pairwise(rows), 1)
-            if two.start - one.start > STALL
-            and any(row.error for own in asked for row in during(own, one.start, two.start))]
-    return (rows[begin:end] for begin, end in itertools.pairwise([0, *gaps, len(rows)]))
-
-
 def one_timescale(record: Record) -> Findings:
     """Some clock within the rate limits passes through all spans that name the same timescale.
 
-    That is stricter than order. A site or a region may begin anew once all its reads are refused.
+    That is stricter than order.
     """
     rows = answers(record)[0]
     for named in grouped(rows, lambda row: (row.time_line, row.era)):
-        for within in [named] if record.scope == CLUSTER else unbroken(record, named):
-            yield from tell(record, beyond_rates(record, within, within))
+        yield from tell(record, beyond_rates(record, named, named))
 
 
 def doubt_is_reported(record: Record) -> Findings:
@@ -250,9 +239,7 @@ def stranded_refuses(record: Record) -> Findings:
     for window in record.of("stranded"):
         for host in set(window["nodes"]) & set(record.owed(window)):
             for row in during(record.reads(host), window["start"], window["end"]):
-                # A running agent drops a narrower scope's span once that is past the limit.
-                kept = row.error == window["error"] or (
-                    row.error == NOT_SYNCED and record.scope != CLUSTER)
+                kept = row.error == window["error"]
                 yield None if kept else f"at {record.when(row.start)}: {row}"
 
 

@@ -49,6 +49,10 @@ class Plan:
     def slew_ppm(self) -> int:
         return self.oscillator_ppm * 3 // 2
 
+    def sources_needed(self, site: str) -> int:
+        """The operator declares each site of one server unmasked, and no other."""
+        return 1 if self.sites[site] == 1 else 2
+
     @property
     def seconds_to_refuse(self) -> float:
         return self.refuse_ms * 1000 / (self.oscillator_ppm + self.slew_ppm)
@@ -426,7 +430,6 @@ class Cluster:
         status["anchors"] = [name for site in answer.get("sites", []) for name in site["anchors"]]
         status["regions"] = {region["name"]: region["sites"]
                              for region in answer.get("settings", {}).get("regions", [])}
-        status["served"] = [scope["name"] for scope in answer.get("scopes", []) if scope["serving"]]
         self.enter("status", start, **status)
         return status
 

@@ -29,10 +29,6 @@ class Director:
         self.until_settled = contextlib.ExitStack()
         self.parted = False  # one clock of some node has jumped since `settle`
         self.clean_up = contextlib.ExitStack()  # runs as `settle` begins
-        # The regions that `recover` found on the disks, and until when no other can begin.
-        self.recovered_regions: set[str] = set()
-        self.regions_wait_until = 0.0
-        self.timeless_sites: set[str] = set()  # their scopes must wait as long
         self.sound_hosts = list(cluster.hosts)  # those that this episode has not picked
 
     @property
@@ -76,17 +72,16 @@ class Director:
             for one in self.plan.sites for two in self.plan.sites if one < two}
         self.cluster.apply_network()
 
+    def gives_time(self, site: str, down: Node | None = None) -> bool:
+        running = sum(server.site == site and server is not down for server in self.members)
+        return running >= self.plan.sources_needed(site)
+
     def scopes_of(self, host: Node, down: Node | None = None) -> list[str | None]:
-        """Their names, by kind. A site with no running server has the cluster's alone."""
-        if not any(server.site == host.site and server is not down for server in self.members):
+        """Their names, by kind. A site that gives no time has the cluster's alone."""
+        if not self.gives_time(host.site, down):
             return ["cluster", None, None]
-        waited = time.monotonic() > self.regions_wait_until
-        begun = self.recovered_regions.union(self.status["served"],
-                                             self.plan.sites.keys() - self.timeless_sites)
-        regions = [name for name, sites in self.status["regions"].items() if host.site in sites
-                   and (name in begun or waited)]
-        return ["cluster", regions[0] if regions else None,
-                host.site if host.site in begun or waited else None]
+        regions = [name for name, sites in self.status["regions"].items() if host.site in sites]
+        return ["cluster", regions[0] if regions else None, host.site]
 
     def read_in(self, host: Node, scope: int, name: str) -> Row | None:
         """The client's latest, unless that is still of a region that the host has left."""
@@ -108,11 +103,12 @@ class Director:
         # Leaves room for the drift until the next rounds, if the oscillators allow that at all.
         drift_per_ms = self.status["drift_bound_ppm"] or 0
         limit = max(4.5 * MS - 2 * self.plan.poll_ms * drift_per_ms, 500 * drift_per_ms)
-        members = self.status["members"].values()
+        states = [state for state, _ in self.status["members"].values()]
+        widths = [self.status["members"][server.name][1] for server in self.members
+                  if self.gives_time(server.site)]
         # Hosts may still coast on narrow spans, while no server has one to give.
-        return bool(self.status["steerer"]) and all(
-            state in ("steering", "following") and width is not None for state, width in members
-        ) and any(width < limit for _, width in members) and all(
+        return bool(self.status["steerer"]) and set(states) <= {"steering", "following"} and (
+            None not in widths) and any(width < limit for width in widths) and all(
             read and read.error == 0 and read.half_width < limit for read in reads)
 
     def wait_for(self, reached: Callable[[], bool], what: str) -> None:
@@ -151,7 +147,15 @@ class Director:
         self.wait_for(lambda: self.cluster.admin("found")[0] == 0, "the founding")
         for server in self.cluster.servers[len(self.cluster.founders):]:
             self.add(server)
+        if self.cluster.founders != self.cluster.servers:
+            self.declare_unmasked_sites()
         self.set_regions(self.plan.regions)
+
+    def declare_unmasked_sites(self) -> None:
+        """A few founders may have needed others than the whole cluster does."""
+        words = [f"--{'' if self.plan.sources_needed(site) == 1 else 'no-'}unmasked-site={site}"
+                 for site, count in self.plan.sites.items() if count]
+        self.wait_for(lambda: self.cluster.admin("settings", "set", *words)[0] == 0, "the settings")
 
     def set_regions(self, regions: dict[str, list[str]], timeout: float = 20) -> None:
         words: list[str] = []
@@ -229,9 +233,6 @@ class Director:
     def recover(self) -> None:
         with self.cluster.window("recover"):
             self.wait_for(lambda: self.cluster.admin("recover", "--yes")[0] == 0, "the recovery")
-        # Another region may have had a time in the frames that are lost, and a reader still.
-        self.recovered_regions = set(self.cluster.status()["regions"])
-        self.regions_wait_until = time.monotonic() + 1.1 * self.plan.seconds_to_refuse
 
     def toggle_spare(self, timeout: float) -> None:
         spare = self.random.choice(self.cluster.spares)

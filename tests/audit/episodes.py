@@ -224,18 +224,17 @@ def everything_reboots(director: Director) -> None:
 
 
 def storm(director: Director) -> None:
-    Storm(director, director.cluster.nodes).run(30)
+    Storm(director).run(30)
 
 
 def liar_in_a_storm(director: Director) -> None:
-    """Its own site is spared, since outvoting needs three running servers there."""
+    """Its peers may be away at any moment."""
     cluster = director.cluster
     liars = [each for each in cluster.servers if director.plan.sites[each.site] >= 3]
     if not liars:
         return
     liar = director.random.choice(liars)
-    others = [node for node in cluster.nodes if node.site != liar.site or node.is_host]
-    faults = Storm(director, others)
+    faults = Storm(director, liar)
     faults.run(5)
     director.lie(liar, MS // 2)
     if director.random.random() < 0.3:

@@ -4,6 +4,7 @@ import signal
 import time
 from pathlib import Path
 
+from checks import STALL
 from cluster import Node
 from director import Director
 from record import MS, SECOND
@@ -24,10 +25,11 @@ def misfile(director: Director, host: Node, site_config: Path) -> None:
 
 
 def host_thaws(director: Director) -> None:
-    """It can't sync, and is frozen. Its counters lose that time, and its wall clock doesn't."""
+    """It is frozen, perhaps while it can't sync. Its wall clock alone keeps the time."""
     cluster, host = director.cluster, director.pick_host()
-    director.take_away(host)
-    time.sleep(0.2 + 4 * director.plan.poll_ms / 1000)
+    if director.random.random() < 0.5:
+        director.take_away(host)
+        director.sleep(0, 1)
     director.excuse("warned", host)
     cluster.pause(host, readers_too=True)
     length = abs(director.jump(2 * MS, SECOND))
@@ -64,12 +66,21 @@ def host_gets_wrong_folder(director: Director) -> None:
 
 
 def host_walls_step(director: Director) -> None:
-    """Hosts that sync stay narrow."""
-    cluster = director.cluster
-    with cluster.window("calm"):
+    """A step back costs nothing, and a step forward one sync, which comes at once."""
+    cluster, way = director.cluster, director.random.choice((-1, 1))
+
+    def step() -> None:
+        for host in cluster.hosts:
+            cluster.bend(host, "wall", way * abs(director.jump(20 * MS, 1000 * SECOND)))
+
+    if way > 0:
         for host in cluster.hosts:
             director.excuse("parted", host)
-            cluster.bend(host, "wall", director.jump(20 * MS, 1000 * SECOND))
+        step()
+        time.sleep(STALL / SECOND)
+    with cluster.window("calm"):
+        if way < 0:
+            step()
         time.sleep(0.2 + 4 * director.plan.poll_ms / 1000)
 
 

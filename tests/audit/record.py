@@ -18,7 +18,7 @@ READ, MONOTONIC, COMMIT_WAIT, REMOTE, DOUBT, ID, FORKED_ID = range(7)
 NTP, LIBRARY, SEGMENT, UTC, PAST_UTC = range(7, 12)
 CLUSTER, REGION, SITE = range(3)
 SCOPES = {CLUSTER: "cluster", REGION: "region", SITE: "site"}
-NOT_SYNCED, TOO_WIDE = 1, 2
+TOO_WIDE = 2
 
 
 def real_time() -> int:

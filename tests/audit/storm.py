@@ -9,21 +9,23 @@ from record import SECOND
 
 
 class Storm:
-    def __init__(self, director: Director, targets: list[Node]) -> None:
+    def __init__(self, director: Director, liar: Node | None = None) -> None:
         self.director, self.cluster, self.random = director, director.cluster, director.random
-        self.targets = targets
-        self.spared = [node for node in self.cluster.nodes if node not in targets]
-        servers = self.cluster.servers
         self.fragile = director.losable_disks()
         # If both of a node's counters jumped between two checks, it would be a liar.
         self.hand = self.random.choice(("counter", "witness"))
         # With nothing left that has the time, the cluster may wait minutes for a new era.
-        self.keeper = self.random.choice(servers) if director.plan.seconds_to_refuse > 20 else None
+        self.keepers = self.draw_keepers(liar) if director.plan.seconds_to_refuse > 20 else []
         self.changer = threading.Thread()
 
+    def draw_keepers(self, liar: Node | None) -> list[Node]:
+        """Just enough servers of one site to be believed."""
+        site = self.random.choice(self.cluster.servers).site
+        sound = [each for each in self.cluster.servers if each.site == site and each is not liar]
+        return self.random.sample(sound, self.director.plan.sources_needed(site))
+
     def victim(self) -> Node:
-        steerer = self.director.steerer
-        return self.random.choice(self.targets + [steerer] * 2 * (steerer in self.targets))
+        return self.random.choice(self.cluster.nodes + [self.director.steerer] * 2)
 
     def kill(self, node: Node) -> None:
         self.cluster.kill(node)
@@ -42,19 +44,17 @@ class Storm:
                 self.cluster.start(node)
 
     def reboot(self, node: Node) -> None:
-        if node is not self.keeper:
+        if node not in self.keepers:
             self.cluster.power_off(node)
             self.cluster.start(node)
 
     def roll_back(self, _: Node) -> None:
         server = self.random.choice(self.fragile)
-        if server in self.targets:
-            reboot = self.random.random() < 0.5 and server is not self.keeper
-            self.director.spoil_disk(server, reboot)
-            self.cluster.start(server)
+        self.director.spoil_disk(server, self.random.random() < 0.5 and server not in self.keepers)
+        self.cluster.start(server)
 
     def suspend(self, node: Node) -> None:
-        if node is not self.keeper:
+        if node not in self.keepers:
             self.cluster.pause(node, readers_too=True)
             length = self.random.uniform(0.01, 0.4)
             time.sleep(length)
@@ -66,10 +66,10 @@ class Storm:
 
     def one_clock_jumps(self, node: Node) -> None:
         hand = self.random.choice(("wall", self.hand, self.hand))
-        if node is self.keeper:
+        if node in self.keepers:
             hand = "wall"
         size = self.director.jump(1000, 10 * SECOND)
-        # A host that isn't syncing must also heed a forward step of its wall clock.
+        # A host must also cover a forward step of its wall clock.
         if node.is_host and (hand != "wall" or size > 0):
             self.director.excuse("parted", node)
         self.cluster.bend(node, hand, size)
@@ -80,18 +80,12 @@ class Storm:
             ([node], None), (self.director.in_site(node.site), None), (some, None),
             ([node], some), (some, [node])))
         self.cluster.cut(side, others, both=self.random.random() < 0.6)
-        if self.spared:
-            site = [each.number for each in self.director.in_site(self.spared[0].site)]
-            self.cluster.cuts -= {(one, two) for one in site for two in site}
-            self.cluster.apply_network()
 
     def heal(self, _: Node) -> None:
         self.cluster.cuts.clear()
         self.director.reroute()
 
     def weather(self, _: Node) -> None:
-        if self.spared and self.director.plan.relay_lan:
-            return
         self.cluster.weather = {"loss": self.random.choice((0, 0.05, 0.3)),
                                 "jitter": self.random.choice((0, 2, 50, 400)),
                                 "replay": self.random.choice((0, 0.2))}
@@ -100,7 +94,7 @@ class Storm:
     def administer(self, node: Node) -> None:
         if self.changer.is_alive():
             return
-        if node.is_host or self.spared:
+        if node.is_host:
             sites = [site for site, count in self.director.plan.sites.items() if count]
             words = self.random.choice((
                 ("steer", "transfer"), ("settings", "set", "--anchor-all-sites"),
