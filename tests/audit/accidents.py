@@ -58,6 +58,12 @@ def survivor_is_cut_off(director: Director) -> None:
     for host in cluster.hosts:
         cluster.start(host)
     director.sleep(1, min(director.plan.seconds_to_refuse, 5))  # its span may be past the limit
+    if director.plan.sources_needed(survivor.site) > 1 and director.plan.seconds_to_refuse > 20:
+        # One server is not believed. Now that it answers, the word can be taken.
+        director.end_faults()
+        director.await_steerer()
+        time.sleep(HOSTS_CALL_WITHIN)
+        cluster.admin("recover", "--no-host-survived", "--yes", timeout=20)
 
 
 def survivor_is_overlooked(director: Director) -> None:
