@@ -42,14 +42,39 @@ TEST(Sites, AHostThatLostTheFirstRaceRacesAgain) {
 }
 
 TEST(Sites, AHostThatStartedWhileTheNearestSiteWasDownFindsItSoonAfter) {
-  for (const Duration outage : {13s, 16s}) {
+  // At 3 ms the other sites keep the promised width, so nothing else makes the host search.
+  for (const auto& [outage, others] : {std::pair{13s, 5ms}, {16s, 5ms}, {13s, 3ms}, {16s, 3ms}}) {
     Sites world("edge");
+    world.wan[{"edge", "a"}] = world.wan[{"edge", "c"}] = others;
     for (size_t n = 3; n < 6; ++n) world.servers[n].up = false;
     world.run(outage);
     for (size_t n = 3; n < 6; ++n) world.servers[n].up = true;
     world.run(2500ms);
     EXPECT_TRUE(healthy(world.run(1s), 1ms + kHealthyWidth)) << outage.count();
   }
+}
+
+// Servers that are cut off from the others take an operator's word only if no host knows better.
+TEST(Sites, AHostSaysThatItMayYetFindFramesUntilItHasAskedEverySite) {
+  Sites world("a");
+  world.set_site_a(&FakeServer::wants_handback, true);
+  world.run(1s);
+  for (FakeServer& server : world.servers) server.last_frame = world.truth();
+  world.run(300ms);
+  EXPECT_GT(world.servers[0].handbacks.back().searching, 0s);
+  world.run(3s);
+  EXPECT_EQ(world.servers[0].handbacks.back().searching, 0s);
+}
+
+TEST(Sites, AHostTellsOfFramesThatAreTooFarAwayToNarrowItsSpan) {
+  Sites world("a");
+  world.set_site_a(&FakeServer::wants_handback, true);
+  world.run(1s);
+  for (size_t n = 0; n < 3; ++n) world.servers[n].last_frame = world.truth();
+  for (size_t n = 3; n < 9; ++n) world.servers[n].half_width = 50ms;
+  world.run(5s);
+  const Handback& last = world.servers[0].handbacks.back();
+  EXPECT_GT(last.present.value_or(PresentTime{}).basis, world.truth() - 1s);
 }
 
 TEST(Sites, HostsFindTheNearestSiteDespiteLossAndReturnToItAfterAnOutage) {

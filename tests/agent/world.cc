@@ -220,7 +220,8 @@ void World::answer(const Packet& request, Duration arrived) {
     const ClusterTime center = truth(scope) + server.error;
     service.times[scope] = {
         ids[scope],
-        Estimate{ticks, Span{center, center}.padded(server.half_width + server.takeover), truth()},
+        Estimate{ticks, Span{center, center}.padded(server.half_width + server.takeover),
+                 server.last_frame.value_or(truth())},
         {.geography = server.half_width, .takeover = server.takeover}};
   }
   for (const FakeServer& other : servers) {

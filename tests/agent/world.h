@@ -27,6 +27,7 @@ struct FakeServer {
   ChangeCount changes;
   std::shared_ptr<const Roster> own_roster;  // if it has an older one
   Era era = kEra;
+  std::optional<ClusterTime> last_frame;  // if no more come
   std::optional<UtcOffset> utc;
   Duration error{};  // of its time
   Duration half_width = 20us;

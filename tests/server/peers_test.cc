@@ -65,6 +65,16 @@ TEST_F(Sources, TwoOfItsOwnSiteOutvoteThisServerAndOneInEachDoesNot) {
   EXPECT_TRUE(peers.outvote(kHere, topology, now));
 }
 
+TEST_F(Sources, ALoneDissenterOfItsOwnSiteCountsOnceAnotherSiteBearsItOut) {
+  topology = Topology({.settings = {.unmasked_sites = {"b"}}, .members = {{"2", "b"}}});
+  hear(1, kHere);
+  hear(2, id_of("b"));
+  hear(1, kHere, 1s);
+  EXPECT_FALSE(peers.outvote(kHere, topology, now));
+  hear(2, id_of("b"), 1s);
+  EXPECT_TRUE(peers.outvote(kHere, topology, now));
+}
+
 TEST_F(Sources, LoneServersOfTwoSitesOutvoteAThird) {
   topology =
       Topology({.settings = {.unmasked_sites = {"b", "c"}}, .members = {{"1", "b"}, {"2", "c"}}});
