@@ -117,6 +117,7 @@ def first_disks_are_put_back(director: Director) -> None:
         time.sleep(HOSTS_CALL_WITHIN)
         cluster.admin("found", timeout=1)
     director.recover()
+    director.frameless_era = director.status["era"]
     vouch_for(director, director.sound_hosts)
 
 
@@ -142,7 +143,8 @@ def wild_host_calls_first(director: Director) -> None:
 def one_of_two_jumps(director: Director) -> None:
     """All but two of a site's servers are down."""
     cluster, members = director.cluster, director.members
-    sites = [[each for each in members if each.site == site] for site in director.plan.sites]
+    sites = [[each for each in members if each.site == site] for site in director.plan.sites
+             if director.plan.sources_needed(site) > 1]
     sites = [site for site in sites if len(site) >= 2 and 2 * (len(site) - 2) < len(members)]
     if not sites:
         return
@@ -268,6 +270,7 @@ def half_is_lost(director: Director) -> None:
         cluster.replace_disk(server, None)
     director.sleep(1, 6)
     director.recover()
+    director.owe(down=lost)
     with cluster.window("recovered"):
         time.sleep(3.4)
     for server in lost:

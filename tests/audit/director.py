@@ -3,7 +3,7 @@
 import contextlib
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from cluster import Cluster, Node
 from record import MS, REGION, SECOND, Entry, Row
@@ -29,6 +29,7 @@ class Director:
         self.until_settled = contextlib.ExitStack()
         self.parted = False  # one clock of some node has jumped since `settle`
         self.clean_up = contextlib.ExitStack()  # runs as `settle` begins
+        self.frameless_era: int | None = None  # in which all disks went back to `init`
         self.sound_hosts = list(cluster.hosts)  # those that this episode has not picked
 
     @property
@@ -72,13 +73,18 @@ class Director:
             for one in self.plan.sites for two in self.plan.sites if one < two}
         self.cluster.apply_network()
 
-    def gives_time(self, site: str, down: Node | None = None) -> bool:
-        running = sum(server.site == site and server is not down for server in self.members)
+    def gives_time(self, site: str, down: Sequence[Node] = ()) -> bool:
+        running = sum(server.site == site and server not in down for server in self.members)
         return running >= self.plan.sources_needed(site)
 
-    def scopes_of(self, host: Node, down: Node | None = None) -> list[str | None]:
+    def offset_outlasts_the_run(self) -> bool:
+        """On disks without a frame, narrower scopes may start at half the refusal limit."""
+        fades_in = self.plan.refuse_ms / 2 * 1000 / (self.plan.slew_ppm - self.plan.oscillator_ppm)
+        return self.status["era"] == self.frameless_era and fades_in > SETTLE_SECONDS
+
+    def scopes_of(self, host: Node, down: Sequence[Node] = ()) -> list[str | None]:
         """Their names, by kind. A site that gives no time has the cluster's alone."""
-        if not self.gives_time(host.site, down):
+        if not self.gives_time(host.site, down) or self.offset_outlasts_the_run():
             return ["cluster", None, None]
         regions = [name for name, sites in self.status["regions"].items() if host.site in sites]
         return ["cluster", regions[0] if regions else None, host.site]
@@ -91,7 +97,7 @@ class Director:
         answer = self.cluster.command("now", "--page", self.cluster.page(host), "--scope", name)[1]
         return read if answer.get("timescale", "").endswith(f"{read.scope_id:016x}") else None
 
-    def owe(self, down: Node | None = None) -> None:
+    def owe(self, down: Sequence[Node] = ()) -> None:
         """Notes the scopes that each host must have from now on."""
         self.cluster.enter("owed", hosts={host.name: self.scopes_of(host, down)
                                           for host in self.cluster.hosts})

@@ -12,7 +12,7 @@ from storm import Storm
 
 
 def steerer_crashes(director: Director) -> None:
-    director.owe(down=director.steerer)
+    director.owe(down=[director.steerer])
     with director.cluster.window("crash"):
         director.cluster.kill(director.steerer)
         time.sleep(3.4)

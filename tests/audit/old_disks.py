@@ -77,6 +77,7 @@ def founders_recover(director: Director) -> None:
     set_walls_right(director)
     newcomers = strand_founders(director, 0)
     director.recover()
+    director.frameless_era = director.status["era"]
     director.await_steerer()
     with cluster.window("meeting", winners=[each.name for each in cluster.founders],
                         losers=[each.name for each in newcomers],
