@@ -47,10 +47,10 @@ void Pacer::on_load(double busy, Duration over, Duration usual) {
   const size_t count = std::min(reports_, kWindow);
   const auto quartile = round_trips_.begin() + count / 4;
   std::nth_element(round_trips_.begin(), quartile, round_trips_.begin() + count);
-  const bool loaded =
-      for_network_ > 0ns || std::cmp_greater(reports_, kLeastQueueingRate * gathered_for_ / 1s);
+  const double rate = static_cast<double>(reports_) * 1s / gathered_for_;
+  const bool loaded = for_network_ > 0ns || rate > kLeastQueueingRate;
   if (count > 0)
-    follow_network(loaded ? *quartile : std::min(*quartile, 2 * unloaded_), gathered_for_, usual);
+    follow_network(loaded ? *quartile : std::min(*quartile, 2 * unloaded_), rate, gathered_for_, usual);
   if (count < kWindow / 8) for_network_ = 0ns;
   reports_ = 0;
   gathered_for_ = 0ns;
@@ -58,17 +58,18 @@ void Pacer::on_load(double busy, Duration over, Duration usual) {
 
 // The pace settles where its drift costs as much as the queue, which adds half of its delay to a
 // half-width. Hosts take one period to follow, so it rises no faster than that, and falls slower.
-void Pacer::follow_network(Duration round_trip, Duration over, Duration usual) {
+void Pacer::follow_network(Duration round_trip, double rate, Duration over, Duration usual) {
   const Duration period = std::max(for_network_, usual);
   const Duration queue = round_trip - 2 * unloaded_;
   const Duration wanted = std::min(usual + queue * kTimePerDrift / 2, kSlowestPace);
   const double share = 1.0 * over / period / (wanted > period ? 2 : 5);
   const Duration pace = period + scaled(std::max(wanted, usual / 2) - period, std::min(share, 0.5));
   for_network_ = pace > usual ? pace : 0ns;
-  // A delay that slowing down doesn't shorten is the path's own.
-  slowed_for_ = for_network_ > usual * 3 / 2 ? slowed_for_ + over : 0ns;
+  // A delay that lasts though the requests have fallen to a fraction is the path's own. A slower pace
+  // proves nothing by itself, since hosts that are over the aim take many rounds to follow it.
+  highest_rate_ = for_network_ > 0ns ? std::max(highest_rate_, rate) : 0;
   longest_ = for_network_ > 0ns ? std::max(longest_, round_trip) : 0ns;
-  if (slowed_for_ > 2 * period && round_trip > longest_ * 7 / 8) unloaded_ = round_trip;
+  if (rate < highest_rate_ / 4 && round_trip > longest_ * 7 / 8) unloaded_ = round_trip;
   unloaded_ += scaled(round_trip - unloaded_, round_trip < unloaded_ ? 0.5 : 1.0 * over / 5min);
 }
 

@@ -39,7 +39,7 @@ class Pacer {
   // have been seen, more than this is taken for a queue.
   static constexpr Duration kLongestLocalTrip = 1500us;
 
-  void follow_network(Duration round_trip, Duration over, Duration usual);
+  void follow_network(Duration round_trip, double rate, Duration over, Duration usual);
 
   Duration for_thread_{};
   Duration for_network_{};
@@ -50,8 +50,8 @@ class Pacer {
   std::array<Duration, kWindow> round_trips_{};
   size_t reports_ = 0;
   Duration gathered_for_{};
-  Duration slowed_for_{};
-  Duration longest_{};                     // round trip, since hosts were slowed
+  Duration longest_{};  // round trip, since hosts were slowed
+  double highest_rate_ = 0;  // of reports, likewise
   Duration unloaded_ = kLongestLocalTrip;  // the round trip with the queues empty
 };
 
