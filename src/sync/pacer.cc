@@ -50,7 +50,8 @@ void Pacer::on_load(double busy, Duration over, Duration usual) {
   const double rate = static_cast<double>(reports_) * 1s / gathered_for_;
   const bool loaded = for_network_ > 0ns || rate > kLeastQueueingRate;
   if (count > 0)
-    follow_network(loaded ? *quartile : std::min(*quartile, 2 * unloaded_), rate, gathered_for_, usual);
+    follow_network(loaded ? *quartile : std::min(*quartile, 2 * unloaded_), rate, gathered_for_,
+                   usual);
   if (count < kWindow / 8) for_network_ = 0ns;
   reports_ = 0;
   gathered_for_ = 0ns;
@@ -65,8 +66,8 @@ void Pacer::follow_network(Duration round_trip, double rate, Duration over, Dura
   const double share = 1.0 * over / period / (wanted > period ? 2 : 5);
   const Duration pace = period + scaled(std::max(wanted, usual / 2) - period, std::min(share, 0.5));
   for_network_ = pace > usual ? pace : 0ns;
-  // A delay that lasts though the requests have fallen to a fraction is the path's own. A slower pace
-  // proves nothing by itself, since hosts that are over the aim take many rounds to follow it.
+  // A delay that lasts though the requests have fallen to a fraction is the path's own. A slower
+  // pace proves nothing by itself, since hosts that are over the aim take many rounds to follow it.
   highest_rate_ = for_network_ > 0ns ? std::max(highest_rate_, rate) : 0;
   longest_ = for_network_ > 0ns ? std::max(longest_, round_trip) : 0ns;
   if (rate < highest_rate_ / 4 && round_trip > longest_ * 7 / 8) unloaded_ = round_trip;
