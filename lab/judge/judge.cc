@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 #include <set>
+#include <thread>
 
 #include "judge/epochs.h"
 #include "judge/expectations.h"
@@ -162,6 +163,10 @@ struct Judge::State {
 };
 
 struct Feed::State {
+  State(Judge::State& its_judge, Handing handing) : judge(its_judge) {
+    if (handing == Handing::in_background) courier = std::jthread([this] { carry(); });
+  }
+
   void note(const Read& read) {
     advance(read.began);  // the same call's spans in other scopes may be yet to come
     ++tally.reads;
@@ -184,29 +189,72 @@ struct Feed::State {
   }
 
   void flush() {
+    if (!courier.joinable()) {
+      close_batch();
+      hand_in();
+      return;
+    }
+    std::unique_lock lock(mutex);
+    changed.wait(lock, [this] { return !closed_is_full; });
+    close_batch();
+    closed_is_full = true;
+    changed.notify_one();
+  }
+
+  void close_batch() {
+    std::swap(tally, closed.tally);
+    stamps.swap(closed.stamps);
+    closed.second = second_ends / 1s - 1;
+    closed.watermark = flushed = watermark;
+  }
+
+  void carry() {
+    std::unique_lock lock(mutex);
+    do {
+      changed.wait(lock, [this] { return closed_is_full; });
+      hand_in();
+      closed_is_full = false;
+      changed.notify_one();
+    } while (closed.watermark != kEndOfTime);
+  }
+
+  void hand_in() {
     std::unique_lock lock(judge.mutex);
-    judge.take(second_ends / 1s - 1, tally);
-    for (size_t i = 0; i < stamps.size(); ++i) judge.orders[i].add(lane, stamps[i], watermark);
+    judge.take(closed.second, closed.tally);
+    for (size_t i = 0; i < closed.stamps.size(); ++i)
+      judge.orders[i].add(lane, closed.stamps[i], closed.watermark);
     for (Timeline& timeline : judge.timelines.all) timeline.close_before(judge.watermark());
     judge.backlog_shrank.notify_all();
     judge.backlog_shrank.wait(lock, [this] {
       size_t backlog = 0;
       for (const OrderCheck& order : judge.orders) backlog += order.backlog(lane);
-      return backlog < kLongestBacklog || judge.watermark() >= watermark;
+      return backlog < kLongestBacklog || judge.watermark() >= closed.watermark;
     });
     lock.unlock();
-    flushed = watermark;
-    for (std::vector<Stamp>& handed_in : stamps) handed_in.clear();
-    tally = empty_tally(judge.scenario);
+    for (std::vector<Stamp>& handed_in : closed.stamps) handed_in.clear();
+    closed.tally = empty_tally(judge.scenario);
   }
+
+  struct Batch {
+    Tally tally;
+    std::vector<std::vector<Stamp>> stamps;
+    int64_t second = 0;
+    RunTime watermark{};
+  };
 
   Judge::State& judge;
   size_t lane = 0;
-  Tally tally;
-  std::vector<std::vector<Stamp>> stamps;  // by timescale
+  Tally tally = empty_tally(judge.scenario);
+  std::vector<std::vector<Stamp>> stamps{judge.orders.size()};  // by timescale
   RunTime watermark = -kEndOfTime;
   RunTime flushed = -kEndOfTime;
   RunTime second_ends = -kEndOfTime;  // the second that `tally` belongs to
+
+  std::mutex mutex;  // guards the next two, if there is a courier
+  Batch closed{tally, stamps};
+  bool closed_is_full = false;
+  std::condition_variable changed;
+  std::jthread courier;
 };
 
 Feed::Feed(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -244,12 +292,11 @@ Judge::Judge(const Scenario& scenario, const std::vector<Node>& nodes)
     : state_(std::make_unique<State>(scenario, nodes)) {}
 Judge::~Judge() = default;
 
-std::unique_ptr<Feed> Judge::open_feed() {
+std::unique_ptr<Feed> Judge::open_feed(Feed::Handing handing) {
   const std::scoped_lock lock(state_->mutex);
-  Feed::State feed{.judge = *state_, .tally = empty_tally(state_->scenario)};
-  for (OrderCheck& order : state_->orders) feed.lane = order.open_lane();
-  feed.stamps.resize(state_->orders.size());
-  return std::unique_ptr<Feed>(new Feed(std::make_unique<Feed::State>(std::move(feed))));
+  auto feed = std::make_unique<Feed::State>(*state_, handing);
+  for (OrderCheck& order : state_->orders) feed->lane = order.open_lane();
+  return std::unique_ptr<Feed>(new Feed(std::move(feed)));
 }
 
 void Judge::on_situation(RunTime now, const Situation& situation) {

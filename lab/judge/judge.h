@@ -20,6 +20,10 @@ class Judge;
 // times a second when there is nothing to record. Destroying a feed hands in what is left.
 class Feed {
  public:
+  // Reads reach the judge in batches, and judging one can take a millisecond. A thread of the
+  // feed's own, on the cores of the thread that opens it, spares the reader that.
+  enum class Handing : uint8_t { at_once, in_background };
+
   Feed(const Feed&) = delete;
   Feed& operator=(const Feed&) = delete;
   ~Feed();
@@ -60,7 +64,7 @@ class Judge : public Audience {
   ~Judge() override;
 
   // Open every feed before the first one records.
-  std::unique_ptr<Feed> open_feed();
+  std::unique_ptr<Feed> open_feed(Feed::Handing handing = Feed::Handing::at_once);
 
   void on_situation(RunTime now, const Situation& situation) override;
   void on_strike(size_t number, const Strike& strike) override;
