@@ -45,6 +45,8 @@ class Relay {
   // Holds for every packet that arrives after it returns.
   void set(const Situation& situation);
   RelayCounts counts() const;
+  // Leaves the packets so far out of `Excess`.
+  void forget_excess();
 
  private:
   class Lane;

@@ -11,6 +11,7 @@
 #include "run/real_stage.h"
 #include "run/true_clock.h"
 #include "run/veth.h"
+#include "sync/messages.h"
 
 namespace sc::lab {
 namespace {
@@ -182,7 +183,14 @@ class Run : private Audience {
     }
     if (done) done = start_hosts();
     if (done && crowd_) done = crowd_->start();
-    return done.and_then([this] { return await([this] { return unready(); }); });
+    if (done) done = await([this] { return unready(); });
+    // A large crowd's start fills this machine, and so does one through the relay. Servers then
+    // slow their hosts, which hear that it is over only when they next ask.
+    if (testbed_.placement().divided() && (crowd_ || relays_a_lan(testbed_.scenario()))) {
+      for (const Duration due = true_now() + 3 * kSlowestPace; done && true_now() < due;)
+        done = take_turn(due - true_now());
+    }
+    return done;
   }
 
   std::string unready() {
@@ -199,9 +207,10 @@ class Run : private Audience {
     auto census = own_.disks.take_copies().and_then([&] { return Census::open(testbed_, judge_); });
     if (!census) return tl::unexpected(census.error());
     census_ = std::move(*census);
+    own_.relay->forget_excess();
     at_origin_ = meters();
     origin_ = true_now();
-    own_.stampers->start(judge_, origin_);
+    if (auto started = own_.stampers->start(judge_, origin_); !started) return started;
     if (crowd_) crowd_->begin(judge_, origin_);
     census_->start(origin_);
     administrator_.start();
@@ -235,6 +244,8 @@ class Run : private Audience {
                 .storm = storm_.stop(),
                 .host_hop = census_->stop()};
     if (crowd_) crowd_->stop(usage);
+    if (const uint64_t early = usage.stampers.early_waits)
+      judge_.on_failure(fmt::format("{} commit waits left a queue before they were past", early));
     for (NodeId host = testbed_.first_host(); host < testbed_.end(); ++host) {
       spanclock_doubt doubt{};
       spanclock_doubtful(own_.stampers->clock_of(host), &doubt);

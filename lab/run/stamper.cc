@@ -9,6 +9,7 @@ namespace sc::lab {
 namespace {
 
 constexpr Duration kTick = 500us;
+constexpr Duration kBetweenTakes = 100us;
 constexpr Duration kLongestBacklog = 100ms;  // stamps that are further behind are left out
 constexpr Duration kLongestCommitWait = 10s;
 constexpr size_t kReadsAhead = 2;
@@ -25,6 +26,7 @@ PerScope<ScopeId> owed_scopes(const Scenario& scenario, SiteIndex site) {
 
 void Stamper::Counts::merge(const Counts& other) {
   stamps += other.stamps;
+  early_waits += other.early_waits;
   longest_gap = std::max(longest_gap, other.longest_gap);
   cpu += other.cpu;
 }
@@ -41,7 +43,7 @@ bool Stamper::Pace::take() {
 
 Stamper::Stamper(Judge& judge, const Scenario& scenario, Duration origin, Random random,
                  Duration watch_period)
-    : feed_(judge.open_feed()),
+    : feed_(judge.open_feed(Feed::Handing::in_background)),
       scenario_(scenario),
       origin_(origin),
       random_(random),
@@ -53,6 +55,11 @@ void Stamper::adopt(NodeId id, const Node& node, const HostTime& time,
   weights_.push_back(node.stamps_per_s);
   stamps_.per_s += node.stamps_per_s;
   watch_.per_s += 1 / to_seconds(watch_period_);
+}
+
+void Stamper::add_gateway(Scope scope, Gateway gateway) {
+  queued_.push_back({hosts_.size() - 1, scope, std::move(gateway)});
+  hosts_.back().gateways[scope] = &queued_.back().gateway;
 }
 
 std::optional<Duration> Stamper::take_turn() {
@@ -73,13 +80,15 @@ std::optional<Duration> Stamper::take_turn() {
       stamp(hosts_[draw_host_(random_)]);
     feed_->idle(now_);
   }
-  return origin_ + std::min(tick_ + kTick, waits_.empty() ? kEndOfTime : waits_.top().due);
+  return origin_ +
+         std::min({tick_ + kTick, next_take_, waits_.empty() ? kEndOfTime : waits_.top().due});
 }
 
 Stamper::Counts Stamper::finish() {
   for (const Host& host : hosts_) {
     counts_.longest_gap = std::max(counts_.longest_gap, scenario_.duration - host.watched);
   }
+  for (const Queued& queued : queued_) counts_.early_waits += queued.gateway.early();
   feed_.reset();
   return counts_;
 }
@@ -116,8 +125,15 @@ void Stamper::stamp(const Host& host) {
   ++counts_.stamps;
   if (random_.fraction() < scenario_.load.commit_wait) {
     for (const Scope scope : kScopes) {
-      if (answers[scope].span && host.time->waits_in(scope))
-        waits_.push({now_, now_, &host, scope, answers[scope].span->latest});
+      const auto& span = answers[scope].span;
+      if (!span || !host.time->waits_in(scope)) continue;
+      const RunTime due = now_ + (span->latest - span->earliest);
+      if (Gateway* gateway = host.gateways[scope]) {
+        gateway->push({now_, span->latest});
+        next_take_ = std::min(next_take_, due);
+      } else {
+        waits_.push({due, now_, &host, scope, span->latest});
+      }
     }
   }
   finish_waits();
@@ -125,6 +141,7 @@ void Stamper::stamp(const Host& host) {
 
 // A wait on a host that refuses is given up: the refusal is what counts.
 void Stamper::finish_waits() {
+  if (next_take_ <= now_) take_from_gateways();
   for (const RunTime until = now_; !waits_.empty() && waits_.top().due <= until;) {
     CommitWait wait = waits_.top();
     waits_.pop();
@@ -137,6 +154,20 @@ void Stamper::finish_waits() {
     } else {
       waits_.push(wait);
     }
+  }
+}
+
+// The queues' own timers would interrupt the machine for each of hundreds of hosts, so they stay
+// unused.
+void Stamper::take_from_gateways() {
+  next_take_ = kEndOfTime;
+  for (auto& [index, scope, gateway] : queued_) {
+    if (gateway.empty() || *hosts_[index].powered_off) continue;
+    const auto released = gateway.take();
+    look_at_clock();
+    for (const Gateway::Wait& wait : released)
+      feed_->record_commit_wait(hosts_[index].id, now_ - wait.began, scope);
+    if (!gateway.empty()) next_take_ = std::min(next_take_, now_ + kBetweenTakes);
   }
 }
 

@@ -4,12 +4,14 @@
 // nothing.
 
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <queue>
 #include <random>
 #include <vector>
 
 #include "judge/judge.h"
+#include "run/gateway.h"
 #include "run/host_time.h"
 
 namespace sc::lab {
@@ -20,9 +22,10 @@ inline constexpr Duration kWatchPeriod = kLongestReadGap * 7 / 10;
 class Stamper {
  public:
   struct Counts {
-    uint64_t stamps = 0;     // answered ones, without the reads that only keep watch
-    Duration longest_gap{};  // between two reads of one host
-    Duration cpu{};          // for the owner of the thread to fill in
+    uint64_t stamps = 0;       // answered ones, without the reads that only keep watch
+    uint64_t early_waits = 0;  // that a queue released before they were past
+    Duration longest_gap{};    // between two reads of one host
+    Duration cpu{};            // for the owner of the thread to fill in
 
     void merge(const Counts& other);
   };
@@ -34,6 +37,8 @@ class Stamper {
   // Before the first turn. The last two must outlive it.
   void adopt(NodeId id, const Node& node, const HostTime& time,
              const std::atomic<bool>& powered_off);
+  // The commit waits of the host that was adopted last go through it, in that scope.
+  void add_gateway(Scope scope, Gateway gateway);
   double reads_per_s() const { return stamps_.per_s + watch_.per_s; }
 
   // Makes the reads that are due, and returns the true time of the next. Nothing once the scenario
@@ -56,8 +61,15 @@ class Stamper {
     const HostTime* time = nullptr;
     const std::atomic<bool>* powered_off = nullptr;
     PerScope<ScopeId> owed;
+    PerScope<Gateway*> gateways{};
     RunTime watched{};
   };
+  struct Queued {
+    size_t host = 0;  // in `hosts_`
+    Scope scope{};
+    Gateway gateway;
+  };
+  // On a host without a gateway.
   struct CommitWait {
     RunTime due;
     RunTime began;
@@ -73,6 +85,7 @@ class Stamper {
   void keep_watch(Host& host);
   void stamp(const Host& host);
   void finish_waits();
+  void take_from_gateways();
 
   std::unique_ptr<Feed> feed_;
   const Scenario& scenario_;
@@ -86,6 +99,8 @@ class Stamper {
   Pace watch_;
   size_t watched_ = 0;
   std::priority_queue<CommitWait, std::vector<CommitWait>, std::greater<>> waits_;
+  std::deque<Queued> queued_;
+  RunTime next_take_ = kEndOfTime;  // never, while all gateways are empty
   RunTime tick_{};
   RunTime now_{};  // at the last look
   Counts counts_;

@@ -10,6 +10,10 @@ namespace {
 
 constexpr Duration kShortestSleep = 20us;
 constexpr double kReadsPerThread = 800'000;
+constexpr double kReadsPerWait = 1.5;  // what one costs
+// Below this a host's waits end one at a time, and gain nothing from a queue. Nor has one
+// process the descriptors to give each host a queue.
+constexpr double kFewestQueuedWaitsPerSecond = 5000;
 
 PerScope<std::string> scope_names(const Scenario& scenario, SiteIndex site) {
   const PerScope<ScopeId> scopes = stamped_scopes(scenario, site);
@@ -63,11 +67,12 @@ std::optional<NodeId> Stampers::first_unready() {
   return unready_ < testbed_.end() ? std::optional{unready_} : std::nullopt;
 }
 
-void Stampers::start(Judge& judge, Duration origin) {
+Result<> Stampers::start(Judge& judge, Duration origin) {
   const Scenario& scenario = testbed_.scenario();
   const Placement& placement = testbed_.placement();
   const double reads_per_s =
-      scenario.load.stamps_per_s + static_cast<double>(testbed_.hosts()) / to_seconds(kWatchPeriod);
+      scenario.load.stamps_per_s * (1 + kReadsPerWait * scenario.load.commit_wait) +
+      static_cast<double>(testbed_.hosts()) / to_seconds(kWatchPeriod);
   const unsigned room =
       placement.divided() ? placement.cores_for(Work::stampers) : (placement.cores() + 1) / 2;
   const double spans_per_s = reads_per_s * (scenario.load.scopes ? double{kScopes.size()} : 1);
@@ -84,9 +89,16 @@ void Stampers::start(Judge& judge, Duration origin) {
   const auto rate = [&](NodeId host) { return testbed_.node(host).stamps_per_s; };
   std::ranges::sort(hosts, std::greater{}, rate);
   for (const NodeId host : hosts) {
-    (*std::ranges::min_element(stampers_, {}, &Stamper::reads_per_s))
-        ->adopt(host, testbed_.node(host), clocks_[host - testbed_.first_host()],
-                powered_off_[host]);
+    Stamper& stamper = **std::ranges::min_element(stampers_, {}, &Stamper::reads_per_s);
+    const HostClock& clock = clocks_[host - testbed_.first_host()];
+    stamper.adopt(host, testbed_.node(host), clock, powered_off_[host]);
+    if (rate(host) * scenario.load.commit_wait < kFewestQueuedWaitsPerSecond) continue;
+    for (const Scope scope : kScopes) {
+      if (!clock.waits_in(scope)) continue;
+      auto gateway = Gateway::open(clock.handle(scope));
+      if (!gateway) return tl::unexpected(gateway.error());
+      stamper.add_gateway(scope, std::move(*gateway));
+    }
   }
   counts_.resize(threads);
   for (size_t n = 0; n < threads; ++n) {
@@ -96,6 +108,7 @@ void Stampers::start(Judge& judge, Duration origin) {
       counts_[n] = stamp_to_the_end(*stampers_[n], stop);
     });
   }
+  return {};
 }
 
 void Stampers::set(const Situation& situation) {

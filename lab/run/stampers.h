@@ -28,7 +28,7 @@ class Stampers {
   std::optional<NodeId> first_unready();
 
   // They stamp until the scenario's end. `origin` is the true time at which RunTime is zero.
-  void start(Judge& judge, Duration origin);
+  Result<> start(Judge& judge, Duration origin);
   Stamper::Counts stop();
   // Nothing reads on a machine that is powered off.
   void set(const Situation& situation);

@@ -19,8 +19,9 @@ Testbed::Testbed(const Scenario& scenario, const Workspace& workspace, const Run
       first_host_(std::ranges::find_if(nodes_, &Node::is_host) - nodes_.begin()),
       end_(options.crowd ? first_host_ : nodes_.size()),
       by_xdp_(options.xdp && hosts() < all_hosts()),
-      placement_(first_host_, all_hosts(), options.server_cores,
-                 {relays_a_lan(scenario), scenario.load.scopes, options.crowd}),
+      placement_(
+          first_host_, all_hosts(), options.server_cores,
+          {relays_a_lan(scenario), scenario.load.scopes, options.crowd, scenario.load.commit_wait}),
       layout_(workspace.disk() / "cluster"),
       // A daemon that logs to a busy disk would stall.
       logs_((workspace.kept() ? workspace.disk() : workspace.memory()) / "logs") {}

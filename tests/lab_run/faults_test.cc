@@ -157,6 +157,15 @@ TEST_F(Lab, HostsAreJudgedAgainAfterARecovery) {
   EXPECT_FALSE(report["sites"]["a"]["series"]["median"][11].is_null()) << output();
 }
 
+// Both hosts are busy enough to wait through a queue, and the run fails if one releases early.
+TEST_F(Lab, BusyHostsWaitOutTheirWholeSpans) {
+  ASSERT_EQ(run("duration_s = 2\n" + site("a", 3, 1) + site("b", 3, 1) + link("a", "b", 4) +
+                "[load]\nstamps_per_s = 40000\nzipf = 0\ncommit_wait_percent = 100\n"),
+            0)
+      << output();
+  EXPECT_GT(figure("/commit_wait_ms/median"), figure("/half_width_ms/median"));
+}
+
 TEST_F(Lab, ServersComeAndGoInAStormWhileKeysRotate) {
   ASSERT_EQ(run("duration_s = 6\n" + site("a", 3, 4) + "lan_loss_percent = 2\n" +
                 "[load]\nstamps_per_s = 2000\ncommit_wait_percent = 10\n" +
