@@ -1,0 +1,64 @@
+# The lab's own delays
+
+**Problem.** Three figures on one machine measured the lab more than the product. With a commit wait for every stamp it made 1.8 of 3 million
+stamps a second. Harrowgate-lan was near 6 ms. A million hosts were at 1 ms. Unless it says otherwise, each figure below is one run of 10 to 16 s
+on a 32-vCPU guest, so small differences mean little. [The docs](../docs/performance/lab.md) have the full runs.
+
+## First, the new agent against 55b98ad
+
+In turn, three runs each, through the storm and the steerer's kill:
+
+| ms | 55b98ad | 951e080 |
+| --- | --- | --- |
+| a site's scope, headline | 0.160 to 0.183 | 0.116 to 0.119 |
+| the same, a calm second's p99.9 | 0.078 | 0.091 |
+| requests after the takeover | 137 to 153% | 100 to 101% |
+| one-site, headline | 0.091 to 0.097 | 0.094 to 0.103 |
+
+So that gain is the agent's alone. A headline of 0.10 would need a calm second of 0.07, since the takeover adds 0.03.
+
+## Every stamp waits
+
+Five stampers were full, at 2.7 µs a stamp. Most of that was cache and TLB misses on 20,000 pages and clocks, and each wait asked for the time left
+once at its start and again at its end.
+
+| | million stamps/s | p99.9 wait, ms |
+| --- | --- | --- |
+| before | 1.83 | 6.59 |
+| eight threads, no first question, judging in the background, no queue | 3.00 | 6.47 |
+| queues for hosts over 2,000 waits a second | 2.67, and 2.90 on nine cores in place of eleven | 5.92, 5.64 |
+| the same, judging on the stampers' threads | 2.58 | 6.37 |
+| ten threads, queues over 5,000 a second, takes every 200 µs (a hypervisor took a core) | 3.00 | 7.72 |
+| the same every 100 µs, two full runs; kept | 3.00 | 6.08, 6.19 |
+
+**The rate came from cores and the dropped question, not from the queue.** A queue belongs to one host, and the lab's load is spread over 20,000. Most have
+one wait at a time, and a queue for each needs more descriptors than a process had. So some 60 busy hosts, with over half of the stamps, use queues, and the rest
+still ask `until_past`. Each release from a queue is checked against a read. A planted release 50 µs early failed the test 22,442 times.
+
+**Judging held up the waits.** A stamper judged its batch under the judge's lock. A thread for each feed now does that. On the stampers' own cores it made
+things worse: a site's p99.9 wait went from 1.1 to 1.5 ms up to 2.7. On the lab's core it is 0.23.
+
+## The relay
+
+I guessed at lanes that shared a core. The profile showed about 11 µs a packet, over a quarter of it in waking the receiver and the rest flat in the kernel. Eight lanes
+are busy for over half of their time, and servers and agents fill their cores too. Nothing helped, so the relay is as it was:
+
+| | headline, ms |
+| --- | --- |
+| eight lanes | 4.69, 4.69, 4.85, and 5.90 in a run's first seconds |
+| each pinned to a core | 4.92 |
+| six, or five, pinned | 5.03, 5.16 |
+| sleeping 30 µs or more, in place of spinning | 5.31 |
+| the same with 10 or 12 lanes, on cores shared with agents at idle priority | 5.33, 5.19 |
+
+With too few lanes, requests swung between 80,000 and 260,000 a second, every 4 to 5 s. The relay's lateness used to count the start-up, and no longer does.
+
+The short runs misled me. Full ones gave 5.2 to 5.7 ms: after a fault of the steerer the p99.9 may grow at the drift bound for 4 s, with requests at their usual rate. That is open.
+
+## A million hosts
+
+The new agent gave 0.56 ms, and 0.51 with judging in the background. Calm seconds were at 0.48, so a round every 1.2 s left no room. Every 1.08 s, with one core moved
+from the servers to the agents, they are at 0.45, and the headlines were 0.51, 0.58 and 0.98. So the shorter period has not been shown to help the headline. The agents' profile is flat: no
+function has 4%.
+
+One crowd and one relayed run were widest in their first two or three seconds. I took that for the pace that their start had caused, without proof, and such runs now begin 6 s later.
