@@ -17,7 +17,7 @@ def copy_tree(folder: Path, edited: Mapping[Path, str]) -> None:
         ["git", "ls-files", "-z", "--cached", "--others", "--exclude-standard"],
         cwd=ROOT, text=True)
     copies = {folder / name: ROOT / name for name in listed.split("\0") if (ROOT / name).is_file()}
-    for stale in set(folder.glob("**/*.cc")) - set(copies):
+    for stale in {*folder.glob("**/*.cc"), *folder.glob("tests/**/*.toml")} - set(copies):
         stale.unlink()
     for copy, file in copies.items():
         content = edited[file].encode() if file in edited else file.read_bytes()
