@@ -66,7 +66,7 @@ def host_gets_wrong_folder(director: Director) -> None:
 
 
 def host_walls_step(director: Director) -> None:
-    """A step back costs nothing, and a step forward one sync, which comes at once."""
+    """A step back costs nothing, and a step forward one sync."""
     cluster, way = director.cluster, director.random.choice((-1, 1))
 
     def step() -> None:
@@ -77,7 +77,8 @@ def host_walls_step(director: Director) -> None:
         for host in cluster.hosts:
             director.excuse("parted", host)
         step()
-        time.sleep(STALL / SECOND)
+        # A software clock's step wakes no agent, so the sync may be a poll away.
+        time.sleep(director.plan.poll_ms / 1000 + STALL / SECOND)
     with cluster.window("calm"):
         if way < 0:
             step()
