@@ -34,6 +34,10 @@ Result<std::vector<Address>> look_up(const HostAndPort& parts) {
   return addresses;
 }
 
+Resolved flattened(const Result<std::vector<Address>>& found) {
+  return found ? Resolved{*found, {}} : Resolved{{}, {found.error()}};
+}
+
 }  // namespace
 
 std::optional<Address> HostAndPort::numeric() const {
@@ -80,25 +84,26 @@ Result<std::vector<Address>> resolve(std::string_view text) {
   }
   const Duration limit = patience;
   if (limit == kUnlimited) return look_up(*parts);
-  Background<Result<std::vector<Address>>> work;
-  work.start([name = *parts] { return look_up(name); });
-  return work.collect(limit).value_or(
-      fail("can't resolve \"{}\": no answer from the name server", parts->host));
+  Background<Resolved> work;
+  work.start([name = *parts] { return flattened(look_up(name)); });
+  const auto found = work.collect(limit);
+  if (!found) return fail("can't resolve \"{}\": no answer from the name server", parts->host);
+  if (!found->problems.empty()) return tl::unexpected(found->problems.front());
+  return found->addresses;
 }
 
 Resolved resolve_all(const std::vector<std::string>& texts) {
   // Under a limit they all wait side by side.
   const auto launch = patience.load() == kUnlimited ? std::launch::deferred : std::launch::async;
-  std::vector<std::future<Result<std::vector<Address>>>> answers;
+  std::vector<std::future<Resolved>> answers;
   answers.reserve(texts.size());
-  for (const std::string& text : texts) answers.push_back(std::async(launch, resolve, text));
+  for (const std::string& text : texts)
+    answers.push_back(std::async(launch, [&text] { return flattened(resolve(text)); }));
   Resolved all;
   for (auto& answer : answers) {
-    if (const auto found = answer.get()) {
-      all.addresses.insert(all.addresses.end(), found->begin(), found->end());
-    } else {
-      all.problems.push_back(found.error());
-    }
+    const Resolved one = answer.get();
+    all.addresses.insert(all.addresses.end(), one.addresses.begin(), one.addresses.end());
+    all.problems.insert(all.problems.end(), one.problems.begin(), one.problems.end());
   }
   return all;
 }
