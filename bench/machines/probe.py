@@ -78,7 +78,8 @@ def hops_ms(path: str) -> list[float]:
 def limit(paths: list[str]) -> None:
     machines = [hops for hops in map(hops_ms, paths) if hops]
     median = statistics.median(hop for hops in machines for hop in hops)
-    print(f"{len(machines)} machines: hop median {median:.2f} ms, widest {max(map(max, machines)):.2f} ms")
+    widest = max(hop for hops in machines for hop in hops)
+    print(f"{len(machines)} machines: hop median {median:.2f} ms, widest {widest:.2f} ms")
 
 
 def main() -> None:

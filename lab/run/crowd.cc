@@ -91,7 +91,9 @@ Result<> Crowd::lay_cable(NodeId server, const Address& address) {
       [this](const Share& share) { return testbed_.node(share.first).site; });
   // Replies are told apart by their queues, so any one address will do.
   const Address hosts = Address::v4(Addresses::lan_ip(testbed_.first_host()), 1);
-  if (auto added = add_pair(server, testbed_.first_host(), std::max<size_t>(ours.size(), 1)); !added) return added;
+  if (auto added = add_pair(server, testbed_.first_host(), std::max<size_t>(ours.size(), 1));
+      !added)
+    return added;
   const auto near = Interface::find(hosts_end(server));
   const auto far = Interface::find(servers_end(server));
   if (!near || !far) return tl::unexpected(near ? far.error() : near.error());

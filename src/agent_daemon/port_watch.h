@@ -1,9 +1,9 @@
 #pragma once
 
 // A NAT or a firewall can go on dropping one flow for as long as it is used. An agent can't tell
-// that from a dead server, so while silence keeps it from syncing it tries new source ports. It does
-// so ever more seldom, since each port takes entries in the connection tables on the way. A port
-// that gives time is never given up: if those tables are full, there may be no other.
+// that from a dead server, so while silence keeps it from syncing it tries new source ports. It
+// does so ever more seldom, since each port takes entries in the connection tables on the way. A
+// port that gives time is never given up: if those tables are full, there may be no other.
 
 #include <algorithm>
 #include <utility>
