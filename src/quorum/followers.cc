@@ -278,6 +278,13 @@ std::optional<ClusterTime> Followers::wall_bound() const {
   return reached == 0 ? std::nullopt : std::optional{ClusterTime{Duration(reached)}};
 }
 
+ClusterTime Followers::highest_wall_bound() const {
+  ClusterTime highest{};
+  for (const size_t seat : context_->membership().succession())
+    highest = std::max(highest, stall_at(seat).value_or(Stall{}).wall_bound.value_or(highest));
+  return highest;
+}
+
 uint64_t Followers::reached(uint64_t Follower::* field) const {
   const Membership& membership = context_->membership();
   return membership.reached([&](size_t seat) {

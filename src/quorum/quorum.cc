@@ -280,6 +280,11 @@ std::optional<ClusterTime> Quorum::wall_bound(uint64_t era) const {
   return leader->followers().wall_bound();
 }
 
+ClusterTime Quorum::highest_wall_bound() const {
+  const quorum::Leader* leader = node_->election.leader();
+  return leader != nullptr ? leader->followers().highest_wall_bound() : ClusterTime{};
+}
+
 bool Quorum::settled() const {
   const quorum::Leader* leader = node_->election.leader();
   return leader != nullptr && leader->settled();
