@@ -5,8 +5,8 @@
   probe.py ask PORT SECONDS FILE SERVER...        on each machine of hosts, with its site's servers
   probe.py limit FILE...                          afterwards
 
-`limit` is the hop of a host that asks 50 times a second and keeps the second-best round trip, aged
-at the default drift bound. Arrivals are stamped by the kernel, and the echo's own time is taken off.
+`limit` is the hop of a host that asks 50 times a second and keeps the second-best round trip,
+aged at the default drift bound. The kernel stamps arrivals, and the echo's own time is taken off.
 """
 
 import argparse
@@ -57,7 +57,8 @@ def ask(port: int, seconds: float, path: str, names: list[str]) -> None:
                 sent, held, arrived, sender = receive(sock)
                 print(sender[0], arrived // 1000, (arrived - sent - held) // 1000, file=out)
             else:
-                sock.sendto(PACKET.pack(time.time_ns(), 0).ljust(SIZE, b"\0"), (random.choice(servers), port))
+                server = (random.choice(servers), port)
+                sock.sendto(PACKET.pack(time.time_ns(), 0).ljust(SIZE, b"\0"), server)
                 due = max(due + 1 / RATE, time.monotonic())
 
 
@@ -83,7 +84,9 @@ def limit(paths: list[str]) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     commands = parser.add_subparsers(required=True)
     command = commands.add_parser("echo")
     command.add_argument("port", type=int)
