@@ -43,7 +43,7 @@ struct FrameOfFormat2 {
 // how far from the cluster's pins those lie. Their holds add the drift over one hold at most.
 Frame with_offset(Frame frame) {
   const Timeline* cluster = frame.timeline(Scope::cluster, kClusterScope);
-  if (frame.scope_offset > 0ns || !cluster) return frame;
+  if (frame.scope_offset > 0ns || cluster == nullptr) return frame;
   const Duration unknown = frame.era.refuse / 2;
   const Duration holds = frame.era.rates().cluster_per_tick.most(frame.hold) - frame.hold;
   Duration& offset = frame.scope_offset;

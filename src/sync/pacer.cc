@@ -1,6 +1,7 @@
 #include "sync/pacer.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "sync/messages.h"
@@ -45,8 +46,9 @@ void Pacer::on_load(double busy, Duration over, Duration usual) {
   // Hosts keep their best edges, so only a queue that delays the quicker exchanges costs them. A
   // virtual machine's neighbours, who delay the slower ones at any load, don't.
   const size_t count = std::min(reports_, kWindow);
-  const auto quartile = round_trips_.begin() + count / 4;
-  std::nth_element(round_trips_.begin(), quartile, round_trips_.begin() + count);
+  const std::span trips = std::span{round_trips_}.first(count);
+  const auto quartile = trips.begin() + static_cast<ptrdiff_t>(count / 4);
+  std::ranges::nth_element(trips, quartile);
   const double rate = static_cast<double>(reports_) * 1s / gathered_for_;
   const bool loaded = for_network_ > 0ns || rate > kLeastQueueingRate;
   if (count > 0)
