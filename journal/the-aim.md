@@ -49,6 +49,12 @@ Two runs each, in turn, on 125 of 128 machines' records:
 | **24** | 2.71, 2.52 | 9.4, 10.3 |
 | 48 | 3.00, 2.99 | 7.6, 8.4 |
 
+## The first second
+
+On quiet paths the first second set the headline, because delayed time gains nothing from an edge that is brand new. Holding
+a first span back for 100 ms took one-site from 0.178 ms to 0.157, and a site's scope from 0.195 to 0.160. 140 ms was no better.
+On jittery paths, holding it for 300 or 600 ms gained nothing that two seeds could show, and neither did asking twice as fast.
+
 ## What the headline still depends on
 
 An hour earlier, on other machines, the same agent with 12 had headlines of 4.60 and 4.65 against the old one's 4.54. Its
