@@ -207,7 +207,9 @@ TEST_F(UtcLog, GoesOnAfterACrashAndCountsTheDamage) {
 TEST_F(UtcLog, DamageThatNoCrashExplainsWithholdsTheVerdict) {
   write(kNoon, 10s);
   const std::string whole = must(read_file(file()));
-  folder.write("s1/2027-01-06.s1.utc", std::string(whole).replace(whole.size() / 2, 1, "#"));
+  std::string damaged = whole;
+  damaged[whole.size() / 2] = '#';
+  folder.write("s1/2027-01-06.s1.utc", damaged);
   EXPECT_FALSE(report().at("limit_held"));
   EXPECT_THAT(report().at("corrupt_files"), testing::ElementsAre(file().native()));
 
