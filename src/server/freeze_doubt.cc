@@ -63,18 +63,24 @@ FreezeDoubt::Finding FreezeDoubt::by_link(const Link& before, const Link& exchan
 }
 
 // The host's lower edge came from this server's site. It has kept pace with the server's own, or
-// is ahead by what the counter lost.
+// is ahead by what the counter lost. A request shows less of that lead by as long as it took, so it
+// clears the doubt only if its round trip is too short to have hidden one.
 FreezeDoubt::Finding FreezeDoubt::by_host(const Handback& host, Scope scope, const Span& own,
-                                          bool last_resort) const {
+                                          bool last_resort, const Rates& rates) const {
   const Span& told = host.times[scope].span;
+  const ClusterTime told_at_echo = host.times[scope].echo_latest;
   if (!plausible(told)) return Finding::none;
   const Duration ahead = told.earliest - own.earliest;
   if (ahead > lost_ / 2 || told.earliest > own.latest) return Finding::lost_time;
-  // A request that waited through the freeze would show no lead. An echo proves it to be later.
+  // Only an echo from after the step starts a round trip that the counter has timed in full.
   const Instant echo = host.echo_replied.value_or(Instant{});
-  const bool prompt = echo.oscillator == host.received.oscillator && echo.ticks >= since_;
-  if (!prompt || ahead < -lost_ / 2) return Finding::none;
-  if (told.latest < own.latest + lost_ / 2) return Finding::kept_step;
+  if (echo.oscillator != host.received.oscillator || echo.ticks < since_ ||
+      echo.ticks > host.received.ticks || !plausible(Span{told_at_echo, told.latest}))
+    return Finding::none;
+  const Duration round_trip =
+      rates.cluster_per_tick.most(host.received.ticks - echo.ticks) - (told.latest - told_at_echo);
+  if (ahead < -lost_ / 2 || ahead + round_trip > lost_ / 2) return Finding::none;
+  if (told.latest + round_trip < own.latest + lost_ / 2) return Finding::kept_step;
   // The host covers a step of its own, and may have been frozen too.
   return last_resort ? Finding::kept_step : Finding::none;
 }

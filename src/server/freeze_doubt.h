@@ -62,7 +62,8 @@ class FreezeDoubt {
   Finding by_link(const Link& before, const Link& exchange, const Rates& rates) const;
   // By a host's span, and this server's own in the same scope as the request arrived. With
   // `last_resort`, no better witness is to come.
-  Finding by_host(const Handback& host, Scope scope, const Span& own, bool last_resort) const;
+  Finding by_host(const Handback& host, Scope scope, const Span& own, bool last_resort,
+                  const Rates& rates) const;
 
  private:
   WallSteps steps_;

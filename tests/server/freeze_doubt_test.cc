@@ -54,15 +54,14 @@ class AfterAStep : public testing::Test {
       }
     } while (now < end);
   }
-  // A request that left after a reply of this instant, unless it has `waited` since before the
-  // step.
-  void host(uint32_t ip, const Span& span, bool waited = false) {
+  // A request that left `late` ago, and echoes a reply of that instant.
+  void host(uint32_t ip, const Span& span, Duration late = 0ns) {
     keeper.on_handback({.from = Address::v4(ip, 1000),
                         .site = id_of("a"),
                         .era = kEra,
                         .times = {{HandedTime{kClusterScope, span, {}, span.latest}}},
                         .received = {7, now},
-                        .echo_replied = Instant{7, waited ? LocalTime{} : now}},
+                        .echo_replied = Instant{7, now - late}},
                        mail);
   }
 
@@ -185,7 +184,14 @@ TEST_F(AfterAStep, ThreeHostsClearItAndTwoDoNot) {
 
 TEST_F(AfterAStep, RequestsThatWaitedThroughTheFreezeDoNot) {
   step(true);
-  for (const uint32_t ip : {1, 2, 3}) host(ip, around(kStep), /*waited=*/true);
+  for (const uint32_t ip : {1, 2, 3}) host(ip, around(kStep), /*late=*/1ms);
+  EXPECT_FALSE(given());
+}
+
+TEST_F(AfterAStep, NorDoLaterOnesThatTookAsLongAsIt) {
+  step(true);
+  run(1s, {});
+  for (const uint32_t ip : {1, 2, 3}) host(ip, around(kStep), /*late=*/kStep);
   EXPECT_FALSE(given());
 }
 
