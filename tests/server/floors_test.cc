@@ -82,6 +82,14 @@ TEST(ServerFloors, ADisproofOutlastsAChangeOfMembersAndIsPassedOn) {
   EXPECT_EQ(offered(8ms), 8ms);
 }
 
+// The other server forgets its own disproof when it restarts.
+TEST(ServerFloors, EachEndDisprovesOneForItself) {
+  Timekeeper near = polled(11ms, 0ms, 10ms);
+  Mail mail;
+  near.on_message(id_of("far"), Poll{1}, kBack, mail);
+  EXPECT_EQ(std::get<PollReply>(mail.letters.at(0).message).floor, 0ms);
+}
+
 // The steerer would add a raised floor to a packet that took less. It may know of the rise before
 // this server does, so each link says which floor its own packets kept to.
 TEST(ServerFloors, ALinkIsReportedWithTheFloorOfItsOwnTime) {
