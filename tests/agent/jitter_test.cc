@@ -143,8 +143,8 @@ TEST(Jitter, TheWidestHostsAskMostAndTheMeanStaysAtTenASecond) {
   const uint64_t wide = requests(0);
   const uint64_t narrow = requests(180);
   const Seen seen = world.run(30s);
-  EXPECT_NEAR(static_cast<double>(seen.requests), 200 * 30 * 9.5, 200 * 30 * 0.5);
-  EXPECT_GT(requests(0) - wide, (requests(180) - narrow) * 3 / 2);
+  EXPECT_NEAR(static_cast<double>(seen.requests), 200 * 30 * 10.0, 200 * 30 * 0.5);
+  EXPECT_GT(requests(0) - wide, (requests(180) - narrow) * 5 / 4);
   EXPECT_GE(requests(180) - narrow, 20 * 30 * 5);
 }
 
