@@ -53,7 +53,25 @@ are busy for over half of their time, and servers and agents fill their cores to
 
 With too few lanes, requests swung between 80,000 and 260,000 a second, every 4 to 5 s. The relay's lateness used to count the start-up, and no longer does.
 
-The short runs misled me. Full ones gave 5.2 to 5.7 ms: after a fault of the steerer the p99.9 may grow at the drift bound for 4 s, with requests at their usual rate. That is open.
+The short runs misled me. Full ones gave 5.2 to 5.7 ms: after a fault of the steerer the p99.9 may grow at the drift bound for 4 s, with requests at their usual rate.
+
+## The climb in harrowgate-lan
+
+At 35e4354, seeds 1 to 3 gave headlines of 5.19, 5.67 and 5.49 ms. The guess was the agent's back-off from lost packets, which multiplied a slow pace and could reach 5 s. 6c8b45a caps
+it. These are full runs of that commit and its parent, in turn. The last column is how long the guest's CPUs waited for the hypervisor, over that run and, but for the last row, a benchmark of like length after it.
+
+| seed | commit | headline / max, ms | thousand requests/s | relay's p99, ms | waited, CPU s |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 769f9fe | 6.73 / 7.03 | 106 | 100 or more | 351 |
+| 1 | 6c8b45a | 6.01 / 7.11 | 141 | 69 | 404 |
+| 2 | 769f9fe | 6.13 / 6.84 | 153 | 63 | 159 |
+| 2 | 6c8b45a | 8.85 / 9.19 | 118 | 100 or more | 483 |
+| 3 | 769f9fe | 4.77 / 4.82 | 205 | 42 | 3 |
+| 3 | 6c8b45a | 4.80 / 4.89 | 202 | 23 | 19 |
+
+**This shows no gain from the cap.** The headline follows the CPU that was taken, not the commit. With the cap, seed 2 still climbed for 12 s, from 5.03 to 8.85 ms. Several climbs began
+with no fault in the seconds before. Requests were at a half to three quarters of their rate, which suggests the pace, but I did not trace it. In the quiet pair neither commit climbed
+for over 2 s, where that seed had given 5.49. One pair can't tell whether that is luck or the commits since 35e4354, so the climb stays open.
 
 ## A million hosts
 
