@@ -53,7 +53,24 @@ Two runs each, in turn, on 125 of 128 machines' records:
 
 On quiet paths the first second set the headline, because delayed time gains nothing from an edge that is brand new. Holding
 a first span back for 100 ms took one-site from 0.178 ms to 0.157, and a site's scope from 0.195 to 0.160. 140 ms was no better.
+That is e15ee58. We took it back: a host that has just started or rebooted then has no time for 100 ms, which costs more than 20 µs for a second.
 On jittery paths, holding it for 300 or 600 ms gained nothing that two seeds could show, and neither did asking twice as fast.
+
+## 100,000 hosts
+
+At a fifth of the size, with the same load on each server, the steerer's faults cost nothing (3.7 ms), but a lost site took
+all sites to between 4.5 and 5.9. We guessed that the pacer was taking the queue for the path's own delay, and made it wait until
+requests have fallen to a quarter. That is sounder, but gained nothing: 5.24 against 5.26. Calling 1.5 times the unloaded round
+trip a queue, not twice, gave 5.00, which is within the noise.
+
+At full size the old agent held 5.2 until the site was lost, and then grew at the drift bound to 9.4. The new one has 5.6 to 5.7
+throughout. It sends three times the requests, and the probe beside it shows a hop twice as long. So the pace is too weak for hosts
+that are over the aim.
+
+The start is worse than it was: first reads of 250 ms, against 5.8. We tried holding a spoiled first span for 8 s whether or not a
+pace had come, and spacing requests by the square of the round trip in a rush (4ebc0c1). First reads were 85 and 188 ms, and the
+headlines 9.6 and 6.4, so both went again. With starts 20 s apart by accident, the same changes gave 10 to 18 ms. The next thing
+to try is the old rule for paced hosts: one round in each pace, whatever the aim.
 
 ## What the headline still depends on
 

@@ -55,3 +55,8 @@ every era ahead by one missed skip.
 Two wrong guesses. The first allowance left out that the saved horizon can be 80 s ahead on slow disks, and eras began
 up to 29 s too low. And we stated the assumption as "at most one missed era begun by the word". Spin found two
 counter-examples. What holds is in `spec/README.md`.
+
+That model has one wall clock for all servers, and 14 of 200,000 seeds showed what it misses. With wall clocks up to 100 s wrong,
+each era went by the median of whichever anchors answered, and the second began up to 78 s below the first. The highest of
+those anchors changed nothing, since only two had answered. Disks with no time now go by the highest of all servers that answer, which
+mends five of the seven that we examined. Old disks still need wall clocks that agree.
