@@ -115,11 +115,12 @@ TEST_F(Leeways, ALostMajorityOrAHostsOwnFaultLeavesNothingAfterThreeSeconds) {
 TEST_F(Leeways, LostClocksLeaveTheirSiteTheDriftAndTheOffsetWhichFade) {
   suffer(reboot, {0, 1}, 7s);
   run(3s);
-  EXPECT_NEAR(extra_ms(kHostOfA), 10 * 0.35 + 2, 0.01);
+  EXPECT_NEAR(extra_ms(kHostOfA), 10 * 0.35, 0.01);
+  EXPECT_NEAR(extra_ms(kHostOfA, Scope::site), 10 * 0.35 + 2, 0.01);
   EXPECT_EQ(extra_ms(kHostOfB), 0);
   run(50s);
   suffer(kill, {8}, 10s);
-  EXPECT_NEAR(extra_ms(kHostOfA), 5.5 - 60 * 0.05, 0.01);
+  EXPECT_NEAR(extra_ms(kHostOfA), 3.5 - 60 * 0.05, 0.01);
   leeway.on_new_era();
   EXPECT_EQ(extra_ms(kHostOfA), 0);
 }
@@ -140,18 +141,18 @@ TEST_F(Leeways, AWallStepLeavesHalfOfItselfOnlyIfItIsForwardAndNobodyCanTestIt) 
   step(-200ms, {kHostOfB});
   suffer(reboot, servers, 0s);
   run(3s);
-  EXPECT_NEAR(extra_ms(kHostOfA), 3 * 0.35 + 2 + 50, 0.01);
+  EXPECT_NEAR(extra_ms(kHostOfA), 3 * 0.35 + 50, 0.01);
 }
 
 TEST_F(Leeways, LostFramesRaiseTheOffsetOfNarrowerScopesAlone) {
   const std::vector<NodeId> servers{0, 1, 2, 3, 4, 5, 6, 7, 8};
   suffer(reboot, servers, 0s);
   run(3s);
-  EXPECT_NEAR(extra_ms(kHostOfA, Scope::site) - extra_ms(kHostOfA), 4 * 0.15, 0.01);
+  EXPECT_NEAR(extra_ms(kHostOfA, Scope::site) - extra_ms(kHostOfA), 2 + 4 * 0.15, 0.01);
   leeway.on_new_era();
   suffer({.action = Action::kill, .disk = DiskFate::init, .reboot = true}, servers, 0s);
   run(3s);
-  EXPECT_NEAR(extra_ms(kHostOfA), 3 * 0.35 + 2, 0.01);
+  EXPECT_NEAR(extra_ms(kHostOfA), 3 * 0.35, 0.01);
   EXPECT_NEAR(extra_ms(kHostOfA, Scope::site), 3 * 0.35 + 125, 0.01);
 }
 
@@ -174,16 +175,16 @@ TEST_F(Leeways, ServersThatAreGivenUpAreNoFaultAndLeaveTheirSiteNoScope) {
   run(3010ms);
   EXPECT_TRUE(leeway.quiet());
   EXPECT_EQ(extra_ms(kHostOfA, Scope::site), kUnbound);
-  EXPECT_NEAR(extra_ms(kHostOfA), 13 * 0.35 + 2, 0.01);
+  EXPECT_NEAR(extra_ms(kHostOfA), 13 * 0.35, 0.01);
 }
 
 TEST_F(Leeways, ARefusalIsReportedAsOneWhateverAnOutageLeft) {
   suffer(reboot, {0, 1}, 7s);
   run(3s);
   WidthCheck check(scenario, nodes, leeway);
-  EXPECT_TRUE(check.admit({kHostOfA, now, now, Span{}.padded(10ms)}));
+  EXPECT_TRUE(check.admit({kHostOfA, now, now, Span{}.padded(8ms)}));
   EXPECT_FALSE(check.admit({kHostOfA, now, now, std::nullopt}));
-  EXPECT_FALSE(check.admit({kHostOfB, now, now, Span{}.padded(10ms)}));
+  EXPECT_FALSE(check.admit({kHostOfB, now, now, Span{}.padded(8ms)}));
   EXPECT_THAT(check.failures(),
               ElementsAre(HasSubstr("reads refused with no fault in force = 1; first: h1"),
                           HasSubstr("reads too wide with no fault in force = 1; first: h2")));
