@@ -154,7 +154,9 @@ struct Server::Parts {
   }
 
   void tell_own_time() {
-    OwnTimeNews news{.era = frame.era, .readable = has_time() && !timekeeper.in_dispute()};
+    OwnTimeNews news{
+        .era = frame.era,
+        .readable = has_time() && !timekeeper.in_dispute() && !timekeeper.maybe_frozen()};
     // A span that a freeze has left behind must not be recorded beside the corrected wall clock.
     if (const auto span = own_span(); span && !timekeeper.clocks_in_doubt())
       news.wall_estimate = {service.era, *span, wall};

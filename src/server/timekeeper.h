@@ -49,6 +49,7 @@ class Timekeeper {
   OscillatorId oscillator() const { return oscillator_; }
   bool in_dispute() const { return state_.in_dispute(ticks()); }
   // Whether its span or its wall clock has just jumped, so that the two say little of each other.
+  bool maybe_frozen() const { return freeze_.open(); }
   bool clocks_in_doubt() const { return freeze_.open() || search_.parted(); }
 
  private:
