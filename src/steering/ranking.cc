@@ -70,7 +70,13 @@ std::vector<Merit> merits_of(const std::vector<Candidate>& group, const Rooms& r
   for (auto& [site, merits] : sites) {
     std::ranges::sort(merits);
     // The best of three may be a liar.
-    const Duration usual = merits[merits.size() >= 3 ? 1 : 0].round_trip;
+    Duration usual = merits[merits.size() >= 3 ? 1 : 0].round_trip;
+    // Hosts need both of two. A lag would show between them too; without one, the other has only
+    // had a lucky exchange.
+    if (merits.size() == 2) {
+      const auto [a, b] = std::pair{merits[0].index, merits[1].index};
+      usual = std::max(usual, merits[1].round_trip + room[a][b] + room[b][a]);
+    }
     for (size_t n = 0; n < merits.size(); ++n) {
       merits[n].slow = slow.contains(site) || merits[n].round_trip > usual + kMarkedlySlower;
       merits[n].spare = n >= kLeadersPerSite;
