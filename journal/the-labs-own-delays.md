@@ -69,9 +69,13 @@ it. These are full runs of that commit and its parent, in turn. The last column 
 | 3 | 769f9fe | 4.77 / 4.82 | 205 | 42 | 3 |
 | 3 | 6c8b45a | 4.80 / 4.89 | 202 | 23 | 19 |
 
-**This shows no gain from the cap.** The headline follows the CPU that was taken, not the commit. With the cap, seed 2 still climbed for 12 s, from 5.03 to 8.85 ms. Several climbs began
+**These pairs show no gain from the cap.** The headline follows the CPU that was taken, not the commit. With the cap, seed 2 still climbed for 12 s, from 5.03 to 8.85 ms. Several climbs began
 with no fault in the seconds before. Requests were at a half to three quarters of their rate, which suggests the pace, but I did not trace it. In the quiet pair neither commit climbed
-for over 2 s, where that seed had given 5.49. One pair can't tell whether that is luck or the commits since 35e4354, so the climb stays open.
+for over 2 s, where that seed had given 5.49.
+
+Four more runs of 6c8b45a alone were on a quiet host, with waits of 2 to 20 CPU s. Seeds 1 to 3 gave 4.82, 4.78 and 4.93 ms, with maxima of 4.92, 4.87 and 5.11, and no climb lasted over 2 s.
+So all four quiet runs of 6c8b45a beat all three of 35e4354, though none meets the scenario's 4.7. The parent's one quiet run was as good, so the gain may come from the commits between,
+or from the host. The cause of the climb stays open. The fourth run was harrowgate-scopes: 0.134 ms in a site's scope, against 0.128 at 35e4354, and 0.199 and 0.394 when short of CPU.
 
 ## A million hosts
 
