@@ -117,7 +117,10 @@ Verdicts HostTable::answer_to(const AskVerdicts& ask, Duration now) {
     const auto host = hosts_.find(id);
     if (host == hosts_.end()) continue;
     verdict = judge(host->second, now);
-    if (ask.forget && verdict->troubles.forgettable()) hosts_.erase(host);
+    if (!ask.forget) continue;
+    // This server may have heard a twin that is now gone, and have yet to hear the survivor again.
+    host->second.displaced = 0;
+    if (verdict->troubles.forgettable()) hosts_.erase(host);
   }
   if (ids_.size() > 2 * hosts_.size()) {
     sort_ids();
