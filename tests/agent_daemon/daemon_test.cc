@@ -116,7 +116,8 @@ class Daemon : public testing::Test {
   }
   bool syncs_again() const {
     const uint64_t before = report().counts.syncs;
-    return eventually([&] { return report().counts.syncs > before + 1; });
+    // A first span is held back for a few rounds, until the host has warmed up.
+    return eventually([&] { return report().counts.syncs > before + 1 && reads_right(); });
   }
   // Whether the library answers, with a span that holds the servers' time.
   bool reads_right() const {

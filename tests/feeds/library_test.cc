@@ -73,12 +73,12 @@ TEST(ClockBoundLibrary, Version3FillsInTheCallersRecord) {
   static_assert(sizeof(Error3) == 136 && offsetof(Error3, detail) == 8);
   void* library = dlopen(CLOCKBOUND3_LIBRARY, RTLD_NOW);
   ASSERT_NE(library, nullptr);
-  const auto open = reinterpret_cast<void* (*)(const char*, const char*, Error3*)>(
+  const auto open = reinterpret_cast<::spanclock* (*)(const char*, const char*, Error3*)>(
       dlsym(library, "clockbound_open_with"));
   const auto read =
-      reinterpret_cast<Error3* (*)(void*, Now*, Error3*)>(dlsym(library, "clockbound_now"));
+      reinterpret_cast<Error3* (*)(::spanclock*, Now*, Error3*)>(dlsym(library, "clockbound_now"));
   const auto close =
-      reinterpret_cast<Error3* (*)(void*, Error3*)>(dlsym(library, "clockbound_close"));
+      reinterpret_cast<Error3* (*)(::spanclock*, Error3*)>(dlsym(library, "clockbound_close"));
   const TestCluster cluster({.servers = 1, .hosts = 1});
   Error3 error;
   Now now;
@@ -88,7 +88,7 @@ TEST(ClockBoundLibrary, Version3FillsInTheCallersRecord) {
   EXPECT_EQ(error.number, ENOENT);
 
   setenv("SPANCLOCK_PAGE", (cluster.dir() / "to-come").c_str(), 1);
-  void* clock = open("", "", nullptr);
+  ::spanclock* clock = open("", "", nullptr);
   error = {};
   EXPECT_EQ(read(clock, &now, &error), &error);
   EXPECT_STREQ(error.detail.data(), spanclock_strerror(SPANCLOCK_ERR_NO_PAGE));
