@@ -105,6 +105,15 @@ TEST(ServerFloors, ALinkIsReportedWithTheFloorOfItsOwnTime) {
   }
 }
 
+// Hosts tell by the basis whether frames still come.
+TEST(OwnTime, ANarrowSpanFromAnotherSiteHidesNoNewerFrame) {
+  const ClusterTime now{1000s};
+  const Estimate home{kSent, Span{now, now}.padded(5ms), now};
+  const Estimate away{kSent, Span{now, now}.padded(1ms), now - 10s};
+  const OwnTime time(kClusterScope, kEra, {home, away, std::nullopt});
+  EXPECT_EQ(time.served(kSent).value().basis, now);
+}
+
 TEST(ServerFloors, ALinkBeginsAgainWhenItsFloorRises) {
   const auto exchange = [](LocalTime at, Duration out, Duration back) {
     return Link{1, {at, at + out}, {at + out, at + out + back}};
