@@ -53,3 +53,9 @@ From outside, a slow site looks like a longer distance, which should be shared. 
 own round trip. If that is 3 ms longer than another site's, it is treated as absent: the others keep their widths and
 places. Links take 7 s to age that far, in which the others gain 0.75 ms. A lower threshold would make an ordinary cloud site pay alone beside
 one on a quick LAN. A site with one server has no round trip of its own, and its slowness is still shared.
+
+## A site of two
+
+In seed 221 one of two anchors had a lucky exchange with another site. The other was then called slow, and widened to 3.6 ms
+though hosts need both. One of two is now slow only if the lag shows between them too. That is a special case, tried only in the
+simulator. The general rule would bound every anchor's excess by its local round trip, and is untried.

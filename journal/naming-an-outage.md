@@ -63,3 +63,9 @@ The wish was for a start that is safe if restored disks "missed at most one era 
 refutes that twice: by a waited era before the skip, and by a wait after it. No formula mends both. A waited era would
 have to lead by a further wait, and then two missed waits would go back. What holds is narrower and easier to check:
 the disks missed no skip that was made while stamps already led the date.
+
+## Servers in doubt
+
+In seed 40 one site rebooted, and the other's wall clocks stepped with only two hosts to bear witness. Its servers gave no time but
+counted as keeping it, so no frame came for 11 s and `status` named nothing. A server in doubt now counts as having none.
+Letting one host clear the doubt while other sites are away would also have ended the stall, but settles for less evidence.

@@ -72,6 +72,16 @@ pace had come, and spacing requests by the square of the round trip in a rush (4
 headlines 9.6 and 6.4, so both went again. With starts 20 s apart by accident, the same changes gave 10 to 18 ms. The next thing
 to try is the old rule for paced hosts: one round in each pace, whatever the aim.
 
+## Small changes, and what is not settled
+
+- **The aim's drift.** It is sized by the default bound, so at 500 ppm a host asked about 150 times a second. We gave it the
+  cluster's own bound, and one of 200 hosts in `HostJump` then widened after its jump, probably on probation. We went back
+  without finding out whether that widening is right. The test may pass by luck.
+- **Rounding in an outage.** Each renewal of a span rounds outward, and seed 40451 grew 0.2 ppm past the bound. An unchanged span is now
+  renewed only twice a second in an outage. Never renewing an unchanged span would be simpler, but its instant also stands for the last sync.
+- **The back-off after losses** is capped at three polls or one pace. We guessed that it caused harrowgate-lan's climbs. It
+  showed no gain: 4.77 ms without, 4.80 and 4.93 with.
+
 ## What the headline still depends on
 
 An hour earlier, on other machines, the same agent with 12 had headlines of 4.60 and 4.65 against the old one's 4.54. Its
