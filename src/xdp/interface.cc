@@ -1,6 +1,5 @@
 #include "xdp/interface.h"
 
-#include <ifaddrs.h>
 #include <linux/ethtool.h>
 #include <linux/genetlink.h>
 #include <linux/sockios.h>
@@ -68,11 +67,17 @@ Result<Interface> Interface::find(const std::string& name) {
   ifaddrs* list = nullptr;
   if (getifaddrs(&list) != 0) return fail("can't list the interfaces: {}", last_error());
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(list, freeifaddrs);
+  return find_in(list, name);
+}
+
+Result<Interface> Interface::find_in(const ifaddrs* list, const std::string& name) {
   Interface found{name};
+  bool is_listed = false;
   std::map<std::string, LinkAddress> links;
   for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
     // An IPv4 address may have a label, such as eth0:1.
     const bool own = std::string(entry->ifa_name, strcspn(entry->ifa_name, ":")) == name;
+    is_listed |= own;
     const int family = entry->ifa_addr ? entry->ifa_addr->sa_family : AF_UNSPEC;
     if (own && (family == AF_INET || family == AF_INET6)) {
       SocketAddress address;
@@ -87,7 +92,7 @@ Result<Interface> Interface::find(const std::string& name) {
     if ((entry->ifa_flags & IFF_MASTER) != 0) return fail("it is a bond");
     found.index = link->sll_ifindex;
   }
-  if (if_nametoindex(name.c_str()) == 0) return fail("there is no such interface");
+  if (!is_listed) return fail("there is no such interface");
   if (found.index == 0) return fail("it is not an Ethernet interface");
   found.link_address = links.extract(name).mapped();
   const auto twin =
