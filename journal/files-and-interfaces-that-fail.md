@@ -15,8 +15,8 @@ a socket on the bond may not take.
 | Refuse while `rx-vlan-offload` is on | Not built. It is on by default on cards with no VLAN too, and on a veth the other end decides. |
 | Take only the interface's own addresses, and refuse if another interface has its Ethernet address | Chosen. The program picks frames by those two, so that is when it can't tell whose a frame is. |
 
-The test machine's kernel has no bonding or 802.1Q. So the refusal of a bond has never run, and that of a shared address
-has run only on two veths. That is why these settings are refused and not served.
+The test machine's kernel has no bonding or 802.1Q. So the refusals have run only on made-up lists of interfaces, and on
+two veths with one address. That is why these settings are refused and not served.
 
 ## Three bytes too many
 
@@ -34,18 +34,39 @@ in a full folder.
 | --- | --- |
 | Write with `pwrite`, and map nothing | Chosen for the segments: four calls each per 20 ms, and an emptied file mends itself. Not enough for the page, which the feeds read through the library. |
 | A SIGBUS handler in the agent that maps zeros and counts | Chosen for the rest. The agent then lets go of the file and takes it over as a new agent would, so readers that didn't read meanwhile keep their mapping. |
-| Seal the page against shrinking | Only a memfd can be sealed, and it has no name that outlives the agent or reaches a container. |
-| `MAP_PRIVATE` in readers | Truncation removes private pages too. |
-| `pread` in readers | A system call in every read. |
 
-So a reader still dies if it reads an emptied page. A cut within a memory page causes no fault at all, and only zeroes the
-rest of it, so the page now ends in a mark that the writer checks.
+A cut within a memory page causes no fault at all, and only zeroes the rest of it, so the page now ends in a mark that the
+writer checks.
 
 The server writes its note with `pwrite`, and must stop if it can't. It reserves 64 KiB of each slot. Whole slots would
 take 2 MiB a server, and a container's `/dev/shm` of 64 MiB would hold only 31 local ones.
 
 Segments said "unknown" at each stop and start, on which their readers exit. Now a stop leaves them as a kill does. The
 price is that for up to 5 s after a stop nobody watches for steps of the wall clock.
+
+## A reader of an emptied page
+
+A reader still dies of SIGBUS. We looked twice for a way round that, and three promises of the API together leave none:
+
+1. A read makes no system call. So it must touch memory that it shares with the agent.
+2. A reader never waits for the agent and holds no descriptor, and a read-only mount of the folder is all that it needs.
+   So that memory is a file with a name in the folder.
+3. The agent has no privileges. So it can't stop root from cutting that file, and Linux signals whoever touches the lost part.
+
+| option | what it gives up |
+| --- | --- |
+| Seal the file against shrinking | It can't be done. A tmpfs file refuses seals with `EPERM`, also from `O_TMPFILE`, and linking a sealed memfd into the folder gives `EXDEV`. |
+| `MAP_PRIVATE`, or `mlock` | Neither helps. Both readers died, even after writing to their copy. |
+| A lease, to hear of the cut first | Refused while anyone has the file open for writing. |
+| `pread` at each tick of the coarse clock | The first promise. |
+| Hand out a sealed memfd over a socket in the folder | The second. A reader needs an answer from a live agent, and again after each restart, which it would notice only once its spans had gone stale. The agent would also serve every local user. Not built. |
+| System V memory, which can't be cut, named in the page | The second. No container sees it, nor does the host past the unit's `PrivateIPC`. A seccomp filter that doesn't expect `shmat` would end callers that did nothing wrong. Not built. |
+| A SIGBUS handler in the library | It belongs to the whole process, which Go, Java and PostgreSQL manage themselves, and it can't be safely unloaded. |
+| `chattr +a` on the page | The third, and "deleting it is safe". It works: `: >`, `truncate`, `cp` and `rm` were all refused to root, and a reader made 26,796 reads through them and an agent's restart, with none refused. |
+
+The last is in the manual, for those who want it. It is not in the unit, because a flag that outlived a rollback to the older
+unit would keep the agent from starting: an outage of our making, to prevent one that takes root's mistake. The commands
+were run by hand, and not under systemd.
 
 ## Packages
 
