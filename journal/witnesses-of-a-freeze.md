@@ -33,3 +33,33 @@ disks. The 2% of slack in the default wait, 20 s, had hidden the usual 5 s. The 
 catch the planted bug: the wrong reads had been the lagging host's own. The scenario meant for the third row stepped two
 wall clocks back and then forward again, and failed 3 seeds of 30. It went on failing after the fix. The two steps
 forward had added up to twice the freeze, which is how the second row was found.
+
+## The last timer
+
+A cluster of one site still cleared a doubt on one host's word once all had had a poll to ask, even if that host covered a step
+of its own. It was kept so that one correction of every wall clock would cost nothing. But a hypervisor that holds a site's servers
+and one host, and whose network returns late, looks just the same. No evidence tells the two apart: the host that would object is
+by definition one that hasn't been heard, and servers keep no list of hosts.
+
+| option | outcome |
+| --- | --- |
+| Three hosts after the timer, stepped or not | The same hole, with three hosts on the hypervisor. |
+| Jump ahead by the step, in place of widening | An unheard host may as well be one that never stepped, and it would then be behind. |
+| **Never count a host that covers a step** | Built. 4 of 270 scenario files and 5 of 2,500 seeds failed, all with every wall clock of a lone site stepped in one instant. |
+
+The first version of that left servers in doubt for minutes, 155 s after a step of 87 ms, waiting for a witness that could not come,
+while their hosts were 45 ms wide anyway. So three hosts that stepped too now make a lone site's server cover the step, and frames go
+on. With fewer than three hosts, `status` names `recover --trust-hosts`, which had no effect on a doubt; it now lets one host clear it.
+The judge had to learn that one fault can leave a step untested, and it still binds a lone site with three hosts of its own that didn't step.
+
+The cost falls on clusters whose nodes share a wall clock. Machines that step even a few round trips apart witness for each other.
+
+## Whose wall clock an era starts from
+
+Fourteen seeds in 200,000, and two in the next 100,000, put stamps back by seconds after a restore. Their wall clocks were up to 100 s apart. The start used the median
+wall clock of the anchors that had answered that round, and a missed era had used that of other anchors.
+
+No rule over a part of the servers can be safe, since two majorities can order any two values either way. Taking what a majority of *all*
+servers have reached is repeatable when all answer, but cluster time also leans toward its anchors' wall clocks, and may pass that value. It never leans past the furthest.
+So the start now uses the furthest wall clock, which deleted the median and the special case for disks from `init`. One broken clock could
+then take the date with it for good, so a clock counts for an hour beyond the majority's at most.

@@ -109,9 +109,10 @@ void Election::withdraw_failed_vote(const Heartbeat& heartbeat) {
 void Election::acknowledge(Epoch epoch, uint64_t beat, const Origin& origin) {
   const Store& store = context_->store;
   context_->transport.reply(
-      origin, Packed(Ack{epoch, beat, origin.via == 0, store.state().incarnation,
-                         store.state().promised, store.head().position, store.saved().position,
-                         store.state().heard, kFeatureLevel, context_->stall()}));
+      origin,
+      Packed(Ack{epoch, beat, origin.via == 0, store.state().incarnation, store.state().promised,
+                 store.head().position, store.saved().position, store.state().heard, kFeatureLevel,
+                 context_->stall(), context_->stalled() ? context_->wall : 0ns}));
 }
 
 void Election::on(const Fetched& fetched, const Origin& /*origin*/) {

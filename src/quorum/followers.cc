@@ -46,6 +46,7 @@ void Followers::on_ack(const Ack& ack, const Origin& origin) {
   follower.saved = std::max(follower.saved, sequence_in(epoch_, ack.saved));
   if (ack.beat >= follower.beat && follower.held == sequence_in(epoch_, ack.held)) {
     follower.stall = ack.stall;
+    follower.wall = ack.wall;
   }
 
   // Only the first answer to a beat is a sign of life; any other may be a replay.
@@ -278,11 +279,20 @@ std::optional<ClusterTime> Followers::wall_bound() const {
   return reached == 0 ? std::nullopt : std::optional{ClusterTime{Duration(reached)}};
 }
 
-ClusterTime Followers::highest_wall_bound() const {
-  ClusterTime highest{};
-  for (const size_t seat : context_->membership().succession())
-    highest = std::max(highest, stall_at(seat).value_or(Stall{}).wall_bound.value_or(highest));
-  return highest;
+ClusterTime Followers::furthest_wall() const {
+  // A clock that leads the majority's by more is broken, and mustn't take the date with it.
+  constexpr Duration kFurthestLead = 1h;
+  const Membership& membership = context_->membership();
+  const auto wall_at = [&](size_t seat) {
+    const ServerId server = membership.id(seat);
+    const Duration wall = server == context_->self ? context_->wall : find(server).wall;
+    return stall_at(seat) && WallEstimate::dated(wall) ? wall.count() : 0;
+  };
+  Duration furthest{};
+  for (const size_t seat : membership.succession())
+    furthest = std::max(furthest, Duration(wall_at(seat)));
+  const Duration usual(membership.reached(wall_at));
+  return ClusterTime{usual == 0ns ? furthest : std::min(furthest, usual + kFurthestLead)};
 }
 
 uint64_t Followers::reached(uint64_t Follower::* field) const {

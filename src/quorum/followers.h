@@ -20,6 +20,7 @@ struct Follower {
   LocalTime heard_directly;     // the same, of `direct_beat`
   uint32_t feature_level = kFeatureLevel;
   std::optional<Stall> stall;
+  Duration wall{};
 };
 
 class Followers {
@@ -45,7 +46,7 @@ class Followers {
   Duration frameless() const;
   // The highest that a majority have reached.
   std::optional<ClusterTime> wall_bound() const;
-  ClusterTime highest_wall_bound() const;
+  ClusterTime furthest_wall() const;
   // Well-connected seated servers of different sites, the steerer's own site last.
   std::vector<ServerId> successors() const;
 

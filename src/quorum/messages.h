@@ -74,10 +74,11 @@ struct Ack {
   HighWaterMark heard;
   uint32_t feature_level = kFeatureLevel;  // the highest that it offers
   std::optional<Stall> stall;
+  Duration wall{};  // the sender's wall clock, beside a stall
 
   void fields(auto& visit) {
     visit(epoch, beat, direct, incarnation, promised, held, saved, heard, feature_level, stall,
-          later());
+          later(wall));
   }
 };
 

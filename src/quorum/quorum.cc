@@ -280,9 +280,9 @@ std::optional<ClusterTime> Quorum::wall_bound(uint64_t era) const {
   return leader->followers().wall_bound();
 }
 
-ClusterTime Quorum::highest_wall_bound() const {
+ClusterTime Quorum::furthest_wall() const {
   const quorum::Leader* leader = node_->election.leader();
-  return leader != nullptr ? leader->followers().highest_wall_bound() : ClusterTime{};
+  return leader != nullptr ? leader->followers().furthest_wall() : ClusterTime{};
 }
 
 bool Quorum::settled() const {

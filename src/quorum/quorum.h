@@ -178,7 +178,8 @@ class Quorum {
   // An upper edge for the present time of that era, by the wall estimates of a majority. With no
   // era on the disks, it is their wall clock.
   std::optional<ClusterTime> wall_bound(uint64_t era) const;
-  ClusterTime highest_wall_bound() const;  // of any one server that answers
+  // The wall clock that is furthest ahead, of the servers that answer.
+  ClusterTime furthest_wall() const;
   // Whether a member is caught up, and was heard from within `within`. True of the steerer itself.
   bool responsive(ServerId server, Duration within, LocalTime now) const;
 

@@ -20,8 +20,7 @@ class Eras {
   // Once for each round of reports. Its era is 0 if no server knows of one.
   History history(const Frame& last, const std::vector<ProbeReply>& replies, const Quorum& quorum);
   // For a round in which `old` allowed no pin: the empty history of a new era, if one may begin.
-  std::optional<History> begin(const History& old, const std::vector<ProbeReply>& replies,
-                               const Quorum& quorum) const;
+  std::optional<History> begin(const History& old, const Quorum& quorum) const;
   // The round gave a frame, though it may have to wait for the disks.
   void on_frame() { idle_rounds_ = 0; }
 

@@ -9,8 +9,6 @@
 namespace sc {
 namespace {
 
-// Under load, hosts ask this rarely however short their poll is.
-constexpr Duration kHostsAskWithin = 250ms;
 // After a thaw, the machines' wall clocks are set one by one, within this time. Until then a peer
 // that is in no doubt may be behind too, and would narrow a covered span to the wrong time.
 constexpr Duration kPeersStepWithin = 250ms;
@@ -35,16 +33,12 @@ bool FreezeDoubt::overdue(const Era& era, LocalTime now) const {
   return open() && 8 * drift >= std::min(lost_, 2 * era.refuse);
 }
 
-bool FreezeDoubt::borne_out(Finding finding, const Witness& witness, size_t needed) {
+bool FreezeDoubt::enough_agree(Finding finding, const Witness& witness, size_t needed) {
   const auto alike = [&](const auto& other) {
     return other.first == finding && other.second.site == witness.site;
   };
   if (!has(findings_, std::pair{finding, witness})) findings_.emplace_back(finding, witness);
   return std::cmp_greater_equal(std::ranges::count_if(findings_, alike), needed);
-}
-
-bool FreezeDoubt::hosts_have_asked(Duration poll, LocalTime now) const {
-  return now - since_ >= std::max(kHostsAskWithin, poll * 5 / 4);
 }
 
 // Time that the counter lost makes a request seem slower by as much, and its reply quicker. Late
@@ -66,7 +60,7 @@ FreezeDoubt::Finding FreezeDoubt::by_link(const Link& before, const Link& exchan
 // is ahead by what the counter lost. A request shows less of that lead by as long as it took, so it
 // clears the doubt only if its round trip is too short to have hidden one.
 FreezeDoubt::Finding FreezeDoubt::by_host(const Handback& host, Scope scope, const Span& own,
-                                          bool last_resort, const Rates& rates) const {
+                                          const Rates& rates) const {
   const Span& told = host.times[scope].span;
   const ClusterTime told_at_echo = host.times[scope].echo_latest;
   if (!plausible(told)) return Finding::none;
@@ -80,9 +74,8 @@ FreezeDoubt::Finding FreezeDoubt::by_host(const Handback& host, Scope scope, con
   const Duration round_trip =
       rates.cluster_per_tick.most(host.received.ticks - echo.ticks) - (told.latest - told_at_echo);
   if (ahead < -lost_ / 2 || ahead + round_trip > lost_ / 2) return Finding::none;
-  if (told.latest + round_trip < own.latest + lost_ / 2) return Finding::kept_step;
-  // The host covers a step of its own, and may have been frozen too.
-  return last_resort ? Finding::kept_step : Finding::none;
+  return told.latest + round_trip < own.latest + lost_ / 2 ? Finding::kept_step
+                                                           : Finding::stepped_too;
 }
 
 }  // namespace sc

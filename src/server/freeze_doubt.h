@@ -23,7 +23,13 @@ namespace sc {
 
 class FreezeDoubt {
  public:
-  enum class Finding : uint8_t { none, kept_step, lost_time, has_time };
+  enum class Finding : uint8_t {
+    none,
+    kept_step,
+    lost_time,
+    has_time,     // a server that could narrow a covered span again
+    stepped_too,  // a host that covers a step of its own, and so may have been frozen as well
+  };
   // A server of a site, or a host.
   struct Witness {
     SiteId site = 0;
@@ -54,16 +60,12 @@ class FreezeDoubt {
   bool overdue(const Era& era, LocalTime now) const;
 
   // Notes a finding. True once `needed` witnesses of its kind have made it since the last step.
-  bool borne_out(Finding finding, const Witness& witness, size_t needed);
-  // Whether every host that is syncing has asked since the last step.
-  bool hosts_have_asked(Duration poll, LocalTime now) const;
+  bool enough_agree(Finding finding, const Witness& witness, size_t needed);
 
   // By an exchange with a server of another site, and the link to it from before the step.
   Finding by_link(const Link& before, const Link& exchange, const Rates& rates) const;
-  // By a host's span, and this server's own in the same scope as the request arrived. With
-  // `last_resort`, no better witness is to come.
-  Finding by_host(const Handback& host, Scope scope, const Span& own, bool last_resort,
-                  const Rates& rates) const;
+  // By a host's span, and this server's own in the same scope as the request arrived.
+  Finding by_host(const Handback& host, Scope scope, const Span& own, const Rates& rates) const;
 
  private:
   WallSteps steps_;

@@ -195,25 +195,30 @@ TEST_F(AfterAStep, NorDoLaterOnesThatTookAsLongAsIt) {
   EXPECT_FALSE(given());
 }
 
-TEST_F(AfterAStep, HostsThatCoverAStepOfTheirOwnCountOnlyInTheOnlySiteOnceAllHaveAsked) {
+TEST_F(AfterAStep, HostsThatCoverAStepOfTheirOwnNeverClearIt) {
   const auto stepped_hosts_ask = [&] {
     for (const uint32_t ip : {1, 2, 3}) host(ip, {around().earliest, around().latest + 2 * kStep});
+    run(1s, {});
   };
-  roster.settings.host_poll = 1s;
-  configure();
   step(false);
-  run(2s, {});
   stepped_hosts_ask();
   EXPECT_FALSE(given());
 
+  roster.members.resize(3);  // now no other site can
+  configure();
+  stepped_hosts_ask();
+  EXPECT_TRUE(covered());
+}
+
+TEST_F(AfterAStep, OneHostOfTheOnlySiteClearsItOnlyOnAnOperatorsWord) {
   roster.members.resize(3);
   configure();
   step(false);
-  run(1s, {});
-  stepped_hosts_ask();
+  run(5s, {});
+  host(1, around());
   EXPECT_FALSE(given());
-  run(300ms, {});
-  stepped_hosts_ask();
+  keeper.set_backing({.hosts_vouched = true});
+  host(1, around());
   EXPECT_TRUE(cleared());
 }
 
