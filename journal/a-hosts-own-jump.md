@@ -92,3 +92,13 @@ The first version published the true times of the last good sync and the next on
 are off by the jump, so after a jump of an hour none of them touched that window. The page's window
 is now widened by the jump. A wild rate is caught again and again while the page keeps one window, so
 close ones are joined.
+
+## A slip through two exchanges
+
+One seed in 300,000 left a far host 0.6 ms wrong after 4 s. Its counter ran 7% slow for 93 ms, which shortened two round trips of 60 ms in a row, to 56.2 and
+57.5. The first was padded, as designed, but it also became the usual one. So the second went unpadded, and gave an upper edge 2.5 ms too low. From then on
+the held span lay inside every answer, where sliding does nothing, and only drift healed it.
+
+We first meant to widen a held span that is narrower than any prompt exchange. But a sound host sees just that when its servers widen, and may not follow them faster than drift. Padding to
+the longest of the last few round trips would have tied a cold host to its first slow one. The rule that was missing: a counter that is slipping measures nothing
+about the path. So a shorter round trip counts only after an exchange that showed no slip. A route that really shortens pays one more round.
