@@ -127,13 +127,7 @@ func OpenScope(page, scope string) (*Clock, error) {
 // Close ends waits with ErrClosed, and must not run beside any other call. Later calls give
 // ErrArgument.
 func (c *Clock) Close() error {
-	c.waits.mutex.Lock()
-	handle := c.handle
-	c.handle = nil
-	C.spanclock_queue_shutdown(c.waits.queue)
-	c.waits.mutex.Unlock()
-	c.waits.releasing.Wait()
-	C.spanclock_close(handle)
+	C.spanclock_close(c.endWaits())
 	return nil
 }
 

@@ -92,10 +92,13 @@ func waitsOn(ctx context.Context, clock *Clock, count int, at func(int) Time) ch
 }
 
 func queued(clock *Clock) (count int) {
-	clock.waits.mutex.Lock()
-	defer clock.waits.mutex.Unlock()
-	for _, group := range clock.waits.groups {
-		count += int(group.members.Load())
+	for i := range clock.waits.lanes {
+		lane := &clock.waits.lanes[i]
+		lane.Lock()
+		for _, group := range lane.groups {
+			count += group.members
+		}
+		lane.Unlock()
 	}
 	return count
 }
@@ -131,6 +134,42 @@ func TestWaitsEndOnACancelAnErrorOrAClose(t *testing.T) {
 	must(0, os.Symlink(os.Getenv("OTHER_PAGE"), page))
 	expectError(t, clock.WaitPast(context.Background(), must(clock.Now()).Latest), nil)
 	endAll(context.Background(), func() { clock.Close() }, ErrClosed)
+}
+
+// Groups are used again, so a value that a cancelled member left behind would end another's wait.
+func TestCancelsThatRaceWithReleasesEndNoWaitEarly(t *testing.T) {
+	clock := open(t, "")
+	var group sync.WaitGroup
+	for i := 0; i < 200; i++ {
+		group.Add(1)
+		go func(i int) {
+			defer group.Done()
+			for round := 0; round < 200; round++ {
+				span := must(clock.Now())
+				at := span.Earliest + Time(time.Millisecond)*Time(1+i%2*20)
+				ctx, cancel := context.WithTimeout(context.Background(), time.Duration(at-span.Earliest))
+				err := clock.WaitPast(ctx, at)
+				cancel()
+				if err != nil {
+					expectError(t, err, context.DeadlineExceeded)
+				} else if must(clock.Now()).Latest <= at {
+					t.Error("a wait ended early")
+				}
+			}
+		}(i)
+	}
+	group.Wait()
+	if left := queued(clock); left != 0 {
+		t.Errorf("%d waits are left", left)
+	}
+}
+
+func TestAWaitAllocatesNothing(t *testing.T) {
+	clock := open(t, "")
+	wait := func() { must(0, clock.WaitPast(context.Background(), must(clock.Now()).Latest)) }
+	if each := testing.AllocsPerRun(200, wait); each > 0 {
+		t.Errorf("%v allocations for each", each)
+	}
 }
 
 func TestErrors(t *testing.T) {

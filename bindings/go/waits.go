@@ -1,6 +1,18 @@
 package spanclock
 
-// #include <spanclock/spanclock.h>
+/*
+#include <spanclock/spanclock.h>
+
+enum { ALREADY_PAST = -1 };
+
+// By value, as in spanclock.go.
+static int push(uintptr_t clock, uintptr_t queue, int64_t time_ns, uint64_t tag) {
+  int64_t left = 0;
+  if (spanclock_until_past((spanclock *)clock, time_ns, &left) == SPANCLOCK_OK && left == 0)
+    return ALREADY_PAST;
+  return spanclock_queue_push((spanclock_queue *)queue, time_ns, tag);
+}
+*/
 import "C"
 
 import (
@@ -9,69 +21,64 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 )
 
-// waits is a spanclock_queue whose tags stand for groups of goroutines.
+// waits is a spanclock_queue whose tags stand for groups of goroutines. A steady flow of waits
+// allocates nothing, because each collection would scan the stacks of all that wait.
 type waits struct {
-	recent    [256]atomic.Pointer[group] // by step, so that joining one takes no lock
+	lanes     [laneCount]lane
+	opening   sync.Mutex
+	queue     *C.spanclock_queue // nil before the first wait
 	releasing sync.WaitGroup
-
-	mutex   sync.Mutex         // keeps the clock and the queue open
-	queue   *C.spanclock_queue // nil before the first wait, and after an error
-	groups  map[C.uint64_t]*group
-	lastTag C.uint64_t
 }
 
-// Waits whose times lie in one step of 33 µs, which is about the queue's shortest sleep, end
-// together.
-const step = 1 << 15
+const (
+	laneCount = 64
+	// Times are rounded up to a step of 33 µs, which is about the queue's shortest sleep, so that
+	// goroutines can share a group.
+	step = 1 << 15
+)
 
-// A group is goroutines that share a channel and a place in the queue. One of each for every
-// goroutine would cost more than all the rest of its wait.
+// A lane has the groups that one of the runtime's processors made. Threads that shared a channel
+// or a lock would spend most of their time on it.
+type lane struct {
+	sync.Mutex // also keeps the clock and the queue open
+	// By tag, which is the group's time with the lane's number in its low bits. Those are all ones
+	// in the time itself. So a tag that the queue gives is past, whichever group has it by then.
+	groups map[C.uint64_t]*group
+	_      [112]byte // x86 fetches cache lines in pairs
+}
+
+// laneNumbers mostly gives each processor the same number again, as a sync.Pool does with any item.
+var laneNumbers = sync.Pool{New: func() any { return Time(lastLane.Add(1) % laneCount) }}
+var lastLane atomic.Uint32
+
+// A group is goroutines that share a channel and a place in the queue.
 type group struct {
-	time    Time
-	tag     C.uint64_t
-	members atomic.Int32 // none may join unless this is positive
-	ended   chan struct{}
+	members int           // fixed once it has left its lane
+	past    chan struct{} // gets a value for each member, or is closed after an error
 	err     error
+	wakeAll func() // g.wake, which `go` would allocate anew each time
 }
 
-// membersIn is 0 unless g is a group of that step.
-func (g *group) membersIn(stepEnd Time) int32 {
-	if g == nil || g.time|(step-1) != stepEnd {
-		return 0
+var spareGroups sync.Pool
+
+func newGroup() *group {
+	g, _ := spareGroups.Get().(*group)
+	if g == nil {
+		g = &group{past: make(chan struct{}, math.MaxInt32)} // empty values take no room
+		g.wakeAll = g.wake
 	}
-	return g.members.Load()
+	return g
 }
 
-func (g *group) end(err error) {
-	g.members.Store(math.MinInt32 / 2)
-	g.err = err
-	close(g.ended)
-}
-
-// groupFor gives a group whose time is at least t, and reports whether it is new.
-func (w *waits) groupFor(t Time) (*group, bool) {
-	stepEnd := t | (step - 1)
-	number, places := uint64(t)/step, uint64(len(w.recent))
-	place := &w.recent[number%places]
-	for {
-		old := place.Load()
-		if members := old.membersIn(stepEnd); members > 0 && t <= old.time {
-			if old.members.CompareAndSwap(members, members+1) {
-				return old, false
-			}
-			continue
-		}
-		time := t // one that is alone waits no longer than it must
-		if old.membersIn(stepEnd) > 0 || w.recent[(number-1)%places].Load().membersIn(stepEnd-step) > 0 {
-			time = stepEnd
-		}
-		fresh := &group{time: time, ended: make(chan struct{})}
-		fresh.members.Store(1)
-		if place.CompareAndSwap(old, fresh) {
-			return fresh, true
-		}
+func (g *group) wake() {
+	for ; g.members > 0; g.members-- {
+		g.past <- struct{}{}
+	}
+	if len(g.past) == 0 { // or else a member has yet to come for its value
+		spareGroups.Put(g)
 	}
 }
 
@@ -81,89 +88,158 @@ func (c *Clock) WaitReady(ctx context.Context) error { return c.WaitPast(ctx, ma
 // WaitPast is commit wait: it returns nil once t is certainly past. It rides out refusals until
 // the context ends. All of a clock's waits share one thread.
 func (c *Clock) WaitPast(ctx context.Context, t Time) error {
-	g, isNew := c.waits.groupFor(t)
-	if isNew {
-		if queued, err := c.push(g); !queued {
-			g.end(err)
-			return err
+	g, tag, err := c.join(t)
+	if g == nil {
+		return err
+	}
+	var isPast bool
+	if done := ctx.Done(); done == nil { // which spares the select
+		_, isPast = <-g.past
+	} else {
+		select {
+		case _, isPast = <-g.past:
+		case <-done:
+			if c.waits.leave(g, tag) {
+				return ctx.Err()
+			}
+			_, isPast = <-g.past
 		}
 	}
-	if ctx.Done() == nil { // which spares the select
-		<-g.ended
-		return g.err
+	if isPast {
+		return nil
 	}
-	select {
-	case <-g.ended:
-		return g.err
-	case <-ctx.Done():
-		c.waits.leave(g)
-		return ctx.Err()
-	}
+	return g.err
 }
 
-// push reports whether g is now in the queue. If not, and there is no error, its time is past.
-func (c *Clock) push(g *group) (bool, error) {
-	w := &c.waits
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if left, err := c.UntilPast(g.time); err == ErrArgument || err == nil && left == 0 {
-		return false, err
+// join gives no group if t is past already, or on an error.
+func (c *Clock) join(t Time) (*group, C.uint64_t, error) {
+	own := laneNumbers.Get()
+	laneNumbers.Put(own)
+	l := &c.waits.lanes[own.(Time)]
+	l.Lock()
+	defer l.Unlock()
+	if c.handle == nil {
+		return nil, 0, ErrArgument
 	}
+	if l.groups == nil {
+		if err := c.openQueue(); err != nil {
+			return nil, 0, err
+		}
+		l.groups = map[C.uint64_t]*group{}
+	}
+	if len(l.groups) > 0 { // one that is alone waits no longer than it must
+		t |= step - 1
+	}
+	t |= laneCount - 1
+	tag := C.uint64_t(t&^(laneCount-1) | own.(Time))
+	g := l.groups[tag]
+	if g == nil {
+		code := C.push(c.number(), C.uintptr_t(uintptr(unsafe.Pointer(c.waits.queue))), C.int64_t(t), tag)
+		if code == C.ALREADY_PAST {
+			return nil, 0, nil
+		}
+		if err := toError(code); err != nil {
+			return nil, 0, err
+		}
+		g = newGroup()
+		l.groups[tag] = g
+	}
+	g.members++
+	return g, tag, nil
+}
+
+func (c *Clock) openQueue() error {
+	w := &c.waits
+	w.opening.Lock()
+	defer w.opening.Unlock()
 	if w.queue == nil {
 		var queue *C.spanclock_queue
 		if err := toError(C.spanclock_queue_open(c.handle, &queue)); err != nil {
-			return false, err
+			return err
 		}
-		w.queue, w.groups = queue, map[C.uint64_t]*group{}
+		w.queue = queue
 		w.releasing.Add(1)
-		go w.release(queue)
+		go w.release()
 	}
-	w.lastTag++
-	g.tag = w.lastTag
-	if err := toError(C.spanclock_queue_push(w.queue, C.int64_t(g.time), g.tag)); err != nil {
-		return false, err
-	}
-	w.groups[g.tag] = g
-	return true, nil
+	return nil
 }
 
-func (w *waits) leave(g *group) {
-	if g.members.Add(-1) == 0 {
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
-		delete(w.groups, g.tag)
-		C.spanclock_queue_cancel(w.queue, g.tag)
+// leave reports false if it is too late, and the member's result is on its way.
+func (w *waits) leave(g *group, tag C.uint64_t) bool {
+	l := &w.lanes[tag%laneCount]
+	l.Lock()
+	defer l.Unlock()
+	if l.groups[tag] != g {
+		return false
 	}
+	if g.members--; g.members == 0 {
+		delete(l.groups, tag)
+		C.spanclock_queue_cancel(w.queue, tag)
+	}
+	return true
 }
 
-// release runs until the queue gives an error, with which it ends the waits that are left.
-func (w *waits) release(queue *C.spanclock_queue) {
-	const few = 4 // waking more than this costs more than having another goroutine do it
+// release runs until the queue is shut down.
+func (w *waits) release() {
 	defer w.releasing.Done()
 	var tags [1024]C.uint64_t
 	var count C.size_t
-	var err error
-	for err == nil {
-		err = toError(C.spanclock_queue_take(queue, &tags[0], C.size_t(len(tags)), -1, &count))
+	first := &tags[0] // written in the call, it would make cgo allocate
+	for err := error(nil); err != ErrClosed; {
+		err = toError(C.spanclock_queue_take(w.queue, first, C.size_t(len(tags)), -1, &count))
 		for _, tag := range tags[:count] {
-			w.mutex.Lock()
-			g := w.groups[tag]
-			delete(w.groups, tag)
-			w.mutex.Unlock()
-			if g != nil && g.members.Load() > few {
-				go g.end(nil)
-			} else if g != nil {
-				g.end(nil)
-			}
+			w.wake(tag)
+		}
+		if err != nil {
+			w.failAll(err)
 		}
 		// Or else those that were woken would wait for another thread to take them from this one.
 		runtime.Gosched()
 	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for _, g := range w.groups {
-		g.end(err)
+}
+
+func (w *waits) wake(tag C.uint64_t) {
+	const few = 4 // waking more than this costs more than having another goroutine do it
+	l := &w.lanes[tag%laneCount]
+	l.Lock()
+	g := l.groups[tag]
+	delete(l.groups, tag)
+	l.Unlock()
+	if g != nil && g.members > few {
+		go g.wakeAll()
+	} else if g != nil {
+		g.wake()
 	}
-	w.queue, w.groups = nil, nil
-	C.spanclock_queue_close(queue)
+}
+
+func (w *waits) failAll(err error) {
+	for i := range w.lanes {
+		l := &w.lanes[i]
+		l.Lock()
+		for tag, g := range l.groups {
+			delete(l.groups, tag)
+			C.spanclock_queue_cancel(w.queue, tag)
+			g.err = err
+			close(g.past)
+		}
+		l.Unlock()
+	}
+}
+
+// endWaits fails those that are left, and takes the handle away from any that come later.
+func (c *Clock) endWaits() *C.spanclock {
+	w := &c.waits
+	for i := range w.lanes {
+		w.lanes[i].Lock()
+	}
+	handle := c.handle
+	c.handle = nil
+	for i := range w.lanes {
+		w.lanes[i].Unlock()
+	}
+	C.spanclock_queue_shutdown(w.queue)
+	w.releasing.Wait()
+	C.spanclock_queue_close(w.queue)
+	w.queue = nil
+	return handle
 }
