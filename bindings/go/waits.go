@@ -12,6 +12,9 @@ static int push(uintptr_t clock, uintptr_t queue, int64_t time_ns, uint64_t tag)
     return ALREADY_PAST;
   return spanclock_queue_push((spanclock_queue *)queue, time_ns, tag);
 }
+static int take_tags(uintptr_t queue, uint64_t *tags, size_t most, size_t *count) {
+  return spanclock_queue_take((spanclock_queue *)queue, tags, most, -1, count);
+}
 */
 import "C"
 
@@ -32,6 +35,8 @@ type waits struct {
 	queue     *C.spanclock_queue // nil before the first wait
 	releasing sync.WaitGroup
 }
+
+func (w *waits) number() C.uintptr_t { return C.uintptr_t(uintptr(unsafe.Pointer(w.queue))) }
 
 const (
 	laneCount = 64
@@ -134,7 +139,7 @@ func (c *Clock) join(t Time) (*group, C.uint64_t, error) {
 	tag := C.uint64_t(t&^(laneCount-1) | own.(Time))
 	g := l.groups[tag]
 	if g == nil {
-		code := C.push(c.number(), C.uintptr_t(uintptr(unsafe.Pointer(c.waits.queue))), C.int64_t(t), tag)
+		code := C.push(c.number(), c.waits.number(), C.int64_t(t), tag)
 		if code == C.ALREADY_PAST {
 			return nil, 0, nil
 		}
@@ -184,9 +189,8 @@ func (w *waits) release() {
 	defer w.releasing.Done()
 	var tags [1024]C.uint64_t
 	var count C.size_t
-	first := &tags[0] // written in the call, it would make cgo allocate
 	for err := error(nil); err != ErrClosed; {
-		err = toError(C.spanclock_queue_take(w.queue, first, C.size_t(len(tags)), -1, &count))
+		err = toError(C.take_tags(w.number(), &tags[0], C.size_t(len(tags)), &count))
 		for _, tag := range tags[:count] {
 			w.wake(tag)
 		}
