@@ -1,6 +1,7 @@
 //! A `spanclock_queue` whose tags stand for futures, and the thread that wakes them. A woken
 //! future reads the clock itself, and so learns both that its time is past and any error.
 
+use std::collections::VecDeque;
 use std::future::Future;
 use std::os::raw::c_void;
 use std::pin::Pin;
@@ -37,7 +38,8 @@ const EARLY: u64 = 1 << 31;
 struct Table {
     /// The low half of a tag is `place * TABLES + table`. The high half counts the place's uses.
     places: Vec<(u64, Option<Waker>)>,
-    free: Vec<usize>,
+    /// The oldest is used first, so that both threads go through the places in order.
+    free: VecDeque<usize>,
 }
 
 impl Table {
@@ -46,7 +48,7 @@ impl Table {
     }
 
     fn insert(&mut self, table: usize, waker: Waker) -> u64 {
-        let place = self.free.pop().unwrap_or_else(|| {
+        let place = self.free.pop_front().unwrap_or_else(|| {
             self.places.push(((self.places.len() * TABLES + table) as u64, None));
             self.places.len() - 1
         });
@@ -63,7 +65,7 @@ impl Table {
     fn remove(&mut self, tag: u64) -> Option<Waker> {
         self.get(tag)?;
         let place = tag as u32 as usize / TABLES;
-        self.free.push(place);
+        self.free.push_back(place);
         mem::replace(&mut self.places[place], (tag.wrapping_add(1 << 32), None)).1
     }
 }
