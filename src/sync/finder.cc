@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <iterator>
+#include <ranges>
 #include <utility>
 
 #include "base/contains.h"
@@ -10,16 +11,17 @@
 namespace sc {
 namespace {
 
-constexpr uint32_t kDryRoundsBeforeSearch = 3;
 constexpr uint32_t kRoundsPerSearch = 4;
-// A host that knows no server asks one seed a round at first, and then all within a few rounds.
+// A host that knows no server asks one seed a round at first. After that, or while all that it
+// knows are silent, it asks every seed within a few rounds: any of them may be the last one left.
 constexpr uint32_t kPatientRounds = 6;
-constexpr size_t kRoundsPerTurn = 4;
+constexpr size_t kRoundsPerTurn = 3;
 constexpr uint32_t kRoundsPerProbe = 3;  // of the host's own site, while that is silent
 constexpr size_t kRacers = 3;            // when a whole site's hosts fall back at once
+constexpr size_t kAskedOfASite = 4;      // in a race, of which two must answer
 // After so many rounds without frames, every contact has been asked.
 constexpr uint32_t kRoundsOfAFullSearch =
-    kDryRoundsBeforeSearch + (kListedContacts + kRacers - 1) / kRacers;
+    kPoorRoundsToFail + (kListedContacts + kRacers - 1) / kRacers;
 // A lost packet may let a farther site win, so a host with no site of its own races again: after 2,
 // 4, 8 rounds and so on, up to this.
 constexpr uint32_t kRoundsPerRematch = 64;
@@ -34,25 +36,34 @@ bool clearly_narrower(Duration width, Duration than) {
   return width + kWidthNoise < than - than / 8;
 }
 
-// Only a site of the host's region can give it that scope. Such a site is preferred, unless it is
-// wider by the whole of the promise.
-Duration handicap(const HostReply& reply, const Directory& directory) {
-  const ScopeId region = directory.scopes(0)[Scope::region];
-  return region != 0 && reply.times[Scope::region].id != region ? 2 * kPromisedHalfWidth : 0ns;
-}
-
 // The first tries come in a row, since one lost packet would otherwise cost seconds.
-bool search_due(uint32_t dry_rounds) {
-  return dry_rounds >= kDryRoundsBeforeSearch &&
-         (dry_rounds < kDryRoundsBeforeSearch + kRoundsPerSearch - 1 ||
-          dry_rounds % kRoundsPerSearch == kDryRoundsBeforeSearch);
+// A site that is only wide may well be the best there is, so later tries are then rarer.
+bool search_due(const Pool& pool) {
+  const uint32_t rounds = pool.poor_rounds();
+  const bool only_wide = pool.dry_rounds() == 0 && pool.steered();
+  const uint32_t period =
+      only_wide ? std::clamp(std::bit_floor(rounds) / 2, kRoundsPerSearch, kRoundsPerRematch)
+                : kRoundsPerSearch;
+  return rounds >= kPoorRoundsToFail && (rounds < kPoorRoundsToFail + kRoundsPerSearch - 1 ||
+                                         rounds % period == kPoorRoundsToFail);
 }
 
-bool failing(const Pool& pool) {
-  return pool.empty() || pool.poor_rounds() >= kDryRoundsBeforeSearch;
+uint64_t nonce_for_seconds(uint64_t race_nonce, SiteId site) {
+  return Random{race_nonce ^ site}() | 1;
 }
+
+bool failing(const Pool& pool) { return pool.empty() || pool.poor_rounds() >= kPoorRoundsToFail; }
 
 }  // namespace
+
+// Only a site of the host's region can give it that scope. Such a site is preferred, unless it is
+// wider by the whole of the promise, or the host's own still answers the probes.
+Duration Finder::handicap(const HostReply& reply, const Directory& directory) const {
+  const ScopeId region = directory.scopes(0)[Scope::region];
+  const bool has_region = region == 0 || reply.times[Scope::region].id == region ||
+                          (!home_.empty() && home_.dry_rounds() == 0);
+  return has_region ? 0ns : 2 * kPromisedHalfWidth;
+}
 
 void Finder::measure_away() {
   if (away_rounds_ == 0 || away_.empty() || away_.dry_rounds() > 0) return;
@@ -81,46 +92,61 @@ void Finder::choose_pool() {
 
 bool Finder::searched_in_vain() const { return unsteered_rounds_ == kRoundsOfAFullSearch; }
 
-std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, LocalTime now,
+std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, Duration own, LocalTime now,
                                         Random& random) {
-  home_.close_round();
-  away_.close_round();
+  const Duration limit =
+      trust_.era().id != 0 ? std::min(trust_.era().refuse, kPromisedHalfWidth) : kPromisedHalfWidth;
+  home_.close_round(own, limit);
+  away_.close_round(own, limit);
   measure_away();
   choose_pool();
   if (home_.wants_others() || away_.wants_others()) draw_ = random();
 
-  const bool search =
-      active().empty() || search_due(active().poor_rounds()) || (second_look_ && failing(home_));
-  looked_before_ = std::exchange(second_look_, false);
+  const bool search = active().empty() || search_due(active()) || (race_next_ && failing(home_));
+  raced_on_news_ = std::exchange(race_next_, false);
   std::vector<Inquiry> inquiries;
-  if (const auto entrants = racers(search); !entrants.empty()) {
+  if (const auto starters = racers(search); !starters.empty()) {
+    std::erase_if(entrants_, [this](const Entrant& entrant) {
+      return entrant.nonce != nonce_for_seconds(race_nonce_, entrant.site);
+    });
     race_nonce_ = random() | 1;
-    race_ = {entrants.size()};
+    race_ = {starters};
     const bool stands = !search || (active().dry_rounds() == 0 && active().steered());
     raced_width_ = stands ? active_width() : kLargestDuration;
-    for (const Address& racer : entrants)
+    for (const Address& racer : starters)
       inquiries.push_back({racer, race_nonce_, Listing::servers_site});
   }
-  if (search && !seeds.empty() && (active().empty() || active().dry_rounds() > 0)) {
-    // The nonce lasts until a seed answers, so that a far one isn't outrun by the retries.
-    if (seed_nonce_ == 0) seed_nonce_ = random() | 1;
-    if (empty_rounds_ > 1) draw_ = random();
-    // Servers on old disks listen for only a few seconds, and this host may know better than they.
-    const bool hurried = empty_rounds_ > kPatientRounds;
-    for (size_t left = hurried ? (seeds.size() + kRoundsPerTurn - 1) / kRoundsPerTurn : 1; left > 0;
-         --left) {
-      inquiries.push_back({seeds[next_seed_++ % seeds.size()], seed_nonce_, Listing::hosts_site});
-    }
-  }
+  std::ranges::copy(ask_seeds(seeds, search, random), std::back_inserter(inquiries));
   if (!inquiries.empty()) inquired_at_ = now;
   std::ranges::copy(trust_.inquiries(now, random), std::back_inserter(inquiries));
   return inquiries;
 }
 
+std::vector<Inquiry> Finder::ask_seeds(std::span<const Address> seeds, bool search,
+                                       Random& random) {
+  // Servers on old disks listen for only a few seconds, and this host may know better than they.
+  const bool hurried = active().empty() ? empty_rounds_ > kPatientRounds
+                                        : active().mute_rounds() >= kPoorRoundsToFail;
+  if (seeds.empty() || !(hurried || (search && fruitless_rounds() > 0))) return {};
+  // The nonce lasts until a seed answers, so that a far one isn't outrun by the retries.
+  if (seed_nonce_ == 0) seed_nonce_ = random() | 1;
+  if (empty_rounds_ > 1) draw_ = random();
+  std::vector<Inquiry> inquiries;
+  for (size_t left = hurried ? (seeds.size() + kRoundsPerTurn - 1) / kRoundsPerTurn : 1; left > 0;
+       --left) {
+    const Address& seed = seeds[next_seed_++ % seeds.size()];
+    // While a pool is silent, the rounds go through all of its servers anyway.
+    const auto same = [&](const Source& source) { return source.server.address == seed; };
+    if (active().mute_rounds() == 0 || std::ranges::none_of(active().sources(), same))
+      inquiries.push_back({seed, seed_nonce_, Listing::hosts_site});
+  }
+  return inquiries;
+}
+
 std::vector<Address> Finder::racers(bool search) {
   if (!search && (!is_away_ || away_width_ == 0ns)) return std::exchange(needy_, {});
-  const uint32_t period =
-      race_.finished.size() < race_.racers ? kRoundsPerRetry : kRoundsPerRematch;
+  const bool unfinished = race_.finished.size() < race_.racers.size() || !entrants_.empty();
+  const uint32_t period = unfinished ? kRoundsPerRetry : kRoundsPerRematch;
   const bool rematch =
       home_.empty() && (away_rounds_ % period == 0 ||
                         (away_rounds_ < kRoundsPerRematch && std::has_single_bit(away_rounds_)));
@@ -165,6 +191,7 @@ void Finder::forget() {
   home_.forget();
   away_.forget();
   seed_nonce_ = race_nonce_ = 0;
+  entrants_.clear();
 }
 
 void Finder::drop_samples(bool keep_fresh) {
@@ -203,25 +230,29 @@ std::optional<Address> Finder::note_need(const HostReply& reply) {
   return sender;
 }
 
+bool Finder::is_racing(uint64_t nonce) const {
+  return nonce == race_nonce_ || std::ranges::count(entrants_, nonce, &Entrant::nonce) > 0;
+}
+
 std::optional<Finder::Heard> Finder::hear(HostReply& reply, LocalTime received,
                                           std::span<const Address> seeds) {
   Pool& pool = home_.awaiting(reply.nonce) != nullptr ? home_ : active();
   const Source* asked = pool.awaiting(reply.nonce);
   const bool was_ready = trust_.ready();
-  const bool inquired =
-      reply.nonce != 0 && (reply.nonce == seed_nonce_ || reply.nonce == race_nonce_);
+  const bool inquired = reply.nonce != 0 && (reply.nonce == seed_nonce_ || is_racing(reply.nonce));
   if (asked == nullptr && !inquired && !trust_.take_inquiry(reply.nonce)) return std::nullopt;
 
   if (reply.nonce == race_nonce_ && reply.offer == Offer::time) race_.finished.insert(reply.server);
   Heard heard;
   const uint32_t revision = trust_.revision();
+  const PerScope<ScopeId> scopes = directory_.scopes(site_);
   const Verdict verdict = trust_.admit(reply, asked != nullptr ? asked->server.id : 0, received);
   away_.check_floor(reply);
   note_editions(reply, asked != nullptr ? &pool : nullptr);
 
   // The directory comes first, since it may change the server, the scope or the floor.
   if (const auto& directory = reply.directory) {
-    const Found found = take_directory(reply, *directory, received);
+    const Found found = take_directory(reply, *directory, received, heard);
     heard.listed = found != Found::nothing;
     heard.restart = found == Found::servers;
     if (heard.listed && directory->site == site_) trust_.compare(*directory, seeds);
@@ -231,7 +262,8 @@ std::optional<Finder::Heard> Finder::hear(HostReply& reply, LocalTime received,
   heard.source = pool.awaiting(reply.nonce);
   heard.floor_disproved = heard.source != nullptr &&
                           trust_.disproves(pool.floor(), received - heard.source->sent, received);
-  heard.revised = trust_.revision() != revision;
+  // An answer is kept by the kind of its scope, so one region's could pass for another's.
+  heard.revised = trust_.revision() != revision || directory_.scopes(site_) != scopes;
   if (heard.revised) drop_samples(/*keep_fresh=*/false);
   if (heard.source == nullptr) return heard;
   heard.pool = &pool;
@@ -243,14 +275,21 @@ std::optional<Finder::Heard> Finder::hear(HostReply& reply, LocalTime received,
 }
 
 Finder::Found Finder::take_directory(const HostReply& reply, const Directory& directory,
-                                     LocalTime received) {
+                                     LocalTime received, Heard& heard) {
   const bool from_seed = reply.nonce == seed_nonce_;
   if (from_seed) seed_nonce_ = 0;
-  const Found found = directory.site == site_ ? adopt_home(reply, directory)
-                                              : adopt_away(reply, directory, received);
+  Found found = Found::nothing;
+  if (directory.site == site_) {
+    found = adopt_home(reply, directory);
+  } else if (is_racing(reply.nonce)) {
+    found = judge_racer(reply, directory, received, heard);
+  } else {
+    found = adopt_away(reply, directory);
+  }
   if (found == Found::nothing) return found;
   // Another site may have an older roster than the host's own, which wouldn't be asked for again.
   if (directory.site == site_ || reply.roster_version >= home_.edition().roster_version) {
+    race_next_ |= active().mute_rounds() > 0 && directory.contacts != directory_.contacts;
     directory_ = directory;
     directory_.servers = std::vector<ListedServer>{};
   }
@@ -269,43 +308,77 @@ Finder::Found Finder::adopt_home(const HostReply& reply, const Directory& direct
                                                                   : Found::directory;
 }
 
-Finder::Found Finder::adopt_away(const HostReply& reply, const Directory& directory,
-                                 LocalTime received) {
-  const bool racing = reply.nonce == race_nonce_;
-  const bool first = racing && raced_width_ == kLargestDuration;
-  if (racing) {
-    if (reply.offer != Offer::time || directory.servers.empty() || !failing(home_))
-      return Found::nothing;
-    if (!reply.steered() && !active().empty() && active().dry_rounds() == 0) return Found::nothing;
-    // The edges cross by the time in the server's queue, which is long when many hosts race.
-    const Duration round_trip = received - inquired_at_;
-    const Duration floor = possible_floor(trust_.floor(directory.floor, received), round_trip);
-    const Duration width = 2 * reply.half_width(round_trip, floor) + handicap(reply, directory);
-    // Servers that answer without time mostly get it a moment after other sites, as at the start.
-    if (!is_away_ && !home_.empty() && home_.mute_rounds() == 0 && !looked_before_ &&
-        width > 2 * kPromisedHalfWidth) {
-      second_look_ = true;
-      return Found::nothing;
-    }
-    // So the probes end, if that site stays wider than it was.
-    if (directory.site == best_.site && best_.site != away_.edition().site)
-      best_.width += (std::min(width, raced_width_) - best_.width) / 32;
-    if (!clearly_narrower(width, raced_width_)) return Found::nothing;
-    raced_width_ = width;
-    if (!first && directory.site == away_.edition().site) return Found::nothing;
-    away_ = Pool{};
-    away_rounds_ = 0;
-    away_width_ = 0ns;
-    settled_width_ = kLargestDuration;
-    away_.adopt(reply, directory);
-    away_.time_reply(round_trip);
-  } else {
-    if (directory.site != away_.edition().site || !away_.edition().yields_to(reply, failing(away_)))
-      return Found::nothing;
-    away_.adopt(reply, directory);
-  }
+Finder::Found Finder::adopt_away(const HostReply& reply, const Directory& directory) {
+  if (directory.site != away_.edition().site || !away_.edition().yields_to(reply, failing(away_)))
+    return Found::nothing;
+  away_.adopt(reply, directory);
   away_stale_ = false;
-  return racing ? Found::servers : Found::directory;
+  return Found::directory;
+}
+
+// Asks the site's other servers. If one is in the race already it will do, unless that hope failed
+// in the last race.
+std::vector<Inquiry> Finder::enter(const Entrant& entrant, const Directory& directory) {
+  const bool failed_before =
+      std::erase_if(entrants_, [&](const Entrant& old) { return old.site == entrant.site; }) > 0;
+  entrants_.push_back(entrant);
+  std::vector<Inquiry> inquiries;
+  for (const ListedServer& server : directory.servers | std::views::take(kAskedOfASite)) {
+    if (server.id == entrant.first) continue;
+    if (!has(race_.racers, server.address)) {
+      inquiries.push_back({server.address, entrant.nonce, Listing::servers_site});
+    } else if (!failed_before) {
+      return {};
+    }
+  }
+  return inquiries;
+}
+
+Finder::Found Finder::judge_racer(const HostReply& reply, const Directory& directory,
+                                  LocalTime received, Heard& heard) {
+  const auto entrant = std::ranges::find(entrants_, directory.site, &Entrant::site);
+  const bool starter = reply.nonce == race_nonce_;
+  const uint64_t nonce = nonce_for_seconds(race_nonce_, directory.site);
+  const bool second =
+      entrant != entrants_.end() && entrant->nonce == (starter ? nonce : reply.nonce);
+  if (second ? reply.server == entrant->first : !starter) return Found::nothing;
+  if (reply.offer != Offer::time || directory.servers.empty() || !failing(home_))
+    return Found::nothing;
+  if (!reply.steered() && !active().empty() && active().dry_rounds() == 0) return Found::nothing;
+  // The site in use goes by its rounds, unless those give no good time.
+  if (directory.site == away_.edition().site && raced_width_ != kLargestDuration)
+    return Found::nothing;
+  // The edges cross by the time in the server's queue, which is long when many hosts race.
+  const Duration round_trip = received - (starter ? inquired_at_ : entrant->asked);
+  const Duration floor = possible_floor(trust_.floor(directory.floor, received), round_trip);
+  const Duration width =
+      std::max(2 * reply.half_width(round_trip, floor) + handicap(reply, directory),
+               second ? entrant->width : -kLargestDuration);
+  // Servers that answer without time mostly get it a moment after other sites, as at the start.
+  if (!second && !is_away_ && !home_.empty() && home_.mute_rounds() == 0 && !raced_on_news_ &&
+      width > 2 * kPromisedHalfWidth) {
+    race_next_ = true;
+    return Found::nothing;
+  }
+  // So the probes end, if that site stays wider than it was.
+  if (directory.site == best_.site && best_.site != away_.edition().site)
+    best_.width += (std::min(width, raced_width_) - best_.width) / 32;
+  if (!clearly_narrower(width, raced_width_)) return Found::nothing;
+
+  if (!second && directory.sources_needed() > 1) {
+    heard.inquiries = enter({directory.site, reply.server, width, nonce, received}, directory);
+    return Found::nothing;
+  }
+  if (entrant != entrants_.end()) entrants_.erase(entrant);
+  raced_width_ = width;
+  away_ = Pool{};
+  away_rounds_ = 0;
+  away_width_ = 0ns;
+  settled_width_ = kLargestDuration;
+  away_stale_ = false;
+  away_.adopt(reply, directory);
+  away_.time_reply(round_trip);
+  return Found::servers;
 }
 
 }  // namespace sc

@@ -2,8 +2,9 @@
 
 // Finds a host's servers, for an agent or a remote read, and matches replies with requests.
 //
-// It finds those of its own site through the seeds, and for when that has none that
-// work, by a race, those of the other site that gives the narrowest span.
+// It finds those of its own site through the seeds. While those give no good time, a race finds the
+// other site that gives the narrowest span. A site is judged by as many servers as a span takes, so
+// a near one that is down to a single server, or whose second is slow, never wins.
 
 #include <set>
 #include <vector>
@@ -40,8 +41,10 @@ class Finder {
   // Whether its servers get no frames, and it has since asked every contact for better ones.
   bool searched_in_vain() const;
 
-  // Closes the last round, chooses the pool for the next, and returns whom else to ask.
-  std::vector<Inquiry> turn_round(std::span<const Address> seeds, LocalTime now, Random& random);
+  // Closes the last round, chooses the pool for the next, and returns whom else to ask. `own` is
+  // the half-width of the host's span; 0 if it keeps none.
+  std::vector<Inquiry> turn_round(std::span<const Address> seeds, Duration own, LocalTime now,
+                                  Random& random);
   // The directory that the round's nth request should ask for. It costs no packet of its own.
   Listing listing_for(size_t nth) const;
 
@@ -55,9 +58,10 @@ class Finder {
     bool rebooted = false;     // the source has a new oscillator
     bool revised = false;      // earlier replies no longer count
     bool floor_disproved = false;
-    bool listed = false;           // `directory` is from this reply
-    bool restart = false;          // there is news that a new round should act on at once
-    std::optional<Address> needy;  // the server, if it should get an echo of this reply at once
+    bool listed = false;             // `directory` is from this reply
+    bool restart = false;            // there is news that a new round should act on at once
+    std::optional<Address> needy;    // the server, if it should get an echo of this reply at once
+    std::vector<Inquiry> inquiries;  // to send at once
   };
   // Takes an authentic reply. Nothing if it is late, a duplicate or a replay.
   std::optional<Heard> hear(HostReply& reply, LocalTime received, std::span<const Address> seeds);
@@ -75,22 +79,38 @@ class Finder {
   };
 
   struct Race {
-    size_t racers = 0;
+    std::vector<Address> racers;
     std::set<ServerId> finished;
+  };
+
+  // A site whose first reply would win the race, and whose other servers have been asked.
+  struct Entrant {
+    SiteId site = 0;
+    ServerId first = 0;
+    Duration width{};    // that its reply gave
+    uint64_t nonce = 0;  // of the requests to the others
+    LocalTime asked;
   };
 
   enum class Found : uint8_t { nothing, directory, servers };
 
-  Found take_directory(const HostReply& reply, const Directory& directory, LocalTime received);
+  Found take_directory(const HostReply& reply, const Directory& directory, LocalTime received,
+                       Heard& heard);
   void note_editions(const HostReply& reply, const Pool* asker);
   std::optional<Address> note_need(const HostReply& reply);
+  bool is_racing(uint64_t nonce) const;
+  Duration handicap(const HostReply& reply, const Directory& directory) const;
   void measure_away();
   Duration active_width() const { return is_away_ ? away_width_ : 2 * home_.half_width(); }
   bool home_is_better() const;
   void choose_pool();
   std::vector<Address> racers(bool search);
   Found adopt_home(const HostReply& reply, const Directory& directory);
-  Found adopt_away(const HostReply& reply, const Directory& directory, LocalTime received);
+  Found adopt_away(const HostReply& reply, const Directory& directory);
+  std::vector<Inquiry> enter(const Entrant& entrant, const Directory& directory);
+  Found judge_racer(const HostReply& reply, const Directory& directory, LocalTime received,
+                    Heard& heard);
+  std::vector<Inquiry> ask_seeds(std::span<const Address> seeds, bool search, Random& random);
 
   SiteId site_;
   uint64_t draw_;
@@ -100,7 +120,8 @@ class Finder {
   Directory directory_;
   Best best_;
   Race race_;
-  std::vector<Address> needy_;  // anchors that want the host's time; they are the next racers
+  std::vector<Entrant> entrants_;  // of this race and the last
+  std::vector<Address> needy_;     // anchors that want the host's time; they are the next racers
   uint64_t seed_nonce_ = 0;
   uint64_t race_nonce_ = 0;
   LocalTime inquired_at_;
@@ -117,8 +138,8 @@ class Finder {
   bool is_away_ = false;
   bool home_stale_ = false;  // a server has a newer directory
   bool away_stale_ = false;
-  bool second_look_ = false;    // a far site has time; the next round asks again
-  bool looked_before_ = false;  // this is that round
+  bool race_next_ = false;      // a reply gave reason to race in the next round
+  bool raced_on_news_ = false;  // this is that round
 };
 
 }  // namespace sc

@@ -137,6 +137,26 @@ TEST(Safety, WithNoMajorityAHostRefusesAndRaisesAnAlarm) {
   EXPECT_TRUE(healthy(site.run(1s)));
 }
 
+TEST(Safety, AColdHostTakesTheOuterEdgesOfTwoServersThatDisagreeByLittle) {
+  for (const Duration error : {1ms, 1000ms}) {
+    World world;
+    world.add_servers("a", 2);
+    world.servers[0].error = error;
+    world.add_hosts("a", 20);
+    EXPECT_EQ(world.run(3s).wrong, 0);
+    EXPECT_EQ(world.span(world.hosts[0]).has_value(), error == 1ms);
+  }
+}
+
+TEST(Safety, AServerThatDisagreesAndThenDropsItsTimeCostsNoSpan) {
+  Site site(2, 100);
+  site.servers[0].error = 1ms;
+  site.on_reply = [&site, random = Random{1}](const World::Packet&) mutable {
+    site.servers[0].has_time = random.below(2) == 0;
+  };
+  EXPECT_TRUE(healthy(site.run(10s), 2ms));
+}
+
 TEST(Safety, OneServerIsBelievedOnlyInADeclaredSite) {
   Site single(1, 5);
   EXPECT_EQ(single.hosts_in(AgentState::unmasked), 5);

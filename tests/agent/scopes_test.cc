@@ -66,6 +66,25 @@ TEST(Scopes, AHostFollowsItsRegionsChanges) {
   EXPECT_EQ(world.hosts[0].agent.published().times[Scope::region], HeldTime{});
 }
 
+// Servers hear of a change one by one, so a round may have answers from both sides of it.
+TEST(Scopes, AnAnswerInTheRegionThatAHostHasLeftIsNotUsed) {
+  World world;
+  world.add_servers("a", 3);
+  world.change_settings([](Settings& settings) { settings.regions = {{"east", {"a"}}}; });
+  world.jitter = 200us;
+  world.add_hosts("a", 200);
+  world.run(1s);
+  world.servers[0].own_roster = world.servers[1].own_roster = world.roster();
+  world.change_settings([](Settings& settings) { settings.regions.clear(); });
+  for (int step = 0; step < 300; ++step) {
+    world.run(10ms);
+    for (const FakeHost& host : world.hosts) {
+      const HeldTime region = host.agent.published().times[Scope::region];
+      ASSERT_FALSE(region.id == 0 && region.estimate);
+    }
+  }
+}
+
 TEST(Scopes, AnotherSitesOlderRosterDoesNotTakeTheRegionAway) {
   World world;
   for (const char* site : {"a", "b"}) world.add_servers(site, 3);

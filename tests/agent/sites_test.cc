@@ -105,6 +105,54 @@ TEST(Sites, HostsLeaveTheNearestSiteWhileItIsWiderThanAnother) {
   EXPECT_TRUE(healthy(world.run(1s), 1ms + kHealthyWidth));
 }
 
+TEST(Sites, ANearSiteWithOneGoodServerWinsNoRace) {
+  for (const bool slow : {false, true}) {
+    Sites world("edge");
+    world.wan[{"edge", "c"}] = 2ms;
+    world.run(5s);
+    world.servers[3].up = false;
+    world.servers[4].up = slow;
+    world.servers[4].detour = 10ms;
+    world.run(3s);
+    EXPECT_TRUE(healthy(world.run(30s), 2ms + kHealthyWidth)) << slow;
+    EXPECT_EQ(world.hosts_in(AgentState::synced), 100) << slow;
+  }
+}
+
+// Other sites lack the host's region, which its own site still gives.
+TEST(Sites, HostsLeaveTheirOwnSiteWhileItIsSlow) {
+  for (const Duration detour : {3ms, 40ms}) {
+    Sites world("a");
+    world.change_settings([](Settings& settings) { settings.regions = {{"east", {"a"}}}; });
+    world.run(1s);
+    for (size_t n = 0; n < 3; ++n) world.servers[n].detour = detour;
+    EXPECT_TRUE(healthy(world.run(20s), 1ms + 2 * kHealthyWidth)) << detour.count();
+  }
+}
+
+TEST(Sites, HostsWhoseSpansRunOutSearchAtOnce) {
+  Sites world("a");
+  world.change_settings([](Settings& settings) { settings.host_poll = 400ms; });
+  for (FakeServer& server : world.servers) server.era = {2, 500, 750, 250ms};
+  world.run(2s);
+  world.servers[0].up = world.servers[1].up = false;
+  EXPECT_TRUE(healthy(world.run(10s), kPromisedHalfWidth * 3 / 4));
+}
+
+TEST(Sites, HostsSoonFindTheOneSeedThatSurvived) {
+  World world;
+  world.add_servers("a", 3);
+  world.add_servers("b", 3);
+  world.add_hosts("b", 100);
+  world.run(1s);
+  for (size_t n = 1; n < 6; ++n) world.servers[n].up = false;
+  world.run(5s);
+  for (size_t n = 1; n < 6; ++n) world.remove_server(n);
+  world.change_settings([](Settings& settings) { settings.unmasked_sites = {"a"}; });
+  world.run(2500ms);
+  EXPECT_EQ(world.hosts_in(AgentState::unmasked), 100);
+}
+
 TEST(Sites, AFloorNarrowsBothEdges) {
   Sites world("edge");
   world.change_settings([](Settings& settings) { settings.floors = {{"edge", "b", 900us}}; });

@@ -214,7 +214,7 @@ void World::answer(const Packet& request, Duration arrived) {
                   server.era,
                   server.oscillator};
   const LocalTime ticks{at_rate(now_, servers_ppm)};
-  const PerScope<ScopeId> ids = roster_->settings.scopes_of(service.site);
+  const PerScope<ScopeId> ids = service.roster->settings.scopes_of(service.site);
   for (const Scope scope : kScopes) {
     if (!server.has_time || ids[scope] == 0) continue;
     const ClusterTime center = truth(scope) + server.error;
