@@ -65,6 +65,10 @@ ended. The test now sends the command itself, and then passed 20 runs of 20.
 
 A test of `LISTEN` first passed with the wait taken out, because the writer wakes listeners only after its own wait. It now has another session wake them.
 
+Someone else then found three ends that came before the wait. Queries on a `replication=database` connection never waited, since we had asked
+what kind of process it was, and not whether it has a client. They wait now. The other two are in the manual instead. PostgreSQL sends an error's text
+before it aborts, while the locks are still held, and its hook there runs only for messages that are also logged. And a session that is told to end must not be held up.
+
 ## What it gained
 
 All runs shared 32 cores with other work. The aim was 75% of the rate without stamps, on skewed transfers from 64 clients in the cluster's scope.

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from fixtures import SECOND, LedgerCase, latest, snapshot, stamps
-from psycopg import errors, OperationalError
+from psycopg import connect, errors, OperationalError
 from servers import Connection, Postgres, open_folder, value, wait_until
 
 PRELOAD = "shared_preload_libraries = spanclock"
@@ -69,6 +69,13 @@ class EarlyRelease(LedgerCase):
                 commit.result()
                 self.other.rollback()
         self.db.execute("COMMIT PREPARED 'p'")
+
+    def test_a_query_on_a_replication_connection_waits_too(self) -> None:
+        db = self.cleanup.enter_context(
+            connect(self.server.conninfo(self.name), replication="database", autocommit=True))
+        stamp, _ = self.release()
+        self.assertEqual(value(db, "TABLE counter"), 1)
+        self.assert_past(stamp)
 
     def test_a_listener_hears_only_of_what_is_past(self) -> None:
         self.db.execute("CREATE RULE tell AS ON UPDATE TO counter DO ALSO NOTIFY counted")
