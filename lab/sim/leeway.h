@@ -1,13 +1,10 @@
 #pragma once
 
 // Once no fault has been in force for 3 s, every read succeeds and is within the limit.
-//
-// This says which reads that rule binds. It knows whom the faults hit and what `status` says, and
+// This says which reads that rule binds, by whom the faults hit and what `status` says. It knows
 // nothing of how the product works. docs/internals/simulator.md gives the three exceptions.
 
 #include <map>
-#include <optional>
-#include <vector>
 
 #include "base/contains.h"
 #include "judge/health.h"
@@ -17,15 +14,15 @@ namespace sc::lab {
 
 class Leeway {
  public:
-  // `scenario` must outlive it. `scope_offset` is D, which pads a cluster's span into a scope's.
-  Leeway(const Scenario& scenario, const std::vector<Node>& nodes, Duration scope_offset);
+  // `scenario` must outlive it. `offset` is D at the start, and `trip` the longest round trip.
+  Leeway(const Scenario& scenario, Duration offset, Duration trip)
+      : scenario_(&scenario), offset_(offset), trip_(trip), sites_(scenario.sites.size()) {}
 
-  void on_situation(const Situation& situation) { situation_ = situation; }
+  void on_situation(const Situation& situation) { nodes_ = situation.nodes; }
   void on_strike(size_t number, const Strike& strike);
   void on_unmasked(const std::vector<std::string>& sites) { unmasked_ = sites; }
   void on_new_era();  // which owes the old one no width
-  // At 0, and then every few milliseconds. `waiting`: `status` names a command, or the wait for an
-  // era.
+  // At 0, and then every few milliseconds. `waiting`: `status` names a command, or counts down.
   void advance(RunTime now, bool waiting);
 
   // By how much the host's half-width may pass the limit. Nothing if its reads are not bound.
@@ -33,42 +30,43 @@ class Leeway {
   bool quiet() const { return strikes_.empty() && now_ >= waited_at_ + kGrace; }
   // Since when no fault has been in force, or has stood in the way of a frame; or kEndOfTime.
   RunTime faultless_since() const { return faultless_since_; }
-  RunTime frames_due_since() const;
+  RunTime frames_due_since() const { return due() ? std::max(changed_, waited_at_) : kEndOfTime; }
 
  private:
   struct SiteState {
-    int members = 0;
-    int sound = 0;        // members that no fault has hit for 3 s
-    bool serves = false;  // they are enough to be believed, and have a route to a sound majority
-    RunTime out_until = -kEndOfTime;  // the last moment at which it should have served, and didn't
-    PerScope<Duration> inherited{};   // the width that outages had left at `troubled_since_`
+    PerScope<Duration> excess;                    // what exception 2 allows now
+    PerScope<Duration> inherited;                 // and allowed at `troubled_since_`
+    int members = 0, sound = 0, sound_hosts = 0;  // sound: no fault has hit them for 3 s
+    bool gives_time = false;                      // its members are enough to be believed
+    bool serves = false;                          // and enough of them are steered
   };
 
   void mark(Strike& strike);
   void note_outage(int members);
+  void allow(SiteState& site, Duration elapsed);
+  bool due() const { return std::ranges::any_of(sites_, &SiteState::serves); }
   int needed(SiteIndex site) const { return has(unmasked_, scenario_->sites[site].name) ? 1 : 2; }
-  bool linked(SiteIndex a, SiteIndex b) const { return !bad_links_[a * sites_.size() + b]; }
+  bool linked(SiteIndex a, SiteIndex b) const { return !has(cut_, {a, b}) && !has(cut_, {b, a}); }
   int sound_in_reach(SiteIndex home) const;
-  Duration faded(Duration width, RunTime since) const;
-  Duration left_by_outages(const SiteState& site, Scope scope) const;
 
   const Scenario* scenario_;
-  Duration first_offset_;                      // D as an era begins
-  Duration offset_;                            // and as lost frames may have raised it
-  std::map<size_t, Duration> untested_steps_;  // of wall clocks, by the latest strikes
-  Situation situation_;
-  std::vector<std::string> unmasked_;
-  std::map<size_t, Strike> strikes_;  // in force, or ended in the last 3 s
-  std::vector<bool> hit_;             // by those, for each node
-  std::vector<bool> bad_links_;
+  Duration offset_;
+  Duration trip_;
   std::vector<SiteState> sites_;
+  std::vector<NodeSituation> nodes_;
+  std::vector<std::string> unmasked_;
+  std::map<size_t, Strike> strikes_;           // in force, or ended in the last 3 s
+  std::vector<bool> hit_;                      // by those, for each node
+  std::vector<std::array<SiteIndex, 2>> cut_;  // and the links
+  bool disks_new_ = false;                     // all have gone back to `init` in this era
   RunTime now_{};
-  RunTime troubled_since_{};  // the last quiet moment before the latest faults
-  bool state_lost_ = false;   // in those, a server lost its clock or disk, or the members changed
-  RunTime changed_at_{};      // a fault began or ended
+  RunTime changed_{};  // when a fault last began or ended
   RunTime faultless_since_{};
   RunTime waited_at_ = -kEndOfTime;
-  std::optional<RunTime> regions_changed_at_;
+  RunTime troubled_since_{};  // the last quiet moment before the latest faults
+  bool state_lost_ = false;   // in those, a server lost its clock or disk, or the roster changed
+  // What they add to the drift: half of each untested step, by its strike, and the way to hosts.
+  std::map<std::optional<size_t>, Duration> costs_;
 };
 
 }  // namespace sc::lab

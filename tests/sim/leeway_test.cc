@@ -20,13 +20,14 @@ using testing::IsEmpty;
 
 // Sites a, b and c have the servers 0 to 2, 3 to 5 and 6 to 8.
 constexpr NodeId kHostOfA = 9;
-constexpr NodeId kHostOfB = 10;
+constexpr NodeId kHostOfB = 12;
 constexpr Duration kOffset = 2ms;
+constexpr Duration kTrip = 8ms;
 constexpr double kUnbound = -1;
 
 constexpr const char* kThreeSites = R"(duration_s = 30
-  site = [{name = "a", servers = 3, hosts = 1}, {name = "b", servers = 3, hosts = 1},
-          {name = "c", servers = 3}]
+  site = [{name = "a", servers = 3, hosts = 3}, {name = "b", servers = 3, hosts = 3},
+          {name = "c", servers = 3, hosts = 3}]
   link = [{between = ["a", "b"], delay_ms = 0.1}, {between = ["a", "c"], delay_ms = 0.1},
           {between = ["b", "c"], delay_ms = 0.1}]
 )";
@@ -38,7 +39,10 @@ Scenario three_sites(const std::string& more) {
 // Tells the leeway of faults, with no product.
 class Leeways : public testing::Test {
  protected:
-  Leeways() { run(1s); }
+  Leeways() {
+    give_up({});
+    run(1s);
+  }
 
   size_t begin(const Fault& fault, const std::vector<NodeId>& targets) {
     strikes.push_back({&faults.emplace_back(fault), now, {}, targets});
@@ -71,7 +75,7 @@ class Leeways : public testing::Test {
   const Fault reboot{.action = Action::kill, .reboot = true};
   const Scenario scenario = three_sites("expect = {max_half_width_ms = 5}");
   const std::vector<Node> nodes = draw_nodes(scenario);
-  Leeway leeway{scenario, nodes, kOffset};
+  Leeway leeway{scenario, kOffset, kTrip};
   std::deque<Fault> faults;
   std::vector<Strike> strikes;
   RunTime now{};
@@ -116,7 +120,7 @@ TEST_F(Leeways, LostClocksLeaveTheirSiteTheDriftAndTheOffsetWhichFade) {
   suffer(reboot, {0, 1}, 7s);
   run(3s);
   EXPECT_NEAR(extra_ms(kHostOfA), 10 * 0.35, 0.01);
-  EXPECT_NEAR(extra_ms(kHostOfA, Scope::site), 10 * 0.35 + 2, 0.01);
+  EXPECT_NEAR(extra_ms(kHostOfA, Scope::site), 10 * 0.35 + 2 + 11 * 0.15, 0.01);
   EXPECT_EQ(extra_ms(kHostOfB), 0);
   run(50s);
   suffer(kill, {8}, 10s);
@@ -141,7 +145,29 @@ TEST_F(Leeways, AWallStepLeavesHalfOfItselfOnlyIfItIsForwardAndNobodyCanTestIt) 
   step(-200ms, {kHostOfB});
   suffer(reboot, servers, 0s);
   run(3s);
-  EXPECT_NEAR(extra_ms(kHostOfA), 3 * 0.35 + 50, 0.01);
+  EXPECT_NEAR(extra_ms(kHostOfA), 3 * 0.35 + 50 + 8, 0.01);
+}
+
+TEST_F(Leeways, FarHostsAddARoundTripOnlyIfNoSiteKeptTheTimeAndOneHasTooFewOfItsOwn) {
+  suffer(reboot, {0, 1, 2, kHostOfA}, 0s);
+  run(3s);
+  EXPECT_NEAR(extra_ms(kHostOfA), 3 * 0.35, 0.01);
+  leeway.on_new_era();
+  suffer(reboot, {0, 1, 2, 3, 4, 5, 6, 7, 8}, 0s);
+  run(3s);
+  EXPECT_NEAR(extra_ms(kHostOfA), 3 * 0.35, 0.01);
+  leeway.on_new_era();
+  suffer(reboot, {0, 1, 2, 3, 4, 5, 6, 7, 8, kHostOfA}, 0s);
+  run(3s);
+  EXPECT_NEAR(extra_ms(kHostOfA), 3 * 0.35 + 8, 0.01);
+}
+
+TEST_F(Leeways, ANewRegionMayStartHigherInThatScopeAlone) {
+  suffer({.action = Action::regions}, {}, 0s);
+  run(3s);
+  EXPECT_NEAR(extra_ms(kHostOfA, Scope::region), 3 * 0.35 + 2 + 4 * 0.15, 0.01);
+  EXPECT_EQ(extra_ms(kHostOfA, Scope::site), 0);
+  EXPECT_EQ(extra_ms(kHostOfA), 0);
 }
 
 TEST_F(Leeways, LostFramesRaiseTheOffsetOfNarrowerScopesAlone) {
@@ -187,7 +213,7 @@ TEST_F(Leeways, ARefusalIsReportedAsOneWhateverAnOutageLeft) {
   EXPECT_FALSE(check.admit({kHostOfB, now, now, Span{}.padded(8ms)}));
   EXPECT_THAT(check.failures(),
               ElementsAre(HasSubstr("reads refused with no fault in force = 1; first: h1"),
-                          HasSubstr("reads too wide with no fault in force = 1; first: h2")));
+                          HasSubstr("reads too wide with no fault in force = 1; first: h4")));
 }
 
 // A product that is slow to take over, as this setting makes it, has no excuse.
