@@ -24,3 +24,16 @@ One line in the judge would have excused that. We stated the 140 ms in the manua
 
 About 15 seeds in 100,000 still fail, nearly all [on width](widths-that-stay.md). Each run also still found one or two new faults of safety,
 so another is likely to.
+
+## Refusals and stalls, by cause
+
+A later run had 28 seeds with a refused read or a stall. 23 were [a host's choice of site](choosing-a-site.md) or of seeds, and three
+were time handed back from afar. These were the rest.
+
+| what went wrong | the missing invariant | what we thought of first |
+| --- | --- | --- |
+| A server in a site of two jumped by 0.3 ms, and was never pinned again. Its site lost its region's scope. | Whoever is proved a liar must learn of it. The steerer now says so in its probe, and the server begins a new oscillator. | That old messages age out of a link. They age at 2ρ, which clocks at opposite bounds cancel. No round trip showed the jump, only a chain through a third site. A lifetime for messages would make pins leap when a link begins to lag. |
+| All servers rebooted, one stayed down, and one had a bad disk. `status` blamed the disk, and never named `recover`. | A reason to wait is named only if the election would succeed without it. | |
+| `recover` left one server, which no host knew of. | None in the product. The runbook says to give hosts a new seed, and the simulated operator now does. | Letting hosts learn all servers. A host can't ask 256 of them within 3 s. |
+
+The first also mended 5 of the 12 seeds in which a liar in a site of two left a calm stretch too wide.

@@ -60,9 +60,10 @@ struct Pins {
 struct Probe {
   uint64_t nonce = 0;
   std::vector<ServerId> anchors;
-  Pins pins;  // the last ones again, in case they were lost
+  Pins pins;                 // the last ones again, in case they were lost
+  OscillatorId refuted = 0;  // the anchor's, if its last report could be of no sound one
 
-  void fields(auto& visit) { visit(nonce, anchors, pins, later()); }
+  void fields(auto& visit) { visit(nonce, anchors, pins, later(refuted)); }
   bool valid() const { return anchors.size() <= kMostAnchors; }
 };
 
