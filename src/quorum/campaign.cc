@@ -239,9 +239,18 @@ Turnout Campaign::turnout() const {
     ++turnout.answering;
     if (membership.seated_at(seat, pre_vote_[seat]->incarnation)) ++turnout.seated;
     if (pre_vote_[seat]->steerer != 0) turnout.steerer = pre_vote_[seat]->steerer;
-    if (votes_[seat].value_or(*pre_vote_[seat]).result > VoteResult::granted)
-      turnout.votes_unsaved = true;
   }
+  const auto answers = [this](size_t seat) { return pre_vote_[seat].has_value(); };
+  const auto saves = [&](size_t seat) {
+    return answers(seat) && votes_[seat].value_or(*pre_vote_[seat]).result <= VoteResult::granted;
+  };
+  // A forced election needs the saved vote of all that answer, however few.
+  turnout.votes_unsaved =
+      membership.enough(answers)
+          ? !membership.enough(saves)
+          : voting() && std::ranges::any_of(membership.succession(), [&](size_t seat) {
+              return answers(seat) && !saves(seat);
+            });
   return turnout;
 }
 

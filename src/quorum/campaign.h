@@ -27,8 +27,8 @@ struct Turnout {
   std::vector<ServerId> silent;
   ServerId steerer = 0;  // one that somebody still hears
   bool roster_lost = false;
-  bool votes_unsaved = false;
-  Watch watch;  // of all that answered
+  bool votes_unsaved = false;  // and the election fails for that
+  Watch watch;                 // of all that answered
 };
 
 struct Candidacy {

@@ -104,6 +104,19 @@ TEST(FailingDisk, GivesNoVoteInAnEpochThatItHasNotSaved) {
   ASSERT_TRUE(world.calm_down());
 }
 
+TEST(FailingDisk, IsNotBlamedForAnElectionThatLacksAServer) {
+  Story world({.members = 5});
+  world[1].disk_fails = true;
+  reboot_all(world);
+  world.kill(0);
+  world.run(5s);
+  EXPECT_THAT(world.wait_of(2), HasSubstr("`spanclock recover`"));
+  world[3].disk_fails = true;
+  world.reboot(3);
+  world.run(5s);
+  EXPECT_THAT(world.wait_of(2), HasSubstr("too few servers have saved their vote"));
+}
+
 TEST(PowerCut, RightAfterAnElectionReusesNoEpoch) {
   Story world({.members = 3});
   for (Index n = 0; n < world.size(); ++n) world[n].fsync = 1s;
