@@ -95,6 +95,23 @@ Also open:
 - A site with few hosts, whose servers all lose their time twice, keeps 5 to 17 ms in its own scope for minutes, and
   one with no host left may have none. `large` then fails `stays_up`.
 
+**The audit's own excuses.** After the fallbacks went, each waiver was compared with docs/guarantees.md. Three were wider than anything it states.
+
+| waiver | what replaced it |
+| --- | --- |
+| After each episode the cluster had 90 s to be healthy, and no read in that time was judged for width. | `heals_in_time` holds those reads to the rule of 3 s, with the excess that the record's own faults allow. |
+| At 6,666 ppm the limit on width was waived, and with it the demand that reads succeed. | A second of the drift bound. |
+| Once all disks had gone back to `init`, no host owed a narrower scope at all. | They owe it, wider by D. |
+
+The simulator's judge had a like hole: it excused any wait that `status` counted down. With handbacks switched off, a cluster whose
+servers had rebooted passed. It now asks whether three sound hosts can read. That failed none of 2,000 seeds.
+
+One seed failed through the audit's operator, who gave `recover --trust-hosts` once, 1.5 s after rebooting a wild host. Servers remember a host
+for 3 s, and rightly refused. The same episode demanded a doubtful window of that host, which never synced before its reboot.
+
+A seed broke `growth` by 43 ns, which looked like noise. It was a tolerance of 100 ns for accumulated rounding, used in a place where none
+accumulates, so that it let through the last 86 ns of a real narrowing. A sweep over the instant of the sync gave 49 ns, and 4 ns without it.
+
 **Wrong guesses.**
 
 - A relay in Python was to be fast enough. With 14 servers on a loaded machine, two runs had no

@@ -37,7 +37,9 @@ def vouch_for(director: Director, hosts: list[Node]) -> None:
     if len(hosts) < ENOUGH_HOSTS:
         director.await_steerer()
         time.sleep(HOSTS_CALL_WITHIN)
-        cluster.admin("recover", "--trust-hosts", "--yes")
+        # It is refused while the servers remember a wrong host, even one that has rebooted since.
+        director.wait_for(lambda: cluster.admin("recover", "--trust-hosts", "--yes")[0] == 0
+                          or "--trust-hosts" not in str(cluster.status()["waits"]), "the word")
 
 
 def survivor_is_cut_off(director: Director) -> None:
@@ -129,13 +131,15 @@ def wild_host_calls_first(director: Director) -> None:
     for host in cluster.hosts:
         if host is not wild:
             cluster.pause(host)
-    director.excuse("wild", wild)
+    # The word is true only once this host has rebooted. It then never syncs on the wrong span,
+    # which is when it would report a window.
+    needs_word = len(director.sound_hosts) < ENOUGH_HOSTS
+    director.excuse("astray" if needs_word else "wild", wild)
     cluster.bend(wild, "all", abs(director.jump(100 * SECOND, 10_000 * SECOND)))
     for node in cluster.servers + cluster.spares:
         cluster.start(node)
     time.sleep(while_readable(director, 4))
-    if len(director.sound_hosts) < ENOUGH_HOSTS:
-        director.excuse("astray", wild)
+    if needs_word:
         reboot(director, [wild])
     vouch_for(director, director.sound_hosts)
 

@@ -10,6 +10,7 @@ A seed fixes the cluster and the draws of faults, but not the timing of the proc
 
 import argparse
 import concurrent.futures
+import gc
 import random
 import shutil
 import signal
@@ -31,6 +32,7 @@ import output_checks
 import scopes
 import steering_checks
 import utc
+import width_checks
 import wild_clocks
 from cluster import Cluster, Plan
 from director import Director, Stuck
@@ -38,6 +40,7 @@ from record import CLUSTER, COMMIT_WAIT, READ, SCOPES, Record
 from switch import Switch
 
 Episode = Callable[[Director], None]
+SCOPE_CHECKS = checks.CHECKS + width_checks.CHECKS
 CLUSTER_CHECKS = steering_checks.CHECKS + output_checks.CHECKS
 SMALL = Plan({"a": 3, "b": 1, "c": 1}, 1, 1000, 8, 100, relay_lan=True, wan_ms=2,
              regions={"r1": ["a", "b"]}, utc_ahead_ms=-3000)
@@ -128,7 +131,7 @@ def judge(record: Record) -> tuple[bool, str]:
     lines, failures = [], []
     for scope, name in SCOPES.items():
         view, counts = record.in_scope(scope), []
-        for check in checks.CHECKS + (CLUSTER_CHECKS if scope == CLUSTER else []):
+        for check in SCOPE_CHECKS + (CLUSTER_CHECKS if scope == CLUSTER else []):
             findings = list(check(view))
             broken = [finding for finding in findings if finding]
             counts.append(f"{check.__name__} {len(findings)}")
@@ -183,6 +186,7 @@ def main() -> int:
     parser.add_argument("--keep", type=Path, help="a folder in which good records stay too")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    gc.set_threshold(10 ** 6)  # a record has millions of rows, and no cycles
     if options.mode == "check":
         passed, report = judge(Record.load(options.keep))
         print(report)

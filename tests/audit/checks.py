@@ -203,31 +203,6 @@ def stalled(record: Record, window: Entry) -> bool:
                for one, two in itertools.pairwise(during(record.rows[host], start, end)))
 
 
-def is_lenient(record: Record, window: Entry) -> bool:
-    """With some oscillators, one takeover's worth of silence is already too much."""
-    return stalled(record, window) or drift_bound(record) * 250 * MS > HEALTHY
-
-
-def narrow(record: Record, window: Entry, after: int = 0) -> Findings:
-    if is_lenient(record, window):
-        return
-    for host in record.owed(window):
-        for row in during(record.reads(host), window["start"] + after, window["end"]):
-            kept = row.error == 0 and row.half_width < HEALTHY
-            yield None if kept else f"at {record.when(row.start)}: {row}"
-
-
-def healthy_width(record: Record) -> Findings:
-    for calm in record.of("calm"):
-        yield from narrow(record, calm)
-
-
-def recovery(record: Record) -> Findings:
-    """Every host is narrow within 3 s of a steerer's crash, or of a lossless `recover`."""
-    for window in record.of("crash") + record.of("recovered"):
-        yield from narrow(record, window, 3 * SECOND)
-
-
 def never_too_wide(record: Record) -> Findings:
     limit = record.plan["refuse_ms"] * MS
     for row in itertools.chain(*answers(record)):
@@ -293,6 +268,5 @@ def scopes_are_named(record: Record) -> Findings:
 
 CHECKS: list[Check] = [
     order, commit_wait, one_timescale, doubt_is_reported, no_false_doubt, wild_host_heals,
-    creep_is_reported, center_rises, healthy_width, growth, recovery, never_too_wide,
-    stranded_refuses, ids_are_unique, ids_rise, handle_keeps_its_time, cluster_is_named,
-    scopes_are_named]
+    creep_is_reported, center_rises, growth, never_too_wide, stranded_refuses, ids_are_unique,
+    ids_rise, handle_keeps_its_time, cluster_is_named, scopes_are_named]

@@ -14,6 +14,9 @@
 #include "outputs.h"
 #include "row.h"
 
+// With --next, the library may be of a release that has no queue.
+#pragma weak spanclock_queue_open
+
 namespace audit {
 namespace {
 
@@ -79,7 +82,7 @@ class Application {
       return;
     }
     note_doubt();
-    if (round % 8 == 0) commit_wait(round % 16 == 0);
+    if (round % 8 == 0) commit_wait(round % 16 == 0, round % 32 >= 16);
     if (round % 4 == 1) {
       keep(timed(Kind::monotonic, blank_, [&](Row& row) {
         const int failed = read(row);
@@ -143,12 +146,28 @@ class Application {
   }
 
   // The row's upper edge is the stamp that was waited for.
-  void commit_wait(bool on_id) const {
+  void commit_wait(bool on_id, bool queued) const {
     keep(timed(Kind::commit_wait, blank_, [&](Row& row) {
       const int error = on_id ? make_id(row) : read(row);
-      return error != 0 ? error
-                        : spanclock_wait_past(clock_, row.span.latest_ns, kLongestCommitWait);
+      if (error != 0) return error;
+      if (queued && &spanclock_queue_open != nullptr) return wait_in_queue(row.span.latest_ns);
+      return spanclock_wait_past(clock_, row.span.latest_ns, kLongestCommitWait);
     }));
+  }
+
+  // The stamp's tag may come with that of an earlier time, or after it.
+  int wait_in_queue(int64_t stamp) const {
+    constexpr uint64_t kStampsTag = 1;
+    spanclock_queue* queue = nullptr;
+    int error = spanclock_queue_open(clock_, &queue);
+    if (error != 0) return error;
+    error = spanclock_queue_push(queue, stamp, kStampsTag);
+    if (error == 0) error = spanclock_queue_push(queue, stamp - 200'000, kStampsTag + 1);
+    std::array<uint64_t, 2> tags{};
+    for (size_t count = 0; error == 0 && tags[0] != kStampsTag && tags[1] != kStampsTag;)
+      error = spanclock_queue_take(queue, tags.data(), tags.size(), kLongestCommitWait, &count);
+    spanclock_queue_close(queue);
+    return error;
   }
 
   // Two copies of this thread ask for ids of the same time, so that nothing else sets them

@@ -417,8 +417,12 @@ class Cluster:
         return done.returncode, json.loads(done.stdout or "{}")
 
     def admin(self, *words: object, timeout: float = 5) -> tuple[int, Entry]:
-        return self.command(*words, "--config", self.folder / "files/admin.toml",
-                            "--timeout", timeout)
+        start = real_time()
+        code, answer = self.command(*words, "--config", self.folder / "files/admin.toml",
+                                    "--timeout", timeout)
+        if words != ("status",):
+            self.enter("admin", start, words=list(map(str, words)), code=code, answer=answer)
+        return code, answer
 
     def status(self) -> Entry:
         start = real_time()
@@ -427,6 +431,11 @@ class Cluster:
                   ("steerer", "epoch", "era", "roster_version", "drift_bound_ppm", "waits")}
         status["members"] = {member["name"]: [member["state"], member.get("half_width_ns")]
                              for member in answer.get("members", [])}
+        spans = [[member, *map(member.get("scopes", {}).get, ("region", "site"))]
+                 for member in answer.get("members", [])]
+        status["recovery_ns"] = [max((span["parts"]["recovery_ns"] for span in of_scope
+                                      if span and span.get("parts")), default=0)
+                                 for of_scope in zip(*spans)]
         status["anchors"] = [name for site in answer.get("sites", []) for name in site["anchors"]]
         status["regions"] = {region["name"]: region["sites"]
                              for region in answer.get("settings", {}).get("regions", [])}

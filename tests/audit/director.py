@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Sequence
 
 from cluster import Cluster, Node
-from record import MS, REGION, SECOND, Entry, Row
+from record import CLUSTER, MS, REGION, SECOND, Entry, Row
 
 SETTLE_SECONDS = 90
 
@@ -77,14 +77,18 @@ class Director:
         running = sum(server.site == site and server not in down for server in self.members)
         return running >= self.plan.sources_needed(site)
 
-    def offset_outlasts_the_run(self) -> bool:
-        """On disks without a frame, narrower scopes may start at half the refusal limit."""
+    def frameless(self) -> bool:
+        """Whether all disks went back to `init` in this era. D is then half the refusal limit."""
+        return bool(self.status["era"] == self.frameless_era)
+
+    def offset_lasts(self) -> bool:
+        """Whether narrower scopes may stay wider by D for longer than `settle` can wait."""
         fades_in = self.plan.refuse_ms / 2 * 1000 / (self.plan.slew_ppm - self.plan.oscillator_ppm)
-        return self.status["era"] == self.frameless_era and fades_in > SETTLE_SECONDS
+        return self.frameless() and fades_in > SETTLE_SECONDS
 
     def scopes_of(self, host: Node, down: Sequence[Node] = ()) -> list[str | None]:
         """Their names, by kind. A site that gives no time has the cluster's alone."""
-        if not self.gives_time(host.site, down) or self.offset_outlasts_the_run():
+        if not self.gives_time(host.site, down):
             return ["cluster", None, None]
         regions = [name for name, sites in self.status["regions"].items() if host.site in sites]
         return ["cluster", regions[0] if regions else None, host.site]
@@ -99,8 +103,9 @@ class Director:
 
     def owe(self, down: Sequence[Node] = ()) -> None:
         """Notes the scopes that each host must have from now on."""
-        self.cluster.enter("owed", hosts={host.name: self.scopes_of(host, down)
-                                          for host in self.cluster.hosts})
+        self.cluster.enter(
+            "owed", frameless=self.frameless(), offset_lasts=self.offset_lasts(),
+            hosts={host.name: self.scopes_of(host, down) for host in self.cluster.hosts})
 
     def healthy(self) -> bool:
         self.status = self.cluster.status()
@@ -115,7 +120,9 @@ class Director:
         # Hosts may still coast on narrow spans, while no server has one to give.
         return bool(self.status["steerer"]) and set(states) <= {"steering", "following"} and (
             None not in widths) and any(width < limit for width in widths) and all(
-            read and read.error == 0 and read.half_width < limit for read in reads)
+            read and read.error == 0 and (
+                read.half_width < limit or (read.scope != CLUSTER and self.offset_lasts()))
+            for read in reads)
 
     def wait_for(self, reached: Callable[[], bool], what: str) -> None:
         deadline = time.monotonic() + SETTLE_SECONDS

@@ -8,9 +8,11 @@ from operator import itemgetter
 import checks
 import output_checks
 import steering_checks
+import width_checks
 from checks import Check
 from record import (CLUSTER, COMMIT_WAIT, DOUBT, FORKED_ID, ID, LIBRARY, MONOTONIC, MS, NTP,
-                    PAST_UTC, READ, REMOTE, SCOPES, SECOND, SEGMENT, UTC, Entry, Record, Row)
+                    PAST_UTC, READ, REMOTE, SCOPES, SECOND, SEGMENT, TOO_WIDE, UTC, Entry, Record,
+                    Row)
 
 
 def with_row(record: Record, row: Row) -> Record:
@@ -47,6 +49,22 @@ def last_calm(record: Record) -> Entry:
     )][-1]
 
 
+def forged_healing(record: Record) -> Iterator[tuple[Check, Record]]:
+    """After the run, a settling with no fault before it, which ends in a wide or a refused read."""
+    read = read_in(record, last_calm(record))
+    start = max(rows[-1].end for rows in record.rows.values() if rows) + 100 * SECOND
+    end = start + 4 * SECOND
+    quiet = with_entry(record, *(
+        {"what": what, "start": at, "end": until} for what, at, until in (
+            ("settle", start - 2, start - 2), ("calm", start - 1, start - 1),
+            ("settle", start, end), ("calm", end, end + 1))),
+        {**record.owed_at(read.start), "start": start, "end": start})
+    wide = 2 * (6 * MS + width_checks.left_by_outages(record, start, record.scope))
+    late = read._replace(start=end, end=end + 1, earliest=0, latest=wide)
+    for row in late, late._replace(latest=0, error=TOO_WIDE):
+        yield width_checks.heals_in_time, with_row(quiet, row)
+
+
 def forged_reads(record: Record) -> Iterator[tuple[Check, Record]]:
     last = last_calm(record)
     read = read_in(record, last)
@@ -68,10 +86,11 @@ def forged_reads(record: Record) -> Iterator[tuple[Check, Record]]:
             (checks.scopes_are_named, read._replace(scope_id=read.scope_id ^ 2)),
             (checks.never_too_wide, echo(read, read.earliest, read.earliest + 2 * limit + 1))):
         yield check, with_row(record, row)
-    for check, what in ((checks.healthy_width, "calm"), (checks.recovery, "crash")):
+    for check, what in (width_checks.healthy_width, "calm"), (width_checks.recovery, "crash"):
         for window in [each for each in record.of(what) if not checks.stalled(record, each)][:1]:
             yield check, with_row(record, read._replace(start=window["end"] - 1, end=window["end"],
                                                         earliest=0, latest=10 * MS))
+    yield from forged_healing(record)
     for window in record.of("stranded")[:1]:
         for host in set(window["nodes"]) & set(record.owed(window)):
             refused = read_in(record, window, host=host)
@@ -154,7 +173,7 @@ def forged_outputs(record: Record) -> Iterator[tuple[Check, Record]]:
             yield check, with_output(record, echo(read, low, high, kind)) if answered else record
     yield output_checks.utc_is_contained, with_output(
         record, echo(read, utc - SECOND, utc + SECOND, UTC))
-    for calm in [each for each in record.of("calm") if not checks.is_lenient(record, each)][:1]:
+    for calm in [each for each in record.of("calm") if not checks.stalled(record, each)][:1]:
         silence = read_in(record, calm)._replace(kind=NTP, error=-1)
         yield output_checks.outputs_answer, with_output(record, silence)
     for window in record.of("stranded")[:1]:

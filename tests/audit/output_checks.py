@@ -2,9 +2,10 @@
 
 import math
 
-from checks import (HEALTHY, Check, Findings, answers, beyond_rates, during, grouped, is_lenient,
-                    sweep, tell, touches)
+from checks import (Check, Findings, answers, beyond_rates, during, grouped, stalled, sweep, tell,
+                    touches)
 from record import LIBRARY, MS, NTP, PAST_UTC, SEGMENT, UTC, Record
+from width_checks import healthy_limit
 
 
 def holds_the_time(record: Record, kind: int) -> Findings:
@@ -56,11 +57,12 @@ def past_utc_is_contained(record: Record) -> Findings:
 
 def outputs_answer(record: Record) -> Findings:
     """On a healthy host. Segments may not, since the wall clock can be far from cluster time."""
+    limit = healthy_limit(record)
     for calm in record.of("calm"):
-        if not is_lenient(record, calm):
+        if not stalled(record, calm):
             for row in during(record.outputs, calm["start"], calm["end"]):
                 if row.kind in (NTP, LIBRARY):
-                    kept = row.error == 0 and row.half_width < HEALTHY
+                    kept = row.error == 0 and row.half_width < limit
                     yield None if kept else f"at {record.when(row.start)}: {row}"
 
 

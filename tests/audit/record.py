@@ -101,11 +101,19 @@ class Record:
                 for client, own in self.rows.items()}
         return dataclasses.replace(self, rows=rows, scope=scope)
 
+    def owed_at(self, instant: int) -> Entry:
+        return [each for each in self.of("owed") if each["start"] <= instant][-1]
+
     def owed(self, window: Entry) -> dict[str, str]:
         """The hosts that must have a scope of this kind in the window, each with its name."""
-        last = [each for each in self.of("owed") if each["start"] <= window["start"]][-1]
-        return {host: names[self.scope] for host, names in last["hosts"].items()
-                if names[self.scope]}
+        hosts = self.owed_at(window["start"])["hosts"]
+        return {host: names[self.scope] for host, names in hosts.items() if names[self.scope]}
+
+    def healings(self) -> list[tuple[Entry, Entry]]:
+        """Each wait for health that ended, with the calm stretch that followed it."""
+        calms = self.of("calm")
+        return [(settle, calm) for settle in self.of("settle")
+                for calm in [each for each in calms if each["start"] >= settle["end"]][:1]]
 
     def of(self, what: str) -> list[Entry]:
         return [entry for entry in self.entries if entry["what"] == what]
@@ -126,8 +134,13 @@ class Record:
     def hosts(self) -> list[str]:
         return [client for client in self.rows if client.startswith("h")]
 
+    @functools.cached_property
+    def reads_by_client(self) -> dict[str, list[Row]]:
+        return {client: [row for row in own if row.kind == READ]
+                for client, own in self.rows.items()}
+
     def reads(self, host: str) -> list[Row]:
-        return [row for row in self.rows[host] if row.kind == READ]
+        return self.reads_by_client[host]
 
     def statuses(self) -> list[Entry]:
         """Those in which a majority named the steerer."""
