@@ -34,8 +34,9 @@ class Leeway {
 
  private:
   struct SiteState {
-    PerScope<Duration> excess;                    // what exception 2 allows now
-    PerScope<Duration> inherited;                 // and allowed at `troubled_since_`
+    PerScope<Duration> excess;     // what exception 2 allows now
+    PerScope<Duration> inherited;  // and allowed as the trouble began
+    bool left_to_far_hosts = false;
     int members = 0, sound = 0, sound_hosts = 0;  // sound: no fault has hit them for 3 s
     bool gives_time = false;                      // its members are enough to be believed
     bool serves = false;                          // and enough of them are steered
@@ -58,15 +59,16 @@ class Leeway {
   std::map<size_t, Strike> strikes_;           // in force, or ended in the last 3 s
   std::vector<bool> hit_;                      // by those, for each node
   std::vector<std::array<SiteIndex, 2>> cut_;  // and the links
-  bool disks_new_ = false;                     // all have gone back to `init` in this era
   RunTime now_{};
   RunTime changed_{};  // when a fault last began or ended
   RunTime faultless_since_{};
   RunTime waited_at_ = -kEndOfTime;
-  RunTime troubled_since_{};  // the last quiet moment before the latest faults
-  bool state_lost_ = false;   // in those, a server lost its clock or disk, or the roster changed
-  // What they add to the drift: half of each untested step, by its strike, and the way to hosts.
-  std::map<std::optional<size_t>, Duration> costs_;
+  Duration rising_{};  // for how long D may have risen in this era
+  struct {             // the latest faults, from one quiet moment to the next
+    RunTime since{};
+    bool state_lost = false;           // a server lost its clock or disk, or the roster changed
+    std::map<size_t, Duration> steps;  // that nobody could test, by strike
+  } trouble_;
 };
 
 }  // namespace sc::lab

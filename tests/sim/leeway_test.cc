@@ -120,7 +120,7 @@ TEST_F(Leeways, LostClocksLeaveTheirSiteTheDriftAndTheOffsetWhichFade) {
   suffer(reboot, {0, 1}, 7s);
   run(3s);
   EXPECT_NEAR(extra_ms(kHostOfA), 10 * 0.35, 0.01);
-  EXPECT_NEAR(extra_ms(kHostOfA, Scope::site), 10 * 0.35 + 2 + 11 * 0.15, 0.01);
+  EXPECT_NEAR(extra_ms(kHostOfA, Scope::site), 10 * 0.35 + 2 + 10 * 0.15, 0.01);
   EXPECT_EQ(extra_ms(kHostOfB), 0);
   run(50s);
   suffer(kill, {8}, 10s);
@@ -148,7 +148,7 @@ TEST_F(Leeways, AWallStepLeavesHalfOfItselfOnlyIfItIsForwardAndNobodyCanTestIt) 
   EXPECT_NEAR(extra_ms(kHostOfA), 3 * 0.35 + 50 + 8, 0.01);
 }
 
-TEST_F(Leeways, FarHostsAddARoundTripOnlyIfNoSiteKeptTheTimeAndOneHasTooFewOfItsOwn) {
+TEST_F(Leeways, FarHostsAddARoundTripOnlyIfNoSiteKeptTheTimeAndThisOneHasTooFewOfItsOwn) {
   suffer(reboot, {0, 1, 2, kHostOfA}, 0s);
   run(3s);
   EXPECT_NEAR(extra_ms(kHostOfA), 3 * 0.35, 0.01);
@@ -160,12 +160,14 @@ TEST_F(Leeways, FarHostsAddARoundTripOnlyIfNoSiteKeptTheTimeAndOneHasTooFewOfIts
   suffer(reboot, {0, 1, 2, 3, 4, 5, 6, 7, 8, kHostOfA}, 0s);
   run(3s);
   EXPECT_NEAR(extra_ms(kHostOfA), 3 * 0.35 + 8, 0.01);
+  EXPECT_NEAR(extra_ms(kHostOfB), 3 * 0.35, 0.01);
 }
 
-TEST_F(Leeways, ANewRegionMayStartHigherInThatScopeAlone) {
+TEST_F(Leeways, ANewRegionMayStartHigherInThatScopeAloneAndCalmTimeAddsNothing) {
+  run(1min);
   suffer({.action = Action::regions}, {}, 0s);
   run(3s);
-  EXPECT_NEAR(extra_ms(kHostOfA, Scope::region), 3 * 0.35 + 2 + 4 * 0.15, 0.01);
+  EXPECT_NEAR(extra_ms(kHostOfA, Scope::region), 3 * 0.35 + 2 + 3 * 0.15, 0.01);
   EXPECT_EQ(extra_ms(kHostOfA, Scope::site), 0);
   EXPECT_EQ(extra_ms(kHostOfA), 0);
 }
