@@ -60,6 +60,7 @@ struct Ordeal {
   // A majority may have lost its frames, or a site every oscillator that its pins were tied to.
   // Spans may then be wide for the rest of the run.
   bool unlinked = false;
+  bool stepped_walls = false;
   bool roster_changed = false;  // so that an old disk would lack something
   // Sites in which a server's clocks went wrong by so little that it may never be caught. No other
   // server may lie there afterwards.

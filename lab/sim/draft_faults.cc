@@ -28,8 +28,7 @@ class Episode {
         begins_(begins),
         length_(dice.one_of({0.5, 2.0, 2.0, 5.0, 5.0, 15.0}) * (dice.chance(0.02) ? 6 : 1)),
         lone_clock_(dice.one_of({"counter", "witness"})),
-        fewest_(last ? 2 : 3),
-        ends_run_(last) {}
+        fewest_(last ? 2 : 3) {}
 
   // Returns when it is over.
   double draw() {
@@ -55,9 +54,8 @@ class Episode {
         lost_clocks_ > 0 && (2 * untrusted >= members ||
                              lost_clocks_ + (wild_ ? 2 : 1) >= fewest_in_a_site() - removed_);
     ordeal_.unlinked |= unlinked;
-    // A step that nobody can test may end the era too, and the run must not end before the next.
-    const bool may_wait = unlinked || (stepped_walls_ && ends_run_);
-    return begins_ + length_ + (may_wait ? kOperatorSeconds + shape_.short_era_wait() : 0);
+    ordeal_.stepped_walls |= stepped_walls_;
+    return begins_ + length_ + (unlinked ? kOperatorSeconds + shape_.short_era_wait() : 0);
   }
 
   void add_at(double at, double lasts, std::string_view action, const std::string& keys) {
@@ -366,7 +364,6 @@ class Episode {
   // Servers that run in a liar's site. Two never learn which of them it was, so neither may be left
   // alone afterwards.
   int fewest_;
-  bool ends_run_;
   bool stepped_walls_ = false;
   double last_ = 0;
   int lost_clocks_ = 0;
@@ -395,6 +392,8 @@ Ordeal draw_faults(const Shape& shape, Dice& dice) {
     }
     begins = ordeal.healed_s + kCalmSeconds;
   }
+  // A step that nobody can test may end the era, and the operator acts only once faults are over.
+  if (ordeal.stepped_walls) ordeal.healed_s += kOperatorSeconds + shape.short_era_wait();
   return ordeal;
 }
 
