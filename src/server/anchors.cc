@@ -148,12 +148,13 @@ void Anchors::review(const Quorum& quorum, ServerId steerer, Duration patience, 
 std::vector<ProbeReply> Anchors::worth_pinning(std::vector<ProbeReply> replies) {
   const auto suspect = [&](const ProbeReply& reply) {
     const Post* post = post_of(reply.report.anchor);
-    return reply.shakes > 0 || !post || post->passed_over >= kMostPassedOver;
+    return reply.clock_fault != ClockFault::none || !post || post->passed_over >= kMostPassedOver;
   };
   std::map<SiteId, size_t> fit;
   for (const ProbeReply& reply : replies) fit[reply.report.site] += suspect(reply) ? 0 : 1;
   std::erase_if(replies, [&](const ProbeReply& reply) {
-    return suspect(reply) && fit[reply.report.site] >= (reply.shakes > 1 ? 1 : 2);
+    return suspect(reply) &&
+           fit[reply.report.site] >= (reply.clock_fault == ClockFault::maybe_ongoing ? 1 : 2);
   });
   return replies;
 }

@@ -67,15 +67,18 @@ struct Probe {
   bool valid() const { return anchors.size() <= kMostAnchors; }
 };
 
+// Whether an anchor's clocks have jumped or run wild in the last few seconds.
+enum class ClockFault : uint8_t { none, recent, maybe_ongoing };
+
 struct ProbeReply {
   uint64_t nonce = 0;
-  uint8_t shakes = 0;  // 1: its clocks misbehaved lately; 2: so lately that they may not be done
+  ClockFault clock_fault = ClockFault::none;
   Era era;
   Report report;
   uint32_t requests_per_s = 0;  // from hosts, lately
 
   void fields(auto& visit) {
-    visit(nonce, shakes, era, report, later(report.floors, requests_per_s));
+    visit(nonce, clock_fault, era, report, later(report.floors, requests_per_s));
   }
   bool valid() const {
     return std::ranges::all_of(report.floors,

@@ -242,7 +242,7 @@ struct Server::Parts {
     }
   }
 
-  // True if a letter was for this server itself.
+  // Sends the letters. True if one was for this server itself, which may have led to more.
   bool post(Actions& out) {
     bool own = false;
     for (Mail::Letter& letter : std::exchange(mail.letters, {})) {
@@ -281,7 +281,7 @@ struct Server::Parts {
     if (service.roster != roster) service.roster = roster;
     service.changes = quorum.changes();
     service.wants_handback |= quorum.stalled();
-    // In an outage the steerer goes through all members for this, so not at every event.
+    // In an outage this looks at every member, which is too slow for every event.
     if (roster && (!quorum.stalled() || steady >= next_outage)) {
       service.outage = outage_of(quorum, era_wait(frame, roster->settings));
       next_outage = steady + kOutagePeriod;
@@ -304,8 +304,8 @@ struct Server::Parts {
   Mail mail;
   std::shared_ptr<const Roster> roster;
   uint64_t payloads = 0;
-  Frame frame;               // the payload, decoded
-  bool undecodable = false;  // and the quorum has yet to be told
+  Frame frame;               // the quorum's payload, decoded
+  bool undecodable = false;  // a payload that was no frame, until the quorum has been told
   OscillatorId noted_oscillator = 0;
   LocalTime next_time_note;
   LocalTime next_outage;

@@ -16,7 +16,8 @@ std::optional<TimeNote> TimeNote::read(ByteView bytes) {
     decoder(note);
   } else {
     note.times.cluster().id = kClusterScope;
-    decoder(note.oscillator, note.began, note.shaken_until, note.era, note.times.cluster().held);
+    decoder(note.oscillator, note.began, note.fault_recent_until, note.era,
+            note.times.cluster().held);
   }
   return decoder.ok() ? std::optional{note} : std::nullopt;
 }

@@ -20,7 +20,7 @@ struct TimeNote {
   OscillatorId hardware = 0;    // the id that the clocks' guard gives the oscillator
   OscillatorId oscillator = 0;  // the id that peers know, which also changes when they outvote it
   LocalTime began;
-  LocalTime shaken_until;
+  LocalTime fault_recent_until;
   Era era;
   PerScope<InScope> times;
   bool parted = false;                 // and the span has been unhealthily wide ever since
@@ -29,7 +29,7 @@ struct TimeNote {
   static std::optional<TimeNote> read(ByteView bytes);
   Bytes written() const;
   void fields(auto& visit) {
-    visit(hardware, oscillator, began, shaken_until, era, times, parted, later(wall_steps));
+    visit(hardware, oscillator, began, fault_recent_until, era, times, parted, later(wall_steps));
   }
 };
 

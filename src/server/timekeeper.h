@@ -48,17 +48,17 @@ class Timekeeper {
   Bytes save() const;
   OscillatorId oscillator() const { return oscillator_; }
   bool in_dispute() const { return state_.in_dispute(ticks()); }
-  // Whether its span or its wall clock has just jumped, so that the two say little of each other.
   bool maybe_frozen() const { return freeze_.open(); }
-  bool clocks_in_doubt() const { return freeze_.open() || search_.parted(); }
+  // Whether its span or its wall clock has just jumped, so that the two say little of each other.
+  bool clocks_in_doubt() const { return maybe_frozen() || search_.parted(); }
 
  private:
   LocalTime ticks() const { return now_.instant.ticks; }
   const Settings& settings() const { return roster_->settings; }
   const std::vector<ServerId>& anchors() const;
-  void begin_oscillator(bool shaken);
+  void begin_oscillator(bool after_fault);
   void start_afresh(std::string_view why, Mail& out);
-  void carry_over(Parting parting, bool shaken);
+  void carry_over(Parting parting, bool after_fault);
   void settle(FreezeDoubt::Finding finding, const FreezeDoubt::Witness& witness, size_t needed,
               Mail& out);
   Duration floor_to(SiteId site, Duration theirs, const Link& exchange, const Rates& rates,
@@ -80,14 +80,14 @@ class Timekeeper {
   // These are tied to one oscillator.
   OscillatorId oscillator_ = 0;  // the id that peers know
   LocalTime began_;
-  LocalTime shaken_until_;
+  LocalTime fault_recent_until_;
   Polls polls_;
   TimeSearch search_{{}, false};
   std::vector<SiteId> disproved_floors_;
 
   LocalTime next_round_;
   uint64_t clock_faults_ = 0;
-  uint64_t hasty_starts_ = 0;  // oscillators begun since one lasted a round
+  uint64_t brief_oscillators_ = 0;  // begun since one lasted a round
 };
 
 }  // namespace sc
