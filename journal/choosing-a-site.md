@@ -22,8 +22,9 @@ of the election. Minimised, nearly all had one fault, and one host that used the
 | Let a server say whether it has company | It can't see a cut between its peer and the hosts. Not built |
 | **Ask the winner's other servers, and go by the second reply** | Built. It costs a round trip |
 
-That took 100 hosts that fall back to 1,501 requests in their busiest second, where the test allows 1,500. Letting a server that is
-in the race already serve as the second changed nothing there. Making no extra visits to servers that are all silent did.
+That took 100 hosts that fall back to 1,501 requests in their busiest second, where the test allows 1,500. Making no extra visits to
+servers that are all silent made up for it. We had first let a server that was in the race already serve as the second. That saved
+nothing there, and within 2,000 seeds a host waited for ever on a dead one.
 
 ## What each change gained
 

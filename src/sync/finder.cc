@@ -110,7 +110,7 @@ std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, Duration
       return entrant.nonce != nonce_for_seconds(race_nonce_, entrant.site);
     });
     race_nonce_ = random() | 1;
-    race_ = {starters};
+    race_ = {starters.size()};
     const bool stands = !search || (active().dry_rounds() == 0 && active().steered());
     raced_width_ = stands ? active_width() : kLargestDuration;
     for (const Address& racer : starters)
@@ -145,7 +145,7 @@ std::vector<Inquiry> Finder::ask_seeds(std::span<const Address> seeds, bool sear
 
 std::vector<Address> Finder::racers(bool search) {
   if (!search && (!is_away_ || away_width_ == 0ns)) return std::exchange(needy_, {});
-  const bool unfinished = race_.finished.size() < race_.racers.size() || !entrants_.empty();
+  const bool unfinished = race_.finished.size() < race_.racers || !entrants_.empty();
   const uint32_t period = unfinished ? kRoundsPerRetry : kRoundsPerRematch;
   const bool rematch =
       home_.empty() && (away_rounds_ % period == 0 ||
@@ -316,32 +316,12 @@ Finder::Found Finder::adopt_away(const HostReply& reply, const Directory& direct
   return Found::directory;
 }
 
-// Asks the site's other servers. If one is in the race already it will do, unless that hope failed
-// in the last race.
-std::vector<Inquiry> Finder::enter(const Entrant& entrant, const Directory& directory) {
-  const bool failed_before =
-      std::erase_if(entrants_, [&](const Entrant& old) { return old.site == entrant.site; }) > 0;
-  entrants_.push_back(entrant);
-  std::vector<Inquiry> inquiries;
-  for (const ListedServer& server : directory.servers | std::views::take(kAskedOfASite)) {
-    if (server.id == entrant.first) continue;
-    if (!has(race_.racers, server.address)) {
-      inquiries.push_back({server.address, entrant.nonce, Listing::servers_site});
-    } else if (!failed_before) {
-      return {};
-    }
-  }
-  return inquiries;
-}
-
 Finder::Found Finder::judge_racer(const HostReply& reply, const Directory& directory,
                                   LocalTime received, Heard& heard) {
   const auto entrant = std::ranges::find(entrants_, directory.site, &Entrant::site);
-  const bool starter = reply.nonce == race_nonce_;
-  const uint64_t nonce = nonce_for_seconds(race_nonce_, directory.site);
-  const bool second =
-      entrant != entrants_.end() && entrant->nonce == (starter ? nonce : reply.nonce);
-  if (second ? reply.server == entrant->first : !starter) return Found::nothing;
+  const bool second = reply.nonce != race_nonce_;
+  const uint64_t nonce = second ? reply.nonce : nonce_for_seconds(race_nonce_, directory.site);
+  if (second != (entrant != entrants_.end() && entrant->nonce == nonce)) return Found::nothing;
   if (reply.offer != Offer::time || directory.servers.empty() || !failing(home_))
     return Found::nothing;
   if (!reply.steered() && !active().empty() && active().dry_rounds() == 0) return Found::nothing;
@@ -349,7 +329,7 @@ Finder::Found Finder::judge_racer(const HostReply& reply, const Directory& direc
   if (directory.site == away_.edition().site && raced_width_ != kLargestDuration)
     return Found::nothing;
   // The edges cross by the time in the server's queue, which is long when many hosts race.
-  const Duration round_trip = received - (starter ? inquired_at_ : entrant->asked);
+  const Duration round_trip = received - (second ? entrant->asked : inquired_at_);
   const Duration floor = possible_floor(trust_.floor(directory.floor, received), round_trip);
   const Duration width =
       std::max(2 * reply.half_width(round_trip, floor) + handicap(reply, directory),
@@ -365,11 +345,15 @@ Finder::Found Finder::judge_racer(const HostReply& reply, const Directory& direc
     best_.width += (std::min(width, raced_width_) - best_.width) / 32;
   if (!clearly_narrower(width, raced_width_)) return Found::nothing;
 
+  if (entrant != entrants_.end()) entrants_.erase(entrant);
   if (!second && directory.sources_needed() > 1) {
-    heard.inquiries = enter({directory.site, reply.server, width, nonce, received}, directory);
+    entrants_.push_back({directory.site, width, nonce, received});
+    for (const ListedServer& server : directory.servers | std::views::take(kAskedOfASite)) {
+      if (server.id != reply.server)
+        heard.inquiries.push_back({server.address, nonce, Listing::servers_site});
+    }
     return Found::nothing;
   }
-  if (entrant != entrants_.end()) entrants_.erase(entrant);
   raced_width_ = width;
   away_ = Pool{};
   away_rounds_ = 0;

@@ -79,15 +79,14 @@ class Finder {
   };
 
   struct Race {
-    std::vector<Address> racers;
+    size_t racers = 0;
     std::set<ServerId> finished;
   };
 
   // A site whose first reply would win the race, and whose other servers have been asked.
   struct Entrant {
     SiteId site = 0;
-    ServerId first = 0;
-    Duration width{};    // that its reply gave
+    Duration width{};    // that the first reply gave
     uint64_t nonce = 0;  // of the requests to the others
     LocalTime asked;
   };
@@ -107,7 +106,6 @@ class Finder {
   std::vector<Address> racers(bool search);
   Found adopt_home(const HostReply& reply, const Directory& directory);
   Found adopt_away(const HostReply& reply, const Directory& directory);
-  std::vector<Inquiry> enter(const Entrant& entrant, const Directory& directory);
   Found judge_racer(const HostReply& reply, const Directory& directory, LocalTime received,
                     Heard& heard);
   std::vector<Inquiry> ask_seeds(std::span<const Address> seeds, bool search, Random& random);
