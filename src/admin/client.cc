@@ -16,16 +16,14 @@ LocalTime steady_now() { return LocalTime{std::chrono::steady_clock::now().time_
 
 Result<AdminTarget> load_admin_target(
     const Path& config_file, const std::function<std::vector<Address>(ClusterId)>& remembered) {
-  const auto config = load_admin_config(config_file);
-  if (!config) return tl::unexpected(config.error());
-  auto keys = load_admin_keys(config->keys);
-  if (!keys) return tl::unexpected(keys.error());
-  auto [seeds, problems] = resolve_all(config->seeds);
-  if (remembered) std::ranges::copy(remembered(keys->cluster), std::back_inserter(seeds));
+  const AdminConfig config = TRY(load_admin_config(config_file));
+  AdminKeys keys = TRY(load_admin_keys(config.keys));
+  auto [seeds, problems] = resolve_all(config.seeds);
+  if (remembered) std::ranges::copy(remembered(keys.cluster), std::back_inserter(seeds));
   if (seeds.empty())
     return fail("{}: no seed resolves: {}", config_file.string(),
                 problems.empty() ? "there are none" : problems.back());
-  return AdminTarget{std::move(*keys), std::move(seeds)};
+  return AdminTarget{std::move(keys), std::move(seeds)};
 }
 
 AdminResult AdminClient::run(Goal goal, Duration timeout) {

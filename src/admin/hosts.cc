@@ -5,6 +5,8 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "base/contains.h"
+
 namespace sc {
 namespace {
 
@@ -17,23 +19,22 @@ Json site_json(const SiteHosts& site) {
   for (size_t n = 0; n < kQuantileKeys.size() && site.spread.hosts > 0; ++n) {
     widths[kQuantileKeys.at(n)] = Duration{site.spread.half_width_us.at(n) * 1us}.count();
   }
-  Json troubled;
+  Json counts;
   for (size_t n = 0; n < kTroubleNames.size(); ++n) {
-    troubled[std::string(kTroubleNames.at(n))] = site.troubled.at(n);
+    counts[std::string(kTroubleNames.at(n))] = site.in_trouble.at(n);
   }
   return {{"name", site.name},
           {"heard", site.spread.hosts},
           {"unknown", site.unknown},
           {"half_width", widths},
-          {"troubles", troubled}};
+          {"troubles", counts}};
 }
 
 }  // namespace
 
 CensusTarget census_target(const ClusterView& view, const AdminClient& client, Duration timeout) {
   CensusTarget target{client.keys(), view.roster.members, timeout, client.socket()};
-  std::erase_if(target.servers,
-                [&](const Member& member) { return view.status_of(member.id()) == nullptr; });
+  std::erase_if(target.servers, [&](const Member& member) { return !view.answered(member.id()); });
   return target;
 }
 
@@ -64,14 +65,12 @@ std::vector<SiteHosts> summarize_hosts(const Census& census, const Roster& roste
   };
   for (const Spread& spread : census.spreads) row_of(spread.site).spread.widen_to(spread);
   for (const HostRecord& host : census.hosts) {
-    auto& troubled = row_of(host.last.site).troubled;
-    for (size_t n = 0; n < troubled.size(); ++n) {
-      troubled.at(n) += host.verdict.troubles.has(static_cast<Trouble>(n)) ? 1 : 0;
+    auto& counts = row_of(host.last.site).in_trouble;
+    for (size_t n = 0; n < counts.size(); ++n) {
+      counts.at(n) += host.verdict.troubles.has(static_cast<Trouble>(n)) ? 1 : 0;
     }
   }
-  std::vector<SiteHosts> sites;
-  sites.reserve(by_id.size());
-  for (auto& [id, site] : by_id) sites.push_back(std::move(site));
+  auto sites = mapped(by_id, [](const auto& entry) { return entry.second; });
   std::ranges::sort(sites, {}, &SiteHosts::name);
   return sites;
 }
@@ -98,8 +97,7 @@ std::vector<std::string> census_warnings(const Census& census, const Roster& ros
 
 std::vector<std::string> host_warnings(const Census& census, const ClusterView& view) {
   Census gaps{.unanswered = census.unanswered, .sites = census.sites, .full = census.full};
-  std::erase_if(gaps.unanswered,
-                [&](const std::string& name) { return view.status_of(id_of(name)) == nullptr; });
+  std::erase_if(gaps.unanswered, [&](const auto& name) { return !view.answered(id_of(name)); });
   std::vector<std::string> warnings = census_warnings(gaps, view.roster);
   for (size_t n = 0; n < kTroubleNames.size(); ++n) {
     size_t count = 0;
@@ -136,10 +134,8 @@ Json status_json(const ClusterView& view, const Census& census) {
   Json json = status_json(view);
   for (const std::string& warning : host_warnings(census, view))
     json["warnings"].push_back(warning);
-  Json sites = Json::array();
-  for (const SiteHosts& site : summarize_hosts(census, view.roster))
-    sites.push_back(site_json(site));
-  json["hosts"] = {{"in_trouble", census.hosts.size()}, {"sites", sites}};
+  json["hosts"] = {{"in_trouble", census.hosts.size()},
+                   {"sites", mapped(summarize_hosts(census, view.roster), site_json)}};
   return json;
 }
 

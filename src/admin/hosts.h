@@ -18,8 +18,8 @@ std::optional<Duration> half_width_of(const HostRecord& host, const ClusterView&
 struct SiteHosts {
   std::string name;
   Spread spread;
-  std::array<size_t, kTroubleNames.size()> troubled{};  // a host may count under several
-  bool unknown = false;                                 // it is among the `lost_sites`
+  std::array<size_t, kTroubleNames.size()> in_trouble{};  // a host may count under several
+  bool unknown = false;                                   // it is among the `lost_sites`
 };
 
 // Those that give time, and of which no server answered. Their hosts tell no other while they are

@@ -29,17 +29,6 @@ std::optional<Word> word_of(const Goal& goal) {
   return std::holds_alternative<Found>(goal) ? std::optional{Word::never_ran} : std::nullopt;
 }
 
-// The silent members that the operator's word doesn't cover.
-std::vector<std::string> unaccounted(const ClusterView& view, const std::vector<ServerId>& down) {
-  std::vector<std::string> names;
-  for (const Member& member : view.roster.members) {
-    if (view.status_of(member.id()) == nullptr && !has(down, member.id())) {
-      names.push_back(member.name);
-    }
-  }
-  return names;
-}
-
 }  // namespace
 
 Operation::Operation(AdminTarget target, Goal goal, uint64_t random_seed, LocalTime now,
@@ -49,6 +38,10 @@ Operation::Operation(AdminTarget target, Goal goal, uint64_t random_seed, LocalT
       random_(random_seed),
       deadline_(now + timeout),
       survey_(target_.seeds, target_.known, extent_of(goal_), random_(), now) {}
+
+void Operation::refuse(std::string reason) {
+  result_ = tl::unexpected(AdminError{AdminError::Kind::refused, std::move(reason)});
+}
 
 void Operation::look_again(LocalTime now) {
   asking_.reset();
@@ -166,11 +159,9 @@ std::vector<Operation::Ask> Operation::transfer_asks(const Transfer& transfer,
   // Each try that another server wins is a takeover, so they must not go on and on.
   transfer_epochs_.insert(view.epoch());
   if (transfer_epochs_.size() > kTransferTries) {
-    result_ = tl::unexpected(AdminError{
-        AdminError::Kind::refused,
-        fmt::format(
-            "the chosen server lost the election, and {} steers; look for a slow disk or link",
-            steerer->name)});
+    refuse(fmt::format(
+        "the chosen server lost the election, and {} steers; look for a slow disk or link",
+        steerer->name));
     return {};
   }
   return {AskTransfer{transfer.to, view.epoch()}};
@@ -180,23 +171,23 @@ bool Operation::may_recover(Recover& recover, const RecoveryOffer& offer) {
   if (!offer.needed && !(offer.stalled && ends_old_spans(recover.word))) return true;
   if (recover.word == Word::hosts_gone_walls_right && offer.era != 0 &&
       offer.era < recover.era_seen) {
-    result_ = tl::unexpected(AdminError{
-        AdminError::Kind::refused,
-        fmt::format(
-            "the servers' disks hold era {}, but era {} has been seen from here, so they are "
-            "old copies; leave out --trust-wall-clocks",
-            offer.era, recover.era_seen)});
+    refuse(fmt::format(
+        "the servers' disks hold era {}, but era {} has been seen from here, so they are "
+        "old copies; leave out --trust-wall-clocks",
+        offer.era, recover.era_seen));
     return false;
   }
   const ClusterView& view = survey_.view();
-  if (offer.needed && !recover.down) recover.down = view.silent();
-  const auto names = unaccounted(view, recover.down.value_or(std::vector<ServerId>{}));
+  if (offer.needed && !recover.down) recover.down = mapped(view.silent(), &Member::id);
+  std::vector<std::string> names;  // of the silent members that the operator's word doesn't cover
+  for (const Member& member : view.silent()) {
+    if (!recover.down || !has(*recover.down, member.id())) names.push_back(member.name);
+  }
   if (!names.empty()) {
-    result_ = tl::unexpected(AdminError{
-        AdminError::Kind::refused,
+    refuse(
         fmt::format("no answer from {0}. A server that is only cut off may still give hosts the "
                     "old time: reconnect it or, if it is down or has rebooted, add --down {0}",
-                    fmt::join(names, ","))});
+                    fmt::join(names, ",")));
   } else if (offer.answering < view.statuses.size()) {
     waiting_for_ = fmt::format("the servers that answer don't all hear each other ({} of {})",
                                offer.answering, view.statuses.size());
@@ -209,10 +200,9 @@ void Operation::on_offer(const RecoveryOffer& offer, LocalTime now) {
   if (recover != nullptr && !may_recover(*recover, offer)) return;
   const auto* found = std::get_if<Found>(&goal_);
   if (found != nullptr && found->ran_before && !offer.founded) {
-    result_ = tl::unexpected(AdminError{
-        AdminError::Kind::refused,
+    refuse(
         "this cluster has run before, so its servers' disks are old copies. They take the time "
-        "back from the hosts; if no host survived, run `spanclock recover --no-host-survived`"});
+        "back from the hosts; if no host survived, run `spanclock recover --no-host-survived`");
   } else if (const auto word = word_of(goal_); word && asking_) {
     begin_asking(asking_->server, {AskRecover{offer.ticket, *word}}, now);
     asking_->give_up = now + kRecoverySilence;
@@ -237,7 +227,7 @@ void Operation::on_answer(const AdminReply& reply, LocalTime now) {
       }
       break;
     case Outcome::Kind::refused:
-      result_ = tl::unexpected(AdminError{AdminError::Kind::refused, outcome->text});
+      refuse(outcome->text);
       break;
     case Outcome::Kind::stale:
       change_.clear();

@@ -91,6 +91,7 @@ class Operation {
   };
   using Ask = decltype(AdminRequest::ask);
 
+  void refuse(std::string reason);
   void look_again(LocalTime now);
   void advance(LocalTime now, std::vector<Outgoing>& out);
   void on_surveyed(LocalTime now);

@@ -1,20 +1,15 @@
 #include "admin/status_json.h"
-#include "admin/utc.h"
 
 #include <functional>
 #include <nlohmann/json.hpp>
+
+#include "admin/utc.h"
+#include "base/contains.h"
 
 namespace sc {
 namespace {
 
 Json name_or_null(const Member* member) { return member != nullptr ? Json(member->name) : Json(); }
-
-template <class Range, class Convert>
-Json array_of(const Range& range, Convert convert) {
-  Json array = Json::array();
-  for (const auto& item : range) array.push_back(convert(item));
-  return array;
-}
 
 Json width_json(std::optional<Duration> half_width, const WidthParts& parts) {
   return {{"half_width_ns", ns_or_null(half_width)},
@@ -60,7 +55,7 @@ Json site_json(const ClusterView& view, const SiteSummary& site) {
   Json json{{"name", site.name},
             {"region", region != nullptr ? Json(region->name) : Json()},
             {"anchor", name_or_null(view.anchor_of(id_of(site.name)))},
-            {"anchors", array_of(site.anchors, name_or_null)},
+            {"anchors", mapped(site.anchors, name_or_null)},
             {"unmasked", site.unmasked},
             {"votes_only", site.votes_only}};
   json.update(serving_json(site, view.era()));
@@ -132,29 +127,28 @@ Json settings_json(const Settings& settings) {
           {"host_sites", settings.host_sites},
           {"unmasked_sites", settings.unmasked_sites},
           {"utc_references", settings.utc_references},
-          {"regions", array_of(settings.regions, region_json)},
-          {"places", array_of(settings.places, place_json)},
-          {"floors", array_of(settings.floors, floor_json)}};
+          {"regions", mapped(settings.regions, region_json)},
+          {"places", mapped(settings.places, place_json)},
+          {"floors", mapped(settings.floors, floor_json)}};
 }
 
 Json status_json(const ClusterView& view) {
-  return {
-      {"steerer", name_or_null(view.steerer())},
-      {"epoch", view.epoch()},
-      {"era", view.era().id != 0 ? Json(view.era().id) : Json()},
-      {"drift_bound_ppm", view.drift_bound_ppm()},
-      {"roster_version", view.roster.version},
-      {"answered", view.statuses.size()},
-      {"majority", view.majority()},
-      {"waits", array_of(summarize_waits(view), wait_json)},
-      {"warnings", summarize_warnings(view)},
-      {"sites", array_of(summarize_sites(view), std::bind_front(site_json, std::cref(view)))},
-      {"scopes", array_of(summarize_scopes(view), std::bind_front(scope_json, std::cref(view)))},
-      {"utc", utc_json(view)},
-      {"links", array_of(measured_pairs(view), pair_json)},
-      {"members", array_of(view.roster.members,
-                           [&](const Member& member) { return server_json(view, member); })},
-      {"settings", settings_json(view.roster.settings)}};
+  return {{"steerer", name_or_null(view.steerer())},
+          {"epoch", view.epoch()},
+          {"era", view.era().id != 0 ? Json(view.era().id) : Json()},
+          {"drift_bound_ppm", view.drift_bound_ppm()},
+          {"roster_version", view.roster.version},
+          {"answered", view.statuses.size()},
+          {"majority", view.majority()},
+          {"waits", mapped(summarize_waits(view), wait_json)},
+          {"warnings", summarize_warnings(view)},
+          {"sites", mapped(summarize_sites(view), std::bind_front(site_json, std::cref(view)))},
+          {"scopes", mapped(summarize_scopes(view), std::bind_front(scope_json, std::cref(view)))},
+          {"utc", utc_json(view)},
+          {"links", mapped(measured_pairs(view), pair_json)},
+          {"members", mapped(view.roster.members,
+                             [&](const Member& member) { return server_json(view, member); })},
+          {"settings", settings_json(view.roster.settings)}};
 }
 
 std::string json_text(const Json& value) {

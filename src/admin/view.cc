@@ -98,11 +98,6 @@ void add_upgrade_warnings(const ClusterView& view, std::vector<std::string>& war
   }
 }
 
-const Member* any_member_of(const Roster& roster, SiteId site) {
-  const auto found = std::ranges::find(roster.members, site, &Member::site_id);
-  return found == roster.members.end() ? nullptr : &*found;
-}
-
 // For when no server gives a reason of its own.
 Wait inferred_wait(const ClusterView& view) {
   if (view.statuses.size() >= view.majority()) {
@@ -125,12 +120,10 @@ bool ClusterView::serves(ServerId server) const {
   return status != nullptr && status->span && status->standing != Standing::catching_up;
 }
 
-std::vector<ServerId> ClusterView::silent() const {
-  std::vector<ServerId> servers;
-  for (const Member& member : roster.members) {
-    if (status_of(member.id()) == nullptr) servers.push_back(member.id());
-  }
-  return servers;
+std::vector<Member> ClusterView::silent() const {
+  std::vector<Member> members = roster.members;
+  std::erase_if(members, [this](const Member& member) { return answered(member.id()); });
+  return members;
 }
 
 const Member* ClusterView::steerer() const {
@@ -208,11 +201,9 @@ std::optional<ScopeStatus> time_in(const ServerStatus& status, Scope scope) {
 }
 
 std::vector<ScopeSummary> summarize_scopes(const ClusterView& view) {
-  std::vector<ScopeSummary> scopes;
-  scopes.reserve(kMostSites);
-  for (const Region& region : view.roster.settings.regions) {
-    scopes.push_back(summarize_scope(view, Scope::region, region));
-  }
+  auto scopes = mapped(view.roster.settings.regions, [&](const Region& region) {
+    return summarize_scope(view, Scope::region, region);
+  });
   for (const std::string& site : sites_of(view.roster)) {
     scopes.push_back(summarize_scope(view, Scope::site, {site, {site}}));
   }
@@ -233,10 +224,7 @@ std::vector<SiteSummary> summarize_sites(const ClusterView& view) {
     add_server(site, site.votes_only ? nullptr : view.status_of(member.id()), Scope::cluster,
                kClusterScope);
   }
-  std::vector<SiteSummary> sites;
-  sites.reserve(by_name.size());
-  for (auto& [name, site] : by_name) sites.push_back(std::move(site));
-  return sites;
+  return mapped(by_name, [](const auto& entry) { return entry.second; });
 }
 
 std::vector<SitePair> measured_pairs(const ClusterView& view) {
@@ -244,8 +232,8 @@ std::vector<SitePair> measured_pairs(const ClusterView& view) {
   for (const auto& [id, status] : view.statuses) {
     const Member* near = view.roster.find(id);
     for (const SiteDistance& distance : status.distances) {
-      const Member* far = any_member_of(view.roster, distance.site);
-      if (near == nullptr || far == nullptr || near->site == far->site) continue;
+      const auto far = std::ranges::find(view.roster.members, distance.site, &Member::site_id);
+      if (near == nullptr || far == view.roster.members.end() || near->site == far->site) continue;
       Duration& least =
           best.try_emplace(std::minmax(near->site, far->site), distance.round_trip).first->second;
       least = std::min(least, distance.round_trip);
@@ -302,17 +290,13 @@ std::vector<std::string> source_warnings(const Roster& roster) {
 
 std::vector<std::string> summarize_warnings(const ClusterView& view) {
   std::vector<std::string> warnings;
-  std::vector<std::string> silent;
   for (const Member& member : view.roster.members) {
     const ServerStatus* status = view.status_of(member.id());
-    if (status == nullptr) {
-      silent.push_back(member.name);
-    } else if (status->alarms > 0) {
-      warnings.push_back(fmt::format("{} has raised {} alarm(s) since it started: see its log",
-                                     member.name, status->alarms));
-    }
+    if (status == nullptr || status->alarms == 0) continue;
+    warnings.push_back(fmt::format("{} has raised {} alarm(s) since it started: see its log",
+                                   member.name, status->alarms));
   }
-  if (!silent.empty())
+  if (const auto silent = mapped(view.silent(), &Member::name); !silent.empty())
     warnings.push_back(fmt::format("no answer from {}", fmt::join(silent, ", ")));
   for (const SiteSummary& site : summarize_sites(view))
     add_site_warnings(site, view.era(), warnings);
@@ -328,19 +312,9 @@ const char* name_of(Scope scope) {
 }
 
 const char* name_of(Standing standing) {
-  switch (standing) {
-    case Standing::catching_up:
-      return "catching_up";
-    case Standing::following:
-      return "following";
-    case Standing::candidate:
-      return "candidate";
-    case Standing::steering:
-      return "steering";
-    case Standing::removed:
-      return "removed";
-  }
-  return "unknown";
+  constexpr std::array kNames{"catching_up", "following", "candidate", "steering", "removed"};
+  const auto index = static_cast<size_t>(standing);
+  return index < kNames.size() ? kNames.at(index) : "unknown";
 }
 
 }  // namespace sc

@@ -19,7 +19,8 @@ struct ClusterView {
   std::map<ServerId, ServerStatus> statuses;  // of the members that answered
 
   const ServerStatus* status_of(ServerId server) const;
-  std::vector<ServerId> silent() const;
+  bool answered(ServerId server) const { return statuses.contains(server); }
+  std::vector<Member> silent() const;
   // Whether it answered, and gives hosts the time.
   bool serves(ServerId server) const;
   size_t majority() const { return roster.members.size() / 2 + 1; }

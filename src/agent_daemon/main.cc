@@ -107,14 +107,13 @@ Result<Options> parse_options(int argc, char** argv) {
 }
 
 Result<AgentConfig> load(const Options& options) {
-  return load_agent_config(options.config).map([&](AgentConfig config) {
-    config.site = options.site.value_or(config.site);
-    config.name = options.name.value_or(config.name);
-    if (options.page) config.page = *options.page;
-    if (options.listen) config.listen = options.listen;
-    if (options.software_clock) config.software_clock = *options.software_clock;
-    return config;
-  });
+  AgentConfig config = TRY(load_agent_config(options.config));
+  config.site = options.site.value_or(config.site);
+  config.name = options.name.value_or(config.name);
+  if (options.page) config.page = *options.page;
+  if (options.listen) config.listen = options.listen;
+  if (options.software_clock) config.software_clock = *options.software_clock;
+  return config;
 }
 
 struct Files {
@@ -123,11 +122,9 @@ struct Files {
 };
 
 Result<Files> read_files(const Options& options) {
-  return load(options).and_then([](const AgentConfig& config) {
-    return load_host_keys(config.keys).map([&](const HostKeys& keys) {
-      return Files{config, keys};
-    });
-  });
+  const AgentConfig config = TRY(load(options));
+  const HostKeys keys = TRY(load_host_keys(config.keys));
+  return Files{config, keys};
 }
 
 void reload(AgentDriver& driver, const Result<Files>& files) {

@@ -9,20 +9,42 @@
 
 namespace sc::cli {
 
-void add_host_commands(CLI::App& app, int& exit_code);
-void add_admin_commands(CLI::App& app, int& exit_code);
-void add_setup_commands(CLI::App& app, int& exit_code);
-void add_order_command(CLI::App& app, int& exit_code);
-void add_utc_commands(CLI::App& app, int& exit_code);
+void add_host_commands(CLI::App& app);
+void add_admin_commands(CLI::App& app);
+void add_setup_commands(CLI::App& app);
+void add_order_command(CLI::App& app);
+void add_utc_commands(CLI::App& app);
 
 void add_settings_flags(CLI::App& command, SettingsFlags& flags);
 
-// Makes `command` run `function`, and returns the options that it will get.
+// Where a command stands in the help, and what that says of it.
+struct Help {
+  const char* group;
+  const char* name;
+  const char* summary;
+  const char* details = "";
+};
+
+inline constexpr const char* kInFamily = "Commands";
+
+// One that only holds others.
+inline CLI::App& add_family(CLI::App& app, const Help& help) {
+  return *app.add_subcommand(help.name, help.summary)->group(help.group)->require_subcommand(1);
+}
+
+// Returns the command, and the options that `run` will get.
 template <class Options>
-Options& bind(CLI::App& command, ExitCode (*function)(const Options&), int& exit_code) {
+std::pair<CLI::App&, Options&> add_command(CLI::App& parent, void (*run)(const Options&),
+                                           const Help& help) {
   const auto options = std::make_shared<Options>();
-  command.callback([=, &exit_code] { exit_code = static_cast<int>(function(*options)); });
-  return *options;
+  auto* command = parent.add_subcommand(help.name, help.summary)->group(help.group);
+  return {*command->footer(help.details)->callback([=] { run(*options); }), *options};
+}
+
+// `form` is how the help shows the value.
+CLI::Option* add_value(CLI::App& command, const char* name, const char* form, auto& target,
+                       const char* help) {
+  return command.add_option(name, target, help)->type_name(form);
 }
 
 // Unlike CLI::Range, it rejects "nan", and says what it wants in few digits.

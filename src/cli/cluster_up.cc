@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/client.h"
+#include "base/contains.h"
 #include "cli/host.h"
 #include "cli/status_text.h"
 #include "cli/supervisor.h"
@@ -37,20 +38,17 @@ class Launch {
       : cluster_(cluster), supervisor_(supervisor), deadline_(began_ + timeout) {}
 
   // `word` is what the folder shows of the time before.
-  Result<> run(Word word) {
-    auto done = start_servers();
-    if (done) done = await([&] { return steering(); });
-    if (done) dismiss_former_members();
-    if (done) done = cluster_.reseed(view_.roster.members);
-    if (done && word == Word::never_ran) done = await([&] { return achieved(Found{}); });
-    if (done && word == Word::hosts_gone) done = await([&] { return time_restarted(); });
-    for (const LocalNode& host : cluster_.hosts()) {
-      if (done) done = start(host, hosts_);
-    }
-    if (done) done = await([&] { return serving(); });
-    if (done) done = await([&] { return reading(); });
-    if (done) done = write_manifest();
-    return done;
+  void run(Word word) {
+    start_servers();
+    await([&] { return steering(); });
+    dismiss_former_members();
+    or_stop(cluster_.reseed(view_.roster.members));
+    if (word == Word::never_ran) await([&] { return achieved(Found{}); });
+    if (word == Word::hosts_gone) await([&] { return time_restarted(); });
+    for (const LocalNode& host : cluster_.hosts()) hosts_.push_back(start(host));
+    await([&] { return serving(); });
+    await([&] { return reading(); });
+    or_stop(write_manifest());
   }
 
   void announce() const {
@@ -68,24 +66,15 @@ class Launch {
     return fmt::format("http://{}/", member.address.control().control().text());
   }
 
-  Result<> start(const LocalNode& node, Processes& started) {
-    return supervisor_.start(node, cluster_.log_file(node.name)).map([&](const auto* process) {
-      started.push_back(process);
-    });
+  const Supervisor::Process* start(const LocalNode& node) {
+    return or_stop(supervisor_.start(node, cluster_.log_file(node.name)));
   }
 
-  Result<> start_servers() {
-    const auto servers = cluster_.members();
-    if (!servers) return tl::unexpected(servers.error());
-    const auto keys = load_admin_keys(cluster_.layout().admin_keys());
-    if (!keys) return tl::unexpected(keys.error());
-    AdminTarget target{*keys};
-    for (const Member& server : *servers) {
-      target.seeds.push_back(server.address);
-      if (auto started = start(cluster_.server(server), servers_); !started) return started;
-    }
-    client_ = AdminClient(target);
-    return {};
+  void start_servers() {
+    const std::vector<Member> servers = or_stop(cluster_.members());
+    client_ = AdminClient({or_stop(load_admin_keys(cluster_.layout().admin_keys())),
+                           mapped(servers, &Member::address)});
+    for (const Member& server : servers) servers_.push_back(start(cluster_.server(server)));
   }
 
   // The last run may have ended in the middle of a change.
@@ -98,14 +87,14 @@ class Launch {
   }
 
   // `reached` says what is still missing, if anything is.
-  Result<> await(const std::function<Result<>()>& reached) {
+  void await(const std::function<Result<>()>& reached) {
     for (Duration pause = 0ns;; pause = kPause) {
       const auto ended = supervisor_.wait(pause);
-      if (!ended.empty()) return tl::unexpected(ended.front());
-      if (supervisor_.interrupted()) return fail("interrupted");
+      if (supervisor_.interrupted()) throw Stop(ExitCode::ok);
+      if (!ended.empty()) throw Stop(ExitCode::failed, ended.front());
       const Result<> state = reached();
-      if (state) return {};
-      if (Steady::now() > deadline_) return fail("not ready in time: {}", state.error());
+      if (state) return;
+      if (Steady::now() > deadline_) stop(ExitCode::failed, "not ready in time: {}", state.error());
       if (Steady::now() > began_ + kExplainAfter && !std::exchange(explained_, true)) {
         note(fmt::format("still starting: {}", state.error()));
       }
@@ -121,7 +110,7 @@ class Launch {
   }
 
   Result<> time_restarted() {
-    if (auto steered = steering(); !steered) return steered;
+    TRY(steering());
     if (std::ranges::any_of(summarize_sites(view_), &SiteSummary::serving)) return {};
     // The nodes share one wall clock. Only if it went back must the new era lead it.
     const AdminResult dated = client_.run(Recover{Word::hosts_gone_walls_right}, kLookFor);
@@ -136,7 +125,7 @@ class Launch {
   }
 
   Result<> serving() {
-    if (auto steered = steering(); !steered) return steered;
+    TRY(steering());
     for (const auto* server : servers_) {
       if (view_.serves(id_of(server->node.name))) continue;
       return fail("{} gives no time yet{}", server->node.name, waits_text(view_));
@@ -184,56 +173,39 @@ class Launch {
   size_t hosts_reading_ = 0;
 };
 
-Result<Fd> claim(const Path& folder) {
-  if (auto made = make_folder(folder); !made) return tl::unexpected(made.error());
-  return lock_file(folder / "lock").map_error([](const std::string& error) {
-    return error + "; is this cluster up already?";
-  });
-}
-
-Result<LocalCluster> carry_on(const Layout& layout, const ClusterUpOptions& options) {
-  auto cluster = LocalCluster::load(layout);
-  if (cluster && reshaped(cluster->shape(), options) != cluster->shape()) {
-    warn(fmt::format("{} holds a cluster of another shape, which goes on as it is",
-                     layout.folder().native()));
-  }
-  return cluster;
-}
-
-Result<> run_cluster(const ClusterUpOptions& options, Supervisor& supervisor,
-                     std::vector<Fd>& locks) {
-  const auto hold = [&](const Path& folder) {
-    return claim(folder).map([&](Fd lock) { locks.push_back(std::move(lock)); });
-  };
-  const Layout layout(options.dir);
-  if (auto held = hold(layout.folder()); !held) return held;
-  const bool used = LocalCluster::found_in(layout);
-  const auto cluster =
-      used ? carry_on(layout, options) : LocalCluster::create(layout, reshaped({}, options));
-  if (!cluster) return tl::unexpected(cluster.error());
-  // A copy of the folder shares the runtime folder, so that has a lock too.
-  if (auto held = hold(cluster->runtime_dir()).and_then([&] { return cluster->prepare(); }); !held)
-    return held;
-  // The old file names processes that are gone.
-  std::filesystem::remove(layout.folder() / "cluster.json");
-  Launch launch(*cluster, supervisor, options.timeout);
-  Word word = used ? Word::hosts_gone : Word::never_ran;
-  if (cluster->any_host_reads()) word = Word::none;
-  if (auto ready = launch.run(word); !ready) return ready;
-  launch.announce();
-  while (!supervisor.interrupted()) {
-    for (const std::string& ending : supervisor.wait(std::nullopt)) note(ending);
-  }
-  return {};
+Fd claim(const Path& folder) {
+  or_stop(make_folder(folder));
+  auto lock = lock_file(folder / "lock");
+  if (!lock) stop(ExitCode::failed, "{}; is this cluster up already?", lock.error());
+  return std::move(*lock);
 }
 
 }  // namespace
 
-ExitCode run_cluster_up(const ClusterUpOptions& options) {
+void run_cluster_up(const ClusterUpOptions& options) {
   std::vector<Fd> locks;  // held until the last node has stopped
   Supervisor supervisor;
-  const Result<> ran = run_cluster(options, supervisor, locks);
-  return ran || supervisor.interrupted() ? ExitCode::ok : complain(ExitCode::failed, ran.error());
+  const Layout layout(options.dir);
+  locks.push_back(claim(layout.folder()));
+  const bool used = LocalCluster::found_in(layout);
+  const LocalCluster cluster = or_stop(used ? LocalCluster::load(layout)
+                                            : LocalCluster::create(layout, reshaped({}, options)));
+  if (reshaped(cluster.shape(), options) != cluster.shape()) {
+    warn(fmt::format("{} holds a cluster of another shape, which goes on as it is",
+                     layout.folder().native()));
+  }
+  // A copy of the folder shares the runtime folder, so that has a lock too.
+  locks.push_back(claim(cluster.runtime_dir()));
+  or_stop(cluster.prepare());
+  // The old file names processes that are gone.
+  std::filesystem::remove(layout.folder() / "cluster.json");
+  Launch launch(cluster, supervisor, options.timeout);
+  const Word word = used ? Word::hosts_gone : Word::never_ran;
+  launch.run(cluster.any_host_reads() ? Word::none : word);
+  launch.announce();
+  while (!supervisor.interrupted()) {
+    for (const std::string& ending : supervisor.wait(std::nullopt)) note(ending);
+  }
 }
 
 }  // namespace sc::cli

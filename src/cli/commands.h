@@ -44,11 +44,11 @@ struct MetricsOptions {
   std::string listen = "127.0.0.1:7343";
 };
 
-ExitCode run_now(const NowOptions& options);
-ExitCode run_wait(const WaitOptions& options);
-ExitCode run_why(const HostOptions& options);
-ExitCode run_health(const HealthOptions& options);
-ExitCode run_metrics(const MetricsOptions& options);
+void run_now(const NowOptions& options);
+void run_wait(const WaitOptions& options);
+void run_why(const HostOptions& options);
+void run_health(const HealthOptions& options);
+void run_metrics(const MetricsOptions& options);
 
 // On a running cluster.
 
@@ -127,16 +127,16 @@ struct SettingsOptions : AdminOptions {
   SettingsFlags flags;
 };
 
-ExitCode run_status(const StatusOptions& options);
-ExitCode run_hosts(const HostsOptions& options);
-ExitCode run_member_list(const AdminOptions& options);
-ExitCode run_member_add(const MemberOptions& options);
-ExitCode run_member_remove(const MemberOptions& options);
-ExitCode run_transfer(const TransferOptions& options);
-ExitCode run_found(const AdminOptions& options);
-ExitCode run_recover(const RecoverOptions& options);
-ExitCode run_settings_show(const AdminOptions& options);
-ExitCode run_settings_set(const SettingsOptions& options);
+void run_status(const StatusOptions& options);
+void run_hosts(const HostsOptions& options);
+void run_member_list(const AdminOptions& options);
+void run_member_add(const MemberOptions& options);
+void run_member_remove(const MemberOptions& options);
+void run_transfer(const TransferOptions& options);
+void run_found(const AdminOptions& options);
+void run_recover(const RecoverOptions& options);
+void run_settings_show(const AdminOptions& options);
+void run_settings_set(const SettingsOptions& options);
 
 // On the servers' logs of UTC.
 
@@ -158,8 +158,8 @@ struct UtcReportOptions : UtcLogOptions {
   std::optional<Duration> limit;
 };
 
-ExitCode run_utc_convert(const UtcConvertOptions& options);
-ExitCode run_utc_report(const UtcReportOptions& options);
+void run_utc_convert(const UtcConvertOptions& options);
+void run_utc_report(const UtcReportOptions& options);
 
 // On a cluster's folder.
 
@@ -195,10 +195,10 @@ struct KeyOptions {
   bool json = false;
 };
 
-ExitCode run_init(const InitOptions& options);
-ExitCode run_cluster_up(const ClusterUpOptions& options);
-ExitCode run_key_issue(const KeyOptions& options);
-ExitCode run_key_rotate(const KeyOptions& options);
-ExitCode run_key_list(const KeyOptions& options);
+void run_init(const InitOptions& options);
+void run_cluster_up(const ClusterUpOptions& options);
+void run_key_issue(const KeyOptions& options);
+void run_key_rotate(const KeyOptions& options);
+void run_key_list(const KeyOptions& options);
 
 }  // namespace sc::cli

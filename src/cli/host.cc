@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "admin/text.h"
+#include "base/contains.h"
 #include "cli/explanation.h"
 #include "clock/clock.h"
 #include "clock/machine.h"
@@ -73,33 +74,30 @@ Result<ClockHandle> open_clock(const std::string& page, const std::string& scope
 }
 
 Result<Span> read_span(const std::string& page, const std::string& scope) {
-  return open_clock(page, scope).and_then([&](const ClockHandle& clock) -> Result<Span> {
-    spanclock_span span{};
-    if (const int error = spanclock_now(clock.get(), &span); error != 0)
-      return tl::unexpected(page_error(page, scope, error));
-    return span_of(span);
-  });
+  const ClockHandle clock = TRY(open_clock(page, scope));
+  spanclock_span span{};
+  if (const int error = spanclock_now(clock.get(), &span); error != 0)
+    return tl::unexpected(page_error(page, scope, error));
+  return span_of(span);
 }
 
 Result<HostStates> inspect_scopes(const std::string& page) {
-  const auto contents = read_page(page_path(page));
-  if (!contents) return tl::unexpected(contents.error());
-  const auto notes = decode<AgentNotes>(contents->notes);
+  const PageContents contents = TRY(read_page(page_path(page)));
+  const auto notes = decode<AgentNotes>(contents.notes);
   if (!notes)
     return fail("{}: its agent is still starting, or of another version", page_path(page));
   HostState shared{.report = notes->report,
-                   .now = local_now(page_path(page), *contents),
-                   .unused_vmclock = unused_vmclock(contents->clock)};
-  inspect_utc(page, *contents, shared);
+                   .now = local_now(page_path(page), contents),
+                   .unused_vmclock = unused_vmclock(contents.clock)};
+  inspect_utc(page, contents, shared);
   HostStates states;
   for (const Scope scope : kScopes) {
     const bool own = scope != Scope::cluster;
-    if (own && (contents->scopes.ids[scope] == 0 || contents->scopes.names[scope].empty()))
-      continue;
-    const Slot& slot = contents->slots[scope].slot;
+    if (own && (contents.scopes.ids[scope] == 0 || contents.scopes.names[scope].empty())) continue;
+    const Slot& slot = contents.slots[scope].slot;
     HostState& state = states.emplace_back(shared);
     state.scope = scope;
-    state.scope_name = own ? contents->scopes.names[scope] : name_of(scope);
+    state.scope_name = own ? contents.scopes.names[scope] : name_of(scope);
     state.span = read_span(page, argument_for(state));
     state.era = slot.era;
     state.doubtful = slot.doubtful;
@@ -111,9 +109,8 @@ Result<HostStates> inspect_scopes(const std::string& page) {
 Result<HostState> choose_scope(const HostStates& states, const std::string& scope) {
   const auto found = std::ranges::find(states, scope, argument_for);
   if (found != states.end()) return *found;
-  std::vector<std::string> known(states.size());
-  std::ranges::transform(states, known.begin(), argument_for);
-  return fail("this host knows of no scope '{}'; it has '{}'", scope, fmt::join(known, "', '"));
+  return fail("this host knows of no scope '{}'; it has '{}'", scope,
+              fmt::join(mapped(states, argument_for), "', '"));
 }
 
 Result<HostState> inspect_host(const std::string& page, const std::string& scope) {

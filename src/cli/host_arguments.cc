@@ -3,33 +3,29 @@
 namespace sc::cli {
 namespace {
 
-CLI::App& add_command(CLI::App& app, const char* name, const char* summary, const char* details) {
-  return *app.add_subcommand(name, summary)->group("On a host")->footer(details);
-}
+constexpr const char* kGroup = "On a host";
 
 CLI::Option* add_page(CLI::App& command, std::string& page) {
-  return command
-      .add_option("--page", page, "The agent's page [$SPANCLOCK_PAGE, or /run/spanclock/page]")
-      ->type_name("PATH");
+  return add_value(command, "--page", "PATH", page,
+                   "The agent's page [$SPANCLOCK_PAGE, or /run/spanclock/page]");
 }
 
 void add_scope(CLI::App& command, std::string& scope) {
-  command.add_option("--scope", scope, "cluster, site, or the name of this host's region")
-      ->type_name("NAME")
+  add_value(command, "--scope", "NAME", scope, "cluster, site, or the name of this host's region")
       ->capture_default_str();
 }
 
-void add_now(CLI::App& app, int& exit_code) {
-  auto& command = add_command(app, "now", "Print a span that contains cluster time",
-                              "Exits 1, with the reason, if the read is refused, and 3 if a remote "
-                              "read gets no answer.");
-  auto& options = bind(command, run_now, exit_code);
+void add_now(CLI::App& app) {
+  auto [command, options] =
+      add_command(app, run_now,
+                  {kGroup, "now", "Print a span that contains cluster time",
+                   "Exits 1, with the reason, if the read is refused, and 3 if a remote "
+                   "read gets no answer."});
   auto* page = add_page(command, options.page);
   auto* remote =
       command.add_flag("--remote", options.remote, "Ask the servers, and trust no local clock")
           ->excludes(page);
-  command.add_option("--config", options.config, "An agent's configuration")
-      ->type_name("FILE")
+  add_value(command, "--config", "FILE", options.config, "An agent's configuration")
       ->capture_default_str()
       ->needs(remote);
   add_duration(command, "--timeout", options.timeout, 1s, "Give up after this long")->needs(remote);
@@ -38,17 +34,16 @@ void add_now(CLI::App& app, int& exit_code) {
   add_json_flag(command, options.json);
 }
 
-void add_wait(CLI::App& app, int& exit_code) {
-  auto& command = add_command(
-      app, "wait", "Wait until a time is certainly past (commit wait), or until reads work",
-      R"(With no time, it waits until reads work, takes a stamp, waits until that is certainly
+void add_wait(CLI::App& app) {
+  auto [command, options] = add_command(
+      app, run_wait,
+      {kGroup, "wait", "Wait until a time is certainly past (commit wait), or until reads work",
+       R"(With no time, it waits until reads work, takes a stamp, waits until that is certainly
 past, and prints it. Every stamp taken afterwards, on any host, then ends later.
-Exits 3 on a timeout.)");
-  auto& options = bind(command, run_wait, exit_code);
+Exits 3 on a timeout.)"});
   add_page(command, options.page);
   auto* past =
-      command.add_option("time,--past", options.past_ns, "Nanoseconds: a stamp's latest_ns")
-          ->type_name("NS")
+      add_value(command, "time,--past", "NS", options.past_ns, "Nanoseconds: a stamp's latest_ns")
           ->check(between(0, 4e18));
   command.add_flag("--ready", options.ready, "Only wait until reads work")->excludes(past);
   add_duration(command, "--timeout", options.timeout, 1s, "Give up after this long");
@@ -56,21 +51,22 @@ Exits 3 on a timeout.)");
   add_json_flag(command, options.json);
 }
 
-void add_why(CLI::App& app, int& exit_code) {
-  auto& command =
-      add_command(app, "why", "Explain this host's width, and list each server with its verdict",
-                  "It reads only the page, so it works while the agent or the network is down.");
-  auto& options = bind(command, run_why, exit_code);
+void add_why(CLI::App& app) {
+  auto [command, options] = add_command(
+      app, run_why,
+      {kGroup, "why", "Explain this host's width, and list each server with its verdict",
+       "It reads only the page, so it works while the agent or the network is down."});
   add_page(command, options.page);
   add_scope(command, options.scope);
   add_json_flag(command, options.json);
 }
 
-void add_health(CLI::App& app, int& exit_code) {
-  auto& command = add_command(app, "health", "Check that this host reads a narrow, fresh span",
-                              "Exits 0 if it does, and 4 with the reason if it doesn't. Without "
-                              "--scope,\nit checks every scope that this host has.");
-  auto& options = bind(command, run_health, exit_code);
+void add_health(CLI::App& app) {
+  auto [command, options] =
+      add_command(app, run_health,
+                  {kGroup, "health", "Check that this host reads a narrow, fresh span",
+                   "Exits 0 if it does, and 4 with the reason if it doesn't. Without "
+                   "--scope,\nit checks every scope that this host has."});
   options.scope.clear();
   add_page(command, options.page);
   add_duration(command, "--limit-ms", options.limit, 1ms, "The half-width to stay under");
@@ -80,28 +76,27 @@ void add_health(CLI::App& app, int& exit_code) {
   add_json_flag(command, options.json);
 }
 
-void add_metrics(CLI::App& app, int& exit_code) {
-  auto& command = add_command(app, "metrics", "Export this host's metrics for Prometheus",
-                              R"(They come from the page, so they cost the agent nothing. Examples:
+void add_metrics(CLI::App& app) {
+  auto [command, options] =
+      add_command(app, run_metrics,
+                  {kGroup, "metrics", "Export this host's metrics for Prometheus",
+                   R"(They come from the page, so they cost the agent nothing. Examples:
   spanclock metrics --output /var/lib/prometheus/node-exporter/spanclock.prom
-  spanclock metrics --serve)");
-  auto& options = bind(command, run_metrics, exit_code);
+  spanclock metrics --serve)"});
   add_page(command, options.page);
-  auto* output =
-      command.add_option("--output", options.output, "Replace this file, instead of printing")
-          ->type_name("FILE");
+  auto* output = add_value(command, "--output", "FILE", options.output,
+                           "Replace this file, instead of printing");
   auto* serve = command.add_flag("--serve", options.serve, "Serve /metrics and /healthz over HTTP")
                     ->excludes(output);
-  command.add_option("--listen", options.listen, "Where to serve")
-      ->type_name("IP:PORT")
+  add_value(command, "--listen", "IP:PORT", options.listen, "Where to serve")
       ->capture_default_str()
       ->needs(serve);
 }
 
 }  // namespace
 
-void add_host_commands(CLI::App& app, int& exit_code) {
-  for (const auto add : {add_now, add_wait, add_why, add_health, add_metrics}) add(app, exit_code);
+void add_host_commands(CLI::App& app) {
+  for (const auto add : {add_now, add_wait, add_why, add_health, add_metrics}) add(app);
 }
 
 }  // namespace sc::cli

@@ -38,53 +38,45 @@ std::string hosts_text(const Census& census, const ClusterView& view) {
 }
 
 // Leaves in `census` only the hosts that were forgotten.
-ExitCode forget(const HostsOptions& options, const CensusTarget& target, Census& census) {
+void forget(const HostsOptions& options, const CensusTarget& target, Census& census) {
   std::erase_if(census.hosts, [&](const HostRecord& host) {
     const Troubles& troubles = host.verdict.troubles;
     return options.forget_silent
                ? !troubles.has(Trouble::silent)
                : !troubles.forgettable() || !has(options.forget, host.last.card.name);
   });
+  const auto names = mapped(census.hosts, [](const auto& host) { return host.last.card.name; });
   for (const std::string& name : options.forget) {
-    if (std::ranges::any_of(census.hosts,
-                            [&](const auto& host) { return host.last.card.name == name; }))
-      continue;
-    return complain(ExitCode::failed,
-                    fmt::format("no silent host is named '{}', so nothing was forgotten; a host is "
-                                "silent 20 s after its agent stops",
-                                name));
+    if (has(names, name)) continue;
+    stop(ExitCode::failed,
+         "no silent host is named '{}', so nothing was forgotten; a host is silent 20 s after its "
+         "agent stops",
+         name);
   }
-  std::vector<uint64_t> ids(census.hosts.size());
-  std::ranges::transform(census.hosts, ids.begin(),
-                         [](const auto& host) { return host.last.card.id; });
-  const auto unanswered = forget_hosts(target, ids);
-  if (!unanswered) return complain(ExitCode::failed, unanswered.error());
-  if (unanswered->empty()) return ExitCode::ok;
-  return complain(ExitCode::unavailable,
-                  fmt::format("no answer from {}; repeat this", fmt::join(*unanswered, ", ")));
+  const auto ids = mapped(census.hosts, [](const auto& host) { return host.last.card.id; });
+  if (const auto unanswered = or_stop(forget_hosts(target, ids)); !unanswered.empty())
+    stop(ExitCode::unavailable, "no answer from {}; repeat this", fmt::join(unanswered, ", "));
 }
 
-ExitCode list(const HostsOptions& options, const Session& session, const ClusterView& view) {
+}  // namespace
+
+void run_hosts(const HostsOptions& options) {
+  Session session(options);
+  const ClusterView view = session.achieve(Look{});
   const CensusTarget target = session.census_target(view);
-  auto census = take_census(target, options.all);
-  if (!census) return complain(ExitCode::failed, census.error());
-  const bool cut_short = !census->unanswered.empty();
-  const auto lost = lost_sites(*census, view.roster);
-  for (const Member& member : view.roster.members) {
-    if (view.status_of(member.id()) == nullptr) census->unanswered.push_back(member.name);
-  }
+  Census census = or_stop(take_census(target, options.all));
+  const bool cut_short = !census.unanswered.empty();
+  const auto lost = lost_sites(census, view.roster);
+  for (const Member& member : view.silent()) census.unanswered.push_back(member.name);
   const bool forgetting = options.forget_silent || !options.forget.empty();
-  if (const ExitCode code = forgetting ? forget(options, target, *census) : ExitCode::ok;
-      code != ExitCode::ok) {
-    return code;
-  }
-  const auto warnings = census_warnings(*census, view.roster);
+  if (forgetting) forget(options, target, census);
+  const auto warnings = census_warnings(census, view.roster);
   if (options.json) {
-    print_hosts_json(*census, view, warnings);
+    print_hosts_json(census, view, warnings);
   } else if (forgetting) {
-    say("Forgot {} host(s).", census->hosts.size());
-  } else if (!census->hosts.empty()) {
-    print(hosts_text(*census, view));
+    say("Forgot {} host(s).", census.hosts.size());
+  } else if (!census.hosts.empty()) {
+    print(hosts_text(census, view));
   } else if (!lost.empty()) {
     say("The hosts of {} are unknown.", fmt::join(lost, ", "));
   } else if (!warnings.empty()) {
@@ -93,15 +85,7 @@ ExitCode list(const HostsOptions& options, const Session& session, const Cluster
     print(options.all ? "No host has been heard.\n" : "No host is in trouble.\n");
   }
   for (const std::string& warning : warnings) warn(warning);
-  return cut_short || (!lost.empty() && !forgetting) ? ExitCode::unavailable : ExitCode::ok;
-}
-
-}  // namespace
-
-ExitCode run_hosts(const HostsOptions& options) {
-  return with_view(
-      options, Survey::Extent::everyone,
-      [&](Session& session, const ClusterView& view) { return list(options, session, view); });
+  if (cut_short || (!lost.empty() && !forgetting)) throw Stop(ExitCode::unavailable);
 }
 
 }  // namespace sc::cli

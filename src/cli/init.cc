@@ -11,78 +11,60 @@
 namespace sc::cli {
 namespace {
 
-Result<> check_known(const std::vector<std::string>& named, const Description& description) {
+void check_known(const std::vector<std::string>& named, const Description& description) {
   for (const std::string& site : named) {
-    if (std::ranges::count(description.sites, site) > 0) continue;
-    return fail("no site is named '{}'; {}", site, suggest(site, description.sites));
+    if (!has(description.sites, site))
+      stop(ExitCode::bad_input, "no site is named '{}'; {}", site,
+           suggest(site, description.sites));
   }
-  return {};
 }
 
-Result<Description> describe(const InitOptions& options) {
+Description describe(const InitOptions& options) {
   if (!options.description.empty()) {
     if (!options.servers.empty() || options.settings != SettingsFlags{}) {
-      return fail("--from excludes the flags for servers and settings; put those in the file");
+      stop(ExitCode::bad_input,
+           "--from excludes the flags for servers and settings; put those in the file");
     }
-    return load_description(options.description);
+    return or_reject(load_description(options.description));
   }
   if (options.servers.empty()) {
-    return fail("name the servers, with --server NAME,SITE,HOST for each, or with --from FILE");
+    stop(ExitCode::bad_input,
+         "name the servers, with --server NAME,SITE,HOST for each, or with --from FILE");
   }
   Description description{.sites = options.settings.host_sites};
   for (const std::string& text : options.servers) {
-    const auto member = parse_server(text, description.host_names);
-    if (!member) return tl::unexpected(member.error());
-    description.roster.members.push_back(*member);
-    description.sites.push_back(member->site);
+    description.roster.members.push_back(parse_server(text, description.host_names));
+    description.sites.push_back(description.roster.members.back().site);
   }
   std::ranges::sort(description.sites);
   description.sites.erase(std::ranges::unique(description.sites).begin(), description.sites.end());
-  const auto edit = parse_settings(options.settings);
-  if (!edit) return tl::unexpected(edit.error());
-  edit->apply(description.roster.settings);
-  auto sound = check_known(edit->sites, description);
-  if (sound) sound = validate(description.roster);
-  return sound.map([&] { return description; });
+  const SettingsEdit edit = parse_settings(options.settings);
+  edit.apply(description.roster.settings);
+  check_known(edit.sites, description);
+  or_reject(validate(description.roster));
+  return description;
 }
 
 // Not part of `validate`, by which rosters that are stored already must go on opening.
-Result<> check_startable(const Description& description) {
-  auto sound = check_reach(description.roster.members);
-  if (sound)
-    sound = check_references(description.roster.settings.utc_references, description.roster);
-  for (const Member& member : description.roster.members) {
-    if (sound) sound = check_name(member.name);
-  }
-  for (const Region& region : description.roster.settings.regions) {
-    if (sound) sound = check_name(region.name);
-  }
-  for (const std::string& site : description.sites) {
-    if (sound) sound = check_name(site);
-  }
-  if (sound && !description.roster.any_site_gives_time()) {
-    return fail(
-        "no site could give time, since that takes two servers in one site; give a site three or, "
-        "to believe a single server, declare its site with --unmasked-site SITE (in a file, "
-        "`unmasked_sites` under [settings])");
-  }
-  return sound;
+void check_startable(const Description& description) {
+  const Roster& roster = description.roster;
+  or_reject(check_reach(roster.members));
+  check_references(roster.settings.utc_references, roster);
+  for (const Member& member : roster.members) or_reject(check_name(member.name));
+  for (const Region& region : roster.settings.regions) or_reject(check_name(region.name));
+  for (const std::string& site : description.sites) or_reject(check_name(site));
+  if (roster.any_site_gives_time()) return;
+  stop(ExitCode::bad_input,
+       "no site could give time, since that takes two servers in one site; give a site three or, "
+       "to believe a single server, declare its site with --unmasked-site SITE (in a file, "
+       "`unmasked_sites` under [settings])");
 }
 
-Result<std::vector<SitePair>> geography(const InitOptions& options,
-                                        const Description& description) {
-  std::vector<SitePair> measured;
-  for (const std::string& text : options.round_trips) {
-    const auto pair = parse_round_trip(text);
-    if (!pair) return tl::unexpected(pair.error());
-    if (auto known = check_known({pair->site_a, pair->site_b}, description); !known) {
-      return tl::unexpected(known.error());
-    }
-    measured.push_back(*pair);
-  }
-  return check_floors(description.roster.settings, measured).map([&] {
-    return expected_pairs(description.roster, measured);
-  });
+std::vector<SitePair> geography(const InitOptions& options, const Description& description) {
+  const auto measured = mapped(options.round_trips, parse_round_trip);
+  for (const SitePair& pair : measured) check_known({pair.site_a, pair.site_b}, description);
+  or_reject(check_floors(description.roster.settings, measured));
+  return expected_pairs(description.roster, measured);
 }
 
 void print_files(const Layout& layout, const Description& description,
@@ -133,35 +115,26 @@ void print_next_steps(const Layout& layout, const Description& description,
 
 }  // namespace
 
-ExitCode run_init(const InitOptions& options) {
-  const auto description = describe(options);
-  if (!description) return complain(ExitCode::bad_input, description.error());
-  if (const auto startable = check_startable(*description); !startable) {
-    return complain(ExitCode::bad_input, startable.error());
-  }
-  const auto pairs = geography(options, *description);
-  if (!pairs) return complain(ExitCode::bad_input, pairs.error());
+void run_init(const InitOptions& options) {
+  const Description description = describe(options);
+  check_startable(description);
+  const auto pairs = geography(options, description);
   const Layout layout(options.dir);
   const auto chronyd = Address::parse(options.chronyd);
   if (!chronyd || !chronyd->is_loopback() || chronyd->port == 0)
-    return complain(ExitCode::bad_input, "--chronyd takes a loopback address, as 127.0.0.1:323");
+    stop(ExitCode::bad_input, "--chronyd takes a loopback address, as 127.0.0.1:323");
   const auto name_chronyd = [&](ServerConfig& server) {
-    if (has(description->roster.settings.utc_references, server.self.name))
-      server.chronyd = chronyd;
+    if (has(description.roster.settings.utc_references, server.self.name)) server.chronyd = chronyd;
   };
-  if (const auto written = lay_out_cluster(layout, *description, {.adjust_server = name_chronyd});
-      !written) {
-    return complain(ExitCode::failed, written.error());
-  }
-  auto warnings = placement_warnings(description->roster);
-  std::ranges::move(geography_warnings(description->roster, *pairs), std::back_inserter(warnings));
+  or_stop(lay_out_cluster(layout, description, {.adjust_server = name_chronyd}));
+  auto warnings = placement_warnings(description.roster);
+  std::ranges::move(geography_warnings(description.roster, pairs), std::back_inserter(warnings));
   if (options.json) {
-    print_files(layout, *description, warnings);
+    print_files(layout, description, warnings);
   } else {
-    print_next_steps(layout, *description, *pairs);
+    print_next_steps(layout, description, pairs);
   }
   for (const std::string& warning : warnings) warn(warning);
-  return ExitCode::ok;
 }
 
 }  // namespace sc::cli

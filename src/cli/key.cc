@@ -48,72 +48,48 @@ void list(const Layout& layout, bool json) {
                     std::to_string(ring->front().generation),
                     fmt::format("{}", fmt::join(accepts, ", "))});
   }
-  if (json) {
-    print_json({{"files", entries}});
-  } else {
-    print(table_text(rows));
-  }
-}
-
-Result<> issue(const Layout& layout, const std::string& name, const std::string& site) {
-  if (auto named = check_name(name).and_then([&] { return check_name(site); }); !named)
-    return named;
-  if (exists(layout.host_keys(name))) {
-    return fail("{} exists already; choose another name", layout.host_keys(name).native());
-  }
-  return servers_in(layout).and_then([&](const std::vector<Member>& members) {
-    // The layout names the folder after the site, so the seeds are chosen here.
-    return lay_out_site(layout, name, members, {.adjust_agent = [&](AgentConfig& config) {
-                          config.site = site;
-                          config.seeds = seeds_for(site, members, host_names_in(layout));
-                        }});
-  });
+  print_either(json, {{"files", entries}}, table_text(rows));
 }
 
 }  // namespace
 
-ExitCode run_key_issue(const KeyOptions& options) {
+void run_key_issue(const KeyOptions& options) {
   const Layout layout(options.dir);
-  const std::string& site = options.site.empty() ? options.name : options.site;
-  if (const auto issued = issue(layout, options.name, site); !issued) {
-    return complain(ExitCode::bad_input, issued.error());
-  }
-  if (options.json) {
-    print_json({{"agent_config", layout.agent_config(options.name)}, {"site", site}});
-  } else {
-    say("Wrote {}, for hosts in site {}. Servers accept the key already.",
-        layout.site_folder(options.name).native(), site);
-  }
-  return ExitCode::ok;
+  const std::string& name = options.name;
+  const std::string& site = options.site.empty() ? name : options.site;
+  for (const std::string& word : {name, site}) or_reject(check_name(word));
+  if (const Path file = layout.host_keys(name); exists(file))
+    stop(ExitCode::bad_input, "{} exists already; choose another name", file.native());
+  const std::vector<Member> members = or_reject(servers_in(layout));
+  // The layout names the folder after the site, so the seeds are chosen here.
+  const auto place = [&](AgentConfig& config) {
+    config.site = site;
+    config.seeds = seeds_for(site, members, host_names_in(layout));
+  };
+  or_reject(lay_out_site(layout, name, members, {.adjust_agent = place}));
+  print_either(options.json, {{"agent_config", layout.agent_config(name)}, {"site", site}},
+               fmt::format("Wrote {}, for hosts in site {}. Servers accept the key already.\n",
+                           layout.site_folder(name).native(), site));
 }
 
-ExitCode run_key_rotate(const KeyOptions& options) {
+void run_key_rotate(const KeyOptions& options) {
   const Layout layout(options.dir);
-  if (const auto keys = load_server_keys(layout.cluster_keys()); !keys) {
-    return complain(ExitCode::bad_input, keys.error());
-  }
+  or_reject(load_server_keys(layout.cluster_keys()));
   static const std::map<std::string, std::pair<RotationStep, const char*>> steps{
       {"add", {RotationStep::add, "Once ALL have them, take the step `use`."}},
       {"use", {RotationStep::use, "Once ALL have them, take the step `retire`."}},
       {"retire", {RotationStep::retire, "That ends the rotation."}}};
   const auto [step, next] = steps.at(options.step);
-  const ExitCode checked =
-      options.force ? ExitCode::ok : check_rotation(layout, step, options.timeout);
-  if (checked != ExitCode::ok) return checked;
-  if (const auto done = rotate_keys(layout, step); !done)
-    return complain(ExitCode::failed, done.error());
+  if (!options.force) check_rotation(layout, step, options.timeout);
+  or_stop(rotate_keys(layout, step));
   list(layout, options.json);
   if (!options.json) say("\nCopy these files to their nodes, and send each node SIGHUP. {}", next);
-  return ExitCode::ok;
 }
 
-ExitCode run_key_list(const KeyOptions& options) {
+void run_key_list(const KeyOptions& options) {
   const Layout layout(options.dir);
-  if (const auto keys = load_server_keys(layout.cluster_keys()); !keys) {
-    return complain(ExitCode::bad_input, keys.error());
-  }
+  or_reject(load_server_keys(layout.cluster_keys()));
   list(layout, options.json);
-  return ExitCode::ok;
 }
 
 }  // namespace sc::cli

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/check.h"
+#include "base/contains.h"
 #include "cli/host.h"
 #include "clock/software_clocks.h"
 #include "config/table.h"
@@ -63,30 +64,24 @@ Shape reshaped(Shape shape, const ClusterUpOptions& options) {
 bool LocalCluster::found_in(const Layout& layout) { return exists(shape_file(layout)); }
 
 Result<LocalCluster> LocalCluster::load(const Layout& layout) {
-  const auto table = Table::load(shape_file(layout));
-  if (!table) return tl::unexpected(table.error());
-  table->require({"version", "id", "servers", "hosts", "sites"});
+  const Table table = TRY(Table::load(shape_file(layout)));
+  table.require({"version", "id", "servers", "hosts", "sites"});
   const auto count = [&](std::string_view key, int64_t least, int64_t most) {
-    return static_cast<size_t>(table->integer(key, least, most).value_or(least));
+    return static_cast<size_t>(table.integer(key, least, most).value_or(least));
   };
   count("version", kShapeVersion, kShapeVersion);
-  return table->finish(LocalCluster(
+  return table.finish(LocalCluster(
       layout, count("id", 0, std::numeric_limits<int64_t>::max()),
       {count("servers", 1, kMostServers), count("hosts", 0, kMostLocalHosts),
-       count("sites", 1, kMostSites), table->number("drift_ppm", 0, kMostLocalDriftPpm)}));
+       count("sites", 1, kMostSites), table.number("drift_ppm", 0, kMostLocalDriftPpm)}));
 }
 
 Result<LocalCluster> LocalCluster::create(const Layout& layout, const Shape& shape) {
   LocalCluster cluster(layout, random_u64() >> 1, shape);
-  return free_server_addresses(cluster.loopback(), shape.servers)
-      .and_then([&](const std::vector<Address>& addresses) {
-        return lay_out_cluster(layout, describe(shape, addresses), cluster.layout_options());
-      })
-      .and_then([&] {
-        return replace_file(shape_file(layout), as_bytes(shape_text(cluster.id_, shape)),
-                            Sync::durable);
-      })
-      .map([&] { return cluster; });
+  const auto addresses = TRY(free_server_addresses(cluster.loopback(), shape.servers));
+  TRY(lay_out_cluster(layout, describe(shape, addresses), cluster.layout_options()));
+  TRY(replace_file(shape_file(layout), as_bytes(shape_text(cluster.id_, shape)), Sync::durable));
+  return cluster;
 }
 
 // All of 127/8 is loopback. With an address of its own, a cluster can't lose a port to another,
@@ -124,14 +119,13 @@ LayoutOptions LocalCluster::layout_options() const {
 }
 
 Result<std::vector<Member>> LocalCluster::members() const {
-  auto servers = servers_in(layout_);
-  const auto keys = load_server_keys(layout_.cluster_keys());
-  if (!servers || !keys) return tl::unexpected(servers ? keys.error() : servers.error());
+  auto servers = TRY(servers_in(layout_));
+  const ServerKeys keys = TRY(load_server_keys(layout_.cluster_keys()));
   std::optional<quorum::Store> newest;
   std::string cause;
-  for (const Member& server : *servers) {
+  for (const Member& server : servers) {
     const auto disk = read_file_if_present(state_file(layout_.data_dir(server.name)));
-    quorum::Store store({.self = server, .keys = *keys, .disk = disk.value_or(std::nullopt)}, 1);
+    quorum::Store store({.self = server, .keys = keys, .disk = disk.value_or(std::nullopt)}, 1);
     if (const auto& obstacle = store.obstacle()) cause = obstacle->why;
     if (store.membership() != nullptr &&
         (!newest || store.head().position > newest->head().position)) {
@@ -143,10 +137,8 @@ Result<std::vector<Member>> LocalCluster::members() const {
                 cause.empty() ? "no server has kept its state" : cause);
   }
   const quorum::Membership& listed = *newest->membership();
-  std::erase_if(*servers,
-                [&](const Member& server) { return listed.find(server.id()) == nullptr; });
-  std::ranges::sort(*servers, {},
-                    [&](const Member& server) { return listed.seat_of(server.id()); });
+  std::erase_if(servers, [&](const Member& server) { return listed.find(server.id()) == nullptr; });
+  std::ranges::sort(servers, {}, [&](const Member& server) { return listed.seat_of(server.id()); });
   return servers;
 }
 
@@ -192,29 +184,23 @@ Result<> LocalCluster::prepare() const {
 }
 
 Result<> LocalCluster::reseed(const std::vector<Member>& members) const {
-  const auto rewrite = [](const Path& file, auto parse, const Seeds& seeds) {
-    return parse(file).and_then([&](auto config) {
-      return std::exchange(config.seeds, seeds) == seeds ? Result<>{} : write_config(file, config);
-    });
+  const auto rewrite = [](const Path& file, auto parse, const Seeds& seeds) -> Result<> {
+    auto config = TRY(parse(file));
+    return std::exchange(config.seeds, seeds) == seeds ? Result<>{} : write_config(file, config);
   };
-  Seeds all;
-  for (const Member& member : members) all.push_back(member.address.text());
-  auto done = rewrite(layout_.admin_config(), load_admin_config, all);
-  for (size_t n = 0; n < shape_.sites && done; ++n) {
-    done = rewrite(layout_.agent_config(site_name(n)), load_agent_config,
-                   seeds_for(site_name(n), members));
-  }
-  return done;
+  for (size_t n = 0; n < shape_.sites; ++n)
+    TRY(rewrite(layout_.agent_config(site_name(n)), load_agent_config,
+                seeds_for(site_name(n), members)));
+  return rewrite(layout_.admin_config(), load_admin_config,
+                 mapped(members, [](const Member& member) { return member.address.text(); }));
 }
 
 Result<Address> LocalCluster::free_address() const {
-  const auto servers = servers_in(layout_);
-  if (!servers) return tl::unexpected(servers.error());
+  const auto servers = TRY(servers_in(layout_));
   // A server that is down leaves its ports unbound, but they are still its own.
-  return free_server_addresses(loopback(), servers->size() + 1).map([&](const auto& addresses) {
-    return *std::ranges::find_if(addresses, [&](const Address& address) {
-      return std::ranges::count(*servers, address, &Member::address) == 0;
-    });
+  const auto addresses = TRY(free_server_addresses(loopback(), servers.size() + 1));
+  return *std::ranges::find_if(addresses, [&](const Address& address) {
+    return std::ranges::count(servers, address, &Member::address) == 0;
   });
 }
 

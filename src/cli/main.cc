@@ -34,7 +34,7 @@ std::pair<const CLI::App*, std::string> chosen_command(const CLI::App& app) {
   return {command, words};
 }
 
-int usage_error(const CLI::App& app, const CLI::ParseError& error) {
+Stop usage_error(const CLI::App& app, const CLI::ParseError& error) {
   const auto [command, words] = chosen_command(app);
   std::string problem = error.what();
   // CLI11 reports what is missing before what it doesn't know, which is often the cause.
@@ -43,45 +43,41 @@ int usage_error(const CLI::App& app, const CLI::ParseError& error) {
   } else if (command->get_require_subcommand_min() > 0) {
     note(command->help(
         words.substr(0, words.rfind(' ') == std::string::npos ? 0 : words.rfind(' '))));
-    return static_cast<int>(ExitCode::bad_input);
+    return Stop(ExitCode::bad_input);
   }
-  return static_cast<int>(
-      complain(ExitCode::bad_input, fmt::format("{}\nSee `{} --help`.", problem, words)));
+  return Stop(ExitCode::bad_input, fmt::format("{}\nSee `{} --help`.", problem, words));
 }
 
-int run(int argc, char** argv) {
+void run(int argc, char** argv) {
   CLI::App app("A fault-tolerant interval clock, which proves the order of events across hosts.",
                "spanclock");
   app.set_version_flag("--version", "spanclock " SPANCLOCK_VERSION);
   app.get_formatter()->column_width(34);
-  int exit_code = 0;
-  add_setup_commands(app, exit_code);
-  add_host_commands(app, exit_code);
-  add_admin_commands(app, exit_code);
-  add_order_command(app, exit_code);
-  add_utc_commands(app, exit_code);
+  add_setup_commands(app);
+  add_host_commands(app);
+  add_admin_commands(app);
+  add_order_command(app);
+  add_utc_commands(app);
   // Last, since commands inherit these from the moment that they are added.
   app.require_subcommand(1)->footer(kFooter);
   try {
     app.parse(argc, argv);
   } catch (const CLI::Success& request) {
-    return app.exit(request);
+    app.exit(request);
+    return;
   } catch (const CLI::ParseError& error) {
-    return usage_error(app, error);
+    throw usage_error(app, error);
   }
-  if (exit_code == 0 && std::ferror(stdout) != 0) {
-    return static_cast<int>(complain(ExitCode::failed, "the output could not be written"));
-  }
-  return exit_code;
+  if (std::ferror(stdout) != 0) stop(ExitCode::failed, "the output could not be written");
 }
 
 }  // namespace
 }  // namespace sc::cli
 
-int main(int argc, char** argv) {
-  try {
-    return sc::cli::run(argc, argv);
-  } catch (const std::exception& error) {
-    return static_cast<int>(sc::cli::complain(sc::cli::ExitCode::failed, error.what()));
-  }
+int main(int argc, char** argv) try {
+  sc::cli::run(argc, argv);
+} catch (const std::exception& error) {
+  if (*error.what() != '\0') sc::cli::complain(error.what());
+  const auto* stop = dynamic_cast<const sc::cli::Stop*>(&error);
+  return static_cast<int>(stop != nullptr ? stop->code : sc::cli::ExitCode::failed);
 }

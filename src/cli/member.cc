@@ -1,6 +1,6 @@
-#include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/contains.h"
 #include "cli/advice.h"
 #include "cli/fields.h"
 #include "cli/local_cluster.h"
@@ -21,19 +21,16 @@ std::optional<Member> laid_out(const Layout& layout, const std::string& name) {
   return config ? std::optional(config->self) : std::nullopt;
 }
 
-Result<Member> describe_joiner(const MemberOptions& options, const Layout& layout) {
+Member describe_joiner(const MemberOptions& options, const Layout& layout) {
   if (!options.address.empty()) {
     return make_member(options.name, options.site, options.address, options.wan_address);
   }
-  if (!LocalCluster::found_in(layout)) return fail("--address is required");
-  if (const auto earlier = laid_out(layout, options.name)) {
-    return make_member(options.name, options.site, earlier->address.text(), "");
-  }
-  return LocalCluster::load(layout)
-      .and_then(&LocalCluster::free_address)
-      .and_then([&](const Address& address) {
-        return make_member(options.name, options.site, address.text(), "");
-      });
+  if (!LocalCluster::found_in(layout)) stop(ExitCode::bad_input, "--address is required");
+  const auto earlier = laid_out(layout, options.name);
+  const Address address =
+      earlier ? earlier->address
+              : or_reject(LocalCluster::load(layout).and_then(&LocalCluster::free_address));
+  return make_member(options.name, options.site, address.text(), "");
 }
 
 Result<> check_fit(const Member& joiner, const Roster& roster) {
@@ -51,11 +48,10 @@ Result<> check_fit(const Member& joiner, const Roster& roster) {
   }
   Roster grown = roster;
   grown.members.push_back(joiner);
-  auto sound = validate_change(roster, grown);
-  if (sound) sound = check_name(joiner.name);
-  if (sound) sound = check_name(joiner.site);
-  if (sound) warn_of_new_sources(roster, grown);
-  return sound;
+  TRY(validate_change(roster, grown));
+  for (const std::string& name : {joiner.name, joiner.site}) TRY(check_name(name));
+  warn_of_new_sources(roster, grown);
+  return {};
 }
 
 Result<> write_files(const Layout& layout, const Member& joiner, ClusterId cluster,
@@ -78,8 +74,8 @@ Result<> write_files(const Layout& layout, const Member& joiner, ClusterId clust
       [&](const LocalCluster& local) { return local.lay_out_joiner(joiner, roster.members); });
 }
 
-ExitCode report_joiner(const MemberOptions& options, const Member& joiner, const Path& config,
-                       bool answers) {
+void report_joiner(const MemberOptions& options, const Member& joiner, const Path& config,
+                   bool answers) {
   if (options.json) {
     print_json({{"server", member_json(joiner)},
                 {"added", !options.files_only},
@@ -90,100 +86,77 @@ ExitCode report_joiner(const MemberOptions& options, const Member& joiner, const
     say("{} is a member, in site {} at {}.{}", joiner.name, joiner.site, joiner.address.text(),
         answers ? "" : " It doesn't answer yet, and counts as a failed one until it does.");
   }
-  return ExitCode::ok;
 }
 
-ExitCode add(const MemberOptions& options, const Member& joiner, Session& session, Roster roster) {
+// The steerer holds back a change that would cost the majority, but only once it has noticed who is
+// silent. Waiting for every member first gives it the time, if one has only just died.
+constexpr Look kBeforeChange{Survey::Extent::everyone};
+
+}  // namespace
+
+void run_member_add(const MemberOptions& options) {
+  limit_look_ups(options.timeout / 2);
   const Layout layout = layout_of(options);
+  const Member joiner = describe_joiner(options, layout);
   const Path config = layout.server_config(joiner.name);
-  if (const auto fits = check_fit(joiner, roster); !fits)
-    return complain(ExitCode::failed, fits.error());
+  Session session(options);
+  Roster roster = session.achieve(kBeforeChange).roster;
+  or_stop(check_fit(joiner, roster));
   if (!options.no_files) {
     const bool is_new = !laid_out(layout, joiner.name);
     HostNames names;
     names.note(joiner, options.address, options.wan_address);
-    const auto written = write_files(layout, joiner, session.cluster(), roster, names);
-    if (!written) return complain(ExitCode::bad_input, written.error());
+    or_reject(write_files(layout, joiner, session.cluster(), roster, names));
     if (is_new || options.files_only) {
       note(fmt::format(
           "The server's files are in {}. It starts with:\n  spanclock-server --config {}",
           layout.server_folder(joiner.name).native(), shell_word(config.native())));
     }
   }
-  if (options.files_only) return report_joiner(options, joiner, config, false);
-  if (const AdminResult added = session.run(AddMember{joiner}); !added)
-    return complain(added.error());
+  if (options.files_only) {
+    report_joiner(options, joiner, config, false);
+    return;
+  }
+  session.achieve(AddMember{joiner});
   roster.members.push_back(joiner);
   session.remember(roster.members);
   // Only the text depends on this look, which takes a while if any member is silent.
   const auto answers = [&] {
     session.restart_timeout();
     const AdminResult view = session.run(Look{});
-    return view && view->status_of(joiner.id()) != nullptr;
+    return view && view->answered(joiner.id());
   };
-  return report_joiner(options, joiner, config, !options.json && answers());
+  report_joiner(options, joiner, config, !options.json && answers());
 }
 
-// The steerer holds back a change that would cost the majority, but only once it has noticed who is
-// silent. Waiting for every member first gives it the time, if one has only just died.
-constexpr auto kBeforeChange = Survey::Extent::everyone;
-
-}  // namespace
-
-ExitCode run_member_add(const MemberOptions& options) {
-  limit_look_ups(options.timeout / 2);
-  const auto joiner = describe_joiner(options, layout_of(options));
-  if (!joiner) return complain(ExitCode::bad_input, joiner.error());
-  return with_view(options, kBeforeChange, [&](Session& session, const ClusterView& view) {
-    return add(options, *joiner, session, view.roster);
-  });
+void run_member_remove(const MemberOptions& options) {
+  Session session(options);
+  const ClusterView view = session.achieve(kBeforeChange);
+  // A former member is a retry, which goes to the steerer like the first try: the roster that
+  // lacks it may not be saved yet. Any other unknown name is taken for a slip of the pen.
+  if (!session.has_seen(options.name) && !options.if_present)
+    throw Stop(ExitCode::failed, no_such_server(options.name, view.roster));
+  // A steerer of the last release doesn't check this. Only a steerer knows the roster for sure.
+  Roster shrunk = view.roster;
+  std::erase_if(shrunk.members, [&](const Member& old) { return old.name == options.name; });
+  shrunk.settings.anchor_sites.clear();  // the steerer drops a site that is left empty
+  if (view.steerer() != nullptr) or_stop(validate_change(view.roster, shrunk));
+  session.achieve(RemoveMember{options.name});
+  warn_of_new_sources(view.roster, shrunk);
+  print_either(options.json, {{"removed", options.name}},
+               options.name + " is no longer a member. If it still runs, stop it.\n");
 }
 
-ExitCode run_member_remove(const MemberOptions& options) {
-  return with_view(options, kBeforeChange, [&](Session& session, const ClusterView& view) {
-    // A former member is a retry, which goes to the steerer like the first try: the roster that
-    // lacks it may not be saved yet. Any other unknown name is taken for a slip of the pen.
-    if (!session.has_seen(options.name) && !options.if_present) {
-      return complain(ExitCode::failed, no_such_server(options.name, view.roster));
-    }
-    // A steerer of the last release doesn't check this. Only a steerer knows the roster for sure.
-    Roster shrunk = view.roster;
-    std::erase_if(shrunk.members, [&](const Member& old) { return old.name == options.name; });
-    shrunk.settings.anchor_sites.clear();  // the steerer drops a site that is left empty
-    if (const auto sound = validate_change(view.roster, shrunk);
-        !sound && view.steerer() != nullptr)
-      return complain(ExitCode::failed, sound.error());
-    const AdminResult removed = session.run(RemoveMember{options.name});
-    if (!removed) return complain(removed.error());
-    warn_of_new_sources(view.roster, shrunk);
-    if (options.json) {
-      print_json({{"removed", options.name}});
-    } else {
-      say("{} is no longer a member. If it still runs, stop it.", options.name);
-    }
-    return ExitCode::ok;
-  });
-}
-
-ExitCode run_member_list(const AdminOptions& options) {
-  return with_view(
-      options, Survey::Extent::steerer, [&](Session& /*session*/, const ClusterView& view) {
-        if (view.steerer() == nullptr)
-          warn("no steerer is in office, so this list may be out of date");
-        Json members = Json::array();
-        std::vector<Row> rows{{"SERVER", "SITE", "ADDRESS", "FROM OTHER SITES"}};
-        for (const Member& member : view.roster.members) {
-          members.push_back(member_json(member));
-          rows.push_back(
-              {member.name, member.site, member.address.text(), member.wan_address.text()});
-        }
-        if (options.json) {
-          print_json({{"roster_version", view.roster.version}, {"members", members}});
-        } else {
-          print(table_text(rows));
-        }
-        return ExitCode::ok;
-      });
+void run_member_list(const AdminOptions& options) {
+  const ClusterView view = Session(options).achieve(Look{Survey::Extent::steerer});
+  if (view.steerer() == nullptr) warn("no steerer is in office, so this list may be out of date");
+  std::vector<Row> rows{{"SERVER", "SITE", "ADDRESS", "FROM OTHER SITES"}};
+  for (const Member& member : view.roster.members)
+    rows.push_back({member.name, member.site, member.address.text(), member.wan_address.text()});
+  print_either(options.json,
+               {{"roster_version", view.roster.version},
+                {"members", mapped(view.roster.members, member_json)}},
+               table_text(rows));
 }
 
 }  // namespace sc::cli

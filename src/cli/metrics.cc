@@ -95,9 +95,9 @@ std::string host_metrics(const std::string& page) {
   return out.text();
 }
 
-ExitCode serve(const MetricsOptions& options) {
+void serve(const MetricsOptions& options) {
   const auto address = Address::parse(options.listen);
-  if (!address) return complain(ExitCode::bad_input, "--listen takes 127.0.0.1:7343 or [::1]:7343");
+  if (!address) stop(ExitCode::bad_input, "--listen takes 127.0.0.1:7343 or [::1]:7343");
   const auto metrics = [&] { return HttpReply{200, host_metrics(options.page), kExpositionType}; };
   const auto health = [&] {
     return verdict_reply(inspect_scopes(options.page).and_then([](const HostStates& all) {
@@ -105,24 +105,22 @@ ExitCode serve(const MetricsOptions& options) {
     }));
   };
   const Signals signals{SIGINT, SIGTERM};
-  const auto server = HttpServer::start(*address, {{"/metrics", metrics}, {"/healthz", health}});
-  if (!server) return complain(ExitCode::failed, server.error());
-  say("serving http://{}/metrics", (*server)->address().text());
+  const auto server =
+      or_stop(HttpServer::start(*address, {{"/metrics", metrics}, {"/healthz", health}}));
+  say("serving http://{}/metrics", server->address().text());
   while (!signals.next()) wait_readable(signals.fd(), std::nullopt);
-  return ExitCode::ok;
 }
 
 }  // namespace
 
-ExitCode run_metrics(const MetricsOptions& options) {
-  if (options.serve) return serve(options);
-  const std::string text = host_metrics(options.page);
-  if (options.output.empty()) {
-    print(text);
-    return ExitCode::ok;
+void run_metrics(const MetricsOptions& options) {
+  if (options.serve) {
+    serve(options);
+  } else if (options.output.empty()) {
+    print(host_metrics(options.page));
+  } else {
+    or_stop(replace_file(options.output, as_bytes(host_metrics(options.page)), Sync::none));
   }
-  const auto written = replace_file(options.output, as_bytes(text), Sync::none);
-  return written ? ExitCode::ok : complain(ExitCode::failed, written.error());
 }
 
 }  // namespace sc::cli

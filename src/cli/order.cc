@@ -34,30 +34,29 @@ struct OrderOptions {
   bool json = false;
 };
 
-ExitCode run_order(const OrderOptions& options) {
+void run_order(const OrderOptions& options) {
   ledger::Options input = options.ledger;
   if (input.paths.empty() && isatty(STDIN_FILENO) == 1)
-    return complain(ExitCode::bad_input, "name the ledger's files, or pipe it in");
+    stop(ExitCode::bad_input, "name the ledger's files, or pipe it in");
   if (input.paths.empty()) input.paths = {"-"};
 
   const auto show = [&](const auto& answer) {
     print(options.json ? ledger::to_json(answer) : ledger::to_text(answer));
   };
-  const Result<Verdict> verdict =
-      options.pair ? ledger::check_pair(input, options.pair->first, options.pair->second)
-                         .map([&](const auto& claim) {
-                           show(claim);
-                           return claim.verdict;
-                         })
-                   : ledger::check_order(input).map([&](const auto& findings) {
-                       show(findings);
-                       return findings.verdict();
-                     });
-  if (!verdict) return complain(ExitCode::bad_input, verdict.error());
-  if (verdict == Verdict::contradicted) return ExitCode::failed;
-  if (verdict == Verdict::unrelated) return ExitCode::unavailable;
-  return verdict == Verdict::proved || options.allow_unproved ? ExitCode::ok
-                                                              : ExitCode::unavailable;
+  Verdict verdict{};
+  if (options.pair) {
+    const auto claim =
+        or_reject(ledger::check_pair(input, options.pair->first, options.pair->second));
+    show(claim);
+    verdict = claim.verdict;
+  } else {
+    const auto findings = or_reject(ledger::check_order(input));
+    show(findings);
+    verdict = findings.verdict();
+  }
+  if (verdict == Verdict::contradicted) throw Stop(ExitCode::failed);
+  if (verdict == Verdict::unrelated || (verdict == Verdict::unproved && !options.allow_unproved))
+    throw Stop(ExitCode::unavailable);
 }
 
 void add_field_names(CLI::App& command, ledger::Options& options) {
@@ -85,18 +84,15 @@ void add_field_names(CLI::App& command, ledger::Options& options) {
 
 }  // namespace
 
-void add_order_command(CLI::App& app, int& exit_code) {
-  auto& command =
-      *app.add_subcommand("order", "Say which event came first, or check a claimed order")
-           ->group("On a ledger")
-           ->footer(kDetails);
-  auto& options = bind(command, run_order, exit_code);
+void add_order_command(CLI::App& app) {
+  auto [command, options] = add_command(
+      app, run_order,
+      {"On a ledger", "order", "Say which event came first, or check a claimed order", kDetails});
   ledger::Options& input = options.ledger;
-  command.add_option("files", input.paths, "The ledger's files; - or none is standard input")
-      ->type_name("FILE");
-  auto* pair =
-      command.add_option("--pair", options.pair, "Did the first event come before the second?")
-          ->type_name("ID ID");
+  add_value(command, "files", "FILE", input.paths,
+            "The ledger's files; - or none is standard input");
+  auto* pair = add_value(command, "--pair", "ID ID", options.pair,
+                         "Did the first event come before the second?");
   static const std::map<std::string, By> kBys{
       {"seq", By::seq}, {"after", By::after}, {"file", By::file}};
   command
@@ -108,18 +104,14 @@ void add_order_command(CLI::App& app, int& exit_code) {
       ->excludes(pair);
   command.add_flag("--allow-unproved", options.allow_unproved,
                    "Exit 0 unless contradicted or unrelated");
-  command
-      .add_option("--doubtful", input.doubtful_paths,
-                  "Hosts' doubtful windows: host, from_ns, to_ns")
-      ->type_name("FILE")
+  add_value(command, "--doubtful", "FILE", input.doubtful_paths,
+            "Hosts' doubtful windows: host, from_ns, to_ns")
       ->allow_extra_args(false);
-  command
-      .add_option("--examples", input.examples, "Show this many claims of each kind that failed")
-      ->type_name("N")
+  add_value(command, "--examples", "N", input.examples,
+            "Show this many claims of each kind that failed")
       ->capture_default_str()
       ->check(between(0, 100'000));
-  command.add_option("--threads", input.threads, "[the cores, up to 8]")
-      ->type_name("N")
+  add_value(command, "--threads", "N", input.threads, "[the cores, up to 8]")
       ->check(between(1, 256));
   command
       .add_option_function<size_t>(

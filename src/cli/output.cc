@@ -29,14 +29,15 @@ void print(std::string_view text) { write_lines(stdout, text); }
 
 void print_json(const Json& value) { say("{}", json_text(value)); }
 
+void print_either(bool as_json, const Json& value, std::string_view text) {
+  as_json ? print_json(value) : print(text);
+}
+
 void note(std::string_view text) { write_lines(stderr, fmt::format("{}\n", text)); }
 
 void warn(std::string_view text) { note(fmt::format("warning: {}", text)); }
 
-ExitCode complain(ExitCode code, std::string_view text) {
-  note(fmt::format("spanclock: {}", text));
-  return code;
-}
+void complain(std::string_view text) { note(fmt::format("spanclock: {}", text)); }
 
 std::string table_text(const std::vector<Row>& rows) {
   std::vector<size_t> widths;

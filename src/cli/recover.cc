@@ -7,6 +7,7 @@
 
 #include "admin/text.h"
 #include "admin/width.h"
+#include "base/contains.h"
 #include "cli/advice.h"
 #include "cli/session.h"
 #include "cli/status_text.h"
@@ -26,15 +27,14 @@ Word word_of(const RecoverOptions& options) {
 }
 
 // With no steerer, going on at all is the word that the silent are down.
-Result<std::vector<ServerId>> vouched_down(const ClusterView& view, const RecoverOptions& options) {
-  std::vector<ServerId> down;
+std::vector<std::string> vouched_down(const ClusterView& view, const RecoverOptions& options) {
   for (const std::string& name : options.down) {
     if (view.roster.find(id_of(name)) == nullptr)
-      return fail("{}", no_such_server(name, view.roster));
-    if (view.status_of(id_of(name)) != nullptr) return fail("{} is not down: it answers", name);
-    down.push_back(id_of(name));
+      throw Stop(ExitCode::failed, no_such_server(name, view.roster));
+    if (view.answered(id_of(name))) stop(ExitCode::failed, "{} is not down: it answers", name);
   }
-  return view.steerer() == nullptr && down.empty() ? view.silent() : down;
+  return view.steerer() == nullptr && options.down.empty() ? mapped(view.silent(), &Member::name)
+                                                           : options.down;
 }
 
 void explain_losses(const ClusterView& view) {
@@ -44,21 +44,17 @@ void explain_losses(const ClusterView& view) {
   if (view.statuses.size() >= view.majority()) return;
   note("The others will be removed from the cluster.");
   Roster left = view.roster;
-  std::erase_if(left.members,
-                [&](const Member& member) { return view.status_of(member.id()) == nullptr; });
+  std::erase_if(left.members, [&](const Member& member) { return !view.answered(member.id()); });
   warn_of_new_sources(view.roster, left);
   if (!left.any_site_gives_time())
     note("No site will give time until you add a server to one, or declare one unmasked.");
 }
 
-void explain(const ClusterView& view, Word word, const std::vector<ServerId>& down) {
+void explain(const ClusterView& view, Word word, const std::vector<std::string>& down) {
   if (view.steerer() == nullptr) explain_losses(view);
-  std::vector<std::string> names;
-  names.reserve(down.size());
-  for (const ServerId server : down) names.push_back(view.roster.find(server)->name);
-  if (!names.empty() || word != Word::none) note("Stamps can be wrong unless all of this is true:");
-  if (!names.empty())
-    note(fmt::format("  These are DOWN, not just cut off: {}", fmt::join(names, ", ")));
+  if (!down.empty() || word != Word::none) note("Stamps can be wrong unless all of this is true:");
+  if (!down.empty())
+    note(fmt::format("  These are DOWN, not just cut off: {}", fmt::join(down, ", ")));
   if (word == Word::hosts_right) {
     note(
         "  Every host that can still read is right, also one that can't be reached now: none was "
@@ -83,12 +79,12 @@ void explain(const ClusterView& view, Word word, const std::vector<ServerId>& do
   }
 }
 
-Result<> confirm() {
-  if (isatty(STDIN_FILENO) != 1) return fail("nothing was done; pass --yes to confirm");
+void confirm() {
+  if (isatty(STDIN_FILENO) != 1) stop(ExitCode::failed, "nothing was done; pass --yes to confirm");
   note("Type 'yes' to go on:");
   std::string answer;
-  if (!std::getline(std::cin, answer) || answer != "yes") return fail("nothing was done");
-  return {};
+  if (!std::getline(std::cin, answer) || answer != "yes")
+    stop(ExitCode::failed, "nothing was done");
 }
 
 // The steerer's status, if it has fresh time to give.
@@ -100,16 +96,13 @@ const ServerStatus* steered(const ClusterView& view) {
   return fresh ? status : nullptr;
 }
 
-AdminResult await_outcome(Session& session) {
-  session.restart_timeout();
+ClusterView await_outcome(Session& session) {
   const auto end = std::chrono::steady_clock::now() + kOutcomeTakes;
-  AdminResult view = session.run(Look{});
-  while (view && steered(*view) == nullptr && std::chrono::steady_clock::now() < end) {
-    std::this_thread::sleep_for(kAskAgainAfter);
+  for (;; std::this_thread::sleep_for(kAskAgainAfter)) {
     session.restart_timeout();
-    view = session.run(Look{});
+    ClusterView view = session.achieve(Look{});
+    if (steered(view) != nullptr || std::chrono::steady_clock::now() >= end) return view;
   }
-  return view;
 }
 
 std::vector<std::string> aftermath(const ClusterView& view) {
@@ -130,7 +123,7 @@ std::vector<std::string> aftermath(const ClusterView& view) {
   return lines;
 }
 
-ExitCode report(const ClusterView& before, const ClusterView& after, bool json) {
+void report(const ClusterView& before, const ClusterView& after, bool json) {
   std::vector<std::string> removed;
   for (const Member& member : before.roster.members) {
     if (after.roster.find(member.id()) == nullptr) removed.push_back(member.name);
@@ -143,7 +136,7 @@ ExitCode report(const ClusterView& before, const ClusterView& after, bool json) 
                 {"removed", removed},
                 {"gives_time", steered(after) != nullptr},
                 {"warnings", aftermath(after)}});
-    return ExitCode::ok;
+    return;
   }
   if (steered(after) == nullptr) {
     say("{}", needed ? "The servers have a steerer again." : "The servers have a steerer.");
@@ -157,32 +150,24 @@ ExitCode report(const ClusterView& before, const ClusterView& after, bool json) 
       say("First move their logs of UTC out of those folders.");
   }
   for (const std::string& line : aftermath(after)) say("{}", line);
-  return ExitCode::ok;
-}
-
-ExitCode recover(Session& session, const ClusterView& view, const RecoverOptions& options) {
-  const Word word = word_of(options);
-  if (view.steerer() != nullptr && word == Word::none) return report(view, view, options.json);
-  const auto down = vouched_down(view, options);
-  if (!down) return complain(ExitCode::failed, down.error());
-  explain(view, word, *down);
-  if (const auto confirmed = options.yes ? Result<>{} : confirm(); !confirmed) {
-    return complain(ExitCode::failed, confirmed.error());
-  }
-  session.restart_timeout();
-  const AdminResult after =
-      session.run(Recover{word, *down, session.era_seen()}).and_then([&](const auto& /*before*/) {
-        return await_outcome(session);
-      });
-  return after ? report(view, *after, options.json) : complain(after.error());
 }
 
 }  // namespace
 
-ExitCode run_recover(const RecoverOptions& options) {
-  return with_view(
-      options, Survey::Extent::everyone,
-      [&](Session& session, const ClusterView& view) { return recover(session, view, options); });
+void run_recover(const RecoverOptions& options) {
+  Session session(options);
+  const ClusterView view = session.achieve(Look{});
+  const Word word = word_of(options);
+  if (view.steerer() != nullptr && word == Word::none) {
+    report(view, view, options.json);
+    return;
+  }
+  const auto down = vouched_down(view, options);
+  explain(view, word, down);
+  if (!options.yes) confirm();
+  session.restart_timeout();
+  session.achieve(Recover{word, mapped(down, id_of), session.era_seen()});
+  report(view, await_outcome(session), options.json);
 }
 
 }  // namespace sc::cli

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/contains.h"
 #include "config/suggest.h"
 #include "config/table.h"
 #include "os/resolve.h"
@@ -16,37 +17,20 @@ Path seen_file(const Path& config) { return config.native() + ".seen"; }
 
 std::string cluster_text(ClusterId cluster) { return fmt::format("{:016x}", cluster); }
 
-std::string toml_list(const std::set<std::string>& texts) {
-  std::string list = "[\n";
-  for (const std::string& text : texts) list += fmt::format("  {},\n", toml_string(text));
-  return list + "]";
-}
-
 }  // namespace
 
-Session::Session(const AdminOptions& options, const AdminTarget& target, Seen seen,
-                 std::chrono::steady_clock::time_point deadline)
-    : config_(weakly_canonical(Path(options.config))),
-      cluster_(target.keys.cluster),
-      client_(target),
-      seen_(std::move(seen)),
-      timeout_(options.timeout),
-      deadline_(deadline) {}
-
-Result<Session> Session::open(const AdminOptions& options) {
-  const auto deadline = std::chrono::steady_clock::now() + options.timeout;
+Session::Session(const AdminOptions& options)
+    : config_(weakly_canonical(Path(options.config))), timeout_(options.timeout) {
+  restart_timeout();
   limit_look_ups(options.timeout / 2);
-  Seen seen;
-  const auto target = load_admin_target(options.config, [&](ClusterId cluster) {
-    seen = load_seen(options.config, cluster);
+  client_ = AdminClient(or_reject(load_admin_target(options.config, [&](ClusterId cluster) {
+    seen_ = load_seen(options.config, cluster);
     std::vector<Address> addresses;
-    for (const std::string& text : seen.addresses) {
+    for (const std::string& text : seen_.addresses) {
       if (const auto address = Address::parse(text)) addresses.push_back(*address);
     }
     return addresses;
-  });
-  if (!target) return tl::unexpected(target.error());
-  return Session(options, *target, std::move(seen), deadline);
+  })));
 }
 
 // It is only a cache, so one that is missing, damaged or another cluster's counts as empty.
@@ -77,14 +61,14 @@ void Session::remember(const std::vector<Member>& members, uint64_t era) {
   seen_ = std::move(seen);
   const auto only_writer = lock_file(config_);
   if (!only_writer) return;
-  Seen stored = load_seen(config_, cluster_);
+  Seen stored = load_seen(config_, cluster());
   seen_.names.merge(stored.names);
   seen_.era = std::max(seen_.era, stored.era);
   const std::string text = fmt::format(
       "# The servers that `spanclock` has seen. It is a cache, and may be deleted.\n"
       "version = {}\ncluster = \"{}\"\nnames = {}\naddresses = {}\nera = {}\n",
-      kSeenVersion, cluster_text(cluster_), toml_list(seen_.names), toml_list(seen_.addresses),
-      seen_.era);
+      kSeenVersion, cluster_text(cluster()), toml_list({seen_.names.begin(), seen_.names.end()}),
+      toml_list({seen_.addresses.begin(), seen_.addresses.end()}), seen_.era);
   std::ignore = replace_file(seen_file(config_), as_bytes(text), Sync::none);
 }
 
@@ -101,25 +85,19 @@ AdminResult Session::run(Goal goal) {
   return view;
 }
 
-ExitCode complain(const AdminError& error) {
-  return complain(
-      error.kind == AdminError::Kind::refused ? ExitCode::failed : ExitCode::unavailable,
-      error.text);
+ClusterView Session::achieve(Goal goal) {
+  const AdminResult view = run(std::move(goal));
+  if (!view) throw Stop(exit_code_of(view.error()), view.error().text);
+  return *view;
 }
 
-ExitCode with_view(const AdminOptions& options, Survey::Extent extent,
-                   const std::function<ExitCode(Session&, const ClusterView&)>& then) {
-  auto session = Session::open(options);
-  if (!session) return complain(ExitCode::bad_input, session.error());
-  const AdminResult view = session->run(Look{extent});
-  return view ? then(*session, *view) : complain(view.error());
+ExitCode exit_code_of(const AdminError& error) {
+  return error.kind == AdminError::Kind::refused ? ExitCode::failed : ExitCode::unavailable;
 }
 
 std::string no_such_server(const std::string& name, const Roster& roster) {
-  std::vector<std::string> names;
-  names.reserve(roster.members.size());
-  for (const Member& member : roster.members) names.push_back(member.name);
-  return fmt::format("no server is named '{}'; {}", name, suggest(name, names));
+  return fmt::format("no server is named '{}'; {}", name,
+                     suggest(name, mapped(roster.members, &Member::name)));
 }
 
 }  // namespace sc::cli

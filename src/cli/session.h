@@ -14,10 +14,12 @@ namespace sc::cli {
 class Session {
  public:
   // Names may take half of the timeout. The rest is for the addresses that are known without them.
-  static Result<Session> open(const AdminOptions& options);
+  explicit Session(const AdminOptions& options);
 
   // All operations share the command's one timeout, until `restart_timeout`.
   AdminResult run(Goal goal);
+  // The same, but an error stops the command.
+  ClusterView achieve(Goal goal);
   void restart_timeout() { deadline_ = std::chrono::steady_clock::now() + timeout_; }
   bool timed_out() const { return std::chrono::steady_clock::now() >= deadline_; }
 
@@ -26,7 +28,7 @@ class Session {
     return sc::census_target(view, client_, timeout_);
   }
 
-  ClusterId cluster() const { return cluster_; }
+  ClusterId cluster() const { return client_.keys().cluster; }
   // Whether a server of this name was a member at any look through this configuration.
   bool has_seen(const std::string& name) const { return seen_.names.contains(name); }
   // The id of the newest; 0: none.
@@ -43,23 +45,16 @@ class Session {
     bool operator==(const Seen&) const = default;
   };
 
-  Session(const AdminOptions& options, const AdminTarget& target, Seen seen,
-          std::chrono::steady_clock::time_point deadline);
   static Seen load_seen(const Path& config, ClusterId cluster);
 
   Path config_;
-  ClusterId cluster_;
-  AdminClient client_;
-  Seen seen_;
   Duration timeout_;
   std::chrono::steady_clock::time_point deadline_;
+  Seen seen_;
+  AdminClient client_{{}};
 };
 
-ExitCode complain(const AdminError& error);
-
-// Opens a session, looks at the cluster, and goes on with `then`.
-ExitCode with_view(const AdminOptions& options, Survey::Extent extent,
-                   const std::function<ExitCode(Session&, const ClusterView&)>& then);
+ExitCode exit_code_of(const AdminError& error);
 
 // For a name that the roster lacks.
 std::string no_such_server(const std::string& name, const Roster& roster);

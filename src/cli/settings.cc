@@ -63,96 +63,81 @@ void warn_of_unknown(std::vector<std::string> sites, const Roster& roster) {
 }
 
 // A misspelt site would be left out of its region in silence.
-Result<> check_region_sites(const Roster& wanted, const Settings& before) {
+void check_region_sites(const Roster& wanted, const Settings& before) {
   std::vector<std::string> known = wanted.settings.host_sites;
   for (const Member& member : wanted.members) known.push_back(member.site);
   for (const Place& place : wanted.settings.places) known.push_back(place.site);
   for (const auto& [name, sites] : wanted.settings.regions) {
     for (const std::string& site : sites) {
       if (has(known, site) || before.region_of(id_of(site)) != nullptr) continue;
-      return fail(
-          "region '{}' names '{}', which has no server; check the spelling, or if it has only "
-          "hosts, give its --host-site too",
-          name, site);
+      stop(ExitCode::bad_input,
+           "region '{}' names '{}', which has no server; check the spelling, or if it has only "
+           "hosts, give its --host-site too",
+           name, site);
     }
   }
-  return {};
 }
 
 // A misspelt site would stay unmasked in silence.
-Result<> check_withdrawals(const std::vector<std::string>& withdrawn, const Roster& roster) {
+void check_withdrawals(const std::vector<std::string>& withdrawn, const Roster& roster) {
   if (!withdrawn.empty() && roster.settings.feature_level < kDeclaredSitesLevel) {
-    return fail(
-        "below feature level {} every site of one server is unmasked; raise the level first",
-        kDeclaredSitesLevel);
+    stop(ExitCode::bad_input,
+         "below feature level {} every site of one server is unmasked; raise the level first",
+         kDeclaredSitesLevel);
   }
   for (const std::string& site : withdrawn) {
     if (!has(roster.settings.unmasked_sites, site) && roster.members_in(id_of(site)) == 0)
-      return fail("no site is named '{}'; {}", site, suggest(site, roster.settings.unmasked_sites));
+      stop(ExitCode::bad_input, "no site is named '{}'; {}", site,
+           suggest(site, roster.settings.unmasked_sites));
   }
-  return {};
 }
 
 }  // namespace
 
-ExitCode run_settings_show(const AdminOptions& options) {
-  return with_view(options, Survey::Extent::steerer,
-                   [&](Session& /*session*/, const ClusterView& view) {
-                     show(view.roster.settings, options.json);
-                     return ExitCode::ok;
-                   });
+void run_settings_show(const AdminOptions& options) {
+  show(Session(options).achieve(Look{Survey::Extent::steerer}).roster.settings, options.json);
 }
 
-ExitCode run_settings_set(const SettingsOptions& options) {
-  if (options.flags == SettingsFlags{}) {
-    return complain(ExitCode::bad_input, "name a setting; see `spanclock settings set --help`");
+void run_settings_set(const SettingsOptions& options) {
+  if (options.flags == SettingsFlags{})
+    stop(ExitCode::bad_input, "name a setting; see `spanclock settings set --help`");
+  const SettingsEdit edit = parse_settings(options.flags);
+  Session session(options);
+  const ClusterView view = session.achieve(Look{});
+  // Settings are sent whole, so those that this release doesn't know would be lost.
+  if (view.roster.settings.feature_level > kFeatureLevel) {
+    stop(ExitCode::failed,
+         "the cluster has settings that this release of `spanclock` doesn't know; upgrade it");
   }
-  const auto edit = parse_settings(options.flags);
-  if (!edit) return complain(ExitCode::bad_input, edit.error());
-  return with_view(
-      options, Survey::Extent::everyone, [&](Session& session, const ClusterView& view) {
-        // Settings are sent whole, so those that this release doesn't know would be lost.
-        if (view.roster.settings.feature_level > kFeatureLevel) {
-          return complain(
-              ExitCode::failed,
-              "the cluster has settings that this release of `spanclock` doesn't know; upgrade it");
-        }
-        const auto edited = [&](const Roster& roster) {
-          Settings settings = roster.settings;
-          edit->apply(settings);
-          return roster.with(std::move(settings));
-        };
-        Roster wanted = edited(view.roster);
-        auto sound = check_withdrawals(options.flags.no_unmasked_sites, view.roster);
-        if (sound) sound = validate_change(view.roster, wanted);
-        if (sound) sound = check_region_sites(wanted, view.roster.settings);
-        if (sound) sound = check_references(options.flags.utc_references, wanted);
-        if (!sound) return complain(ExitCode::bad_input, sound.error());
-        for (const std::string& name : options.flags.no_regions) {
-          if (std::ranges::count(view.roster.settings.regions, name, &Region::name) == 0) {
-            warn(fmt::format("no region is named '{}'", name));
-          }
-        }
-        // Only floors that rise are judged, so that wrong ones can be taken back one at a time.
-        auto raised = measured_pairs(view);
-        std::erase_if(raised, [&](const SitePair& pair) {
-          return wanted.settings.floor(id_of(pair.site_a), id_of(pair.site_b)) <= pair.floor;
-        });
-        if (const auto possible = check_floors(wanted.settings, raised); !possible) {
-          return complain(ExitCode::failed, possible.error());
-        }
-        warn_of_unknown(edit->sites, wanted);
-        const AdminResult before = session.run(EditSettings{edit->apply});
-        if (!before) return complain(before.error());
-        wanted = edited(before->roster);
-        show(wanted.settings, options.json);
-        warn_of_new_sources(view.roster, wanted);
-        for (const auto& warning :
-             geography_warnings(wanted, expected_pairs(wanted, measured_pairs(view)))) {
-          warn(warning);
-        }
-        return ExitCode::ok;
-      });
+  const auto edited = [&](const Roster& roster) {
+    Settings settings = roster.settings;
+    edit.apply(settings);
+    return roster.with(std::move(settings));
+  };
+  Roster wanted = edited(view.roster);
+  check_withdrawals(options.flags.no_unmasked_sites, view.roster);
+  or_reject(validate_change(view.roster, wanted));
+  check_region_sites(wanted, view.roster.settings);
+  check_references(options.flags.utc_references, wanted);
+  for (const std::string& name : options.flags.no_regions) {
+    if (std::ranges::count(view.roster.settings.regions, name, &Region::name) == 0) {
+      warn(fmt::format("no region is named '{}'", name));
+    }
+  }
+  // Only floors that rise are judged, so that wrong ones can be taken back one at a time.
+  auto raised = measured_pairs(view);
+  std::erase_if(raised, [&](const SitePair& pair) {
+    return wanted.settings.floor(id_of(pair.site_a), id_of(pair.site_b)) <= pair.floor;
+  });
+  or_stop(check_floors(wanted.settings, raised));
+  warn_of_unknown(edit.sites, wanted);
+  wanted = edited(session.achieve(EditSettings{edit.apply}).roster);
+  show(wanted.settings, options.json);
+  warn_of_new_sources(view.roster, wanted);
+  for (const auto& warning :
+       geography_warnings(wanted, expected_pairs(wanted, measured_pairs(view)))) {
+    warn(warning);
+  }
 }
 
 }  // namespace sc::cli

@@ -36,13 +36,10 @@ ExitCode look_and_show(Session& session, const StatusOptions& options, const cha
   if (!view || !census) {
     const std::string& error = view ? census.error() : view.error().text;
     if (json) print_json({{"steerer", nullptr}, {"error", error}});
-    return view ? complain(ExitCode::failed, error) : complain(view.error());
+    complain(error);
+    return view ? ExitCode::failed : exit_code_of(view.error());
   }
-  if (json) {
-    print_json(status_json(*view, *census));
-  } else {
-    print(status_text(*view, *census));
-  }
+  print_either(json, status_json(*view, *census), status_text(*view, *census));
   const bool well = healthy(*view) && (options.servers_only || healthy(*census));
   return options.check && !well ? ExitCode::unhealthy : ExitCode::ok;
 }
@@ -60,11 +57,10 @@ ExitCode look_and_show(Session& session, const StatusOptions& options, const cha
 
 }  // namespace
 
-ExitCode run_status(const StatusOptions& options) {
-  auto session = Session::open(options.admin);
-  if (!session) return complain(ExitCode::bad_input, session.error());
-  if (options.watch) watch(*session, options);
-  return look_and_show(*session, options);
+void run_status(const StatusOptions& options) {
+  Session session(options.admin);
+  if (options.watch) watch(session, options);
+  if (const ExitCode code = look_and_show(session, options); code != ExitCode::ok) throw Stop(code);
 }
 
 }  // namespace sc::cli

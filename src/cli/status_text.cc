@@ -69,15 +69,15 @@ std::string scopes_text(const ClusterView& view) {
 
 std::string hosts_text(const ClusterView& view, const Census& census) {
   std::vector<Row> rows{{"HOSTS IN", "HEARD", "MEDIAN", "90%", "99%", "WIDEST", "IN TROUBLE"}};
-  for (const auto& [name, spread, troubled, unknown] : summarize_hosts(census, view.roster)) {
+  for (const auto& [name, spread, counts, unknown] : summarize_hosts(census, view.roster)) {
     Row& row = rows.emplace_back(Row{name, std::to_string(spread.hosts)});
     for (const uint32_t us : spread.half_width_us) {
       row.push_back(spread.hosts > 0 ? duration_text(us * 1us) : "-");
     }
     std::vector<std::string> troubles(unknown ? 1 : 0, "UNKNOWN");
-    for (size_t n = 0; n < troubled.size(); ++n) {
-      if (troubled.at(n) > 0)
-        troubles.push_back(fmt::format("{} {}", troubled.at(n), kTroubleNames.at(n)));
+    for (size_t n = 0; n < counts.size(); ++n) {
+      if (counts.at(n) > 0)
+        troubles.push_back(fmt::format("{} {}", counts.at(n), kTroubleNames.at(n)));
     }
     row.push_back(troubles.empty() ? "none" : fmt::format("{}", fmt::join(troubles, ", ")));
   }

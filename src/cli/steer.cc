@@ -4,22 +4,15 @@
 
 namespace sc::cli {
 
-ExitCode run_transfer(const TransferOptions& options) {
-  return with_view(options, Survey::Extent::steerer,
-                   [&](Session& session, const ClusterView& view) {
-                     const ServerId to = options.to.empty() ? 0 : id_of(options.to);
-                     if (to != 0 && view.roster.find(to) == nullptr) {
-                       return complain(ExitCode::failed, no_such_server(options.to, view.roster));
-                     }
-                     const AdminResult after = session.run(Transfer{to});
-                     if (!after) return complain(after.error());
-                     if (options.json) {
-                       print_json({{"steerer", after->steerer()->name}, {"epoch", after->epoch()}});
-                     } else {
-                       say("{} steers, in epoch {}.", after->steerer()->name, after->epoch());
-                     }
-                     return ExitCode::ok;
-                   });
+void run_transfer(const TransferOptions& options) {
+  Session session(options);
+  const Roster roster = session.achieve(Look{Survey::Extent::steerer}).roster;
+  const ServerId to = options.to.empty() ? 0 : id_of(options.to);
+  if (to != 0 && roster.find(to) == nullptr)
+    throw Stop(ExitCode::failed, no_such_server(options.to, roster));
+  const ClusterView after = session.achieve(Transfer{to});
+  print_either(options.json, {{"steerer", after.steerer()->name}, {"epoch", after.epoch()}},
+               fmt::format("{} steers, in epoch {}.\n", after.steerer()->name, after.epoch()));
 }
 
 }  // namespace sc::cli

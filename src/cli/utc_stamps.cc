@@ -2,8 +2,7 @@
 
 #include <spanclock/spanclock.h>
 
-#include <charconv>
-
+#include "base/number.h"
 #include "ledger/event.h"
 
 namespace sc::cli {
@@ -21,12 +20,6 @@ std::optional<int64_t> time_of_date(std::string_view text) {
   return ledger::time_of_id(id.replace(0, size, text));
 }
 
-template <class T>
-bool read_whole(std::string_view text, T& number, int base) {
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), number, base);
-  return error == std::errc{} && end == text.end();
-}
-
 }  // namespace
 
 Result<ClusterTime> parse_stamp(std::string_view text) {
@@ -35,7 +28,7 @@ Result<ClusterTime> parse_stamp(std::string_view text) {
     text = text.substr(1, text.size() - 2);
   std::optional<int64_t> time = ledger::time_of_id(text);
   if (!time) time = time_of_date(text);
-  if (int64_t number = 0; !time && read_whole(text, number, 10)) time = number;
+  if (!time) time = parse_number<int64_t>(text);
   if (!time || Duration{*time} < kEarliestStamp || Duration{*time} > kLargestDuration - 48h) {
     return fail(
         "{} is no stamp; give nanoseconds since 1970, an id, or a date as 2027-01-06T09:30:00",
@@ -47,11 +40,11 @@ Result<ClusterTime> parse_stamp(std::string_view text) {
 Result<Span> parse_span(std::string_view text) {
   text = ledger::trimmed(text);
   const size_t gap = text.find_first_of(text.find(',') != std::string_view::npos ? "," : " \t");
-  const auto earliest = parse_stamp(text.substr(0, gap));
-  const auto latest = gap == std::string_view::npos ? earliest : parse_stamp(text.substr(gap + 1));
-  if (!earliest || !latest) return tl::unexpected((earliest ? latest : earliest).error());
-  if (*earliest > *latest) return fail("{} ends before it begins", ledger::shown(text));
-  return Span{*earliest, *latest};
+  const ClusterTime earliest = TRY(parse_stamp(text.substr(0, gap)));
+  const ClusterTime latest =
+      TRY(gap == std::string_view::npos ? earliest : parse_stamp(text.substr(gap + 1)));
+  if (earliest > latest) return fail("{} ends before it begins", ledger::shown(text));
+  return Span{earliest, latest};
 }
 
 std::string timescale_text(const utc_log::Timescale& timescale) {
@@ -67,10 +60,10 @@ Result<utc_log::Timescale> parse_timescale(const std::string& text) {
   utc_log::Timescale timescale{.id = kClusterScope};
   const std::string_view view = text;
   const size_t era = view.find('/') + 1;
-  read_whole(view.substr(0, era - 1), timescale.cluster, 16);
-  read_whole(view.substr(era, view.rfind('/') - era), timescale.era, 10);
+  timescale.cluster = parse_number<uint64_t>(view.substr(0, era - 1), 16).value_or(0);
+  timescale.era = parse_number<uint64_t>(view.substr(era, view.rfind('/') - era), 10).value_or(0);
   if (const size_t id = view.find(':'); id != std::string_view::npos)
-    read_whole(view.substr(id + 1), timescale.id, 16);
+    timescale.id = parse_number<uint64_t>(view.substr(id + 1), 16).value_or(0);
   for (const Scope scope : kScopes) {
     timescale.scope = scope;
     if (timescale_text(timescale) == text) return timescale;

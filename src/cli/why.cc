@@ -5,6 +5,7 @@
 
 #include "admin/text.h"
 #include "admin/utc.h"
+#include "base/contains.h"
 #include "cli/commands.h"
 #include "cli/explanation.h"
 #include "feeds/wall.h"
@@ -37,14 +38,10 @@ Json source_json(const SourceReport& source, const HostState& state) {
           {"heard_ago_ns", state.now ? if_heard(*state.now - source.heard) : Json()}};
 }
 
-Json scopes_json(const HostStates& states) {
-  Json scopes = Json::array();
-  for (const HostState& state : states) {
-    scopes.push_back({{"name", state.scope_name},
-                      {"kind", name_of(state.scope)},
-                      {"half_width_ns", half_width_json(state)}});
-  }
-  return scopes;
+Json scope_json(const HostState& state) {
+  return {{"name", state.scope_name},
+          {"kind", name_of(state.scope)},
+          {"half_width_ns", half_width_json(state)}};
 }
 
 Json utc_json(const HostState& state) {
@@ -56,9 +53,8 @@ Json utc_json(const HostState& state) {
 
 Json why_json(const HostState& state, const HostStates& all) {
   const Explanation why = explain(state);
-  Json sources = Json::array();
-  for (const SourceReport& source : sources_of(state))
-    sources.push_back(source_json(source, state));
+  const auto sources =
+      mapped(sources_of(state), [&](const auto& one) { return source_json(one, state); });
   const DoubtfulWindow& doubt = state.doubtful;
   return {{"state", state.agent_silent() ? "stopped" : wording(state.state()).name},
           {"scope", state.scope_name},
@@ -68,7 +64,7 @@ Json why_json(const HostState& state, const HostStates& all) {
           {"ends_in_ns", ns_or_null(why.ends_in)},
           {"refuses_in_ns", ns_or_null(why.refuses_in)},
           {"warnings", state.warnings()},
-          {"scopes", scopes_json(all)},
+          {"scopes", mapped(all, scope_json)},
           {"utc", utc_json(state)},
           {"age_ns", ns_or_null(state.age)},
           {"poll_ns", state.report.poll.count()},
@@ -150,12 +146,12 @@ std::string sources_text(const HostState& state) {
 
 // The best of a few tries, since a pause between the clocks' readings adds to one.
 Result<Duration> wall_offset_bound(const HostOptions& options) {
-  const auto clock = open_clock(options.page, options.scope.empty() ? "cluster" : options.scope);
-  if (!clock) return tl::unexpected(clock.error());
+  const ClockHandle clock =
+      TRY(open_clock(options.page, options.scope.empty() ? "cluster" : options.scope));
   Duration least = Duration::max();
   for (int i = 0; i < 3; ++i) {
     WallAndSpan sample;
-    const int error = sample_wall(clock->get(), sample);
+    const int error = sample_wall(clock.get(), sample);
     if (error != SPANCLOCK_OK) return fail("{}", spanclock_strerror(error));
     least = std::min(least, sample.offset_bound());
   }
@@ -164,20 +160,14 @@ Result<Duration> wall_offset_bound(const HostOptions& options) {
 
 }  // namespace
 
-ExitCode run_why(const HostOptions& options) {
-  const auto all = inspect_scopes(options.page);
-  const auto state =
-      all.and_then([&](const HostStates& s) { return choose_scope(s, options.scope); });
-  if (!state) return complain(ExitCode::failed, state.error());
-  if (options.json) {
-    print_json(why_json(*state, *all));
-  } else {
-    print(summary_text(*state) + parts_text(*state) + scopes_text(*all) + sources_text(*state));
-  }
-  return ExitCode::ok;
+void run_why(const HostOptions& options) {
+  const HostStates all = or_stop(inspect_scopes(options.page));
+  const HostState state = or_stop(choose_scope(all, options.scope));
+  print_either(options.json, why_json(state, all),
+               summary_text(state) + parts_text(state) + scopes_text(all) + sources_text(state));
 }
 
-ExitCode run_health(const HealthOptions& options) {
+void run_health(const HealthOptions& options) {
   const auto state = inspect_scopes(options.page).and_then([&](const HostStates& all) {
     return options.scope.empty() ? worst_scope(all, options.limit)
                                  : choose_scope(all, options.scope);
@@ -204,7 +194,7 @@ ExitCode run_health(const HealthOptions& options) {
     say("unhealthy: {}", health.error());
   }
   if (state && state->unused_vmclock) warn(*state->unused_vmclock);
-  return health ? ExitCode::ok : ExitCode::unhealthy;
+  if (!health) throw Stop(ExitCode::unhealthy);
 }
 
 }  // namespace sc::cli

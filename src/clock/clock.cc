@@ -60,14 +60,12 @@ Clock::Clock(std::shared_ptr<ClockSource> source, const OscillatorGuard& guard)
     : source_(std::move(source)), own_(source_), guard_(guard) {}
 
 Result<Clock> Clock::open(const ClockOptions& options, const std::optional<Baseline>& saved) {
-  auto opened = ClockSource::open(options);
-  if (!opened) return tl::unexpected(opened.error());
-  auto source = std::make_shared<ClockSource>(std::move(*opened));
+  ClockSource opened = TRY(ClockSource::open(options));
+  auto source = std::make_shared<ClockSource>(std::move(opened));
   if (saved && saved->oscillator != 0 && saved->valid() && !saved->broken(source->read()))
     return Clock(std::move(source), OscillatorGuard(*saved, random_u64()));
-  const auto guard = new_guard(*source);
-  if (!guard) return tl::unexpected(guard.error());
-  return Clock(std::move(source), *guard);
+  const OscillatorGuard guard = TRY(new_guard(*source));
+  return Clock(std::move(source), guard);
 }
 
 Clock::Reading Clock::read() {

@@ -3,11 +3,10 @@
 #include <linux/magic.h>
 #include <sys/vfs.h>
 
-#include <algorithm>
 #include <atomic>
-#include <charconv>
 #include <cstdlib>
 
+#include "base/number.h"
 #include "clock/mapping.h"
 #include "os/files.h"
 
@@ -45,11 +44,10 @@ Result<uint64_t> boot_id() {
   auto text = read_file(kBootId);
   if (!text) return fail("{}; /proc must be mounted", text.error());
   std::erase(*text, '-');
-  uint64_t id = 0;
-  if (text->size() < 16 ||
-      std::from_chars(text->data(), text->data() + 16, id, 16).ec != std::errc{})
-    return fail("{} holds no boot id", kBootId);
-  return id;
+  const auto id =
+      text->size() < 16 ? std::nullopt : parse_number<uint64_t>(text->substr(0, 16), 16);
+  if (!id) return fail("{} holds no boot id", kBootId);
+  return *id;
 }
 
 // From a line "CLOCK SECONDS NANOSECONDS".
@@ -95,14 +93,12 @@ bool counter_is_cycles() {
 }
 
 Result<Machine> Machine::identify() {
-  const auto boot = boot_id();
-  if (!boot) return tl::unexpected(boot.error());
-  const auto offsets = namespace_offsets();
-  if (!offsets) return tl::unexpected(offsets.error());
+  const uint64_t boot = TRY(boot_id());
+  const std::string offsets = TRY(namespace_offsets());
   struct statfs filesystem{};
   const bool hidden = statfs(kBootId, &filesystem) == 0 && filesystem.f_type != PROC_SUPER_MAGIC;
-  return Machine{*boot, namespace_offset(*offsets, "monotonic"),
-                 namespace_offset(*offsets, "boottime"), hidden};
+  return Machine{boot, namespace_offset(offsets, "monotonic"),
+                 namespace_offset(offsets, "boottime"), hidden};
 }
 
 RawReading Machine::read() const {

@@ -3,12 +3,12 @@
 #include <fcntl.h>
 #include <pthread.h>
 
-#include <charconv>
 #include <map>
 #include <mutex>
 #include <thread>
 
 #include "base/check.h"
+#include "base/number.h"
 #include "clock/mapping.h"
 #include "os/entropy.h"
 #include "os/files.h"
@@ -67,11 +67,9 @@ class SharedFiles {
 std::pair<std::string, size_t> split_name(const std::string& name) {
   const size_t mark = name.rfind('#');
   if (mark == std::string::npos) return {name, 0};
-  uint32_t index = 0;
-  const char* end = name.data() + name.size();
-  const auto parsed = std::from_chars(name.data() + mark + 1, end, index);
-  if (parsed.ec != std::errc{} || parsed.ptr != end) return {name, 0};
-  return {name.substr(0, mark), index};
+  const auto index = parse_number<uint32_t>(name.substr(mark + 1));
+  if (!index) return {name, 0};
+  return {name.substr(0, mark), *index};
 }
 
 Result<std::shared_ptr<Mapping>> map_for_writing(const std::string& path, size_t size) {
@@ -91,22 +89,18 @@ Result<std::shared_ptr<Mapping>> map_for_writing(const std::string& path, size_t
 }  // namespace
 
 Result<SoftwareClocks> SoftwareClocks::open_or_create(const std::string& path, size_t count) {
-  const auto machine = Machine::identify();
-  if (!machine) return tl::unexpected(machine.error());
-  auto file = map_for_writing(path, offset_of(count));
-  if (!file) return tl::unexpected(file.error());
-
+  const Machine machine = TRY(Machine::identify());
   SoftwareClocks clocks;
   clocks.path_ = std::filesystem::absolute(path);
-  clocks.file_ = std::move(*file);
+  clocks.file_ = TRY(map_for_writing(path, offset_of(count)));
   clocks.count_ = count;
-  clocks.machine_ = *machine;
+  clocks.machine_ = machine;
   Header& header = *clocks.file_->at<Header>();
-  const size_t kept = header.machine_boot == machine->boot ? header.count.load() : 0;
+  const size_t kept = header.machine_boot == machine.boot ? header.count.load() : 0;
   Random boots(random_u64());
-  for (size_t i = kept; i < count; ++i) clocks.twin(i).store({{machine->counter(), 0, boots()}});
+  for (size_t i = kept; i < count; ++i) clocks.twin(i).store({{machine.counter(), 0, boots()}});
   header.count = std::max(kept, count);
-  header.machine_boot = machine->boot;
+  header.machine_boot = machine.boot;
   header.magic = kMagic;
   return clocks;
 }

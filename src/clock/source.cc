@@ -3,7 +3,6 @@
 #include <filesystem>
 
 #include "clock/mapping.h"
-
 #include "os/fd.h"
 
 namespace sc {
@@ -47,18 +46,13 @@ std::optional<std::string> unused_vmclock(const ClockOptions& in_use) {
 }
 
 Result<ClockSource> ClockSource::open(const ClockOptions& options) {
-  const auto machine = Machine::identify();
-  if (!machine) return tl::unexpected(machine.error());
   ClockSource source;
-  source.machine_ = *machine;
+  source.machine_ = TRY(Machine::identify());
   source.options_ = settled(options);
-  if (!options.software_clock.empty()) {
-    auto software = SoftwareClock::open(source.options_.software_clock, machine->boot);
-    if (!software) return tl::unexpected(software.error());
-    source.software_ = std::move(*software);
-  }
-  if (const auto opened = source.open_vmclock(source.options_.vmclock); !opened)
-    return tl::unexpected(opened.error());
+  if (!options.software_clock.empty())
+    source.software_ =
+        TRY(SoftwareClock::open(source.options_.software_clock, source.machine_.boot));
+  TRY(source.open_vmclock(source.options_.vmclock));
   source.wants_default_vmclock_ = options == ClockOptions{};
   return source;
 }

@@ -12,10 +12,39 @@
 
 namespace sc {
 
+// The two copies. Each Twin has one, and more of its value may be kept in another elsewhere: store
+// that first, under the Twin's next generation. Load it within a Look, and it is as whole as that.
+template <class T>
+class Companion {
+ public:
+  static_assert(std::has_unique_object_representations_v<T> && sizeof(T) % 8 == 0);
+
+  uint64_t word(uint64_t generation, size_t at) const {
+    return copies_[index(generation)][at].load(std::memory_order_acquire);
+  }
+  T load(uint64_t generation) const {
+    Words words;
+    for (size_t i = 0; i < kWords; ++i) words[i] = word(generation, i);
+    return std::bit_cast<T>(words);
+  }
+  void store(uint64_t generation, const T& value) {
+    const auto words = std::bit_cast<Words>(value);
+    for (size_t i = 0; i < kWords; ++i)
+      copies_[index(generation)][i].store(words[i], std::memory_order_release);
+  }
+
+ private:
+  static constexpr size_t kWords = sizeof(T) / 8;
+  using Words = std::array<uint64_t, kWords>;
+
+  static size_t index(uint64_t generation) { return generation & 1; }
+
+  std::array<std::array<std::atomic<uint64_t>, kWords>, 2> copies_;
+};
+
 template <class T>
 class Twin {
  public:
-  static_assert(std::has_unique_object_representations_v<T> && sizeof(T) % 8 == 0);
   static_assert(std::atomic<uint64_t>::is_always_lock_free);
 
   // A look at the current copy, in place. What it gave is whole if `current()` holds afterwards.
@@ -36,14 +65,9 @@ class Twin {
     // The one-word field that lies `offset` bytes into the value.
     template <class Field = uint64_t>
     Field field(size_t offset) const {
-      const Copy& copy = twin_->copies_[index(generation_)];
-      return std::bit_cast<Field>(copy[offset / 8].load(std::memory_order_acquire));
+      return std::bit_cast<Field>(twin_->copies_.word(generation_, offset / 8));
     }
-    T whole() const {
-      Words words;
-      for (size_t i = 0; i < kWords; ++i) words[i] = field(8 * i);
-      return std::bit_cast<T>(words);
-    }
+    T whole() const { return twin_->copies_.load(generation_); }
 
    private:
     const Twin* twin_;
@@ -68,46 +92,13 @@ class Twin {
 
   void store(const T& value) {
     const uint64_t next = next_generation();
-    const auto words = std::bit_cast<Words>(value);
-    Copy& copy = copies_[index(next)];
-    for (size_t i = 0; i < kWords; ++i) copy[i].store(words[i], std::memory_order_release);
+    copies_.store(next, value);
     generation_.store(next, std::memory_order_release);
   }
 
  private:
-  static constexpr size_t kWords = sizeof(T) / 8;
-  using Words = std::array<uint64_t, kWords>;
-  using Copy = std::array<std::atomic<uint64_t>, kWords>;
-
-  static size_t index(uint64_t generation) { return generation & 1; }
-
   alignas(64) std::atomic<uint64_t> generation_;
-  alignas(64) std::array<Copy, 2> copies_;
-};
-
-// More of a Twin's value, kept elsewhere. Store it first, under the Twin's next generation. Load it
-// within a Look, and it is as whole as that.
-template <class T>
-class Companion {
- public:
-  static_assert(std::has_unique_object_representations_v<T> && sizeof(T) % 8 == 0);
-
-  T load(uint64_t generation) const {
-    Words words;
-    for (size_t i = 0; i < words.size(); ++i)
-      words[i] = copies_[generation & 1][i].load(std::memory_order_acquire);
-    return std::bit_cast<T>(words);
-  }
-  void store(uint64_t generation, const T& value) {
-    const auto words = std::bit_cast<Words>(value);
-    for (size_t i = 0; i < words.size(); ++i)
-      copies_[generation & 1][i].store(words[i], std::memory_order_release);
-  }
-
- private:
-  using Words = std::array<uint64_t, sizeof(T) / 8>;
-
-  std::array<std::array<std::atomic<uint64_t>, sizeof(T) / 8>, 2> copies_;
+  alignas(64) Companion<T> copies_;
 };
 
 }  // namespace sc

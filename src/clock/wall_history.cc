@@ -22,7 +22,7 @@ bool slewed_hard(const WallSample& last, const WallSample& next) {
 
 void WallHistory::add(const WallSample& next) {
   if (count_ > 0 && next.steps != sample(0).steps) clear();
-  if (count_ > 0 && slewed_hard(sample(0), next)) wary_until_ = next.after + kWaryFor;
+  if (count_ > 0 && slewed_hard(sample(0), next)) fast_slew_until_ = next.after + kFastSlewLasts;
   if (count_ < 2 || next.after - sample(1).after > kSpacing) {
     newest_ = (newest_ + 1) % kKept;
     count_ = std::min(count_ + 1, kKept);

@@ -46,7 +46,7 @@ class WallHistory {
  private:
   static constexpr size_t kKept = 128;
   static constexpr Duration kSpacing = 500us;  // closer samples are thinned out
-  static constexpr Duration kWaryFor = 64s;
+  static constexpr Duration kFastSlewLasts = 64s;
 
   // `age` 0 is the newest.
   const WallSample& sample(size_t age) const { return ring_[(newest_ + kKept - age) % kKept]; }
@@ -54,10 +54,10 @@ class WallHistory {
   size_t age_before(Duration stamp) const;
   // The slew that is assumed not to be passed in both directions.
   int64_t assumed_slew() const {
-    return sample(0).after < wary_until_ ? kFastestSlew : kGentleSlew;
+    return sample(0).after < fast_slew_until_ ? kFastestSlew : kGentleSlew;
   }
 
-  Duration wary_until_ = Duration::min();
+  Duration fast_slew_until_ = Duration::min();
   std::array<WallSample, kKept> ring_{};
   size_t newest_ = 0;
   size_t count_ = 0;

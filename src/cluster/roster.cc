@@ -61,10 +61,6 @@ PerScope<ScopeId> Settings::scopes_of(SiteId site) const {
   return {{kClusterScope, region ? id_of(region->name) : 0, site}};
 }
 
-std::vector<ServerId> Settings::reference_ids() const {
-  std::vector<ServerId> ids(utc_references.size());
-  std::ranges::transform(utc_references, ids.begin(), id_of);
-  return ids;
-}
+std::vector<ServerId> Settings::reference_ids() const { return mapped(utc_references, id_of); }
 
 }  // namespace sc

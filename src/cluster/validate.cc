@@ -27,6 +27,15 @@ class Names {
     }
     return {};
   }
+  // A setting that lists each name once.
+  Result<> add_list(std::string_view setting, const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      TRY(add(name));
+      if (std::ranges::count(names, name) > 1)
+        return fail("{} names '{}' twice; keep one", setting, name);
+    }
+    return {};
+  }
   size_t size() const { return by_id_.size(); }
 
  private:
@@ -64,14 +73,13 @@ Result<> validate_members(const std::vector<Member>& members, Names& sites) {
   std::map<Address, std::string> wide;
   for (const Member& member : members) {
     const size_t before = servers.size();
-    auto sound = servers.add(member.name);
-    if (sound && servers.size() == before) {
+    TRY(servers.add(member.name));
+    if (servers.size() == before) {
       return fail("two servers are named '{}'; give each its own name", member.name);
     }
-    if (sound) sound = sites.add(member.site);
-    if (sound) sound = claim_ports(member, member.address, local[member.site_id()]);
-    if (sound) sound = claim_ports(member, member.wan_address, wide);
-    if (!sound) return sound;
+    TRY(sites.add(member.site));
+    TRY(claim_ports(member, member.address, local[member.site_id()]));
+    TRY(claim_ports(member, member.wan_address, wide));
   }
   return {};
 }
@@ -90,17 +98,16 @@ Result<> validate_rates(const Settings& settings) {
     return fail("slew_ppm is {}; use more than oscillator_ppm ({}), and at most {}",
                 settings.slew_ppm, settings.oscillator_ppm, kLargestPpm);
   }
-  auto sound = within("the refusal limit", settings.refuse, 1ms, 250ms);
-  if (sound) sound = within("the frame period", settings.frame_period, 1ms, 10s);
-  if (sound) sound = within("the takeover time", settings.takeover_after, 20ms, 60s);
-  if (sound) sound = within("the hosts' poll period", settings.host_poll, 1ms, 60s);
-  return sound;
+  TRY(within("the refusal limit", settings.refuse, 1ms, 250ms));
+  TRY(within("the frame period", settings.frame_period, 1ms, 10s));
+  TRY(within("the takeover time", settings.takeover_after, 20ms, 60s));
+  return within("the hosts' poll period", settings.host_poll, 1ms, 60s);
 }
 
 Result<> validate_places(const std::vector<Place>& places, Names& sites) {
   std::set<std::string> placed;
   for (const Place& place : places) {
-    if (auto named = sites.add(place.site); !named) return named;
+    TRY(sites.add(place.site));
     if (!placed.insert(place.site).second) {
       return fail("site '{}' has coordinates twice; keep one pair", place.site);
     }
@@ -115,10 +122,9 @@ Result<> validate_places(const std::vector<Place>& places, Names& sites) {
 Result<> validate_floors(const std::vector<DeclaredFloor>& floors, Names& sites) {
   std::set<std::pair<std::string, std::string>> pairs;
   for (const auto& [a, b, floor] : floors) {
-    auto sound = sites.add(a);
-    if (sound) sound = sites.add(b);
-    if (sound) sound = within(fmt::format("the floor between '{}' and '{}'", a, b), floor, 0s, 1s);
-    if (!sound) return sound;
+    TRY(sites.add(a));
+    TRY(sites.add(b));
+    TRY(within(fmt::format("the floor between '{}' and '{}'", a, b), floor, 0s, 1s));
     if (a == b) return fail("a floor joins site '{}' to itself; name two sites", a);
     if (!pairs.insert(std::minmax(a, b)).second) {
       return fail("the floor between '{}' and '{}' is given twice; keep one", a, b);
@@ -134,11 +140,8 @@ Result<> validate_anchors(const Roster& roster, Names& sites) {
     return fail("anchors_per_site is {}; use {} to {}", each, kFewestAnchorsPerSite,
                 kMostAnchorsPerSite);
   }
+  TRY(sites.add_list("anchor_sites", chosen));
   for (const std::string& site : chosen) {
-    if (auto named = sites.add(site); !named) return named;
-    if (std::ranges::count(chosen, site) > 1) {
-      return fail("anchor_sites names '{}' twice; keep one", site);
-    }
     if (std::ranges::count(roster.members, site, &Member::site) == 0) {
       return fail("anchor_sites names '{}', which would have no server; take it off that list",
                   site);
@@ -157,12 +160,7 @@ Result<> validate_unmasked(const Settings& settings, Names& sites) {
   // An older release would drop the list, and so disagree about the roster.
   if (!declared.empty() && settings.feature_level < kDeclaredSitesLevel)
     return fail("no site can be declared unmasked yet; {}", raise_level());
-  for (const std::string& site : declared) {
-    if (auto named = sites.add(site); !named) return named;
-    if (std::ranges::count(declared, site) > 1)
-      return fail("unmasked_sites names '{}' twice; keep one", site);
-  }
-  return {};
+  return sites.add_list("unmasked_sites", declared);
 }
 
 Result<> validate_regions(const std::vector<Region>& regions, Names& sites) {
@@ -170,7 +168,7 @@ Result<> validate_regions(const std::vector<Region>& regions, Names& sites) {
   std::map<std::string, std::string> region_of;
   for (const auto& [name, members] : regions) {
     const size_t before = names.size();
-    if (auto named = names.add(name); !named) return named;
+    TRY(names.add(name));
     if (names.size() == before) {
       return fail("two regions are named '{}'; give each its own name", name);
     }
@@ -179,7 +177,7 @@ Result<> validate_regions(const std::vector<Region>& regions, Names& sites) {
     }
     if (members.empty()) return fail("region '{}' has no site; give it one, or remove it", name);
     for (const std::string& site : members) {
-      if (auto named = sites.add(site); !named) return named;
+      TRY(sites.add(site));
       const auto [holder, first] = region_of.emplace(site, name);
       if (first) continue;
       if (holder->second == name) return fail("region '{}' names '{}' twice; keep one", name, site);
@@ -196,9 +194,7 @@ Result<> validate_host_sites(const std::vector<std::string>& host_sites) {
                 kMostHostSites);
   }
   Names names("site");
-  for (const std::string& site : host_sites) {
-    if (auto named = names.add(site); !named) return named;
-  }
+  for (const std::string& site : host_sites) TRY(names.add(site));
   return {};
 }
 
@@ -208,13 +204,7 @@ Result<> validate_references(const std::vector<std::string>& references) {
     return fail("{} references for UTC are too many; the limit is {}", references.size(),
                 kMostUtcReferences);
   }
-  Names names("server");
-  for (const std::string& server : references) {
-    if (auto named = names.add(server); !named) return named;
-    if (std::ranges::count(references, server) > 1)
-      return fail("utc_references names '{}' twice; keep one", server);
-  }
-  return {};
+  return Names("server").add_list("utc_references", references);
 }
 
 }  // namespace
@@ -226,23 +216,23 @@ Result<> validate(const std::vector<Region>& regions) {
 
 Result<> validate(const Roster& roster) {
   Names sites("site");
-  auto sound = validate_members(roster.members, sites);
-  if (sound) sound = validate_rates(roster.settings);
-  if (sound) sound = validate_places(roster.settings.places, sites);
-  if (sound) sound = validate_floors(roster.settings.floors, sites);
-  if (sound) sound = validate_anchors(roster, sites);
-  if (sound) sound = validate_unmasked(roster.settings, sites);
-  if (sound) sound = validate_regions(roster.settings.regions, sites);
-  if (sound) sound = validate_host_sites(roster.settings.host_sites);
-  if (sound) sound = validate_references(roster.settings.utc_references);
-  if (sound && sites.size() > kMostSites) {
+  TRY(validate_members(roster.members, sites));
+  TRY(validate_rates(roster.settings));
+  TRY(validate_places(roster.settings.places, sites));
+  TRY(validate_floors(roster.settings.floors, sites));
+  TRY(validate_anchors(roster, sites));
+  TRY(validate_unmasked(roster.settings, sites));
+  TRY(validate_regions(roster.settings.regions, sites));
+  TRY(validate_host_sites(roster.settings.host_sites));
+  TRY(validate_references(roster.settings.utc_references));
+  if (sites.size() > kMostSites) {
     return fail("{} sites are too many; the limit is {}", sites.size(), kMostSites);
   }
-  return sound;
+  return {};
 }
 
 Result<> validate_change(const Roster& before, const Roster& after) {
-  if (auto sound = validate(after); !sound) return sound;
+  TRY(validate(after));
   for (const Member& member : after.members) {
     const SiteId site = member.site_id();
     if (after.settings.feature_level < kDeclaredSitesLevel &&

@@ -107,29 +107,28 @@ std::vector<Region> read_regions(const Table& top, const std::vector<std::string
 }
 
 Result<Description> load_description(const Path& file) {
-  const auto top = Table::load(file);
-  if (!top) return tl::unexpected(top.error());
+  const Table top = TRY(Table::load(file));
   Description description;
   Roster& roster = description.roster;
-  top->require({"server"});
-  for (const Table& entry : top->tables("server")) {
+  top.require({"server"});
+  for (const Table& entry : top.tables("server")) {
     roster.members.push_back(read_member(entry, description.host_names));
     note_site(entry, "site", roster.members.back().site, description.sites);
     if (roster.members.size() <= kMostServers + 1) check_so_far(entry, roster);
   }
-  for (const Table& entry : top->tables("site")) {
+  for (const Table& entry : top.tables("site")) {
     read_site(entry, description);
     check_so_far(entry, roster);
   }
-  for (const Table& entry : top->tables("floor")) {
+  for (const Table& entry : top.tables("floor")) {
     read_floor(entry, description);
     check_so_far(entry, roster);
   }
-  const Table table = top->table("settings");
+  const Table table = top.table("settings");
   Settings settings = read_settings(table, description.sites);
   settings.places = std::move(roster.settings.places);
   settings.floors = std::move(roster.settings.floors);
-  settings.regions = read_regions(*top, description.sites);
+  settings.regions = read_regions(top, description.sites);
   settings.utc_references = table.texts("utc_references").value_or(settings.utc_references);
   settings.unmasked_sites = table.texts("unmasked_sites").value_or(settings.unmasked_sites);
   check_sites(table, "unmasked_sites", settings.unmasked_sites, description.sites);
@@ -139,7 +138,7 @@ Result<Description> load_description(const Path& file) {
   }
   roster.settings = std::move(settings);
   check_so_far(table, roster);
-  return top->finish(std::move(description));
+  return top.finish(std::move(description));
 }
 
 }  // namespace sc

@@ -3,9 +3,9 @@
 #include <sodium.h>
 
 #include <algorithm>
-#include <charconv>
 #include <limits>
 
+#include "base/number.h"
 #include "config/table.h"
 #include "os/entropy.h"
 
@@ -67,13 +67,9 @@ Result<> write_secret(const Path& file, const std::string& text, Sync sync) {
 
 uint64_t read_id(const Table& table, std::string_view key) {
   table.require({key});
-  const std::string text = table.text(key).value_or("0");
-  uint64_t id = 0;
-  const auto [stop, error] = std::from_chars(text.data(), text.data() + text.size(), id, 16);
-  if (error != std::errc{} || stop != text.data() + text.size()) {
-    table.reject(key, "must be 16 hexadecimal digits; copy the file again");
-  }
-  return id;
+  const auto id = parse_number<uint64_t>(table.text(key).value_or("0"), 16);
+  if (!id) table.reject(key, "must be 16 hexadecimal digits; copy the file again");
+  return id.value_or(0);
 }
 
 KeyRing read_ring(const Table& top, std::string_view name) {
@@ -100,20 +96,19 @@ KeyRing read_ring(const Table& top, std::string_view name) {
 }
 
 Result<Table> open_keys(const Path& file, std::string_view kind) {
-  auto top = Table::load(file);
-  if (!top) return top;
+  Table top = TRY(Table::load(file));
   std::error_code ignored;
   using std::filesystem::perms;
   if ((status(file, ignored).permissions() & (perms::others_read | perms::others_write)) !=
       perms::none) {
     return fail("{0}: every user has access to these keys; run chmod 600 {0}", file.native());
   }
-  top->require({"version", "kind"});
-  if (top->integer("version", 0, std::numeric_limits<int64_t>::max()) != kFormat) {
-    top->reject("version", fmt::format("is not {}, the only one this program reads", kFormat));
+  top.require({"version", "kind"});
+  if (top.integer("version", 0, std::numeric_limits<int64_t>::max()) != kFormat) {
+    top.reject("version", fmt::format("is not {}, the only one this program reads", kFormat));
   }
-  if (const auto found = top->text("kind"); found && *found != kind) {
-    top->reject("kind", fmt::format("is {}; give a file of {} keys", toml_string(*found), kind));
+  if (const auto found = top.text("kind"); found && *found != kind) {
+    top.reject("kind", fmt::format("is {}; give a file of {} keys", toml_string(*found), kind));
   }
   return top;
 }
@@ -131,30 +126,24 @@ HostKeys host_keys_of(const ServerKeys& keys, uint64_t id) {
 }
 
 Result<ServerKeys> rotated(ServerKeys keys, RotationStep step) {
-  for (KeyRing* ring : {&keys.server, &keys.admin, &keys.host_master}) {
-    if (const auto done = rotate(*ring, step); !done) return tl::unexpected(done.error());
-  }
+  for (KeyRing* ring : {&keys.server, &keys.admin, &keys.host_master}) TRY(rotate(*ring, step));
   return keys;
 }
 
 Result<ServerKeys> load_server_keys(const Path& file) {
-  return open_keys(file, "server").and_then([](const Table& top) {
-    return top.finish(ServerKeys{read_id(top, "cluster"), read_ring(top, "server"),
-                                 read_ring(top, "admin"), read_ring(top, "host_master")});
-  });
+  const Table top = TRY(open_keys(file, "server"));
+  return top.finish(ServerKeys{read_id(top, "cluster"), read_ring(top, "server"),
+                               read_ring(top, "admin"), read_ring(top, "host_master")});
 }
 
 Result<AdminKeys> load_admin_keys(const Path& file) {
-  return open_keys(file, "admin").and_then([](const Table& top) {
-    return top.finish(AdminKeys{read_id(top, "cluster"), read_ring(top, "admin")});
-  });
+  const Table top = TRY(open_keys(file, "admin"));
+  return top.finish(AdminKeys{read_id(top, "cluster"), read_ring(top, "admin")});
 }
 
 Result<HostKeys> load_host_keys(const Path& file) {
-  return open_keys(file, "host").and_then([](const Table& top) {
-    return top.finish(
-        HostKeys{read_id(top, "cluster"), read_id(top, "id"), read_ring(top, "host")});
-  });
+  const Table top = TRY(open_keys(file, "host"));
+  return top.finish(HostKeys{read_id(top, "cluster"), read_id(top, "id"), read_ring(top, "host")});
 }
 
 Result<> write_keys(const Path& file, const ServerKeys& keys, Sync sync) {

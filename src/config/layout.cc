@@ -36,12 +36,11 @@ Result<> write_server(const Layout& layout, const ServerKeys& keys, const Member
                       .http = http_address(self.address),
                       .host_names = options.host_names};
   if (options.adjust_server) options.adjust_server(config);
-  auto done = make_folder(layout.server_folder(self.name), options.sync);
-  if (done) done = make_folder(config.data_dir, options.sync, kDataFolderMode);
-  if (done) done = write_keys(config.keys, keys, options.sync);
-  if (done && record) done = replace_file(state_file(config.data_dir), *record, options.sync);
-  if (done) done = write_config(layout.server_config(self.name), config, options.sync);
-  return done;
+  TRY(make_folder(layout.server_folder(self.name), options.sync));
+  TRY(make_folder(config.data_dir, options.sync, kDataFolderMode));
+  TRY(write_keys(config.keys, keys, options.sync));
+  if (record) TRY(replace_file(state_file(config.data_dir), *record, options.sync));
+  return write_config(layout.server_config(self.name), config, options.sync);
 }
 
 Result<> write_site(const Layout& layout, const ServerKeys& keys, const std::string& site,
@@ -50,34 +49,30 @@ Result<> write_site(const Layout& layout, const ServerKeys& keys, const std::str
                      .seeds = seeds_for(site, members, options.host_names),
                      .keys = layout.host_keys(site)};
   if (options.adjust_agent) options.adjust_agent(config);
-  auto done = make_folder(layout.site_folder(site), options.sync);
-  if (done) done = write_keys(config.keys, host_keys_of(keys, random_u64()), options.sync);
-  if (done) done = write_config(layout.agent_config(site), config, options.sync);
-  return done;
+  TRY(make_folder(layout.site_folder(site), options.sync));
+  TRY(write_keys(config.keys, host_keys_of(keys, random_u64()), options.sync));
+  return write_config(layout.agent_config(site), config, options.sync);
 }
 
 Result<> write_admin(const Layout& layout, const ServerKeys& keys,
                      const std::vector<Member>& members, const HostNames& names, Sync sync) {
   AdminConfig config{.keys = layout.admin_keys()};
   for (const Member& member : members) config.seeds.push_back(names.text(member, member.address));
-  return write_keys(config.keys, admin_keys_of(keys), sync).and_then([&] {
-    return write_config(layout.admin_config(), config, sync);
-  });
+  TRY(write_keys(config.keys, admin_keys_of(keys), sync));
+  return write_config(layout.admin_config(), config, sync);
 }
 
 Result<> spread_keys(const Layout& layout, const ServerKeys& keys) {
   // First, so that a second try goes on with the same new secrets.
-  auto done = write_keys(layout.cluster_keys(), keys);
-  if (done) done = write_keys(layout.admin_keys(), admin_keys_of(keys));
-  for (const Path& file : files_below(layout.folder() / "servers", "server.keys")) {
-    if (done) done = write_keys(file, keys);
-  }
+  TRY(write_keys(layout.cluster_keys(), keys));
+  TRY(write_keys(layout.admin_keys(), admin_keys_of(keys)));
+  for (const Path& file : files_below(layout.folder() / "servers", "server.keys"))
+    TRY(write_keys(file, keys));
   for (const Path& file : files_below(layout.folder() / "hosts", "host.keys")) {
-    if (!done) break;
-    done = load_host_keys(file).and_then(
-        [&](const HostKeys& old) { return write_keys(file, host_keys_of(keys, old.id)); });
+    const HostKeys old = TRY(load_host_keys(file));
+    TRY(write_keys(file, host_keys_of(keys, old.id)));
   }
-  return done;
+  return {};
 }
 
 }  // namespace
@@ -135,7 +130,7 @@ Result<> lay_out_cluster(const Layout& layout, const Description& description,
                          LayoutOptions options) {
   options.host_names.merge(description.host_names);
   const auto& members = description.roster.members;
-  if (auto sound = validate(description.roster); !sound) return sound;
+  TRY(validate(description.roster));
   const auto laid_out = [&](const Member& member) {
     return present(layout.server_config(member.name));
   };
@@ -146,33 +141,28 @@ Result<> lay_out_cluster(const Layout& layout, const Description& description,
   const ServerKeys keys = generate_keys();
   const Bytes record = founding_record(keys.cluster, description.roster, options.first_counter,
                                        std::chrono::system_clock::now().time_since_epoch());
-  auto done = make_folder(layout.folder(), options.sync);
-  if (done) done = write_keys(layout.cluster_keys(), keys, options.sync);
-  for (const Member& member : members) {
-    if (done) done = write_server(layout, keys, member, members, record, options);
-  }
-  for (const std::string& site : description.sites) {
-    if (done) done = write_site(layout, keys, site, members, options);
-  }
-  if (done) done = write_admin(layout, keys, members, options.host_names, options.sync);
-  return done;
+  TRY(make_folder(layout.folder(), options.sync));
+  TRY(write_keys(layout.cluster_keys(), keys, options.sync));
+  for (const Member& member : members)
+    TRY(write_server(layout, keys, member, members, record, options));
+  for (const std::string& site : description.sites)
+    TRY(write_site(layout, keys, site, members, options));
+  return write_admin(layout, keys, members, options.host_names, options.sync);
 }
 
 Result<> lay_out_joiner(const Layout& layout, const Member& joiner,
                         const std::vector<Member>& members, LayoutOptions options) {
   options.host_names.merge(host_names_in(layout));
-  if (auto sound = validate(Roster{.members = {joiner}}); !sound) return sound;
-  return load_server_keys(layout.cluster_keys()).and_then([&](const ServerKeys& keys) {
-    return write_server(layout, keys, joiner, members, std::nullopt, options);
-  });
+  TRY(validate(Roster{.members = {joiner}}));
+  const ServerKeys keys = TRY(load_server_keys(layout.cluster_keys()));
+  return write_server(layout, keys, joiner, members, std::nullopt, options);
 }
 
 Result<> lay_out_site(const Layout& layout, const std::string& site,
                       const std::vector<Member>& members, LayoutOptions options) {
   options.host_names.merge(host_names_in(layout));
-  return load_server_keys(layout.cluster_keys()).and_then([&](const ServerKeys& keys) {
-    return write_site(layout, keys, site, members, options);
-  });
+  const ServerKeys keys = TRY(load_server_keys(layout.cluster_keys()));
+  return write_site(layout, keys, site, members, options);
 }
 
 Result<> rotate_keys(const Layout& layout, RotationStep step) {

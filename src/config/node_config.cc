@@ -29,57 +29,11 @@ std::string read_vmclock(const Table& top) {
   return top.text("vmclock") == "none" ? "none" : top.path("vmclock").value_or(Path{}).native();
 }
 
-Result<ServerConfig> read_server(const Table& top) {
-  ServerConfig config;
-  config.self = read_member(top, config.host_names);
-  config.listen = read_address(top, "listen");
-  config.seeds = read_seeds(top, false);
-  config.keys = read_keys_path(top);
-  if (const auto sound = validate(Roster{.members = {config.self}}); !sound) {
-    top.reject("address", fmt::format("is unusable: {}", sound.error()));
-  }
-  if (config.listen && (config.listen->port == 0 || config.listen->control().port == 0)) {
-    top.reject("listen", "must have a port from 1 to 65534");
-  }
-  config.data_dir = top.path("data_dir").value_or(config.data_dir);
-  config.note_dir = top.path("note_dir").value_or(config.note_dir);
-  config.reply_threads = top.integer("reply_threads", 0, kMostReplyThreads).value_or(0);
-  config.xdp_interface = top.text("xdp_interface").value_or("");
-  config.http = read_address(top, "http");
-  config.vmclock = read_vmclock(top);
-  config.chronyd = read_address(top, "chronyd");
-  // chronyd speaks of its own machine's wall clock.
-  if (config.chronyd && (!config.chronyd->is_loopback() || config.chronyd->port == 0))
-    top.reject("chronyd", "must be a loopback address with a port, such as 127.0.0.1:323");
-  config.leap_list =
-      top.text("leap_list") == "none" ? Path{} : top.path("leap_list").value_or(config.leap_list);
-  config.utc_log_dir = top.path("utc_log_dir").value_or(Path{});
-  const Table testing = top.table("testing");
-  config.software_clock = testing.path("software_clock").value_or(Path{});
-  config.events = testing.path("events").value_or(Path{});
-  return top.finish(std::move(config));
-}
-
-Result<AgentConfig> read_agent(const Table& top) {
-  top.require({"site"});
-  AgentConfig config{
-      .site = read_name(top, "site"), .seeds = read_seeds(top, true), .keys = read_keys_path(top)};
-  config.name = read_name(top, "name");
-  config.page = top.path("page").value_or(config.page);
-  config.poll = top.duration("poll_ms", 1ms, 1, 60'000);
-  config.listen = read_address(top, "listen");
-  config.vmclock = read_vmclock(top);
-  config.ntp = read_address(top, "ntp");
-  if (config.ntp && (!config.ntp->is_loopback() || config.ntp->port == 0)) {
-    top.reject("ntp", "must be a loopback address with a port, such as 127.0.0.1:7345");
-  }
-  config.clockbound_dir = top.path("clockbound_dir").value_or(Path{});
-  config.software_clock = top.table("testing").path("software_clock").value_or(Path{});
-  return top.finish(std::move(config));
-}
-
-Result<AdminConfig> read_admin(const Table& top) {
-  return top.finish(AdminConfig{read_seeds(top, true), read_keys_path(top)});
+std::optional<Address> read_loopback(const Table& top, std::string_view key, const char* example) {
+  const auto address = read_address(top, key);
+  if (address && (!address->is_loopback() || address->port == 0))
+    top.reject(key, fmt::format("must be a loopback address with a port, such as {}", example));
+  return address;
 }
 
 // Builds the text of one file. A value that is absent or empty is left out.
@@ -100,11 +54,6 @@ class Writer {
     const Path relative = full.lexically_relative(file_.parent_path());
     text(key, (*relative.begin() == ".." ? full : relative).native());
   }
-  void seeds(const Seeds& seeds) {
-    std::string list = "[";
-    for (const std::string& seed : seeds) list += fmt::format("\n  {},", toml_string(seed));
-    raw("seeds", list + (seeds.empty() ? "]" : "\n]"));
-  }
   void section(std::string_view name) { section_ = fmt::format("\n[{}]\n", name); }
 
   Result<> write(Sync sync) const { return replace_file(file_, as_bytes(text_), sync); }
@@ -118,15 +67,54 @@ class Writer {
 }  // namespace
 
 Result<ServerConfig> load_server_config(const Path& file) {
-  return Table::load(file).and_then(read_server);
+  const Table top = TRY(Table::load(file));
+  ServerConfig config;
+  config.self = read_member(top, config.host_names);
+  config.listen = read_address(top, "listen");
+  config.seeds = read_seeds(top, false);
+  config.keys = read_keys_path(top);
+  if (const auto sound = validate(Roster{.members = {config.self}}); !sound) {
+    top.reject("address", fmt::format("is unusable: {}", sound.error()));
+  }
+  if (config.listen && (config.listen->port == 0 || config.listen->control().port == 0)) {
+    top.reject("listen", "must have a port from 1 to 65534");
+  }
+  config.data_dir = top.path("data_dir").value_or(config.data_dir);
+  config.note_dir = top.path("note_dir").value_or(config.note_dir);
+  config.reply_threads = top.integer("reply_threads", 0, kMostReplyThreads).value_or(0);
+  config.xdp_interface = top.text("xdp_interface").value_or("");
+  config.http = read_address(top, "http");
+  config.vmclock = read_vmclock(top);
+  // chronyd speaks of its own machine's wall clock.
+  config.chronyd = read_loopback(top, "chronyd", "127.0.0.1:323");
+  config.leap_list =
+      top.text("leap_list") == "none" ? Path{} : top.path("leap_list").value_or(config.leap_list);
+  config.utc_log_dir = top.path("utc_log_dir").value_or(Path{});
+  const Table testing = top.table("testing");
+  config.software_clock = testing.path("software_clock").value_or(Path{});
+  config.events = testing.path("events").value_or(Path{});
+  return top.finish(std::move(config));
 }
 
 Result<AgentConfig> load_agent_config(const Path& file) {
-  return Table::load(file).and_then(read_agent);
+  const Table top = TRY(Table::load(file));
+  top.require({"site"});
+  AgentConfig config{
+      .site = read_name(top, "site"), .seeds = read_seeds(top, true), .keys = read_keys_path(top)};
+  config.name = read_name(top, "name");
+  config.page = top.path("page").value_or(config.page);
+  config.poll = top.duration("poll_ms", 1ms, 1, 60'000);
+  config.listen = read_address(top, "listen");
+  config.vmclock = read_vmclock(top);
+  config.ntp = read_loopback(top, "ntp", "127.0.0.1:7345");
+  config.clockbound_dir = top.path("clockbound_dir").value_or(Path{});
+  config.software_clock = top.table("testing").path("software_clock").value_or(Path{});
+  return top.finish(std::move(config));
 }
 
 Result<AdminConfig> load_admin_config(const Path& file) {
-  return Table::load(file).and_then(read_admin);
+  const Table top = TRY(Table::load(file));
+  return top.finish(AdminConfig{read_seeds(top, true), read_keys_path(top)});
 }
 
 Result<> write_config(const Path& file, const ServerConfig& config, Sync sync) {
@@ -138,7 +126,7 @@ Result<> write_config(const Path& file, const ServerConfig& config, Sync sync) {
     out.text("wan_address", config.host_names.text(config.self, config.self.wan_address));
   }
   out.address("listen", config.listen);
-  out.seeds(config.seeds);
+  out.raw("seeds", toml_list(config.seeds));
   out.path("keys", config.keys);
   out.path("data_dir", config.data_dir);
   out.path("note_dir", config.note_dir);
@@ -160,7 +148,7 @@ Result<> write_config(const Path& file, const AgentConfig& config, Sync sync) {
   Writer out(file);
   if (!config.name.empty()) out.text("name", config.name);
   out.text("site", config.site);
-  out.seeds(config.seeds);
+  out.raw("seeds", toml_list(config.seeds));
   out.path("keys", config.keys);
   out.path("page", config.page);
   if (config.poll) out.raw("poll_ms", fmt::format("{}", *config.poll / 1.0ms));
@@ -175,7 +163,7 @@ Result<> write_config(const Path& file, const AgentConfig& config, Sync sync) {
 
 Result<> write_config(const Path& file, const AdminConfig& config, Sync sync) {
   Writer out(file);
-  out.seeds(config.seeds);
+  out.raw("seeds", toml_list(config.seeds));
   out.path("keys", config.keys);
   return out.write(sync);
 }

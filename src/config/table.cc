@@ -25,7 +25,7 @@
 namespace sc {
 
 // One table of the file, and the keys that were asked of it.
-struct Table::Place {
+struct Table::Section {
   const toml::table* table = nullptr;
   std::string title;  // such as "[[server]]"; empty at the top
   std::vector<std::string> known;
@@ -40,7 +40,7 @@ struct Table::Document {
   Path file;
   toml::table root;
   std::deque<toml::table> absent;  // stand-ins for tables that the file leaves out
-  std::deque<Place> places;
+  std::deque<Section> sections;
   std::optional<std::string> bad_value;
   std::optional<std::string> missing_key;
 
@@ -48,18 +48,18 @@ struct Table::Document {
     return fmt::format("{}:{}", file.native(), std::max<uint32_t>(source.begin.line, 1));
   }
 
-  Place* place_of(const toml::table& table, std::string title) {
-    const auto found = std::ranges::find(places, &table, &Place::table);
-    return found != places.end() ? &*found : &places.emplace_back(Place{&table, std::move(title)});
+  Section* section_of(const toml::table& table, std::string title) {
+    const auto found = std::ranges::find(sections, &table, &Section::table);
+    return found != sections.end() ? &*found : &sections.emplace_back(Section{&table, std::move(title)});
   }
 
   std::optional<std::string> unknown_key() const {
-    for (const Place& place : places) {
-      for (const auto& [key, value] : *place.table) {
-        if (std::ranges::count(place.known, key.str()) != 0) continue;
+    for (const Section& section : sections) {
+      for (const auto& [key, value] : *section.table) {
+        if (std::ranges::count(section.known, key.str()) != 0) continue;
         return fmt::format("{}: unknown key `{}`{}{}; {}", at(key.source()), key.str(),
-                           place.title.empty() ? "" : " in ", place.title,
-                           suggest(key.str(), place.known));
+                           section.title.empty() ? "" : " in ", section.title,
+                           suggest(key.str(), section.known));
       }
     }
     return std::nullopt;
@@ -138,29 +138,29 @@ Result<Table> Table::parse(std::string_view content, const Path& file) {
   } catch (const toml::parse_error& error) {
     return fail("{}: not valid TOML: {}", document->at(error.source()), error.description());
   }
-  Place* top = document->place_of(document->root, "");
+  Section* top = document->section_of(document->root, "");
   return Table(std::move(document), top);
 }
 
-bool Table::has(std::string_view key) const { return place_->table->contains(key); }
+bool Table::has(std::string_view key) const { return section_->table->contains(key); }
 
 void Table::require(std::initializer_list<std::string_view> keys) const {
   for (const std::string_view key : keys) {
-    if (place_->ask(key) != nullptr || document_->missing_key) continue;
+    if (section_->ask(key) != nullptr || document_->missing_key) continue;
     document_->missing_key =
-        fmt::format("{}: {} lacks `{}`; add it", document_->at(place_->table->source()),
-                    place_->title.empty() ? "the file" : place_->title, key);
+        fmt::format("{}: {} lacks `{}`; add it", document_->at(section_->table->source()),
+                    section_->title.empty() ? "the file" : section_->title, key);
   }
 }
 
 std::optional<bool> Table::flag(std::string_view key) const {
-  return converted(*this, key, place_->ask(key), "true or false, without quotes",
+  return converted(*this, key, section_->ask(key), "true or false, without quotes",
                    [](const toml::node& node) { return node.value_exact<bool>(); });
 }
 
 std::optional<int64_t> Table::integer(std::string_view key, int64_t least, int64_t most) const {
   const auto wanted = fmt::format("a whole number from {} to {}, without quotes", least, most);
-  return converted(*this, key, place_->ask(key), wanted, [&](const toml::node& node) {
+  return converted(*this, key, section_->ask(key), wanted, [&](const toml::node& node) {
     auto value = node.value_exact<int64_t>();
     // 3e6 is a whole number too.
     const auto real = number_in(node, -0x1p53, 0x1p53);
@@ -170,7 +170,7 @@ std::optional<int64_t> Table::integer(std::string_view key, int64_t least, int64
 }
 
 std::optional<double> Table::number(std::string_view key, double least, double most) const {
-  return converted(*this, key, place_->ask(key),
+  return converted(*this, key, section_->ask(key),
                    fmt::format("a number from {} to {}, without quotes", least, most),
                    [&](const toml::node& node) { return number_in(node, least, most); });
 }
@@ -183,7 +183,7 @@ std::optional<Duration> Table::duration(std::string_view key, Duration unit, dou
 }
 
 std::optional<std::string> Table::text(std::string_view key) const {
-  return converted(*this, key, place_->ask(key), "a text in quotes", text_in);
+  return converted(*this, key, section_->ask(key), "a text in quotes", text_in);
 }
 
 std::optional<size_t> Table::choice(std::string_view key,
@@ -208,28 +208,28 @@ std::optional<Path> Table::path(std::string_view key) const {
 }
 
 std::optional<std::vector<std::string>> Table::texts(std::string_view key) const {
-  return converted(*this, key, place_->ask(key), R"(a list of texts, such as ["a", "b"])",
+  return converted(*this, key, section_->ask(key), R"(a list of texts, such as ["a", "b"])",
                    [](const toml::node& node) { return list_in(node, text_in); });
 }
 
 std::optional<std::vector<double>> Table::numbers(std::string_view key, double least,
                                                   double most) const {
   const auto item = [&](const toml::node& node) { return number_in(node, least, most); };
-  return converted(*this, key, place_->ask(key),
+  return converted(*this, key, section_->ask(key),
                    fmt::format("a list of numbers from {} to {}", least, most),
                    [&](const toml::node& node) { return list_in(node, item); });
 }
 
 Table Table::table(std::string_view key) const {
-  const toml::node* node = place_->ask(key);
+  const toml::node* node = section_->ask(key);
   const toml::table* inner = node ? node->as_table() : nullptr;
   if (node && !inner) reject(key, fmt::format("must be a table; write [{}] once", key));
-  return {document_, document_->place_of(inner ? *inner : document_->absent.emplace_back(),
+  return {document_, document_->section_of(inner ? *inner : document_->absent.emplace_back(),
                                          fmt::format("[{}]", key))};
 }
 
 std::vector<Table> Table::tables(std::string_view key) const {
-  const toml::node* node = place_->ask(key);
+  const toml::node* node = section_->ask(key);
   if (node == nullptr) return {};
   const toml::array* array = node->as_array();
   if (array == nullptr || (!array->empty() && !array->is_array_of_tables())) {
@@ -239,7 +239,7 @@ std::vector<Table> Table::tables(std::string_view key) const {
   std::vector<Table> result;
   for (const toml::node& item : *array) {
     result.push_back(
-        {document_, document_->place_of(*item.as_table(), fmt::format("[[{}]]", key))});
+        {document_, document_->section_of(*item.as_table(), fmt::format("[[{}]]", key))});
   }
   return result;
 }
@@ -247,8 +247,8 @@ std::vector<Table> Table::tables(std::string_view key) const {
 void Table::reject(std::string_view key, std::string_view problem) const {
   // What follows from a missing key would only hide the cause.
   if (document_->bad_value || document_->missing_key) return;
-  const toml::node* node = place_->table->get(key);
-  const std::string where = document_->at(node ? node->source() : place_->table->source());
+  const toml::node* node = section_->table->get(key);
+  const std::string where = document_->at(node ? node->source() : section_->table->source());
   document_->bad_value = key.empty() ? fmt::format("{}: {}", where, problem)
                                      : fmt::format("{}: `{}` {}", where, key, problem);
 }
@@ -269,6 +269,12 @@ std::string toml_string(std::string_view text) {
     quoted += code < ' ' || code == 0x7f ? fmt::format("\\u{:04x}", code) : std::string{letter};
   }
   return quoted + '"';
+}
+
+std::string toml_list(const std::vector<std::string>& texts) {
+  std::string list = "[";
+  for (const std::string& text : texts) list += fmt::format("\n  {},", toml_string(text));
+  return list + (texts.empty() ? "]" : "\n]");
 }
 
 }  // namespace sc

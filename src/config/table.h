@@ -57,15 +57,17 @@ class Table {
 
  private:
   struct Document;
-  struct Place;
-  Table(std::shared_ptr<Document> document, Place* place)
-      : document_(std::move(document)), place_(place) {}
+  struct Section;
+  Table(std::shared_ptr<Document> document, Section* section)
+      : document_(std::move(document)), section_(section) {}
 
   std::shared_ptr<Document> document_;
-  Place* place_;
+  Section* section_;
 };
 
 // `text` as a TOML string, with its quotes.
 std::string toml_string(std::string_view text);
+// A list of such strings, one to a line.
+std::string toml_list(const std::vector<std::string>& texts);
 
 }  // namespace sc

@@ -29,11 +29,8 @@ class FeedLoop {
       if (!socket) return fail("can't serve NTP: {}", socket.error());
       loop.ntp_ = std::move(*socket);
     }
-    if (!options.clockbound_dir.empty()) {
-      auto segments = Segments::open(options.clockbound_dir);
-      if (!segments) return tl::unexpected(segments.error());
-      loop.segments_ = std::move(*segments);
-    }
+    if (!options.clockbound_dir.empty())
+      loop.segments_ = TRY(Segments::open(options.clockbound_dir));
     return loop;
   }
 
@@ -112,10 +109,9 @@ class FeedLoop {
 
 Result<std::unique_ptr<Feeds>> Feeds::start(const FeedOptions& options) {
   if (!options.ntp && options.clockbound_dir.empty()) return nullptr;
-  auto opened = FeedLoop::open(options);
-  if (!opened) return tl::unexpected(opened.error());
+  FeedLoop opened = TRY(FeedLoop::open(options));
   std::unique_ptr<Feeds> feeds(new Feeds);
-  feeds->thread_ = std::thread([loop = std::move(*opened), stop = feeds->stop_.fd()]() mutable {
+  feeds->thread_ = std::thread([loop = std::move(opened), stop = feeds->stop_.fd()]() mutable {
     name_this_thread("feeds");
     loop.run(stop);
   });

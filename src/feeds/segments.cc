@@ -22,12 +22,12 @@ constexpr Duration kRounding = 100ns;
 constexpr uint64_t kMagic = 0x43420200'414D5A4E;
 constexpr off_t kGenerationAt = 14;
 
-struct Layout {
+struct SegmentLayout {
   const char* name;
   uint16_t version;
   uint32_t size;
 };
-constexpr std::array<Layout, 2> kLayouts{{{"shm", 1, 72}, {"shm0", 2, 80}}};
+constexpr std::array<SegmentLayout, 2> kLayouts{{{"shm", 1, 72}, {"shm0", 2, 80}}};
 
 Duration ppm_of(Duration length, uint32_t ppm) {
   return Duration{static_cast<int64_t>(__int128_t{length.count()} * ppm / 1'000'000 + 1)};
@@ -43,7 +43,7 @@ bool left_its_course(const SegmentSample& earlier, const SegmentSample& later) {
 }
 
 // A sequence lock: the generation is odd during a write, and 0 means that there has been none.
-bool write_segment(const Fd& file, const Layout& layout, const std::optional<SegmentBound>& known) {
+bool write_segment(const Fd& file, const SegmentLayout& layout, const std::optional<SegmentBound>& known) {
   const auto put = [&](ByteView bytes, off_t at) {
     std::atomic_thread_fence(std::memory_order_seq_cst);
     return std::cmp_equal(pwrite(file.get(), bytes.data(), bytes.size(), at), bytes.size());
@@ -87,10 +87,9 @@ std::optional<SegmentBound> SegmentJudge::next(const SegmentSample& sample) {
 }
 
 Result<Segments> Segments::open(const Path& folder) {
-  auto lock = make_folder(folder).and_then([&] { return lock_file(folder, kLockPatience); });
-  if (!lock) return tl::unexpected(lock.error());
+  TRY(make_folder(folder));
   Segments segments;
-  segments.lock_ = std::move(*lock);
+  segments.lock_ = TRY(lock_file(folder, kLockPatience));
   for (size_t n = 0; n < kLayouts.size(); ++n) {
     const Path path = folder / kLayouts.at(n).name;
     Fd& file = segments.files_.at(n);

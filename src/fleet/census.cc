@@ -23,9 +23,8 @@ constexpr Troubles kByAnyServer{Trouble::old_key, Trouble::old_version, Trouble:
 Result<FleetCaller> open_caller(const CensusTarget& target) {
   auto socket = target.socket;
   if (!socket) {
-    auto opened = UdpSocket::open(kAnyAddress, {.receive_bytes = kQueueBytes});
-    if (!opened) return tl::unexpected(opened.error());
-    socket = std::make_shared<UdpSocket>(std::move(*opened));
+    UdpSocket opened = TRY(UdpSocket::open(kAnyAddress, {.receive_bytes = kQueueBytes}));
+    socket = std::make_shared<UdpSocket>(std::move(opened));
   }
   return FleetCaller(std::move(socket), target.keys, target.servers,
                      std::chrono::steady_clock::now() + target.timeout);
@@ -72,7 +71,7 @@ class CensusTaker {
       list(server, {.all = all_}, /*split=*/true);
     }
     caller_.run();
-    ask_about_the_troubled();
+    cross_check_troubles();
     forget_where_hosts_have_left();
     return finish();
   }
@@ -125,13 +124,13 @@ class CensusTaker {
   }
 
   // A server at which a host is well has not listed it.
-  void ask_about_the_troubled() {
-    std::vector<uint64_t> troubled;
+  void cross_check_troubles() {
+    std::vector<uint64_t> in_trouble;
     for (const auto& [id, host] : hosts_) {
-      if (host.record.verdict.troubles.any()) troubled.push_back(id);
+      if (host.record.verdict.troubles.any()) in_trouble.push_back(id);
     }
     for (size_t server = 0; server < target_->servers.size(); ++server) {
-      ask_verdicts(caller_, server, troubled, /*forget=*/false,
+      ask_verdicts(caller_, server, in_trouble, /*forget=*/false,
                    [this, server](uint64_t id, const HostVerdict& verdict, Time received) {
                      hosts_.at(id).hear(server, verdict, received);
                    });
@@ -191,13 +190,11 @@ Result<Census> take_census(const CensusTarget& target, bool all) {
 
 Result<std::vector<std::string>> forget_hosts(const CensusTarget& target,
                                               const std::vector<uint64_t>& hosts) {
-  return open_caller(target).map([&](FleetCaller caller) {
-    for (size_t server = 0; server < target.servers.size(); ++server) {
-      ask_to_forget(caller, server, hosts);
-    }
-    caller.run();
-    return unanswered(caller, target);
-  });
+  FleetCaller caller = TRY(open_caller(target));
+  for (size_t server = 0; server < target.servers.size(); ++server)
+    ask_to_forget(caller, server, hosts);
+  caller.run();
+  return unanswered(caller, target);
 }
 
 }  // namespace sc

@@ -47,7 +47,7 @@ class BlockParser {
   Result<> parse(const Block& block, const auto& take) {
     std::string_view text = block.text;
     for (uint32_t line = 0; !text.empty();) {
-      const Place place{block.index, line};
+      const Location place{block.index, line};
       builder_.start(place);
       const auto done = next(*block.source, text, line).and_then([&](const Event* event) {
         return event != nullptr ? take(*event) : Result<>{};

@@ -131,7 +131,7 @@ Result<CsvHeader> checked(CsvHeader header, std::string_view above, const FieldN
 Result<> set_references(std::string_view list, EventBuilder& builder) {
   for (size_t end = 0; end != kNone; list.remove_prefix(end + 1)) {
     end = list.find(';');
-    if (auto set = builder.set(kAfter, list.substr(0, end)); !set) return set;
+    TRY(builder.set(kAfter, list.substr(0, end)));
   }
   return {};
 }
@@ -255,8 +255,7 @@ Result<> CsvRecord::set_fields(const CsvHeader& header, EventBuilder& builder) c
   for (size_t i = 0; i < header.titles.size(); ++i) {
     const Field field = header.fields[i];
     if (field == kOther || cells_[i] == kNullOfCopy) continue;
-    auto set = field == kAfter ? set_references(cells_[i], builder) : builder.set(field, cells_[i]);
-    if (!set) return set;
+    TRY(field == kAfter ? set_references(cells_[i], builder) : builder.set(field, cells_[i]));
   }
   return {};
 }

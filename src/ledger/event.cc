@@ -94,7 +94,7 @@ EventBuilder::EventBuilder(const Schema& schema) : schema_(&schema), origins_(sc
     namesakes_[field] = field_named(std::exchange(later[field], ""), later);
 }
 
-void EventBuilder::start(Place place) {
+void EventBuilder::start(Location place) {
   event_.stamp = {.place = place};
   event_.after.clear();
   given_ = 0;
@@ -104,12 +104,9 @@ Result<> EventBuilder::set(Field field, std::string_view text) {
   text = trimmed(text);
   if (text.empty()) return {};
   for (; field != kOther; field = namesakes_[field]) {
-    if (holds_integer(field)) {
-      const auto value =
-          (field == kStamp ? parse_commit_stamp : parse_integer)(names()[field], text);
-      if (!value) return tl::unexpected(value.error());
-      integers_[field] = *value;
-    }
+    if (holds_integer(field))
+      integers_[field] =
+          TRY((field == kStamp ? parse_commit_stamp : parse_integer)(names()[field], text));
     if (field == kAfter) event_.after.push_back(text);
     texts_[field] = text;
     given_ |= 1U << field;
@@ -165,19 +162,16 @@ Result<const Event*> EventBuilder::finish() {
   event_.host = has(kHost) ? texts_[kHost] : "";
   event_.names_timescale = has(kTimescale);
   event_.seq = has(kSeq) ? std::optional(integers_[kSeq]) : std::nullopt;
-  if (!has(kEarliest) || !has(kLatest) || !names()[kStamp].empty())
-    if (const auto edges = take_edges_from_stamp(); !edges) return tl::unexpected(edges.error());
+  if (!has(kEarliest) || !has(kLatest) || !names()[kStamp].empty()) TRY(take_edges_from_stamp());
 
   OriginNames timescales;
   const Scope scope = has(kTimescale) ? scope_of_timescale(texts_[kTimescale]) : Scope::cluster;
-  Result<> added = add_span(scope, {kEarliest, kLatest, kTimescale}, timescales);
-  if (added && (has(kRegionEarliest) || has(kRegionLatest)))
-    added = add_narrower_span(Scope::region, {kRegionEarliest, kRegionLatest, kRegionTimescale},
-                              timescales);
-  if (added && (has(kSiteEarliest) || has(kSiteLatest)))
-    added =
-        add_narrower_span(Scope::site, {kSiteEarliest, kSiteLatest, kSiteTimescale}, timescales);
-  if (!added) return tl::unexpected(added.error());
+  TRY(add_span(scope, {kEarliest, kLatest, kTimescale}, timescales));
+  if (has(kRegionEarliest) || has(kRegionLatest))
+    TRY(add_narrower_span(Scope::region, {kRegionEarliest, kRegionLatest, kRegionTimescale},
+                          timescales));
+  if (has(kSiteEarliest) || has(kSiteLatest))
+    TRY(add_narrower_span(Scope::site, {kSiteEarliest, kSiteLatest, kSiteTimescale}, timescales));
   // It may be the main span's, and spans that name no timescale are all related.
   for (const auto& [field, narrower] :
        {std::pair{kRegionTimescale, Scope::region}, {kSiteTimescale, Scope::site}})
@@ -186,10 +180,8 @@ Result<const Event*> EventBuilder::finish() {
           "this event has a {}, but no span in that scope. If it is the timescale of {}, give it "
           "with --timescale-field",
           names()[field], names()[kEarliest]);
-  const auto origin = origins_.origin(timescales);
-  if (!origin) return tl::unexpected(origin.error());
-  event_.stamp.origin = *origin;
-  if (has(kStamp)) event_.commit_stamp = {integers_[kStamp], (*origin)[scope]};
+  event_.stamp.origin = TRY(origins_.origin(timescales));
+  if (has(kStamp)) event_.commit_stamp = {integers_[kStamp], event_.stamp.origin[scope]};
 
   if (schema_->doubts.empty()) return &event_;
   if (event_.host.empty())

@@ -96,7 +96,7 @@ class EventBuilder {
   explicit EventBuilder(const Schema& schema);
 
   const FieldNames& names() const { return schema_->names; }
-  void start(Place place);
+  void start(Location place);
   // Sets the later fields of the same name too. Blank text counts as a missing field.
   Result<> set(Field field, std::string_view text);
   // Whether `set_integer` will do in place of `set`.

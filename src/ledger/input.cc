@@ -1,6 +1,5 @@
 #include "ledger/input.h"
 
-#include <algorithm>
 #include <condition_variable>
 #include <filesystem>
 #include <fstream>
@@ -83,10 +82,8 @@ Result<std::optional<Block>> Input::next(char* buffer) {
   }
   while (text.empty()) {
     if (!file_ && opened_ == sources_.size()) return std::nullopt;
-    const auto records = read(buffer);
-    if (!records) return tl::unexpected(records.error());
-    if (records->empty()) continue;
-    text = *records;
+    text = TRY(read(buffer));
+    if (text.empty()) continue;
     extents_.push_back({&sources_[opened_ - 1], line_, offset_, text.size()});
     if (bytes_in_blocks_ < kKeptBytes) extents_.back().kept.assign(text).append(kPadding, ' ');
     bytes_in_blocks_ += text.size();
@@ -100,14 +97,12 @@ Result<> Input::look_ahead(const std::function<void(const Event&)>& look) {
   std::vector<char> buffer(kBlockSize + kPadding);
   BlockParser parser(schema_);
   while (bytes_in_blocks_ < kBlockSize / 2) {
-    const auto block = next(buffer.data());
-    if (!block) return tl::unexpected(block.error());
-    if (!*block) break;
-    auto parsed = parser.parse(**block, [&](const Event& event) {
+    const auto block = TRY(next(buffer.data()));
+    if (!block) break;
+    TRY(parser.parse(*block, [&](const Event& event) {
       look(event);
       return Result<>{};
-    });
-    if (!parsed) return parsed;
+    }));
   }
   next_block_ = 0;
   return {};

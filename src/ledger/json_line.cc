@@ -141,8 +141,7 @@ struct JsonLine::Parser {
   Result<> set_each(Field field, simdjson::dom::element value, EventBuilder& builder) {
     simdjson::dom::array list;
     if (field != kAfter || value.get(list) != simdjson::SUCCESS) return set(field, value, builder);
-    for (const simdjson::dom::element item : list)
-      if (auto done = set(field, item, builder); !done) return done;
+    for (const simdjson::dom::element item : list) TRY(set(field, item, builder));
     return {};
   }
 };
@@ -164,8 +163,7 @@ Result<const Event*> JsonLine::event(std::string_view line, EventBuilder& builde
     if (field == kOther) continue;
     if (seen[field]) return fail("this event has two fields named {}", builder.names()[field]);
     seen[field] = true;
-    if (auto set = parser_->set_each(field, value, builder); !set)
-      return tl::unexpected(set.error());
+    TRY(parser_->set_each(field, value, builder));
   }
   return builder.finish();
 }

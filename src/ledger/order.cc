@@ -33,7 +33,7 @@ tl::unexpected<std::string> fail_as_twins(const Input& input, const Stamp& a, co
               second.file, second.line, field, first.file, first.line, advice);
 }
 
-Result<uint64_t> check_by_file(Input& input, const Options& options, Tally& tally) {
+Result<uint64_t> check_by_file(Input& input, const Options& options, Scorecard& score) {
   struct alignas(64) Pending {
     std::vector<Stamp> stamps;
   };
@@ -51,18 +51,18 @@ Result<uint64_t> check_by_file(Input& input, const Options& options, Tally& tall
       },
       [&](unsigned worker, const Source& source) {
         if (std::exchange(current, &source) != &source) chain = {};
-        for (const Stamp& stamp : pending[worker].stamps) chain.add(stamp, tally);
+        for (const Stamp& stamp : pending[worker].stamps) chain.add(stamp, score);
         pending[worker].stamps.clear();
       });
 }
 
-Result<uint64_t> check_by_seq(Input& input, const Options& options, Tally& tally) {
+Result<uint64_t> check_by_seq(Input& input, const Options& options, Scorecard& score) {
   Sorter sorter(options.threads, options.memory_bytes);
-  const auto events = input.scan(options.threads, [&](unsigned worker, const Event& event) {
-    if (!event.seq) return Result<>(fail("this event has no {}", options.names[kSeq]));
-    return sorter.add(worker, {*event.seq, 0, event.stamp});
-  });
-  if (!events) return tl::unexpected(events.error());
+  const uint64_t events =
+      TRY(input.scan(options.threads, [&](unsigned worker, const Event& event) -> Result<> {
+        if (!event.seq) return fail("this event has no {}", options.names[kSeq]);
+        return sorter.add(worker, {*event.seq, 0, event.stamp});
+      }));
 
   Chain chain;
   std::optional<Keyed> last;
@@ -72,24 +72,24 @@ Result<uint64_t> check_by_seq(Input& input, const Options& options, Tally& tally
       return fail_as_twins(input, last->stamp, record.stamp, options.names[kSeq],
                            ". If each host numbers its own events, use --by file");
     }
-    chain.add(record.stamp, tally);
+    chain.add(record.stamp, score);
     last = record;
     return {};
   });
-  return judged.map([&] { return *events; });
+  return judged.map([&] { return events; });
 }
 
 // Each event comes out of the sorter just ahead of the references to it.
 Result<> judge_references(Sorter& sorter, const Input& input, const Options& options,
-                          Tally& tally) {
+                          Scorecard& score) {
   std::optional<Keyed> named;
   return sorter.drain([&](const Keyed& record) -> Result<> {
     const bool same_id =
         named && named->key == record.key && named->subkey / 2 == record.subkey / 2;
     if (record.subkey % 2 == 1) {
       const Stamp* first = same_id ? &named->stamp : nullptr;
-      tally.add_claim(first ? judge(*first, record.stamp) : Verdict::unproved, first, record.stamp);
-      tally.add_neighbours(first, record.stamp);
+      score.add_claim(first ? judge(*first, record.stamp) : Verdict::unproved, first, record.stamp);
+      score.add_neighbours(first, record.stamp);
     } else if (!same_id) {
       named = record;
     } else if (!named->stamp.same_spans(record.stamp)) {
@@ -101,7 +101,7 @@ Result<> judge_references(Sorter& sorter, const Input& input, const Options& opt
 
 // Events and references meet by sorting on 127 bits of the id's hash; the last bit marks a
 // reference. The hash also picks one of several sorters, which are merged side by side.
-Result<uint64_t> check_by_after(Input& input, const Options& options, Tally& tally) {
+Result<uint64_t> check_by_after(Input& input, const Options& options, Scorecard& score) {
   const unsigned shards = std::min(options.threads, 8U);
   std::deque<Sorter> sorters;
   while (sorters.size() < shards)
@@ -116,29 +116,28 @@ Result<uint64_t> check_by_after(Input& input, const Options& options, Tally& tal
     return sorters[high % shards].add(worker, {static_cast<int64_t>(high), low << 1 | mark, stamp});
   };
 
-  const auto events = input.scan(options.threads, [&](unsigned worker, const Event& event) {
-    if (event.id.empty()) return Result<>(fail("this event has no {}", options.names[kId]));
+  const auto take = [&](unsigned worker, const Event& event) -> Result<> {
+    if (event.id.empty()) return fail("this event has no {}", options.names[kId]);
     for (const std::string_view id : event.after) {
-      if (id == event.id) return Result<>(fail("{} claims to come after itself", shown(id)));
-      if (auto added = add(worker, id, 1, event.stamp); !added) return added;
+      if (id == event.id) return fail("{} claims to come after itself", shown(id));
+      TRY(add(worker, id, 1, event.stamp));
     }
     return add(worker, event.id, 0, event.stamp);
-  });
-  if (!events) return tl::unexpected(events.error());
+  };
+  const uint64_t events = TRY(input.scan(options.threads, take));
 
-  std::vector<std::future<Result<Tally>>> parts;
+  std::vector<std::future<Result<Scorecard>>> parts;
   parts.reserve(shards);
   for (Sorter& sorter : sorters)
     parts.push_back(std::async(std::launch::async, [&] {
-      Tally part(options.examples);
+      Scorecard part(options.examples);
       return judge_references(sorter, input, options, part).map([&] { return part; });
     }));
   for (auto& future : parts) {
-    const Result<Tally> part = future.get();
-    if (!part) return tl::unexpected(part.error());
-    tally.add(*part);
+    const Scorecard part = TRY(future.get());
+    score.add(part);
   }
-  return *events;
+  return events;
 }
 
 Result<By> claimed_by(Input& input) {
@@ -214,33 +213,30 @@ Result<Doubts> read_doubts(const Options& options) {
 }  // namespace
 
 Result<Findings> check_order(const Options& options) {
-  auto doubts = read_doubts(options);
-  if (!doubts) return tl::unexpected(doubts.error());
+  Doubts doubts = TRY(read_doubts(options));
   const FieldNames names = names_for(options.by, options.names);
   const bool serial = !names[kStamp].empty();
-  Input input(options.paths, serial ? without_spans(names) : names, std::move(*doubts));
-  const Result<By> by = options.by ? *options.by : claimed_by(input);
-  if (!by) return tl::unexpected(by.error());
+  Input input(options.paths, serial ? without_spans(names) : names, std::move(doubts));
+  const By by = TRY(options.by ? *options.by : claimed_by(input));
 
   constexpr std::array kChecks{check_by_seq, check_by_after, check_by_file};
-  Tally tally(options.examples);  // NOLINT(misc-const-correctness): the check changes it
-  const auto events = kChecks[static_cast<size_t>(*by)](input, options, tally);
-  if (!events) return tl::unexpected(events.error());
+  Scorecard score(options.examples);  // NOLINT(misc-const-correctness): the check changes it
+  const uint64_t events = TRY(kChecks[static_cast<size_t>(by)](input, options, score));
 
-  Findings findings{.by = *by,
+  Findings findings{.by = by,
                     .serial = serial,
-                    .events = *events,
+                    .events = events,
                     .files = options.paths.size(),
-                    .proved = tally.count(Verdict::proved),
-                    .unproved = tally.count(Verdict::unproved),
-                    .unrelated = tally.count(Verdict::unrelated),
-                    .contradicted = tally.count(Verdict::contradicted),
+                    .proved = score.count(Verdict::proved),
+                    .unproved = score.count(Verdict::unproved),
+                    .unrelated = score.count(Verdict::unrelated),
+                    .contradicted = score.count(Verdict::contradicted),
                     .doubtful = input.doubtful(),
-                    .neighbours = tally.neighbours()};
-  for (const auto& [first, second] : tally.examples())
+                    .neighbours = score.neighbours()};
+  for (const auto& [first, second] : score.examples())
     findings.examples.push_back(claim_of(first, second, input));
   if (findings.neighbours.pairs > 0) return findings;
-  if (*events == 0) return fail("the ledger has no events");
+  if (events == 0) return fail("the ledger has no events");
   if (by == By::after) return fail("nothing to check: no event has {}", options.names[kAfter]);
   return fail("nothing to check: {} one event",
               by == By::seq ? "the ledger has only" : "no file has more than");
@@ -248,33 +244,31 @@ Result<Findings> check_order(const Options& options) {
 
 Result<Claim> check_pair(const Options& options, std::string_view first, std::string_view second) {
   if (first == second) return fail("{} is given twice; name two events", shown(first));
-  auto doubts = read_doubts(options);
-  if (!doubts) return tl::unexpected(doubts.error());
-  Input input(options.paths, names_for(By::file, options.names), std::move(*doubts));
+  Doubts doubts = TRY(read_doubts(options));
+  Input input(options.paths, names_for(By::file, options.names), std::move(doubts));
   const std::array ids{first, second};
   std::array<std::optional<Stamp>, 2> found;
   std::array<std::optional<CommitStamp>, 2> commit_stamps;
   std::optional<std::pair<Stamp, Stamp>> twins;
   std::mutex mutex;
-  const auto events = input.scan(options.threads, [&](unsigned /*worker*/, const Event& event) {
-    if (event.id == first || event.id == second) {
-      const std::scoped_lock lock(mutex);
-      const size_t i = event.id == first ? 0 : 1;
-      if (!found[i]) {
-        found[i] = event.stamp;
-        commit_stamps[i] = event.commit_stamp;
-      }
-      if (!found[i]->same_spans(event.stamp) || commit_stamps[i] != event.commit_stamp)
-        twins = {*found[i], event.stamp};
-    }
-    return Result<>{};
-  });
-  if (!events) return tl::unexpected(events.error());
+  const uint64_t events =
+      TRY(input.scan(options.threads, [&](unsigned /*worker*/, const Event& event) -> Result<> {
+        if (event.id == first || event.id == second) {
+          const std::scoped_lock lock(mutex);
+          const size_t i = event.id == first ? 0 : 1;
+          if (!found[i]) {
+            found[i] = event.stamp;
+            commit_stamps[i] = event.commit_stamp;
+          }
+          if (!found[i]->same_spans(event.stamp) || commit_stamps[i] != event.commit_stamp)
+            twins = {*found[i], event.stamp};
+        }
+        return Result<>{};
+      }));
   if (twins) return fail_as_twins(input, twins->first, twins->second, options.names[kId]);
   for (const size_t i : {0, 1})
     if (!found[i])
-      return fail("none of the {} events has the {} {}", *events, options.names[kId],
-                  shown(ids[i]));
+      return fail("none of the {} events has the {} {}", events, options.names[kId], shown(ids[i]));
   Claim claim = claim_of(found[0], *found[1], input);
   if (commit_stamps[0]) {
     claim.serial = judge_serial(*commit_stamps[0], *commit_stamps[1]);

@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "ledger/input.h"
-#include "ledger/tally.h"
+#include "ledger/scorecard.h"
 
 namespace sc::ledger {
 

@@ -16,7 +16,7 @@ tl::unexpected<std::string> file_error(int number) {
   return fail(
       "can't use a temporary file for sorting: {}. Set TMPDIR to a folder with room for {} bytes "
       "for each event and reference, or raise --memory-mib",
-      std::generic_category().message(number), sizeof(Keyed));
+      error_text(number), sizeof(Keyed));
 }
 
 Result<Fd> open_unnamed_file() {
@@ -62,11 +62,7 @@ Result<> Sorter::add(unsigned worker, const Keyed& record) {
 Result<> Sorter::spill(std::vector<Keyed>& records) {
   sort(records);
   const std::scoped_lock lock(mutex_);
-  if (!file_) {
-    auto file = open_unnamed_file();
-    if (!file) return tl::unexpected(file.error());
-    file_ = std::move(*file);
-  }
+  if (!file_) file_ = TRY(open_unnamed_file());
   return transfer(pwrite, file_, records, file_records_).map([&] {
     spilled_.push_back({.stored_at = file_records_, .stored = records.size()});
     file_records_ += records.size();
@@ -99,9 +95,8 @@ Result<> Sorter::drain(const std::function<Result<>(const Keyed&)>& take) {
   for (Run& run : filling_)
     if (!run.records.empty()) heap.push_back({run.records, &run});
   for (Run& run : spilled_) {
-    const auto first = refill(run, piece);
-    if (!first) return tl::unexpected(first.error());
-    heap.push_back({*first, &run});
+    const auto first = TRY(refill(run, piece));
+    heap.push_back({first, &run});
   }
 
   std::ranges::make_heap(heap, later);
@@ -110,14 +105,10 @@ Result<> Sorter::drain(const std::function<Result<>(const Keyed&)>& take) {
     Cursor& least = heap.back();
     // Ledgers are often nearly sorted, so stay with this run for as long as it leads.
     do {
-      if (auto taken = take(least.rest[0]); !taken) return taken;
+      TRY(take(least.rest[0]));
       least.rest = least.rest.subspan(1);
     } while (!least.rest.empty() && (heap.size() == 1 || !later(least, heap[0])));
-    if (least.rest.empty()) {
-      const auto more = refill(*least.run, piece);
-      if (!more) return tl::unexpected(more.error());
-      least.rest = *more;
-    }
+    if (least.rest.empty()) least.rest = TRY(refill(*least.run, piece));
     if (least.rest.empty())
       heap.pop_back();
     else

@@ -10,12 +10,12 @@
 
 namespace sc::ledger {
 
-// Where a record starts, in eight bytes. Places sort as the input does.
-struct Place {
+// Where a record starts, in eight bytes. Locations sort as the input does.
+struct Location {
   uint32_t block = 0;
   uint32_t line = 0;  // within the block, from 0
 
-  auto operator<=>(const Place&) const = default;
+  auto operator<=>(const Location&) const = default;
 };
 
 // A span as a ledger gives it: any 64-bit integers.
@@ -43,7 +43,7 @@ struct Stamp {
   PerScope<Edges> spans;  // zeros where `origin` has 0
   Origin origin;
   bool doubtful = false;  // its span has been widened over a doubtful window
-  Place place;
+  Location place;
 
   bool same_spans(const Stamp& other) const {
     return origin == other.origin && spans == other.spans;

@@ -62,10 +62,9 @@ Result<Origin> OriginCache::origin(const OriginNames& names) {
     return last_->second;
   auto known = known_.find(key_);
   if (known == known_.end()) {
-    auto origin = timescales_->origin(names);
-    if (!origin) return origin;
+    const Origin origin = TRY(timescales_->origin(names));
     if (known_.size() == kMostOrigins) known_.clear();  // spellings in other cases are endless
-    known = known_.emplace(key_, *origin).first;
+    known = known_.emplace(key_, origin).first;
   }
   last_ = &*known;
   return known->second;

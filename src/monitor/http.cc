@@ -127,10 +127,8 @@ HttpReply verdict_reply(const Result<>& verdict) {
 }
 
 Result<std::unique_ptr<HttpServer>> HttpServer::start(const Address& listen, HttpRoutes routes) {
-  auto listener = open_listener(listen);
-  if (!listener) return tl::unexpected(listener.error());
-  auto server = std::make_unique<LibraryServer>(std::move(routes), std::move(listener->first),
-                                                listener->second);
+  auto [listener, address] = TRY(open_listener(listen));
+  auto server = std::make_unique<LibraryServer>(std::move(routes), std::move(listener), address);
   if (!server->started()) return fail("can't serve HTTP on {}", listen.text());
   return server;
 }

@@ -42,7 +42,7 @@ Result<> health(const Published& published) {
 
 Result<> readiness(const Published& published) {
   const ServerStatus& status = published.snapshot.status;
-  if (auto alive = health(published); !alive) return alive;
+  TRY(health(published));
   if (status.standing == Standing::removed) return fail("removed from the cluster");
   if (status.wait) return fail("{}. Remedy: {}", status.wait->why, status.wait->remedy);
   if (status.standing == Standing::catching_up) return fail("catching up");
@@ -51,14 +51,12 @@ Result<> readiness(const Published& published) {
   return {};
 }
 
-}  // namespace
-
-class Monitor::Parts {
+class HttpMonitor final : public Monitor {
  public:
-  explicit Parts(ServerSnapshot first)
+  explicit HttpMonitor(ServerSnapshot first)
       : published_(std::make_shared<const Published>(Published{std::move(first)})) {}
 
-  void publish(ServerSnapshot snapshot) {
+  void publish(ServerSnapshot snapshot) override {
     auto fresh = std::make_shared<const Published>(Published{std::move(snapshot)});
     const std::lock_guard lock(published_mutex_);
     history_.add(fresh->snapshot, fresh->at.time_since_epoch());
@@ -147,15 +145,12 @@ class Monitor::Parts {
   std::unique_ptr<HttpServer> http_;  // last, so that its threads end first
 };
 
+}  // namespace
+
 Result<std::unique_ptr<Monitor>> Monitor::start(const Address& listen, ServerSnapshot first) {
-  auto parts = std::make_unique<Parts>(std::move(first));
-  if (auto listening = parts->listen(listen); !listening) return tl::unexpected(listening.error());
-  return std::unique_ptr<Monitor>(new Monitor(std::move(parts)));
+  auto monitor = std::make_unique<HttpMonitor>(std::move(first));
+  TRY(monitor->listen(listen));
+  return monitor;
 }
-
-Monitor::Monitor(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
-Monitor::~Monitor() = default;
-
-void Monitor::publish(ServerSnapshot snapshot) { parts_->publish(std::move(snapshot)); }
 
 }  // namespace sc

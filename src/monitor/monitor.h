@@ -34,18 +34,11 @@ class Monitor {
   // Serves on threads of its own until destroyed. Block signals first.
   static Result<std::unique_ptr<Monitor>> start(const Address& listen, ServerSnapshot first);
 
-  Monitor(const Monitor&) = delete;
-  Monitor& operator=(const Monitor&) = delete;
-  ~Monitor();
+  virtual ~Monitor() = default;
 
   // Call it from the control thread about every 100 ms: /healthz fails once the calls stop.
   // It never waits for an HTTP client.
-  void publish(ServerSnapshot snapshot);
-
- private:
-  class Parts;
-  explicit Monitor(std::unique_ptr<Parts> parts);
-  std::unique_ptr<Parts> parts_;
+  virtual void publish(ServerSnapshot snapshot) = 0;
 };
 
 }  // namespace sc

@@ -145,7 +145,7 @@ void add_hosts(Exposition& out, const Census& census, const Roster& roster) {
   for (const SiteHosts& site : sites) {
     for (size_t n = 0; n < kTroubleNames.size(); ++n) {
       out.sample({{"host_site", site.name}, {"trouble", kTroubleNames.at(n)}},
-                 static_cast<double>(site.troubled.at(n)));
+                 static_cast<double>(site.in_trouble.at(n)));
     }
   }
   out.begin_gauge("hosts_unknown", "1 while none of the servers that a site's hosts use answers.");

@@ -20,18 +20,6 @@ tl::unexpected<std::string> cannot(std::string_view verb, const Path& path) {
   return fail("can't {} {}: {}", verb, path.native(), last_error());
 }
 
-Result<std::string> read_all(const Fd& file, const Path& path) {
-  std::string content;
-  std::array<char, 4096> block;
-  while (content.size() <= kLargestFile) {
-    const ssize_t size = TEMP_FAILURE_RETRY(read(file.get(), block.data(), block.size()));
-    if (size < 0) return cannot("read", path);
-    if (size == 0) return content;
-    content.append(block.data(), size);
-  }
-  return fail("can't read {}: it is larger than {} MiB", path.native(), kLargestFile >> 20);
-}
-
 Result<> write_new_file(const Path& path, ByteView content, Sync sync, mode_t mode) {
   const auto create = [&] {
     return Fd(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
@@ -45,9 +33,7 @@ Result<> write_new_file(const Path& path, ByteView content, Sync sync, mode_t mo
     if (size < 0) return cannot("write", path);
     content = content.subspan(size);
   }
-  if (sync == Sync::durable && fsync(file.get()) != 0) {
-    return cannot("fsync", path);
-  }
+  if (sync == Sync::durable && fsync(file.get()) != 0) return cannot("fsync", path);
   return {};
 }
 
@@ -73,14 +59,21 @@ std::string file_name(std::string_view text) {
 Result<std::string> read_file(const Path& path) {
   const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return cannot("read", path);
-  return read_all(file, path);
+  std::string content;
+  std::array<char, 4096> block;
+  while (content.size() <= kLargestFile) {
+    const ssize_t size = TEMP_FAILURE_RETRY(read(file.get(), block.data(), block.size()));
+    if (size < 0) return cannot("read", path);
+    if (size == 0) return content;
+    content.append(block.data(), size);
+  }
+  return fail("can't read {}: it is larger than {} MiB", path.native(), kLargestFile >> 20);
 }
 
 Result<std::optional<Bytes>> read_file_if_present(const Path& path) {
   if (access(path.c_str(), F_OK) != 0 && errno == ENOENT) return std::nullopt;
-  return read_file(path).map([](const std::string& content) {
-    return std::optional{Bytes(content.begin(), content.end())};
-  });
+  const std::string content = TRY(read_file(path));
+  return Bytes(content.begin(), content.end());
 }
 
 Result<> replace_file(const Path& path, ByteView content, Sync sync, mode_t mode) {
@@ -103,8 +96,7 @@ Result<> make_folder(const Path& path, Sync sync, mode_t mode) {
     if (mkdir(reached.c_str(), mode) != 0 && (errno != EEXIST || !is_directory(reached, ignored))) {
       return cannot("create the folder", reached);
     }
-    if (sync == Sync::none) continue;
-    if (auto synced = sync_folder(folder_of(reached)); !synced) return synced;
+    if (sync == Sync::durable) TRY(sync_folder(folder_of(reached)));
   }
   return {};
 }

@@ -1,5 +1,6 @@
 #include "os/log.h"
 
+#include <fmt/chrono.h>
 #include <unistd.h>
 
 #include <array>
@@ -7,7 +8,6 @@
 #include <condition_variable>
 #include <csignal>
 #include <cstdlib>
-#include <ctime>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -102,13 +102,9 @@ class LogQueue {
 
 std::string log_line(Level level, std::string_view text) {
   static constexpr std::array kPrefixes{"", "warning: ", "error: "};
-  timespec now{};
-  clock_gettime(CLOCK_REALTIME, &now);
-  tm utc{};
-  gmtime_r(&now.tv_sec, &utc);
-  std::string line = fmt::format("{}-{:02}-{:02}T{:02}:{:02}:{:02}.{:03}Z {}", utc.tm_year + 1900,
-                                 utc.tm_mon + 1, utc.tm_mday, utc.tm_hour, utc.tm_min, utc.tm_sec,
-                                 now.tv_nsec / 1'000'000, kPrefixes.at(static_cast<size_t>(level)));
+  const Duration now = std::chrono::system_clock::now().time_since_epoch();
+  std::string line = fmt::format("{:%FT%T}.{:03}Z {}", fmt::gmtime(now / 1s), now % 1s / 1ms,
+                                 kPrefixes.at(static_cast<size_t>(level)));
   for (const char letter : text) {
     const auto code = static_cast<unsigned char>(letter);
     line += code < ' ' || code == 0x7f ? fmt::format("\\x{:02x}", code) : std::string{letter};

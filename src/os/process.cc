@@ -49,9 +49,7 @@ bool redirect(const char* path, int flags, int target) {
 
 bool prepare_child(const Launch& launch) {
   const SpawnOptions& options = *launch.options;
-  if (options.dies_with_parent) {
-    if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != launch.parent) return false;
-  }
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != launch.parent) return false;
   if (options.nice != 0) setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + options.nice);
   if ((options.own_session ? setsid() : setpgid(0, 0)) < 0) return false;
   if (!redirect("/dev/null", O_RDONLY, STDIN_FILENO)) return false;

@@ -16,8 +16,6 @@ struct SpawnOptions {
   Path output;                           // stdout and stderr append to it; empty: they are ours
   std::vector<std::string> environment;  // "NAME=value", on top of ours
   int nice = 0;                          // added to ours
-  // Killed when the thread that spawned it ends, so spawn from one that lasts.
-  bool dies_with_parent = true;
   // Where the scheduler shares the cores out by session (autogroups), it gets a share of its own.
   bool own_session = false;
 };
@@ -29,7 +27,8 @@ struct Exit {
 };
 
 // A child in its own process group, with no signal blocked and stdin on /dev/null. It costs no
-// descriptor, and starting it copies no memory. Dropping a running one kills and reaps it.
+// descriptor, and starting it copies no memory. Dropping a running one kills and reaps it. It is
+// also killed when the thread that spawned it ends, so spawn from one that lasts.
 class Child {
  public:
   // argv[0] is a path, or a name to find in PATH.

@@ -5,9 +5,10 @@
 
 #include <algorithm>
 #include <atomic>
-#include <charconv>
+#include <functional>
 #include <memory>
 
+#include "base/number.h"
 #include "os/background.h"
 #include "os/socket_address.h"
 
@@ -18,6 +19,11 @@ constexpr Duration kUnlimited = Duration::max();
 std::atomic<Duration> patience = kUnlimited;
 
 Result<std::vector<Address>> look_up(const HostAndPort& parts) {
+  if (const auto numeric = parts.numeric()) return std::vector{*numeric};
+  // glibc would read "10.0.1" as 10.0.0.1, and "010.0.0.1" as octal.
+  if (parts.host.find(':') != std::string::npos ||
+      parts.host.find_first_not_of("0123456789.") == std::string::npos)
+    return fail("\"{}\" is no valid IP address", parts.host);
   const addrinfo hints{.ai_family = AF_UNSPEC, .ai_socktype = SOCK_DGRAM};
   addrinfo* list = nullptr;
   if (const int error = getaddrinfo(parts.host.c_str(), nullptr, &hints, &list); error != 0) {
@@ -34,7 +40,8 @@ Result<std::vector<Address>> look_up(const HostAndPort& parts) {
   return addresses;
 }
 
-Resolved flattened(const Result<std::vector<Address>>& found) {
+Resolved resolve_now(const std::string& text) {
+  const auto found = split_host(text).and_then(look_up);
   return found ? Resolved{*found, {}} : Resolved{{}, {found.error()}};
 }
 
@@ -64,46 +71,38 @@ Result<HostAndPort> split_host(std::string_view text) {
       (!rest.empty() && !rest.starts_with(':'))) {
     return fail("\"{}\" is no address: write HOST, HOST:PORT or [IPV6]:PORT", text);
   }
-  HostAndPort result{std::string{host}};
-  if (rest.empty()) return result;
-  const auto [stop, error] = std::from_chars(rest.begin() + 1, rest.end(), result.port);
-  if (error != std::errc{} || stop != rest.end()) {
-    return fail("\"{}\" has a bad port: write a number up to 65535", text);
-  }
-  return result;
+  const auto port = rest.empty() ? kDefaultPort : parse_number<uint16_t>(rest.substr(1));
+  if (!port) return fail("\"{}\" has a bad port: write a number up to 65535", text);
+  return HostAndPort{std::string{host}, *port};
 }
 
 Result<std::vector<Address>> resolve(std::string_view text) {
-  const auto parts = split_host(text);
-  if (!parts) return tl::unexpected(parts.error());
-  if (const auto numeric = parts->numeric()) return std::vector{*numeric};
-  // glibc would read "10.0.1" as 10.0.0.1, and "010.0.0.1" as octal.
-  if (parts->host.find(':') != std::string::npos ||
-      parts->host.find_first_not_of("0123456789.") == std::string::npos) {
-    return fail("\"{}\" is no valid IP address", parts->host);
-  }
-  const Duration limit = patience;
-  if (limit == kUnlimited) return look_up(*parts);
-  Background<Resolved> work;
-  work.start([name = *parts] { return flattened(look_up(name)); });
-  const auto found = work.collect(limit);
-  if (!found) return fail("can't resolve \"{}\": no answer from the name server", parts->host);
-  if (!found->problems.empty()) return tl::unexpected(found->problems.front());
-  return found->addresses;
+  const auto [addresses, problems] = resolve_all({std::string(text)});
+  if (!problems.empty()) return tl::unexpected(problems.front());
+  return addresses;
 }
 
+// Under a limit, names are looked up side by side, each on a thread that can be abandoned.
 Resolved resolve_all(const std::vector<std::string>& texts) {
-  // Under a limit they all wait side by side.
-  const auto launch = patience.load() == kUnlimited ? std::launch::deferred : std::launch::async;
-  std::vector<std::future<Resolved>> answers;
-  answers.reserve(texts.size());
-  for (const std::string& text : texts)
-    answers.push_back(std::async(launch, [&text] { return flattened(resolve(text)); }));
+  const Duration limit = patience;
+  const auto began = std::chrono::steady_clock::now();
+  std::vector<Background<Resolved>> work(texts.size());
+  for (size_t n = 0; n < texts.size() && limit != kUnlimited; ++n) {
+    if (const auto parts = split_host(texts[n]); parts && !parts->numeric())
+      work[n].start(std::bind_front(resolve_now, texts[n]));
+  }
   Resolved all;
-  for (auto& answer : answers) {
-    const Resolved one = answer.get();
-    all.addresses.insert(all.addresses.end(), one.addresses.begin(), one.addresses.end());
-    all.problems.insert(all.problems.end(), one.problems.begin(), one.problems.end());
+  for (size_t n = 0; n < texts.size(); ++n) {
+    const auto one = work[n].running()
+                         ? work[n].collect(limit - (std::chrono::steady_clock::now() - began))
+                         : resolve_now(texts[n]);
+    if (!one) {
+      all.problems.push_back(fmt::format("can't resolve \"{}\": no answer from the name server",
+                                         split_host(texts[n])->host));
+      continue;
+    }
+    all.addresses.insert(all.addresses.end(), one->addresses.begin(), one->addresses.end());
+    all.problems.insert(all.problems.end(), one->problems.begin(), one->problems.end());
   }
   return all;
 }

@@ -3,9 +3,7 @@
 #include <fmt/core.h>
 
 #include <strings.h>
-#include <algorithm>
 #include <array>
-#include <bit>
 #include <charconv>
 #include <chrono>
 #include <cstring>

@@ -27,21 +27,16 @@ void reload_keys(const Path& file, ClusterId cluster, ControlLoop& loop) {
 Result<> run_server(const ServerConfig& config, const ServerKeys& keys) {
   const Signals signals{SIGINT, SIGTERM, SIGHUP, SIGPIPE, SIGXFSZ};
   Reporter reporter(config.self.name);
-  if (!config.events.empty()) {
-    if (auto opened = reporter.append_events_to(config.events); !opened) return opened;
-  }
-  auto holdings = take_holdings(config, keys);
-  if (!holdings) return tl::unexpected(holdings.error());
+  if (!config.events.empty()) TRY(reporter.append_events_to(config.events));
+  Holdings holdings = TRY(take_holdings(config, keys));
   // A server on a software clock stands for a machine of its own.
   const Fd mark = config.software_clock.empty() ? mark_server(keys.cluster) : Fd();
   const std::string greeting = fmt::format(
       "server {} of site {} listens on {} and the next port; cluster {:016x}, reply threads: {}",
-      config.self.name, config.self.site, holdings->host_sockets.front().local().text(),
-      keys.cluster, holdings->host_sockets.size());
-  ControlLoop loop(std::move(*holdings), reporter);
-  if (config.http) {
-    if (auto serving = loop.serve_http(*config.http); !serving) return serving;
-  }
+      config.self.name, config.self.site, holdings.host_sockets.front().local().text(),
+      keys.cluster, holdings.host_sockets.size());
+  ControlLoop loop(std::move(holdings), reporter);
+  if (config.http) TRY(loop.serve_http(*config.http));
   write_log(Level::info, greeting);
 
   Result<> outcome;

@@ -82,24 +82,19 @@ tl::unexpected<std::string> port_error(const std::string& cause) {
 }  // namespace
 
 Result<Holdings> take_holdings(const ServerConfig& config, const ServerKeys& keys) {
-  auto data_lock = lock_data(config.data_dir);
-  if (!data_lock) return tl::unexpected(data_lock.error());
-  auto note_file = NoteFile::open(config.note_dir, keys.cluster, config.self.name);
-  if (!note_file) return tl::unexpected(note_file.error());
-  auto memo = note_file->load();
-  auto clock = open_clock(config, memo);
-  if (!clock) return tl::unexpected(clock.error());
-  if (const auto unused = unused_vmclock(clock->options()); unused && config.vmclock.empty())
+  auto data_lock = TRY(lock_data(config.data_dir));
+  auto note_file = TRY(NoteFile::open(config.note_dir, keys.cluster, config.self.name));
+  auto memo = note_file.load();
+  auto clock = TRY(open_clock(config, memo));
+  if (const auto unused = unused_vmclock(clock.options()); unused && config.vmclock.empty())
     write_log(Level::warning, *unused);
-  auto disk = read_file_if_present(state_file(config.data_dir));
-  if (!disk) return tl::unexpected(disk.error());
-  auto seeds = SeedList::of(config.seeds);
-  if (!seeds) return tl::unexpected(seeds.error());
+  auto disk = TRY(read_file_if_present(state_file(config.data_dir)));
+  auto seeds = TRY(SeedList::of(config.seeds));
   const bool vouched = memo && settle_disk(config.data_dir);
   ServerSetup setup{.self = config.self,
                     .keys = keys,
-                    .seeds = seeds->addresses(),
-                    .disk = std::move(*disk),
+                    .seeds = seeds.addresses(),
+                    .disk = std::move(disk),
                     .note = vouched ? std::move(memo->note) : std::nullopt,
                     .random_seed = random_u64()};
 
@@ -108,24 +103,21 @@ Result<Holdings> take_holdings(const ServerConfig& config, const ServerKeys& key
   if (!control_port) return port_error(control_port.error());
   auto host_sockets = open_host_port(config, local);
   if (!host_sockets) return port_error(host_sockets.error());
-  auto xdp = open_xdp(config.xdp_interface, local, *clock);
-  if (!xdp) return tl::unexpected(xdp.error());
+  auto xdp = TRY(open_xdp(config.xdp_interface, local, clock));
   std::optional<ChronyClient> chrony;
   if (config.chronyd) {
-    auto client = ChronyClient::open(*config.chronyd, config.leap_list,
-                                     Path(note_file->path()).replace_extension("reference"));
-    if (!client) return tl::unexpected(client.error());
-    chrony = std::move(*client);
+    const Path note = Path(note_file.path()).replace_extension("reference");
+    chrony = TRY(ChronyClient::open(*config.chronyd, config.leap_list, note));
   }
   return Holdings{std::move(setup),
-                  std::move(*data_lock),
+                  std::move(data_lock),
                   state_file(config.data_dir),
-                  std::move(*note_file),
-                  std::move(*clock),
+                  std::move(note_file),
+                  std::move(clock),
                   std::move(*control_port),
                   std::move(*host_sockets),
-                  std::move(*xdp),
-                  std::move(*seeds),
+                  std::move(xdp),
+                  std::move(seeds),
                   std::move(chrony),
                   config.utc_log_dir.empty() ? config.data_dir / "utc" : config.utc_log_dir};
 }

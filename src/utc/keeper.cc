@@ -9,7 +9,7 @@ namespace {
 // A vote counts only this near to the present. So references that were wrong at different times
 // can't add up, even if their votes are replayed.
 constexpr Duration kVoteLife = 2s;
-// While most references agree, only the tallies of this period and the last count. So an edge that
+// While most references agree, only the results of this period and the last count. So an edge that
 // wrong references gave doesn't outlive their error, though sound ones may never contradict it.
 constexpr Duration kTallyPeriod = 500ms;
 // Time that leans by an older offset would overshoot.
@@ -24,7 +24,7 @@ void UtcKeeper::set_references(std::vector<uint64_t> servers) {
   if (!dismissed) return;
   std::erase_if(votes_, [&](const auto& vote) { return !has(references_, vote.first); });
   agreed_.reset();
-  tallies_ = {};
+  edges_ = {};
   // Whoever holds the old offset keeps it until there is a newer one.
   if (offset_) offset_ = UtcOffset::unknown(time_ ? time_->center() : offset_->at + 1ns);
 }
@@ -41,7 +41,7 @@ void UtcKeeper::forget() {
   votes_.clear();
   offset_.reset();
   agreed_.reset();
-  tallies_ = {};
+  edges_ = {};
   own_.reset();
 }
 
@@ -74,19 +74,19 @@ void UtcKeeper::on_vote(uint64_t from, const UtcVote& vote) {
   }
   const RateRange& rate = rates_.real_per_cluster;
   const ClusterTime now = time_->center();
-  const auto tally = outvoted(offsets, references_.size(), rate);
-  if (!tally) return;
+  const auto result = outvoted(offsets, references_.size(), rate);
+  if (!result) return;
   if (!majority_agrees(offsets, references_.size(), now, rate)) {
     // One of them lies, and what most last agreed on limits how far it can pull an edge.
-    keep(best_edges(*tally, offset_, rate));
+    keep(best_edges(*result, offset_, rate));
     return;
   }
   agreed_ = now;
-  if (const Duration lasted = abs(now - tallies_.since); lasted >= kTallyPeriod)
-    tallies_ = {.since = now,
-                .before = lasted < 2 * kTallyPeriod ? tallies_.current : std::nullopt};
-  tallies_.current = best_edges(*tally, tallies_.current, rate);
-  keep(best_edges(*tallies_.current, tallies_.before, rate));
+  if (const Duration lasted = abs(now - edges_.since); lasted >= kTallyPeriod)
+    edges_ = {.since = now,
+                .before = lasted < 2 * kTallyPeriod ? edges_.current : std::nullopt};
+  edges_.current = best_edges(*result, edges_.current, rate);
+  keep(best_edges(*edges_.current, edges_.before, rate));
 }
 
 void UtcKeeper::on_offset(uint64_t era, const std::optional<UtcOffset>& offset) {

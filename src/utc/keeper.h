@@ -46,7 +46,7 @@ class UtcKeeper {
 
  private:
   // The best edges of the votes on which most references agreed.
-  struct Tallies {
+  struct AgreedEdges {
     ClusterTime since;
     std::optional<UtcOffset> current;
     std::optional<UtcOffset> before;
@@ -61,7 +61,7 @@ class UtcKeeper {
   Rates rates_;
   std::optional<Span> time_;
   std::map<uint64_t, UtcOffset> votes_;
-  Tallies tallies_;
+  AgreedEdges edges_;
   std::optional<UtcOffset> offset_;
   std::optional<ClusterTime> agreed_;  // when most votes last had a point in common
   ReferenceState state_ = ReferenceState::none;

@@ -1,8 +1,7 @@
 #include "utc/leap_list.h"
 
-#include <charconv>
-
 #include "base/contains.h"
+#include "base/number.h"
 
 namespace sc {
 namespace {
@@ -14,11 +13,8 @@ std::optional<UtcTime> first_time_in(std::string_view line) {
   constexpr int64_t kUnixEpoch = 2'208'988'800;
   line.remove_prefix(std::min(line.find_first_not_of(kBlanks), line.size()));
   line = line.substr(0, line.find_first_of(kBlanks));
-  int64_t seconds = 0;
-  const auto [end, error] = std::from_chars(line.begin(), line.end(), seconds);
-  if (error != std::errc{} || end != line.end() || seconds < kUnixEpoch ||
-      seconds - kUnixEpoch > kLargestDuration / 1s)
-    return std::nullopt;
+  const int64_t seconds = parse_number<int64_t>(line).value_or(0);
+  if (seconds < kUnixEpoch || seconds - kUnixEpoch > kLargestDuration / 1s) return std::nullopt;
   return UtcTime{(seconds - kUnixEpoch) * 1s};
 }
 

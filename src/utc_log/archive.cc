@@ -1,6 +1,7 @@
 #include "utc_log/archive.h"
 
 #include <fstream>
+#include <ranges>
 
 #include "utc/vote.h"
 
@@ -76,11 +77,7 @@ Result<Archive> Archive::open(const std::vector<Path>& paths, const Selection& s
                    Walk());
     }
     bool any = false;
-    for (const Path& file : files) {
-      const auto added = archive.add(file, seen);
-      if (!added) return tl::unexpected(added.error());
-      any |= *added;
-    }
+    for (const Path& file : files) any |= TRY(archive.add(file, seen));
     if (!any)
       return fail("{} is no log and holds none; logs are named as 2027-01-06.s1.utc",
                   path.native());
@@ -127,9 +124,8 @@ Result<> Archive::load(Day first, Day last) {
   const Day unread = goes_on ? loaded_->second + std::chrono::days{1} : first;
   if (!goes_on) timescales_.clear();
   loaded_.reset();
-  for (auto file = files_.lower_bound(unread); file != files_.upper_bound(last); ++file) {
-    if (auto done = read(file->second.first, file->first, file->second.second); !done) return done;
-  }
+  for (auto file = files_.lower_bound(unread); file != files_.upper_bound(last); ++file)
+    TRY(read(file->second.first, file->first, file->second.second));
   for (auto& [timescale, logs] : timescales_) {
     for (auto& [server, series] : logs) {
       std::erase_if(series.offsets, [&](const UtcOffset& old) { return day_of(old.at) < first; });
@@ -185,8 +181,7 @@ std::optional<Archive::Candidate> Archive::weigh(const Timescales::value_type& l
 }
 
 Result<std::optional<Evidence>> Archive::at(ClusterTime stamp) {
-  if (auto done = load(day_of(stamp - kReach - kGap), day_of(stamp + kReach + kGap)); !done)
-    return tl::unexpected(done.error());
+  TRY(load(day_of(stamp - kReach - kGap), day_of(stamp + kReach + kGap)));
   std::optional<Evidence> chosen;
   for (const auto& logs : timescales_) {
     const auto candidate = weigh(logs, stamp);
@@ -217,9 +212,11 @@ ClusterTime Archive::next_entry(ClusterTime stamp) const {
 Result<Span> Archive::extent() {
   if (!unreadable_.empty()) return refuse(unreadable_.begin()->second);
   Span extent{ClusterTime::max(), ClusterTime::min()};
-  const auto cover = [&](Day day) {
-    return load(day, day).map([&] {
-      bool any = false;
+  // Widens `extent` by the first of these files' days that has an entry.
+  const auto cover = [&](const auto& files) -> Result<> {
+    bool any = false;
+    for (auto file = files.begin(); file != files.end() && !any; ++file) {
+      TRY(load(file->first, file->first));
       for (const auto& [timescale, logs] : timescales_) {
         for (const auto& [server, series] : logs) {
           if (series.offsets.empty()) continue;
@@ -228,17 +225,12 @@ Result<Span> Archive::extent() {
                     std::max(extent.latest, series.offsets.back().at + kDelay)};
         }
       }
-      return any;
-    });
+    }
+    return any ? Result<>{} : fail("the logs hold no entry of that scope or timescale");
   };
-  Result<bool> found = false;
-  for (auto file = files_.rbegin(); file != files_.rend() && found == false; ++file)
-    found = cover(file->first);
-  if (found == false) return fail("the logs hold no entry of that scope or timescale");
-  if (found) found = false;
-  for (auto file = files_.begin(); file != files_.end() && found == false; ++file)
-    found = cover(file->first);
-  return found.map([&](bool /*any*/) { return extent; });
+  TRY(cover(std::views::reverse(files_)));
+  TRY(cover(files_));
+  return extent;
 }
 
 uint64_t Archive::damaged_lines() const {

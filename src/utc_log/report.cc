@@ -44,9 +44,7 @@ Result<Findings> examine(Archive& archive, const Question& question) {
   Findings findings;
   for (ClusterTime from = question.period.earliest; from < question.period.latest;) {
     const Span period{from, std::min(from + Findings::kStep, question.period.latest)};
-    const auto found = archive.at(period.center());
-    if (!found) return tl::unexpected(found.error());
-    const std::optional<Evidence>& evidence = *found;
+    const std::optional<Evidence> evidence = TRY(archive.at(period.center()));
     Stretch step = evidence ? judge(period, *evidence, question) : Stretch{period};
     if (evidence) {
       findings.timescales.insert(evidence->timescale);

@@ -7,16 +7,14 @@ namespace sc::utc_log {
 
 Result<> Writer::append(const Entry& entry) {
   const Day day = day_of(entry.offsets.cluster().value_or(UtcOffset{}).at);
-  Result<> done;
-  if (entry.header != header_ || day != day_) done = end_block();
-  if (done && !file_) done = begin_block(entry.header, day);
-  if (done) done = write(offset_lines(entry));
-  if (done && ++entries_ >= kEntriesInABlock) done = end_block();
-  return done;
+  if (entry.header != header_ || day != day_) TRY(end_block());
+  if (!file_) TRY(begin_block(entry.header, day));
+  TRY(write(offset_lines(entry)));
+  return ++entries_ >= kEntriesInABlock ? end_block() : Result<>{};
 }
 
 Result<> Writer::begin_block(const Header& header, Day day) {
-  if (auto made = make_folder(folder_, Sync::durable); !made) return made;
+  TRY(make_folder(folder_, Sync::durable));
   if (std::error_code ignored; space(folder_, ignored).available < spare_bytes_) {
     return fail("{} has under {} MiB free; move older logs elsewhere", folder_.native(),
                 spare_bytes_ >> 20);

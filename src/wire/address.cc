@@ -4,7 +4,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <charconv>
+
+#include "base/number.h"
 
 namespace sc {
 namespace {
@@ -22,10 +23,9 @@ Address Address::v4(uint32_t ip, uint16_t port) {
 std::optional<Address> Address::parse(std::string_view text) {
   const size_t colon = text.rfind(':');
   if (colon == std::string_view::npos) return std::nullopt;
-  Address address = v4(0, 0);
-  const char* end = text.data() + text.size();
-  const auto [stop, error] = std::from_chars(text.data() + colon + 1, end, address.port);
-  if (error != std::errc{} || stop != end) return std::nullopt;
+  const auto port = parse_number<uint16_t>(text.substr(colon + 1));
+  if (!port) return std::nullopt;
+  Address address = v4(0, *port);
   const std::string host{text.substr(0, colon)};
   const int parsed =
       host.starts_with('[') && host.ends_with(']')

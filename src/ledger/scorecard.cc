@@ -1,11 +1,11 @@
-#include "ledger/tally.h"
+#include "ledger/scorecard.h"
 
 #include <algorithm>
 #include <ranges>
 
 namespace sc::ledger {
 
-void Tally::add_claim(Verdict verdict, const Stamp* first, const Stamp& second) {
+void Scorecard::add_claim(Verdict verdict, const Stamp* first, const Stamp& second) {
   Kind& kind = kinds_[static_cast<size_t>(verdict)];
   ++kind.count;
   if (verdict == Verdict::proved || most_examples_ == 0) return;
@@ -15,14 +15,14 @@ void Tally::add_claim(Verdict verdict, const Stamp* first, const Stamp& second) 
   trim(kind);
 }
 
-void Tally::add_neighbours(const Stamp* first, const Stamp& second) {
+void Scorecard::add_neighbours(const Stamp* first, const Stamp& second) {
   ++neighbours_.pairs;
   const auto scope = first ? narrowest_shared(first->origin, second.origin) : std::nullopt;
   if (scope && judge(first->spans[*scope], second.spans[*scope]) == Verdict::proved)
     ++neighbours_.proved[*scope];
 }
 
-void Tally::add(const Tally& other) {
+void Scorecard::add(const Scorecard& other) {
   for (size_t i = 0; i < kinds_.size(); ++i) {
     Kind& kind = kinds_[i];
     kind.count += other.kinds_[i].count;
@@ -33,18 +33,18 @@ void Tally::add(const Tally& other) {
   for (const Scope scope : kScopes) neighbours_.proved[scope] += other.neighbours_.proved[scope];
 }
 
-std::vector<Tally::Pair> Tally::examples() const {
+std::vector<Scorecard::Pair> Scorecard::examples() const {
   std::vector<Pair> pairs;
   for (const Kind& kind : std::views::reverse(kinds_))
     for (const auto& [rank, pair] : kind.kept) pairs.push_back(pair);
   return pairs;
 }
 
-void Tally::trim(Kind& kind) const {
+void Scorecard::trim(Kind& kind) const {
   while (kind.kept.size() > most_examples_) kind.kept.erase(std::prev(kind.kept.end()));
 }
 
-void Chain::add(const Stamp& stamp, Tally& tally) {
+void Chain::add(const Stamp& stamp, Scorecard& score) {
   Verdict worst = Verdict::proved;
   const Stamp* worst_with = &previous_;
   for (const Group& group : groups_) {
@@ -62,8 +62,8 @@ void Chain::add(const Stamp& stamp, Tally& tally) {
     worst_with = scope ? earlier : &group.extremes.cluster().ends_last;
   }
   if (!groups_.empty()) {
-    tally.add_claim(worst, worst_with, stamp);
-    tally.add_neighbours(&previous_, stamp);
+    score.add_claim(worst, worst_with, stamp);
+    score.add_neighbours(&previous_, stamp);
   }
   remember(stamp);
 }

@@ -18,24 +18,24 @@ struct Neighbours {
 };
 
 // Keeps, of each verdict but `proved`, the claims that stand first in the input.
-class Tally {
+class Scorecard {
  public:
   // The first is missing if the ledger lacks the event that the second names.
   using Pair = std::pair<std::optional<Stamp>, Stamp>;
 
-  explicit Tally(size_t examples) : most_examples_(examples) {}
+  explicit Scorecard(size_t examples) : most_examples_(examples) {}
 
   // These two take null for a missing event.
   void add_claim(Verdict verdict, const Stamp* first, const Stamp& second);
   void add_neighbours(const Stamp* first, const Stamp& second);
-  void add(const Tally& other);
+  void add(const Scorecard& other);
 
   uint64_t count(Verdict verdict) const { return kinds_[static_cast<size_t>(verdict)].count; }
   const Neighbours& neighbours() const { return neighbours_; }
   std::vector<Pair> examples() const;  // the worst verdict first
 
  private:
-  using Rank = std::pair<Place, std::optional<Place>>;
+  using Rank = std::pair<Location, std::optional<Location>>;
   struct Kind {
     uint64_t count = 0;
     std::map<Rank, Pair> kept;
@@ -54,7 +54,7 @@ class Tally {
 // end.
 class Chain {
  public:
-  void add(const Stamp& stamp, Tally& tally);
+  void add(const Stamp& stamp, Scorecard& score);
 
  private:
   struct Extremes {
