@@ -109,6 +109,10 @@ servers had rebooted passed. It now asks whether three sound hosts can read. Tha
 One seed failed through the audit's operator, who gave `recover --trust-hosts` once, 1.5 s after rebooting a wild host. Servers remember a host
 for 3 s, and rightly refused. The same episode demanded a doubtful window of that host, which never synced before its reboot.
 
+That seed then failed again, since hosts 18 ms away handed the time back, and 25 ms take over two minutes to fade. Health within 90 s was a
+demand that no promise makes. A run that serves but is still wide now ends there, and is judged by how fast it fell. And a cluster counted as healthy
+with one server at 1.5 ms and the rest at 11, so each host's own servers must now be narrow too.
+
 A seed broke `growth` by 43 ns, which looked like noise. It was a tolerance of 100 ns for accumulated rounding, used in a place where none
 accumulates, so that it let through the last 86 ns of a real narrowing. A sweep over the instant of the sync gave 49 ns, and 4 ns without it.
 

@@ -35,7 +35,7 @@ import utc
 import width_checks
 import wild_clocks
 from cluster import Cluster, Plan
-from director import Director, Stuck
+from director import Director, StillWide, Stuck
 from record import CLUSTER, COMMIT_WAIT, READ, SCOPES, Record
 from switch import Switch
 
@@ -120,6 +120,9 @@ def run(cluster: Cluster, seed: int, story: Iterable[Episode]) -> None:
                 director.settle()
             if cluster.switch:
                 cluster.count_fast_replies()
+        except StillWide:  # the run ends, and `heals_in_time` says whether that was allowed
+            director.owe()
+            cluster.enter("calm", still_wide=True)
         except Stuck as stuck:
             cluster.enter("failure", text=str(stuck))
         finally:

@@ -431,11 +431,13 @@ class Cluster:
                   ("steerer", "epoch", "era", "roster_version", "drift_bound_ppm", "waits")}
         status["members"] = {member["name"]: [member["state"], member.get("half_width_ns")]
                              for member in answer.get("members", [])}
-        spans = [[member, *map(member.get("scopes", {}).get, ("region", "site"))]
-                 for member in answer.get("members", [])]
-        status["recovery_ns"] = [max((span["parts"]["recovery_ns"] for span in of_scope
-                                      if span and span.get("parts")), default=0)
-                                 for of_scope in zip(*spans)]
+        spans = {member["name"]: [member, *(member.get("scopes", {}).get(kind, {})
+                                            for kind in ("region", "site"))]
+                 for member in answer.get("members", [])}
+        status["widths"] = {name: [span.get("half_width_ns") for span in own]
+                            for name, own in spans.items()}
+        status["recovery_ns"] = [max((span.get("parts") or {}).get("recovery_ns", 0)
+                                     for span in of_scope) for of_scope in zip(*spans.values())]
         status["anchors"] = [name for site in answer.get("sites", []) for name in site["anchors"]]
         status["regions"] = {region["name"]: region["sites"]
                              for region in answer.get("settings", {}).get("regions", [])}

@@ -1,6 +1,7 @@
 """What episodes share: the draws, and bringing the cluster back to health."""
 
 import contextlib
+import math
 import random
 import time
 from collections.abc import Callable, Sequence
@@ -13,6 +14,10 @@ SETTLE_SECONDS = 90
 
 class Stuck(Exception):
     """The cluster did not come back."""
+
+
+class StillWide(Exception):
+    """The cluster came back, but its spans did not narrow in the time that `settle` waits."""
 
 
 class Director:
@@ -107,22 +112,43 @@ class Director:
             "owed", frameless=self.frameless(), offset_lasts=self.offset_lasts(),
             hosts={host.name: self.scopes_of(host, down) for host in self.cluster.hosts})
 
+    def servers_within(self, site: str, scope: int, limit: float) -> int:
+        widths = [self.status["widths"][each.name][scope] for each in self.members
+                  if each.site == site]
+        return sum(width is not None and width < limit for width in widths)
+
+    def within(self, host: Node, scope: int, name: str, limit: float) -> bool:
+        """Its servers must be too, since it may still coast on a span that they can't renew."""
+        if scope != CLUSTER and self.offset_lasts():
+            limit = math.inf
+        read = self.read_in(host, scope, name)
+        return bool(read and read.error == 0 and read.half_width < limit) and any(
+            self.servers_within(site, scope, limit) >= self.plan.sources_needed(site)
+            for site in ([host.site] if self.gives_time(host.site) else self.plan.sites))
+
+    def serves(self, limit: float = math.inf) -> bool:
+        """Whether every server works, and every host reads within the limit."""
+        states = {state for state, _ in self.status["members"].values()}
+        widths = [self.status["widths"][server.name][CLUSTER] for server in self.members
+                  if self.gives_time(server.site)]
+        return bool(self.status["steerer"]) and states <= {"steering", "following"} and (
+            None not in widths) and all(
+            self.within(host, scope, name, limit) for host in self.cluster.hosts
+            for scope, name in enumerate(self.scopes_of(host)) if name)
+
     def healthy(self) -> bool:
         self.status = self.cluster.status()
-        reads = [self.read_in(host, scope, name) for host in self.cluster.hosts
-                 for scope, name in enumerate(self.scopes_of(host)) if name]
         # Leaves room for the drift until the next rounds, if the oscillators allow that at all.
         drift_per_ms = self.status["drift_bound_ppm"] or 0
-        limit = max(4.5 * MS - 2 * self.plan.poll_ms * drift_per_ms, 500 * drift_per_ms)
-        states = [state for state, _ in self.status["members"].values()]
-        widths = [self.status["members"][server.name][1] for server in self.members
-                  if self.gives_time(server.site)]
-        # Hosts may still coast on narrow spans, while no server has one to give.
-        return bool(self.status["steerer"]) and set(states) <= {"steering", "following"} and (
-            None not in widths) and any(width < limit for width in widths) and all(
-            read and read.error == 0 and (
-                read.half_width < limit or (read.scope != CLUSTER and self.offset_lasts()))
-            for read in reads)
+        return self.serves(max(4.5 * MS - 2 * self.plan.poll_ms * drift_per_ms, 500 * drift_per_ms))
+
+    def await_health(self) -> None:
+        try:
+            self.wait_for(self.healthy, "health")
+        except Stuck:
+            if self.status["waits"] or not self.serves():
+                raise
+            raise StillWide from None
 
     def wait_for(self, reached: Callable[[], bool], what: str) -> None:
         deadline = time.monotonic() + SETTLE_SECONDS
@@ -195,7 +221,7 @@ class Director:
         cluster = self.cluster
         self.end_faults()
         with self.until_settled, cluster.window("settle"):
-            self.wait_for(self.healthy, "health")
+            self.await_health()
             if self.parted:  # a span can be narrow enough before the agent has woken to the jump
                 time.sleep(2 * self.plan.poll_ms / 1000)
             self.parted = False

@@ -109,9 +109,13 @@ def heals_in_time(record: Record) -> Findings:
                  if settle["start"] <= status["start"] <= settle["end"] and names_a_wait(status)]
         due = max(waits, default=settle["start"]) + GRACE
         trouble, began = {"start": began, "end": due}, calm["end"]
-        if due > calm["end"] or stalled(record, {"start": due - GRACE, "end": calm["end"]}):
-            continue
         usual, excess = healthy_limit(record), first_excess(record, trouble, calm)
+        if calm.get("still_wide"):
+            # Nothing else judges it, so it must fall from where it was, however much was allowed.
+            excess = min(excess, left_by_outages(record, due, record.scope))
+            yield None if due < calm["end"] - 10 * GRACE else f"waits until {record.when(due)}"
+        elif stalled(record, {"start": due - GRACE, "end": calm["end"]}):
+            continue
         for host in record.owed(calm):
             for row in during(record.reads(host), due, calm["end"]):
                 limit = usual + max(excess - fading * (row.start - due), 0)
