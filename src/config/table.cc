@@ -50,7 +50,8 @@ struct Table::Document {
 
   Section* section_of(const toml::table& table, std::string title) {
     const auto found = std::ranges::find(sections, &table, &Section::table);
-    return found != sections.end() ? &*found : &sections.emplace_back(Section{&table, std::move(title)});
+    return found != sections.end() ? &*found
+                                   : &sections.emplace_back(Section{&table, std::move(title)});
   }
 
   std::optional<std::string> unknown_key() const {
@@ -225,7 +226,7 @@ Table Table::table(std::string_view key) const {
   const toml::table* inner = node ? node->as_table() : nullptr;
   if (node && !inner) reject(key, fmt::format("must be a table; write [{}] once", key));
   return {document_, document_->section_of(inner ? *inner : document_->absent.emplace_back(),
-                                         fmt::format("[{}]", key))};
+                                           fmt::format("[{}]", key))};
 }
 
 std::vector<Table> Table::tables(std::string_view key) const {

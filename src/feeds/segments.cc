@@ -43,7 +43,8 @@ bool left_its_course(const SegmentSample& earlier, const SegmentSample& later) {
 }
 
 // A sequence lock: the generation is odd during a write, and 0 means that there has been none.
-bool write_segment(const Fd& file, const SegmentLayout& layout, const std::optional<SegmentBound>& known) {
+bool write_segment(const Fd& file, const SegmentLayout& layout,
+                   const std::optional<SegmentBound>& known) {
   const auto put = [&](ByteView bytes, off_t at) {
     std::atomic_thread_fence(std::memory_order_seq_cst);
     return std::cmp_equal(pwrite(file.get(), bytes.data(), bytes.size(), at), bytes.size());

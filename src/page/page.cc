@@ -101,8 +101,7 @@ Result<Fd> claim(const std::string& path, Duration patience) {
   if (!locked && errno != EAGAIN && errno != EACCES)
     return fail("can't lock the page {}: {}", path, last_error());
   if (!locked && locked_by_a_writer(fd)) return fail("another agent is writing the page {}", path);
-  if (const auto usable = make_usable(fd.get(), path); !usable)
-    return tl::unexpected(usable.error());
+  TRY(make_usable(fd.get(), path));
   if (locked) return fd;
   // Any user can hold a read lock, and must not keep the agent out. Readers follow to a new file.
   unlink(path.c_str());
@@ -129,9 +128,8 @@ PageWriter::PageWriter(std::shared_ptr<Mapping> file)
     : file_(std::move(file)), faults_(Mapping::faults()) {}
 
 Result<PageWriter> PageWriter::open(const std::string& path, Duration patience) {
-  const auto fd = claim(path, patience);
-  if (!fd) return tl::unexpected(fd.error());
-  const auto file = Mapping::of(fd->get(), true);
+  const auto fd = TRY(claim(path, patience));
+  const auto file = Mapping::of(fd.get(), true);
   if (!file) return fail("can't map the page {}: {}", path, error_text(file.error()));
 
   PageWriter writer(*file);

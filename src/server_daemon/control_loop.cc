@@ -41,9 +41,7 @@ ControlLoop::ControlLoop(Holdings holdings, Reporter& reporter)
 }
 
 Result<> ControlLoop::serve_http(const Address& listen) {
-  auto monitor = Monitor::start(listen, snapshot(read_clock()));
-  if (!monitor) return tl::unexpected(monitor.error());
-  monitor_ = std::move(*monitor);
+  monitor_ = TRY(Monitor::start(listen, snapshot(read_clock())));
   return {};
 }
 

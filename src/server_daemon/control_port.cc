@@ -20,7 +20,7 @@ Result<> ControlPort::favour(const std::vector<Member>& members, SiteId site) {
   sources.reserve(members.size());
   for (const Member& member : members) sources.push_back(member.address_from(site).control());
   // Unless the kernel sorts, it would hand a share of what arrives to the senders.
-  if (auto sorted = sort_into_lanes(lanes_, cluster_, sources); !sorted) return sorted;
+  TRY(sort_into_lanes(lanes_, cluster_, sources));
   std::erase_if(senders_, [&](auto& sender) {
     if (has(sources, sender.first)) return false;
     if (sender.second) std::erase(stamping_, &*sender.second);

@@ -65,9 +65,8 @@ Result<std::vector<UdpSocket>> open_shared_port(const Address& local, size_t cou
     // Were the first bound as shared too, two servers could split one port's traffic without a
     // word.
     options.sharing = sockets.empty() ? Sharing::first : Sharing::further;
-    auto socket = UdpSocket::open(local, options);
-    if (!socket) return tl::unexpected(socket.error());
-    sockets.push_back(std::move(*socket));
+    auto socket = TRY(UdpSocket::open(local, options));
+    sockets.push_back(std::move(socket));
   }
   return sockets;
 }

@@ -56,7 +56,7 @@ Result<> prepare_folder(const Path& folder) {
 }  // namespace
 
 Result<NoteFile> NoteFile::open(const Path& folder, ClusterId cluster, std::string_view server) {
-  if (const auto ready = prepare_folder(folder); !ready) return tl::unexpected(ready.error());
+  TRY(prepare_folder(folder));
   const Path path = folder / fmt::format("{:016x}-{}.note", cluster, file_name(server));
   auto file = lock_file(path, kLockPatience);
   if (!file) return fail("{}; is this server running already?", file.error());

@@ -83,8 +83,7 @@ void UtcKeeper::on_vote(uint64_t from, const UtcVote& vote) {
   }
   agreed_ = now;
   if (const Duration lasted = abs(now - edges_.since); lasted >= kTallyPeriod)
-    edges_ = {.since = now,
-                .before = lasted < 2 * kTallyPeriod ? edges_.current : std::nullopt};
+    edges_ = {.since = now, .before = lasted < 2 * kTallyPeriod ? edges_.current : std::nullopt};
   edges_.current = best_edges(*result, edges_.current, rate);
   keep(best_edges(*edges_.current, edges_.before, rate));
 }

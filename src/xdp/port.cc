@@ -64,8 +64,7 @@ Result<Object> load(std::span<const Destination> destinations, std::span<const X
 }
 
 Result<std::vector<Lessor>> lessors_of(const Object& object, size_t queues) {
-  const auto machine = Machine::identify();
-  if (!machine) return tl::unexpected(machine.error());
+  const auto machine = TRY(Machine::identify());
   const size_t size = queues * sizeof(Leases);
   void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED,
                       bpf_object__find_map_fd_by_name(object.get(), "leases"), 0);
@@ -74,7 +73,7 @@ Result<std::vector<Lessor>> lessors_of(const Object& object, size_t queues) {
                                     [size](Leases* start) { munmap(start, size); });
   std::vector<Lessor> lessors;
   while (lessors.size() < queues) {
-    lessors.emplace_back(std::shared_ptr<Leases>(all, all.get() + lessors.size()), *machine);
+    lessors.emplace_back(std::shared_ptr<Leases>(all, all.get() + lessors.size()), machine);
   }
   return lessors;
 }
@@ -92,25 +91,18 @@ Result<Fd> attach(const Object& object, const Interface& interface) {
 }  // namespace
 
 Result<XdpPort> XdpPort::open(const std::string& interface, const Address& local) {
-  const auto found = Interface::find(interface);
-  if (!found) return tl::unexpected(found.error());
-  const auto destinations = destinations_of(*found, local);
+  const auto found = TRY(Interface::find(interface));
+  const auto destinations = destinations_of(found, local);
   if (destinations.empty()) return fail("it has no address that {} covers", local.text());
   XdpPort port;
-  while (port.queues.size() < found->queues) {
-    auto queue = XdpQueue::open(*found, port.queues.size());
-    if (!queue) return tl::unexpected(queue.error());
-    port.queues.push_back(std::move(*queue));
+  while (port.queues.size() < found.queues) {
+    auto queue = TRY(XdpQueue::open(found, port.queues.size()));
+    port.queues.push_back(std::move(queue));
   }
-  const auto object = load(destinations, port.queues);
-  if (!object) return tl::unexpected(object.error());
-  auto link = attach(*object, *found);
-  if (!link) return tl::unexpected(link.error());
-  port.link = std::move(*link);
-  if (!found->sends_xdp_frames()) return port;
-  auto lessors = lessors_of(*object, found->queues);
-  if (!lessors) return tl::unexpected(lessors.error());
-  port.lessors = std::move(*lessors);
+  const auto object = TRY(load(destinations, port.queues));
+  port.link = TRY(attach(object, found));
+  if (!found.sends_xdp_frames()) return port;
+  port.lessors = TRY(lessors_of(object, found.queues));
   return port;
 }
 

@@ -68,8 +68,7 @@ struct XdpQueue::Rings {
 };
 
 Result<XdpQueue> XdpQueue::open(const Interface& interface, unsigned queue) {
-  const auto machine = Machine::identify();
-  if (!machine) return tl::unexpected(machine.error());
+  const auto machine = TRY(Machine::identify());
   auto rings = std::make_unique<Rings>();
   // The kernel frees a queue some time after the process that had it has ended.
   const auto deadline = std::chrono::steady_clock::now() + 3 * kLockPatience;
@@ -86,7 +85,7 @@ Result<XdpQueue> XdpQueue::open(const Interface& interface, unsigned queue) {
         "CAP_IPC_LOCK or 5 MB of locked memory for each queue",
         queue, error_text(error));
   }
-  return XdpQueue(std::move(rings), interface.link_address, *machine);
+  return XdpQueue(std::move(rings), interface.link_address, machine);
 }
 
 XdpQueue::XdpQueue(std::unique_ptr<Rings> rings, const LinkAddress& own, const Machine& machine)

@@ -63,7 +63,7 @@ TEST(WallHistory, NoStepOrSlewMakesAStampTooGood) {
     Model model;
     WallHistory history;
     std::vector<Model::Packet> waiting;
-    // Hard slews make a history wary, so some runs have none, and some let that wear off.
+    // After a hard slew a history assumes more, so some runs have none, and some let that wear off.
     int direction = seed % 3 == 0 ? 0 : 1;
     const Duration turn = seed % 3 == 1 ? Duration{65s} : 600us;
     for (int round = 0; round < 400; ++round) {

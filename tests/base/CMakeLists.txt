@@ -1,0 +1,1 @@
+spanclock_test(base spanclock_base)
