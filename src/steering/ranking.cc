@@ -35,6 +35,14 @@ Duration mean_round_trip(size_t anchor, const Rooms& room) {
   return mean;
 }
 
+// A lag is in all of an anchor's links, so it shows in the one to its peer too. An excess that this
+// link can't account for comes from the peer's lucky exchange, or from a floor that one has lost.
+bool lags(const Merit& one, const Merit& peer, const Rooms& room) {
+  const Duration excess = one.round_trip - peer.round_trip;
+  const Duration local = -(room[one.index][peer.index] + room[peer.index][one.index]);
+  return excess > kMarkedlySlower && local > std::max(excess / 2, kMarkedlySlower);
+}
+
 // The sites in which even the quickest two anchors are far apart.
 std::set<SiteId> slow_sites(const std::vector<Candidate>& group, const Rooms& room) {
   std::map<SiteId, Duration> local;
@@ -70,15 +78,9 @@ std::vector<Merit> merits_of(const std::vector<Candidate>& group, const Rooms& r
   for (auto& [site, merits] : sites) {
     std::ranges::sort(merits);
     // The best of three may be a liar.
-    Duration usual = merits[merits.size() >= 3 ? 1 : 0].round_trip;
-    // Hosts need both of two. A lag would show between them too; without one, the other has only
-    // had a lucky exchange.
-    if (merits.size() == 2) {
-      const auto [a, b] = std::pair{merits[0].index, merits[1].index};
-      usual = std::max(usual, merits[1].round_trip + room[a][b] + room[b][a]);
-    }
+    const Merit usual = merits[merits.size() >= 3 ? 1 : 0];
     for (size_t n = 0; n < merits.size(); ++n) {
-      merits[n].slow = slow.contains(site) || merits[n].round_trip > usual + kMarkedlySlower;
+      merits[n].slow = slow.contains(site) || lags(merits[n], usual, room);
       merits[n].spare = n >= kLeadersPerSite;
       gives_time |= !merits[n].slow && n + 1 >= topology.sources_needed(site);
       all.push_back(merits[n]);
