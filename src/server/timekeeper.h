@@ -6,6 +6,7 @@
 // If its oscillator is sound, all that it serves and reports is true. It makes no allowance for
 // being the liar itself: whoever asks it must outvote that.
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -53,6 +54,12 @@ class Timekeeper {
   bool clocks_in_doubt() const { return maybe_frozen() || search_.parted(); }
 
  private:
+  // Of the floor between this site and another.
+  struct Disproof {
+    LocalTime latest;        // round trip that beat it
+    bool borne_out = false;  // a server of the other site has given the floor up too
+  };
+
   LocalTime ticks() const { return now_.instant.ticks; }
   const Settings& settings() const { return roster_->settings; }
   const std::vector<ServerId>& anchors() const;
@@ -83,7 +90,7 @@ class Timekeeper {
   LocalTime fault_recent_until_;
   Polls polls_;
   TimeSearch search_{{}, false};
-  std::vector<SiteId> disproved_floors_;
+  std::map<SiteId, Disproof> disproved_floors_;
 
   LocalTime next_round_;
   uint64_t clock_faults_ = 0;
