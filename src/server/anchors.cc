@@ -151,7 +151,8 @@ std::vector<ProbeReply> Anchors::worth_pinning(std::vector<ProbeReply> replies) 
     return reply.clock_fault != ClockFault::none || !post || post->passed_over >= kMostPassedOver;
   };
   std::map<SiteId, size_t> fit;
-  for (const ProbeReply& reply : replies) fit[reply.report.site] += suspect(reply) ? 0 : 1;
+  for (const ProbeReply& reply : replies)
+    fit[reply.report.site] += suspect(reply) || reply.report.lagging ? 0 : 1;
   std::erase_if(replies, [&](const ProbeReply& reply) {
     return suspect(reply) &&
            fit[reply.report.site] >= (reply.clock_fault == ClockFault::maybe_ongoing ? 1 : 2);

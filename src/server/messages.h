@@ -78,7 +78,7 @@ struct ProbeReply {
   uint32_t requests_per_s = 0;  // from hosts, lately
 
   void fields(auto& visit) {
-    visit(nonce, clock_fault, era, report, later(report.floors, requests_per_s));
+    visit(nonce, clock_fault, era, report, later(report.floors, requests_per_s, report.lagging));
   }
   bool valid() const {
     return std::ranges::all_of(report.floors,

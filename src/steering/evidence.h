@@ -29,6 +29,9 @@ struct Knowledge {
   }
 };
 
+// A site whose every round trip is longer by this can't keep the promised width.
+inline constexpr Duration kSiteLag = 3ms;
+
 // An instant of an anchor, later than that of every pin so far, and what it knew then.
 struct Report {
   SiteId site = 0;
@@ -40,6 +43,7 @@ struct Report {
   // For each link, the least delay that both its ends held when its messages passed; 0 past the
   // end.
   std::vector<Duration> floors;
+  bool lagging = false;  // all its round trips have grown by kSiteLag. Only the policy reads this
 
   void fields(auto& visit) { visit(site, anchor, at, times, links, wall); }
   bool valid() const { return plausible(at.ticks) && plausible(wall); }

@@ -13,10 +13,6 @@ constexpr size_t kLeadersPerSite = 3;
 // quarter of it.
 constexpr Duration kMarkedlySlower = 100us;
 
-// A site whose own round trips are so much longer than another's can't keep the promised width, and
-// the same delay is likely in all its links.
-constexpr Duration kSlowSite = 3ms;
-
 struct Merit {
   bool slow = false;
   bool unfavoured = false;
@@ -43,7 +39,8 @@ bool lags(const Merit& one, const Merit& peer, const Rooms& room) {
   return excess > kMarkedlySlower && local > std::max(excess / 2, kMarkedlySlower);
 }
 
-// The sites in which even the quickest two anchors are far apart.
+// A site's lag would pass for distance, which is shared. What tells them apart is that even its
+// quickest two anchors are far from each other, or that each one's round trips have all grown.
 std::set<SiteId> slow_sites(const std::vector<Candidate>& group, const Rooms& room) {
   std::map<SiteId, Duration> local;
   Duration best = kLargestDuration;
@@ -57,8 +54,12 @@ std::set<SiteId> slow_sites(const std::vector<Candidate>& group, const Rooms& ro
     }
   }
   std::set<SiteId> slow;
+  for (const Candidate& one : group) slow.insert(one.report->site);
+  for (const Candidate& one : group) {
+    if (!one.report->lagging) slow.erase(one.report->site);
+  }
   for (const auto& [site, trip] : local) {
-    if (trip > best + kSlowSite) slow.insert(site);
+    if (trip > best + kSiteLag) slow.insert(site);
   }
   return slow;
 }

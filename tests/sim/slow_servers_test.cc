@@ -64,11 +64,13 @@ TEST_P(SlowServer, WidensNoOtherSiteAndHoldsUpNoFrame) {
 
 INSTANTIATE_TEST_SUITE_P(Among, SlowServer, testing::Values(2, 3, 5));
 
-TEST(SlowSite, CostsTheOthersLessThanAMillisecond) {
-  const Outcome calm = play(3, "");
-  const Outcome slow = play(3, lag(20, 1, "servers:100%@c"));
-  for (const SiteIndex site : {0, 1})
-    EXPECT_LT(slow.report.sites[site].half_width.max, calm.report.sites[site].half_width.max + 1);
+TEST(SlowSite, CostsTheOthersLittle) {
+  for (const int servers : {1, 3}) {
+    const Report calm = play(servers, "").report;
+    const Report slow = play(servers, lag(20, 1, "servers:100%@c")).report;
+    for (const SiteIndex site : {0, 1})
+      EXPECT_LT(slow.sites[site].half_width.max, calm.sites[site].half_width.max + 0.2) << servers;
+  }
 }
 
 TEST(SlowAnchor, GivesWayToAQuickServerOnce) {

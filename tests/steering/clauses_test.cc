@@ -65,6 +65,19 @@ TEST_F(Clause, ARowWaitsUntilItsHoldIsOver) {
   EXPECT_FALSE(cluster(after(first, {1, 2}, 600ms)).row(3));
 }
 
+TEST_F(Clause, ARowWaitsForALinkThatCanHandItOver) {
+  const Frame first = next(empty, reports({1, 2, 3}, 0s), around(0s, 1ms)).value();
+  for (const Duration delay : {0ms, 2ms}) {
+    auto round = reports({1, 2}, 1s);
+    for (Report& one : round) {
+      const LocalTime now = one.at.ticks;
+      one.links.push_back({3, {now - 2 * delay, now - delay}, {now - delay, now}});
+    }
+    const Frame second = next({first}, round, around(1s, 3ms)).value();
+    EXPECT_EQ(cluster(second).row(3) != nullptr, delay > 0ns);
+  }
+}
+
 // The inherited pin holds on another counter, which may run 200 ppm slower than the heir's. So its
 // limit is looser than the heir's own at first, and tighter a second later.
 TEST_F(Clause, ALegacyCountsWhileItsHoldRunsOnAnotherCounter) {
