@@ -2,6 +2,7 @@
 
 // Fills a value through its `fields`, so that its encoding shows every field's place and size.
 
+#include "server/messages.h"
 #include "wire/codec.h"
 
 namespace sc::test {
@@ -38,7 +39,8 @@ class Specimen {
   template <class T>
     requires Number<T> || std::is_same_v<T, bool> || std::is_same_v<T, Duration>
   void fill(T& value) {
-    if constexpr (std::is_enum_v<T>) {
+    // The released samples have a plain number where that one is.
+    if constexpr (std::is_enum_v<T> && !std::is_same_v<T, ClockFault>) {
       value = static_cast<T>(next() % 2);
     } else {
       value = static_cast<T>(next());
