@@ -96,8 +96,8 @@ std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, Duration
                                         Random& random) {
   const Duration limit =
       trust_.era().id != 0 ? std::min(trust_.era().refuse, kPromisedHalfWidth) : kPromisedHalfWidth;
-  home_.close_round(own, limit);
-  away_.close_round(own, limit);
+  home_.close_round(own, limit, now);
+  away_.close_round(own, limit, now);
   measure_away();
   choose_pool();
   if (home_.wants_others() || away_.wants_others()) draw_ = random();
@@ -205,7 +205,7 @@ HostRequest Finder::request(const Inquiry& inquiry) const {
           .listing = inquiry.listing,
           .draw = draw_,
           .heard = trust_.memory().heard,
-          .round_trip_us = static_cast<uint32_t>(std::min(home_.path().last(), 1s + 0ns) / 1us)};
+          .round_trip_us = static_cast<uint32_t>(std::min(home_.last_trip(), 1s + 0ns) / 1us)};
 }
 
 void Finder::note_editions(const HostReply& reply, const Pool* asker) {

@@ -20,6 +20,8 @@ constexpr double kFallingGain = 0.25;
 constexpr int kLeastQueueingRate = 1500;
 // An aim that no host has renewed for so long would only hold the next one back.
 constexpr Duration kAimLifetime = 500ms;
+// Over about so long, the rate that overflowed the queues is tried again.
+constexpr Duration kOverflowMemory = 5min;
 
 }  // namespace
 
@@ -50,10 +52,11 @@ void Pacer::on_load(double busy, Duration over, Duration usual) {
   const auto quartile = trips.begin() + static_cast<ptrdiff_t>(count / 4);
   std::ranges::nth_element(trips, quartile);
   const double rate = static_cast<double>(reports_) * 1s / gathered_for_;
-  const bool loaded = for_network_ > 0ns || rate > kLeastQueueingRate;
-  if (count > 0)
-    follow_network(loaded ? *quartile : std::min(*quartile, 2 * unloaded_), rate, gathered_for_,
-                   usual);
+  if (for_network_ > 0ns || rate > kLeastQueueingRate) {
+    if (count > 0) follow_network(*quartile, rate, gathered_for_, usual);
+  } else if (count > 0) {
+    unloaded_ += (std::min(*quartile, 2 * unloaded_) - unloaded_) / 2;
+  }
   if (count < kWindow / 8) for_network_ = 0ns;
   reports_ = 0;
   gathered_for_ = 0ns;
@@ -63,16 +66,29 @@ void Pacer::on_load(double busy, Duration over, Duration usual) {
 // half-width. Hosts take one period to follow, so it rises no faster than that, and falls slower.
 void Pacer::follow_network(Duration round_trip, double rate, Duration over, Duration usual) {
   const Duration period = std::max(for_network_, usual);
-  const Duration queue = round_trip - 2 * unloaded_;
-  const Duration wanted = std::min(usual + queue * kTimePerDrift / 2, kSlowestPace);
+  // A round trip varies with a machine's neighbours too, so a small excess counts for little. But a
+  // threshold won't do: the pace would settle on it, with the queues about to overflow.
+  const Duration excess = std::max(round_trip - unloaded_, 0ns);
+  const Duration queue = scaled(excess, 1.0 * excess / (excess + unloaded_));
+  const Duration called_for = usual / 2 + queue * kTimePerDrift / 2;
+  // A queue gives little warning before it overflows. One overflow may be a burst, but if the next
+  // soon follows, hosts are kept to 60% of the rate that brought it.
+  calm_for_ += over;
+  quickest_ -= scaled(quickest_, 1.0 * over / kOverflowMemory);
+  if (called_for > 2 * period) {
+    if (calm_for_ > 4 * period && calm_for_ < kOverflowMemory / 10) quickest_ = period * 5 / 3;
+    calm_for_ = 0ns;
+  }
+  const Duration wanted = std::min(std::max(called_for, quickest_), kSlowestPace);
   const double share = 1.0 * over / period / (wanted > period ? 2 : 5);
-  const Duration pace = period + scaled(std::max(wanted, usual / 2) - period, std::min(share, 0.5));
+  const Duration pace = period + scaled(wanted - period, std::min(share, 0.5));
   for_network_ = pace > usual ? pace : 0ns;
   // A delay that lasts though the requests have fallen to a fraction is the path's own. A slower
   // pace proves nothing by itself, since hosts that are over the aim take many rounds to follow it.
   highest_rate_ = for_network_ > 0ns ? std::max(highest_rate_, rate) : 0;
   longest_ = for_network_ > 0ns ? std::max(longest_, round_trip) : 0ns;
-  if (rate < highest_rate_ / 4 && round_trip > longest_ * 7 / 8) unloaded_ = round_trip;
+  if (rate < highest_rate_ / 2 && round_trip > longest_ * 7 / 8)
+    unloaded_ = std::min(round_trip, kLongestLocalTrip * 2);
   unloaded_ += scaled(round_trip - unloaded_, round_trip < unloaded_ ? 0.5 : 1.0 * over / 5min);
 }
 

@@ -50,6 +50,8 @@ class Pacer {
   std::array<Duration, kWindow> round_trips_{};
   size_t reports_ = 0;
   Duration gathered_for_{};
+  Duration calm_for_ = 1h;                 // since the queues last overflowed
+  Duration quickest_{};                    // the pace that keeps them from it
   Duration longest_{};                     // round trip, since hosts were slowed
   double highest_rate_ = 0;                // of reports, likewise
   Duration unloaded_ = kLongestLocalTrip;  // the round trip with the queues empty

@@ -119,8 +119,17 @@ TEST(Jitter, HostsSlowDownUntilQueuesThatServersCannotSeeAreShort) {
   for (int second = 0; second < 10; ++second) {
     const Seen seen = world.run(1s);
     EXPECT_TRUE(healthy(seen, 3ms));
-    EXPECT_LT(seen.requests, 3 * 2500);
+    EXPECT_LT(seen.requests, 3 * 2500 * 0.8);
   }
+}
+
+// All start in one instant, and a full queue delays every request by the same 40 ms.
+TEST(Jitter, NoFirstSpanOfARushIsPastThePromisedWidth) {
+  Anchored world(100us, 5us, 3000);
+  for (size_t n = 3; n < 12; ++n) world.remove_server(n);
+  for (FakeServer& server : world.servers) server.hidden_cost = 400us;
+  EXPECT_LT(world.run(10s).widest, kPromisedHalfWidth);
+  EXPECT_TRUE(healthy(world.run(5s), kPromisedHalfWidth));
 }
 
 TEST(Jitter, HostsSpillOverFromAnchorsWhoseInterfacesAreFull) {
@@ -143,7 +152,8 @@ TEST(Jitter, TheWidestHostsAskMostAndTheMeanStaysAtTenASecond) {
   const uint64_t wide = requests(0);
   const uint64_t narrow = requests(180);
   const Seen seen = world.run(30s);
-  EXPECT_NEAR(static_cast<double>(seen.requests), 200 * 30 * 10.0, 200 * 30 * 0.5);
+  EXPECT_LE(seen.requests, 200 * 30 * 10);
+  EXPECT_GT(seen.requests, 200 * 30 * 9.5);
   EXPECT_GT(requests(0) - wide, (requests(180) - narrow) * 5 / 4);
   EXPECT_GE(requests(180) - narrow, 20 * 30 * 5);
 }

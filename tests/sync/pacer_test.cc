@@ -47,7 +47,13 @@ TEST_F(Congestion, AShortQueueThatStandsSlowsHosts) {
 }
 
 TEST_F(Congestion, ALongQueueSlowsHostsAtOnce) {
-  EXPECT_GT(pass(kStep, kEmptyPath + 2ms), 3 * kUsual);
+  EXPECT_GT(pass(kStep, kEmptyPath + 1ms), 2 * kUsual);
+}
+
+TEST_F(Congestion, OneBurstIsForgottenWithinThreeSeconds) {
+  EXPECT_GT(pass(800ms, kEmptyPath + 300us), 0s);
+  pass(3s, kEmptyPath);
+  EXPECT_EQ(pacer.pace(), 0s);
 }
 
 TEST_F(Congestion, HostsSpeedUpGraduallyOnceTheQueueIsGone) {
@@ -71,7 +77,7 @@ TEST_F(Congestion, ADelayThatSlowingDoesNotShortenIsThePathsOwn) {
   EXPECT_EQ(pass(10s, kEmptyPath + 1ms), 0s);
 }
 
-TEST(Pacing, OnALongPathIgnoresADoubledRoundTripAndSlowsGentlyBeyondIt) {
+TEST(Pacing, OnALongPathIgnoresASmallRiseAndSlowsGentlyBeyondIt) {
   Pacer pacer;
   const auto pace_after = [&](int periods, Duration round_trip) {
     for (int period = 0; period < periods; ++period) {
@@ -81,8 +87,8 @@ TEST(Pacing, OnALongPathIgnoresADoubledRoundTripAndSlowsGentlyBeyondIt) {
     return pacer.pace();
   };
   EXPECT_EQ(pace_after(20, 1500us), 0ns);
-  EXPECT_EQ(pace_after(50, 2900us), 0ns);
-  const Duration slowed = pace_after(1, 4ms);
+  EXPECT_EQ(pace_after(50, 1800us), 0ns);
+  const Duration slowed = pace_after(1, 3ms);
   EXPECT_GT(slowed, kUsual);
   EXPECT_LT(slowed, 3 * kUsual);
 }
