@@ -203,6 +203,9 @@ TEST_F(Daemon, OutlivesAFullFolderAndFilesThatAreEmptiedInIt) {
   const Path seen = fmt::format("/proc/{}/root{}", agent->child().pid(), run.native());
   config.page = seen / "page";
   ASSERT_TRUE(syncs_again()) << agent->err();
+  ASSERT_TRUE(eventually([&] {
+    return agent->err().find("can't write ClockBound's shm0: No space left") != std::string::npos;
+  })) << agent->err();
 
   agent->child().signal(SIGSTOP);
   std::this_thread::sleep_for(50ms);
@@ -214,7 +217,6 @@ TEST_F(Daemon, OutlivesAFullFolderAndFilesThatAreEmptiedInIt) {
   remove(seen / "filler");
   EXPECT_TRUE(eventually([&] { return reads_right(); })) << agent->err();
   EXPECT_TRUE(eventually([&] { return file_size(seen / "clockbound/shm") == 72; }));
-  EXPECT_THAT(agent->err(), HasSubstr("can't write ClockBound's shm0: No space left"));
 }
 
 TEST_F(Daemon, OutlivesTheReaderOfItsLog) {
