@@ -71,14 +71,22 @@ void Finder::measure_away() {
   settled_width_ = std::min(settled_width_, away_width_);
 }
 
-// Frames come first, since a site without them only widens.
+// A home without frames only widens, so any site with them is better. One that has them and still
+// fails is too wide, and then only width counts.
 bool Finder::home_is_better() const {
   if (!failing(home_)) return true;
   if (home_.empty() || away_rounds_ == 0) return false;
-  if (away_.dry_rounds() > 0) return home_.dry_rounds() == 0 || failing(away_);
-  if (home_.dry_rounds() > 0 || home_.steered() != away_.steered())
-    return home_.dry_rounds() == 0 && home_.steered();
+  // One lost packet can spoil a round, and is no reason to go back to a site that is known to fail.
+  if (away_.dry_rounds() > 0)
+    return home_.dry_rounds() == 0 ? away_.dry_rounds() >= kPoorRoundsToFail : failing(away_);
+  if (home_.dry_rounds() > 0 || (!home_.steered() && away_.steered())) return false;
   return home_.half_width() <= away_.half_width();
+}
+
+// Then a site without frames is no use, however narrow. A host that gets no time takes any site,
+// and one whose home has frames is leaving it for its width.
+bool Finder::seeks_frames() const {
+  return !active().empty() && active().dry_rounds() == 0 && (is_away_ || !home_.steered());
 }
 
 void Finder::choose_pool() {
@@ -324,7 +332,7 @@ Finder::Found Finder::judge_racer(const HostReply& reply, const Directory& direc
   if (second != (entrant != entrants_.end() && entrant->nonce == nonce)) return Found::nothing;
   if (reply.offer != Offer::time || directory.servers.empty() || !failing(home_))
     return Found::nothing;
-  if (!reply.steered() && !active().empty() && active().dry_rounds() == 0) return Found::nothing;
+  if (!reply.steered() && seeks_frames()) return Found::nothing;
   // The site in use goes by its rounds, unless those give no good time.
   if (directory.site == away_.edition().site && raced_width_ != kLargestDuration)
     return Found::nothing;

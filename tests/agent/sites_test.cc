@@ -130,6 +130,31 @@ TEST(Sites, HostsLeaveTheirOwnSiteWhileItIsSlow) {
   }
 }
 
+TEST(Sites, ALostPacketSendsNoHostBackToItsSlowSite) {
+  World world;
+  world.add_servers("a", 3);
+  world.add_servers("b", 1);
+  world.wan[{"a", "b"}] = 1ms;
+  world.add_hosts("a", 100);
+  world.run(1s);
+  for (size_t n = 0; n < 3; ++n) world.servers[n].detour = 40ms;
+  world.run(10s);
+  world.loss = 0.005;
+  for (int step = 0; step < 100; ++step) {
+    world.run(100ms);
+    for (const FakeHost& host : world.hosts) ASSERT_EQ(host.agent.report().other_site, 1);
+  }
+}
+
+TEST(Sites, ASiteWithoutFramesIsUsedWhileItIsNarrowerThanASlowHome) {
+  Sites world("a");
+  world.run(1s);
+  for (size_t n = 0; n < 3; ++n) world.servers[n].detour = 40ms;
+  for (size_t n = 3; n < 9; ++n) world.servers[n].last_frame = world.truth();
+  world.run(10s);
+  EXPECT_TRUE(healthy(world.run(10s), 1ms + 2 * kHealthyWidth));
+}
+
 TEST(Sites, HostsWhoseSpansRunOutSearchAtOnce) {
   Sites world("a");
   world.change_settings([](Settings& settings) { settings.host_poll = 400ms; });
