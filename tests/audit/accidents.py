@@ -258,6 +258,34 @@ def servers_thaw(director: Director) -> None:
     time.sleep(1)
 
 
+def site_thaws(director: Director) -> None:
+    """With its hosts. The step of its servers' wall clocks also corrects an older error."""
+    cluster, draw = director.cluster, director.random
+    sites = [site for site in director.plan.sites if director.gives_time(site)]
+    if len(sites) < 2:
+        return  # nobody outside the freeze could set it right
+    frozen = director.in_site(draw.choice(sites))
+    for node in frozen:
+        if node.is_host:
+            director.excuse("warned", node)
+        cluster.pause(node, readers_too=True)
+    length = int(while_readable(director, draw.uniform(0.05, 0.5)) * SECOND)
+    time.sleep(length / SECOND)
+    error = int(draw.uniform(0, 10) * length)
+    for node in frozen:
+        for hand in ("counter", "witness"):
+            cluster.bend(node, hand, -length)
+        if not node.is_host:
+            cluster.bend(node, "wall", error)
+    if draw.random() < 0.5:  # the network comes back slow
+        cluster.delays = {(one, two): 1.1 * length / MS for one in sites for two in sites}
+        cluster.apply_network()
+    for node in frozen:
+        cluster.resume(node)
+    time.sleep(1.5)
+    director.reroute()
+
+
 def half_is_lost(director: Director) -> None:
     """The other half has a part in every majority, so `recover` costs no width."""
     cluster = director.cluster
@@ -318,4 +346,4 @@ def accidents_combine(director: Director) -> None:
         accident(director)
 
 
-EPISODES = [*COMBINABLE, half_is_lost, servers_move, accidents_combine]
+EPISODES = [*COMBINABLE, site_thaws, half_is_lost, servers_move, accidents_combine]
