@@ -61,6 +61,10 @@ std::vector<ServerId> Polls::targets(const std::vector<ServerId>& anchors, const
     if (anchor != self_ && site != 0)
       (site == site_ ? near_anchors : far_anchors).push_back(anchor);
   }
+  // A former anchor's row binds until it can be handed over, which takes a good link to it.
+  for (const ServerId server : needs.pinned) {
+    if (has(near_, server) && !has(near_anchors, server)) near_anchors.push_back(server);
+  }
   std::vector<ServerId> targets;
   add_links(near_anchors, kNearPerRound, needs.tightest, targets);
   if (needs.links) add_links(far_anchors, kFarPerRound, needs.tightest, targets);

@@ -22,6 +22,7 @@ class Polls {
     bool sources = false;            // too few of its site's anchors give it time
     bool any_source = false;         // it has no good time at all
     std::vector<ServerId> tightest;  // as in Peers, if it measures links
+    std::vector<ServerId> pinned;    // likewise, the servers that have a row in the frame
   };
 
   void set_roster(const Roster& roster, const Member& self);
