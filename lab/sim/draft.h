@@ -76,6 +76,31 @@ double draw_mishap(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins
 
 // A [[fault]] table. With `lasts` below 0 it is never undone.
 std::string fault_text(double at, double lasts, std::string_view action, const std::string& keys);
+// Faults that are drawn as one, with times that count from its beginning.
+class Incident {
+ public:
+  Incident(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins)
+      : shape_(shape), dice_(dice), ordeal_(ordeal), begins_(begins) {}
+
+ protected:
+  void add(double at, double lasts, std::string_view action, const std::string& keys) {
+    text_ += fault_text(begins_ + at, lasts, action, keys);
+  }
+  // Adds them to the ordeal, and returns when they are over.
+  double conclude(double length) {
+    ordeal_.faults.push_back(text_);
+    return begins_ + length;
+  }
+
+  const Shape& shape_;
+  Dice& dice_;
+  Ordeal& ordeal_;
+
+ private:
+  double begins_;
+  std::string text_;
+};
+
 std::string aim(const std::string& target);
 // A jump of any size, from 10 us to an hour.
 std::string jump_keys(std::string_view clock, Dice& dice);

@@ -10,10 +10,9 @@
 namespace sc::lab {
 namespace {
 
-class Accident {
+class Accident : Incident {
  public:
-  Accident(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins)
-      : shape_(shape), dice_(dice), ordeal_(ordeal), begins_(begins) {}
+  using Incident::Incident;
 
   double draw(bool last) {
     const int kind = dice_.from(0, 9);
@@ -33,14 +32,10 @@ class Accident {
     } else {
       length = blackout();
     }
-    ordeal_.faults.push_back(text_);
-    return begins_ + length;
+    return conclude(length);
   }
 
  private:
-  void add(double at, double lasts, std::string_view action, const std::string& keys) {
-    text_ += fault_text(begins_ + at, lasts, action, keys);
-  }
   void reboot(double at, double lasts, const std::string& target, const std::string& more = "") {
     add(at, lasts, "kill", aim(target) + "reboot = true\n" + more);
   }
@@ -177,12 +172,6 @@ class Accident {
           liar + fmt::format("clock = \"all\"\nby_ms = {}\n", dice_.magnitude(1e3, 3.6e6)));
     }
   }
-
-  const Shape& shape_;
-  Dice& dice_;
-  Ordeal& ordeal_;
-  double begins_;
-  std::string text_;
 };
 
 }  // namespace

@@ -9,12 +9,11 @@
 namespace sc::lab {
 namespace {
 
-class Mishap {
+class Mishap : Incident {
  public:
-  Mishap(const Shape& shape, Dice& dice, double begins)
-      : shape_(shape), dice_(dice), begins_(begins), site_(shape.site_with(1, dice)) {}
+  using Incident::Incident;
 
-  double draw(Ordeal& ordeal) {
+  double draw() {
     const int kind = dice_.from(0, 9);
     double length = 0;
     if (kind <= 1) {
@@ -25,21 +24,16 @@ class Mishap {
       length = freeze((witnessed ? "site:" : dice_.one_of({"servers:100%@", "servers:1@"})) +
                       site_.name) +
                shape_.short_era_wait();
-      ordeal.unlinked = true;
+      ordeal_.unlinked = true;
     } else if (kind <= 6 && 2 * site_.servers < shape_.servers) {
       length = hasty_recover();
     } else {
       length = gray_server();
     }
-    ordeal.faults.push_back(text_);
-    return begins_ + length;
+    return conclude(length);
   }
 
  private:
-  void add(double at, double lasts, std::string_view action, const std::string& keys) {
-    text_ += fault_text(begins_ + at, lasts, action, keys);
-  }
-
   // The network may come back later than the machines, as after a migration.
   double freeze(const std::string& target) {
     const double length = dice_.magnitude(0.002, 4);
@@ -80,17 +74,13 @@ class Mishap {
     return length;
   }
 
-  const Shape& shape_;
-  Dice& dice_;
-  double begins_;
-  const Shape::Site& site_;
-  std::string text_;
+  const Shape::Site& site_ = shape_.site_with(1, dice_);
 };
 
 }  // namespace
 
 double draw_mishap(const Shape& shape, Dice& dice, Ordeal& ordeal, double begins) {
-  return Mishap(shape, dice, begins).draw(ordeal);
+  return Mishap(shape, dice, ordeal, begins).draw();
 }
 
 }  // namespace sc::lab
