@@ -6,7 +6,7 @@
 
 #include "os/entropy.h"
 #include "os/log.h"
-#include "quorum/quorum.h"
+#include "quorum/io.h"
 
 namespace sc {
 namespace {

@@ -14,7 +14,7 @@ constexpr size_t kLongestText = 900;
 }  // namespace
 
 void AdminHandler::on_request(const ForwardedRequest& request,
-                              const std::optional<Origin>& forwarder) {
+                              const std::optional<Sender>& forwarder) {
   const ServerId steerer = election_->known_steerer();
   const bool local = std::holds_alternative<AskRoster>(request.request.ask);
   if (!local && !forwarder && steerer != 0 && steerer != context_->self) {

@@ -18,7 +18,7 @@ class AdminHandler {
         recoveries_(context, election) {}
 
   // Anything but AskStatus. `forwarder` is the server that passed it on, if any.
-  void on_request(const ForwardedRequest& request, const std::optional<Origin>& forwarder);
+  void on_request(const ForwardedRequest& request, const std::optional<Sender>& forwarder);
   // The one that administrators get. Null until known.
   const Roster* shown_roster() const;
 

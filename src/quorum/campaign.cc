@@ -73,32 +73,23 @@ void Campaign::cast_own_vote() {
                       .promised = own.promised,
                       .ceiling = own.ceiling,
                       .known_saved = own.known_saved,
-                      .watch = context_->watch().value_or(Watch{})};
+                      .watch = context_->watch()};
 }
 
-void Campaign::on_reply(const VoteReply& reply, const Origin& origin) {
+void Campaign::on_reply(const VoteReply& reply, const Sender& sender) {
   if (reply.round != round_ || reply.stage != stage_ || outdated()) return;
-  const auto seat = context_->membership().seat_of(origin.server);
+  const auto seat = context_->membership().seat_of(sender.server);
   if (!seat) return;
   const Timing timing = context_->timing();
   if (const auto* heard = std::get_if<ChangesHeard>(&reply.heard))
     context_->store.hear({heard->changes});
   if (reply.contacted) context_->note_contact();
-  if (origin.via != 0) {
-    context_->transport.use_relay(origin.server, origin.via,
+  if (sender.via != 0) {
+    context_->transport.use_relay(sender.server, sender.via,
                                   context_->now + timing.longest_round_trip());
   }
-  const Tally::Answer answer{reply.result,
-                             reply.incarnation,
-                             reply.promised,
-                             reply.ceiling,
-                             reply.newer ? reply.newer->position : Position{},
-                             reply.known_saved,
-                             reply.steerer(),
-                             reply.seated,
-                             reply.watch.value_or(Watch{})};
   if (!voting()) {
-    if (!std::exchange(pre_vote_[*seat], answer)) last_newcomer_ = context_->now;
+    if (!std::exchange(pre_vote_[*seat], reply)) last_newcomer_ = context_->now;
     return;
   }
   // A recovery counts unseated voters, but only the incarnations that answered its pre-vote. Those
@@ -107,7 +98,7 @@ void Campaign::on_reply(const VoteReply& reply, const Origin& origin) {
   const bool pre_voted = pre_vote_[*seat] && pre_vote_[*seat]->incarnation == reply.incarnation;
   if (kind_ != ElectionKind::majority && !pre_voted) return;
   if (votes_[*seat] && votes_[*seat]->result == VoteResult::granted) return;
-  votes_[*seat] = answer;
+  votes_[*seat] = reply;
   // A slow disk is waited for. A voter that has promised as high an epoch shows a rival at work.
   if (reply.result == VoteResult::saving) {
     deadline_ = context_->now + timing.longest_round_trip();
@@ -238,7 +229,7 @@ Turnout Campaign::turnout() const {
     }
     ++turnout.answering;
     if (membership.seated_at(seat, pre_vote_[seat]->incarnation)) ++turnout.seated;
-    if (pre_vote_[seat]->steerer != 0) turnout.steerer = pre_vote_[seat]->steerer;
+    if (pre_vote_[seat]->steerer() != 0) turnout.steerer = pre_vote_[seat]->steerer();
   }
   const auto answers = [this](size_t seat) { return pre_vote_[seat].has_value(); };
   const auto saves = [&](size_t seat) {

@@ -42,7 +42,7 @@ class Campaign {
   Campaign(Context& context, const Candidacy& candidacy);
 
   // Any newer head in the reply must have been offered to `CatchUp` first.
-  void on_reply(const VoteReply& reply, const Origin& origin);
+  void on_reply(const VoteReply& reply, const Sender& sender);
   // Moves on where it can. While `catching_up`, the register is known to be out of date.
   // `rival`: a server earlier in the order of succession stands too.
   std::optional<ElectionResult> advance(bool catching_up, bool rival);

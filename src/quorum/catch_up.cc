@@ -13,7 +13,7 @@ bool CatchUp::is_news(const Head& head) const {
           context_->store.lacks_seats(held));
 }
 
-void CatchUp::offer(const Head& head, const Origin& origin) {
+void CatchUp::offer(const Head& head, const Sender& sender) {
   if (head.payload_missing || !is_news(head)) return;
   Store& store = context_->store;
   if (store.membership() && head.membership == store.head().membership) {
@@ -21,11 +21,11 @@ void CatchUp::offer(const Head& head, const Origin& origin) {
     if (wanted_ && !is_news(wanted_->head)) wanted_.reset();
   } else if (wanted_ && wanted_->head.membership == head.membership) {
     if (head.supersedes(wanted_->head)) wanted_->head = head;
-    wanted_->holder = origin;
+    wanted_->holder = sender;
   } else if (!wanted_ || head.supersedes(wanted_->head)) {
-    wanted_ = {head, origin};
+    wanted_ = {head, sender};
     wanted_->give_up_at = context_->now + context_->timing().longest_round_trip();
-    context_->transport.reply(origin, next_request());
+    context_->transport.reply(sender, next_request());
   }
 }
 
@@ -49,12 +49,12 @@ bool CatchUp::on_fetched(const Fetched& fetched) {
   return true;
 }
 
-void CatchUp::on_fetch(const Fetch& fetch, const Origin& origin) {
+void CatchUp::on_fetch(const Fetch& fetch, const Sender& sender) {
   const Membership* held = context_->store.membership();
   if (!held || held->digest() != fetch.membership) return;
   for (const Piece& piece : held->pieces()) {
     if (piece.index >= fetch.first && piece.index - fetch.first < kPiecesPerFetch) {
-      context_->transport.reply(origin, Packed(Fetched{fetch.membership, piece}));
+      context_->transport.reply(sender, Packed(Fetched{fetch.membership, piece}));
     }
   }
 }
@@ -66,7 +66,7 @@ void CatchUp::on_timer() {
     return;
   }
   // The holder may have moved since the roster at hand was made, so try its source address too.
-  const Origin& holder = wanted_->holder;
+  const Sender& holder = wanted_->holder;
   if (holder.via == 0 && context_->random.below(2) == 0) {
     context_->transport.send_at(holder.source, holder.server, next_request());
   } else {

@@ -14,10 +14,10 @@ class CatchUp {
   explicit CatchUp(Context& context) : context_(&context) {}
 
   // It is safe to learn from anyone: only an acknowledgement makes a copy count.
-  void offer(const Head& head, const Origin& origin);
+  void offer(const Head& head, const Sender& sender);
   // Whether that completed a register.
   bool on_fetched(const Fetched& fetched);
-  void on_fetch(const Fetch& fetch, const Origin& origin);
+  void on_fetch(const Fetch& fetch, const Sender& sender);
   void on_timer();
   LocalTime next_timer() const { return wanted_ ? wanted_->ask_at : kNever; }
 
@@ -27,7 +27,7 @@ class CatchUp {
  private:
   struct Wanted {
     Head head;
-    Origin holder;
+    Sender holder;
     Assembly assembly;
     uint32_t asked_below = 0;
     LocalTime ask_at;

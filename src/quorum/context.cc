@@ -2,6 +2,16 @@
 
 namespace sc::quorum {
 
+void Context::send_around(const Packed& message, size_t first) {
+  const size_t members = store.membership() != nullptr ? membership().seats().size() : 0;
+  for (size_t n = 0; n < kFanOut; ++n) {
+    if (n < seeds.size())
+      transport.send_at(seeds[(first + n) % seeds.size()].control(), 0, message);
+    const ServerId member = n < members ? membership().id((first + n) % members) : self;
+    if (member != self) transport.send(member, message);
+  }
+}
+
 void Context::keep_watch() {
   had_payload = had_payload || (had_steerer && store.frameless() == 0ns);
   if (!stalled()) watcher.reset();
@@ -20,10 +30,10 @@ std::optional<Watch> Context::watch() const {
   return watch;
 }
 
-std::optional<Stall> Context::stall() const {
+std::optional<StallReport> Context::stall() const {
   const auto own = watch();
   if (!own) return std::nullopt;
-  Stall stall{*own, store.frameless()};
+  StallReport stall{*own, store.frameless()};
   auto span = store.state().wall_estimate.at(own_time.era, wall);
   if (store.head().payload.empty()) span = Span{ClusterTime{wall}, ClusterTime{wall}};
   if (span && WallEstimate::dated(span->latest.time_since_epoch())) stall.wall_bound = span->latest;

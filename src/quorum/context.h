@@ -40,7 +40,7 @@ struct Timing {
   // and for this long, a minute by default, if none does.
   Duration longest_listening() const { return takeover * 240; }
   // How long without a new payload until frames count as stopped.
-  Duration stall() const { return takeover * 2; }
+  Duration stall_after() const { return takeover * 2; }
 };
 
 struct Context {
@@ -48,7 +48,8 @@ struct Context {
       : self(setup.self.id()),
         random(setup.random_seed),
         store(setup, fresh_id()),
-        transport(setup, store) {}
+        transport(setup, store),
+        seeds(setup.seeds) {}
   Context(const Context&) = delete;
   Context& operator=(const Context&) = delete;
 
@@ -63,6 +64,9 @@ struct Context {
   void notice(std::string text) {
     events.push_back({Event::Kind::notice, store.head().position.epoch, 0, std::move(text)});
   }
+  // To a few members and a few seeds, since the members that this server knows may all be gone.
+  // They are taken in turn from the `first`.
+  void send_around(const Packed& message, size_t first);
   // Whether a host or an administrator has reached this server. Until then the network may be down,
   // so that nobody could object to old disks, and nobody has any use for the cluster either.
   bool contacted() const { return listens_until <= now + timing().listening(); }
@@ -70,7 +74,7 @@ struct Context {
 
   // Whether frames have stopped, or have yet to begin for this server.
   bool stalled() const {
-    return store.frameless() >= timing().stall() || store.head().untried() || !had_payload;
+    return store.frameless() >= timing().stall_after() || store.head().untried() || !had_payload;
   }
   // A recovery starts `frameless` again, but hosts could reach this process before it.
   Duration stalled_for() const {
@@ -80,12 +84,13 @@ struct Context {
   void keep_watch();
   // This server's own; nothing while frames come.
   std::optional<Watch> watch() const;
-  std::optional<Stall> stall() const;
+  std::optional<StallReport> stall() const;
 
   ServerId self;
   Random random;
   Store store;
   Transport transport;
+  std::vector<Address> seeds;
   std::vector<Event> events;
   // Counts only the time in which this process was running, so that its own pause isn't taken for
   // the silence of others.

@@ -18,25 +18,23 @@ namespace sc::quorum {
 
 class Election {
  public:
-  Election(Context& context, std::vector<Address> seeds);
+  explicit Election(Context& context);
 
-  void on(const Heartbeat& heartbeat, const Origin& origin);
-  void on(const Ack& ack, const Origin& origin);
-  void on(const VoteRequest& request, const Origin& origin);
-  void on(const VoteReply& reply, const Origin& origin);
-  void on(const Fetch& fetch, const Origin& origin) { catch_up_.on_fetch(fetch, origin); }
-  void on(const Fetched& fetched, const Origin& origin);
+  void on(const Heartbeat& heartbeat, const Sender& sender);
+  void on(const Ack& ack, const Sender& sender);
+  void on(const VoteRequest& request, const Sender& sender);
+  void on(const VoteReply& reply, const Sender& sender);
+  void on(const Fetch& fetch, const Sender& sender) { catch_up_.on_fetch(fetch, sender); }
+  void on(const Fetched& fetched, const Sender& sender);
   void on_saved();
   // Whether a message for the layer above is from this server's history.
-  bool accepts_from(const ChangeHistory& theirs, const Origin& origin);
+  bool accepts_from(const ChangeHistory& theirs, const Sender& sender);
   // Does whatever is due. It follows every event.
   void advance();
   LocalTime next_timer() const;
 
   Leader* leader() { return leader_ ? &*leader_ : nullptr; }
   const Leader* leader() const { return leader_ ? &*leader_ : nullptr; }
-  const std::vector<Address>& seeds() const { return inquiries_.seeds(); }
-  void set_seeds(std::vector<Address> seeds) { inquiries_.set_seeds(std::move(seeds)); }
   bool campaigning() const { return campaign_.has_value(); }
   // 0: none heard of late.
   ServerId steerer() const;
@@ -60,7 +58,7 @@ class Election {
  private:
   // The last steerer heard.
   struct LastLeader {
-    Origin origin;
+    Sender sender;
     Epoch epoch = 0;
     uint64_t beat = 0;
     std::vector<ServerId> successors;
@@ -77,24 +75,24 @@ class Election {
     LocalTime since;
   };
 
-  void follow(const Heartbeat& heartbeat, const Origin& origin);
+  void follow(const Heartbeat& heartbeat, const Sender& sender);
   void support(const Heartbeat& heartbeat);
   void withdraw_failed_vote(const Heartbeat& heartbeat);
-  void acknowledge(Epoch epoch, uint64_t beat, const Origin& origin);
+  void acknowledge(Epoch epoch, uint64_t beat, const Sender& sender);
   void note_resignation(Epoch epoch, bool successor_known);
   void step_down(std::string_view why);
 
   // Whether a head from elsewhere and this server's own are of two histories. Then the sender is
   // told, or this server stands down, and the message deserves nothing more.
-  bool settle_split_brain(const Head& head, const Origin& origin);
-  void ask_if_behind(const ChangeHistory& theirs, const Origin& origin);
+  bool settle_split_brain(const Head& head, const Sender& sender);
+  void ask_if_behind(const ChangeHistory& theirs, const Sender& sender);
   void stand_down();
   void resign_if_disks_were_old();
   void leave_history();
 
   VoteReply reply_to(const VoteRequest& request, VoteResult result) const;
-  VoteResult decide(const VoteRequest& request, const Origin& origin);
-  VoteResult vote(const VoteRequest& request, const Origin& origin);
+  VoteResult decide(const VoteRequest& request, const Sender& sender);
+  VoteResult vote(const VoteRequest& request, const Sender& sender);
   bool outranks_us(const VoteRequest& request, ServerId candidate) const;
 
   // The only member needs nobody's vote, so only listening can show it that its disk is old.
@@ -121,7 +119,7 @@ class Election {
   // Leader stickiness: until then, no candidate but `voted_for_` gets this server's support.
   ServerId voted_for_ = 0;
   LocalTime sticky_until_;
-  std::optional<std::pair<VoteRequest, Origin>> unsaved_vote_;  // to answer after the save
+  std::optional<std::pair<VoteRequest, Sender>> unsaved_vote_;  // to answer after the save
   LocalTime rival_until_;  // a candidate of earlier rank is at work
 
   LocalTime turns_from_;  // when the first in the order of succession stands

@@ -37,7 +37,7 @@ uint32_t Election::rank() const {
     const Membership& membership = context_->membership();
     for (const size_t seat : membership.succession()) {
       const ServerId server = membership.id(seat);
-      if (server == last_leader_.origin.server || std::ranges::count(successors, server) > 0)
+      if (server == last_leader_.sender.server || std::ranges::count(successors, server) > 0)
         continue;
       if (server == self) break;
       ++place;
@@ -96,15 +96,15 @@ bool Election::would_waste_seat(const Head& head) const {
          head.membership != store.head().membership && store.lacks_seats(head);
 }
 
-void Election::on(const VoteReply& reply, const Origin& origin) {
-  if (reply.newer && settle_split_brain(*reply.newer, origin)) return;
+void Election::on(const VoteReply& reply, const Sender& sender) {
+  if (reply.newer && settle_split_brain(*reply.newer, sender)) return;
   if (leader_ && reply.newer && reply.newer->position.epoch > leader_->epoch()) {
     step_down("a later epoch has begun");
   }
   if (leader_) return;
   if (inquiries_.is_answer(reply) && reply.steerer() != 0) reported_steerer_ = reply.steerer();
-  if (reply.newer && !would_waste_seat(*reply.newer)) catch_up_.offer(*reply.newer, origin);
-  if (campaign_) campaign_->on_reply(reply, origin);
+  if (reply.newer && !would_waste_seat(*reply.newer)) catch_up_.offer(*reply.newer, sender);
+  if (campaign_) campaign_->on_reply(reply, sender);
 }
 
 void Election::run_campaign() {

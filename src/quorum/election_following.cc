@@ -4,16 +4,15 @@
 
 namespace sc::quorum {
 
-Election::Election(Context& context, std::vector<Address> seeds)
-    : context_(&context), inquiries_(context, std::move(seeds)), catch_up_(context) {
+Election::Election(Context& context) : context_(&context), inquiries_(context), catch_up_(context) {
   // A server that has just started can't tell yet whether there is a steerer. Nor does its note
   // prove that no copy of it ran elsewhere meanwhile, which only the hosts can tell it.
   turns_from_ = context.now + context.timing().listening();
   sticky_until_ = context.now + context.timing().stickiness();
 }
 
-void Election::on(const Heartbeat& heartbeat, const Origin& origin) {
-  if (settle_split_brain(heartbeat.head, origin)) return;
+void Election::on(const Heartbeat& heartbeat, const Sender& sender) {
+  if (settle_split_brain(heartbeat.head, sender)) return;
   const Epoch epoch = heartbeat.head.position.epoch;
   if (leader_) {
     if (epoch <= leader_->epoch()) return;
@@ -21,28 +20,28 @@ void Election::on(const Heartbeat& heartbeat, const Origin& origin) {
   }
   withdraw_failed_vote(heartbeat);
   if (epoch >= context_->store.state().promised) {
-    follow(heartbeat, origin);
+    follow(heartbeat, sender);
   }
   // A candidate waits for a fetch to end. But it may be standing because this steerer can't hear,
   // and then a fetch from it would never end.
   const bool futile = campaign_ && context_->store.seated() && !context_->store.head().untried() &&
                       heartbeat.head.membership != context_->store.head().membership;
-  if (!futile) catch_up_.offer(heartbeat.head, origin);
+  if (!futile) catch_up_.offer(heartbeat.head, sender);
   // A server that has rebooted takes over the others' count of the time without frames.
   if (context_->store.head().position == heartbeat.head.position) {
     context_->store.count_frameless(heartbeat.frameless);
   }
-  acknowledge(epoch, heartbeat.beat, origin);
+  acknowledge(epoch, heartbeat.beat, sender);
 }
 
-void Election::follow(const Heartbeat& heartbeat, const Origin& origin) {
+void Election::follow(const Heartbeat& heartbeat, const Sender& sender) {
   const Epoch epoch = heartbeat.head.position.epoch;
   const LocalTime now = context_->now;
   const Timing timing = context_->timing();
   context_->store.promise(epoch, 0);
   if (epoch == last_leader_.epoch && heartbeat.beat < last_leader_.beat) return;
-  if (origin.via != 0)
-    context_->transport.use_relay(origin.server, origin.via, now + timing.takeover);
+  if (sender.via != 0)
+    context_->transport.use_relay(sender.server, sender.via, now + timing.takeover);
   if (epoch <= resigned_ || (epoch == last_leader_.epoch && heartbeat.beat == last_leader_.beat))
     return;
 
@@ -54,7 +53,7 @@ void Election::follow(const Heartbeat& heartbeat, const Origin& origin) {
     last_leader_.majority_due =
         now + (heartbeat.confirmed == 0 ? timing.longest_round_trip() : timing.quorum_check());
   }
-  last_leader_.origin = origin;
+  last_leader_.sender = sender;
   last_leader_.epoch = epoch;
   last_leader_.beat = heartbeat.beat;
   last_leader_.successors = heartbeat.successors;
@@ -106,36 +105,36 @@ void Election::withdraw_failed_vote(const Heartbeat& heartbeat) {
   }
 }
 
-void Election::acknowledge(Epoch epoch, uint64_t beat, const Origin& origin) {
+void Election::acknowledge(Epoch epoch, uint64_t beat, const Sender& sender) {
   const Store& store = context_->store;
   context_->transport.reply(
-      origin,
-      Packed(Ack{epoch, beat, origin.via == 0, store.state().incarnation, store.state().promised,
+      sender,
+      Packed(Ack{epoch, beat, sender.via == 0, store.state().incarnation, store.state().promised,
                  store.head().position, store.saved().position, store.state().heard, kFeatureLevel,
                  context_->stall(), context_->stalled() ? context_->wall : 0ns}));
 }
 
-void Election::on(const Fetched& fetched, const Origin& /*origin*/) {
+void Election::on(const Fetched& fetched, const Sender& /*sender*/) {
   if (catch_up_.on_fetched(fetched) && steerer() != 0) {
-    acknowledge(last_leader_.epoch, last_leader_.beat, last_leader_.origin);
+    acknowledge(last_leader_.epoch, last_leader_.beat, last_leader_.sender);
   }
 }
 
 void Election::on_saved() {
   if (!leader_ && steerer() != 0)
-    acknowledge(last_leader_.epoch, last_leader_.beat, last_leader_.origin);
+    acknowledge(last_leader_.epoch, last_leader_.beat, last_leader_.sender);
   if (const auto waiting = std::exchange(unsaved_vote_, std::nullopt)) {
     on(waiting->first, waiting->second);
   }
 }
 
-void Election::on(const Ack& ack, const Origin& origin) {
+void Election::on(const Ack& ack, const Sender& sender) {
   if (!leader_) return;
   if (ack.held.epoch > leader_->epoch()) {
     step_down("a later epoch has begun");
-    inquiries_.ask(origin);
+    inquiries_.ask(sender);
   } else {
-    leader_->on_ack(ack, origin);
+    leader_->on_ack(ack, sender);
   }
 }
 
@@ -158,7 +157,7 @@ void Election::resign(ServerId transferee, std::string_view why) {
 
 void Election::step_down(std::string_view why) {
   context_->events.push_back({Event::Kind::stepped_down, leader_->epoch(), 0, std::string(why)});
-  last_leader_ = {.origin = {context_->self}, .heard_until = context_->now};
+  last_leader_ = {.sender = {context_->self}, .heard_until = context_->now};
   turns_from_ = context_->now + context_->timing().takeover;
   leader_.reset();
 }
@@ -166,7 +165,7 @@ void Election::step_down(std::string_view why) {
 ServerId Election::steerer() const {
   if (leader_) return context_->self;
   const bool current = last_leader_.epoch == context_->store.state().promised;
-  return current && context_->now < last_leader_.heard_until ? last_leader_.origin.server : 0;
+  return current && context_->now < last_leader_.heard_until ? last_leader_.sender.server : 0;
 }
 
 Outage::Cause Election::outage() const {

@@ -6,35 +6,35 @@
 
 namespace sc::quorum {
 
-bool Election::settle_split_brain(const Head& head, const Origin& origin) {
+bool Election::settle_split_brain(const Head& head, const Sender& sender) {
   const Head& own = context_->store.head();
   if (own.refutes(head)) {
     const VoteRequest as_if_asked{.held = head.position, .history = head.history};
-    context_->transport.reply(origin, Packed(reply_to(as_if_asked, VoteResult::refused)));
+    context_->transport.reply(sender, Packed(reply_to(as_if_asked, VoteResult::refused)));
     return true;
   }
   if (!head.refutes(own)) return false;
   stand_down();
-  catch_up_.offer(head, origin);
+  catch_up_.offer(head, sender);
   return true;
 }
 
-bool Election::accepts_from(const ChangeHistory& theirs, const Origin& origin) {
+bool Election::accepts_from(const ChangeHistory& theirs, const Sender& sender) {
   const ChangeHistory& own = context_->store.head().history;
   if (own.resumed_in != theirs.resumed_in && own.prevails(theirs)) return false;
-  ask_if_behind(theirs, origin);
+  ask_if_behind(theirs, sender);
   return true;
 }
 
 // The others may have no steerer to send heartbeats, but their vote requests and polls for the time
 // show their history. If that prevails, a server with no seat, or with one that came only from the
 // disks, asks for their register.
-void Election::ask_if_behind(const ChangeHistory& theirs, const Origin& origin) {
+void Election::ask_if_behind(const ChangeHistory& theirs, const Sender& sender) {
   Store& store = context_->store;
   const bool unsure = !store.seated() || store.head().untried();
   if (!unsure || !theirs.prevails(store.head().history)) return;
   store.hear({theirs.saved});
-  inquiries_.ask_sparingly(origin);
+  inquiries_.ask_sparingly(sender);
 }
 
 // Hosts' high-water marks count only until the first payload after a recovery, so no host can stop

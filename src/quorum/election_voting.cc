@@ -4,7 +4,7 @@
 
 namespace sc::quorum {
 
-void Election::on(const VoteRequest& request, const Origin& origin) {
+void Election::on(const VoteRequest& request, const Sender& sender) {
   const Head& own = context_->store.head();
   const Head theirs{request.held, request.history};
   VoteResult result = VoteResult::refused;
@@ -13,17 +13,17 @@ void Election::on(const VoteRequest& request, const Origin& origin) {
   const bool later_roster = theirs.history.changes > own.history.changes;
   if (theirs.refutes(own) || (alone() && later_roster && theirs.supersedes(own))) {
     stand_down();
-    inquiries_.ask(origin);
+    inquiries_.ask(sender);
   } else if (!own.refutes(theirs)) {
     if (leader_ && theirs.supersedes(own)) {
       step_down("a later epoch has begun");
-      inquiries_.ask(origin);
+      inquiries_.ask(sender);
     }
-    ask_if_behind(theirs.history, origin);
+    ask_if_behind(theirs.history, sender);
     if (!leader_) note_resignation(request.resigned, true);
-    result = decide(request, origin);
+    result = decide(request, sender);
   }
-  context_->transport.reply(origin, Packed(reply_to(request, result)));
+  context_->transport.reply(sender, Packed(reply_to(request, result)));
 }
 
 VoteReply Election::reply_to(const VoteRequest& request, VoteResult result) const {
@@ -40,18 +40,18 @@ VoteReply Election::reply_to(const VoteRequest& request, VoteResult result) cons
   return reply;
 }
 
-VoteResult Election::decide(const VoteRequest& request, const Origin& origin) {
+VoteResult Election::decide(const VoteRequest& request, const Sender& sender) {
   const Store& store = context_->store;
-  const bool outsider = store.roster() && !store.membership()->seat_of(origin.server) &&
+  const bool outsider = store.roster() && !store.membership()->seat_of(sender.server) &&
                         request.held <= store.head().position;
   if (request.stage == Stage::inquiry || outsider) return VoteResult::refused;
   const bool repeated = request.stage == Stage::vote && request.round == store.state().round &&
                         request.epoch == store.state().promised;
-  if (repeated) return vote(request, origin);
+  if (repeated) return vote(request, sender);
 
-  const bool sticky = context_->now < sticky_until_ && origin.server != voted_for_;
+  const bool sticky = context_->now < sticky_until_ && sender.server != voted_for_;
   if (leader_ ? !leader_->lacks_majority() : sticky) return VoteResult::refused;
-  const bool ahead = outranks_us(request, origin.server);
+  const bool ahead = outranks_us(request, sender.server);
   // A candidate that can't save its own vote must not hold the others up.
   const bool voting = campaign_ && campaign_->voting() &&
                       store.result_of_vote(campaign_->epoch()) != VoteResult::cannot_save;
@@ -68,18 +68,18 @@ VoteResult Election::decide(const VoteRequest& request, const Origin& origin) {
   }
   campaign_.reset();
   if (leader_) step_down("a majority no longer answers, and another server stands");
-  return vote(request, origin);
+  return vote(request, sender);
 }
 
-VoteResult Election::vote(const VoteRequest& request, const Origin& origin) {
+VoteResult Election::vote(const VoteRequest& request, const Sender& sender) {
   Store& store = context_->store;
   store.promise(request.epoch, request.round);
   if (last_leader_.epoch < request.epoch) {  // its result isn't known yet
-    voted_for_ = origin.server;
+    voted_for_ = sender.server;
     sticky_until_ = turns_from_ = context_->now + context_->timing().takeover;
   }
   const VoteResult result = store.result_of_vote(request.epoch);
-  if (result != VoteResult::granted) unsaved_vote_ = {request, origin};
+  if (result != VoteResult::granted) unsaved_vote_ = {request, sender};
   return result;
 }
 

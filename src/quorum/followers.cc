@@ -28,10 +28,10 @@ Followers::Followers(Context& context, Epoch epoch)
       epoch_(epoch),
       unheard_{.heard = context.now, .heard_directly = context.now} {}
 
-void Followers::on_ack(const Ack& ack, const Origin& origin) {
+void Followers::on_ack(const Ack& ack, const Sender& sender) {
   if (ack.epoch != epoch_ || ack.promised != epoch_) return;
   const LocalTime now = context_->now;
-  Follower& follower = followers_.try_emplace(origin.server, unheard_).first->second;
+  Follower& follower = followers_.try_emplace(sender.server, unheard_).first->second;
   if (ack.incarnation != follower.incarnation) {
     if (ack.beat <= follower.beat) return;  // late, from an incarnation that has ended
     follower.incarnation = ack.incarnation;
@@ -51,17 +51,17 @@ void Followers::on_ack(const Ack& ack, const Origin& origin) {
 
   // Only the first answer to a beat is a sign of life; any other may be a replay.
   const Timing timing = context_->timing();
-  if (ack.direct && origin.via == 0 && ack.beat > follower.direct_beat) {
+  if (ack.direct && sender.via == 0 && ack.beat > follower.direct_beat) {
     follower.direct_beat = ack.beat;
     follower.heard_directly = now;
-    context_->transport.drop_relay(origin.server);
+    context_->transport.drop_relay(sender.server);
   }
   if (ack.beat <= follower.beat) return;
   follower.beat = ack.beat;
   follower.heard = now;
   follower.feature_level = ack.feature_level;
-  if (origin.via != 0)
-    context_->transport.use_relay(origin.server, origin.via, now + timing.relay_after());
+  if (sender.via != 0)
+    context_->transport.use_relay(sender.server, sender.via, now + timing.relay_after());
 }
 
 void Followers::broadcast(const Heartbeat& heartbeat, const Packed& whole) {
@@ -205,7 +205,7 @@ bool Followers::heard_within(ServerId server, Duration within) const {
   return follower.incarnation != 0 && context_->now - follower.heard <= within;
 }
 
-std::optional<Stall> Followers::stall_at(size_t seat) const {
+std::optional<StallReport> Followers::stall_at(size_t seat) const {
   const ServerId server = context_->membership().id(seat);
   if (server == context_->self) return context_->stall();
   const Follower follower = find(server);
@@ -252,7 +252,7 @@ Outage::Cause Followers::outage() const {
   if (!all) return none;
   if (reached_in_a_site([&](size_t seat) { return may_be_running(seat); }) == 0) return few_servers;
   const auto keeps_time = [&](size_t seat) {
-    return stall_at(seat).value_or(Stall{}).watch.keeps_time;
+    return stall_at(seat).value_or(StallReport{}).watch.keeps_time;
   };
   if (reached_in_a_site(keeps_time) != 0) return none;
   if (context_->store.head().payload.empty() && all->era == 0 && !all->keeps_time) return unfounded;
@@ -263,7 +263,7 @@ Outage::Cause Followers::outage() const {
 Duration Followers::frameless() const {
   if (!context_->stalled()) return 0ns;
   const auto counted = [&](size_t seat) {
-    return stall_at(seat).value_or(Stall{}).frameless.count();
+    return stall_at(seat).value_or(StallReport{}).frameless.count();
   };
   return Duration(std::min(context_->membership().reached(counted), reached_in_a_site(counted)));
 }
@@ -271,7 +271,7 @@ Duration Followers::frameless() const {
 std::optional<ClusterTime> Followers::wall_bound() const {
   const uint64_t reached = context_->membership().reached([&](size_t seat) {
     return stall_at(seat)
-        .value_or(Stall{})
+        .value_or(StallReport{})
         .wall_bound.value_or(ClusterTime{})
         .time_since_epoch()
         .count();

@@ -19,7 +19,7 @@ struct Follower {
   LocalTime heard;              // when `beat` last rose, or else when the epoch began
   LocalTime heard_directly;     // the same, of `direct_beat`
   uint32_t feature_level = kFeatureLevel;
-  std::optional<Stall> stall;
+  std::optional<StallReport> stall;
   Duration wall{};
 };
 
@@ -27,7 +27,7 @@ class Followers {
  public:
   Followers(Context& context, Epoch epoch);
 
-  void on_ack(const Ack& ack, const Origin& origin);
+  void on_ack(const Ack& ack, const Sender& sender);
   void on_proposal(uint64_t sequence) { payload_entry_ = sequence; }
   // To every member, and through a relay to those that don't answer directly.
   // Where that would take many datagrams, followers pass the payload on to each other.
@@ -52,7 +52,7 @@ class Followers {
 
  private:
   // That of a member which answers, and holds the present payload.
-  std::optional<Stall> stall_at(size_t seat) const;
+  std::optional<StallReport> stall_at(size_t seat) const;
   // The highest `value(seat)` that so many servers of one site have reached as it takes to give
   // time.
   uint64_t reached_in_a_site(const std::function<uint64_t(size_t)>& value) const;

@@ -58,7 +58,7 @@ struct OldDisk {
 };
 
 struct OldNote {
-  Note now;
+  NoteRecord now;
   OldState state;
   std::optional<OldConfiguration> configuration;
 
@@ -89,7 +89,7 @@ std::optional<DiskRecord> Format2::disk(ByteView body) {
   return disk;
 }
 
-std::optional<Note> Format2::note(ByteView body) {
+std::optional<NoteRecord> Format2::note(ByteView body) {
   auto note = convert<OldNote>(body, digests_);
   if (!note) return std::nullopt;
   note->state.head.membership = renamed(note->state.head.membership);

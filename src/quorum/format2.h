@@ -15,7 +15,7 @@ class Format2 {
 
   // The disk goes first, since the note names the disk's configuration by its digest.
   std::optional<DiskRecord> disk(ByteView body);
-  std::optional<Note> note(ByteView body);
+  std::optional<NoteRecord> note(ByteView body);
 
  private:
   // A configuration's digest changes with its encoding, alike on every server.

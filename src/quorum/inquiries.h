@@ -3,29 +3,23 @@
 // Asks other servers for their register, and for who steers. A server needs that when no steerer
 // writes to it: it may be new, removed or a stray. An inquiry binds nobody.
 
-#include <vector>
-
 #include "quorum/context.h"
 
 namespace sc::quorum {
 
 class Inquiries {
  public:
-  Inquiries(Context& context, std::vector<Address> seeds);
-
-  const std::vector<Address>& seeds() const { return seeds_; }
-  void set_seeds(std::vector<Address> seeds) { seeds_ = std::move(seeds); }
+  explicit Inquiries(Context& context);
 
   // When `ask_around` is due: once after a start, and again and again while on no roster.
   LocalTime next_timer() const { return ask_around_at_; }
   void keep_asking_if_unlisted();
   void stop() { ask_around_at_ = kNever; }
-  // A few members and a few seeds, since the members that this server knows may all be gone.
   void ask_around();
 
-  void ask(const Origin& origin) { context_->transport.reply(origin, message()); }
+  void ask(const Sender& sender) { context_->transport.reply(sender, message()); }
   // The same, but at most once a heartbeat.
-  void ask_sparingly(const Origin& origin);
+  void ask_sparingly(const Sender& sender);
   // For a steerer, now and then. If it is a stray that the real cluster has removed, only a seed
   // outside its roster can tell it so.
   void ask_unlisted_seed();
@@ -38,7 +32,6 @@ class Inquiries {
   Packed message() const;
 
   Context* context_;
-  std::vector<Address> seeds_;
   uint64_t round_;
   LocalTime ask_around_at_;
   LocalTime ask_sparingly_at_;

@@ -88,11 +88,11 @@ void Leader::append(Head head, bool durable, std::optional<Configuration> config
   beat_at_ = context_->now;
 }
 
-void Leader::on_ack(const Ack& ack, const Origin& origin) {
-  const bool is_learner = learner_ && learner_->member.id() == origin.server;
-  const Seat* seat = context_->membership().find(origin.server);
+void Leader::on_ack(const Ack& ack, const Sender& sender) {
+  const bool is_learner = learner_ && learner_->member.id() == sender.server;
+  const Seat* seat = context_->membership().find(sender.server);
   if (ack.beat > beat_ || (!seat && !is_learner)) return;
-  followers_.on_ack(ack, origin);
+  followers_.on_ack(ack, sender);
   if (context_->store.head().untried()) context_->store.hear(ack.heard);
   reseat_due_ = reseat_due_ || (seat != nullptr && seat->holder != ack.incarnation);
 }

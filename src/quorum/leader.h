@@ -19,7 +19,7 @@ class Leader {
  public:
   Leader(Context& context, const ElectionResult& won);
 
-  void on_ack(const Ack& ack, const Origin& origin);
+  void on_ack(const Ack& ack, const Sender& sender);
   // Counts what is held and saved, takes the next step, and sends a heartbeat if one is due.
   void advance();
   LocalTime next_timer() const { return beat_at_; }

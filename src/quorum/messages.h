@@ -27,7 +27,8 @@ struct Heartbeat {
   Head head;
   Duration frameless{};  // as `Followers` has counted it
   Outage outage;         // why no frames come. Only the steerer hears enough to tell
-  Digest spread = 0;     // if not 0, the payload is left out, and comes in `Spread`s. From level 2
+  Digest spread =
+      0;  // if not 0, the payload is left out, and comes in `SpreadFragment`s. From level 2
 
   void fields(auto& visit) {
     visit(beat, confirmed, resigning, transferee, successors, head, frameless,
@@ -41,7 +42,7 @@ struct Heartbeat {
 inline constexpr size_t kMostOnward = 32;
 
 // Part of a payload, on its way from the steerer to one follower, and from that to a few others.
-struct Spread {
+struct SpreadFragment {
   std::vector<ServerId> onward;
   Fragment fragment;
 
@@ -50,7 +51,7 @@ struct Spread {
 };
 
 // What a follower adds to its answer while no frames come.
-struct Stall {
+struct StallReport {
   Watch watch;
   Duration frameless{};
   std::optional<ClusterTime> wall_bound;
@@ -73,7 +74,7 @@ struct Ack {
   Position saved;
   HighWaterMark heard;
   uint32_t feature_level = kFeatureLevel;  // the highest that it offers
-  std::optional<Stall> stall;
+  std::optional<StallReport> stall;
   Duration wall{};  // the sender's wall clock, beside a stall
 
   void fields(auto& visit) {
@@ -215,7 +216,7 @@ struct AddressChallenge {
 
 using Message =
     std::variant<Heartbeat, Ack, VoteRequest, VoteReply, Fetch, Fetched, Carried, ForwardedRequest,
-                 ForwardedReply, AddressClaim, AddressChallenge, Spread>;
+                 ForwardedReply, AddressClaim, AddressChallenge, SpreadFragment>;
 
 // Goes before each message.
 struct Envelope {

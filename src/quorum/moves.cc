@@ -31,11 +31,11 @@ std::optional<Member> Moves::own_move() const {
 }
 
 // The sender may have moved too, so the answer goes to where the challenge came from.
-void Moves::on(const AddressChallenge& challenge, const Origin& origin) {
-  context_->transport.send_at(origin.source, origin.server, own_claim(challenge.round));
+void Moves::on(const AddressChallenge& challenge, const Sender& sender) {
+  context_->transport.send_at(sender.source, sender.server, own_claim(challenge.round));
 }
 
-void Moves::on(const AddressClaim& claim, const Origin& origin) {
+void Moves::on(const AddressClaim& claim, const Sender& sender) {
   const ServerId server = claim.server;
   Transport& transport = context_->transport;
   if (server == context_->self) {
@@ -45,7 +45,7 @@ void Moves::on(const AddressClaim& claim, const Origin& origin) {
   }
   const Member* known = transport.find(server);
   if (known == nullptr) return;
-  const bool announced = origin.server == server && claim.round == 0;
+  const bool announced = sender.server == server && claim.round == 0;
   if (const ServerId steerer = election_->steerer();
       announced && steerer != 0 && steerer != context_->self && steerer != server) {
     transport.send_any(steerer, Packed(claim), context_->now);
@@ -70,7 +70,10 @@ void Moves::advance() {
   if (election_->steerer() != 0) steerer_heard_ = now;
   // With an old disk or none, a server can't tell from its own roster that it has moved.
   const bool lost = now - steerer_heard_ >= context_->timing().longest_round_trip();
-  if (now >= announce_at_ && (lost || own_move())) announce();
+  if (now >= announce_at_ && (lost || own_move())) {
+    announce_at_ = now + context_->timing().takeover;
+    context_->send_around(own_claim(), kFanOut * announcements_++);
+  }
   for (auto entry = checks_.begin(); entry != checks_.end();) {
     Check& check = entry->second;
     const bool ended = now >= check.ends;
@@ -80,21 +83,6 @@ void Moves::advance() {
   }
   if (Leader* leader = election_->leader(); leader != nullptr && leader->roster_saved()) {
     commit(*leader);
-  }
-}
-
-void Moves::announce() {
-  announce_at_ = context_->now + context_->timing().takeover;
-  const Packed message = own_claim();
-  const auto& seeds = election_->seeds();
-  const Membership* membership = context_->store.membership();
-  const size_t members = membership != nullptr ? membership->seats().size() : 0;
-  for (size_t n = 0; n < kFanOut; ++n, ++turn_) {
-    if (n < seeds.size())
-      context_->transport.send_at(seeds[turn_ % seeds.size()].control(), 0, message);
-    if (n < members && membership->id(turn_ % members) != context_->self) {
-      context_->transport.send(membership->id(turn_ % members), message);
-    }
   }
 }
 

@@ -17,8 +17,8 @@ class Moves {
  public:
   Moves(Context& context, Election& election, Member self);
 
-  void on(const AddressClaim& claim, const Origin& origin);
-  void on(const AddressChallenge& challenge, const Origin& origin);
+  void on(const AddressClaim& claim, const Sender& sender);
+  void on(const AddressChallenge& challenge, const Sender& sender);
   // Does whatever is due. It needs no timer of its own, since the quorum wakes once a heartbeat.
   void advance();
 
@@ -34,7 +34,6 @@ class Moves {
   Packed own_claim(uint64_t round = 0) const;
   // This server's entry as the roster should have it, if the roster has another.
   std::optional<Member> own_move() const;
-  void announce();
   void challenge(Check& check);
   void accept(const Member& member);
   void commit(Leader& leader);
@@ -46,7 +45,7 @@ class Moves {
   bool reached_ = false;  // another server has reached this one at its configured address
   LocalTime announce_at_;
   LocalTime steerer_heard_;
-  size_t turn_ = 0;
+  size_t announcements_ = 0;
 };
 
 }  // namespace sc::quorum

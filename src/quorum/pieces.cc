@@ -11,10 +11,7 @@
 
 namespace sc {
 
-using quorum::Digest;
-using quorum::digest_of;
-
-Digest quorum::digest_of(ByteView bytes) {
+Digest digest_of(ByteView bytes) {
   constexpr std::array<uint8_t, crypto_shorthash_KEYBYTES> kKey{};
   std::array<uint8_t, crypto_shorthash_BYTES> hash{};
   crypto_shorthash(hash.data(), bytes.data(), bytes.size(), kKey.data());

@@ -8,16 +8,12 @@
 
 #include "base/bytes.h"
 
-namespace sc::quorum {
+namespace sc {
 
 using Digest = uint64_t;
 
 // Never 0. It guards against accidents alone.
 Digest digest_of(ByteView bytes);
-
-}  // namespace sc::quorum
-
-namespace sc {
 
 // Leaves a datagram 200 bytes for its header, its MAC and the message around the piece.
 inline constexpr uint32_t kPieceSize = 1024;
@@ -57,7 +53,7 @@ inline constexpr uint32_t kMostFragments = 72;
 
 // A piece that is sent unasked. It names its value, so that pieces from several attempts add up.
 struct Fragment {
-  quorum::Digest whole = 0;
+  Digest whole = 0;
   Piece piece;
 
   bool is_last() const { return piece.index + 1 == piece.count; }
@@ -80,18 +76,18 @@ class Reassembly {
   // It lasts until the next call.
   const Bytes* add(uint64_t sender, const Fragment& fragment);
   // The value, if it is complete. Otherwise null.
-  const Bytes* find(uint64_t sender, quorum::Digest digest) const;
+  const Bytes* find(uint64_t sender, Digest digest) const;
   size_t values() const { return values_.size(); }
 
  private:
   struct Value {
     uint64_t sender = 0;
-    quorum::Digest digest = 0;
+    Digest digest = 0;
     Assembly assembly;
     Bytes whole;  // empty until it is complete
   };
 
-  Value& touch(uint64_t sender, quorum::Digest digest);
+  Value& touch(uint64_t sender, Digest digest);
 
   std::list<Value> values_;  // from the stalest to the freshest
 };

@@ -15,103 +15,25 @@
 //
 // Read on in this order: register.h, membership.h, store.h, tally.h, leader.h, election.h.
 
-#include <memory>
-#include <optional>
-#include <vector>
-
-#include "base/bytes.h"
-#include "cluster/outage.h"
-#include "cluster/roster.h"
-#include "cluster/status.h"
-#include "quorum/register.h"
-#include "quorum/watch.h"
-#include "wire/datagram.h"
-#include "wire/keys.h"
+#include "quorum/admin_handler.h"
+#include "quorum/moves.h"
 
 namespace sc {
-
-namespace quorum {
-class Node;
-}
-
-// Of a message of the layer above. The largest is an anchor's report.
-inline constexpr size_t kLargestBody = size_t{8} << 10;
-
-// A record to put on disk in place of the last one, with fsync, and then report by its serial.
-struct Save {
-  uint64_t serial = 0;
-  Bytes record;
-};
-
-// One batch of work. The note must be stored before any datagram leaves.
-struct Actions {
-  std::optional<Bytes> note;  // replaces the note in memory-backed storage, atomically
-  std::optional<Save> save;   // runs in the background; at most one is under way
-  std::vector<Outgoing> sends;
-  std::vector<Event> events;
-};
-
-struct ServerSetup {
-  Member self;
-  ServerKeys keys;
-  std::vector<Address> seeds;  // for a start with an empty disk or a new address
-  std::optional<Bytes> disk;   // as found: perhaps old, torn or corrupt
-  std::optional<Bytes> note;   // only if written since this boot
-  uint64_t random_seed = 0;    // never the same for two starts
-};
-
-// What `init` puts on each founding server's disk. A test may say where the counters start, but
-// then each founding from that record has the same epoch. With `wall`, servers can tell that the
-// record is too new to have been used, and need not listen for its hosts.
-Bytes founding_record(ClusterId cluster, const Roster& roster,
-                      std::optional<uint64_t> first_counter = std::nullopt, Duration wall = {});
-
-// A message of the layer above, carried between servers (relayed around cuts if need be).
-struct Delivery {
-  ServerId from = 0;
-  Bytes body;
-  bool relayed = false;
-};
-
-// A request for this server's status, to be answered through `send_status`.
-struct StatusQuery {
-  Address from;
-  uint64_t nonce = 0;
-  uint32_t generation = 0;
-};
-
-// What a packet held for the layer above.
-struct Upcall {
-  std::optional<Delivery> delivery;
-  std::optional<StatusQuery> status_query;
-};
-
-// What the layer above knows of the time.
-struct OwnTimeNews {
-  Era era;                                    // that of the newest payload
-  std::optional<WallEstimate> wall_estimate;  // of the present instant, if the server has a span
-  bool readable = false;
-};
-
-enum class Route : uint8_t { direct, any };
 
 // Every `now` is on a timeline that never goes back, and runs at about the rate of real time.
 class Quorum {
  public:
   Quorum(const ServerSetup& setup, LocalTime now);
-  Quorum(Quorum&& other) noexcept;
-  Quorum& operator=(Quorum&& other) noexcept;
-  ~Quorum();
 
   Upcall on_packet(const Incoming& packet, LocalTime now, Actions& out);
   void on_timer(LocalTime now, Actions& out);
   void on_saved(uint64_t serial, bool succeeded, LocalTime now, Actions& out);
-  LocalTime next_timer() const;
-  void set_keys(const ServerKeys& keys);
-  void set_seeds(std::vector<Address> seeds);
+  LocalTime next_timer() const { return last_event_ + sleep_; }
+  void set_keys(const ServerKeys& keys) { context_.transport.set_keys(keys); }
+  void set_seeds(std::vector<Address> seeds) { context_.seeds = std::move(seeds); }
   // Since the Unix epoch. It helps to choose an epoch that no lost disk knew, and to estimate the
   // time.
-  void set_wall(Duration wall);
+  void set_wall(Duration wall) { context_.wall = wall; }
   void set_own_time(const OwnTimeNews& news);
   // For each host's request, while this server has no time or keeps a watch. The next event acts on
   // it.
@@ -124,67 +46,92 @@ class Quorum {
   // Sends at most kLargestBody bytes to a member. By Route::any they may arrive twice.
   // More than about 1,100 take several datagrams, and arrive only if all of those do; fragments
   // from repeats of the same bytes add up. `tag` goes with the first datagram.
-  void send(ServerId to, ByteView body, Route route, uint64_t tag, LocalTime now, Actions& out);
+  void send(ServerId to, ByteView body, Route route, uint64_t tag, Actions& out);
   void send_status(const StatusQuery& query, const ServerStatus& status, Actions& out);
 
   // Null until known. The pointer changes whenever the roster does.
-  const std::shared_ptr<const Roster>& roster() const;
-  ChangeCount changes() const;
+  const std::shared_ptr<const Roster>& roster() const { return context_.store.roster(); }
+  ChangeCount changes() const { return {head().history.changes, head().history.saved, epoch()}; }
   Standing standing() const;
   // Fills in the standing and the roster version. A steerer shows only what outlives a takeover.
   void describe(ServerStatus& status) const;
-  Epoch epoch() const;
-  ServerId steerer() const;
+  Epoch epoch() const { return head().position.epoch; }
+  ServerId steerer() const { return context_.store.obstacle() ? 0 : election_.steerer(); }
   std::optional<Wait> wait(LocalTime now) const;
-  uint64_t rejected_packets() const;
-  KeyStage key_stage() const;
+  uint64_t rejected_packets() const { return context_.transport.rejected(); }
+  KeyStage key_stage() const { return context_.transport.key_stage(); }
   // Rises when this server finds that the cluster's history is not the one that it had a seat in.
   // Whatever it derived from the payloads until then is void.
-  uint64_t histories_left() const;
+  uint64_t histories_left() const { return context_.store.histories_left(); }
   // Whether somebody knows of a saved change of roster that this server lacks.
-  bool contradicted() const;
+  bool contradicted() const { return context_.store.contradicted(); }
 
   // The newest payload that this server holds, committed or not. Empty in a new cluster.
-  const Bytes& payload() const;
+  const Bytes& payload() const { return head().payload; }
   // Rises with each change of that, from 1.
-  uint64_t payloads() const;
+  uint64_t payloads() const { return context_.store.payloads(); }
   // True from a recovery that may have lost committed payloads (those not proposed as durable, or
   // any after `spanclock recover`) until the next proposal. It survives a change of steerer.
-  bool payload_incomplete() const;
+  bool payload_incomplete() const { return head().loss != quorum::Loss::none; }
   // True while `payload_incomplete()` may have cost durable ones too: after `spanclock recover`,
   // or with a majority of the disks emptied or seen to have gone back.
-  bool durable_payload_lost() const;
+  bool durable_payload_lost() const { return head().loss == quorum::Loss::any; }
   // What an operator has vouched for, until the next durable proposal.
-  Word word() const;
+  Word word() const { return head().word; }
 
   // Whether frames have stopped coming, so that the hosts are worth hearing.
-  bool stalled() const;
+  bool stalled() const { return context_.stalled(); }
   // Nothing unless stalled. The steerer's has what all the members that answer it have seen.
-  std::optional<Watch> watch() const;
+  std::optional<Watch> watch() const {
+    return steers() ? leader()->followers().watch() : context_.watch();
+  }
   // Why they have stopped. All servers that hear the steerer give its account.
-  Outage::Cause outage() const;
+  Outage::Cause outage() const { return election_.outage(); }
   // At least this long has passed since the last payload was proposed, lost ones included. The
   // steerer goes by what a majority have counted, so no one counter can hasten it.
-  Duration frameless() const;
+  Duration frameless() const {
+    return steers() ? leader()->followers().frameless() : context_.store.frameless();
+  }
 
   // These are for the steerer alone.
   // Whether `payload()` is committed in this epoch, so that the next may be proposed.
-  bool settled() const;
+  bool settled() const { return steers() && leader()->settled(); }
   // Needs `settled()`. A cluster's first payload is always saved before it commits. The wish for a
   // save travels with its payload, so no successor can inherit one without the other.
   void propose(Bytes payload, Durability durability, LocalTime now, Actions& out);
   // Whether every save that a proposal has asked for so far, under any steerer, is done.
-  bool payload_saved() const;
+  bool payload_saved() const { return steers() && leader()->payload_saved(); }
   // An upper edge for the present time of that era, by the wall estimates of a majority. With no
   // era on the disks, it is their wall clock.
   std::optional<ClusterTime> wall_bound(uint64_t era) const;
   // The wall clock that is furthest ahead, of the servers that answer.
-  ClusterTime furthest_wall() const;
+  ClusterTime furthest_wall() const {
+    return steers() ? leader()->followers().furthest_wall() : ClusterTime{};
+  }
   // Whether a member is caught up, and was heard from within `within`. True of the steerer itself.
   bool responsive(ServerId server, Duration within, LocalTime now) const;
 
  private:
-  std::unique_ptr<quorum::Node> node_;
+  const quorum::Head& head() const { return context_.store.head(); }
+  const quorum::Leader* leader() const { return election_.leader(); }
+  bool steers() const { return leader() != nullptr; }
+  // Time past the timer that was asked for is time in which this process didn't run.
+  Duration awake_since_event(LocalTime now) const {
+    return std::clamp(now - last_event_, 0ns, sleep_);
+  }
+  // These two go before and after each event.
+  void begin(LocalTime now);
+  void finish(Actions& out);
+  std::optional<Delivery> dispatch(quorum::ReceivedMessage& received);
+
+  quorum::Context context_;
+  quorum::Election election_{context_};
+  quorum::AdminHandler admin_{context_, election_};
+  quorum::Moves moves_;
+  LocalTime last_event_;
+  LocalTime healthy_at_;  // when it last had a seat and a steerer
+  Duration sleep_{};
+  bool obstacle_told_ = false;
 };
 
 }  // namespace sc

@@ -56,7 +56,7 @@ Wait unreadable(uint32_t format) {
 }  // namespace
 
 Bytes written(const DiskRecord& record) { return wrap(kDiskMagic, record); }
-Bytes written(const Note& note) { return wrap(kNoteMagic, note); }
+Bytes written(const NoteRecord& note) { return wrap(kNoteMagic, note); }
 
 Digest digest_of_configuration(const std::optional<Configuration>& configuration) {
   return configuration ? digest_of(encode(*configuration)) : 0;
@@ -74,7 +74,7 @@ Stored read_stored(ByteView disk, ByteView note) {
     stored.disk_damaged = !disk.empty();
   }
   if (const auto found = unwrap(kNoteMagic, note)) {
-    if (found->format == kFormat) stored.note = decode<Note>(found->body);
+    if (found->format == kFormat) stored.note = decode<NoteRecord>(found->body);
     if (found->format == Format2::kFormat) stored.note = format2.note(found->body);
   }
   return stored;

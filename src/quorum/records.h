@@ -12,7 +12,7 @@
 namespace sc::quorum {
 
 // What is known to have been synced.
-struct Saved {
+struct OnDisk {
   Position position;
   Digest membership = 0;
   Epoch ceiling = 0;
@@ -48,11 +48,11 @@ struct DiskRecord {
   void fields(auto& visit) { visit(cluster, state, configuration, later()); }
 };
 
-struct Note {
+struct NoteRecord {
   ClusterId cluster = 0;
   ServerId server = 0;
   HardState state;
-  Saved saved;
+  OnDisk saved;
   uint64_t roster_version = 0;
   bool joint = false;
   std::optional<Configuration> configuration;  // only until it is on disk
@@ -64,12 +64,12 @@ struct Note {
 };
 
 Bytes written(const DiskRecord& record);
-Bytes written(const Note& note);
+Bytes written(const NoteRecord& note);
 
 // What a start finds, in the present format whichever it was written in.
 struct Stored {
   std::optional<DiskRecord> disk;
-  std::optional<Note> note;
+  std::optional<NoteRecord> note;
   bool disk_damaged = false;     // it fails its checksum, and is as good as empty
   std::optional<Wait> obstacle;  // it is intact but unreadable, and must be left as it is
 };

@@ -78,7 +78,9 @@ struct Head {
   // some. Until then nothing has shown that the disks were the newest.
   bool untried() const { return loss != Loss::none || payload.empty(); }
   // Whether `other` is later by its position, and yet a stray's, because this history prevails.
-  bool refutes(const Head& other) const;
+  bool refutes(const Head& other) const {
+    return other.position > position && history.prevails(other.history);
+  }
   // Whether the holder of `other` should take this in its place.
   bool supersedes(const Head& other) const {
     return refutes(other) || (position > other.position && !other.refutes(*this));

@@ -67,7 +67,7 @@ void Store::start_from_disk(DiskRecord disk, Incarnation fresh) {
   account_ += ", so this is a new incarnation";
 }
 
-void Store::start_from_note(Note note, DiskRecord disk, Incarnation fresh) {
+void Store::start_from_note(NoteRecord note, DiskRecord disk, Incarnation fresh) {
   state_ = std::move(note.state);
   frameless_ = note.frameless;
   state_.ceiling = std::max(state_.ceiling, disk.state.ceiling);
@@ -240,7 +240,7 @@ void Store::flush(LocalTime now, Actions& out) {
     out.save = {serial_, written(DiskRecord{cluster_, state_, configuration()})};
   }
   if (!std::exchange(note_due_, false)) return;
-  Note note{cluster_, self_, state_, saved_};
+  NoteRecord note{cluster_, self_, state_, saved_};
   note.frameless = frameless_;
   if (membership_) {
     note.roster_version = membership_->configuration().version;

@@ -13,9 +13,9 @@
 #include <string>
 #include <utility>
 
+#include "quorum/io.h"
 #include "quorum/membership.h"
 #include "quorum/messages.h"
-#include "quorum/quorum.h"
 #include "quorum/records.h"
 
 namespace sc::quorum {
@@ -32,7 +32,7 @@ class Store {
   const Head& head() const { return state_.head; }
   const Membership* membership() const { return membership_.get(); }
   const std::shared_ptr<const Roster>& roster() const { return roster_; }
-  const Saved& saved() const { return saved_; }
+  const OnDisk& saved() const { return saved_; }
   // Whether this incarnation counts, as far as its own register says.
   bool seated() const;
   bool on_roster() const;
@@ -92,7 +92,7 @@ class Store {
  private:
   void check_disk(std::optional<DiskRecord>& disk);
   void start_from_disk(DiskRecord disk, Incarnation fresh);
-  void start_from_note(Note note, DiskRecord disk, Incarnation fresh);
+  void start_from_note(NoteRecord note, DiskRecord disk, Incarnation fresh);
   void set_membership(SharedMembership membership);
   bool save_due() const;
 
@@ -111,8 +111,8 @@ class Store {
   Duration frameless_{};
   bool wall_estimate_due_ = false;
   bool note_due_ = true;
-  Saved saved_;
-  std::optional<Saved> under_way_;
+  OnDisk saved_;
+  std::optional<OnDisk> under_way_;
   uint64_t serial_ = 0;
   std::optional<LocalTime> failing_since_;
   LocalTime retry_at_;

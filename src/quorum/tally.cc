@@ -11,7 +11,7 @@ constexpr size_t blocking(size_t members) { return members - majority_of(members
 bool Tally::backs(size_t seat) const {
   const auto& answer = answers_[seat];
   return answer && answer->result != VoteResult::refused &&
-         answer->held <= context_->store.head().position;
+         (!answer->newer || answer->newer->position <= context_->store.head().position);
 }
 
 bool Tally::granted(size_t seat) const {
@@ -23,7 +23,7 @@ bool Tally::seated_backer(size_t seat) const {
 }
 
 bool Tally::all_answered() const {
-  return std::ranges::all_of(answers_, &std::optional<Answer>::has_value);
+  return std::ranges::all_of(answers_, &std::optional<VoteReply>::has_value);
 }
 
 bool Tally::opposed() const {
@@ -96,7 +96,7 @@ Epoch Tally::highest_epoch(ElectionKind kind) const {
 Watch Tally::watch() const {
   Watch all{.listened = true};
   for (const auto& answer : answers_) {
-    if (answer) all.add(answer->watch);
+    if (answer) all.add(answer->watch.value_or(Watch{}));
   }
   return all;
 }

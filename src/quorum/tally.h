@@ -28,24 +28,12 @@ constexpr size_t nearly_all(size_t members) { return members - members / 8; }
 
 class Tally {
  public:
-  struct Answer {
-    VoteResult result = VoteResult::refused;
-    Incarnation incarnation = 0;
-    Epoch promised = 0;
-    Epoch ceiling = 0;
-    Position held;  // 0 unless it was newer than the candidate's
-    KnownSaved known_saved;
-    ServerId steerer = 0;
-    bool seated = false;  // by the voter's own register
-    Watch watch;
-  };
-
   explicit Tally(const Context& context)
       : context_(&context), answers_(context.membership().seats().size()) {}
 
   size_t size() const { return answers_.size(); }
-  std::optional<Answer>& operator[](size_t seat) { return answers_[seat]; }
-  const std::optional<Answer>& operator[](size_t seat) const { return answers_[seat]; }
+  std::optional<VoteReply>& operator[](size_t seat) { return answers_[seat]; }
+  const std::optional<VoteReply>& operator[](size_t seat) const { return answers_[seat]; }
 
   // Whether that server hasn't refused, and holds nothing newer than the candidate now does.
   bool backs(size_t seat) const;
@@ -74,7 +62,7 @@ class Tally {
   bool seated_backer(size_t seat) const;
 
   const Context* context_;
-  std::vector<std::optional<Answer>> answers_;  // by seat
+  std::vector<std::optional<VoteReply>> answers_;  // by seat
 };
 
 }  // namespace sc::quorum

@@ -37,7 +37,7 @@ Packed::Packed(Message message) {
 Transport::Transport(const ServerSetup& setup, const Store& store)
     : store_(&store), self_(setup.self.id()), site_(setup.self.site_id()), keys_(setup.keys) {}
 
-std::optional<Received> Transport::open(const Incoming& packet) {
+std::optional<ReceivedMessage> Transport::open(const Incoming& packet) {
   const auto opened = open_sealed(packet.bytes, Channel::server, keys_.cluster, keys_.server);
   Decoder decoder(opened ? opened->body : ByteView{});
   Envelope envelope;
@@ -58,8 +58,9 @@ std::optional<Received> Transport::open(const Incoming& packet) {
     return std::nullopt;
   }
   if (fragment && !make_whole(envelope.from, message, *fragment)) return std::nullopt;
-  if (const auto* spread = std::get_if<Spread>(&message)) return on_spread(envelope.from, *spread);
-  Received received{{envelope.from, envelope.via, packet.from}, std::move(message)};
+  if (const auto* spread = std::get_if<SpreadFragment>(&message))
+    return on_spread(envelope.from, *spread);
+  ReceivedMessage received{{envelope.from, envelope.via, packet.from}, std::move(message)};
   const auto* heartbeat = std::get_if<Heartbeat>(&received.message);
   if (heartbeat == nullptr || heartbeat->spread == 0) return received;
   if (add_payload(received)) {
@@ -73,9 +74,9 @@ std::optional<Received> Transport::open(const Incoming& packet) {
 }
 
 // False if it has not come.
-bool Transport::add_payload(Received& heartbeat) {
+bool Transport::add_payload(ReceivedMessage& heartbeat) {
   auto& message = std::get<Heartbeat>(heartbeat.message);
-  const Bytes* payload = reassembly_.find(heartbeat.origin.server, message.spread);
+  const Bytes* payload = reassembly_.find(heartbeat.sender.server, message.spread);
   if (!payload && digest_of(store_->head().payload) == message.spread)
     payload = &store_->head().payload;
   message.head.payload_missing = payload == nullptr || payload->size() > kLargestPayload;
@@ -83,15 +84,16 @@ bool Transport::add_payload(Received& heartbeat) {
   return !message.head.payload_missing;
 }
 
-std::optional<Received> Transport::on_spread(ServerId steerer, const Spread& spread) {
+std::optional<ReceivedMessage> Transport::on_spread(ServerId steerer,
+                                                    const SpreadFragment& spread) {
   if (!spread.onward.empty()) {
-    const Packed onward(Spread{{}, spread.fragment});
+    const Packed onward(SpreadFragment{{}, spread.fragment});
     for (const ServerId server : spread.onward) {
       if (const auto port = port_of(server)) post(*port, {steerer, server, 0}, onward);
     }
   }
   if (!reassembly_.add(steerer, spread.fragment) || !awaiting_ ||
-      awaiting_->origin.server != steerer ||
+      awaiting_->sender.server != steerer ||
       std::get<Heartbeat>(awaiting_->message).spread != spread.fragment.whole)
     return std::nullopt;
   auto heartbeat = std::exchange(awaiting_, std::nullopt);
@@ -100,11 +102,11 @@ std::optional<Received> Transport::on_spread(ServerId steerer, const Spread& spr
 }
 
 void Transport::spread(ByteView payload, const std::vector<std::vector<ServerId>>& groups) {
-  const size_t around = encode(Message{Spread{std::vector<ServerId>(kMostOnward)}}).size() -
+  const size_t around = encode(Message{SpreadFragment{std::vector<ServerId>(kMostOnward)}}).size() -
                         encode(Fragment{}).size();
   for (const Fragment& fragment : cut_into_fragments(payload, kMessageRoom - around)) {
     for (const std::vector<ServerId>& group : groups)
-      send(group.front(), Packed(Spread{{group.begin() + 1, group.end()}, fragment}));
+      send(group.front(), Packed(SpreadFragment{{group.begin() + 1, group.end()}, fragment}));
   }
 }
 
@@ -146,9 +148,9 @@ void Transport::send_at(const Address& port, ServerId to, const Packed& message)
   post(port, {self_, to, 0}, message);
 }
 
-void Transport::reply(const Origin& origin, const Packed& message) {
-  const auto port = port_of(origin.via != 0 ? origin.via : origin.server);
-  post(port.value_or(origin.source), {self_, origin.server, origin.via}, message);
+void Transport::reply(const Sender& sender, const Packed& message) {
+  const auto port = port_of(sender.via != 0 ? sender.via : sender.server);
+  post(port.value_or(sender.source), {self_, sender.server, sender.via}, message);
 }
 
 void Transport::reply_admin(const Client& client, const AdminReply& reply) {

@@ -13,14 +13,14 @@
 namespace sc::quorum {
 
 // Where a message came from, and so the way back.
-struct Origin {
+struct Sender {
   ServerId server = 0;
   ServerId via = 0;
   Address source;  // of the datagram; used for a server that is on no known roster
 };
 
-struct Received {
-  Origin origin;
+struct ReceivedMessage {
+  Sender sender;
   Message message;
 };
 
@@ -41,7 +41,7 @@ class Transport {
 
   // These give nothing for a packet that is bad, or that was only to be passed on, or that leaves
   // its message incomplete.
-  std::optional<Received> open(const Incoming& packet);
+  std::optional<ReceivedMessage> open(const Incoming& packet);
   std::optional<ForwardedRequest> open_admin(const Incoming& packet);
 
   void send(ServerId to, const Packed& message, ServerId via = 0, uint64_t tag = 0);
@@ -51,7 +51,7 @@ class Transport {
   void send_at(const Address& port, ServerId to, const Packed& message);
   // To the first of each group, which passes it on to the rest. A heartbeat must name it.
   void spread(ByteView payload, const std::vector<std::vector<ServerId>>& groups);
-  void reply(const Origin& origin, const Packed& message);
+  void reply(const Sender& sender, const Packed& message);
   void reply_admin(const Client& client, const AdminReply& reply);
 
   void use_relay(ServerId to, ServerId via, LocalTime until) { relays_[to] = {via, until}; }
@@ -81,8 +81,8 @@ class Transport {
 
   const Member* listed(ServerId server) const;
   std::optional<Address> port_of(ServerId server) const;
-  std::optional<Received> on_spread(ServerId steerer, const Spread& spread);
-  bool add_payload(Received& heartbeat);
+  std::optional<ReceivedMessage> on_spread(ServerId steerer, const SpreadFragment& spread);
+  bool add_payload(ReceivedMessage& heartbeat);
   bool make_whole(ServerId sender, Message& message, const Fragment& fragment);
   void post(const Address& port, const Envelope& envelope, const Packed& message, uint64_t tag = 0);
   void post(const Address& port, const Envelope& envelope, ByteView datagram, uint64_t tag = 0);
@@ -94,7 +94,8 @@ class Transport {
   std::map<ServerId, Relay> relays_;
   std::map<ServerId, Redirect> redirects_;
   Reassembly reassembly_;
-  std::optional<Received> awaiting_;  // the last heartbeat that came before the payload it names
+  std::optional<ReceivedMessage>
+      awaiting_;  // the last heartbeat that came before the payload it names
   std::vector<Outgoing> outbox_;
   uint64_t rejected_ = 0;
 };

@@ -259,7 +259,7 @@ struct Server::Parts {
       const Poll* poll = std::get_if<Poll>(&letter.message);
       const bool direct = poll != nullptr || std::holds_alternative<PollReply>(letter.message);
       quorum.send(letter.to, encode(letter.message), direct ? Route::direct : Route::any,
-                  poll ? poll->nonce : 0, steady, out);
+                  poll ? poll->nonce : 0, out);
     }
     return own;
   }

@@ -14,7 +14,7 @@ namespace {
 constexpr uint32_t kRequestsUntilSilent = 20;
 constexpr Duration kLeapListPeriod = 1h;
 
-struct History {
+struct KeptReference {
   static constexpr uint32_t kVersion = 1;
 
   uint32_t version = kVersion;
@@ -38,7 +38,7 @@ ChronyClient::ChronyClient(UdpSocket socket, const Address& chronyd, Path leap_l
       chronyd_(chronyd),
       leap_list_(std::move(leap_list)),
       history_(std::move(history)) {
-  if (const auto kept = decode<History>(as_bytes(read_file(history_).value_or(""))))
+  if (const auto kept = decode<KeptReference>(as_bytes(read_file(history_).value_or(""))))
     reference_ = kept->reference;
   if (leap_list_.empty()) reference_.set_leap_list(LeapList::needless());
 }
@@ -90,7 +90,8 @@ std::optional<ReferenceNews> ChronyClient::receive(const std::function<Instant()
 
 // An older history will do too: a move of the clock since then shows at the first reply.
 void ChronyClient::keep_history() {
-  const auto kept = replace_file(history_, encode(History{.reference = reference_}), Sync::none);
+  const auto kept =
+      replace_file(history_, encode(KeptReference{.reference = reference_}), Sync::none);
   if (!std::exchange(history_fails_, !kept) && !kept) write_log(Level::warning, kept.error());
 }
 

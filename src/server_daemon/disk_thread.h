@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "os/files.h"
-#include "quorum/quorum.h"
+#include "quorum/io.h"
 #include "server_daemon/handoff.h"
 
 namespace sc {
@@ -12,7 +12,7 @@ namespace sc {
 // Saves records in the background, so that a slow disk delays nothing else.
 class DiskThread {
  public:
-  struct Saved {
+  struct SaveResult {
     uint64_t serial = 0;
     Result<> outcome;
   };
@@ -25,7 +25,7 @@ class DiskThread {
 
   // Only once the last one was reported by `finished`.
   void start(const Save& save);
-  std::optional<Saved> finished() { return results_.pop(); }
+  std::optional<SaveResult> finished() { return results_.pop(); }
 
  private:
   void run();
@@ -34,7 +34,7 @@ class DiskThread {
   const Waker* done_;
   Waker work_;
   BoundedQueue<Save, 1> saves_;
-  BoundedQueue<Saved, 1> results_;
+  BoundedQueue<SaveResult, 1> results_;
   std::atomic<bool> stopping_ = false;
   std::thread thread_;
 };

@@ -5,7 +5,7 @@
 #include "clock/clock.h"
 #include "config/node_config.h"
 #include "os/seeds.h"
-#include "quorum/quorum.h"
+#include "quorum/io.h"
 #include "server_daemon/chrony_client.h"
 #include "server_daemon/control_port.h"
 #include "server_daemon/note_file.h"

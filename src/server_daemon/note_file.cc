@@ -79,7 +79,7 @@ std::optional<Memo> NoteFile::load() const {
   Bytes bytes(pointer->size);
   if (pread(file_.get(), bytes.data(), bytes.size(), offset_of(pointer->slot)) !=
           std::ssize(bytes) ||
-      quorum::digest_of(bytes) != pointer->checksum) {
+      digest_of(bytes) != pointer->checksum) {
     return std::nullopt;
   }
   Memo memo;
@@ -97,8 +97,7 @@ Result<> NoteFile::store(const Memo& memo) {
   Encoder{bytes}(memo.boot, memo.baseline, memo.note.has_value(), later());
   if (memo.note) bytes.insert(bytes.end(), memo.note->begin(), memo.note->end());
   check(bytes.size() <= kSlotRoom, "a note fits its slot");
-  const Pointer pointer{
-      .slot = 1 - slot_, .size = bytes.size(), .checksum = quorum::digest_of(bytes)};
+  const Pointer pointer{.slot = 1 - slot_, .size = bytes.size(), .checksum = digest_of(bytes)};
   if (!write_at(file_, bytes.data(), bytes.size(), offset_of(pointer.slot)) ||
       !write_at(file_, &pointer, sizeof(pointer), 0)) {
     return fail("can't write {}: {}", path_.native(), last_error());

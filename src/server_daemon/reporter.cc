@@ -11,12 +11,12 @@
 namespace sc {
 namespace {
 
-struct Wording {
+struct LogEntry {
   const char* name;
   std::optional<Level> level;  // none: too frequent for the log
 };
 
-Wording wording_of(Event::Kind kind) {
+LogEntry log_entry_for(Event::Kind kind) {
   switch (kind) {
     case Event::Kind::elected:
       return {"elected", Level::info};
@@ -50,7 +50,7 @@ std::string json_line(const std::string& server, const Event& event) {
   const nlohmann::ordered_json object{{"raw_ns", system_clock(CLOCK_MONOTONIC_RAW).count()},
                                       {"monotonic_ns", system_clock(CLOCK_MONOTONIC).count()},
                                       {"server", server},
-                                      {"kind", wording_of(event.kind).name},
+                                      {"kind", log_entry_for(event.kind).name},
                                       {"epoch", event.epoch},
                                       {"sequence", event.sequence},
                                       {"text", event.text}};
@@ -68,7 +68,7 @@ Result<> Reporter::append_events_to(const Path& file) {
 void Reporter::report(std::span<const Event> events) {
   std::string json;
   for (const Event& event : events) {
-    if (const auto level = wording_of(event.kind).level) write_log(*level, sentence_of(event));
+    if (const auto level = log_entry_for(event.kind).level) write_log(*level, sentence_of(event));
     if (events_) json += json_line(server_, event);
   }
   if (!json.empty() && write(events_.get(), json.data(), json.size()) != std::ssize(json)) {

@@ -89,9 +89,9 @@ TEST(ClusterUp, AFolderOfAnEarlierFormatIsRefusedAsSuch) {
   cluster.down();
   const Path state = cluster.dir() / "servers/s1/data/state";
   const std::string kept = must(read_file(state));
-  Bytes disk(kept.begin(), kept.end() - sizeof(quorum::Digest));
+  Bytes disk(kept.begin(), kept.end() - sizeof(Digest));
   disk[8] = 1;
-  Encoder{disk}(quorum::digest_of(disk));
+  Encoder{disk}(digest_of(disk));
   must(replace_file(state, disk, Sync::none));
   EXPECT_TRUE(ended(spanclock({"cluster", "up", "--dir", cluster.dir()}), 1, "has format 1"));
 }

@@ -54,7 +54,7 @@ Specimens present() {
   all.add<FleetRequest>("fleet-request");
   all.add<FleetReply>("fleet-reply");
   all.add<quorum::DiskRecord>("disk");
-  all.add<quorum::Note>("note");
+  all.add<quorum::NoteRecord>("note");
   all.add<TimeNote>("time-note");
   all.add<AgentNotes>("page-notes");
   all.add<Baseline>("baseline");

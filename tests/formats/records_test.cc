@@ -109,7 +109,7 @@ TEST_P(Release, AnIntactDiskThatCannotBeDecodedIsAnErrorAndNoEmptyDisk) {
   ServerSetup setup = ran("s1", true);
   Bytes& disk = setup.disk.value();
   disk.resize(disk.size() - 20);
-  Encoder{disk}(quorum::digest_of(disk));
+  Encoder{disk}(digest_of(disk));
   quorum::Store store(setup, kFresh);
   EXPECT_THAT(store.obstacle().value().why, HasSubstr("can't decode"));
   Actions out;

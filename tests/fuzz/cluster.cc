@@ -179,7 +179,7 @@ class World {
 };
 
 void alter_record(std::optional<Bytes>& record, FuzzedDataProvider& input) {
-  if (!record || record->size() < sizeof(quorum::Digest) || input.ConsumeBool()) {
+  if (!record || record->size() < sizeof(Digest) || input.ConsumeBool()) {
     record = some_bytes(input, 200);
     return;
   }

@@ -21,9 +21,9 @@ inline void overwrite_part(Bytes& bytes, FuzzedDataProvider& input) {
 
 // Of a disk's or a note's record.
 inline void overwrite_behind_checksum(Bytes& record, FuzzedDataProvider& input) {
-  record.resize(record.size() - sizeof(quorum::Digest));
+  record.resize(record.size() - sizeof(Digest));
   overwrite_part(record, input);
-  Encoder{record}(quorum::digest_of(record));
+  Encoder{record}(digest_of(record));
 }
 
 }  // namespace sc

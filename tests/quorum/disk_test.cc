@@ -359,9 +359,9 @@ TEST(ForeignDisk, IsLeftUntouched) {
   Story world({.members = 3});
   const auto in_format = [&](uint8_t version) {
     Bytes disk = world[2].disk.value();
-    disk.erase(disk.end() - sizeof(quorum::Digest), disk.end());
+    disk.erase(disk.end() - sizeof(Digest), disk.end());
     disk[8] = version;
-    Encoder{disk}(quorum::digest_of(disk));
+    Encoder{disk}(digest_of(disk));
     return disk;
   };
   const std::vector<std::pair<Bytes, std::string>> cases{

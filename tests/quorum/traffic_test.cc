@@ -81,7 +81,7 @@ TEST(DirectRoute, CarriesItsTagBetweenServersThatHoldNoSeat) {
   world.run(1s);
   ASSERT_EQ(world.quorum(1).standing(), Standing::catching_up);
   Actions out;
-  world.quorum(1).send(world[2].member.id(), Bytes{7}, Route::direct, 99, world.now(), out);
+  world.quorum(1).send(world[2].member.id(), Bytes{7}, Route::direct, 99, out);
   ASSERT_EQ(out.sends.size(), 1);
   EXPECT_EQ(out.sends[0].tag, 99);
   EXPECT_EQ(out.sends[0].to, world[2].member.address.control());

@@ -178,7 +178,7 @@ void World::receive(Index server, const Address& from, Bytes packet) {
 
 void World::send(Index from, Index to, const Bytes& body, Route route) {
   drive(from, machines_[from].process, [=, this](Quorum& quorum, Actions& out) {
-    quorum.send(machines_[to].member.id(), body, route, 0, now_, out);
+    quorum.send(machines_[to].member.id(), body, route, 0, out);
   });
 }
 
