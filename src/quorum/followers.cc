@@ -251,8 +251,10 @@ Outage::Cause Followers::outage() const {
   const auto all = watch();
   if (!all) return none;
   if (reached_in_a_site([&](size_t seat) { return may_be_running(seat); }) == 0) return few_servers;
+  // A server that has yet to answer this steerer may have it.
   const auto keeps_time = [&](size_t seat) {
-    return stall_at(seat).value_or(StallReport{}).watch.keeps_time;
+    const auto report = stall_at(seat);
+    return report ? report->watch.keeps_time : may_be_running(seat);
   };
   if (reached_in_a_site(keeps_time) != 0) return none;
   if (context_->store.head().payload.empty() && all->era == 0 && !all->keeps_time) return unfounded;
