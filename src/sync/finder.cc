@@ -277,7 +277,8 @@ std::optional<Finder::Heard> Finder::hear(HostReply& reply, LocalTime received,
   heard.pool = &pool;
   heard.rebooted =
       pool.hear(*heard.source, reply, verdict, trust_.floor(pool.floor(), received), received);
-  heard.usable = heard.source->fresh && trust_.ready();
+  heard.source->fresh &= trust_.ready();  // or it would vote in a later round, with no sample
+  heard.usable = heard.source->fresh;
   if (heard.usable && &pool == &away_) away_handicap_ = handicap(reply, directory_);
   return heard;
 }

@@ -137,6 +137,25 @@ TEST(Safety, WithNoMajorityAHostRefusesAndRaisesAnAlarm) {
   EXPECT_TRUE(healthy(site.run(1s)));
 }
 
+// One seed is no contact, so after a long pause the host asks it before it takes any time.
+TEST(Strays, AReplyThatComesWhileSeedsAreAskedCastsNoVote) {
+  for (Duration when = 0ms; when < 400ms; when += 5ms) {
+    World world;
+    world.add_servers("b", 3);
+    world.add_servers("a", 4);
+    for (FakeServer& server : world.servers) server.changes = {.held = 1, .saved = 1};
+    world.wan[{"a", "b"}] = 100ms;
+    world.add_hosts("a", 1);
+    world.run(5s);
+    for (const size_t slow : {3, 4}) world.servers[slow].detour = 100ms;
+    world.run(when);
+    for (FakeServer& server : world.servers) server.detour = 0ms;
+    world.hosts[0].offset += 800s;
+    world.run(5s);
+    EXPECT_TRUE(world.span(world.hosts[0]));
+  }
+}
+
 TEST(Safety, AColdHostTakesTheOuterEdgesOfTwoServersThatDisagreeByLittle) {
   for (const Duration error : {1ms, 1000ms}) {
     World world;
