@@ -349,9 +349,9 @@ Finder::Found Finder::judge_racer(const HostReply& reply, const Directory& direc
     race_next_ = true;
     return Found::nothing;
   }
-  // So the probes end, if that site stays wider than it was.
+  // So the probes end if that site stays wider than it was, but only after minutes: it may lag.
   if (directory.site == best_.site && best_.site != away_.edition().site)
-    best_.width += (std::min(width, raced_width_) - best_.width) / 32;
+    best_.width += (std::min(width, raced_width_) - best_.width) / 256;
   if (!clearly_narrower(width, raced_width_)) return Found::nothing;
 
   if (entrant != entrants_.end()) entrants_.erase(entrant);
