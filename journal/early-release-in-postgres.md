@@ -71,15 +71,16 @@ before it aborts, while the locks are still held, and its hook there runs only f
 
 ## What it gained
 
-All runs shared 32 cores with other work. The aim was 75% of the rate without stamps, on skewed transfers from 64 clients in the cluster's scope.
+All but the last of these runs shared 32 cores with other work. The aim was 75% of the rate without stamps, on skewed transfers from 64 clients in the cluster's scope.
 
 | runs | load | no stamps | wait under the locks | early release |
 | --- | --- | --- | --- | --- |
 | 3 of 3 s, before the cuts below | 41 | 1,099 (762 to 1,630) | 242 | 690 (591 to 1,558) |
 | 5 of 5 s | 30 | 2,573 (765 to 2,623) | 350 | 2,346 (935 to 2,515) |
 | 11 of 2 s | 31 | 2,028 (790 to 2,671) | 320 | 2,037 (574 to 2,369) |
+| 12 of 2 s | nothing else | 3,826 (3,671 to 4,197) | 373 | 3,291 (2,949 to 3,570) |
 
-The first row's 63% is below the aim, but its runs differ twofold among themselves. A read beside the transfers went from 0.8 to 8.2 ms, and
+The first row's 63% is below the aim, but its runs differ twofold among themselves. The quiet machine kept 87%, and 78% in its worst round. On the busy one, a read beside the transfers went from 0.8 to 8.2 ms, and
 `read_at` from 9.7 to 17.6 ms, since it waits for T and then again at its end.
 
 ## The bookkeeping
@@ -98,3 +99,44 @@ so these are shares of the backends' CPU time, by `perf`, in two runs each.
 We had guessed that six points could go, and three did. **The default still misses the aim:** 21% at a load of 33, and 19% at 63. The rest is the wait itself. With
 servers side by side under one load, a transfer took 40% more CPU time than without stamps, and 12% more with the wait cut out (medians of seven). One plain sleep in place of the library's naps and spin
 gave 32%, within the noise, and only spinning gave 52%. Early release has no such sleep, because the flush outlasts a site's wait. It cost 9% and 12% in the same two runs.
+
+## A second try at the 12%
+
+**Measuring on a busy machine.** Turns of 2 s had differed twofold. So each variant got a database of its own in one server, with four clients, and all ran
+at once. The same code twice then gave 14.5% and 14.5%, and 29.1% and 28.8% more CPU time (medians of 31 rounds, at a load of 40). The likely ones then took
+turns on a quiet machine, with 64 clients, in 12 rounds. Costs are of the rate without stamps, with their quartiles.
+
+| the wait | side by side, 9 rounds | more CPU time there | quiet |
+| --- | --- | --- | --- |
+| the library's: a nap, and a short spin | 14.2% | 32% | 17.0% (15.3 to 18.8) |
+| one sleep, with the timer's slack set once for good | 14.8% | 32% | 16.3% (15.5 to 17.2) |
+| one sleep, with the usual slack | 16.2% | 30% | |
+| the usual slack, and a sleep that is 55 µs short | 13.6% | 30% | |
+| `sched_yield` in a loop | 17.5% | 49% | 16.1% (14.9 to 17.2) |
+| spinning | 15.7% | 55% | 18.0% (17.2 to 18.5) |
+| first sleep until the flush under way has ended, with no timer | 19.6%, in the run below | 21% | 17.3% (15.8 to 19.2) |
+| none at all, which is wrong | 4.6% | 16% | 8.5% (7.5 to 9.9) |
+| early release | 4.5% | 17% | 9.5% (7.5 to 11.0) |
+
+We expected yielding to win where cores are idle, as it never oversleeps. It gained under a point, inside the noise, for 6% more of the machine's CPU time. Sleeping behind the
+current flush seemed free, since a commit does that anyway. It does save the timer's CPU time, but the commit then misses the next flush.
+
+| the bookkeeping, side by side, 31 rounds | cost | more CPU time |
+| --- | --- | --- |
+| as it is | 14.5% | 29.0% |
+| the row in `commits` written without the executor | 14.8% | 28.7% |
+| the clock read first, and the marks during the wait | 14.8% | 27.7% |
+| no look at the marks, which is the most that a cache could gain | 13.8% | 26.9% |
+| no floor | 14.4% | 27.6% |
+| no trigger on inserts | 14.0% | 28.1% |
+| no row in `commits` | 13.6% | 24.0% |
+| none of the last four | 12.5% | 20.5% |
+
+The first and third changes together gave 17.8% (14.1 to 20.4) on the quiet machine, and 15.6% (14.4 to 17.0) with yielding too.
+
+**None was kept.** Each is within the noise, and each gives up something: an index on an expression, a rolled-back `use_scope`, or idle cores. A transfer takes 2.3 ms on the quiet
+machine, so a wait of 0.14 ms costs 6% even if sleeping is free, and it measures 8.5. Under 12% would need the rest to fall from 8.5 to 3.5, with a row and an index
+entry still written for each commit. The wait can hide only behind the flush, and that is early release.
+
+**A puzzle on the way.** On the busy machine a wait of 0.12 ms added 0.27 ms to a transfer. We blamed group commit, but fixed spins of 50 to 600 µs each added 2.1 to 2.7 times
+their length, with no steps. So there CPU time counts more than double, probably because a backend holds up the client's thread that woke it. And a sleep costs about 45 µs of CPU time in this guest.
