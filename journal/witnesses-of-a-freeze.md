@@ -63,3 +63,23 @@ No rule over a part of the servers can be safe, since two majorities can order a
 servers have reached is repeatable when all answer, but cluster time also leans toward its anchors' wall clocks, and may pass that value. It never leans past the furthest.
 So the start now uses the furthest wall clock, which deleted the median and the special case for disks from `init`. One broken clock could
 then take the date with it for good, so a clock counts for an hour beyond the majority's at most.
+
+## No host is a witness
+
+An independent reading broke that version within the hour, three times, each with a step much larger than the freeze:
+
+| scenario | why the doubt was cleared | disorder |
+| --- | --- | --- |
+| `frozen-site-with-unequal-steps` | A host that covers 100 ms passed for one that never stepped, beside a server's step of 400. | 97 ms, for good |
+| `late-replies-after-a-larger-step` | Late replies hid the loss, and it was under half of the step. | 97 ms |
+| `short-freeze-and-a-large-step` | A loss of 3 ms looks like a change of route on a round trip of 4. | 148 µs |
+
+Every threshold was half of the step, which takes the loss for all or nothing. A flag in the hosts' requests and tighter thresholds would have mended
+the first two. Nothing mends the third, since a witness only ever *bounds* a loss, by about a round trip. To be right, a server must cover that bound.
+
+But covering the whole step, and then taking the best upper edge that others can prove, is just that. And it was there already: a covered server is a new oscillator,
+which peers or a vote of hosts narrow. So hosts as witnesses were a second, unsound copy of the handback. We deleted them, and with them three ways of deciding when to cover. A server now
+covers after 250 ms, always. `FreezeDoubt` went from 165 lines to 105. Of 51 scenario files with a step or a freeze, one changed: a site whose servers and hosts all step now starts its own scope at the
+cluster's width plus D, as after their reboot. It also ended a stall, in which a liar in doubt never reached the hosts' vote that would catch it.
+
+Clearing remains for the one case in which nobody could narrow anybody, when two sites step at once. It can't see a loss of under a round trip.

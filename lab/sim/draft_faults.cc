@@ -36,7 +36,7 @@ class Episode {
     if (kind <= 5) wild_servers();
     if (kind >= 17) power_cut();
     for (int left = dice_.from(1, 7); left > 0; --left) {
-      if (wild_hosts_ > 0 || caught_liar_ || dice_.chance(wild_ ? 0.7 : 0.3)) {
+      if (wild_host_ || caught_liar_ || dice_.chance(wild_ ? 0.7 : 0.3)) {
         harmless_to_servers();
       } else {
         wild_ || dice_.chance(0.7) ? outage() : upset();
@@ -208,8 +208,11 @@ class Episode {
     const int kind = dice_.from(0, 9);
     if (kind <= 3 && !shape_.links.empty()) {
       trouble_link(shape_.links[dice_.from(0, count(shape_.links) - 1)]);
-    } else if (kind <= 4 && wild_hosts_ < 2) {
-      jump(aim(anyone().target), "wall");
+    } else if (kind <= 4) {
+      // A server that covers a step has lost its time, and can set no wild host right.
+      const Victims victims = wild_host_ ? Victims{"hosts:50%"} : anyone();
+      upsets_ |= victims.servers > 0;
+      jump(aim(victims.target), "wall");
       stepped_walls_ = true;
     } else if (kind == 5) {
       add("storm", aim(servers().target) + "requests_per_s = 2000\n");
@@ -220,11 +223,9 @@ class Episode {
       move_anchors();
     } else if (kind == 7) {
       dice_.chance(0.5) ? add("rotate-keys", "", false) : change_regions();
-    } else if (kind == 8 && !ordeal_.unlinked && !upsets_ &&
-               (wild_hosts_ == 0 || !stepped_walls_) && may_lose_clocks({.hosts = true})) {
+    } else if (kind == 8 && !ordeal_.unlinked && !upsets_ && may_lose_clocks({.hosts = true})) {
       // Only a sync as narrow as its own span can set it right, so the servers are then left alone.
-      wild_ = true;
-      ++wild_hosts_;
+      wild_ = wild_host_ = true;
       run_wild(aim("hosts:1"), 1.01);
     } else {
       const std::string keys = aim(servers().target);
@@ -371,8 +372,8 @@ class Episode {
   int removed_ = 0;
   bool hosts_lost_clocks_ = false;
   bool added_ = false;
-  bool wild_ = false;   // a server or a host
-  int wild_hosts_ = 0;  // after a wall step, servers may take the time from as few as three hosts
+  bool wild_ = false;  // a server or a host
+  bool wild_host_ = false;
   bool caught_liar_ = false;  // which must be, before the next server of its site may lie
   bool upsets_ = false;       // of servers, outages among them
 };

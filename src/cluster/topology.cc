@@ -32,11 +32,6 @@ PerScope<ScopeId> Topology::scopes_of(SiteId site) const { return value_at(sites
 Duration Topology::floor(SiteId a, SiteId b) const { return value_at(floors_, {a, b}); }
 bool Topology::favours(SiteId site) const { return value_at(sites_, site).favoured; }
 
-size_t Topology::sites_with_time() const {
-  return std::ranges::count_if(sites_,
-                               [](const auto& site) { return site.second.scopes.cluster() != 0; });
-}
-
 size_t Topology::sources_needed(SiteId site) const { return value_at(sites_, site).sources_needed; }
 
 }  // namespace sc

@@ -20,7 +20,6 @@ class Topology {
   PerScope<ScopeId> scopes_of(SiteId site) const;
   // As in Roster.
   size_t sources_needed(SiteId site) const;
-  size_t sites_with_time() const;
   Duration floor(SiteId a, SiteId b) const;
   // Whether the settings ask for this site's pins to be narrow at the cost of the others'.
   bool favours(SiteId site) const;

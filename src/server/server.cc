@@ -344,7 +344,7 @@ void Server::on_departure(const Departure& departure, const Now& now) {
 
 void Server::on_handback(const Handback& handback, const Now& /*now*/) {
   parts_->quorum.hear_host(handback.heard, claim_of(handback, parts_->quorum, parts_->frame));
-  if (!parts_->quorum.contradicted()) parts_->timekeeper.on_handback(handback, parts_->mail);
+  if (!parts_->quorum.contradicted()) parts_->timekeeper.on_handback(handback);
 }
 
 void Server::on_parting(const Parting& parting) { parts_->timekeeper.on_parting(parting); }

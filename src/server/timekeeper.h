@@ -40,7 +40,7 @@ class Timekeeper {
   void on_message(ServerId from, const Probe& probe, LocalTime received, Mail& out);
   void on_message(ServerId from, const Pins& pins, LocalTime received, Mail& out);
   void on_departure(const Departure& departure) { polls_.on_departure(departure); }
-  void on_handback(const Handback& handback, Mail& out);
+  void on_handback(const Handback& handback);
   void on_timer(Mail& out);
   LocalTime next_timer() const { return next_round_; }
 
@@ -66,8 +66,6 @@ class Timekeeper {
   void begin_oscillator(bool after_fault);
   void start_afresh(std::string_view why, Mail& out);
   void carry_over(Parting parting, bool after_fault);
-  void settle(FreezeDoubt::Finding finding, const FreezeDoubt::Witness& witness, size_t needed,
-              Mail& out);
   Duration floor_to(SiteId site, Duration theirs, const Link& exchange, const Rates& rates,
                     Mail& out);
   void learn_from(SiteId site, const PeerAnswer& given);

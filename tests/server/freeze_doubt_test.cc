@@ -54,16 +54,6 @@ class AfterAStep : public testing::Test {
       }
     } while (now < end);
   }
-  // A request that left `late` ago, and echoes a reply of that instant.
-  void host(uint32_t ip, const Span& span, Duration late = 0ns) {
-    keeper.on_handback({.from = Address::v4(ip, 1000),
-                        .site = id_of("a"),
-                        .era = kEra,
-                        .times = {{HandedTime{kClusterScope, span, {}, span.latest}}},
-                        .received = {7, now},
-                        .echo_replied = Instant{7, now - late}},
-                       mail);
-  }
 
   Span around(Duration late = 0ns) const {
     const ClusterTime time = ClusterTime{1000h} + (now + lost - late).time_since_epoch();
@@ -98,7 +88,7 @@ class AfterAStep : public testing::Test {
 TEST_F(AfterAStep, AServerGivesNoTimeAndNoReportWhileNobodyIsHeard) {
   ASSERT_TRUE(given());
   step(true);
-  run(10s, {});
+  run(120ms, {});
   EXPECT_FALSE(given());
   mail = {};
   keeper.on_message(id_of("2"), Probe{1, {id_of("1")}}, now, mail);
@@ -126,11 +116,13 @@ TEST_F(AfterAStep, TheDoubtOutlastsARestart) {
   step(true);
   keeper = Timekeeper(roster.members.front(), keeper.save(), 2, {{7, now}, {}, steps});
   configure();
-  run(1s, {});
+  run(120ms, {});
   EXPECT_FALSE(given());
+  run(1s, {});
+  EXPECT_TRUE(covered());
 }
 
-TEST_F(AfterAStep, TwoServersOfAnotherSiteClearItThoughTheyStepToo) {
+TEST_F(AfterAStep, TwoServersOfAnotherSiteThatStepsTooClearIt) {
   step(false);
   run(0ms, {"4", "5"}, /*in_doubt=*/true);
   EXPECT_TRUE(cleared());
@@ -140,14 +132,22 @@ TEST_F(AfterAStep, ServersOfItsOwnSiteDoNot) {
   step(true);
   behind["2"] = behind["3"] = kStep;
   run(5s, {"2", "3"}, /*in_doubt=*/true);
-  EXPECT_FALSE(given());
+  EXPECT_TRUE(covered());
 }
 
 TEST_F(AfterAStep, NorDoesOneFarServerThatLostAsMuch) {
   step(true);
   behind["4"] = kStep;
-  run(5s, {"4"});
-  EXPECT_FALSE(given());
+  run(5s, {"4"}, /*in_doubt=*/true);
+  EXPECT_TRUE(covered());
+}
+
+// A loss that is shorter than the round trip would go unseen, and they can narrow the span again.
+TEST_F(AfterAStep, NorDoServersOfASiteThatSawNoStep) {
+  step(false);
+  run(500ms, {"4", "5"});
+  EXPECT_NE(keeper.oscillator(), first);
+  EXPECT_LT(given().value().half_width(), 2ms);
 }
 
 TEST_F(AfterAStep, OneWitnessOfLostTimeOutweighsAllOthers) {
@@ -173,68 +173,11 @@ TEST_F(AfterAStep, FrozenPeersWhoseStepsComeALittleLaterDoNot) {
   EXPECT_TRUE(covered());
 }
 
-TEST_F(AfterAStep, ThreeHostsClearItAndTwoDoNot) {
-  step(false);
-  run(1s, {});
-  for (const uint32_t ip : {1, 2, 1, 2}) host(ip, around());
-  EXPECT_FALSE(given());
-  host(3, around());
-  EXPECT_TRUE(cleared());
-}
-
-TEST_F(AfterAStep, RequestsThatWaitedThroughTheFreezeDoNot) {
-  step(true);
-  for (const uint32_t ip : {1, 2, 3}) host(ip, around(kStep), /*late=*/1ms);
-  EXPECT_FALSE(given());
-}
-
-TEST_F(AfterAStep, NorDoLaterOnesThatTookAsLongAsIt) {
-  step(true);
-  run(1s, {});
-  for (const uint32_t ip : {1, 2, 3}) host(ip, around(kStep), /*late=*/kStep);
-  EXPECT_FALSE(given());
-}
-
-TEST_F(AfterAStep, HostsThatCoverAStepOfTheirOwnNeverClearIt) {
-  const auto stepped_hosts_ask = [&] {
-    for (const uint32_t ip : {1, 2, 3}) host(ip, {around().earliest, around().latest + 2 * kStep});
-    run(1s, {});
-  };
-  step(false);
-  stepped_hosts_ask();
-  EXPECT_FALSE(given());
-
-  roster.members.resize(3);  // now no other site can
-  configure();
-  stepped_hosts_ask();
-  EXPECT_TRUE(covered());
-}
-
-TEST_F(AfterAStep, OneHostOfTheOnlySiteClearsItOnlyOnAnOperatorsWord) {
-  roster.members.resize(3);
-  configure();
-  step(false);
-  run(5s, {});
-  host(1, around());
-  EXPECT_FALSE(given());
-  keeper.set_backing({.hosts_vouched = true});
-  host(1, around());
-  EXPECT_TRUE(cleared());
-}
-
 // The wall clock was behind before the freeze.
 TEST_F(AfterAStep, ServersShowALossOfFarLessThanTheStep) {
   lost += kStep / 10;
   step(false);
   run(400ms, {"4", "5"}, /*in_doubt=*/true);
-  EXPECT_TRUE(covered());
-}
-
-TEST_F(AfterAStep, AndSoDoHosts) {
-  lost += kStep / 10;
-  step(false);
-  for (const uint32_t ip : {1, 2, 3}) host(ip, around());
-  run(400ms, {});
   EXPECT_TRUE(covered());
 }
 

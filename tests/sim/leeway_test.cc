@@ -136,7 +136,8 @@ TEST_F(Leeways, AWallStepLeavesHalfOfItselfOnlyIfItIsForwardAndNobodyCanTestIt) 
   };
   step(100ms, servers);
   run(3s);
-  EXPECT_EQ(extra_ms(kHostOfA), 0);
+  EXPECT_NEAR(extra_ms(kHostOfA), 3 * 0.35, 0.01);  // as after their reboot
+  leeway.on_new_era();
   step(100ms, {kHostOfA});
   suffer(kill, {0, 1}, 0s);
   run(3s);

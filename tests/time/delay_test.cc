@@ -119,6 +119,19 @@ TEST(Delay, NoReadOutlastsTheAgentsOwnSpan) {
   EXPECT_GT(answers, 1000);
 }
 
+// Just before the delay runs out, the last slot has only nanoseconds of narrowing left.
+TEST(Delay, AnEdgeThatGivesWayWidensNoRead) {
+  const Estimate first{LocalTime{}, Span{}.padded(6ms)};
+  const DelayedSlot last = DelayedSlot::of({Baseline{1}, kEra, first}, {});
+  for (Duration age = kDelay - 1ms; age < kDelay + 1ms; age += 1us) {
+    const LocalTime now{age};
+    const Span aged = first.at(now, kEra.rates());
+    const Estimate slid{now, {aged.earliest - 3us, aged.latest - 3us}};
+    const DelayedSlot next = DelayedSlot::of({Baseline{1}, kEra, slid}, last);
+    ASSERT_LE(next.at(now + 5ms).half_width(), last.at(now + 5ms).half_width() + 10ns);
+  }
+}
+
 TEST(Delay, ADoubtDropsWhatReadersHad) {
   const Estimate first{LocalTime{}, Span{}.padded(1ms)};
   const LocalTime now{1s};
