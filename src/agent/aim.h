@@ -42,14 +42,11 @@ class Aim {
   // A round sent `surplus` requests more than its share, which may be negative. Each moves the aim
   // by a small part of what the hop varies by, so it settles within some tens of rounds. Hosts that
   // share it must all move it alike, or the mean would favour those that move it more.
-  void on_round(double surplus, const Path& path, bool shared) {
-    const Duration spread = path.drift + std::min<Duration>(aim_ / 2, 500us);
-    const Duration step =
-        scaled(shared ? spread : path.drift + path.luck, std::clamp(surplus, -2.0, 3.0) / 8);
-    aim_ = std::max(
-        (shared ? std::min(aim_, bounded(path) + 2 * (path.drift + path.luck)) : bounded(path)) +
-            step,
-        1ns);
+  // An aim far over `hop`, as after the rush of a start, would take too long to come down.
+  void on_round(double surplus, Duration hop, const Path& path, bool shared) {
+    const Duration spread = path.drift + (shared ? std::min<Duration>(aim_ / 2, 500us) : path.luck);
+    const Duration from = shared ? std::min(aim_, hop + hop / 4 + path.drift) : bounded(path);
+    aim_ = std::max(from + scaled(spread, std::clamp(surplus, -2.0, 3.0) / 6), 1ns);
   }
   // After a round that gave time.
   void on_hop(Duration hop, const Path& path) {

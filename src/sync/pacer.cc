@@ -63,7 +63,7 @@ void Pacer::on_load(double busy, Duration over, Duration usual) {
 }
 
 // The pace settles where its drift costs as much as the queue, which adds half of its delay to a
-// half-width. Hosts take one period to follow, so it rises no faster than that, and falls slower.
+// half-width. Hosts take one period to follow, so it moves no faster than that.
 void Pacer::follow_network(Duration round_trip, double rate, Duration over, Duration usual) {
   const Duration period = std::max(for_network_, usual);
   // A round trip varies with a machine's neighbours too, so a small excess counts for little. But a
@@ -80,7 +80,7 @@ void Pacer::follow_network(Duration round_trip, double rate, Duration over, Dura
     calm_for_ = 0ns;
   }
   const Duration wanted = std::min(std::max(called_for, quickest_), kSlowestPace);
-  const double share = 1.0 * over / period / (wanted > period ? 2 : 5);
+  const double share = 1.0 * over / period / (wanted > period ? 2 : 2.5);
   const Duration pace = period + scaled(wanted - period, std::min(share, 0.5));
   for_network_ = pace > usual ? pace : 0ns;
   // A delay that lasts though the requests have fallen to a fraction is the path's own. A slower

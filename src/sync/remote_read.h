@@ -44,8 +44,6 @@ class RemoteRead {
   const std::optional<RemoteSpan>& result() const { return result_; }
   // The servers have said, in this read, that the site is in no such scope.
   bool lacks_scope() const { return listed_ && finder_.trust().ready() && scope_id() == 0; }
-  // What stands in the way, for a caller that gives up.
-  const char* obstacle() const;
 
  private:
   struct Told {
@@ -74,7 +72,6 @@ class RemoteRead {
   std::vector<Told> told_;
   std::optional<UtcOffset> utc_;
   uint32_t silences_ = 0;
-  bool heard_ = false;
   bool listed_ = false;  // a directory has come
   std::optional<RemoteSpan> result_;
 };

@@ -194,7 +194,7 @@ TEST_F(Remote, ItReadsInAScope) {
 TEST_F(Remote, WithNoServersItSaysSo) {
   down = {0, 1, 2, 3};
   EXPECT_FALSE(read());
-  EXPECT_TRUE(std::string_view{reader.obstacle()}.starts_with("no server answered"));
+  EXPECT_FALSE(reader.result());
 }
 
 }  // namespace
