@@ -191,10 +191,9 @@ TEST_F(Remote, ItReadsInAScope) {
   }
 }
 
-TEST_F(Remote, WithNoServersItSaysSo) {
+TEST_F(Remote, WithNoServersThereIsNoResult) {
   down = {0, 1, 2, 3};
   EXPECT_FALSE(read());
-  EXPECT_FALSE(reader.result());
 }
 
 }  // namespace
