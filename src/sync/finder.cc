@@ -108,7 +108,10 @@ std::vector<Inquiry> Finder::turn_round(std::span<const Address> seeds, Duration
   away_.close_round(own, limit, now);
   measure_away();
   choose_pool();
-  if (home_.wants_others() || away_.wants_others()) draw_ = random();
+  // A directory has only two contacts in each other site, and both may be down.
+  const bool wants_contacts =
+      search_due(active()) && active().dry_rounds() > active().mute_rounds();
+  if (wants_contacts || home_.wants_others() || away_.wants_others()) draw_ = random();
 
   const bool search = active().empty() || search_due(active()) || (race_next_ && failing(home_));
   raced_on_news_ = std::exchange(race_next_, false);

@@ -164,6 +164,17 @@ TEST(Sites, HostsWhoseSpansRunOutSearchAtOnce) {
   EXPECT_TRUE(healthy(world.run(10s), kPromisedHalfWidth * 3 / 4));
 }
 
+TEST(Sites, HostsWhoseContactsAreDownGetOthers) {
+  World world;
+  world.add_servers("a", 2);
+  world.add_servers("b", 8);
+  world.add_hosts("a", 100);
+  world.run(1s);
+  for (const size_t n : {0, 2, 3, 4}) world.servers[n].up = false;
+  world.run(5s);
+  EXPECT_EQ(world.hosts_in(AgentState::synced), 100);
+}
+
 TEST(Sites, HostsSoonFindTheOneSeedThatSurvived) {
   World world;
   world.add_servers("a", 3);
