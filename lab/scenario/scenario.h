@@ -207,6 +207,8 @@ Result<Scenario> parse_scenario(std::string_view text, const std::string& file_n
 std::string_view name_of(Action action);  // as `do` spells it
 // Whether it takes a clock, a disk or a seat from a server that it hits.
 bool takes_state(const Fault& fault);
+// Whether it stays within what a healthy cluster must bear: a storm, or a drift within the bound.
+bool is_harmless(const Fault& fault, const Settings& settings);
 // What a fault does to the settings as it begins or ends; empty if nothing.
 std::function<void(Settings&)> settings_edit(const Fault& fault, const Scenario& scenario,
                                              bool begins);

@@ -59,15 +59,15 @@ class Leeway {
   std::map<size_t, Strike> strikes_;           // in force, or ended in the last 3 s
   std::vector<bool> hit_;                      // by those, for each node
   std::vector<std::array<SiteIndex, 2>> cut_;  // and the links
-  RunTime now_{};
+  RunTime now_{}, faultless_since_{};
   RunTime changed_{};  // when a fault last began or ended
-  RunTime faultless_since_{};
   RunTime waited_at_ = -kEndOfTime;
   Duration rising_{};  // for how long D may have risen in this era
   struct {             // the latest faults, from one quiet moment to the next
     RunTime since{};
     bool state_lost = false;           // a server lost its clock or disk, or the roster changed
     std::map<size_t, Duration> steps;  // that nobody could test, by strike
+    double apart = 0;                  // ppm by which survivors of a lost majority part
   } trouble_;
 };
 

@@ -18,6 +18,7 @@ std::optional<Duration> WidthCheck::admit(const Read& read) {
   if (!read.span && *extra > 0ns &&
       network_allows(*scenario_, host.site, read.scope) + *extra >= scenario_->settings.refuse) {
     ++excused_;
+    last_allowed_refusal_ = read.began;
     return std::nullopt;
   }
   const std::string kind =

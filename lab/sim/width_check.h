@@ -22,6 +22,7 @@ class WidthCheck {
   std::vector<std::string> failures() const;
   uint64_t bound() const { return bound_; }
   uint64_t excused() const { return excused_; }  // of those, past the limit but for an exception
+  RunTime last_allowed_refusal() const { return last_allowed_refusal_; }
 
  private:
   const Scenario* scenario_;
@@ -30,6 +31,7 @@ class WidthCheck {
   std::map<std::string, Violations> violations_;  // by kind
   uint64_t bound_ = 0;
   uint64_t excused_ = 0;
+  RunTime last_allowed_refusal_ = -kEndOfTime;
 };
 
 }  // namespace sc::lab

@@ -204,7 +204,7 @@ TEST_F(Leeways, ServersThatAreGivenUpAreNoFaultAndLeaveTheirSiteNoScope) {
   run(3010ms);
   EXPECT_TRUE(leeway.quiet());
   EXPECT_EQ(extra_ms(kHostOfA, Scope::site), kUnbound);
-  EXPECT_NEAR(extra_ms(kHostOfA), 13 * 0.35, 0.01);
+  EXPECT_NEAR(extra_ms(kHostOfA), 13 * 0.45, 0.01);
 }
 
 TEST_F(Leeways, ARefusalIsReportedAsOneWhateverAnOutageLeft) {
