@@ -134,9 +134,18 @@ current flush seemed free, since a commit does that anyway. It does save the tim
 
 The first and third changes together gave 17.8% (14.1 to 20.4) on the quiet machine, and 15.6% (14.4 to 17.0) with yielding too.
 
-**None was kept.** Each is within the noise, and each gives up something: an index on an expression, a rolled-back `use_scope`, or idle cores. A transfer takes 2.3 ms on the quiet
-machine, so a wait of 0.14 ms costs 6% even if sleeping is free, and it measures 8.5. Under 12% would need the rest to fall from 8.5 to 3.5, with a row and an index
-entry still written for each commit. The wait can hide only behind the flush, and that is early release.
+**None was kept.** Each is within the noise, and most give up something: an index on an expression, a rolled-back `use_scope`, or idle cores. A second
+quiet run took whole parts out, to see what any such work could gain at most:
+
+| what is left | cost |
+| --- | --- |
+| everything | 18.2% (16.7 to 19.4) |
+| no marks, floor or trigger | 17.2% (16.0 to 18.0) |
+| no row in `commits` | 13.3% (12.6 to 14.4) |
+| only `txn()`, the clock and the wait | 12.7% (11.2 to 14.6) |
+
+So all that could be trimmed is worth one point, and an extension that recorded no stamps at all would still miss the aim. A transfer takes 2.3 ms here, so a wait of
+0.14 ms costs 6% even if sleeping is free, and sleeping isn't. The wait can hide only behind the flush, and that is early release.
 
 **A puzzle on the way.** On the busy machine a wait of 0.12 ms added 0.27 ms to a transfer. We blamed group commit, but fixed spins of 50 to 600 µs each added 2.1 to 2.7 times
 their length, with no steps. So there CPU time counts more than double, probably because a backend holds up the client's thread that woke it. And a sleep costs about 45 µs of CPU time in this guest.
