@@ -39,10 +39,10 @@ void Election::follow(const Heartbeat& heartbeat, const Sender& sender) {
   const LocalTime now = context_->now;
   const Timing timing = context_->timing();
   context_->store.promise(epoch, 0);
-  if (epoch == last_leader_.epoch && heartbeat.beat < last_leader_.beat) return;
+  // The steerer relays what it gets no direct answer to, even if later beats have overtaken it.
   if (sender.via != 0)
     context_->transport.use_relay(sender.server, sender.via, now + timing.takeover);
-  if (epoch <= resigned_ || (epoch == last_leader_.epoch && heartbeat.beat == last_leader_.beat))
+  if (epoch <= resigned_ || (epoch == last_leader_.epoch && heartbeat.beat <= last_leader_.beat))
     return;
 
   // A steerer that talks but isn't answered by a majority may be deaf, or its followers may be

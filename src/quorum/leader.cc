@@ -224,8 +224,7 @@ bool Leader::responsive(ServerId server, Duration within) const {
 }
 
 std::optional<LocalTime> Leader::waiting_for_disks() const {
-  const bool held_up = context_->store.head().saving && committed_ >= payload_entry_;
-  return held_up ? std::optional{saving_since_} : std::nullopt;
+  return context_->store.head().saving ? std::optional{saving_since_} : std::nullopt;
 }
 
 void Leader::propose(Bytes payload, Durability durability) {

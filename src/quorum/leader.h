@@ -38,7 +38,7 @@ class Leader {
   // Whether a majority has answered something sent after that beat, so that no later epoch had
   // begun by then.
   bool confirmed_after(uint64_t beat) const { return confirmed_ > beat; }
-  // Since when a commit has been waiting for disks.
+  // Since when a save has been waiting for a majority of disks.
   std::optional<LocalTime> waiting_for_disks() const;
 
   void propose(Bytes payload, Durability durability);

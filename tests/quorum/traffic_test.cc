@@ -50,6 +50,17 @@ TEST_P(Cut, IsBypassedWithin200MsAndTheRelayDroppedAfterIt) {
   EXPECT_EQ(world.takeovers(), 0);
 }
 
+TEST_P(Cut, IsBypassedByARelayThatIsSlowerThanTheNextHeartbeat) {
+  Story world({.members = 12, .sites = 4});
+  world.delay = [](Index from, Index to) { return (from < 6) == (to < 6) ? 100us : 40ms; };
+  world.run(1s);
+  world.passes = passes;
+  world.run(1s);
+  world.send(4, 0, {1}, Route::any);
+  world.run(100ms);
+  EXPECT_FALSE(world[0].deliveries.empty());
+}
+
 TEST_P(Cut, IsBypassedAgainWhenTheRelaysDie) {
   Story world({.members = 12, .sites = 4});
   world.passes = passes;
