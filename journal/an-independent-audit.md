@@ -116,6 +116,16 @@ with one server at 1.5 ms and the rest at 11, so each host's own servers must no
 A seed broke `growth` by 43 ns, which looked like noise. It was a tolerance of 100 ns for accumulated rounding, used in a place where none
 accumulates, so that it let through the last 86 ns of a real narrowing. A sweep over the instant of the sync gave 49 ns, and 4 ns without it.
 
+**Trying to break an argument.** A fix said that a freeze doubt now takes "three hosts that cover no step". Reading the code for where it *knows* that
+gave the hole: it inferred it from half of the server's own step. Every test had stepped the wall clock by just the length of the freeze. With 300 ms more,
+a scenario of ten lines put reads 97 ms out of order, and late replies of a sound site did the same. `site_thaws` then showed it on real processes in three
+seeds of four. Of random freezes with unequal steps and slow links, 19 in 400 failed. With [the rule that replaced it](witnesses-of-a-freeze.md), 2 in 1,000 did,
+both outside its assumption.
+
+**A crash that no simulation had met.** An agent that was paused past the refusal limit died on waking, in one seed of about 40. A reply that had waited in its
+socket came while it was asking its seeds again, and so counted as a vote with no sample behind it. Our first cure, from reading the code, was for another path
+to the same state. Only a test that reproduced the crash showed that it did nothing.
+
 **Wrong guesses.**
 
 - A relay in Python was to be fast enough. With 14 servers on a loaded machine, two runs had no

@@ -66,14 +66,19 @@ def takes_state(record: Record, entry: Entry) -> bool:
     return entry["node"] not in record.hosts and entry["verb"] != "wall" and not sound_rate
 
 
+def is_step(record: Record, entry: Entry) -> bool:
+    """Whether a server's wall clock steps forward, which costs it its time as a reboot does."""
+    return entry.get("verb") == "wall" and entry["amount"] > 0 and entry["node"] not in record.hosts
+
+
 def untested_steps(record: Record, faults: list[Entry]) -> int:
     """Forward steps of servers' wall clocks, among faults that may have kept witnesses away."""
     if not any(each["what"] in ("kill", "pause") or each.get("cuts") or takes_state(record, each)
                for each in faults):
         return 0
     rebooted = {each["node"] for each in faults if each.get("verb") == "reboot"}
-    return sum(max(each["amount"], 0) for each in faults
-               if each.get("verb") == "wall" and each["node"] not in {*record.hosts, *rebooted})
+    return sum(each["amount"] for each in faults
+               if is_step(record, each) and each["node"] not in rebooted)
 
 
 def way_to_hosts(record: Record, faults: list[Entry]) -> float:
@@ -90,7 +95,7 @@ def first_excess(record: Record, trouble: Entry, calm: Entry) -> float:
               and trouble["start"] <= each["start"] <= min(trouble["end"], calm["start"])]
     excess = left_by_outages(record, trouble["start"], record.scope) + (
         untested_steps(record, faults) / 2)
-    lost = any(takes_state(record, each) for each in faults)
+    lost = any(takes_state(record, each) or is_step(record, each) for each in faults)
     new_region = any("--region" in each.get("words", ()) for each in faults)
     if lost:
         excess += way_to_hosts(record, faults)
