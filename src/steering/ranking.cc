@@ -36,7 +36,7 @@ Duration mean_round_trip(size_t anchor, const Rooms& room) {
 bool lags(const Merit& one, const Merit& peer, const Rooms& room) {
   const Duration excess = one.round_trip - peer.round_trip;
   const Duration local = -(room[one.index][peer.index] + room[peer.index][one.index]);
-  return excess > kMarkedlySlower && local > std::max(excess / 2, kMarkedlySlower);
+  return excess > kMarkedlySlower && local > excess;
 }
 
 // A site's lag would pass for distance, which is shared. What tells them apart is that even its
