@@ -79,7 +79,7 @@ scope too, in one run of nine; 48 simulated tries did not. Now only that member'
 against the report's own span. That left one run in six wrong, in which the server had not yet got the site's time back,
 and so had no span. So its row doesn't count either if the cluster's time contradicts the time that its counter shows.
 
-Still open, each of which fails some seeds of `large`:
+Left open at release 0.2.0, each of which failed some seeds of `large`:
 
 - A host heeds a step of its wall clock only two polls and at least 350 ms after its last sync. With `poll_ms = 20` it
   was frozen 280 ms after, and read wrongly for 90 ms.
@@ -88,7 +88,7 @@ Still open, each of which fails some seeds of `large`:
 - While a host's span slides, its page seems to gain on the agent at every poll. At the refusal limit the agent drops a
   narrow scope's span, and a reader sees the width leap by up to 2 ms.
 
-Also open:
+Also open then:
 
 - One wild host that restarts at three new addresses casts three votes, and can set the time after all servers reboot.
 - A site's servers that are all frozen within 3 s of an ordinary step of their wall clocks are not caught.
