@@ -32,6 +32,8 @@ constexpr Duration kQuickLan = 200us;
 // Anchors are added at once, and taken away one at a time, after so long without need.
 constexpr Duration kSpareFor = 10s;
 
+constexpr Duration kLately = 500ms;
+
 // Of the site's pins in this frame; the largest duration if there is none.
 Duration second_narrowest(const Frame& frame, SiteId site) {
   Duration best = kLargestDuration;
@@ -145,7 +147,28 @@ void Anchors::review(const Quorum& quorum, ServerId steerer, Duration patience, 
   }
 }
 
-std::vector<ProbeReply> Anchors::worth_pinning(std::vector<ProbeReply> replies) {
+// A link keeps its quickest messages, so under a new lag it gets worse for many seconds, and faster
+// than a row's limit can widen. Each pin on such an anchor would cost all the others some width, as
+// would a frame that pins nobody else.
+void Anchors::drop_lagging(std::vector<ProbeReply>& replies, LocalTime now) const {
+  std::map<SiteId, size_t> prompt;
+  const auto gives_time = [&](const Post& post) {
+    return post.answered && now - *post.answered < kLately && !post.lagging &&
+           ++prompt[post.site] >= roster_->sources_needed(post.site);
+  };
+  if (std::ranges::none_of(posts_, gives_time)) return;
+  const bool only_lagging = std::ranges::all_of(replies, &Report::lagging, &ProbeReply::report);
+  std::erase_if(replies, [&](const ProbeReply& reply) {
+    const auto fresh = [&](const Link& link) {
+      return reply.report.at.ticks - std::min(link.out.sent, link.back.received) < kLately;
+    };
+    return reply.report.lagging &&
+           (only_lagging || std::ranges::none_of(reply.report.links, fresh));
+  });
+}
+
+std::vector<ProbeReply> Anchors::worth_pinning(std::vector<ProbeReply> replies, LocalTime now) {
+  drop_lagging(replies, now);
   const auto suspect = [&](const ProbeReply& reply) {
     const Post* post = post_of(reply.report.anchor);
     return reply.clock_fault != ClockFault::none || !post || post->passed_over >= kMostPassedOver;
@@ -184,6 +207,7 @@ void Anchors::on_frame(const Frame& frame, const std::vector<ProbeReply>& replie
 
 void Anchors::note_load(Post& post, const ProbeReply& reply) const {
   const Rates rates = roster_->settings.era(0).rates();
+  post.lagging = reply.report.lagging;
   post.nearest.reset();
   for (const Link& link : reply.report.links)
     post.nearest = std::min(post.nearest.value_or(kLargestDuration), link.round_trip(rates));

@@ -29,6 +29,7 @@ class Anchors {
     bool late = false;         // its newest reply took longer than the steerer waits
     uint32_t requests_per_s = 0;      // by that reply
     std::optional<Duration> nearest;  // its shortest round trip to another anchor, likewise
+    bool lagging = false;             // likewise
   };
 
   // `inherited` are the last steerer's.
@@ -37,8 +38,8 @@ class Anchors {
   // `patience` is how long a report may take.
   void review(const Quorum& quorum, ServerId steerer, Duration patience, LocalTime now, Mail& out);
   // Without those of anchors whose clocks misbehaved lately, where two others in the site will do,
-  // or one other if the clocks may not be done.
-  std::vector<ProbeReply> worth_pinning(std::vector<ProbeReply> replies);
+  // or one other if the clocks may not be done. Nor those that lag, while another site gives time.
+  std::vector<ProbeReply> worth_pinning(std::vector<ProbeReply> replies, LocalTime now);
   void on_frame(const Frame& frame, const std::vector<ProbeReply>& replies);
   void note_load(Post& post, const ProbeReply& reply) const;
 
@@ -56,6 +57,7 @@ class Anchors {
 
   // True if a site's demand has changed.
   bool follow_load(LocalTime now);
+  void drop_lagging(std::vector<ProbeReply>& replies, LocalTime now) const;
   void make_posts(const Roster& roster, ServerId steerer, LocalTime now);
 
   std::vector<ServerId> inherited_;

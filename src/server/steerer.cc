@@ -103,8 +103,8 @@ void Steerer::probe(const Quorum& quorum, LocalTime now, Mail& out) {
 
 void Steerer::conclude(const Round& round, Quorum& quorum, LocalTime now, Actions& actions,
                        Mail& out) {
-  auto proposal = framer_.build(frame_, anchors_.worth_pinning(round.replies), anchors_.servers(),
-                                quorum, now, out);
+  auto proposal = framer_.build(frame_, anchors_.worth_pinning(round.replies, now),
+                                anchors_.servers(), quorum, now, out);
   if (!proposal) return;
   if (proposal->frame.horizon != frame_.horizon) anchors_.on_frame(proposal->frame, round.replies);
   frame_ = std::move(proposal->frame);

@@ -77,8 +77,7 @@ bool Finder::home_is_better() const {
   if (!failing(home_)) return true;
   if (home_.empty() || away_rounds_ == 0) return false;
   // One lost packet can spoil a round, and is no reason to go back to a site that is known to fail.
-  if (away_.dry_rounds() > 0)
-    return home_.dry_rounds() == 0 ? away_.dry_rounds() >= kPoorRoundsToFail : failing(away_);
+  if (away_.dry_rounds() > 0) return away_.dry_rounds() >= kPoorRoundsToFail;
   if (home_.dry_rounds() > 0 || (!home_.steered() && away_.steered())) return false;
   return home_.half_width() <= away_.half_width();
 }
