@@ -36,7 +36,7 @@ class Leeway {
   struct SiteState {
     PerScope<Duration> excess;     // what exception 2 allows now
     PerScope<Duration> inherited;  // and allowed as the trouble began
-    bool left_to_far_hosts = false;
+    Duration way_back{};           // of the time from afar, if it has too few hosts of its own
     int members = 0, sound = 0, sound_hosts = 0;  // sound: no fault has hit them for 3 s
     bool gives_time = false;                      // its members are enough to be believed
     bool serves = false;                          // and enough of them are steered

@@ -16,7 +16,8 @@ std::optional<Duration> WidthCheck::admit(const Read& read) {
   }
   // An outage may leave a span that is too wide to be read.
   if (!read.span && *extra > 0ns &&
-      network_allows(*scenario_, host.site, read.scope) + *extra >= scenario_->settings.refuse) {
+      network_allows(*scenario_, host.site, read.scope) + detour(read.host) + *extra >=
+          scenario_->settings.refuse) {
     ++excused_;
     last_allowed_refusal_ = read.began;
     return std::nullopt;
@@ -32,6 +33,17 @@ std::optional<Duration> WidthCheck::admit(const Read& read) {
                                     to_ms(read.span->half_width()), to_ms(limit), to_ms(*extra));
   });
   return std::nullopt;
+}
+
+Duration WidthCheck::detour(NodeId host) const {
+  const SiteIndex home = (*nodes_)[host].site;
+  Duration hop{};
+  if (scenario_->sites[home].servers > 0 && !leeway_->of(host, Scope::site)) {
+    const Situation calm = calm_situation(*scenario_, {});
+    for (SiteIndex other = 0; other < scenario_->sites.size(); ++other)
+      hop = std::max(hop, slack(*scenario_, calm, home, other) / 2);
+  }
+  return hop;
 }
 
 std::vector<std::string> WidthCheck::failures() const {

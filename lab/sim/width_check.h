@@ -19,6 +19,8 @@ class WidthCheck {
 
   // What is to be taken off the half-width of a read that is bound, and within the limit.
   std::optional<Duration> admit(const Read& read);
+  // The longest hop to another site, if the host's own had servers and now gives no time.
+  Duration detour(NodeId host) const;
   std::vector<std::string> failures() const;
   uint64_t bound() const { return bound_; }
   uint64_t excused() const { return excused_; }  // of those, past the limit but for an exception

@@ -149,10 +149,10 @@ TEST_F(Leeways, AWallStepLeavesHalfOfItselfOnlyIfItIsForwardAndNobodyCanTestIt) 
   EXPECT_NEAR(extra_ms(kHostOfA), 3 * 0.35 + 50 + 8, 0.01);
 }
 
-TEST_F(Leeways, FarHostsAddARoundTripOnlyIfNoSiteKeptTheTimeAndThisOneHasTooFewOfItsOwn) {
+TEST_F(Leeways, ASiteWithTooFewHostsGetsHalfARoundTripFromOtherSitesAndAWholeFromTheirHosts) {
   suffer(reboot, {0, 1, 2, kHostOfA}, 0s);
   run(3s);
-  EXPECT_NEAR(extra_ms(kHostOfA), 3 * 0.35, 0.01);
+  EXPECT_NEAR(extra_ms(kHostOfA), 3 * 0.35 + 4, 0.01);
   leeway.on_new_era();
   suffer(reboot, {0, 1, 2, 3, 4, 5, 6, 7, 8}, 0s);
   run(3s);
