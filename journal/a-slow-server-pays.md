@@ -52,10 +52,40 @@ The cost: in a site of two, an anchor that answers over 50 ms after the other ge
 From outside, a slow site looks like a longer distance, which should be shared. What tells the two apart is the site's
 own round trip. If that is 3 ms longer than another site's, it is treated as absent: the others keep their widths and
 places. Links take 7 s to age that far, in which the others gain 0.75 ms. A lower threshold would make an ordinary cloud site pay alone beside
-one on a quick LAN. A site with one server has no round trip of its own, and its slowness is still shared.
+one on a quick LAN.
+
+A site with one server has no round trip of its own, so its lag was shared: at 500 ppm, the others passed 5 ms within ten seconds.
+
+| option | outcome |
+| --- | --- |
+| Call a site slow if sharing would cost the others too much | Not built. A site that is simply far would pay alone for good. |
+| The steerer remembers each pair of sites' narrowest link | Not built. A takeover forgets it, one liar spoils it, and a lucky link ages just as a lagging one does. |
+| Each anchor compares every exchange with that peer's *shortest* of the last minute | Built, and wrong. One exchange that straddled a change of route took half the usual time, and a sound site was slow for a minute. |
+| The same with the *mean* | Built. An anchor lags once no exchange for half a second has come within 3 ms of it. |
+
+A site whose anchors all lag is slow at once, whatever its size. In `SlowSite`, the others now gain under 0.2 ms. The cost: if a route really
+becomes longer, that site pays alone until the mean has caught up, which takes a minute or two.
 
 ## A site of two
 
 In seed 221 one of two anchors had a lucky exchange with another site. The other was then called slow, and widened to 3.6 ms
-though hosts need both. One of two is now slow only if the lag shows between them too. That is a special case, tried only in the
-simulator. The general rule would bound every anchor's excess by its local round trip, and is untried.
+though hosts need both. A lag is in all of an anchor's links, so it is slow only if its round trip to its peer is longer than its excess.
+Among three, chains of messages make that so anyway.
+
+We first asked only that the local round trip pass 0.1 ms, which every LAN of 50 µs does. Half the excess was still too little: a liar's
+jump of 0.4 ms made its peer look slow, and cost that one its pin.
+
+## What is left in geography
+
+On the network of `cloud.toml` no policy can beat a quarter of the longest round trip, 1.30 ms. These are the means of the servers' geography
+over one run of `spanclock-lab sim` at full scale, in ms:
+
+| | near sites | far site | far site's hosts: median / headline |
+| --- | --- | --- | --- |
+| cloud-recorded | 1.35 | 1.43 | 2.19 / 3.12 |
+| cloud-busy | 1.43 | 1.54 | 2.47 / 3.75 |
+
+The second narrowest server was within 0.03 ms of its later width from the first measured second on, and no steerer's fault moved it by more than 0.05.
+Sharing evenly between near and far would give the far site 0.05 ms, and the rest is jitter on the quickest exchanges. So we left the policy alone: the
+headline is the hosts' hop. The same holds for harrowgate-lan on real processes, at a tenth of its hosts: geography was 4.03 ms against a limit of 4.00, and
+no fault of the steerer was followed by a climb at the drift rate.

@@ -59,6 +59,40 @@ Each of these still fails about one seed in 100,000, on width alone:
 | Hosts are refused as too narrow, after a link's delays changed and changed back. | That limit bounds what a stolen host key can do. |
 | After an outage, one surviving anchor is pinned before the others have asked its peers. | The second-best edge carries the newer basis, and so earns no credit. |
 
+## After lags and two sources
+
+Once the swarm drew lags, and a site of two could no longer go on with one, 49 seeds in 100,000 failed on calm width.
+Shrunk, most had a single fault. Printing each row's limit as each anchor sees it showed the cause every time. Widths alone never did.
+
+We kept 64 shrunk files: those that were the steering's, some that passed the limit beside a slow server, and later finds. Each is played with
+two seeds. With every fix, 5 of the 128 runs fail. The count is with that one fix taken out again.
+
+| fail | what happened | the missing invariant |
+| --- | --- | --- |
+| 20 | A slow liar's round trips beat a true floor, which it then gave up for good. In a site of two no chain replaces its links, so every site widened to meet its row. | A disproof lasts only if the other site makes it too. A wrong floor is beaten at both ends. |
+| 20 | A site of one lagged, and all others shared that as if it were distance. | [An anchor says when all its round trips have grown](a-slow-server-pays.md#a-whole-site). |
+| 11 | An anchor lost its pin during a lag, and its row was handed over by a link of 4 ms. The heirs kept that loss, though the link was good again seconds later. | A row stays until a better link could gain its heirs nothing. |
+| 8 | After an outage the cluster's time leapt toward the wall clocks, as far as it could prove. A site's scope could prove less, and had to widen to stay within D. | The cluster aims no further than its scopes can follow. |
+| 7 | One of two anchors had a lucky exchange, and the other was called slow. | [Its local round trip must account for the excess](a-slow-server-pays.md#a-site-of-two). |
+| 6 | One of two anchors was away for 15 s, while time chased the wall clocks at 240 ppm. It can follow only 50. | Time is paced while any anchor is away, and not only a whole site. |
+| 6 | One of two came back first, and led its site's scope to where the other could not follow. | A scope's lone anchor gets no pin. No host could use it. |
+| 5 | A row was kept for a better link, but nobody polled its server any more. | Former anchors are measured while their rows bind. With ten seeds of the six files that lag a site, this took 8 failures to none. |
+
+Two more were the host's choice of a site. It ranked sites by a floor that it had itself disproved, and so stayed at one that gave it nothing.
+And it forgot its nearest site during 15 s of lag.
+
+The first try at "keep a row while it binds" is under the wrong guesses. The test that works compares two limits: the one that the heir would get, and
+the one that it would get if the link's whole uncertainty fell in its favour. A liar's row is wrong by more than any link explains, so it goes at once, as before.
+
+These are understood, and still fail:
+
+| what happens | why it stays |
+| --- | --- |
+| Liars in two sites disprove the floor between them at the same time. | Each bears the other out. |
+| A liar in a site of two drifts for seconds while another site has lost a server. | Nobody can outvote it, and time is dragged 2 ms its way. |
+| The site that links two others is cut off, and comes back. | The cluster's pins widen and narrow about another center, and a site's scope follows at β. |
+| One of two servers reboots in a site with two hosts, far from the others. | One peer is no source, so it starts at the far hop's width. |
+
 ## Options that we did not take
 
 | option | why not |
