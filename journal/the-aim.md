@@ -69,16 +69,66 @@ that are over the aim.
 
 The start is worse than it was: first reads of 250 ms, against 5.8. We tried holding a spoiled first span for 8 s whether or not a
 pace had come, and spacing requests by the square of the round trip in a rush (4ebc0c1). First reads were 85 and 188 ms, and the
-headlines 9.6 and 6.4, so both went again. With starts 20 s apart by accident, the same changes gave 10 to 18 ms. The next thing
-to try is the old rule for paced hosts: one round in each pace, whatever the aim.
+headlines 9.6 and 6.4, so both went again. With starts 20 s apart by accident, the same changes gave 10 to 18 ms.
+
+### The causes, found in the simulator
+
+The simulator had hidden the start, because it measures only once every host has read, and its interfaces queue 1,000 packets. With
+a count of first reads, 6,250 hosts, 80 µs a packet and queues of 4,000, it gave first reads of 249.9 ms and a headline of 6.8.
+Our guess, that hosts over the aim ignore the pace, was the least of it. Requests by server and by kind showed these:
+
+| what happened | what changed |
+| --- | --- |
+| Two equal round trips ended the warm-up, as a sign of a quiet path. A full queue gives equal ones too, so no longer hold could help. | They don't release a span past 5 ms, and nor does silence. |
+| Hosts reported only the round trips of replies with time. So no pace came for 9 s, while their requests kept the servers from getting time. | They report any. |
+| A new anchor counted as the best until tried, so all hosts tried it at once. Its queue filled, it lost its post, and was appointed again. | A host tries it at once only if it is among the first three in its own order. |
+| Hosts that queues had widened raced to other sites, at three unpaced requests a round, and swamped those. | A paced round pays for all that it sends, and a paced site isn't left for being wide. |
+| Three poor rounds start a race, and a host over the aim had three within a takeover: requests at 408% of normal. | Such rounds count once in 150 ms. |
+| After a timeout each host asked all twelve servers in turn, which tripled the load at the worst moment. | One follow-up, if a server has asked for a pace within 30 s. |
+| The pacer saw no queue below twice the unloaded round trip, so it settled there, at 90% of capacity. That would explain the probe's doubled hop. | An excess *e* over an unloaded *u* counts as *e*²/(*e*+*u*). |
+| The pace fell until the queues overflowed again, every 7 s. | After a second overflow it keeps to 60% of that rate. |
+| At a cluster's start, hosts took a first span of up to 65 ms from another site's servers, which were still wide. | It is held back like one from a queue. |
+
+The first five were made together, and took that file's headline from 6.8 to 4.4 (one seed). A soft threshold then gave 3.4, but
+other seeds and forms of it gave 3.7 to 6.8 until the sweeps and the overflows were mended, so that run was partly luck.
+With 2*u* in the divisor the busy site had 4.3 to 4.5 against 3.7 to 3.9. Fixed paces of 500 and 900 ms gave it 3.3 and 3.8: too slow costs
+little, and too quick overflows. The whole `crowd.toml` now has 3.25, from 4.6 to 5.3, and no false takeover (one seed).
+
+### The first second, again
+
+We had blamed the want of old edges. There were two other causes.
+
+- **The back-off after losses** fired without any: a visit and a second try made four requests, and the host then waited 400 ms.
+  It now needs timeouts in two rounds in a row. With the changes above, one-site went from 0.177 to 0.143, and no hold is needed.
+- **The aim wound up** to 4 ms in the rush, and fell by 0.26 ms a second, so for 12 s hosts asked half of their share. A host now
+  reports no more than 1.25 times its own hop. On a cut-down cloud-busy that shortened the tail, but left the first second at 3.4 to 3.5.
+  Letting the pace fall twice as fast, which the memory of overflows makes safe, then gave 3.1 to 3.2. The whole file has 2.88 and 3.00.
+
+cloud-recorded stays at 3.4, in the seconds in which one recorded machine is slow. On one site of it, 12 round trips per request gave 3.02
+against 3.33, and no pacing 3.40. We kept 24: a recording doesn't get slower when asked more, and real machines did.
+
+### The agent's processor time
+
+60 real agents behind a relay of 0.55 ms with 0.5 ms of jitter, ten requests a second each, on a busy machine, one run:
+
+| | wake-ups a second | µs of processor a second |
+| --- | --- | --- |
+| 55b98ad | 17.8 | 1,080 |
+| a nap of 1 ms after asking | 25.9 | 1,470 |
+| a nap until most replies are in | 19.2 | 1,520 |
+
+The time follows the rounds, since each starts with cold caches: 60% of it is the kernel's. Single requests make nearly twice
+the rounds, and on real machines 55b98ad was paced to six requests. So 250 agents take about twice the processor that they did, which
+may be the longer tail of commit wait. The longer nap saved wake-ups, and no time that we could measure.
 
 ## Small changes, and what is not settled
 
-- **The aim's drift.** It is sized by the default bound, so at 500 ppm a host asked about 150 times a second. We gave it the
-  cluster's own bound, and one of 200 hosts in `HostJump` then widened after its jump, probably on probation. We went back
-  without finding out whether that widening is right. The test may pass by luck.
-- **Rounding in an outage.** Each renewal of a span rounds outward, and seed 40451 grew 0.2 ppm past the bound. An unchanged span is now
-  renewed only twice a second in an outage. Never renewing an unchanged span would be simpler, but its instant also stands for the last sync.
+- **The aim's drift** is now the cluster's own bound. That had widened one host in `HostJump`. On probation each answer replaces the span,
+  and a round that the random phase brings within a few milliseconds of the last gives a wider one whenever its packet is later.
+  So rounds on probation are half a period apart. That test still rests on its seed: other phases sometimes begin a doubt a round early.
+- **Rounding in an outage.** Each renewal of a span rounds outward, and seed 40451 grew 0.2 ppm past the bound. Never renewing an unchanged span
+  won't do, since its instant also stands for the last sync. It is now aged in one step from when it last changed.
+- **A flood of ten times capacity** passes at its seed, but 6 of 12 seeds pass 5 ms, and 3 did before. We suspect the slow retries of a host that hears nothing.
 - **The back-off after losses** is capped at three polls or one pace. We guessed that it caused harrowgate-lan's climbs. It
   showed no gain: 4.77 ms without, 4.80 and 4.93 with.
 
