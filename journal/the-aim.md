@@ -121,6 +121,9 @@ The time follows the rounds, since each starts with cold caches: 60% of it is th
 the rounds, and on real machines 55b98ad was paced to six requests. So 250 agents take about twice the processor that they did, which
 may be the longer tail of commit wait. The longer nap saved wake-ups, and no time that we could measure.
 
+Records by machine then placed the whole tail on the few whose hosts asked 15 times a second. Those were 70% busy, gained nothing, and had a
+p99 of 22 to 66 ms, where 55b98ad had 11 at most. Such a host can tell, since its timers ring late. So that delay now counts as part of a round trip.
+
 ## Small changes, and what is not settled
 
 - **The aim's drift** is now the cluster's own bound. That had widened one host in `HostJump`. On probation each answer replaces the span,

@@ -20,9 +20,6 @@ namespace {
 
 constexpr int kFailed = 1;
 constexpr int kBadInput = 2;
-// Lets the kernel serve timers with interrupts that it takes anyway. Two late wake-ups in a round
-// add 0.7 µs to the half-width.
-constexpr Duration kTimerSlack = 1ms;
 constexpr Duration kReadingCheck = 20ms;
 
 constexpr const char* kHelp = R"(Keeps this host's Spanclock page up to date.

@@ -9,9 +9,10 @@ constexpr uint64_t kRoundsBetweenWarnings = 25;
 
 std::string doubt_text(const Doubt& doubt) {
   return fmt::format(
-      "this host's clocks jumped by about {} ns; reads from {} to {} ns may have been wrong",
+      "this host's clocks jumped by about {} ns; reads from {} to {} ns may have been wrong{}",
       doubt.jump.count(), doubt.stamps().earliest.time_since_epoch().count(),
-      doubt.stamps().latest.time_since_epoch().count());
+      doubt.stamps().latest.time_since_epoch().count(),
+      doubt.jump < 0ns ? ". A declared floor that is too high looks the same" : "");
 }
 
 }  // namespace

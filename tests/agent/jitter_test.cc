@@ -158,6 +158,24 @@ TEST(Jitter, TheWidestHostsAskMostAndTheMeanStaysAtTenASecond) {
   EXPECT_GE(requests(180) - narrow, 20 * 30 * 5);
 }
 
+TEST(Jitter, AWideHostThatWaitsForItsProcessorAsksNoMoreThanItsShare) {
+  Anchored world(550us, 500us, 200);
+  for (size_t host = 0; host < 20; ++host) {
+    world.hosts[host].jitter = 1ms;
+    world.hosts[host].wake_delay = 3ms;
+  }
+  const auto requests = [&] {
+    uint64_t sum = 0;
+    for (size_t n = 0; n < 20; ++n) sum += world.hosts[n].agent.counts().requests;
+    return sum;
+  };
+  world.run(10s);
+  const uint64_t before = requests();
+  world.run(20s);
+  EXPECT_LT(requests() - before, 20 * 20 * 10);
+  EXPECT_GE(requests() - before, 20 * 20 * 5);
+}
+
 TEST(Jitter, AHostThatCannotReachTheAimDoesNotFlood) {
   Anchored world(20us, 5us, 200);
   world.hosts[0].detour = 300us;

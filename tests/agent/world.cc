@@ -157,7 +157,7 @@ void World::happen(size_t index,
   }
   for (const Outgoing& packet : out) send(index, packet);
   const Duration wait = std::max(host.agent.next_timer() - instant(host).ticks, 0ns);
-  at(wait + wait / 9000 + 2ns, [this, index, timer = ++host.timer] {
+  at(wait + wait / 9000 + 2ns + host.wake_delay, [this, index, timer = ++host.timer] {
     if (hosts[index].timer == timer) happen(index, &Agent::on_timer);
   });
 }

@@ -54,6 +54,7 @@ struct FakeHost {
   OscillatorId oscillator = 1;
   uint64_t timer = 0;
   Duration narrowed_at{};  // when the span last changed
+  Duration wake_delay{};   // of its timers
 };
 
 // Since the last `World::run`.
