@@ -123,6 +123,7 @@ may be the longer tail of commit wait. The longer nap saved wake-ups, and no tim
 
 Records by machine then placed the whole tail on the few whose hosts asked 15 times a second. Those were 70% busy, gained nothing, and had a
 p99 of 22 to 66 ms, where 55b98ad had 11 at most. Such a host can tell, since its timers ring late. So that delay now counts as part of a round trip.
+Only a modelled delay has tested this: 30 real agents beside three busy loops on one core woke as often as before.
 
 ## Small changes, and what is not settled
 
