@@ -24,6 +24,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"unsafe"
 )
 
@@ -64,7 +65,7 @@ type group struct {
 	members int           // fixed once it has left its lane
 	past    chan struct{} // gets a value for each member, or is closed after an error
 	err     error
-	wakeAll func() // g.wake, which `go` would allocate anew each time
+	wakeAll func() // g.wakeAndYield, which `go` would allocate anew each time
 }
 
 var spareGroups sync.Pool
@@ -73,7 +74,7 @@ func newGroup() *group {
 	g, _ := spareGroups.Get().(*group)
 	if g == nil {
 		g = &group{past: make(chan struct{}, math.MaxInt32)} // empty values take no room
-		g.wakeAll = g.wake
+		g.wakeAll = g.wakeAndYield
 	}
 	return g
 }
@@ -85,6 +86,13 @@ func (g *group) wake() {
 	if len(g.past) == 0 { // or else a member has yet to come for its value
 		spareGroups.Put(g)
 	}
+}
+
+// The runtime wakes another thread to share the members' work. Linux may queue that behind this
+// one for milliseconds, though other CPUs are idle, and until it has run the runtime wakes no more.
+func (g *group) wakeAndYield() {
+	g.wake()
+	syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0)
 }
 
 // WaitReady waits until a read succeeds, or the context ends.
