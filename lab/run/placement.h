@@ -36,6 +36,8 @@ class Placement {
 
   // Moves the calling thread, and so the children that it starts from now on.
   void enter(Work work) const;
+  // To the n-th of that work's cores, which must have more than n.
+  void enter_core(Work work, size_t n) const;
   void enter_server(size_t server) const;
 
   // Without root nothing can be raised, so the relay comes first by lowering the rest.

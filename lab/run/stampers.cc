@@ -25,9 +25,9 @@ PerScope<std::string> scope_names(const Scenario& scenario, SiteIndex site) {
   return names;
 }
 
-Stamper::Counts stamp_to_the_end(Stamper& stamper, const std::stop_token& stop) {
+Stamper::Counts stamp_to_the_end(Stamper& stamper, bool owns_core, const std::stop_token& stop) {
   for (std::optional<Duration> wake; !stop.stop_requested() && (wake = stamper.take_turn());) {
-    if (const Duration sleep = *wake - true_now(); sleep > kShortestSleep)
+    if (const Duration sleep = *wake - true_now(); !owns_core && sleep > kShortestSleep)
       std::this_thread::sleep_for(sleep);
   }
   Stamper::Counts counts = stamper.finish();
@@ -76,8 +76,11 @@ Result<> Stampers::start(Judge& judge, Duration origin) {
   const unsigned room =
       placement.divided() ? placement.cores_for(Work::stampers) : (placement.cores() + 1) / 2;
   const double spans_per_s = reads_per_s * (scenario.load.scopes ? double{kScopes.size()} : 1);
-  const size_t threads = std::min(
-      {1 + static_cast<size_t>(spans_per_s / kReadsPerThread), size_t{room}, testbed_.hosts()});
+  // A stamper that is late ends its waits late. One that sleeps may wake late or beside another, so
+  // in a large run that is mostly waits, each keeps a core busy.
+  const bool own_cores = placement.divided() && scenario.load.commit_wait > 0.5;
+  const size_t wanted = own_cores ? room : 1 + static_cast<size_t>(spans_per_s / kReadsPerThread);
+  const size_t threads = std::min({wanted, size_t{room}, testbed_.hosts()});
   Random seeds = random_for(scenario.seed, "stamps");
   for (size_t n = 0; n < threads; ++n) {
     stampers_.push_back(std::make_unique<Stamper>(judge, scenario, origin, Random{seeds()}));
@@ -102,10 +105,10 @@ Result<> Stampers::start(Judge& judge, Duration origin) {
   }
   counts_.resize(threads);
   for (size_t n = 0; n < threads; ++n) {
-    threads_.emplace_back([this, &placement, n](const std::stop_token& stop) {
-      placement.enter(Work::stampers);
+    threads_.emplace_back([this, &placement, own_cores, n](const std::stop_token& stop) {
+      own_cores ? placement.enter_core(Work::stampers, n) : placement.enter(Work::stampers);
       set_up_thread("stamper", placement.nice(Work::stampers));
-      counts_[n] = stamp_to_the_end(*stampers_[n], stop);
+      counts_[n] = stamp_to_the_end(*stampers_[n], own_cores, stop);
     });
   }
   return {};
