@@ -118,7 +118,7 @@ func TestWaitsEndOnACancelAnErrorOrAClose(t *testing.T) {
 	page := filepath.Join(t.TempDir(), "page")
 	clock := open(t, page)
 	endAll := func(ctx context.Context, end func(), want error) {
-		results := waitsOn(ctx, clock, 100, func(int) Time { return math.MaxInt64 - 1 })
+		results := waitsOn(ctx, clock, 100, func(int) Time { return math.MaxInt64 })
 		end()
 		for i := 0; i < 100; i++ {
 			expectError(t, <-results, want)

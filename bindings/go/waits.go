@@ -224,31 +224,38 @@ func (w *waits) wake(tag C.uint64_t) {
 	}
 }
 
+func (w *waits) lockAll() (unlock func()) {
+	for i := range w.lanes {
+		w.lanes[i].Lock()
+	}
+	return func() {
+		for i := range w.lanes {
+			w.lanes[i].Unlock()
+		}
+	}
+}
+
+// failAll spares the waits that begin after one has got the error.
 func (w *waits) failAll(err error) {
+	defer w.lockAll()()
 	for i := range w.lanes {
 		l := &w.lanes[i]
-		l.Lock()
 		for tag, g := range l.groups {
 			delete(l.groups, tag)
 			C.spanclock_queue_cancel(w.queue, tag)
 			g.err = err
 			close(g.past)
 		}
-		l.Unlock()
 	}
 }
 
 // endWaits fails those that are left, and takes the handle away from any that come later.
 func (c *Clock) endWaits() *C.spanclock {
 	w := &c.waits
-	for i := range w.lanes {
-		w.lanes[i].Lock()
-	}
+	unlock := w.lockAll()
 	handle := c.handle
 	c.handle = nil
-	for i := range w.lanes {
-		w.lanes[i].Unlock()
-	}
+	unlock()
 	C.spanclock_queue_shutdown(w.queue)
 	w.releasing.Wait()
 	C.spanclock_queue_close(w.queue)

@@ -42,6 +42,7 @@ bool WaitQueue::is_inherited() const {
 
 int WaitQueue::push(ClusterTime time, uint64_t tag) {
   if (shut_down_) return SPANCLOCK_ERR_CLOSED;
+  time = std::min(time, ClusterTime::max() - 1ns);  // in `alarm_for_`, the highest means none
   const uint64_t number = pushed_++;
   if (number >= ended_ + SPANCLOCK_LARGEST_QUEUE) {
     ++ended_;

@@ -166,6 +166,16 @@ TEST_F(Queue, GivesAnErrorThatWaitsDoNotRideOut) {
   EXPECT_THAT(take(), ElementsAre(1));
 }
 
+TEST_F(Queue, AWaitForTheEndOfTimeMeetsAnErrorToo) {
+  clock.now();
+  const int fd = queue.fd();
+  ++host.scopes.cluster;
+  host.sync();
+  queue.push(Time::max(), 1);
+  EXPECT_TRUE(wait_readable(fd, 5s));
+  EXPECT_EQ(take_error(), SPANCLOCK_ERR_OTHER_CLUSTER);
+}
+
 TEST_F(Queue, ACancelWithdrawsOnlyEarlierPushesOfItsTag) {
   for (const uint64_t others : {0, 100}) {
     for (uint64_t i = 0; i < others; ++i) queue.push(Time::max(), 100 + i);
