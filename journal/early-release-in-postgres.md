@@ -65,7 +65,12 @@ ended. The test now sends the command itself, and then passed 20 runs of 20.
 
 A test of `LISTEN` first passed with the wait taken out, because the writer wakes listeners only after its own wait. It now has another session wake them.
 
-Someone else then found three ends that came before the wait. Queries on a `replication=database` connection never waited, since we had asked
+`promises_test.py` is the independent check. Its promises are those of the manual, and its clients make 19 kinds of transaction, with savepoints, cursors, `COPY`, parallel
+workers and procedures. Two primaries and their standbys take cancels, kills of backends and postmasters, paused agents that refuse, and failovers. Links are lopsided, so that a span begins at
+the truth and a wait that is cut short shows. It found no fault in its records. Each of ten planted faults failed it: the five above, no wait at all, none on standbys, none under the locks, and a wait that
+a cancel or a refusal ends. The horizon's went unseen with stamps 200 ms ahead, and was caught with 400 ms and more kills.
+
+Its author also found three ends that came before the wait. Queries on a `replication=database` connection never waited, since we had asked
 what kind of process it was, and not whether it has a client. They wait now. The other two are in the manual instead. PostgreSQL sends an error's text
 before it aborts, while the locks are still held, and its hook there runs only for messages that are also logged. And a session that is told to end must not be held up.
 

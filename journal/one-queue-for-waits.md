@@ -72,7 +72,8 @@ gets an error, by the same wiped page that ids use.
 
 ## The languages
 
-**Java** needed only a map from tags to futures, and one thread.
+**Java** needed only a map from tags to futures, and one thread. I took its tail for the first touch of a growing heap, but a small heap that was
+touched beforehand gave a p99 of 226 and 1,018 µs, beside 305 and 301. So nothing was changed.
 
 **Rust** began with one locked `HashMap`, which a future also locked to learn its result.
 
@@ -82,13 +83,16 @@ gets an error, by the same wiped page that ids use.
 | a slab, and a woken future reads the clock in place of the table | 1.01 to 1.06 million | 0.8 to 1.1 ms |
 | a slab for each thread (chosen) | 1.18 to 1.19 million | 0.19 to 0.23 ms |
 
+Freed places were reused newest first, which soon shuffled them, so that each was a cache miss for both threads. Reusing the oldest took
+the median from 211 to 230 µs down to 129 to 144, and p99 from 1.1 to 1.4 ms down to 0.8, in three pairs. On an idle machine p99 is now 0.20 to 0.45 ms, where it was 0.37 to 1.08.
+
 That read also removed every error state: the thread only wakes, and the future finds the error itself.
 
 A lone waiter was late by 45 µs on the busy machine and by 140 to 165 on an idle one, where the runtime's thread sleeps on a halted vCPU.
 Waking the task once, 250 µs early, gained nothing there (118 to 152), because the vCPU halts again. So a clock's only wait is woken 150 µs
 early and yields until it is past: 9 to 12 µs, and 15 to 44 on tokio. It must be the only one, or a task that was woken early could overtake another.
 
-**Go** is the one that misses, and where the queue gained least. Its old wait used the runtime's timers, which are spread over all
+**Go** is where the queue gained least at first ([the second try](#go-again) is below). Its old wait used the runtime's timers, which are spread over all
 processors. One goroutine that wakes all the others is a serial step, with cache misses on each channel and stack.
 
 | 10,000 waiters | a second |
@@ -102,7 +106,48 @@ processors. One goroutine that wakes all the others is a serial step, with cache
 
 The second row failed by a convoy: goroutines that had slept on the lock came with times too old for the latest group, and each made its
 own. A `Gosched` after each batch took a lone waiter from 163 to 179 µs down to about 70, because the woken goroutine otherwise waits to be stolen from a
-thread that is back in C. What remains is the runtime's: a collection scans 10,000 stacks for 10 to 25 ms, twice a second.
+thread that is back in C. What remained seemed the runtime's: a collection scanned 10,000 stacks for 10 to 25 ms, twice a second.
 
 **Python.** A task for each event at 100,000 a second collapsed, and would with no wait at all: asyncio takes 8.9 µs for a new task, and
 3.2 to resume one. With the wait those are 9.1 and 4.6.
+
+## Go again
+
+Its p99 was 4 to 7 ms, against an aim of 0.5. Blaming the runtime was wrong twice over. A third of the profile was threads that spun or
+slept on the lock of the one channel that they all joined. And the collections were ours: a group and its channel for each 33 µs make 4 MB a second.
+
+| 10,000 waiters, on the shared machine | cores | collections | p99, ms |
+| --- | --- | --- | --- |
+| as before | 7.1 | 4 | 5.1, 5.9 |
+| the same with `GOGC=off` | 7.3, 6.2 | 0 | 2.9, 3.9 |
+| at a busier time: as before | 4.1, 5.6 | 4 | 10.9, 10.4 |
+| a channel for each goroutine, in a list without a lock | 4.0, 3.1 | 2 | 6.4, 8.6 |
+| groups for each processor, whose channels are used again (chosen) | 3.4, 2.5 | 1 | 3.7, 5.0 |
+
+A channel that is closed can't be used again, so a group's now gets one empty value for each member. A group's tag is its time, so a tag
+that is taken late can release nobody early, and needs no count of uses. A test of allocations found one more: cgo allocates to check a pointer to a C struct, at each take.
+
+**An idle machine was worse than a busy one.** There the new code still had a p99 of 3.9 to 4.9 ms, on only two cores, and at a million a second its median had risen from 127 µs to 212.
+The threads had run for 5.2 s and waited 3.1 s for a CPU, with 30 CPUs idle. Linux 6.18 in this guest wakes a thread on its waker's CPU, where it waits out a time slice. The runtime counts it as looking for
+work meanwhile, and so wakes no other.
+
+| p99 in ms, on idle machines | 10,000 waiters | a million a second |
+| --- | --- | --- |
+| groups for each processor | 3.9, 4.9, 3.9 | 2.5, 3.5, 2.1 |
+| no `Gosched` after a batch | 3.2, 3.2 | 3.2, 3.2 |
+| the taker wakes every group itself | 3.6, 4.1 | 3.9, 3.0 |
+| steps of 66 µs | 3.6, 4.0 | 2.6, 2.9 |
+| the taker locked to its thread | 3.0 | 2.3 |
+| three goroutines that poll, and never sleep | 3.6 | 1.3, on 7.2 cores |
+| four of them, with `GOMAXPROCS=4` | 0.12, on 4 cores | |
+| `GOMAXPROCS` of 2, 3, 4 and 8 | 0.42, 0.37, 1.4, 3.4 | with 4 it falls behind; 0.8 with 8 |
+| `sched_yield` by the taker | 0.9; on a slower machine 3.2, 2.8 | 1.9; there 3.7, 3.4 |
+| there, by each goroutine that makes a group | 0.8, 1.1 | 2.0, 1.7 |
+| there, by each that has woken a large group (chosen) | 1.0, 0.9 | 1.3, 1.7 |
+
+The chosen yield never runs for a lone waiter, whose median the other two together took from 64 µs to 117. On the busy machine it neither clearly helped nor hurt: it won three pairs of seven.
+The final runs, on a quicker machine, gave 0.44 to 0.59 ms and 0.60 to 0.64, so **Go still misses.** The runtime alone, with one goroutine that wakes 10,000 others a million times
+a second, had a p99 of 0.29. Polling reaches the aim, but a library shouldn't keep four cores busy.
+
+**A fault that this found.** Rounding took a test's distant time to the highest that there is, and the test hung. The queue used that value for
+"no timer is set", so such a push set none, and a take that slept never met the clock's error. A push now stays one below it.

@@ -38,6 +38,21 @@ still ask `until_past`. Each release from a queue is checked against a read. A p
 **Judging held up the waits.** A stamper judged its batch under the judge's lock. A thread for each feed now does that. On the stampers' own cores it made
 things worse: a site's p99.9 wait went from 1.1 to 1.5 ms up to 2.7. On the lab's core it is 0.23.
 
+**The last 0.8 ms was the stampers' own sleep.** I guessed that they waited for their judging threads, and let them run 16 batches ahead. Then I counted the time in which
+one was over 0.4 ms late. Each row is one run of 14 s, or 140 s of threads' time. The first three are from one machine, and the rest from a slower one, which made 2.92 to 2.98 million stamps a second.
+
+| | for the judge, ms | oversleeping | in long turns | p99.9 wait |
+| --- | --- | --- | --- | --- |
+| as before | 48 | 3,905 | 2,260 | 7.39 |
+| 16 batches ahead | 11 | 1,295 | 1,345 | 6.77 |
+| and each on a core of its own, never sleeping | 0 | 1 | 80 | 5.26 |
+| 16 ahead, a core each, but sleeping | 5 | 1,957 | 830 | 6.16 |
+| 16 ahead, never sleeping, on any of the cores | 4 | 16 | 1,466 | 6.49 |
+| a core each and never sleeping, alone (kept) | 39 | 4 | 619 | 5.57 |
+
+The judge was under 1% of the lateness, and the first two rows differ by what the hypervisor took (34 and 13 CPU s), so the batches were dropped. A vCPU that halts
+wakes late, and threads that may move end up sharing a CPU. With all 11 of their cores in use, three full runs gave 5.31, 5.34 and 5.37 ms. The product did not change.
+
 ## The relay
 
 I guessed at lanes that shared a core. The profile showed about 11 µs a packet, over a quarter of it in waking the receiver and the rest flat in the kernel. Eight lanes
