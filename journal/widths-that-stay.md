@@ -78,19 +78,21 @@ two seeds. With every fix, 5 of the 128 runs fail. The count is with that one fi
 | 6 | One of two came back first, and led its site's scope to where the other could not follow. | A scope's lone anchor gets no pin. No host could use it. |
 | 5 | A row was kept for a better link, but nobody polled its server any more. | Former anchors are measured while their rows bind. With ten seeds of the six files that lag a site, this took 8 failures to none. |
 
-Two more were the host's choice of a site. It ranked sites by a floor that it had itself disproved, and so stayed at one that gave it nothing.
+Three more were the host's. It never repeated a lost request to a site's only server, so three losses sent it to another site.
+It ranked sites by a floor that it had itself disproved, and so stayed at one that gave it nothing.
 And it forgot its nearest site during 15 s of lag.
 
 The first try at "keep a row while it binds" is under the wrong guesses. The test that works compares two limits: the one that the heir would get, and
 the one that it would get if the link's whole uncertainty fell in its favour. A liar's row is wrong by more than any link explains, so it goes at once, as before.
 
-These are understood, and still fail:
+These still fail:
 
 | what happens | why it stays |
 | --- | --- |
 | Liars in two sites disprove the floor between them at the same time. | Each bears the other out. |
 | A liar in a site of two drifts for seconds while another site has lost a server. | Nobody can outvote it, and time is dragged 2 ms its way. |
 | The site that links two others is cut off, and comes back. | The cluster's pins widen and narrow about another center, and a site's scope follows at β. |
+| One of two anchors is away for 50 s, at 500 ppm, and time runs off at the full slew though it is paced. | Not understood. We guessed that slow frames made drift look like steps of the wall clock, but allowing for that changed nothing. |
 | One of two servers reboots in a site with two hosts, far from the others. | One peer is no source, so it starts at the far hop's width. |
 
 ## Options that we did not take
