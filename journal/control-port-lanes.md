@@ -52,7 +52,7 @@ needs a privilege. A second socket for silent peers would let the dead hold up t
 has a sending socket of its own in the port's group, opened when first needed. The sorting program never picks those, so they don't have the
 gap that ruled out connected sockets. The same trial then had no takeover and no refusal.
 
-**Ten times the hosts' load.** `bench/agent/crowd.toml` had six false takeovers in four seeds. We thought of quicker heartbeats, and of
+**Ten times the hosts' load.** `bench/agent/crowd.toml` had seven false takeovers in four seeds. We thought of quicker heartbeats, and of
 a steerer that turns hosts away. Then we counted the packets offered to each interface in each 100 ms: 95% of its capacity, 102%,
 256%, 327%, 263%, 168%, 73%. All twelve servers had the same figures. Once the queues outlasted the hosts' timeout, every host
 tried every server, and for 0.4 s over half of all packets were dropped. So the cause lay with the hosts. Since their retries keep
