@@ -43,7 +43,7 @@ The next 100,000 seeds had nine of these kinds.
 | what went wrong | the missing invariant |
 | --- | --- |
 | Behind a one-way cut, a site's reports never reached the steerer. Its servers learnt of a relay only from a heartbeat that came by it, and at `frame_ms = 20` a later, direct one had always come first. | A relay is noted even from a heartbeat that is stale. |
-| Two anchors had pins just inside the refusal limit, end to end. Frames went on, so no era began, and hosts refused for as long as slewing took. `status` said nothing. | A frame is made only if hosts could read some site's pins together. |
+| Two anchors had pins just inside the refusal limit, end to end. Frames went on, so no era began, and hosts refused for as long as slewing took. `status` said nothing. | A frame is made only if hosts could read some site's spans together. We first went by the pins alone, and one seed in 12,000 stalled: beside a liar all pins may be wide for a while, though the spans are narrow. |
 | Of three servers, one had lost its span and taken the outer edges of a sound one and a liar. It agreed with both, so neither asked the hosts. | A peer takes a side in a dispute only if it contradicts the other side. |
 | A new steerer named a loss of time before any other server had answered it. | A server that may be running may have the time. |
 
