@@ -56,4 +56,4 @@ gap that ruled out connected sockets. The same trial then had no takeover and no
 a steerer that turns hosts away. Then we counted the packets offered to each interface in each 100 ms: 95% of its capacity, 102%,
 256%, 327%, 263%, 168%, 73%. All twelve servers had the same figures. Once the queues outlasted the hosts' timeout, every host
 tried every server, and for 0.4 s over half of all packets were dropped. So the cause lay with the hosts. Since their retries keep
-to the pace, eight seeds have had one false takeover. The election is as it was.
+to the pace, eight seeds had one false takeover, and six on slightly later code had none. The election is as it was.
