@@ -69,3 +69,21 @@ Of the 128, 59 were a `recover` that left no site able to give time, while `stat
 again. None of these got an exception.
 
 400 seeds took 168 s of CPU where the old draws took 143, run side by side. We then thinned the largest clusters.
+
+## What 100,000 seeds said of the judge
+
+Of 88 seeds that were too wide, over a third were the judge's errors. We minimised all of them before reading any, and they fell into
+few kinds. Each term below is what no design with two sources could beat. An independent review narrowed two of them.
+
+| seeds | what we saw | the term |
+| --- | --- | --- |
+| about 25 | Every server rebooted, and the hosts that kept the time were 16 ms away. Their spans were 8 ms wider than the server's had been, and handing them back added 8 more. | A site with under three sound hosts may start higher by the longest round trip, or by half of it while another site serves. We first gave it to every site if any was short of hosts. |
+| 5 | The allowance vanished in the middle of an outage. | A bug. A rebooted steerer knows of no era, and the judge took that for a new one. |
+| 1 | A new region started at 2.6 ms, after a lag had widened the pins for 15 s. | D follows the widest pins and never falls. We first let the judge's D rise through calm time too, which would have passed a D that crept up for no reason. |
+| 2, in the next run | 40 s after a lost majority, two survivors were each 12.7 ms wide, with centers 10 ms apart. | Either may lie, so hosts take the outer edges. After `recover`, the drift is ρ more than the bound. |
+| 3, in the next run | `recover` left a site with no server. | Its hosts are allowed the hop to another. |
+
+The leeway had grown to 224 lines. Keeping a running excess for each site, in place of working it out at each read, made room for these in 199.
+
+We did not add "half of any jump that nobody could test", which would pass the last two seeds. Liars inside outages are
+drawn with jumps of up to an hour, so it would excuse any width in just the runs that test for them.

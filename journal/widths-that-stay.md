@@ -120,3 +120,30 @@ These still fail:
 The rest were errors of [the model](leeway.md#what-each-fault-excuses), each of which we first took for the product's.
 The commonest: after an outage, one frame pins a server narrowly, and then it loses its clock. Its hosts never saw that
 pin and one peer did, so it starts from the hosts' width.
+
+## Beside a lagging site
+
+After the change to two sources, half of the seeds that were too wide had one lagging site, most often of one declared
+server, at 500 ppm. Once [the choice of site](choosing-a-site.md) and [the ranking](a-slow-server-pays.md) were mended, all of those seeds passed. That was partly luck: any
+change redraws every packet. So we played each of 46 minimised files with 40 more seeds, and 18 of the 1,840 runs failed, in four files.
+
+| runs, of 40 | what happened | the missing invariant |
+| --- | --- | --- |
+| 7 | The lagging server was the steerer. Now and then the other site's reports came late, and a frame pinned only the steerer. Each cost the others 0.8 ms for as long as the lag lasted. | No frame pins only lagging anchors, while another site gives time. |
+| 5 | The lagging anchor was dropped when its pin outgrew its row, and pinned again half a second later. Each time the others had to slew from their own pins, and drifted apart. | It gets no pin until its links have stopped getting worse. |
+| 3 | One lost packet sent a host back to its lagging home, where searches had long since backed off. | Only three dry rounds end a stay. |
+| 3 | Two dead servers still ranked best, so the site didn't count as wide. | A host that is too wide searches at once if any server missed the round. |
+
+With all four, none of those 160 runs was too wide. We didn't measure them singly. Earlier we had built a second way to tell a lagging site from a far one, in
+which the steerer remembers each pair of sites' round trips. It passed the same seeds, but forgets at a takeover, so we kept the anchors' own reports.
+
+## Three more kinds
+
+| what happened | the missing invariant |
+| --- | --- |
+| One of two servers jumped as three of five hosts rebooted. Frames went on, the new hosts refused every read, and `status` said nothing. | Giving up a time is always safe, so any number of hosts may tell a server to. The cluster then waits for `recover --trust-hosts`, and says so. The cost: two hosts that could have gone on by their own spans now wait too. |
+| Both contacts that a host had in the only working site were paused. | Each search that finds nothing draws other contacts. |
+| A host's first span in its site's scope came from a packet that was 136 ms late. | It is held back for up to a second. On a LAN that loses 10% and replays 40%, that mended four of five failing runs. Holding it for 1.5 s mended all five, and made a rebooted host miss the 3 s. |
+
+One kind is left, in about one seed of 100,000. A server's clock jumps, or it reboots beside a liar, while only one sound peer and
+fewer than three hosts know the time. It must then cover both possibilities, and hosts that have just started get that width.
