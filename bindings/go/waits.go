@@ -41,9 +41,9 @@ func (w *waits) number() C.uintptr_t { return C.uintptr_t(uintptr(unsafe.Pointer
 
 const (
 	laneCount = 64
-	// Times are rounded up to a step of 33 µs, which is about the queue's shortest sleep, so that
+	// Times are rounded up to a step of 16 µs, which is less than the queue's shortest sleep, so that
 	// goroutines can share a group.
-	step = 1 << 15
+	step = 1 << 14
 )
 
 // A lane has the groups that one of the runtime's processors made. Threads that shared a channel
