@@ -122,10 +122,10 @@ in two, and stamps can be wrong. It names all that you vouch for, and asks first
 refuses if anything that the servers hear contradicts you.
 
 --no-host-survived needs every host and every server, heard or not, to have rebooted
-since it last had time. The new era begins at least 17 minutes ahead of the wall
-clocks. If stamps led the date already, it adds to their lead, and you must never again
-restore a backup from before it. On restored disks it also needs wall clocks that are
-right, and were never fast.
+since it last had time. A host that is too wide to read in any scope counts as rebooted.
+The new era begins at least 17 minutes ahead of the wall clocks. If stamps led the date
+already, it adds to their lead, and you must never again restore a backup from before it.
+On restored disks it also needs wall clocks that are right, and were never fast.
 
 --trust-wall-clocks needs the servers' wall clocks never to have been fast, and to have
 kept running, with no step, since the disks were last written. It also needs disks that

@@ -111,7 +111,10 @@ class Launch {
 
   Result<> time_restarted() {
     TRY(steering());
-    if (std::ranges::any_of(summarize_sites(view_), &SiteSummary::serving)) return {};
+    const auto readable = [&](const SiteSummary& site) {
+      return site.serving > 0 && site.half_width <= view_.roster.settings.refuse;
+    };
+    if (std::ranges::any_of(summarize_sites(view_), readable)) return {};
     // The nodes share one wall clock. Only if it went back must the new era lead it.
     const AdminResult dated = client_.run(Recover{Word::hosts_gone_walls_right}, kLookFor);
     if (dated) return {};

@@ -1,4 +1,5 @@
 #include "checks.h"
+#include "clock/software_clocks.h"
 #include "quorum/register.h"
 #include "wire/codec.h"
 
@@ -116,6 +117,19 @@ TEST(ClusterUp, ServersThatRecoveryRemovedStayDown) {
   cluster.up();
   EXPECT_EQ(log(), before);
   EXPECT_THAT(cluster.members(), ElementsAre("s4", "s5"));
+}
+
+TEST(ClusterUp, BeginsANewEraOnceAStepOfTheWallClockHasEndedTheLast) {
+  TestCluster cluster({.servers = 3, .hosts = 2, .drift_ppm = 10});
+  const auto earlier = stamp(cluster);
+  const std::string folder = cluster.manifest().at("runtime_dir");
+  cluster.down(SIGTERM);
+  auto clocks = SoftwareClocks::open_or_create(folder + "/clocks", 5).value();
+  for (size_t node = 0; node < 5; ++node) clocks.jump(node, Hand::wall, 1s);
+  cluster.up();
+  const auto later = stamp(cluster);
+  EXPECT_NE(later.at("timescale"), earlier.at("timescale"));
+  EXPECT_GT(later.at("earliest_ns"), earlier.at("latest_ns"));
 }
 
 class OldFolder : public testing::TestWithParam<std::tuple<bool, bool>> {};
