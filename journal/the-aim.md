@@ -84,7 +84,7 @@ Our guess, that hosts over the aim ignore the pace, was the least of it. Request
 | A new anchor counted as the best until tried, so all hosts tried it at once. Its queue filled, it lost its post, and was appointed again. | A host tries it at once only if it is among the first three in its own order. |
 | Hosts that queues had widened raced to other sites, at three unpaced requests a round, and swamped those. | A paced round pays for all that it sends, and a paced site isn't left for being wide. |
 | Three poor rounds start a race, and a host over the aim had three within a takeover: requests at 408% of normal. | Such rounds count once in 150 ms. |
-| After a timeout each host asked all twelve servers in turn, which tripled the load at the worst moment. | One follow-up, if a server has asked for a pace within 30 s. |
+| After a timeout each host asked all twelve servers in turn, which tripled the load at the worst moment. | One follow-up, if over a quarter of the servers have asked for a pace within 30 s. With any one, the two flooded servers of `dense-site.toml` took its widest read from 0.38 to 1.1. |
 | The pacer saw no queue below twice the unloaded round trip, so it settled there, at 90% of capacity. That would explain the probe's doubled hop. | An excess *e* over an unloaded *u* counts as *e*²/(*e*+*u*). |
 | The pace fell until the queues overflowed again, every 7 s. | After a second overflow it keeps to 60% of that rate. |
 | At a cluster's start, hosts took a first span of up to 65 ms from another site's servers, which were still wide. | It is held back like one from a queue. |
@@ -131,7 +131,8 @@ Only a modelled delay has tested this: 30 real agents beside three busy loops on
   and a round that the random phase brings within a few milliseconds of the last gives a wider one whenever its packet is later.
   So rounds on probation are half a period apart. That test still rests on its seed: other phases sometimes begin a doubt a round early.
 - **Rounding in an outage.** Each renewal of a span rounds outward, and seed 40451 grew 0.2 ppm past the bound. Never renewing an unchanged span
-  won't do, since its instant also stands for the last sync. It is now aged in one step from when it last changed.
+  won't do, since its instant also stands for the last sync. Aging it in one step from when it last changed
+  failed too (seed 63102147), since the page's delayed time also rounds at each publication. So any unchanged span is renewed twice a second at most.
 - **A flood of ten times capacity** passes at its seed, but 6 of 12 seeds pass 5 ms, and 3 did before. We suspect the slow retries of a host that hears nothing.
 - **The back-off after losses** is capped at three polls or one pace. We guessed that it caused harrowgate-lan's climbs. It
   showed no gain: 4.77 ms without, 4.80 and 4.93 with.

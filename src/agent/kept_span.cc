@@ -13,6 +13,7 @@ constexpr uint8_t kSlidingRounds = 4;
 // A span this far past its basis is worth handing back, until no server has asked for so long.
 constexpr Duration kOutage = 500ms;
 constexpr Duration kAfterOutage = 1s;
+constexpr Duration kBetweenRenewals = 500ms;  // of a span that news leaves as it is
 // An edge that no news has bettered for so long may be from before a slip too small to notice.
 constexpr Duration kOldEdge = BestEdges::kMemory;
 
@@ -25,15 +26,18 @@ Span slid(const Span& own, const Span& news) {
 
 }  // namespace
 
-void KeptSpan::hold(Estimate result, const PackedParts& parts, const Rates& rates) {
+void KeptSpan::hold(const Estimate& result, const PackedParts& parts, const Rates& rates) {
   const Span before = held ? held->at(result.as_of, rates) : result.span.padded(1ns);
   const bool same = result.span == before;
-  // Aging rounds outward, and in many steps would add up to more than the drift bound.
-  if (same && changed) result.span = intersect(before, changed->at(result.as_of, rates));
-  if (!same || !changed) changed = result;
-  held = result;
-  if (!same && result.span.earliest > before.earliest) bettered[0] = result.as_of;
-  if (!same && result.span.latest < before.latest) bettered[1] = result.as_of;
+  // Each renewal rounds outward, here and on the page. Many would add up to more than the drift
+  // bound.
+  if (same && result.as_of - held->as_of < kBetweenRenewals) {
+    held->basis = result.basis;
+  } else {
+    held = result;
+  }
+  if (result.span.earliest > before.earliest) bettered[0] = result.as_of;
+  if (result.span.latest < before.latest) bettered[1] = result.as_of;
   if (result.as_of - std::ranges::min(bettered) > kOldEdge)
     sliding_rounds = std::max<uint8_t>(sliding_rounds, 2);
   if (same) return;
@@ -80,7 +84,6 @@ bool KeptSpan::add(ServerId server, const ScopeNews& news, const Rates& rates) {
 
 void KeptSpan::raise(Duration lost) {
   edges = {};
-  changed.reset();
   for (auto* time : {&held, &before_outage}) {
     if (*time) (*time)->span.latest += lost;
     if (*time && !reasonable((*time)->span)) time->reset();

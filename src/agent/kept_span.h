@@ -19,7 +19,6 @@ struct KeptSpan {
   // Servers that rebooted regain their width at once from its old basis.
   std::optional<Estimate> before_outage;
   BestEdges edges;
-  std::optional<Estimate> changed;      // `held`, when it last did more than age
   std::array<LocalTime, 2> bettered{};  // when each edge last was
   uint8_t sliding_rounds = 0;           // left, in which it slides toward the news
 
@@ -35,7 +34,7 @@ struct KeptSpan {
   void follow_outage(bool away, LocalTime now, LocalTime& needed, const Rates& rates);
 
  private:
-  void hold(Estimate result, const PackedParts& parts, const Rates& rates);
+  void hold(const Estimate& result, const PackedParts& parts, const Rates& rates);
 };
 
 }  // namespace sc
