@@ -146,8 +146,20 @@ work meanwhile, and so wakes no other.
 | there, by each that has woken a large group (chosen) | 1.0, 0.9 | 1.3, 1.7 |
 
 The chosen yield never runs for a lone waiter, whose median the other two together took from 64 µs to 117. On the busy machine it neither clearly helped nor hurt: it won three pairs of seven.
-The final runs, on a quicker machine, gave 0.44 to 0.59 ms and 0.60 to 0.64, so **Go still misses.** The runtime alone, with one goroutine that wakes 10,000 others a million times
+Runs on a quicker machine then gave 0.44 to 0.59 ms and 0.60 to 0.64. The runtime alone, with one goroutine that wakes 10,000 others a million times
 a second, had a p99 of 0.29. Polling reaches the aim, but a library shouldn't keep four cores busy.
+
+| p99 in µs, four runs each, in turn | 10,000 waiters | a million a second |
+| --- | --- | --- |
+| with that yield | 406 to 754 | 455 to 690 |
+| steps of 16 µs (chosen) | 370 to 487 | 495 to 646 |
+| every group of two or more is woken by another goroutine | 416 to 579 | 611 to 745 |
+| the taker yields too | 431 to 487 | 922 to 1,155 |
+| a yield after every 16 wakes | 443 to 572 | 546 to 607 |
+| `GOMAXPROCS=8` | 329 to 399 | 314 to 372 |
+
+The shorter step took 8 to 33 µs off the median, but its better p99 didn't hold in the final runs: 517 to 650, and 583 to 1,069.
+So **Go meets its aim with `GOMAXPROCS=8`, and still misses it with 32.**
 
 **A fault that this found.** Rounding took a test's distant time to the highest that there is, and the test hung. The queue used that value for
 "no timer is set", so such a push set none, and a take that slept never met the clock's error. A push now stays one below it.

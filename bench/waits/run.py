@@ -47,9 +47,7 @@ THREADED = [Load("rate", 1_000_000, target_us=500), Load("waiters", 10_000, targ
 # A wait takes 8 ms, so Python's waiters make 100,000 a second. A new task for each would cost
 # asyncio alone a whole core.
 LOADS = {"c": [*(Load("rate", 3_000_000, threads, target_us=200) for threads in (1, 8)), *ALONE],
-         "java": THREADED,
-         "go": [*THREADED, Load("waiters", 10_000, cores=3, target_us=500)],
-         "rust": THREADED,
+         "java": THREADED, "go": THREADED, "rust": THREADED,
          "python": [Load("waiters", 850, target_us=1000), Load("rate", 30_000, target_us=1000),
                     *ALONE]}
 
