@@ -159,6 +159,7 @@ a second, had a p99 of 0.29. Polling reaches the aim, but a library shouldn't ke
 | `GOMAXPROCS=8` | 329 to 399 | 314 to 372 |
 
 The shorter step took 8 to 33 µs off the median, but its better p99 didn't hold in the final runs: 517 to 650, and 583 to 1,069.
+Holding the waiters to three CPUs gave 287 to 416 in four runs, but 665 and 2,136 in two, so the manual doesn't advise it.
 So **Go meets its aim with `GOMAXPROCS=8`, and still misses it with 32.**
 
 **A fault that this found.** Rounding took a test's distant time to the highest that there is, and the test hung. The queue used that value for
