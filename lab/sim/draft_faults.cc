@@ -55,7 +55,8 @@ class Episode {
                              lost_clocks_ + (wild_ ? 2 : 1) >= fewest_in_a_site() - removed_);
     ordeal_.unlinked |= unlinked;
     ordeal_.stepped_walls |= stepped_walls_;
-    return begins_ + length_ + (unlinked ? kOperatorSeconds + shape_.short_era_wait() : 0);
+    return begins_ + length_ +
+           (unlinked || liar_in_a_pair_ ? kOperatorSeconds + shape_.short_era_wait() : 0);
   }
 
   void add_at(double at, double lasts, std::string_view action, const std::string& keys) {
@@ -314,6 +315,7 @@ class Episode {
   void wild_server(const Shape::Site& site, const std::string& bystander) {
     const bool alone = site.servers == fewest_ || dice_.chance(0.5);
     upsets_ |= site.servers - (alone ? 0 : 1) == 2;  // the servers can set no wild host right
+    liar_in_a_pair_ |= site.servers == 2;
     const bool fresh = !ordeal_.subtle_liars.contains(site.name);
     // Where a liar is sure to be caught and started afresh, the next may be any server.
     if (fresh && alone && site.servers >= 3 && dice_.chance(0.3)) {
@@ -374,8 +376,9 @@ class Episode {
   bool added_ = false;
   bool wild_ = false;  // a server or a host
   bool wild_host_ = false;
-  bool caught_liar_ = false;  // which must be, before the next server of its site may lie
-  bool upsets_ = false;       // of servers, outages among them
+  bool liar_in_a_pair_ = false;  // which may drop its time, and leave the site to its hosts
+  bool caught_liar_ = false;     // which must be, before the next server of its site may lie
+  bool upsets_ = false;          // of servers, outages among them
 };
 
 }  // namespace
