@@ -77,7 +77,10 @@ bool Finder::home_is_better() const {
   if (!failing(home_)) return true;
   if (home_.empty() || away_rounds_ == 0) return false;
   // One lost packet can spoil a round, and is no reason to go back to a site that is known to fail.
-  if (away_.dry_rounds() > 0) return away_.dry_rounds() >= kPoorRoundsToFail;
+  // Nor is a silent home better than a site that still replies.
+  if (away_.dry_rounds() > 0)
+    return (home_.mute_rounds() > 0 ? away_.mute_rounds() : away_.dry_rounds()) >=
+           kPoorRoundsToFail;
   if (home_.dry_rounds() > 0 || (!home_.steered() && away_.steered())) return false;
   return home_.half_width() <= away_.half_width();
 }
