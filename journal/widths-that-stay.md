@@ -134,15 +134,17 @@ change redraws every packet. So we played each of 46 minimised files with 40 mor
 | 3 | One lost packet sent a host back to its lagging home, where searches had long since backed off. | Only three dry rounds end a stay. |
 | 3 | Two dead servers still ranked best, so the site didn't count as wide. | A host that is too wide searches at once if any server missed the round. |
 
-With all four, none of those 160 runs was too wide. We didn't measure them singly. Earlier we had built a second way to tell a lagging site from a far one, in
+With all four, none of those 160 runs was too wide. We didn't measure them singly. In the second file, the lone site's own scope now takes too long to narrow again in 2 runs of 25. Earlier we had built a second way to tell a lagging site from a far one, in
 which the steerer remembers each pair of sites' round trips. It passed the same seeds, but forgets at a takeover, so we kept the anchors' own reports.
 
-## Three more kinds
+## More kinds
 
 | what happened | the missing invariant |
 | --- | --- |
 | One of two servers jumped as three of five hosts rebooted. Frames went on, the new hosts refused every read, and `status` said nothing. | Giving up a time is always safe, so any number of hosts may tell a server to. The cluster then waits for `recover --trust-hosts`, and says so. The cost: two hosts that could have gone on by their own spans now wait too. |
 | Both contacts that a host had in the only working site were paused. | Each search that finds nothing draws other contacts. |
+| A host left a site that lost 40% of its packets for its own, which was dead. | A silent home is no better than a site that still replies. 9 of 25 runs failed before, and 2 after. |
+| A new server could no longer reach the others, and asked its hosts for the time. Their spans named the newest frame, so it seemed steered, and they stayed with it. | A vote that narrows nothing gives no later basis. 3 of 25 runs failed before, and 1 after. We first made the hosts search sooner, which gained nothing. |
 | A host's first span in its site's scope came from a packet that was 136 ms late. | It is held back for up to a second. On a LAN that loses 10% and replays 40%, that mended four of five failing runs. Holding it for 1.5 s mended all five, and made a rebooted host miss the 3 s. |
 
 One kind is left, in about one seed of 100,000. A server's clock jumps, or it reboots beside a liar, while only one sound peer and
