@@ -48,3 +48,8 @@ The next 100,000 seeds had nine of these kinds.
 | A new steerer named a loss of time before any other server had answered it. | A server that may be running may have the time. |
 
 In two more, the judge counted a server as back while a bad disk still held up its addition.
+
+A third run, of 72,000, had eight. In two, the one survivor of `recover` had covered a wall step of minutes, and its hosts had
+narrowed it again. The steerer allowed for lost frames up to the latest edge of *each* estimate, so their holds seemed to last for minutes, and
+its pins widened until reads failed. It now goes by their intersection. Two were hosts that held back a first span for a queue that
+wasn't there. Two runs ended before the operator could help. The last two passed after other changes, and were not traced to the end.
