@@ -210,8 +210,8 @@ class Episode {
     if (kind <= 3 && !shape_.links.empty()) {
       trouble_link(shape_.links[dice_.from(0, count(shape_.links) - 1)]);
     } else if (kind <= 4) {
-      // A server that covers a step has lost its time, and can set no wild host right.
-      const Victims victims = wild_host_ ? Victims{"hosts:50%"} : anyone();
+      // A server that covers a step has lost its time, and can catch no liar or wild host.
+      const Victims victims = wild_host_ || caught_liar_ ? Victims{"hosts:50%"} : anyone();
       upsets_ |= victims.servers > 0;
       jump(aim(victims.target), "wall");
       stepped_walls_ = true;
