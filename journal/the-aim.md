@@ -84,7 +84,7 @@ Our guess, that hosts over the aim ignore the pace, was the least of it. Request
 | A new anchor counted as the best until tried, so all hosts tried it at once. Its queue filled, it lost its post, and was appointed again. | A host tries it at once only if it is among the first three in its own order. |
 | Hosts that queues had widened raced to other sites, at three unpaced requests a round, and swamped those. | A paced round pays for all that it sends, and a paced site isn't left for being wide. |
 | Three poor rounds start a race, and a host over the aim had three within a takeover: requests at 408% of normal. | Such rounds count once in 150 ms. |
-| After a timeout each host asked all twelve servers in turn, which tripled the load at the worst moment. | One follow-up, if over a quarter of the servers have asked for a pace within 30 s. With any one, the two flooded servers of `dense-site.toml` took its widest read from 0.38 to 1.1. |
+| After a timeout each host asked all twelve servers in turn, which tripled the load at the worst moment. | One follow-up, if over a quarter of the servers have asked for a pace within 30 s. Round trips must also be long. Without these two conditions the widest read of `dense-site.toml` was 1.1, with the first 0.98, and with both 0.48 in its first 9 s, as before the change. |
 | The pacer saw no queue below twice the unloaded round trip, so it settled there, at 90% of capacity. That would explain the probe's doubled hop. | An excess *e* over an unloaded *u* counts as *e*²/(*e*+*u*). |
 | The pace fell until the queues overflowed again, every 7 s. | After a second overflow it keeps to 60% of that rate. |
 | At a cluster's start, hosts took a first span of up to 65 ms from another site's servers, which were still wide. | It is held back like one from a queue. |
