@@ -9,7 +9,7 @@ All figures here are CPU time on a busy 32-vCPU guest.
 | --- | --- | --- |
 | The static analyzer's deep mode | one file: 38 s deep, 18 s shallow, 14 s without | Shallow mode, and none on tests |
 | clang-tidy 19's checks walk the system headers | 12 s a file, of which parsing is 2.3 s | 28 checks are off: those that are costly there and also covered by the compiler, about spelling, or of no use here. All files: 2,045 s |
-| Header-only fmt compiles its formatter in each file | src/os/udp.cc: 4.7 s against 1.6 s with g++, 7.1 s against 2.3 s under ASan | It is compiled once. Debian has no static libfmt for the agent to link |
+| Header-only fmt compiles its formatter in each file | src/platform/os/udp.cc: 4.7 s against 1.6 s with g++, 7.1 s against 2.3 s under ASan | It is compiled once. Debian has no static libfmt for the agent to link |
 | A build for planted bugs | not measured | The ASan build has them, switched off unless asked for |
 | TSan on code with no threads | not measured | It builds and runs only the parts that use threads |
 
@@ -44,7 +44,7 @@ had thought would flag every short-lived local, those checks had 13 findings in 
 
 Two faults in toml++ 3.3, both within a minute: a table header such as `[=` broke an assertion that
 clang's release builds turn into an assumption, and a letter such as `é` outside a string reached
-`__builtin_unreachable`. src/config/table.cc steers round both.
+`__builtin_unreachable`. src/platform/config/table.cc steers round both.
 
 Random bytes behind a valid signature rarely decode, so the packet fuzzer instead runs a small
 cluster and alters its real packets, disks and notes, then signs them again. It manages only about

@@ -11,7 +11,7 @@ that no user runs.
 | A mutation tool | It makes thousands of small mutants. Ours each remove one whole mechanism, and name the scenario that needs it. Not tried. |
 | **Pairs of old and new text, with the switch only in the copy** | One build. The old text is an expression, matched within a folder and whatever its spacing. |
 
-Renaming throughout `src/quorum` broke one edit, once the script that renamed the code also ran over the list.
+Renaming throughout `src/protocol/quorum` broke one edit, once the script that renamed the code also ran over the list.
 Splitting `Campaign` into two files broke none. The check that all edits apply takes under a second, and is a test.
 It doesn't compile them, so an edit whose new text names a renamed variable fails only in CI.
 

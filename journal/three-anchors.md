@@ -80,4 +80,4 @@ wide, where the old design believed its anchor.
 
 We hoped for less code. The margins went, but scopes, the liar's policy and the conversion of old frames
 came. The three folders that held 6,017 lines hold about as many, and only because 790 lines of the agent's
-search moved to `src/sync`, which remote reads share.
+search moved to `src/protocol/sync`, which remote reads share.

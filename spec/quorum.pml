@@ -1,5 +1,5 @@
 /*
- * Election, membership and recovery, as in src/quorum. spec/README.md says what is left out.
+ * Election, membership and recovery, as in src/protocol/quorum. spec/README.md says what is left out.
  *
  * There are no timers: any server may stand at any moment. A vote or an acknowledgement is recorded
  * with its receiver when it is given, and counted at any later step, whatever has become of the

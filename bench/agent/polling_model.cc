@@ -8,8 +8,8 @@
 #include <cmath>
 #include <vector>
 
-#include "base/random.h"
-#include "time/exchange.h"
+#include "common/base/random.h"
+#include "common/time/exchange.h"
 
 namespace sc {
 namespace {

@@ -3,7 +3,7 @@
 #include <benchmark/benchmark.h>
 #include <sodium.h>
 
-#include "sync/responder.h"
+#include "protocol/responder/responder.h"
 
 namespace sc {
 namespace {

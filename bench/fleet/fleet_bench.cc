@@ -6,10 +6,10 @@
 #include <algorithm>
 #include <cstdio>
 
-#include "base/random.h"
-#include "base/version.h"
-#include "config/key_files.h"
-#include "os/udp.h"
+#include "common/base/random.h"
+#include "common/base/version.h"
+#include "platform/config/key_files.h"
+#include "platform/os/udp.h"
 #include "rig/rig.h"
 #include "support/programs.h"
 

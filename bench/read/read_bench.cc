@@ -10,8 +10,8 @@
 #include <thread>
 #include <vector>
 
-#include "base/check.h"
-#include "clock/software_clocks.h"
+#include "common/base/check.h"
+#include "platform/clock/software_clocks.h"
 #include "publisher.h"
 
 namespace sc::test {

@@ -7,8 +7,8 @@
 
 #include <map>
 
-#include "base/check.h"
-#include "os/socket_address.h"
+#include "common/base/check.h"
+#include "platform/os/socket_address.h"
 
 namespace sc::test {
 namespace {

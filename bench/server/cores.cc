@@ -2,8 +2,8 @@
 
 #include <sched.h>
 
-#include "base/check.h"
-#include "os/process.h"
+#include "common/base/check.h"
+#include "platform/os/process.h"
 
 namespace sc {
 namespace {

@@ -5,9 +5,9 @@
 
 #include <CLI/CLI.hpp>
 
+#include "common/wire/codec.h"
 #include "pressure.h"
 #include "rig/rig.h"
-#include "wire/codec.h"
 
 namespace sc::test {
 namespace {

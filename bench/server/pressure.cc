@@ -1,7 +1,7 @@
 #include "pressure.h"
 
-#include "config/key_files.h"
-#include "sync/leased.h"
+#include "platform/config/key_files.h"
+#include "protocol/sync/leased.h"
 
 namespace sc {
 namespace {

@@ -7,8 +7,8 @@
 #include <functional>
 #include <thread>
 
-#include "base/check.h"
 #include "cable.h"
+#include "common/base/check.h"
 #include "cores.h"
 #include "rig/load.h"
 

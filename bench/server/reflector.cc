@@ -6,8 +6,8 @@
 
 #include <atomic>
 
-#include "base/check.h"
-#include "sync/messages.h"
+#include "common/base/check.h"
+#include "protocol/sync/messages.h"
 
 namespace sc::test {
 namespace {

@@ -6,9 +6,9 @@
 #include <functional>
 #include <memory>
 
+#include "platform/xdp/frames.h"
+#include "platform/xdp/interface.h"
 #include "reflect.h"
-#include "xdp/frames.h"
-#include "xdp/interface.h"
 
 namespace sc::test {
 

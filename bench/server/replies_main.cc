@@ -8,8 +8,8 @@
 #include <CLI/CLI.hpp>
 #include <map>
 
-#include "clock/clock.h"
-#include "clock/machine.h"
+#include "platform/clock/clock.h"
+#include "platform/clock/machine.h"
 #include "pressure.h"
 
 namespace sc::test {

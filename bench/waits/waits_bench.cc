@@ -6,7 +6,7 @@
 #include <spanclock/spanclock.hpp>
 #include <vector>
 
-#include "base/check.h"
+#include "common/base/check.h"
 #include "read/publisher.h"
 
 namespace sc::test {

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "chart/chart.h"
+#include "tools/chart/chart.h"
 
 namespace sc {
 

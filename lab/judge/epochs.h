@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "cluster/status.h"
 #include "judge/report.h"
+#include "protocol/cluster/status.h"
 #include "scenario/nodes.h"
 
 namespace sc::lab {

@@ -6,9 +6,9 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/status.h"
 #include "judge/read.h"
 #include "judge/report.h"
+#include "protocol/cluster/status.h"
 #include "scenario/director.h"
 
 namespace sc::lab {

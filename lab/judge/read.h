@@ -3,8 +3,8 @@
 #include <optional>
 #include <string_view>
 
+#include "common/time/span.h"
 #include "scenario/nodes.h"
-#include "time/span.h"
 
 namespace sc::lab {
 

@@ -5,9 +5,9 @@
 #include <map>
 #include <vector>
 
-#include "cluster/status.h"
 #include "judge/hosts.h"
 #include "judge/report.h"
+#include "protocol/cluster/status.h"
 
 namespace sc::lab {
 

@@ -5,11 +5,11 @@
 #include <memory>
 #include <tuple>
 
+#include "common/wire/codec.h"
 #include "machines/machine.h"
 #include "machines/verdict.h"
-#include "os/files.h"
+#include "platform/os/files.h"
 #include "scenario/scenario.h"
-#include "wire/codec.h"
 
 namespace sc::lab {
 namespace {

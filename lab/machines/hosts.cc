@@ -4,7 +4,7 @@
 
 #include <unistd.h>
 
-#include "clock/software_clocks.h"
+#include "platform/clock/software_clocks.h"
 #include "run/census.h"
 #include "run/true_clock.h"
 

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "machines/machine.h"
-#include "os/process.h"
-#include "page/layout.h"
+#include "platform/os/process.h"
+#include "platform/page/layout.h"
 #include "run/host_clock.h"
 
 namespace sc::lab {

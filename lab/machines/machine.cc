@@ -5,16 +5,16 @@
 #include <random>
 #include <thread>
 
-#include "base/random.h"
-#include "config/node_config.h"
+#include "common/base/random.h"
+#include "common/wire/codec.h"
 #include "machines/checker.h"
 #include "machines/hosts.h"
-#include "os/resolve.h"
-#include "os/signals.h"
-#include "os/udp.h"
+#include "platform/config/node_config.h"
+#include "platform/os/resolve.h"
+#include "platform/os/signals.h"
+#include "platform/os/udp.h"
 #include "run/placement.h"
 #include "run/true_clock.h"
-#include "wire/codec.h"
 
 namespace sc::lab {
 namespace {

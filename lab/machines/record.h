@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "time/scope.h"
-#include "time/units.h"
+#include "common/time/scope.h"
+#include "common/time/units.h"
 
 namespace sc::lab {
 

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "wire/address.h"
+#include "common/wire/address.h"
 
 namespace sc::lab {
 

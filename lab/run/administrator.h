@@ -8,9 +8,9 @@
 #include <thread>
 #include <vector>
 
-#include "admin/client.h"
 #include "judge/judge.h"
 #include "run/testbed.h"
+#include "tools/admin/client.h"
 
 namespace sc::lab {
 

@@ -4,9 +4,9 @@
 #include <fstream>
 #include <iterator>
 
-#include "agent/report.h"
+#include "common/wire/codec.h"
+#include "protocol/agent/report.h"
 #include "run/true_clock.h"
-#include "wire/codec.h"
 
 namespace sc::lab {
 namespace {

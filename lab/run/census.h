@@ -6,9 +6,9 @@
 #include <thread>
 #include <vector>
 
-#include "agent/report.h"
 #include "judge/judge.h"
-#include "page/layout.h"
+#include "platform/page/layout.h"
+#include "protocol/agent/report.h"
 #include "run/testbed.h"
 
 namespace sc::lab {

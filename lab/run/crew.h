@@ -6,7 +6,7 @@
 #include <thread>
 #include <vector>
 
-#include "base/result.h"
+#include "common/base/result.h"
 
 namespace sc::lab {
 

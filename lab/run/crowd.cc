@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "config/key_files.h"
-#include "os/seeds.h"
+#include "platform/config/key_files.h"
+#include "platform/os/seeds.h"
 #include "run/lan.h"
 #include "run/veth.h"
 #include "scenario/targets.h"

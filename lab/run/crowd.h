@@ -8,9 +8,9 @@
 #include <string>
 #include <vector>
 
+#include "platform/xdp/port.h"
 #include "run/costs.h"
 #include "run/crowd_thread.h"
-#include "xdp/port.h"
 
 namespace sc::lab {
 

@@ -3,12 +3,12 @@
 // One host of a crowd: the product's Agent on a drifting clock, with a key of its own. What would
 // go on its page stays in memory, and is read by the function that the library uses.
 
-#include "agent/agent.h"
-#include "agent_daemon/card_keeper.h"
-#include "clock/bent_clock.h"
+#include "common/time/slot.h"
+#include "platform/clock/bent_clock.h"
+#include "programs/agent_daemon/card_keeper.h"
+#include "protocol/agent/agent.h"
 #include "run/host_time.h"
 #include "scenario/nodes.h"
-#include "time/slot.h"
 
 namespace sc::lab {
 

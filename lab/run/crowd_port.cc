@@ -5,7 +5,7 @@
 
 #include <cstring>
 
-#include "os/socket_address.h"
+#include "platform/os/socket_address.h"
 #include "run/true_clock.h"
 
 namespace sc::lab {

@@ -6,10 +6,10 @@
 #include <functional>
 #include <map>
 
-#include "clock/machine.h"
-#include "os/udp.h"
+#include "platform/clock/machine.h"
+#include "platform/os/udp.h"
+#include "platform/xdp/queue.h"
 #include "scenario/nodes.h"
-#include "xdp/queue.h"
 
 namespace sc::lab {
 

@@ -1,6 +1,6 @@
 #include "run/crowd_thread.h"
 
-#include "base/prefetch.h"
+#include "common/base/prefetch.h"
 #include "run/true_clock.h"
 
 namespace sc::lab {

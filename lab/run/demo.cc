@@ -2,7 +2,7 @@
 
 #include <fstream>
 
-#include "os/process.h"
+#include "platform/os/process.h"
 #include "run/run.h"
 
 namespace sc::lab {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/status.h"
+#include "protocol/cluster/status.h"
 #include "run/testbed.h"
 
 namespace sc::lab {

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "os/process.h"
+#include "platform/os/process.h"
 #include "run/block.h"
 #include "run/disks.h"
 

@@ -8,8 +8,8 @@
 #include <span>
 #include <vector>
 
+#include "common/time/span.h"
 #include "scenario/scenario.h"
-#include "time/span.h"
 
 namespace sc::lab {
 

@@ -8,7 +8,7 @@
 #include <optional>
 #include <string>
 
-#include "base/result.h"
+#include "common/base/result.h"
 #include "run/host_time.h"
 
 namespace sc::lab {

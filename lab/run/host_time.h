@@ -4,8 +4,8 @@
 
 #include <optional>
 
-#include "time/scope.h"
-#include "time/span.h"
+#include "common/time/scope.h"
+#include "common/time/span.h"
 
 namespace sc::lab {
 

@@ -8,9 +8,9 @@
 #include <set>
 #include <utility>
 
-#include "agent_daemon/driver.h"
-#include "base/check.h"
-#include "os/signals.h"
+#include "common/base/check.h"
+#include "platform/os/signals.h"
+#include "programs/agent_daemon/driver.h"
 #include "run/block.h"
 #include "run/true_clock.h"
 

@@ -9,7 +9,7 @@
 #include <thread>
 #include <vector>
 
-#include "os/udp.h"
+#include "platform/os/udp.h"
 #include "run/addresses.h"
 #include "run/placement.h"
 #include "scenario/situation.h"

@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
-#include "os/signals.h"
+#include "platform/os/signals.h"
+#include "protocol/sync/messages.h"
 #include "run/census.h"
 #include "run/costs.h"
 #include "run/crowd.h"
@@ -11,7 +12,6 @@
 #include "run/real_stage.h"
 #include "run/true_clock.h"
 #include "run/veth.h"
-#include "sync/messages.h"
 
 namespace sc::lab {
 namespace {

@@ -2,8 +2,8 @@
 
 // Runs a scenario on real processes.
 
-#include "cluster/status.h"
 #include "judge/judge.h"
+#include "protocol/cluster/status.h"
 #include "run/options.h"
 #include "run/stampers.h"
 

@@ -7,8 +7,8 @@
 
 #include <vector>
 
-#include "base/result.h"
-#include "os/fd.h"
+#include "common/base/result.h"
+#include "platform/os/fd.h"
 #include "scenario/situation.h"
 
 namespace sc::lab {

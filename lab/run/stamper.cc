@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/prefetch.h"
+#include "common/base/prefetch.h"
 #include "run/true_clock.h"
 
 namespace sc::lab {

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "os/entropy.h"
+#include "platform/os/entropy.h"
+#include "protocol/sync/messages.h"
 #include "run/true_clock.h"
-#include "sync/messages.h"
 
 namespace sc::lab {
 namespace {

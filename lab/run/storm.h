@@ -4,7 +4,7 @@
 #include <thread>
 #include <vector>
 
-#include "os/udp.h"
+#include "platform/os/udp.h"
 #include "run/testbed.h"
 
 namespace sc::lab {

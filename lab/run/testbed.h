@@ -5,8 +5,8 @@
 #include <span>
 #include <vector>
 
-#include "clock/software_clocks.h"
-#include "config/layout.h"
+#include "platform/clock/software_clocks.h"
+#include "platform/config/layout.h"
 #include "run/addresses.h"
 #include "run/crew.h"
 #include "run/options.h"

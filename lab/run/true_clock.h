@@ -4,7 +4,7 @@
 
 #include <ctime>
 
-#include "time/units.h"
+#include "common/time/units.h"
 
 namespace sc::lab {
 

@@ -2,7 +2,7 @@
 
 #include <sched.h>
 
-#include "os/process.h"
+#include "platform/os/process.h"
 #include "run/addresses.h"
 
 namespace sc::lab {

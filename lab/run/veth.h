@@ -6,7 +6,7 @@
 
 #include <string>
 
-#include "base/result.h"
+#include "common/base/result.h"
 #include "scenario/nodes.h"
 
 namespace sc::lab {

@@ -1,7 +1,7 @@
 // The keeper whose agents are processes of their own: the real `spanclock-agent`.
 
-#include "os/process.h"
-#include "os/signals.h"
+#include "platform/os/process.h"
+#include "platform/os/signals.h"
 #include "run/block.h"
 #include "run/true_clock.h"
 

@@ -8,7 +8,7 @@
 #include <thread>
 #include <vector>
 
-#include "os/entropy.h"
+#include "platform/os/entropy.h"
 
 namespace sc::lab {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "os/files.h"
+#include "platform/os/files.h"
 
 namespace sc::lab {
 

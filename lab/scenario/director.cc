@@ -7,7 +7,7 @@
 #include <tuple>
 #include <utility>
 
-#include "base/contains.h"
+#include "common/base/vectors.h"
 #include "scenario/fault_keys.h"
 #include "scenario/targets.h"
 

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "config/table.h"
+#include "platform/config/table.h"
 #include "scenario/scenario.h"
 
 namespace sc::lab {

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/random.h"
+#include "common/base/random.h"
 #include "scenario/scenario.h"
 
 namespace sc::lab {

@@ -6,8 +6,8 @@
 #include <string_view>
 #include <vector>
 
-#include "base/result.h"
-#include "time/span.h"
+#include "common/base/result.h"
+#include "common/time/span.h"
 
 namespace sc::lab {
 

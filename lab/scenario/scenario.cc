@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "config/description.h"
-#include "config/fields.h"
-#include "os/files.h"
+#include "platform/config/description.h"
+#include "platform/config/fields.h"
+#include "platform/os/files.h"
 #include "scenario/fault_keys.h"
 
 namespace sc::lab {

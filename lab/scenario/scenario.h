@@ -13,9 +13,9 @@
 #include <string_view>
 #include <vector>
 
-#include "base/result.h"
-#include "cluster/roster.h"
-#include "quorum/word.h"
+#include "common/base/result.h"
+#include "protocol/cluster/roster.h"
+#include "protocol/quorum/word.h"
 #include "scenario/recording.h"
 #include "scenario/utc_plan.h"
 

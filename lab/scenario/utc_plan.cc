@@ -1,7 +1,7 @@
 #include "scenario/utc_plan.h"
 
-#include "base/contains.h"
-#include "cluster/roster.h"
+#include "common/base/vectors.h"
+#include "protocol/cluster/roster.h"
 #include "scenario/fault_keys.h"
 
 namespace sc::lab {

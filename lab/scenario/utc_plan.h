@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "config/table.h"
+#include "platform/config/table.h"
 
 namespace sc::lab {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "base/check.h"
+#include "common/base/check.h"
 
 namespace sc::lab {
 

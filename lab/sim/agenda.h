@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "time/units.h"
+#include "common/time/units.h"
 
 namespace sc::lab {
 

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <initializer_list>
 
-#include "base/random.h"
+#include "common/base/random.h"
 
 namespace sc::lab {
 

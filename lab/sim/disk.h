@@ -4,8 +4,8 @@
 
 #include <optional>
 
-#include "base/bytes.h"
-#include "base/random.h"
+#include "common/base/bytes.h"
+#include "common/base/random.h"
 #include "scenario/scenario.h"
 
 namespace sc::lab {

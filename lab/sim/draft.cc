@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
+#include "common/time/rates.h"
+#include "protocol/steering/frame.h"
 #include "scenario/nodes.h"
-#include "steering/frame.h"
-#include "time/rates.h"
 
 namespace sc::lab {
 namespace {

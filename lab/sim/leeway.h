@@ -6,7 +6,7 @@
 
 #include <map>
 
-#include "base/contains.h"
+#include "common/base/vectors.h"
 #include "judge/health.h"
 #include "scenario/director.h"
 

@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "clock/bent_clock.h"
+#include "platform/clock/bent_clock.h"
 #include "sim/world.h"
 
 namespace sc::lab {

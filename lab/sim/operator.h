@@ -6,8 +6,8 @@
 #include <map>
 #include <utility>
 
-#include "admin/operation.h"
 #include "sim/world.h"
+#include "tools/admin/operation.h"
 
 namespace sc::lab {
 

@@ -2,9 +2,9 @@
 
 // True UTC, and the chronyds that servers ask for it.
 
+#include "protocol/utc/reference.h"
 #include "scenario/nodes.h"
 #include "sim/agenda.h"
-#include "utc/reference.h"
 
 namespace sc::lab {
 

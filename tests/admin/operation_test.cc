@@ -1,12 +1,12 @@
 // The client against scripted servers, which lose packets, lag and die on cue.
 
-#include "admin/operation.h"
+#include "tools/admin/operation.h"
 
 #include <gmock/gmock.h>
 
 #include <set>
 
-#include "wire/codec.h"
+#include "common/wire/codec.h"
 
 namespace sc {
 namespace {

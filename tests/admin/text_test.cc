@@ -1,4 +1,4 @@
-#include "admin/text.h"
+#include "tools/admin/text.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "admin/view.h"
+#include "tools/admin/view.h"
 
 #include <gmock/gmock.h>
 

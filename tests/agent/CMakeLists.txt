@@ -1,1 +1,1 @@
-spanclock_test(agent spanclock_agent)
+spanclock_test(agent spanclock_agent spanclock_responder)

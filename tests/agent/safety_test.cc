@@ -1,7 +1,7 @@
 // Wrong servers, jumping hosts, stray replies, eras and restarts.
 
+#include "common/wire/codec.h"
 #include "site.h"
-#include "wire/codec.h"
 
 namespace sc::test {
 namespace {

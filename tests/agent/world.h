@@ -7,9 +7,9 @@
 #include <functional>
 #include <map>
 
-#include "agent/agent.h"
-#include "base/random.h"
-#include "sync/responder.h"
+#include "common/base/random.h"
+#include "protocol/agent/agent.h"
+#include "protocol/responder/responder.h"
 
 namespace sc::test {
 

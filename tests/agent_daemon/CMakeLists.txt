@@ -1,1 +1,1 @@
-spanclock_test(agent_daemon spanclock_agent_daemon spanclock_static spanclock_test_support)
+spanclock_test(agent_daemon spanclock_responder spanclock_agent_daemon spanclock_static spanclock_test_support)

@@ -8,15 +8,15 @@
 #include <mutex>
 #include <thread>
 
-#include "agent/report.h"
-#include "clock/software_clocks.h"
-#include "config/key_files.h"
-#include "config/node_config.h"
-#include "os/udp.h"
-#include "page/page.h"
+#include "common/wire/codec.h"
+#include "platform/clock/software_clocks.h"
+#include "platform/config/key_files.h"
+#include "platform/config/node_config.h"
+#include "platform/os/udp.h"
+#include "platform/page/page.h"
+#include "protocol/agent/report.h"
+#include "protocol/responder/responder.h"
 #include "support/programs.h"
-#include "sync/responder.h"
-#include "wire/codec.h"
 
 namespace sc::test {
 namespace {

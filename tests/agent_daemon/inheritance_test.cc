@@ -1,8 +1,8 @@
-#include "agent_daemon/inheritance.h"
+#include "programs/agent_daemon/inheritance.h"
 
 #include <gmock/gmock.h>
 
-#include "wire/codec.h"
+#include "common/wire/codec.h"
 
 namespace sc {
 namespace {

@@ -5,7 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "agent_daemon/port_watch.h"
+#include "programs/agent_daemon/port_watch.h"
 #include "support/test_cluster.h"
 
 namespace sc::test {

@@ -6,7 +6,7 @@
 #include <map>
 #include <string>
 
-#include "clock/software_clocks.h"
+#include "platform/clock/software_clocks.h"
 
 int main(int argc, char** argv) try {
   if (argc != 3) return 2;

@@ -12,7 +12,7 @@
 #include <cstring>
 #include <string>
 
-#include "libclockbound/abi.h"
+#include "library/libclockbound/abi.h"
 #include "row.h"
 
 namespace audit {

@@ -1,10 +1,10 @@
-#include "base/result.h"
+#include "common/base/result.h"
 
 #include <gtest/gtest.h>
 
 #include <memory>
 
-#include "base/number.h"
+#include "common/base/number.h"
 
 namespace sc {
 namespace {

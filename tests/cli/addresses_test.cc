@@ -3,7 +3,7 @@
 #include <regex>
 
 #include "checks.h"
-#include "wire/address.h"
+#include "common/wire/address.h"
 
 namespace sc::test {
 namespace {

@@ -1,7 +1,7 @@
 #include "checks.h"
-#include "clock/software_clocks.h"
-#include "quorum/register.h"
-#include "wire/codec.h"
+#include "common/wire/codec.h"
+#include "platform/clock/software_clocks.h"
+#include "protocol/quorum/register.h"
 
 namespace sc::test {
 namespace {

@@ -1,4 +1,4 @@
-#include "cli/explanation.h"
+#include "programs/cli/explanation.h"
 
 #include <gmock/gmock.h>
 

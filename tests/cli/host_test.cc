@@ -1,8 +1,8 @@
 // The commands that run on a host.
 
-#include "base/version.h"
 #include "checks.h"
-#include "clock/software_clocks.h"
+#include "common/base/version.h"
+#include "platform/clock/software_clocks.h"
 #include "support/http_client.h"
 
 namespace sc::test {

@@ -1,7 +1,7 @@
 // The view of the fleet, with real servers and agents.
 
 #include "checks.h"
-#include "clock/software_clocks.h"
+#include "platform/clock/software_clocks.h"
 #include "support/http_client.h"
 
 namespace sc::test {

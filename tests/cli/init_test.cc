@@ -1,9 +1,9 @@
 #include <list>
 
 #include "checks.h"
-#include "config/layout.h"
-#include "os/entropy.h"
-#include "os/udp.h"
+#include "platform/config/layout.h"
+#include "platform/os/entropy.h"
+#include "platform/os/udp.h"
 
 namespace sc::test {
 namespace {

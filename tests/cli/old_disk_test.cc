@@ -1,8 +1,8 @@
 // Founders that come back rebooted, on the disks that they had before the cluster grew.
 
 #include "checks.h"
-#include "config/layout.h"
-#include "config/node_config.h"
+#include "platform/config/layout.h"
+#include "platform/config/node_config.h"
 
 namespace sc::test {
 namespace {

@@ -1,8 +1,8 @@
 // `found` and `recover`: the operator's word, and how it is tested.
 
 #include "checks.h"
-#include "config/layout.h"
-#include "os/udp.h"
+#include "platform/config/layout.h"
+#include "platform/os/udp.h"
 
 namespace sc::test {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <thread>
 
-#include "clock/software_clocks.h"
-#include "os/resolve.h"
-#include "os/udp.h"
+#include "platform/clock/software_clocks.h"
+#include "platform/os/resolve.h"
+#include "platform/os/udp.h"
 #include "reader/host.h"
 
 namespace sc::test {

@@ -5,8 +5,8 @@
 #include <fstream>
 #include <thread>
 
-#include "clock/software_clocks.h"
-#include "clock/source.h"
+#include "platform/clock/software_clocks.h"
+#include "platform/clock/source.h"
 #include "reader/host.h"
 
 namespace sc::test {

@@ -1,12 +1,12 @@
 // Packet stamps against a model of a wall clock that is stepped and slewed.
 
-#include "clock/wall_history.h"
+#include "platform/clock/wall_history.h"
 
 #include <gtest/gtest.h>
 
 #include <vector>
 
-#include "base/random.h"
+#include "common/base/random.h"
 
 namespace sc {
 namespace {

@@ -1,4 +1,4 @@
-#include "cluster/roster.h"
+#include "protocol/cluster/roster.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "config/description.h"
+#include "platform/config/description.h"
 
 #include <gmock/gmock.h>
 

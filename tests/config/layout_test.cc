@@ -1,4 +1,4 @@
-#include "config/layout.h"
+#include "platform/config/layout.h"
 
 #include <gmock/gmock.h>
 

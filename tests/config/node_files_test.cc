@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "config/key_files.h"
-#include "config/node_config.h"
+#include "platform/config/key_files.h"
+#include "platform/config/node_config.h"
 #include "support/basics.h"
 
 namespace sc::test {

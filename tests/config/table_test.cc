@@ -1,4 +1,4 @@
-#include "config/table.h"
+#include "platform/config/table.h"
 
 #include <gmock/gmock.h>
 

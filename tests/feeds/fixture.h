@@ -4,10 +4,10 @@
 
 #include <spanclock/spanclock.hpp>
 
-#include "config/node_config.h"
-#include "os/udp.h"
+#include "common/time/span.h"
+#include "platform/config/node_config.h"
+#include "platform/os/udp.h"
 #include "support/test_cluster.h"
-#include "time/span.h"
 
 namespace sc::test {
 

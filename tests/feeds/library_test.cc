@@ -1,7 +1,7 @@
 #include <dlfcn.h>
 
 #include "fixture.h"
-#include "libclockbound/abi.h"
+#include "library/libclockbound/abi.h"
 
 namespace sc::test {
 namespace {

@@ -1,10 +1,10 @@
-#include "feeds/ntp.h"
+#include "library/feeds/ntp.h"
 
 #include <pwd.h>
 #include <unistd.h>
 
-#include "clock/machine.h"
 #include "fixture.h"
+#include "platform/clock/machine.h"
 
 namespace sc::test {
 namespace {

@@ -1,9 +1,9 @@
-#include "feeds/segments.h"
+#include "library/feeds/segments.h"
 
 #include <cstring>
 
-#include "clock/machine.h"
 #include "fixture.h"
+#include "platform/clock/machine.h"
 
 namespace sc::test {
 namespace {

@@ -1,13 +1,13 @@
-#include "fleet/census.h"
+#include "tools/fleet/census.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <mutex>
 
-#include "base/random.h"
+#include "common/base/random.h"
 #include "hosts.h"
-#include "os/udp.h"
+#include "platform/os/udp.h"
 #include "support/basics.h"
 
 namespace sc::test {

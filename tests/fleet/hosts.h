@@ -1,7 +1,7 @@
 #pragma once
 
-#include "config/key_files.h"
-#include "fleet/table.h"
+#include "platform/config/key_files.h"
+#include "tools/fleet/table.h"
 
 namespace sc::test {
 

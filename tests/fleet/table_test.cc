@@ -2,9 +2,9 @@
 
 #include <set>
 
+#include "common/wire/datagram.h"
 #include "hosts.h"
 #include "support/basics.h"
-#include "wire/datagram.h"
 
 namespace sc::test {
 namespace {

@@ -5,16 +5,16 @@
 
 #include <sstream>
 
-#include "agent/report.h"
-#include "base/version.h"
-#include "fleet/messages.h"
-#include "quorum/messages.h"
-#include "quorum/records.h"
+#include "common/base/version.h"
+#include "protocol/agent/report.h"
+#include "protocol/quorum/messages.h"
+#include "protocol/quorum/records.h"
+#include "protocol/server/time_note.h"
+#include "protocol/steering/messages.h"
+#include "protocol/sync/messages.h"
 #include "samples.h"
-#include "server/messages.h"
-#include "server/time_note.h"
 #include "specimen.h"
-#include "sync/messages.h"
+#include "tools/fleet/messages.h"
 
 namespace sc::test {
 namespace {

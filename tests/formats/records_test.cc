@@ -4,10 +4,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "admin/status_json.h"
-#include "quorum/store.h"
+#include "protocol/quorum/store.h"
+#include "protocol/steering/stored_frame.h"
 #include "samples.h"
-#include "steering/stored_frame.h"
+#include "tools/admin/status_json.h"
 
 namespace sc::test {
 namespace {

@@ -4,10 +4,10 @@
 
 #include <fstream>
 
-#include "config/layout.h"
-#include "server_daemon/note_file.h"
+#include "common/wire/codec.h"
+#include "platform/config/layout.h"
+#include "programs/server_daemon/note_file.h"
 #include "support/basics.h"
-#include "wire/codec.h"
 
 namespace sc::test {
 

@@ -2,8 +2,8 @@
 
 // Fills a value through its `fields`, so that its encoding shows every field's place and size.
 
-#include "server/messages.h"
-#include "wire/codec.h"
+#include "common/wire/codec.h"
+#include "protocol/steering/messages.h"
 
 namespace sc::test {
 

@@ -2,10 +2,10 @@
 
 #include <gtest/gtest.h>
 
-#include "quorum/store.h"
+#include "protocol/quorum/store.h"
+#include "protocol/server/time_note.h"
+#include "protocol/steering/stored_frame.h"
 #include "samples.h"
-#include "server/time_note.h"
-#include "steering/stored_frame.h"
 
 namespace sc::test {
 namespace {

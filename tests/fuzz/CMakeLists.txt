@@ -9,7 +9,8 @@ function(spanclock_fuzzer name)
   target_link_libraries(fuzz_${name} PRIVATE ${ARGN})
 endfunction()
 
-spanclock_fuzzer(cluster spanclock_admin spanclock_server spanclock_agent spanclock_config)
+spanclock_fuzzer(cluster spanclock_admin spanclock_server spanclock_responder
+                 spanclock_agent spanclock_config)
 spanclock_fuzzer(config spanclock_config)
 target_link_options(fuzz_config PRIVATE -Wl,--wrap=getaddrinfo)
 spanclock_fuzzer(ledger spanclock_ledger)
@@ -17,7 +18,7 @@ spanclock_fuzzer(page spanclock_page)
 spanclock_fuzzer(fleet spanclock_admin spanclock_fleet)
 spanclock_fuzzer(frames spanclock_xdp)
 spanclock_fuzzer(ids spanclock_static spanclock_base)
-spanclock_fuzzer(leased spanclock_xdp)
+spanclock_fuzzer(leased spanclock_responder spanclock_xdp)
 spanclock_fuzzer(migration spanclock_server spanclock_os)
 target_compile_definitions(fuzz_migration PRIVATE
                            SAMPLES="${PROJECT_SOURCE_DIR}/tests/formats/0.1.0/ran")

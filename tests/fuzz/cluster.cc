@@ -5,13 +5,13 @@
 
 #include <deque>
 
-#include "admin/operation.h"
-#include "agent/agent.h"
-#include "config/key_files.h"
-#include "quorum/store.h"
-#include "server/server.h"
-#include "sync/responder.h"
+#include "platform/config/key_files.h"
+#include "protocol/agent/agent.h"
+#include "protocol/quorum/store.h"
+#include "protocol/responder/responder.h"
+#include "protocol/server/server.h"
 #include "tampering.h"
+#include "tools/admin/operation.h"
 
 namespace sc {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <netdb.h>
 
-#include "config/description.h"
-#include "config/key_files.h"
-#include "config/node_config.h"
+#include "platform/config/description.h"
+#include "platform/config/key_files.h"
+#include "platform/config/node_config.h"
 #include "scratch_file.h"
 
 // The linker sends every look-up here, so that no made-up name reaches a name server.

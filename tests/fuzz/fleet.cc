@@ -5,9 +5,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "admin/hosts.h"
-#include "fleet/table.h"
-#include "wire/datagram.h"
+#include "common/wire/datagram.h"
+#include "tools/admin/hosts.h"
+#include "tools/fleet/table.h"
 
 namespace sc {
 namespace {

@@ -1,11 +1,11 @@
 // Any bytes as an Ethernet frame that the kernel's program has handed to a server.
 
-#include "xdp/frames.h"
+#include "platform/xdp/frames.h"
 
 #include <algorithm>
 
-#include "base/check.h"
-#include "wire/datagram.h"
+#include "common/base/check.h"
+#include "common/wire/datagram.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace sc;

@@ -7,7 +7,7 @@
 
 #include <array>
 
-#include "base/check.h"
+#include "common/base/check.h"
 
 namespace sc {
 namespace {

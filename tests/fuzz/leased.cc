@@ -1,13 +1,13 @@
 // The kernel's code answers a changed request under a changed lease, and a host opens the reply.
 
-#include "sync/leased.h"
+#include "protocol/sync/leased.h"
 
 #include <cstring>
 
-#include "sync/responder.h"
+#include "platform/xdp/leased_reply.h"
+#include "platform/xdp/lessor.h"
+#include "protocol/responder/responder.h"
 #include "tampering.h"
-#include "xdp/leased_reply.h"
-#include "xdp/lessor.h"
 
 namespace sc {
 namespace {

@@ -1,8 +1,8 @@
 // Any bytes as a ledger. The answer may not depend on how much memory the sort has.
 
-#include "ledger/order.h"
-#include "ledger/report.h"
 #include "scratch_file.h"
+#include "tools/ledger/order.h"
+#include "tools/ledger/report.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace sc::ledger;

@@ -2,8 +2,8 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "os/files.h"
-#include "server/server.h"
+#include "platform/os/files.h"
+#include "protocol/server/server.h"
 #include "tampering.h"
 
 namespace sc {

@@ -1,10 +1,10 @@
 // Any bytes as a request for the agent's NTP, answered from any span.
 
-#include "feeds/ntp.h"
+#include "library/feeds/ntp.h"
 
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "base/check.h"
+#include "common/base/check.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace sc;

@@ -3,7 +3,7 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "page/layout.h"
+#include "platform/page/layout.h"
 #include "scratch_file.h"
 
 namespace sc {

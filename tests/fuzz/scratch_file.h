@@ -6,9 +6,9 @@
 
 #include <string>
 
-#include "base/bytes.h"
-#include "base/check.h"
-#include "os/fd.h"
+#include "common/base/bytes.h"
+#include "common/base/check.h"
+#include "platform/os/fd.h"
 
 namespace sc {
 

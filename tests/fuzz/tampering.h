@@ -4,8 +4,8 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "quorum/records.h"
-#include "wire/codec.h"
+#include "common/wire/codec.h"
+#include "protocol/quorum/records.h"
 
 namespace sc {
 

@@ -4,12 +4,12 @@
 
 #include <ranges>
 
-#include "base/check.h"
-#include "cli/utc_stamps.h"
-#include "utc/chrony.h"
-#include "utc/keeper.h"
-#include "utc_log/format.h"
-#include "wire/codec.h"
+#include "common/base/check.h"
+#include "common/wire/codec.h"
+#include "programs/cli/utc_stamps.h"
+#include "protocol/utc/chrony.h"
+#include "protocol/utc/keeper.h"
+#include "tools/utc_log/format.h"
 
 namespace sc {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "machines/checker.h"
 #include "machines/verdict.h"
-#include "os/udp.h"
+#include "platform/os/udp.h"
 #include "support/test_cluster.h"
 
 namespace sc::lab {

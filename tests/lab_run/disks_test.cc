@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "os/process.h"
+#include "platform/os/process.h"
 #include "run/true_clock.h"
 
 namespace sc::lab {

@@ -6,7 +6,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "os/process.h"
+#include "platform/os/process.h"
 #include "run/workspace.h"
 
 namespace sc::lab {

@@ -1,7 +1,7 @@
 // The serial order of commit stamps, apart from the real order of their events.
 
 #include "fixture.h"
-#include "ledger/report.h"
+#include "tools/ledger/report.h"
 
 namespace sc::ledger {
 namespace {

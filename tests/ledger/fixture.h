@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <fstream>
 
-#include "ledger/order.h"
+#include "tools/ledger/order.h"
 
 namespace sc::ledger {
 

@@ -1,8 +1,8 @@
 #include <numeric>
 
-#include "base/random.h"
+#include "common/base/random.h"
 #include "fixture.h"
-#include "ledger/report.h"
+#include "tools/ledger/report.h"
 
 namespace sc::ledger {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <spanclock/spanclock.h>
 
-#include "base/random.h"
+#include "common/base/random.h"
 #include "fixture.h"
-#include "ledger/report.h"
+#include "tools/ledger/report.h"
 
 namespace sc::ledger {
 namespace {

@@ -1,13 +1,13 @@
-#include "monitor/monitor.h"
+#include "tools/monitor/monitor.h"
 
 #include <gmock/gmock.h>
 
-#include "monitor/history.h"
-#include "monitor/http.h"
-#include "monitor/server_metrics.h"
-#include "os/socket_address.h"
+#include "platform/os/socket_address.h"
 #include "support/http_client.h"
 #include "support/test_cluster.h"
+#include "tools/monitor/history.h"
+#include "tools/monitor/http.h"
+#include "tools/monitor/server_metrics.h"
 
 namespace sc::test {
 namespace {

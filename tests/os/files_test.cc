@@ -1,4 +1,4 @@
-#include "os/files.h"
+#include "platform/os/files.h"
 
 #include <gmock/gmock.h>
 #include <sys/stat.h>

@@ -1,4 +1,4 @@
-#include "os/log.h"
+#include "platform/os/log.h"
 
 #include <gmock/gmock.h>
 #include <unistd.h>

@@ -1,12 +1,12 @@
-#include "os/process.h"
+#include "platform/os/process.h"
 
 #include <gmock/gmock.h>
 
 #include <thread>
 
-#include "os/entropy.h"
-#include "os/log.h"
-#include "os/signals.h"
+#include "platform/os/entropy.h"
+#include "platform/os/log.h"
+#include "platform/os/signals.h"
 #include "support/basics.h"
 
 namespace sc::test {

@@ -1,4 +1,4 @@
-#include "os/resolve.h"
+#include "platform/os/resolve.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "os/udp.h"
+#include "platform/os/udp.h"
 
 #include <gmock/gmock.h>
 

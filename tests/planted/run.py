@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Proves that the tests can fail, by planting bugs in a copy of the tree.
 
-tests/planted/PART.toml lists the bugs for src/PART. docs/internals/ci.md says how to write one.
+tests/planted/PART.toml lists the bugs for src/LAYER/PART. docs/internals/ci.md says how to write
+one.
 """
 
 import argparse
@@ -48,17 +49,17 @@ def pattern_of(code: str) -> "re.Pattern[str]":
 
 def plant(bugs: list[Bug]) -> tuple[dict[Path, str], list[str]]:
     """The new text of each edited file, and what is wrong with the edits that don't apply."""
-    sources = {part: {file: file.read_text() for file in (ROOT / "src" / part).rglob("*")
-                      if file.suffix in (".h", ".cc")} for part in {bug.part for bug in bugs}}
+    sources = {file: file.read_text() for file in ROOT.glob("src/*/*/*")
+               if file.suffix in (".h", ".cc")}
     problems = []
     changes = defaultdict(list)
     for bug in bugs:
         for old, new in bug.edits:
-            found = [(file, match) for file, text in sources[bug.part].items()
+            found = [(file, match) for file, text in sources.items() if file.parent.name == bug.part
                      for match in pattern_of(old).finditer(text)]
             if len(found) != 1:
                 problems.append(f"tests/planted/{bug.part}.toml: [{bug.name}] needs one match in "
-                                f"src/{bug.part}, and has {len(found)}, of: {old}")
+                                f"{bug.part}, and has {len(found)}, of: {old}")
                 continue
             file, match = found[0]
             text = Template(new).substitute(old=match[0], bug=f'::sc::planted("{bug.name}")')

@@ -2,8 +2,8 @@
 
 #include <set>
 
+#include "common/wire/codec.h"
 #include "grown.h"
-#include "wire/codec.h"
 
 namespace sc::test {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "quorum/membership.h"
+#include "protocol/quorum/membership.h"
 #include "story.h"
 
 namespace sc::test {

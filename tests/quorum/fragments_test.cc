@@ -1,7 +1,7 @@
 // Payloads, bodies and replies that take several datagrams.
 
+#include "common/wire/codec.h"
 #include "story.h"
-#include "wire/codec.h"
 
 namespace sc::test {
 namespace {

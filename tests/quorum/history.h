@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "quorum/quorum.h"
+#include "protocol/quorum/quorum.h"
 
 namespace sc::test {
 

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "wire/codec.h"
+#include "common/wire/codec.h"
 
 namespace sc::test {
 namespace {

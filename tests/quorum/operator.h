@@ -2,7 +2,7 @@
 
 // An administrator's client, which asks until it has a final answer.
 
-#include "quorum/admin.h"
+#include "protocol/quorum/admin.h"
 #include "world.h"
 
 namespace sc::test {

@@ -1,6 +1,6 @@
 #include "world.h"
 
-#include "wire/codec.h"
+#include "common/wire/codec.h"
 
 namespace sc::test {
 namespace {

@@ -9,11 +9,11 @@
 #include <string>
 #include <vector>
 
-#include "base/random.h"
+#include "common/base/random.h"
 #include "history.h"
-#include "quorum/admin_replies.h"
-#include "quorum/messages.h"
-#include "quorum/quorum.h"
+#include "protocol/quorum/admin_replies.h"
+#include "protocol/quorum/messages.h"
+#include "protocol/quorum/quorum.h"
 
 namespace sc::test {
 

@@ -1,2 +1,2 @@
-spanclock_test(reader spanclock spanclock_page spanclock_sync spanclock_config Threads::Threads)
+spanclock_test(reader spanclock spanclock_page spanclock_responder spanclock_config Threads::Threads)
 target_include_directories(reader_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)

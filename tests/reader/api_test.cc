@@ -1,8 +1,8 @@
 #include <sys/prctl.h>
 
-#include "clock/software_clocks.h"
 #include "fixture.h"
-#include "reader/edge_lines.h"
+#include "library/reader/edge_lines.h"
+#include "platform/clock/software_clocks.h"
 
 namespace sc::test {
 namespace {

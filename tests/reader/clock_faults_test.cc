@@ -5,9 +5,9 @@
 
 #include <fstream>
 
-#include "clock/mapping.h"
-#include "clock/software_clocks.h"
 #include "fixture.h"
+#include "platform/clock/mapping.h"
+#include "platform/clock/software_clocks.h"
 
 namespace sc::test {
 namespace {

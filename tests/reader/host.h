@@ -5,10 +5,10 @@
 #include <optional>
 #include <string>
 
-#include "clock/clock.h"
-#include "clock/machine.h"
-#include "cluster/roster.h"
-#include "page/page.h"
+#include "platform/clock/clock.h"
+#include "platform/clock/machine.h"
+#include "platform/page/page.h"
+#include "protocol/cluster/roster.h"
 #include "support/basics.h"
 
 namespace sc::test {

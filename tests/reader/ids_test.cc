@@ -6,8 +6,8 @@
 
 #include <set>
 
-#include "clock/software_clocks.h"
 #include "fixture.h"
+#include "platform/clock/software_clocks.h"
 
 namespace sc::test {
 namespace {

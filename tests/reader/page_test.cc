@@ -5,10 +5,10 @@
 
 #include <fstream>
 
-#include "clock/software_clocks.h"
 #include "fixture.h"
-#include "os/files.h"
-#include "page/layout.h"
+#include "platform/clock/software_clocks.h"
+#include "platform/os/files.h"
+#include "platform/page/layout.h"
 
 namespace sc::test {
 namespace {

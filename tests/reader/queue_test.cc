@@ -2,7 +2,7 @@
 #include <map>
 
 #include "fixture.h"
-#include "os/fd.h"
+#include "platform/os/fd.h"
 
 namespace sc::test {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <mutex>
 
-#include "config/key_files.h"
-#include "config/node_config.h"
 #include "fixture.h"
-#include "os/udp.h"
-#include "sync/responder.h"
+#include "platform/config/key_files.h"
+#include "platform/config/node_config.h"
+#include "platform/os/udp.h"
+#include "protocol/responder/responder.h"
 
 namespace sc::test {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "server/timekeeper.h"
-#include "wire/codec.h"
+#include "common/wire/codec.h"
+#include "protocol/server/timekeeper.h"
 
 namespace sc {
 namespace {

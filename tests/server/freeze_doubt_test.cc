@@ -5,7 +5,7 @@
 #include <map>
 #include <string>
 
-#include "server/timekeeper.h"
+#include "protocol/server/timekeeper.h"
 
 namespace sc {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "server/timekeeper.h"
+#include "protocol/server/timekeeper.h"
 
 namespace sc {
 namespace {

@@ -1,4 +1,4 @@
-#include "server/peers.h"
+#include "protocol/server/peers.h"
 
 #include <gtest/gtest.h>
 
@@ -20,7 +20,7 @@ class Sources : public testing::Test {
     hear(server, kHere).times.cluster() = {LocalTime{1s}, {kNoon + earliest, kNoon + latest}};
   }
   std::optional<Estimate> agreed() const {
-    return peers.borne_out(kHere, Scope::cluster, 2, now, rates);
+    return peers.time_from(kHere, Scope::cluster, 2, now, rates);
   }
 
   Rates rates{0, 0};

@@ -1,4 +1,4 @@
-#include "server/server.h"
+#include "protocol/server/server.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

@@ -1,6 +1,6 @@
 // For how long a server asks its hosts for the time.
 
-#include "server/time_search.h"
+#include "protocol/server/time_search.h"
 
 #include <gtest/gtest.h>
 

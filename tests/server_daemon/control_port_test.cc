@@ -1,4 +1,4 @@
-#include "server_daemon/control_port.h"
+#include "programs/server_daemon/control_port.h"
 
 #include <gtest/gtest.h>
 

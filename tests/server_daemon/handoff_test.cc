@@ -1,4 +1,4 @@
-#include "server_daemon/handoff.h"
+#include "programs/server_daemon/handoff.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "server_daemon/lanes.h"
+#include "programs/server_daemon/lanes.h"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>

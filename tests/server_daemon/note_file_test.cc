@@ -1,4 +1,4 @@
-#include "server_daemon/note_file.h"
+#include "programs/server_daemon/note_file.h"
 
 #include <gmock/gmock.h>
 #include <sys/stat.h>
@@ -8,9 +8,9 @@
 #include <csignal>
 #include <thread>
 
-#include "cluster/roster.h"
+#include "common/wire/codec.h"
+#include "protocol/cluster/roster.h"
 #include "support/basics.h"
-#include "wire/codec.h"
 
 namespace sc::test {
 namespace {

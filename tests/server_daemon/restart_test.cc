@@ -1,9 +1,9 @@
 #include <fstream>
 
-#include "quorum/records.h"
+#include "common/wire/codec.h"
+#include "programs/server_daemon/note_file.h"
+#include "protocol/quorum/records.h"
 #include "running_cluster.h"
-#include "server_daemon/note_file.h"
-#include "wire/codec.h"
 
 namespace sc::test {
 namespace {

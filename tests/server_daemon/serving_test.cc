@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "os/udp.h"
+#include "platform/os/udp.h"
 #include "rig/load.h"
 #include "running_cluster.h"
 

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "steering/rule.h"
+#include "protocol/steering/rule.h"
 
 namespace sc {
 namespace {

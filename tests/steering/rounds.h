@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "steering/rule.h"
+#include "protocol/steering/rule.h"
 
 namespace sc::test {
 

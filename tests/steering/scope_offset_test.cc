@@ -1,7 +1,7 @@
 // How the pins of narrower scopes are tied to the cluster's, and what that proves.
 
+#include "protocol/steering/stored_frame.h"
 #include "rounds.h"
-#include "steering/stored_frame.h"
 
 namespace sc::test {
 namespace {

@@ -7,7 +7,7 @@
 #include <stdexcept>
 #include <thread>
 
-#include "os/files.h"
+#include "platform/os/files.h"
 
 namespace sc::test {
 

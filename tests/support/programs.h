@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "os/process.h"
+#include "platform/os/process.h"
 #include "support/basics.h"
 
 namespace sc::test {

@@ -1,1 +1,1 @@
-spanclock_test(sync spanclock_sync)
+spanclock_test(sync spanclock_client spanclock_responder)

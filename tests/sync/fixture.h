@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "sync/responder.h"
+#include "protocol/responder/responder.h"
 
 namespace sc::test {
 

@@ -1,4 +1,4 @@
-#include "sync/pacer.h"
+#include "protocol/responder/pacer.h"
 
 #include <gtest/gtest.h>
 

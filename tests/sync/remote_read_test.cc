@@ -1,4 +1,4 @@
-#include "sync/remote_read.h"
+#include "protocol/client/remote_read.h"
 
 #include <set>
 

@@ -1,6 +1,6 @@
 #include <map>
 
-#include "base/random.h"
+#include "common/base/random.h"
 #include "fixture.h"
 
 namespace sc::test {

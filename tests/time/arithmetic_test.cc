@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "time/exchange.h"
+#include "common/time/exchange.h"
 
 namespace sc {
 namespace {

@@ -1,11 +1,11 @@
-#include "time/best_edges.h"
+#include "common/time/best_edges.h"
 
 #include <gtest/gtest.h>
 
 #include <map>
 
-#include "base/random.h"
-#include "time/exchange.h"
+#include "common/base/random.h"
+#include "common/time/exchange.h"
 
 namespace sc {
 namespace {

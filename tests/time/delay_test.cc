@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "time/slot.h"
+#include "common/time/slot.h"
 
 namespace sc {
 namespace {
@@ -30,7 +30,7 @@ struct World {
   ClusterTime delayed(int step) const { return time[step - kStepsOfDelay] + kDelay; }
 };
 
-// As an agent does when it is wary of its counter: as much of `news` as is no wider than `own`.
+// As an agent does when it doubts its counter: as much of `news` as is no wider than `own`.
 Span slid(const Span& own, const Span& news) {
   const Span both = intersect(own, news);
   const Duration width = own.latest - own.earliest;

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "common/wire/codec.h"
 #include "node.h"
-#include "wire/codec.h"
 
 namespace sc {
 namespace {

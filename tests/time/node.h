@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "clock/bent_clock.h"
-#include "time/slot.h"
+#include "common/time/slot.h"
+#include "platform/clock/bent_clock.h"
 
 namespace sc {
 

@@ -1,4 +1,4 @@
-#include "time/wall_steps.h"
+#include "common/time/wall_steps.h"
 
 #include <gtest/gtest.h>
 

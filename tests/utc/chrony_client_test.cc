@@ -1,11 +1,11 @@
-#include "server_daemon/chrony_client.h"
+#include "programs/server_daemon/chrony_client.h"
 
 #include <gmock/gmock.h>
 
-#include "clock/machine.h"
+#include "common/wire/codec.h"
 #include "fake_chronyd.h"
+#include "platform/clock/machine.h"
 #include "support/basics.h"
-#include "wire/codec.h"
 
 namespace sc::test {
 namespace {

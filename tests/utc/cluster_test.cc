@@ -6,7 +6,7 @@
 
 #include <deque>
 
-#include "base/contains.h"
+#include "common/base/vectors.h"
 #include "fake_chronyd.h"
 #include "referenced_cluster.h"
 #include "support/http_client.h"

@@ -5,7 +5,7 @@
 #include <atomic>
 #include <thread>
 
-#include "os/udp.h"
+#include "platform/os/udp.h"
 
 namespace sc::test {
 

@@ -6,7 +6,7 @@
 
 #include "spanclock/spanclock.hpp"
 #include "support/programs.h"
-#include "utc_log/writer.h"
+#include "tools/utc_log/writer.h"
 
 namespace sc::test {
 namespace {

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "base/random.h"
-#include "utc/keeper.h"
-#include "utc/vote.h"
+#include "common/base/random.h"
+#include "protocol/utc/keeper.h"
+#include "protocol/utc/vote.h"
 
 namespace sc {
 namespace {

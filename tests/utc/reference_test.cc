@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "fake_chronyd.h"
+#include "protocol/utc/chrony.h"
 #include "support/basics.h"
-#include "utc/chrony.h"
 
 namespace sc::test {
 namespace {

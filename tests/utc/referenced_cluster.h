@@ -4,8 +4,8 @@
 
 #include <spanclock/spanclock.hpp>
 
-#include "clock/machine.h"
-#include "config/node_config.h"
+#include "platform/clock/machine.h"
+#include "platform/config/node_config.h"
 #include "support/test_cluster.h"
 
 namespace sc::test {

@@ -5,8 +5,8 @@
 #include <cmath>
 #include <functional>
 
-#include "utc/reference.h"
-#include "wire/codec.h"
+#include "common/wire/codec.h"
+#include "protocol/utc/reference.h"
 
 namespace sc::test {
 namespace {

@@ -1,6 +1,6 @@
 // One struct as two neighbouring releases declare it.
 
-#include "wire/codec.h"
+#include "common/wire/codec.h"
 
 #include <gtest/gtest.h>
 

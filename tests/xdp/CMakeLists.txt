@@ -1,1 +1,1 @@
-spanclock_test(xdp spanclock_fleet spanclock_rig spanclock_test_support)
+spanclock_test(xdp spanclock_responder spanclock_fleet spanclock_rig spanclock_test_support)

@@ -4,7 +4,7 @@
 
 #include <sys/wait.h>
 
-#include "config/key_files.h"
+#include "platform/config/key_files.h"
 #include "rig/network.h"
 #include "running_cluster.h"
 #include "support/http_client.h"

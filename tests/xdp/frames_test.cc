@@ -1,9 +1,9 @@
-#include "xdp/frames.h"
+#include "platform/xdp/frames.h"
 
 #include <gtest/gtest.h>
 #include <netinet/in.h>
 
-#include "base/random.h"
+#include "common/base/random.h"
 
 namespace sc {
 namespace {

@@ -1,6 +1,6 @@
 // Bonds, teams and VLANs as getifaddrs(3) lists them, since a test machine's kernel may have none.
 
-#include "xdp/interface.h"
+#include "platform/xdp/interface.h"
 
 #include <gtest/gtest.h>
 #include <net/if.h>

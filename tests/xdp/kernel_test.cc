@@ -3,10 +3,10 @@
 #include <map>
 
 #include "by_xdp.h"
-#include "clock/machine.h"
-#include "fleet/census.h"
+#include "platform/clock/machine.h"
+#include "protocol/sync/leased.h"
 #include "rig/load.h"
-#include "sync/leased.h"
+#include "tools/fleet/census.h"
 
 namespace sc::test {
 namespace {

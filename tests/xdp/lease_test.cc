@@ -3,10 +3,10 @@
 #include <gtest/gtest.h>
 
 #include "../sync/fixture.h"
-#include "base/random.h"
-#include "sync/leased.h"
-#include "xdp/leased_reply.h"
-#include "xdp/lessor.h"
+#include "common/base/random.h"
+#include "platform/xdp/leased_reply.h"
+#include "platform/xdp/lessor.h"
+#include "protocol/sync/leased.h"
 
 namespace sc::test {
 namespace {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "platform/xdp/port.h"
 #include "rig/network.h"
-#include "xdp/port.h"
 
 namespace sc::test {
 namespace {

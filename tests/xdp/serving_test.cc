@@ -3,7 +3,7 @@
 #include <netinet/in.h>
 
 #include "by_xdp.h"
-#include "clock/machine.h"
+#include "platform/clock/machine.h"
 #include "rig/load.h"
 
 namespace sc::test {

@@ -5,9 +5,9 @@
 
 #include <thread>
 
-#include "config/key_files.h"
-#include "os/log.h"
-#include "server_daemon/daemon.h"
+#include "platform/config/key_files.h"
+#include "platform/os/log.h"
+#include "programs/server_daemon/daemon.h"
 
 namespace {
 

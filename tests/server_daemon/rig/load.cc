@@ -1,8 +1,8 @@
 #include "rig/load.h"
 
-#include "base/check.h"
-#include "base/random.h"
-#include "sync/messages.h"
+#include "common/base/check.h"
+#include "common/base/random.h"
+#include "protocol/sync/messages.h"
 
 namespace sc {
 

@@ -5,9 +5,9 @@
 #include <functional>
 #include <vector>
 
-#include "cluster/roster.h"
-#include "os/udp.h"
-#include "wire/keys.h"
+#include "common/wire/keys.h"
+#include "platform/os/udp.h"
+#include "protocol/cluster/roster.h"
 
 namespace sc {
 

@@ -6,7 +6,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-#include "base/check.h"
+#include "common/base/check.h"
 
 namespace sc::test {
 namespace {

@@ -1,7 +1,7 @@
 #include "rig/rig.h"
 
-#include "os/entropy.h"
-#include "os/udp.h"
+#include "platform/os/entropy.h"
+#include "platform/os/udp.h"
 
 namespace sc::test {
 namespace {

@@ -5,12 +5,12 @@
 #include <functional>
 #include <optional>
 
-#include "admin/client.h"
-#include "clock/software_clocks.h"
-#include "config/layout.h"
-#include "os/process.h"
+#include "platform/clock/software_clocks.h"
+#include "platform/config/layout.h"
+#include "platform/os/process.h"
+#include "protocol/sync/messages.h"
 #include "support/basics.h"
-#include "sync/messages.h"
+#include "tools/admin/client.h"
 
 namespace sc::test {
 

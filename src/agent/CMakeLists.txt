@@ -1,1 +1,0 @@
-spanclock_part(agent spanclock_sync)

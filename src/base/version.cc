@@ -1,7 +1,0 @@
-#include "base/version.h"
-
-namespace sc {
-
-std::string_view version() { return SPANCLOCK_VERSION; }
-
-}  // namespace sc

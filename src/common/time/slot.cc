@@ -1,0 +1,123 @@
+#include "common/time/slot.h"
+
+#include <utility>
+
+namespace sc {
+namespace {
+
+// What an estimate may gain from being aged in several steps, each rounded outward.
+constexpr Duration kRounding = 100ns;
+
+Duration width(const Span& span) { return span.latest - span.earliest; }
+
+// The very largest factor, of one and a half, overflows when it is rounded up.
+bool usable(const RateRange& rates) {
+  return std::max(rates.slow.down(1s), rates.fast.down(1s)) < 1500ms - 1ns;
+}
+
+// The estimate behind `last`, aged to that of `next`. Nothing if the two can't be compared.
+std::optional<Span> aged_to(const Slot& next, const DelayedSlot& last) {
+  const Duration since = next.estimate.as_of - last.slot.estimate.as_of;
+  if (!last.held || last.slot.era != next.era || since < 0ns || since > 1h ||
+      last.slot.baseline.oscillator != next.baseline.oscillator)
+    return std::nullopt;
+  return SlotSpans(last.estimate, next.per_tick, {}, since, since).own;
+}
+
+}  // namespace
+
+bool reasonable(const Span& span) {
+  return span.earliest >= ClusterTime{-kLargestDuration} &&
+         span.latest <= ClusterTime{kLargestDuration} && !span.crossed() &&
+         span.latest - span.earliest <= kLongestElapsed;
+}
+
+bool reasonable(const Undelayed& held) {
+  const auto small = [](Duration age) { return age >= -24h && age <= 24h; };
+  const auto [lower, higher] = std::minmax(held.edges.earliest, held.edges.latest);
+  return small(held.earliest_age) && small(held.latest_age) && reasonable(Span{lower, higher}) &&
+         usable(held.real_per_tick) && usable(held.cluster_per_real);
+}
+
+bool Slot::valid() const {
+  const LocalTime as_of = estimate.as_of;
+  return baseline.valid() && era.valid() && era.refuse <= kLargestDuration &&
+         as_of >= LocalTime{-kLargestTicks} && as_of <= LocalTime{kLargestTicks} &&
+         reasonable(estimate.span) && usable(per_tick);
+}
+
+DelayedSlot DelayedSlot::of(const Slot& undelayed, const DelayedSlot& last) {
+  // By then every edge is spent, and all spans widen alike.
+  constexpr Duration kLater = 2 * kDelay;
+
+  if (undelayed.era.id == 0) return {undelayed};
+  const auto& [now, estimate, basis] = undelayed.estimate;
+  const Rates rates = undelayed.era.rates();
+  const Undelayed news(estimate, rates);
+  const Span offered = news.delayed(0ns, 0ns);
+  DelayedSlot next{undelayed, news, estimate};
+  next.slot.estimate.span = offered;
+  const auto was_held = aged_to(undelayed, last);
+  if (!was_held || estimate.half_width() > was_held->half_width() + kRounding) return next;
+  const Span was_read = last.at(now);
+  if (intersect(was_read, offered).crossed()) return next;
+
+  const Duration since = now - last.slot.estimate.as_of;
+  Undelayed old = *last.held;
+  old.earliest_age += since;
+  old.latest_age += since;
+  const Span both = intersect(was_read, offered);
+  const Span later = news.delayed(kLater, kLater);
+  const Span was_later = last.at(now + kLater);
+  Span& span = next.slot.estimate.span;
+
+  if (intersect(later, was_later.padded(kRounding)) != later) {
+    // The agent has let an edge give way, in case its counter slipped, and so must readers. `room`
+    // is the width from which a span can widen for ever and stay within the last slot's.
+    const Duration room = width(was_later) - width(aged({}, kLater, kLater, rates));
+    constexpr Duration kOneAging = 8ns;  // `room` has been rounded in one step only
+    if (width(both) <= room + kOneAging) {
+      span = intersect(offered, {std::min(both.earliest, both.latest - room),
+                                 std::max(both.latest, both.earliest + room)});
+    } else {
+      // The news is too little to pay for that, until the last slot has stopped narrowing.
+      span = was_read;
+      next.held = old;
+    }
+    return next;
+  }
+
+  // An edge that is still narrowing stays, unless the new one is better from the start.
+  span = both;
+  const Span kept = old.delayed(0ns, 0ns);
+  if (!old.spent(old.earliest_age) && kept.earliest > offered.earliest) {
+    next.held->edges.earliest = old.edges.earliest;
+    next.held->earliest_age = old.earliest_age;
+  }
+  if (!old.spent(old.latest_age) && kept.latest < offered.latest) {
+    next.held->edges.latest = old.edges.latest;
+    next.held->latest_age = old.latest_age;
+  }
+  return next;
+}
+
+void SlotChain::advance(const Slot& undelayed, bool doubted, Duration raised) {
+  if (const Duration more = raised - std::exchange(raised_, raised); more > 0ns && slot_.held) {
+    for (Span* span : {&slot_.slot.estimate.span, &slot_.estimate, &slot_.held->edges})
+      span->latest += more;
+  }
+  slot_ = DelayedSlot::of(undelayed, doubted ? DelayedSlot{} : slot_);
+}
+
+Slot DelayedSlot::undelayed() const {
+  Slot plain = slot;
+  if (held) plain.estimate.span = estimate;
+  return plain;
+}
+
+Span DelayedSlot::at(LocalTime counter) const {
+  const Duration since = counter - slot.estimate.as_of;
+  return SlotSpans(slot.estimate.span, slot.per_tick, held, since, since).both();
+}
+
+}  // namespace sc

@@ -1,0 +1,141 @@
+#pragma once
+
+// What an agent publishes, and the one function that turns it into a span at any later moment.
+// The library and the simulator both read through it.
+
+#include <optional>
+
+#include "common/time/delay.h"
+#include "common/time/oscillator.h"
+#include "common/time/span.h"
+
+namespace sc {
+
+// Reads of this host may have been wrong if their spans touch [from, to].
+struct DoubtfulWindow {
+  uint64_t count = 0;  // how often that has happened; 0: never. The window is the latest.
+  ClusterTime from;
+  ClusterTime to;
+
+  bool operator==(const DoubtfulWindow&) const = default;
+  void fields(auto& visit) { visit(count, from, to); }
+};
+
+// Whether its numbers are small enough for `read_slot`.
+bool reasonable(const Span& span);
+bool reasonable(const Undelayed& held);
+
+struct Slot {
+  Baseline baseline;
+  Era era;             // id 0: there is no span
+  Estimate estimate;   // on the baseline's oscillator, without kReadMargin: reads add that
+  RateRange per_tick;  // the era's, worked out ahead so that no read divides
+  DoubtfulWindow doubtful;
+
+  Slot() = default;
+  Slot(const Baseline& clocks, const Era& timescale, const std::optional<Estimate>& held,
+       const DoubtfulWindow& window = {})
+      : baseline(clocks), doubtful(window) {
+    if (!held) return;
+    era = timescale;
+    estimate = *held;
+    per_tick = era.rates().cluster_per_tick;
+  }
+
+  // Whether every number is small enough for `read_slot`.
+  bool valid() const;
+};
+
+// What applications read. Two spans of delayed time hold, and a read is their intersection. The
+// slot's own only ever widens, and carries on from the last slot. The other comes from recent edges
+// of the agent's, and first narrows.
+struct DelayedSlot {
+  Slot slot;
+  std::optional<Undelayed> held;  // absent: the slot's span alone, as from an agent of format 1
+  Span estimate;                  // the agent's own, of T, as of the slot's
+
+  // From a slot with the agent's estimate. `last` is the one before in the same scope, unless the
+  // agent has since found its own clocks wrong. At no later instant is the result wider than
+  // `last`, unless the estimate is; so no width jumps, however late the slot is published.
+  static DelayedSlot of(const Slot& undelayed, const DelayedSlot& last);
+  // The other way.
+  Slot undelayed() const;
+  Span at(LocalTime counter) const;  // without kReadMargin
+};
+
+// The slots of one scope, one after another.
+class SlotChain {
+ public:
+  SlotChain() = default;
+  explicit SlotChain(const DelayedSlot& left) : slot_(left) {}
+
+  // `doubted`: the agent has found its own clocks in doubt since the last one.
+  // `raised`: the sum of what it has added to the upper edge for steps of the wall clock. Readers
+  // were adding the last of that themselves, so their own edges move with it.
+  void advance(const Slot& undelayed, bool doubted, Duration raised = 0ns);
+  const DelayedSlot& slot() const { return slot_; }
+
+ private:
+  DelayedSlot slot_;
+  Duration raised_{};
+};
+
+enum class Refusal : uint8_t {
+  none,
+  not_synced,   // the agent has no span, or left this one in another boot
+  too_wide,     // past the refusal limit
+  clock_break,  // a suspend, a hypervisor's warning, or both clocks behind the span
+};
+
+struct SlotRead {
+  Refusal refusal = Refusal::none;
+  Span span;  // only if not refused
+};
+
+// Both spans of a slot, once the counter is known to have advanced by between `least` and `most`
+// since the estimate. Those are at most 2 * kLongestElapsed in size.
+struct SlotSpans {
+  Span own;
+  Span other;
+  Duration gain{};  // see `within_limit`
+
+  SlotSpans(const Span& estimate, const RateRange& per_tick, const std::optional<Undelayed>& held,
+            Duration least, Duration most)
+      : own{estimate.earliest + per_tick.least(least), estimate.latest + per_tick.most(most)},
+        other(own) {
+    if (!held || least < -kLongestElapsed || most > kLongestElapsed) return;
+    other = held->delayed(least, most);
+    gain = held->gain();
+    if (intersect(own, other).crossed()) own = other;
+  }
+
+  Span both() const { return intersect(own, other); }
+};
+
+// The last step of a read. Servers judge by the agent's own span whether a host can still be read,
+// so the caller takes `gain` off the era's limit: no read outlasts that span.
+inline SlotRead within_limit(const Span& without_margin, Duration limit) {
+  const Span span = without_margin.padded(kReadMargin);
+  const bool too_wide = span.latest - span.earliest > 2 * limit;
+  return {too_wide ? Refusal::too_wide : Refusal::none, span};
+}
+
+// The span at `now`. `limit` can lower the era's refusal limit, but not raise it.
+inline SlotRead read_slot(const Slot& slot, const RawReading& now,
+                          Duration limit = kLargestDuration,
+                          const std::optional<Undelayed>& held = {}) {
+  if (slot.era.id == 0 || now.markers.boot != slot.baseline.reading.markers.boot)
+    return {Refusal::not_synced, {}};
+  if (slot.baseline.broken(now)) return {Refusal::clock_break, {}};
+  const Gap gap = slot.baseline.gap(now);
+  const Duration elapsed = now.counter - slot.estimate.as_of;
+  if (std::chrono::abs(elapsed) > kLongestElapsed || gap.most() - gap.least() >= kLongestElapsed)
+    return {Refusal::too_wide, {}};
+  // The baseline may be a second older than the span, so `broken` misses most steps back.
+  if (elapsed + gap.most() < -kReadMargin) return {Refusal::clock_break, {}};
+  const SlotSpans spans(slot.estimate.span, slot.per_tick, held, elapsed + gap.least(),
+                        elapsed + gap.most());
+  return within_limit(spans.both(), std::min(limit, slot.era.refuse - spans.gain));
+}
+
+}  // namespace sc

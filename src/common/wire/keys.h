@@ -1,0 +1,110 @@
+#pragma once
+
+// The three kinds of key, and the header and MAC around every packet.
+//
+// The MAC covers the whole packet, with its channel and cluster, so none can be forged, altered or
+// taken for another kind. It hides nothing, and stops no replay: each protocol sees to that.
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "common/base/bytes.h"
+
+namespace sc {
+
+using ClusterId = uint64_t;
+using Secret = std::array<uint8_t, 32>;
+
+struct Key {
+  uint32_t generation = 0;  // counts rotations
+  Secret secret{};
+
+  bool operator==(const Key&) const = default;
+};
+
+// A node sends with the first key of a ring and accepts them all, so keys rotate with no outage.
+// A reply uses the key of its request.
+using KeyRing = std::vector<Key>;
+
+// How far through a rotation a ring is.
+struct KeyStage {
+  uint32_t sends_with = 0;
+  uint32_t oldest = 0;  // that it accepts
+  uint32_t newest = 0;  // likewise
+
+  static KeyStage of(const KeyRing& ring);
+  bool operator==(const KeyStage&) const = default;
+  void fields(auto& visit) { visit(sends_with, oldest, newest); }
+};
+
+struct ServerKeys {
+  ClusterId cluster = 0;
+  KeyRing server;
+  KeyRing admin;
+  KeyRing host_master;  // host keys derive from these, so servers store none
+};
+
+struct HostKeys {
+  ClusterId cluster = 0;
+  uint64_t id = 0;
+  KeyRing ring;
+};
+
+struct AdminKeys {
+  ClusterId cluster = 0;
+  KeyRing ring;
+};
+
+Key derive_host_key(const Key& master, uint64_t id);
+
+enum class Channel : uint8_t {
+  host_request = 1,
+  host_reply,
+  server,
+  admin_request,
+  admin_reply,
+  fleet_request,
+  fleet_reply,
+  leased_reply  // to a host; see sync/leased.h
+};
+
+// Releases that only add later fields and messages keep it.
+inline constexpr uint8_t kWireVersion = 3;
+
+struct Header {
+  uint8_t version = kWireVersion;
+  Channel channel{};
+  ClusterId cluster = 0;
+  uint32_t generation = 0;
+  uint64_t host_key = 0;  // HostKeys::id on the host channels, otherwise 0
+
+  void fields(auto& visit) { visit(version, channel, cluster, generation, host_key); }
+  bool valid() const { return version == kWireVersion; }
+};
+
+inline constexpr size_t kHeaderSize = 22;
+inline constexpr size_t kMacSize = 16;
+
+using Mac = std::array<uint8_t, kMacSize>;
+Mac mac_of(ByteView bytes, const Secret& secret);
+
+// The header as it claims to be, which says what key to try.
+std::optional<Header> peek(ByteView packet);
+// Appends the MAC to an encoded header and body.
+void sign(Bytes& packet, const Secret& secret);
+// The body, if the MAC is right.
+std::optional<ByteView> verify(ByteView packet, const Secret& secret);
+
+Bytes seal(Channel channel, ClusterId cluster, const Key& key, ByteView body,
+           uint64_t host_key = 0);
+
+struct Opened {
+  ByteView body;
+  const Key* key = nullptr;
+};
+std::optional<Opened> open_sealed(ByteView packet, Channel channel, ClusterId cluster,
+                                  const KeyRing& ring);
+
+}  // namespace sc

@@ -1,0 +1,56 @@
+#pragma once
+
+// ClockBound's shared-memory segments of layouts 1 and 2. Their readers take their own wall clock
+// for the centre, and `bound`, grown by `drift_ppb` since `as_of`, for the half-width.
+
+#include <array>
+#include <optional>
+
+#include "common/base/result.h"
+#include "library/feeds/wall.h"
+#include "platform/os/files.h"
+
+namespace sc {
+
+struct SegmentBound {
+  Duration as_of{};  // on CLOCK_MONOTONIC_COARSE
+  Duration bound{};
+  uint32_t drift_ppb = 0;
+};
+
+// How fast the wall clock may run against the counter, either way, while a bound is published.
+inline constexpr uint32_t kFastestSlewPpm = 1000;
+
+// One look at all the clocks, in the order of the fields.
+struct SegmentSample {
+  Duration coarse{};      // CLOCK_MONOTONIC_COARSE
+  Duration raw_before{};  // CLOCK_MONOTONIC_RAW
+  WallAndSpan wall;
+  Duration raw_after{};
+  std::optional<Era> era;  // nothing: the read was refused, and `wall.span` is void
+};
+
+// Says what to publish. Nothing means "unknown".
+class SegmentJudge {
+ public:
+  std::optional<SegmentBound> next(const SegmentSample& sample);
+
+ private:
+  std::optional<SegmentSample> last_;
+  Duration distrusted_until_{};  // on the raw clock
+};
+
+// The files `shm` and `shm0` in a folder. Readers map them once, so they are rewritten in place.
+// The writer maps nothing: a file that was emptied is whole again after the next write.
+class Segments {
+ public:
+  // Readers see no change in segments that are there, until the first `write`.
+  static Result<Segments> open(const Path& folder);
+  Result<> write(const std::optional<SegmentBound>& bound);
+
+ private:
+  Fd lock_;
+  std::array<Fd, 2> files_;
+};
+
+}  // namespace sc

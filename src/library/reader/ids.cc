@@ -1,0 +1,65 @@
+#include "library/reader/ids.h"
+
+#include <algorithm>
+
+#include "common/base/check.h"
+#include "platform/os/entropy.h"
+
+namespace sc {
+namespace {
+
+// The last times of the timescales that a thread has turned from, as it does if it stamps in
+// several clusters or for the hosts of several sites. It has no destructor, because exit handlers
+// and other destructors take ids too.
+class LastTimes {
+ public:
+  // At least the last time that was kept for that timescale.
+  ClusterTime of(uint64_t scope_key) const {
+    const auto* const found = std::ranges::find(kept_, scope_key, &Entry::scope_key);
+    return found != kept_.end() ? found->last : highest_dropped_;
+  }
+
+  void keep(uint64_t scope_key, ClusterTime last) {
+    auto* entry = std::ranges::find(kept_, scope_key, &Entry::scope_key);
+    if (entry == kept_.end()) {
+      entry = std::ranges::min_element(kept_, {}, &Entry::last);
+      highest_dropped_ = std::max(highest_dropped_, entry->last);
+    }
+    *entry = {scope_key, last};
+  }
+
+ private:
+  struct Entry {
+    uint64_t scope_key = 0;
+    ClusterTime last;
+  };
+
+  std::array<Entry, 8> kept_{};
+  ClusterTime highest_dropped_;
+};
+
+constinit thread_local LastTimes last_times;
+
+}  // namespace
+
+constinit thread_local PerScope<IdStream> id_streams;
+
+int renew(IdStream& stream, uint64_t scope_key, uint64_t edition) try {
+  if (scope_key == 0) return SPANCLOCK_ERR_VERSION;
+  const ChecksThrow in_library;
+  if (scope_key != stream.scope_key) {
+    const ClusterTime last = last_times.of(scope_key);
+    if (stream.scope_key != 0) last_times.keep(stream.scope_key, stream.last);
+    stream = {.scope_key = scope_key, .last = last};
+  }
+  const uint64_t mark = mark_process();
+  // The kernel's own generator is copied too, unless the hypervisor tells it of the restore.
+  stream.unique =
+      (random_u64() ^ cycles()) % ((uint64_t{1} << kUniqueBits) - SPANCLOCK_LARGEST_BATCH);
+  stream.drawn_at = mark != 0 ? edition + mark : ~edition;  // the latter matches no later read
+  return SPANCLOCK_OK;
+} catch (const std::exception&) {
+  return SPANCLOCK_ERR_SYSTEM;
+}
+
+}  // namespace sc

@@ -1,0 +1,60 @@
+#pragma once
+
+// Unique, rising ids. Threads share nothing that they write, so none slows another.
+//
+// A thread's ids rise because it remembers its last time. They differ from all other threads' by
+// a random number, which a copy of the process must not go on using. So the number is drawn anew
+// after a fork, at each tick of the coarse clock, and at each new slot. A restore that the
+// hypervisor announces refuses reads until there is a new slot. Where a fork can't be noticed, each
+// id draws its own number.
+
+#include "library/reader/process_mark.h"
+#include "library/reader/reader.h"
+
+namespace sc {
+
+// All that a UUID has room for beside the nanoseconds.
+inline constexpr int kUniqueBits = 54;
+
+// One thread's ids in one timescale.
+struct IdStream {
+  uint64_t scope_key = 0;
+  uint64_t drawn_at = 0;  // the read's edition plus the process's mark
+  uint64_t unique = 0;
+  ClusterTime last;
+};
+
+// Apart for each scope, or the cluster's wide spans would push the ids of a site ahead.
+// The default model of thread-local storage would cost each id a call into the dynamic linker.
+[[gnu::tls_model("initial-exec")]] extern constinit thread_local PerScope<IdStream> id_streams;
+
+[[gnu::noinline]] int renew(IdStream& stream, uint64_t scope_key, uint64_t edition);
+
+// An id whose time is above `after`, and the span that was read for it. The SPANCLOCK_LARGEST_BATCH
+// numbers from its `unique` up are the caller's too.
+[[gnu::always_inline]] inline int next_id(Reader& reader, ClusterTime after, spanclock_id& out,
+                                          Span& span) {
+  // No healthy span is wider, so only a lead beyond this is worth a look at the limit.
+  constexpr Duration kUsualLead = 2 * kPromisedHalfWidth;
+
+  uint64_t edition = 0;
+  if (const int error = reader.read(span, edition); error != SPANCLOCK_OK) [[unlikely]]
+    return error;
+  IdStream& stream = id_streams[reader.scope()];
+  if (stream.drawn_at != edition + process_mark() || stream.scope_key != reader.scope_key())
+      [[unlikely]] {
+    if (const int error = renew(stream, reader.scope_key(), edition); error != SPANCLOCK_OK)
+      return error;
+  }
+  ClusterTime time = span.latest;
+  if (const ClusterTime floor = std::max(stream.last, after); time <= floor) [[unlikely]] {
+    if (floor - time > kUsualLead && (floor - span.earliest) / 2 >= reader.limit())
+      return SPANCLOCK_ERR_TOO_WIDE;
+    time = floor + 1ns;
+  }
+  stream.last = time;
+  out = {time.time_since_epoch().count(), stream.unique};
+  return SPANCLOCK_OK;
+}
+
+}  // namespace sc

@@ -1,0 +1,432 @@
+#include "library/reader/reader.h"
+
+#include <memory>
+
+#include "common/base/check.h"
+#include "common/time/wall_steps.h"
+#include "library/reader/c_types.h"
+
+namespace sc {
+namespace {
+
+int error_of(PageFault fault) {
+  switch (fault) {
+    case PageFault::missing:
+      return SPANCLOCK_ERR_NO_PAGE;
+    case PageFault::forbidden:
+      return SPANCLOCK_ERR_PERMISSION;
+    case PageFault::foreign:
+    case PageFault::truncated:
+    case PageFault::damaged:
+      return SPANCLOCK_ERR_BAD_PAGE;
+    case PageFault::version:
+      return SPANCLOCK_ERR_VERSION;
+    case PageFault::system:
+      break;
+  }
+  return SPANCLOCK_ERR_SYSTEM;
+}
+
+int error_of(Refusal refusal) {
+  switch (refusal) {
+    case Refusal::none:
+      return SPANCLOCK_OK;
+    case Refusal::too_wide:
+      return SPANCLOCK_ERR_TOO_WIDE;
+    case Refusal::clock_break:
+      return SPANCLOCK_ERR_CLOCK_BREAK;
+    case Refusal::not_synced:
+      break;
+  }
+  return SPANCLOCK_ERR_NOT_SYNCED;
+}
+
+}  // namespace
+
+Reader::~Reader() {
+  for (Attachment* next = attachment_.load(); next != nullptr;)
+    delete std::exchange(next, next->replaced);
+}
+
+int Reader::attach() try {
+  const ChecksThrow in_library;
+  Attachment* current = attachment_.load(std::memory_order_acquire);
+  auto page = PageView::open(path_);
+  if (!page) return error_of(page.error());
+  if (scope() != Scope::cluster && !page->has_scopes()) return SPANCLOCK_ERR_VERSION;
+  const auto notes = page->notes();
+  if (!notes) return error_of(notes.error());
+  auto source = ClockSource::open(notes->clock);
+  if (!source) return SPANCLOCK_ERR_NO_CLOCK;
+
+  const uint64_t key = clock_key_of(notes->clock);
+  if (current != nullptr && current->page.id() == page->id() && current->clock_key == key &&
+      current->page.has_scopes() == page->has_scopes() && current->source.same_as(*source))
+    return SPANCLOCK_OK;
+  const Twin<SlotRecord>* slot = &page->slot(scope());
+  auto fresh =
+      std::make_unique<Attachment>(std::move(*page), slot, 0, 0, std::move(*source), key, current);
+  // If this fails, another thread has just done the same.
+  if (attachment_.compare_exchange_strong(current, fresh.get(), std::memory_order_acq_rel))
+    std::ignore = fresh.release();
+  return SPANCLOCK_OK;
+} catch (const std::exception&) {
+  return SPANCLOCK_ERR_SYSTEM;
+}
+
+int Reader::load(Loaded& out, bool attached) {
+  for (;; attached = true) {
+    Attachment* attachment = attachment_.load(std::memory_order_acquire);
+    int error = SPANCLOCK_ERR_NOT_SYNCED;
+    if (attachment != nullptr) {
+      const PageView::Loaded loaded = attachment->page.load(scope());
+      const SlotRecord& record = loaded.record;
+      if (loaded.generation == 0) {
+        if (attached || !may_look_again()) return error;
+      } else if (!loaded.intact) {
+        error = SPANCLOCK_ERR_BAD_PAGE;
+      } else if (record.clock_key == attachment->clock_key &&
+                 (record.scope_key == 0 || attachment->page.has_scopes())) {
+        out = {loaded, attachment};
+        return SPANCLOCK_OK;
+      }
+    }
+    if (attached) return error;
+    if (const int failed = attach(); failed != SPANCLOCK_OK) return failed;
+  }
+}
+
+// Whether the slot is of the handle's timescale. An agent of format 1 doesn't say.
+int Reader::admit(const Loaded& loaded, bool for_good) {
+  const uint64_t key = loaded.record.scope_key;
+  if (key == 0 || key == choice_.key()) return SPANCLOCK_OK;
+  const auto scopes = loaded.attachment->page.scopes();
+  if (!scopes) return error_of(scopes.error());
+  if (const int error = choice_.find_in(*scopes); error != SPANCLOCK_OK) return error;
+  if (key != scopes->key(scope())) return SPANCLOCK_ERR_NOT_SYNCED;  // its slot is yet to come
+  return for_good ? choice_.settle_on(*scopes) : SPANCLOCK_OK;
+}
+
+int Reader::find_scope() {
+  Loaded loaded;
+  const int error = load(loaded, /*attached=*/true);
+  return error != SPANCLOCK_OK ? error : admit(loaded, false);
+}
+
+int Reader::scopes(ScopesRecord& out) {
+  Loaded loaded;
+  if (const int error = load(loaded); error != SPANCLOCK_OK) return error;
+  if (loaded.record.scope_key == 0) return SPANCLOCK_ERR_VERSION;
+  const auto scopes = loaded.attachment->page.scopes();
+  if (!scopes) return error_of(scopes.error());
+  out = *scopes;
+  return choice_.find_in(out);
+}
+
+bool Reader::confirm(Attachment& attachment, Look look, LocalTime counter,
+                     Duration coarse_wall) const {
+  const PageView::Loaded loaded = attachment.page.load(scope());
+  const SlotRecord& record = loaded.record;
+  const Slot& slot = record.slot;
+  const uint64_t checked = attachment.checked.load(std::memory_order_relaxed);
+  if (!look.current() || !loaded.intact || slot.era.id == 0 ||
+      record.clock_key != attachment.clock_key || record.scope_key != choice_.key() ||
+      (counter - slot.estimate.as_of > kIdle && look_is_due(coarse_wall)) ||
+      steps_mark(coarse_wall) + slot.baseline.oscillator != checked)
+    return false;
+  attachment.confirmed.store(coarse_wall.count() + look.generation(), std::memory_order_relaxed);
+  return true;
+}
+
+// Takes only the words that are needed, straight from the page.
+std::optional<SlotSpans> Reader::spans_at(LocalTime counter, const Attachment& attachment,
+                                          Scope scope, Look look) {
+  const uint64_t vm = look.field(offsetof(Slot, baseline.reading.markers.vm));
+  const auto as_of = look.field<LocalTime>(offsetof(Slot, estimate.as_of));
+  const Span estimate{look.field<ClusterTime>(offsetof(Slot, estimate.span.earliest)),
+                      look.field<ClusterTime>(offsetof(Slot, estimate.span.latest))};
+  const RateRange per_tick{look.field<Scale>(offsetof(Slot, per_tick.slow)),
+                           look.field<Scale>(offsetof(Slot, per_tick.fast))};
+  std::optional<Undelayed> held;
+  if (look.field(offsetof(SlotRecord, scope_key)) != 0 && attachment.page.has_scopes())
+    held = attachment.page.held(scope).load(look.generation()).held;
+  if (!look.current() || vm != attachment.source.vm_marker()) return std::nullopt;
+  const Duration elapsed = counter - as_of;
+  if (elapsed <= 0ns || elapsed > kLongestElapsed) return std::nullopt;
+  return SlotSpans(estimate, per_tick, held, elapsed, elapsed);
+}
+
+[[gnu::flatten]] bool Reader::span_at(LocalTime counter, const Attachment& attachment, Scope scope,
+                                      Look look, Span& out) const {
+  const auto refuse = look.field<Duration>(offsetof(Slot, era.refuse));
+  const auto spans = spans_at(counter, attachment, scope, look);
+  if (!spans) return false;
+  const SlotRead result = within_limit(
+      spans->both(), std::min(refuse - spans->gain, limit_.load(std::memory_order_relaxed)));
+  out = result.span;
+  return result.refusal == Refusal::none;
+}
+
+// Lets `read_cycles` serve the rest of this edition, if the agent vouches for the clock source.
+void Reader::draw_lines(Attachment& attachment, Look look, uint64_t edition) const {
+  // Longer, and the thread was held up between the clocks, which would blur the lines.
+  constexpr Duration kLongestPause = 250ns;
+  // A live agent moves the baseline once a second, or at each round if those are slower.
+  constexpr Duration kAgentGone = 10s;
+
+  if (!attachment.page.counter_is_cycles() || look.field(offsetof(SlotRecord, scope_key)) == 0)
+    return;
+  const EdgeLines::Terms terms{edition, look.field(offsetof(Slot, baseline.reading.markers.vm)),
+                               limit_.load()};
+  const uint64_t version = attachment.lines.version();
+  Span drawn;
+  // Drawing again what another thread has drawn would send all readers here once more.
+  if (attachment.lines.at(cycles_in_order(), terms, version, drawn)) return;
+
+  const uint64_t before = cycles_in_order();
+  const LocalTime counter{attachment.source.machine().counter()};
+  const auto cycles_paused = static_cast<int64_t>(cycles_in_order() - before);
+
+  const auto scale = look.field<int64_t>(offsetof(Slot, baseline.scale.per_cycle));
+  const Duration length = WitnessScale::times(EdgeLines::kCycles, scale);
+  const auto baseline = look.field<LocalTime>(offsetof(Slot, baseline.reading.counter));
+  const auto refuse = look.field<Duration>(offsetof(Slot, era.refuse));
+  if (!look.current() || cycles_paused < 0 ||
+      WitnessScale::times(cycles_paused, scale) > kLongestPause || length > 500ms ||
+      counter - baseline > kAgentGone)
+    return;
+  const auto first = spans_at(counter, attachment, scope(), look);
+  const auto middle = spans_at(counter + length / 2, attachment, scope(), look);
+  const auto last = spans_at(counter + length, attachment, scope(), look);
+  if (!first || !middle || !last) return;
+  // The edges of each span are straight or bend outward, so a chord holds. That of their
+  // intersection would not. So each line follows the span that is now the tighter on its side.
+  const Span end{(first->own.earliest > first->other.earliest ? last->own : last->other).earliest,
+                 (first->own.latest < first->other.latest ? last->own : last->other).latest};
+  // Near a bend the lines soon lie outside the exact span. They are then cut short, so that all
+  // handles agree to within 0.3 µs.
+  const Duration bow =
+      first->both().half_width() + end.half_width() - 2 * middle->both().half_width();
+  const bool straight = end == last->both() && bow < 20ns;
+  const Duration limit =
+      std::min(terms.limit, refuse - first->gain) - 2ns;  // for the lines' rounding
+  const SlotRead from = within_limit(first->both(), limit);
+  const SlotRead to = within_limit(end, limit);
+  if (from.refusal == Refusal::none && to.refusal == Refusal::none)
+    attachment.lines.draw(before + cycles_paused / 2, terms, version, from.span, to.span,
+                          straight ? EdgeLines::kCycles : EdgeLines::kCycles / 32);
+}
+
+// Reads the counter and the witness, and learns from the coarse wall clock that there was no
+// reboot, suspend or step. The hypervisor's marker is left to the caller. The order is as in
+// `read_cycles`: the kernel's read of the counter waits for all earlier loads.
+inline std::optional<Reader::Glance> Reader::glance(Attachment& attachment, Look look) const {
+  if (attachment.source.is_software()) return std::nullopt;
+  const LocalTime counter{attachment.source.machine().counter()};
+  const uint64_t witness = cycles();
+  const Duration coarse_wall = system_clock(CLOCK_REALTIME_COARSE);
+  const uint64_t edition = coarse_wall.count() + look.generation();
+  const Baseline baseline{0,
+                          {look.field<LocalTime>(offsetof(Slot, baseline.reading.counter)),
+                           look.field(offsetof(Slot, baseline.reading.witness))},
+                          {look.field<int64_t>(offsetof(Slot, baseline.scale.per_cycle))}};
+  const bool first = edition != attachment.confirmed.load(std::memory_order_relaxed);
+  if ((first && !confirm(attachment, look, counter, coarse_wall)) || !look.current() ||
+      !baseline.in_step(counter, witness))
+    return std::nullopt;
+  return Glance{counter, edition, first};
+}
+
+int Reader::read_both_clocks(Span& out, uint64_t& edition) {
+  Attachment* attachment = attachment_.load(std::memory_order_acquire);
+  if (attachment == nullptr) return read_in_full(out, edition);
+  const Look look(*attachment->slot);
+  const auto seen = glance(*attachment, look);
+  if (!seen || !span_at(seen->counter, *attachment, scope(), look, out))
+    return read_in_full(out, edition);
+  edition = seen->edition;
+  // Not at the first read of an edition, which on a host that reads little is the only one.
+  if (!seen->first) draw_lines(*attachment, look, edition);
+  return SPANCLOCK_OK;
+}
+
+// With every check.
+Reader::Checked Reader::read_record(const Attachment& attachment,
+                                    const PageView::Loaded& loaded) const {
+  const SlotRecord& record = loaded.record;
+  const ClockSource& source = attachment.source;
+  const Slot& slot = record.slot;
+  RawReading now = source.read();
+  // The boot id is there to expose a page from another boot, and one in memory is from this.
+  if (source.machine().boot_hidden && attachment.page.in_memory() && !source.is_software())
+    now.markers.boot = slot.baseline.reading.markers.boot;
+  const Duration limit = std::min(limit_.load(std::memory_order_relaxed), slot.era.refuse);
+  const SlotRead result = read_slot(slot, now, limit, loaded.held);
+
+  const Duration lost =
+      loaded.wall_steps ? lost_time(*loaded.wall_steps, source.wall_steps()) : 0ns;
+  if (lost == 0ns) return {result, now};
+  return {cover_step(result, slot, now, lost, limit), now, true};
+}
+
+int Reader::read_in_full(Span& out, uint64_t& edition) try {
+  const ChecksThrow in_library;
+  for (;;) {
+    Loaded loaded;
+    if (const int error = load(loaded); error != SPANCLOCK_OK) return error;
+    Attachment* attachment = loaded.attachment;
+    const Slot& slot = loaded.record.slot;
+    const ClockSource& source = attachment->source;
+
+    // Before the checks, so that a suspend after them changes it.
+    const Duration coarse_wall = system_clock(CLOCK_REALTIME_COARSE);
+    const int64_t steps = source.is_software() ? 0 : steps_mark(coarse_wall);
+    const auto [result, now, stepped] = read_record(*attachment, loaded);
+    const bool on_course = slot.baseline.instant(now).has_value();
+
+    // Clocks off course may mean that this process has moved to another namespace or machine.
+    const bool idle = slot.era.id == 0 || now.counter - slot.estimate.as_of > kIdle;
+    if ((idle || !on_course) && may_look_again() &&
+        (!on_course || page_was_replaced(*attachment)) && attach() == SPANCLOCK_OK &&
+        attachment_.load() != attachment)
+      continue;
+
+    if (const int error = admit(loaded, result.refusal == Refusal::none); error != SPANCLOCK_OK)
+      return error;
+    if (on_course && !stepped && !source.is_software())
+      attachment->checked.store(steps + slot.baseline.oscillator, std::memory_order_relaxed);
+    out = result.span;
+    edition = coarse_wall.count() + loaded.generation;
+    return error_of(result.refusal);
+  }
+} catch (const std::exception&) {
+  return SPANCLOCK_ERR_SYSTEM;
+}
+
+// The era is that of the span if the slot stayed the same throughout the read.
+int Reader::read_named(spanclock_reading& out) {
+  for (;;) {
+    const Attachment* attachment = attachment_.load(std::memory_order_acquire);
+    const auto look = attachment != nullptr ? std::optional(Look(*attachment->slot)) : std::nullopt;
+    Span span;
+    if (const int error = read(span); error != SPANCLOCK_OK) return error;
+    if (!look || attachment != attachment_.load(std::memory_order_acquire)) continue;
+    const uint64_t era = look->field(offsetof(Slot, era.id));
+    const uint64_t key = look->field(offsetof(SlotRecord, scope_key));
+    if (!look->current()) continue;
+    if (key == 0) return SPANCLOCK_ERR_VERSION;
+    out = {to_c(span), {choice_.cluster(), era, static_cast<uint8_t>(scope()), choice_.id()}};
+    return SPANCLOCK_OK;
+  }
+}
+
+int Reader::read_all(PerScope<spanclock_reading>& out) try {
+  const ChecksThrow in_library;
+  if (const int error = read_named(out[scope()]); error != SPANCLOCK_OK) return error;
+  Attachment& attachment = *attachment_.load(std::memory_order_acquire);
+  const auto scopes = attachment.page.scopes();
+  if (!scopes) return error_of(scopes.error());
+  if (const int error = choice_.find_in(*scopes); error != SPANCLOCK_OK) return error;
+
+  // The checks of the clocks hold for every slot on the same oscillator.
+  const Look own(*attachment.slot);
+  const OscillatorId oscillator = own.field(offsetof(Slot, baseline.oscillator));
+  const auto seen = glance(attachment, own);
+  for (const Scope kind : kScopes) {
+    if (kind == scope() || scopes->id(kind) == 0) continue;
+    const Look look(attachment.page.slot(kind));
+    const PageView::Loaded loaded =
+        attachment.page.load(kind);  // `span_at` fails if `look` is older
+    const SlotRecord& record = loaded.record;
+    if (record.scope_key != scopes->key(kind) || record.clock_key != attachment.clock_key ||
+        record.slot.era.id == 0 || !loaded.intact)
+      continue;
+    SlotRead other;
+    if (!seen || record.slot.baseline.oscillator != oscillator ||
+        !span_at(seen->counter, attachment, kind, look, other.span))
+      other = read_record(attachment, loaded).result;
+    if (other.refusal != Refusal::none) continue;
+    out[kind] = {
+        to_c(other.span),
+        {scopes->cluster, record.slot.era.id, static_cast<uint8_t>(kind), scopes->id(kind)}};
+  }
+  return SPANCLOCK_OK;
+} catch (const std::exception&) {
+  return SPANCLOCK_ERR_SYSTEM;
+}
+
+int Reader::read_utc(UtcSpan& out) {
+  PerScope<spanclock_reading> all;
+  const int error = scope() == Scope::cluster ? read_named(all.cluster()) : read_all(all);
+  if (error != SPANCLOCK_OK) return error;
+  const auto& [span, timescale] = all.cluster();
+  const auto utc = attachment_.load(std::memory_order_acquire)->page.utc();
+  if (!utc || utc->cluster != timescale.cluster || utc->era != timescale.era)
+    return SPANCLOCK_ERR_NO_UTC;
+  out = utc_of(span_of(span), utc->offset(), utc->real_per_cluster);
+  return out.half_width() > utc->refuse ? SPANCLOCK_ERR_NO_UTC : SPANCLOCK_OK;
+}
+
+Duration Reader::limit() const {
+  const Look look(*attachment_.load(std::memory_order_acquire)->slot);
+  return std::min(limit_.load(), look.field<Duration>(offsetof(Slot, era.refuse)));
+}
+
+bool Reader::look_is_due(Duration coarse_wall) const {
+  return std::chrono::abs(coarse_wall - last_look_.load(std::memory_order_relaxed)) >= kIdle;
+}
+
+bool Reader::may_look_again() {
+  const Duration now = system_clock(CLOCK_REALTIME_COARSE);
+  if (!look_is_due(now)) return false;
+  last_look_.store(now, std::memory_order_relaxed);
+  return true;
+}
+
+bool Reader::page_was_replaced(const Attachment& attachment) const {
+  const auto present = FileId::at(path_);
+  return present && present != attachment.page.id();
+}
+
+int Reader::read_monotonic(Span& out) {
+  // Loaded first: a center that another thread reaches later needn't hold this read up.
+  ClusterTime highest = highest_.center.load(std::memory_order_acquire);
+  if (const int error = read(out); error != SPANCLOCK_OK) return error;
+  if (out.center() < highest) {
+    const Duration half_width = highest - out.earliest;
+    if (half_width > limit()) return SPANCLOCK_ERR_TOO_WIDE;
+    out.latest = highest + half_width;
+  }
+  // A thread that loses a race sets the mark a little ahead. All reads until then only load it,
+  // instead of queueing to write it.
+  constexpr Duration kAheadInARace = 4us;
+  for (Duration ahead{}; highest < out.center(); ahead = kAheadInARace) {
+    if (highest_.center.compare_exchange_strong(highest, out.center() + ahead)) break;
+  }
+  return SPANCLOCK_OK;
+}
+
+int Reader::until_past(ClusterTime time, Duration& out) {
+  Span span;
+  if (const int error = read(span); error != SPANCLOCK_OK) return error;
+  out = until_past(time, span);
+  return SPANCLOCK_OK;
+}
+
+Duration Reader::until_past(ClusterTime time, const Span& span) const {
+  if (span.earliest > time) return 0ns;
+  // The lower edge moves slower than the counter, by 350 ppm at the default rates.
+  const Duration behind = std::min(time, span.earliest + kLongestElapsed) - span.earliest + 1ns;
+  const ClockSource& source = attachment_.load(std::memory_order_acquire)->source;
+  return std::max(source.machine_duration(behind + behind / 2048), 1ns);
+}
+
+int Reader::doubtful(DoubtfulWindow& out) {
+  Loaded loaded;
+  if (const int error = load(loaded); error != SPANCLOCK_OK) return error;
+  if (const int error = admit(loaded, false); error != SPANCLOCK_OK) return error;
+  out = loaded.record.slot.doubtful;
+  return SPANCLOCK_OK;
+}
+
+}  // namespace sc

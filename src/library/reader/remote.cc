@@ -1,0 +1,205 @@
+// The C interface for remote reads: sockets and patience around the pure RemoteRead.
+
+#include <array>
+#include <cstdio>
+#include <memory>
+
+#include "common/base/check.h"
+#include "library/reader/c_types.h"
+#include "library/reader/waits.h"
+#include "platform/config/key_files.h"
+#include "platform/config/node_config.h"
+#include "platform/os/entropy.h"
+#include "platform/os/resolve.h"
+#include "platform/os/udp.h"
+#include "protocol/client/remote_read.h"
+
+namespace sc {
+namespace {
+
+// Differs once a file has been replaced or written to.
+using FileEdition = std::tuple<FileId, time_t, long>;
+
+FileEdition edition_of(const Path& file) {
+  struct stat status{};
+  if (stat(file.c_str(), &status) != 0) return {};
+  return {FileId::of(status), status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+}
+
+// Each read has a socket of its own, so threads and forked children can't take each other's
+// replies.
+int converse(RemoteRead& read, const Address& local, const Deadline& deadline) {
+  auto socket = UdpSocket::open(local);
+  if (!socket) return SPANCLOCK_ERR_SYSTEM;
+  ReceiveBuffer buffer(4);
+  std::vector<Outgoing> out;
+  const auto now = [] { return LocalTime{system_clock(CLOCK_BOOTTIME)}; };
+  read.start(random_u64(), now(), out);
+  for (Deadline silence(read.patience()); !read.result();) {
+    if (!out.empty()) silence = Deadline(read.patience());
+    for (const Outgoing& packet : std::exchange(out, {})) socket->send(packet.to, packet.bytes);
+    const Duration left = deadline.left();
+    wait_readable(socket->fd(), std::max(std::min(left, silence.left()), 0ns));
+    for (const Received& packet : socket->receive(buffer)) read.on_packet(packet.bytes, now(), out);
+    if (read.result()) break;
+    if (read.lacks_scope()) return SPANCLOCK_ERR_NO_SCOPE;
+    if (left <= 0ns) return SPANCLOCK_ERR_TIMEOUT;
+    if (silence.left() > 0ns || !out.empty()) continue;
+    read.on_silence(now(), out);
+    silence = Deadline(read.patience());
+  }
+  return SPANCLOCK_OK;
+}
+
+class RemoteReader {
+ public:
+  RemoteReader(AgentConfig config, ClusterId cluster, std::vector<Address> seeds, std::string scope)
+      : config_(std::move(config)),
+        cluster_(cluster),
+        seeds_(std::move(seeds)),
+        scope_(std::move(scope)) {}
+  RemoteReader(const RemoteReader&) = delete;
+  RemoteReader& operator=(const RemoteReader&) = delete;
+  ~RemoteReader() {
+    for (auto& idle : idle_) delete idle.load();
+  }
+
+  int read(Duration timeout, spanclock_reading& out) {
+    RemoteSpan got;
+    if (const int error = ask(timeout, got); error != SPANCLOCK_OK) return error;
+    out = {to_c(got.span), {cluster_, got.era.id, static_cast<uint64_t>(got.scope), got.scope_id}};
+    return SPANCLOCK_OK;
+  }
+
+  int read_utc(Duration timeout, spanclock_utc& out) {
+    RemoteSpan got;
+    if (const int error = ask(timeout, got); error != SPANCLOCK_OK) return error;
+    if (!got.utc || got.utc->half_width() > got.era.refuse) return SPANCLOCK_ERR_NO_UTC;
+    out = utc_to_c(*got.utc);
+    return SPANCLOCK_OK;
+  }
+
+ private:
+  int ask(Duration timeout, RemoteSpan& out) {
+    const ChecksThrow in_library;
+    const Deadline deadline(timeout);
+    std::unique_ptr<Session> session = take_session();
+    if (const int error = load_keys(*session); error != SPANCLOCK_OK) {
+      put_back(std::move(session));
+      return error;
+    }
+    Address local = config_.listen.value_or(kAnyAddress);
+    local.port = 0;  // the agent may have that one
+    const int error = converse(session->read, local, deadline);
+    const auto result = session->read.result();
+    put_back(std::move(session));
+    if (!result)
+      return error == SPANCLOCK_ERR_NO_SCOPE && has_read_ ? SPANCLOCK_ERR_LEFT_SCOPE : error;
+    has_read_ = true;
+    out = *result;
+    return out.span.half_width() > out.era.refuse ? SPANCLOCK_ERR_TOO_WIDE : SPANCLOCK_OK;
+  }
+
+  // It remembers the site's servers, which saves later reads a round trip, and what it takes to
+  // know a stray.
+  struct Session {
+    RemoteRead read;
+    std::optional<FileEdition> keys_edition;
+  };
+
+  std::unique_ptr<Session> take_session() {
+    for (auto& idle : idle_) {
+      if (std::unique_ptr<Session> session{idle.exchange(nullptr)}) return session;
+    }
+    return std::make_unique<Session>(
+        Session{{{}, id_of(config_.site), seeds_, scope_, random_u64()}});
+  }
+
+  // Keys are loaded again when their file changes, so that they can rotate under a running reader.
+  int load_keys(Session& session) const {
+    const FileEdition edition = edition_of(config_.keys);
+    if (session.keys_edition == edition) return SPANCLOCK_OK;
+    auto keys = load_host_keys(config_.keys);
+    if (!keys) return SPANCLOCK_ERR_CONFIG;
+    if (keys->cluster != cluster_) return SPANCLOCK_ERR_OTHER_CLUSTER;
+    session.read.set_keys(std::move(*keys));
+    session.keys_edition = edition;
+    return SPANCLOCK_OK;
+  }
+
+  void put_back(std::unique_ptr<Session> session) {
+    for (auto& idle : idle_)
+      if (session) session.reset(idle.exchange(session.release()));
+  }
+
+  const AgentConfig config_;
+  const ClusterId cluster_;
+  const std::vector<Address> seeds_;
+  const std::string scope_;
+  std::atomic<bool> has_read_ = false;
+  std::array<std::atomic<Session*>, 16> idle_{};  // no lock, so a fork can't find one held
+};
+
+}  // namespace
+}  // namespace sc
+
+struct spanclock_remote {  // NOLINT(readability-identifier-naming): the C name
+  sc::RemoteReader reader;
+  sc::RemoteReader utc_reader;  // in the cluster's scope
+};
+
+extern "C" {
+
+int spanclock_remote_open(const char* config, spanclock_remote** out, char* reason,
+                          uint64_t reason_size) {
+  return spanclock_remote_open_scope(config, nullptr, out, reason, reason_size);
+}
+
+int spanclock_remote_open_scope(const char* config, const char* scope, spanclock_remote** out,
+                                char* reason, uint64_t reason_size) try {
+  if (out == nullptr) return SPANCLOCK_ERR_ARGUMENT;
+  const sc::ChecksThrow in_library;
+  const auto refuse = [&](const std::string& why) {
+    if (reason != nullptr) std::snprintf(reason, reason_size, "%s", why.c_str());
+    return SPANCLOCK_ERR_CONFIG;
+  };
+  const auto loaded = sc::load_agent_config(config != nullptr ? config : sc::kDefaultAgentConfig);
+  if (!loaded) return refuse(loaded.error());
+  const auto keys = sc::load_host_keys(loaded->keys);
+  if (!keys) return refuse(keys.error());
+  const auto [seeds, problems] = sc::resolve_all(loaded->seeds);
+  if (seeds.empty())
+    return refuse(problems.empty() ? "the configuration has no seeds" : problems.back());
+  *out = new spanclock_remote{{*loaded, keys->cluster, seeds, scope != nullptr ? scope : "cluster"},
+                              {*loaded, keys->cluster, seeds, "cluster"}};
+  return SPANCLOCK_OK;
+} catch (const std::exception&) {
+  return SPANCLOCK_ERR_SYSTEM;
+}
+
+int spanclock_remote_read(spanclock_remote* remote, int64_t timeout_ns,
+                          spanclock_reading* out) try {
+  if (remote == nullptr || out == nullptr) return SPANCLOCK_ERR_ARGUMENT;
+  return remote->reader.read(sc::Duration{timeout_ns}, *out);
+} catch (const std::exception&) {
+  return SPANCLOCK_ERR_SYSTEM;
+}
+
+int spanclock_remote_now(spanclock_remote* remote, int64_t timeout_ns, spanclock_span* out) {
+  if (out == nullptr) return SPANCLOCK_ERR_ARGUMENT;
+  spanclock_reading reading{};
+  const int error = spanclock_remote_read(remote, timeout_ns, &reading);
+  if (error == SPANCLOCK_OK) *out = reading.span;
+  return error;
+}
+
+int spanclock_remote_now_utc(spanclock_remote* remote, int64_t timeout_ns, spanclock_utc* out) try {
+  if (remote == nullptr || out == nullptr) return SPANCLOCK_ERR_ARGUMENT;
+  return remote->utc_reader.read_utc(sc::Duration{timeout_ns}, *out);
+} catch (const std::exception&) {
+  return SPANCLOCK_ERR_SYSTEM;
+}
+
+void spanclock_remote_close(spanclock_remote* remote) { delete remote; }
+
+}  // extern "C"

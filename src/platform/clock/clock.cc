@@ -1,0 +1,104 @@
+#include "platform/clock/clock.h"
+
+#include <thread>
+
+#include "platform/clock/source.h"
+#include "platform/os/entropy.h"
+
+namespace sc {
+namespace {
+
+// Enough for some 10 ppm. The guard does better with every later reading.
+constexpr Duration kFirstMeasurement = 4ms;
+
+Result<OscillatorGuard> new_guard(const ClockSource& source) {
+  const RawReading first = source.read();
+  if (source.is_software()) return OscillatorGuard(first, WitnessScale{}, random_u64());
+  std::this_thread::sleep_for(kFirstMeasurement);
+  const RawReading second = source.read();
+  const auto scale = WitnessScale::measure(first, second);
+  if (!scale) return fail("the CPU's cycle counter doesn't advance, so it can't witness the clock");
+  return OscillatorGuard(second, *scale, random_u64());
+}
+
+}  // namespace
+
+ThreadClock::ThreadClock(std::shared_ptr<const ClockSource> source) : source_(std::move(source)) {}
+
+std::optional<Instant> ThreadClock::now(const Baseline& baseline) const {
+  return baseline.instant(source_->read());
+}
+
+// The sample comes before the reading, so that the check of the reading vouches for the sample.
+std::optional<Instant> ThreadClock::now_after_packets(const Baseline& baseline) {
+  const WallSample sample = source_->machine().sample_wall();
+  const auto instant = now(baseline);
+  note(sample, instant.value_or(Instant{}));
+  return instant;
+}
+
+void ThreadClock::note(const WallSample& sample, const Instant& instant) {
+  // A jump may lie between a new oscillator's first reading and the sample just before it.
+  const bool unbroken = instant.oscillator == noted_.oscillator;
+  if (!unbroken) history_.clear();
+  history_.add(unbroken ? sample : source_->machine().sample_wall());
+  noted_ = instant;
+}
+
+LocalTime ThreadClock::received(Duration stamp) const {
+  return std::min(source_->from_machine(history_.no_earlier(stamp)), noted_.ticks);
+}
+
+LocalTime ThreadClock::sent(Duration stamp, LocalTime before_send) const {
+  if (before_send < source_->from_machine(history_.start())) return before_send;
+  const auto left = history_.no_later(stamp);
+  if (!left) return before_send;
+  return std::max(before_send, std::min(source_->from_machine(*left), noted_.ticks));
+}
+
+Clock::Clock(std::shared_ptr<ClockSource> source, const OscillatorGuard& guard)
+    : source_(std::move(source)), own_(source_), guard_(guard) {}
+
+Result<Clock> Clock::open(const ClockOptions& options, const std::optional<Baseline>& saved) {
+  ClockSource opened = TRY(ClockSource::open(options));
+  auto source = std::make_shared<ClockSource>(std::move(opened));
+  if (saved && saved->oscillator != 0 && saved->valid() && !saved->broken(source->read()))
+    return Clock(std::move(source), OscillatorGuard(*saved, random_u64()));
+  const OscillatorGuard guard = TRY(new_guard(*source));
+  return Clock(std::move(source), guard);
+}
+
+Clock::Reading Clock::read() {
+  const ClockSource& source = *source_;
+  const WallSample sample = source.machine().sample_wall();
+  const RawReading raw = source.read();
+  // Every copy restored from one snapshot would otherwise draw the same id for its next oscillator.
+  const bool restored = raw.markers.vm != baseline().reading.markers.vm;
+  if (restored) guard_ = OscillatorGuard(baseline(), random_u64() ^ raw.witness);
+  const auto seen = guard_.observe(raw);
+  own_.note(sample, seen.instant);
+  return {seen.instant, seen.parting, sample.wall + source.wall_error(), restored};
+}
+
+bool Clock::adopt_vmclock() {
+  if (!source_->adopt_vmclock()) return false;
+  Baseline baseline = guard_.baseline();
+  baseline.reading.markers.vm = source_->vm_marker();
+  guard_ = OscillatorGuard(baseline, random_u64());
+  return true;
+}
+
+Duration ThreadClock::wall_steps() const { return source_->wall_steps(); }
+
+uint64_t Clock::boot() const { return source_->read().markers.boot; }
+
+Duration Clock::until(LocalTime deadline) const {
+  const ClockSource& source = *source_;
+  const LocalTime now = source.from_machine(source.machine().counter());
+  if (deadline <= now) return 0ns;
+  return std::min<Duration>(source.machine_duration(std::min(deadline, now + 1h) - now), 1h);
+}
+
+const ClockOptions& Clock::options() const { return source_->options(); }
+
+}  // namespace sc

@@ -1,0 +1,101 @@
+#pragma once
+
+// A node's clocks, as its daemon sees them: real or software, guarded, and with packet stamps.
+//
+// Two instants with the same oscillator id lie on one unbroken run of the counter, as far as the
+// witness and the machine's markers can tell. Packet stamps err only outward, arrivals late and
+// departures early, so they can shorten a round trip but never below the truth.
+
+#include <memory>
+#include <optional>
+
+#include "common/base/result.h"
+#include "common/time/oscillator.h"
+#include "platform/clock/options.h"
+#include "platform/clock/wall_history.h"
+
+namespace sc {
+
+class ClockSource;
+
+// One thread's view of the clocks. It follows a baseline from `Clock`, and changes nothing shared.
+class ThreadClock {
+ public:
+  explicit ThreadClock(std::shared_ptr<const ClockSource> source);
+
+  // The present instant, or nothing if the clocks have left the baseline's oscillator.
+  std::optional<Instant> now(const Baseline& baseline) const;
+  // The same, and it lets stamps be converted. Call it after every batch taken from a socket.
+  std::optional<Instant> now_after_packets(const Baseline& baseline);
+
+  // The sum of the wall clock's steps against the counter. Only its changes mean anything.
+  Duration wall_steps() const;
+
+  // Stamps are the kernel's, on the machine's CLOCK_REALTIME, and were taken from the socket before
+  // the last `now_after_packets`. Results are on that instant's oscillator, and not after it.
+
+  // Never before the packet arrived.
+  LocalTime received(Duration stamp) const;
+  // Never after the packet left. `before_send` was read on the same oscillator before sending.
+  LocalTime sent(Duration stamp, LocalTime before_send) const;
+
+ private:
+  friend class Clock;
+  void note(const WallSample& sample, const Instant& instant);
+
+  std::shared_ptr<const ClockSource> source_;
+  Instant noted_;
+  WallHistory history_;
+};
+
+// For one thread: an agent's only one, or a server's control thread.
+class Clock {
+ public:
+  struct Reading {
+    Instant instant;
+    std::optional<Parting> parting;  // see OscillatorGuard::Observation
+    Duration wall{};                 // the node's wall clock, since the Unix epoch
+    // VMClock has announced a restore or a migration, so this process may have run on from here
+    // before, and forgotten it.
+    bool restored = false;
+  };
+
+  // With `saved`, the last process's `baseline()`, the oscillator keeps its id if it is unbroken.
+  // Without, real clocks take 4 ms to measure the witness's scale.
+  static Result<Clock> open(const ClockOptions& options,
+                            const std::optional<Baseline>& saved = std::nullopt);
+
+  // Call it for every event, after taking packets and stamps from the socket.
+  Reading read();
+  const Baseline& baseline() const { return guard_.baseline(); }
+
+  // Call it every few seconds. It starts to watch a VMClock that has become usable since `open`,
+  // and then returns true. The oscillator goes on, but `options` and `baseline` have changed, and
+  // older baselines no longer hold.
+  bool adopt_vmclock();
+
+  // As in ThreadClock, as of the last `read`.
+  LocalTime received(Duration stamp) const { return own_.received(stamp); }
+  LocalTime sent(Duration stamp, LocalTime before_send) const {
+    return own_.sent(stamp, before_send);
+  }
+
+  ThreadClock for_thread() const { return ThreadClock(own_.source_); }
+  Duration wall_steps() const { return own_.wall_steps(); }
+  // The node's boot id; a software clock has its own.
+  uint64_t boot() const;
+  // How long to sleep, by the machine's timers, from now until the counter reads `deadline`.
+  // At least zero and at most an hour.
+  Duration until(LocalTime deadline) const;
+  // The options with defaults settled and paths made absolute, as they go on the page.
+  const ClockOptions& options() const;
+
+ private:
+  Clock(std::shared_ptr<ClockSource> source, const OscillatorGuard& guard);
+
+  std::shared_ptr<ClockSource> source_;
+  ThreadClock own_;
+  OscillatorGuard guard_;
+};
+
+}  // namespace sc

@@ -1,0 +1,135 @@
+#include "platform/clock/machine.h"
+
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
+#include <atomic>
+#include <cstdlib>
+
+#include "common/base/number.h"
+#include "platform/clock/mapping.h"
+#include "platform/os/files.h"
+
+namespace sc {
+namespace {
+
+// Reads that should be simultaneous are repeated until they fit in this, or this often.
+constexpr Duration kTight = 1us;
+constexpr int kTries = 16;
+constexpr const char* kBootId = "/proc/sys/kernel/random/boot_id";
+
+template <class T>
+struct Bracketed {
+  Duration before;
+  T value;
+  Duration after;
+
+  Duration width() const { return after - before; }
+  Duration middle() const { return before + width() / 2; }
+};
+
+// A value read between two readings of a clock. Preemption shows as a wide bracket.
+auto bracketed(clockid_t clock, const auto& read) {
+  const auto once = [&] { return Bracketed{system_clock(clock), read(), system_clock(clock)}; };
+  auto best = once();
+  for (int tries = 1; tries < kTries && best.width() > kTight; ++tries) {
+    const auto next = once();
+    if (next.width() < best.width()) best = next;
+  }
+  return best;
+}
+
+// The boot id is a random UUID, so its first 16 digits will do.
+Result<uint64_t> boot_id() {
+  auto text = read_file(kBootId);
+  if (!text) return fail("{}; /proc must be mounted", text.error());
+  std::erase(*text, '-');
+  const auto id =
+      text->size() < 16 ? std::nullopt : parse_number<uint64_t>(text->substr(0, 16), 16);
+  if (!id) return fail("{} holds no boot id", kBootId);
+  return *id;
+}
+
+// From a line "CLOCK SECONDS NANOSECONDS".
+Duration namespace_offset(const std::string& table, std::string_view clock) {
+  const size_t at = table.find(clock);
+  if (at == std::string::npos) return 0ns;
+  char* rest = nullptr;
+  const std::chrono::seconds seconds{std::strtoll(table.c_str() + at + clock.size(), &rest, 10)};
+  return seconds + Duration{std::strtoll(rest, nullptr, 10)};
+}
+
+// The offsets of this process's time namespace; empty for the machine's own.
+//
+// A process's `timens_offsets` shows the namespace that its children will get, which is another
+// once it has called `unshare`. The offsets are then taken from an ancestor that hands ours down.
+Result<std::string> namespace_offsets() {
+  constexpr ino_t kFirstNamespace = 0xeffffffa;  // the kernel's PROC_TIME_INIT_INO
+  const auto own = FileId::at("/proc/self/ns/time");
+  if (!own || own->inode == kFirstNamespace) return "";  // older kernels have no namespaces
+  for (Path process = "/proc/self";;) {
+    if (FileId::at(process / "ns/time_for_children") == own)
+      return read_file(process / "timens_offsets");
+    constexpr std::string_view kParent = "\nPPid:";
+    const std::string status = read_file(process / "status").value_or("");
+    const size_t at = status.find(kParent);
+    if (at == std::string::npos)
+      return fail("no process shows the offsets of this one's time namespace");
+    process = fmt::format("/proc/{}", std::strtol(&status[at + kParent.size()], nullptr, 10));
+  }
+}
+
+}  // namespace
+
+bool counter_is_cycles() {
+  static std::atomic<bool> answer = false;
+  static std::atomic<Duration> expiry = Duration::min();
+  if (const Duration now = system_clock(CLOCK_MONOTONIC_COARSE); now >= expiry.load()) {
+    answer =
+        read_file("/sys/devices/system/clocksource/clocksource0/current_clocksource") == "tsc\n";
+    expiry = now + 1s;
+  }
+  return answer;
+}
+
+Result<Machine> Machine::identify() {
+  const uint64_t boot = TRY(boot_id());
+  const std::string offsets = TRY(namespace_offsets());
+  struct statfs filesystem{};
+  const bool hidden = statfs(kBootId, &filesystem) == 0 && filesystem.f_type != PROC_SUPER_MAGIC;
+  return Machine{boot, namespace_offset(offsets, "monotonic"),
+                 namespace_offset(offsets, "boottime"), hidden};
+}
+
+RawReading Machine::read() const {
+  const auto witness = bracketed(CLOCK_MONOTONIC_RAW, cycles_in_order);
+  // After the clocks, so that a suspend before they were read can't be missed.
+  const auto boottime = bracketed(CLOCK_MONOTONIC, [] { return system_clock(CLOCK_BOOTTIME); });
+  const Duration suspended =
+      (boottime.value - boottime_offset) - (boottime.middle() - monotonic_offset);
+  return {LocalTime{witness.middle() - monotonic_offset},
+          witness.value,
+          witness.width() / 2 + 1ns,
+          {boot, suspended, 0}};
+}
+
+Duration Machine::wall_steps() const {
+  for (;;) {
+    const Duration coarse_wall = system_clock(CLOCK_REALTIME_COARSE);
+    const Duration steps{steps_mark(coarse_wall)};
+    if (coarse_wall == system_clock(CLOCK_REALTIME_COARSE)) return steps + monotonic_offset;
+  }
+}
+
+WallSample Machine::sample_wall() const {
+  // The coarse wall clock is the same afterwards only if there was neither a tick nor a step.
+  for (;;) {
+    const Duration coarse_wall = system_clock(CLOCK_REALTIME_COARSE);
+    const int64_t steps = steps_mark(coarse_wall);
+    const auto wall = bracketed(CLOCK_MONOTONIC_RAW, [] { return system_clock(CLOCK_REALTIME); });
+    if (coarse_wall == system_clock(CLOCK_REALTIME_COARSE))
+      return {wall.value, wall.before - monotonic_offset, wall.after - monotonic_offset, steps};
+  }
+}
+
+}  // namespace sc

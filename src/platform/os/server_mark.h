@@ -1,0 +1,16 @@
+#pragma once
+
+// Lets a process find out whether a server of its cluster runs on the same machine. The mark is a
+// name among the abstract Unix sockets, so it needs no file, and goes when the server does.
+
+#include <cstdint>
+
+#include "platform/os/fd.h"
+
+namespace sc {
+
+// The mark lasts as long as the descriptor. Of several servers, the first one holds it.
+Fd mark_server(uint64_t cluster);
+bool server_runs_here(uint64_t cluster);
+
+}  // namespace sc

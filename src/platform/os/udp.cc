@@ -1,0 +1,295 @@
+#include "platform/os/udp.h"
+
+#include <linux/errqueue.h>
+#include <linux/net_tstamp.h>
+#include <netinet/udp.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "platform/os/entropy.h"
+#include "platform/os/files.h"
+#include "platform/os/socket_address.h"
+
+namespace sc {
+namespace {
+
+constexpr size_t kMostAwaited = 256;
+constexpr size_t kSendBatch = 32;
+
+// Room for the control messages of one datagram.
+struct alignas(cmsghdr) Ancillary {
+  std::array<uint8_t, 160> bytes;
+};
+
+template <class T>
+T payload_of(cmsghdr* message) {
+  T value{};
+  std::memcpy(&value, CMSG_DATA(message), sizeof(T));
+  return value;
+}
+
+void read_ancillary(msghdr& header, Received& out) {
+  for (cmsghdr* item = CMSG_FIRSTHDR(&header); item != nullptr; item = CMSG_NXTHDR(&header, item)) {
+    if (item->cmsg_level == SOL_SOCKET && item->cmsg_type == SCM_TIMESTAMPING) {
+      const auto time = payload_of<timespec>(item);  // the software stamp is the first of three
+      const Duration stamp = std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
+      if (stamp != 0ns) out.stamp = stamp;
+    } else if (item->cmsg_level == IPPROTO_IP && item->cmsg_type == IP_PKTINFO) {
+      out.to = Address::v4(ntohl(payload_of<in_pktinfo>(item).ipi_spec_dst.s_addr), 0).ip;
+    } else if (item->cmsg_level == IPPROTO_IPV6 && item->cmsg_type == IPV6_PKTINFO) {
+      out.to = payload_of<Ip>(item);
+    }
+  }
+}
+
+// What a msghdr for sending points to.
+class Envelope {
+ public:
+  msghdr address(const Sending& sending, bool ipv6, bool stamped) {
+    to_ = SocketAddress(sending.to, ipv6);
+    vector_ = {const_cast<uint8_t*>(sending.bytes.data()), sending.bytes.size()};
+    used_ = 0;
+    if (stamped) add(SOL_SOCKET, SO_TIMESTAMPING, uint32_t{SOF_TIMESTAMPING_TX_SOFTWARE});
+    if (sending.from != Ip{}) add_source(sending.from, ipv6);
+    return {.msg_name = to_.raw(),
+            .msg_namelen = to_.size,
+            .msg_iov = &vector_,
+            .msg_iovlen = 1,
+            .msg_control = used_ == 0 ? nullptr : ancillary_.bytes.data(),
+            .msg_controllen = used_};
+  }
+
+ private:
+  void add_source(const Ip& from, bool ipv6) {
+    if (ipv6) {
+      add(IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = std::bit_cast<in6_addr>(from)});
+      return;
+    }
+    in_pktinfo info{};
+    std::memcpy(&info.ipi_spec_dst, &from[kIpv4Offset], sizeof(in_addr));
+    add(IPPROTO_IP, IP_PKTINFO, info);
+  }
+
+  template <class T>
+  void add(int level, int type, const T& value) {
+    const cmsghdr header{.cmsg_len = CMSG_LEN(sizeof(T)), .cmsg_level = level, .cmsg_type = type};
+    uint8_t* at = &ancillary_.bytes[used_];
+    std::memset(at, 0, CMSG_SPACE(sizeof(T)));
+    std::memcpy(at, &header, sizeof(header));
+    std::memcpy(at + CMSG_LEN(0), &value, sizeof(T));
+    used_ += CMSG_SPACE(sizeof(T));
+  }
+
+  SocketAddress to_;
+  iovec vector_{};
+  Ancillary ancillary_;
+  size_t used_ = 0;
+};
+
+// A transmit stamp comes back with its packet, and is matched by content. The kernel's own ids are
+// no safe way: a failed send may or may not use one up, and a stamp put to the wrong datagram makes
+// a span too narrow. In both families the destination ends right before the UDP header.
+size_t fingerprint(ByteView ip_tail, uint16_t port, ByteView payload) {
+  const std::hash<std::string_view> hash;
+  return (hash(as_text(ip_tail)) * 31 + port) * 31 + hash(as_text(payload));
+}
+
+std::optional<size_t> fingerprint_in_packet(ByteView packet, size_t payload_size) {
+  if (packet.size() < payload_size + sizeof(udphdr) + sizeof(in_addr)) return std::nullopt;
+  const ByteView tail = packet.last(sizeof(in_addr) + sizeof(udphdr) + payload_size);
+  udphdr header{};
+  std::memcpy(&header, &tail[sizeof(in_addr)], sizeof(header));
+  if (ntohs(header.len) != sizeof(udphdr) + payload_size) return std::nullopt;
+  return fingerprint(tail.first(sizeof(in_addr)), ntohs(header.dest), tail.last(payload_size));
+}
+
+bool set_option(const Fd& fd, int level, int name, int value) {
+  return setsockopt(fd.get(), level, name, &value, sizeof(value)) == 0;
+}
+
+bool configure(const Fd& fd, const Address& local, bool ipv6, const UdpOptions& options) {
+  // A kernel without stamps costs width, and nothing else.
+  if (options.stamps) {
+    set_option(fd, SOL_SOCKET, SO_TIMESTAMPING,
+               SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_SOFTWARE);
+  }
+  if (options.receive_bytes > 0) set_option(fd, SOL_SOCKET, SO_RCVBUF, options.receive_bytes);
+  if (options.sharing == Sharing::further && !set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1))
+    return false;
+  if (local.ip != Ip{} && local.ip != Address::v4(INADDR_ANY, 0).ip) return true;
+  return ipv6 ? set_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0) &&
+                    set_option(fd, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1)
+              : set_option(fd, IPPROTO_IP, IP_PKTINFO, 1);
+}
+
+Fd udp_fd(bool ipv6) {
+  return Fd(socket(ipv6 ? AF_INET6 : AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+}
+
+}  // namespace
+
+struct ReceiveBuffer::Slots {
+  struct Slot {
+    SocketAddress from;
+    iovec vector;
+    Ancillary ancillary;
+    std::array<uint8_t, kLargestDatagram> bytes;
+  };
+
+  explicit Slots(size_t count) : slots(count), headers(count), received(count) {
+    for (size_t n = 0; n < count; ++n) {
+      slots[n].vector = {slots[n].bytes.data(), slots[n].bytes.size()};
+      rearm(n);
+    }
+  }
+
+  void rearm(size_t n) {
+    headers[n].msg_hdr = {.msg_name = slots[n].from.raw(),
+                          .msg_namelen = sizeof(sockaddr_in6),
+                          .msg_iov = &slots[n].vector,
+                          .msg_iovlen = 1,
+                          .msg_control = slots[n].ancillary.bytes.data(),
+                          .msg_controllen = sizeof(Ancillary)};
+  }
+
+  std::vector<Slot> slots;
+  std::vector<mmsghdr> headers;
+  std::vector<Received> received;
+};
+
+ReceiveBuffer::ReceiveBuffer(size_t datagrams) : slots_(std::make_unique<Slots>(datagrams)) {}
+ReceiveBuffer::ReceiveBuffer(ReceiveBuffer&&) noexcept = default;
+ReceiveBuffer& ReceiveBuffer::operator=(ReceiveBuffer&&) noexcept = default;
+ReceiveBuffer::~ReceiveBuffer() = default;
+size_t ReceiveBuffer::capacity() const { return slots_->slots.size(); }
+
+Result<UdpSocket> UdpSocket::open(const Address& local, const UdpOptions& options) {
+  bool ipv6 = !local.is_v4();
+  Fd fd = udp_fd(ipv6);
+  if (!fd && errno == EAFNOSUPPORT && local.ip == Ip{}) {
+    ipv6 = false;
+    fd = udp_fd(ipv6);
+  }
+  SocketAddress bound(local, ipv6);
+  if (!fd || !configure(fd, local, ipv6, options) || bind(fd.get(), bound.raw(), bound.size) != 0 ||
+      getsockname(fd.get(), bound.raw(), &bound.size) != 0 ||
+      (options.sharing == Sharing::first && !set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1))) {
+    return fail("can't listen on UDP {}: {}", local.text(), last_error());
+  }
+  return UdpSocket(std::move(fd), bound.address(), ipv6);
+}
+
+// Dissolving the association gives up a port that the kernel picked, and keeps one that was asked
+// for, in which case `bind` fails. Should `bind` find none free, the next send picks one.
+void UdpSocket::change_port() {
+  const sockaddr nobody{.sa_family = AF_UNSPEC};
+  SocketAddress bound({local_.ip, 0}, ipv6_);
+  if (connect(fd(), &nobody, sizeof(nobody)) == 0 && bind(fd(), bound.raw(), bound.size) == 0 &&
+      getsockname(fd(), bound.raw(), &bound.size) == 0) {
+    local_ = bound.address();
+  }
+}
+
+std::span<const Received> UdpSocket::receive(ReceiveBuffer& buffer) const {
+  auto& room = *buffer.slots_;
+  const auto count = static_cast<size_t>(
+      std::max(0, recvmmsg(fd(), room.headers.data(), room.headers.size(), 0, nullptr)));
+  for (size_t n = 0; n < count; ++n) {
+    mmsghdr& header = room.headers[n];
+    const size_t size = (header.msg_hdr.msg_flags & MSG_TRUNC) != 0 ? 0 : header.msg_len;
+    room.received[n] = {.from = room.slots[n].from.address(),
+                        .bytes = {room.slots[n].bytes.data(), size}};
+    read_ancillary(header.msg_hdr, room.received[n]);
+    room.rearm(n);
+  }
+  return {room.received.data(), count};
+}
+
+bool UdpSocket::await_stamp(const Address& to, ByteView bytes, uint64_t tag) {
+  const size_t print = fingerprint(ByteView{to.ip}.subspan(kIpv4Offset), to.port, bytes);
+  // The stamps of two equal datagrams could be mistaken for each other.
+  if (std::ranges::find(awaited_, print, &Awaited::fingerprint) != awaited_.end()) return false;
+  if (awaited_.size() == kMostAwaited) awaited_.erase(awaited_.begin());
+  awaited_.push_back({tag, bytes.size(), print});
+  return true;
+}
+
+bool UdpSocket::send(const Address& to, ByteView bytes, uint64_t tag, const Ip& from) {
+  if (!ipv6_ && !to.is_v4()) return false;
+  Envelope envelope;
+  const msghdr header =
+      envelope.address({to, bytes, from}, ipv6_, tag != 0 && await_stamp(to, bytes, tag));
+  return sendmsg(fd(), &header, 0) >= 0;
+}
+
+size_t UdpSocket::send(std::span<const Sending> batch) const {
+  size_t taken = 0;
+  std::array<Envelope, kSendBatch> envelopes;
+  std::array<mmsghdr, kSendBatch> headers;
+  while (!batch.empty()) {
+    size_t count = 0;
+    for (; count < kSendBatch && !batch.empty(); batch = batch.subspan(1)) {
+      if (!ipv6_ && !batch.front().to.is_v4()) continue;
+      headers[count].msg_hdr = envelopes[count].address(batch.front(), ipv6_, false);
+      ++count;
+    }
+    // The call stops at the first datagram that fails. Step over that one.
+    for (size_t next = 0; next < count; ++next) {
+      const int sent = std::max(0, sendmmsg(fd(), &headers[next], count - next, 0));
+      next += sent;
+      taken += sent;
+    }
+  }
+  return taken;
+}
+
+std::optional<TransmitStamp> UdpSocket::next_transmit_stamp() {
+  std::array<uint8_t, kLargestDatagram + 256> bytes;  // with the link's, IP's and UDP's headers
+  Ancillary ancillary;
+  iovec vector{bytes.data(), bytes.size()};
+  while (true) {
+    msghdr header{.msg_iov = &vector,
+                  .msg_iovlen = 1,
+                  .msg_control = ancillary.bytes.data(),
+                  .msg_controllen = sizeof(ancillary)};
+    const ssize_t size = recvmsg(fd(), &header, MSG_ERRQUEUE);
+    if (size < 0) return std::nullopt;
+    Received packet{.bytes = {bytes.data(), static_cast<size_t>(size)}};
+    read_ancillary(header, packet);
+    const auto found = std::ranges::find_if(awaited_, [&](const Awaited& awaited) {
+      return fingerprint_in_packet(packet.bytes, awaited.size) == awaited.fingerprint;
+    });
+    if (found == awaited_.end() || !packet.stamp) continue;
+    const uint64_t tag = found->tag;
+    awaited_.erase(found);
+    return TransmitStamp{tag, *packet.stamp};
+  }
+}
+
+Result<std::vector<Address>> free_server_addresses(const Address& ip, size_t count) {
+  constexpr uint64_t kFirstPort = 10'000;
+  constexpr uint64_t kPortsEach = 3;
+  constexpr uint64_t kBlocks = 7'500;
+  std::vector<Address> found;
+  std::string error = "too many servers";
+  const uint64_t start = random_u64() % kBlocks;
+  for (uint64_t n = 0; n < kBlocks && found.size() < count; ++n) {
+    const Address first{ip.ip,
+                        static_cast<uint16_t>(kFirstPort + (start + n) % kBlocks * kPortsEach)};
+    const auto all_free =
+        UdpSocket::open(first)
+            .and_then([&](const UdpSocket&) { return UdpSocket::open(first.control()); })
+            .and_then([&](const UdpSocket&) { return UdpSocket::open(first.control().control()); });
+    if (all_free) {
+      found.push_back(first);
+    } else {
+      error = all_free.error();
+    }
+  }
+  if (found.size() < count) return fail("found no free ports for {} servers: {}", count, error);
+  return found;
+}
+
+}  // namespace sc

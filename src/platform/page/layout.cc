@@ -1,0 +1,129 @@
+#include "platform/page/layout.h"
+
+#include <cerrno>
+
+#include "common/wire/codec.h"
+
+namespace sc {
+
+uint64_t clock_key_of(const ClockOptions& clock) {
+  uint64_t key = 0xcbf29ce484222325;  // FNV-1a
+  for (const uint8_t byte : encode(clock)) key = (key ^ byte) * 0x100000001b3;
+  return key | 1;
+}
+
+uint64_t ScopesRecord::key(Scope scope) const {
+  const uint64_t kind = static_cast<uint8_t>(scope);
+  return (std::rotl(cluster * 0x9e3779b97f4a7c15, 23) + id(scope)) * 0x9e3779b97f4a7c15 << 2 |
+         (kind + 1);
+}
+
+tl::expected<PageView, PageFault> PageView::open(const std::string& path) {
+  auto file = Mapping::read_only(path);
+  if (file) return of(std::move(*file));
+  switch (file.error()) {
+    case ENOENT:
+    case ENOTDIR:
+    case ENAMETOOLONG:
+    case ELOOP:
+      return tl::unexpected(PageFault::missing);
+    case EACCES:
+    case EPERM:
+      return tl::unexpected(PageFault::forbidden);
+    case ENODEV:
+    case ENXIO:
+      return tl::unexpected(PageFault::foreign);
+    default:
+      return tl::unexpected(PageFault::system);
+  }
+}
+
+tl::expected<PageView, PageFault> PageView::of(std::shared_ptr<const Mapping> file) {
+  if (file->size() < sizeof(PageHeader)) return tl::unexpected(PageFault::truncated);
+  const PageHeader& header = *file->at<const PageHeader>();
+  if (header.magic != kPageMagic) return tl::unexpected(PageFault::foreign);
+  if (header.oldest_version != kOldestPageVersion) return tl::unexpected(PageFault::version);
+  if (file->size() < std::max<size_t>(header.size, sizeof(FirstPart)))
+    return tl::unexpected(PageFault::truncated);
+  PageView view;
+  view.file_ = std::move(file);
+  return view;
+}
+
+tl::expected<ScopesRecord, PageFault> PageView::scopes() const {
+  if (!has_scopes()) return ScopesRecord{};
+  auto [record, generation] = file_->at<const PageLayout>()->second.scopes.load();
+  if (generation == 0) return ScopesRecord{};
+  if (record.checksum != checksum_of(record)) return tl::unexpected(PageFault::damaged);
+  for (ScopesRecord::Name& name : record.names.all) name.back() = '\0';
+  return record;
+}
+
+// The agent writes the sum of the steps after the slots that cover them, so it is read first.
+PageView::Loaded PageView::load(Scope scope) const {
+  const auto steps = wall_steps();
+  for (;;) {
+    const Twin<SlotRecord>::Look look(slot(scope));
+    const SlotRecord record = look.whole();
+    const bool has_more = record.scope_key != 0 && has_scopes();
+    const HeldRecord more = has_more ? held(scope).load(look.generation()) : HeldRecord{};
+    if (!look.current()) continue;
+    if (!has_more) return {record, std::nullopt, {}, look.generation(), sc::intact(record)};
+    return {record,
+            more.held,
+            more.estimate,
+            look.generation(),
+            sc::intact(record) && more.checksum == checksum_of(more) &&
+                more.slot_checksum == record.checksum && reasonable(more.held) &&
+                reasonable(more.estimate),
+            steps};
+  }
+}
+
+std::optional<Duration> PageView::wall_steps() const {
+  if (!has_scopes()) return std::nullopt;
+  const auto [record, generation] = file_->at<const PageLayout>()->second.wall_steps.load();
+  if (generation == 0) return std::nullopt;
+  return std::clamp(record.sum, -kLargestDuration, kLargestDuration);
+}
+
+tl::expected<Notes, PageFault> PageView::notes() const {
+  const auto [record, generation] = file_->at<const FirstPart>()->notes.load();
+  if (generation == 0) return Notes{};
+  if (record.checksum != checksum_of(record) || record.size > record.bytes.size())
+    return tl::unexpected(PageFault::damaged);
+  auto notes = decode<Notes>(ByteView(record.bytes).first(record.size));
+  if (!notes) return tl::unexpected(PageFault::damaged);
+  notes->memory = record.memory;
+  return std::move(*notes);
+}
+
+tl::expected<PageContents, PageFault> PageView::contents() const {
+  const auto [first, first_held, estimate, generation, whole, steps] = load(Scope::cluster);
+  if (generation != 0 && !whole) return tl::unexpected(PageFault::damaged);
+  auto written = notes();
+  if (!written) return tl::unexpected(written.error());
+  const auto named = scopes();
+  if (!named) return tl::unexpected(named.error());
+
+  PageContents contents{generation != 0 ? first.slot : Slot{}, std::move(written->clock),
+                        std::move(written->agent), written->memory, steps};
+  contents.slots.cluster() = {contents.slot, first_held, estimate};
+  // An agent of format 1 leaves the second part as it finds it.
+  if (!has_scopes() || first.scope_key != named->key(Scope::cluster)) return contents;
+  contents.scopes = {named->cluster, named->ids};
+  if (const auto record = utc();
+      record && record->cluster == named->cluster && record->era == first.slot.era.id)
+    contents.utc = record->offset();
+  for (const Scope scope : {Scope::region, Scope::site}) {
+    contents.scopes.names[scope] = named->names[scope].data();
+    const Loaded loaded = load(scope);
+    const SlotRecord& record = loaded.record;
+    if (loaded.intact && record.scope_key == named->key(scope) &&
+        record.slot.baseline.oscillator == first.slot.baseline.oscillator)
+      contents.slots[scope] = {record.slot, loaded.held, loaded.estimate};
+  }
+  return contents;
+}
+
+}  // namespace sc

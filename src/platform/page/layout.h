@@ -1,0 +1,195 @@
+#pragma once
+
+// The bytes of the page. docs/internals/page.md says how they are written and read.
+
+#include <array>
+#include <cstddef>
+
+#include "platform/clock/mapping.h"
+#include "platform/clock/twin.h"
+#include "platform/page/page.h"
+
+namespace sc {
+
+inline constexpr uint64_t kPageMagic = 0x4b434c434e415053;  // "SPANCLCK"
+inline constexpr uint32_t kPageVersion = 2;
+// A later format only adds to the page, so a library that knows this one can still read it.
+inline constexpr uint32_t kOldestPageVersion = 1;
+
+struct SlotRecord {
+  Slot slot;
+  uint64_t clock_key = 0;  // of the ClockOptions whose readings these are
+  uint64_t scope_key = 0;  // ScopesRecord::key of its scope; 0 from an agent of format 1
+  uint64_t checksum = 0;
+};
+
+// Completes the slot of the same generation.
+struct HeldRecord {
+  Undelayed held;
+  Span estimate;
+  uint64_t slot_checksum = 0;
+  uint64_t checksum = 0;
+};
+
+struct ScopesRecord {
+  using Name = std::array<char, 64>;  // ends in a zero
+
+  uint64_t cluster = 0;
+  PerScope<ScopeId> ids;
+  PerScope<Name> names;
+  std::array<uint64_t, 3> spare{};
+  uint64_t checksum = 0;
+
+  bool operator==(const ScopesRecord&) const = default;
+  bool known() const { return ids.cluster() != 0; }
+  ScopeId id(Scope scope) const { return scope == Scope::cluster ? kClusterScope : ids[scope]; }
+  // One word for the cluster and the scope, which ties a slot to this record. Never 0.
+  uint64_t key(Scope scope) const;
+};
+
+struct UtcRecord {
+  uint64_t cluster = 0;
+  uint64_t era = 0;  // 0: there is no offset
+  ClusterTime at;
+  Duration least{};
+  Duration most{};
+  uint64_t leap = 0;
+  RateRange real_per_cluster;
+  Duration refuse{};
+  uint64_t checksum = 0;
+
+  UtcOffset offset() const { return {at, least, most, leap != 0}; }
+};
+
+struct NotesRecord {
+  uint64_t size = 0;
+  std::array<uint8_t, 1680> bytes{};  // an encoded `Notes`
+  PageMemory memory{};
+  uint64_t checksum = 0;
+};
+
+struct Notes {
+  ClockOptions clock;
+  Bytes agent;
+  PageMemory memory{};  // lies beside the encoded part
+
+  void fields(auto& visit) { visit(clock, agent); }
+};
+
+struct PageHeader {
+  uint64_t magic = kPageMagic;
+  uint32_t oldest_version = kOldestPageVersion;
+  uint32_t size = 8192;
+  uint64_t version = kPageVersion;  // 0 in format 1
+};
+
+// All of format 1.
+struct FirstPart {
+  PageHeader header;
+  Twin<SlotRecord> slot;  // the cluster's
+  Twin<NotesRecord> notes;
+};
+
+// What format 2 adds.
+struct StepsRecord {
+  Duration sum{};
+  LocalTime unused{-kLargestTicks};  // until this, readers of release 0.2.0 leave a step uncovered
+};
+
+struct SecondPart {
+  Twin<ScopesRecord> scopes;
+  Twin<SlotRecord> region;
+  Twin<SlotRecord> site;
+  std::atomic<uint64_t> counter_is_cycles;  // 1 if the agent last found that to be so
+  Twin<StepsRecord> wall_steps;
+  PerScope<Companion<HeldRecord>> held;
+  Twin<UtcRecord> utc;
+  std::array<uint8_t, 1592> spare;
+  uint64_t end;  // kPageMagic, by which the writer knows that the file is still whole
+};
+
+struct PageLayout {
+  FirstPart first;
+  SecondPart second;
+};
+
+static_assert(sizeof(SlotRecord) == 192 && sizeof(FirstPart) == 4096 &&
+              sizeof(PageLayout) == PageHeader{}.size);
+
+static_assert(offsetof(PageLayout, second.held) == 5760 &&
+              offsetof(PageLayout, second.utc) == 6336);
+
+// Where in the file a scope's slot lies.
+inline constexpr PerScope<size_t> kSlotOffsets{{offsetof(PageLayout, first.slot),
+                                                offsetof(PageLayout, second.region),
+                                                offsetof(PageLayout, second.site)}};
+
+// Over every word but the last, which holds it. The oldest version is mixed in, so that a reader
+// with the page already mapped notices a format that it can't read.
+template <class Record>
+uint64_t checksum_of(const Record& record) {
+  const auto words = std::bit_cast<std::array<uint64_t, sizeof(Record) / 8>>(record);
+  uint64_t sum = kPageMagic + kOldestPageVersion;
+  for (size_t i = 0; i + 1 < words.size(); ++i)
+    sum = std::rotl(sum, 23) + words[i] * 0x9e3779b97f4a7c15;
+  return sum;
+}
+
+inline bool intact(const SlotRecord& record) {
+  return record.checksum == checksum_of(record) && record.slot.valid();
+}
+
+// Never 0.
+uint64_t clock_key_of(const ClockOptions& clock);
+
+enum class PageFault : uint8_t { missing, forbidden, foreign, truncated, damaged, version, system };
+
+// A page, mapped for reading.
+class PageView {
+ public:
+  static tl::expected<PageView, PageFault> open(const std::string& path);
+  static tl::expected<PageView, PageFault> of(std::shared_ptr<const Mapping> file);
+
+  FileId id() const { return file_->id(); }
+  // False if the page was of format 1 when it was mapped. Only the cluster has a slot then.
+  bool has_scopes() const { return file_->size() >= sizeof(PageLayout); }
+  const Twin<SlotRecord>& slot(Scope scope) const {
+    return *file_->at<const Twin<SlotRecord>>(kSlotOffsets[scope]);
+  }
+  const Companion<HeldRecord>& held(Scope scope) const {
+    return file_->at<const PageLayout>()->second.held[scope];
+  }
+  struct Loaded {
+    SlotRecord record;
+    std::optional<Undelayed> held;  // an agent of format 1 writes none
+    Span estimate;
+    uint64_t generation = 0;  // 0: never written
+    bool intact = false;
+    std::optional<Duration> wall_steps;  // that it covers, at least
+  };
+  Loaded load(Scope scope) const;
+  bool in_memory() const { return file_->in_memory(); }
+  bool counter_is_cycles() const {
+    return has_scopes() && file_->at<const PageLayout>()->second.counter_is_cycles.load(
+                               std::memory_order_relaxed) == 1;
+  }
+  // The sum of the wall clock's steps that the slots cover. Nothing before the agent's first.
+  std::optional<Duration> wall_steps() const;
+  // Nothing unless the page has an intact one.
+  std::optional<UtcRecord> utc() const {
+    if (!has_scopes()) return std::nullopt;
+    const UtcRecord record = file_->at<const PageLayout>()->second.utc.load().value;
+    if (record.era == 0 || record.checksum != checksum_of(record) || !record.offset().reasonable())
+      return std::nullopt;
+    return record;
+  }
+  // These give empty values until an agent has written them.
+  tl::expected<ScopesRecord, PageFault> scopes() const;
+  tl::expected<Notes, PageFault> notes() const;
+  tl::expected<PageContents, PageFault> contents() const;
+
+ private:
+  std::shared_ptr<const Mapping> file_;
+};
+
+}  // namespace sc

@@ -1,0 +1,221 @@
+#include "platform/page/page.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <thread>
+
+#include "common/base/check.h"
+#include "common/wire/codec.h"
+#include "platform/clock/machine.h"
+#include "platform/os/fd.h"
+#include "platform/page/layout.h"
+
+namespace sc {
+namespace {
+
+const char* wording(PageFault fault) {
+  switch (fault) {
+    case PageFault::missing:
+      return "does not exist; is spanclock-agent running?";
+    case PageFault::forbidden:
+      return "may not be read by this user";
+    case PageFault::foreign:
+      return "is not a Spanclock page";
+    case PageFault::truncated:
+      return "is too short to be a Spanclock page";
+    case PageFault::damaged:
+      return "is damaged; restart spanclock-agent";
+    case PageFault::version:
+      return "was written by another version of Spanclock";
+    case PageFault::system:
+      break;
+  }
+  return "can't be mapped";
+}
+
+using PageWords = std::array<uint64_t, sizeof(PageLayout) / 8>;
+
+// Writing, unlike growing the file, makes a full disk an error now and not a SIGBUS later.
+// The header comes last, so that it never claims more than the file has.
+bool write_page(int fd, const PageWords& words = {}) {
+  const PageHeader header;
+  errno = ENOSPC;  // what a short write means
+  return std::cmp_equal(pwrite(fd, words.data(), sizeof words, 0), sizeof words) &&
+         std::cmp_equal(pwrite(fd, &header, sizeof header, 0), sizeof header);
+}
+
+// The lock belongs to the open file, which the mapping keeps open. Unlike `flock`, it has a kind
+// that only those who may write the file can take.
+bool lock_for_writing(const Fd& fd) {
+  struct flock whole{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  return fcntl(fd.get(), F_OFD_SETLK, &whole) == 0;
+}
+
+bool locked_by_a_writer(const Fd& fd) {
+  struct flock whole{.l_type = F_RDLCK, .l_whence = SEEK_SET};
+  return fcntl(fd.get(), F_OFD_GETLK, &whole) != 0 || whole.l_type != F_UNLCK;
+}
+
+// The page appears whole and locked or not at all, and never replaces one that appeared meanwhile.
+Result<Fd> create(const std::string& path) {
+  std::string draft = path + ".XXXXXX";
+  Fd fd(mkostemp(draft.data(), O_CLOEXEC));
+  if (!fd) return fail("can't create the page {}: {}", path, last_error());
+  Result<> made;
+  if (!lock_for_writing(fd) || fchmod(fd.get(), 0644) != 0 || !write_page(fd.get()) ||
+      link(draft.c_str(), path.c_str()) != 0)
+    made = fail("can't create the page {}: {}", path, last_error());
+  unlink(draft.c_str());
+  return made.map([&] { return std::move(fd); });
+}
+
+// Extends a page of format 1. Makes a blank page of one that is cut short or of a format that can't
+// be read, of an empty file, or of the zeros that a power cut can leave. Anything else may be
+// someone's data.
+Result<> make_usable(int fd, const std::string& path) {
+  struct stat status{};
+  PageWords words{};
+  if (fstat(fd, &status) != 0 || !S_ISREG(status.st_mode) ||
+      pread(fd, words.data(), sizeof words, 0) < 0)
+    return fail("{} is not an ordinary file, so it can't be the page", path);
+  const bool ours = words[0] == kPageMagic;
+  const bool readable = ours && static_cast<uint32_t>(words[1]) == kOldestPageVersion &&
+                        std::cmp_greater_equal(status.st_size, sizeof(FirstPart));
+  if (!ours && (words != PageWords{} || std::cmp_greater(status.st_size, sizeof words)))
+    return fail("{} is not a Spanclock page; move it away or choose another path", path);
+  if (!write_page(fd, readable ? words : PageWords{}))
+    return fail("can't write the page {}: {}", path, last_error());
+  return {};
+}
+
+Result<Fd> claim(const std::string& path, Duration patience) {
+  Fd fd(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
+  if (!fd && errno == ENOENT) return create(path);
+  if (!fd) return fail("can't open the page {}: {}", path, last_error());
+  for (Duration waited{}; locked_by_a_writer(fd) && waited < patience; waited += 10ms)
+    std::this_thread::sleep_for(10ms);
+  const bool locked = lock_for_writing(fd);
+  if (!locked && errno != EAGAIN && errno != EACCES)
+    return fail("can't lock the page {}: {}", path, last_error());
+  if (!locked && locked_by_a_writer(fd)) return fail("another agent is writing the page {}", path);
+  TRY(make_usable(fd.get(), path));
+  if (locked) return fd;
+  // Any user can hold a read lock, and must not keep the agent out. Readers follow to a new file.
+  unlink(path.c_str());
+  return create(path);
+}
+
+}  // namespace
+
+std::string page_path(const std::string& path) {
+  if (!path.empty()) return path;
+  const char* chosen = secure_getenv("SPANCLOCK_PAGE");
+  return chosen != nullptr && *chosen != '\0' ? chosen : kDefaultPage;
+}
+
+Result<PageContents> read_page(const std::string& path) {
+  auto contents = PageView::open(path).and_then(&PageView::contents);
+  if (!contents) return fail("{} {}", path, wording(contents.error()));
+  if (contents->clock == ClockOptions{} && contents->slot.baseline.oscillator == 0)
+    return fail("no agent has written to the page {} yet", path);
+  return std::move(*contents);
+}
+
+PageWriter::PageWriter(std::shared_ptr<Mapping> file)
+    : file_(std::move(file)), faults_(Mapping::faults()) {}
+
+Result<PageWriter> PageWriter::open(const std::string& path, Duration patience) {
+  const auto fd = TRY(claim(path, patience));
+  const auto file = Mapping::of(fd.get(), true);
+  if (!file) return fail("can't map the page {}: {}", path, error_text(file.error()));
+
+  PageWriter writer(*file);
+  (*file)->at<PageLayout>()->second.end = kPageMagic;
+  auto found = PageView::of(*file).and_then(&PageView::contents);
+  if (found && found->slot.baseline.oscillator != 0) writer.found_ = std::move(*found);
+  return writer;
+}
+
+bool PageWriter::is_at(const std::string& path) const {
+  return !dropped_ && FileId::at(path) == file_->id();
+}
+
+bool PageWriter::drop_if_damaged() {
+  // A cut within a memory page zeroes the rest of it, and causes no fault.
+  const PageLayout& page = *file_->at<PageLayout>();
+  const bool whole = page.first.header.magic == kPageMagic && page.second.end == kPageMagic;
+  if (dropped_ || (whole && faults_ == Mapping::faults())) return false;
+  file_->detach();
+  return dropped_ = true;
+}
+
+Result<> PageWriter::name_clock(const ClockOptions& clock) {
+  if (encode(Notes{clock, Bytes(kLargestNotes)}).size() > sizeof(NotesRecord::bytes))
+    return fail("the paths of the software clock and the VMClock may be 458 bytes long in all");
+  encoded_clock_ = encode(clock);
+  clock_key_ = clock_key_of(clock);
+  const PageContents left =
+      PageView::of(file_).and_then(&PageView::contents).value_or(PageContents{});
+  write_notes(left.notes, left.memory);
+  return {};
+}
+
+void PageWriter::publish(const PageScopes& scopes, const PerScope<DelayedSlot>& slots) {
+  check(clock_key_ != 0, "the clock is named before a slot is published");
+  ScopesRecord named{scopes.cluster, scopes.ids};
+  for (const Scope scope : kScopes)
+    scopes.names[scope].copy(named.names[scope].data(), sizeof(ScopesRecord::Name) - 1);
+  named.checksum = checksum_of(named);
+  // Before the slots, so that a reader who finds a new key in one can look it up.
+  Twin<ScopesRecord>& twin = file_->at<PageLayout>()->second.scopes;
+  if (twin.load().value != named) twin.store(named);
+  file_->at<PageLayout>()->second.counter_is_cycles.store(counter_is_cycles() ? 1 : 0,
+                                                          std::memory_order_relaxed);
+  for (const Scope scope : kScopes) {
+    const auto& [slot, held, estimate] = slots[scope];
+    check(held || slot.era.id == 0, "a slot with a span has both parts");
+    SlotRecord record{slot, clock_key_, named.key(scope)};
+    record.checksum = checksum_of(record);
+    HeldRecord more{held.value_or(Undelayed{}), estimate, record.checksum};
+    more.checksum = checksum_of(more);
+    Twin<SlotRecord>& place = *file_->at<Twin<SlotRecord>>(kSlotOffsets[scope]);
+    file_->at<PageLayout>()->second.held[scope].store(place.next_generation(), more);
+    place.store(record);
+  }
+}
+
+void PageWriter::publish_utc(uint64_t cluster, const Era& era, const UtcOffset& offset) {
+  UtcRecord record{cluster,
+                   era.id,
+                   offset.at,
+                   offset.least,
+                   offset.most,
+                   offset.leap ? 1U : 0U,
+                   era.rates().real_per_cluster,
+                   era.refuse};
+  record.checksum = checksum_of(record);
+  file_->at<PageLayout>()->second.utc.store(record);
+}
+
+void PageWriter::publish_wall_steps(Duration sum) {
+  file_->at<PageLayout>()->second.wall_steps.store({sum});
+}
+
+void PageWriter::write_notes(ByteView notes, const PageMemory& memory) {
+  check(clock_key_ != 0, "the clock is named before notes are written");
+  check(notes.size() <= kLargestNotes, "the notes fit the page");
+  // As `encode(Notes)` would, but an agent does this every round, so it allocates nothing.
+  const auto count = std::bit_cast<std::array<uint8_t, 2>>(static_cast<uint16_t>(notes.size()));
+  NotesRecord record{.memory = memory};
+  for (const ByteView part : {ByteView(encoded_clock_), ByteView(count), notes}) {
+    std::ranges::copy(part, record.bytes.begin() + record.size);
+    record.size += part.size();
+  }
+  record.checksum = checksum_of(record);
+  file_->at<FirstPart>()->notes.store(record);
+}
+
+}  // namespace sc

@@ -1,0 +1,95 @@
+#pragma once
+
+// The shared-memory page from an agent to its readers. docs/internals/page.md has the layout.
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "common/base/bytes.h"
+#include "common/base/result.h"
+#include "common/time/scope.h"
+#include "common/time/slot.h"
+#include "platform/clock/options.h"
+#include "protocol/utc/offset.h"
+
+namespace sc {
+
+inline constexpr const char* kDefaultPage = "/run/spanclock/page";
+// The agent's notes: its diagnostics, in its own encoding.
+inline constexpr size_t kLargestNotes = 1216;
+// What the agent leaves for its successor alone. Zeros until one has written it.
+using PageMemory = std::array<uint8_t, 64>;
+
+// `path`, or if that is empty $SPANCLOCK_PAGE, or else the default.
+std::string page_path(const std::string& path);
+
+// Whose time the slots hold.
+struct PageScopes {
+  uint64_t cluster = 0;  // its id; 0 on a page of format 1
+  // All 0 until a server has told the agent. After that, 0 means that the host has no such scope.
+  PerScope<ScopeId> ids;
+  PerScope<std::string> names;  // for people; the page keeps 63 bytes of each
+
+  bool operator==(const PageScopes&) const = default;
+};
+
+struct PageContents {
+  Slot slot;  // the cluster's
+  ClockOptions clock;
+  Bytes notes;
+  PageMemory memory{};
+  std::optional<Duration> wall_steps;  // the sum of those that the slots cover
+  PageScopes scopes;
+  PerScope<DelayedSlot> slots;
+  std::optional<UtcOffset> utc;  // of the cluster's slot
+};
+
+// One consistent copy of each part, for tools. It is an error if no agent has written the page.
+Result<PageContents> read_page(const std::string& path);
+
+class Mapping;
+
+// Holds the page's lock through its one mapping, and no file descriptor.
+class PageWriter {
+ public:
+  // Creates the page, or takes over the one that is there, in place. Fails if another writer holds
+  // it for `patience`, or if the file is something else. Readers see no change until the first
+  // `publish`.
+  static Result<PageWriter> open(const std::string& path, Duration patience = 0s);
+
+  // What the last agent left, if anything. Give `slot.baseline` to Clock::open: `slot.estimate`
+  // still holds if the first reading is on that baseline's oscillator.
+  const std::optional<PageContents>& found() const { return found_; }
+
+  // False once the file has been deleted, replaced or dropped, so that new readers would miss it.
+  bool is_at(const std::string& path) const;
+  // If the file may have been cut short or overwritten, this lets go of it, so that `open` can mend
+  // it. Later writes then reach nobody. It says so only once. See Mapping::survive_faults.
+  bool drop_if_damaged();
+
+  // Names the clocks (Clock::options()). Call it before `publish`, and when they change.
+  Result<> name_clock(const ClockOptions& clock);
+  // A few stores, and once a second a look at the clock source. Publish again whenever the
+  // oscillator changes.
+  void publish(const PageScopes& scopes, const PerScope<DelayedSlot>& slots);
+  // It names its timescale and never goes wrong with age, so it needn't keep step with the slots.
+  void publish_utc(uint64_t cluster, const Era& era, const UtcOffset& offset);
+  // The sum of the wall clock's steps, after the slots that cover them.
+  void publish_wall_steps(Duration sum);
+  // At most kLargestNotes bytes.
+  void write_notes(ByteView notes, const PageMemory& memory = {});
+
+ private:
+  explicit PageWriter(std::shared_ptr<Mapping> file);
+
+  std::shared_ptr<Mapping> file_;
+  std::optional<PageContents> found_;
+  Bytes encoded_clock_;
+  uint64_t clock_key_ = 0;
+  uint64_t faults_;  // of the process, when the file was mapped
+  bool dropped_ = false;
+};
+
+}  // namespace sc

@@ -1,0 +1,88 @@
+#pragma once
+
+// One agent with its socket, clocks and page. No call blocks, so a process can run thousands.
+
+#include <array>
+#include <functional>
+#include <memory>
+
+#include "platform/clock/clock.h"
+#include "platform/config/node_config.h"
+#include "platform/os/seeds.h"
+#include "platform/os/udp.h"
+#include "platform/page/page.h"
+#include "programs/agent_daemon/card_keeper.h"
+#include "programs/agent_daemon/port_watch.h"
+#include "protocol/agent/agent.h"
+
+namespace sc {
+
+class AgentDriver {
+ public:
+  // The first timer is due at once.
+  static Result<std::unique_ptr<AgentDriver>> open(const AgentConfig& config);
+
+  // Takes up new keys, seeds and poll. After an error the old ones stay.
+  Result<> reload(const AgentConfig& config, HostKeys keys);
+  // The same, but it waits for the key file.
+  Result<> reload(const AgentConfig& config);
+
+  // Both POLLIN and POLLERR call for `on_readable`, which also does what `on_timer` would.
+  int fd() const { return socket_.fd(); }
+  void on_readable() { step(true); }
+  void on_timer() { step(agent_.awaits_replies()); }
+  Duration until_timer() const;
+  // If not zero, requests have just left. Sleep this long without watching the socket, then call
+  // `on_readable`: one wake-up takes all replies, and their kernel stamps make up for the wait.
+  Duration nap() const { return nap_; }
+
+  // Called with each report that goes on the page.
+  std::function<void(const AgentReport&)> on_report;
+
+ private:
+  struct Sent {
+    uint64_t tag = 0;  // 0: its stamp is not awaited
+    Instant before;
+  };
+  struct Opened;
+
+  explicit AgentDriver(Opened&& opened);
+  void resume(const PageContents& left);
+  void set_seeds();
+  void step(bool receive);
+  Instant read_clock();
+  bool receive_batch(Outbox& out);
+  void publish_slot(const AgentReport& report, const Doubt& doubt);
+  void close_doubt(const AgentReport& report);
+  void renew_page();
+  void update_card(const AgentReport& report);
+  void publish(bool anew = false);
+
+  std::string site_;
+  std::string page_path_;
+  PageWriter page_;
+  Clock clock_;
+  UdpSocket socket_;
+  PortWatch port_watch_;
+  bool port_worn_ = false;  // change it before the next round
+  SeedList seeds_;
+  CardKeeper card_;
+  std::vector<Address> remembered_;  // the last agent's servers, in case the seeds are gone
+  std::shared_ptr<const AgentSetup> setup_;
+  Instant now_;
+  Agent agent_;
+  Published published_;
+  std::optional<UtcOffset> published_utc_;
+  PerScope<SlotChain> chains_;
+  Baseline published_baseline_;
+  DoubtfulWindow inherited_;
+  ClusterTime doubt_closed_;  // where the agent ends its latest doubt
+  ClusterTime doubt_lasted_;  // and where it ended for readers
+  std::array<Sent, 16> sent_{};
+  size_t sends_ = 0;
+  uint64_t next_look_up_ = 0;  // in rounds, as is the next
+  uint64_t next_page_check_ = 0;
+  Duration nap_{};
+};
+
+}  // namespace sc

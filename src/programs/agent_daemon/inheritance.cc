@@ -1,0 +1,66 @@
+#include "programs/agent_daemon/inheritance.h"
+
+#include "common/wire/codec.h"
+
+namespace sc {
+namespace {
+
+// Notes of version 1 end in twelve of these.
+struct FirstSource {
+  ServerId id = 0;
+  Address address;
+  std::array<uint8_t, 26> figures{};
+
+  void fields(auto& visit) { visit(id, address, figures); }
+};
+
+std::vector<Address> servers_in(ByteView notes, uint8_t version) {
+  std::vector<Address> servers;
+  const auto add = [&](const auto& sources) {
+    for (const auto& source : sources) {
+      if (source.id != 0) servers.push_back(source.address);
+    }
+  };
+  if (version == 1) {
+    std::array<FirstSource, 12> sources;
+    Decoder{notes.last(std::min(notes.size(), encode(sources).size()))}(sources);
+    add(sources);
+  } else if (const auto decoded = decode<AgentNotes>(notes)) {
+    add(decoded->report.sources);
+  }
+  return servers;
+}
+
+}  // namespace
+
+std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, SiteId site) {
+  // Notes of every version begin with these two.
+  uint8_t version = 0;
+  ClusterId theirs = 0;
+  Decoder{left.notes}(version, theirs);
+  if (theirs != cluster) return std::nullopt;
+
+  Inheritance inheritance{{left.slot.era, left.slot.baseline.oscillator},
+                          {},
+                          left.slot.doubtful,
+                          servers_in(left.notes, version)};
+  Decoder{left.memory}(inheritance.published.memory);
+  inheritance.published.wall_steps = left.wall_steps;
+  // By name, since a site with no server has no id on the page.
+  const bool same_scopes = id_of(left.scopes.names[Scope::site]) == site;
+  for (const Scope scope : kScopes) {
+    HeldTime& time = inheritance.published.times[scope];
+    const Slot slot = left.slots[scope].undelayed();
+    if (same_scopes) time.id = left.scopes.ids[scope];
+    if ((!same_scopes && scope != Scope::cluster) || slot.era.id == 0 || slot.era != left.slot.era)
+      continue;
+    time.estimate = slot.estimate;
+    // Hosts that are not yet upgraded read undelayed time. Until it syncs, this one covers both.
+    if (!left.slots[scope].held)
+      time.estimate->span = delayed(slot.estimate.span, slot.era.rates());
+    inheritance.slots[scope] = left.slots[scope];
+  }
+  return inheritance;
+}
+
+}  // namespace sc

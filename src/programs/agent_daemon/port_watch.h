@@ -1,0 +1,42 @@
+#pragma once
+
+// A NAT or a firewall can go on dropping one flow for as long as it is used. An agent can't tell
+// that from a dead server, so while silence keeps it from syncing it tries new source ports. It
+// does so ever more seldom, since each port takes entries in the connection tables on the way. A
+// port that gives time is never given up: if those tables are full, there may be no other.
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/agent/report.h"
+
+namespace sc {
+
+class PortWatch {
+ public:
+  static constexpr uint64_t kFirstRounds = 8;
+  static constexpr uint64_t kMostRounds = 256;
+
+  bool wants_new_port(const AgentReport& report) {
+    const uint64_t round = report.counts.rounds;
+    const bool silence = report.state == AgentState::searching ||
+                         std::ranges::any_of(report.sources, [](const SourceReport& source) {
+                           return source.id != 0 && source.verdict == Verdict::silent;
+                         });
+    if (std::exchange(syncs_, report.counts.syncs) != report.counts.syncs || !silence) {
+      since_ = round;
+      patience_ = kFirstRounds;
+    }
+    if (round < since_ + patience_) return false;
+    since_ = round;
+    patience_ = std::min(2 * patience_, kMostRounds);
+    return true;
+  }
+
+ private:
+  uint64_t syncs_ = 0;
+  uint64_t since_ = 0;
+  uint64_t patience_ = kFirstRounds;
+};
+
+}  // namespace sc

@@ -1,0 +1,180 @@
+#include "programs/cli/advice.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "common/base/vectors.h"
+#include "programs/cli/output.h"
+#include "programs/cli/status_text.h"
+#include "tools/admin/text.h"
+
+namespace sc::cli {
+namespace {
+
+// What a host's one hop, the age of frames and polls, and a takeover add to the geography.
+constexpr Duration kHeadroom = 400us;
+
+// How narrow a site's pins are made. Where a link joins two ranks, the lower bears it alone.
+int rank_of(const Roster& roster, const std::string& site) {
+  if (!roster.gives_time(id_of(site))) return 0;
+  const auto& favoured = roster.settings.anchor_sites;
+  return favoured.empty() || has(favoured, site) ? 2 : 1;
+}
+
+// A socket that is bound to an address of one kind can send to no other kind.
+std::string_view kind_of(const Address& address) {
+  if (address.is_v4()) return address.is_loopback() ? "IPv4 loopback" : "routable IPv4";
+  return address.is_loopback() ? "IPv6 loopback" : "routable IPv6";
+}
+
+// Sites that together have exactly half of the servers, if there are any.
+std::vector<std::string> even_half(const std::map<std::string, size_t>& counts, size_t total) {
+  std::map<size_t, std::vector<std::string>> sites_with{{0, {}}};  // by their sum of servers
+  for (const auto& [site, count] : counts) {
+    for (auto [sum, sites] : std::map(sites_with)) {
+      sites.push_back(site);
+      sites_with.emplace(sum + count, std::move(sites));
+    }
+  }
+  return total % 2 == 0 ? sites_with[total / 2] : std::vector<std::string>{};
+}
+
+std::string_view why_unfavoured(const Roster& roster, SiteId site) {
+  if (roster.gives_time(site)) return "is not among anchor_sites";
+  return roster.members_in(site) == 0 ? "has no server" : "gives no time";
+}
+
+}  // namespace
+
+Result<> check_reach(const std::vector<Member>& members) {
+  for (const Member& from : members) {
+    for (const Member& to : members) {
+      const Address& far = to.address_from(from.site_id());
+      if (kind_of(from.address) == kind_of(far)) continue;
+      return fail(
+          "server '{}' at {} ({}) can't reach '{}' at {} ({}); give all addresses of one kind",
+          from.name, from.address.text(), kind_of(from.address), to.name, far.text(), kind_of(far));
+    }
+  }
+  return {};
+}
+
+std::vector<std::string> placement_warnings(const Roster& roster) {
+  std::vector<std::string> warnings;
+  const size_t total = roster.members.size();
+  std::map<std::string, size_t> counts;
+  for (const Member& member : roster.members) ++counts[member.site];
+  if (total < 3) {
+    warnings.emplace_back("with fewer than three servers, the loss of any one stops the steering");
+  } else if (counts.size() == 1) {
+    warnings.emplace_back("all servers are in one site, so the cluster can't survive its loss");
+  }
+  const auto& places = roster.settings.places;
+  const auto spare = std::ranges::find_if(
+      places, [&](const Place& place) { return !counts.contains(place.site); });
+  const auto unplaced = std::ranges::find_if(counts, [&](const auto& site) {
+    return std::ranges::count(places, site.first, &Place::site) == 0;
+  });
+  if (spare != places.end() && unplaced != counts.end()) {
+    warnings.push_back(
+        fmt::format("site {} has coordinates but no server, and {} has servers but no coordinates; "
+                    "if they are one site, spell it one way",
+                    spare->site, unplaced->first));
+  }
+  std::vector<std::string> small;
+  for (const auto& [site, count] : counts) {
+    if (count == 2 && roster.sources_needed(id_of(site)) == 2) small.push_back(site);
+    if (counts.size() == 1 || 2 * count < total) continue;
+    warnings.push_back(fmt::format(
+        "the cluster can't survive the loss of site {}, which has {} of {} servers; use three "
+        "sites or more, each with under half",
+        site, count, total));
+  }
+  if (const auto half = even_half(counts, total); !half.empty()) {
+    warnings.push_back(
+        fmt::format("a cut between {} and the rest splits the servers evenly, so that neither side "
+                    "steers; use an odd number of servers",
+                    fmt::join(half, ", ")));
+  }
+  if (!small.empty()) {
+    warnings.push_back(
+        fmt::format("a site of two servers gives no time while either is down or has a bad clock, "
+                    "so put three in each of these sites: {}",
+                    fmt::join(small, ", ")));
+  }
+  std::ranges::move(source_warnings(roster), std::back_inserter(warnings));
+  if (const size_t references = roster.settings.utc_references.size();
+      references > 0 && references < 3)
+    warnings.emplace_back("it takes three references for UTC to outvote a wrong one");
+  return warnings;
+}
+
+void warn_of_new_sources(const Roster& before, const Roster& after) {
+  const auto known = source_warnings(before);
+  for (const std::string& warning : source_warnings(after)) {
+    if (!has(known, warning)) warn(warning);
+  }
+}
+
+std::vector<SitePair> expected_pairs(const Roster& roster, std::vector<SitePair> known) {
+  const Settings by_light{.places = roster.settings.places};
+  for (const Place& a : by_light.places) {
+    for (const Place& b : by_light.places) {
+      const auto same = [&](const SitePair& pair) {
+        return std::minmax(pair.site_a, pair.site_b) == std::minmax(a.site, b.site);
+      };
+      if (a.site == b.site || std::ranges::any_of(known, same)) continue;
+      // Light in glass goes at two thirds of its speed, so there and back takes three times as
+      // long.
+      const Duration fibre = 3 * by_light.floor(id_of(a.site), id_of(b.site));
+      known.push_back({a.site, b.site,
+                       std::max(fibre, 2 * roster.settings.floor(id_of(a.site), id_of(b.site)))});
+    }
+  }
+  for (SitePair& pair : known)
+    pair.floor = roster.settings.floor(id_of(pair.site_a), id_of(pair.site_b));
+  std::ranges::sort(known, std::greater{}, &SitePair::least_half_width);
+  return known;
+}
+
+std::vector<std::string> geography_warnings(const Roster& roster,
+                                            const std::vector<SitePair>& pairs) {
+  std::vector<std::string> warnings;
+  // A site that gives no time asks the nearest. One that isn't favoured must fit all that are.
+  std::map<std::string, Duration> alone;
+  for (const SitePair& pair : pairs) {
+    const int a = rank_of(roster, pair.site_a);
+    const int b = rank_of(roster, pair.site_b);
+    if (a != b) {
+      const Duration whole = 2 * pair.least_half_width();
+      Duration& least = alone.try_emplace(a > b ? pair.site_b : pair.site_a, whole).first->second;
+      least = std::min(a, b) == 0 ? std::min(least, whole) : std::max(least, whole);
+    } else if (pair.least_half_width() + kHeadroom > kPromisedHalfWidth) {
+      warnings.push_back(fmt::format("the geography can't meet 5 ms: {}{}", limit_text(pair),
+                                     pair.floor > 0ns ? "" : "; coordinates would narrow that"));
+    }
+  }
+  for (const auto& [site, least] : alone) {
+    if (least + kHeadroom <= kPromisedHalfWidth) continue;
+    warnings.push_back(
+        fmt::format("the geography can't meet 5 ms: site {} {}, which leaves it {} at best", site,
+                    why_unfavoured(roster, id_of(site)), duration_text(least)));
+  }
+  return warnings;
+}
+
+Result<> check_floors(const Settings& settings, const std::vector<SitePair>& pairs) {
+  for (const SitePair& pair : pairs) {
+    const Duration floor = settings.floor(id_of(pair.site_a), id_of(pair.site_b));
+    if (2 * floor <= pair.round_trip) continue;
+    return fail(
+        "the floor between {} and {} would be {} each way, but their round trip takes only {}; "
+        "check the floor or the coordinates",
+        pair.site_a, pair.site_b, duration_text(floor), duration_text(pair.round_trip));
+  }
+  return {};
+}
+
+}  // namespace sc::cli

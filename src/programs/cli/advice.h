@@ -1,0 +1,31 @@
+#pragma once
+
+// What a placement of servers will and won't survive, and what its geography allows.
+
+#include <string>
+#include <vector>
+
+#include "tools/admin/view.h"
+
+namespace sc::cli {
+
+// Fails if the servers can't all reach each other with the files that are written for them, in
+// which each binds its own address.
+Result<> check_reach(const std::vector<Member>& members);
+
+std::vector<std::string> placement_warnings(const Roster& roster);
+
+// Warns of each site that a change has made unmasked, or left with only a vote.
+void warn_of_new_sources(const Roster& before, const Roster& after);
+
+// `known`, and for other sites with coordinates the round trip of a straight fibre, each with its
+// floor. The most limiting comes first.
+std::vector<SitePair> expected_pairs(const Roster& roster, std::vector<SitePair> known);
+
+std::vector<std::string> geography_warnings(const Roster& roster,
+                                            const std::vector<SitePair>& pairs);
+
+// A floor above half of a round trip can't be true, and would make stamps wrong.
+Result<> check_floors(const Settings& settings, const std::vector<SitePair>& pairs);
+
+}  // namespace sc::cli

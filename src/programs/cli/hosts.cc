@@ -1,0 +1,91 @@
+#include "tools/admin/hosts.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "common/base/vectors.h"
+#include "programs/cli/session.h"
+#include "tools/admin/text.h"
+
+namespace sc::cli {
+namespace {
+
+// One host at a time, since a million of them as one JSON value would take gigabytes.
+void print_hosts_json(const Census& census, const ClusterView& view,
+                      const std::vector<std::string>& warnings) {
+  std::string text = R"({"hosts":[)";
+  for (const HostRecord& host : census.hosts) {
+    if (&host != &census.hosts.front()) text += ',';
+    text += json_text(host_json(host, view));
+  }
+  say(R"({}],"warnings":{}}})", text, json_text(warnings));
+}
+
+std::string hosts_text(const Census& census, const ClusterView& view) {
+  std::vector<Row> rows{
+      {"HOST", "SITE", "ADDRESS", "HALF-WIDTH", "HEARD", "VERSION", "KEY", "STATE"}};
+  for (const auto& host : census.hosts) {
+    const auto half_width = half_width_of(host, view);
+    const auto troubles = host.verdict.troubles.names();
+    rows.push_back({host.last.card.name, host.last.card.site, host.last.from.text(),
+                    half_width ? duration_text(*half_width) : "no time",
+                    duration_text(host.verdict.age) + " ago", host.last.card.version,
+                    std::to_string(host.last.key),
+                    troubles.empty() ? "ok" : fmt::format("{}", fmt::join(troubles, ", "))});
+  }
+  return table_text(rows);
+}
+
+// Leaves in `census` only the hosts that were forgotten.
+void forget(const HostsOptions& options, const CensusTarget& target, Census& census) {
+  std::erase_if(census.hosts, [&](const HostRecord& host) {
+    const Troubles& troubles = host.verdict.troubles;
+    return options.forget_silent
+               ? !troubles.has(Trouble::silent)
+               : !troubles.forgettable() || !has(options.forget, host.last.card.name);
+  });
+  const auto names = mapped(census.hosts, [](const auto& host) { return host.last.card.name; });
+  for (const std::string& name : options.forget) {
+    if (has(names, name)) continue;
+    stop(ExitCode::failed,
+         "no silent host is named '{}', so nothing was forgotten; a host is silent 20 s after its "
+         "agent stops",
+         name);
+  }
+  const auto ids = mapped(census.hosts, [](const auto& host) { return host.last.card.id; });
+  if (const auto unanswered = or_stop(forget_hosts(target, ids)); !unanswered.empty())
+    stop(ExitCode::unavailable, "no answer from {}; repeat this", fmt::join(unanswered, ", "));
+}
+
+}  // namespace
+
+void run_hosts(const HostsOptions& options) {
+  Session session(options);
+  const ClusterView view = session.achieve(Look{});
+  const CensusTarget target = session.census_target(view);
+  Census census = or_stop(take_census(target, options.all));
+  const bool cut_short = !census.unanswered.empty();
+  const auto lost = lost_sites(census, view.roster);
+  for (const Member& member : view.silent()) census.unanswered.push_back(member.name);
+  const bool forgetting = options.forget_silent || !options.forget.empty();
+  if (forgetting) forget(options, target, census);
+  const auto warnings = census_warnings(census, view.roster);
+  if (options.json) {
+    print_hosts_json(census, view, warnings);
+  } else if (forgetting) {
+    say("Forgot {} host(s).", census.hosts.size());
+  } else if (!census.hosts.empty()) {
+    print(hosts_text(census, view));
+  } else if (!lost.empty()) {
+    say("The hosts of {} are unknown.", fmt::join(lost, ", "));
+  } else if (!warnings.empty()) {
+    print("The list is empty, but incomplete.\n");
+  } else {
+    print(options.all ? "No host has been heard.\n" : "No host is in trouble.\n");
+  }
+  for (const std::string& warning : warnings) warn(warning);
+  if (cut_short || (!lost.empty() && !forgetting)) throw Stop(ExitCode::unavailable);
+}
+
+}  // namespace sc::cli

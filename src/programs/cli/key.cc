@@ -1,0 +1,95 @@
+#include <fmt/format.h>
+
+#include <map>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "platform/config/layout.h"
+#include "programs/cli/fields.h"
+#include "programs/cli/key_check.h"
+
+namespace sc::cli {
+namespace {
+
+struct KeyFile {
+  Path path;
+  Result<KeyRing> ring;
+};
+
+std::vector<KeyFile> key_files(const Layout& layout) {
+  const auto of_server = [](const Path& file) {
+    return KeyFile{file, load_server_keys(file).map(&ServerKeys::server)};
+  };
+  std::vector<KeyFile> files{
+      of_server(layout.cluster_keys()),
+      {layout.admin_keys(), load_admin_keys(layout.admin_keys()).map(&AdminKeys::ring)}};
+  for (const Path& file : files_below(layout.folder() / "servers", "server.keys")) {
+    files.push_back(of_server(file));
+  }
+  for (const Path& file : files_below(layout.folder() / "hosts", "host.keys")) {
+    files.push_back({file, load_host_keys(file).map(&HostKeys::ring)});
+  }
+  return files;
+}
+
+void list(const Layout& layout, bool json) {
+  Json entries = Json::array();
+  std::vector<Row> rows{{"FILE", "SENDS WITH", "ACCEPTS"}};
+  for (const auto& [path, ring] : key_files(layout)) {
+    if (!ring) {
+      warn(ring.error());
+      continue;
+    }
+    std::set<uint32_t> accepts;
+    for (const Key& key : *ring) accepts.insert(key.generation);
+    entries.push_back(
+        {{"file", path}, {"sends_with", ring->front().generation}, {"accepts", accepts}});
+    rows.push_back({path.lexically_relative(layout.folder()),
+                    std::to_string(ring->front().generation),
+                    fmt::format("{}", fmt::join(accepts, ", "))});
+  }
+  print_either(json, {{"files", entries}}, table_text(rows));
+}
+
+}  // namespace
+
+void run_key_issue(const KeyOptions& options) {
+  const Layout layout(options.dir);
+  const std::string& name = options.name;
+  const std::string& site = options.site.empty() ? name : options.site;
+  for (const std::string& word : {name, site}) or_reject(check_name(word));
+  if (const Path file = layout.host_keys(name); exists(file))
+    stop(ExitCode::bad_input, "{} exists already; choose another name", file.native());
+  const std::vector<Member> members = or_reject(servers_in(layout));
+  // The layout names the folder after the site, so the seeds are chosen here.
+  const auto place = [&](AgentConfig& config) {
+    config.site = site;
+    config.seeds = seeds_for(site, members, host_names_in(layout));
+  };
+  or_reject(lay_out_site(layout, name, members, {.adjust_agent = place}));
+  print_either(options.json, {{"agent_config", layout.agent_config(name)}, {"site", site}},
+               fmt::format("Wrote {}, for hosts in site {}. Servers accept the key already.\n",
+                           layout.site_folder(name).native(), site));
+}
+
+void run_key_rotate(const KeyOptions& options) {
+  const Layout layout(options.dir);
+  or_reject(load_server_keys(layout.cluster_keys()));
+  static const std::map<std::string, std::pair<RotationStep, const char*>> steps{
+      {"add", {RotationStep::add, "Once ALL have them, take the step `use`."}},
+      {"use", {RotationStep::use, "Once ALL have them, take the step `retire`."}},
+      {"retire", {RotationStep::retire, "That ends the rotation."}}};
+  const auto [step, next] = steps.at(options.step);
+  if (!options.force) check_rotation(layout, step, options.timeout);
+  or_stop(rotate_keys(layout, step));
+  list(layout, options.json);
+  if (!options.json) say("\nCopy these files to their nodes, and send each node SIGHUP. {}", next);
+}
+
+void run_key_list(const KeyOptions& options) {
+  const Layout layout(options.dir);
+  or_reject(load_server_keys(layout.cluster_keys()));
+  list(layout, options.json);
+}
+
+}  // namespace sc::cli

@@ -1,0 +1,78 @@
+#include "programs/cli/key_check.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "common/base/vectors.h"
+#include "programs/cli/session.h"
+
+namespace sc::cli {
+namespace {
+
+constexpr size_t kMostNamesShown = 8;
+constexpr Duration kBetweenLooks = 200ms;
+
+// The nodes that `step` would cut off, or may.
+std::vector<std::string> laggards(const Session& session, const ClusterView& view,
+                                  RotationStep step, uint32_t newest) {
+  const auto ready = [&](uint32_t sends_with, uint32_t accepts) {
+    return (step == RotationStep::use ? accepts : sends_with) >= newest;
+  };
+  const Census census = or_stop(take_census(session.census_target(view), true));
+  std::vector<std::string> names;
+  for (const Member& member : view.roster.members) {
+    const ServerStatus* status = view.status_of(member.id());
+    if (status == nullptr || has(census.unanswered, member.name)) {
+      names.push_back(fmt::format("server {} (no answer)", member.name));
+    } else if (!ready(status->keys.sends_with, status->keys.newest)) {
+      names.push_back("server " + member.name);
+    }
+  }
+  for (const std::string& server : census.full) {
+    names.push_back(fmt::format("hosts that {} has no room to list", server));
+  }
+  for (const HostRecord& host : census.hosts) {
+    if (ready(host.last.key, host.last.card.newest_key)) continue;
+    names.push_back(fmt::format("host {:?}{}", host.last.card.name,
+                                host.verdict.troubles.has(Trouble::silent) ? " (silent)" : ""));
+  }
+  return names;
+}
+
+std::string listed(const std::vector<std::string>& names) {
+  const auto shown = std::span(names).first(std::min(names.size(), kMostNamesShown));
+  const size_t others = names.size() - shown.size();
+  return fmt::format("{}{}", fmt::join(shown, ", "),
+                     others > 0 ? fmt::format(" and {} more", others) : "");
+}
+
+}  // namespace
+
+void check_rotation(const Layout& layout, RotationStep step, Duration timeout) {
+  if (step == RotationStep::add) return;  // it takes no key out of use
+  const ServerKeys keys = or_stop(load_server_keys(layout.cluster_keys()));
+  or_stop(rotated(keys, step));
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  Session session({.config = layout.admin_config(), .timeout = timeout});
+  while (true) {
+    session.restart_timeout();
+    const AdminResult view = session.run(Look{});
+    if (!view) {
+      stop(ExitCode::unavailable,
+           "{}\nNothing was changed. If the cluster is stopped, pass --force.", view.error().text);
+    }
+    const auto behind = laggards(session, *view, step, KeyStage::of(keys.server).newest);
+    if (behind.empty()) return;
+    if (std::chrono::steady_clock::now() >= deadline) {
+      stop(ExitCode::failed,
+           "this step would cut off {}, so nothing was changed.\nCopy the present key files "
+           "to them, and send them SIGHUP. For nodes that are gone, use `member remove` or "
+           "`hosts --forget`; to cut them off on purpose, pass --force.",
+           listed(behind));
+    }
+    std::this_thread::sleep_for(kBetweenLooks);
+  }
+}
+
+}  // namespace sc::cli

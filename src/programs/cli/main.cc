@@ -1,0 +1,83 @@
+#include <cstdio>
+#include <exception>
+
+#include "programs/cli/arguments.h"
+
+namespace sc::cli {
+
+CLI::Validator between(double least, double most) {
+  const auto judge = [=](const std::string& text) {
+    char* end = nullptr;
+    const double value = std::strtod(text.c_str(), &end);
+    const bool good = !text.empty() && *end == '\0' && value >= least && value <= most;
+    return good ? "" : fmt::format("'{}' is not a number from {} to {}", text, least, most);
+  };
+  return {judge, ""};
+}
+
+namespace {
+
+constexpr const char* kFooter = R"(Try it on one machine:
+  spanclock cluster up --dir demo --servers 3 --hosts 2
+
+Exit codes: 0 done; 1 refused, or the answer is no; 2 bad arguments or files;
+3 no answer in time (a change may still take effect); 4 unhealthy.)";
+
+// The innermost command that was named, as it is typed.
+std::pair<const CLI::App*, std::string> chosen_command(const CLI::App& app) {
+  const CLI::App* command = &app;
+  std::string words = app.get_name();
+  while (!command->get_subcommands().empty()) {
+    command = command->get_subcommands().front();
+    words += " " + command->get_name();
+  }
+  return {command, words};
+}
+
+Stop usage_error(const CLI::App& app, const CLI::ParseError& error) {
+  const auto [command, words] = chosen_command(app);
+  std::string problem = error.what();
+  // CLI11 reports what is missing before what it doesn't know, which is often the cause.
+  if (const auto unknown = app.remaining(true); !unknown.empty()) {
+    problem = fmt::format("'{}' is no command or option here", unknown.front());
+  } else if (command->get_require_subcommand_min() > 0) {
+    note(command->help(
+        words.substr(0, words.rfind(' ') == std::string::npos ? 0 : words.rfind(' '))));
+    return Stop(ExitCode::bad_input);
+  }
+  return Stop(ExitCode::bad_input, fmt::format("{}\nSee `{} --help`.", problem, words));
+}
+
+void run(int argc, char** argv) {
+  CLI::App app("A fault-tolerant interval clock, which proves the order of events across hosts.",
+               "spanclock");
+  app.set_version_flag("--version", "spanclock " SPANCLOCK_VERSION);
+  app.get_formatter()->column_width(34);
+  add_setup_commands(app);
+  add_host_commands(app);
+  add_admin_commands(app);
+  add_order_command(app);
+  add_utc_commands(app);
+  // Last, since commands inherit these from the moment that they are added.
+  app.require_subcommand(1)->footer(kFooter);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::Success& request) {
+    app.exit(request);
+    return;
+  } catch (const CLI::ParseError& error) {
+    throw usage_error(app, error);
+  }
+  if (std::ferror(stdout) != 0) stop(ExitCode::failed, "the output could not be written");
+}
+
+}  // namespace
+}  // namespace sc::cli
+
+int main(int argc, char** argv) try {
+  sc::cli::run(argc, argv);
+} catch (const std::exception& error) {
+  if (*error.what() != '\0') sc::cli::complain(error.what());
+  const auto* stop = dynamic_cast<const sc::cli::Stop*>(&error);
+  return static_cast<int>(stop != nullptr ? stop->code : sc::cli::ExitCode::failed);
+}

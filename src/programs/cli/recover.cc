@@ -1,0 +1,174 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <iostream>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "common/base/vectors.h"
+#include "programs/cli/advice.h"
+#include "programs/cli/session.h"
+#include "programs/cli/status_text.h"
+#include "tools/admin/text.h"
+#include "tools/admin/width.h"
+
+namespace sc::cli {
+namespace {
+
+// After this, the time is back or the servers say what they wait for.
+constexpr Duration kOutcomeTakes = 3s;
+// Stamps that are nearer than this to the wall clock read as dates.
+constexpr Duration kLeadWorthTelling = 1s;
+
+Word word_of(const RecoverOptions& options) {
+  if (options.trust_hosts) return Word::hosts_right;
+  if (options.trust_wall_clocks) return Word::hosts_gone_walls_right;
+  return options.no_host_survived ? Word::hosts_gone : Word::none;
+}
+
+// With no steerer, going on at all is the word that the silent are down.
+std::vector<std::string> vouched_down(const ClusterView& view, const RecoverOptions& options) {
+  for (const std::string& name : options.down) {
+    if (view.roster.find(id_of(name)) == nullptr)
+      throw Stop(ExitCode::failed, no_such_server(name, view.roster));
+    if (view.answered(id_of(name))) stop(ExitCode::failed, "{} is not down: it answers", name);
+  }
+  return view.steerer() == nullptr && options.down.empty() ? mapped(view.silent(), &Member::name)
+                                                           : options.down;
+}
+
+void explain_losses(const ClusterView& view) {
+  note(fmt::format("This goes on with the {} of {} servers that answer.", view.statuses.size(),
+                   view.roster.members.size()));
+  note("Any change of members or settings that none of them has kept is lost.");
+  if (view.statuses.size() >= view.majority()) return;
+  note("The others will be removed from the cluster.");
+  Roster left = view.roster;
+  std::erase_if(left.members, [&](const Member& member) { return !view.answered(member.id()); });
+  warn_of_new_sources(view.roster, left);
+  if (!left.any_site_gives_time())
+    note("No site will give time until you add a server to one, or declare one unmasked.");
+}
+
+void explain(const ClusterView& view, Word word, const std::vector<std::string>& down) {
+  if (view.steerer() == nullptr) explain_losses(view);
+  if (!down.empty() || word != Word::none) note("Stamps can be wrong unless all of this is true:");
+  if (!down.empty())
+    note(fmt::format("  These are DOWN, not just cut off: {}", fmt::join(down, ", ")));
+  if (word == Word::hosts_right) {
+    note(
+        "  Every host that can still read is right, also one that can't be reached now: none was "
+        "frozen, restored or migrated.");
+  }
+  if (ends_old_spans(word)) {
+    note("  Every host and server, also a silent or removed one, has rebooted since it had time.");
+    note("  A host that is too wide to read in any scope counts as rebooted.");
+  }
+  if (word == Word::hosts_gone_walls_right) {
+    note(
+        "  The servers' wall clocks were never fast, and have kept running, with no step, since "
+        "the disks were last written.\n"
+        "  The disks have missed no era. If they came from a backup, leave out "
+        "--trust-wall-clocks.");
+  } else if (word == Word::hosts_gone) {
+    note(fmt::format(
+        "  If the disks came from a backup, the servers' wall clocks are right and were never "
+        "fast.\n"
+        "Stamps will then lead the wall clocks by at least {}, for months. If they led already, "
+        "this adds to the lead, and you must never restore a backup from before now.",
+        duration_text(view.roster.settings.era(0).readable_for())));
+  }
+}
+
+void confirm() {
+  if (isatty(STDIN_FILENO) != 1) stop(ExitCode::failed, "nothing was done; pass --yes to confirm");
+  note("Type 'yes' to go on:");
+  std::string answer;
+  if (!std::getline(std::cin, answer) || answer != "yes")
+    stop(ExitCode::failed, "nothing was done");
+}
+
+// The steerer's status, if it has fresh time to give.
+const ServerStatus* steered(const ClusterView& view) {
+  const ServerStatus* status = view.steerer() != nullptr ? view.freshest() : nullptr;
+  const bool fresh = status != nullptr && status->span && status->frames_committed > 0 &&
+                     status->span->half_width() <= status->era.refuse &&
+                     status->parts.takeover < kPromisedHalfWidth;
+  return fresh ? status : nullptr;
+}
+
+ClusterView await_outcome(Session& session) {
+  const auto end = std::chrono::steady_clock::now() + kOutcomeTakes;
+  for (;; std::this_thread::sleep_for(kAskAgainAfter)) {
+    session.restart_timeout();
+    ClusterView view = session.achieve(Look{});
+    if (steered(view) != nullptr || std::chrono::steady_clock::now() >= end) return view;
+  }
+}
+
+std::vector<std::string> aftermath(const ClusterView& view) {
+  const ServerStatus* status = steered(view);
+  if (status == nullptr) return {"There is no time to give yet." + waits_text(view)};
+  std::vector<std::string> lines;
+  for (const SiteSummary& site : summarize_sites(view)) {
+    if (const std::string left = recovery_text(site.parts, status->era); !left.empty()) {
+      lines.push_back(fmt::format("In site {}, {}.", site.name, left));
+    }
+  }
+  const Duration lead = status->span->center().time_since_epoch() -
+                        std::chrono::system_clock::now().time_since_epoch();
+  if (lead > kLeadWorthTelling) {
+    lines.push_back(
+        fmt::format("Stamps lead this machine's wall clock by {}.", duration_text(lead)));
+  }
+  return lines;
+}
+
+void report(const ClusterView& before, const ClusterView& after, bool json) {
+  std::vector<std::string> removed;
+  for (const Member& member : before.roster.members) {
+    if (after.roster.find(member.id()) == nullptr) removed.push_back(member.name);
+  }
+  const bool needed = before.steerer() == nullptr;
+  const Member* steerer = after.steerer();
+  if (json) {
+    print_json({{"needed", needed},
+                {"steerer", steerer != nullptr ? Json(steerer->name) : Json()},
+                {"removed", removed},
+                {"gives_time", steered(after) != nullptr},
+                {"warnings", aftermath(after)}});
+    return;
+  }
+  if (steered(after) == nullptr) {
+    say("{}", needed ? "The servers have a steerer again." : "The servers have a steerer.");
+  } else {
+    say("{}", steered(before) == nullptr ? "Recovered." : "The servers needed no recovery.");
+  }
+  if (steerer != nullptr) say("{} steers, in epoch {}.", steerer->name, after.epoch());
+  if (!removed.empty()) {
+    say("Removed: {}. Empty their data folders before they start again.", fmt::join(removed, ", "));
+    if (!after.roster.settings.utc_references.empty())
+      say("First move their logs of UTC out of those folders.");
+  }
+  for (const std::string& line : aftermath(after)) say("{}", line);
+}
+
+}  // namespace
+
+void run_recover(const RecoverOptions& options) {
+  Session session(options);
+  const ClusterView view = session.achieve(Look{});
+  const Word word = word_of(options);
+  if (view.steerer() != nullptr && word == Word::none) {
+    report(view, view, options.json);
+    return;
+  }
+  const auto down = vouched_down(view, options);
+  explain(view, word, down);
+  if (!options.yes) confirm();
+  session.restart_timeout();
+  session.achieve(Recover{word, mapped(down, id_of), session.era_seen()});
+  report(view, await_outcome(session), options.json);
+}
+
+}  // namespace sc::cli

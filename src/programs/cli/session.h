@@ -1,0 +1,62 @@
+#pragma once
+
+// A command's link to a running cluster. Beside the admin configuration it keeps a file of the
+// servers that it has seen, so that it still finds the cluster once all its seeds are replaced.
+
+#include <set>
+
+#include "programs/cli/commands.h"
+#include "tools/admin/client.h"
+#include "tools/admin/hosts.h"
+
+namespace sc::cli {
+
+class Session {
+ public:
+  // Names may take half of the timeout. The rest is for the addresses that are known without them.
+  explicit Session(const AdminOptions& options);
+
+  // All operations share the command's one timeout, until `restart_timeout`.
+  AdminResult run(Goal goal);
+  // The same, but an error stops the command.
+  ClusterView achieve(Goal goal);
+  void restart_timeout() { deadline_ = std::chrono::steady_clock::now() + timeout_; }
+  bool timed_out() const { return std::chrono::steady_clock::now() >= deadline_; }
+
+  // With a timeout of its own.
+  CensusTarget census_target(const ClusterView& view) const {
+    return sc::census_target(view, client_, timeout_);
+  }
+
+  ClusterId cluster() const { return client_.keys().cluster; }
+  // Whether a server of this name was a member at any look through this configuration.
+  bool has_seen(const std::string& name) const { return seen_.names.contains(name); }
+  // The id of the newest; 0: none.
+  uint64_t era_seen() const { return seen_.era; }
+  // Notes servers, if the folder may be written.
+  void remember(const std::vector<Member>& members, uint64_t era = 0);
+
+ private:
+  struct Seen {
+    std::set<std::string> names;
+    std::set<std::string> addresses;  // of the latest members
+    uint64_t era = 0;
+
+    bool operator==(const Seen&) const = default;
+  };
+
+  static Seen load_seen(const Path& config, ClusterId cluster);
+
+  Path config_;
+  Duration timeout_;
+  std::chrono::steady_clock::time_point deadline_;
+  Seen seen_;
+  AdminClient client_{{}};
+};
+
+ExitCode exit_code_of(const AdminError& error);
+
+// For a name that the roster lacks.
+std::string no_such_server(const std::string& name, const Roster& roster);
+
+}  // namespace sc::cli

@@ -1,0 +1,159 @@
+#include "programs/cli/status_text.h"
+
+#include <fmt/format.h>
+
+#include "programs/cli/output.h"
+#include "tools/admin/text.h"
+#include "tools/admin/utc.h"
+
+namespace sc::cli {
+namespace {
+
+std::string summary_text(const ClusterView& view) {
+  const Member* steerer = view.steerer();
+  std::vector<Row> rows{
+      {"steerer",
+       steerer != nullptr ? fmt::format("{} in site {}", steerer->name, steerer->site) : "NONE"},
+      {"epoch", std::to_string(view.epoch())},
+      {"era", view.era().id != 0 ? std::to_string(view.era().id) : "NONE"},
+      {"servers", fmt::format("{} of {} answer; a majority is {}", view.statuses.size(),
+                              view.roster.members.size(), view.majority())},
+      {"drift bound", fmt::format("{:.0f} ppm", view.drift_bound_ppm())}};
+  if (const auto pairs = measured_pairs(view); !pairs.empty()) {
+    rows.push_back({"geography", limit_text(pairs.front())});
+  }
+  if (const UtcSummary utc = summarize_utc(view); !utc.references.empty()) {
+    rows.push_back({"UTC", utc.offset ? "cluster time " + offset_text(*utc.offset) : "UNKNOWN"});
+  }
+  return table_text(rows);
+}
+
+// A table of half-widths and their parts, after two columns of its own.
+class WidthTable {
+ public:
+  WidthTable(std::string first, std::string second)
+      : rows_{{std::move(first), std::move(second), "SERVING", "HALF-WIDTH", "= GEOGRAPHY",
+               "+ FRAME AGE", "+ TAKEOVER", "+ HOP", "+ POLL AGE", "+ RECOVERY"}} {}
+
+  void add(std::string first, std::string second, const Serving& sum) {
+    Row& row = rows_.emplace_back(Row{std::move(first), std::move(second),
+                                      fmt::format("{} of {}", sum.serving, sum.servers),
+                                      sum.half_width ? duration_text(*sum.half_width) : "no time"});
+    if (!sum.half_width) return;
+    for (const auto& [name, part] : named_parts(sum.parts))
+      row.push_back("  " + duration_text(part));
+  }
+  std::string text() const { return table_text(rows_); }
+
+ private:
+  std::vector<Row> rows_;
+};
+
+std::string sites_text(const ClusterView& view) {
+  WidthTable table("SITE", "ANCHORS");
+  for (const SiteSummary& site : summarize_sites(view)) {
+    const std::string anchors =
+        site.votes_only ? "votes only" : std::to_string(site.anchors.size());
+    table.add(site.name, site.unmasked ? anchors + ", unmasked" : anchors, site);
+  }
+  return table.text();
+}
+
+std::string scopes_text(const ClusterView& view) {
+  WidthTable table("SCOPE", "KIND");
+  for (const ScopeSummary& scope : summarize_scopes(view)) {
+    table.add(scope.name, name_of(scope.kind), scope);
+  }
+  return table.text();
+}
+
+std::string hosts_text(const ClusterView& view, const Census& census) {
+  std::vector<Row> rows{{"HOSTS IN", "HEARD", "MEDIAN", "90%", "99%", "WIDEST", "IN TROUBLE"}};
+  for (const auto& [name, spread, counts, unknown] : summarize_hosts(census, view.roster)) {
+    Row& row = rows.emplace_back(Row{name, std::to_string(spread.hosts)});
+    for (const uint32_t us : spread.half_width_us) {
+      row.push_back(spread.hosts > 0 ? duration_text(us * 1us) : "-");
+    }
+    std::vector<std::string> troubles(unknown ? 1 : 0, "UNKNOWN");
+    for (size_t n = 0; n < counts.size(); ++n) {
+      if (counts.at(n) > 0)
+        troubles.push_back(fmt::format("{} {}", counts.at(n), kTroubleNames.at(n)));
+    }
+    row.push_back(troubles.empty() ? "none" : fmt::format("{}", fmt::join(troubles, ", ")));
+  }
+  return table_text(rows);
+}
+
+std::string references_text(const ClusterView& view) {
+  std::vector<Row> rows{{"UTC REFERENCE", "STATE", "UTC - CLUSTER TIME"}};
+  for (const ReferenceSummary& reference : summarize_utc(view).references) {
+    const auto offset = reference.status ? reference.status->reference : std::nullopt;
+    rows.push_back(
+        {reference.server, std::string(reference.state()), offset ? offset_text(*offset) : "-"});
+  }
+  return rows.size() == 1 ? "" : '\n' + table_text(rows);
+}
+
+std::string state_text(const ClusterView& view, const Member& member) {
+  const ServerStatus* status = view.status_of(member.id());
+  std::string state = status != nullptr ? name_of(status->standing) : "UNREACHABLE";
+  std::ranges::replace(state, '_', ' ');
+  return view.is_anchor(member) ? state + ", anchor" : state;
+}
+
+std::string key_text(const KeyStage& keys) {
+  if (keys.oldest == keys.newest) return std::to_string(keys.sends_with);
+  return fmt::format("{}, accepts {} to {}", keys.sends_with, keys.oldest, keys.newest);
+}
+
+std::string servers_text(const ClusterView& view) {
+  std::vector<Row> rows{
+      {"SERVER", "SITE", "STATE", "EPOCH", "HALF-WIDTH", "CLOCK FAULTS", "VERSION", "KEY"}};
+  for (const Member& member : view.roster.members) {
+    Row& row = rows.emplace_back(Row{member.name, member.site, state_text(view, member)});
+    if (const ServerStatus* status = view.status_of(member.id())) {
+      row.insert(row.end(),
+                 {std::to_string(status->epoch),
+                  status->span ? duration_text(status->span->half_width()) : "no time",
+                  std::to_string(status->clock_faults), status->version, key_text(status->keys)});
+    }
+  }
+  return table_text(rows);
+}
+
+}  // namespace
+
+std::string waits_text(const ClusterView& view) {
+  std::string text;
+  for (const auto& [wait, servers] : summarize_waits(view)) {
+    std::vector<Row> rows{{"WAITING", wait.why}};
+    if (!servers.empty()) {
+      rows.push_back({"  who", fmt::format("{}", fmt::join(servers, ", "))});
+      rows.push_back({"  so far", duration_text(wait.so_far)});
+    }
+    if (wait.left) rows.push_back({"  left", duration_text(*wait.left)});
+    rows.push_back({"  remedy", wait.remedy});
+    text += '\n' + table_text(rows);
+  }
+  return text;
+}
+
+std::string limit_text(const SitePair& pair) {
+  return fmt::format("{} and {} (round trip {}, {}) allow a half-width of {} at best", pair.site_a,
+                     pair.site_b, duration_text(pair.round_trip),
+                     pair.floor > 0ns ? "floor " + duration_text(pair.floor) : "no floor",
+                     duration_text(pair.least_half_width()));
+}
+
+std::string status_text(const ClusterView& view, const Census& census) {
+  std::string text =
+      fmt::format("{}{}\n{}\n{}\n{}\n{}", summary_text(view), waits_text(view), sites_text(view),
+                  scopes_text(view), servers_text(view), hosts_text(view, census));
+  text += references_text(view);
+  auto warnings = summarize_warnings(view);
+  std::ranges::move(host_warnings(census, view), std::back_inserter(warnings));
+  if (!warnings.empty()) text += fmt::format("\nwarning: {}\n", fmt::join(warnings, "\nwarning: "));
+  return text;
+}
+
+}  // namespace sc::cli

@@ -1,0 +1,112 @@
+#include "programs/server_daemon/chrony_client.h"
+
+#include <numeric>
+
+#include "common/wire/codec.h"
+#include "platform/clock/machine.h"
+#include "platform/os/entropy.h"
+#include "platform/os/log.h"
+#include "protocol/utc/chrony.h"
+
+namespace sc {
+namespace {
+
+constexpr uint32_t kRequestsUntilSilent = 20;
+constexpr Duration kLeapListPeriod = 1h;
+
+struct KeptReference {
+  static constexpr uint32_t kVersion = 1;
+
+  uint32_t version = kVersion;
+  Reference reference;
+
+  void fields(auto& visit) { visit(version, reference); }
+  bool valid() const { return version == kVersion; }
+};
+
+}  // namespace
+
+Result<ChronyClient> ChronyClient::open(const Address& chronyd, const Path& leap_list,
+                                        const Path& history) {
+  auto socket = UdpSocket::open({chronyd.ip, 0});
+  if (!socket) return fail("can't ask chronyd at {}: {}", chronyd.text(), socket.error());
+  return ChronyClient(std::move(*socket), chronyd, leap_list, history);
+}
+
+ChronyClient::ChronyClient(UdpSocket socket, const Address& chronyd, Path leap_list, Path history)
+    : socket_(std::move(socket)),
+      chronyd_(chronyd),
+      leap_list_(std::move(leap_list)),
+      history_(std::move(history)) {
+  if (const auto kept = decode<KeptReference>(as_bytes(read_file(history_).value_or(""))))
+    reference_ = kept->reference;
+  if (leap_list_.empty()) reference_.set_leap_list(LeapList::needless());
+}
+
+// The machine's wall clock is the one that chronyd knows, even if the server runs on software
+// clocks.
+ChronyClient::Clocks ChronyClient::read_clocks(const std::function<Instant()>& now) {
+  const WallSample sample = Machine{}.sample_wall();
+  const Instant before = now();
+  const Duration wall = system_clock(CLOCK_REALTIME);
+  const Instant after = now();
+  return {before.oscillator == after.oscillator ? after.oscillator : 0,
+          {wall, after.ticks, abs(after.ticks - before.ticks),
+           sample.wall - std::midpoint(sample.before.count(), sample.after.count()) * 1ns}};
+}
+
+std::optional<ReferenceNews> ChronyClient::step(const std::function<Instant()>& now,
+                                                uint32_t oscillator_ppm) {
+  if (auto news = asked_ ? receive(now, oscillator_ppm) : std::nullopt) return news;
+  if (Steady::now() < next_request_) return std::nullopt;
+  next_request_ = Steady::now() + kReferencePeriod;
+  follow_leap_list();
+  sequence_ = static_cast<uint32_t>(random_u64());
+  asked_ = read_clocks(now);
+  socket_.send(chronyd_, tracking_request(sequence_));
+  if (++unanswered_ <= kRequestsUntilSilent) return std::nullopt;
+  return tl::unexpected(ReferenceState::silent);
+}
+
+std::optional<ReferenceNews> ChronyClient::receive(const std::function<Instant()>& now,
+                                                   uint32_t oscillator_ppm) {
+  for (const Received& packet : socket_.receive(buffer_)) {
+    const auto tracking = parse_tracking(packet.bytes, sequence_);
+    if (!asked_ || packet.from != chronyd_ || tracking == tl::unexpected(ReferenceState::silent))
+      continue;
+    const Clocks asked = *asked_;
+    const Clocks heard = read_clocks(now);
+    asked_.reset();
+    unanswered_ = 0;
+    if (!tracking) return tl::unexpected(tracking.error());
+    if (heard.oscillator == 0 || heard.oscillator != asked.oscillator) break;
+    const ReferenceReading reading =
+        reference_.read(*tracking, heard.oscillator, asked.reading, heard.reading, oscillator_ppm);
+    keep_history();
+    return reading;
+  }
+  return std::nullopt;
+}
+
+// An older history will do too: a move of the clock since then shows at the first reply.
+void ChronyClient::keep_history() {
+  const auto kept =
+      replace_file(history_, encode(KeptReference{.reference = reference_}), Sync::none);
+  if (!std::exchange(history_fails_, !kept) && !kept) write_log(Level::warning, kept.error());
+}
+
+void ChronyClient::follow_leap_list() {
+  if (const auto text = loading_.collect()) {
+    const auto taken = text->and_then(LeapList::parse).map([this](const LeapList& list) {
+      reference_.set_leap_list(list);
+    });
+    if (!taken)
+      log(Level::warning, "can't use the leap list {}: {}; install tzdata, or set `leap_list`",
+          leap_list_.native(), taken.error());
+  }
+  if (leap_list_.empty() || loading_.running() || Steady::now() < next_load_) return;
+  next_load_ = Steady::now() + kLeapListPeriod;
+  loading_.start([file = leap_list_] { return read_file(file); });
+}
+
+}  // namespace sc

@@ -1,0 +1,60 @@
+#pragma once
+
+// Asks this machine's chronyd for UTC, from the control thread. No call here blocks.
+
+#include <functional>
+
+#include "platform/os/background.h"
+#include "platform/os/files.h"
+#include "platform/os/udp.h"
+#include "protocol/utc/reference.h"
+
+namespace sc {
+
+class ChronyClient {
+ public:
+  // With no `leap_list`, chronyd's sources are taken never to smear. chronyd's error outlasts a
+  // restart of the server, so what shows it is kept in the file `history`, which a reboot must
+  // erase.
+  static Result<ChronyClient> open(const Address& chronyd, const Path& leap_list,
+                                   const Path& history);
+
+  // Readable once the answer may have come. Negative if none is awaited.
+  int awaited_fd() const { return asked_ ? socket_.fd() : -1; }
+  Duration until_next_request() const {
+    return std::max<Duration>(next_request_ - Steady::now(), 0ns);
+  }
+  // Call it at both of those times. `now` reads the server's counter.
+  std::optional<ReferenceNews> step(const std::function<Instant()>& now, uint32_t oscillator_ppm);
+
+ private:
+  using Steady = std::chrono::steady_clock;
+
+  struct Clocks {
+    OscillatorId oscillator = 0;  // 0: it changed while they were read
+    WallReading reading;
+  };
+
+  ChronyClient(UdpSocket socket, const Address& chronyd, Path leap_list, Path history);
+  static Clocks read_clocks(const std::function<Instant()>& now);
+  std::optional<ReferenceNews> receive(const std::function<Instant()>& now,
+                                       uint32_t oscillator_ppm);
+  void follow_leap_list();
+  void keep_history();
+
+  UdpSocket socket_;
+  ReceiveBuffer buffer_{4};
+  Address chronyd_;
+  Reference reference_;
+  std::optional<Clocks> asked_;
+  uint32_t sequence_ = 0;
+  uint32_t unanswered_ = 0;
+  Steady::time_point next_request_;
+  Path leap_list_;
+  Path history_;
+  bool history_fails_ = false;
+  Background<Result<std::string>> loading_;
+  Steady::time_point next_load_;
+};
+
+}  // namespace sc

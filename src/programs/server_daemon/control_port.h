@@ -1,0 +1,88 @@
+#pragma once
+
+// The control thread's sockets: which of them to listen to now, and what was sent with a tag.
+//
+// The kernel charges a datagram to its socket until it has left the machine, which for a neighbour
+// that answers no ARP takes seconds. So each member is sent to through a socket of its own, on the
+// same port, and can fill no other's buffer.
+
+#include <array>
+#include <chrono>
+#include <map>
+#include <optional>
+#include <span>
+
+#include "programs/server_daemon/lanes.h"
+
+namespace sc {
+
+class ControlPort {
+ public:
+  static Result<ControlPort> open(const Address& local, ClusterId cluster);
+
+  // Gives the members, as `site` reaches them, a lane to share and a sending socket each.
+  Result<> favour(const std::vector<Member>& members, SiteId site);
+
+  // Fills in what to poll for, and returns how long that holds, if not for ever.
+  std::optional<Duration> watch(std::span<pollfd, kLanes> fds) const;
+
+  // Hands `take` what has arrived, a batch at a time. It empties the members' lane, within reason.
+  // The others get one batch, and then rest for long enough that each has a tenth of the thread.
+  template <class Take>
+  void receive(std::span<const pollfd, kLanes> polled, const Take& take) {
+    for (size_t lane = 1; lane < kLanes; ++lane) {
+      if (polled[lane].revents == 0) continue;
+      const auto start = Stopwatch::now();
+      take(lanes_[lane].receive(buffer_));
+      const auto end = Stopwatch::now();
+      rests_until_[lane] = end + std::clamp<Duration>(9 * (end - start), 500us, 10ms);
+    }
+    for (size_t round = 0; round < kMostRounds; ++round) {
+      const auto batch = lanes_.front().receive(buffer_);
+      take(batch);
+      if (batch.size() < buffer_.capacity()) return;
+    }
+  }
+
+  // `before` was read before this call. `from` is as in Sending.
+  bool send(const Outgoing& datagram, const Instant& before, const Ip& from);
+
+  // For another thread to send from. Its queue is not the one that heartbeats leave through.
+  const UdpSocket& side_socket() const { return lanes_[static_cast<size_t>(Lane::strangers)]; }
+
+  struct Stamped {
+    uint64_t tag = 0;
+    Instant before;
+    Duration stamp{};
+  };
+  // Those that have come since the last call.
+  std::vector<Stamped> take_stamps();
+
+ private:
+  using Stopwatch = std::chrono::steady_clock;
+  static constexpr size_t kBatch = 32;
+  static constexpr size_t kMostRounds = 128;
+
+  struct Tagged {
+    uint64_t serial = 0;
+    uint64_t tag = 0;
+    Instant before;
+  };
+
+  ControlPort(std::vector<UdpSocket> lanes, ClusterId cluster)
+      : lanes_(std::move(lanes)), cluster_(cluster) {}
+
+  UdpSocket& sender_to(const Address& to);
+
+  std::vector<UdpSocket> lanes_;  // the first also sends to all who are no members
+  // By the members' addresses. Each opens when first needed, and receives nothing.
+  std::map<Address, std::optional<UdpSocket>> senders_;
+  std::vector<UdpSocket*> stamping_;  // the sockets that have sent with a tag
+  ClusterId cluster_;
+  ReceiveBuffer buffer_{kBatch};
+  std::array<Stopwatch::time_point, kLanes> rests_until_{};
+  std::vector<Tagged> tagged_ = std::vector<Tagged>(256);  // by serial, round and round
+  uint64_t serial_ = 0;
+};
+
+}  // namespace sc

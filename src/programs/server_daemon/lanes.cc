@@ -1,0 +1,98 @@
+#include "programs/server_daemon/lanes.h"
+
+#include <linux/filter.h>
+#include <sys/socket.h>
+
+#include "common/wire/codec.h"
+#include "platform/os/socket_address.h"
+
+namespace sc {
+namespace {
+
+using Program = std::vector<sock_filter>;
+
+constexpr uint32_t kClusterOffset = 2;  // in a Header, after the version and the channel
+constexpr uint32_t kPortMixer = 0x9e3779b1;
+
+// As the filter machine loads it: big-endian.
+uint32_t word_at(ByteView bytes, size_t offset) {
+  uint32_t word = 0;
+  std::memcpy(&word, &bytes[offset], sizeof(word));
+  return ntohl(word);
+}
+
+// What `load_source` computes.
+uint32_t source_hash(const Address& address) {
+  return address.port * kPortMixer + word_at(address.ip, kIpv4Offset);
+}
+
+sock_filter step(uint16_t code, uint32_t operand = 0) { return {code, 0, 0, operand}; }
+sock_filter choose(Lane lane) { return step(BPF_RET | BPF_K, static_cast<uint32_t>(lane)); }
+sock_filter load_from_ip_header(uint16_t size, int offset) {
+  return step(BPF_LD | size | BPF_ABS, static_cast<uint32_t>(SKF_NET_OFF + offset));
+}
+
+// Loads with `load`, and goes on only if `test` holds against `value`.
+void require(Program& program, sock_filter load, uint16_t test, uint32_t value) {
+  const sock_filter skip_next{static_cast<uint16_t>(BPF_JMP | test), 1, 0, value};
+  program.insert(program.end(), {load, skip_next, choose(Lane::garbage)});
+}
+
+// A packet with IP options gets some other hash, and so counts as a stranger's.
+void load_source(Program& program) {
+  program.insert(program.end(),
+                 {
+                     load_from_ip_header(BPF_B, 0),
+                     {BPF_JMP | BPF_JGE, 4, 0, 0x60},  // the version is in the upper four bits
+                     load_from_ip_header(BPF_W, 12),   // IPv4
+                     step(BPF_MISC | BPF_TAX),
+                     load_from_ip_header(BPF_H, 20),
+                     step(BPF_JMP | BPF_JA, 3),
+                     load_from_ip_header(BPF_W, 20),  // IPv6: the address's last word
+                     step(BPF_MISC | BPF_TAX),
+                     load_from_ip_header(BPF_H, 40),
+                     step(BPF_ALU | BPF_MUL, kPortMixer),
+                     step(BPF_ALU | BPF_X),  // BPF_ADD is 0
+                 });
+}
+
+}  // namespace
+
+Result<std::vector<UdpSocket>> open_shared_port(const Address& local, size_t count,
+                                                UdpOptions options) {
+  std::vector<UdpSocket> sockets;
+  while (sockets.size() < count) {
+    // Were the first bound as shared too, two servers could split one port's traffic without a
+    // word.
+    options.sharing = sockets.empty() ? Sharing::first : Sharing::further;
+    auto socket = TRY(UdpSocket::open(local, options));
+    sockets.push_back(std::move(socket));
+  }
+  return sockets;
+}
+
+Result<> sort_into_lanes(const std::vector<UdpSocket>& lanes, ClusterId cluster,
+                         const std::vector<Address>& members) {
+  Program program;
+  require(program, step(BPF_LD | BPF_LEN), BPF_JGE, kHeaderSize + kMacSize);
+  const Bytes header = encode(Header{.cluster = cluster});
+  for (const uint32_t offset : {kClusterOffset, kClusterOffset + 4}) {
+    require(program, step(BPF_LD | BPF_ABS, offset), BPF_JEQ, word_at(header, offset));
+  }
+  load_source(program);
+  for (const Address& member : members) {
+    program.push_back({BPF_JMP | BPF_JEQ, 0, 1, source_hash(member)});
+    program.push_back(choose(Lane::members));
+  }
+  program.push_back(choose(Lane::strangers));
+
+  const sock_fprog attachment{static_cast<uint16_t>(program.size()), program.data()};
+  if (setsockopt(lanes.front().fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &attachment,
+                 sizeof(attachment)) != 0) {
+    return fail("the kernel won't sort control traffic ({}), so a flood could crowd it out",
+                last_error());
+  }
+  return {};
+}
+
+}  // namespace sc

@@ -1,0 +1,31 @@
+#pragma once
+
+// The control port is three sockets, and the kernel sorts each datagram into one of them. A flood
+// thus overflows a queue of its own, and never the one that carries heartbeats. The sorting looks
+// only at what a datagram claims: it decides priority, and authenticates nothing.
+
+#include <vector>
+
+#include "common/wire/keys.h"
+#include "platform/os/udp.h"
+#include "protocol/cluster/roster.h"
+
+namespace sc {
+
+enum class Lane : uint8_t {
+  members,    // with this cluster's id, from a member's control port
+  strangers,  // with that id, from elsewhere: administrators, joiners, members behind a NAT
+  garbage,
+};
+inline constexpr size_t kLanes = 3;
+
+// Sockets that share one address. Fails if any other socket has it, shared or not.
+Result<std::vector<UdpSocket>> open_shared_port(const Address& local, size_t count,
+                                                UdpOptions options = {});
+
+// `lanes` are the kLanes sockets of one `open_shared_port`, and `members` the addresses that
+// members' datagrams come from.
+Result<> sort_into_lanes(const std::vector<UdpSocket>& lanes, ClusterId cluster,
+                         const std::vector<Address>& members);
+
+}  // namespace sc

@@ -1,0 +1,102 @@
+#pragma once
+
+// One of the threads that answer hosts. It shares no lock with any other thread.
+
+#include <atomic>
+#include <memory>
+#include <thread>
+
+#include "platform/clock/clock.h"
+#include "platform/os/udp.h"
+#include "platform/xdp/lessor.h"
+#include "platform/xdp/queue.h"
+#include "programs/server_daemon/fleet_thread.h"
+#include "programs/server_daemon/handoff.h"
+#include "protocol/responder/responder.h"
+
+namespace sc {
+
+// What the control thread tells reply threads.
+struct Briefing {
+  Service service;
+  Baseline baseline;
+  std::shared_ptr<const ServerKeys> keys;
+  bool may_lease = false;  // see why_no_leases
+};
+
+struct ReplyCounts {
+  ResponderCounts responder;
+  uint64_t unsent = 0;     // replies that the kernel refused
+  uint64_t unclocked = 0;  // requests dropped while the clocks were in doubt
+  uint64_t dropped_cards = 0;
+  uint64_t by_xdp = 0;     // datagrams
+  uint64_t by_kernel = 0;  // replies
+  Duration busy{};
+  double requests_per_s = 0;  // answered, in the last load period
+
+  uint64_t replies() const { return responder.answered + responder.timeless + by_kernel; }
+
+  ReplyCounts& operator+=(const ReplyCounts& other);
+};
+
+// One queue of the server's `xdp_interface`.
+struct XdpSource {
+  XdpQueue queue;
+  std::optional<Lessor> lessor;  // absent: the kernel can't send replies there
+};
+
+class ReplyThread {
+ public:
+  static constexpr size_t kQueuedHandbacks = 64;
+
+  // `control` is woken when the clocks leave the baseline. It and `fleet` must outlive this.
+  ReplyThread(UdpSocket socket, std::vector<XdpSource> sources, ThreadClock clock,
+              const Briefing& first, const Waker& control, FleetThread::Inlet& fleet);
+  ReplyThread(const ReplyThread&) = delete;
+  ReplyThread& operator=(const ReplyThread&) = delete;
+  ~ReplyThread();
+
+  // These three are for the control thread.
+  void brief(const Briefing& briefing) { briefing_.put(briefing); }
+  std::optional<Handback> next_handback() { return handbacks_.pop(); }
+  const ReplyCounts& counts() { return published_counts_.get(); }
+
+ private:
+  static constexpr size_t kBatch = XdpQueue::kBatch;
+  static constexpr size_t kLargestGroup = kBatch / 4;
+
+  void run();
+  // Takes a batch from each source. Returns whether any may have more.
+  bool serve_sources();
+  // Replies leave the way that the batch came: by `queue`, or if that is null, by the socket.
+  void serve(std::span<const Received> batch, XdpQueue* queue);
+  void answer(std::span<const Received> group, XdpQueue* queue, const Instant& arrived_by,
+              const Briefing& briefing);
+  void pass_on(std::optional<Sighting>&& sighting, const Address& from);
+  // Nothing, unless the kernel should answer for the next moment.
+  std::optional<Lease> new_lease(const Lessor& lessor);
+  void report_load(Duration busy, Duration over);
+
+  Latest<Briefing> briefing_;
+  BoundedQueue<Handback, kQueuedHandbacks> handbacks_;
+  Latest<ReplyCounts> published_counts_;
+  const Waker* control_;
+  FleetThread::Inlet* fleet_;
+  Waker stop_;
+  std::atomic<bool> stopping_ = false;
+
+  // The thread's own.
+  UdpSocket socket_;
+  std::vector<XdpSource> sources_;
+  ThreadClock clock_;
+  std::shared_ptr<const ServerKeys> keys_;
+  Responder responder_;
+  ReceiveBuffer requests_{kBatch};
+  std::array<ReplyBuffer, kLargestGroup> replies_{};
+  ReplyCounts counts_;
+  bool crowded_ = false;
+
+  std::thread thread_;
+};
+
+}  // namespace sc

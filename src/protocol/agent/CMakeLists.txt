@@ -1,0 +1,1 @@
+spanclock_part(agent spanclock_client)

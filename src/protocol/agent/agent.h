@@ -1,0 +1,145 @@
+#pragma once
+
+// Keeps one host's span narrow, as a pure state machine. The daemon and the simulator drive it.
+//
+// It works in rounds. A round asks one server or two, and more only in place of those that fail or
+// to settle a contradiction. Aim says when the next is due, Finder whom to ask, and Keeper what the
+// answers prove.
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "common/wire/datagram.h"
+#include "common/wire/keys.h"
+#include "protocol/agent/aim.h"
+#include "protocol/agent/keeper.h"
+#include "protocol/client/finder.h"
+
+namespace sc {
+
+// Many agents may share one.
+struct AgentSetup {
+  HostKeys keys;
+  SiteId site = 0;
+  std::vector<Address> seeds;  // of servers in any site
+  Duration poll{};             // the longest between rounds; 0: the cluster's Settings::host_poll
+};
+
+// A timer may ring this much late, so that the kernel can serve it with an interrupt that it takes
+// anyway. Two late wake-ups in a round add 0.7 µs to the half-width.
+inline constexpr Duration kTimerSlack = 1ms;
+
+// Events append to it. Send in order.
+using Outbox = std::vector<Outgoing>;
+
+// Each `now` is read after its event arrived, and before anything in `out` is sent.
+class Agent {
+ public:
+  // `entropy` must differ between hosts and between starts. The first timer is due at once.
+  Agent(std::shared_ptr<const AgentSetup> setup, uint64_t entropy, const Instant& now);
+
+  // Before the first event: what an earlier agent of this cluster left on the page. The span is
+  // taken up only if the oscillator is the same.
+  void resume(const Published& left);
+  // New keys, seeds or poll. The cluster and the site stay the same.
+  void set_setup(std::shared_ptr<const AgentSetup> setup) { setup_ = std::move(setup); }
+  // What to tell servers about this host. Until the first call, nothing.
+  void set_card(HostCard card);
+  // Fresh randomness for nonces. Give it before each event, since this memory may be a snapshot
+  // that has run before.
+  void stir(uint64_t entropy) { random_ = Random{random_() ^ entropy}; }
+  // The sum of the wall clock's steps against the counter so far. Give it before each event.
+  void set_wall_steps(Duration sum);
+
+  void on_packet(const Incoming& packet, const Instant& now, Outbox& out);
+  // Of use only before the reply's `on_packet`.
+  void on_departure(const Departure& departure, const Instant& now);
+  // Harmless when early. Hand over waiting packets first.
+  void on_timer(const Instant& now, Outbox& out);
+  // Before the first event on the new oscillator. Without it, a new oscillator starts blank.
+  void on_parting(const Parting& parting);
+
+  // On the oscillator of the last event. If that changes, call `on_timer` at once.
+  LocalTime next_timer() const;
+  // The round still needs replies.
+  bool awaits_replies() const { return deadline_ != kNever; }
+  // Few replies take longer.
+  Duration reply_time() const { return finder_.active().patience(); }
+  // No server has answered for a while, so the seeds' names are worth resolving again.
+  bool lost() const;
+
+  // These three are as of the last event.
+  Published published() const;
+  const AgentCounts& counts() const { return counts_; }
+  AgentReport report() const;
+  // Of the cluster's time, in the era of `published`.
+  const std::optional<UtcOffset>& utc() const { return utc_; }
+
+  // For a thread with more agents than its cache holds: before their events, prefetch the
+  // agents, and then go over them once for each depth, so that no load waits for another.
+  static constexpr int kDepths = 2;
+  void prefetch(int depth) const;
+
+ private:
+  void observe(const Instant& now);
+  void restart_clock();
+  void sync_soon();
+  Duration poll() const;
+  Duration period() const { return std::max(poll(), finder_.active().pace()); }
+  Duration half_width(Scope scope = Scope::cluster) const;
+  Duration hop(const std::optional<Estimate>& span) const;
+  Duration drift(Duration over) const { return keeper_.rates().cluster_per_tick.most(over) - over; }
+  Aim::Path path() const { return {finder_.active(), drift(period())}; }
+  bool shares_aim() const { return !finder_.is_away() && setup_->poll == 0ns; }
+  bool flooded() const;
+  Duration retry_after();
+  Duration next_round_after();
+
+  void start_round(Outbox& out);
+  void open_round(Outbox& out);
+  void ask(Source& source, Listing listing, Outbox& out);
+  void send(const Inquiry& inquiry, Source* source, Outbox& out);
+  void receive(HostReply reply, LocalTime received, Outbox& out);
+  void welcome_home(Outbox& out);
+  void hand_back(Source& rebooted, Outbox& out);
+  void take_answer(Pool& pool, Source& source, const HostReply& reply);
+  void note_agreement(Agreement agreement);
+  void forget_earlier_rounds();
+  void pursue(bool timed_out, Outbox& out);
+  void end_round();
+  bool path_is_regular() const;
+  void warm_up();
+  void keep_pace();
+
+  std::shared_ptr<const AgentSetup> setup_;
+  Random random_;
+  Finder finder_;
+  Keeper keeper_;
+  Aim aim_;
+  AgentCounts counts_;
+  std::optional<HostCard> card_;
+  std::optional<UtcOffset> utc_;
+  ClusterTime newest_frame_;  // the highest horizon that any server has shown
+  Outage outage_;
+  LocalTime outage_heard_;
+  Instant now_;                        // of the last event
+  LocalTime began_;                    // the last round
+  LocalTime visited_;                  // the last request to an idle server
+  LocalTime toured_;                   // and to one that may be poor
+  LocalTime hurried_{-kLargestTicks};  // the last round that a fault of its clocks brought forward
+  LocalTime next_round_;
+  Duration wake_delay_{};         // how long it usually waits for a processor
+  uint64_t requests_before_ = 0;  // the count as this round began
+  LocalTime deadline_ = kNever;   // for the replies that the round still needs
+  AgentState state_ = AgentState::searching;
+  Agreement agreement_ = Agreement::too_few;
+  bool in_step_ = true;                     // with other hosts' rounds, perhaps
+  uint8_t sent_ = 0;                        // requests in this round
+  bool timed_out_ = false;                  // a reply has been missed in it
+  bool lossy_ = false;                      // and in the last
+  std::optional<LocalTime> warming_since_;  // a first span is being held back
+  LocalTime warmed_at_ = LocalTime::min();  // when that last ended
+};
+
+}  // namespace sc

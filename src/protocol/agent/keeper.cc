@@ -1,0 +1,308 @@
+#include "protocol/agent/keeper.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "protocol/agent/ballot.h"
+
+namespace sc {
+namespace {
+
+// Rounds that follow each other more closely than this count as one.
+constexpr Duration kShortestCountedRound = 100ms;
+// Where packets are usually later than this, the best edges of several exchanges beat any one.
+constexpr Duration kQuietLateness = 50us;
+
+// `floor` is the link's. One that this very exchange disproves is left out.
+LeadBounds lead_of(const Source& source, Duration floor, const Rates& rates) {
+  const Duration round_trip = source.round_trip;
+  const Duration flight = 2 * floor <= round_trip ? floor - counter_drift(floor, rates) : 0ns;
+  const Duration least = source.replied.ticks - source.heard;
+  const Duration most =
+      least + round_trip + counter_drift(source.heard - source.sent, rates) + kReadMargin;
+  return {source.heard, least + flight, most - flight};
+}
+
+}  // namespace
+
+PerScope<HeldTime> Keeper::times(bool for_home) const {
+  PerScope<HeldTime> times;
+  for (const Scope scope : kScopes) {
+    const KeptSpan& kept = scopes_[scope];
+    times[scope] = {kept.id, for_home && kept.before_outage ? kept.before_outage : kept.held,
+                    raised_[scope]};
+  }
+  return times;
+}
+
+PerScope<HostWidth> Keeper::width() const {
+  PerScope<HostWidth> widths;
+  for (const Scope scope : kScopes) {
+    const KeptSpan& kept = scopes_[scope];
+    if (!kept.held) continue;
+    const WidthParts server = kept.server_parts.unpacked();
+    widths[scope] = {kept.held->as_of, server, kept.hop,
+                     kept.held->span.half_width() - server.total() - kept.hop, kReadMargin};
+  }
+  return widths;
+}
+
+std::optional<Estimate> Keeper::best_edges(LocalTime now) const {
+  const KeptSpan& kept = scopes_.cluster();
+  if (!kept.held) return std::nullopt;
+  return Estimate{now, kept.edges.best(kept.held->at(now, rates_), now, rates_)};
+}
+
+bool Keeper::calm() const {
+  const auto unsettled = [](const KeptSpan& kept) {
+    return kept.sliding_rounds > 0 || (kept.id != 0 && !kept.held);
+  };
+  return held() && !clock_.on_probation() && std::ranges::none_of(scopes_.all, unsettled);
+}
+
+void Keeper::resume(const Published& left) {
+  enter(left.era);
+  steps_ = WallSteps(left.wall_steps);
+  for (const Scope scope : kScopes)
+    scopes_[scope] = {left.times[scope].id, left.times[scope].estimate};
+}
+
+void Keeper::enter(const Era& era) {
+  era_ = era;
+  rates_ = era.rates();
+  drop();
+}
+
+void Keeper::set_scopes(const PerScope<ScopeId>& ids) {
+  scopes_.cluster().id = ids.cluster();
+  for (const Scope scope : kScopes) {
+    if (scopes_[scope].id != ids[scope]) scopes_[scope] = {ids[scope]};
+  }
+}
+
+void Keeper::expire(LocalTime now) {
+  const auto refused = [&](const std::optional<Estimate>& time) {
+    return time && time->at(now, rates_).half_width() > era_.refuse;
+  };
+  for (const Scope scope : kScopes) {
+    KeptSpan& kept = scopes_[scope];
+    if (refused(kept.before_outage) && !refused(kept.held)) kept.before_outage.reset();
+  }
+}
+
+void Keeper::change_oscillator(const Parting* parting) {
+  clock_.change_oscillator();
+  for (KeptSpan& kept : scopes_.all) {
+    kept = {kept.id,
+            kept.held && parting != nullptr ? carried(*kept.held, *parting, rates_) : std::nullopt,
+            kept.server_parts, kept.hop};
+  }
+}
+
+bool Keeper::cover_steps(Duration sum) {
+  const Duration lost = rates_.cluster_per_tick.most(steps_.observe(sum));
+  if (lost <= 0ns) return false;
+  for (const Scope scope : kScopes) {
+    scopes_[scope].raise(lost);
+    if (held(scope)) raised_[scope] += lost;
+  }
+  return true;
+}
+
+void Keeper::distrust_counter(Duration by, AgentCounts& counts) {
+  if (!held()) return;
+  clock_.begin_round(held(), /*counts=*/false);
+  clock_.admit_jump(by, std::nullopt, counts);
+  drop();
+}
+
+void Keeper::forget_edges(ServerId server) {
+  for (KeptSpan& kept : scopes_.all) {
+    kept.edges.forget(server);
+    if (server == 0) kept.edges = {};
+  }
+}
+
+void Keeper::drop() {
+  for (KeptSpan& kept : scopes_.all) kept = {kept.id};
+}
+
+void Keeper::use_site(SiteId site, bool away) {
+  away_ = away;
+  if (std::exchange(site_, site) != site) forget_edges();  // each may have a liar of its own
+}
+
+void Keeper::begin_round(LocalTime now) {
+  const bool counts = std::chrono::abs(now - counted_) >= kShortestCountedRound;
+  clock_.begin_round(held(), counts);
+  if (!counts) return;
+  counted_ = now;
+  for (KeptSpan& kept : scopes_.all) kept.sliding_rounds -= kept.sliding_rounds > 0 ? 1 : 0;
+}
+
+void Keeper::give_up(AgentCounts& counts) {
+  ++counts.alarms;
+  drop();
+}
+
+void Keeper::distrust_floor(Duration floor, AgentCounts& counts) {
+  ++counts.alarms;
+  if (std::exchange(floor_used_, {}) == floor) distrust_counter(-floor, counts);
+}
+
+bool Keeper::sample(Source& source, const HostReply& reply, Duration floor, Duration distance,
+                    Duration lateness) {
+  if (source.heard < source.sent) return false;
+  // A wait in the server's queue can hide from Trust that the packets beat the floor. Only that
+  // server vouches for the wait, so the floor is left out of this exchange alone.
+  const Duration flight = rates_.real_per_tick.most(source.heard - source.sent) -
+                          rates_.real_per_tick.least(Duration{reply.queued_ns});
+  if (flight + kReadMargin < 2 * floor) {
+    floor = 0ns;
+  } else {
+    floor_used_ = floor;
+  }
+  if (!source.samples) source.samples = std::make_shared<Samples>();
+  auto& [news, path, watch, slipped] = *source.samples;
+  const auto before = news.cluster().time;
+  const Duration round_trip = source.round_trip;
+  // A counter that jumps back during an exchange shortens its round trip, and so lowers its upper
+  // edge. A shorter round trip therefore counts only after an exchange that showed no slip.
+  Duration usual = path.last() > 0ns ? std::min(distance, path.least()) : distance;
+  if (slipped) usual = path.least();
+  const Duration luck =
+      std::max(std::max(path.usual_lateness(), lateness) - kQuietLateness, 0ns) * 3 / 2;
+  const Duration padding = std::max(usual - luck - kReadMargin - round_trip, 0ns);
+  path.add(round_trip + padding);
+  news = {};
+  for (const Scope scope : kScopes) {
+    const auto& [id, answer, parts] = reply.times[scope];
+    if (id == 0 || (scope != Scope::cluster && id != scopes_[scope].id)) continue;
+    Estimate time = learn(answer, source.sent, source.heard, floor, rates_);
+    if (time.span.crossed()) return false;
+    time.span.latest += padding;
+    news[scope] = {time, time.span.half_width() - (path.lateness() + luck) / 2, parts};
+  }
+  const auto& [time, prompt, parts] = news.cluster();
+  slipped = before && time && narrowed(*before, *time, rates_).span.half_width() < prompt;
+  source.shifted =
+      watch.add(lead_of(source, floor, rates_), path, clock_.synced(), rates_) || source.shifted;
+  return true;
+}
+
+void Keeper::take(const News& news) {
+  for (const Scope scope : kScopes) {
+    KeptSpan& kept = scopes_[scope];
+    if (const auto& time = news[scope].time)
+      kept.follow_outage(away_, time->as_of, needed_, rates_);
+    if (kept.take(news[scope], clock_.on_probation(), rates_)) clock_.prolong_doubt();
+  }
+  if (const auto& own = held()) clock_.close_doubt(*own);
+}
+
+bool Keeper::add(const Source& source) {
+  const News& news = source.samples->last;
+  bool sound = !held() || (!source.shifted && fits(news));
+  for (const Scope scope : kScopes) {
+    KeptSpan& kept = scopes_[scope];
+    if (kept.sliding_rounds > 0 || clock_.on_probation()) kept.edges = {};
+    const auto& time = news[scope].time;
+    if (!sound || !time) continue;
+    kept.follow_outage(away_, time->as_of, needed_, rates_);
+    sound = kept.add(source.server.id, news[scope], rates_);
+  }
+  return sound && !source.samples->slipped;
+}
+
+bool Keeper::fits(const News& news) const {
+  return std::ranges::none_of(
+      kScopes, [&](Scope scope) { return apart(scopes_[scope].held, news[scope].time, rates_); });
+}
+
+void Keeper::judge_own_clock(const News& news, std::optional<LocalTime> shifted_since,
+                             AgentCounts& counts) {
+  const auto& own = held();
+  const auto& told = news.cluster().time;
+  if (!own || !told) return;
+  if (fits(news) && !shifted_since) return;
+  const auto since =
+      shifted_since ? std::optional{own->at(*shifted_since, rates_).earliest} : std::nullopt;
+  clock_.admit_jump(own->at(told->as_of, rates_).center() - told->span.center(), since, counts);
+  drop();
+}
+
+void Keeper::outvote(Source& source, AgentCounts& counts) {
+  if (std::exchange(source.verdict, Verdict::disagrees) != Verdict::disagrees) ++counts.outvoted;
+  forget_edges(source.server.id);
+}
+
+Agreement Keeper::tally(std::span<Source> sources, size_t needed, AgentCounts& counts) {
+  auto voters = sources | std::views::filter(&Source::fresh);
+  const auto votes = std::ranges::distance(voters);
+  if (votes == 1 && needed == 1) return take_unmasked(voters.front(), counts);
+  if (votes < 2) return Agreement::too_few;
+  const News second = second_best(sources, rates_);
+  const auto agrees = [&](const Source& source) {
+    return seconded(source, sources, second, rates_);
+  };
+  if (std::ranges::count_if(voters, agrees) < 2) return Agreement::split;
+  for (Source& source : voters) {
+    if (agrees(source)) {
+      source.verdict = Verdict::used;
+    } else {
+      outvote(source, counts);
+    }
+  }
+  const auto shifted_since = own_shift(sources);
+  judge_own_clock(second, shifted_since, counts);
+  take(second);
+  const bool unexplained =
+      std::ranges::any_of(sources, &Source::shifted) && !shifted_since && !clock_.jumped();
+  return unexplained && votes == 2 ? Agreement::suspect : Agreement::agreed;
+}
+
+Agreement Keeper::take_unmasked(const Source& source, AgentCounts& counts) {
+  const bool had_time = held().has_value();
+  const auto& [news, path, watch, slipped] = *source.samples;
+  const auto& shift = watch.shift();
+  const bool shifted = source.shifted && shift && watch.conclusive();
+  // Either clock may be the one that jumped, so the window is doubtful in any case.
+  judge_own_clock(news, shifted ? std::optional{shift->since} : std::nullopt, counts);
+  if (!had_time || held()) {
+    take(news);
+    return Agreement::agreed;
+  }
+  return Agreement::split;
+}
+
+// A server that misses the host's span is the one wrong clock, so the other is sound. Otherwise the
+// outer edges of the two hold, whichever is wrong.
+bool Keeper::break_tie(std::span<Source> sources, AgentCounts& counts) {
+  auto voters = sources | std::views::filter(&Source::fresh);
+  // Votes go when the host leaves their servers, or one of those drops its time. So does the split.
+  if (std::ranges::distance(voters) < (held() ? 2 : 1)) return false;
+  if (std::ranges::distance(voters) == 2) {
+    const News& first = voters.front().samples->last;
+    const News& second = voters.back().samples->last;
+    if (fits(first) != fits(second)) {
+      outvote(fits(first) ? voters.back() : voters.front(), counts);
+      take(fits(first) ? first : second);
+      return true;
+    }
+    // A host with no span takes none that is unhealthy. It would blur the hosts' vote on the two.
+    const News outer = second_best(sources, rates_);
+    const auto& time = outer.cluster().time;
+    if (held() ? fits(first)
+               : !apart(first.cluster().time, second.cluster().time, rates_) ||
+                     time->span.half_width() < kPromisedHalfWidth) {
+      take(outer);
+      return true;
+    }
+  }
+  for (Source& source : voters) source.verdict = Verdict::disagrees;
+  give_up(counts);
+  return false;
+}
+
+}  // namespace sc

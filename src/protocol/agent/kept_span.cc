@@ -1,0 +1,104 @@
+#include "protocol/agent/kept_span.h"
+
+#include <algorithm>
+
+#include "common/time/exchange.h"
+#include "common/time/slot.h"
+
+namespace sc {
+namespace {
+
+// Sliding goes on for a few rounds, since late packets may have hidden a part of the slip.
+constexpr uint8_t kSlidingRounds = 4;
+// A span this far past its basis is worth handing back, until no server has asked for so long.
+constexpr Duration kOutage = 500ms;
+constexpr Duration kAfterOutage = 1s;
+constexpr Duration kBetweenRenewals = 500ms;  // of a span that news leaves as it is
+// An edge that no news has bettered for so long may be from before a slip too small to notice.
+constexpr Duration kOldEdge = BestEdges::kMemory;
+
+// As much of `news` as is no wider than `own`. It contains their intersection.
+Span slid(const Span& own, const Span& news) {
+  const Span both = intersect(own, news);
+  const Duration width = own.latest - own.earliest;
+  return intersect(news, {both.latest - width, both.earliest + width});
+}
+
+}  // namespace
+
+void KeptSpan::hold(const Estimate& result, const PackedParts& parts, const Rates& rates) {
+  const Span before = held ? held->at(result.as_of, rates) : result.span.padded(1ns);
+  const bool same = result.span == before;
+  // Each renewal rounds outward, here and on the page. Many would add up to more than the drift
+  // bound.
+  if (same && result.as_of - held->as_of < kBetweenRenewals) {
+    held->basis = result.basis;
+  } else {
+    held = result;
+  }
+  if (result.span.earliest > before.earliest) bettered[0] = result.as_of;
+  if (result.span.latest < before.latest) bettered[1] = result.as_of;
+  if (result.as_of - std::ranges::min(bettered) > kOldEdge)
+    sliding_rounds = std::max<uint8_t>(sliding_rounds, 2);
+  if (same) return;
+  // The edges come from several answers, so one of them stands for all, trimmed to fit.
+  server_parts = parts;
+  hop = result.span.half_width();
+  for (int32_t& part : server_parts.nanoseconds) {
+    part = static_cast<int32_t>(std::clamp<int64_t>(part, 0, std::max(hop, 0ns).count()));
+    hop -= Duration{part};
+  }
+}
+
+// A held edge may stand in for one that a late packet spoiled. If the held span cuts more than that
+// off the news, the host's counter may have slipped unnoticed. The edge would then be wrong, so it
+// gives way by all that the other one gains, and the span slides toward the news.
+bool KeptSpan::take(const ScopeNews& news, bool on_probation, const Rates& rates) {
+  const auto& [time, prompt, parts] = news;
+  if (!time) return false;
+  Estimate result = *time;
+  bool gave_way = false;
+  if (held) {
+    result = narrowed(*held, *time, rates);
+    const Span offered = time->at(result.as_of, rates);
+    if (result.span.half_width() < prompt) sliding_rounds = kSlidingRounds;
+    gave_way = on_probation && result.span.half_width() + kReadMargin / 2 < offered.half_width();
+    if (gave_way) {
+      result = {result.as_of, offered, time->basis};
+    } else if (sliding_rounds > 0) {
+      result.span = slid(held->at(result.as_of, rates), offered);
+    }
+  }
+  hold(result, parts, rates);
+  return gave_way;
+}
+
+bool KeptSpan::add(ServerId server, const ScopeNews& news, const Rates& rates) {
+  if (!news.time || !held) return true;
+  const Estimate result = edges.add(server, *news.time, *held, rates);
+  if (result.span == held->at(result.as_of, rates)) return true;
+  if (result.span.crossed() || result.span.half_width() < news.prompt) return false;
+  hold(result, news.parts, rates);
+  return true;
+}
+
+void KeptSpan::raise(Duration lost) {
+  edges = {};
+  for (auto* time : {&held, &before_outage}) {
+    if (*time) (*time)->span.latest += lost;
+    if (*time && !reasonable((*time)->span)) time->reset();
+  }
+}
+
+// Once servers have been pinned since, an old span earns them nothing, and is only wider.
+void KeptSpan::follow_outage(bool away, LocalTime now, LocalTime& needed, const Rates& rates) {
+  if (!held) return;
+  if (away || held->at(now, rates).earliest > held->basis + kOutage) {
+    if (!away || !before_outage) before_outage = held;
+    needed = now;
+  } else if (now - needed > kAfterOutage) {
+    before_outage.reset();
+  }
+}
+
+}  // namespace sc

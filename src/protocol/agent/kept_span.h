@@ -1,0 +1,40 @@
+#pragma once
+
+// A host's span in one scope: how news narrows it, and which span servers are handed back.
+
+#include <array>
+#include <optional>
+
+#include "common/time/best_edges.h"
+#include "protocol/agent/report.h"
+#include "protocol/agent/samples.h"
+
+namespace sc {
+
+struct KeptSpan {
+  ScopeId id = 0;
+  std::optional<Estimate> held;
+  PackedParts server_parts;  // these two add up to the half-width when it last narrowed
+  Duration hop{};
+  // Servers that rebooted regain their width at once from its old basis.
+  std::optional<Estimate> before_outage;
+  BestEdges edges;
+  std::array<LocalTime, 2> bettered{};  // when each edge last was
+  uint8_t sliding_rounds = 0;           // left, in which it slides toward the news
+
+  // The second best of a round's answers. True if the span gave way to it, as it does
+  // `on_probation`.
+  bool take(const ScopeNews& news, bool on_probation, const Rates& rates);
+  // One server's answer, with others' best edges. False if that hints at a wrong clock.
+  bool add(ServerId server, const ScopeNews& news, const Rates& rates);
+  // The counter may have stood still for so long.
+  void raise(Duration lost);
+  // Before news is taken, which is from another site if `away`. `needed` is when a server last
+  // wanted a span from before an outage, or might have.
+  void follow_outage(bool away, LocalTime now, LocalTime& needed, const Rates& rates);
+
+ private:
+  void hold(const Estimate& result, const PackedParts& parts, const Rates& rates);
+};
+
+}  // namespace sc

@@ -1,0 +1,60 @@
+#include "protocol/agent/own_clock.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+namespace sc {
+namespace {
+
+constexpr uint8_t kRoundsOnProbation = 4;
+// Doubtful windows that are closer than this become one.
+constexpr Duration kSameDoubt = 2s;
+
+}  // namespace
+
+std::optional<LocalTime> own_shift(std::span<Source> sources) {
+  auto watched =
+      sources | std::views::filter([](const Source& source) { return source.samples != nullptr; });
+  std::optional<LocalTime> since;
+  for (const Source& source : watched) {
+    const auto& shift = source.samples->watch.shift();
+    if (!source.fresh || !source.shifted || !shift) continue;
+    for (const Source& other : watched) {
+      const auto& second = other.samples->watch.shift();
+      if (&other == &source || !second || !shift->matches(*second)) continue;
+      const auto [earlier, later] = std::minmax(shift->since, second->since);
+      since =
+          std::min(since.value_or(kNever), shift->sustained && second->sustained ? earlier : later);
+    }
+  }
+  return since;
+}
+
+void OwnClock::begin_round(const std::optional<Estimate>& held, bool counts) {
+  jumped_ = false;
+  if (counts && probation_ > 0) --probation_;
+  if (!held) return;
+  confirmed_ = held->span.earliest - kReadMargin;
+  synced_ = held->as_of;
+}
+
+void OwnClock::admit_jump(Duration jump, std::optional<ClusterTime> since, AgentCounts& counts) {
+  if (since) confirmed_ = std::min(confirmed_, *since - kReadMargin);
+  probation_ = kRoundsOnProbation;
+  if (jumped_) return;
+  jumped_ = doubt_open_ = true;
+  // A wild rate is caught again and again, and only the latest window is kept.
+  const bool goes_on = counts.jumps > 0 && confirmed_ - doubt_.until <= kSameDoubt &&
+                       (jump > 0ns) == (doubt_.jump > 0ns);
+  if (goes_on && std::chrono::abs(doubt_.jump) > std::chrono::abs(jump)) jump = doubt_.jump;
+  doubt_ = {goes_on ? std::min(doubt_.from, confirmed_) : confirmed_, ClusterTime{kLargestDuration},
+            jump};
+  ++counts.jumps;
+}
+
+void OwnClock::close_doubt(const Estimate& held) {
+  if (std::exchange(doubt_open_, false)) doubt_.until = held.span.latest + kReadMargin;
+}
+
+}  // namespace sc

@@ -1,0 +1,130 @@
+#pragma once
+
+// What an agent says about itself: why it is as wide as it is, and what it makes of each server.
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <string>
+
+#include "common/wire/address.h"
+#include "common/wire/codec.h"
+#include "common/wire/keys.h"
+#include "protocol/client/verdict.h"
+#include "protocol/cluster/outage.h"
+#include "protocol/cluster/status.h"
+
+namespace sc {
+
+enum class AgentState : uint8_t { searching, waiting, synced, unmasked, coasting, no_majority };
+
+inline constexpr std::array<Wording, 6> kAgentStates{{
+    {"searching", "no seed has answered: check the seeds, the network and the host key"},
+    {"waiting", "has found servers, but too few of them give time"},
+    {"synced", "servers agree, and a wrong one would be outvoted"},
+    {"unmasked",
+     "one server is believed, since its site is declared unmasked or the other misses this host's "
+     "span"},
+    {"coasting", "too few servers give time, so the span widens at the drift bound"},
+    {"no_majority", "servers contradict each other or this host, so reads are wide or refused"},
+}};
+
+inline Wording wording(AgentState state) { return wording_in(kAgentStates, state); }
+
+struct SourceReport {
+  ServerId id = 0;  // 0: an empty slot
+  Address address;
+  Verdict verdict = Verdict::unasked;
+  uint8_t other_site = 0;  // 1 if it is not in the host's site
+  Duration round_trip{};   // without the time that the server held the request
+  Duration half_width{};   // of its last answer, as that arrived
+  LocalTime heard;         // when it did; 0: never
+
+  void fields(auto& visit) {
+    visit(id, address, verdict, other_site, round_trip, half_width, heard);
+  }
+};
+
+// The parts of the published half-width at `as_of`. The rest of a later read's is poll age too.
+struct HostWidth {
+  LocalTime as_of;
+  WidthParts server;
+  Duration hop{};       // the exchange between host and server
+  Duration poll_age{};  // growth since that exchange
+  Duration margin{};
+
+  Duration total() const { return server.total() + hop + poll_age + margin; }
+  void fields(auto& visit) { visit(as_of, server, hop, poll_age, margin); }
+};
+
+// This host's clocks jumped at some time in this window, so reads made within it may be wrong.
+struct Doubt {
+  ClusterTime from;
+  ClusterTime until;  // kLargestDuration until the host has a span again
+  Duration jump{};    // roughly how far; positive: forward
+
+  // What the stamps of those reads touch: they are off by the jump.
+  Span stamps() const {
+    const ClusterTime never{kLargestDuration};
+    const Duration ahead = std::clamp(jump, 0ns, never - until);
+    // A counter that ran backward hid the time that passed meanwhile.
+    const Duration behind =
+        jump < 0ns && until != never ? jump - (until - from) : std::min(jump, 0ns);
+    return {std::max(from + behind, ClusterTime{}), until + ahead};
+  }
+  void fields(auto& visit) { visit(from, until, jump); }
+};
+
+// All since the agent started.
+struct AgentCounts {
+  uint64_t requests = 0;
+  uint64_t follow_ups = 0;  // requests beyond a round's first two
+  uint64_t replies = 0;
+  uint64_t rounds = 0;
+  uint64_t syncs = 0;     // rounds that gave time
+  uint64_t rejected = 0;  // packets that were not authentic
+  uint64_t stale = 0;     // replies that were late, duplicated or replayed
+  uint64_t outvoted = 0;  // answers of a server whose clock is wrong
+  uint64_t alarms = 0;    // contradictions that no majority settled
+  uint64_t jumps = 0;     // of this host's clocks, found by servers; each has a Doubt
+  uint64_t oscillator_changes = 0;
+
+  void fields(auto& visit) {
+    visit(requests, follow_ups, replies, rounds, syncs, rejected, stale, outvoted, alarms, jumps,
+          oscillator_changes);
+  }
+};
+
+// The sources of the host's own site come first.
+struct AgentReport {
+  AgentState state = AgentState::searching;
+  uint8_t other_site = 0;     // 1 while its time comes from another site's servers
+  Duration poll{};            // between rounds, at present
+  PerScope<HostWidth> width;  // zero while there is no span
+  std::string region;         // the name of the host's; empty if it is in none
+  bool unknown_site = false;  // the roster names the host's site nowhere, so it may be mistyped
+  Outage outage;              // as the last server to reply saw it
+  LocalTime outage_heard;
+  Doubt doubt;  // the latest, if counts.jumps > 0
+  AgentCounts counts;
+  std::array<SourceReport, 12> sources{};
+  std::string version;  // of the agent; its daemon fills in this and the next
+  KeyStage keys;
+
+  void fields(auto& visit) {
+    visit(state, other_site, poll, width, region, unknown_site, outage, outage_heard, doubt, counts,
+          sources, version, keys, later());
+  }
+};
+
+// The page's notes: `decode<AgentNotes>(read_page(path)->notes)`.
+struct AgentNotes {
+  uint8_t version = 2;
+  ClusterId cluster = 0;
+  AgentReport report;
+
+  void fields(auto& visit) { visit(version, cluster, report); }
+  bool valid() const { return version == 2; }
+};
+
+}  // namespace sc

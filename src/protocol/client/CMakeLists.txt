@@ -1,0 +1,1 @@
+spanclock_part(client spanclock_sync)

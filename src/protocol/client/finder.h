@@ -1,0 +1,144 @@
+#pragma once
+
+// Finds a host's servers, for an agent or a remote read, and matches replies with requests.
+//
+// It finds those of its own site through the seeds. While those give no good time, a race finds the
+// other site that gives the narrowest span. A site is judged by as many servers as a span takes, so
+// a near one that is down to a single server, or whose second is slow, never wins.
+
+#include <set>
+#include <vector>
+
+#include "protocol/client/pool.h"
+#include "protocol/client/trust.h"
+
+namespace sc {
+
+class Finder {
+ public:
+  Finder(SiteId site, uint64_t draw) : site_(site), draw_(draw), next_seed_(draw >> 32) {}
+
+  Trust& trust() { return trust_; }
+  const Trust& trust() const { return trust_; }
+  Pool& home() { return home_; }
+  Pool& away() { return away_; }
+  const Pool& home() const { return home_; }
+  const Pool& away() const { return away_; }
+  // Rounds go to another site, and only probe the host's own.
+  bool is_away() const { return is_away_; }
+  Pool& active() { return is_away_ ? away_ : home_; }
+  const Pool& active() const { return is_away_ ? away_ : home_; }
+
+  // With all but the host's own time.
+  HostRequest request(const Inquiry& inquiry) const;
+  // The last that it took, for what that says of the cluster. It lists no servers.
+  const Directory& directory() const { return directory_; }
+  // Rounds in a row with nobody to ask, or in which nobody gave time.
+  uint32_t fruitless_rounds() const {
+    return active().empty() ? empty_rounds_ : active().dry_rounds();
+  }
+
+  // Whether its servers get no frames, and it has since asked every contact for better ones.
+  bool searched_in_vain() const;
+
+  // Closes the last round, chooses the pool for the next, and returns whom else to ask. `own` is
+  // the half-width of the host's span; 0 if it keeps none.
+  std::vector<Inquiry> turn_round(std::span<const Address> seeds, Duration own, LocalTime now,
+                                  Random& random);
+  // The directory that the round's nth request should ask for. It costs no packet of its own.
+  Listing listing_for(size_t nth) const;
+
+  // How many servers of the host's own site to ask in a round that goes to another.
+  size_t home_probes() const;
+
+  struct Heard {
+    Source* source = nullptr;  // null if the reply is to an inquiry
+    Pool* pool = nullptr;      // the source's
+    bool usable = false;       // it gave time that counts
+    bool rebooted = false;     // the source has a new oscillator
+    bool revised = false;      // earlier replies no longer count
+    bool floor_disproved = false;
+    bool listed = false;                // `directory` is from this reply
+    bool restart = false;               // there is news that a new round should act on at once
+    std::optional<Address> wants_time;  // the server, if it is to get an echo at once
+    std::vector<Inquiry> inquiries;     // to send at once
+  };
+  // Takes an authentic reply. Nothing if it is late, a duplicate or a replay.
+  std::optional<Heard> hear(HostReply& reply, LocalTime received, std::span<const Address> seeds);
+
+  // As in Pool, for both.
+  void forget();
+  void drop_samples(bool keep_fresh);
+
+ private:
+  // The best site that a host with none of its own has used. It goes back there after an outage.
+  struct Best {
+    SiteId site = 0;
+    Duration width = kLargestDuration;
+    Address server;
+  };
+
+  struct Race {
+    size_t racers = 0;
+    std::set<ServerId> finished;
+  };
+
+  // A site whose first reply would win the race, and whose other servers have been asked.
+  struct Entrant {
+    SiteId site = 0;
+    Duration width{};    // that the first reply gave
+    uint64_t nonce = 0;  // of the requests to the others
+    LocalTime asked;
+  };
+
+  enum class Found : uint8_t { nothing, directory, servers };
+
+  Found take_directory(const HostReply& reply, const Directory& directory, LocalTime received,
+                       Heard& heard);
+  void note_editions(const HostReply& reply, const Pool* asker);
+  std::optional<Address> note_need(const HostReply& reply);
+  bool is_racing(uint64_t nonce) const;
+  Duration handicap(const HostReply& reply, const Directory& directory) const;
+  void measure_away();
+  Duration active_width() const { return is_away_ ? away_width_ : 2 * home_.half_width(); }
+  bool home_is_better() const;
+  bool seeks_frames() const;
+  void choose_pool();
+  std::vector<Address> racers(bool search);
+  Found adopt_home(const HostReply& reply, const Directory& directory);
+  Found adopt_away(const HostReply& reply, const Directory& directory);
+  Found judge_racer(const HostReply& reply, const Directory& directory, LocalTime received,
+                    Heard& heard);
+  std::vector<Inquiry> ask_seeds(std::span<const Address> seeds, bool search, Random& random);
+
+  SiteId site_;
+  uint64_t draw_;
+  Trust trust_;
+  Pool home_;
+  Pool away_;
+  Directory directory_;
+  Best best_;
+  Race race_;
+  std::vector<Entrant> entrants_;      // of this race and the last
+  std::vector<Address> wanting_time_;  // anchors that want the time; the next racers
+  uint64_t seed_nonce_ = 0;
+  uint64_t race_nonce_ = 0;
+  LocalTime inquired_at_;
+  // Whole widths of the spans that sites give this host: their servers' own, and the round trip.
+  Duration away_width_{};     // in the last round that it answered; 0 until then
+  Duration settled_width_{};  // its least since the last race
+  Duration raced_width_{};    // of the site that is winning the race
+  Duration away_handicap_{};  // counted into them, if it lacks the host's region
+  uint32_t next_seed_;
+  uint32_t next_contact_ = 0;
+  uint32_t empty_rounds_ = 0;
+  uint32_t away_rounds_ = 0;
+  uint32_t unsteered_rounds_ = 0;  // in a row, in whichever pool
+  bool is_away_ = false;
+  bool home_stale_ = false;  // a server has a newer directory
+  bool away_stale_ = false;
+  bool race_next_ = false;      // a reply gave reason to race in the next round
+  bool raced_on_news_ = false;  // this is that round
+};
+
+}  // namespace sc

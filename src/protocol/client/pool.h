@@ -1,0 +1,126 @@
+#pragma once
+
+// The servers of one site that a host knows, and which of them to ask next.
+//
+// A host asks the few that have lately given it the narrowest spans, in turn, and now and then
+// another. So one that is slow, wide or busy loses its hosts, and wins them back when it recovers.
+
+#include <span>
+#include <vector>
+
+#include "common/time/round_trips.h"
+#include "protocol/client/edition.h"
+#include "protocol/client/source.h"
+
+namespace sc {
+
+// For choosing servers: a floor that the round trip undercuts narrows nothing.
+inline Duration possible_floor(Duration floor, Duration round_trip) {
+  return 2 * floor <= round_trip + round_trip / 64 ? floor : 0ns;
+}
+
+// After so many poor rounds in a row, a host looks for another site.
+inline constexpr uint32_t kPoorRoundsToFail = 3;
+
+class Pool {
+ public:
+  bool empty() const { return sources_.empty(); }
+  // The best come first, as of the start of the round.
+  std::span<Source> sources() { return sources_; }
+  std::span<const Source> sources() const { return sources_; }
+  const Edition& edition() const { return edition_; }
+  size_t needed() const { return edition_.sources_needed; }
+  Duration floor() const { return floor_; }
+
+  // Keeps what it knows of the servers that stay.
+  void adopt(const HostReply& reply, const Directory& directory);
+  // A later roster may have a lower floor, so none is used until its directory has come.
+  void check_floor(const HostReply& reply) {
+    if (edition_.precedes_roster_of(reply)) floor_ = 0ns;
+  }
+  // Too few of these servers work, and the site has others.
+  bool wants_others() const {
+    return edition_.site_servers > sources_.size() && dry_rounds_ % 8 == 7;
+  }
+
+  Source* awaiting(uint64_t nonce);
+  // The reply to the source's request, with what Trust made of it, and the floor that it allows.
+  // True if it came from a new oscillator.
+  bool hear(Source& source, const HostReply& reply, Verdict verdict, Duration floor,
+            LocalTime received);
+  size_t awaited() const;
+  void stop_waiting();
+  size_t good() const;
+  // The next to ask in this round, or null. Those that have failed come last, and only `if_failed`.
+  Source* next(bool if_failed = true);
+  // One whose reply is overdue in this round, though it gave the last. Null if there is none.
+  Source* unanswered();
+  // In place of the one that gave this round its widest answer: the same, or a better.
+  Source* again();
+  // Of those that are not among the best, the one that has waited longest. Null if there is none.
+  enum class Visit : uint8_t { wants_time, promising, any };  // each includes those before it
+  Source* idle(Visit among);
+  // Whether a server that isn't pinned answered in this round, and one that is has yet to be tried.
+  bool has_untried_betters() const;
+  // It is pinned, or luck could make it as good as the best.
+  bool promising(const Source& source) const;
+
+  // Ranks the servers by how they did, and clears the round. `own` is the host's half-width, which
+  // should stay within `limit`.
+  void close_round(Duration own, Duration limit, LocalTime now);
+  // Forgets all that was measured on the host's counter, and the requests in flight.
+  void forget();
+  // Forgets earlier replies, which may lie on the other side of a jump.
+  void drop_samples(bool keep_fresh);
+
+  // Rounds in a row in which too few servers gave time, in which none even replied, and in which
+  // too few gave time that is steered and not needlessly wide.
+  uint32_t dry_rounds() const { return dry_rounds_; }
+  uint32_t mute_rounds() const { return mute_rounds_; }
+  uint32_t poor_rounds() const { return poor_rounds_; }
+  bool steered() const;
+  // The half-width that an exchange with its best servers usually gives; huge if too few work.
+  Duration half_width() const;
+  // The part of that which no way of asking can shorten.
+  Duration pin_width() const;
+  // The period that its best servers ask for; 0 if they have room.
+  Duration pace() const;
+  // How many of its servers have asked for a pace since then.
+  size_t paced(LocalTime since) const;
+
+  Duration last_trip() const { return last_trip_; }  // to any, without its queue
+  Duration usual_trip() const;                       // to the best
+  Duration luck() const;                             // how much longer that is than a lucky one
+
+  void time_reply(Duration round_trip);
+  Duration patience() const { return waits_.patience(); }
+  Duration timeout() const;
+  // Of the best servers, without their queues.
+  const RoundTrips& path() const { return path_; }
+  Duration distance() const { return distance_; }  // the shortest of late, before this round
+
+ private:
+  auto best() const;
+  Duration cost(const Source& source) const;
+  size_t favourites() const;
+  void rank();
+
+  std::vector<Source> sources_;
+  Edition edition_;
+  RoundTrips path_;
+  RoundTrips waits_;   // as the host sees them, with the servers' queues
+  LocalTime counted_;  // when a round last counted toward `poor_rounds`
+  Duration last_trip_{};
+  Duration floor_{};
+  Duration trusted_floor_{};  // the same, or 0 while the host doubts floors
+  Duration distance_{};
+  Duration passing_{};        // what the age of the newest pins adds to every server's width
+  Duration as_good_{};        // servers whose costs differ by less are equals
+  Duration follower_cost_{};  // to expect of a server that is neither pinned nor tried
+  Duration geography_{};      // the part of the servers' width that no choice of site avoids
+  uint32_t dry_rounds_ = 0;
+  uint32_t mute_rounds_ = 0;
+  uint32_t poor_rounds_ = 0;
+};
+
+}  // namespace sc

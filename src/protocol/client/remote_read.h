@@ -1,0 +1,79 @@
+#pragma once
+
+// A read that asks the servers each time, and so rests on no clock of this machine. The span
+// contains the scope's time at some instant between `start` and the last reply, even if one server
+// is wrong. One object serves many reads in turn, and remembers the servers between them.
+
+#include <string>
+#include <vector>
+
+#include "common/wire/datagram.h"
+#include "protocol/client/finder.h"
+
+namespace sc {
+
+struct RemoteSpan {
+  Span span;  // with kReadMargin; the caller refuses it past era.refuse
+  Era era;
+  bool unmasked = false;  // the site is declared unmasked, and this is one server's word
+  Scope scope = Scope::cluster;
+  ScopeId scope_id = 0;
+  std::optional<UtcSpan> utc;  // only in the cluster's scope; the caller refuses it likewise
+};
+
+class RemoteRead {
+ public:
+  // `scope` is "cluster", "site", or the name of the site's region.
+  RemoteRead(HostKeys keys, SiteId site, std::vector<Address> seeds, std::string scope,
+             uint64_t entropy);
+
+  // Of the same cluster.
+  void set_keys(HostKeys keys) { keys_ = std::move(keys); }
+
+  // Each `now` is on any one clock of the caller's. It affects whom a read asks and how soon it
+  // ends, and never its result.
+
+  // Begins a read, and abandons any earlier one. `entropy` must be fresh, after a fork too.
+  void start(uint64_t entropy, LocalTime now, std::vector<Outgoing>& out);
+  void on_packet(ByteView packet, LocalTime now, std::vector<Outgoing>& out);
+  // Call when `patience()` has passed since `start`, the last such call, or the last request.
+  void on_silence(LocalTime now, std::vector<Outgoing>& out);
+  Duration patience() const;
+
+  // Present once the read has ended.
+  const std::optional<RemoteSpan>& result() const { return result_; }
+  // The servers have said, in this read, that the site is in no such scope.
+  bool lacks_scope() const { return listed_ && finder_.trust().ready() && scope_id() == 0; }
+
+ private:
+  struct Told {
+    ServerId server = 0;
+    SiteId site = 0;
+    ScopeId scope = 0;
+    Span span;
+  };
+
+  void start_round(LocalTime now, std::vector<Outgoing>& out);
+  void ask(Pool& pool, Listing listing, LocalTime now, std::vector<Outgoing>& out);
+  void send(const Inquiry& inquiry, std::vector<Outgoing>& out) const;
+  ScopeId scope_id() const;  // 0: the site is in no such scope, or no server has said yet
+  void conclude(bool alone, bool patience_over);
+
+  HostKeys keys_;
+  SiteId site_;
+  std::vector<Address> seeds_;
+  std::string scope_name_;
+  Scope scope_;
+  Finder finder_;
+  bool was_alone_ = false;  // the last read rested on one server
+  LocalTime seeds_asked_;   // all of them
+  // The present read.
+  Random random_{0};
+  std::vector<Told> told_;
+  std::optional<UtcOffset> utc_;
+  uint32_t silences_ = 0;
+  bool listed_ = false;  // a directory has come
+  std::optional<RemoteSpan> result_;
+};
+
+}  // namespace sc

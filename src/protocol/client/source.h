@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "common/time/oscillator.h"
+#include "protocol/client/verdict.h"
+#include "protocol/sync/messages.h"
+
+namespace sc {
+
+struct Samples;
+
+// What a host knows of one server. Its state is its `verdict`.
+struct Source {
+  ListedServer server;
+  uint64_t nonce = 0;  // of the request that awaits its reply; 0: none does
+  LocalTime sent{-kLargestTicks};
+  LocalTime heard;  // the last reply's arrival
+  Instant replied;  // and its departure, on the server's oscillator
+  // Of the last exchange that gave time.
+  Duration round_trip{};             // without the server's queue
+  Duration own_width{};              // the half-width of the server's own span
+  Duration pin_width{};              // the part of that which is the pins'
+  Duration half_width{};             // of the span that it gave the host
+  Duration usual_trip{};             // a mean of the last few round trips; 0 until there is one
+  std::optional<LocalTime> carded;   // when it was last sent the host's card
+  std::shared_ptr<Samples> samples;  // an agent's own measurements, while it uses this server
+  uint32_t pace_us = 0;
+  uint8_t misses = 0;  // requests in a row that gave no time
+  Verdict verdict = Verdict::unasked;
+  bool steered = false;      // its last answer derived from a recent frame
+  bool needs_hosts = false;  // it gets no frames or lacks a change, and hosts may know better
+
+  // In this round only.
+  bool asked = false;
+  bool visited = false;  // asked, but the round doesn't wait for it
+  bool fresh = false;    // it gave time that counts
+  bool shifted = false;  // its counter has moved against the host's
+
+  // Gave time in this round, and was not outvoted.
+  bool good() const { return fresh && verdict != Verdict::disagrees; }
+  // One silence may be a lost packet.
+  bool failed() const { return misses > (verdict == Verdict::silent ? 1 : 0); }
+  // Returns the request's nonce.
+  uint64_t ask(LocalTime now, uint64_t random) {
+    sent = now;
+    asked = true;
+    visited = false;
+    return nonce = random | 1;
+  }
+};
+
+}  // namespace sc

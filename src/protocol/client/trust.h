@@ -1,0 +1,99 @@
+#pragma once
+
+// Decides whether a reply counts, for agents and remote reads alike. The caller has checked its MAC
+// (`open_reply`), and that its nonce is that of a request in flight. It counts if:
+//
+// 1. its server holds every change of the roster that any server has called saved. One that doesn't
+//    is a stray: cut off, or on a disk that has gone back;
+// 2. it is in the latest era, unless that era came from strays;
+// 3. the seeds outside the roster have had their say, since a stray's roster omits the servers that
+//    would expose it; and
+// 4. it is not narrowed by a floor that the host's own round trips have disproved.
+//
+// Replies that count are then outvoted among themselves, unless the site is declared unmasked.
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/base/random.h"
+#include "protocol/client/verdict.h"
+#include "protocol/sync/messages.h"
+
+namespace sc {
+
+// What a host has learnt of the changes of membership, by which it knows a stray server.
+struct HostMemory {
+  HighWaterMark heard;         // never forgotten, so that servers on old disks find out
+  uint64_t saved_changes = 0;  // the most that any server has reported
+  uint64_t era = 0;            // of the last server that gave time; 0: none has
+  uint64_t era_changes = 0;    // those that it held
+
+  bool operator==(const HostMemory&) const = default;
+  void fields(auto& visit) { visit(heard, saved_changes, era, era_changes); }
+};
+
+// A request for a directory.
+struct Inquiry {
+  Address to;
+  uint64_t nonce = 0;
+  Listing listing = Listing::hosts_site;
+};
+
+// Times are the caller's own. A wrong clock changes only how long it waits for the silent.
+class Trust {
+ public:
+  const HostMemory& memory() const { return memory_; }
+  const Era& era() const { return era_; }
+  // Rises whenever replies that were admitted earlier may no longer count.
+  uint32_t revision() const { return revision_; }
+
+  // `era` is that of a span that is still held, if there is one.
+  void resume(const HostMemory& memory, const Era& era, LocalTime now);
+  // Rules 1 and 2: `used` if the reply's time counts. `asked` is the server that should have sent
+  // it, or 0 for any. A stray's reply is emptied, so that nothing else can be learnt from it.
+  Verdict admit(HostReply& reply, ServerId asked, LocalTime now);
+  // Forgets the saved changes if no server that holds them has replied for `after`, or a cluster
+  // that was restored whole would never be believed. No span from before may still be readable.
+  void expire(LocalTime now, Duration after);
+
+  // Rule 3. Until this holds, no time may be taken.
+  bool ready() const { return ready_; }
+  // `directory` lists the host's own site, and is the one in use.
+  void compare(const Directory& directory, std::span<const Address> seeds);
+  // The seeds outside the roster that are to be asked now: all at first, and later one at a time.
+  std::vector<Inquiry> inquiries(LocalTime now, Random& random);
+  // Whether the nonce is that of such an inquiry, which is then answered.
+  bool take_inquiry(uint64_t nonce);
+  // Holds time back until they have all been asked again.
+  void ask_seeds_again();
+
+  // Rule 4. True if this exchange is the first of late to take less than the two floors.
+  bool disproves(Duration floor, Duration round_trip, LocalTime now);
+  // The floor that an exchange may use. A host that has disproved one may be in another site than
+  // it thinks, and slower exchanges would hide that, so for a while it uses none.
+  Duration floor(Duration declared, LocalTime now) const;
+
+ private:
+  struct Stranger {
+    Inquiry inquiry;  // nonce 0: none is in flight
+    bool answered = false;
+  };
+
+  void check_ready();
+
+  HostMemory memory_;
+  Era era_;
+  LocalTime confirmed_;  // when a server that is no stray last replied
+  LocalTime inquired_;
+  std::optional<LocalTime> floor_disproved_;
+  Duration floor_doubt_{};  // how long after that no floor is used
+  uint32_t upheld_ = 0;     // exchanges that took as long as their floors
+  std::vector<Stranger> strangers_;
+  uint32_t revision_ = 0;
+  uint32_t tries_ = 0;
+  bool ready_ = false;
+  bool compared_ = false;
+};
+
+}  // namespace sc

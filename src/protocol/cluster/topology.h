@@ -1,0 +1,39 @@
+#pragma once
+
+// What keeping and steering time need of a roster, worked out once.
+
+#include <map>
+#include <unordered_map>
+
+#include "protocol/cluster/roster.h"
+
+namespace sc {
+
+class Topology {
+ public:
+  Topology() = default;
+  explicit Topology(const Roster& roster);
+
+  // 0 for a server that is no member.
+  SiteId site_of(ServerId server) const;
+  // All 0 for a site that gives no time.
+  PerScope<ScopeId> scopes_of(SiteId site) const;
+  // As in Roster.
+  size_t sources_needed(SiteId site) const;
+  Duration floor(SiteId a, SiteId b) const;
+  // Whether the settings ask for this site's pins to be narrow at the cost of the others'.
+  bool favours(SiteId site) const;
+
+ private:
+  struct Site {
+    size_t sources_needed = 2;
+    PerScope<ScopeId> scopes;
+    bool favoured = false;
+  };
+
+  std::unordered_map<ServerId, SiteId> site_of_;
+  std::map<SiteId, Site> sites_;
+  std::map<std::pair<SiteId, SiteId>, Duration> floors_;
+};
+
+}  // namespace sc

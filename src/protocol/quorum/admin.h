@@ -1,0 +1,135 @@
+#pragma once
+
+// Administration. A client sends `seal(Channel::admin_request, ..., encode(AdminRequest))` to any
+// server's control port, and gets at most one `AdminReply` on Channel::admin_reply from there.
+// What only the steerer can do is forwarded to it. Nothing is sent twice: the client asks again,
+// every 50 to 100 ms, until the answer is final. Every request is safe to repeat and to replay.
+
+#include <cstdint>
+#include <string>
+#include <variant>
+
+#include "protocol/cluster/roster.h"
+#include "protocol/cluster/status.h"
+#include "protocol/quorum/pieces.h"
+#include "protocol/quorum/word.h"
+
+namespace sc {
+
+// Answered with that server's own `ServerStatus`.
+struct AskStatus {
+  void fields(auto& visit) { visit(later()); }
+};
+
+// Answered with a `RosterPage`, or with an `Outcome` by a server that knows no roster yet.
+// The roster is that server's own, which may lag; the steerer's is the newest.
+struct AskRoster {
+  uint32_t index = 0;
+
+  void fields(auto& visit) { visit(index, later()); }
+};
+
+// The pieces of `encode(Roster)`. If the version changes, start again. An index past the end gets
+// the first piece.
+struct RosterPage {
+  uint64_t version = 0;
+  Piece piece;
+
+  void fields(auto& visit) { visit(version, piece, later()); }
+};
+
+struct AddMember {
+  Member member;
+
+  void fields(auto& visit) { visit(member, later()); }
+};
+
+// Removing one that is no member succeeds, as a retry must; look for a misspelt name first.
+struct RemoveMember {
+  std::string name;
+
+  void fields(auto& visit) { visit(name, later()); }
+};
+
+using Change = std::variant<AddMember, RemoveMember, Settings>;
+
+// One of `cut_into_pieces(encode(Change))`. Only large settings take more than one; send them all,
+// each time. Answered with an `Outcome`, which is `done` once the roster is as asked and a majority
+// of the old and of the new members have that on disk.
+struct AskChange {
+  uint64_t id = 0;       // random, and the same for all pieces of one change
+  uint64_t against = 0;  // the roster version that the client looked at
+  Piece piece;
+
+  void fields(auto& visit) { visit(id, against, piece, later()); }
+};
+
+// Answered with an `Outcome`, which is `done` once the new steerer has a majority.
+struct AskTransfer {
+  ServerId to = 0;    // 0: the next in the order of succession
+  Epoch against = 0;  // the epoch that the client saw
+
+  void fields(auto& visit) { visit(to, against, later()); }
+};
+
+// Goes on with the servers that answer, on the operator's word that the others are down. If they
+// are no majority, the others are removed from the roster. A cluster with a steerer is left as it
+// is, apart from the `word`. With Word::never_ran, it only waits for a steerer and the first era.
+// Ask first with no ticket, to get a `RecoveryOffer`; then keep asking the same server with its
+// ticket, for an `Outcome`.
+struct AskRecover {
+  uint64_t ticket = 0;
+  Word word = Word::none;
+
+  void fields(auto& visit) { visit(ticket, word, later()); }
+  bool valid() const { return word <= Word::never_ran; }
+};
+
+struct RecoveryOffer {
+  uint64_t ticket = 0;     // good for a minute, and for one recovery
+  bool needed = false;     // false: there is a steerer
+  uint32_t answering = 0;  // members that this server hears, itself included
+  uint32_t members = 0;
+  bool founded = false;  // the register holds an era
+  bool stalled = false;  // no frames come
+  uint64_t era = 0;      // the id of the register's; 0: none, or not told
+
+  void fields(auto& visit) {
+    visit(ticket, needed, answering, members, founded, stalled, later(era));
+  }
+};
+
+struct Outcome {
+  enum class Kind : uint8_t {
+    done,
+    pending,  // ask again; `text` says what it waits for
+    stale,    // `against` or the ticket is out of date, and nothing was done: look, then ask anew
+    refused,  // final; `text` has the cause and the remedy
+  };
+  Kind kind = Kind::pending;
+  std::string text;
+  uint64_t roster_version = 0;
+  Epoch epoch = 0;
+
+  void fields(auto& visit) { visit(kind, text, roster_version, epoch, later()); }
+  bool valid() const { return kind <= Kind::refused; }
+};
+
+struct AdminRequest {
+  uint64_t nonce = 0;  // random; the reply repeats it
+  std::variant<AskStatus, AskRoster, AskChange, AskTransfer, AskRecover> ask;
+
+  void fields(auto& visit) { visit(nonce, ask); }
+};
+
+struct AdminReply {
+  // A `Fragment` is of the encoded reply; see admin_replies.h.
+  using Answer = std::variant<Outcome, ServerStatus, RosterPage, RecoveryOffer, Fragment>;
+
+  uint64_t nonce = 0;
+  Answer answer;
+
+  void fields(auto& visit) { visit(nonce, answer); }
+};
+
+}  // namespace sc

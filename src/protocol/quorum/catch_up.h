@@ -1,0 +1,44 @@
+#pragma once
+
+// Takes over a newer register from another server. A head names its configuration only by digest,
+// so one that differs is first fetched, in pieces. Head and configuration are adopted together.
+
+#include <optional>
+
+#include "protocol/quorum/context.h"
+
+namespace sc::quorum {
+
+class CatchUp {
+ public:
+  explicit CatchUp(Context& context) : context_(&context) {}
+
+  // It is safe to learn from anyone: only an acknowledgement makes a copy count.
+  void offer(const Head& head, const Sender& sender);
+  // Whether that completed a register.
+  bool on_fetched(const Fetched& fetched);
+  void on_fetch(const Fetch& fetch, const Sender& sender);
+  void on_timer();
+  LocalTime next_timer() const { return wanted_ ? wanted_->ask_at : kNever; }
+
+  bool fetching() const { return wanted_.has_value(); }
+  void abandon() { wanted_.reset(); }
+
+ private:
+  struct Wanted {
+    Head head;
+    Sender holder;
+    Assembly assembly;
+    uint32_t asked_below = 0;
+    LocalTime ask_at;
+    LocalTime give_up_at;
+  };
+
+  bool is_news(const Head& head) const;
+  Packed next_request();
+
+  Context* context_;
+  std::optional<Wanted> wanted_;
+};
+
+}  // namespace sc::quorum

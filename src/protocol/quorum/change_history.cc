@@ -1,0 +1,71 @@
+#include "protocol/quorum/change_history.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace sc::quorum {
+namespace {
+
+// Nothing, if that change is older than the branches that are remembered.
+std::optional<Epoch> branch_of(const ChangeHistory& history, uint64_t change) {
+  for (const Branch& branch : std::views::reverse(history.branches)) {
+    if (branch.from < change) return branch.resumed_in;
+  }
+  return std::nullopt;
+}
+
+bool differ_at(const ChangeHistory& a, const ChangeHistory& b, uint64_t change) {
+  const auto of_a = branch_of(a, change);
+  const auto of_b = branch_of(b, change);
+  return of_a && of_b && of_a != of_b;
+}
+
+// Where they part, the history that was resumed earlier is the one that went on unbroken.
+bool is_unbroken(const ChangeHistory& a, const ChangeHistory& b) {
+  uint64_t first = std::min(a.saved, b.saved);
+  for (const ChangeHistory* either : {&a, &b}) {
+    for (const Branch& branch : either->branches) {
+      if (branch.from < first && differ_at(a, b, branch.from + 1)) first = branch.from + 1;
+    }
+  }
+  return branch_of(a, first) < branch_of(b, first);
+}
+
+}  // namespace
+
+void ChangeHistory::count_changes_up_to(uint64_t count) {
+  if (branches.empty() || branches.back().resumed_in != resumed_in) {
+    if (branches.size() == kMostBranches) branches.erase(branches.begin());
+    branches.push_back({resumed_in, changes});
+  }
+  changes = count;
+}
+
+bool ChangeHistory::lacks(const ChangeHistory& other) const {
+  return changes < other.saved || differ_at(*this, other, other.saved);
+}
+
+bool ChangeHistory::undoes(const ChangeHistory& other) const {
+  // A forced election may have been acknowledged although `other` doesn't yet count it as saved. So
+  // it is looked for among the branches, if those reach back far enough.
+  const bool remembered = !branches.empty() && (branches.size() < kMostBranches ||
+                                                branches.front().resumed_in <= other.forced_in);
+  const bool forced_lost = other.forced_in != 0 && other.forced_in != forced_in && remembered &&
+                           std::ranges::count(branches, other.forced_in, &Branch::resumed_in) == 0;
+  return forced_lost || lacks(other);
+}
+
+bool ChangeHistory::prevails(const ChangeHistory& other) const {
+  if (forced_in != other.forced_in) {
+    return forced_in > other.forced_in;
+  }
+  return other.lacks(*this) && (!lacks(other) || is_unbroken(*this, other));
+}
+
+ChangeHistory ChangeHistory::brief() const {
+  ChangeHistory brief{changes, saved, resumed_in, forced_in};
+  if (!branches.empty()) brief.branches.push_back(branches.back());
+  return brief;
+}
+
+}  // namespace sc::quorum

@@ -1,0 +1,55 @@
+#pragma once
+
+// Enough of a register's ancestry to tell whether another holds its saved changes of roster, and to
+// choose between two histories after a split brain. It is like PostgreSQL's timeline history.
+//
+// Histories part only where one is resumed: by the disks, or by a forced election. So a change is
+// named by its count and by the epoch in which its history had last been resumed.
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "protocol/cluster/roster.h"
+
+namespace sc::quorum {
+
+// Counters from outside are refused above this, which leaves room to count on from any of them.
+inline constexpr uint64_t kLargestCounter = uint64_t{1} << 62;
+
+// The changes after the `from`th, up to the next branch, were made since this resumption.
+struct Branch {
+  Epoch resumed_in = 0;
+  uint64_t from = 0;
+
+  void fields(auto& visit) { visit(resumed_in, from); }
+};
+
+// Bounds the size of a head, which must fit a datagram beside a fragment of its payload.
+inline constexpr size_t kMostBranches = 3;
+
+struct ChangeHistory {
+  uint64_t changes = 0;  // adding or removing a member takes two; a forced election skips many
+  uint64_t saved = 0;    // those of them that are known to be on a majority of disks
+  Epoch resumed_in = 0;
+  Epoch forced_in = 0;           // the last resumption that was forced
+  std::vector<Branch> branches;  // the last few that have a change, oldest first
+
+  void count_changes_up_to(uint64_t count);
+  // Whether `other` has a change that it knows to be saved, and that isn't here.
+  bool lacks(const ChangeHistory& other) const;
+  // Whether taking this in place of `other` undoes a saved change or a forced election.
+  bool undoes(const ChangeHistory& other) const;
+  // Whether this wins over `other`, whatever their epochs. The later forced election wins; else the
+  // one whose saved change the other lacks; and if each lacks one, the one that went on unbroken.
+  bool prevails(const ChangeHistory& other) const;
+  // With the last branch alone, which is enough to expose a stray that steers.
+  ChangeHistory brief() const;
+
+  void fields(auto& visit) { visit(changes, saved, resumed_in, forced_in, branches); }
+  bool valid() const {
+    return changes <= kLargestCounter && saved <= changes && branches.size() <= kMostBranches;
+  }
+};
+
+}  // namespace sc::quorum

@@ -1,0 +1,43 @@
+#include "protocol/quorum/context.h"
+
+namespace sc::quorum {
+
+void Context::send_around(const Packed& message, size_t first) {
+  const size_t members = store.membership() != nullptr ? membership().seats().size() : 0;
+  for (size_t n = 0; n < kFanOut; ++n) {
+    if (n < seeds.size())
+      transport.send_at(seeds[(first + n) % seeds.size()].control(), 0, message);
+    const ServerId member = n < members ? membership().id((first + n) % members) : self;
+    if (member != self) transport.send(member, message);
+  }
+}
+
+void Context::keep_watch() {
+  had_payload = had_payload || (had_steerer && store.frameless() == 0ns);
+  if (!stalled()) watcher.reset();
+  if (!stalled() || watcher) return;
+  // No host can have backed off from a cluster that `init` made only a moment ago.
+  const Duration founded = store.state().founded;
+  const bool young = std::chrono::abs(wall - founded) <= kHostsReturnIn;
+  watcher.emplace(now, settings().host_poll, young && store.head().payload.empty());
+}
+
+std::optional<Watch> Context::watch() const {
+  if (!watcher || !stalled()) return std::nullopt;
+  Watch watch = watcher->watch(now);
+  watch.keeps_time = own_time.readable;
+  watch.epoch = store.state().heard.epoch;
+  return watch;
+}
+
+std::optional<StallReport> Context::stall() const {
+  const auto own = watch();
+  if (!own) return std::nullopt;
+  StallReport stall{*own, store.frameless()};
+  auto span = store.state().wall_estimate.at(own_time.era, wall);
+  if (store.head().payload.empty()) span = Span{ClusterTime{wall}, ClusterTime{wall}};
+  if (span && WallEstimate::dated(span->latest.time_since_epoch())) stall.wall_bound = span->latest;
+  return stall;
+}
+
+}  // namespace sc::quorum

@@ -1,0 +1,106 @@
+#pragma once
+
+// What the parts of one server's quorum share.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/random.h"
+#include "protocol/quorum/store.h"
+#include "protocol/quorum/transport.h"
+
+namespace sc::quorum {
+
+// How many servers are sent something at once, where any one that runs would do.
+inline constexpr size_t kFanOut = 4;
+
+// Every timeout follows from one setting. Only the listening bears on safety, and only once disks
+// have gone back.
+struct Timing {
+  Duration takeover;
+
+  // The longest gap between heartbeats. Frames usually come sooner, and serve as well.
+  Duration heartbeat() const { return takeover / 4; }
+  // Silence after which a member is also sent its heartbeats through a relay.
+  Duration relay_after() const { return takeover * 2 / 5; }
+  // Silence after which a follower will vote for another server.
+  Duration stickiness() const { return takeover / 2; }
+  // Between the turns of two servers in the order of succession.
+  Duration turn() const { return takeover / 10; }
+  // How long a steerer may go unanswered by a majority before others may replace it.
+  Duration quorum_check() const { return takeover * 2; }
+  // The same, before it resigns by itself.
+  Duration resign_after() const { return takeover * 8; }
+  // The longest round trip that is waited for.
+  Duration longest_round_trip() const { return takeover * 4; }
+  // Before servers go on by their disks, they listen for anyone who knows those to be old: for this
+  // long after a host or an administrator first reaches them,
+  Duration listening() const { return takeover * 2; }
+  // and for this long, a minute by default, if none does.
+  Duration longest_listening() const { return takeover * 240; }
+  // How long without a new payload until frames count as stopped.
+  Duration stall_after() const { return takeover * 2; }
+};
+
+struct Context {
+  explicit Context(const ServerSetup& setup)
+      : self(setup.self.id()),
+        random(setup.random_seed),
+        store(setup, fresh_id()),
+        transport(setup, store),
+        seeds(setup.seeds) {}
+  Context(const Context&) = delete;
+  Context& operator=(const Context&) = delete;
+
+  uint64_t fresh_id() { return random() | 1; }
+  const Settings& settings() const {
+    static const Settings kDefaults;
+    return store.roster() ? store.roster()->settings : kDefaults;
+  }
+  Timing timing() const { return {settings().takeover_after}; }
+  // Only for those that know there is one.
+  const Membership& membership() const { return *store.membership(); }
+  void notice(std::string text) {
+    events.push_back({Event::Kind::notice, store.head().position.epoch, 0, std::move(text)});
+  }
+  // To a few members and a few seeds, since the members that this server knows may all be gone.
+  // They are taken in turn from the `first`.
+  void send_around(const Packed& message, size_t first);
+  // Whether a host or an administrator has reached this server. Until then the network may be down,
+  // so that nobody could object to old disks, and nobody has any use for the cluster either.
+  bool contacted() const { return listens_until <= now + timing().listening(); }
+  void note_contact() { listens_until = std::min(listens_until, now + timing().listening()); }
+
+  // Whether frames have stopped, or have yet to begin for this server.
+  bool stalled() const {
+    return store.frameless() >= timing().stall_after() || store.head().untried() || !had_payload;
+  }
+  // A recovery starts `frameless` again, but hosts could reach this process before it.
+  Duration stalled_for() const {
+    return store.head().untried() ? now.time_since_epoch() : store.frameless();
+  }
+  // Starts or ends the watch. It follows every event.
+  void keep_watch();
+  // This server's own; nothing while frames come.
+  std::optional<Watch> watch() const;
+  std::optional<StallReport> stall() const;
+
+  ServerId self;
+  Random random;
+  Store store;
+  Transport transport;
+  std::vector<Address> seeds;
+  std::vector<Event> events;
+  // Counts only the time in which this process was running, so that its own pause isn't taken for
+  // the silence of others.
+  LocalTime now;
+  LocalTime listens_until = now + timing().longest_listening();  // before it may go on by the disks
+  bool had_steerer = false;                                      // since this process began
+  bool had_payload = false;                                      // a new one, from such a steerer
+  std::optional<Watcher> watcher;
+  OwnTimeNews own_time;
+  Duration wall{};  // since the Unix epoch
+};
+
+}  // namespace sc::quorum

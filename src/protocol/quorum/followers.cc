@@ -1,0 +1,308 @@
+#include "protocol/quorum/followers.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+namespace sc::quorum {
+namespace {
+
+// An operator is called only once the hosts have had this long to give the time back.
+constexpr Duration kHandbacksTake = 2s;
+
+// Up to so many datagrams, or followers, the steerer sends each follower the payload itself.
+constexpr size_t kMostDatagrams = 256;
+constexpr size_t kFewFollowers = 16;
+constexpr uint32_t kSpreadLevel = 2;
+// Beyond that it sends so many copies, which reach the largest roster in two hops.
+constexpr size_t kCopies = kMostServers / kMostOnward;
+
+uint64_t sequence_in(Epoch epoch, const Position& position) {
+  return position.epoch == epoch ? position.sequence : 0;
+}
+
+}  // namespace
+
+Followers::Followers(Context& context, Epoch epoch)
+    : context_(&context),
+      epoch_(epoch),
+      unheard_{.heard = context.now, .heard_directly = context.now} {}
+
+void Followers::on_ack(const Ack& ack, const Sender& sender) {
+  if (ack.epoch != epoch_ || ack.promised != epoch_) return;
+  const LocalTime now = context_->now;
+  Follower& follower = followers_.try_emplace(sender.server, unheard_).first->second;
+  if (ack.incarnation != follower.incarnation) {
+    if (ack.beat <= follower.beat) return;  // late, from an incarnation that has ended
+    follower.incarnation = ack.incarnation;
+    follower.held = follower.saved = 0;
+  }
+  if (sequence_in(epoch_, ack.held) > follower.held || follower.held >= payload_entry_) {
+    follower.missed = false;
+  } else if (ack.beat > follower.beat) {
+    follower.missed = true;
+  }
+  follower.held = std::max(follower.held, sequence_in(epoch_, ack.held));
+  follower.saved = std::max(follower.saved, sequence_in(epoch_, ack.saved));
+  if (ack.beat >= follower.beat && follower.held == sequence_in(epoch_, ack.held)) {
+    follower.stall = ack.stall;
+    follower.wall = ack.wall;
+  }
+
+  // Only the first answer to a beat is a sign of life; any other may be a replay.
+  const Timing timing = context_->timing();
+  if (ack.direct && sender.via == 0 && ack.beat > follower.direct_beat) {
+    follower.direct_beat = ack.beat;
+    follower.heard_directly = now;
+    context_->transport.drop_relay(sender.server);
+  }
+  if (ack.beat <= follower.beat) return;
+  follower.beat = ack.beat;
+  follower.heard = now;
+  follower.feature_level = ack.feature_level;
+  if (sender.via != 0)
+    context_->transport.use_relay(sender.server, sender.via, now + timing.relay_after());
+}
+
+void Followers::broadcast(const Heartbeat& heartbeat, const Packed& whole) {
+  const Membership& membership = context_->membership();
+  const LocalTime now = context_->now;
+  const size_t followers = membership.seats().size() - 1;
+  std::optional<Packed> brief;
+  if (followers > kFewFollowers && followers * whole.datagrams.size() > kMostDatagrams &&
+      membership.configuration().settings.feature_level >= kSpreadLevel) {
+    Heartbeat without = heartbeat;
+    without.spread = digest_of(std::exchange(without.head.payload, {}));
+    brief.emplace(std::move(without));
+  }
+  std::vector<size_t> lacking;
+  std::optional<std::vector<size_t>> relays;
+  for (const size_t seat : membership.succession()) {
+    const ServerId server = membership.id(seat);
+    if (server == context_->self) continue;
+    const Follower follower = find(server);
+    const bool lacks = follower.held < payload_entry_ &&
+                       now - follower.heard <= context_->timing().longest_round_trip();
+    const bool by_itself = !brief || (lacks && follower.missed);
+    if (lacks && !by_itself) lacking.push_back(seat);
+    const Packed& message = by_itself ? whole : *brief;
+    context_->transport.send_any(server, message, now);
+    const bool cut_off = now - follower.heard_directly >= context_->timing().relay_after();
+    if (cut_off && context_->transport.relay(server, now) == 0) {
+      if (!relays) relays = relay_candidates();
+      seek_relay(server, message, *relays);
+    }
+  }
+  if (!lacking.empty() && !heartbeat.head.payload.empty()) spread(heartbeat, std::move(lacking));
+}
+
+// Those of one site stay together, and take turns to pass it on.
+void Followers::spread(const Heartbeat& heartbeat, std::vector<size_t> seats) {
+  const Membership& membership = context_->membership();
+  std::ranges::stable_sort(seats, {}, [&](size_t seat) -> const std::string& {
+    return membership.seats()[seat].member.site;
+  });
+  const size_t each = std::min((seats.size() + kCopies - 1) / kCopies, kMostOnward + 1);
+  std::vector<std::vector<ServerId>> groups;
+  for (size_t n = 0; n < seats.size(); ++n) {
+    if (n % each == 0) groups.emplace_back();
+    groups.back().push_back(membership.id(seats[n]));
+  }
+  const auto in_reach = [&](ServerId server) {
+    return context_->now - find(server).heard_directly < context_->timing().relay_after();
+  };
+  for (std::vector<ServerId>& group : groups) {
+    std::ranges::rotate(group,
+                        group.begin() + static_cast<ptrdiff_t>(heartbeat.beat % group.size()));
+    std::ranges::rotate(group, std::ranges::find_if(group, in_reach));
+  }
+  context_->transport.spread(heartbeat.head.payload, groups);
+}
+
+// A cut usually lies between two sites, so the first tries go through one server of each. A server
+// that stays silent is more likely dead, and gets one try per beat, through anyone.
+void Followers::seek_relay(ServerId server, const Packed& heartbeat,
+                           const std::vector<size_t>& relays) {
+  if (relays.empty()) return;
+  const Membership& membership = context_->membership();
+  Random& random = context_->random;
+  if (context_->now - find(server).heard > context_->timing().longest_round_trip()) {
+    const size_t seat = random.below(membership.seats().size());
+    const size_t relay = answers_directly(seat) ? seat : relays[random.below(relays.size())];
+    context_->transport.send(server, heartbeat, membership.id(relay));
+    return;
+  }
+  const size_t first = random.below(relays.size());
+  for (size_t n = 0; n < std::min(kFanOut, relays.size()); ++n) {
+    context_->transport.send(server, heartbeat, membership.id(relays[(first + n) % relays.size()]));
+  }
+}
+
+bool Followers::answers_directly(size_t seat) const {
+  const auto found = followers_.find(context_->membership().id(seat));
+  return found != followers_.end() && found->second.direct_beat != 0 &&
+         context_->now - found->second.heard_directly < context_->timing().relay_after();
+}
+
+std::vector<size_t> Followers::relay_candidates() const {
+  const Membership& membership = context_->membership();
+  std::vector<size_t> relays;
+  for (const size_t seat : membership.succession()) {
+    if (answers_directly(seat) && !has_site(relays, seat)) relays.push_back(seat);
+  }
+  return relays;
+}
+
+bool Followers::has_site(const std::vector<size_t>& seats, size_t of) const {
+  const auto& all = context_->membership().seats();
+  return std::ranges::any_of(
+      seats, [&](size_t seat) { return all[seat].member.site == all[of].member.site; });
+}
+
+std::vector<ServerId> Followers::successors() const {
+  const Membership& membership = context_->membership();
+  std::vector<size_t> sites_taken{membership.seat_of(context_->self).value()};
+  std::vector<ServerId> successors;
+  std::vector<ServerId> reserves;
+  for (const size_t seat : membership.succession()) {
+    if (successors.size() == kMostSuccessors) break;
+    const ServerId server = membership.id(seat);
+    const bool site_taken = has_site(sites_taken, seat);
+    if (site_taken && reserves.size() == kMostSuccessors) continue;
+    if (server == context_->self || !heard_within(server, context_->timing().takeover) ||
+        !membership.seated(server, find(server).incarnation) ||
+        membership.seats()[seat].transition == Transition::leaving) {
+      continue;
+    }
+    (site_taken ? reserves : successors).push_back(server);
+    if (!site_taken) sites_taken.push_back(seat);
+  }
+  for (const ServerId server : reserves) {
+    if (successors.size() < kMostSuccessors) successors.push_back(server);
+  }
+  return successors;
+}
+
+Follower Followers::find(ServerId server) const {
+  if (server == context_->self) {
+    const Store& store = context_->store;
+    constexpr uint64_t kEveryBeat = std::numeric_limits<uint64_t>::max();
+    return {store.state().incarnation,
+            kEveryBeat,
+            kEveryBeat,
+            store.head().position.sequence,
+            sequence_in(epoch_, store.saved().position),
+            false,
+            context_->now,
+            context_->now};
+  }
+  const auto found = followers_.find(server);
+  return found == followers_.end() ? unheard_ : found->second;
+}
+
+bool Followers::heard_within(ServerId server, Duration within) const {
+  const Follower follower = find(server);
+  return follower.incarnation != 0 && context_->now - follower.heard <= within;
+}
+
+std::optional<StallReport> Followers::stall_at(size_t seat) const {
+  const ServerId server = context_->membership().id(seat);
+  if (server == context_->self) return context_->stall();
+  const Follower follower = find(server);
+  const bool current = follower.held >= payload_entry_;
+  return current && heard_within(server, context_->timing().longest_round_trip()) ? follower.stall
+                                                                                  : std::nullopt;
+}
+
+std::optional<Watch> Followers::watch() const {
+  auto all = context_->watch();
+  const Membership& membership = context_->membership();
+  for (size_t seat = 0; all && seat < membership.seats().size(); ++seat) {
+    const Follower follower = find(membership.id(seat));
+    if (membership.id(seat) == context_->self) continue;
+    // A member that hasn't answered yet counts as not having listened.
+    if (may_be_running(seat)) all->add(follower.stall ? follower.stall->watch : Watch{});
+  }
+  return all;
+}
+
+bool Followers::may_be_running(size_t seat) const {
+  return context_->now - find(context_->membership().id(seat)).heard <=
+         context_->timing().longest_round_trip();
+}
+
+uint64_t Followers::reached_in_a_site(const std::function<uint64_t(size_t)>& value) const {
+  const auto& seats = context_->membership().seats();
+  std::map<SiteId, std::vector<uint64_t>> sites;
+  for (size_t seat = 0; seat < seats.size(); ++seat)
+    sites[seats[seat].member.site_id()].push_back(value(seat));
+  uint64_t highest = 0;
+  for (auto& [site, values] : sites) {
+    const size_t needed = context_->store.roster()->sources_needed(site);
+    std::ranges::sort(values, std::greater{});
+    if (values.size() >= needed) highest = std::max(highest, values[needed - 1]);
+  }
+  return highest;
+}
+
+// A frame takes enough servers of one site, and they need the time.
+Outage::Cause Followers::outage() const {
+  using enum Outage::Cause;
+  const auto all = watch();
+  if (!all) return none;
+  if (reached_in_a_site([&](size_t seat) { return may_be_running(seat); }) == 0) return few_servers;
+  // A server that has yet to answer this steerer may have it.
+  const auto keeps_time = [&](size_t seat) {
+    const auto report = stall_at(seat);
+    return report ? report->watch.keeps_time : may_be_running(seat);
+  };
+  if (reached_in_a_site(keeps_time) != 0) return none;
+  if (context_->store.head().payload.empty() && all->era == 0 && !all->keeps_time) return unfounded;
+  if (context_->stalled_for() < kHandbacksTake) return none;
+  return all->readers.empty() ? time_lost : few_hosts;
+}
+
+Duration Followers::frameless() const {
+  if (!context_->stalled()) return 0ns;
+  const auto counted = [&](size_t seat) {
+    return stall_at(seat).value_or(StallReport{}).frameless.count();
+  };
+  return Duration(std::min(context_->membership().reached(counted), reached_in_a_site(counted)));
+}
+
+std::optional<ClusterTime> Followers::wall_bound() const {
+  const uint64_t reached = context_->membership().reached([&](size_t seat) {
+    return stall_at(seat)
+        .value_or(StallReport{})
+        .wall_bound.value_or(ClusterTime{})
+        .time_since_epoch()
+        .count();
+  });
+  return reached == 0 ? std::nullopt : std::optional{ClusterTime{Duration(reached)}};
+}
+
+ClusterTime Followers::furthest_wall() const {
+  // A clock that leads the majority's by more is broken, and mustn't take the date with it.
+  constexpr Duration kFurthestLead = 1h;
+  const Membership& membership = context_->membership();
+  const auto wall_at = [&](size_t seat) {
+    const ServerId server = membership.id(seat);
+    const Duration wall = server == context_->self ? context_->wall : find(server).wall;
+    return stall_at(seat) && WallEstimate::dated(wall) ? wall.count() : 0;
+  };
+  Duration furthest{};
+  for (const size_t seat : membership.succession())
+    furthest = std::max(furthest, Duration(wall_at(seat)));
+  const Duration usual(membership.reached(wall_at));
+  return ClusterTime{usual == 0ns ? furthest : std::min(furthest, usual + kFurthestLead)};
+}
+
+uint64_t Followers::reached(uint64_t Follower::* field) const {
+  const Membership& membership = context_->membership();
+  return membership.reached([&](size_t seat) {
+    const Follower follower = find(membership.id(seat));
+    return membership.seated_at(seat, follower.incarnation) ? follower.*field : 0;
+  });
+}
+
+}  // namespace sc::quorum

@@ -1,0 +1,76 @@
+#pragma once
+
+// What the steerer knows of each other server, and the ways to reach them.
+
+#include <unordered_map>
+#include <vector>
+
+#include "protocol/quorum/context.h"
+
+namespace sc::quorum {
+
+struct Follower {
+  Incarnation incarnation = 0;  // 0: not heard in this epoch
+  uint64_t beat = 0;            // the latest that it answered
+  uint64_t direct_beat = 0;     // the same, with no relay either way
+  uint64_t held = 0;            // the latest sequence of this epoch that it holds; 0: none
+  uint64_t saved = 0;           // the same, on its disk
+  bool missed = false;          // it has answered a beat without the payload since `held` last rose
+  LocalTime heard;              // when `beat` last rose, or else when the epoch began
+  LocalTime heard_directly;     // the same, of `direct_beat`
+  uint32_t feature_level = kFeatureLevel;
+  std::optional<StallReport> stall;
+  Duration wall{};
+};
+
+class Followers {
+ public:
+  Followers(Context& context, Epoch epoch);
+
+  void on_ack(const Ack& ack, const Sender& sender);
+  void on_proposal(uint64_t sequence) { payload_entry_ = sequence; }
+  // To every member, and through a relay to those that don't answer directly.
+  // Where that would take many datagrams, followers pass the payload on to each other.
+  void broadcast(const Heartbeat& heartbeat, const Packed& whole);
+
+  // Also of the steerer itself, and of servers never heard.
+  Follower find(ServerId server) const;
+  bool heard_within(ServerId server, Duration within) const;
+  // The highest value of that field that a majority of seated servers have reached.
+  uint64_t reached(uint64_t Follower::* field) const;
+  // Of all the members that answer. Nothing while frames come.
+  std::optional<Watch> watch() const;
+  // Why no frames come, unless they are about to.
+  Outage::Cause outage() const;
+  // What a majority have counted, and enough servers of one site. Either alone may all be liars.
+  Duration frameless() const;
+  // The highest that a majority have reached.
+  std::optional<ClusterTime> wall_bound() const;
+  ClusterTime furthest_wall() const;
+  // Well-connected seated servers of different sites, the steerer's own site last.
+  std::vector<ServerId> successors() const;
+
+ private:
+  // That of a member which answers, and holds the present payload.
+  std::optional<StallReport> stall_at(size_t seat) const;
+  // The highest `value(seat)` that so many servers of one site have reached as it takes to give
+  // time.
+  uint64_t reached_in_a_site(const std::function<uint64_t(size_t)>& value) const;
+  // One that hasn't answered yet counts until it has been silent for longer than any round trip.
+  bool may_be_running(size_t seat) const;
+
+  void spread(const Heartbeat& heartbeat, std::vector<size_t> seats);
+  bool answers_directly(size_t seat) const;
+  bool has_site(const std::vector<size_t>& seats, size_t of) const;
+  // The first server of each site that answers directly.
+  std::vector<size_t> relay_candidates() const;
+  void seek_relay(ServerId server, const Packed& heartbeat, const std::vector<size_t>& relays);
+
+  Context* context_;
+  Epoch epoch_;
+  uint64_t payload_entry_ = 1;
+  Follower unheard_;
+  std::unordered_map<ServerId, Follower> followers_;
+};
+
+}  // namespace sc::quorum

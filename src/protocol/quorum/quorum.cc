@@ -1,0 +1,179 @@
+#include "protocol/quorum/quorum.h"
+
+#include "protocol/quorum/waits.h"
+
+namespace sc {
+
+using namespace quorum;
+
+Quorum::Quorum(const ServerSetup& setup, LocalTime now)
+    : context_(setup), moves_(context_, election_, setup.self), last_event_(now), healthy_at_(now) {
+  if (!context_.store.obstacle()) context_.notice(context_.store.account());
+}
+
+void Quorum::begin(LocalTime now) {
+  const Duration awake = awake_since_event(now);
+  context_.now += awake;
+  context_.store.count_frameless(context_.store.frameless() + awake);
+  last_event_ = std::max(last_event_, now);
+}
+
+void Quorum::finish(Actions& out) {
+  Store& store = context_.store;
+  if (!store.obstacle()) {
+    moves_.advance();
+    election_.advance();
+  }
+  if (store.obstacle() && !std::exchange(obstacle_told_, true)) {
+    if (steers()) election_.resign(0, store.obstacle()->why);
+    context_.notice(store.obstacle()->why);
+  }
+  context_.keep_watch();
+  store.flush(context_.now, out);
+  context_.transport.flush(out);
+  std::ranges::move(context_.events, std::back_inserter(out.events));
+  context_.events.clear();
+  if (store.seated() && election_.steerer() != 0) healthy_at_ = last_event_;
+  // A pause of this process passes for the silence of others only up to the next timer, so that is
+  // never far off. The extra eighth lets a heartbeat arrive first, which saves a wake-up.
+  sleep_ = context_.timing().heartbeat() * 9 / 8;
+  if (store.obstacle()) return;
+  const LocalTime due = std::min(election_.next_timer(), store.next_timer());
+  sleep_ = std::clamp(due - context_.now, 0ns, sleep_);
+}
+
+std::optional<Delivery> Quorum::dispatch(ReceivedMessage& received) {
+  const Sender& sender = received.sender;
+  std::optional<Delivery> delivery;
+  std::visit(
+      [&]<class T>(T& message) {
+        if constexpr (std::is_same_v<T, Carried>) {
+          if (election_.accepts_from(message.history, sender) && roster() &&
+              context_.membership().on_roster(sender.server))
+            delivery = {sender.server, std::move(message.body), sender.via != 0};
+        } else if constexpr (std::is_same_v<T, ForwardedRequest>) {
+          admin_.on_request(message, sender);
+        } else if constexpr (std::is_same_v<T, ForwardedReply>) {
+          context_.transport.reply_admin(message.client, message.reply);
+        } else if constexpr (std::is_same_v<T, AddressClaim> ||
+                             std::is_same_v<T, AddressChallenge>) {
+          moves_.on(message, sender);
+        } else if constexpr (!std::is_same_v<T, SpreadFragment>) {  // those end in the transport
+          election_.on(message, sender);
+        }
+      },
+      received.message);
+  return delivery;
+}
+
+Upcall Quorum::on_packet(const Incoming& packet, LocalTime now, Actions& out) {
+  begin(now);
+  Transport& transport = context_.transport;
+  Upcall upcall;
+  if (const auto header = peek(packet.bytes); header && header->channel == Channel::admin_request) {
+    const auto asked = transport.open_admin(packet);
+    if (asked) context_.note_contact();
+    if (asked && std::holds_alternative<AskStatus>(asked->request.ask)) {
+      upcall.status_query = {packet.from, asked->request.nonce, asked->client.generation};
+    } else if (asked) {
+      admin_.on_request(*asked, std::nullopt);
+    }
+  } else if (auto received = transport.open(packet); received && !context_.store.obstacle()) {
+    upcall.delivery = dispatch(*received);
+  }
+  finish(out);
+  return upcall;
+}
+
+void Quorum::on_timer(LocalTime now, Actions& out) {
+  begin(now);
+  finish(out);
+}
+
+void Quorum::on_saved(uint64_t serial, bool succeeded, LocalTime now, Actions& out) {
+  begin(now);
+  const bool was_failing = context_.store.failing_since().has_value();
+  context_.store.on_saved(serial, succeeded, context_.now);
+  if (context_.store.failing_since().has_value() != was_failing)
+    context_.notice(was_failing ? "the disk works again"
+                                : "a save failed, and will be tried again");
+  election_.on_saved();
+  finish(out);
+}
+
+void Quorum::obstruct(Wait why, LocalTime now, Actions& out) {
+  begin(now);
+  context_.store.obstruct(std::move(why));
+  finish(out);
+}
+
+void Quorum::propose(Bytes payload, Durability durability, LocalTime now, Actions& out) {
+  check(steers(), "only the steerer writes the register");
+  begin(now);
+  election_.leader()->propose(std::move(payload), durability);
+  finish(out);
+}
+
+void Quorum::set_own_time(const OwnTimeNews& news) {
+  context_.own_time = news;
+  if (!news.wall_estimate) return;
+  context_.store.set_wall_estimate(*news.wall_estimate);
+  context_.note_contact();  // a server that has kept its time counts as a host
+}
+
+void Quorum::hear_host(const HighWaterMark& heard, const HostClaim& claim) {
+  context_.note_contact();
+  context_.store.hear(heard);
+  if (context_.watcher) context_.watcher->hear(claim, context_.now);
+}
+
+// This advances nothing, so that the caller's standing can't change under it.
+void Quorum::send(ServerId to, ByteView body, Route route, uint64_t tag, Actions& out) {
+  check(body.size() <= kLargestBody, "a body is within its limit");
+  const Packed message(Carried{head().history.brief(), {body.begin(), body.end()}});
+  if (route == Route::direct) {
+    context_.transport.send(to, message, 0, tag);
+  } else {
+    context_.transport.send_any(to, message, context_.now);
+  }
+  context_.transport.flush(out);
+}
+
+void Quorum::send_status(const StatusQuery& query, const ServerStatus& status, Actions& out) {
+  context_.transport.reply_admin({query.from, query.generation}, {query.nonce, status});
+  context_.transport.flush(out);
+}
+
+Standing Quorum::standing() const {
+  const Store& store = context_.store;
+  if (store.obstacle()) return Standing::catching_up;
+  if (steers()) return Standing::steering;
+  if (!store.on_roster())
+    return roster() && store.state().was_member ? Standing::removed : Standing::catching_up;
+  if (!store.seated()) return Standing::catching_up;
+  return election_.campaigning() ? Standing::candidate : Standing::following;
+}
+
+void Quorum::describe(ServerStatus& status) const {
+  const Roster* shown = admin_.shown_roster();
+  status.roster_version = shown != nullptr ? shown->version : 0;
+  status.standing = steers() && !leader()->established() ? Standing::candidate : standing();
+}
+
+std::optional<Wait> Quorum::wait(LocalTime now) const {
+  auto wait = reason_to_wait(context_, election_);
+  if (wait && wait->so_far == 0ns) wait->so_far = std::max(now - healthy_at_, 0ns);
+  return wait;
+}
+
+std::optional<ClusterTime> Quorum::wall_bound(uint64_t era) const {
+  if (!steers() || era != context_.own_time.era.id) return std::nullopt;
+  return leader()->followers().wall_bound();
+}
+
+bool Quorum::responsive(ServerId server, Duration within, LocalTime now) const {
+  return steers() &&
+         (server == context_.self || leader()->responsive(server, within - awake_since_event(now)));
+}
+
+}  // namespace sc

@@ -1,0 +1,137 @@
+#pragma once
+
+// Election, the replicated register, membership and recovery, as one pure state machine. The
+// register carries a payload that it never looks into: the newest frame.
+//
+// It guarantees that no epoch is won twice, that a committed entry is in the register of every
+// later epoch, and that an acknowledged change of roster survives the loss of power everywhere. A
+// recovery that can't promise the second says so, by `payload_incomplete`. spec/ checks these in a
+// model.
+//
+// The protocol is Raft with a log of one entry, and with pre-votes, leader stickiness, joint
+// configurations and leadership transfer. The steerer is Raft's leader, and an epoch is its term.
+// What it adds is distrust of disks. A vote belongs to one incarnation of a server, which ends when
+// the server may have forgotten anything; the others then have to seat the next.
+//
+// Read on in this order: register.h, membership.h, store.h, tally.h, leader.h, election.h.
+
+#include "protocol/quorum/admin_handler.h"
+#include "protocol/quorum/moves.h"
+
+namespace sc {
+
+// Every `now` is on a timeline that never goes back, and runs at about the rate of real time.
+class Quorum {
+ public:
+  Quorum(const ServerSetup& setup, LocalTime now);
+
+  Upcall on_packet(const Incoming& packet, LocalTime now, Actions& out);
+  void on_timer(LocalTime now, Actions& out);
+  void on_saved(uint64_t serial, bool succeeded, LocalTime now, Actions& out);
+  LocalTime next_timer() const { return last_event_ + sleep_; }
+  void set_keys(const ServerKeys& keys) { context_.transport.set_keys(keys); }
+  void set_seeds(std::vector<Address> seeds) { context_.seeds = std::move(seeds); }
+  // Since the Unix epoch. It helps to choose an epoch that no lost disk knew, and to estimate the
+  // time.
+  void set_wall(Duration wall) { context_.wall = wall; }
+  void set_own_time(const OwnTimeNews& news);
+  // For each host's request, while this server has no time or keeps a watch. The next event acts on
+  // it.
+  void hear_host(const HighWaterMark& heard, const HostClaim& claim = {});
+
+  // For a payload that can't be decoded. The server resigns, takes no more part until it restarts,
+  // and leaves its disk as it is.
+  void obstruct(Wait why, LocalTime now, Actions& out);
+
+  // Sends at most kLargestBody bytes to a member. By Route::any they may arrive twice.
+  // More than about 1,100 take several datagrams, and arrive only if all of those do; fragments
+  // from repeats of the same bytes add up. `tag` goes with the first datagram.
+  void send(ServerId to, ByteView body, Route route, uint64_t tag, Actions& out);
+  void send_status(const StatusQuery& query, const ServerStatus& status, Actions& out);
+
+  // Null until known. The pointer changes whenever the roster does.
+  const std::shared_ptr<const Roster>& roster() const { return context_.store.roster(); }
+  ChangeCount changes() const { return {head().history.changes, head().history.saved, epoch()}; }
+  Standing standing() const;
+  // Fills in the standing and the roster version. A steerer shows only what outlives a takeover.
+  void describe(ServerStatus& status) const;
+  Epoch epoch() const { return head().position.epoch; }
+  ServerId steerer() const { return context_.store.obstacle() ? 0 : election_.steerer(); }
+  std::optional<Wait> wait(LocalTime now) const;
+  uint64_t rejected_packets() const { return context_.transport.rejected(); }
+  KeyStage key_stage() const { return context_.transport.key_stage(); }
+  // Rises when this server finds that the cluster's history is not the one that it had a seat in.
+  // Whatever it derived from the payloads until then is void.
+  uint64_t histories_left() const { return context_.store.histories_left(); }
+  // Whether somebody knows of a saved change of roster that this server lacks.
+  bool contradicted() const { return context_.store.contradicted(); }
+
+  // The newest payload that this server holds, committed or not. Empty in a new cluster.
+  const Bytes& payload() const { return head().payload; }
+  // Rises with each change of that, from 1.
+  uint64_t payloads() const { return context_.store.payloads(); }
+  // True from a recovery that may have lost committed payloads (those not proposed as durable, or
+  // any after `spanclock recover`) until the next proposal. It survives a change of steerer.
+  bool payload_incomplete() const { return head().loss != quorum::Loss::none; }
+  // True while `payload_incomplete()` may have cost durable ones too: after `spanclock recover`,
+  // or with a majority of the disks emptied or seen to have gone back.
+  bool durable_payload_lost() const { return head().loss == quorum::Loss::any; }
+  // What an operator has vouched for, until the next durable proposal.
+  Word word() const { return head().word; }
+
+  // Whether frames have stopped coming, so that the hosts are worth hearing.
+  bool stalled() const { return context_.stalled(); }
+  // Nothing unless stalled. The steerer's has what all the members that answer it have seen.
+  std::optional<Watch> watch() const {
+    return steers() ? leader()->followers().watch() : context_.watch();
+  }
+  // Why they have stopped. All servers that hear the steerer give its account.
+  Outage::Cause outage() const { return election_.outage(); }
+  // At least this long has passed since the last payload was proposed, lost ones included. The
+  // steerer goes by what a majority have counted, so no one counter can hasten it.
+  Duration frameless() const {
+    return steers() ? leader()->followers().frameless() : context_.store.frameless();
+  }
+
+  // These are for the steerer alone.
+  // Whether `payload()` is committed in this epoch, so that the next may be proposed.
+  bool settled() const { return steers() && leader()->settled(); }
+  // Needs `settled()`. A cluster's first payload is always saved before it commits. The wish for a
+  // save travels with its payload, so no successor can inherit one without the other.
+  void propose(Bytes payload, Durability durability, LocalTime now, Actions& out);
+  // Whether every save that a proposal has asked for so far, under any steerer, is done.
+  bool payload_saved() const { return steers() && leader()->payload_saved(); }
+  // An upper edge for the present time of that era, by the wall estimates of a majority. With no
+  // era on the disks, it is their wall clock.
+  std::optional<ClusterTime> wall_bound(uint64_t era) const;
+  // The wall clock that is furthest ahead, of the servers that answer.
+  ClusterTime furthest_wall() const {
+    return steers() ? leader()->followers().furthest_wall() : ClusterTime{};
+  }
+  // Whether a member is caught up, and was heard from within `within`. True of the steerer itself.
+  bool responsive(ServerId server, Duration within, LocalTime now) const;
+
+ private:
+  const quorum::Head& head() const { return context_.store.head(); }
+  const quorum::Leader* leader() const { return election_.leader(); }
+  bool steers() const { return leader() != nullptr; }
+  // Time past the timer that was asked for is time in which this process didn't run.
+  Duration awake_since_event(LocalTime now) const {
+    return std::clamp(now - last_event_, 0ns, sleep_);
+  }
+  // These two go before and after each event.
+  void begin(LocalTime now);
+  void finish(Actions& out);
+  std::optional<Delivery> dispatch(quorum::ReceivedMessage& received);
+
+  quorum::Context context_;
+  quorum::Election election_{context_};
+  quorum::AdminHandler admin_{context_, election_};
+  quorum::Moves moves_;
+  LocalTime last_event_;
+  LocalTime healthy_at_;  // when it last had a seat and a steerer
+  Duration sleep_{};
+  bool obstacle_told_ = false;
+};
+
+}  // namespace sc

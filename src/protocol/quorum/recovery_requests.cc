@@ -1,0 +1,126 @@
+#include "protocol/quorum/recovery_requests.h"
+
+namespace sc::quorum {
+namespace {
+
+using Kind = Outcome::Kind;
+
+// Time enough for an operator to read the offer and confirm it.
+constexpr Duration kTicketLife = 60s;
+
+// Nothing, once the word has passed the test.
+std::optional<Outcome> test(Word word, const Watch& watch) {
+  if (const auto objection = watch.objection(word)) return Outcome{Kind::refused, *objection};
+  if (!watch.listened) return Outcome{Kind::pending, "listening to what the hosts say"};
+  return std::nullopt;
+}
+
+}  // namespace
+
+AdminReply::Answer RecoveryRequests::answer(const AskRecover& ask) {
+  if (ask.ticket == 0) return offer_recovery();
+  if (!ticket_ || ticket_->value != ask.ticket || context_->now >= ticket_->expires) {
+    return Outcome{Kind::stale, "the offer to recover has expired"};
+  }
+  return ask.word == Word::never_ran ? found() : recover(ask.word);
+}
+
+AdminReply::Answer RecoveryRequests::offer_recovery() {
+  const Store& store = context_->store;
+  if (!store.on_roster()) {
+    return Outcome{Kind::refused,
+                   "this server is on no roster that it knows; ask one that kept its disk"};
+  }
+  const auto members = static_cast<uint32_t>(store.roster()->members.size());
+  RecoveryOffer offer{.needed = election_->leader() == nullptr,
+                      .members = members,
+                      .founded = !store.head().payload.empty(),
+                      .stalled = context_->stalled(),
+                      .era = context_->own_time.era.id};
+  if (const Leader* leader = election_->leader()) {
+    for (const Member& member : store.roster()->members) {
+      if (leader->followers().heard_within(member.id(), context_->timing().takeover)) {
+        ++offer.answering;
+      }
+    }
+  } else if (const auto turnout = election_->turnout()) {
+    offer.answering = std::min(turnout->answering, members);
+  } else {
+    return Outcome{Kind::pending, "finding out which servers answer"};
+  }
+  // A repeated question must not void the ticket that its first answer gave.
+  const uint64_t signs = election_->signs_of_life();
+  const bool reusable = ticket_ && !ticket_->forced && !ticket_->declared &&
+                        ticket_->signs_of_life == signs && ticket_->needed == offer.needed &&
+                        ticket_->expires - context_->now > kTicketLife / 2;
+  if (!reusable) ticket_ = {context_->fresh_id(), signs, context_->now + kTicketLife, offer.needed};
+  if (const Leader* leader = election_->leader()) ticket_->beat = leader->beat();
+  offer.ticket = ticket_->value;
+  return offer;
+}
+
+bool RecoveryRequests::founding_done() const {
+  const Head& head = context_->store.head();
+  return !head.payload.empty() && !head.payload_waits;
+}
+
+Outcome RecoveryRequests::found() {
+  if (founding_done()) return {Kind::done};
+  Leader* leader = election_->leader();
+  if (!leader) return {Kind::stale, "the steerer has changed"};
+  const Head& head = context_->store.head();
+  if (head.payload.empty() && head.word != Word::never_ran) {
+    const Watch watch = leader->followers().watch().value_or(Watch{});
+    if (auto failed = test(Word::never_ran, watch)) return *failed;
+    leader->declare(Word::never_ran);
+  }
+  return {Kind::pending, "the first frame has yet to be saved"};
+}
+
+Outcome RecoveryRequests::force(Word word) {
+  if (!ticket_->needed || ticket_->signs_of_life != election_->signs_of_life()) {
+    return {Kind::stale, "the cluster has changed since the offer to recover"};
+  }
+  const Watch watch = election_->turnout().value_or(Turnout{}).watch;
+  if (const auto objection = watch.objection(word)) {
+    if (std::exchange(ticket_->forced, false)) election_->force_election(context_->now);
+    return {Kind::refused, *objection};
+  }
+  if (!std::exchange(ticket_->forced, true)) election_->force_election(ticket_->expires);
+  return {Kind::pending,
+          "listening to the hosts, and electing a steerer from the servers that answer"};
+}
+
+Outcome RecoveryRequests::recover(Word word) {
+  Leader* leader = election_->leader();
+  if (!leader) return force(word);
+  if (!ticket_->needed && ticket_->signs_of_life != election_->signs_of_life()) {
+    return {Kind::stale, "the cluster has changed since the offer to recover"};
+  }
+  if (leader->lacks_majority()) {
+    election_->resign(0, "no majority answers, and an operator asks for a recovery");
+    return {Kind::stale, "the steerer has lost its majority"};
+  }
+  if (!leader->confirmed_after(ticket_->needed ? 0 : ticket_->beat)) {
+    return {Kind::pending, "finding out whether a majority still answers the steerer"};
+  }
+  if (!leader->roster_saved()) return {Kind::pending, "a majority has yet to save it"};
+  const auto watch = leader->followers().watch();
+  if (word != Word::none && watch && !ticket_->declared) {
+    if (auto failed = test(word, *watch)) return *failed;
+    if (word == Word::hosts_gone_walls_right && founding_done() &&
+        !leader->followers().wall_bound()) {
+      return {Kind::refused,
+              "most servers can't measure the outage: their wall clocks have gone back, or "
+              "their disks hold no span; correct the clocks, or leave out "
+              "--trust-wall-clocks"};
+    }
+    ticket_->declared = true;
+    leader->declare(word);
+  }
+  return leader->declaration_committed()
+             ? Outcome{Kind::done}
+             : Outcome{Kind::pending, "a majority has yet to hear of it"};
+}
+
+}  // namespace sc::quorum

@@ -1,0 +1,45 @@
+#pragma once
+
+// Carries out `spanclock recover` and `spanclock found`, which act on an operator's word.
+//
+// A false word could break the order of time, so it is taken only if nothing that the servers hear
+// from hosts contradicts it. It also needs a ticket from this server, which lapses when a steerer
+// is heard. So a request that is replayed during a later outage does nothing.
+
+#include <optional>
+
+#include "protocol/quorum/election.h"
+
+namespace sc::quorum {
+
+class RecoveryRequests {
+ public:
+  RecoveryRequests(Context& context, Election& election)
+      : context_(&context), election_(&election) {}
+
+  AdminReply::Answer answer(const AskRecover& ask);
+
+ private:
+  struct Ticket {
+    uint64_t value = 0;
+    uint64_t signs_of_life = 0;  // any more show that the cluster isn't stuck after all
+    LocalTime expires;
+    bool needed = false;    // this server wasn't the steerer when it made the offer
+    bool forced = false;    // an election has been forced with it
+    bool declared = false;  // its word has been written to the register
+    uint64_t beat = 0;      // the steerer's, when it last offered this
+  };
+
+  AdminReply::Answer offer_recovery();
+  // Whether there is a payload, and it doesn't wait for the disks, as the first one does.
+  bool founding_done() const;
+  Outcome found();
+  Outcome recover(Word word);
+  Outcome force(Word word);
+
+  Context* context_;
+  Election* election_;
+  std::optional<Ticket> ticket_;
+};
+
+}  // namespace sc::quorum

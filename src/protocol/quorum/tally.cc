@@ -1,0 +1,104 @@
+#include "protocol/quorum/tally.h"
+
+namespace sc::quorum {
+namespace {
+
+// Any so many of the members meet every majority.
+constexpr size_t blocking(size_t members) { return members - majority_of(members) + 1; }
+
+}  // namespace
+
+bool Tally::backs(size_t seat) const {
+  const auto& answer = answers_[seat];
+  return answer && answer->result != VoteResult::refused &&
+         (!answer->newer || answer->newer->position <= context_->store.head().position);
+}
+
+bool Tally::granted(size_t seat) const {
+  return backs(seat) && answers_[seat]->result == VoteResult::granted;
+}
+
+bool Tally::seated_backer(size_t seat) const {
+  return backs(seat) && context_->membership().seated_at(seat, answers_[seat]->incarnation);
+}
+
+bool Tally::all_answered() const {
+  return std::ranges::all_of(answers_, &std::optional<VoteReply>::has_value);
+}
+
+bool Tally::opposed() const {
+  for (size_t seat = 0; seat < size(); ++seat) {
+    if (answers_[seat] && !backs(seat)) return true;
+  }
+  return false;
+}
+
+// Every kind needs a majority's saved votes, so that no later election picks the same epoch.
+bool Tally::has_quorum(ElectionKind kind) const {
+  const Membership& membership = context_->membership();
+  const auto backing = [&](size_t seat) { return backs(seat); };
+  const auto seated = [&](size_t seat) { return seated_backer(seat); };
+  const auto voted = [&](size_t seat) { return granted(seat); };
+  switch (kind) {
+    case ElectionKind::majority:
+      return membership.enough([&](size_t seat) { return seated(seat) && voted(seat); });
+    case ElectionKind::blocking_set:
+      return membership.enough(seated, blocking) && membership.enough(voted);
+    case ElectionKind::disks:
+      return membership.enough(backing, nearly_all) && membership.enough(voted);
+    case ElectionKind::forced:
+      return membership.enough(voted);
+  }
+  return false;
+}
+
+// Such servers hold the last commit, and no other can have followed without one of them.
+bool Tally::seats_block() const {
+  return context_->membership().enough([&](size_t seat) { return seated_backer(seat); }, blocking);
+}
+
+bool Tally::majority_kept_seats() const {
+  return context_->membership().enough(
+      [&](size_t seat) { return answers_[seat] && answers_[seat]->seated; });
+}
+
+bool Tally::roster_lost() const {
+  return context_->store.contradicted() || std::ranges::any_of(answers_, [&](const auto& answer) {
+           return answer && answer->known_saved.roster_version > context_->store.roster()->version;
+         });
+}
+
+// A durable payload was saved by a majority. It is here unless somebody remembers a later save, or
+// the disks that weren't emptied are too few to meet that majority.
+Loss Tally::loss_by_disks() const {
+  const Head& head = context_->store.head();
+  const bool missed = std::ranges::any_of(answers_, [&](const auto& answer) {
+    return answer && answer->known_saved.position > head.position;
+  });
+  const auto kept = [&](size_t seat) {
+    return answers_[seat] && !answers_[seat]->known_saved.blank;
+  };
+  if (missed || !context_->membership().enough(kept, blocking)) return Loss::any;
+  // The first payload is durable, so none was committed if the disks have none.
+  return head.payload.empty() ? Loss::none : Loss::unsaved;
+}
+
+// A new incarnation has forgotten its promises, but its disk has a ceiling above all of them.
+Epoch Tally::highest_epoch(ElectionKind kind) const {
+  const bool recovery = kind != ElectionKind::majority;
+  Epoch highest = 0;
+  for (const auto& answer : answers_) {
+    if (answer) highest = std::max({highest, answer->promised, recovery ? answer->ceiling : 0});
+  }
+  return highest;
+}
+
+Watch Tally::watch() const {
+  Watch all{.listened = true};
+  for (const auto& answer : answers_) {
+    if (answer) all.add(answer->watch.value_or(Watch{}));
+  }
+  return all;
+}
+
+}  // namespace sc::quorum

@@ -1,0 +1,216 @@
+#include "protocol/quorum/transport.h"
+
+#include <iterator>
+
+#include "common/wire/codec.h"
+#include "protocol/quorum/admin_replies.h"
+
+namespace sc::quorum {
+namespace {
+
+constexpr size_t kMessageRoom = kLargestDatagram - kHeaderSize - sizeof(Envelope) - kMacSize;
+
+// The one field of a message that may be too large for a datagram. Null if it has none.
+Bytes* bulk_of(Message& message) {
+  if (auto* heartbeat = std::get_if<Heartbeat>(&message)) return &heartbeat->head.payload;
+  if (auto* carried = std::get_if<Carried>(&message)) return &carried->body;
+  auto* reply = std::get_if<VoteReply>(&message);
+  return reply != nullptr && reply->newer ? &reply->newer->payload : nullptr;
+}
+
+}  // namespace
+
+Packed::Packed(Message message) {
+  if (Bytes whole = encode(message); whole.size() <= kMessageRoom) {
+    datagrams.push_back(std::move(whole));
+    return;
+  }
+  Bytes* field = bulk_of(message);
+  check(field != nullptr, "only a payload or a body outgrows a datagram");
+  const Bytes bulk = std::exchange(*field, {});
+  const Bytes rest = encode(message);
+  for (const Fragment& fragment : cut_into_fragments(bulk, kMessageRoom - rest.size())) {
+    Encoder{datagrams.emplace_back(rest)}(fragment);
+  }
+}
+
+Transport::Transport(const ServerSetup& setup, const Store& store)
+    : store_(&store), self_(setup.self.id()), site_(setup.self.site_id()), keys_(setup.keys) {}
+
+std::optional<ReceivedMessage> Transport::open(const Incoming& packet) {
+  const auto opened = open_sealed(packet.bytes, Channel::server, keys_.cluster, keys_.server);
+  Decoder decoder(opened ? opened->body : ByteView{});
+  Envelope envelope;
+  decoder(envelope);
+  const bool sound = decoder.ok() && packet.bytes.size() <= kLargestDatagram;
+  if (sound && envelope.via == self_ && envelope.to != self_) {
+    if (const auto port = port_of(envelope.to)) post(*port, envelope, decoder.rest());
+    return std::nullopt;
+  }
+  if (sound && envelope.from == self_) return std::nullopt;  // it is among its own seeds
+  Message message;
+  decoder(message);
+  const auto fragment = decode<Fragment>(decoder.rest());
+  const bool formed =
+      decoder.ok() && (fragment ? bulk_of(message) != nullptr : decoder.rest().empty());
+  if (!sound || !formed || (envelope.to != self_ && envelope.to != 0)) {
+    ++rejected_;
+    return std::nullopt;
+  }
+  if (fragment && !make_whole(envelope.from, message, *fragment)) return std::nullopt;
+  if (const auto* spread = std::get_if<SpreadFragment>(&message))
+    return on_spread(envelope.from, *spread);
+  ReceivedMessage received{{envelope.from, envelope.via, packet.from}, std::move(message)};
+  const auto* heartbeat = std::get_if<Heartbeat>(&received.message);
+  if (heartbeat == nullptr || heartbeat->spread == 0) return received;
+  if (add_payload(received)) {
+    awaiting_.reset();
+    return received;
+  }
+  // It waits for its payload. If the last one waited in vain, it also counts now, as a sign of
+  // life.
+  const bool missed = std::exchange(awaiting_, received).has_value();
+  return missed ? std::optional{std::move(received)} : std::nullopt;
+}
+
+// False if it has not come.
+bool Transport::add_payload(ReceivedMessage& heartbeat) {
+  auto& message = std::get<Heartbeat>(heartbeat.message);
+  const Bytes* payload = reassembly_.find(heartbeat.sender.server, message.spread);
+  if (!payload && digest_of(store_->head().payload) == message.spread)
+    payload = &store_->head().payload;
+  message.head.payload_missing = payload == nullptr || payload->size() > kLargestPayload;
+  if (!message.head.payload_missing) message.head.payload = *payload;
+  return !message.head.payload_missing;
+}
+
+std::optional<ReceivedMessage> Transport::on_spread(ServerId steerer,
+                                                    const SpreadFragment& spread) {
+  if (!spread.onward.empty()) {
+    const Packed onward(SpreadFragment{{}, spread.fragment});
+    for (const ServerId server : spread.onward) {
+      if (const auto port = port_of(server)) post(*port, {steerer, server, 0}, onward);
+    }
+  }
+  if (!reassembly_.add(steerer, spread.fragment) || !awaiting_ ||
+      awaiting_->sender.server != steerer ||
+      std::get<Heartbeat>(awaiting_->message).spread != spread.fragment.whole)
+    return std::nullopt;
+  auto heartbeat = std::exchange(awaiting_, std::nullopt);
+  add_payload(*heartbeat);
+  return heartbeat;
+}
+
+void Transport::spread(ByteView payload, const std::vector<std::vector<ServerId>>& groups) {
+  const size_t around = encode(Message{SpreadFragment{std::vector<ServerId>(kMostOnward)}}).size() -
+                        encode(Fragment{}).size();
+  for (const Fragment& fragment : cut_into_fragments(payload, kMessageRoom - around)) {
+    for (const std::vector<ServerId>& group : groups)
+      send(group.front(), Packed(SpreadFragment{{group.begin() + 1, group.end()}, fragment}));
+  }
+}
+
+// A heartbeat shows that the steerer lives even without its payload. Its last datagram always
+// counts, so that a large payload makes a takeover no likelier than a small one.
+bool Transport::make_whole(ServerId sender, Message& message, const Fragment& fragment) {
+  if (const Bytes* whole = reassembly_.add(sender, fragment)) {
+    *bulk_of(message) = *whole;
+    return whole->size() <= kLargestPayload;
+  }
+  auto* heartbeat = std::get_if<Heartbeat>(&message);
+  if (heartbeat == nullptr) return false;
+  heartbeat->head.payload_missing = true;
+  return fragment.is_last();
+}
+
+std::optional<ForwardedRequest> Transport::open_admin(const Incoming& packet) {
+  const auto opened = open_sealed(packet.bytes, Channel::admin_request, keys_.cluster, keys_.admin);
+  auto request = opened ? decode<AdminRequest>(opened->body) : std::nullopt;
+  if (!request) {
+    ++rejected_;
+    return std::nullopt;
+  }
+  return ForwardedRequest{{packet.from, opened->key->generation}, std::move(*request)};
+}
+
+void Transport::send(ServerId to, const Packed& message, ServerId via, uint64_t tag) {
+  if (const auto port = port_of(via != 0 ? via : to)) {
+    post(*port, {self_, to, via}, message, tag);
+  }
+}
+
+void Transport::send_any(ServerId to, const Packed& message, LocalTime now) {
+  send(to, message);
+  if (const ServerId via = relay(to, now); via != 0) send(to, message, via);
+}
+
+void Transport::send_at(const Address& port, ServerId to, const Packed& message) {
+  post(port, {self_, to, 0}, message);
+}
+
+void Transport::reply(const Sender& sender, const Packed& message) {
+  const auto port = port_of(sender.via != 0 ? sender.via : sender.server);
+  post(port.value_or(sender.source), {self_, sender.server, sender.via}, message);
+}
+
+void Transport::reply_admin(const Client& client, const AdminReply& reply) {
+  const auto key = std::ranges::find(keys_.admin, client.generation, &Key::generation);
+  if (key == keys_.admin.end()) return;
+  for (Bytes& datagram : seal_admin_reply(reply, keys_.cluster, *key)) {
+    outbox_.push_back({client.address, std::move(datagram)});
+  }
+}
+
+ServerId Transport::relay(ServerId to, LocalTime now) const {
+  const auto found = relays_.find(to);
+  return found != relays_.end() && now < found->second.until ? found->second.via : 0;
+}
+
+void Transport::flush(Actions& out) {
+  std::ranges::move(outbox_, std::back_inserter(out.sends));
+  outbox_.clear();
+}
+
+void Transport::redirect(const Member& moved) {
+  if (const Member* member = listed(moved.id())) redirects_[moved.id()] = {*member, moved};
+  drop_outdated_redirects();
+}
+
+void Transport::drop_outdated_redirects() {
+  std::erase_if(redirects_, [this](const auto& entry) {
+    const Member* member = listed(entry.first);
+    return member == nullptr || *member != entry.second.listed || *member == entry.second.moved;
+  });
+}
+
+const Member* Transport::listed(ServerId server) const {
+  const Seat* seat = store_->membership() ? store_->membership()->find(server) : nullptr;
+  return seat != nullptr ? &seat->member : nullptr;
+}
+
+const Member* Transport::find(ServerId server) const {
+  const auto redirected = redirects_.find(server);
+  return redirected != redirects_.end() ? &redirected->second.moved : listed(server);
+}
+
+std::optional<Address> Transport::port_of(ServerId server) const {
+  const Member* member = find(server);
+  return member != nullptr ? std::optional{port_of(*member)} : std::nullopt;
+}
+
+void Transport::post(const Address& port, const Envelope& envelope, const Packed& message,
+                     uint64_t tag) {
+  for (const Bytes& datagram : message.datagrams) {
+    post(port, envelope, datagram, std::exchange(tag, 0));
+  }
+}
+
+void Transport::post(const Address& port, const Envelope& envelope, ByteView datagram,
+                     uint64_t tag) {
+  if (keys_.server.empty()) return;
+  Bytes body = encode(envelope);
+  append(body, datagram);
+  outbox_.push_back({port, seal(Channel::server, keys_.cluster, keys_.server.front(), body), tag});
+}
+
+}  // namespace sc::quorum

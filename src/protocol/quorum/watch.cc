@@ -1,0 +1,110 @@
+#include "protocol/quorum/watch.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace sc {
+
+void Watch::add(const Watch& other) {
+  listened = listened && other.listened;
+  keeps_time = keeps_time || other.keeps_time;
+  for (const HostTime& reader : other.readers) {
+    const auto same = [&](const HostTime& known) { return known.is_of_host(reader); };
+    if (readers.size() < kEnoughHosts && std::ranges::none_of(readers, same))
+      readers.push_back(reader);
+  }
+  if (!fed) fed = other.fed;
+  era = std::max(era, other.era);
+  basis = std::max(basis, other.basis);
+  epoch = std::max(epoch, other.epoch);
+}
+
+std::optional<std::string> Watch::objection(Word word) const {
+  if (fed) {
+    return fmt::format(
+        "the host at {} gets new frames from elsewhere, so the silent servers still steer; mend "
+        "the network, or stop them",
+        fed->text());
+  }
+  if (word == Word::never_ran && (era != 0 || keeps_time)) {
+    return "this cluster has run before, since hosts or servers have had its time; see `spanclock "
+           "status`";
+  }
+  if (ends_old_spans(word) && !readers.empty()) {
+    return fmt::format(
+        "the host at {} has survived, and its span can still be read; reboot it, or see "
+        "`spanclock status`",
+        readers.front().from.text());
+  }
+  if (word == Word::hosts_right && listened && readers.empty()) {
+    return "no host that can be reached has a readable span; see `spanclock status`";
+  }
+  // Two readable spans that both hold the time are no further apart than this.
+  if (word == Word::hosts_right && readers.size() == 2 && readers[0].era == readers[1].era &&
+      std::chrono::abs(readers[0].time - readers[1].time) > 2 * readers[0].era.refuse) {
+    return fmt::format(
+        "the hosts at {} and {} disagree; compare `spanclock now` on them, and reboot the one that "
+        "is wrong",
+        readers[0].from.text(), readers[1].from.text());
+  }
+  return std::nullopt;
+}
+
+namespace quorum {
+
+// Twice the longest poll period that a host may set.
+constexpr Duration kLongestSearchRound = 2min;
+
+void Watcher::hear_reader(const HostTime& said, LocalTime now) {
+  const auto same = [&](const Reader& old) { return old.said.is_of_host(said); };
+  // A request that is late or replayed shows too early a time, as if its host disagreed.
+  const auto known = std::ranges::find_if(readers_, same);
+  if (known != readers_.end() && now - known->at < window_ && known->said.era == said.era &&
+      said.time + said.era.refuse / 2 < known->said.time + (now - known->at))
+    return;
+  std::erase_if(readers_, same);
+  if (readers_.size() == kEnoughHosts) readers_.erase(readers_.begin());
+  readers_.push_back({said, now});
+}
+
+void Watcher::hear(const HostClaim& claim, LocalTime now) {
+  if (claim.era.id == 0 || claim.era.id > kLargestCounter ||
+      !WallEstimate{claim.era, claim.span}.valid() ||
+      !WallEstimate::dated(claim.basis.time_since_epoch())) {
+    return;
+  }
+  if (claim.live && claim.span.half_width() <= claim.era.refuse) {
+    const HostTime said{claim.from, claim.era, claim.span.center(), claim.clock};
+    hear_reader(said, now);
+  }
+  if (claim.live && claim.ahead && claim.basis > basis_ &&
+      claim.span.earliest < claim.basis + window_) {
+    // In the first seconds a host may merely have had the last frames before the stall, which this
+    // server missed. That prolongs the listening, but is no objection.
+    if (now < began_ + window_) {
+      listens_until_ = std::max(listens_until_, now + window_);
+    } else {
+      fed_ = claim.from;
+      fed_until_ = now + window_;
+    }
+  }
+  // A host that hasn't looked elsewhere yet is no witness that nobody steers there.
+  if (claim.live)
+    listens_until_ = std::max(listens_until_, now + std::min(claim.searching, kLongestSearchRound));
+  era_ = std::max(era_, claim.era.id);
+  basis_ = std::max(basis_, claim.basis);
+}
+
+Watch Watcher::watch(LocalTime now) const {
+  Watch watch{.listened = now >= listens_until_, .era = era_, .basis = basis_};
+  if (now < fed_until_) watch.fed = fed_;
+  for (const auto& [said, at] : readers_) {
+    const HostTime aged{said.from, said.era, said.time + (now - at), said.clock};
+    if (now - at < window_ && aged.valid()) watch.readers.push_back(aged);
+  }
+  return watch;
+}
+
+}  // namespace quorum
+}  // namespace sc

@@ -1,0 +1,107 @@
+#pragma once
+
+// What a server sees while no frames come. Hosts go on asking it for the time, and their requests
+// show whether old spans can still be read, and whether somebody else still steers. The servers
+// pool this, and an operator's word is tested against it.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/wire/address.h"
+#include "common/wire/later.h"
+#include "protocol/quorum/change_history.h"
+#include "protocol/quorum/wall_estimate.h"
+#include "protocol/quorum/word.h"
+
+namespace sc {
+
+// Hosts that have long had no reply reach a server again within this time, or two of their polls.
+inline constexpr Duration kHostsReturnIn = 3s;
+inline Duration hosts_return_in(Duration poll) { return std::max(kHostsReturnIn, 2 * poll); }
+
+// The cluster's time as one request of a host shows it.
+struct HostClaim {
+  Address from;
+  Era era;  // id 0: it holds none
+  Span span;
+  ClusterTime basis;
+  bool live = false;       // the request is no replay
+  bool ahead = false;      // it derives from frames well after the server's newest
+  OscillatorId clock = 0;  // 0: unknown
+  Duration searching{};    // it may yet find frames elsewhere, and will say so within this
+};
+
+// The middle of a host's span, aged to the present.
+struct HostTime {
+  Address from;
+  Era era;
+  ClusterTime time;
+  OscillatorId clock = 0;
+
+  bool is_of_host(const HostTime& other) const {
+    return from.ip == other.from.ip || (clock != 0 && clock == other.clock);
+  }
+  void fields(auto& visit) { visit(from, era, time, clock, retired<bool>()); }
+  bool valid() const { return WallEstimate::dated(time.time_since_epoch()); }
+};
+
+// So many hosts, at different addresses, outvote one that is wrong.
+inline constexpr size_t kEnoughHosts = 3;
+
+struct Watch {
+  bool listened = false;          // long enough for every host to look for frames and tell
+  bool keeps_time = false;        // the server's own span is readable
+  std::vector<HostTime> readers;  // a few hosts that lately had a readable span
+  std::optional<Address> fed;     // a host that lately had news of a frame
+  // The newest that any host has shown. A host only copies these, so its clocks can't falsify them.
+  uint64_t era = 0;
+  ClusterTime basis;
+  Epoch epoch = 0;
+
+  void add(const Watch& other);
+  // What contradicts the word, and what to do instead. Going on without the silent servers is
+  // Word::none, and every other word includes that.
+  std::optional<std::string> objection(Word word) const;
+
+  void fields(auto& visit) { visit(listened, keeps_time, readers, fed, era, basis, epoch); }
+  bool valid() const {
+    return readers.size() <= kEnoughHosts && std::max(era, epoch) <= quorum::kLargestCounter &&
+           WallEstimate::dated(basis.time_since_epoch());
+  }
+};
+
+namespace quorum {
+
+// Keeps one server's watch, from the moment that frames stopped.
+class Watcher {
+ public:
+  // `new_cluster`: it is too young for any host to have backed off.
+  Watcher(LocalTime now, Duration host_poll, bool new_cluster)
+      : began_(now),
+        window_(hosts_return_in(host_poll)),
+        listens_until_(now + (new_cluster ? 0ns : window_)) {}
+
+  void hear(const HostClaim& claim, LocalTime now);
+  Watch watch(LocalTime now) const;
+
+ private:
+  struct Reader {
+    HostTime said;
+    LocalTime at;
+  };
+
+  void hear_reader(const HostTime& said, LocalTime now);
+
+  LocalTime began_;
+  Duration window_;  // in which every host in reach is heard
+  LocalTime listens_until_;
+  std::vector<Reader> readers_;  // the latest, at different addresses
+  Address fed_;
+  LocalTime fed_until_ = LocalTime::min();
+  uint64_t era_ = 0;
+  ClusterTime basis_;
+};
+
+}  // namespace quorum
+}  // namespace sc

@@ -1,0 +1,1 @@
+spanclock_part(recovery spanclock_quorum spanclock_steering spanclock_sync)

@@ -1,0 +1,31 @@
+#pragma once
+
+// Which history the next frame continues, and when a new era may begin instead.
+
+#include <optional>
+#include <vector>
+
+#include "protocol/quorum/quorum.h"
+#include "protocol/steering/messages.h"
+#include "protocol/steering/rule.h"
+
+namespace sc {
+
+// How long a majority must have seen no frame before no span can be read any more.
+Duration era_wait(const Frame& last, const Settings& settings);
+
+// Lives for one term of steering.
+class Eras {
+ public:
+  // Once for each round of reports. Its era is 0 if no server knows of one.
+  History history(const Frame& last, const std::vector<ProbeReply>& replies, const Quorum& quorum);
+  // For a round in which `old` allowed no pin: the empty history of a new era, if one may begin.
+  std::optional<History> begin(const History& old, const Quorum& quorum) const;
+  // The round gave a frame, though it may have to wait for the disks.
+  void on_frame() { idle_rounds_ = 0; }
+
+ private:
+  uint32_t idle_rounds_ = 0;
+};
+
+}  // namespace sc

@@ -1,0 +1,48 @@
+#include "protocol/recovery/freeze_doubt.h"
+
+#include <algorithm>
+
+#include "common/base/vectors.h"
+
+namespace sc {
+
+bool FreezeDoubt::observe(Duration sum, LocalTime now) {
+  const Duration more = steps_.observe(sum);
+  if (more == 0ns) return false;
+  lost_ = std::min(lost_ + more, kLongestElapsed);
+  since_ = now;
+  witnesses_.clear();
+  return true;
+}
+
+// After a thaw, wall clocks are set one by one. A frozen peer whose turn has yet to come looks
+// sound, and would narrow a covered span to the wrong time.
+bool FreezeDoubt::must_cover(LocalTime now) const {
+  constexpr Duration kPeersStepWithin = 250ms;
+  return now - since_ >= kPeersStepWithin;
+}
+
+// Time that the counter lost makes a request seem slower by as much, and its reply quicker. Late
+// packets only ever seem slower, so they can put off either finding but cause neither.
+FreezeDoubt::Finding FreezeDoubt::by_link(const Link& before, const Link& exchange,
+                                          const Rates& rates) const {
+  if (before.peer != exchange.peer || before.back.received > since_) return Finding::none;
+  // At least how much quicker than the one before a message seemed, whatever the drift.
+  const auto gain = [&](const Crossing& old, const Crossing& fresh) {
+    return fresh.least_gap(old.sent, old.received, rates);
+  };
+  // A step may correct an older error too, so any loss counts that no change of delays explains.
+  const Duration explained = before.round_trip(rates) + kContradictionTolerance;
+  if (gain(before.back, exchange.back) > std::min(lost_ / 2, explained)) return Finding::lost_time;
+  const Duration age = std::chrono::abs(exchange.out.sent - before.out.sent);
+  const Duration drift = 2 * (rates.real_per_tick.most(age) - rates.real_per_tick.least(age));
+  const Duration slower = -gain(before.out, exchange.out);
+  return slower < std::min(lost_ / 2, explained + drift) ? Finding::kept_step : Finding::none;
+}
+
+size_t FreezeDoubt::add_witness(SiteId site, ServerId server) {
+  if (!has(witnesses_, std::pair{site, server})) witnesses_.emplace_back(site, server);
+  return std::ranges::count(witnesses_, site, &std::pair<SiteId, ServerId>::first);
+}
+
+}  // namespace sc

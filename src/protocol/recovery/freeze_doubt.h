@@ -1,0 +1,57 @@
+#pragma once
+
+// Whether a server's counter stood still, after a forward step of its wall clock.
+//
+// A freeze can strike all of a site's servers at once, which no vote among them would catch. So a
+// server in doubt gives nobody the time and gets no pin. Soon it *covers* the step: it raises its
+// upper edges, and goes on as a new oscillator. That is always safe, and other servers or the hosts
+// then narrow it again, as after a reboot.
+//
+// If every machine steps at once, nobody could. Two sites don't freeze together, so servers of two
+// sites that are both in doubt *clear* each other, if their counters have kept step.
+
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "common/time/link.h"
+#include "common/time/wall_steps.h"
+#include "protocol/cluster/roster.h"
+
+namespace sc {
+
+class FreezeDoubt {
+ public:
+  enum class Finding : uint8_t { none, kept_step, lost_time };
+
+  // `settled` is what the last process on this boot left, if any.
+  explicit FreezeDoubt(std::optional<Duration> settled = std::nullopt) : steps_(settled) {}
+
+  // `sum` is that of the wall clock's steps. True if there was another one forward.
+  bool observe(Duration sum, LocalTime now);
+  void end() { *this = FreezeDoubt(steps_.sum()); }
+  // A witness shows that time was lost. No others can clear the doubt after that.
+  void prove() { proved_ = true; }
+
+  bool open() const { return lost_ > 0ns; }
+  bool proved() const { return proved_; }
+  // What the counter may have lost.
+  Duration lost() const { return lost_; }
+  // The sum, without the steps that are in doubt.
+  Duration settled() const { return steps_.sum().value_or(0ns) - lost_; }
+  bool must_cover(LocalTime now) const;
+
+  // By an exchange with a server of another site, and the link to it from before the step.
+  Finding by_link(const Link& before, const Link& exchange, const Rates& rates) const;
+  // Notes a server that kept step. Returns how many of its site have, since the last step.
+  size_t add_witness(SiteId site, ServerId server);
+
+ private:
+  WallSteps steps_;
+  Duration lost_{};
+  LocalTime since_;  // the last step
+  std::vector<std::pair<SiteId, ServerId>> witnesses_;
+  bool proved_ = false;
+};
+
+}  // namespace sc

@@ -1,0 +1,259 @@
+#include "protocol/recovery/handbacks.h"
+
+#include <algorithm>
+#include <functional>
+#include <set>
+#include <utility>
+
+#include "common/time/exchange.h"
+#include "protocol/quorum/change_history.h"
+
+namespace sc {
+namespace {
+
+// An IP address has one vote, which its ports share. A key has the votes of so many addresses at
+// most, so that forged addresses can't outweigh the hosts of another key.
+constexpr size_t kAddressesPerKey = 15;
+constexpr size_t kPortsPerAddress = 5;
+constexpr int kVote = 60;  // divisible by any count of ports
+constexpr size_t kMostEntries = 16 * kAddressesPerKey;
+constexpr Duration kWaitForMany = 400ms;
+constexpr Duration kWaitForAny = 1s;
+// A host's span counts only with an echo of this server's reply. One that has backed off takes two
+// of its longest rounds to send that.
+constexpr Duration kWaitForAwaited = 2 * kWaitForAny;
+// No frame's horizon is this far ahead of a span that derives from it.
+constexpr Duration kFarthestBasis = 6 * kLongestHold;
+constexpr Span kAnyTime{ClusterTime::min(), ClusterTime::max()};
+
+struct Vote {
+  Address from;
+  int weight = 0;
+  SiteId site = 0;
+  Era era;
+  Span span;
+  ClusterTime basis;
+};
+
+bool overlap(const Span& a, const Span& b) { return !intersect(a, b).crossed(); }
+
+size_t addresses_in(auto&& entries, const auto& counts) {
+  std::set<decltype(Address::ip)> ips;
+  for (const auto& entry : entries) {
+    if (counts(entry)) ips.insert(entry.from.ip);
+  }
+  return ips.size();
+}
+
+size_t ports_at(const Address& at, const auto& entries) {
+  return std::ranges::count_if(entries, [&](const auto& entry) { return entry.from.ip == at.ip; });
+}
+
+int weight_of(const std::vector<Vote>& votes) {
+  int sum = 0;
+  for (const Vote& vote : votes) sum += vote.weight;
+  return sum;
+}
+
+// Whether it holds for more than half of the weight.
+bool most_are(const std::vector<Vote>& votes, const auto& so) {
+  int lead = 0;
+  for (const Vote& vote : votes) lead += so(vote) ? vote.weight : -vote.weight;
+  return lead > 0;
+}
+
+std::optional<Era> leading_era(const std::vector<Vote>& votes) {
+  for (const Vote& candidate : votes) {
+    const auto same = [&](const Vote& vote) { return vote.era == candidate.era; };
+    if (most_are(votes, same)) return candidate.era;
+  }
+  return std::nullopt;
+}
+
+// The best edge that more than half of the votes allow.
+ClusterTime median_edge(std::vector<Vote>& votes, ClusterTime Span::* edge, const auto& better) {
+  std::ranges::sort(votes, better, [&](const Vote& vote) { return vote.span.*edge; });
+  int left = weight_of(votes) / 2;
+  const auto decides = [&](const Vote& vote) { return (left -= vote.weight) < 0; };
+  return std::ranges::find_if(votes, decides)->span.*edge;
+}
+
+Span median_of(std::vector<Vote> votes) {
+  return {median_edge(votes, &Span::earliest, std::greater{}),
+          median_edge(votes, &Span::latest, std::less{})};
+}
+
+// The median of all votes, narrowed by that of the site's own hosts if there are enough: those of
+// other sites are wider by a round trip.
+Span agreed_span(std::vector<Vote> votes, SiteId site) {
+  const Span all = median_of(votes);
+  std::erase_if(votes, [&](const Vote& vote) { return vote.site != site; });
+  if (std::cmp_less(weight_of(votes), kEnoughHosts * kVote)) return all;
+  const Span near = intersect(all, median_of(std::move(votes)));
+  return near.crossed() ? all : near;
+}
+
+ClusterTime end_of(const Frame& frame) { return std::max(frame.horizon, frame.saved_horizon); }
+
+// A span contains every valid T. Those never go back, and part at the rate limits once the last
+// frame has ended, so a late span must be wide.
+bool frames_allow(const Handbacks::Known& known, Scope scope, const Era& era, const Span& span) {
+  const Frame& frame = *known.frame;
+  if (era != frame.era) return known.backing.frames_lost && era.id > frame.era.id;
+  if (span.latest < frame.highest_pin(scope, known.scopes[scope])) return false;
+  if (known.backing.frames_lost) return true;
+  const Duration unsteered = std::max(span.earliest - end_of(frame), 0ns);
+  const RateRange rate = era.rates().cluster_per_real;
+  return span.half_width() >= (rate.most(unsteered) - rate.least(unsteered)) / 4;
+}
+
+// Hosts can't contradict a readable span, nor narrow it to under half of its site's usual width.
+// That bounds what a stolen host key can do.
+bool servers_allow(const Handbacks::Known& known, Scope scope, const Era& era, const Span& span) {
+  const auto& own = known.spans[scope];
+  const Duration usual = known.frame->reserve(scope, known.scopes[scope], known.site);
+  return !own || (era == known.era && overlap(*own, span) &&
+                  intersect(*own, span).half_width() >= std::min(usual, own->half_width()) / 2);
+}
+
+std::vector<Vote> votes_of(const auto& entries, Scope scope, const Handbacks::Known& known,
+                           LocalTime now) {
+  std::vector<Vote> votes;
+  for (const auto& host : entries) {
+    if (host.scopes[scope] == 0 || host.scopes[scope] != known.scopes[scope]) continue;
+    const int weight = kVote / static_cast<int>(ports_at(host.from, entries));
+    const Span span = host.estimates[scope].at(now, host.era.rates());
+    votes.push_back({host.from, weight, host.site, host.era, span, host.estimates[scope].basis});
+  }
+  return votes;
+}
+
+bool enough_agree(const std::vector<Vote>& votes, const Span& median) {
+  const auto agrees = [&](const Vote& vote) { return overlap(vote.span, median); };
+  return addresses_in(votes, agrees) >= kEnoughHosts;
+}
+
+// What votes of one era say of one scope, unless the server knows better.
+std::optional<Estimate> count(std::vector<Vote> votes, Scope scope, LocalTime now,
+                              const Handbacks::Known& known) {
+  if (votes.empty() ||
+      !(known.disputed || known.backing.hosts_vouched || enough_agree(votes, median_of(votes))))
+    return std::nullopt;
+  // A few that claim a later frame than this server's are wrong. If most do, its frame is old.
+  const auto later = [&](const Vote& vote) {
+    return vote.basis > end_of(*known.frame) &&
+           (!known.backing.frames_lost || vote.basis - vote.span.latest > kFarthestBasis);
+  };
+  if (!most_are(votes, std::not_fn(later))) return std::nullopt;
+  // A span that has aged past its basis proves that nobody steered since, which lets the next pin
+  // be narrow. One edge from a later frame would void that proof. So if most spans are old, the
+  // recent ones stay in the count, but as spans that allow any time.
+  const auto recent = [](const Vote& vote) { return vote.span.earliest <= vote.basis; };
+  if (most_are(votes, std::not_fn(recent))) {
+    for (Vote& vote : votes) {
+      if (recent(vote)) vote = {vote.from, vote.weight, vote.site, vote.era, kAnyTime};
+    }
+  }
+  Estimate agreed{now, agreed_span(votes, known.site), ClusterTime::min()};
+  for (const Vote& vote : votes) {
+    if (overlap(vote.span, agreed.span) && !later(vote))
+      agreed.basis = std::max(agreed.basis, vote.basis);
+  }
+  agreed.basis = std::min(agreed.basis, agreed.span.latest + kFarthestBasis);
+  const Era& era = votes.front().era;
+  const bool allowed =
+      frames_allow(known, scope, era, agreed.span) && servers_allow(known, scope, era, agreed.span);
+  return allowed && !agreed.span.crossed() ? std::optional{agreed} : std::nullopt;
+}
+
+}  // namespace
+
+void Handbacks::add(const Handback& handback, const Instant& now, LocalTime not_before) {
+  const auto sound = [](const HandedTime& time) {
+    return plausible(time.span) && plausible(time.basis) && plausible(time.echo_latest);
+  };
+  if (handback.era.id == 0 || handback.era.id > quorum::kLargestCounter ||
+      handback.received.oscillator != now.oscillator || !sound(handback.times.cluster())) {
+    return;
+  }
+  const Instant echo = handback.echo_replied.value_or(Instant{});
+  const Address ip{handback.from.ip};
+  std::erase(awaited_, ip);
+  if (echo.oscillator != now.oscillator || echo.ticks < not_before ||
+      echo.ticks > handback.received.ticks) {
+    const auto same = [&](const Entry& entry) { return entry.from.ip == ip.ip; };
+    if (awaited_.size() < kAddressesPerKey && std::ranges::none_of(entries_, same))
+      awaited_.push_back(ip);
+    return;
+  }
+  Entry entry{handback.key, handback.from, handback.site, handback.era, {}, {}, handback.clock};
+  for (const Scope scope : kScopes) {
+    const HandedTime& time = handback.times[scope];
+    if (!sound(time)) continue;
+    entry.estimates[scope] = learn({time.echo_latest, time.span.earliest, time.basis}, echo.ticks,
+                                   handback.received.ticks, 0ns, handback.era.rates());
+    if (!entry.estimates[scope].span.crossed()) entry.scopes[scope] = time.id;
+  }
+  if (entry.scopes.cluster() != kClusterScope) return;
+  if (entries_.empty()) first_ = now.ticks;
+  const auto known = std::ranges::find_if(entries_, [&](const Entry& other) {
+    return other.key == entry.key &&
+           (other.from == entry.from || (entry.clock != 0 && other.clock == entry.clock));
+  });
+  if (known != entries_.end()) {
+    keep_best_edges(entry, *known);
+    *known = entry;
+  } else if (has_room_for(entry)) {
+    entries_.push_back(entry);
+  }
+}
+
+// One late packet would otherwise spoil a host's vote, and with few hosts the result.
+void Handbacks::keep_best_edges(Entry& entry, const Entry& earlier) {
+  if (entry.era != earlier.era || entry.clock != earlier.clock) return;
+  for (const Scope scope : kScopes) {
+    Estimate& time = entry.estimates[scope];
+    if (entry.scopes[scope] != earlier.scopes[scope] ||
+        time.basis != earlier.estimates[scope].basis)
+      continue;
+    const Estimate best = narrowed(earlier.estimates[scope], time, entry.era.rates());
+    if (!best.span.crossed()) time = best;
+  }
+}
+
+bool Handbacks::has_room_for(const Entry& entry) const {
+  const auto same_key = [&](const Entry& other) {
+    return other.key == entry.key && other.from.ip != entry.from.ip;
+  };
+  return entries_.size() < kMostEntries && ports_at(entry.from, entries_) < kPortsPerAddress &&
+         addresses_in(entries_, same_key) < kAddressesPerKey;
+}
+
+bool Handbacks::ready(LocalTime now, const Known& known) const {
+  const size_t count = addresses_in(entries_, [](const Entry&) { return true; });
+  const Duration waited = now - first_;
+  // A server that has a span need not wait for more than one key's votes, since they can't leave
+  // that span. Nor should it, since hosts soon drop their spans from before an outage.
+  if (count >= kAddressesPerKey) return known.spans.cluster() || waited >= kWaitForMany;
+  if (awaited_.size() >= count && waited < kWaitForAwaited) return false;
+  return count > 0 &&
+         waited >= (count >= kEnoughHosts || known.disputed ? kWaitForMany : kWaitForAny);
+}
+
+std::optional<Handbacks::Agreed> Handbacks::take(LocalTime now, const Known& known) {
+  if (!ready(now, known)) return std::nullopt;
+  std::vector<Entry> entries = std::exchange(*this, {}).entries_;
+  // Only a host that can still read has a vote.
+  std::erase_if(entries, [&](const Entry& entry) {
+    return entry.era.id < known.frame->era.id ||
+           entry.estimates.cluster().at(now, entry.era.rates()).half_width() > entry.era.refuse;
+  });
+  const auto era = leading_era(votes_of(entries, Scope::cluster, known, now));
+  std::erase_if(entries, [&](const Entry& entry) { return entry.era != era; });
+  Agreed agreed{era.value_or(Era{})};
+  for (const Scope scope : kScopes)
+    agreed.estimates[scope] = count(votes_of(entries, scope, known, now), scope, now, known);
+  return agreed.estimates.cluster() ? std::optional{agreed} : std::nullopt;
+}
+
+}  // namespace sc

@@ -1,0 +1,1 @@
+spanclock_part(responder spanclock_sync)

@@ -1,0 +1,48 @@
+#pragma once
+
+// A roster arranged by site, from which directories are drawn.
+
+#include <memory>
+#include <vector>
+
+#include "protocol/sync/messages.h"
+
+namespace sc {
+
+class Atlas {
+ public:
+  Atlas() = default;
+  Atlas(std::shared_ptr<const Roster> roster, std::vector<ServerId> anchors);
+
+  // Null in an empty atlas.
+  const std::shared_ptr<const Roster>& roster() const { return roster_; }
+  const std::vector<ServerId>& anchors() const { return anchors_; }
+  // Changes when the site's anchors do, whatever their order. 0: it has none.
+  uint32_t anchors_digest(SiteId site) const;
+
+  // Some servers of `listed`, anchors first, for a host in `hosts_site`. Each `draw` gives its own
+  // even choice, which changes as little as it can when members come and go.
+  Directory directory(SiteId listed, SiteId hosts_site, uint64_t draw);
+
+ private:
+  struct Entry {
+    ServerId id = 0;
+    const Member* member = nullptr;
+    bool anchor = false;
+  };
+  struct Site {
+    SiteId id = 0;
+    std::vector<Entry> servers;
+    Duration floor{};  // from `floors_from_`
+  };
+
+  static std::vector<const Entry*> drawn(const Site& site, uint64_t draw, size_t most);
+  void sort_sites_by_floor(SiteId from);
+
+  std::shared_ptr<const Roster> roster_;
+  std::vector<ServerId> anchors_;
+  std::vector<Site> sites_;
+  std::optional<SiteId> floors_from_;
+};
+
+}  // namespace sc

@@ -1,0 +1,180 @@
+#include "protocol/responder/responder.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/time/wall_steps.h"
+#include "common/wire/codec.h"
+
+namespace sc {
+namespace {
+
+// A host gives up on a request after about this long. Answering a deep queue in order would then
+// help nobody, and keep the queue deep.
+constexpr Duration kLongestQueue = 150ms;
+
+Handback handback_of(const HostRequest& request, uint64_t key, const Instant& received) {
+  Handback handback{key, {}, request.site, request.era, request.times, received};
+  if (request.echo_replied.oscillator != 0) handback.echo_replied = request.echo_replied;
+  handback.heard = request.heard;
+  handback.clock = request.host;
+  handback.present = request.present;
+  handback.searching = request.searching_ms * 1ms;
+  return handback;
+}
+
+std::optional<Sighting> sighting_of(const Header& header, const HostRequest& host) {
+  if (!host.card) return std::nullopt;
+  Sighting sighting{*host.card, host.site, header.generation};
+  Duration widest{};
+  for (const HandedTime& time : host.times.all) {
+    if (!ScopeAnswer::plausible(time.span.earliest) || !ScopeAnswer::plausible(time.span.latest))
+      return sighting;
+    widest = std::max(widest, time.span.half_width());
+  }
+  if (host.era.id != 0 && widest <= host.era.refuse) sighting.half_width = widest;
+  return sighting;
+}
+
+// As one function, this keeps its place in a register. A Room that calls share is stored and loaded
+// again for each field, since any byte that is written might be part of it.
+[[gnu::flatten]] Room encoded(const Header& header, const HostReply& reply,
+                              std::span<uint8_t> memory) {
+  Room room{memory};
+  EncoderTo{room}(header, reply);
+  return {memory, room.used};
+}
+
+}  // namespace
+
+Responder::Responder(ServerKeys keys) : keys_(std::move(keys)) {}
+
+void Responder::set_keys(ServerKeys keys) { keys_ = std::move(keys); }
+
+[[gnu::flatten]] bool Responder::open(ByteView packet, Asked& asked) const {
+  if (packet.size() < kTimePacket) return false;
+  Decoder decoder(packet);
+  decoder(asked.header);
+  const Header& header = asked.header;
+  if (!decoder.ok() || header.channel != Channel::host_request || header.cluster != keys_.cluster) {
+    return false;
+  }
+  const auto master = std::ranges::find(keys_.host_master, header.generation, &Key::generation);
+  if (master == keys_.host_master.end()) return false;
+  asked.secret = derive_host_key(*master, header.host_key).secret;
+  if (!verify(packet, asked.secret)) return false;
+  decoder(asked.request);
+  return decoder.ok() && packet.size() >= asked.request.least_size();
+}
+
+// The counter may have stood still, and the control thread has yet to find out.
+bool Responder::in_doubt(const Service& service) const {
+  return service.wall_steps && lost_time(*service.wall_steps, wall_steps_) > 0ns;
+}
+
+// Both take far longer to make than a reply does.
+void Responder::follow(const Service& service) {
+  if (service.roster != atlas_.roster() || service.anchors != atlas_.anchors()) {
+    atlas_ = Atlas(service.roster, service.anchors);
+    anchor_ = std::ranges::count(service.anchors, service.server) > 0;
+    unmasked_ = service.roster && service.roster->sources_needed(service.site) == 1;
+    anchors_digest_ = atlas_.anchors_digest(service.site);
+  }
+  if (service.era != era_) {
+    era_ = service.era;
+    rates_ = era_.rates();
+  }
+}
+
+void Responder::tell_time(const Service& service, LocalTime received, const Instant& now,
+                          HostReply& reply) const {
+  reply.offer = service.member ? Offer::no_time : Offer::not_member;
+  const bool same_oscillator = service.oscillator == now.oscillator;
+  if (!service.member || !service.times.cluster().estimate || service.era.id == 0 ||
+      !same_oscillator || in_doubt(service))
+    return;
+  reply.offer = Offer::time;
+  reply.era = service.era;
+  reply.utc = service.utc;
+  for (const Scope scope : kScopes) {
+    const ScopeTime& time = service.times[scope];
+    if (!time.estimate) continue;
+    WidthParts parts = time.parts;
+    (anchor_ ? parts.frame_age : parts.poll_age) +=
+        time.estimate->at(now.ticks, rates_).half_width() - parts.total();
+    reply.times[scope] = {time.id, answer(*time.estimate, received, now.ticks, rates_),
+                          PackedParts::of(parts)};
+  }
+}
+
+HostReply Responder::reply_at(LocalTime received, const Instant& now, const Service& service) {
+  follow(service);
+  HostReply reply{.server = service.server,
+                  .roster_version = service.roster ? service.roster->version : 0,
+                  .anchors = anchors_digest_,
+                  .changes = service.changes,
+                  .accompanied = !unmasked_,
+                  .wants_handback = service.wants_handback,
+                  .outage = service.outage,
+                  .pace_us = static_cast<uint32_t>(pace() / 1us),
+                  .replied = {now.oscillator ^ service.salt, now.ticks},
+                  .queued_ns = static_cast<int32_t>(
+                      std::clamp<Duration>(now.ticks - received, 0s, kLongestQueue).count()),
+                  .aim_ns = packed_aim(pacer_.aim())};
+  tell_time(service, received, now, reply);
+  return reply;
+}
+
+std::optional<HostReply> Responder::common_reply(const Instant& now, const Service& service) {
+  if (service.wants_handback) return std::nullopt;
+  HostReply reply = reply_at(now.ticks, now, service);
+  if (reply.offer != Offer::time) return std::nullopt;
+  return reply;
+}
+
+Response Responder::respond(ByteView request, LocalTime received, const Instant& now,
+                            const Service& service, ReplyBuffer& buffer) {
+  if (now.ticks - received > kLongestQueue) {
+    ++counts_.expired;
+    return {};
+  }
+  Asked asked;
+  if (!open(request, asked)) {
+    ++counts_.rejected;
+    return {};
+  }
+  const HostRequest& host = asked.request;
+  if (host.site == service.site) pacer_.on_report(Duration{host.aim_ns}, host.round_trip_us * 1us);
+  HostReply reply = reply_at(received, now, service);
+  reply.nonce = host.nonce;
+  ++(reply.offer == Offer::time ? counts_.answered : counts_.timeless);
+  if (host.listing != Listing::none && service.roster) {
+    const SiteId listed = host.listing == Listing::hosts_site ? host.site : service.site;
+    reply.directory = atlas_.directory(listed, host.site, host.draw);
+    ++counts_.directories;
+  }
+
+  asked.header.channel = Channel::host_reply;
+  Room room = encoded(asked.header, reply,
+                      std::span{buffer}.first(std::min(request.size(), buffer.size())));
+  append(room, mac_of(room.filled(), asked.secret));
+  Response response{.reply = room.filled(), .sighting = sighting_of(asked.header, host)};
+  if (reply.wants_handback) {
+    response.handback = handback_of(host, asked.header.host_key, {now.oscillator, received});
+    if (auto& echo = response.handback->echo_replied) echo->oscillator ^= service.salt;
+  }
+  return response;
+}
+
+std::optional<Sighting> Responder::sighting_in(ByteView request) const {
+  Asked asked;
+  return open(request, asked) ? sighting_of(asked.header, asked.request) : std::nullopt;
+}
+
+void Responder::on_load(double busy, Duration over) {
+  const Duration usual =
+      atlas_.roster() ? atlas_.roster()->settings.host_poll : Settings{}.host_poll;
+  pacer_.on_load(busy, over, usual);
+}
+
+}  // namespace sc

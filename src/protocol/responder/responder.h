@@ -1,0 +1,88 @@
+#pragma once
+
+// Turns a host's request into its reply. It keeps nothing per host, and allocates only for a
+// directory or a host's name. Each thread that answers hosts has its own.
+
+#include <array>
+#include <optional>
+
+#include "protocol/responder/atlas.h"
+#include "protocol/responder/pacer.h"
+#include "protocol/sync/messages.h"
+#include "protocol/sync/service.h"
+
+namespace sc {
+
+using ReplyBuffer = std::array<uint8_t, kDirectoryPacket>;
+
+struct Response {
+  ByteView reply;                    // in the caller's buffer; empty: send nothing
+  std::optional<Handback> handback;  // for Server::on_handback
+  std::optional<Sighting> sighting;  // if the request carried a card
+};
+
+struct ResponderCounts {
+  uint64_t answered = 0;     // with time
+  uint64_t timeless = 0;     // without
+  uint64_t directories = 0;  // among those two
+  uint64_t rejected = 0;     // not an authentic request
+  uint64_t expired = 0;      // dropped unread, after too long in the queue
+};
+
+class Responder {
+ public:
+  // How often to call `on_load`.
+  static constexpr Duration kLoadPeriod = 100ms;
+
+  explicit Responder(ServerKeys keys);
+  void set_keys(ServerKeys keys);
+
+  // `now` is read after the request came and before the reply leaves, and `received` is on its
+  // oscillator. Any time between `now` and the reply's departure widens the host's span.
+  Response respond(ByteView request, LocalTime received, const Instant& now, const Service& service,
+                   ReplyBuffer& buffer);
+
+  // The reply to every request with a pass that comes and is answered at `now`, but for its nonce.
+  // Nothing if there is no time to give, or if the spans in requests must be looked at.
+  std::optional<HostReply> common_reply(const Instant& now, const Service& service);
+  // For a request that has had such a reply.
+  std::optional<Sighting> sighting_in(ByteView request) const;
+
+  // Before each batch of requests: the sum of the wall clock's steps against the counter.
+  void set_wall_steps(Duration sum) { wall_steps_ = sum; }
+
+  // This thread worked for the share `busy` (0 to 1) of the last `over`. While that is high, or
+  // hosts report queues, replies tell hosts to move to another server, or else to slow down.
+  void on_load(double busy, Duration over);
+  // What replies ask for between a host's rounds; 0 while there is room.
+  Duration pace() const { return pacer_.pace(); }
+
+  const ResponderCounts& counts() const { return counts_; }
+
+ private:
+  struct Asked {
+    Header header;
+    Secret secret{};
+    HostRequest request;
+  };
+
+  bool open(ByteView packet, Asked& asked) const;
+  bool in_doubt(const Service& service) const;
+  void follow(const Service& service);
+  HostReply reply_at(LocalTime received, const Instant& now, const Service& service);
+  void tell_time(const Service& service, LocalTime received, const Instant& now,
+                 HostReply& reply) const;
+
+  ServerKeys keys_;
+  Atlas atlas_;
+  uint32_t anchors_digest_ = 0;
+  bool anchor_ = false;
+  bool unmasked_ = false;
+  Era era_;
+  Rates rates_;
+  Pacer pacer_;
+  Duration wall_steps_{};
+  ResponderCounts counts_;
+};
+
+}  // namespace sc

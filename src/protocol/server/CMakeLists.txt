@@ -1,0 +1,1 @@
+spanclock_part(server spanclock_recovery)

@@ -1,0 +1,131 @@
+#include "protocol/server/framer.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace sc {
+namespace {
+
+// An era's first pins take many seconds to reshape, so they wait for all sites.
+constexpr Duration kWaitForAllSites = 3s;
+
+std::vector<Report> reports_in(const Era& era, const std::vector<ProbeReply>& replies,
+                               const Topology& topology) {
+  std::vector<Report> reports;
+  for (const ProbeReply& reply : replies) {
+    if (topology.site_of(reply.report.anchor) != reply.report.site) continue;
+    reports.push_back(reply.report);
+    if (reply.era != era) reports.back().times = {};
+  }
+  return reports;
+}
+
+// Whether hosts could read the time by the pins of some site: by the outer edges of two, or by one
+// that is believed. Other pins are of no use to them, and would put off a new era for ever.
+bool pins_a_site(const std::vector<Choice>& pins, const Evidence& evidence, Duration refuse) {
+  // An anchor's span may be narrower than its pin.
+  const auto served = [&](const Choice& choice) {
+    const auto own = evidence.reports()[choice.report].times.cluster().span();
+    const Span both = intersect(own.value_or(choice.pin), choice.pin);
+    return both.crossed() ? choice.pin : both;
+  };
+  for (const Choice& one : pins) {
+    const SiteId site = evidence.reports()[one.report].site;
+    if (evidence.topology().sources_needed(site) == 1) return true;
+    for (const Choice& other : pins) {
+      const auto [least, most] = evidence.between(one.report, other.report);
+      if (&other == &one || evidence.reports()[other.report].site != site || !least || !most)
+        continue;
+      const Span a = served(one);
+      const Span b = served(other);
+      const Duration apart = std::chrono::abs(b.center() - a.center() - (*least + *most) / 2);
+      if (apart + a.half_width() + b.half_width() <= 2 * refuse) return true;
+    }
+  }
+  return false;
+}
+
+// Those without a pin that contradict as many anchors of one site as a source takes.
+std::map<ServerId, OscillatorId> refuted_by(const Evidence& evidence,
+                                            const std::vector<Choice>& pins) {
+  const std::vector<Report>& reports = evidence.reports();
+  std::map<ServerId, OscillatorId> refuted;
+  for (size_t one = 0; one < reports.size(); ++one) {
+    if (std::ranges::count(pins, one, &Choice::report) > 0) continue;
+    std::map<SiteId, size_t> against;
+    for (const Choice& pin : pins) {
+      const SiteId site = reports[pin.report].site;
+      if (evidence.contradict(one, pin.report) &&
+          ++against[site] == evidence.topology().sources_needed(site))
+        refuted[reports[one].anchor] = reports[one].at.oscillator;
+    }
+  }
+  return refuted;
+}
+
+}  // namespace
+
+std::optional<Frame> Framer::continued(History history, const std::vector<ProbeReply>& replies,
+                                       const std::vector<ServerId>& anchors, Mail& out) {
+  const Settings& settings = roster_->settings;
+  const Era era = history.frame.era;
+  if (era.id == 0) return std::nullopt;
+  const std::vector<Report> reports = reports_in(era, replies, topology_);
+  const Frame last = opened(std::move(history), reports, topology_);
+  const Evidence evidence(last, reports, topology_);
+  const Duration lean = settings.frame_period * 2 * era.slew_ppm / 1'000'000;
+  const Plan plan{policy_.plan(last, evidence, lean), anchors, hold_for(era, settings)};
+  refuted_ = refuted_by(evidence, plan.timelines.front());
+  if (!pins_a_site(plan.timelines.front(), evidence, era.refuse)) return std::nullopt;
+  auto next = next_frame(last, evidence, plan);
+  if (next) return std::move(*next);
+  out.alarm(fmt::format("the check refused a frame: {}", next.error()));
+  return std::nullopt;
+}
+
+bool Framer::awaits_sites(const Frame& first, const Quorum& quorum, LocalTime now) {
+  if (!founding_since_) founding_since_ = now;
+  const auto unpinned = [&](const Member& member) {
+    // A silent site has had its time during the wait for the era.
+    return roster_->gives_time(member.site_id()) &&
+           (quorum.frameless() < kWaitForAllSites ||
+            quorum.responsive(member.id(), kWaitForAllSites, now)) &&
+           std::ranges::count(first.timelines.front().rows, member.site_id(), &Row::site) == 0;
+  };
+  return now - *founding_since_ < kWaitForAllSites &&
+         std::ranges::any_of(roster_->members, unpinned);
+}
+
+std::optional<Framer::Proposal> Framer::build(const Frame& last,
+                                              const std::vector<ProbeReply>& replies,
+                                              const std::vector<ServerId>& anchors,
+                                              const Quorum& quorum, LocalTime now, Mail& out) {
+  if (std::exchange(roster_, quorum.roster()) != quorum.roster()) topology_ = Topology(*roster_);
+  if (!quorum.payload_incomplete())
+    saved_horizon_.observe(last, quorum.payload_saved(), roster_->settings.frame_period, now);
+  if (replies.empty()) return std::nullopt;
+  const History history = eras_.history(last, replies, quorum);
+
+  auto frame = continued(history, replies, anchors, out);
+  const bool founding = !frame;
+  if (founding) {
+    if (const auto fresh = eras_.begin(history, quorum))
+      frame = continued(*fresh, replies, anchors, out);
+    if (!frame || awaits_sites(*frame, quorum, now)) return std::nullopt;
+  }
+  if (founding) out.notice(fmt::format("era {} begins", frame->era.id));
+  const bool durable = founding || history.lost_until || quorum.word() != Word::none;
+  // A steerer that wakes from a pause may have no majority. Its frame could still reach the disks,
+  // and after a power cut the whole pause would count as steered. So it repeats the last one first.
+  const bool after_gap = !durable && frame->horizon > frame->saved_horizon;
+  if (!std::exchange(repeated_, after_gap) && after_gap) return Proposal{last};
+  const auto durability = saved_horizon_.cover(*frame, durable);
+  eras_.on_frame();
+  if (!durability) return std::nullopt;
+  founding_since_.reset();
+  return Proposal{std::move(*frame), *durability};
+}
+
+}  // namespace sc

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "common/time/units.h"
+
+namespace sc {
+
+// The node's clocks, read after the event arrived and before any of the resulting work is done.
+struct Now {
+  Instant instant;
+  Duration wall{};        // since the Unix epoch; nothing that safety needs depends on it
+  Duration wall_steps{};  // their sum so far, against the counter
+};
+
+}  // namespace sc

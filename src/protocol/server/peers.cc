@@ -1,0 +1,159 @@
+#include "protocol/server/peers.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "common/base/vectors.h"
+#include "common/time/exchange.h"
+
+namespace sc {
+namespace {
+
+// For this long after its last answer a peer's word counts.
+constexpr Duration kWordLifetime = 1s;
+// A link may be of use to a frame that this server has yet to hear of.
+constexpr Duration kLinkLifetime = 10s;
+// A changed round trip becomes the usual one over so many exchanges, which take about a minute.
+constexpr int kUsualOver = 1024;
+// So many fit a report.
+constexpr size_t kMostLinks = 160;
+
+bool is_current(const Peers::Peer& peer, LocalTime now) {
+  return !peer.replaced && now - peer.heard < kWordLifetime;
+}
+
+}  // namespace
+
+Peers::Peer& Peers::add(ServerId server, SiteId site, const Link& exchange, Duration floor,
+                        const Rates& rates) {
+  Peer* found = nullptr;
+  for (Peer& peer : peers_) {
+    if (peer.server != server) continue;
+    peer.replaced = peer.link.peer != exchange.peer;
+    if (!peer.replaced) found = &peer;
+  }
+  const Duration trip = exchange.round_trip(rates);
+  if (found == nullptr || trip < found->usual_trip + kSiteLag) prompt_at_ = exchange.back.received;
+  if (!found)
+    return peers_.emplace_back(Peer{server, site, exchange, floor, exchange.back.received, trip});
+  if (found->link.contradicts(exchange, rates)) {
+    *found = {.server = server, .site = site, .link = exchange, .disputed = true};
+    found->usual_trip = trip;
+  }
+  found->usual_trip += (trip - found->usual_trip) / kUsualOver;
+  found->site = site;
+  found->link.absorb(exchange, rates);
+  if (floor > std::exchange(found->floor, floor) || found->link.beats(floor, rates))
+    found->link = exchange;
+  found->heard = std::max(found->heard, exchange.back.received);
+  return *found;
+}
+
+void Peers::prune(const Frame& frame, LocalTime now) {
+  std::erase_if(peers_, [&](const Peer& peer) {
+    const bool ended =
+        peer.replaced ? now - peer.heard > kWordLifetime : now - peer.heard > kLinkLifetime;
+    return ended && !frame.has_row_on(peer.link.peer);
+  });
+}
+
+void Peers::forget_times(Scope scope) {
+  for (Peer& peer : peers_) {
+    peer.times[scope].reset();
+    peer.crosses = false;
+  }
+}
+
+std::optional<Estimate> Peers::time_from(SiteId site, Scope scope, size_t needed, LocalTime now,
+                                         const Rates& rates) const {
+  std::vector<Estimate> sources;
+  for (const Peer& peer : peers_) {
+    const auto& time = peer.times[scope];
+    if (peer.site == site && time && is_current(peer, now)) sources.push_back(*time);
+  }
+  return borne_out(sources, needed, now, rates);
+}
+
+size_t Peers::sources(SiteId site, LocalTime since) const {
+  return std::ranges::count_if(peers_, [&](const Peer& peer) {
+    return peer.site == site && !peer.replaced && peer.heard >= since && peer.times.cluster();
+  });
+}
+
+// One wrong clock disagrees with every other, and a right one only with the wrong ones. Far peers
+// can't see a small error, so two of its own site are enough whatever the rest say.
+bool Peers::outvote(SiteId home, const Topology& topology, LocalTime now) const {
+  size_t agreeing = 1;
+  std::map<SiteId, size_t> dissenters;
+  for (const Peer& peer : peers_) {
+    if (is_current(peer, now)) ++(peer.disputed || peer.crosses ? dissenters[peer.site] : agreeing);
+  }
+  size_t against = 0;
+  for (const auto& [site, count] : dissenters) {
+    if (count < topology.sources_needed(site)) continue;  // it may be that site's liar
+    if (site == home) return true;
+    against += count;
+  }
+  // Once another site bears it out, a lone dissenter of this one counts too.
+  return against > 0 && against + dissenters[home] > agreeing;
+}
+
+// A peer whose span is wide enough to meet both sides of a dispute takes neither.
+bool Peers::stands_alone(SiteId home, LocalTime now, const Rates& rates) const {
+  const auto counts = [&](const Peer& peer) {
+    return peer.site == home && is_current(peer, now) && peer.times.cluster();
+  };
+  return std::ranges::any_of(peers_, [&](const Peer& rival) {
+    const auto takes_our_side = [&](const Peer& peer) {
+      return counts(peer) && !peer.crosses &&
+             narrowed(*peer.times.cluster(), *rival.times.cluster(), rates).span.crossed();
+    };
+    return counts(rival) && rival.crosses && std::ranges::none_of(peers_, takes_our_side);
+  });
+}
+
+void Peers::report_links(const std::vector<ServerId>& anchors, const Frame& frame,
+                         Report& report) const {
+  for (const bool of_anchors : {true, false}) {
+    for (const Peer& peer : peers_) {
+      const bool anchor = !peer.replaced && has(anchors, peer.server);
+      if (anchor != of_anchors || report.links.size() == kMostLinks) continue;
+      if (!anchor && !frame.has_row_on(peer.link.peer)) continue;
+      report.links.push_back(peer.link);
+      report.floors.push_back(peer.floor);
+    }
+  }
+  report.lagging = report.at.ticks - prompt_at_ > kLately;
+  while (!report.floors.empty() && report.floors.back() == 0ns) report.floors.pop_back();
+}
+
+std::vector<ServerId> Peers::tightest(const Frame& frame, SiteId home, LocalTime now,
+                                      const Rates& rates) const {
+  std::vector<std::pair<Duration, ServerId>> rooms;
+  for (const Timeline& line : frame.timelines) {
+    for (const Row& row : line.rows) {
+      const Scope narrowest = row.site == home ? Scope::site : Scope::cluster;
+      if (line.scope != narrowest || !frame.is_fresh(row)) continue;
+      Duration room = -kLargestDuration;
+      if (const Link* link = link_to(row.anchor)) {
+        const Duration age = now - std::max(link->out.sent, link->back.received);
+        room = row.pin.half_width() - link->round_trip(rates) / 2 - rates.parting(age);
+      }
+      rooms.emplace_back(room, row.anchor);
+    }
+  }
+  std::ranges::sort(rooms);
+  std::vector<ServerId> servers;
+  servers.reserve(rooms.size());
+  for (const auto& [room, server] : rooms) servers.push_back(server);
+  return servers;
+}
+
+const Link* Peers::link_to(ServerId server) const {
+  const auto found = std::ranges::find_if(
+      peers_, [&](const Peer& peer) { return peer.server == server && !peer.replaced; });
+  return found == peers_.end() ? nullptr : &found->link;
+}
+
+}  // namespace sc

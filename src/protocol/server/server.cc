@@ -1,0 +1,365 @@
+#include "protocol/server/server.h"
+
+#include <algorithm>
+#include <type_traits>
+
+#include "common/base/version.h"
+#include "common/wire/codec.h"
+#include "protocol/quorum/outages.h"
+#include "protocol/recovery/eras.h"
+#include "protocol/server/steerer.h"
+#include "protocol/server/timekeeper.h"
+#include "protocol/steering/stored_frame.h"
+
+namespace sc {
+namespace {
+
+// An older note of the timekeeper's is as true as a newer one, only wider.
+constexpr Duration kTimeNotePeriod = 500ms;
+constexpr Duration kOutagePeriod = 100ms;
+// The quorum's timeline counts no step of the counter as longer than this, so that a jump can't cut
+// a wait short.
+constexpr Duration kLongestStep = 2s;
+
+// The quorum's part comes last and has no count, since a roster can outgrow the codec's lists.
+struct Note {
+  static constexpr uint8_t kVersion = 1;
+
+  Bytes time;
+  Bytes quorum;
+
+  static Note read(ByteView bytes) {
+    Note note;
+    uint8_t version = 0;
+    Decoder decoder(bytes);
+    decoder(version, note.time);
+    if (!decoder.ok() || version != kVersion) return {};
+    note.quorum.assign(decoder.rest().begin(), decoder.rest().end());
+    return note;
+  }
+
+  Bytes written() const {
+    Bytes bytes;
+    Encoder{bytes}(kVersion, time);
+    bytes.insert(bytes.end(), quorum.begin(), quorum.end());
+    return bytes;
+  }
+};
+
+// A request is live if it echoes a recent reply. A host echoes nothing to a server that lacks a
+// change of roster.
+HostClaim claim_of(const Handback& handback, const Quorum& quorum, const Frame& frame) {
+  const Duration poll = quorum.roster() ? quorum.roster()->settings.host_poll : 0ns;
+  const Instant echo = handback.echo_replied.value_or(Instant{});
+  const bool echoes = echo.oscillator == handback.received.oscillator &&
+                      echo.ticks > handback.received.ticks - 2 * hosts_return_in(poll);
+  const HandedTime& handed = handback.times.cluster();
+  const PresentTime time = handback.present.value_or(PresentTime{handed.span, handed.basis});
+  return {handback.from,
+          handback.era,
+          time.span,
+          time.basis,
+          echoes || handback.heard.changes > quorum.changes().held,
+          handback.era != frame.era || time.basis > frame.horizon + frame.hold,
+          handback.clock,
+          handback.searching};
+}
+
+ServerSetup with_note(ServerSetup setup, const Note& note) {
+  setup.note = note.quorum;
+  return setup;
+}
+
+}  // namespace
+
+struct Server::Parts {
+  Parts(const ServerSetup& setup, const Now& now)
+      : id(setup.self.id()),
+        random(~setup.random_seed),
+        note(Note::read(setup.note.value_or(Bytes{}))),
+        last(now.instant),
+        quorum(with_note(setup, note), steady),
+        timekeeper(setup.self, note.time, random(), now),
+        utc(id) {
+    follow_quorum();
+    describe();
+  }
+
+  // Runs one event, and all that follows from it.
+  void handle(const Now& now, Actions& out, const auto& event) {
+    const size_t earlier = out.events.size();
+    advance(now);
+    event();
+    finish(out);
+    const auto logged = std::span(out.events).subspan(earlier);
+    frames_committed += std::ranges::count(logged, Event::Kind::frame_committed, &Event::kind);
+    alarms += std::ranges::count(logged, Event::Kind::alarm, &Event::kind);
+  }
+
+  void on_packet(const Incoming& packet, Actions& out) {
+    const Upcall upcall = quorum.on_packet(packet, steady, out);
+    follow_quorum();
+    if (upcall.status_query) quorum.send_status(*upcall.status_query, status(last.ticks), out);
+    if (!upcall.delivery) return;
+    if (const auto message = decode<TimeMessage>(upcall.delivery->body)) {
+      deliver(upcall.delivery->from, *message, std::min(packet.received, last.ticks));
+    }
+  }
+
+  void on_timer(Actions& out) {
+    if (steady >= quorum.next_timer()) quorum.on_timer(steady, out);
+    follow_quorum();
+    // No era begins while a server can read an older one. So on the operator's word, a server gives
+    // up a time that it alone can hand to nobody.
+    if (ends_old_spans(quorum.word()) && has_time() && quorum.outage() == Outage::Cause::time_lost)
+      timekeeper.disown();
+    timekeeper.on_timer(mail);
+  }
+
+  void on_reference(const ReferenceNews& news) {
+    if (timekeeper.clocks_in_doubt()) return;
+    if (const auto vote = utc.on_reference(news, service.times.cluster().estimate, last)) {
+      for (const ServerId anchor : frame.anchors) mail.letters.push_back({anchor, *vote});
+    }
+  }
+
+  LocalTime next_timer() const {
+    const LocalTime due = std::min(quorum.next_timer(), steerer ? steerer->next_timer() : kNever);
+    return std::min(timekeeper.next_timer(), last.ticks + std::min(due - steady, kLongestStep));
+  }
+
+  void advance(const Now& now) {
+    if (now.instant.oscillator == last.oscillator) {
+      steady += std::clamp(now.instant.ticks - last.ticks, 0ns, kLongestStep);
+    }
+    last = now.instant;
+    wall = now.wall;
+    quorum.set_wall(wall);
+    utc.advance(service.era, own_span());
+    // Time leans toward what the anchors report as their wall clocks.
+    timekeeper.advance({now.instant, utc.aim().value_or(wall), now.wall_steps}, mail);
+    tell_own_time();
+  }
+
+  // As of the last event.
+  std::optional<Span> own_span() const {
+    const auto& estimate = service.times.cluster().estimate;
+    if (!estimate || service.oscillator != last.oscillator) return std::nullopt;
+    return estimate->at(last.ticks, service.era.rates());
+  }
+
+  bool has_time() const {
+    const auto span = own_span();
+    return span && span->half_width() <= service.era.refuse;
+  }
+
+  void tell_own_time() {
+    OwnTimeNews news{
+        .era = frame.era,
+        .readable = has_time() && !timekeeper.in_dispute() && !timekeeper.maybe_frozen()};
+    // A span that a freeze has left behind must not be recorded beside the corrected wall clock.
+    if (const auto span = own_span(); span && !timekeeper.clocks_in_doubt())
+      news.wall_estimate = {service.era, *span, wall};
+    quorum.set_own_time(news);
+  }
+
+  void deliver(ServerId from, const TimeMessage& message, LocalTime received) {
+    std::visit(
+        [&]<class Body>(const Body& body) {
+          if constexpr (std::is_same_v<Body, ProbeReply>) {
+            if (steerer) steerer->on_reply(from, body, steady);
+          } else if constexpr (std::is_same_v<Body, UtcVote>) {
+            utc.on_vote(from, body);
+          } else {
+            if constexpr (std::is_same_v<Body, PollReply>) utc.on_offset(body.era.id, body.utc);
+            timekeeper.on_message(from, body, received, mail);
+          }
+        },
+        message);
+  }
+
+  void finish(Actions& out) {
+    do {
+      follow_quorum();
+      if (steerer) steerer->step(quorum, steady, out, mail);
+    } while (post(out));
+    if (std::exchange(undecodable, false)) {
+      quorum.obstruct(
+          {"the newest frame can't be decoded", "run a release at least as new as the steerer's"},
+          steady, out);
+    }
+    follow_quorum();
+    std::ranges::move(mail.events, std::back_inserter(out.events));
+    mail.events.clear();
+    write_note(out);
+    describe();
+  }
+
+  ServerStatus status(LocalTime now) const {
+    ServerStatus status{.id = id,
+                        .epoch = quorum.epoch(),
+                        .steerer = quorum.steerer(),
+                        .wait = quorum.wait(steady),
+                        .frames_committed = frames_committed,
+                        .alarms = alarms,
+                        .rejected_packets = quorum.rejected_packets(),
+                        .version = std::string(version()),
+                        .feature_level = kFeatureLevel,
+                        .keys = quorum.key_stage(),
+                        .utc = utc.status()};
+    quorum.describe(status);
+    timekeeper.describe(status, now);
+    if (!service.member) status.span.reset();
+    if (!status.wait) status.wait = wait_in(service.outage, quorum);
+    return status;
+  }
+
+  void follow_quorum() {
+    if (std::exchange(histories_left, quorum.histories_left()) != quorum.histories_left()) {
+      timekeeper.disown();
+      utc.forget();
+    }
+    if (quorum.roster() && quorum.roster() != roster) {
+      roster = quorum.roster();
+      timekeeper.set_roster(roster);
+      utc.set_references(roster->settings.reference_ids());
+    }
+    const Bytes& payload = quorum.payload();
+    if (std::exchange(payloads, quorum.payloads()) != quorum.payloads()) {
+      const auto decoded = frame_in(payload);
+      undecodable = !decoded;
+      frame = decoded.value_or(frame);
+      timekeeper.set_frame(frame);
+    }
+    // One that is still catching up doesn't know yet whether frames are lost.
+    timekeeper.set_backing({.frames_lost = quorum.standing() != Standing::catching_up &&
+                                           (quorum.payload_incomplete() || payload.empty()),
+                            .hosts_vouched = quorum.word() == Word::hosts_right});
+    if (quorum.standing() != Standing::steering || undecodable) {
+      steerer.reset();
+    } else if (!steerer || steerer->epoch() != quorum.epoch()) {
+      steerer.emplace(id, quorum.epoch(), frame, random(), steady);
+    }
+  }
+
+  // Sends the letters. True if one was for this server itself, which may have led to more.
+  bool post(Actions& out) {
+    bool own = false;
+    for (Mail::Letter& letter : std::exchange(mail.letters, {})) {
+      if (auto* reply = std::get_if<PollReply>(&letter.message))
+        reply->utc = utc.offset(reply->era);
+      if (auto* reply = std::get_if<ProbeReply>(&letter.message))
+        reply->requests_per_s = requests_per_s;
+      if (letter.to == id) {
+        deliver(id, letter.message, last.ticks);
+        own = true;
+        continue;
+      }
+      // A relay would only make a poll slower, and so of no use.
+      const Poll* poll = std::get_if<Poll>(&letter.message);
+      const bool direct = poll != nullptr || std::holds_alternative<PollReply>(letter.message);
+      quorum.send(letter.to, encode(letter.message), direct ? Route::direct : Route::any,
+                  poll ? poll->nonce : 0, out);
+    }
+    return own;
+  }
+
+  void write_note(Actions& out) {
+    const bool time_due = timekeeper.oscillator() != noted_oscillator || steady >= next_time_note;
+    if (time_due) {
+      note.time = timekeeper.save();
+      noted_oscillator = timekeeper.oscillator();
+      next_time_note = steady + kTimeNotePeriod;
+    }
+    if (out.note) note.quorum = std::move(*out.note);
+    if (out.note || time_due) out.note = note.written();
+  }
+
+  void describe() {
+    timekeeper.describe(service);
+    service.utc = utc.offset(service.era);
+    if (service.roster != roster) service.roster = roster;
+    service.changes = quorum.changes();
+    service.wants_handback |= quorum.stalled();
+    // In an outage this looks at every member, which is too slow for every event.
+    if (roster && (!quorum.stalled() || steady >= next_outage)) {
+      service.outage = outage_of(quorum, era_wait(frame, roster->settings));
+      next_outage = steady + kOutagePeriod;
+    }
+    service.member =
+        quorum.standing() != Standing::catching_up && quorum.standing() != Standing::removed;
+  }
+
+  ServerId id;
+  Random random;
+  Note note;
+  Instant last;
+  Duration wall{};
+  LocalTime steady;
+  Quorum quorum;
+  Timekeeper timekeeper;
+  UtcKeeper utc;
+  std::optional<Steerer> steerer;
+  Service service;
+  Mail mail;
+  std::shared_ptr<const Roster> roster;
+  uint64_t payloads = 0;
+  Frame frame;               // the quorum's payload, decoded
+  bool undecodable = false;  // a payload that was no frame, until the quorum has been told
+  OscillatorId noted_oscillator = 0;
+  LocalTime next_time_note;
+  LocalTime next_outage;
+  uint32_t requests_per_s = 0;
+  uint64_t histories_left = 0;
+  uint64_t alarms = 0;
+  uint64_t frames_committed = 0;
+};
+
+Server::Server(const ServerSetup& setup, const Now& now)
+    : parts_(std::make_unique<Parts>(setup, now)) {}
+Server::Server(Server&& other) noexcept = default;
+Server& Server::operator=(Server&& other) noexcept = default;
+Server::~Server() = default;
+
+void Server::on_packet(const Incoming& packet, const Now& now, Actions& out) {
+  parts_->handle(now, out, [&] { parts_->on_packet(packet, out); });
+}
+
+void Server::on_timer(const Now& now, Actions& out) {
+  parts_->handle(now, out, [&] { parts_->on_timer(out); });
+}
+
+void Server::on_saved(uint64_t serial, bool succeeded, const Now& now, Actions& out) {
+  parts_->handle(now, out,
+                 [&] { parts_->quorum.on_saved(serial, succeeded, parts_->steady, out); });
+}
+
+void Server::on_reference(const ReferenceNews& news, const Now& now, Actions& out) {
+  parts_->handle(now, out, [&] { parts_->on_reference(news); });
+}
+
+void Server::on_departure(const Departure& departure, const Now& now) {
+  if (now.instant.oscillator == parts_->last.oscillator) parts_->timekeeper.on_departure(departure);
+}
+
+void Server::on_handback(const Handback& handback, const Now& /*now*/) {
+  parts_->quorum.hear_host(handback.heard, claim_of(handback, parts_->quorum, parts_->frame));
+  if (!parts_->quorum.contradicted()) parts_->timekeeper.on_handback(handback);
+}
+
+void Server::on_parting(const Parting& parting) { parts_->timekeeper.on_parting(parting); }
+void Server::set_load(double requests_per_s) {
+  parts_->requests_per_s = static_cast<uint32_t>(std::min(requests_per_s, 1e9));
+}
+
+void Server::set_keys(const ServerKeys& keys) { parts_->quorum.set_keys(keys); }
+void Server::set_seeds(std::vector<Address> seeds) { parts_->quorum.set_seeds(std::move(seeds)); }
+LocalTime Server::next_timer() const { return parts_->next_timer(); }
+const Service& Server::service() const { return parts_->service; }
+
+ServerStatus Server::status(const Now& now) const {
+  const Instant& last = parts_->last;
+  return parts_->status(now.instant.oscillator == last.oscillator ? now.instant.ticks : last.ticks);
+}
+
+}  // namespace sc

@@ -1,0 +1,131 @@
+#include "protocol/server/steerer.h"
+
+#include <algorithm>
+
+#include "common/base/vectors.h"
+#include "protocol/steering/stored_frame.h"
+
+namespace sc {
+namespace {
+
+constexpr size_t kRoundsRemembered = 32;
+constexpr Duration kLongestPatience = 1500ms;
+
+}  // namespace
+
+Steerer::Steerer(ServerId self, Epoch epoch, Frame adopted, uint64_t seed, LocalTime now)
+    : self_(self),
+      epoch_(epoch),
+      random_(seed),
+      anchors_(adopted.anchors),
+      frame_(std::move(adopted)),
+      next_probe_(now) {}
+
+void Steerer::on_reply(ServerId from, const ProbeReply& reply, LocalTime now) {
+  Anchors::Post* post = anchors_.post_of(from);
+  if (!post || reply.report.anchor != from || reply.report.site != post->site) return;
+  const bool current = round_ && round_->nonce == reply.nonce;
+  const auto earlier = std::ranges::find(earlier_, reply.nonce, &Round::nonce);
+  if (!current && earlier == earlier_.end()) return;
+  Round& round = current ? *round_ : *earlier;
+  const LocalTime asked = round.sent;
+  if (post->answered && asked <= *post->answered) return;  // a duplicate, or overtaken
+  post->answered = asked;
+  // One very late reply, as from an anchor that was paused, must not hold up the other sites.
+  const Duration took = now - asked;
+  if (worth_waiting_for(post->site, round, now))
+    slowest_reply_ = std::max(slowest_reply_, std::min(took, patience_));
+  ++round.answers[post->site];
+  post->late = took > patience_;
+  anchors_.note_load(*post, reply);
+  // Only a reply to this round's probe is known to be later than every pin so far.
+  if (!current) return;
+  round_->replies.push_back(reply);
+  std::erase(round_->awaited, from);
+}
+
+bool Steerer::answers_lately(const Anchors::Post& post, LocalTime now) const {
+  return post.server != 0 && now - post.answered.value_or(post.appointed) <= 3 * patience_;
+}
+
+// Whether a site's next reply should set the pace. Its first two do, but not its last, unless no
+// frame could be made without that.
+bool Steerer::worth_waiting_for(SiteId site, const Round& round, LocalTime now) const {
+  const auto before = round.answers.find(site);
+  if (before == round.answers.end()) return true;
+  const auto answering = std::ranges::count_if(anchors_.posts(), [&](const Anchors::Post& post) {
+    return post.site == site && answers_lately(post, now);
+  });
+  const auto has_two = [](const auto& answers) { return answers.second >= 2; };
+  return before->second == 1 && (answering > 2 || std::ranges::none_of(round.answers, has_two));
+}
+
+void Steerer::step(Quorum& quorum, LocalTime now, Actions& actions, Mail& out) {
+  const auto announce_if_committed = [&] {
+    if (!announced_ && !quorum.payload_incomplete() && quorum.settled()) {
+      announce(out);
+    }
+  };
+  announce_if_committed();
+  if (round_) {
+    const bool overdue = now >= round_->sent + patience_;
+    const bool ready = quorum.settled() && (overdue || round_->awaited.empty());
+    if (ready) conclude(*round_, quorum, now, actions, out);
+    if (ready || overdue) {
+      earlier_.push_back(
+          {.nonce = round_->nonce, .sent = round_->sent, .answers = round_->answers});
+      if (earlier_.size() > kRoundsRemembered) earlier_.pop_front();
+      round_.reset();
+    }
+    announce_if_committed();
+  }
+  if (!round_ && now >= next_probe_) probe(quorum, now, out);
+}
+
+void Steerer::probe(const Quorum& quorum, LocalTime now, Mail& out) {
+  const Duration period = quorum.roster()->settings.frame_period;
+  patience_ = std::max(std::min(slowest_reply_ * 3 / 2, kLongestPatience), period);
+  slowest_reply_ -= slowest_reply_ / 8;
+  anchors_.review(quorum, self_, patience_, now, out);
+
+  round_ = Round{random_(), now};
+  const std::vector<ServerId> anchors = anchors_.servers();
+  std::erase_if(pins_, [&](const auto& held) { return !has(anchors, held.first); });
+  for (const Anchors::Post& post : anchors_.posts()) {
+    if (post.server == 0) continue;
+    out.letters.push_back({post.server, Probe{round_->nonce, anchors, pins_[post.server],
+                                              framer_.refuted(post.server)}});
+    if (answers_lately(post, now) && !post.late) round_->awaited.push_back(post.server);
+  }
+  if (round_->awaited.empty()) round_->awaited = anchors;
+  next_probe_ = now + period;
+}
+
+void Steerer::conclude(const Round& round, Quorum& quorum, LocalTime now, Actions& actions,
+                       Mail& out) {
+  auto proposal = framer_.build(frame_, anchors_.worth_pinning(round.replies, now),
+                                anchors_.servers(), quorum, now, out);
+  if (!proposal) return;
+  if (proposal->frame.horizon != frame_.horizon) anchors_.on_frame(proposal->frame, round.replies);
+  frame_ = std::move(proposal->frame);
+  announced_ = false;
+  quorum.propose(payload_of(frame_), proposal->durability, now, actions);
+}
+
+void Steerer::announce(Mail& out) {
+  announced_ = true;
+  std::map<ServerId, Pins> fresh;
+  for (const Timeline& line : frame_.timelines) {
+    for (const Row& row : line.rows) {
+      if (!frame_.is_fresh(row)) continue;
+      fresh[row.anchor].pins.push_back({line.scope, line.id, frame_.era, row.at, row.pin,
+                                        frame_.hold, frame_.horizon, row.reserve});
+    }
+  }
+  for (const auto& [anchor, pins] : fresh) {
+    pins_[anchor] = pins;
+    out.letters.push_back({anchor, pins});
+  }
+}
+
+}  // namespace sc

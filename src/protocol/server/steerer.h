@@ -1,0 +1,61 @@
+#pragma once
+
+// One term of steering: probe the anchors, propose a frame, announce its pins once it commits.
+// Times here are on the quorum's timeline.
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "common/base/random.h"
+#include "protocol/server/anchors.h"
+#include "protocol/server/framer.h"
+
+namespace sc {
+
+class Steerer {
+ public:
+  // `adopted` is the newest frame that the majority held at the election.
+  Steerer(ServerId self, Epoch epoch, Frame adopted, uint64_t seed, LocalTime now);
+
+  void on_reply(ServerId from, const ProbeReply& reply, LocalTime now);
+  // After each event.
+  void step(Quorum& quorum, LocalTime now, Actions& actions, Mail& out);
+  LocalTime next_timer() const { return round_ ? round_->sent + patience_ : next_probe_; }
+
+  Epoch epoch() const { return epoch_; }
+
+ private:
+  struct Round {
+    uint64_t nonce = 0;
+    LocalTime sent;
+    std::vector<ServerId>
+        awaited;  // have yet to answer this probe, but answered a recent one in time
+    std::vector<ProbeReply> replies;
+    std::map<SiteId, size_t> answers;  // late ones too
+  };
+
+  bool answers_lately(const Anchors::Post& post, LocalTime now) const;
+  bool worth_waiting_for(SiteId site, const Round& round, LocalTime now) const;
+  void probe(const Quorum& quorum, LocalTime now, Mail& out);
+  void conclude(const Round& round, Quorum& quorum, LocalTime now, Actions& actions, Mail& out);
+  void announce(Mail& out);
+
+  ServerId self_;
+  Epoch epoch_;
+  Random random_;
+  Anchors anchors_;
+  Framer framer_;
+  Frame frame_;  // the newest, committed or not
+  bool announced_ = false;
+  std::map<ServerId, Pins> pins_;  // the last ones announced
+
+  std::optional<Round> round_;
+  std::deque<Round> earlier_;  // whose late replies say how long to wait
+  LocalTime next_probe_;
+  Duration slowest_reply_{};
+  Duration patience_{};
+};
+
+}  // namespace sc

@@ -1,0 +1,36 @@
+#pragma once
+
+// What a server's next process on the same boot needs to go on with its time.
+
+#include <optional>
+
+#include "common/base/bytes.h"
+#include "protocol/server/own_time.h"
+
+namespace sc {
+
+struct TimeNote {
+  struct InScope {
+    ScopeId id = 0;
+    OwnTime::Held held;
+
+    void fields(auto& visit) { visit(id, held); }
+  };
+
+  OscillatorId hardware = 0;    // the id that the clocks' guard gives the oscillator
+  OscillatorId oscillator = 0;  // the id that peers know, which also changes when they outvote it
+  LocalTime began;
+  LocalTime fault_recent_until;
+  Era era;
+  PerScope<InScope> times;
+  bool parted = false;                 // and the span has been unhealthily wide ever since
+  std::optional<Duration> wall_steps;  // the sum of those that the spans allow for
+
+  static std::optional<TimeNote> read(ByteView bytes);
+  Bytes written() const;
+  void fields(auto& visit) {
+    visit(hardware, oscillator, began, fault_recent_until, era, times, parted, later(wall_steps));
+  }
+};
+
+}  // namespace sc

@@ -1,0 +1,72 @@
+#include "protocol/server/time_search.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace sc {
+namespace {
+
+// A new oscillator gives its peers this long to answer before it asks hosts.
+constexpr Duration kHandbackFrom = 150ms;
+// It goes on asking for so long, if its span is wider than its site's usual pins by so much.
+constexpr Duration kSearchFor = 5s;
+constexpr Duration kNeedlessWidth = 500us;
+// If it is only twice as wide as those, it asks for the time that one vote takes. After that the
+// hosts' spans derive from the site's present servers, and could only repeat a liar's time.
+constexpr Duration kFirstVoteBy = 1500ms;
+
+}  // namespace
+
+// True with no readable span, with one that a parting made wide, or for a while on a new oscillator
+// with a needlessly wide one.
+bool TimeSearch::lacks_time(Scope scope, const TimeState& state, LocalTime now) const {
+  const ScopeId id = state.times[scope].id();
+  if (scope != Scope::cluster && id == 0) return false;
+  const auto span = state.readable(scope, now);
+  if (!span || parted_) return true;
+  const Duration usual = state.frame.reserve(scope, id, state.site);
+  const Duration excess = span->half_width() - usual;
+  const Duration age = now - since_;
+  return (age < kSearchFor && excess > kNeedlessWidth) || (age < kFirstVoteBy && excess > usual);
+}
+
+bool TimeSearch::searching(const TimeState& state, LocalTime now) const {
+  return std::ranges::any_of(kScopes, [&](Scope scope) { return lacks_time(scope, state, now); });
+}
+
+bool TimeSearch::wants_handback(const TimeState& state, LocalTime now) const {
+  return now - began_ >= kHandbackFrom && (searching(state, now) || state.in_dispute(now));
+}
+
+bool TimeSearch::count_votes(TimeState& state, const Handbacks::Backing& backing, bool awaits_pin,
+                             LocalTime now) {
+  // An anchor that the steerer can't reach may be cut off from its hosts too, so its time to
+  // search doesn't run yet.
+  if (awaits_pin && !answered_) since_ = now;
+  const auto own = state.readable(Scope::cluster, now);
+  parted_ &= !own ||
+             own->half_width() > kPromisedHalfWidth +
+                                     state.frame.reserve(Scope::cluster, kClusterScope, state.site);
+  Handbacks::Known known{&state.frame, backing, state.site, {}, {}, state.era};
+  const bool disputed = own && state.in_dispute(now);
+  known.disputed = disputed;
+  for (const Scope scope : kScopes) {
+    known.scopes[scope] = state.times[scope].id();
+    if (!disputed) known.spans[scope] = state.readable(scope, now);
+  }
+  if (!wants_handback(state, now)) handbacks_ = {};
+  const auto agreed = handbacks_.take(now, known);
+  if (!agreed || !(disputed ? agreed->era == state.era : state.enter(agreed->era))) return true;
+  // The vote had to overlap a span that is readable and undisputed. Any other, it can prove wrong.
+  const auto held = state.times.cluster().served(now);
+  if (held && intersect(held->span, agreed->estimates.cluster()->span).crossed()) return false;
+  if (disputed) return true;
+  answered_ = true;
+  for (const Scope scope : kScopes) {
+    if (const auto& estimate = agreed->estimates[scope])
+      state.times[scope].learn(Provenance::hosts, *estimate, {});
+  }
+  return true;
+}
+
+}  // namespace sc

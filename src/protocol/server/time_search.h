@@ -1,0 +1,38 @@
+#pragma once
+
+// Gets the time back for a server that has lost it, where two peers of one site can't give it.
+//
+// The only other source is a vote of the hosts. That also settles which of a site's only two
+// servers is wrong, since neither can outvote the other.
+
+#include "protocol/recovery/handbacks.h"
+#include "protocol/server/time_state.h"
+
+namespace sc {
+
+// Lives as long as one oscillator.
+class TimeSearch {
+ public:
+  // `parted`: a jump of one of the server's clocks has made its spans wide.
+  TimeSearch(LocalTime began, bool parted) : began_(began), since_(began), parted_(parted) {}
+
+  bool lacks_time(Scope scope, const TimeState& state, LocalTime now) const;
+  bool searching(const TimeState& state, LocalTime now) const;
+  bool wants_handback(const TimeState& state, LocalTime now) const;
+  bool parted() const { return parted_; }
+
+  void add(const Handback& handback, const Instant& now) { handbacks_.add(handback, now, began_); }
+  // Once a round. `awaits_pin`: it is an anchor, and has yet to be pinned. False if the hosts show
+  // that its own time is wrong.
+  [[nodiscard]] bool count_votes(TimeState& state, const Handbacks::Backing& backing,
+                                 bool awaits_pin, LocalTime now);
+
+ private:
+  LocalTime began_;
+  LocalTime since_;        // the search's time counts from here
+  bool parted_;            // until the span is healthy again
+  bool answered_ = false;  // a vote of the hosts has given a span
+  Handbacks handbacks_;
+};
+
+}  // namespace sc

@@ -1,0 +1,367 @@
+#include "protocol/server/timekeeper.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "common/base/vectors.h"
+#include "protocol/server/time_note.h"
+
+namespace sc {
+namespace {
+
+// For this long after its clocks misbehave, a server is pinned only if it is needed.
+constexpr Duration kFaultRecentFor = 3s;
+constexpr uint64_t kMostBriefOscillators = 3;
+
+}  // namespace
+
+Timekeeper::Timekeeper(Member self, ByteView saved, uint64_t seed, const Now& now)
+    : self_(std::move(self)), random_(seed), now_(now), state_{self_.site_id()} {
+  freeze_.observe(now.wall_steps, ticks());
+  begin_oscillator(/*after_fault=*/false);
+  const auto note = TimeNote::read(saved);
+  if (!note || note->hardware != now.instant.oscillator || note->began > ticks()) return;
+  state_.enter(note->era);
+  for (const Scope scope : kScopes)
+    state_.times[scope] = {note->times[scope].id, state_.era, note->times[scope].held};
+  oscillator_ = note->oscillator;
+  began_ = note->began;
+  fault_recent_until_ = note->fault_recent_until;
+  search_ = {began_, note->parted};
+  freeze_ = FreezeDoubt(note->wall_steps);
+  freeze_.observe(now.wall_steps, ticks());
+}
+
+Bytes Timekeeper::save() const {
+  TimeNote note{now_.instant.oscillator, oscillator_,      began_,
+                fault_recent_until_,     state_.era,       {},
+                search_.parted(),        freeze_.settled()};
+  for (const Scope scope : kScopes)
+    note.times[scope] = {state_.times[scope].id(), state_.times[scope].held()};
+  return note.written();
+}
+
+void Timekeeper::begin_oscillator(bool after_fault) {
+  oscillator_ = random_() | 1;
+  began_ = ticks();
+  fault_recent_until_ = ticks() + (after_fault ? kFaultRecentFor : 0ns);
+  clock_faults_ += after_fault ? 1 : 0;
+  freeze_.end();
+  state_.peers = {};
+  polls_.forget_sent();
+  search_ = {began_, search_.parted()};
+  probed_until_ = LocalTime::min();
+  // A new oscillator polls at once, and each reply makes the server read its clocks. If they
+  // disagreed at every reading, each reply would begin another oscillator and another round.
+  next_round_ =
+      ticks() +
+      (++brief_oscillators_ > kMostBriefOscillators && roster_ ? settings().frame_period : 0ns);
+}
+
+void Timekeeper::start_afresh(std::string_view why, Mail& out) {
+  // One alarm is enough for a clock that runs wild, which is caught again at every poll.
+  if (ticks() >= fault_recent_until_ || ticks() < began_)
+    out.alarm(fmt::format("{}; this server drops its time and starts afresh", why));
+  state_.forget_all();
+  disproved_floors_.clear();  // a wrong counter may have shortened those round trips
+  begin_oscillator(/*after_fault=*/true);
+  // Peers that share the fault find out within a round, and must not hand the wrong time back.
+  if (roster_) next_round_ = ticks() + 2 * settings().frame_period;
+}
+
+void Timekeeper::advance(const Now& now, Mail& out) {
+  const Instant before = std::exchange(now_, now).instant;
+  if (freeze_.observe(now.wall_steps, ticks())) {
+    polls_.forget_sent();
+    next_round_ = ticks();
+  }
+  if (now.instant.oscillator != before.oscillator) {
+    start_afresh("the machine was suspended or migrated", out);
+  } else if (now.instant.ticks < before.ticks) {
+    start_afresh("the clocks went back", out);
+  }
+  for (OwnTime& time : state_.times.all) {
+    if (roster_ && !time.refresh(ticks(), settings().frame_period))
+      out.alarm("this server's span crossed its committed pin");
+  }
+  if (freeze_.open() && (!state_.readable(Scope::cluster, ticks()) || freeze_.must_cover(ticks())))
+    carry_over({now_.instant, now_.instant}, /*after_fault=*/freeze_.proved());
+}
+
+// Goes on as a new oscillator, with spans that cover the parting and any step that is in doubt.
+void Timekeeper::carry_over(Parting parting, bool after_fault) {
+  parting.most += freeze_.lost();
+  for (OwnTime& time : state_.times.all) time.carry_over(parting);
+  now_.instant = parting.after;
+  begin_oscillator(after_fault);
+  search_ = {began_, true};
+}
+
+void Timekeeper::on_parting(const Parting& parting) {
+  if (parting.before.oscillator == now_.instant.oscillator)
+    carry_over(parting, /*after_fault=*/true);
+}
+
+void Timekeeper::hear_in_doubt(ServerId from, const PollReply& reply, const Link& exchange,
+                               Mail& out) {
+  const SiteId site = topology_.site_of(from);
+  const Link* before = state_.peers.link_to(from);
+  if (before == nullptr || site == state_.site || freeze_.proved()) return;
+  const auto finding = freeze_.by_link(*before, exchange, state_.rates);
+  if (finding == FreezeDoubt::Finding::lost_time) {
+    out.alarm("the wall clock and another node agree that the counter stood still");
+    freeze_.prove();
+  } else if (finding == FreezeDoubt::Finding::kept_step && reply.in_doubt &&
+             freeze_.add_witness(site, from) >= topology_.sources_needed(site)) {
+    freeze_.end();
+    next_round_ = ticks();
+  }
+}
+
+void Timekeeper::disown() {
+  state_.era = {};
+  state_.forget_all();
+  begin_oscillator(/*after_fault=*/false);
+}
+
+void Timekeeper::set_roster(std::shared_ptr<const Roster> roster) {
+  if (roster_ && settings().floors != roster->settings.floors) disproved_floors_.clear();
+  roster_ = std::move(roster);
+  topology_ = Topology(*roster_);
+  polls_.set_roster(*roster_, self_);
+  const PerScope<ScopeId> ids = settings().scopes_of(state_.site);
+  for (const Scope scope : kScopes) {
+    if (state_.times[scope].id() != ids[scope]) state_.forget(scope, ids[scope]);
+    state_.peers.forget_times(scope);  // one that gave it may no longer be a member
+  }
+  next_round_ = ticks();
+}
+
+void Timekeeper::set_frame(Frame frame) {
+  if (frame.anchors != state_.frame.anchors) next_round_ = ticks();
+  state_.frame = std::move(frame);
+  if (state_.frame.era.id > state_.era.id) state_.forget_all();
+}
+
+// Probes name the anchors too, since they still come while no frame can be made.
+const std::vector<ServerId>& Timekeeper::anchors() const {
+  return ticks() < probed_until_ ? probed_anchors_ : state_.frame.anchors;
+}
+
+void Timekeeper::on_timer(Mail& out) {
+  if (ticks() < next_round_) return;
+  if (!roster_) {
+    next_round_ = ticks() + 1s;
+    return;
+  }
+  const Duration period = settings().frame_period;
+  if (ticks() - began_ >= period) brief_oscillators_ = 0;
+  state_.peers.prune(state_.frame, ticks());
+  const bool lacking = search_.searching(state_, ticks()) || freeze_.open();
+  Polls::Needs needs{
+      .links = has(anchors(), self_.id()),
+      .far_time = lacking || state_.times.cluster().home_is_stale(ticks()),
+      .sources = lacking || state_.peers.sources(state_.site, ticks() - 3 * period) < 2,
+      .any_source =
+          search_.lacks_time(Scope::cluster, state_, ticks()) && state_.frame.era.id != 0};
+  if (needs.links) {
+    needs.tightest = state_.peers.tightest(state_.frame, state_.site, ticks(), state_.rates);
+    for (const Timeline& line : state_.frame.timelines) {
+      for (const Row& row : line.rows) {
+        if (row.site == state_.site) needs.pinned.push_back(row.anchor);
+      }
+    }
+  }
+  for (const ServerId server : polls_.targets(anchors(), topology_, needs)) {
+    const Poll poll{random_() | 1};
+    polls_.sent(poll.nonce, server, ticks());
+    out.letters.push_back({server, poll});
+  }
+  const bool awaits_pin = needs.links && !state_.frame.has_row_on(oscillator_);
+  if (!search_.count_votes(state_, backing_, awaits_pin, ticks())) {
+    start_afresh("the hosts agree that these clocks jumped or ran wild", out);
+    return;
+  }
+  // Jitter keeps a server's polls from meeting an anchor at the same busy moment every time.
+  next_round_ = ticks() + period * static_cast<int64_t>(90 + random_.below(21)) / 100;
+}
+
+void Timekeeper::on_message(ServerId from, const Poll& poll, LocalTime received, Mail& out) {
+  const SiteId site = topology_.site_of(from);
+  const PerScope<ScopeId> theirs = topology_.scopes_of(site);
+  PollReply reply{poll.nonce, oscillator_, received, ticks(), state_.era};
+  reply.floor = disproved_floors_.contains(site) ? 0ns : topology_.floor(state_.site, site);
+  reply.in_doubt = freeze_.open();
+  for (const Scope scope : kScopes) {
+    const OwnTime& time = state_.times[scope];
+    const auto given = site == state_.site ? time.local(ticks()) : time.served(ticks());
+    if (!given || reply.in_doubt || (scope != Scope::cluster && theirs[scope] != time.id()))
+      continue;
+    reply.answers.push_back({scope, time.id(), answer(*given, received, ticks(), state_.rates),
+                             time.parts(given->span.half_width())});
+  }
+  out.letters.push_back({from, std::move(reply)});
+}
+
+void Timekeeper::on_message(ServerId from, const PollReply& reply, LocalTime received, Mail& out) {
+  const SiteId site = topology_.site_of(from);
+  const auto exchange = polls_.on_reply(from, reply, received);
+  if (site == 0 || !exchange) return;
+  // No link may hold messages from both sides of a freeze.
+  if (freeze_.open()) {
+    hear_in_doubt(from, reply, *exchange, out);
+    return;
+  }
+  if (reply.in_doubt) return;
+  const bool has_time =
+      !reply.answers.empty() && reply.era.id >= state_.frame.era.id && state_.enter(reply.era);
+  const Rates rates =
+      state_.era.id != 0 ? state_.rates : Rates{settings().oscillator_ppm, settings().slew_ppm};
+  // A jump in the middle of an exchange can make it contradict itself.
+  if (exchange->contradicts(*exchange, rates)) return;
+  const Duration floor = floor_to(site, reply.floor, *exchange, rates, out);
+  Peers::Peer& peer = state_.peers.add(from, site, *exchange, floor, rates);
+  peer.crosses = false;
+  for (const PeerAnswer& given : reply.answers) {
+    if (!has_time || given.id != state_.times[given.scope].id()) continue;
+    const Estimate news = learn(given.answer, exchange->out.sent, received, floor, state_.rates);
+    if (news.span.crossed()) continue;
+    auto& best = peer.times[given.scope];
+    best = narrowed(best.value_or(news), news, state_.rates);
+    if (best->span.crossed()) best = news;
+    const auto own = state_.times[given.scope].served(received);
+    peer.crosses |= own && intersect(own->span, news.span).crossed();
+    learn_from(site, given);
+  }
+  if (state_.peers.outvote(state_.site, topology_, ticks()))
+    start_afresh("other servers prove that these clocks jumped or ran wild", out);
+}
+
+// Either server may have missed the lowering or the disproof of their floor, so the lower counts.
+// Each tests its own, since the other forgets a disproof when it restarts.
+//
+// A lying counter at either end can shorten a round trip too. Anchors measure each other, so a
+// disproof that the other site never makes, and that no longer recurs, was such a lie.
+Duration Timekeeper::floor_to(SiteId site, Duration theirs, const Link& exchange,
+                              const Rates& rates, Mail& out) {
+  const Duration floor = site == state_.site ? 0ns : topology_.floor(state_.site, site);
+  const bool beaten = exchange.beats(floor, rates);
+  if (!disproved_floors_.contains(site)) {
+    if (!beaten) return std::min(floor, theirs);
+    for (const Scope scope : kScopes) state_.peers.forget_times(scope);
+    out.alarm("a round trip to another site was shorter than its floor allows; correct the floor");
+  }
+  Disproof& disproof = disproved_floors_[site];
+  if (beaten) disproof.latest = ticks();
+  disproof.borne_out |= theirs == 0ns;
+  if (!disproof.borne_out && ticks() - disproof.latest > Peers::kLately &&
+      has(anchors(), self_.id()))
+    disproved_floors_.erase(site);
+  return 0ns;
+}
+
+void Timekeeper::learn_from(SiteId site, const PeerAnswer& given) {
+  OwnTime& time = state_.times[given.scope];
+  const auto agreed = state_.peers.time_from(site, given.scope, topology_.sources_needed(site),
+                                             ticks(), state_.rates);
+  if (!agreed || agreed->span.crossed()) return;
+  if (site == state_.site) {
+    time.learn(Provenance::home, *agreed, given.parts);
+  } else {
+    time.learn(Provenance::away, *agreed, {.geography = kLargestDuration});
+  }
+}
+
+void Timekeeper::on_message(ServerId from, const Probe& probe, LocalTime received, Mail& out) {
+  if (!roster_ || freeze_.open()) return;
+  // Links keep their quickest messages, also from before a jump that no one round trip shows. Only
+  // a new oscillator is rid of those, at both ends.
+  if (probe.refuted == oscillator_ && ticks() - began_ >= Peers::kLately) {
+    out.alarm("the anchors' links together prove that these clocks jumped or ran wild");
+    carry_over({now_.instant, now_.instant}, /*after_fault=*/true);
+  }
+  on_message(from, probe.pins, received, out);
+  if (probe.anchors != anchors()) next_round_ = ticks();
+  probed_anchors_ = probe.anchors;
+  probed_until_ = ticks() + 4 * settings().takeover_after;
+  Report report{.site = state_.site,
+                .anchor = self_.id(),
+                .at = {oscillator_, ticks()},
+                .wall = ClusterTime{std::clamp(now_.wall, 0ns, kLargestDuration / 3 * 2)}};
+  state_.peers.report_links(anchors(), state_.frame, report);
+  for (const Scope scope : kScopes) report.times[scope] = state_.times[scope].reported(ticks());
+  ClockFault fault = ClockFault::none;
+  if (ticks() < fault_recent_until_)
+    fault = ticks() - began_ < Peers::kLately ? ClockFault::maybe_ongoing : ClockFault::recent;
+  out.letters.push_back({from, ProbeReply{probe.nonce, fault, state_.era, std::move(report)}});
+}
+
+void Timekeeper::on_message(ServerId /*from*/, const Pins& pins, LocalTime /*received*/,
+                            Mail& out) {
+  for (const Pin& pin : pins.pins) {
+    if (!roster_ || pin.at.oscillator != oscillator_ || !state_.enter(pin.era)) continue;
+    OwnTime& time = state_.times[pin.scope];
+    if (pin.id == time.id() && !time.pin(pin, ticks(), settings().frame_period))
+      out.alarm("a committed pin crossed this server's span");
+  }
+}
+
+void Timekeeper::on_handback(const Handback& handback) {
+  if (!freeze_.open() && search_.wants_handback(state_, ticks()))
+    search_.add(handback, now_.instant);
+}
+
+void Timekeeper::describe(Service& service) const {
+  service.server = self_.id();
+  service.site = state_.site;
+  service.era = state_.era;
+  service.oscillator = now_.instant.oscillator;
+  service.salt = oscillator_;
+  service.wall_steps = freeze_.settled();
+  for (const Scope scope : kScopes) {
+    const OwnTime& time = state_.times[scope];
+    const auto served = time.served(ticks());
+    service.times[scope] = {time.id(), served,
+                            time.parts(served ? served->span.half_width() : 0ns)};
+  }
+  if (service.anchors != state_.frame.anchors) service.anchors = state_.frame.anchors;
+  service.wants_handback = search_.wants_handback(state_, ticks());
+}
+
+void Timekeeper::describe(ServerStatus& status, LocalTime now) const {
+  status.era = state_.era;
+  for (const Scope scope : kScopes) {
+    const auto served = state_.times[scope].served(now);
+    if (!served) continue;
+    const WidthParts parts = state_.times[scope].parts(served->span.half_width());
+    if (scope == Scope::cluster) {
+      status.span = served->span;
+      status.parts = parts;
+    } else {
+      status.scopes.push_back({scope, state_.times[scope].id(), served->span, parts});
+    }
+  }
+  const bool is_anchor = has(anchors(), self_.id());
+  for (const ServerId anchor : state_.frame.anchors) {
+    const SiteId site = topology_.site_of(anchor);
+    if (site == 0) continue;
+    status.anchors.push_back({site, anchor});
+    const Link* link = state_.peers.link_to(anchor);
+    if (is_anchor && site != state_.site && link &&
+        std::ranges::count(status.distances, site, &SiteDistance::site) == 0) {
+      status.distances.push_back({site, link->round_trip(state_.rates)});
+    }
+  }
+  if (const Timeline* line = state_.frame.timeline(Scope::cluster, kClusterScope)) {
+    constexpr Duration kPinnedLately = 3s;  // a slow site may miss frames, and be well
+    for (const Row& row : line->rows) {
+      if (row.own.horizon > state_.frame.horizon - kPinnedLately)
+        status.pinned_sites.push_back(row.site);
+    }
+  }
+  status.clock_faults = clock_faults_;
+}
+
+}  // namespace sc

@@ -1,0 +1,98 @@
+#pragma once
+
+// Keeps one server's time in each of its scopes: polls anchors, answers polls, and reports to the
+// steerer while it is an anchor. Times here are on the node's own counter.
+//
+// If its oscillator is sound, all that it serves and reports is true. It makes no allowance for
+// being the liar itself: whoever asks it must outvote that.
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "common/base/random.h"
+#include "common/wire/datagram.h"
+#include "protocol/recovery/freeze_doubt.h"
+#include "protocol/server/now.h"
+#include "protocol/server/polls.h"
+#include "protocol/server/time_search.h"
+#include "protocol/steering/messages.h"
+
+namespace sc {
+
+class Timekeeper {
+ public:
+  // `saved` is what `save` gave the last process on this boot, or empty.
+  Timekeeper(Member self, ByteView saved, uint64_t seed, const Now& now);
+
+  // Before each event.
+  void advance(const Now& now, Mail& out);
+  void on_parting(const Parting& parting);
+  // Drops the time and its era, which the cluster never had, or is about to end.
+  void disown();
+  void set_roster(std::shared_ptr<const Roster> roster);
+  void set_frame(Frame frame);
+  void set_backing(const Handbacks::Backing& backing) { backing_ = backing; }
+
+  void on_message(ServerId from, const Poll& poll, LocalTime received, Mail& out);
+  void on_message(ServerId from, const PollReply& reply, LocalTime received, Mail& out);
+  void on_message(ServerId from, const Probe& probe, LocalTime received, Mail& out);
+  void on_message(ServerId from, const Pins& pins, LocalTime received, Mail& out);
+  void on_departure(const Departure& departure) { polls_.on_departure(departure); }
+  void on_handback(const Handback& handback);
+  void on_timer(Mail& out);
+  LocalTime next_timer() const { return next_round_; }
+
+  void describe(Service& service) const;
+  void describe(ServerStatus& status, LocalTime now) const;
+  Bytes save() const;
+  OscillatorId oscillator() const { return oscillator_; }
+  bool in_dispute() const { return state_.in_dispute(ticks()); }
+  bool maybe_frozen() const { return freeze_.open(); }
+  // Whether its span or its wall clock has just jumped, so that the two say little of each other.
+  bool clocks_in_doubt() const { return maybe_frozen() || search_.parted(); }
+
+ private:
+  // Of the floor between this site and another.
+  struct Disproof {
+    LocalTime latest;        // round trip that beat it
+    bool borne_out = false;  // a server of the other site has given the floor up too
+  };
+
+  LocalTime ticks() const { return now_.instant.ticks; }
+  const Settings& settings() const { return roster_->settings; }
+  const std::vector<ServerId>& anchors() const;
+  void begin_oscillator(bool after_fault);
+  void start_afresh(std::string_view why, Mail& out);
+  void carry_over(Parting parting, bool after_fault);
+  Duration floor_to(SiteId site, Duration theirs, const Link& exchange, const Rates& rates,
+                    Mail& out);
+  void learn_from(SiteId site, const PeerAnswer& given);
+  void hear_in_doubt(ServerId from, const PollReply& reply, const Link& exchange, Mail& out);
+
+  Member self_;
+  Random random_;
+  Now now_;
+  std::shared_ptr<const Roster> roster_;
+  Topology topology_;
+  Handbacks::Backing backing_;
+  std::vector<ServerId> probed_anchors_;  // the newest probe's, which count until
+  LocalTime probed_until_ = LocalTime::min();
+
+  TimeState state_;
+  FreezeDoubt freeze_;
+  // These are tied to one oscillator.
+  OscillatorId oscillator_ = 0;  // the id that peers know
+  LocalTime began_;
+  LocalTime fault_recent_until_;
+  Polls polls_;
+  TimeSearch search_{{}, false};
+  std::map<SiteId, Disproof> disproved_floors_;
+
+  LocalTime next_round_;
+  uint64_t clock_faults_ = 0;
+  uint64_t brief_oscillators_ = 0;  // begun since one lasted a round
+};
+
+}  // namespace sc

@@ -1,0 +1,100 @@
+#pragma once
+
+// The anchors' reports for one frame, and what they prove of the real time between instants.
+//
+// Each bound is true if the oscillators at its two ends are sound, whichever other one lies in each
+// site. So it rests on a direct link, or on the second-best chain through one site's servers.
+
+#include <optional>
+#include <vector>
+
+#include "protocol/cluster/topology.h"
+#include "protocol/steering/frame.h"
+
+namespace sc {
+
+// What an anchor knows of the time in one scope. Its estimates differ in their basis.
+struct Knowledge {
+  ScopeId id = 0;
+  std::vector<Estimate> estimates;
+
+  // Where they all overlap.
+  std::optional<Span> span() const;
+
+  void fields(auto& visit) { visit(id, estimates); }
+  bool valid() const {
+    return std::ranges::all_of(estimates, [](const Estimate& estimate) {
+      return plausible(estimate.span) && plausible(estimate.basis);
+    });
+  }
+};
+
+// A site whose every round trip is longer by this can't keep the promised width.
+inline constexpr Duration kSiteLag = 3ms;
+
+// An instant of an anchor, later than that of every pin so far, and what it knew then.
+struct Report {
+  SiteId site = 0;
+  ServerId anchor = 0;
+  Instant at;
+  PerScope<Knowledge> times;  // as of `at`, in the frame's era
+  std::vector<Link> links;
+  ClusterTime wall;  // its wall clock at `at`
+  // For each link, the least delay that both its ends held when its messages passed; 0 past the
+  // end.
+  std::vector<Duration> floors;
+  bool lagging = false;  // all its round trips have grown by kSiteLag. Only the policy reads this
+
+  void fields(auto& visit) { visit(site, anchor, at, times, links, wall); }
+  bool valid() const { return plausible(at.ticks) && plausible(wall); }
+};
+
+// Bounds on the real time from one instant to another.
+struct Elapsed {
+  std::optional<Duration> least;
+  std::optional<Duration> most;
+};
+
+class Evidence {
+ public:
+  // Each report is from another server. The topology must outlive this.
+  Evidence(const Frame& last, std::vector<Report> reports, const Topology& topology);
+
+  const std::vector<Report>& reports() const { return reports_; }
+  const Rates& rates() const { return rates_; }
+  const Topology& topology() const { return *topology_; }
+  std::optional<size_t> report_on(OscillatorId oscillator) const;
+
+  // Between the instants of two reports, given by their indexes.
+  Elapsed between(size_t from, size_t to) const { return from_node(from, 0ns, to); }
+  // From the instant of a row of the last frame to that of a report.
+  Elapsed since(const Row& row, size_t to) const;
+  // Whether messages put each of two reports after the other. Then one of the two is unsound, or a
+  // floor is wrong.
+  bool contradict(size_t a, size_t b) const;
+  // What the pins of any narrower scope allow a report: what the cluster's do, padded by the
+  // scope offset. Nothing, if the report can't be related to the cluster's.
+  const std::optional<Limit>& near_cluster(size_t report) const { return near_cluster_[report]; }
+
+ private:
+  // An oscillator, at its report's instant or else its newest row's.
+  struct Node {
+    Instant at;
+    SiteId site = 0;
+  };
+
+  size_t node_of(OscillatorId oscillator) const;
+  Duration gap(size_t from, size_t to) const { return gaps_[from * nodes_.size() + to]; }
+  void raise(size_t from, size_t to, Duration least);
+  void chain_through(SiteId site);
+  Elapsed from_node(size_t node, Duration ticks_before, size_t to) const;
+
+  std::vector<Report> reports_;
+  Rates rates_;
+  const Topology* topology_;
+  std::vector<Node> nodes_;     // the reports' first, in their order
+  std::vector<Duration> gaps_;  // lower bounds on the real time from one node to another
+  std::vector<std::optional<Limit>> near_cluster_;  // for each report
+};
+
+}  // namespace sc

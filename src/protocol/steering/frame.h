@@ -1,0 +1,167 @@
+#pragma once
+
+// A frame holds each anchor's newest pin in each scope, and all that the pins before it still
+// demand. docs/safety.md has the argument that these types serve.
+//
+// A pin says that a scope's time T was in a span when an anchor's counter read a certain value. It
+// also *holds* for a short time ahead, during which its edges run at 1 - beta and 1 + beta of that
+// counter. So an anchor that hears nothing for that long widens at beta, not at the drift bound.
+
+#include <optional>
+#include <vector>
+
+#include "common/time/link.h"
+#include "common/time/span.h"
+#include "common/wire/codec.h"
+#include "protocol/cluster/roster.h"
+
+namespace sc {
+
+// Cluster times from other servers lie within a century after 1970, give or take a few years.
+inline bool plausible(ClusterTime time) {
+  return time.time_since_epoch() > -kLargestDuration / 32 &&
+         time.time_since_epoch() < kLargestDuration / 4 * 3;
+}
+inline bool plausible(const Span& span) {
+  return plausible(span.earliest) && plausible(span.latest);
+}
+
+// What a set of pins allows a new pin at one instant. The two may be in either order.
+struct Limit {
+  ClusterTime highest_earliest;
+  ClusterTime lowest_latest;
+
+  bool operator==(const Limit&) const = default;
+  void fields(auto& visit) { visit(highest_earliest, lowest_latest); }
+  bool valid() const { return plausible(highest_earliest) && plausible(lowest_latest); }
+};
+
+// A set of pins, summed up as their limit at a row's instant.
+struct Bound {
+  Limit limit;
+  ClusterTime horizon;  // that of the newest frame among them
+
+  bool operator==(const Bound&) const = default;
+  void fields(auto& visit) { visit(limit, horizon); }
+  bool valid() const { return plausible(horizon); }
+};
+
+// One oscillator's part in one scope.
+struct Row {
+  SiteId site = 0;
+  ServerId anchor = 0;
+  Instant at;
+  Span pin;
+  Bound own;                    // this pin, and the earlier ones on its oscillator
+  std::optional<Bound> legacy;  // pins on oscillators that have no row any more
+  // The policy's notes, which the check never reads.
+  Duration reserve{};  // the half-width when every site last reported
+  Duration skew{};     // how far the center lies from where the links' midpoints put it
+
+  bool operator==(const Row&) const = default;
+  void fields(auto& visit) {
+    visit(site, anchor, at, pin, own, legacy, retired<std::optional<Span>>(), reserve, skew);
+  }
+  bool valid() const {
+    return plausible(at.ticks) && plausible(pin) && reserve >= 0ns && reserve < 24h &&
+           std::chrono::abs(skew) < 24h;
+  }
+};
+
+// All that the pins of one scope demand.
+struct Timeline {
+  Scope scope = Scope::cluster;
+  ScopeId id = 0;
+  // Pins that no row stands for may have been committed, in frames up to this horizon.
+  std::optional<ClusterTime> lost_until;
+  std::vector<Row> rows;
+  ClusterTime not_before;  // the frame's, when this began
+
+  bool empty() const { return rows.empty() && !lost_until; }
+  // That of the newest frame that may have pinned it.
+  ClusterTime horizon() const;
+  const Row* row(OscillatorId oscillator) const;
+
+  void fields(auto& visit) { visit(scope, id, lost_until, rows, not_before); }
+  bool valid() const {
+    return scope <= Scope::site && plausible(not_before) && (!lost_until || plausible(*lost_until));
+  }
+};
+
+inline constexpr Duration kLongestHold = 10s;
+
+struct Frame {
+  Era era;
+  // No valid time of any scope exceeds this until the last hold has ended. It rises with each
+  // frame, so it also orders them.
+  ClusterTime horizon;
+  // No frame's horizon passes the highest of these that a majority has on disk.
+  ClusterTime saved_horizon;
+  // Above every read from an earlier era.
+  ClusterTime not_before;
+  Duration hold{};                // of this frame's own pins, in ticks
+  std::vector<ServerId> anchors;  // whom the steerer means to pin, and so whom to poll
+  std::vector<Timeline> timelines;
+  // D: every pin of a narrower scope so far, padded by this, covers its anchor's cluster pin. It
+  // never falls, and rises no faster than `raised_offset`, so that lost frames can be allowed for.
+  Duration scope_offset{};
+  bool has_every_scope = false;  // a scope without a timeline has never been pinned in this era
+
+  const Timeline* timeline(Scope scope, ScopeId id) const;
+  // Whether this frame made the row's pin.
+  bool is_fresh(const Row& row) const { return row.own.horizon == horizon; }
+  bool has_row_on(OscillatorId oscillator) const;
+  // The highest lower edge of any pin of a scope; the least time if it has none.
+  ClusterTime highest_pin(Scope scope, ScopeId id) const;
+  // How narrow a site's pins are when all is well; zero if it has none.
+  Duration reserve(Scope scope, ScopeId id, SiteId site) const;
+
+  void fields(auto& visit) {
+    visit(era, horizon, saved_horizon, not_before, hold, anchors, timelines,
+          later(scope_offset, has_every_scope));
+  }
+  bool valid() const {
+    return plausible(horizon) && plausible(saved_horizon) && plausible(not_before) && hold >= 0ns &&
+           hold <= kLongestHold && anchors.size() <= kMostAnchors && scope_offset >= 0ns &&
+           scope_offset < 24h;
+  }
+};
+
+// The highest scope offset of any frame after `frame`, up to `horizon`.
+Duration raised_offset(const Frame& frame, ClusterTime horizon);
+// The scope offset that leaves narrower scopes free, where cluster pins have this half-width.
+Duration offset_for(const Era& era, Duration half_width);
+// How long the pins of a frame hold.
+Duration hold_for(const Era& era, const Settings& settings);
+// Above every read that pins up to `horizon` can lead to. Once a sound lower edge has passed it, no
+// such read succeeds any more.
+ClusterTime beyond_reads(const Era& era, ClusterTime horizon);
+
+// A committed pin, as its anchor is told of it. It stays true for its whole era.
+struct Pin {
+  Scope scope = Scope::cluster;
+  ScopeId id = 0;
+  Era era;
+  Instant at;
+  Span span;
+  Duration hold{};
+  ClusterTime horizon;
+  Duration reserve{};
+
+  // What it says of an instant of its oscillator.
+  Estimate estimate(LocalTime ticks, const Rates& rates) const {
+    const Duration held = std::clamp(ticks - at.ticks, 0ns, hold);
+    const Span edges{span.earliest + rates.held_per_tick.least(held),
+                     span.latest + rates.held_per_tick.most(held)};
+    const Duration rest = ticks - at.ticks - held;
+    return {ticks, aged(edges, rest, rest, rates), horizon};
+  }
+
+  void fields(auto& visit) { visit(scope, id, era, at, span, hold, horizon, reserve, later()); }
+  bool valid() const {
+    return scope <= Scope::site && plausible(at.ticks) && plausible(span) && plausible(horizon) &&
+           !span.crossed() && hold >= 0ns && hold <= kLongestHold;
+  }
+};
+
+}  // namespace sc

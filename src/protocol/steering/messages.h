@@ -1,0 +1,106 @@
+#pragma once
+
+// What servers say to each other about time. The quorum carries these.
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "common/time/exchange.h"
+#include "protocol/cluster/status.h"
+#include "protocol/steering/evidence.h"
+#include "protocol/utc/keeper.h"
+
+namespace sc {
+
+struct Poll {
+  uint64_t nonce = 0;
+
+  void fields(auto& visit) { visit(nonce, later()); }
+};
+
+struct PeerAnswer {
+  Scope scope = Scope::cluster;
+  ScopeId id = 0;
+  Answer answer;
+  WidthParts parts;
+
+  void fields(auto& visit) { visit(scope, id, answer, parts); }
+  bool valid() const {
+    return scope <= Scope::site && plausible(answer.earliest_at_reply) &&
+           plausible(answer.latest_at_receipt) && plausible(answer.basis);
+  }
+};
+
+struct PollReply {
+  uint64_t nonce = 0;
+  OscillatorId oscillator = 0;
+  LocalTime received;
+  LocalTime replied;
+  Era era;
+  std::vector<PeerAnswer> answers;  // in the scopes that the two servers share
+  std::optional<UtcOffset> utc;
+  Duration floor{};  // between the two servers, by the replier's roster; 0 if it has disproved that
+  bool in_doubt = false;  // its counter may have stood still; see FreezeDoubt
+
+  void fields(auto& visit) {
+    visit(nonce, oscillator, received, replied, era, answers, later(utc, floor, in_doubt));
+  }
+  bool valid() const { return plausible(received) && plausible(replied) && floor >= 0ns; }
+};
+
+// From the steerer to an anchor, once their frame is committed.
+struct Pins {
+  std::vector<Pin> pins;
+
+  void fields(auto& visit) { visit(pins, later()); }
+};
+
+// From the steerer to each anchor, once a frame.
+struct Probe {
+  uint64_t nonce = 0;
+  std::vector<ServerId> anchors;
+  Pins pins;                 // the last ones again, in case they were lost
+  OscillatorId refuted = 0;  // the anchor's, if its last report could be of no sound one
+
+  void fields(auto& visit) { visit(nonce, anchors, pins, later(refuted)); }
+  bool valid() const { return anchors.size() <= kMostAnchors; }
+};
+
+// Whether an anchor's clocks have jumped or run wild in the last few seconds.
+enum class ClockFault : uint8_t { none, recent, maybe_ongoing };
+
+struct ProbeReply {
+  uint64_t nonce = 0;
+  ClockFault clock_fault = ClockFault::none;
+  Era era;
+  Report report;
+  uint32_t requests_per_s = 0;  // from hosts, lately
+
+  void fields(auto& visit) {
+    visit(nonce, clock_fault, era, report, later(report.floors, requests_per_s, report.lagging));
+  }
+  bool valid() const {
+    return std::ranges::all_of(report.floors,
+                               [](Duration floor) { return floor >= 0ns && floor <= 1min; });
+  }
+};
+
+using TimeMessage = std::variant<Poll, PollReply, Probe, ProbeReply, Pins, UtcVote>;
+
+// One batch of work from the parts of a server that keep and steer time.
+struct Mail {
+  struct Letter {
+    ServerId to = 0;
+    TimeMessage message;
+  };
+  std::vector<Letter> letters;
+  std::vector<Event> events;
+
+  void notice(std::string text) { events.push_back({.text = std::move(text)}); }
+  void alarm(std::string text) {
+    events.push_back({.kind = Event::Kind::alarm, .text = std::move(text)});
+  }
+};
+
+}  // namespace sc

@@ -1,0 +1,309 @@
+#include "protocol/steering/policy.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <set>
+#include <utility>
+
+#include "protocol/steering/ranking.h"
+#include "protocol/steering/shape.h"
+
+namespace sc {
+namespace {
+
+using Group = std::vector<Candidate>;
+
+// The lean waits while the pins are over twice as wide as the shape, or wider by this much.
+constexpr Duration kNearlyNarrowest = 200us;
+constexpr Duration kFullLeanAt = 4ms;
+// If the median wall clock moves this far in one frame, it has stepped or is another's.
+constexpr Duration kLeastWallStep = 200us;
+
+template <class T>
+T median(std::vector<T> values) {
+  const auto middle = values.begin() + static_cast<ptrdiff_t>(values.size() / 2);
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+std::set<SiteId> sites_in(const Group& group) {
+  std::set<SiteId> sites;
+  for (const Candidate& candidate : group) sites.insert(candidate.report->site);
+  return sites;
+}
+
+bool pinned_lately(const Row& row, const Frame& last) {
+  return row.own.horizon + last.hold >= last.horizon;
+}
+
+bool misses_a_site(const Timeline& line, const std::set<SiteId>& present,
+                   const Topology& topology) {
+  return std::ranges::any_of(line.rows, [&](const Row& row) {
+    return !present.contains(row.site) && topology.scopes_of(row.site)[line.scope] == line.id;
+  });
+}
+
+bool misses_an_anchor(const Timeline& line, const Frame& last) {
+  return !std::ranges::all_of(line.rows, [&](const Row& row) { return pinned_lately(row, last); });
+}
+
+// That of its pin in the newest frame, carried on by its counter.
+std::optional<ClusterTime> last_center(const Candidate& one, const Timeline& line) {
+  if (one.row == nullptr || one.row->own.horizon != line.horizon()) return std::nullopt;
+  return one.row->pin.center() + (one.report->at.ticks - one.row->at.ticks);
+}
+
+// While a site is absent or slow the others keep their widths and their places, which leaves its
+// room free. Otherwise they would narrow into it, and its return would take many seconds and widen
+// them.
+//
+// Counters drift, so a site's place is kept as its skew from the links' midpoints. Those depend on
+// who is present, so the skew is taken from the last pins whenever that has `changed`.
+std::vector<Band> kept_places(const Frame& last, const Timeline& line, const Group& group,
+                              const Rooms& room, bool changed, std::map<SiteId, Duration>& skew) {
+  std::vector<Band> least = midpoints(group.size(), room);
+  std::map<SiteId, std::vector<Duration>> skews;
+  for (size_t i = 0; i < group.size(); ++i) {
+    if (const auto center = last_center(group[i], line))
+      skews[group[i].row->site].push_back(changed ? center->time_since_epoch() - least[i].center
+                                                  : group[i].row->skew);
+  }
+  std::vector<Duration> all;
+  all.reserve(skews.size());
+  for (const auto& [site, rows] : skews) all.push_back(skew[site] = median(rows));
+  for (auto& site : skew)
+    site.second = std::clamp(site.second - median(all), -last.era.refuse, last.era.refuse);
+  for (size_t i = 0; i < group.size(); ++i) {
+    const SiteId site = group[i].report->site;
+    least[i] = {least[i].center + skew[site], last.reserve(line.scope, line.id, site)};
+  }
+  return least;
+}
+
+// Where the shape's origin would lie by the median wall clock, or by this frame's cluster pins.
+ClusterTime aim_of(const Group& group, const std::vector<Band>& shape,
+                   const std::vector<Choice>& cluster) {
+  std::vector<ClusterTime> votes;
+  for (size_t i = 0; i < group.size(); ++i) {
+    const auto pinned = std::ranges::find(cluster, group[i].index, &Choice::report);
+    const ClusterTime now = pinned == cluster.end() ? group[i].report->wall : pinned->pin.center();
+    votes.push_back(now - shape[i].center);
+  }
+  return median(std::move(votes));
+}
+
+// The same for the cluster's time while an anchor is away. It can follow the rate of real time,
+// which the wall clocks keep, and what is left of the slew after its own drift. Any more it would
+// have to make up for on its return. So the wall clocks' lead is closed that slowly.
+std::optional<ClusterTime> paced_aim(const Group& group, const std::vector<Band>& shape,
+                                     const Timeline& line, const Era& era,
+                                     std::optional<Policy::WallLead>& lead) {
+  std::vector<ClusterTime> origins;
+  std::vector<Duration> leads;
+  Duration elapsed = kLargestDuration;
+  for (size_t i = 0; i < group.size(); ++i) {
+    const auto center = last_center(group[i], line);
+    if (!center) continue;
+    origins.push_back(*center - shape[i].center);
+    leads.push_back(group[i].report->wall - *center);
+    elapsed =
+        std::min(elapsed, std::chrono::abs(group[i].report->at.ticks - group[i].row->at.ticks));
+  }
+  if (origins.empty()) return std::nullopt;
+  const Duration seen = median(std::move(leads));
+  if (!lead) lead = {seen, seen};
+  const Duration change = seen - std::exchange(lead->seen, seen);
+  if (std::chrono::abs(change) > kLeastWallStep) lead->kept += change;
+  const uint32_t spare_ppm = std::max(era.slew_ppm, era.oscillator_ppm) - era.oscillator_ppm;
+  const Duration closed = elapsed / 1'000'000 * spare_ppm / 2;
+  lead->kept -= std::clamp(lead->kept, -closed, closed);
+  return median(std::move(origins)) + (seen - lead->kept);
+}
+
+// The origins at which every band fits its limit. If the two cross, edges get clamped either way.
+struct Fit {
+  ClusterTime least = ClusterTime::min();
+  ClusterTime most = ClusterTime::max();
+  Duration tolerance{};  // how far they may cross
+
+  ClusterTime middle() const { return least + (most - least) / 2; }
+  ClusterTime nearest(ClusterTime aim, Duration pull) const {
+    if (least - most > tolerance) return middle();
+    return std::clamp(aim, std::min(least, most - pull), std::max(most, least + pull));
+  }
+};
+
+// With `outvote`, it ignores the worst edge in each site of three or more, as hosts do.
+Fit fit_of(const Group& group, const std::vector<Band>& shape, bool outvote) {
+  Fit fit;
+  for (const SiteId site : sites_in(group)) {
+    std::vector<ClusterTime> least;
+    std::vector<ClusterTime> most;
+    for (size_t i = 0; i < group.size(); ++i) {
+      if (group[i].report->site != site) continue;
+      least.push_back(group[i].limit.lowest_latest - shape[i].center - shape[i].half_width);
+      most.push_back(group[i].limit.highest_earliest - shape[i].center + shape[i].half_width);
+    }
+    std::ranges::sort(least, std::greater{});
+    std::ranges::sort(most);
+    const size_t skipped = outvote && least.size() >= 3 ? 1 : 0;
+    fit = {std::max(fit.least, least[skipped]), std::min(fit.most, most[skipped])};
+  }
+  const Duration widest =
+      std::ranges::max(std::span(shape).first(group.size()), {}, &Band::half_width).half_width;
+  fit.tolerance = std::min(2 * (widest + kReadMargin), kNearlyNarrowest);
+  return fit;
+}
+
+// It suits every anchor if it can, but a lone one can't pull it to where the others pay.
+ClusterTime choose_origin(const Group& group, const std::vector<Band>& shape,
+                          std::optional<ClusterTime> aim, Duration lean) {
+  const Fit all = fit_of(group, shape, false);
+  const Fit most = fit_of(group, shape, true);
+  if (!aim) return most.nearest(all.middle(), 0ns);
+  // Jitter keeps the shape just out of reach, so narrowing alone would use up all the slew, and
+  // time would drift with the anchors. The further off it is, the more of the slew the lean gets.
+  const Duration off = std::min(std::chrono::abs(*aim - most.middle()), kFullLeanAt);
+  const Duration pull = lean * (off / 1us) / (kFullLeanAt / 1us);
+  return most.nearest(all.nearest(*aim, pull), pull);
+}
+
+// The least at which every pin is above the reads of earlier eras.
+ClusterTime first_origin(const std::vector<Band>& shape, const Timeline& line) {
+  ClusterTime least = ClusterTime::min();
+  for (const Band& band : shape)
+    least = std::max(least, line.not_before - band.center + band.half_width);
+  return least;
+}
+
+// The cluster's pins must stay within the scope offset of each narrower scope's, which would widen
+// to follow them. So the cluster aims no further than where those scopes can go.
+std::optional<ClusterTime> near_scopes(std::optional<ClusterTime> aim, const Group& group,
+                                       const std::vector<Band>& shape, const Frame& last,
+                                       const Evidence& evidence) {
+  ClusterTime least = ClusterTime::min();
+  ClusterTime most = ClusterTime::max();
+  for (size_t i = 0; i < group.size(); ++i) {
+    const PerScope<ScopeId> ids = evidence.topology().scopes_of(group[i].report->site);
+    const Duration spare = last.scope_offset - shape[i].half_width;
+    for (const Scope scope : {Scope::region, Scope::site}) {
+      const Timeline* line = last.timeline(scope, ids[scope]);
+      if (line == nullptr || line->empty()) continue;
+      const auto limit = Proofs(*line, evidence, group[i].index).allowed();
+      if (!limit) continue;
+      least = std::max(least, limit->lowest_latest - shape[i].center - spare);
+      most = std::min(most, limit->highest_earliest - shape[i].center + spare);
+    }
+  }
+  return aim && least <= most ? std::clamp(*aim, least, most) : aim;
+}
+
+// A row's limit widens only as fast as its oscillator can slew, and binds every other anchor. So a
+// pin that has outgrown it would hand its width on to them.
+bool outgrows_its_row(const Candidate& one, const Span& pin, const Timeline& line,
+                      const Evidence& evidence) {
+  if (!one.row) return false;
+  const Limit own = Proofs(line, evidence, one.index).moved(*one.row, one.row->own).limit;
+  return pin.latest - kOrdinaryStrain > own.highest_earliest ||
+         pin.earliest + kOrdinaryStrain < own.lowest_latest;
+}
+
+// Whether one anchor, which no host may believe alone, has been a narrower scope's only one for
+// longer than pins hold. Its pins could only lead the time to where its absent peers can't follow.
+bool is_alone(const Group& group, const Timeline& line, const Frame& last,
+              const Evidence& evidence) {
+  const Report& one = *group.front().report;
+  const auto peer = [&](const Row& row) {
+    return row.anchor != one.anchor && pinned_lately(row, last);
+  };
+  return line.scope != Scope::cluster &&
+         group.size() < evidence.topology().sources_needed(one.site) &&
+         std::ranges::none_of(line.rows, peer);
+}
+
+// Each pin of a narrower scope, padded by the offset, must cover its anchor's in the cluster's.
+void keep_near(const std::vector<Choice>& cluster, Duration offset, Group& group) {
+  for (Candidate& one : group) {
+    const auto same = std::ranges::find(cluster, one.index, &Choice::report);
+    if (same != cluster.end())
+      one.limit = tighter(one.limit, {same->pin.earliest + offset, same->pin.latest - offset});
+  }
+}
+
+std::vector<Choice> pins_for(Group group, const Frame& last, const Timeline& line,
+                             const Evidence& evidence, const std::vector<Choice>& cluster,
+                             Duration lean, Policy::Absence& absence) {
+  if (group.empty() || is_alone(group, line, last, evidence)) return {};
+  keep_near(cluster, offset_in_force(last, cluster), group);
+  const auto [room, leading, quick] = rank(group, evidence);
+  const Group voters(group.begin(), group.begin() + static_cast<ptrdiff_t>(quick));
+  const std::set<SiteId> present = sites_in(voters);
+  const bool absent = misses_a_site(line, present, evidence.topology());
+  if (!absent) absence.others.clear();
+  const auto kept = [&](const Candidate& one) {
+    return absent ? last.reserve(line.scope, line.id, one.report->site) : 0ns;
+  };
+  std::map<SiteId, Duration> skew;
+  const bool changed = absent && std::exchange(absence.others, present) != present;
+  std::vector<Band> shape =
+      absent ? kept_places(last, line, voters, room, changed, skew) : best_centers(leading, room);
+  shape.resize(leading);
+  shape = overlapping(shape, room);
+  for (size_t i = leading; i < group.size(); ++i) {
+    shape.push_back(fitted(i, shape, room));
+    shape[i].half_width = std::max(shape[i].half_width, kept(group[i]));
+  }
+
+  ClusterTime origin = aim_of(voters, shape, cluster);
+  if (line.empty()) {
+    origin = std::max(origin, first_origin(shape, line));
+  } else if (line.scope != Scope::cluster) {
+    origin = choose_origin(voters, shape, origin, lean);
+  } else {
+    const bool paced = absent || misses_an_anchor(line, last);
+    if (!paced) absence.wall_lead.reset();
+    const auto aim = paced ? paced_aim(voters, shape, line, last.era, absence.wall_lead) : origin;
+    origin = choose_origin(voters, shape, near_scopes(aim, voters, shape, last, evidence), lean);
+  }
+
+  std::vector<Choice> choices;
+  std::map<SiteId, Duration> geography;
+  for (size_t i = 0; i < group.size(); ++i) {
+    const SiteId site = group[i].report->site;
+    const ClusterTime center = origin + shape[i].center;
+    const Span band{center - shape[i].half_width, center + shape[i].half_width};
+    if (i >= quick && outgrows_its_row(group[i], band, line, evidence)) continue;
+    // A slow anchor's own width is not its site's geography.
+    if (i < quick || !geography.contains(site)) geography[site] = shape[i].half_width;
+    const Duration reserve = kept(group[i]);
+    choices.push_back({group[i].index,
+                       {std::min(band.earliest, group[i].limit.highest_earliest),
+                        std::max(band.latest, group[i].limit.lowest_latest)},
+                       reserve > 0ns ? reserve : geography[site],
+                       skew[site]});
+  }
+  return choices;
+}
+
+}  // namespace
+
+std::vector<std::vector<Choice>> Policy::plan(const Frame& last, const Evidence& evidence,
+                                              Duration lean) {
+  std::vector<size_t> reports(evidence.reports().size());
+  std::iota(reports.begin(), reports.end(), 0);
+  std::vector<std::vector<Choice>> plans;
+  std::vector<Choice> cluster;
+  for (const Timeline& line : last.timelines) {
+    plans.push_back(pins_for(candidates(last, line, evidence, reports), last, line, evidence,
+                             cluster, lean, absences_[{line.scope, line.id}]));
+    if (line.scope != Scope::cluster) continue;
+    // The cluster's scope has the most anchors to compare, so the others go by its choice.
+    cluster = plans.back();
+    reports.clear();
+    for (const Choice& choice : cluster) reports.push_back(choice.report);
+  }
+  return plans;
+}
+
+}  // namespace sc

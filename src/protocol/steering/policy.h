@@ -1,0 +1,41 @@
+#pragma once
+
+// The policy: which allowed frame is best? Nothing here is trusted; see rule.h.
+
+#include <map>
+#include <optional>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "protocol/steering/rule.h"
+
+namespace sc {
+
+class Policy {
+ public:
+  // For each timeline of an opened frame, pins as many reports as can be related to each other, the
+  // widest as narrowly as overlap and history allow. There are none where no pin would let a host
+  // read.
+  //
+  // `lean` is how much narrowing one frame may give up to bring the cluster's time toward the wall
+  // clocks, or another scope's toward the cluster's.
+  std::vector<std::vector<Choice>> plan(const Frame& last, const Evidence& evidence, Duration lean);
+
+  // How far the wall clocks are ahead of the cluster's time.
+  struct WallLead {
+    Duration seen{};  // in the last frame
+    Duration kept{};  // the part that time is not to make up yet
+  };
+  // What is remembered of a timeline while one of its sites is absent or slow, or an anchor is
+  // away.
+  struct Absence {
+    std::set<SiteId> others;
+    std::optional<WallLead> wall_lead;
+  };
+
+ private:
+  std::map<std::pair<Scope, ScopeId>, Absence> absences_;
+};
+
+}  // namespace sc

@@ -1,0 +1,268 @@
+#include "protocol/steering/rule.h"
+
+#include <algorithm>
+
+namespace sc {
+namespace {
+
+// So many fit the register's payload.
+constexpr size_t kMostRows = 360;
+
+void merge(std::optional<Bound>& into, const Bound& more) {
+  into =
+      into ? Bound{tighter(into->limit, more.limit), std::max(into->horizon, more.horizon)} : more;
+}
+
+Result<> check_pairs(const Evidence& evidence, const std::vector<Choice>& choices) {
+  for (const Choice& low : choices) {
+    for (const Choice& high : choices) {
+      if (&low == &high) continue;
+      if (low.report == high.report) return fail("an anchor has two pins");
+      if (evidence.contradict(low.report, high.report))
+        return fail("a chain of messages ends before it began");
+      const auto most = room(evidence, low.report, high.report);
+      if (!most || low.pin.earliest > high.pin.latest + *most)
+        return fail("two pins may not overlap");
+    }
+  }
+  return {};
+}
+
+Result<> check_pins(const Timeline& line, const Evidence& evidence,
+                    const std::vector<Choice>& choices) {
+  for (const Choice& choice : choices) {
+    const SiteId site = evidence.reports().at(choice.report).site;
+    if (evidence.topology().scopes_of(site)[line.scope] != line.id)
+      return fail("a pin is outside its scope");
+    if (choice.pin.crossed()) return fail("a pin's edges cross");
+    if (line.empty() && choice.pin.earliest < line.not_before)
+      return fail("a first pin is not above the reads before it");
+    const auto limit = Proofs(line, evidence, choice.report).allowed();
+    if (!limit) return fail("a report is unrelated to the earlier pins");
+    if (choice.pin.earliest > limit->highest_earliest || choice.pin.latest < limit->lowest_latest)
+      return fail("a pin is out of reach of the earlier ones");
+  }
+  return check_pairs(evidence, choices);
+}
+
+// Gives one timeline its new pins, and hands on what its other rows demand.
+class Advance {
+ public:
+  Advance(const Timeline& last, const Evidence& evidence, const std::vector<Choice>& choices,
+          ClusterTime horizon)
+      : last_(&last),
+        topology_(&evidence.topology()),
+        tolerated_(evidence.rates().held_per_tick.most(500ms) - 500ms),
+        next_{last.scope, last.id, last.lost_until, {}, last.not_before} {
+    for (const Choice& choice : choices) {
+      proofs_.emplace_back(last, evidence, choice.report);
+      next_.rows.push_back(
+          repinned(evidence.reports()[choice.report], choice, proofs_.back(), horizon));
+    }
+  }
+
+  // `crowded`: the frame has no space for rows that wait for heirs, so their pins count as lost.
+  Timeline finish(bool crowded) && {
+    const auto everywhere = [](const Row&) { return true; };
+    const auto lost = next_.lost_until;
+    if (lost && outlived(everywhere, *lost)) {
+      bequeath(everywhere, [&](const Proofs& heir) { return heir.unknown_up_to(*lost); });
+      next_.lost_until.reset();
+    }
+    for (const Row& row : last_->rows) {
+      // A site's only member inherits alone. A newcomer shares that, in case the first lies later.
+      const auto newcomer = [&](const Row& heir) {
+        return heir.site == row.site && !last_->row(heir.at.oscillator);
+      };
+      if (row.legacy && std::ranges::count(last_->rows, row.site, &Row::site) == 1)
+        bequeath(newcomer, [&](const Proofs& heir) { return heir.moved(row, *row.legacy); });
+      if (next_.row(row.at.oscillator)) continue;
+      const auto nearby = [&](const Row& heir) {
+        return heir.site == row.site && (crowded || !(held_open(heir) || blurs(row, heir)));
+      };
+      const bool site_left = topology_->scopes_of(row.site)[next_.scope] != next_.id;
+      // Heirs far away lose a long round trip in taking a limit over, so an absent site's rows
+      // wait.
+      if (outlived(nearby, row.own.horizon)) {
+        retire(row, nearby);
+      } else if (site_left && outlived(everywhere, row.own.horizon)) {
+        retire(row, everywhere);
+      } else if (crowded) {
+        next_.lost_until = std::max(next_.lost_until.value_or(ClusterTime{}), row.own.horizon);
+      } else {
+        next_.rows.push_back(row);
+      }
+    }
+    return std::move(next_);
+  }
+
+ private:
+  Row repinned(const Report& report, const Choice& choice, const Proofs& proofs,
+               ClusterTime horizon) const {
+    Row row{.site = report.site,
+            .anchor = report.anchor,
+            .at = report.at,
+            .pin = choice.pin,
+            .own = {{choice.pin.latest, choice.pin.earliest}, horizon},
+            .reserve = choice.reserve,
+            .skew = choice.skew};
+    const Row* before = last_->row(report.at.oscillator);
+    if (!before) return row;
+    row.own.limit = tighter(row.own.limit, proofs.moved(*before, before->own).limit);
+    if (!before->legacy) return row;
+    // Once its holds have ended it loosens as fast as the row's own limit, and so never binds
+    // again.
+    const Bound legacy = proofs.moved(*before, *before->legacy);
+    if (row.pin.earliest < legacy.horizon || tighter(row.own.limit, legacy.limit) != row.own.limit)
+      row.legacy = legacy;
+    return row;
+  }
+
+  // Whether the holds up to `horizon` are over, and a sound oscillator is among the new rows
+  // chosen.
+  bool outlived(const auto& chosen, ClusterTime horizon) const {
+    const auto fresh = std::span(next_.rows).first(proofs_.size());
+    const auto heir = [&](const Row& row) { return chosen(row) && row.pin.earliest > horizon; };
+    return std::ranges::any_of(fresh, [&](const Row& one) {
+      const auto peer = [&](const Row& row) { return row.site == one.site && heir(row); };
+      return std::cmp_greater_equal(std::ranges::count_if(fresh, peer),
+                                    topology_->sources_needed(one.site));
+    });
+  }
+
+  // Such a new row lacks a proof that may yet come, and as an heir it would lack it for good.
+  bool held_open(const Row& fresh) const {
+    const auto limit = proofs_[&fresh - next_.rows.data()].allowed();
+    return limit && fresh.pin == Span{limit->highest_earliest, limit->lowest_latest};
+  }
+
+  // Whether the link between the two is so poor that an heir would be left with a needless limit.
+  // The link may yet get better, but a legacy never does.
+  bool blurs(const Row& row, const Row& fresh) const {
+    const Proofs& proofs = proofs_[&fresh - next_.rows.data()];
+    const auto costs = [&](const Bound& bound) {
+      const Limit now = tighter(fresh.own.limit, proofs.moved(row, bound).limit);
+      const Limit best = tighter(fresh.own.limit, proofs.at_best(row, bound));
+      return best.highest_earliest > now.highest_earliest + tolerated_ ||
+             best.lowest_latest < now.lowest_latest - tolerated_;
+    };
+    return costs(row.own) || (row.legacy && costs(*row.legacy));
+  }
+
+  void bequeath(const auto& chosen, const auto& bound_at) {
+    for (size_t heir = 0; heir < proofs_.size(); ++heir) {
+      if (chosen(next_.rows[heir])) merge(next_.rows[heir].legacy, bound_at(proofs_[heir]));
+    }
+  }
+
+  void retire(const Row& row, const auto& chosen) {
+    bequeath(chosen, [&](const Proofs& heir) { return heir.moved(row, row.own); });
+    if (row.legacy)
+      bequeath(chosen, [&](const Proofs& heir) { return heir.moved(row, *row.legacy); });
+  }
+
+  const Timeline* last_;
+  const Topology* topology_;
+  Duration tolerated_;          // a loss that is slewed away in half a second
+  Timeline next_;               // the new rows come first
+  std::vector<Proofs> proofs_;  // one for each of those
+};
+
+// Whether other servers would decode it.
+bool in_range(const Frame& frame) {
+  const auto valid = [](const Row& row) {
+    return row.valid() && row.own.limit.valid() && (!row.legacy || row.legacy->limit.valid());
+  };
+  return frame.valid() && std::ranges::all_of(frame.timelines, [&](const Timeline& line) {
+           return std::ranges::all_of(line.rows, valid);
+         });
+}
+
+Duration wanted_offset(const Era& era, const std::vector<Choice>& cluster) {
+  return offset_for(era, std::ranges::max(cluster, {}, &Choice::reserve).reserve);
+}
+
+// The invariant of Frame::scope_offset.
+bool near_cluster(const Choice& choice, const Plan& plan, Duration offset) {
+  const auto same = std::ranges::find(plan.timelines.front(), choice.report, &Choice::report);
+  return same != plan.timelines.front().end() &&
+         intersect(choice.pin.padded(offset), same->pin) == same->pin;
+}
+
+}  // namespace
+
+Frame opened(History history, const std::vector<Report>& reports, const Topology& topology) {
+  Frame frame = std::move(history.frame);
+  frame.not_before = std::max(frame.not_before, history.not_before);
+  if (!frame.timeline(Scope::cluster, kClusterScope))
+    frame.timelines.push_back({Scope::cluster, kClusterScope});
+  if (history.lost_until) {
+    frame.scope_offset = raised_offset(frame, *history.lost_until);
+    frame.has_every_scope = false;
+    frame.horizon = std::max(frame.horizon, *history.lost_until) + 1ns;
+    for (Timeline& line : frame.timelines) line.lost_until = frame.horizon;
+  }
+  if (Timeline& cluster = frame.timelines.front(); cluster.empty()) {
+    cluster.not_before = frame.not_before;
+    frame.has_every_scope = true;
+  }
+  const auto lost_until = frame.has_every_scope ? std::nullopt : std::optional{frame.horizon};
+  for (const Report& report : reports) {
+    for (const Scope scope : kScopes) {
+      const ScopeId id = topology.scopes_of(report.site)[scope];
+      if (id != 0 && !frame.timeline(scope, id))
+        frame.timelines.push_back({scope, id, lost_until, {}, frame.not_before});
+    }
+  }
+  return frame;
+}
+
+Duration offset_in_force(const Frame& last, const std::vector<Choice>& cluster) {
+  const bool first = last.timelines.front().empty() && !cluster.empty();
+  return first ? wanted_offset(last.era, cluster) : last.scope_offset;
+}
+
+Result<Frame> next_frame(const Frame& last, const Evidence& evidence, const Plan& plan) {
+  if (plan.timelines.size() != last.timelines.size() || plan.timelines.front().empty())
+    return fail("no site can be pinned");
+  if (plan.hold < 0ns || (plan.hold > 0ns && last.era.slew_ppm < last.era.oscillator_ppm))
+    return fail("pins can't hold while oscillators may part faster than they can slew");
+  Frame next{last.era,        last.horizon + 1ns, last.saved_horizon,
+             last.not_before, plan.hold,          plan.anchors};
+  next.has_every_scope = last.has_every_scope;
+  const Duration offset = offset_in_force(last, plan.timelines.front());
+  size_t rows = 0;
+  for (size_t n = 0; n < last.timelines.size(); ++n) {
+    if (auto checked = check_pins(last.timelines[n], evidence, plan.timelines[n]); !checked)
+      return fail("{}", checked.error());
+    rows += last.timelines[n].rows.size();
+    for (const Choice& choice : plan.timelines[n]) {
+      if (!near_cluster(choice, plan, offset)) return fail("a pin is too far from the cluster's");
+      next.horizon = std::max(
+          next.horizon, choice.pin.latest + evidence.rates().cluster_per_tick.most(plan.hold));
+      if (!last.timelines[n].row(evidence.reports()[choice.report].at.oscillator)) ++rows;
+    }
+  }
+  next.scope_offset = std::clamp(wanted_offset(last.era, plan.timelines.front()), offset,
+                                 std::max(offset, raised_offset(last, next.horizon)));
+  // There is space for every anchor to be replaced twice over.
+  const size_t usual = kScopes.size() * std::max(plan.anchors.size(), last.anchors.size());
+  const bool crowded = rows > std::min(3 * usual + 32, kMostRows);
+  for (size_t n = 0; n < last.timelines.size(); ++n) {
+    const Timeline& line = last.timelines[n];
+    const auto in_scope = [&](const Row& row) {
+      return evidence.topology().scopes_of(row.site)[line.scope] == line.id;
+    };
+    // `opened` makes it again when it is needed.
+    if (plan.timelines[n].empty() && (crowded || std::ranges::none_of(line.rows, in_scope))) {
+      next.has_every_scope &= line.empty();
+      continue;
+    }
+    next.timelines.push_back(
+        Advance(line, evidence, plan.timelines[n], next.horizon).finish(crowded));
+  }
+  if (!in_range(next)) return fail("the frame is out of range");
+  return next;
+}
+
+}  // namespace sc

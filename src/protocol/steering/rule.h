@@ -1,0 +1,49 @@
+#pragma once
+
+// The check: is this frame allowed, given the last one and these measurements?
+//
+// It guarantees that, in each scope, one time within the rate limits passes through every pin ever
+// committed on a sound oscillator. A policy only suggests pins, and can't get a wrong one past it.
+
+#include <optional>
+#include <vector>
+
+#include "common/base/result.h"
+#include "protocol/steering/limits.h"
+
+namespace sc {
+
+// All that is known of an era so far.
+struct History {
+  Frame frame;
+  // Set when later frames may have been lost: a horizon that none of them passed.
+  std::optional<ClusterTime> lost_until;
+  // Above all reads of an earlier era.
+  ClusterTime not_before;
+};
+
+// The frame to build on: it accounts for what was lost, and has a timeline for each scope of each
+// reporting site.
+Frame opened(History history, const std::vector<Report>& reports, const Topology& topology);
+
+struct Choice {
+  size_t report = 0;  // an index into the evidence
+  Span pin;
+  Duration reserve{};
+  Duration skew{};
+};
+
+struct Plan {
+  std::vector<std::vector<Choice>> timelines;  // in the order of the opened frame's
+  std::vector<ServerId> anchors;
+  Duration hold{};
+};
+
+// The scope offset that the next frame's pins must keep to, given those in the cluster's scope. An
+// era's first frame chooses it.
+Duration offset_in_force(const Frame& last, const std::vector<Choice>& cluster);
+
+// The frame that a plan makes of an opened one, or why the rule forbids it.
+Result<Frame> next_frame(const Frame& last, const Evidence& evidence, const Plan& plan);
+
+}  // namespace sc

@@ -1,0 +1,82 @@
+#include "protocol/sync/leased.h"
+
+#include <sodium.h>
+
+namespace sc {
+namespace {
+
+constexpr size_t kNonceSize = sizeof(HostReply::nonce);
+constexpr size_t kCommonSize = kTimePacket - kCommonAt - kMacSize;
+static_assert(kCommonAt == kLeaseAgeAt + sizeof(LeaseAge) && kLeasedMacCovers >= kCommonAt);
+
+// As if the request had come at the greatest age, and the reply had left at the least.
+HostReply aged(HostReply reply, const LeaseAge& age) {
+  const Duration least{age.least_ns};
+  const Duration most{age.most_ns};
+  const RateRange rate = reply.era.rates().cluster_per_tick;
+  reply.replied.ticks += least;
+  reply.aim_ns = reply.queued_ns;
+  reply.queued_ns = static_cast<int32_t>((least - most).count());
+  for (ScopeAnswer& time : reply.times.all) {
+    if (time.id == 0) continue;
+    time.answer.earliest_at_reply += rate.least(least);
+    time.answer.latest_at_receipt += rate.most(most);
+  }
+  return reply;
+}
+
+}  // namespace
+
+// Flattened for the same reason as the Responder's encoder.
+[[gnu::flatten]] std::optional<TimePacket> blank_leased_reply(ClusterId cluster, HostReply common) {
+  common.queued_ns = static_cast<int32_t>(std::exchange(common.aim_ns, 0));
+  // The age takes as much room as the nonce that the common part is encoded with.
+  static_assert(sizeof(LeaseAge) == kNonceSize);
+  std::array<uint8_t, kDirectoryPacket> memory;
+  Room room{memory};
+  EncoderTo{room}(Header{.channel = Channel::leased_reply, .cluster = cluster}, uint64_t{0},
+                  common);
+  if (room.used > kCommonAt + kCommonSize) return std::nullopt;
+  TimePacket packet{};
+  std::ranges::copy(room.filled(), packet.begin());
+  return packet;
+}
+
+ByteView common_part(ByteView reply) { return reply.subspan(kCommonAt, kCommonSize); }
+
+CommonDigest digest_of_common(ByteView reply) {
+  const ByteView common = common_part(reply);
+  CommonDigest digest;
+  crypto_generichash(digest.data(), digest.size(), common.data(), common.size(), nullptr, 0);
+  return digest;
+}
+
+bool has_leased_mac(ByteView reply, const CommonDigest& digest, const Secret& secret) {
+  std::array<uint8_t, kLeasedMacCovers + sizeof(CommonDigest) + kMacSize> memory;
+  Room room{memory};
+  for (const ByteView part :
+       {reply.first(kLeasedMacCovers), ByteView{digest}, reply.last(kMacSize)})
+    append(room, part);
+  return verify(memory, secret).has_value();
+}
+
+std::optional<HostReply> open_leased_reply(ByteView packet, const HostKeys& keys) {
+  const auto header = peek(packet);
+  if (packet.size() != kTimePacket || !header || header->channel != Channel::leased_reply ||
+      header->cluster != keys.cluster) {
+    return std::nullopt;
+  }
+  const auto key = std::ranges::find(keys.ring, header->generation, &Key::generation);
+  if (key == keys.ring.end() || !has_leased_mac(packet, digest_of_common(packet), key->secret)) {
+    return std::nullopt;
+  }
+  const auto age = decode<LeaseAge>(packet.subspan(kLeaseAgeAt, sizeof(LeaseAge)));
+  HostReply reply;
+  Decoder decoder(packet.subspan(kCommonAt - kNonceSize, kNonceSize + kCommonSize));
+  decoder(reply);
+  if (!age || !decoder.ok()) return std::nullopt;
+  Decoder{packet.subspan(kHeaderSize)}(reply.nonce);
+  return aged(std::move(reply), *age);
+}
+
+}  // namespace sc

@@ -1,0 +1,176 @@
+#pragma once
+
+// What a host and a server say to each other. See docs/internals/formats.md.
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/time/exchange.h"
+#include "common/wire/codec.h"
+#include "common/wire/keys.h"
+#include "protocol/cluster/roster.h"
+#include "protocol/cluster/status.h"
+#include "protocol/sync/card.h"
+#include "protocol/sync/service.h"
+
+namespace sc {
+
+// Requests are padded to these sizes at least, and no reply is larger than its request. The longest
+// reply leaves 5 bytes of the first unused, and a leased one leaves 1.
+inline constexpr size_t kTimePacket = 352;
+inline constexpr size_t kDirectoryPacket = 1056;
+
+inline constexpr size_t kListedServers = 16;
+inline constexpr size_t kListedContacts = 8;
+
+// The slowest rate that a server can ask of a host: each second of age adds 0.35 ms.
+inline constexpr Duration kSlowestPace = 2s;
+// For weighing a pace against a delay: a span drifts by about one part in so many by default.
+inline constexpr int kTimePerDrift = 3000;
+
+inline uint32_t packed_aim(Duration aim) {
+  return static_cast<uint32_t>(std::clamp<Duration>(aim, 0ns, 1s).count());
+}
+
+// Whose servers a directory should list.
+enum class Listing : uint8_t { none, hosts_site, servers_site };
+
+struct HostRequest {
+  uint64_t nonce = 0;
+  uint64_t host = 0;  // its oscillator, which outlasts the agent and its address; 0: a remote read
+  SiteId site = 0;
+  Listing listing = Listing::none;
+  uint64_t draw = 0;  // chooses which servers a directory lists
+  Era era;            // id 0: the host holds no span
+  PerScope<HandedTime> times;
+  Instant echo_replied;  // from an earlier reply of this server; oscillator 0: none
+  HighWaterMark heard;
+  std::optional<HostCard> card;        // now and then
+  std::optional<PresentTime> present;  // if `times` are from before an outage
+  uint32_t round_trip_us = 0;          // its last within its site, less the server's queue; 0: none
+  uint32_t aim_ns = 0;                 // its site's aim, as it has moved it; 0: it has none
+  // Until it has asked other sites for frames and found none: the longest until it asks again.
+  uint32_t searching_ms = 0;
+
+  void fields(auto& visit) {
+    visit(nonce, host, site, listing, draw, era, times, echo_replied, heard, card, present,
+          retired<Duration>(), round_trip_us, later(aim_ns, searching_ms));
+  }
+  bool valid() const { return listing <= Listing::servers_site; }
+  size_t least_size() const { return listing == Listing::none ? kTimePacket : kDirectoryPacket; }
+};
+
+struct ListedServer {
+  ServerId id = 0;
+  Address address;
+  bool anchor = false;
+
+  bool operator==(const ListedServer&) const = default;
+  void fields(auto& visit) { visit(id, address, anchor); }
+};
+
+struct Directory {
+  SiteId site = 0;
+  uint16_t site_servers = 0;  // how many it has in all
+  uint32_t anchors = 0;       // a digest of its anchors
+  Duration floor{};           // between the host's site and this one
+  Duration host_poll{};
+  std::vector<ListedServer> servers;  // anchors first
+  std::vector<Address> contacts;      // servers of every site but the host's, taking turns
+  // The rest is of the host's site.
+  std::string region;       // empty: it is in none
+  bool site_scope = false;  // it has servers
+  bool site_known = false;  // the roster names it somewhere
+  bool unmasked = false;    // of `site`: the operator has declared that one server is believed
+
+  // A site of one server is listed only if it is believed.
+  size_t sources_needed() const { return unmasked || site_servers == 1 ? 1 : 2; }
+  PerScope<ScopeId> scopes(SiteId hosts_site) const {
+    return {{kClusterScope, region.empty() ? 0 : id_of(region), site_scope ? hosts_site : 0}};
+  }
+  void fields(auto& visit) {
+    visit(site, site_servers, anchors, floor, host_poll, servers, contacts, region, site_scope,
+          site_known, later(unmasked));
+  }
+  bool valid() const {
+    return servers.size() <= kListedServers && servers.size() <= site_servers &&
+           contacts.size() <= kListedContacts && floor >= 0ns && floor <= 1min && host_poll > 0ns &&
+           host_poll <= 24h && region.size() <= kLongestName;
+  }
+};
+
+// WidthParts in 32-bit nanoseconds, which saturate at two seconds.
+struct PackedParts {
+  std::array<int32_t, 6> nanoseconds{};
+
+  static PackedParts of(const WidthParts& parts);
+  WidthParts unpacked() const;
+  void fields(auto& visit) { visit(nanoseconds); }
+};
+
+enum class Offer : uint8_t { time, no_time, not_member };
+
+// A server's time in one of its scopes.
+struct ScopeAnswer {
+  ScopeId id = 0;  // 0: it has no time in a scope of this kind
+  Answer answer;
+  PackedParts parts;
+
+  void fields(auto& visit) { visit(id, answer, parts); }
+  bool valid() const {
+    return plausible(answer.earliest_at_reply) && plausible(answer.latest_at_receipt);
+  }
+  // Sums and differences of such times can't overflow.
+  static bool plausible(ClusterTime time) {
+    return time >= ClusterTime{-24h} && time <= ClusterTime{kLargestDuration / 8 * 7};
+  }
+};
+
+struct HostReply {
+  uint64_t nonce = 0;
+  ServerId server = 0;
+  uint64_t roster_version = 0;
+  uint32_t anchors = 0;  // a digest of those of the server's site
+  ChangeCount changes;
+  Offer offer = Offer::no_time;  // in the cluster's scope
+  bool accompanied = true;       // false in an unmasked site; agents of 0.2.0 believe it only then
+  bool wants_handback = false;   // these two as in Service
+  Outage outage;
+  uint32_t pace_us = 0;   // if not 0, the server is busy and asks for this long between rounds
+  Instant replied;        // no later than the reply left
+  int32_t queued_ns = 0;  // the request arrived by `replied` less this, which may be negative
+  Era era;                // these two only with Offer::time
+  PerScope<ScopeAnswer> times;
+  std::optional<Directory> directory;
+  std::optional<UtcOffset> utc;  // only with Offer::time
+  uint32_t aim_ns = 0;           // the mean of what its site's hosts report; 0: none has lately
+
+  void fields(auto& visit) {
+    visit(nonce, server, roster_version, anchors, changes, offer, accompanied, wants_handback,
+          outage, pace_us, replied, queued_ns, era, times, directory, later(utc, aim_ns));
+  }
+  // Whether its time derives from a frame whose holds have yet to end.
+  bool steered() const { return offer == Offer::time && time() <= times.cluster().answer.basis; }
+  // Roughly, in the cluster's scope.
+  ClusterTime time() const { return times.cluster().answer.earliest_at_reply; }
+  // Of the cluster's span that this gives after a whole `round_trip`, but for drift.
+  Duration half_width(Duration round_trip, Duration floor) const {
+    const Answer& answer = times.cluster().answer;
+    return (answer.latest_at_receipt - answer.earliest_at_reply + round_trip) / 2 - floor;
+  }
+  bool valid() const {
+    return offer <= Offer::not_member &&
+           (offer != Offer::time || (era.id != 0 && times.cluster().id == kClusterScope));
+  }
+};
+
+// Signed with the ring's first key. A default request with any nonce is valid, as a load
+// generator needs.
+Bytes seal_request(const HostRequest& request, const HostKeys& keys);
+// Nothing, unless the packet is an authentic reply to a holder of `keys`.
+std::optional<HostReply> open_reply(ByteView packet, const HostKeys& keys);
+
+}  // namespace sc

@@ -1,0 +1,80 @@
+#pragma once
+
+// What passes between a server's control thread and the threads that answer hosts.
+
+#include <memory>
+#include <optional>
+
+#include "common/time/span.h"
+#include "protocol/cluster/outage.h"
+#include "protocol/cluster/roster.h"
+#include "protocol/cluster/status.h"
+
+namespace sc {
+
+// What a server knows of the time in one of its scopes.
+struct ScopeTime {
+  ScopeId id = 0;
+  std::optional<Estimate> estimate;  // absent: no time to give
+  WidthParts parts;                  // as of the estimate
+};
+
+// All that a reply to a host is made from.
+struct Service {
+  ServerId server = 0;
+  SiteId site = 0;
+  std::shared_ptr<const Roster> roster;  // null until known
+  bool member = false;                   // caught up and not removed
+  Era era;
+  OscillatorId oscillator = 0;
+  PerScope<ScopeTime> times;  // on `oscillator`
+  // The servers that are pinned, in all sites. They are a hop narrower than the others.
+  std::vector<ServerId> anchors;
+  bool wants_handback = false;  // pass on the spans that hosts' requests carry
+  ChangeCount changes;
+  Outage outage;
+  // Mixed into the oscillator that replies name. It changes when the server finds that its counter
+  // jumped, or else hosts would compare readings from both sides of the jump.
+  uint64_t salt = 0;
+  std::optional<UtcOffset> utc;  // of the cluster's time, in `era`
+  // The sum of the wall clock's steps that `times` allow for. After any more, they may be behind.
+  std::optional<Duration> wall_steps;
+};
+
+// A host's own time in one of its scopes.
+struct HandedTime {
+  ScopeId id = 0;  // 0: it holds no span in a scope of this kind
+  Span span;       // as it sent the request. Only the lower edge still holds on arrival
+  ClusterTime basis;
+  // The upper edge needs the opposite direction: this is the host's as the echoed reply arrived.
+  ClusterTime echo_latest;
+
+  bool operator==(const HandedTime&) const = default;
+  void fields(auto& visit) { visit(id, span, basis, echo_latest); }
+};
+
+// What a host's applications read in the cluster's scope.
+struct PresentTime {
+  Span span;
+  ClusterTime basis;
+
+  void fields(auto& visit) { visit(span, basis); }
+};
+
+// A host's own spans, which every request carries. They rebuild time on servers that rebooted.
+struct Handback {
+  uint64_t key = 0;  // the id of the host key that signed it
+  Address from;      // set by whoever has the socket
+  SiteId site = 0;   // the host's
+  Era era;
+  PerScope<HandedTime> times;
+  Instant received;
+  std::optional<Instant> echo_replied;  // when an earlier reply of this server left
+  HighWaterMark heard;
+  std::optional<PresentTime> present;  // if `times` are from before an outage
+  OscillatorId clock =
+      0;  // the host's, which has one vote however many addresses it uses; 0: unknown
+  Duration searching{};  // as in HostRequest
+};
+
+}  // namespace sc

@@ -1,0 +1,76 @@
+#include "protocol/utc/chrony.h"
+
+#include <cmath>
+
+namespace sc {
+namespace {
+
+constexpr uint8_t kVersion = 6;
+constexpr uint8_t kRequest = 1;
+constexpr uint8_t kReply = 2;
+constexpr uint8_t kTrackingCommand = 33;
+constexpr uint32_t kTrackingReply = 5;
+constexpr std::array<Duration, 3> kLeapSteps{0s, -1s, 1s};  // none, inserted, deleted
+constexpr uint32_t kUnsynchronized = 3;
+constexpr uint32_t kLocalReference = 0x7f7f0101;
+constexpr uint32_t kManualReference = 0x4d414e55;  // "MANU"
+// An agent's NTP feed has this stratum, so whatever follows that has a higher one.
+constexpr uint32_t kHighestStratum = 15;
+constexpr double kLargestSeconds = 2e9;
+
+uint32_t big_endian(ByteView bytes, size_t at, size_t size) {
+  uint32_t value = 0;
+  for (const uint8_t byte : bytes.subspan(at, size)) value = value << 8 | byte;
+  return value;
+}
+
+// A signed exponent of 7 bits, above a signed coefficient of 25.
+double seconds_at(ByteView bytes, size_t at) {
+  const uint32_t word = big_endian(bytes, at, 4);
+  return std::ldexp(static_cast<int32_t>(word << 7) >> 7, (static_cast<int32_t>(word) >> 25) - 25);
+}
+
+Duration rounded_up(double seconds) {
+  return std::chrono::ceil<Duration>(std::chrono::duration<double>(seconds));
+}
+
+}  // namespace
+
+TrackingRequest tracking_request(uint32_t sequence) {
+  TrackingRequest request{kVersion, kRequest, 0, 0, 0, kTrackingCommand};
+  for (size_t at = 12; at-- > 8; sequence >>= 8) request.at(at) = static_cast<uint8_t>(sequence);
+  return request;
+}
+
+tl::expected<Tracking, ReferenceState> parse_tracking(ByteView reply, uint32_t sequence) {
+  if (reply.size() < TrackingRequest{}.size() || reply[0] != kVersion || reply[1] != kReply ||
+      big_endian(reply, 6, 2) != kTrackingReply || big_endian(reply, 8, 2) != 0 ||
+      big_endian(reply, 16, 4) != sequence)
+    return tl::unexpected(ReferenceState::silent);
+  const uint32_t source = big_endian(reply, 28, 4);
+  const uint32_t stratum = big_endian(reply, 52, 2);
+  const uint32_t leap = big_endian(reply, 54, 2);
+  const double correction = seconds_at(reply, 68);
+  const double delay = seconds_at(reply, 92);
+  const double dispersion = seconds_at(reply, 96);
+  // The last term is the rounding of the others.
+  const double bound =
+      dispersion + delay / 2 + std::ldexp(std::abs(correction) + dispersion + delay, -23);
+  if (leap >= kUnsynchronized || delay < 0 || dispersion < 0 ||
+      std::abs(correction) + bound > kLargestSeconds)
+    return tl::unexpected(ReferenceState::unsynchronized);
+  if (source == kLocalReference || source == kManualReference || stratum > kHighestStratum)
+    return tl::unexpected(ReferenceState::no_source);
+  // The low word of the seconds lasts until 2106.
+  return Tracking{
+      .correction = rounded_up(correction),
+      .bound = rounded_up(bound) + 1ns,
+      .updated = UtcTime{big_endian(reply, 60, 4) * 1s + big_endian(reply, 64, 4) * 1ns},
+      .interval = rounded_up(std::clamp(seconds_at(reply, 100), 0.0, kLargestSeconds)),
+      .leap = kLeapSteps.at(leap),
+      .last_offset =
+          rounded_up(std::clamp(seconds_at(reply, 72), -kLargestSeconds, kLargestSeconds)),
+      .gain = seconds_at(reply, 80) / 1e6};
+}
+
+}  // namespace sc

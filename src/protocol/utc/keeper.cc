@@ -1,0 +1,122 @@
+#include "protocol/utc/keeper.h"
+
+#include "common/base/vectors.h"
+#include "protocol/utc/vote.h"
+
+namespace sc {
+namespace {
+
+// A vote counts only this near to the present. So references that were wrong at different times
+// can't add up, even if their votes are replayed.
+constexpr Duration kVoteLife = 2s;
+// While most references agree, only the results of this period and the last count. So an edge that
+// wrong references gave doesn't outlive their error, though sound ones may never contradict it.
+constexpr Duration kTallyPeriod = 500ms;
+// Time that leans by an older offset would overshoot.
+constexpr Duration kFreshAim = 2s;
+
+}  // namespace
+
+void UtcKeeper::set_references(std::vector<uint64_t> servers) {
+  const bool dismissed =
+      std::ranges::any_of(references_, [&](uint64_t server) { return !has(servers, server); });
+  references_ = std::move(servers);
+  if (!dismissed) return;
+  std::erase_if(votes_, [&](const auto& vote) { return !has(references_, vote.first); });
+  agreed_.reset();
+  edges_ = {};
+  // Whoever holds the old offset keeps it until there is a newer one.
+  if (offset_) offset_ = UtcOffset::unknown(time_ ? time_->center() : offset_->at + 1ns);
+}
+
+void UtcKeeper::advance(const Era& era, const std::optional<Span>& time) {
+  time_ = time;
+  if (era == era_) return;
+  era_ = era;
+  rates_ = era.rates();
+  forget();
+}
+
+void UtcKeeper::forget() {
+  votes_.clear();
+  offset_.reset();
+  agreed_.reset();
+  edges_ = {};
+  own_.reset();
+}
+
+std::optional<UtcVote> UtcKeeper::on_reference(const ReferenceNews& news,
+                                               const std::optional<Estimate>& estimate,
+                                               const Instant& now) {
+  own_.reset();
+  leap_list_expires_ = news && news->leap_list_expires;
+  state_ = news ? ReferenceState::no_time : news.error();
+  if (!news || !time_ || !estimate || news->at.oscillator != now.oscillator) return std::nullopt;
+  const UtcOffset own = UtcOffset::of(news->utc, news->leap, estimate->at(news->at.ticks, rates_),
+                                      rates_.real_per_cluster);
+  state_ = ReferenceState::unsynchronized;
+  if (!own.reasonable()) return std::nullopt;
+  state_ = news->state;
+  own_ = own;
+  return has(references_, self_) ? std::optional(UtcVote{era_.id, own}) : std::nullopt;
+}
+
+void UtcKeeper::on_vote(uint64_t from, const UtcVote& vote) {
+  if (!time_ || vote.era != era_.id || !has(references_, from) || !vote.offset.reasonable()) return;
+  const auto age = [now = time_->center()](const UtcOffset& offset) {
+    return abs(now - offset.at);
+  };
+  UtcOffset& last = votes_.try_emplace(from, vote.offset).first->second;
+  if (age(vote.offset) <= age(last)) last = vote.offset;
+  std::vector<UtcOffset> offsets;
+  for (const auto& [server, offset] : votes_) {
+    if (age(offset) <= kVoteLife) offsets.push_back(offset);
+  }
+  const RateRange& rate = rates_.real_per_cluster;
+  const ClusterTime now = time_->center();
+  const auto result = outvoted(offsets, references_.size(), rate);
+  if (!result) return;
+  if (!majority_agrees(offsets, references_.size(), now, rate)) {
+    // One of them lies, and what most last agreed on limits how far it can pull an edge.
+    keep(best_edges(*result, offset_, rate));
+    return;
+  }
+  agreed_ = now;
+  if (const Duration lasted = abs(now - edges_.since); lasted >= kTallyPeriod)
+    edges_ = {.since = now, .before = lasted < 2 * kTallyPeriod ? edges_.current : std::nullopt};
+  edges_.current = best_edges(*result, edges_.current, rate);
+  keep(best_edges(*edges_.current, edges_.before, rate));
+}
+
+void UtcKeeper::on_offset(uint64_t era, const std::optional<UtcOffset>& offset) {
+  if (era == era_.id && !references_.empty()) keep(offset);
+}
+
+void UtcKeeper::keep(const std::optional<UtcOffset>& offset) {
+  if (offset) keep_newest(offset_, offset, time_ ? time_->center() : offset->at);
+}
+
+std::optional<UtcOffset> UtcKeeper::at_present(const std::optional<UtcOffset>& offset) const {
+  return offset && time_ ? offset->moved(time_->center(), rates_.real_per_cluster) : offset;
+}
+
+std::optional<Duration> UtcKeeper::aim() const {
+  if (!offset_ || !time_ || !agreed_ || abs(time_->center() - *agreed_) > kFreshAim ||
+      offset_->half_width() > era_.refuse)
+    return std::nullopt;
+  return time_->center().time_since_epoch() + offset_->center();
+}
+
+UtcStatus UtcKeeper::status() const {
+  UtcStatus status{.offset = offset_ && offset_->known() ? at_present(offset_) : std::nullopt,
+                   .state = state_,
+                   .reference = at_present(own_),
+                   .leap_list_expires = leap_list_expires_};
+  if (!offset_ || !status.offset) return status;
+  status.age = std::max(status.offset->at - offset_->at, 0ns);
+  if (time_ && status.reference && status.reference->misses(*status.offset))
+    status.state = ReferenceState::outvoted;
+  return status;
+}
+
+}  // namespace sc

@@ -1,0 +1,72 @@
+#pragma once
+
+// Keeps one server's offset from UTC. Each reference sends its own offset to the anchors. They
+// outvote the wrong ones, and the other servers take the result from the replies to their polls.
+
+#include <map>
+#include <vector>
+
+#include "protocol/utc/status.h"
+
+namespace sc {
+
+// From a reference to the anchors.
+struct UtcVote {
+  uint64_t era = 0;
+  UtcOffset offset;
+
+  void fields(auto& visit) { visit(era, offset, later()); }
+};
+
+class UtcKeeper {
+ public:
+  explicit UtcKeeper(uint64_t self) : self_(self) {}
+
+  // The ids of the servers that the settings list. Taking one off withdraws the offset.
+  void set_references(std::vector<uint64_t> servers);
+  // Before each event, with the server's own span.
+  void advance(const Era& era, const std::optional<Span>& time);
+  // For offsets that may be from a time that the cluster never had.
+  void forget();
+
+  // `estimate` is the server's, on the oscillator of `now`. Returns what to send to the anchors.
+  std::optional<UtcVote> on_reference(const ReferenceNews& news,
+                                      const std::optional<Estimate>& estimate, const Instant& now);
+  void on_vote(uint64_t from, const UtcVote& vote);
+  // What another server has concluded.
+  void on_offset(uint64_t era, const std::optional<UtcOffset>& offset);
+
+  // Nothing, unless it is of this era.
+  std::optional<UtcOffset> offset(const Era& era) const {
+    return era == era_ ? offset_ : std::nullopt;
+  }
+  // The best guess at UTC for cluster time to lean toward, if most references have just agreed.
+  std::optional<Duration> aim() const;
+  UtcStatus status() const;
+
+ private:
+  // The best edges of the votes on which most references agreed.
+  struct AgreedEdges {
+    ClusterTime since;
+    std::optional<UtcOffset> current;
+    std::optional<UtcOffset> before;
+  };
+
+  void keep(const std::optional<UtcOffset>& offset);
+  std::optional<UtcOffset> at_present(const std::optional<UtcOffset>& offset) const;
+
+  uint64_t self_;
+  std::vector<uint64_t> references_;
+  Era era_;
+  Rates rates_;
+  std::optional<Span> time_;
+  std::map<uint64_t, UtcOffset> votes_;
+  AgreedEdges edges_;
+  std::optional<UtcOffset> offset_;
+  std::optional<ClusterTime> agreed_;  // when most votes last had a point in common
+  ReferenceState state_ = ReferenceState::none;
+  std::optional<UtcOffset> own_;
+  bool leap_list_expires_ = false;
+};
+
+}  // namespace sc

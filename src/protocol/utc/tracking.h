@@ -1,0 +1,28 @@
+#pragma once
+
+// What a reference works from: chronyd's reply, and the machine's clocks around it.
+
+#include "protocol/utc/offset.h"
+
+namespace sc {
+
+// What chronyd knows of the wall clock.
+struct Tracking {
+  Duration correction{};   // UTC, minus the wall clock
+  Duration bound{};        // on the error of that
+  UtcTime updated;         // when it last took a measurement
+  Duration interval{};     // between its last two
+  Duration leap{};         // the step of UTC that it announces for tonight
+  Duration last_offset{};  // by which it set its time back at that update
+  double gain = 0;         // of the clock if left alone, in seconds a second, which it takes off
+};
+
+// The wall clock, which was read at most `blur` before the counter.
+struct WallReading {
+  Duration wall{};
+  LocalTime counter;
+  Duration blur{};
+  Duration adjusted{};  // the wall clock minus the raw oscillator: all steps and slews so far
+};
+
+}  // namespace sc

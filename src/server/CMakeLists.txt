@@ -1,1 +1,0 @@
-spanclock_part(server spanclock_quorum spanclock_steering)

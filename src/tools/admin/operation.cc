@@ -1,0 +1,275 @@
+#include "tools/admin/operation.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/base/vectors.h"
+#include "common/wire/codec.h"
+
+namespace sc {
+namespace {
+
+// A server that is cut off says "pending" for ever, so even one that answers gets only this long.
+constexpr Duration kTurn = 500ms;
+// A recovery is tied to one server's ticket, so it stays with that server until it falls silent.
+constexpr Duration kRecoverySilence = 2s;
+// The second is for a steerer that crashed during the first.
+constexpr size_t kTransferTries = 2;
+
+Survey::Extent extent_of(const Goal& goal) {
+  if (std::holds_alternative<Recover>(goal)) return Survey::Extent::everyone;
+  const auto* look = std::get_if<Look>(&goal);
+  return look != nullptr ? look->extent : Survey::Extent::steerer;
+}
+
+// Nothing, unless the goal takes a ticket.
+std::optional<Word> word_of(const Goal& goal) {
+  if (const auto* recover = std::get_if<Recover>(&goal)) return recover->word;
+  return std::holds_alternative<Found>(goal) ? std::optional{Word::never_ran} : std::nullopt;
+}
+
+}  // namespace
+
+Operation::Operation(AdminTarget target, Goal goal, uint64_t random_seed, LocalTime now,
+                     Duration timeout)
+    : target_(std::move(target)),
+      goal_(std::move(goal)),
+      random_(random_seed),
+      deadline_(now + timeout),
+      survey_(target_.seeds, target_.known, extent_of(goal_), random_(), now) {}
+
+void Operation::refuse(std::string reason) {
+  result_ = tl::unexpected(AdminError{AdminError::Kind::refused, std::move(reason)});
+}
+
+void Operation::look_again(LocalTime now) {
+  asking_.reset();
+  survey_ = Survey(target_.seeds, target_.known, extent_of(goal_), random_(), now);
+}
+
+void Operation::on_packet(ByteView packet, LocalTime now, std::vector<Outgoing>& out) {
+  if (result_) return;
+  const auto reply = replies_.open(packet, target_.keys);
+  if (!reply) return;
+  if (asking_) {
+    if (reply->nonce == asking_->nonce) on_answer(*reply, now);
+  } else {
+    std::vector<AddressedRequest> requests;
+    survey_.on_reply(*reply, now, requests);
+    for (const auto& request : requests) send(request, out);
+    // Patience runs out only in `on_timer`, once the caller has handed over all that has arrived.
+    if (!survey_.complete()) return;
+  }
+  advance(now, out);
+}
+
+void Operation::on_timer(LocalTime now, std::vector<Outgoing>& out) {
+  advance(now, out);
+  if (result_ || now < deadline_) return;
+  if (std::holds_alternative<Look>(goal_) && survey_.finished(kNever)) {
+    result_ = survey_.view();
+  } else {
+    result_ = tl::unexpected(expiry());
+  }
+}
+
+LocalTime Operation::next_timer() const {
+  if (result_) return kNever;
+  return std::min(
+      deadline_, asking_ ? std::min(asking_->next_repeat, asking_->give_up) : survey_.next_timer());
+}
+
+void Operation::advance(LocalTime now, std::vector<Outgoing>& out) {
+  if (result_) return;
+  if (asking_ && now >= asking_->give_up) look_again(now);
+  if (!asking_ && survey_.finished(now)) on_surveyed(now);
+  if (result_) return;
+  std::vector<AddressedRequest> requests;
+  if (!asking_) {
+    survey_.on_timer(now, requests);
+  } else if (now >= asking_->next_repeat) {
+    asking_->next_repeat = now + asking_->pause;
+    asking_->pause = std::min(2 * asking_->pause, kAskAgainAfter);
+    for (const auto& request : asking_->requests) requests.push_back({asking_->server, request});
+  }
+  for (const auto& request : requests) send(request, out);
+}
+
+void Operation::on_surveyed(LocalTime now) {
+  const ClusterView& view = survey_.view();
+  target_.known = view.roster;
+  const std::vector<Ask> asks = asks_for(view);
+  if (result_) return;
+  if (const auto waits = summarize_waits(view); view.steerer() == nullptr && !waits.empty()) {
+    waiting_for_ = waits.front().wait.why;
+  }
+  if (asks.empty() || view.freshest() == nullptr) {
+    // An empty turn, as a pause before the next look.
+    begin_asking({}, {}, now);
+  } else {
+    asked_ = true;
+    begin_asking(survey_.address_of(view.freshest()->id), asks, now);
+  }
+}
+
+void Operation::begin_asking(const Address& server, const std::vector<Ask>& asks, LocalTime now) {
+  Asking asking{server, random_(), {}, now, now + (asks.empty() ? kAskAgainAfter : kTurn)};
+  for (const Ask& ask : asks) asking.requests.push_back({asking.nonce, ask});
+  asking_ = std::move(asking);
+}
+
+std::vector<Operation::Ask> Operation::asks_for(const ClusterView& view) {
+  if (const auto* add = std::get_if<AddMember>(&goal_)) return change_asks(*add, view);
+  if (const auto* remove = std::get_if<RemoveMember>(&goal_)) return change_asks(*remove, view);
+  if (const auto* transfer = std::get_if<Transfer>(&goal_)) return transfer_asks(*transfer, view);
+  if (std::holds_alternative<Found>(goal_) && view.steerer() == nullptr) return {};
+  if (word_of(goal_)) return {AskRecover{}};
+  if (const auto* settings = std::get_if<EditSettings>(&goal_)) {
+    Settings edited = view.roster.settings;
+    settings->edit(edited);
+    return change_asks(edited, view);
+  }
+  result_ = view;
+  return {};
+}
+
+std::vector<Operation::Ask> Operation::change_asks(const Change& change, const ClusterView& view) {
+  // The same request is repeated from turn to turn. A new id would be a new change to the steerer,
+  // so one that takes longer than a turn could never be confirmed.
+  if (std::exchange(change_epoch_, view.epoch()) != view.epoch()) change_.clear();
+  if (!change_.empty()) return change_;
+  const uint64_t id = random_();
+  for (Piece& piece : cut_into_pieces(encode(change))) {
+    change_.emplace_back(AskChange{id, view.roster.version, std::move(piece)});
+  }
+  return change_;
+}
+
+std::vector<Operation::Ask> Operation::transfer_asks(const Transfer& transfer,
+                                                     const ClusterView& view) {
+  const Member* steerer = view.steerer();
+  if (steerer == nullptr) return {};
+  if (first_steerer_ == 0) first_steerer_ = steerer->id();
+  // Done already, though the reply may have been lost. To ask again would move the steerer twice.
+  if (transfer.to != 0 ? steerer->id() == transfer.to : steerer->id() != first_steerer_) {
+    result_ = view;
+    return {};
+  }
+  // Each try that another server wins is a takeover, so they must not go on and on.
+  transfer_epochs_.insert(view.epoch());
+  if (transfer_epochs_.size() > kTransferTries) {
+    refuse(fmt::format(
+        "the chosen server lost the election, and {} steers; look for a slow disk or link",
+        steerer->name));
+    return {};
+  }
+  return {AskTransfer{transfer.to, view.epoch()}};
+}
+
+bool Operation::may_recover(Recover& recover, const RecoveryOffer& offer) {
+  if (!offer.needed && !(offer.stalled && ends_old_spans(recover.word))) return true;
+  if (recover.word == Word::hosts_gone_walls_right && offer.era != 0 &&
+      offer.era < recover.era_seen) {
+    refuse(fmt::format(
+        "the servers' disks hold era {}, but era {} has been seen from here, so they are "
+        "old copies; leave out --trust-wall-clocks",
+        offer.era, recover.era_seen));
+    return false;
+  }
+  const ClusterView& view = survey_.view();
+  if (offer.needed && !recover.down) recover.down = mapped(view.silent(), &Member::id);
+  std::vector<std::string> names;  // of the silent members that the operator's word doesn't cover
+  for (const Member& member : view.silent()) {
+    if (!recover.down || !has(*recover.down, member.id())) names.push_back(member.name);
+  }
+  if (!names.empty()) {
+    refuse(
+        fmt::format("no answer from {0}. A server that is only cut off may still give hosts the "
+                    "old time: reconnect it or, if it is down or has rebooted, add --down {0}",
+                    fmt::join(names, ",")));
+  } else if (offer.answering < view.statuses.size()) {
+    waiting_for_ = fmt::format("the servers that answer don't all hear each other ({} of {})",
+                               offer.answering, view.statuses.size());
+  }
+  return names.empty() && offer.answering >= view.statuses.size();
+}
+
+void Operation::on_offer(const RecoveryOffer& offer, LocalTime now) {
+  auto* recover = std::get_if<Recover>(&goal_);
+  if (recover != nullptr && !may_recover(*recover, offer)) return;
+  const auto* found = std::get_if<Found>(&goal_);
+  if (found != nullptr && found->ran_before && !offer.founded) {
+    refuse(
+        "this cluster has run before, so its servers' disks are old copies. They take the time "
+        "back from the hosts; if no host survived, run `spanclock recover --no-host-survived`");
+  } else if (const auto word = word_of(goal_); word && asking_) {
+    begin_asking(asking_->server, {AskRecover{offer.ticket, *word}}, now);
+    asking_->give_up = now + kRecoverySilence;
+  }
+}
+
+void Operation::on_answer(const AdminReply& reply, LocalTime now) {
+  if (!asking_) return;
+  if (const auto* offer = std::get_if<RecoveryOffer>(&reply.answer)) {
+    on_offer(*offer, now);
+    return;
+  }
+  if (word_of(goal_)) asking_->give_up = now + kRecoverySilence;
+  const auto* outcome = std::get_if<Outcome>(&reply.answer);
+  if (outcome == nullptr) return;
+  switch (outcome->kind) {
+    case Outcome::Kind::done:
+      if (std::holds_alternative<Transfer>(goal_)) {
+        asking_->give_up = now;  // it ends with a look that shows the successor
+      } else {
+        result_ = survey_.view();
+      }
+      break;
+    case Outcome::Kind::refused:
+      refuse(outcome->text);
+      break;
+    case Outcome::Kind::stale:
+      change_.clear();
+      asking_->give_up = asking_->next_repeat;
+      // With no steerer, another look would take a second to show the same servers.
+      if (std::holds_alternative<Recover>(goal_) && survey_.view().steerer() == nullptr) {
+        begin_asking(asking_->server, {AskRecover{}}, now);
+      }
+      break;
+    case Outcome::Kind::pending:
+      waiting_for_ = outcome->text;
+      break;
+  }
+}
+
+AdminError Operation::expiry() const {
+  if (!asked_ && !waiting_for_.empty()) {
+    return {AdminError::Kind::no_answer, "nothing was done: " + waiting_for_};
+  }
+  if (asked_) {
+    return {
+        AdminError::Kind::timed_out,
+        fmt::format("not confirmed in time{}{}. It may still take effect, and is safe to repeat",
+                    waiting_for_.empty() ? "" : ": ", waiting_for_)};
+  }
+  if (survey_.heard_any()) {
+    std::string text = "the servers that answer know no roster";
+    if (const auto wait = survey_.any_wait()) {
+      text +=
+          fmt::format(". After {} s, one says: {}; {}", wait->so_far / 1s, wait->why, wait->remedy);
+    }
+    return {AdminError::Kind::no_answer, text};
+  }
+  return {AdminError::Kind::no_answer,
+          "no server answers. They may be down or unreachable, or this key may not be theirs: "
+          "servers ignore a wrong key"};
+}
+
+void Operation::send(const AddressedRequest& request, std::vector<Outgoing>& out) const {
+  out.push_back(
+      {request.server.control(), seal(Channel::admin_request, target_.keys.cluster,
+                                      target_.keys.ring.front(), encode(request.request))});
+}
+
+}  // namespace sc

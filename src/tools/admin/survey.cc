@@ -1,0 +1,154 @@
+#include "tools/admin/survey.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "common/wire/codec.h"
+
+namespace sc {
+namespace {
+
+// How long after the last new answer a silent member counts as unreachable. "No steerer" is the
+// graver verdict, so it waits longer, and outlasts an ordinary takeover.
+constexpr Duration kPatience = 250ms;
+constexpr Duration kPatienceWithoutSteerer = 900ms;
+
+}  // namespace
+
+Survey::Survey(const std::vector<Address>& seeds, const Roster& known, Extent extent,
+               uint64_t first_nonce, LocalTime now)
+    : extent_(extent), first_nonce_(first_nonce), next_round_(now), last_news_(now) {
+  for (const Address& seed : seeds) add_contact(seed, 0);
+  std::vector<AddressedRequest> left_to_first_round;
+  adopt(known, left_to_first_round);
+}
+
+bool Survey::add_contact(const Address& address, ServerId server) {
+  const auto found = std::ranges::find(contacts_, address, &Contact::address);
+  if (found != contacts_.end()) return false;
+  contacts_.push_back({address, server});
+  return true;
+}
+
+void Survey::adopt(Roster roster, std::vector<AddressedRequest>& out) {
+  view_ = {std::move(roster)};
+  for (const Member& member : view_.roster.members) {
+    if (const auto answer = answers_.find(member.id()); answer != answers_.end()) {
+      view_.statuses[member.id()] = answer->second.status;
+      continue;
+    }
+    // The client doesn't know which site it stands in, so it tries both ways.
+    for (const Address& address : {member.address, member.wan_address}) {
+      if (add_contact(address, member.id())) ask(contacts_.size() - 1, AskStatus{}, out);
+    }
+  }
+}
+
+void Survey::ask(size_t contact, decltype(AdminRequest::ask) what,
+                 std::vector<AddressedRequest>& out) const {
+  out.push_back({contacts_[contact].address, {first_nonce_ + contact, std::move(what)}});
+}
+
+void Survey::ask_for_roster(std::vector<AddressedRequest>& out) const {
+  const Answer* source = best_informed();
+  if (source == nullptr || roster_current()) return;
+  const bool begun = assembling_version_ == source->status.roster_version;
+  for (const uint32_t index : begun ? assembly_.missing() : std::vector<uint32_t>{0}) {
+    ask(source->contact, AskRoster{index}, out);
+  }
+}
+
+void Survey::on_timer(LocalTime now, std::vector<AddressedRequest>& out) {
+  if (now < next_round_) return;
+  next_round_ = now + kAskAgainAfter;
+  const bool settled = roster_current() && view_.steerer() != nullptr;
+  if (!roster_current()) {
+    // A server that has died since it answered must not stay the only source of the roster.
+    std::erase_if(answers_, [&](const auto& entry) {
+      const bool silent = now - entry.second.heard > kPatienceWithoutSteerer;
+      if (silent) view_.statuses.erase(entry.first);
+      return silent;
+    });
+  }
+  for (size_t contact = 0; contact < contacts_.size(); ++contact) {
+    if (!settled || !answers_.contains(contacts_[contact].server)) ask(contact, AskStatus{}, out);
+  }
+  ask_for_roster(out);
+}
+
+void Survey::on_reply(const AdminReply& reply, LocalTime now, std::vector<AddressedRequest>& out) {
+  const uint64_t contact = reply.nonce - first_nonce_;
+  if (contact >= contacts_.size()) return;
+  if (const auto* status = std::get_if<ServerStatus>(&reply.answer)) {
+    on_status(*status, contact, now, out);
+  } else if (const auto* page = std::get_if<RosterPage>(&reply.answer)) {
+    on_page(*page, now, out);
+  }
+}
+
+void Survey::on_status(const ServerStatus& status, size_t contact, LocalTime now,
+                       std::vector<AddressedRequest>& out) {
+  const Answer* before = best_informed();
+  const uint64_t wanted = before != nullptr ? before->status.roster_version : 0;
+  contacts_[contact].server = status.id;
+  const auto [entry, first] = answers_.try_emplace(status.id, Answer{status, contact});
+  entry->second.status = status;
+  entry->second.heard = now;
+  if (first) last_news_ = now;
+  if (view_.roster.find(status.id) != nullptr) view_.statuses[status.id] = status;
+  if (best_informed() == &entry->second && status.roster_version != wanted) ask_for_roster(out);
+}
+
+void Survey::on_page(const RosterPage& page, LocalTime now, std::vector<AddressedRequest>& out) {
+  const Answer* source = best_informed();
+  if (source == nullptr || roster_current() || page.version != source->status.roster_version)
+    return;
+  const bool first = std::exchange(assembling_version_, page.version) != page.version;
+  if (first) assembly_ = {};
+  assembly_.add(page.piece);
+  if (!assembly_.complete()) {
+    if (first) ask_for_roster(out);
+    return;
+  }
+  assembling_version_ = 0;
+  if (auto roster = decode<Roster>(assembly_.whole())) {
+    last_news_ = now;
+    adopt(std::move(*roster), out);
+  }
+}
+
+const Survey::Answer* Survey::best_informed() const {
+  const auto best = std::ranges::max_element(answers_, {}, [](const auto& entry) {
+    const ServerStatus& status = entry.second.status;
+    return std::tuple{status.roster_version != 0, status.epoch,
+                      status.standing == Standing::steering, status.roster_version};
+  });
+  return best == answers_.end() || best->second.status.roster_version == 0 ? nullptr
+                                                                           : &best->second;
+}
+
+std::optional<Wait> Survey::any_wait() const {
+  for (const auto& [server, answer] : answers_) {
+    if (answer.status.wait) return answer.status.wait;
+  }
+  return std::nullopt;
+}
+
+bool Survey::roster_current() const {
+  const Answer* source = best_informed();
+  return source != nullptr && source->status.roster_version == view_.roster.version;
+}
+
+bool Survey::complete() const {
+  // Servers that have rebooted may have been waiting to hear from anyone, and now hold an election.
+  if (view_.steerer() == nullptr) return false;
+  return roster_current() &&
+         (view_.statuses.size() == view_.roster.members.size() || extent_ == Extent::steerer);
+}
+
+bool Survey::finished(LocalTime now) const {
+  const Duration patience = view_.steerer() != nullptr ? kPatience : kPatienceWithoutSteerer;
+  return complete() || (roster_current() && now - last_news_ >= patience);
+}
+
+}  // namespace sc

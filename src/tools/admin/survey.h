@@ -1,0 +1,83 @@
+#pragma once
+
+// Finds the newest roster from any one server, and asks all its members for their status at once.
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "protocol/quorum/admin.h"
+#include "tools/admin/view.h"
+
+namespace sc {
+
+// Between repeats of a request that has no final answer.
+inline constexpr Duration kAskAgainAfter = 75ms;
+
+struct AddressedRequest {
+  Address server;  // the request goes to its control port
+  AdminRequest request;
+};
+
+class Survey {
+ public:
+  enum class Extent : uint8_t {
+    everyone,  // waits briefly for each member
+    steerer,   // ends as soon as a majority names one
+  };
+
+  // `known`, if its version is still current, spares fetching it. Nonces count up from the first.
+  Survey(const std::vector<Address>& seeds, const Roster& known, Extent extent,
+         uint64_t first_nonce, LocalTime now);
+
+  void on_timer(LocalTime now, std::vector<AddressedRequest>& out);
+  void on_reply(const AdminReply& reply, LocalTime now, std::vector<AddressedRequest>& out);
+  LocalTime next_timer() const { return next_round_; }
+
+  // Whether all that the extent asks for has come.
+  bool complete() const;
+  // That, or the rest is overdue. Never true while no server has given a roster.
+  bool finished(LocalTime now) const;
+  bool heard_any() const { return !answers_.empty(); }
+  // What one of those that answered waits for.
+  std::optional<Wait> any_wait() const;
+  const ClusterView& view() const { return view_; }
+  // Where a member of `view().statuses` answered.
+  Address address_of(ServerId server) const {
+    return contacts_[answers_.at(server).contact].address;
+  }
+
+ private:
+  struct Contact {
+    Address address;
+    ServerId server = 0;  // 0: not known yet
+  };
+  struct Answer {
+    ServerStatus status;
+    size_t contact = 0;
+    LocalTime heard;
+  };
+
+  bool add_contact(const Address& address, ServerId server);
+  void adopt(Roster roster, std::vector<AddressedRequest>& out);
+  void ask(size_t contact, decltype(AdminRequest::ask) what,
+           std::vector<AddressedRequest>& out) const;
+  void ask_for_roster(std::vector<AddressedRequest>& out) const;
+  void on_status(const ServerStatus& status, size_t contact, LocalTime now,
+                 std::vector<AddressedRequest>& out);
+  void on_page(const RosterPage& page, LocalTime now, std::vector<AddressedRequest>& out);
+  const Answer* best_informed() const;
+  bool roster_current() const;
+
+  Extent extent_;
+  uint64_t first_nonce_;
+  std::vector<Contact> contacts_;
+  std::map<ServerId, Answer> answers_;  // also of servers that are no members
+  ClusterView view_;
+  uint64_t assembling_version_ = 0;
+  Assembly assembly_;
+  LocalTime next_round_;
+  LocalTime last_news_;
+};
+
+}  // namespace sc

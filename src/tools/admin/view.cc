@@ -1,0 +1,320 @@
+#include "tools/admin/view.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "common/base/vectors.h"
+#include "tools/admin/text.h"
+#include "tools/admin/utc.h"
+
+namespace sc {
+namespace {
+
+void add_server(Serving& sum, const ServerStatus* status, Scope scope, ScopeId id) {
+  ++sum.servers;
+  const auto time = status != nullptr ? time_in(*status, scope) : std::nullopt;
+  if (!time || time->id != id) return;
+  ++sum.serving;
+  if (time->span.half_width() > sum.half_width) {
+    sum.half_width = time->span.half_width();
+    sum.parts = time->parts;
+  }
+}
+
+ScopeSummary summarize_scope(const ClusterView& view, Scope kind, const Region& scope) {
+  ScopeSummary summary{{}, kind, scope.name, scope.sites};
+  for (const Member& member : view.roster.members) {
+    if (has(scope.sites, member.site) && view.roster.gives_time(member.site_id()))
+      add_server(summary, view.status_of(member.id()), kind, id_of(scope.name));
+  }
+  return summary;
+}
+
+void add_site_warnings(const SiteSummary& site, const Era& era,
+                       std::vector<std::string>& warnings) {
+  if (site.half_width >= kPromisedHalfWidth) {
+    warnings.push_back(fmt::format("site {} is wider than the promised 5 ms: {}", site.name,
+                                   cause_text(named_parts(site.parts), era)));
+  } else if (const std::string left = recovery_text(site.parts, era); !left.empty()) {
+    warnings.push_back(fmt::format("in site {}, {}", site.name, left));
+  }
+  if (site.unmasked) return;
+  if (site.serving == 1) {
+    warnings.push_back(fmt::format(
+        "site {} gives no time, since only one of its servers has any, and it takes two",
+        site.name));
+  } else if (site.serving == 2) {
+    warnings.push_back(fmt::format(
+        "site {} gives time from only two servers, and none if either stops or has a bad clock",
+        site.name));
+  }
+}
+
+// Only what the warnings about cluster time leave unsaid.
+void add_scope_warnings(const ClusterView& view, std::vector<std::string>& warnings) {
+  const auto sites = summarize_sites(view);
+  for (const ScopeSummary& scope : summarize_scopes(view)) {
+    Serving cluster;
+    for (const SiteSummary& site : sites) {
+      if (!has(scope.sites, site.name)) continue;
+      cluster.serving += site.serving;
+      cluster.half_width = std::max(cluster.half_width, site.half_width);
+    }
+    const std::string name = fmt::format("the scope of {} {}", name_of(scope.kind), scope.name);
+    if (scope.serving == 0 && cluster.serving > 0) {
+      warnings.push_back(name + " has no time");
+    } else if (scope.serving < cluster.serving) {
+      warnings.push_back(fmt::format("{} server(s) give cluster time, but none in {}",
+                                     cluster.serving - scope.serving, name));
+    } else if (scope.half_width >= kPromisedHalfWidth && cluster.half_width < kPromisedHalfWidth) {
+      warnings.push_back(fmt::format("{} is wider than the promised 5 ms: {}", name,
+                                     cause_text(named_parts(scope.parts), view.era())));
+    }
+  }
+}
+
+void add_upgrade_warnings(const ClusterView& view, std::vector<std::string>& warnings) {
+  std::set<std::string> versions;
+  std::set<uint32_t> levels;
+  bool keys_differ = false;
+  for (const auto& [id, status] : view.statuses) {
+    versions.insert(status.version);
+    levels.insert(status.feature_level);
+    keys_differ = keys_differ || status.keys != view.statuses.begin()->second.keys;
+  }
+  if (versions.size() > 1) {
+    warnings.push_back(
+        fmt::format("servers run different versions: {}", fmt::join(versions, ", ")));
+  }
+  if (keys_differ) warnings.emplace_back("servers are at different steps of a rotation of keys");
+  if (view.statuses.size() == view.roster.members.size() && !levels.empty() &&
+      *levels.begin() > view.roster.settings.feature_level) {
+    warnings.push_back(
+        fmt::format("every server offers feature level {0}; once you won't roll back, run "
+                    "`spanclock settings set --feature-level {0}`",
+                    *levels.begin()));
+  }
+}
+
+// For when no server gives a reason of its own.
+Wait inferred_wait(const ClusterView& view) {
+  if (view.statuses.size() >= view.majority()) {
+    return {"no steerer has a majority yet", "nothing: an election takes under a second"};
+  }
+  return {fmt::format("only {} of {} servers answer, and a majority is {}", view.statuses.size(),
+                      view.roster.members.size(), view.majority()),
+          "start or reconnect the others; if they are gone for good, run `spanclock recover`"};
+}
+
+}  // namespace
+
+const ServerStatus* ClusterView::status_of(ServerId server) const {
+  const auto found = statuses.find(server);
+  return found == statuses.end() ? nullptr : &found->second;
+}
+
+bool ClusterView::serves(ServerId server) const {
+  const ServerStatus* status = status_of(server);
+  return status != nullptr && status->span && status->standing != Standing::catching_up;
+}
+
+std::vector<Member> ClusterView::silent() const {
+  std::vector<Member> members = roster.members;
+  std::erase_if(members, [this](const Member& member) { return answered(member.id()); });
+  return members;
+}
+
+const Member* ClusterView::steerer() const {
+  for (const auto& [id, status] : statuses) {
+    if (status.standing != Standing::steering) continue;
+    const auto agreeing = std::ranges::count_if(statuses, [&claim = status](const auto& other) {
+      return other.second.steerer == claim.id && other.second.epoch == claim.epoch;
+    });
+    if (static_cast<size_t>(agreeing) >= majority()) return roster.find(id);
+  }
+  return nullptr;
+}
+
+Epoch ClusterView::epoch() const {
+  const ServerStatus* status = freshest();
+  return status != nullptr ? status->epoch : 0;
+}
+
+double ClusterView::drift_bound_ppm() const {
+  const ServerStatus* status = freshest();
+  return status != nullptr && status->era.id != 0
+             ? sc::drift_bound_ppm(status->era.oscillator_ppm, status->era.slew_ppm)
+             : sc::drift_bound_ppm(roster.settings.oscillator_ppm, roster.settings.slew_ppm);
+}
+
+const ServerStatus* ClusterView::freshest() const {
+  if (const Member* leader = steerer()) return status_of(leader->id());
+  const auto best = std::ranges::max_element(statuses, {}, [](const auto& entry) {
+    return std::tuple{entry.second.epoch, entry.second.era.id};
+  });
+  return best == statuses.end() ? nullptr : &best->second;
+}
+
+Era ClusterView::era() const {
+  const ServerStatus* status = freshest();
+  return status != nullptr ? status->era : Era{};
+}
+
+std::vector<const Member*> ClusterView::anchors_of(SiteId site) const {
+  std::vector<const Member*> anchors;
+  const ServerStatus* status = freshest();
+  if (status == nullptr) return anchors;
+  for (const SiteAnchor& pinned : status->anchors) {
+    const Member* member = pinned.site == site ? roster.find(pinned.anchor) : nullptr;
+    if (member != nullptr) anchors.push_back(member);
+  }
+  return anchors;
+}
+
+const Member* ClusterView::anchor_of(SiteId site) const {
+  const auto anchors = anchors_of(site);
+  return anchors.empty() ? nullptr : anchors.front();
+}
+
+bool ClusterView::is_anchor(const Member& member) const {
+  return has(anchors_of(member.site_id()), &member);
+}
+
+std::set<std::string> sites_of(const Roster& roster) {
+  const Settings& settings = roster.settings;
+  std::set<std::string> sites(settings.host_sites.begin(), settings.host_sites.end());
+  for (const Member& member : roster.members) sites.insert(member.site);
+  for (const Place& place : settings.places) sites.insert(place.site);
+  for (const DeclaredFloor& floor : settings.floors) sites.insert({floor.site_a, floor.site_b});
+  for (const Region& region : settings.regions)
+    sites.insert(region.sites.begin(), region.sites.end());
+  return sites;
+}
+
+std::optional<ScopeStatus> time_in(const ServerStatus& status, Scope scope) {
+  if (scope == Scope::cluster && status.span)
+    return ScopeStatus{scope, kClusterScope, *status.span, status.parts};
+  const auto found = std::ranges::find(status.scopes, scope, &ScopeStatus::scope);
+  return found != status.scopes.end() ? std::optional(*found) : std::nullopt;
+}
+
+std::vector<ScopeSummary> summarize_scopes(const ClusterView& view) {
+  auto scopes = mapped(view.roster.settings.regions, [&](const Region& region) {
+    return summarize_scope(view, Scope::region, region);
+  });
+  for (const std::string& site : sites_of(view.roster)) {
+    scopes.push_back(summarize_scope(view, Scope::site, {site, {site}}));
+  }
+  std::erase_if(scopes, [](const ScopeSummary& scope) { return scope.servers == 0; });
+  return scopes;
+}
+
+std::vector<SiteSummary> summarize_sites(const ClusterView& view) {
+  std::map<std::string, SiteSummary> by_name;
+  for (const Member& member : view.roster.members) {
+    SiteSummary& site = by_name[member.site];
+    if (site.servers == 0) {
+      site.name = member.site;
+      site.anchors = view.anchors_of(member.site_id());
+      site.unmasked = view.roster.sources_needed(member.site_id()) == 1;
+      site.votes_only = !view.roster.gives_time(member.site_id());
+    }
+    add_server(site, site.votes_only ? nullptr : view.status_of(member.id()), Scope::cluster,
+               kClusterScope);
+  }
+  return mapped(by_name, [](const auto& entry) { return entry.second; });
+}
+
+std::vector<SitePair> measured_pairs(const ClusterView& view) {
+  std::map<std::pair<std::string, std::string>, Duration> best;
+  for (const auto& [id, status] : view.statuses) {
+    const Member* near = view.roster.find(id);
+    for (const SiteDistance& distance : status.distances) {
+      const auto far = std::ranges::find(view.roster.members, distance.site, &Member::site_id);
+      if (near == nullptr || far == view.roster.members.end() || near->site == far->site) continue;
+      Duration& least =
+          best.try_emplace(std::minmax(near->site, far->site), distance.round_trip).first->second;
+      least = std::min(least, distance.round_trip);
+    }
+  }
+  std::vector<SitePair> pairs;
+  pairs.reserve(best.size());
+  for (const auto& [sites, round_trip] : best) {
+    pairs.push_back({sites.first, sites.second, round_trip,
+                     view.roster.settings.floor(id_of(sites.first), id_of(sites.second))});
+  }
+  std::ranges::sort(pairs, std::greater{}, &SitePair::least_half_width);
+  return pairs;
+}
+
+std::vector<SharedWait> summarize_waits(const ClusterView& view) {
+  std::vector<SharedWait> waits;
+  for (const Member& member : view.roster.members) {
+    const ServerStatus* status = view.status_of(member.id());
+    if (status == nullptr || !status->wait) continue;
+    const Wait& wait = *status->wait;
+    auto shared = std::ranges::find(waits, wait.why, [](const auto& w) { return w.wait.why; });
+    if (shared == waits.end()) shared = waits.insert(waits.end(), {wait});
+    shared->wait.so_far = std::max(shared->wait.so_far, wait.so_far);
+    shared->servers.push_back(member.name);
+  }
+  if (waits.empty() && view.steerer() == nullptr) waits.push_back({inferred_wait(view)});
+  if (view.steerer() != nullptr && !view.roster.any_site_gives_time()) {
+    waits.push_back({{"no site gives time, since none has two servers",
+                      "add a server to a site or, to believe a single server, run `spanclock "
+                      "settings set --unmasked-site SITE`"}});
+  }
+  return waits;
+}
+
+std::vector<std::string> source_warnings(const Roster& roster) {
+  std::vector<std::string> warnings;
+  for (const SiteSummary& site : summarize_sites({roster})) {
+    if (site.votes_only) {
+      warnings.push_back(fmt::format(
+          "site {} has one server, which only votes: its hosts use another site, and it has no "
+          "scope; give it three servers, or declare it with --unmasked-site",
+          site.name));
+    } else if (site.unmasked) {
+      warnings.push_back(fmt::format(
+          "site {} is unmasked: the whole cluster trusts {}, so a bad clock there can put any "
+          "stamps out of order{}",
+          site.name, site.servers == 1 ? "its server" : "each of its servers",
+          site.servers == 1 ? "" : "; withdraw that with --no-unmasked-site"));
+    }
+  }
+  return warnings;
+}
+
+std::vector<std::string> summarize_warnings(const ClusterView& view) {
+  std::vector<std::string> warnings;
+  for (const Member& member : view.roster.members) {
+    const ServerStatus* status = view.status_of(member.id());
+    if (status == nullptr || status->alarms == 0) continue;
+    warnings.push_back(fmt::format("{} has raised {} alarm(s) since it started: see its log",
+                                   member.name, status->alarms));
+  }
+  if (const auto silent = mapped(view.silent(), &Member::name); !silent.empty())
+    warnings.push_back(fmt::format("no answer from {}", fmt::join(silent, ", ")));
+  for (const SiteSummary& site : summarize_sites(view))
+    add_site_warnings(site, view.era(), warnings);
+  std::ranges::move(source_warnings(view.roster), std::back_inserter(warnings));
+  add_scope_warnings(view, warnings);
+  add_upgrade_warnings(view, warnings);
+  std::ranges::move(utc_warnings(view), std::back_inserter(warnings));
+  return warnings;
+}
+
+const char* name_of(Scope scope) {
+  return std::array{"cluster", "region", "site"}.at(static_cast<size_t>(scope));
+}
+
+const char* name_of(Standing standing) {
+  constexpr std::array kNames{"catching_up", "following", "candidate", "steering", "removed"};
+  const auto index = static_cast<size_t>(standing);
+  return index < kNames.size() ? kNames.at(index) : "unknown";
+}
+
+}  // namespace sc

@@ -1,0 +1,200 @@
+#include "tools/fleet/census.h"
+
+#include <algorithm>
+#include <bitset>
+#include <map>
+#include <unordered_map>
+
+#include "tools/fleet/caller.h"
+
+namespace sc {
+namespace {
+
+using Time = FleetCaller::Time;
+using Answer = FleetCaller::Answer;
+
+constexpr int kQueueBytes = 1 << 20;
+// A listing that outgrows one page is fetched in this many ranges of ids at once.
+constexpr uint64_t kRanges = 64;
+// One server's word is enough for these, however old. Servers differ on the first two during a
+// rotation or an upgrade, and only one that hears both of two hosts can see the last.
+constexpr Troubles kByAnyServer{Trouble::old_key, Trouble::old_version, Trouble::duplicate};
+
+Result<FleetCaller> open_caller(const CensusTarget& target) {
+  auto socket = target.socket;
+  if (!socket) {
+    UdpSocket opened = TRY(UdpSocket::open(kAnyAddress, {.receive_bytes = kQueueBytes}));
+    socket = std::make_shared<UdpSocket>(std::move(opened));
+  }
+  return FleetCaller(std::move(socket), target.keys, target.servers,
+                     std::chrono::steady_clock::now() + target.timeout);
+}
+
+std::vector<std::string> unanswered(const FleetCaller& caller, const CensusTarget& target) {
+  std::vector<std::string> names;
+  for (size_t n = 0; n < target.servers.size(); ++n) {
+    if (!caller.answered(n)) names.push_back(target.servers[n].name);
+  }
+  return names;
+}
+
+using TakeVerdict = std::function<void(uint64_t host, const HostVerdict&, Time received)>;
+
+// Asks one server about each of `hosts`, which must outlive the caller's run.
+void ask_verdicts(FleetCaller& caller, size_t server, std::span<const uint64_t> hosts, bool forget,
+                  const TakeVerdict& take) {
+  while (!hosts.empty()) {
+    const auto some = hosts.first(std::min(hosts.size(), kMostAskedHosts));
+    hosts = hosts.subspan(some.size());
+    caller.ask(server, AskVerdicts{{some.begin(), some.end()}, forget},
+               [some, take](Answer& answer, Time received) {
+                 const auto& verdicts = std::get<Verdicts>(answer).hosts;
+                 for (size_t n = 0; n < std::min(some.size(), verdicts.size()); ++n) {
+                   if (const auto& verdict = verdicts[n]) take(some[n], *verdict, received);
+                 }
+               });
+  }
+}
+
+void ask_to_forget(FleetCaller& caller, size_t server, std::span<const uint64_t> hosts) {
+  ask_verdicts(caller, server, hosts, /*forget=*/true, [](const auto&... /*verdict*/) {});
+}
+
+class CensusTaker {
+ public:
+  CensusTaker(FleetCaller caller, const CensusTarget& target, bool all)
+      : caller_(std::move(caller)), target_(&target), all_(all) {}
+
+  Census take() {
+    for (size_t server = 0; server < target_->servers.size(); ++server) {
+      ask_spreads(server);
+      list(server, {.all = all_}, /*split=*/true);
+    }
+    caller_.run();
+    cross_check_troubles();
+    forget_where_hosts_have_left();
+    return finish();
+  }
+
+ private:
+  struct Host {
+    HostRecord record;
+    Time heard = Time::min();
+    size_t freshest = 0;  // the server that heard it then
+    std::bitset<kMostServers> silent_at;
+    Troubles anywhere;
+
+    // Returns whether this is the freshest word.
+    bool hear(size_t server, const HostVerdict& verdict, Time received) {
+      if (verdict.troubles.has(Trouble::silent)) silent_at.set(server);
+      anywhere.take(verdict.troubles, kByAnyServer);
+      if (received - verdict.age <= heard) return false;
+      heard = received - verdict.age;
+      freshest = server;
+      record.verdict = verdict;
+      return true;
+    }
+  };
+
+  void ask_spreads(size_t server) {
+    caller_.ask(server, AskSpreads{}, [this, server](Answer& answer, Time /*received*/) {
+      const auto& [sites, full] = std::get<Spreads>(answer);
+      if (full) census_.full.push_back(target_->servers[server].name);
+      for (const Spread& spread : sites) {
+        spreads_.try_emplace(spread.site, spread).first->second.widen_to(spread);
+      }
+    });
+  }
+
+  void list(size_t server, const AskHosts& range, bool split) {
+    caller_.ask(server, range, [=, this](Answer& answer, Time received) {
+      auto& [records, next] = std::get<HostPage>(answer);
+      for (HostRecord& record : records) {
+        Host& host = hosts_[record.last.card.id];
+        if (host.hear(server, record.verdict, received)) host.record.last = std::move(record.last);
+      }
+      if (!next || *next <= range.first || *next > range.last) return;
+      uint64_t first = *next;
+      const uint64_t step = split ? (range.last - first) / kRanges : 0;
+      for (uint64_t n = 1; step > 0 && n < kRanges; ++n, first += step) {
+        list(server, {first, first + step - 1, all_}, /*split=*/false);
+      }
+      list(server, {first, range.last, all_}, /*split=*/false);
+    });
+  }
+
+  // A server at which a host is well has not listed it.
+  void cross_check_troubles() {
+    std::vector<uint64_t> in_trouble;
+    for (const auto& [id, host] : hosts_) {
+      if (host.record.verdict.troubles.any()) in_trouble.push_back(id);
+    }
+    for (size_t server = 0; server < target_->servers.size(); ++server) {
+      ask_verdicts(caller_, server, in_trouble, /*forget=*/false,
+                   [this, server](uint64_t id, const HostVerdict& verdict, Time received) {
+                     hosts_.at(id).hear(server, verdict, received);
+                   });
+    }
+    caller_.run();
+  }
+
+  // The server with the freshest card always keeps it. A dead host may fall silent there too
+  // before the request arrives, and would then be on no list at all.
+  void forget_where_hosts_have_left() {
+    std::vector<std::vector<uint64_t>> left(target_->servers.size());
+    for (const auto& [id, host] : hosts_) {
+      if (host.record.verdict.troubles.has(Trouble::silent) ||
+          host.anywhere.has(Trouble::duplicate))
+        continue;
+      for (size_t server = 0; server < left.size(); ++server) {
+        if (host.silent_at[server] && server != host.freshest) left[server].push_back(id);
+      }
+    }
+    for (size_t server = 0; server < left.size(); ++server) {
+      ask_to_forget(caller_, server, left[server]);
+    }
+    caller_.run();
+  }
+
+  Census finish() {
+    for (auto& [id, host] : hosts_) {
+      Troubles& troubles = host.record.verdict.troubles;
+      troubles.take(host.anywhere, kByAnyServer);
+      if (all_ || troubles.any()) census_.hosts.push_back(std::move(host.record));
+    }
+    std::ranges::sort(census_.hosts, {}, [](const HostRecord& host) {
+      return std::tie(host.last.card.site, host.last.card.name, host.last.card.id);
+    });
+    for (const auto& [site, spread] : spreads_) census_.spreads.push_back(spread);
+    census_.unanswered = unanswered(caller_, *target_);
+    for (size_t server = 0; server < target_->servers.size(); ++server) {
+      if (caller_.answered(server)) census_.sites.insert(target_->servers[server].site);
+    }
+    return std::move(census_);
+  }
+
+  FleetCaller caller_;
+  const CensusTarget* target_;
+  bool all_;
+  std::unordered_map<uint64_t, Host> hosts_;
+  std::map<SiteId, Spread> spreads_;
+  Census census_;
+};
+
+}  // namespace
+
+Result<Census> take_census(const CensusTarget& target, bool all) {
+  return open_caller(target).map(
+      [&](FleetCaller caller) { return CensusTaker(std::move(caller), target, all).take(); });
+}
+
+Result<std::vector<std::string>> forget_hosts(const CensusTarget& target,
+                                              const std::vector<uint64_t>& hosts) {
+  FleetCaller caller = TRY(open_caller(target));
+  for (size_t server = 0; server < target.servers.size(); ++server)
+    ask_to_forget(caller, server, hosts);
+  caller.run();
+  return unanswered(caller, target);
+}
+
+}  // namespace sc

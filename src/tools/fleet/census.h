@@ -1,0 +1,41 @@
+#pragma once
+
+// Puts together what all servers know of hosts. A host tells only the servers that it asks, and may
+// move to others, so a server's own "silent" is a mere suspicion: the freshest card anywhere
+// counts.
+
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/base/result.h"
+#include "common/wire/keys.h"
+#include "platform/os/udp.h"
+#include "tools/fleet/messages.h"
+
+namespace sc {
+
+struct Census {
+  std::vector<HostRecord> hosts;        // by site and name
+  std::vector<Spread> spreads;          // for each site, the most that any server says
+  std::vector<std::string> unanswered;  // servers, whose hosts may be missing or falsely silent
+  std::set<std::string> sites;          // in which some server answered
+  std::vector<std::string> full;        // servers that have had to turn hosts away
+};
+
+struct CensusTarget {
+  AdminKeys keys;
+  std::vector<Member> servers;
+  Duration timeout{};
+  std::shared_ptr<UdpSocket> socket;  // null: a new one
+};
+
+// Lists the hosts in trouble, or `all`. Servers that a host has left are told to forget it.
+Result<Census> take_census(const CensusTarget& target, bool all = false);
+
+// Has each server forget those of `hosts` that it may. Returns who didn't answer.
+Result<std::vector<std::string>> forget_hosts(const CensusTarget& target,
+                                              const std::vector<uint64_t>& hosts);
+
+}  // namespace sc

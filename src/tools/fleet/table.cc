@@ -1,0 +1,156 @@
+#include "tools/fleet/table.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+#include <map>
+
+#include "common/time/span.h"
+#include "common/wire/datagram.h"
+
+namespace sc {
+namespace {
+
+// What a reply's header, MAC and own fields leave for records.
+constexpr size_t kPageBytes = kLargestDatagram - kHeaderSize - kMacSize - 32;
+// A millisecond or two of work, so that cards don't pile up behind one request.
+constexpr size_t kMostScanned = 16'384;
+
+bool silent(const HostCard& card, Duration age) {
+  return age > std::max<Duration>(kSilentAfter, card.poll_ms * 3ms + kCardPeriod);
+}
+
+Spread spread_of(SiteId site, std::vector<uint32_t>& widths) {
+  Spread spread{site, static_cast<uint32_t>(widths.size())};
+  for (size_t n = 0; n < Spread::kQuantiles.size(); ++n) {
+    const double rank = std::ceil(Spread::kQuantiles.at(n) * static_cast<double>(widths.size()));
+    const auto nth = widths.begin() + static_cast<ptrdiff_t>(rank) - 1;
+    std::ranges::nth_element(widths, nth);
+    spread.half_width_us.at(n) = *nth;
+  }
+  return spread;
+}
+
+}  // namespace
+
+void HostTable::Entry::note_run(const HostCard& card, Duration now) {
+  const Duration since = now - displaced_at;
+  if (displaced != 0 && !silent(card, since)) {
+    // Any sooner, it may be the last card from before a restart, which was overtaken on its way.
+    duplicate |= card.run == displaced && since > kCardPeriod / 2;
+  } else if (card.run != last.card.run) {
+    displaced = last.card.run;
+    displaced_at = now;
+  }
+}
+
+void HostTable::add(Sighting sighting, Duration now) {
+  const uint64_t id = sighting.card.id;
+  if (hosts_.size() >= capacity_ && !hosts_.contains(id)) {
+    turned_away_ = now;
+    return;
+  }
+  const auto [host, is_new] = hosts_.try_emplace(id);
+  if (is_new) ids_.push_back(id);
+  Entry& entry = host->second;
+  entry.note_run(sighting.card, now);
+  entry.last = std::move(sighting);
+  entry.heard = now;
+}
+
+void HostTable::sort_ids() {
+  if (sorted_ids_ == ids_.size()) return;
+  const auto newcomers = ids_.begin() + static_cast<ptrdiff_t>(sorted_ids_);
+  std::sort(newcomers, ids_.end());
+  std::ranges::inplace_merge(ids_, newcomers);
+  ids_.erase(std::ranges::unique(ids_).begin(), ids_.end());
+  sorted_ids_ = ids_.size();
+}
+
+HostVerdict HostTable::judge(const Entry& entry, Duration now) const {
+  const HostCard& card = entry.last.card;
+  HostVerdict verdict{now - entry.heard};
+  Troubles& troubles = verdict.troubles;
+  troubles.add(Trouble::duplicate, entry.duplicate);
+  if (silent(card, verdict.age)) {
+    troubles.add(Trouble::silent);
+    return verdict;
+  }
+  const KeyStage keys = KeyStage::of(keys_.host_master);
+  troubles.add(Trouble::refusing, !entry.last.half_width);
+  troubles.add(Trouble::wide, card.wide || entry.last.half_width >= kPromisedHalfWidth);
+  troubles.add(Trouble::not_syncing, !card.syncing);
+  troubles.add(Trouble::doubtful, card.doubtful);
+  troubles.add(Trouble::old_key, entry.last.key < keys.sends_with || card.newest_key < keys.newest);
+  troubles.add(Trouble::old_version, strverscmp(card.version.c_str(), version_.c_str()) < 0);
+  return verdict;
+}
+
+HostPage HostTable::answer_to(const AskHosts& ask, Duration now) {
+  sort_ids();
+  HostPage page;
+  size_t bytes = 0;
+  size_t scanned = 0;
+  for (auto id = std::ranges::lower_bound(ids_, ask.first); id != ids_.end() && *id <= ask.last;
+       ++id) {
+    const auto host = hosts_.find(*id);
+    if (host == hosts_.end()) continue;
+    const HostVerdict verdict = judge(host->second, now);
+    std::optional<HostRecord> record;
+    if (ask.all || verdict.troubles.any()) {
+      record = {host->second.last, verdict};
+      bytes += encode(*record).size();
+    }
+    if (bytes > kPageBytes || ++scanned > kMostScanned) {
+      page.next = host->first;
+      break;
+    }
+    if (record) page.hosts.push_back(std::move(*record));
+  }
+  return page;
+}
+
+Verdicts HostTable::answer_to(const AskVerdicts& ask, Duration now) {
+  Verdicts verdicts;
+  for (const uint64_t id : ask.hosts) {
+    auto& verdict = verdicts.hosts.emplace_back();
+    const auto host = hosts_.find(id);
+    if (host == hosts_.end()) continue;
+    verdict = judge(host->second, now);
+    if (!ask.forget) continue;
+    // This server may have heard a twin that is now gone, and have yet to hear the survivor again.
+    host->second.displaced = 0;
+    if (verdict->troubles.forgettable()) hosts_.erase(host);
+  }
+  if (ids_.size() > 2 * hosts_.size()) {
+    sort_ids();
+    std::erase_if(ids_, [this](uint64_t id) { return !hosts_.contains(id); });
+    sorted_ids_ = ids_.size();
+  }
+  return verdicts;
+}
+
+std::optional<Bytes> HostTable::respond(ByteView packet, Duration now) {
+  const auto opened = open_sealed(packet, Channel::fleet_request, keys_.cluster, keys_.admin);
+  const auto request = opened ? decode<FleetRequest>(opened->body) : std::nullopt;
+  if (!opened || !request || request->server != self_) return std::nullopt;
+  FleetReply reply{request->nonce};
+  std::visit([&](const auto& ask) { reply.answer = answer_to(ask, now); }, request->ask);
+  return seal(Channel::fleet_reply, keys_.cluster, *opened->key, encode(reply));
+}
+
+void HostTable::measure(Duration now) {
+  std::map<SiteId, std::vector<uint32_t>> widths;
+  for (const auto& [id, entry] : hosts_) {
+    const Sighting& last = entry.last;
+    if (!last.half_width || silent(last.card, now - entry.heard)) continue;
+    const Duration width = std::clamp<Duration>(*last.half_width, 0s, 1h);
+    widths[last.site].push_back(std::chrono::ceil<std::chrono::microseconds>(width).count());
+  }
+  spreads_ = {.full = turned_away_ && now - *turned_away_ < kSilentAfter};
+  for (auto& [site, all] : widths) spreads_.sites.push_back(spread_of(site, all));
+  std::ranges::stable_sort(spreads_.sites, std::greater{}, &Spread::hosts);
+  spreads_.sites.resize(std::min(spreads_.sites.size(), kMostSpreads));
+}
+
+}  // namespace sc

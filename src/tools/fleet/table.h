@@ -1,0 +1,68 @@
+#pragma once
+
+// One server's memory of hosts: the last card of each. It owns no socket and reads no clock, and
+// every `now` is on one timeline that never goes back.
+
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "common/wire/keys.h"
+#include "tools/fleet/messages.h"
+
+namespace sc {
+
+inline constexpr size_t kMostHosts = size_t{1} << 20;
+// Or three of its polls and a card's period, if that is longer.
+inline constexpr Duration kSilentAfter = 20s;
+
+class HostTable {
+ public:
+  // Hosts are judged against the server's own `version` and keys.
+  HostTable(ServerId self, std::string version, ServerKeys keys, size_t capacity = kMostHosts)
+      : self_(self), version_(std::move(version)), keys_(std::move(keys)), capacity_(capacity) {}
+  void set_keys(ServerKeys keys) { keys_ = std::move(keys); }
+
+  // Once the table is full, a new host is turned away. A silent one is never dropped to make room.
+  void add(Sighting sighting, Duration now);
+  size_t size() const { return hosts_.size(); }
+
+  // The reply to an authentic request, or else nothing.
+  std::optional<Bytes> respond(ByteView packet, Duration now);
+
+  // Goes over all hosts, to have the answer to `AskSpreads` ready.
+  void measure(Duration now);
+
+ private:
+  struct Entry {
+    Sighting last;
+    Duration heard{};
+    // An earlier card's `run`, and when another took its place. An agent that was restarted is not
+    // heard again, so one that is has a twin.
+    uint16_t displaced = 0;
+    Duration displaced_at{};
+    bool duplicate = false;
+
+    void note_run(const HostCard& card, Duration now);
+  };
+
+  void sort_ids();
+  HostVerdict judge(const Entry& entry, Duration now) const;
+  HostPage answer_to(const AskHosts& ask, Duration now);
+  Verdicts answer_to(const AskVerdicts& ask, Duration now);
+  Spreads answer_to(const AskSpreads& /*ask*/, Duration /*now*/) const { return spreads_; }
+
+  ServerId self_;
+  std::string version_;
+  ServerKeys keys_;
+  size_t capacity_;
+  std::unordered_map<uint64_t, Entry> hosts_;
+  // A listing goes in the order of ids, so that it needs no state between its pages. They are put
+  // in order only then, since cards come far more often. Forgotten hosts' ids linger.
+  std::vector<uint64_t> ids_;
+  size_t sorted_ids_ = 0;
+  std::optional<Duration> turned_away_;
+  Spreads spreads_;
+};
+
+}  // namespace sc

@@ -1,0 +1,72 @@
+#include "tools/ledger/block.h"
+
+#include <algorithm>
+
+namespace sc::ledger {
+namespace {
+
+std::string_view from_line(const Block& block, uint32_t line) {
+  std::string_view text = block.text;
+  for (uint32_t i = 0; i < line; ++i) take_line(text);
+  return text;
+}
+
+}  // namespace
+
+void Source::find_line_end(std::string_view text) {
+  const size_t end = text.find_first_of("\r\n");
+  const size_t next = text.find_first_not_of('\r', end);
+  bare_carriage_returns = next != std::string_view::npos && text[next] != '\n';
+}
+
+void Source::end_lines_in_line_feeds(std::span<char> text) const {
+  if (bare_carriage_returns) std::ranges::replace(text, '\r', '\n');
+}
+
+Result<> Source::find_format(std::string_view& text, const FieldNames& names) {
+  std::string_view rest = text;
+  std::string_view first;
+  while (first.empty() && !rest.empty()) first = trimmed(take_line(rest));
+  if (text.substr(0, 64).find('\0') != std::string_view::npos)
+    return fail(
+        "this has NUL bytes, so it is not UTF-8 text. Save a UTF-16 file or a workbook as UTF-8 "
+        "CSV, and unpack "
+        "a compressed one");
+  if (first == "[" || (first.starts_with('[') && trimmed(first.substr(1)).starts_with('{')))
+    return fail(
+        "this is a JSON array. `jq -c '.[]'` turns it into one object a line; use jq 1.7 "
+        "or later, since older ones round 64-bit integers");
+  if (first.empty() || first.starts_with('{')) return {};
+  return take_csv_header(text, names).map([this](CsvHeader header) { csv = std::move(header); });
+}
+
+size_t Source::whole_records(std::string_view text) const {
+  return csv ? whole_csv_records(text, csv->separator) : text.rfind('\n') + 1;
+}
+
+Result<const Event*> BlockParser::next(const Source& source, std::string_view& text,
+                                       uint32_t& line) {
+  if (!source.csv) {
+    ++line;
+    return json_.event(take_line(text), builder_);
+  }
+  line += csv_.take(text, source.csv->separator);
+  return csv_.event(*source.csv, builder_);
+}
+
+Result<> BlockParser::located(std::string_view error, const Block& block, uint32_t line) {
+  std::string_view text = from_line(block, line);
+  const bool mixed = trimmed(take_line(text)).find('\r') != std::string_view::npos;
+  return fail("{}:{}: {}{}", block.source->name(), block.first_line + line, error,
+              mixed ? ". This line holds a bare carriage return, which ends a line only in a file "
+                      "whose first line ends in one"
+                    : "");
+}
+
+const Event* BlockParser::event_at(const Block& block, uint32_t line) {
+  std::string_view text = from_line(block, line);
+  builder_.start({block.index, line});
+  return next(*block.source, text, line).value_or(nullptr);
+}
+
+}  // namespace sc::ledger

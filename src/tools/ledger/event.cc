@@ -1,0 +1,193 @@
+#include "tools/ledger/event.h"
+
+#include <fmt/format.h>
+#include <sodium.h>
+#include <spanclock/spanclock.h>
+
+#include <algorithm>
+#include <charconv>
+#include <utility>
+
+namespace sc::ledger {
+namespace {
+
+constexpr char folded(char c) {
+  if (c == ' ' || c == '-') return '_';
+  return c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c;
+}
+
+Result<int64_t> parse_integer(std::string_view name, std::string_view text) {
+  const std::string_view digits =
+      text.substr(text.starts_with('+') && !text.starts_with("+-") ? 1 : 0);
+  int64_t value = 0;
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), value);
+  if (error == std::errc{} && end == digits.end()) [[likely]]
+    return value;
+  if (error == std::errc::result_out_of_range)
+    return fail("{} is {}, which does not fit in 64 bits", name, shown(text));
+  if (error == std::errc{} &&
+      text.find_first_not_of("0123456789.,eE+-", 1) == std::string_view::npos &&
+      text.find_first_of(".,eE") != std::string_view::npos)
+    return tl::unexpected(rounded_number(name, text));
+  return fail("{} is {}, but must be a whole number in plain digits", name, shown(text));
+}
+
+Result<int64_t> parse_commit_stamp(std::string_view name, std::string_view text) {
+  if (const auto time = time_of_id(text)) return *time;
+  return parse_integer(name, text).map_error([](const std::string& error) {
+    return error + ". An id from spanclock_next_id will do too, as text or as a UUID";
+  });
+}
+
+}  // namespace
+
+std::optional<int64_t> time_of_id(std::string_view text) {
+  spanclock_id id{};
+  if (std::array<char, SPANCLOCK_ID_TEXT_SIZE> form{}; text.size() == form.size() - 1) {
+    text.copy(form.data(), text.size());
+    if (spanclock_id_from_text(form.data(), &id) == SPANCLOCK_OK) return id.time_ns;
+  }
+  std::array<uint8_t, SPANCLOCK_UUID_SIZE> uuid{};
+  size_t size = 0;
+  if (text.size() >= 2 * uuid.size() &&
+      sodium_hex2bin(uuid.data(), uuid.size(), text.data(), text.size(), "-", &size, nullptr) ==
+          0 &&
+      size == uuid.size() && spanclock_id_from_uuid(uuid.data(), &id) == SPANCLOCK_OK)
+    return id.time_ns;
+  return std::nullopt;
+}
+
+std::string_view take_line(std::string_view& text) {
+  const std::string_view line = text.substr(0, text.find('\n'));
+  text.remove_prefix(std::min(text.size(), line.size() + 1));
+  return line;
+}
+
+std::string shown(std::string_view text) {
+  constexpr size_t kLongest = 60;
+  return fmt::format("{:?}{}", text.substr(0, kLongest), text.size() > kLongest ? "..." : "");
+}
+
+std::string rounded_number(std::string_view name, std::string_view text) {
+  return fmt::format(
+      "{} is {}, not a whole number in plain digits. A spreadsheet, or another program that holds "
+      "numbers as floating point, has probably rounded it. Go back to the original ledger, and "
+      "keep this field as text or as a 64-bit integer",
+      name, shown(text));
+}
+
+bool same_name(std::string_view a, std::string_view b) {
+  return !a.empty() && a.size() == b.size() &&
+         (a == b || std::ranges::equal(a, b, {}, folded, folded));
+}
+
+Field field_named(std::string_view name, const FieldNames& names) {
+  name = trimmed(name);
+  const auto* const found = std::ranges::find_if(
+      names, [name](std::string_view known) { return same_name(known, name); });
+  return static_cast<Field>(found - names.begin());
+}
+
+EventBuilder::EventBuilder(const Schema& schema) : schema_(&schema), origins_(schema.timescales) {
+  FieldNames later = names();
+  for (size_t field = 0; field < kOther; ++field)
+    namesakes_[field] = field_named(std::exchange(later[field], ""), later);
+}
+
+void EventBuilder::start(Location place) {
+  event_.stamp = {.place = place};
+  event_.after.clear();
+  given_ = 0;
+}
+
+Result<> EventBuilder::set(Field field, std::string_view text) {
+  text = trimmed(text);
+  if (text.empty()) return {};
+  for (; field != kOther; field = namesakes_[field]) {
+    if (holds_integer(field))
+      integers_[field] =
+          TRY((field == kStamp ? parse_commit_stamp : parse_integer)(names()[field], text));
+    if (field == kAfter) event_.after.push_back(text);
+    texts_[field] = text;
+    given_ |= 1U << field;
+  }
+  return {};
+}
+
+void EventBuilder::set_integer(Field field, int64_t value) {
+  integers_[field] = value;
+  given_ |= 1U << field;
+}
+
+Result<> EventBuilder::add_span(Scope scope, SpanFields fields, OriginNames& timescales) {
+  const Edges span{integers_[fields.earliest], integers_[fields.latest]};
+  if (span.earliest > span.latest)
+    return fail("{} ({}) is above {} ({}). Are they swapped, or has one lost digits?",
+                names()[fields.earliest], span.earliest, names()[fields.latest], span.latest);
+  if (timescales[scope])
+    return fail("{} and {} are spans in the same scope", names()[kEarliest],
+                names()[fields.earliest]);
+  event_.stamp.spans[scope] = span;
+  timescales[scope] = has(fields.timescale) ? texts_[fields.timescale] : "";
+  return {};
+}
+
+// spanclock_read_all gives zeros for a scope that the host lacks.
+Result<> EventBuilder::add_narrower_span(Scope scope, SpanFields fields, OriginNames& timescales) {
+  const auto blank = [this](Field field) { return !has(field) || integers_[field] == 0; };
+  if (blank(fields.earliest) && blank(fields.latest)) return {};
+  for (const Field field : {fields.earliest, fields.latest, fields.timescale})
+    if (!has(field))
+      return fail("this event has a span in a narrower scope, but no {}", names()[field]);
+  return add_span(scope, fields, timescales);
+}
+
+// A record with a commit stamp needs no span of its own.
+Result<> EventBuilder::take_edges_from_stamp() {
+  if (names()[kStamp].empty())
+    return fail(
+        "this event has no {}. If the field has another name, give it with --{}-field. "
+        "For commit stamps or ids, use --stamp-field",
+        names()[has(kEarliest) ? kLatest : kEarliest], has(kEarliest) ? "latest" : "earliest");
+  if (!has(kStamp)) return fail("this event has no {}", names()[kStamp]);
+  if (has(kEarliest) && has(kLatest)) return {};
+  const int64_t stamp = integers_[kStamp];
+  set_integer(kEarliest, names()[kEarliest].empty() ? stamp : earliest_behind(stamp));
+  set_integer(kLatest, stamp);
+  return {};
+}
+
+Result<const Event*> EventBuilder::finish() {
+  event_.id = has(kId) ? texts_[kId] : "";
+  event_.host = has(kHost) ? texts_[kHost] : "";
+  event_.names_timescale = has(kTimescale);
+  event_.seq = has(kSeq) ? std::optional(integers_[kSeq]) : std::nullopt;
+  if (!has(kEarliest) || !has(kLatest) || !names()[kStamp].empty()) TRY(take_edges_from_stamp());
+
+  OriginNames timescales;
+  const Scope scope = has(kTimescale) ? scope_of_timescale(texts_[kTimescale]) : Scope::cluster;
+  TRY(add_span(scope, {kEarliest, kLatest, kTimescale}, timescales));
+  if (has(kRegionEarliest) || has(kRegionLatest))
+    TRY(add_narrower_span(Scope::region, {kRegionEarliest, kRegionLatest, kRegionTimescale},
+                          timescales));
+  if (has(kSiteEarliest) || has(kSiteLatest))
+    TRY(add_narrower_span(Scope::site, {kSiteEarliest, kSiteLatest, kSiteTimescale}, timescales));
+  // It may be the main span's, and spans that name no timescale are all related.
+  for (const auto& [field, narrower] :
+       {std::pair{kRegionTimescale, Scope::region}, {kSiteTimescale, Scope::site}})
+    if (has(field) && !has(kTimescale) && !timescales[narrower] && !names()[kEarliest].empty())
+      return fail(
+          "this event has a {}, but no span in that scope. If it is the timescale of {}, give it "
+          "with --timescale-field",
+          names()[field], names()[kEarliest]);
+  event_.stamp.origin = TRY(origins_.origin(timescales));
+  if (has(kStamp)) event_.commit_stamp = {integers_[kStamp], event_.stamp.origin[scope]};
+
+  if (schema_->doubts.empty()) return &event_;
+  if (event_.host.empty())
+    return fail("this event has no {}, so the doubtful windows can't be applied", names()[kHost]);
+  schema_->doubts.widen(event_.host, names()[kEarliest].empty(), event_.stamp);
+  return &event_;
+}
+
+}  // namespace sc::ledger

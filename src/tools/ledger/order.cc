@@ -1,0 +1,281 @@
+#include "tools/ledger/order.h"
+
+#include <sodium.h>
+
+#include <bit>
+#include <deque>
+#include <future>
+#include <mutex>
+
+#include "tools/ledger/sorter.h"
+
+namespace sc::ledger {
+namespace {
+
+Claim claim_of(const std::optional<Stamp>& first, const Stamp& second, const Input& input) {
+  if (!first) return {.second = input.mention(second)};
+  const auto scope = narrowest_shared(first->origin, second.origin);
+  Claim claim{judge(*first, second), 0, input.mention(*first, scope), input.mention(second, scope),
+              scope};
+  if (!scope) return claim;
+  const int64_t start = std::max(claim.first->earliest, claim.second.earliest);
+  const int64_t end = std::min(claim.first->latest, claim.second.latest);
+  claim.distance_ns =
+      static_cast<uint64_t>(std::max(start, end)) - static_cast<uint64_t>(std::min(start, end));
+  return claim;
+}
+
+tl::unexpected<std::string> fail_as_twins(const Input& input, const Stamp& a, const Stamp& b,
+                                          std::string_view field, std::string_view advice = "") {
+  const Mention first = input.mention(a);
+  const Mention second = input.mention(b);
+  return fail("{}:{}: this event has the same {} as the one at {}:{}, but another span or stamp{}",
+              second.file, second.line, field, first.file, first.line, advice);
+}
+
+Result<uint64_t> check_by_file(Input& input, const Options& options, Scorecard& score) {
+  struct alignas(64) Pending {
+    std::vector<Stamp> stamps;
+  };
+  std::vector<Pending> pending(options.threads);
+  const Source* current = nullptr;
+  Chain chain;
+  return input.scan(
+      options.threads,
+      [&](unsigned worker, const Event& event) -> Result<> {
+        if (event.seq || !event.after.empty())
+          return fail("this event has {}, but the ledger's first events don't. Choose with --by",
+                      options.names[event.seq ? kSeq : kAfter]);
+        pending[worker].stamps.push_back(event.stamp);
+        return {};
+      },
+      [&](unsigned worker, const Source& source) {
+        if (std::exchange(current, &source) != &source) chain = {};
+        for (const Stamp& stamp : pending[worker].stamps) chain.add(stamp, score);
+        pending[worker].stamps.clear();
+      });
+}
+
+Result<uint64_t> check_by_seq(Input& input, const Options& options, Scorecard& score) {
+  Sorter sorter(options.threads, options.memory_bytes);
+  const uint64_t events =
+      TRY(input.scan(options.threads, [&](unsigned worker, const Event& event) -> Result<> {
+        if (!event.seq) return fail("this event has no {}", options.names[kSeq]);
+        return sorter.add(worker, {*event.seq, 0, event.stamp});
+      }));
+
+  Chain chain;
+  std::optional<Keyed> last;
+  const auto judged = sorter.drain([&](const Keyed& record) -> Result<> {
+    if (last && last->key == record.key) {
+      if (last->stamp.same_spans(record.stamp)) return {};
+      return fail_as_twins(input, last->stamp, record.stamp, options.names[kSeq],
+                           ". If each host numbers its own events, use --by file");
+    }
+    chain.add(record.stamp, score);
+    last = record;
+    return {};
+  });
+  return judged.map([&] { return events; });
+}
+
+// Each event comes out of the sorter just ahead of the references to it.
+Result<> judge_references(Sorter& sorter, const Input& input, const Options& options,
+                          Scorecard& score) {
+  std::optional<Keyed> named;
+  return sorter.drain([&](const Keyed& record) -> Result<> {
+    const bool same_id =
+        named && named->key == record.key && named->subkey / 2 == record.subkey / 2;
+    if (record.subkey % 2 == 1) {
+      const Stamp* first = same_id ? &named->stamp : nullptr;
+      score.add_claim(first ? judge(*first, record.stamp) : Verdict::unproved, first, record.stamp);
+      score.add_neighbours(first, record.stamp);
+    } else if (!same_id) {
+      named = record;
+    } else if (!named->stamp.same_spans(record.stamp)) {
+      return fail_as_twins(input, named->stamp, record.stamp, options.names[kId]);
+    }
+    return {};
+  });
+}
+
+// Events and references meet by sorting on 127 bits of the id's hash; the last bit marks a
+// reference. The hash also picks one of several sorters, which are merged side by side.
+Result<uint64_t> check_by_after(Input& input, const Options& options, Scorecard& score) {
+  const unsigned shards = std::min(options.threads, 8U);
+  std::deque<Sorter> sorters;
+  while (sorters.size() < shards)
+    sorters.emplace_back(options.threads, options.memory_bytes / shards);
+  std::array<uint8_t, crypto_shorthash_siphashx24_KEYBYTES> hash_key{};
+  randombytes_buf(hash_key.data(), hash_key.size());
+  const auto add = [&](unsigned worker, std::string_view id, uint64_t mark, const Stamp& stamp) {
+    std::array<uint8_t, crypto_shorthash_siphashx24_BYTES> hash{};
+    crypto_shorthash_siphashx24(hash.data(), reinterpret_cast<const uint8_t*>(id.data()), id.size(),
+                                hash_key.data());
+    const auto [high, low] = std::bit_cast<std::array<uint64_t, 2>>(hash);
+    return sorters[high % shards].add(worker, {static_cast<int64_t>(high), low << 1 | mark, stamp});
+  };
+
+  const auto take = [&](unsigned worker, const Event& event) -> Result<> {
+    if (event.id.empty()) return fail("this event has no {}", options.names[kId]);
+    for (const std::string_view id : event.after) {
+      if (id == event.id) return fail("{} claims to come after itself", shown(id));
+      TRY(add(worker, id, 1, event.stamp));
+    }
+    return add(worker, event.id, 0, event.stamp);
+  };
+  const uint64_t events = TRY(input.scan(options.threads, take));
+
+  std::vector<std::future<Result<Scorecard>>> parts;
+  parts.reserve(shards);
+  for (Sorter& sorter : sorters)
+    parts.push_back(std::async(std::launch::async, [&] {
+      Scorecard part(options.examples);
+      return judge_references(sorter, input, options, part).map([&] { return part; });
+    }));
+  for (auto& future : parts) {
+    const Scorecard part = TRY(future.get());
+    score.add(part);
+  }
+  return events;
+}
+
+Result<By> claimed_by(Input& input) {
+  By by = By::file;
+  const auto looked = input.look_ahead([&](const Event& event) {
+    if (event.seq) by = By::seq;
+    if (by == By::file && !event.after.empty()) by = By::after;
+  });
+  return looked.map([&] { return by; });
+}
+
+// If a narrower scope's edge is given as an edge or the stamp, the rest of its span comes with it.
+// Otherwise the times of two sites would be compared as if they had one timescale.
+void promote_named_scope(FieldNames& names) {
+  constexpr std::array kMain{kEarliest, kLatest, kTimescale};
+  for (const auto& narrower : {std::array{kRegionEarliest, kRegionLatest, kRegionTimescale},
+                               std::array{kSiteEarliest, kSiteLatest, kSiteTimescale}}) {
+    const auto is_edge = [&](Field role) {
+      return same_name(names[role], names[narrower[0]]) ||
+             same_name(names[role], names[narrower[1]]);
+    };
+    if (!is_edge(kEarliest) && !is_edge(kLatest) && !is_edge(kStamp)) continue;
+    for (size_t i = 0; i < kMain.size(); ++i) {
+      std::string name = std::exchange(names[narrower[i]], "");
+      if (names[kMain[i]] == usual_field_names()[kMain[i]]) names[kMain[i]] = std::move(name);
+    }
+  }
+}
+
+// A field that plays no part in the check can't be a reason to fail it.
+FieldNames names_for(std::optional<By> by, FieldNames names) {
+  // One field for both edges is a stamp, since no clock gives a span of no width.
+  if (same_name(names[kEarliest], names[kLatest])) {
+    names[kStamp] = names[kLatest];
+    for (const Field edge : {kEarliest, kLatest}) names[edge] = usual_field_names()[edge];
+  }
+  promote_named_scope(names);
+  // Stamps that were sorted by themselves would always rise.
+  if ((by && by != By::seq) || same_name(names[kSeq], names[kStamp])) names[kSeq].clear();
+  if (by && by != By::after) names[kAfter].clear();
+  return names;
+}
+
+// Leaves each event its commit stamp alone, as an instant.
+FieldNames without_spans(FieldNames names) {
+  for (const Field edge :
+       {kEarliest, kLatest, kRegionEarliest, kRegionLatest, kSiteEarliest, kSiteLatest})
+    names[edge].clear();
+  return names;
+}
+
+Verdict judge_serial(const CommitStamp& first, const CommitStamp& second) {
+  if (first.timescale != second.timescale) return Verdict::unrelated;
+  return judge(Edges{first.time, first.time}, Edges{second.time, second.time});
+}
+
+Result<Doubts> read_doubts(const Options& options) {
+  if (std::ranges::count(options.paths, "-") + std::ranges::count(options.doubtful_paths, "-") > 1)
+    return fail("standard input is needed twice, but can be read only once");
+  Doubts doubts;
+  Input input(options.doubtful_paths, {"", "host", "from_ns", "to_ns"});
+  const auto read = input.scan(1, [&](unsigned /*worker*/, const Event& window) -> Result<> {
+    if (window.host.empty()) return fail("this window has no host");
+    doubts.add(window.host, window.stamp.spans.cluster());
+    return {};
+  });
+  if (!read)
+    return fail("{}\nEach record of a --doubtful file has the fields host, from_ns and to_ns",
+                read.error());
+  return doubts;
+}
+
+}  // namespace
+
+Result<Findings> check_order(const Options& options) {
+  Doubts doubts = TRY(read_doubts(options));
+  const FieldNames names = names_for(options.by, options.names);
+  const bool serial = !names[kStamp].empty();
+  Input input(options.paths, serial ? without_spans(names) : names, std::move(doubts));
+  const By by = TRY(options.by ? *options.by : claimed_by(input));
+
+  constexpr std::array kChecks{check_by_seq, check_by_after, check_by_file};
+  Scorecard score(options.examples);  // NOLINT(misc-const-correctness): the check changes it
+  const uint64_t events = TRY(kChecks[static_cast<size_t>(by)](input, options, score));
+
+  Findings findings{.by = by,
+                    .serial = serial,
+                    .events = events,
+                    .files = options.paths.size(),
+                    .proved = score.count(Verdict::proved),
+                    .unproved = score.count(Verdict::unproved),
+                    .unrelated = score.count(Verdict::unrelated),
+                    .contradicted = score.count(Verdict::contradicted),
+                    .doubtful = input.doubtful(),
+                    .neighbours = score.neighbours()};
+  for (const auto& [first, second] : score.examples())
+    findings.examples.push_back(claim_of(first, second, input));
+  if (findings.neighbours.pairs > 0) return findings;
+  if (events == 0) return fail("the ledger has no events");
+  if (by == By::after) return fail("nothing to check: no event has {}", options.names[kAfter]);
+  return fail("nothing to check: {} one event",
+              by == By::seq ? "the ledger has only" : "no file has more than");
+}
+
+Result<Claim> check_pair(const Options& options, std::string_view first, std::string_view second) {
+  if (first == second) return fail("{} is given twice; name two events", shown(first));
+  Doubts doubts = TRY(read_doubts(options));
+  Input input(options.paths, names_for(By::file, options.names), std::move(doubts));
+  const std::array ids{first, second};
+  std::array<std::optional<Stamp>, 2> found;
+  std::array<std::optional<CommitStamp>, 2> commit_stamps;
+  std::optional<std::pair<Stamp, Stamp>> twins;
+  std::mutex mutex;
+  const uint64_t events =
+      TRY(input.scan(options.threads, [&](unsigned /*worker*/, const Event& event) -> Result<> {
+        if (event.id == first || event.id == second) {
+          const std::scoped_lock lock(mutex);
+          const size_t i = event.id == first ? 0 : 1;
+          if (!found[i]) {
+            found[i] = event.stamp;
+            commit_stamps[i] = event.commit_stamp;
+          }
+          if (!found[i]->same_spans(event.stamp) || commit_stamps[i] != event.commit_stamp)
+            twins = {*found[i], event.stamp};
+        }
+        return Result<>{};
+      }));
+  if (twins) return fail_as_twins(input, twins->first, twins->second, options.names[kId]);
+  for (const size_t i : {0, 1})
+    if (!found[i])
+      return fail("none of the {} events has the {} {}", events, options.names[kId], shown(ids[i]));
+  Claim claim = claim_of(found[0], *found[1], input);
+  if (commit_stamps[0]) {
+    claim.serial = judge_serial(*commit_stamps[0], *commit_stamps[1]);
+    claim.first->commit_stamp = commit_stamps[0]->time;
+    claim.second.commit_stamp = commit_stamps[1]->time;
+  }
+  return claim;
+}
+
+}  // namespace sc::ledger

@@ -1,0 +1,71 @@
+#pragma once
+
+// What stamps prove about the order of a ledger's events. One event provably came before another
+// only if its latest edge is below the other's earliest, in the narrowest scope that they share.
+//
+// Commit stamps have a serial order, that of their values. It is not their real order: commit wait
+// ties the two only for an event that starts after the other's wait has ended.
+
+#include <algorithm>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "tools/ledger/input.h"
+#include "tools/ledger/scorecard.h"
+
+namespace sc::ledger {
+
+// Where the claimed order comes from.
+enum class By : uint8_t {
+  seq,    // rising sequence numbers, over all files
+  after,  // each event names those that it follows
+  file,   // each file's own line order
+};
+
+struct Options {
+  std::vector<std::string> paths;  // "-" is standard input
+  FieldNames names = usual_field_names();
+  std::vector<std::string> doubtful_paths;  // ledgers of windows: a host and a span in each record
+  std::optional<By> by;                     // nothing: the first of the three that the ledger has
+  size_t examples = 5;                      // of each kind
+  unsigned threads = std::clamp(std::thread::hardware_concurrency(), 1U, 8U);
+  size_t memory_bytes = size_t{512} << 20;  // for sorting
+};
+
+// A claim that `first` came before `second`.
+struct Claim {
+  Verdict verdict = Verdict::unproved;
+  uint64_t distance_ns = 0;      // the gap between the spans; if unproved, their overlap
+  std::optional<Mention> first;  // nothing: the ledger lacks the event that `second` names
+  Mention second;
+  std::optional<Scope> scope;  // that decided
+  // For a pair with commit stamps, the verdict on their serial order. `verdict` is on the real one.
+  std::optional<Verdict> serial;
+};
+
+struct Findings {
+  By by = By::file;
+  bool serial = false;  // what was judged is the serial order of commit stamps, not the real order
+  uint64_t events = 0;
+  uint64_t files = 0;
+  uint64_t proved = 0;  // these four count claims
+  uint64_t unproved = 0;
+  uint64_t unrelated = 0;
+  uint64_t contradicted = 0;
+  uint64_t doubtful = 0;  // events
+  Neighbours neighbours;
+  std::vector<Claim> examples;  // the first claims of each verdict, from the worst to `unproved`
+
+  Verdict verdict() const {
+    if (contradicted > 0) return Verdict::contradicted;
+    if (unrelated > 0) return Verdict::unrelated;
+    return unproved > 0 ? Verdict::unproved : Verdict::proved;
+  }
+};
+
+Result<Findings> check_order(const Options& options);
+// Judges the claim that the event with id `first` came before the one with id `second`.
+Result<Claim> check_pair(const Options& options, std::string_view first, std::string_view second);
+
+}  // namespace sc::ledger

@@ -1,0 +1,178 @@
+#include "tools/ledger/report.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <numeric>
+
+namespace sc::ledger {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using Words = std::array<std::string_view, kVerdicts>;
+
+constexpr Words kVerdictWords{"proved", "unproved", "unrelated", "contradicted"};
+constexpr Words kOrders{"before", "uncertain", "unrelated", "after"};
+constexpr Words kSerialOrders{"before", "tied", "unrelated", "after"};
+constexpr Words kSerialReasons{"the first has the lower stamp", "the stamps have the same time",
+                               "the stamps share no timescale", "the first has the higher stamp"};
+constexpr Words kScopeWords{"cluster", "region", "site"};
+constexpr Words kBys{"seq", "after", "file"};
+constexpr Words kBysInFull{"by sequence number", "by their references",
+                           "by the order of lines within each file"};
+
+std::string_view word(const Words& words, auto choice) {
+  return words[static_cast<size_t>(choice)];
+}
+
+// Exact, so that a gap of one nanosecond doesn't read as none.
+std::string milliseconds(uint64_t ns) {
+  return fmt::format("{}.{:06} ms", ns / 1'000'000, ns % 1'000'000);
+}
+
+std::string line_of(const Mention& event) {
+  std::string text = fmt::format("  {}:{}", event.file, event.line);
+  if (!event.id.empty()) text += "  " + shown(event.id);
+  if (!event.host.empty()) text += " on " + shown(event.host);
+  if (event.seq) text += fmt::format("  seq {}", *event.seq);
+  if (event.commit_stamp) text += fmt::format("  stamp {}", *event.commit_stamp);
+  text += fmt::format("  [{}, {}]", event.earliest, event.latest);
+  if (!event.timescale.empty()) text += " in " + shown(event.timescale);
+  return text + (event.doubtful ? ", widened over a doubtful window\n" : "\n");
+}
+
+std::string reason_of(const Claim& claim, bool serial) {
+  const std::string distance = milliseconds(claim.distance_ns);
+  if (claim.verdict == Verdict::unrelated) return "they share no timescale";
+  if (claim.verdict == Verdict::contradicted)
+    return serial ? fmt::format("the second's stamp is {} below the first's", distance)
+                  : fmt::format("the second came at least {} before the first", distance);
+  if (!serial) return "the spans overlap by " + distance;
+  return claim.first->doubtful || claim.second.doubtful ? "a stamp is doubtful"
+                                                        : "the stamps have the same time";
+}
+
+std::string example_of(const Claim& claim, bool serial) {
+  if (!claim.first)
+    return "Unproved: this event follows one that is not in the ledger.\n" + line_of(claim.second);
+  constexpr Words kHeadings{"", "Unproved", "Unrelated", "Contradicted"};
+  return fmt::format("{}: claimed in this order, but {}.\n{}{}", word(kHeadings, claim.verdict),
+                     reason_of(claim, serial), line_of(*claim.first), line_of(claim.second));
+}
+
+Json json_of(const Mention& event) {
+  Json json{{"file", event.file}, {"line", event.line}};
+  if (!event.id.empty()) json["id"] = event.id;
+  if (!event.host.empty()) json["host"] = event.host;
+  if (event.seq) json["seq"] = *event.seq;
+  if (event.commit_stamp) json["stamp_ns"] = *event.commit_stamp;
+  json["earliest_ns"] = event.earliest;
+  json["latest_ns"] = event.latest;
+  if (!event.timescale.empty()) json["timescale"] = event.timescale;
+  if (event.doubtful) json["doubtful"] = true;
+  return json;
+}
+
+Json json_of(const Claim& claim, const char* key, const Words& words) {
+  Json json{{key, word(words, claim.verdict)}};
+  if (claim.scope) {
+    json[claim.verdict == Verdict::unproved ? "overlap_ns" : "gap_ns"] = claim.distance_ns;
+    json["scope"] = word(kScopeWords, *claim.scope);
+  }
+  if (claim.serial) json["serial_order"] = word(kSerialOrders, *claim.serial);
+  json["first"] = claim.first ? json_of(*claim.first) : Json();
+  json["second"] = json_of(claim.second);
+  return json;
+}
+
+uint64_t proved_in_all(const Neighbours& neighbours) {
+  return std::reduce(neighbours.proved.all.begin(), neighbours.proved.all.end());
+}
+
+// The share is rounded down, so that 100% means all.
+std::string line_of(const Neighbours& neighbours) {
+  const uint64_t proved = proved_in_all(neighbours);
+  const uint64_t hundredths = proved * 10'000 / neighbours.pairs;
+  std::string text = fmt::format("Neighbours: {} of {} pairs proved ({}.{:02}%)", proved,
+                                 neighbours.pairs, hundredths / 100, hundredths % 100);
+  if (proved != neighbours.proved.cluster())
+    text += fmt::format(": {} within a site, {} within a region, {} across the cluster",
+                        neighbours.proved[Scope::site], neighbours.proved[Scope::region],
+                        neighbours.proved.cluster());
+  return text + ".\n";
+}
+
+Json json_of(const Neighbours& neighbours) {
+  const uint64_t proved = proved_in_all(neighbours);
+  Json json{{"pairs", neighbours.pairs},
+            {"proved", proved},
+            {"share", static_cast<double>(proved) / static_cast<double>(neighbours.pairs)}};
+  for (const Scope scope : kScopes)
+    json["by_scope"][word(kScopeWords, scope)] = neighbours.proved[scope];
+  return json;
+}
+
+std::string dumped(const Json& json) {
+  return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace
+
+std::string to_text(const Findings& findings) {
+  std::string text;
+  for (const Claim& claim : findings.examples) text += example_of(claim, findings.serial);
+  if (!text.empty()) text += '\n';
+  text += fmt::format("Checked {} events in {} file{} {}.\n", findings.events, findings.files,
+                      findings.files == 1 ? "" : "s", word(kBysInFull, findings.by));
+  if (findings.doubtful > 0)
+    text += fmt::format("Doubtful: {} of them, whose spans were widened.\n", findings.doubtful);
+  text += line_of(findings.neighbours);
+  text +=
+      fmt::format("Claims: {} proved, {} unproved, {} contradicted{}.\n", findings.proved,
+                  findings.unproved, findings.contradicted,
+                  findings.unrelated > 0 ? fmt::format(", {} unrelated", findings.unrelated) : "");
+  text += fmt::format("The {} is {}.\n", findings.serial ? "serial order of the stamps" : "order",
+                      findings.verdict() == Verdict::unrelated
+                          ? "unproved: some stamps are unrelated"
+                          : word(kVerdictWords, findings.verdict()));
+  if (findings.serial) text += "That does not say which event came first; only spans can.\n";
+  return text;
+}
+
+std::string to_json(const Findings& findings) {
+  Json examples = Json::array();
+  for (const Claim& claim : findings.examples)
+    examples.push_back(json_of(claim, "verdict", kVerdictWords));
+  return dumped({{"verdict", word(kVerdictWords, findings.verdict())},
+                 {"judged", findings.serial ? "serial_order" : "real_order"},
+                 {"by", word(kBys, findings.by)},
+                 {"events", findings.events},
+                 {"files", findings.files},
+                 {"proved", findings.proved},
+                 {"unproved", findings.unproved},
+                 {"contradicted", findings.contradicted},
+                 {"unrelated", findings.unrelated},
+                 {"doubtful", findings.doubtful},
+                 {"neighbours", json_of(findings.neighbours)},
+                 {"examples", examples}});
+}
+
+std::string to_text(const Claim& pair) {
+  const std::string_view order = word(kOrders, pair.verdict);
+  const std::string distance = milliseconds(pair.distance_ns);
+  std::string reason = fmt::format("the first came at least {} {} the second", distance, order);
+  if (pair.verdict == Verdict::unproved)
+    reason = (pair.serial ? "the times at which they may have been stamped overlap by "
+                          : "the spans overlap by ") +
+             distance;
+  if (pair.verdict == Verdict::unrelated) reason = "they share no timescale";
+  std::string text = fmt::format("{}: {}\n", order, reason);
+  if (pair.serial)
+    text += fmt::format("In the serial order, {}. That alone is no evidence of which came first.\n",
+                        word(kSerialReasons, *pair.serial));
+  return text + line_of(*pair.first) + line_of(pair.second);
+}
+
+std::string to_json(const Claim& pair) { return dumped(json_of(pair, "order", kOrders)); }
+
+}  // namespace sc::ledger

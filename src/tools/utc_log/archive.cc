@@ -1,0 +1,254 @@
+#include "tools/utc_log/archive.h"
+
+#include <fstream>
+#include <ranges>
+
+#include "protocol/utc/vote.h"
+
+namespace sc::utc_log {
+namespace {
+
+// Edges that `needed` of these allow, or else the outer edges of all. They are of one stamp.
+UtcOffset combined(std::span<const UtcOffset> offsets, size_t needed, const RateRange& rate,
+                   bool& contradicted) {
+  if (offsets.size() == 1) return offsets.front();
+  if (const auto agreed = outvoted(offsets, 2 * needed - 1, rate)) return *agreed;
+  contradicted = true;
+  return {offsets.front().at, std::ranges::min(offsets, {}, &UtcOffset::least).least,
+          std::ranges::max(offsets, {}, &UtcOffset::most).most};
+}
+
+auto refuse(const Path& file) {
+  return fail(
+      "{} may hold a log, and can't be read as one; unpack it and name it as "
+      "2027-01-06.s1.utc, or move it away",
+      file.native());
+}
+
+// As a signature or a checksum would.
+bool accompanies_a_log(const Path& file) {
+  return parse_file_name(file.stem().native()) && is_regular_file(file.parent_path() / file.stem());
+}
+
+std::string first_bytes_of(const Path& file) {
+  std::string bytes(4096, '\0');
+  std::ifstream stream(file);
+  bytes.resize(static_cast<size_t>(stream.read(bytes.data(), std::ssize(bytes)).gcount()));
+  return bytes;
+}
+
+}  // namespace
+
+bool Selection::admits(const Timescale& candidate) const {
+  if (timescale) return candidate == timescale;
+  return scope ? candidate.scope != Scope::cluster && candidate.id == scope
+               : candidate.scope == Scope::cluster;
+}
+
+// Whether it is, or may hold, a log.
+Result<bool> Archive::add(const Path& file, std::set<Path>& seen) {
+  if (is_directory(file)) return false;
+  if (is_symlink(file) && !exists(file)) return fail("{} is a link to nothing", file.native());
+  const std::string name = file.filename();
+  const auto log = parse_file_name(name);
+  if (log && is_regular_file(file)) {
+    if (seen.insert(canonical(file)).second) files_.insert({log->first, {file, log->second}});
+    return true;
+  }
+  // One that can't be opened goes by its name: a server's keys may lie beside its logs.
+  const std::string bytes = is_regular_file(file) ? first_bytes_of(file) : "";
+  if (!may_hold_a_log(accompanies_a_log(file) ? "" : name, bytes)) return false;
+  const auto day = name.find(".utc") != std::string::npos ? day_in_name(name) : std::nullopt;
+  if (!day) return refuse(file);
+  unreadable_.emplace(*day, file);
+  return true;
+}
+
+Result<Archive> Archive::open(const std::vector<Path>& paths, const Selection& selection) try {
+  Archive archive;
+  archive.selection_ = selection;
+  std::set<Path> seen;
+  for (const Path& path : paths) {
+    if (!exists(path)) return fail("{} does not exist", path.native());
+    std::vector<Path> files{path};
+    if (is_directory(path)) {
+      using Walk = std::filesystem::recursive_directory_iterator;
+      files.assign(Walk(path, std::filesystem::directory_options::follow_directory_symlink),
+                   Walk());
+    }
+    bool any = false;
+    for (const Path& file : files) any |= TRY(archive.add(file, seen));
+    if (!any)
+      return fail("{} is no log and holds none; logs are named as 2027-01-06.s1.utc",
+                  path.native());
+  }
+  return archive;
+} catch (const std::filesystem::filesystem_error& error) {
+  return fail("can't read {}: {}", error.path1().native(), error.code().message());
+}
+
+Result<> Archive::read(const Path& file, Day day, const std::string& server) {
+  std::ifstream lines(file);
+  if (!lines) return fail("can't read {}: {}", file.native(), last_error());
+  Parser parser;
+  for (std::string line; std::getline(lines, line);) {
+    const auto parsed = parser.parse(line);
+    if (!parsed) return fail("{}: {}", file.native(), parsed.error());
+    const std::optional<Parser::Record>& record = *parsed;
+    if (!record) continue;
+    if (record->scope == Scope::cluster && day_of(record->offset.at) != day) {
+      return fail("{} holds entries of another day, which belong in {}", file.native(),
+                  file_name_for(day_of(record->offset.at), server));
+    }
+    const Header& header = parser.header();
+    const Timescale timescale{header.cluster, header.era, record->scope,
+                              header.scopes[record->scope]};
+    if (!selection_.admits(timescale)) continue;
+    Series& series = timescales_[timescale][server];
+    if (series.offsets.empty())
+      series.real_per_cluster = Rates(header.oscillator_ppm, header.slew_ppm).real_per_cluster;
+    series.offsets.push_back(record->offset);
+  }
+  if (lines.bad()) return fail("can't read {}: {}", file.native(), last_error());
+  damaged_[file] = parser.damaged();
+  if (parser.corrupt() > 0) corrupt_.insert(file);
+  return {};
+}
+
+// Keeps what it can of the days that are loaded.
+Result<> Archive::load(Day first, Day last) {
+  if (loaded_ && loaded_->first <= first && last <= loaded_->second) return {};
+  if (const auto file = unreadable_.lower_bound(first); file != unreadable_.upper_bound(last))
+    return refuse(file->second);
+  const bool goes_on = loaded_ && loaded_->first <= first && first <= loaded_->second;
+  const Day unread = goes_on ? loaded_->second + std::chrono::days{1} : first;
+  if (!goes_on) timescales_.clear();
+  loaded_.reset();
+  for (auto file = files_.lower_bound(unread); file != files_.upper_bound(last); ++file)
+    TRY(read(file->second.first, file->first, file->second.second));
+  for (auto& [timescale, logs] : timescales_) {
+    for (auto& [server, series] : logs) {
+      std::erase_if(series.offsets, [&](const UtcOffset& old) { return day_of(old.at) < first; });
+      std::ranges::sort(series.offsets, {}, &UtcOffset::at);
+    }
+  }
+  loaded_ = {first, last};
+  return {};
+}
+
+std::optional<Archive::Candidate> Archive::weigh(const Timescales::value_type& logs,
+                                                 ClusterTime stamp) {
+  Candidate found{{.timescale = logs.first}};
+  Evidence& evidence = found.evidence;
+  const ClusterTime time = stamp - kDelay;
+  const auto entries_around = [time](const Series& series) {
+    const auto next = std::ranges::upper_bound(series.offsets, time, {}, &UtcOffset::at);
+    return std::span(next == series.offsets.begin() ? next : next - 1,
+                     next == series.offsets.end() ? next : next + 1);
+  };
+  for (const auto& [server, series] : logs.second) {
+    for (const UtcOffset& entry : entries_around(series)) {
+      Duration& nearest = entry.at <= time ? found.before : found.after;
+      nearest = std::min(nearest, abs(entry.at - time));
+    }
+  }
+  // The last entry of a log that has ended may be from references that were since dismissed.
+  const Duration closest = std::min({found.before, found.after, kReach});
+  const Duration reach =
+      logs.first.scope == Scope::cluster ? std::min(closest + kGap, kReach) : kReach;
+  std::vector<UtcOffset> by_server;
+  for (const auto& [server, series] : logs.second) {
+    evidence.real_per_cluster = series.real_per_cluster;
+    std::array<UtcOffset, 2> around;
+    size_t count = 0;
+    for (const UtcOffset& entry : entries_around(series)) {
+      if (abs(entry.at - time) > reach) continue;
+      around.at(count) = offset_of_stamp(entry, stamp, series.real_per_cluster);
+      around.at(count++).leap = false;  // it has been allowed for
+    }
+    if (count == 0) continue;
+    by_server.push_back(combined(std::span(around).first(count), 1, series.real_per_cluster,
+                                 evidence.contradicted));
+  }
+  if (by_server.empty()) return std::nullopt;
+  // A narrower scope's offset rests on the clocks of the server that logged it.
+  evidence.offset = combined(by_server, logs.first.scope == Scope::cluster ? 1 : 2,
+                             evidence.real_per_cluster, evidence.contradicted);
+  const bool enclosed = std::max(found.before, found.after) <= kReach;
+  evidence.in_gap =
+      (enclosed ? found.before + found.after : std::min(found.before, found.after)) > kGap;
+  return found;
+}
+
+Result<std::optional<Evidence>> Archive::at(ClusterTime stamp) {
+  TRY(load(day_of(stamp - kReach - kGap), day_of(stamp + kReach + kGap)));
+  std::optional<Evidence> chosen;
+  for (const auto& logs : timescales_) {
+    const auto candidate = weigh(logs, stamp);
+    if (!candidate) continue;
+    const bool enclosed = std::max(candidate->before, candidate->after) <= kReach;
+    if (!selection_.timescale && !enclosed && candidate->evidence.in_gap) continue;
+    if (chosen)
+      return fail("the logs hold several timescales at that time; name one with --timescale");
+    chosen = candidate->evidence;
+  }
+  return chosen;
+}
+
+ClusterTime Archive::next_entry(ClusterTime stamp) const {
+  const auto unread = loaded_ ? files_.upper_bound(loaded_->second) : files_.begin();
+  const auto last_day = floor<std::chrono::days>(kLargestDuration);
+  ClusterTime next{unread == files_.end() ? last_day
+                                          : std::min(unread->first.time_since_epoch(), last_day)};
+  for (const auto& [timescale, logs] : timescales_) {
+    for (const auto& [server, series] : logs) {
+      const auto entry = std::ranges::upper_bound(series.offsets, stamp, {}, &UtcOffset::at);
+      if (entry != series.offsets.end()) next = std::min(next, entry->at);
+    }
+  }
+  return next;
+}
+
+Result<Span> Archive::extent() {
+  if (!unreadable_.empty()) return refuse(unreadable_.begin()->second);
+  Span extent{ClusterTime::max(), ClusterTime::min()};
+  // Widens `extent` by the first of these files' days that has an entry.
+  const auto cover = [&](const auto& files) -> Result<> {
+    bool any = false;
+    for (auto file = files.begin(); file != files.end() && !any; ++file) {
+      TRY(load(file->first, file->first));
+      for (const auto& [timescale, logs] : timescales_) {
+        for (const auto& [server, series] : logs) {
+          if (series.offsets.empty()) continue;
+          any = true;
+          extent = {std::min(extent.earliest, series.offsets.front().at + kDelay),
+                    std::max(extent.latest, series.offsets.back().at + kDelay)};
+        }
+      }
+    }
+    return any ? Result<>{} : fail("the logs hold no entry of that scope or timescale");
+  };
+  TRY(cover(std::views::reverse(files_)));
+  TRY(cover(files_));
+  return extent;
+}
+
+uint64_t Archive::damaged_lines() const {
+  uint64_t lines = 0;
+  for (const auto& [file, count] : damaged_) lines += count;
+  return lines;
+}
+
+std::vector<std::string> Archive::corrupt_files() const {
+  return {corrupt_.begin(), corrupt_.end()};
+}
+
+std::set<std::string> Archive::servers() const {
+  std::set<std::string> servers;
+  for (const auto& [day, file] : files_) {
+    if (damaged_.contains(file.first)) servers.insert(file.second);
+  }
+  return servers;
+}
+
+}  // namespace sc::utc_log

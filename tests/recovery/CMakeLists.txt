@@ -1,0 +1,1 @@
+spanclock_test(recovery spanclock_recovery)

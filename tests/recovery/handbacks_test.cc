@@ -1,0 +1,375 @@
+#include "protocol/recovery/handbacks.h"
+
+#include <gtest/gtest.h>
+
+namespace sc {
+namespace {
+
+constexpr Era kEra{3, 100, 150, 250ms};
+constexpr Era kLaterEra{4, 100, 150, 250ms};
+constexpr Instant kNow{9, LocalTime{10s}};
+constexpr ClusterTime kTrue{1000h};
+constexpr SiteId kSite = 1;
+constexpr ScopeId kRegion = 5;
+
+// A host whose span is 1 ms to each side of the true time, plus `error`.
+Handback from_host(uint32_t ip, Duration error = 0ns, const Era& era = kEra,
+                   Duration half_width = 1ms) {
+  const Span span = Span{kTrue + error, kTrue + error}.padded(half_width);
+  return {
+      .key = 1,
+      .from = Address::v4(ip, 1000),
+      .era = era,
+      .times = {{HandedTime{kClusterScope, span, kTrue + std::min(error, 0ns) - 1s, span.latest}}},
+      .received = kNow,
+      .echo_replied = kNow};
+}
+
+// A server that has rebooted, two seconds after its last frame.
+class HandingBack : public testing::Test {
+ protected:
+  void add(const Handback& handback) { handbacks.add(handback, kNow, {}); }
+  void add_hosts(uint32_t count, Duration error = 0ns, const Era& era = kEra,
+                 Duration half_width = 1ms) {
+    for (uint32_t n = 0; n < count; ++n) add(from_host(++last_ip, error, era, half_width));
+  }
+  std::optional<Handbacks::Agreed> take(Duration after = 1s) {
+    return handbacks.take(kNow.ticks + after, known);
+  }
+  // Whether the hosts give the true time of `era`, as narrowly as honest ones know it.
+  bool truth_wins(const Era& era = kEra, Duration after = 1s) {
+    const auto agreed = take(after);
+    const Span honest = aged(Span{kTrue, kTrue}.padded(1ms), after, after, era.rates());
+    return agreed && agreed->era == era && agreed->estimates.cluster()->span == honest &&
+           agreed->estimates.cluster()->basis == kTrue - 1s;
+  }
+
+  Frame frame{
+      .era = kEra,
+      .horizon = kTrue - 1s,
+      .saved_horizon = kTrue + 3s,
+      .timelines = {
+          {.id = kClusterScope,
+           .rows = {{.site = kSite, .pin = {kTrue - 2s, kTrue - 2s + 2ms}, .reserve = 1ms}}}}};
+  Handbacks::Known known{
+      .frame = &frame, .site = kSite, .scopes = {{kClusterScope, kRegion, kSite}}};
+  Handbacks handbacks;
+  uint32_t last_ip = 100;
+};
+
+TEST_F(HandingBack, AMinorityOfWrongHostsIsOutvoted) {
+  add_hosts(7, 1h);
+  add_hosts(8);
+  EXPECT_TRUE(truth_wins());
+}
+
+// Hosts on one hypervisor freeze together, and their upper edges then cover the step.
+TEST_F(HandingBack, FrozenHostsThatCannotReadDoNotOutvoteSoundOnes) {
+  add_hosts(5, -450ms, kEra, 451ms);
+  add_hosts(3);
+  EXPECT_TRUE(truth_wins());
+}
+
+TEST_F(HandingBack, AShortFreezeWidensWhatHostsGive) {
+  add_hosts(3, -20ms, kEra, 21ms);
+  EXPECT_GT(take().value().estimates.cluster().value().span.latest, kTrue + 1s);
+}
+
+TEST_F(HandingBack, HostsThatCannotReadGiveNothingEvenOnAnOperatorsWord) {
+  for (const bool vouched : {false, true}) {
+    known.backing.hosts_vouched = vouched;
+    add_hosts(2);
+    add_hosts(vouched ? 0 : 5, 0ns, kEra, 251ms);
+    EXPECT_EQ(take().has_value(), vouched);
+    add_hosts(5, 0ns, kEra, 251ms);
+    EXPECT_FALSE(take());
+  }
+}
+
+TEST_F(HandingBack, OneClockAtThreeAddressesIsOneHost) {
+  for (uint32_t ip = 1; ip <= 3; ++ip) {
+    Handback moved = from_host(ip, 1h, kEra, 200ms);
+    moved.clock = 7;
+    add(moved);
+  }
+  known.backing.frames_lost = true;
+  EXPECT_FALSE(take());
+}
+
+TEST_F(HandingBack, OneHostCountsOnce) {
+  for (int n = 0; n < 20; ++n) add(from_host(1));
+  EXPECT_FALSE(take(1min));
+}
+
+TEST_F(HandingBack, FewerThanThreeThatAgreeGiveNothingHoweverLongTheyHaveWaited) {
+  for (const bool frames_lost : {false, true}) {
+    known.backing.frames_lost = frames_lost;
+    for (const uint32_t hosts : {1, 2}) {
+      add_hosts(hosts);
+      EXPECT_FALSE(take(1min));
+    }
+    add_hosts(2);
+    add_hosts(1, 1h);
+    EXPECT_FALSE(take(1min));
+    add_hosts(3);
+    EXPECT_TRUE(truth_wins());
+  }
+}
+
+TEST_F(HandingBack, OneHostIsEnoughOnAnOperatorsWord) {
+  known.backing.frames_lost = known.backing.hosts_vouched = true;
+  add_hosts(1);
+  EXPECT_TRUE(truth_wins());
+}
+
+TEST_F(HandingBack, NeitherOfTwoVouchedHostsThatAreFarApartWins) {
+  known.backing.frames_lost = known.backing.hosts_vouched = true;
+  add_hosts(1, 60s);
+  add_hosts(1);
+  const Span span = take().value().estimates.cluster().value().span;
+  EXPECT_LT(span.earliest, kTrue + 1s);
+  EXPECT_GT(span.latest, kTrue + 61s);
+}
+
+class HandingBackScopes : public HandingBack {
+ protected:
+  // Their span in `scope` is 50 us to each side.
+  void add_in(Scope scope, ScopeId id, uint32_t count, Duration error = 0ns) {
+    for (uint32_t n = 0; n < count; ++n) {
+      Handback handback = from_host(++last_ip);
+      const Span span = Span{kTrue + error, kTrue + error}.padded(50us);
+      handback.times[scope] = {id, span, kTrue - 1s, span.latest};
+      add(handback);
+    }
+  }
+};
+
+TEST_F(HandingBackScopes, EachHasAVoteOfItsOwnHosts) {
+  add_in(Scope::site, kSite, 3);
+  add_in(Scope::site, kSite, 1, 500us);
+  add_in(Scope::site, kSite + 1, 8, 700us);
+  const auto estimates = take().value().estimates;
+  EXPECT_EQ(estimates[Scope::site].value().span,
+            aged(Span{kTrue, kTrue}.padded(50us), 1s, 1s, kEra.rates()));
+  EXPECT_FALSE(estimates[Scope::region]);
+}
+
+TEST_F(HandingBackScopes, EachNeedsThreeHostsOfItsOwn) {
+  add_in(Scope::region, kRegion, 2);
+  add_hosts(3);
+  EXPECT_FALSE(take().value().estimates[Scope::region]);
+}
+
+TEST_F(HandingBackScopes, HostsDoNotOverruleTheServersSpanInOne) {
+  known.era = kEra;
+  known.spans[Scope::site] = Span{kTrue + 1s, kTrue + 1s}.padded(100us);
+  add_in(Scope::site, kSite, 3, 900us);
+  EXPECT_FALSE(take().value().estimates[Scope::site]);
+}
+
+TEST_F(HandingBack, AnEchoOfAnotherOscillatorOrFromBeforeAJumpProvesNothing) {
+  Handback stale = from_host(1);
+  stale.echo_replied = {8, kNow.ticks};
+  add(stale);
+  handbacks.add(from_host(2), kNow, kNow.ticks + 1ns);
+  EXPECT_FALSE(take(5s));
+}
+
+TEST_F(HandingBack, AnAddressHasOneVoteHoweverManyPortsAndKeysItUses) {
+  for (uint16_t n = 0; n < 100; ++n) {
+    Handback forged = from_host(1, 500ms);
+    forged.from.port = n;
+    forged.key = n;
+    add(forged);
+  }
+  EXPECT_FALSE(take(0s));
+  add_hosts(3);
+  EXPECT_TRUE(truth_wins());
+}
+
+TEST_F(HandingBack, HostsBehindOneAddressCountAsOneAndOutvoteEachOther) {
+  for (const bool vouched : {false, true}) {
+    known.backing.hosts_vouched = vouched;
+    for (uint16_t port = 0; port < 5; ++port) {
+      Handback handback = from_host(1, port < 3 ? 0ms : port * 500ms - 1750ms);
+      handback.from.port = port;
+      handback.times.cluster().basis = kTrue - 1s;
+      add(handback);
+    }
+    EXPECT_EQ(truth_wins(), vouched);
+  }
+}
+
+TEST_F(HandingBack, OneKeyCannotCrowdOutOrOutweighOthersWithForgedAddresses) {
+  add_hosts(1000, 500ms);
+  EXPECT_FALSE(take(0s));
+  for (uint32_t ip = 1; ip <= 16; ++ip) {
+    Handback honest = from_host(ip);
+    honest.key = 2 + ip % 2;
+    add(honest);
+  }
+  EXPECT_TRUE(truth_wins());
+}
+
+TEST_F(HandingBack, TheFirstHostDoesNotWinWhileOthersHaveYetToEcho) {
+  add_hosts(1, 500ms);
+  for (const uint32_t ip : {1, 2, 3}) {
+    Handback first = from_host(ip);
+    first.echo_replied.reset();
+    add(first);
+  }
+  EXPECT_FALSE(take(1500ms));
+  for (const uint32_t ip : {1, 2, 3}) add(from_host(ip));
+  EXPECT_TRUE(truth_wins(kEra, 1500ms));
+}
+
+TEST_F(HandingBack, ThreeHostsOfTheSiteMayNarrowWhatFarOnesSayButNotOverruleThem) {
+  const auto add_near = [&](uint32_t count, Duration error) {
+    for (uint32_t ip = 1; ip <= count; ++ip) {
+      Handback near = from_host(ip, error);
+      near.site = kSite;
+      add(near);
+    }
+    add_hosts(5, 0ns, kEra, 20ms);
+  };
+  add_near(3, 0ns);
+  EXPECT_TRUE(truth_wins());
+  for (const auto& [count, error] : {std::pair{2, 10ms}, std::pair{3, 500ms}}) {
+    add_near(count, error);
+    EXPECT_GE(take().value().estimates.cluster().value().span.half_width(), 20ms);
+  }
+}
+
+TEST_F(HandingBack, OneHostOfAnotherEraEvictsNobody) {
+  known.backing.frames_lost = true;
+  for (const Era& odd : {kLaterEra, Era{2, 100, 150, 250ms}, Era{3, 1, 1, 250ms}}) {
+    add_hosts(2);
+    add_hosts(1, 1h, odd);
+    add_hosts(1);
+    EXPECT_TRUE(truth_wins());
+  }
+}
+
+TEST_F(HandingBack, AnOutvotedHostDoesNotRaiseTheBasis) {
+  known.backing.frames_lost = true;
+  add_hosts(3);
+  Handback wild = from_host(1, 1h);
+  wild.times.cluster().basis = wild.times.cluster().span.earliest;
+  add(wild);
+  Handback forged = from_host(2);
+  forged.times.cluster().basis = kTrue + 1h;
+  add(forged);
+  EXPECT_TRUE(truth_wins());
+}
+
+// The upper edge that a request carries plays no part in the vote, so it can be anything.
+TEST_F(HandingBack, OneHostThatClaimsAWideSpanNeitherRaisesTheBasisNorVetoes) {
+  for (const bool frames_lost : {false, true}) {
+    known.backing.frames_lost = frames_lost;
+    add_hosts(14);
+    Handback forged = from_host(1);
+    forged.times.cluster().basis = forged.times.cluster().span.latest = kTrue + 8766h;
+    add(forged);
+    const auto agreed = take();
+    EXPECT_TRUE(agreed) << frames_lost;
+    if (agreed) {
+      EXPECT_LT(agreed->estimates.cluster()->basis - kTrue, 2min) << frames_lost;
+    }
+  }
+}
+
+TEST_F(HandingBack, OneStaleHostDoesNotDecideForAServerWhoseFrameIsOld) {
+  frame.horizon = frame.saved_horizon = kTrue - 5s;  // as its disk had it before a reboot
+  frame.timelines.front().rows.front().pin = {kTrue - 6s, kTrue - 6s + 2ms};
+  add_hosts(14);
+  Handback wild = from_host(1, 500ms);
+  wild.times.cluster().basis = kTrue - 6s;
+  add(wild);
+  EXPECT_FALSE(take());
+}
+
+TEST_F(HandingBack, AnUnknownEraIsTakenOnlyIfFramesMayBeLost) {
+  add_hosts(15, 0ns, kLaterEra);
+  EXPECT_FALSE(take());
+  known.backing.frames_lost = true;
+  add_hosts(15, 0ns, kLaterEra);
+  EXPECT_TRUE(truth_wins(kLaterEra));
+  frame = {};
+  add_hosts(15);
+  EXPECT_TRUE(truth_wins());
+}
+
+TEST_F(HandingBack, NobodyChangesTheLimitsOfAKnownEraOrUsesUpTheIds) {
+  known.backing.frames_lost = true;
+  for (const Era& forged : {Era{3, 1, 1, 250ms}, Era{~uint64_t{0}, 100, 150, 250ms}}) {
+    add_hosts(15, 0ns, forged);
+    EXPECT_FALSE(take());
+  }
+}
+
+TEST_F(HandingBack, HostsLeftBehindInAnEndedEraDoNotHoldBackTheNext) {
+  known.backing.frames_lost = true;
+  add_hosts(10, 0ns, kEra, 400ms);
+  add_hosts(3, 0ns, kLaterEra);
+  EXPECT_TRUE(truth_wins(kLaterEra));
+}
+
+TEST_F(HandingBack, TimeNeverGoesBackPastASavedPin) {
+  known.backing.frames_lost = true;
+  add_hosts(15, -1min);
+  EXPECT_FALSE(take());
+}
+
+TEST_F(HandingBack, ASpanLongAfterTheLastFrameMustBeWide) {
+  add_hosts(15, 5min);
+  EXPECT_FALSE(take());
+  add_hosts(15, 5min, kEra, 75ms);
+  EXPECT_TRUE(take());
+}
+
+TEST_F(HandingBack, HostsNeitherOverruleServersNorNarrowASitePastItsOwnWidth) {
+  known.spans.cluster() = Span{kTrue, kTrue}.padded(8ms);
+  known.era = kEra;
+  known.backing.frames_lost = true;
+  add_hosts(15, 20ms);
+  EXPECT_FALSE(take(0s));
+  add_hosts(15, 0ns, kLaterEra);
+  EXPECT_FALSE(take(0s));
+  add_hosts(15, 5ms, kEra, 10us);
+  EXPECT_FALSE(take(0s));
+  add_hosts(15, 8900us);
+  EXPECT_FALSE(take(0s));
+  add_hosts(15);
+  EXPECT_TRUE(truth_wins(kEra, 0s));
+}
+
+TEST_F(HandingBack, ALatePacketDoesNotSpoilAHostsVote) {
+  for (uint32_t ip = 1; ip <= 3; ++ip) {
+    add(from_host(ip));
+    add(from_host(ip, 0ns, kEra, 100ms));
+  }
+  EXPECT_TRUE(truth_wins());
+}
+
+TEST_F(HandingBack, ARecentSpanNeitherEndsTheCreditOfMostNorLendsThemAnEdge) {
+  const auto add_recent = [&] {
+    Handback recent = from_host(++last_ip, 0ns, kEra, 10us);
+    recent.times.cluster().basis = kTrue + 2s;
+    add(recent);
+  };
+  add_hosts(2, 0ns, kEra, 500us);
+  add_hosts(1);
+  add_recent();
+  add_recent();
+  EXPECT_TRUE(truth_wins());
+}
+
+TEST_F(HandingBack, HostsMayBearOutASpanThatIsNarrowerThanItsPins) {
+  known.spans.cluster() = Span{kTrue, kTrue}.padded(200us);
+  known.era = kEra;
+  add_hosts(15);
+  EXPECT_TRUE(truth_wins(kEra, 0s));
+}
+
+}  // namespace
+}  // namespace sc
