@@ -151,3 +151,11 @@ to the same state. Only a test that reproduced the crash showed that it did noth
   the agent's defences switched off: widening and the other spans' slack hid it, with over 1 ms to
   spare. The rate now uses up most of a round trip in 6 s, and the same build errs by 20 ms. Either
   defence alone keeps the span within the limit, so the episode also demands a window.
+
+## A favourite that nobody asked
+
+One of 32 seeds on quiet machines let a hasty `recover` evict five live servers of six, and undid a saved change. The lone server's
+site was unmasked, and had just gained a second member. A host shows a cut-off server that others still steer by going on asking it. It took turns
+among its two favourites unless one had failed, and visited only servers that were no favourites. So a favourite that gave no time was
+never asked again. In a masked site both are needed, which had hidden this. Visits now include a favourite that has failed.
+The seed evicted the majority again on the old binaries, and is refused on the new.

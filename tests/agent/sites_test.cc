@@ -77,6 +77,25 @@ TEST(Sites, AHostTellsOfFramesThatAreTooFarAwayToNarrowItsSpan) {
   EXPECT_GT(last.present.value_or(PresentTime{}).basis, world.truth() - 1s);
 }
 
+// Its requests are what shows that server, and so `recover`, that the others still steer.
+TEST(Sites, AHostGoesOnAskingACutOffServerThatItNoLongerNeeds) {
+  for (const bool has_time : {true, false}) {
+    World world;
+    world.add_servers("a", 2);
+    world.change_settings([](Settings& settings) { settings.unmasked_sites = {"a"}; });
+    world.add_hosts("a", 1);
+    world.run(1s);
+    FakeServer& cut_off = world.servers[0];
+    cut_off.last_frame = world.truth();
+    cut_off.has_time = has_time;
+    for (int second = 0; second < 10; ++second) {
+      cut_off.requests = 0;
+      world.run(1s);
+      EXPECT_GT(cut_off.requests, 0) << has_time << " in second " << second;
+    }
+  }
+}
+
 TEST(Sites, HostsFindTheNearestSiteDespiteLossAndReturnToItAfterAnOutage) {
   Sites world("edge");
   world.loss = 0.2;

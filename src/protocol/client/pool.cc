@@ -193,7 +193,9 @@ bool Pool::promising(const Source& source) const {
 Source* Pool::idle(Visit among) {
   if (mute_rounds_ > 0) return nullptr;  // the rounds then go through all of them in turn
   Source* longest = nullptr;
-  for (Source& source : sources() | std::views::drop(favourites())) {
+  for (Source& source : sources_) {
+    // A favourite that has failed gets no turn, as in an unmasked site of two.
+    if (&source < sources_.data() + favourites() && !source.failed()) continue;
     const bool wanted = among == Visit::any || source.needs_hosts ||
                         (among == Visit::promising && promising(source));
     if (source.asked || !wanted) continue;

@@ -57,7 +57,8 @@ class Pool {
   Source* unanswered();
   // In place of the one that gave this round its widest answer: the same, or a better.
   Source* again();
-  // Of those that are not among the best, the one that has waited longest. Null if there is none.
+  // Of those that get no turn in the rounds, the one that has waited longest. Null if there is
+  // none.
   enum class Visit : uint8_t { wants_time, promising, any };  // each includes those before it
   Source* idle(Visit among);
   // Whether a server that isn't pinned answered in this round, and one that is has yet to be tried.
