@@ -156,6 +156,26 @@ TEST_P(Regional, TimeStaysWithTheWallClocksWhileASiteIsAbsent) {
   EXPECT_LT(std::chrono::abs(world.ahead_of_wall()) / 1us, 1400);
 }
 
+// On a quick LAN a short outage leaves pins many times as wide as they need be. Leaning would use
+// the slew that they need to narrow.
+TEST(OneSite, TimeLeansTowardTheWallClocksOnlyOnceThePinsHaveNarrowed) {
+  const auto time_after = [](Duration length, Duration wall_error) {
+    World world{one_way(1, {}), 0, 1};
+    world.jitter = world.local_delay = 2us;
+    world.run(10s);
+    world.steering = false;
+    world.run(400ms);
+    world.lose_frames();
+    world.reboot(0);
+    world.steering = true;
+    world.wall_error = wall_error;
+    world.run(length);
+    return (world.ahead_of_wall() + wall_error) / 1us;
+  };
+  EXPECT_EQ(time_after(200ms, 3s), time_after(200ms, -3s));
+  EXPECT_GT(time_after(10s, 3s), time_after(10s, -3s) + 500);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Regional, testing::Range<uint64_t>(0, 4));
 
 }  // namespace
