@@ -71,3 +71,25 @@ new would tell, and was not made.
 The headline was 5.96 ms, from 8.98 at the same poll. We expected the servers' tunnels to decide it again. Instead it followed
 the CPU time that the *hosts'* machines lost: [the figures](../docs/performance/machines.md#what-sets-the-width). That run
 came before the changes above, which we found only by repeating the smaller test afterwards. It should have come first.
+
+## Paced hosts, measured again
+
+Figures in ms. Each group of rows ran on its own machines, so compare only within one.
+
+| size | commit | requests a second | headline | start | commit wait p99 |
+| --- | --- | --- | --- | --- | --- |
+| 128 machines, three runs each | 2d33f47 | 9.8 | 3.00, 2.65, 3.14 | 4.2 to 4.7 | 11.6 to 12.8 |
+| | 55b98ad | 6.1 to 7.2 | 3.21, 3.65, 4.12 | 4.0 | 5.9 to 7.7 |
+| 128 machines, one run each | 92f16eb | 9.7 | 3.88 | 3.8 | 13.7 |
+| | 55b98ad | 6.9 | 3.87 | | 6.7 |
+| the same hosts on 12 servers | 92f16eb | | 3.87 | 17.7 | 6.8 |
+| 448 machines | e15ee58 | 5.8, 6.1 | 5.62, 5.72 | 250 | |
+| | 55b98ad | 2.0 | 5.16, and 9.40 once a site was lost | 5.8 | |
+
+The records by machine explained the long tail of commit wait. Hosts on the few machines that the hypervisor starved were over the aim, so they asked 15 times a second. That took
+their machines from half busy to three quarters, narrowed nothing, and gave waits a p99 of 24 to 65 ms. Other machines had 5 to 10. Timers that ring late now count in a host's spacing. With that, three runs had
+6.8 to 7.9, but on other machines, so the gain of that change by itself is not measured.
+
+At 100,000 hosts the start fell from 250 ms to 6.4. Two things changed at once: the agent's [warm-up](the-aim.md), and a packet sent through each tunnel beforehand, since a
+tunnel that has been idle can hold its first packets for seconds. The headline hardly moved, to 5.49. A fifth of the size at the same load on each server had predicted 3.9, and lost no site. Before the loss the
+large run had 4.8: with 88 machines in a site, some are always starved.

@@ -53,3 +53,18 @@ A third run, of 72,000, had eight. In two, the one survivor of `recover` had cov
 narrowed it again. The steerer allowed for lost frames up to the latest edge of *each* estimate, so their holds seemed to last for minutes, and
 its pins widened until reads failed. It now goes by their intersection. Two were hosts that held back a first span for a queue that
 wasn't there. Two runs ended before the operator could help. The last two passed after other changes, and were not traced to the end.
+
+## By kind, not by seed
+
+Each run's failures were minimised in bulk and grouped by cause before any was mended. The seeds were fresh each time.
+
+| commit | seeds | failed | of those, wrong spans |
+| --- | --- | --- | --- |
+| 12d42e2 | 100,000 | 168 | 2 eras from restored disks, and 1 answer in another region's scope |
+| a77ca50 | 100,000 | 45 | 2 wild hosts that no server was narrow enough to set right, which is a stated exposure |
+| a8c00da | 72,000 | 21 | 0 |
+| 98e9c99 | 100,000 | 11 | 0 |
+
+Not all of that fall is the product's. The judge's second exception gained terms for far hosts ([a plain judge](a-plain-judge.md)), and a wall step of servers is no longer drawn beside a wild
+host, or beside a liar that must be caught. The worst faults of that time came from elsewhere: [a reader who varied the step against the freeze](witnesses-of-a-freeze.md#no-host-is-a-witness),
+and [the audit](an-independent-audit.md#a-favourite-that-nobody-asked).
