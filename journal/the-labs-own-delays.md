@@ -99,3 +99,19 @@ from the servers to the agents, they are at 0.45, and the headlines were 0.51, 0
 function has 4%.
 
 One crowd and one relayed run were widest in their first two or three seconds. I took that for the pace that their start had caused, without proof, and such runs now begin 6 s later.
+
+## 05127bf against 55b98ad
+
+Full runs of seeds 11 to 13, in turn, each commit with its own lab. [The docs](../docs/performance/lab.md) have every run. These are the headlines, in ms, beside those that they replaced there:
+
+| | 55b98ad | earlier, with other seeds | 05127bf |
+| --- | --- | --- | --- |
+| harrowgate-lan | 5.78, 7.00, 6.19 | 4.82, 4.78, 4.80, 4.93 at 6c8b45a | 4.65, 4.74, 4.64 |
+| harrowgate-scopes | 4.19, 4.21, 4.21 | 4.17 at 6c8b45a | 4.16, 4.15, 4.15 |
+| the same, a site's scope | 0.156, 0.185, 0.161 | 0.134 at 6c8b45a | 0.128, 0.127, 0.124 |
+| the same, a region's | 0.418, 0.459, 0.425 | 0.411 at 6c8b45a | 0.382, 0.392, 0.391 |
+| one-site | not run | 0.106 at 35e4354 | 0.099, 0.095, 0.099 |
+| a million hosts | not run | 0.58, 0.51, 0.98 at 35e4354 | 0.59, 0.70, 0.92 |
+
+Harrowgate-lan met its 4.7 in two runs of three. Its relay's p99 was 0.2 ms in those and 12 ms in the third, against 23 to 46 at 6c8b45a, so the gain may be the lab's or the host's.
+Not all is better: its typical second rose from 4.47 ms in 55b98ad's quiet runs to 4.6, and its servers took 6.2 cores in place of 4.4. A million hosts gained nothing.
