@@ -17,6 +17,11 @@
 7. **Waking the receiver, at 62,500 hosts on three two-core servers.** Told below.
 8. **The network, at 100,000 hosts on separate machines:** [separate machines](separate-machines.md). Servers
    now slow their hosts for it. Machines that wait for their hypervisor remain.
+9. **Three fixed anchors,** swamped while nine servers idled: [anchors by load](anchors-by-load.md).
+10. **Hosts that outran their pace,** by races, sweeps after a timeout, and all trying a new anchor at once. That caused false takeovers, and first
+    reads of 250 ms: [the aim](the-aim.md).
+11. **Starved machines, and a lost site's hosts,** which still set the headline at 100,000 hosts:
+    [measured again](separate-machines.md#paced-hosts-measured-again).
 
 Steps 2 to 5 were worked on side by side. [The limits page](../docs/performance/limits.md) has what
 is left.
