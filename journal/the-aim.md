@@ -143,3 +143,8 @@ An hour earlier, on other machines, the same agent with 12 had headlines of 4.60
 usual second was better, 3.1 against 4.0. But in each run one machine's own probe showed a hop of 2.0 ms for many seconds, and
 one machine is 5% of a site. We first blamed the steerer's pause, since both climbs followed it. The records by machine
 showed that the others had not moved. No agent can mend a host whose every packet is late.
+
+## What the stricter pace cost
+
+`flood-of-ten-times-capacity` failed 3 of 12 other seeds at 12d42e2, and 6 of 12 with the pace of a034502. Its own seed passes with both, so no test
+shows the loss. The cause is not traced. `Agent::flooded` tells a flood from a crowd by how slow the pace is, and its thresholds were fitted.
