@@ -13,7 +13,8 @@ declare -A packages=(
   [java]="openjdk-17-jdk-headless"
   [package]="dpkg-dev file postgresql-server-dev-15"
   [ledger]="postgresql-15 postgresql-server-dev-15 python3-psycopg"
-  [ci]="clang-19 llvm-19 spin python3-z3 systemd chromium lintian bubblewrap iproute2 openssl"
+  [ci]="clang-19 llvm-19 spin python3-z3 systemd chromium lintian bubblewrap iproute2 openssl
+        nftables strace python3-numpy python3-yaml"
 )
 
 as_root() {

@@ -2,10 +2,13 @@
 # The stages of CI. Each runs in a process of its own, from the repository's root.
 
 # shellcheck disable=SC2034  # .ci/run reads both lists
-untimed_stages=(lint build build_releases build_asan build_tsan build_planted fuzz model)
+untimed_stages=(lint build build_releases build_asan build_tsan build_planted fuzz model
+  case_tools)
 # shellcheck disable=SC2034
-timed_stages=(planted asan tsan upgrade prometheus chrony pages install kubernetes xdp demo example)
+timed_stages=(planted asan tsan upgrade prometheus chrony pages install kubernetes xdp cases demo
+  example)
 threaded_parts=(agent_daemon cli clock judge lab_run ledger monitor os reader server_daemon xdp)
+tools=$PWD/build-ci/tools
 
 # variant NAME FLAGS CMAKE_OPTION...: configures build-ci/NAME. Clang serves as a second compiler.
 # It finds deprecated calls inside libstdc++ 12, which are not ours to mend.
@@ -76,26 +79,40 @@ stage_fuzz() { SEED=1 tests/fuzz/run 10; }
 
 stage_model() { spec/check; }
 
-# promtool comes only with the Prometheus server, which installing would start.
-stage_prometheus() {
-  local promtool=$PWD/build-ci/tools/usr/bin/promtool
-  if [[ ! -x $promtool ]]; then
-    mkdir -p build-ci/tools
-    (cd build-ci/tools && apt-get download prometheus && dpkg-deb -x prometheus_*.deb .)
-  fi
-  tests/monitor/check_prometheus.py "$promtool" build/bin
+# unpack PACKAGE: into $tools. Installing would start Prometheus, or let chronyd set the clock.
+unpack() {
+  mkdir -p "$tools"
+  [[ -d $tools/usr/share/doc/$1 ]] ||
+    (cd "$tools" && apt-get download "$1" && dpkg-deb -x "$1"_*.deb .)
 }
 
-# Unpacked for the same reason: installed, it would set this machine's clock.
+# from_conda NAME PACKAGE...: into $tools/NAME, for what Debian lacks.
+from_conda() { [[ -d $tools/$1/bin ]] || micromamba create -y -q -p "$tools/$1" -c conda-forge "${@:2}"; }
+
+get_kubernetes() {
+  from_conda kubernetes kubernetes-server=1.34 kubernetes-client=1.34 kubernetes-helm=4 etcd
+}
+
+stage_prometheus() {
+  unpack prometheus
+  tests/monitor/check_prometheus.py "$tools/usr/bin/promtool" build/bin
+}
+
 stage_chrony() {
-  export CHRONYD=$PWD/build-ci/tools/usr/sbin/chronyd
-  if [[ ! -x $CHRONYD ]]; then
-    mkdir -p build-ci/tools
-    (cd build-ci/tools && apt-get download chrony && dpkg-deb -x chrony_*.deb .)
-  fi
+  unpack chrony
+  export CHRONYD=$tools/usr/sbin/chronyd
   build/tests/feeds_test --gtest_also_run_disabled_tests --gtest_filter='*Chrony*'
   build/tests/utc_test --gtest_also_run_disabled_tests --gtest_filter='*FromChronyd'
 }
+
+stage_case_tools() {
+  unpack chrony
+  unpack prometheus
+  get_kubernetes
+  from_conda jdk21 openjdk=21
+}
+
+stage_cases() { as_root tests/cases/run; }
 
 stage_pages() {
   tests/monitor/check_page.py build/bin
@@ -104,12 +121,9 @@ stage_pages() {
 
 stage_install() { tests/install/run; }
 
-# Debian has no Kubernetes, so this takes conda-forge's, through micromamba.
 stage_kubernetes() {
-  local tools=$PWD/build-ci/tools/kubernetes
-  [[ -x $tools/bin/helm ]] || micromamba create -y -q -p "$tools" -c conda-forge \
-    kubernetes-server=1.34 kubernetes-client=1.34 kubernetes-helm=4 etcd
-  as_root tests/kubernetes/check_chart.py "$tools/bin" build/bin
+  get_kubernetes
+  as_root tests/kubernetes/check_chart.py "$tools/kubernetes/bin" build/bin
 }
 
 # These tests skip themselves without privileges, which here must not pass for success.

@@ -1,0 +1,21 @@
+"""UTC is contained while chronyd's sources and oscillator are sound, whatever the wall clock reads
+(U1).
+Trigger: the chronyds run with -x and have `makestep 1 3`, as Debian's chrony.conf has by default,
+and the machines' wall clocks are 2 s ahead. The step fails, and chronyd reports no offset for three
+updates. The control leaves `makestep` out."""
+
+import sys
+
+from references import S, bring_up, miss, states, wall_shift, watch
+
+control = sys.argv[1:] == ["control"]
+wall_shift.value = 2 * S
+clock, _ = bring_up("iburst minpoll 3 maxpoll 3" + ("" if control else "\nmakestep 1 3"))
+first, half_width, said = watch(clock, 3), miss.half_width, states()
+second = watch(clock, 25)
+wrong, worst = first[0] + second[0], max(first[1], second[1])
+print(
+    f"reads missed UTC for {wrong:.1f} of 28 s, by up to {worst:.1f} ms (half-width"
+    f" {half_width:.1f} ms; the references were {said})"
+)
+sys.exit(1 if wrong else 0)

@@ -1,0 +1,60 @@
+"""Right: with every disk lost, the `state` files from `init` restart the cluster from running
+hosts; `recover` accepts the loss of later changes (C44; runbook, "Disks and snapshots"), and
+`status` names a remedy that works (O6).
+Trigger: each of the first three servers has been replaced since, by the runbook. The control has
+replaced only two."""
+import sys
+import time
+
+from world import World, until, verdict
+
+control = sys.argv[1:] == ["control"]
+S, H = ["s1", "s2", "s3"], ["h1", "h2", "h3"]
+N = ["s4", "s5", "s6"][: 2 if control else 3]
+with World() as w:
+    w.software_clocks()
+    w.init(dict.fromkeys(S, "east"))
+    from_init = w.state("s1").read_bytes()
+    w.start(*S)
+    for h in H:
+        w.host(h, "east")
+    w.healthy()
+    for old, new in zip(S, N):
+        w.join(new, "east")
+        until(lambda: w.admin("member", "remove", old).returncode == 0, 10, "no removal")
+        time.sleep(1)
+        w.power_off(old)
+        w.healthy()
+    live = [s for s in S + N if s in w.procs]
+    time.sleep(2)
+
+    w.power_off(*live)
+    for s in live:
+        w.state(s).write_bytes(from_init)
+    w.start(*live)
+    time.sleep(5)
+    print("status:", [(x["why"], x["remedy"]) for x in w.status().get("waits", [])])
+    recover = w.admin("recover", "--yes", "--timeout", 10)
+    print(f"recover exits {recover.returncode}:", recover.stderr.strip().splitlines()[-1])
+    for s in N:
+        add = w.admin(
+            "member", "add", s, "--site", "east", "--address", w.address(s), "--timeout", 4
+        )
+        print(f"member add {s} exits {add.returncode}", add.stderr.strip())
+    back = until(
+        lambda: all(
+            w.cli(
+                "health", "--scope", "cluster", "--limit-ms", 50, "--page", w.shm / f"{h}.page"
+            ).returncode
+            == 0
+            for h in H
+        ),
+        10,
+    )
+    verdict(
+        not back,
+        (
+            f"three servers and three hosts run; recover exits {recover.returncode}; the hosts"
+            f" {'sync again' if back else 'get no time'}"
+        ),
+    )

@@ -1,0 +1,74 @@
+"""Right: `recover --no-host-survived --trust-wall-clocks` is refused if most disks hold no span, or
+admin.toml.seen shows a later era than the disks (O12; runbook, "Every server has rebooted"), so
+that stamps never go back (B1, C4).
+Trigger: every machine reboots and the disks go back to the files from `init`. The control puts back
+a later backup of the first era instead, which the command does refuse."""
+import sys
+import time
+
+from world import World, disorder, until, verdict
+
+control = sys.argv[1:] == ["control"]
+S, H = ["s1", "s2", "s3"], ["h1", "h2", "h3"]
+with World() as w:
+
+    def hosts():
+        for h in H:
+            w.host(h, "east")
+
+    def reading():
+        until(lambda: all(w.now(h) for h in H), 20, "the hosts don't read")
+
+    def steerer():
+        until(lambda: w.status().get("steerer"), 20, "no steerer")
+
+    w.software_clocks()
+    w.init(dict.fromkeys(S, "east"))
+    backup = {s: w.state(s).read_bytes() for s in S}
+    w.start(*S)
+    hosts()
+    w.healthy()
+    reading()
+    time.sleep(2)
+    if control:
+        backup = {s: w.state(s).read_bytes() for s in S}
+
+    # A power cut, and the runbook's way on. The stamps now lead the date.
+    w.power_off(*S, *H)
+    w.start(*S)
+    hosts()
+    steerer()
+    until(
+        lambda: w.admin("recover", "--no-host-survived", "--yes", "--timeout", 15).returncode == 0,
+        20,
+        "no second era",
+    )
+    reading()
+    w.healthy()
+    time.sleep(1)
+    seen = (w.dir / "prod/admin.toml.seen").read_text().split("era = ")[1].strip()
+    last = w.now("h1")
+
+    # Another, in which the disks are lost.
+    w.power_off(*S, *H)
+    for s in S:
+        w.state(s).write_bytes(backup[s])
+    w.start(*S)
+    hosts()
+    steerer()
+    done = w.admin("recover", "--no-host-survived", "--trust-wall-clocks", "--yes", "--timeout", 15)
+    print(
+        f"admin.toml.seen has era {seen}; recover exits {done.returncode}:",
+        done.stdout.strip() or done.stderr.strip().splitlines()[-1],
+    )
+    if done.returncode == 0:
+        reading()
+    time.sleep(1)
+    count, worst = disorder(w.reads)
+    verdict(
+        done.returncode == 0 or count,
+        (
+            f"--trust-wall-clocks on restored disks: exit {done.returncode} (1 is right); "
+            f"{count} of {len(w.reads)} reads lie below earlier ones, by up to {worst / 1000:.1f} s"
+        ),
+    )

@@ -1,0 +1,62 @@
+"""Right: without a key, a replayed packet causes no change (S2), and a refused command has done
+nothing (O2).
+Trigger: `settings set --feature-level 2` is refused (exit 1) while a server is down. It comes back,
+and ONE datagram of the refused command comes again; the level then rises, which ends all rolling
+back (O25, O26). `control` leaves that out."""
+import os
+import shutil
+import socket
+import subprocess as sp
+from time import sleep
+
+from net import B, Net, sys, until, verdict
+
+with Net([3], hosts=3, direct=True, remote=False, burst=1) as n:
+    shutil.rmtree(n.D / "c")  # a cluster that the last release laid out is at level 1
+    sp.run(
+        [
+            os.environ["OLD_RELEASE"] + "/build/bin/spanclock",
+            "init",
+            "--dir",
+            n.D / "c",
+            *[w for s in n.core for w in ("--server", f"{s},a,{n.addr(s)}")],
+        ],
+        check=True,
+        capture_output=True,
+    )
+    n.up()
+
+    def level():
+        return n.status()["settings"]["feature_level"]
+
+    until(lambda: level() == 1, 1, "not at level 1")
+    n.kill("a3")
+    sleep(2)
+    tap = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x0800))
+    tap.bind(("lo", 0))
+    tap.settimeout(5)
+    command = sp.Popen(
+        [
+            B + "spanclock",
+            "settings",
+            "set",
+            "--feature-level",
+            "2",
+            "--config",
+            n.D / "c/admin.toml",
+        ],
+        stderr=sp.DEVNULL,
+    )
+    while not (len(p := tap.recv(2048)) > 60 and p[9] == 17 and p[29] == 4 and p[58] == 2):
+        pass
+    until(lambda: command.wait() == 1, 0.1, "the command was not refused")
+    n.start("a3")
+    sleep(15)
+    if "control" not in sys.argv:
+        socket.socket(socket.AF_INET, socket.SOCK_DGRAM).sendto(
+            p[28:], (socket.inet_ntoa(p[16:20]), p[22] << 8 | p[23])
+        )
+    sleep(2)
+    verdict(
+        level() != 1, f"the command exited 1 (refused); 17 s later the feature level is {level()}"
+    )
