@@ -51,9 +51,8 @@ TEST_F(CommitStamps, ARecordWithAStampAndASpanProvesBothOrders) {
   // An id stays above its thread's last one, also after the span has narrowed.
   EXPECT_EQ(orders_of(header + "a,50,10,20\nb,40,30,40\n"),
             std::pair(Verdict::proved, Verdict::contradicted));
-  EXPECT_THAT(to_json(pair),
-              AllOf(HasSubstr(R"("order": "before")"), HasSubstr(R"("stamp_ns": 50)"),
-                    HasSubstr(R"("serial_order": "after")")));
+  EXPECT_THAT(to_json(pair), AllOf(HasSubstr(R"("order":"before")"), HasSubstr(R"("stamp_ns":50)"),
+                                   HasSubstr(R"("serial_order":"after")")));
 }
 
 TEST_F(CommitStamps, TheStampMayBeTheSpansLatestEdge) {

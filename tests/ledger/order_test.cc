@@ -65,8 +65,8 @@ TEST_F(Order, APairIsExactAtTheEndsOfTheRange) {
   add_file(fmt::format("id,earliest_ns,latest_ns\n\"a\x1b\xff\",{0},{0}\nb,{1},{1}\nc,0,{1}\n",
                        INT64_MIN, INT64_MAX));
   const Claim after = check_pair(options, "b", "a\x1b\xff").value();
-  EXPECT_THAT(to_json(after), AllOf(HasSubstr(R"("order": "after")"),
-                                    HasSubstr(R"("gap_ns": 18446744073709551615)")));
+  EXPECT_THAT(to_json(after), AllOf(HasSubstr(R"("order":"after")"),
+                                    HasSubstr(R"("gap_ns":18446744073709551615)")));
   EXPECT_THAT(to_text(after), testing::Not(HasSubstr("\x1b")));
   EXPECT_THAT(to_text(check_pair(options, "a\x1b\xff", "b").value()), HasSubstr("before: "));
   EXPECT_THAT(to_text(check_pair(options, "b", "c").value()), HasSubstr("uncertain: "));

@@ -2,6 +2,9 @@
 
 #include <spanclock/spanclock.h>
 
+#include <set>
+#include <span>
+
 #include "common/base/random.h"
 #include "fixture.h"
 #include "tools/ledger/report.h"
@@ -34,7 +37,7 @@ std::string text_of(spanclock_timescale timescale) {
   return text.data();
 }
 
-TEST_F(Scopes, TheNarrowestSharedScopeDecides) {
+TEST_F(Scopes, TheNarrowestScopeThatTellsThemApartDecides) {
   EXPECT_EQ(outcome_of_rows("a,0,100,c,10,30,nj,10,11,carteret\n"
                             "b,1,101,c,11,31,nj,12,13,Carteret\n"
                             "c,2,102,c,32,52,nj,1,2,mahwah\n"
@@ -43,10 +46,10 @@ TEST_F(Scopes, TheNarrowestSharedScopeDecides) {
             "3/1/0");
   EXPECT_THAT(to_text(findings), HasSubstr("Neighbours: 3 of 4 pairs proved (75.00%): 1 within a "
                                            "site, 1 within a region, 1 across the cluster.\n"));
-  EXPECT_THAT(to_json(findings), HasSubstr(R"("share": 0.75)"));
+  EXPECT_THAT(to_json(findings), HasSubstr(R"("share":0.75)"));
   EXPECT_THAT(to_json(check_pair(options, "c", "b").value()),
-              AllOf(HasSubstr(R"("order": "after")"), HasSubstr(R"("scope": "region")"),
-                    HasSubstr(R"("gap_ns": 1,)"), HasSubstr(R"("earliest_ns": 32)")));
+              AllOf(HasSubstr(R"("order":"after")"), HasSubstr(R"("scope":"region")"),
+                    HasSubstr(R"("gap_ns":1,)"), HasSubstr(R"("earliest_ns":32)")));
 }
 
 TEST_F(Scopes, OtherClustersErasAndScopesAreUnrelated) {
@@ -57,7 +60,7 @@ TEST_F(Scopes, OtherClustersErasAndScopesAreUnrelated) {
         text_of({1, 5, SPANCLOCK_SCOPE_CLUSTER, 1}), std::string()}) {
     SCOPED_TRACE(other);
     EXPECT_EQ(outcome_of_rows(fmt::format("{}b,3,4,{},,,,,,\n", first, other)), "0/0/0/1");
-    EXPECT_THAT(to_json(findings), HasSubstr(R"("verdict": "unrelated")"));
+    EXPECT_THAT(to_json(findings), HasSubstr(R"("verdict":"unrelated")"));
     EXPECT_THAT(to_text(check_pair(options, "b", "a").value()), HasSubstr("unrelated: "));
   }
 }
@@ -185,7 +188,7 @@ TEST_F(Scopes, AWindowReachesFurtherInANarrowerScope) {
   set_windows("host,from_ns,to_ns\nh2,0,10\n");
   const auto outcome_in = [&](uint64_t scope, int64_t at) {
     return outcome_of(
-        fmt::format("host,earliest_ns,latest_ns,timescale\nh1,1,2,{0}\nh2,{1},{1},{0}",
+        fmt::format("host,earliest_ns,latest_ns,timescale\nh1,1,2,{0}\nh2,{1},{1},{0}\n",
                     text_of({1, 5, scope, 1}), at));
   };
   EXPECT_EQ(outcome_in(SPANCLOCK_SCOPE_CLUSTER, 11), "1/0/0");
@@ -215,14 +218,21 @@ struct Drawn {
   std::array<uint64_t, 3> latest;
 };
 
-// 0 proved, 1 unproved, 2 unrelated, 3 contradicted.
-int compare(const Drawn& a, const Drawn& b) {
+// Compares `b` with each of the earlier events that have the timescales of `a`. 0 proved,
+// 1 unproved, 2 unrelated, 3 contradicted.
+int compare(std::span<const Drawn> earlier, const Drawn& a, const Drawn& b) {
+  int verdict = 2;
   for (const size_t scope : {2, 1, 0}) {
     if (a.timescale[scope] == 0 || a.timescale[scope] != b.timescale[scope]) continue;
-    if (a.latest[scope] < b.earliest[scope]) return 0;
-    return b.latest[scope] < a.earliest[scope] ? 3 : 1;
+    int in_scope = 0;
+    for (const Drawn& other : earlier) {
+      if (other.timescale != a.timescale) continue;
+      if (b.latest[scope] < other.earliest[scope]) return 3;
+      if (other.latest[scope] >= b.earliest[scope]) in_scope = 1;
+    }
+    verdict = std::min(verdict, in_scope);
   }
-  return 2;
+  return verdict;
 }
 
 TEST_F(Scopes, AgreesWithComparingEveryPair) {
@@ -249,9 +259,13 @@ TEST_F(Scopes, AgreesWithComparingEveryPair) {
       text += '\n';
       if (i == 0) continue;
       int worst = 0;
-      for (size_t j = 0; j < i; ++j) worst = std::max(worst, compare(events[j], event));
+      const std::span earlier(events.data(), i);
+      std::set<std::array<uint64_t, 3>> compared;
+      for (const Drawn& other : earlier)
+        if (compared.insert(other.timescale).second)
+          worst = std::max(worst, compare(earlier, other, event));
       ++counts[worst];
-      neighbours += compare(events[i - 1], event) == 0 ? 1 : 0;
+      neighbours += compare(earlier.last(1), earlier.back(), event) == 0 ? 1 : 0;
     }
     options.memory_bytes = size_t{1} << (9 + seed % 10);
     for (const By by : {By::seq, By::file}) {

@@ -41,10 +41,18 @@ std::pair<CLI::App&, Options&> add_command(CLI::App& parent, void (*run)(const O
   return {*command->footer(help.details)->callback([=] { run(*options); }), *options};
 }
 
+// Admits only decimal digits, and drops leading zeros, after which CLI11 would read octal.
+CLI::Validator decimal();
+
 // `form` is how the help shows the value.
-CLI::Option* add_value(CLI::App& command, const char* name, const char* form, auto& target,
+template <class Target>
+CLI::Option* add_value(CLI::App& command, const char* name, const char* form, Target& target,
                        const char* help) {
-  return command.add_option(name, target, help)->type_name(form);
+  CLI::Option* option = command.add_option(name, target, help)->type_name(form);
+  constexpr bool kWhole = std::integral<Target> || requires {
+    requires std::integral<std::remove_reference_t<decltype(*target)>>;
+  };
+  return kWhole ? option->transform(decimal()) : option;
 }
 
 // Unlike CLI::Range, it rejects "nan", and says what it wants in few digits.

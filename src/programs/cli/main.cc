@@ -15,6 +15,16 @@ CLI::Validator between(double least, double most) {
   return {judge, ""};
 }
 
+CLI::Validator decimal() {
+  const auto mend = [](std::string& text) -> std::string {
+    if (text.empty() || text.find_first_not_of("0123456789") != std::string::npos)
+      return fmt::format("'{}' is not a whole number in plain digits", text);
+    text.erase(0, std::min(text.find_first_not_of('0'), text.size() - 1));
+    return "";
+  };
+  return {mend, ""};
+}
+
 namespace {
 
 constexpr const char* kFooter = R"(Try it on one machine:

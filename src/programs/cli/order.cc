@@ -120,6 +120,7 @@ void add_order_command(CLI::App& app) {
           "For sorting; the rest goes to $TMPDIR")
       ->type_name("N")
       ->default_str(std::to_string(input.memory_bytes >> 20))
+      ->transform(decimal())
       ->check(between(16, 1e6));
   add_json_flag(command, options.json);
   add_field_names(command, input);

@@ -106,7 +106,7 @@ std::optional<CsvHeader> as_header(std::string_view line, char separator, const 
   while (!header.titles.empty() && header.titles.back().empty()) header.titles.pop_back();
   for (const std::string& name : stamp_names(names)) {
     const auto found = std::ranges::find_if(
-        header.titles, [&](const std::string& title) { return same_name(title, name); });
+        header.titles, [&](const std::string& title) { return is_title_of(name, title); });
     if (found == header.titles.end()) return std::nullopt;
     header.stamp_columns.push_back(found - header.titles.begin());
   }
@@ -251,10 +251,29 @@ Result<> CsvRecord::check_shape(const CsvHeader& header) const {
                                 too_few ? "line break" : shown({&header.separator, 1})));
 }
 
+// A file that was cut off within its last cell differs from a whole one only by its last line
+// break.
+Result<> CsvRecord::check_is_whole(const CsvHeader& header, const EventBuilder& builder) const {
+  if (text_.ends_with('\n') || text_.ends_with('\r') || cells_.size() != header.titles.size())
+    return {};
+  const Field field = header.fields[cells_.size() - 1];
+  const std::string_view cell = trimmed(cells_.back());
+  constexpr size_t kMostDigits = 19;
+  // A latest edge that has lost digits lies below its earliest, which is refused.
+  const bool whole = field == kLatest || field == kRegionLatest || field == kSiteLatest ||
+                     text_.ends_with('"') || time_of_id(cell) ||
+                     (holds_integer(field) && cell.size() == kMostDigits && is_stamp(cell));
+  if (whole || !builder.decides(field)) return {};
+  return fail(
+      "the file ends without a line break, so this {} may be cut short. If the file is whole, add "
+      "one",
+      builder.names()[field]);
+}
+
 Result<> CsvRecord::set_fields(const CsvHeader& header, EventBuilder& builder) const {
   for (size_t i = 0; i < header.titles.size(); ++i) {
     const Field field = header.fields[i];
-    if (field == kOther || cells_[i] == kNullOfCopy) continue;
+    if (field == kOther || is_missing(cells_[i])) continue;
     TRY(field == kAfter ? set_references(cells_[i], builder) : builder.set(field, cells_[i]));
   }
   return {};
@@ -275,6 +294,7 @@ Result<const Event*> CsvRecord::event(const CsvHeader& header, EventBuilder& bui
   const Result<> read = shape ? set_fields(header, builder) : shape;
   auto event = read ? builder.finish() : tl::unexpected(read.error());
   if (!event && holds_no_data(header)) return nullptr;
+  if (event) TRY(check_is_whole(header, builder));
   return event;
 }
 

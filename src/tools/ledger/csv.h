@@ -36,6 +36,7 @@ class CsvRecord {
  private:
   std::string_view unescaped(std::string_view cell);
   Result<> check_shape(const CsvHeader& header) const;
+  Result<> check_is_whole(const CsvHeader& header, const EventBuilder& builder) const;
   Result<> set_fields(const CsvHeader& header, EventBuilder& builder) const;
   bool holds_no_data(const CsvHeader& header) const;
 

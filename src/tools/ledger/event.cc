@@ -11,9 +11,28 @@
 namespace sc::ledger {
 namespace {
 
+// The library's text for the timescale of a reading that failed.
+constexpr std::string_view kNoTimescale = "0000000000000000/0/cluster";
+
 constexpr char folded(char c) {
   if (c == ' ' || c == '-') return '_';
   return c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c;
+}
+
+// Without the # that makes a header a comment, or the unseen spaces that pasting leaves.
+std::string_view without_marks(std::string_view title) {
+  constexpr std::array<std::string_view, 9> kUnseen{
+      "\u00A0", "\u2007", "\u2009", "\u200B", "\u200E", "\u202F", "\u2060", "\u3000", "\uFEFF"};
+  for (size_t size = 0; size != title.size();) {
+    size = title.size();
+    title = trimmed(title);
+    if (title.starts_with('#')) title.remove_prefix(1);
+    for (const std::string_view mark : kUnseen) {
+      if (title.starts_with(mark)) title.remove_prefix(mark.size());
+      if (title.ends_with(mark)) title.remove_suffix(mark.size());
+    }
+  }
+  return title;
 }
 
 Result<int64_t> parse_integer(std::string_view name, std::string_view text) {
@@ -81,10 +100,13 @@ bool same_name(std::string_view a, std::string_view b) {
          (a == b || std::ranges::equal(a, b, {}, folded, folded));
 }
 
-Field field_named(std::string_view name, const FieldNames& names) {
-  name = trimmed(name);
+bool is_title_of(std::string_view name, std::string_view title) {
+  return same_name(name, trimmed(title)) || same_name(name, without_marks(title));
+}
+
+Field field_named(std::string_view title, const FieldNames& names) {
   const auto* const found = std::ranges::find_if(
-      names, [name](std::string_view known) { return same_name(known, name); });
+      names, [title](std::string_view name) { return is_title_of(name, title); });
   return static_cast<Field>(found - names.begin());
 }
 
@@ -132,10 +154,14 @@ Result<> EventBuilder::add_span(Scope scope, SpanFields fields, OriginNames& tim
   return {};
 }
 
-// spanclock_read_all gives zeros for a scope that the host lacks.
+// spanclock_read_all gives zeros for a scope that it could not read, the cluster's included.
+bool EventBuilder::has_span(SpanFields fields) const {
+  const auto given = [this](Field field) { return has(field) && integers_[field] != 0; };
+  return given(fields.earliest) || given(fields.latest);
+}
+
 Result<> EventBuilder::add_narrower_span(Scope scope, SpanFields fields, OriginNames& timescales) {
-  const auto blank = [this](Field field) { return !has(field) || integers_[field] == 0; };
-  if (blank(fields.earliest) && blank(fields.latest)) return {};
+  if (!has_span(fields)) return {};
   for (const Field field : {fields.earliest, fields.latest, fields.timescale})
     if (!has(field))
       return fail("this event has a span in a narrower scope, but no {}", names()[field]);
@@ -157,29 +183,49 @@ Result<> EventBuilder::take_edges_from_stamp() {
   return {};
 }
 
+// Spans and stamps that name no timescale are all related, so they must not be in a narrower scope
+// whose timescale the record gives under another name.
+Result<> EventBuilder::check_timescale_is_plain() const {
+  const bool stamped = !names()[kStamp].empty();
+  if (has(kTimescale)) {
+    if (texts_[kTimescale] == kNoTimescale && (stamped || (!has_span(kRegion) && !has_span(kSite))))
+      return fail("{} is {}, which is that of a read that failed", names()[kTimescale],
+                  shown(kNoTimescale));
+    return {};
+  }
+  for (const SpanFields narrower : {kRegion, kSite}) {
+    if (!has(narrower.timescale)) continue;
+    if (stamped && !names()[kTimescale].empty())
+      return fail(
+          "this event has a {}, but no {}. Name the timescale of {} with --timescale-field, or "
+          "give "
+          "that '' if all stamps are in the cluster's",
+          names()[narrower.timescale], names()[kTimescale], names()[kStamp]);
+    if (!stamped && has_span(kMain) && !has_span(narrower))
+      return fail(
+          "this event has a {}, but no span in that scope. If it is the timescale of {}, give it "
+          "with --timescale-field",
+          names()[narrower.timescale], names()[kEarliest]);
+  }
+  return {};
+}
+
 Result<const Event*> EventBuilder::finish() {
   event_.id = has(kId) ? texts_[kId] : "";
   event_.host = has(kHost) ? texts_[kHost] : "";
   event_.names_timescale = has(kTimescale);
   event_.seq = has(kSeq) ? std::optional(integers_[kSeq]) : std::nullopt;
-  if (!has(kEarliest) || !has(kLatest) || !names()[kStamp].empty()) TRY(take_edges_from_stamp());
+  TRY(check_timescale_is_plain());
 
   OriginNames timescales;
   const Scope scope = has(kTimescale) ? scope_of_timescale(texts_[kTimescale]) : Scope::cluster;
-  TRY(add_span(scope, {kEarliest, kLatest, kTimescale}, timescales));
-  if (has(kRegionEarliest) || has(kRegionLatest))
-    TRY(add_narrower_span(Scope::region, {kRegionEarliest, kRegionLatest, kRegionTimescale},
-                          timescales));
-  if (has(kSiteEarliest) || has(kSiteLatest))
-    TRY(add_narrower_span(Scope::site, {kSiteEarliest, kSiteLatest, kSiteTimescale}, timescales));
-  // It may be the main span's, and spans that name no timescale are all related.
-  for (const auto& [field, narrower] :
-       {std::pair{kRegionTimescale, Scope::region}, {kSiteTimescale, Scope::site}})
-    if (has(field) && !has(kTimescale) && !timescales[narrower] && !names()[kEarliest].empty())
-      return fail(
-          "this event has a {}, but no span in that scope. If it is the timescale of {}, give it "
-          "with --timescale-field",
-          names()[field], names()[kEarliest]);
+  const bool stamped = !names()[kStamp].empty();
+  if (stamped || has_span(kMain) || (!has_span(kRegion) && !has_span(kSite))) {
+    if (stamped || !has(kEarliest) || !has(kLatest)) TRY(take_edges_from_stamp());
+    TRY(add_span(scope, kMain, timescales));
+  }
+  TRY(add_narrower_span(Scope::region, kRegion, timescales));
+  TRY(add_narrower_span(Scope::site, kSite, timescales));
   event_.stamp.origin = TRY(origins_.origin(timescales));
   if (has(kStamp)) event_.commit_stamp = {integers_[kStamp], event_.stamp.origin[scope]};
 

@@ -62,8 +62,10 @@ inline FieldNames usual_field_names() {
 
 // Ignores letter case, and takes a space or a hyphen for an underscore. An empty name is no match.
 bool same_name(std::string_view a, std::string_view b);
-// The first of the fields that have this name, without the blanks around it.
-Field field_named(std::string_view name, const FieldNames& names);
+// Whether a column's title, or a key, gives this name. Spaces and a leading # are no part of it.
+bool is_title_of(std::string_view name, std::string_view title);
+// The first of the fields that have this title.
+Field field_named(std::string_view title, const FieldNames& names);
 
 // What all the threads that read one ledger share.
 struct Schema {
@@ -96,6 +98,10 @@ class EventBuilder {
   explicit EventBuilder(const Schema& schema);
 
   const FieldNames& names() const { return schema_->names; }
+  // Whether a verdict can depend on this field.
+  bool decides(Field field) const {
+    return field != kOther && (field != kHost || !schema_->doubts.empty());
+  }
   void start(Location place);
   // Sets the later fields of the same name too. Blank text counts as a missing field.
   Result<> set(Field field, std::string_view text);
@@ -112,8 +118,13 @@ class EventBuilder {
     Field latest;
     Field timescale;
   };
+  static constexpr SpanFields kMain{kEarliest, kLatest, kTimescale};
+  static constexpr SpanFields kRegion{kRegionEarliest, kRegionLatest, kRegionTimescale};
+  static constexpr SpanFields kSite{kSiteEarliest, kSiteLatest, kSiteTimescale};
 
   bool has(Field field) const { return (given_ >> field & 1U) != 0; }
+  bool has_span(SpanFields fields) const;
+  Result<> check_timescale_is_plain() const;
   Result<> take_edges_from_stamp();
   Result<> add_span(Scope scope, SpanFields fields, OriginNames& timescales);
   Result<> add_narrower_span(Scope scope, SpanFields fields, OriginNames& timescales);

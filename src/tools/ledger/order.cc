@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include <atomic>
 #include <bit>
 #include <deque>
 #include <future>
@@ -12,11 +13,11 @@
 namespace sc::ledger {
 namespace {
 
-Claim claim_of(const std::optional<Stamp>& first, const Stamp& second, const Input& input) {
+Claim claim_of(const Scorecard::Pair& pair, const Input& input) {
+  const auto& [ruling, first, second] = pair;
   if (!first) return {.second = input.mention(second)};
-  const auto scope = narrowest_shared(first->origin, second.origin);
-  Claim claim{judge(*first, second), 0, input.mention(*first, scope), input.mention(second, scope),
-              scope};
+  const auto [verdict, scope] = ruling;
+  Claim claim{verdict, 0, input.mention(*first, scope), input.mention(second, scope), scope};
   if (!scope) return claim;
   const int64_t start = std::max(claim.first->earliest, claim.second.earliest);
   const int64_t end = std::min(claim.first->latest, claim.second.latest);
@@ -79,16 +80,36 @@ Result<uint64_t> check_by_seq(Input& input, const Options& options, Scorecard& s
   return judged.map([&] { return events; });
 }
 
-// Each event comes out of the sorter just ahead of the references to it.
+// What a sorted record stands for. It is kept in the last bits of the id's hash.
+enum Mark : uint8_t { kEvent, kReference, kReferenceLikeAList };
+constexpr uint64_t kMarks = 4;
+
+Mark mark_of_reference(std::string_view id) {
+  return id.find_first_of(",;[{") == std::string_view::npos ? kReference : kReferenceLikeAList;
+}
+
+// Each event comes out of the sorter just ahead of the references to it. Sets `any_found` if a
+// reference names an event of the ledger.
 Result<> judge_references(Sorter& sorter, const Input& input, const Options& options,
-                          Scorecard& score) {
+                          Scorecard& score, std::atomic<bool>& any_found) {
   std::optional<Keyed> named;
   return sorter.drain([&](const Keyed& record) -> Result<> {
     const bool same_id =
-        named && named->key == record.key && named->subkey / 2 == record.subkey / 2;
-    if (record.subkey % 2 == 1) {
+        named && named->key == record.key && named->subkey / kMarks == record.subkey / kMarks;
+    const uint64_t mark = record.subkey % kMarks;
+    // As one missing id it would be merely unproved, and the claims in it would go unchecked.
+    if (mark == kReferenceLikeAList && !same_id) {
+      const Mention event = input.mention(record.stamp);
+      return fail(
+          "{}:{}: {} holds what looks like a list, and no event has that as its {}. Write several "
+          "ids as an array in JSON, or with ; between them in CSV",
+          event.file, event.line, options.names[kAfter], options.names[kId]);
+    }
+    if (mark != kEvent) {
       const Stamp* first = same_id ? &named->stamp : nullptr;
-      score.add_claim(first ? judge(*first, record.stamp) : Verdict::unproved, first, record.stamp);
+      if (same_id && !any_found) any_found = true;  // a store each time would have threads contend
+      score.add_claim(first ? judge(*first, record.stamp) : Ruling{Verdict::unproved}, first,
+                      record.stamp);
       score.add_neighbours(first, record.stamp);
     } else if (!same_id) {
       named = record;
@@ -99,8 +120,8 @@ Result<> judge_references(Sorter& sorter, const Input& input, const Options& opt
   });
 }
 
-// Events and references meet by sorting on 127 bits of the id's hash; the last bit marks a
-// reference. The hash also picks one of several sorters, which are merged side by side.
+// Events and references meet by sorting on 126 bits of the id's hash, and the Mark. The hash also
+// picks one of several sorters, which are merged side by side.
 Result<uint64_t> check_by_after(Input& input, const Options& options, Scorecard& score) {
   const unsigned shards = std::min(options.threads, 8U);
   std::deque<Sorter> sorters;
@@ -108,35 +129,40 @@ Result<uint64_t> check_by_after(Input& input, const Options& options, Scorecard&
     sorters.emplace_back(options.threads, options.memory_bytes / shards);
   std::array<uint8_t, crypto_shorthash_siphashx24_KEYBYTES> hash_key{};
   randombytes_buf(hash_key.data(), hash_key.size());
-  const auto add = [&](unsigned worker, std::string_view id, uint64_t mark, const Stamp& stamp) {
+  const auto add = [&](unsigned worker, std::string_view id, Mark mark, const Stamp& stamp) {
     std::array<uint8_t, crypto_shorthash_siphashx24_BYTES> hash{};
     crypto_shorthash_siphashx24(hash.data(), reinterpret_cast<const uint8_t*>(id.data()), id.size(),
                                 hash_key.data());
     const auto [high, low] = std::bit_cast<std::array<uint64_t, 2>>(hash);
-    return sorters[high % shards].add(worker, {static_cast<int64_t>(high), low << 1 | mark, stamp});
+    return sorters[high % shards].add(worker,
+                                      {static_cast<int64_t>(high), low * kMarks + mark, stamp});
   };
 
   const auto take = [&](unsigned worker, const Event& event) -> Result<> {
     if (event.id.empty()) return fail("this event has no {}", options.names[kId]);
     for (const std::string_view id : event.after) {
       if (id == event.id) return fail("{} claims to come after itself", shown(id));
-      TRY(add(worker, id, 1, event.stamp));
+      TRY(add(worker, id, mark_of_reference(id), event.stamp));
     }
-    return add(worker, event.id, 0, event.stamp);
+    return add(worker, event.id, kEvent, event.stamp);
   };
   const uint64_t events = TRY(input.scan(options.threads, take));
 
+  std::atomic<bool> any_found = false;
   std::vector<std::future<Result<Scorecard>>> parts;
   parts.reserve(shards);
   for (Sorter& sorter : sorters)
     parts.push_back(std::async(std::launch::async, [&] {
       Scorecard part(options.examples);
-      return judge_references(sorter, input, options, part).map([&] { return part; });
+      return judge_references(sorter, input, options, part, any_found).map([&] { return part; });
     }));
   for (auto& future : parts) {
     const Scorecard part = TRY(future.get());
     score.add(part);
   }
+  if (score.neighbours().pairs > 0 && !any_found)
+    return fail("nothing to check: no {} names the {} of an event. Are the two written alike?",
+                options.names[kAfter], options.names[kId]);
   return events;
 }
 
@@ -233,8 +259,7 @@ Result<Findings> check_order(const Options& options) {
                     .contradicted = score.count(Verdict::contradicted),
                     .doubtful = input.doubtful(),
                     .neighbours = score.neighbours()};
-  for (const auto& [first, second] : score.examples())
-    findings.examples.push_back(claim_of(first, second, input));
+  for (const auto& pair : score.examples()) findings.examples.push_back(claim_of(pair, input));
   if (findings.neighbours.pairs > 0) return findings;
   if (events == 0) return fail("the ledger has no events");
   if (by == By::after) return fail("nothing to check: no event has {}", options.names[kAfter]);
@@ -269,7 +294,7 @@ Result<Claim> check_pair(const Options& options, std::string_view first, std::st
   for (const size_t i : {0, 1})
     if (!found[i])
       return fail("none of the {} events has the {} {}", events, options.names[kId], shown(ids[i]));
-  Claim claim = claim_of(found[0], *found[1], input);
+  Claim claim = claim_of({judge(*found[0], *found[1]), found[0], *found[1]}, input);
   if (commit_stamps[0]) {
     claim.serial = judge_serial(*commit_stamps[0], *commit_stamps[1]);
     claim.first->commit_stamp = commit_stamps[0]->time;

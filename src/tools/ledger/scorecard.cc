@@ -5,21 +5,21 @@
 
 namespace sc::ledger {
 
-void Scorecard::add_claim(Verdict verdict, const Stamp* first, const Stamp& second) {
-  Kind& kind = kinds_[static_cast<size_t>(verdict)];
+void Scorecard::add_claim(Ruling ruling, const Stamp* first, const Stamp& second) {
+  Kind& kind = kinds_[static_cast<size_t>(ruling.verdict)];
   ++kind.count;
-  if (verdict == Verdict::proved || most_examples_ == 0) return;
+  if (ruling.verdict == Verdict::proved || most_examples_ == 0) return;
   const Rank rank{second.place, first ? std::optional(first->place) : std::nullopt};
   if (kind.kept.size() == most_examples_ && rank >= kind.kept.rbegin()->first) return;
-  kind.kept.emplace(rank, Pair(first ? std::optional(*first) : std::nullopt, second));
+  kind.kept.emplace(rank, Pair{ruling, first ? std::optional(*first) : std::nullopt, second});
   trim(kind);
 }
 
 void Scorecard::add_neighbours(const Stamp* first, const Stamp& second) {
   ++neighbours_.pairs;
-  const auto scope = first ? narrowest_shared(first->origin, second.origin) : std::nullopt;
-  if (scope && judge(first->spans[*scope], second.spans[*scope]) == Verdict::proved)
-    ++neighbours_.proved[*scope];
+  if (first == nullptr) return;
+  const auto [verdict, scope] = judge(*first, second);
+  if (verdict == Verdict::proved) ++neighbours_.proved[*scope];
 }
 
 void Scorecard::add(const Scorecard& other) {
@@ -45,21 +45,20 @@ void Scorecard::trim(Kind& kind) const {
 }
 
 void Chain::add(const Stamp& stamp, Scorecard& score) {
-  Verdict worst = Verdict::proved;
+  Ruling worst{Verdict::proved};
   const Stamp* worst_with = &previous_;
   for (const Group& group : groups_) {
-    const auto scope = narrowest_shared(group.origin, stamp.origin);
-    const Stamp* earlier = nullptr;
-    Verdict verdict = Verdict::unrelated;
-    if (scope) {
-      const auto& [starts_last, ends_last] = group.extremes[*scope];
-      const Edges& span = stamp.spans[*scope];
-      earlier = span.latest < starts_last.spans[*scope].earliest ? &starts_last : &ends_last;
-      verdict = judge(earlier->spans[*scope], span);
-    }
-    if (verdict <= worst) continue;
-    worst = verdict;
-    worst_with = scope ? earlier : &group.extremes.cluster().ends_last;
+    const auto hardest = [&](Scope scope) -> const Stamp& {
+      const auto& [starts_last, ends_last] = group.extremes[scope];
+      return stamp.spans[scope].latest < starts_last.spans[scope].earliest ? starts_last
+                                                                           : ends_last;
+    };
+    const Ruling ruling = judge_in_shared_scopes(group.origin, stamp.origin, [&](Scope scope) {
+      return judge(hardest(scope).spans[scope], stamp.spans[scope]);
+    });
+    if (ruling.verdict <= worst.verdict) continue;
+    worst = ruling;
+    worst_with = ruling.scope ? &hardest(*ruling.scope) : &group.extremes.cluster().ends_last;
   }
   if (!groups_.empty()) {
     score.add_claim(worst, worst_with, stamp);

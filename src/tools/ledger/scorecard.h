@@ -20,13 +20,16 @@ struct Neighbours {
 // Keeps, of each verdict but `proved`, the claims that stand first in the input.
 class Scorecard {
  public:
-  // The first is missing if the ledger lacks the event that the second names.
-  using Pair = std::pair<std::optional<Stamp>, Stamp>;
+  struct Pair {
+    Ruling ruling;
+    std::optional<Stamp> first;  // missing if the ledger lacks the event that the second names
+    Stamp second;
+  };
 
   explicit Scorecard(size_t examples) : most_examples_(examples) {}
 
   // These two take null for a missing event.
-  void add_claim(Verdict verdict, const Stamp* first, const Stamp& second);
+  void add_claim(Ruling ruling, const Stamp* first, const Stamp& second);
   void add_neighbours(const Stamp* first, const Stamp& second);
   void add(const Scorecard& other);
 
@@ -49,9 +52,8 @@ class Scorecard {
 };
 
 // Judges each event of a sequence against all before it, not just its neighbour: a wide span in
-// between must not hide a contradiction. One scope decides between an event and all the earlier
-// ones of one origin, and in that scope two of them settle it: the last to start, and the last to
-// end.
+// between must not hide a contradiction. The earlier events of one origin are judged as one, and
+// in each scope two of them settle it: the last to start, and the last to end.
 class Chain {
  public:
   void add(const Stamp& stamp, Scorecard& score);

@@ -54,26 +54,38 @@ struct Stamp {
   }
 };
 
-// The scope that decides between two events. Nothing if they share no timescale.
-inline std::optional<Scope> narrowest_shared(const Origin& a, const Origin& b) {
-  for (const Scope scope : {Scope::site, Scope::region, Scope::cluster})
-    if (a[scope] != 0 && a[scope] == b[scope]) return scope;
-  return std::nullopt;
-}
-
 // From the best to the worst.
 enum class Verdict : uint8_t { proved, unproved, unrelated, contradicted };
 inline constexpr size_t kVerdicts = 4;
 
-// These two judge the claim that `first` came before `second`.
+// Judges the claim that `first` came before `second`.
 inline Verdict judge(const Edges& first, const Edges& second) {
   if (first.latest < second.earliest) return Verdict::proved;
   return second.latest < first.earliest ? Verdict::contradicted : Verdict::unproved;
 }
 
-inline Verdict judge(const Stamp& first, const Stamp& second) {
-  const auto scope = narrowest_shared(first.origin, second.origin);
-  return scope ? judge(first.spans[*scope], second.spans[*scope]) : Verdict::unrelated;
+struct Ruling {
+  Verdict verdict = Verdict::unrelated;
+  std::optional<Scope> scope;  // the narrowest that gives this verdict
+};
+
+// Asks `Verdict judge_in(Scope)` about every scope in which both have the same timescale, since any
+// of them may have the narrower spans. A contradiction outweighs a proof, and a proof an overlap.
+Ruling judge_in_shared_scopes(const Origin& a, const Origin& b, const auto& judge_in) {
+  Ruling ruling;
+  for (const Scope scope : {Scope::site, Scope::region, Scope::cluster}) {
+    if (a[scope] == 0 || a[scope] != b[scope]) continue;
+    const Verdict verdict = judge_in(scope);
+    if (verdict == Verdict::contradicted) return {verdict, scope};
+    if (verdict < ruling.verdict) ruling = {verdict, scope};
+  }
+  return ruling;
+}
+
+inline Ruling judge(const Stamp& first, const Stamp& second) {
+  return judge_in_shared_scopes(first.origin, second.origin, [&](Scope scope) {
+    return judge(first.spans[scope], second.spans[scope]);
+  });
 }
 
 }  // namespace sc::ledger
