@@ -60,19 +60,21 @@ build_release() {
 }
 
 package_last_release() {
-  build_release 0.2.0 55b98ad
-  cmake --build build-ci/0.2.0/build --target package
+  build_release 0.3.0 fb7660a
+  cmake --build build-ci/0.3.0/build --target package
 }
 
 stage_build_releases() {
   build_release 0.1.0 919d50c
+  build_release 0.2.0 55b98ad
   package_last_release
 }
 
 stage_upgrade() {
   export PYTHONPATH=tests/monitor:tests/support
   tests/upgrade/restart.py build-ci/0.1.0/build build
-  tests/upgrade/rolling.py build-ci/0.2.0/build build
+  tests/upgrade/rolling.py build-ci/0.2.0/build build 1
+  tests/upgrade/rolling.py build-ci/0.3.0/build build 2
 }
 
 stage_fuzz() { SEED=1 tests/fuzz/run 10; }

@@ -61,11 +61,16 @@ TEST_P(Release, FilesFromInitOpen) {
       kFresh);
   ASSERT_TRUE(store.roster()) << store.account();
   EXPECT_EQ(store.roster()->members.at(2), config.self);
-  EXPECT_EQ(store.roster()->settings, (Settings{.host_poll = 100ms,
-                                                .anchor_sites = {"east", "west"},
-                                                .places = {{"east", 40'500'000, -74'250'000}},
-                                                .floors = {{"east", "west", 0ns}},
-                                                .feature_level = 1}));
+  Settings given{.host_poll = 100ms,
+                 .anchor_sites = {"east", "west"},
+                 .places = {{"east", 40'500'000, -74'250'000}},
+                 .floors = {{"east", "west", 0ns}},
+                 .feature_level = 1};
+  if (std::string_view(GetParam()) == "0.3.0") {
+    given.feature_level = 2;
+    given.unmasked_sites = {"west"};
+  }
+  EXPECT_EQ(store.roster()->settings, given);
   EXPECT_TRUE(store.head().payload.empty());
   EXPECT_GT(store.state().founded, 0ns);
 }
@@ -117,7 +122,7 @@ TEST_P(Release, AnIntactDiskThatCannotBeDecodedIsAnErrorAndNoEmptyDisk) {
   EXPECT_FALSE(out.note || out.save);
 }
 
-INSTANTIATE_TEST_SUITE_P(Samples, Release, testing::Values("0.1.0", "0.2.0"));
+INSTANTIATE_TEST_SUITE_P(Samples, Release, testing::Values("0.1.0", "0.2.0", "0.3.0"));
 
 }  // namespace
 }  // namespace sc::test

@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""rolling.py OLD_BUILD BUILD: upgrades and rolls back one node at a time, under load."""
+"""rolling.py OLD_BUILD BUILD OLD_LEVEL: upgrades and rolls back one node at a time, under load.
+
+OLD_LEVEL is the feature level that the old release offers.
+"""
 
 import shutil
 import subprocess
@@ -12,7 +15,8 @@ from nodes import Nodes, Reads, eventually, expect_kept, judge, laid_out, raise_
 from utc_reference import stand_in_for_chronyd
 
 OLD, THIS = (Path(build).resolve() / "bin" for build in sys.argv[1:3])
-LEVELS = {OLD: 1, THIS: 2}  # that each offers
+LEVELS = {OLD: int(sys.argv[3]), THIS: 2}  # that each offers
+RAISES_LEVEL = LEVELS[OLD] < LEVELS[THIS]
 REGION = "north"
 
 
@@ -22,6 +26,8 @@ def give_a_history(nodes: Nodes) -> None:
     nodes.start(OLD, *nodes.servers, *nodes.hosts)
     nodes.await_health(OLD)
     if "s6" in nodes.servers:
+        if LEVELS[OLD] > 1:
+            nodes.ask(OLD, "settings", "set", "--unmasked-site", "c")
         nodes.remove(OLD, "s6")
     nodes.ask(OLD, "settings", "set", "--poll-ms", "10", "--region", f"{REGION},a,b,c",
               "--floor", "a,b,0.001", "--floor", "a,c,0.001", "--utc-references", "s1")
@@ -82,6 +88,8 @@ def change_while_mixed(nodes: Nodes) -> None:
         for release in (OLD, THIS):
             expect(nodes.ask(release, "settings", "show")["host_poll_ns"] == poll_ms * 10**6,
                    "both releases show the change")
+        if not RAISES_LEVEL:
+            continue
         expect_refusal(nodes, THIS, "upgrade it first", "settings", "set", "--feature-level", "2")
         expect_refusal(nodes, THIS, "--feature-level", "settings", "set", "--unmasked-site", "a")
         expect_refusal(nodes, asker, "--feature-level", *joiner)
@@ -121,10 +129,11 @@ def upgrade(servers: int, sites_of_one: list[str]) -> None:
             roll(nodes, OLD, first + others)
             roll(nodes, THIS, others + first)
             expect_kept(before, nodes.ask(THIS, "status"))
-            raise_level(nodes, THIS, sites_of_one)
+            if RAISES_LEVEL:
+                raise_level(nodes, THIS, sites_of_one)
+                expect_refusal(nodes, OLD, "upgrade it", "settings", "set", "--poll-ms", "20")
+                roll_back_too_late(nodes, "s2")
             new_stamp = str(nodes.stamp(THIS))
-            expect_refusal(nodes, OLD, "upgrade it", "settings", "set", "--poll-ms", "20")
-            roll_back_too_late(nodes, "s2")
         expect(nodes.ask(THIS, "status")["era"] == before["era"], "the era goes on")
         expect(run(THIS, "utc", "convert", "--log", nodes.folder / "archive", old_stamp) == old_utc,
                "an archived log gives the same UTC as before")
