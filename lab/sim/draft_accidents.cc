@@ -140,17 +140,24 @@ class Accident : Incident {
     return 4 + shape_.era_wait();
   }
 
-  // An era begins on the operator's word, ahead of the date. After a second blackout, the servers
-  // get disks that don't know of it.
+  // An era begins on the operator's word, ahead of the date, and up to two more are waited for.
+  // After the last blackout, the servers get disks that know of none.
   double era_from_backups() {
-    const double again = dice_.one_of({6.0, 20.0});
-    const std::string backups = fmt::format("disk = \"{}\"\n", dice_.one_of({"old", "init"}));
-    for (const double at : {0.0, again}) {
-      reboot(at, 0.5, "all-servers", at == 0 ? "" : backups);
+    const auto power_cut = [&](double at, const std::string& disks) {
+      reboot(at, 0.5, "all-servers", disks);
       reboot(at, 0.5, "hosts:100%");
-      vouch_that_no_host_survived(at + 2);
+    };
+    power_cut(0, "");
+    vouch_that_no_host_survived(2);
+    double at = dice_.one_of({6.0, 20.0});
+    for (int waited = shape_.waits_are_short() ? dice_.from(0, 2) : 0; waited > 0; --waited) {
+      power_cut(at, "");
+      at += shape_.era_wait() + 6;
     }
-    return again + 4;
+    power_cut(at, fmt::format("disk = \"{}\"\n", dice_.one_of({"old", "init"})));
+    if (shape_.waits_are_short() && dice_.chance(0.5)) return at + 4 + shape_.era_wait();
+    vouch_that_no_host_survived(at + 2);
+    return at + 4;
   }
 
   // Neither may shorten the wait for an era, and a restart may not begin it again.

@@ -34,12 +34,28 @@ History with_lost_frames(const Frame& last, const std::vector<ProbeReply>& repli
   return {last, saved_horizon_holds ? std::min(until, last.saved_horizon) : until};
 }
 
+// The carried time is an upper edge that has widened. That lies at most this far above the time.
+Duration carried_excess(const Era& era) { return 3 * era.refuse; }
+
+// No span can be read after this, with 2% for the fastest counter within the limits. It lasts a
+// little longer still, so that the carried time is above all reads even without its excess.
+Duration shortest_wait(const Frame& last, const Settings& settings) {
+  const Era era = last_era(last, settings);
+  return (era.readable_for() + std::max(last.hold, hold_for(era, settings))) / 50 * 51 +
+         carried_excess(era) + era.refuse;
+}
+
+// The most that an era which an operator began at once leads the time before it: the wait that it
+// skipped, and how far the saved horizon was ahead.
+Duration lead_of_a_skip(const Frame& last, const Settings& settings) {
+  return shortest_wait(last, settings) + SavedHorizon::kFarthestAhead;
+}
+
 // Above all that a read of an earlier era can give.
 //
-// No server can tell a current disk from a restored one, which may have missed whole eras. An era
-// that an operator began at once leads the time before it: by the wait that it skipped, and by how
-// far the saved horizon was ahead. So every era begins ahead by as much of that as has not been
-// waited out, unless the operator vouches that none was missed.
+// No server can tell a current disk from a restored one, which may have missed whole eras. So every
+// era leads the date by one skipped wait at least, and keeps any longer lead that the disks know
+// of. An era that was waited for adds nothing to that, so the disks may have missed any number.
 ClusterTime era_start(const History& old, const Watch& watch, const Quorum& quorum) {
   const Frame& last = old.frame;
   const Settings& settings = quorum.roster()->settings;
@@ -55,20 +71,23 @@ ClusterTime era_start(const History& old, const Watch& watch, const Quorum& quor
   if (carried && quorum.word() == Word::hosts_gone_walls_right && steered != ClusterTime{})
     return *carried + era.refuse;
   // A missed era may have gone by any server's wall clock.
-  const ClusterTime wall = quorum.furthest_wall();
-  const Duration wait = era_wait(last, settings);
-  const Duration left =
-      SavedHorizon::kFarthestAhead + (quorum.word() == Word::hosts_gone ? wait : 0ns);
-  return std::max(
-      {start, wall + std::max(wait, left), carried ? *carried + left + era.refuse : start});
+  const Duration skip = lead_of_a_skip(last, settings);
+  const ClusterTime by_date = quorum.furthest_wall() + skip;
+  const Duration added = ends_old_spans(quorum.word()) ? skip + era.refuse : -carried_excess(era);
+  return std::max({start, by_date, carried ? *carried + added : start});
 }
 
 }  // namespace
 
-// With 2% for the fastest counter within the limits.
-Duration era_wait(const Frame& last, const Settings& settings) {
-  const Era era = last_era(last, settings);
-  return (era.readable_for() + std::max(last.hold, hold_for(era, settings))) / 50 * 51;
+// An era begins above the saved horizon, which ran ahead of the frames. If that would add to the
+// lead that every era has, it is waited out too.
+Duration era_wait(const Frame& last, const Settings& settings, Duration waited, ClusterTime wall) {
+  const Duration shortest = shortest_wait(last, settings);
+  const Duration ahead =
+      std::clamp(last.saved_horizon - last.horizon, 0ns, SavedHorizon::kFarthestAhead);
+  const Duration added = beyond_reads(last_era(last, settings), last.saved_horizon) -
+                         (wall + lead_of_a_skip(last, settings));
+  return shortest + std::clamp(std::min(added, shortest + ahead) + waited - shortest, 0ns, ahead);
 }
 
 History Eras::history(const Frame& last, const std::vector<ProbeReply>& replies,
@@ -89,7 +108,8 @@ History Eras::history(const Frame& last, const std::vector<ProbeReply>& replies,
 std::optional<History> Eras::begin(const History& old, const Quorum& quorum) const {
   const Settings& settings = quorum.roster()->settings;
   const Watch watch = quorum.watch().value_or(Watch{});
-  const bool unread = quorum.frameless() >= era_wait(old.frame, settings) ||
+  const Duration waited = quorum.frameless();
+  const bool unread = waited >= era_wait(old.frame, settings, waited, quorum.furthest_wall()) ||
                       (ends_old_spans(quorum.word()) && !watch.keeps_time);
   if (idle_rounds_ < kRoundsBeforeFounding || !unread || watch.fed) return std::nullopt;
   const uint64_t id = std::max({quorum.epoch(), old.frame.era.id + 1, watch.era + 1});

@@ -11,8 +11,9 @@
 
 namespace sc {
 
-// How long a majority must have seen no frame before no span can be read any more.
-Duration era_wait(const Frame& last, const Settings& settings);
+// How long a majority must have seen no frame before an era may begin. No span can be read by then.
+// They have seen none for `waited`, as the wall clock reads `wall`.
+Duration era_wait(const Frame& last, const Settings& settings, Duration waited, ClusterTime wall);
 
 // Lives for one term of steering.
 class Eras {
