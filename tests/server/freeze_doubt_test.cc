@@ -181,5 +181,22 @@ TEST_F(AfterAStep, ServersShowALossOfFarLessThanTheStep) {
   EXPECT_TRUE(covered());
 }
 
+// The other site's servers may be a round trip later, and have no other witnesses.
+TEST_F(AfterAStep, AClearedServerStaysAWitnessForAsLongAsItsDoubtWouldHaveLasted) {
+  const auto tells_of_step = [&](const std::string& peer) {
+    mail = {};
+    keeper.on_message(id_of(peer), Poll{1}, now, mail);
+    return std::get<PollReply>(mail.letters.at(0).message).in_doubt;
+  };
+  step(false);
+  run(0ms, {"4", "5"}, /*in_doubt=*/true);
+  ASSERT_TRUE(cleared());
+  EXPECT_TRUE(tells_of_step("4"));
+  EXPECT_FALSE(tells_of_step("2"));
+  run(200ms, {});
+  EXPECT_FALSE(tells_of_step("4"));
+  EXPECT_TRUE(cleared());
+}
+
 }  // namespace
 }  // namespace sc
