@@ -143,12 +143,12 @@ inline take_from_one(source) {
   fi
 }
 
-/* The median edges of three spans are wrong only if two of them are. */
+/* The outer edges of three spans are wrong only if all of them are. */
 inline take_from_hosts() {
   if
   :: OFFERS(WILD) && OFFERS(7) && OFFERS(8) ->
     REACH(era_from_hosts, frames_lost && !ANY_SERVER_READS);
-    take(n, true, WRONG(WILD) + WRONG(7) + WRONG(8) >= 2)
+    take(n, true, WRONG(WILD) + WRONG(7) + WRONG(8) == 3)
 #ifdef UNREADABLE_HOSTS_VOTE
   /* Wide spans agree with anything, and so make up the three. */
   :: OFFERS(WILD) && HOLDS(7) && HOLDS(8) && !READS(7) && !READS(8) -> take(n, true, true)

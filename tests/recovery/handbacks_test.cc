@@ -371,5 +371,39 @@ TEST_F(HandingBack, HostsMayBearOutASpanThatIsNarrowerThanItsPins) {
   EXPECT_TRUE(truth_wins(kEra, 0s));
 }
 
+// Each wrong span still touches the sound one, so all three seem to agree.
+TEST_F(HandingBack, TwoWrongHostsOfThreeSetNoEdge) {
+  for (const Duration error : {1800us, -1800us}) {
+    add_hosts(2, error);
+    add_hosts(1);
+    const Span span = take(400ms).value().estimates.cluster().value().span;
+    EXPECT_LE(span.earliest, kTrue + 400ms);
+    EXPECT_GE(span.latest, kTrue + 400ms);
+  }
+}
+
+TEST_F(HandingBack, TwoWrongHostsOfTheSiteSetNoEdgeWithinWhatFarOnesAllow) {
+  for (const Duration error : {-8ms, -8ms, 0ms}) {
+    Handback near = from_host(++last_ip, error);
+    near.site = kSite;
+    add(near);
+  }
+  add_hosts(7, 0ns, kEra, 16ms);
+  EXPECT_GE(take().value().estimates.cluster().value().span.latest, kTrue + 1s);
+}
+
+TEST_F(HandingBack, OneClockWithThreeKeysIsOneHost) {
+  for (const bool others : {false, true}) {
+    for (uint32_t n = 1; n <= 3; ++n) {
+      Handback agent = from_host(n, 100ms);
+      agent.key = n;
+      agent.clock = 7;
+      add(agent);
+    }
+    add_hosts(others ? 3 : 0);
+    EXPECT_TRUE(others ? truth_wins() : !take());
+  }
+}
+
 }  // namespace
 }  // namespace sc

@@ -40,7 +40,7 @@ class Handbacks {
 
   // Only those that echo a reply sent on this oscillator since `not_before` give a span.
   void add(const Handback& handback, const Instant& now, LocalTime not_before);
-  // The median of each edge, which is right while most of the addresses are. It waits briefly for
+  // Each edge is the best that three hosts allow, and more than half of them. It waits briefly for
   // many. Fewer than three count only on an operator's word.
   std::optional<Agreed> take(LocalTime now, const Known& known);
 

@@ -40,7 +40,7 @@ enum class Listing : uint8_t { none, hosts_site, servers_site };
 
 struct HostRequest {
   uint64_t nonce = 0;
-  uint64_t host = 0;  // its oscillator, which outlasts the agent and its address; 0: a remote read
+  uint64_t host = 0;  // its boot id or oscillator, which outlasts its address; 0: a remote read
   SiteId site = 0;
   Listing listing = Listing::none;
   uint64_t draw = 0;  // chooses which servers a directory lists
