@@ -215,5 +215,26 @@ TEST(Polling, HostsLeaveOneBusyServerAndKeepTheirRate) {
   EXPECT_LT(site.servers[0].requests, 5 * 250);
 }
 
+TEST(Polling, AHostWithALongPollAsksEveryServerOftenWhileTheyWantItsTime) {
+  World world;
+  world.add_servers("a", 5);
+  world.add_hosts("a", 1, 15s);
+  world.run(5s);
+  for (FakeServer& server : world.servers) {
+    server.wants_handback = true;
+    server.half_width = 100ms;
+  }
+  world.run(16s);
+  for (FakeServer& server : world.servers) server.handbacks.clear();
+  world.run(1s);
+  for (FakeServer& server : world.servers) {
+    EXPECT_FALSE(server.handbacks.empty());
+    server.wants_handback = false;
+    server.half_width = 20us;
+  }
+  world.run(5s);
+  EXPECT_LT(world.run(10s).requests, 10);
+}
+
 }  // namespace
 }  // namespace sc::test

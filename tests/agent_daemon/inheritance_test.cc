@@ -63,6 +63,19 @@ TEST(Inheritance, AHostWhoseSiteHasNoServerKeepsItsScopes) {
       testing::ElementsAre(HeldTime{kClusterScope, kEstimate}, HeldTime{8, kEstimate}, HeldTime{}));
 }
 
+TEST(Inheritance, AWindowWithNoEndIsTakenOverWithItsJump) {
+  const ClusterTime never{kLargestDuration};
+  const auto left_open = [](ClusterTime slots_end, const Doubt& noted) {
+    PageContents left{.notes = encode(AgentNotes{.cluster = kCluster, .report = {.doubt = noted}})};
+    left.slot.doubtful = {1, ClusterTime{5s}, slots_end};
+    return inherit(left, kCluster, kSite).value_or(Inheritance{}).open_doubt;
+  };
+  EXPECT_FALSE(left_open(ClusterTime{9s}, {ClusterTime{6s}, never, 1s}));
+  EXPECT_EQ(left_open(never, {ClusterTime{6s}, never, 1s}).value_or(Doubt{}).jump, 1s);
+  // The agent died before it wrote the notes.
+  EXPECT_EQ(left_open(never, {}).value_or(Doubt{}).from, ClusterTime{5s});
+}
+
 TEST(AgentNotes, TheLargestFitThePage) {
   AgentNotes notes;
   notes.report.region.resize(kLongestName);

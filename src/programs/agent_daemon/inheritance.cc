@@ -31,6 +31,16 @@ std::vector<Address> servers_in(ByteView notes, uint8_t version) {
   return servers;
 }
 
+// The notes know the jump, which the window's end must allow for. They are written after the slot,
+// so they may be of an earlier window.
+std::optional<Doubt> open_doubt_in(const PageContents& left) {
+  constexpr ClusterTime kNoEnd{kLargestDuration};
+  if (left.slot.doubtful.count == 0 || left.slot.doubtful.to != kNoEnd) return std::nullopt;
+  const auto notes = decode<AgentNotes>(left.notes);
+  if (notes && notes->report.doubt.until == kNoEnd) return notes->report.doubt;
+  return Doubt{left.slot.doubtful.from, kNoEnd};
+}
+
 }  // namespace
 
 std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, SiteId site) {
@@ -43,7 +53,8 @@ std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, 
   Inheritance inheritance{{left.slot.era, left.slot.baseline.oscillator},
                           {},
                           left.slot.doubtful,
-                          servers_in(left.notes, version)};
+                          servers_in(left.notes, version),
+                          open_doubt_in(left)};
   Decoder{left.memory}(inheritance.published.memory);
   inheritance.published.wall_steps = left.wall_steps;
   // By name, since a site with no server has no id on the page.

@@ -15,6 +15,7 @@ struct Inheritance {
   PerScope<DelayedSlot> slots;  // of the scopes whose time is in `published`
   DoubtfulWindow doubtful;
   std::vector<Address> servers;
+  std::optional<Doubt> open_doubt;  // if that window has no end yet
 };
 
 // Nothing, if the page was another cluster's. Only the cluster's time comes from another site's.

@@ -21,6 +21,11 @@ class OwnClock {
   bool on_probation() const { return probation_ > 0; }
   LocalTime synced() const { return synced_; }  // the last time before this round
 
+  // Takes over a window that has no end yet.
+  void resume(const Doubt& open) {
+    doubt_ = open;
+    doubt_open_ = true;
+  }
   // `counts` is false for a round that follows the last too closely to shorten the probation.
   void begin_round(const std::optional<Estimate>& held, bool counts);
   void change_oscillator() { synced_ = LocalTime{-kLargestTicks}; }

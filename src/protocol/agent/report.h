@@ -63,6 +63,7 @@ struct Doubt {
   ClusterTime until;  // kLargestDuration until the host has a span again
   Duration jump{};    // roughly how far; positive: forward
 
+  bool any() const { return until != ClusterTime{}; }
   // What the stamps of those reads touch: they are off by the jump.
   Span stamps() const {
     const ClusterTime never{kLargestDuration};
@@ -105,7 +106,7 @@ struct AgentReport {
   bool unknown_site = false;  // the roster names the host's site nowhere, so it may be mistyped
   Outage outage;              // as the last server to reply saw it
   LocalTime outage_heard;
-  Doubt doubt;  // the latest, if counts.jumps > 0
+  Doubt doubt;  // the latest, or one that the last agent left open
   AgentCounts counts;
   std::array<SourceReport, 12> sources{};
   std::string version;  // of the agent; its daemon fills in this and the next

@@ -1,0 +1,96 @@
+// A host reports a doubtful window even if its wrong span is gone before servers can judge it.
+
+#include "site.h"
+
+namespace sc::test {
+namespace {
+
+constexpr Duration kFreeze = 300ms;
+
+void begin_era(World& world) {
+  for (FakeServer& server : world.servers) {
+    server.era.id = 2;
+    server.error = 1h;
+  }
+}
+
+// Whether it has reported a window, with an end, that a stamp touches.
+bool flags(const FakeHost& host, const Span& stamp) {
+  const AgentReport report = host.agent.report();
+  return report.counts.jumps > 0 && report.doubt.until != ClusterTime{kLargestDuration} &&
+         !intersect(report.doubt.stamps(), stamp).crossed();
+}
+
+TEST(Windows, AStepOfTheWallClockThatEndsAFreezeHidesNothing) {
+  for (const bool new_era : {false, true}) {
+    for (const Duration freeze : {kFreeze, 10 * kFreeze}) {
+      Site site(3, 1);
+      FakeHost& host = site.hosts[0];
+      site.loss = 1;
+      site.run(freeze);
+      host.offset -= freeze;
+      const Span wrong = site.span(host).value();
+      if (new_era) begin_era(site);
+      host.wall_steps = freeze;
+      site.wake(host);
+      site.run(1ms);
+      site.loss = 0;
+      site.run(5s);
+      EXPECT_TRUE(flags(host, wrong)) << new_era << " " << freeze.count();
+    }
+  }
+}
+
+TEST(Windows, AStepWithNoFreezeOpensNone) {
+  Site site(3, 5);
+  for (FakeHost& host : site.hosts) host.wall_steps = kFreeze;
+  site.run(2s);
+  EXPECT_EQ(site.total(&AgentCounts::jumps), 0);
+}
+
+TEST(Windows, NorDoesAStepOfEveryMachineThatEndsTheEra) {
+  Site site(3, 5);
+  for (FakeHost& host : site.hosts) host.wall_steps = 4s;
+  for (FakeServer& server : site.servers) server.half_width = 2s;
+  site.run(2s);
+  begin_era(site);
+  site.run(2s);
+  EXPECT_EQ(site.hosts[0].agent.published().era.id, 2);
+  EXPECT_EQ(site.total(&AgentCounts::jumps), 0);
+}
+
+TEST(Windows, ASpanThatCanStillBeReadInALaterEraWasWrong) {
+  for (const bool readable : {true, false}) {
+    Site site(3, 1);
+    FakeHost& host = site.hosts[0];
+    site.loss = 1;
+    site.run(readable ? 1s : 1000s);
+    const Span last = site.span(host).value();
+    begin_era(site);
+    site.loss = 0;
+    site.run(3s);
+    EXPECT_EQ(host.agent.published().era.id, 2);
+    EXPECT_EQ(flags(host, last), readable);
+  }
+}
+
+TEST(Windows, AWindowThatTheLastAgentLeftOpenEndsAtTheFirstSync) {
+  Site site(3, 1);
+  FakeHost& host = site.hosts[0];
+  const Doubt open{site.truth() - 1s, ClusterTime{kLargestDuration}, 10s};
+  site.loss = 1;
+  site.restart(host);
+  host.agent.resume_doubt(open);
+  site.run(2s);
+  EXPECT_EQ(host.agent.report().doubt.until, open.until);
+  const ClusterTime healed = site.truth();
+  site.loss = 0;
+  site.run(2s);
+  const Span stamps = host.agent.report().doubt.stamps();
+  EXPECT_EQ(stamps.earliest, open.from);
+  EXPECT_GT(stamps.latest, healed + open.jump);
+  EXPECT_LT(stamps.latest, site.truth() + open.jump);
+}
+
+}  // namespace
+}  // namespace sc::test
