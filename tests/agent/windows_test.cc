@@ -62,7 +62,7 @@ TEST(Windows, NorDoesAStepOfEveryMachineThatEndsTheEra) {
 TEST(Windows, ASpanThatCanStillBeReadInALaterEraWasWrong) {
   for (const bool readable : {true, false}) {
     Site site(3, 1);
-    FakeHost& host = site.hosts[0];
+    const FakeHost& host = site.hosts[0];
     site.loss = 1;
     site.run(readable ? 1s : 1000s);
     const Span last = site.span(host).value();
