@@ -123,7 +123,7 @@ refuses if anything that the servers hear contradicts you.
 
 --no-host-survived needs every host and every server, heard or not, to have rebooted
 since it last had time. A host that is too wide to read in any scope counts as rebooted.
-The new era begins at least 17 minutes ahead of the wall clocks. If stamps led the date
+The new era begins at least 18 minutes ahead of the wall clocks. If stamps led the date
 already, it adds to their lead, and you must never again restore a backup from before it.
 On restored disks it also needs wall clocks that are right, and were never fast.
 
