@@ -19,5 +19,9 @@ void announce_floor(int64 floor_ns);
  * others, or PG_INT64_MAX. */
 int64 await_floors(int64 at_ns);
 
-/* Whether this transaction may have written to a table that a snapshot could show. */
+/* Whether a snapshot could show this table's rows. */
+bool could_be_shown(Oid table);
+
+/* Whether this transaction has locked such a table for writing, and has the right to write to it.
+ */
 bool has_written_tables(void);

@@ -145,6 +145,39 @@ class Extension(LedgerCase):
                           "CALL spanclock.commit_at(1)")
         self.assertEqual(stamps(self.db), {})
 
+    def test_a_statement_that_began_before_the_proposal_may_not_go_on_after_it(self) -> None:
+        self.db.execute("""CREATE TABLE accounts AS SELECT 1 AS id;
+            CREATE FUNCTION proposed() RETURNS int LANGUAGE plpgsql
+              AS 'DECLARE t bigint; BEGIN CALL spanclock.propose(t); RETURN 1; END'""")
+        cursor = "DECLARE c CURSOR FOR TABLE accounts {}; CALL spanclock.propose();"
+        for steps in (f"{cursor.format('FOR UPDATE')} FETCH c",
+                      f"{cursor.format('FOR SHARE')} MOVE c",
+                      "INSERT INTO entries VALUES (proposed())",
+                      "UPDATE accounts SET id = proposed()",
+                      "WITH w AS (UPDATE accounts SET id = proposed()) SELECT 1"):
+            with self.subTest(steps):
+                self.db.execute(f"BEGIN; INSERT INTO entries VALUES (1); {steps}")
+                self.assertRaises(errors.InvalidTransactionState, self.db.execute, "COMMIT")
+        for amount, steps in enumerate((
+                cursor.format("FOR UPDATE"), f"{cursor.format('')} FETCH c",
+                f"{cursor.format('FOR UPDATE')} FETCH c; CALL spanclock.propose()")):
+            self.db.execute(f"BEGIN; INSERT INTO entries VALUES ({amount}); {steps}; COMMIT")
+        self.assertEqual(snapshot(self.db, latest(self.db)), [0, 1, 2])
+
+    def test_lastval_is_left_to_the_application(self) -> None:
+        self.db.execute("CREATE TABLE keyed (id int GENERATED ALWAYS AS IDENTITY (START 501))")
+        self.db.execute("CALL spanclock.make_ledger('keyed'); INSERT INTO keyed DEFAULT VALUES")
+        self.assertEqual(value(self.db, "SELECT lastval()"), 501)
+
+    def test_a_scope_that_is_rolled_back_leaves_no_mark(self) -> None:
+        self.db.execute("BEGIN; CALL spanclock.use_scope('cluster')")
+        closed = value(self.db, "SELECT closed_ns FROM spanclock.marks")
+        time.sleep(1.2)  # after which using the clock closes time
+        latest(self.db)
+        self.assertRaises(errors.InvalidTransactionState, snapshot, self.db, 0)
+        self.db.rollback()
+        self.assertEqual(value(self.db, "SELECT closed_ns FROM spanclock.marks"), closed)
+
     def test_a_prepared_transaction_holds_up_snapshots_through_a_crash(self) -> None:
         stamp = propose_entry(self.db, 1, SECOND // 4)
         self.db.execute("PREPARE TRANSACTION 'kept'")
@@ -314,7 +347,11 @@ class Extension(LedgerCase):
         self.db.execute("CALL spanclock.use_scope('cluster')")
         self.db.execute("INSERT INTO entries VALUES (1)")
         ahead = latest(self.db) + 3 * SECOND  # as if the old cluster's time had been ahead
-        self.db.execute("INSERT INTO spanclock.commits VALUES (0, %s)", [ahead])
+        self.db.execute(f"""BEGIN; ALTER EVENT TRIGGER spanclock_ddl_end DISABLE;
+            ALTER TABLE spanclock.commits DISABLE TRIGGER spanclock_restore;
+            INSERT INTO spanclock.commits VALUES (0, {ahead});
+            ALTER TABLE spanclock.commits ENABLE ALWAYS TRIGGER spanclock_restore;
+            ALTER EVENT TRIGGER spanclock_ddl_end ENABLE ALWAYS; COMMIT""")
         self.use_page(Cluster(self.cleanup, Path(os.environ["BUILD"])).pages[0])
         for statement in "INSERT INTO entries VALUES (2)", "CALL spanclock.read_at()":
             self.assertRaisesRegex(errors.ObjectNotInPrerequisiteState, "timescale",

@@ -24,7 +24,7 @@ from typing import Callable, Iterator
 import psycopg
 from promise_clients import (EARLY_WRITES, READS, SCHEMA, SLOW_WRITES, STAMPED, Client, Outcome,
                              Site, Transaction, Witness)
-from servers import Postgres, install_extension, pg_config, run_lab, value, wait_until
+from servers import Connection, Postgres, install_extension, pg_config, run_lab, value, wait_until
 
 SECONDS = float(os.environ.get("SECONDS_OF_FAULTS", 35))
 
@@ -106,6 +106,14 @@ def kill_postmaster(server: Postgres) -> None:
     wait_until(is_back, "the postmaster")
 
 
+def create_schema(db: Connection) -> bool:
+    """The scenario's pauses have begun by now, and in one of them the clock refuses."""
+    with suppress(psycopg.errors.SystemError):
+        db.execute(SCHEMA)
+        return True
+    return False
+
+
 class Promises(unittest.TestCase):
     def setUp(self) -> None:
         cleanup = self.enterContext(ExitStack())
@@ -121,7 +129,7 @@ class Promises(unittest.TestCase):
                                "fsync = off", "wal_keep_size = 256MB",
                                "wal_retrieve_retry_interval = 20ms")
             with primary.connect() as db:
-                db.execute(SCHEMA)
+                wait_until(lambda: create_schema(db), "the clock")
                 db.execute("ALTER DATABASE postgres SET spanclock.early_release = on")
             self.sites.append(Site(primary, Postgres(cleanup, program, narrow, standby_of=primary)))
 

@@ -49,6 +49,20 @@ class EarlyRelease(LedgerCase):
         commit.result()
         self.assert_past(stamp)
 
+    def test_a_cancel_in_the_wait_does_not_fail_what_has_committed(self) -> None:
+        self.db.execute("SET log_min_duration_statement = 0; SET log_min_messages = log")
+        _, commit = self.release(3 * SECOND)
+        self.db.cancel()
+        commit.result()
+
+    def test_a_stamp_far_ahead_is_refused_before_it_is_released(self) -> None:
+        self.db.execute("UPDATE spanclock.marks SET closed_ns = %s",
+                        [latest(self.db) + 30 * SECOND])
+        self.db.execute("VACUUM FULL spanclock.marks")
+        self.assertRaises(errors.InvalidParameterValue, self.db.execute,
+                          "INSERT INTO entries VALUES (1)")
+        self.assertEqual(stamps(self.other), {})
+
     def test_no_transaction_ends_before_what_it_saw_is_past(self) -> None:
         def copy(db: Connection) -> None:
             with db.cursor().copy("COPY counter TO STDOUT") as rows:

@@ -1,11 +1,12 @@
 #!/usr/bin/python3
 """No replication or promotion changes a finished snapshot."""
 
+import subprocess
 import unittest
 
 from fixtures import LedgerCase, latest, snapshot, stamps
 from psycopg import errors
-from servers import Connection, Postgres, value, wait_until
+from servers import Connection, Postgres, pg_config, value, wait_until
 
 
 class Physical(LedgerCase):
@@ -70,6 +71,31 @@ class Physical(LedgerCase):
             self.assertEqual(snapshot(db, kept), [1])
             self.assertEqual(db.execute("DELETE FROM spanclock.gaps").rowcount, 1)
             self.assertEqual(snapshot(db, lost), [1])
+
+    def test_a_dump_has_the_gap_before_the_clock_is_used(self) -> None:
+        self.standby.crash()
+        self.db.execute("INSERT INTO entries VALUES (1)")
+        lost = value(self.db, "CALL spanclock.read_at()")
+        self.promote()
+        copy = self.create_database("dumped")
+        self.psql("dumped", subprocess.check_output(
+            [pg_config("--bindir") / "pg_dump", self.standby.conninfo(self.name)], text=True))
+        self.assertRaisesRegex(errors.SnapshotTooOld, "promoted", snapshot, copy, lost)
+        self.assertEqual(snapshot(copy, latest(copy)), [])
+
+    def test_only_the_last_promotion_s_gap_is_reopened(self) -> None:
+        self.standby.crash()
+        first = value(self.db, "CALL spanclock.read_at()")
+        self.promote().execute("CALL spanclock.read_at()")
+        self.standby = Postgres(self.cleanup, self.server.program, self.cluster.pages[0],
+                                standby_of=self.standby)
+        second = latest(self.db)
+        promoted = self.promote()
+        promoted.execute("CALL spanclock.reopen_last_promotion()")
+        self.assertEqual(snapshot(promoted, second), [])
+        self.assertRaises(errors.SnapshotTooOld, snapshot, promoted, first)
+        self.assertRaises(errors.ObjectNotInPrerequisiteState, promoted.execute,
+                          "CALL spanclock.reopen_last_promotion()")
 
 
 class Logical(LedgerCase):

@@ -1,0 +1,52 @@
+#include "catalogs.h"
+
+#include <access/genam.h>
+#include <access/table.h>
+#include <catalog/dependency.h>
+#include <catalog/namespace.h>
+#include <catalog/pg_depend.h>
+#include <catalog/pg_namespace.h>
+#include <miscadmin.h>
+#include <utils/fmgroids.h>
+
+List* catalog_rows(Oid catalog, Oid index, Snapshot snapshot, AttrNumber first, Oid value,
+                   AttrNumber second, Oid other) {
+  Relation table = table_open(catalog, AccessShareLock);
+  ScanKeyData keys[2];
+  ScanKeyInit(&keys[0], first, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(value));
+  ScanKeyInit(&keys[1], second, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(other));
+  SysScanDesc scan =
+      systable_beginscan(table, index, OidIsValid(index), snapshot, !!first + !!second, keys);
+  List* rows = NIL;
+  for (HeapTuple row = NULL; (row = systable_getnext(scan));)
+    rows = lappend(rows, heap_copytuple(row));
+  systable_endscan(scan);
+  table_close(table, AccessShareLock);
+  return rows;
+}
+
+/* An object goes with whatever it depends on, and with any of its internal parts. */
+static bool reaches_temporary(Oid catalog, Oid id, List** seen) { /* NOLINT(misc-no-recursion) */
+  if (catalog == NamespaceRelationId && isAnyTempNamespace(id)) return true;
+  if (list_member(*seen, list_make2_oid(catalog, id))) return false;
+  *seen = lappend(*seen, list_make2_oid(catalog, id));
+  check_stack_depth();
+  const List* needs = catalog_rows(DependRelationId, DependDependerIndexId, NULL,
+                                   Anum_pg_depend_classid, catalog, Anum_pg_depend_objid, id);
+  for (int i = 0; i < list_length(needs); ++i) {
+    const FormData_pg_depend* need = ROW_AT(Form_pg_depend, needs, i);
+    if (reaches_temporary(need->refclassid, need->refobjid, seen)) return true;
+  }
+  const List* parts = catalog_rows(DependRelationId, DependReferenceIndexId, NULL,
+                                   Anum_pg_depend_refclassid, catalog, Anum_pg_depend_refobjid, id);
+  for (int i = 0; i < list_length(parts); ++i) {
+    const FormData_pg_depend* part = ROW_AT(Form_pg_depend, parts, i);
+    if (part->deptype == DEPENDENCY_INTERNAL && reaches_temporary(part->classid, part->objid, seen))
+      return true;
+  }
+  return false;
+}
+
+bool leans_on_temporary(Oid catalog, Oid id) {
+  return reaches_temporary(catalog, id, &(List*){NIL});
+}

@@ -1,0 +1,20 @@
+#pragma once
+
+/* PostgreSQL's catalogs as they are now, whatever the transaction's snapshot would show. */
+
+#include <postgres.h>
+
+#include <access/htup_details.h>
+#include <nodes/pg_list.h>
+#include <utils/snapshot.h>
+
+/* Copies of a catalog's rows that have `value` in the column `first` and `other` in `second`. A
+ * column of 0 is left out. With SnapshotSelf they include the running command's changes, and with
+ * NULL they don't. */
+List* catalog_rows(Oid catalog, Oid index, Snapshot snapshot, AttrNumber first, Oid value,
+                   AttrNumber second, Oid other);
+
+#define ROW_AT(form, rows, i) ((form)GETSTRUCT((HeapTuple)list_nth(rows, i)))
+
+/* Whether the object, or a column of it, would be dropped with some session's temporary schema. */
+bool leans_on_temporary(Oid catalog, Oid id);

@@ -1,0 +1,211 @@
+#include "rows.h"
+
+#include <access/genam.h>
+#include <access/heapam.h>
+#include <access/multixact.h>
+#include <access/table.h>
+#include <access/tableam.h>
+#include <access/xact.h>
+#include <catalog/pg_inherits.h>
+#include <commands/cluster.h>
+#include <commands/tablecmds.h>
+#include <commands/trigger.h>
+#include <executor/spi.h>
+#include <miscadmin.h>
+#include <replication/logicalworker.h>
+#include <storage/predicate.h>
+#include <utils/fmgroids.h>
+#include <utils/lsyscache.h>
+#include <utils/rel.h>
+#include <utils/snapmgr.h>
+
+#include "commit.h"
+#include "ledgers.h"
+#include "marks.h"
+#include "tables.h"
+
+/* Whether the table itself has a row whose number `counts`, or any row if that is NULL. */
+static bool find_row(Oid id, LOCKMODE mode, Snapshot snapshot, bool (*counts)(int64)) {
+  if (get_rel_relkind(id) != RELKIND_RELATION) return false;
+  Relation table = table_open(id, mode);
+  const AttrNumber txn = get_attnum(id, "txn");
+  TupleTableSlot* row = table_slot_create(table, NULL);
+  TableScanDesc scan = table_beginscan(table, snapshot, 0, NULL);
+  bool found = false;
+  int64 harmless = 0; /* a transaction's rows tend to be neighbours */
+  while (!found && table_scan_getnextslot(scan, ForwardScanDirection, row)) {
+    CHECK_FOR_INTERRUPTS();
+    bool is_null = false;
+    const int64 number = txn > 0 ? DatumGetInt64(slot_getattr(row, txn, &is_null)) : 0;
+    found = !counts || number == 0 || (number != harmless && counts(number));
+    harmless = number;
+  }
+  ExecDropSingleTupleTableSlot(row);
+  table_endscan(scan);
+  table_close(table, NoLock);
+  return found;
+}
+
+bool has_rows(Oid id) { return find_row(id, AccessExclusiveLock, SnapshotSelf, NULL); }
+
+static bool is_foreign(int64 txn) { return txn != txn_number_if_any(); }
+
+static bool lacks_stamp(int64 txn) {
+  if (!is_foreign(txn)) return false;
+  Relation commits = table_open(lock_table(kCommits, AccessShareLock), NoLock);
+  ScanKeyData key;
+  ScanKeyInit(&key, 1, BTEqualStrategyNumber, F_INT8EQ, Int64GetDatum(txn));
+  SysScanDesc scan =
+      systable_beginscan(commits, RelationGetPrimaryKeyIndex(commits), true, SnapshotSelf, 1, &key);
+  const bool lacking = !systable_getnext(scan);
+  systable_endscan(scan);
+  table_close(commits, NoLock);
+  return lacking;
+}
+
+void require_stamps(int code) {
+  const List* tables = ledger_tables();
+  for (int i = 0; i < list_length(tables); ++i)
+    if (find_row(list_nth_oid(tables, i), AccessShareLock, SnapshotSelf, lacks_stamp))
+      ereport(
+          ERROR, errcode(code),
+          errmsg("rows of the ledger \"%s\" need stamps that spanclock.commits would lack",
+                 get_rel_name(list_nth_oid(tables, i))),
+          errhint(
+              "If it was restored alone: in one transaction, CALL spanclock.discard_snapshots(), "
+              "and drop its triggers and then its column txn. Then CALL spanclock.make_ledger."));
+}
+
+/* Whether it or its partitions have a row whose number `counts`. */
+static bool has_row_that(Oid table, bool (*counts)(int64)) {
+  const List* parts = find_all_inheritors(table, NoLock, NULL);
+  for (int i = 0; i < list_length(parts); ++i)
+    if (find_row(list_nth_oid(parts, i), AccessExclusiveLock, SnapshotSelf, counts)) return true;
+  return false;
+}
+
+static void copy_live_rows(Relation from, Relation to) {
+  TupleTableSlot* old = table_slot_create(from, NULL);
+  TupleTableSlot* copy = table_slot_create(to, NULL);
+  TupleDesc columns = RelationGetDescr(from);
+  BulkInsertState bulk = GetBulkInsertState();
+  TableScanDesc scan = table_beginscan(from, SnapshotSelf, 0, NULL);
+  while (table_scan_getnextslot(scan, ForwardScanDirection, old)) {
+    CHECK_FOR_INTERRUPTS();
+    /* By its values, because the new file won't know the defaults of columns that came later. */
+    slot_getallattrs(old);
+    ExecClearTuple(copy);
+    for (int i = 0; i < columns->natts; ++i) {
+      copy->tts_values[i] = old->tts_values[i];
+      copy->tts_isnull[i] = old->tts_isnull[i] || TupleDescAttr(columns, i)->attisdropped;
+    }
+    table_tuple_insert(to, ExecStoreVirtualTuple(copy), GetCurrentCommandId(true),
+                       TABLE_INSERT_SKIP_FSM, bulk);
+  }
+  table_endscan(scan);
+  FreeBulkInsertState(bulk);
+  table_finish_bulk_insert(to, TABLE_INSERT_SKIP_FSM);
+  ExecDropSingleTupleTableSlot(copy);
+  ExecDropSingleTupleTableSlot(old);
+}
+
+/* Rewrites the table as ALTER TABLE would, so that older transactions see no rows in it. */
+static void drop_dead_versions(Oid id) {
+  Relation table = table_open(id, AccessExclusiveLock);
+  CheckTableNotInUse(table, "ATTACH");
+  TransferPredicateLocksToHeapRelation(table);
+  const Oid fresh = make_new_heap(id, table->rd_rel->reltablespace, table->rd_rel->relam,
+                                  RELPERSISTENCE_PERMANENT, AccessExclusiveLock);
+  Relation copy = table_open(fresh, AccessExclusiveLock);
+  copy_live_rows(table, copy);
+  table_close(copy, NoLock);
+  table_close(table, NoLock);
+  finish_heap_swap(id, fresh, false, false, true, true, RecentXmin, ReadNextMultiXactId(),
+                   RELPERSISTENCE_PERMANENT);
+  CommandCounterIncrement();
+}
+
+void admit_rows(Oid table) {
+  if (may_restore()) return;
+  if (has_row_that(table, has_discarded_snapshots() ? lacks_stamp : is_foreign))
+    ereport(ERROR, errcode(ERRCODE_INTEGRITY_CONSTRAINT_VIOLATION),
+            errmsg("the rows of \"%s\" would change past snapshots, because this transaction "
+                   "doesn't stamp them",
+                   get_rel_name(table)),
+            errhint("In the transaction that attaches them, first UPDATE them with SET txn = "
+                    "spanclock.txn(). For a restored ledger, drop its column txn and CALL "
+                    "spanclock.make_ledger, or restore the whole dump into a new database."));
+  /* A transaction that is open now will see the new partition, but with its rows as they were. */
+  const List* parts = find_all_inheritors(table, NoLock, NULL);
+  for (int i = 0; i < list_length(parts); ++i) {
+    const Oid part = list_nth_oid(parts, i);
+    if (!find_row(part, AccessExclusiveLock, SnapshotSelf, is_foreign) &&
+        find_row(part, AccessExclusiveLock, SnapshotAny, is_foreign))
+      drop_dead_versions(part);
+  }
+  if (txn_number_if_any() != 0) note_ledger_write();
+}
+
+static bool has_own_number(const TriggerData* insert) {
+  bool is_null = false;
+  const int column = SPI_fnumber(RelationGetDescr(insert->tg_relation), "txn");
+  return column > 0 && txn_number_if_any() != 0 &&
+         DatumGetInt64(slot_getattr(insert->tg_trigslot, column, &is_null)) == txn_number_if_any();
+}
+
+/* A parallel restore may empty and fill a partition after it has made the ledger's triggers. */
+static bool is_harmless(const TriggerData* change) {
+  const Oid table = RelationGetRelid(change->tg_relation);
+  if (TRIGGER_FIRED_BY_INSERT(change->tg_event)) {
+    /* Only that kind has the row, and doesn't drop it by returning NULL. */
+    if (!TRIGGER_FIRED_FOR_ROW(change->tg_event) || !TRIGGER_FIRED_AFTER(change->tg_event))
+      return false;
+    if (!has_own_number(change)) return may_restore();
+    note_ledger_write();
+    return true;
+  }
+  /* A detached partition keeps its trigger on TRUNCATE. */
+  return TRIGGER_FIRED_BY_TRUNCATE(change->tg_event) &&
+         !((is_in_ledger(table) || is_own_table(table)) && has_rows(table));
+}
+
+/* The insert is judged here because a trigger's WHEN is compiled anew for each statement. */
+PG_FUNCTION_INFO_V1(sql_refuse_change);
+Datum sql_refuse_change(PG_FUNCTION_ARGS) {
+  if (!CALLED_AS_TRIGGER(fcinfo)) elog(ERROR, "only a trigger may call this");
+  const TriggerData* change = (TriggerData*)fcinfo->context;
+  if (is_harmless(change)) PG_RETURN_POINTER(NULL);
+  ereport(ERROR, errcode(ERRCODE_INTEGRITY_CONSTRAINT_VIOLATION),
+          errmsg("this statement would change past snapshots of the ledger \"%s\"",
+                 RelationGetRelationName(change->tg_relation)),
+          errhint("Only add rows, and leave the column txn to its default. A publication that "
+                  "feeds a ledger must leave that column out."));
+}
+
+/* Any role may put a trigger function on a table of its own. */
+static void require_trigger_of_commits(FunctionCallInfo fcinfo) {
+  if (!CALLED_AS_TRIGGER(fcinfo) ||
+      RelationGetRelid(((TriggerData*)fcinfo->context)->tg_relation) !=
+          find_table(kCommits, NoLock))
+    ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
+            errmsg("only a trigger of spanclock.commits may call this"));
+}
+
+PG_FUNCTION_INFO_V1(sql_keep_used_stamps);
+Datum sql_keep_used_stamps(PG_FUNCTION_ARGS) {
+  require_trigger_of_commits(fcinfo);
+  require_stamps(ERRCODE_INTEGRITY_CONSTRAINT_VIOLATION);
+  PG_RETURN_POINTER(NULL);
+}
+
+/* A subscriber to the stamps gives no snapshots, so it may go on taking them. */
+PG_FUNCTION_INFO_V1(sql_refuse_other_stamps);
+Datum sql_refuse_other_stamps(PG_FUNCTION_ARGS) {
+  require_trigger_of_commits(fcinfo);
+  if (!IsLogicalWorker() && !may_restore())
+    ereport(ERROR, errcode(ERRCODE_INTEGRITY_CONSTRAINT_VIOLATION),
+            errmsg("this database is in use, so only its own commits may add stamps"),
+            errdetail("Their numbers could be those of its own transactions."),
+            errhint("Restore into a new database, and don't use it until that has ended."));
+  PG_RETURN_POINTER(NULL);
+}

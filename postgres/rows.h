@@ -1,0 +1,16 @@
+#pragma once
+
+/* Which rows a ledger may have: those that their own transaction stamped, and those of a restore.
+ * They are read as they are now, whatever a snapshot or row security would show. */
+
+#include <postgres.h>
+
+/* Whether the table itself has any. It stays locked. */
+bool has_rows(Oid id);
+
+/* Fails with this SQLSTATE unless each row of each ledger has its stamp. It reads them all. */
+void require_stamps(int code);
+
+/* For a table that has just become a ledger, or a partition of one. Fails if its rows would show in
+ * a past snapshot. */
+void admit_rows(Oid table);
