@@ -23,6 +23,8 @@ class Remote : public testing::Test {
       written.seeds.push_back(fmt::format("127.0.0.1:{}", address.port));
     }
     must(write_config(config, written, Sync::none));
+    written.seeds.resize(1);
+    must(write_config(config_of_one_seed, written, Sync::none));
     use_keys(first_keys);
     thread_ = std::jthread([this](const std::stop_token& stop) {
       while (!stop.stop_requested()) serve();
@@ -38,6 +40,7 @@ class Remote : public testing::Test {
   const ServerKeys first_keys = generate_keys();
   TempFolder folder;
   std::string config = folder / "agent.toml";
+  std::string config_of_one_seed = folder / "one.toml";
   std::atomic<size_t> silent = 0;  // the first so many servers
   std::atomic<Duration> half_width = 0ns;
 
@@ -91,13 +94,25 @@ auto throws(const char* text) {
   return testing::ThrowsMessage<std::system_error>(testing::HasSubstr(text));
 }
 
-TEST_F(Remote, MoreThreadsThanKeptSessionsShareAHandle) {
+TEST_F(Remote, ManyThreadsShareAHandle) {
   const spanclk::RemoteClock remote(config);
   std::vector<std::jthread> threads(20);
   for (std::jthread& thread : threads)
     thread = std::jthread([&] {
       for (int i = 0; i < 20; ++i) expect_truth(remote);
     });
+}
+
+TEST_F(Remote, EveryReadOfAHandleKnowsTheServersThatAnEarlierOneFound) {
+  const spanclk::RemoteClock remote(config_of_one_seed);
+  expect_truth(remote);
+  silent = 1;
+  std::vector<std::jthread> threads(8);
+  for (std::jthread& thread : threads)
+    thread = std::jthread([&] {
+      for (int i = 0; i < 20; ++i) EXPECT_NO_THROW(expect_truth(remote));
+    });
+  EXPECT_THAT([&] { remote.now_utc(kPatience); }, throws("UTC is not known"));
 }
 
 TEST_F(Remote, ItRidesOutOneSilentServerAndTimesOutOnAll) {
@@ -143,8 +158,14 @@ TEST_F(Remote, ItFollowsItsKeyFile) {
   use_keys(next);
   EXPECT_THAT([&] { remote.now(kPatience); }, throws("another cluster"));
   std::filesystem::remove(folder / "host.keys");
-  EXPECT_THAT([&] { remote.now(kPatience); }, throws("key can't be used"));
+  EXPECT_THAT([&] { remote.now(30ms); }, throws("key can't be used"));
   EXPECT_THAT([&] { const spanclk::RemoteClock other(config); }, throws("host.keys"));
+}
+
+TEST_F(Remote, ItsKeysOutlastAFileThatIsBeingCopied) {
+  const spanclk::RemoteClock remote(config);
+  std::filesystem::resize_file(folder / "host.keys", 0);
+  expect_truth(remote);
 }
 
 }  // namespace

@@ -42,10 +42,10 @@ class Remote : public testing::Test {
     ++requests;
     const uint16_t server = request.to.port;
     if (down.contains(server) || cut_off.contains(server)) return;
-    time += 30us;
+    time += 30us + queued;
     const bool strayed = server == 0 && stray_roster;
     Service service = service_of(strayed ? stray_roster : roster, server);
-    service.changes = strayed ? ChangeCount{} : ChangeCount{4, 4};
+    service.changes = strayed ? ChangeCount{} : changes;
     service.era.id = strayed ? 9 : 5;
     const auto ids = roster->settings.scopes_of(service.site);
     for (const Scope scope : kScopes) {
@@ -53,11 +53,11 @@ class Remote : public testing::Test {
           time + (server == 0 ? error : 0ns) + static_cast<int>(scope) * kScopesApart;
       if (ids[scope] != 0)
         service.times[scope] = {ids[scope],
-                                Estimate{kNow.ticks, Span{told, told}.padded(5us), told}};
+                                Estimate{kNow.ticks, Span{told, told}.padded(half_width), told}};
     }
     ReplyBuffer buffer;
     const ByteView reply =
-        responder.respond(request.bytes, kNow.ticks, kNow, service, buffer).reply;
+        responder.respond(request.bytes, kNow.ticks - queued, kNow, service, buffer).reply;
     replies.emplace_back(reply.begin(), reply.end());
     for (int copy = 0; copy < 2; ++copy) reader.on_packet(reply, now(), out);
   }
@@ -78,6 +78,9 @@ class Remote : public testing::Test {
   RemoteRead reader{host_keys(), id_of("a"), {Address::v4(1, 0), Address::v4(1, 1)}, "cluster", 1};
   ClusterTime time = kNoon;
   Duration error{};  // of the first server
+  Duration half_width = 5us;
+  Duration queued{};  // how long each request waits in its server
+  ChangeCount changes{4, 4};
   std::set<uint16_t> down;
   std::set<uint16_t> cut_off;  // from this host only
   std::vector<Bytes> replies;
@@ -189,6 +192,55 @@ TEST_F(Remote, ItReadsInAScope) {
     EXPECT_FALSE(read());
     EXPECT_TRUE(reader.lacks_scope()) << site << " in " << scope;
   }
+}
+
+TEST_F(Remote, AWaitInTheQueuesDoesNotMakeSpansPastTheLimitReadable) {
+  const Duration limit = read().value().era.refuse;
+  queued = 100ms;
+  half_width = limit - 1ms;
+  EXPECT_LT(width(), limit);
+  half_width = limit + 1ms;
+  EXPECT_GT(read().value().span.half_width(), limit);
+}
+
+TEST_F(Remote, AnIdleReaderDoesNotBelieveOneServerOfASiteThatHasGrown) {
+  roster = roster_of({{"a", 1}});
+  open("a");
+  EXPECT_TRUE(read().value().unmasked);
+  const uint64_t version = roster->version;
+  roster = roster_of({{"a", 3}});
+  roster->version = version + 1;
+  error = -2s;
+  EXPECT_FALSE(read().value().unmasked);
+}
+
+TEST_F(Remote, HomeGivesItsScopesWhileAnotherSiteStandsIn) {
+  roster->settings.regions = {{"east", {"a"}}};
+  for (const char* scope : {"site", "east"}) {
+    open("a");
+    half_width = 5us;
+    read();
+    down = {0, 1, 2};
+    ASSERT_TRUE(read().value().unmasked) << "it has moved to the other site";
+    down.clear();
+    half_width = 20ms;  // so that it has no reason to move back
+    reader.set_scope(scope);
+    for (int n = 0; n < 10; ++n) {
+      EXPECT_TRUE(read()) << scope;
+      EXPECT_EQ(silences, 0) << scope;
+    }
+  }
+}
+
+TEST_F(Remote, ACopyLagsOneThatHasHeardOfAChange) {
+  read();
+  const RemoteRead copy = reader;
+  read();
+  EXPECT_FALSE(copy.lags(reader));
+  changes = {5, 5};
+  read();
+  EXPECT_TRUE(copy.lags(reader));
+  EXPECT_FALSE(reader.lags(copy));
 }
 
 TEST_F(Remote, WithNoServersThereIsNoResult) {
