@@ -359,6 +359,17 @@ TEST_F(Daemon, BadInputGetsAClearError) {
   refused({"stray"}, 2, "stray");
   refused({"--config", folder / "missing.toml"}, 2, "missing.toml");
   refused({"--page", folder / "agent.toml"}, 1, "agent.toml");
+  const Path keyless =
+      folder.write("keyless.toml", "site = 'a'\nseeds = '127.0.0.1:1'\nkeys = 'missing.keys'\n");
+  refused({"--config", keyless}, 2, "missing.keys");
+}
+
+TEST_F(Daemon, SyncsFromAnotherPortIfItsOwnIsTaken) {
+  const UdpSocket squatter = must(UdpSocket::open(Address::v4(0x7f000001, 0)));
+  config.listen = squatter.local();
+  start();
+  EXPECT_TRUE(syncs_again()) << agent->err();
+  EXPECT_THAT(agent->err(), HasSubstr("instead"));
 }
 
 }  // namespace

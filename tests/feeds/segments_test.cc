@@ -83,6 +83,46 @@ TEST(Segments, KeepTheirFilesAndHaveOneWriter) {
   }
 }
 
+// Each bound is right only with its own time or an earlier one.
+TEST(Segments, AreNeverInTheMiddleOfAWriteWhileTheBoundIsKnown) {
+  const TempFolder folder;
+  Segments segments = must(Segments::open(folder.path()));
+  const auto write = [&](Duration time) { must(segments.write(SegmentBound{time, time, 0})); };
+  write(1s);
+  const auto memory = Mapping::read_only(folder / "shm0").value();
+  const auto* const words = memory->at<const std::atomic<int64_t>>();
+  std::atomic<int> looks = 0;
+  const std::jthread reader([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ++looks) {
+      const int64_t header = words[1];
+      const Duration bound{words[6]};
+      const Duration as_of = words[2].load() * 1s + words[3].load() * 1ns;
+      ASSERT_EQ(header >> 48 & 1, 0);
+      ASSERT_TRUE(header != words[1] || as_of <= bound);
+    }
+  });
+  ASSERT_TRUE(eventually([&] { return looks > 0; }));
+  for (int i = 0; i < 5000; ++i) write(2s + i * 370ms);
+}
+
+TEST(Segments, ComeOnceTheirFolderIsFreeAndDoNotHoldUpTheAgent) {
+  FedHost host(100);
+  host.agent.reset();
+  const Path segment = host.folder / "clockbound/shm0";
+  std::optional<Segments> other = must(Segments::open(host.folder / "clockbound"));
+  std::optional<UdpSocket> squatter = must(UdpSocket::open(host.ntp));
+  must(other->write(std::nullopt));
+  std::filesystem::remove(host.cluster.page("h1"));
+  host.agent.emplace(host.argv);
+  EXPECT_TRUE(spanclk::Clock(host.cluster.page("h1")).wait_ready(kPatience)) << host.agent->err();
+  EXPECT_THAT(host.agent->err(), testing::HasSubstr("can't serve NTP"));
+  other.reset();
+  squatter.reset();
+  EXPECT_TRUE(eventually([&] { return read_segment(segment, 2).has_value(); }));
+  EXPECT_TRUE(eventually(
+      [&] { return host.agent->err().find("can serve NTP again") != std::string::npos; }));
+}
+
 // A machine whose wall clock starts 1 ms behind cluster time.
 class SegmentJudging : public testing::Test {
  protected:

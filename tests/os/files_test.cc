@@ -1,6 +1,8 @@
 #include "platform/os/files.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <atomic>
@@ -108,6 +110,18 @@ TEST_F(Files, ALockKeepsOthersOutUntilItIsDropped) {
     held = Fd();
     EXPECT_TRUE(lock_file(path));
   }
+}
+
+TEST_F(Files, ThoseWhoCanOnlyReadAFolderCannotTakeItsLock) {
+  ASSERT_EQ(chmod(folder.path().c_str(), 0755), 0);
+  const Fd stranger(open(folder.path().c_str(), O_RDONLY | O_CLOEXEC));
+  ASSERT_EQ(flock(stranger.get(), LOCK_EX), 0);
+  const auto held = lock_file(folder.path());
+  ASSERT_TRUE(held);
+  EXPECT_THAT(error_of(lock_file(folder.path())), HasSubstr("in use by another process"));
+  struct stat status{};
+  ASSERT_EQ(fstat(held->get(), &status), 0);
+  EXPECT_EQ(status.st_mode & 077, 0);
 }
 
 TEST_F(Files, TellsMemoryFromOtherStorage) {

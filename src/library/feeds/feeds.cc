@@ -1,10 +1,11 @@
 #include "library/feeds/feeds.h"
 
+#include <netinet/in.h>
+
 #include "library/feeds/ntp.h"
 #include "library/feeds/segments.h"
 #include "library/reader/c_types.h"
 #include "platform/clock/machine.h"
-#include "platform/clock/mapping.h"
 #include "platform/os/log.h"
 #include "platform/os/server_mark.h"
 #include "platform/os/threads.h"
@@ -16,58 +17,77 @@ namespace {
 
 // Also how long a fast slew or a refusal can go unnoticed.
 constexpr Duration kSegmentPeriod = 20ms;
+constexpr Duration kBetweenTries = 100ms;
+
+// Logs when something begins to fail, and when it works again.
+class Trouble {
+ public:
+  explicit Trouble(const char* what) : what_(what) {}
+
+  void note(const Result<>& result) {
+    if (std::exchange(failing_, !result) == !result) return;
+    if (result) log(Level::info, "can {} again", what_);
+    if (!result) log(Level::error, "can't {}, and will keep trying: {}", what_, result.error());
+  }
+
+ private:
+  const char* what_;
+  bool failing_ = false;
+};
 
 class FeedLoop {
  public:
-  static Result<FeedLoop> open(const FeedOptions& options) {
-    FeedLoop loop;
-    loop.page_ = options.page;
-    if (const int error = loop.open_page(); error != SPANCLOCK_OK)
-      return fail("can't read {}: {}", loop.page_, spanclock_strerror(error));
-    if (options.ntp) {
-      auto socket = UdpSocket::open(*options.ntp);
-      if (!socket) return fail("can't serve NTP: {}", socket.error());
-      loop.ntp_ = std::move(*socket);
-    }
-    if (!options.clockbound_dir.empty())
-      loop.segments_ = TRY(Segments::open(options.clockbound_dir));
-    return loop;
-  }
+  explicit FeedLoop(FeedOptions options) : options_(std::move(options)) { open_missing(); }
 
   void run(int stop_fd) {
-    std::array<pollfd, 3> fds{
-        {{stop_fd, POLLIN}, {ntp_ ? ntp_->fd() : -1, POLLIN}, {wall_steps_.fd(), POLLIN}}};
-    const auto& [stop, request, step] = fds;
+    std::array<pollfd, 3> fds{{{stop_fd, POLLIN}, {-1, POLLIN}, {wall_steps_.fd(), POLLIN}}};
+    auto& [stop, request, step] = fds;
     judge_.next(sample());  // so that the first write needn't say "unknown"
     while (stop.revents == 0) {
-      wait_for(fds, segments_ ? std::optional(kSegmentPeriod) : std::nullopt);
+      const bool complete = open_missing();
+      request.fd = ntp_ ? ntp_->fd() : -1;
+      wait_for(fds, segments_ || !complete ? std::optional(kSegmentPeriod) : std::nullopt);
       if (step.revents != 0) wall_steps_.clear();
-      if (faults_ != Mapping::faults()) open_page();
-      if (segments_) write_segments();
+      const auto bound = options_.clockbound_dir.empty() ? std::nullopt : judge_.next(sample());
+      if (segments_) writing_.note(segments_->write(bound));
       if (request.revents != 0) answer_ntp();
     }
   }
 
  private:
-  int open_page() {
-    const uint64_t faults = Mapping::faults();
-    spanclock* clock = nullptr;
-    if (const int error = spanclock_open(page_.c_str(), &clock); error != SPANCLOCK_OK)
-      return error;
-    clock_.reset(clock);
-    faults_ = faults;
-    return SPANCLOCK_OK;
+  // Returns whether nothing was missing.
+  bool open_missing() {
+    const bool wants_ntp = options_.ntp && !ntp_;
+    const bool wants_segments = !options_.clockbound_dir.empty() && !segments_;
+    if (clock_ && !wants_ntp && !wants_segments) return true;
+    const Duration now = system_clock(CLOCK_MONOTONIC);
+    if (now < next_try_) return false;
+    next_try_ = now + kBetweenTries;
+    if (!clock_) reading_.note(open_page());
+    if (wants_ntp)
+      serving_.note(UdpSocket::open(*options_.ntp).map([&](auto ntp) { ntp_ = std::move(ntp); }));
+    if (wants_segments) {
+      writing_.note(Segments::open(options_.clockbound_dir).map([&](auto segments) {
+        segments_ = std::move(segments);
+      }));
+    }
+    return false;
   }
 
-  void write_segments() {
-    const auto written = segments_->write(judge_.next(sample()));
-    if (!std::exchange(failing_, !written) && !written) write_log(Level::error, written.error());
+  Result<> open_page() {
+    spanclock* clock = nullptr;
+    if (const int error = spanclock_open(options_.page.c_str(), &clock); error != SPANCLOCK_OK)
+      return fail("{}", spanclock_strerror(error));
+    clock_.reset(clock);
+    return {};
   }
 
   SegmentSample sample() {
     spanclock_reading now{};
     if (spanclock_read(clock_.get(), &now) == SPANCLOCK_OK && now.timescale.era != era_.id)
-      era_ = read_page(page_).map([](const auto& page) { return page.slot.era; }).value_or(Era{});
+      era_ = read_page(options_.page)
+                 .map([](const auto& page) { return page.slot.era; })
+                 .value_or(Era{});
     SegmentSample sample{system_clock(CLOCK_MONOTONIC_COARSE), system_clock(CLOCK_MONOTONIC_RAW)};
     const int error = sample_wall(clock_.get(), sample.wall);
     sample.raw_after = system_clock(CLOCK_MONOTONIC_RAW);
@@ -77,7 +97,9 @@ class FeedLoop {
 
   // Cluster time leans toward the servers' wall clocks. If those followed it, nothing would.
   bool beside_a_server(uint64_t cluster) {
-    const bool found = server_runs_here(cluster);
+    const auto looked = server_runs_here(cluster, options_.servers_folder);
+    looking_.note(looked.map([](bool) {}));
+    const bool found = looked.value_or(false);
     if (found && !std::exchange(warned_, true))
       log(Level::warning, "not serving NTP, because a server of this cluster runs on this machine");
     return found;
@@ -92,14 +114,17 @@ class FeedLoop {
     }
   }
 
-  std::string page_;
+  FeedOptions options_;
+  Duration next_try_ = Duration::min();
   std::unique_ptr<spanclock, decltype(&spanclock_close)> clock_{nullptr, spanclock_close};
-  uint64_t faults_ = 0;  // of the process, when that was opened
   std::optional<UdpSocket> ntp_;
   ReceiveBuffer requests_{4};
   bool warned_ = false;
   std::optional<Segments> segments_;
-  bool failing_ = false;
+  Trouble reading_{"read the page for the feeds"};
+  Trouble serving_{"serve NTP"};
+  Trouble looking_{"tell whether a server runs on this machine"};
+  Trouble writing_{"publish ClockBound's segments"};
   WallStepAlarm wall_steps_;
   SegmentJudge judge_;
   Era era_;
@@ -107,11 +132,16 @@ class FeedLoop {
 
 }  // namespace
 
-Result<std::unique_ptr<Feeds>> Feeds::start(const FeedOptions& options) {
+std::unique_ptr<Feeds> Feeds::start(const FeedOptions& options) {
   if (!options.ntp && options.clockbound_dir.empty()) return nullptr;
-  FeedLoop opened = TRY(FeedLoop::open(options));
+  if (options.ntp && options.ntp->port >= IPPORT_RESERVED) {
+    log(Level::warning,
+        "any user can take the NTP port {} while the agent is down, and then set this machine's "
+        "clock; choose one below {}",
+        options.ntp->port, int{IPPORT_RESERVED});
+  }
   std::unique_ptr<Feeds> feeds(new Feeds);
-  feeds->thread_ = std::thread([loop = std::move(opened), stop = feeds->stop_.fd()]() mutable {
+  feeds->thread_ = std::thread([loop = FeedLoop(options), stop = feeds->stop_.fd()]() mutable {
     name_this_thread("feeds");
     loop.run(stop);
   });

@@ -16,6 +16,9 @@ constexpr Duration kCoarseLag = 20ms;
 // After the wall clock has misbehaved, it must run well for this long.
 constexpr Duration kProbation = 1s;
 constexpr Duration kVoidAfter = 1s;
+// The generation has 16 bits, and a reader that finds the one that it last saw keeps its old bound.
+// So a bound that is no worse than the one in the file waits this long to replace it.
+constexpr Duration kBetweenRenewals = 100ms;
 // The two clocks round their readings separately.
 constexpr Duration kRounding = 100ns;
 
@@ -42,32 +45,78 @@ bool left_its_course(const SegmentSample& earlier, const SegmentSample& later) {
   return wall > most + allowed || wall < least - allowed;
 }
 
-// A sequence lock: the generation is odd during a write, and 0 means that there has been none.
-bool write_segment(const Fd& file, const SegmentLayout& layout,
-                   const std::optional<SegmentBound>& known) {
-  const auto put = [&](ByteView bytes, off_t at) {
-    std::atomic_thread_fence(std::memory_order_seq_cst);
-    return std::cmp_equal(pwrite(file.get(), bytes.data(), bytes.size(), at), bytes.size());
-  };
-  uint16_t generation = 0;
-  if (pread(file.get(), &generation, sizeof generation, kGenerationAt) < 0) return false;
-  generation |= 1U;
+// A segment in words, of which the first two are its header.
+using Words = std::array<uint64_t, 10>;
+enum Word : uint8_t { as_of_s = 2, as_of_ns, void_s, void_ns, bound_ns };
 
+Words words_of(const SegmentLayout& layout, uint16_t generation,
+               const std::optional<SegmentBound>& known) {
   // An unknown bound is also as wide as readers can add up, for those that ignore the status.
   const SegmentBound bound = known.value_or(SegmentBound{.bound = 365 * 24h});
-  std::array<uint8_t, 80> memory{};  // a zero after the status: readers need no VMClock
+  std::array<uint8_t, sizeof(Words)> memory{};  // a zero after the status: readers need no VMClock
   Room room{memory};
   EncoderTo out{room};
   out(kMagic, layout.size, layout.version, generation);
-  for (const Duration time : {bound.as_of, bound.as_of + kVoidAfter}) out(time / 1s, time % 1s);
+  const Duration void_after = std::chrono::ceil<std::chrono::seconds>(bound.as_of + kVoidAfter);
+  for (const Duration time : {bound.as_of, void_after}) out(time / 1s, time % 1s);
   out(bound.bound);
   const int32_t status = known ? 1 : 0;
   if (layout.version == 1) out(bound.drift_ppb, uint32_t{0}, status);
   if (layout.version == 2) out(uint64_t{0}, bound.drift_ppb, status);
+  return std::bit_cast<Words>(memory);
+}
 
-  const uint16_t next = generation == UINT16_MAX ? 2 : generation + 1;
-  return put(encode(generation), kGenerationAt) && put(ByteView{memory}.first(layout.size), 0) &&
-         put(encode(next), kGenerationAt);
+uint16_t next_even(uint16_t generation) {
+  return generation >= UINT16_MAX - 1 ? 2 : (generation | 1U) + 1;
+}
+
+// A sequence lock: the generation is odd during a write, and 0 means that there has been none.
+bool write_segment(const Fd& file, const SegmentLayout& layout,
+                   const std::optional<SegmentBound>& known) {
+  const auto put = [&](const void* bytes, size_t size, off_t at) {
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    return std::cmp_equal(pwrite(file.get(), bytes, size, at), size);
+  };
+  uint16_t generation = 0;
+  if (pread(file.get(), &generation, sizeof generation, kGenerationAt) < 0) return false;
+  generation |= 1U;
+  const uint16_t next = next_even(generation);
+  return put(&generation, sizeof generation, kGenerationAt) &&
+         put(words_of(layout, generation, known).data(), layout.size, 0) &&
+         put(&next, sizeof next, kGenerationAt);
+}
+
+// A reader that finds an odd generation doesn't wait. It goes by its last copy, which may be blank
+// or void, and says "unknown". So a known bound is renewed one word at a time, each under a new
+// even generation, and in an order in which every step is right: the new bound holds from the old
+// time too, and nanoseconds that come before their second make it only older.
+//
+// Returns false, and writes nothing, if more than the times and the bound would have to change.
+bool renew_segment(const Mapping& memory, const SegmentLayout& layout, const SegmentBound& bound) {
+  const std::span segment(memory.at<std::atomic<uint64_t>>(), layout.size / 8);
+  Words old{};
+  std::ranges::copy(segment, old.begin());
+  auto generation = static_cast<uint16_t>(old[1] >> 48);
+  const Words fresh = words_of(layout, generation, bound);
+  const auto same = [&](size_t from, size_t to) {
+    return std::equal(old.data() + from, old.data() + to, fresh.data() + from);
+  };
+  if (generation == 0 || generation % 2 != 0 || !same(0, as_of_s) ||
+      !same(bound_ns + 1, old.size()) || old[as_of_s] > fresh[as_of_s] ||
+      old[as_of_ns] >= 1'000'000'000)
+    return false;
+  const Duration age = bound.as_of - Duration(old[as_of_s] * 1'000'000'000 + old[as_of_ns]);
+  if (age < 0ns) return false;
+  if (age < kBetweenRenewals &&
+      bound.bound - age * bound.drift_ppb / 1'000'000'000 <= Duration(old[bound_ns]))
+    return true;
+  for (const Word word : {bound_ns, as_of_ns, as_of_s, void_s, void_ns}) {
+    if (old[word] == fresh[word]) continue;
+    segment[word] = fresh[word];
+    generation = next_even(generation);
+    segment[1] = words_of(layout, generation, bound)[1];
+  }
+  return !memory.detached();
 }
 
 }  // namespace
@@ -90,10 +139,10 @@ std::optional<SegmentBound> SegmentJudge::next(const SegmentSample& sample) {
 Result<Segments> Segments::open(const Path& folder) {
   TRY(make_folder(folder));
   Segments segments;
-  segments.lock_ = TRY(lock_file(folder, kLockPatience));
+  segments.lock_ = TRY(lock_file(folder));
   for (size_t n = 0; n < kLayouts.size(); ++n) {
     const Path path = folder / kLayouts.at(n).name;
-    Fd& file = segments.files_.at(n);
+    Fd& file = segments.files_.at(n).fd;
     file = Fd(::open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0644));
     if (!file || fchmod(file.get(), 0644) != 0)
       return fail("can't write {}: {}", path.native(), last_error());
@@ -105,8 +154,16 @@ Result<Segments> Segments::open(const Path& folder) {
 Result<> Segments::write(const std::optional<SegmentBound>& bound) {
   Result<> written;
   for (size_t n = 0; n < kLayouts.size(); ++n) {
-    if (!write_segment(files_.at(n), kLayouts.at(n), bound))
-      written = fail("can't write ClockBound's {}: {}", kLayouts.at(n).name, last_error());
+    auto& [fd, memory] = files_.at(n);
+    const SegmentLayout& layout = kLayouts.at(n);
+    const bool whole = lseek(fd.get(), 0, SEEK_END) >= layout.size;
+    if (whole && (!memory || memory->detached() || memory->size() < layout.size))
+      memory = Mapping::of(fd.get(), true).value_or(nullptr);
+    if (bound && whole && memory && memory->size() >= layout.size &&
+        renew_segment(*memory, layout, *bound))
+      continue;
+    if (!write_segment(fd, layout, bound))
+      written = fail("can't write ClockBound's {}: {}", layout.name, last_error());
   }
   return written;
 }

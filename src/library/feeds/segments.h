@@ -8,6 +8,7 @@
 
 #include "common/base/result.h"
 #include "library/feeds/wall.h"
+#include "platform/clock/mapping.h"
 #include "platform/os/files.h"
 
 namespace sc {
@@ -41,7 +42,7 @@ class SegmentJudge {
 };
 
 // The files `shm` and `shm0` in a folder. Readers map them once, so they are rewritten in place.
-// The writer maps nothing: a file that was emptied is whole again after the next write.
+// A file that was emptied is whole again after the next write.
 class Segments {
  public:
   // Readers see no change in segments that are there, until the first `write`.
@@ -49,8 +50,13 @@ class Segments {
   Result<> write(const std::optional<SegmentBound>& bound);
 
  private:
+  struct File {
+    Fd fd;
+    std::shared_ptr<Mapping> memory;  // null until the file is whole
+  };
+
   Fd lock_;
-  std::array<Fd, 2> files_;
+  std::array<File, 2> files_;
 };
 
 }  // namespace sc

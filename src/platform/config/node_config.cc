@@ -106,7 +106,7 @@ Result<AgentConfig> load_agent_config(const Path& file) {
   config.poll = top.duration("poll_ms", 1ms, 1, 60'000);
   config.listen = read_address(top, "listen");
   config.vmclock = read_vmclock(top);
-  config.ntp = read_loopback(top, "ntp", "127.0.0.1:7345");
+  config.ntp = read_loopback(top, "ntp", "127.0.0.1:734");
   config.clockbound_dir = top.path("clockbound_dir").value_or(Path{});
   config.software_clock = top.table("testing").path("software_clock").value_or(Path{});
   return top.finish(std::move(config));

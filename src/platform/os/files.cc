@@ -108,10 +108,13 @@ Result<> sync_folder(const Path& path) {
 }
 
 Result<Fd> lock_file(const Path& path, Duration patience) {
-  std::error_code ignored;
-  const int mode = is_directory(path, ignored) ? O_RDONLY : O_RDWR | O_CREAT | O_NOFOLLOW;
-  Fd file(open(path.c_str(), mode | O_CLOEXEC, 0600));
-  if (!file) return cannot("open", path);
+  struct stat status{};
+  const bool folder = stat(path.c_str(), &status) == 0 && S_ISDIR(status.st_mode);
+  const bool inside = folder && (status.st_mode & (S_IRGRP | S_IROTH)) != 0;
+  const Path locked = inside ? path / ".lock" : path;
+  const int mode = folder && !inside ? O_RDONLY : O_RDWR | O_CREAT | O_NOFOLLOW;
+  Fd file(open(locked.c_str(), mode | O_CLOEXEC, 0600));
+  if (!file) return cannot("open", locked);
   for (Duration waited{}; flock(file.get(), LOCK_EX | LOCK_NB) != 0; waited += 10ms) {
     if (errno != EWOULDBLOCK) return cannot("lock", path);
     if (waited >= patience) return fail("{} is in use by another process", path.native());

@@ -48,6 +48,7 @@ inline constexpr Duration kLockPatience = 1s;
 
 // Locks a folder, or a file, which it creates if need be and opens for reading and writing. The
 // lock lasts until the descriptor closes or the process ends. It waits up to `patience` for it.
+// Whoever can read something can lock it, so a folder that others can read gets a private `.lock`.
 Result<Fd> lock_file(const Path& path, Duration patience = 0s);
 
 // Whether a reboot is sure to erase what is in this folder.

@@ -5,12 +5,14 @@
 
 #include <cstdint>
 
-#include "platform/os/fd.h"
+#include "platform/os/files.h"
 
 namespace sc {
 
 // The mark lasts as long as the descriptor. Of several servers, the first one holds it.
 Fd mark_server(uint64_t cluster);
-bool server_runs_here(uint64_t cluster);
+// Any user can take the name, so it counts only from root, this process's user, or the owner of
+// `servers_folder`.
+Result<bool> server_runs_here(uint64_t cluster, const Path& servers_folder);
 
 }  // namespace sc

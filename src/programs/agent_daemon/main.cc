@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "library/feeds/feeds.h"
-#include "platform/clock/mapping.h"
 #include "platform/config/key_files.h"
 #include "platform/os/background.h"
 #include "platform/os/process.h"
@@ -179,14 +178,14 @@ int run(int argc, char** argv) {
   }
   const Signals signals{SIGHUP, SIGINT, SIGTERM};
   std::signal(SIGPIPE, SIG_IGN);  // a log that has gone is no reason to stop
-  Mapping::survive_faults();
   resolve_without_plugins();
-  const auto config = load(*options);
-  if (!config) return complain(config.error(), kBadInput);
-  const auto driver = AgentDriver::open(*config);
+  const auto files = read_files(*options);
+  if (!files) return complain(files.error(), kBadInput);
+  const AgentConfig& config = files->config;
+  const auto driver = AgentDriver::open(config);
   if (!driver) return complain(driver.error(), kFailed);
-  const auto feeds = Feeds::start({config->page, config->ntp, config->clockbound_dir});
-  if (!feeds) return complain(feeds.error(), kFailed);
+  const auto feeds =
+      Feeds::start({config.page, config.ntp, config.clockbound_dir, ServerConfig{}.note_dir});
   notify_systemd("READY=1");
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
   serve(**driver, signals, *options);
