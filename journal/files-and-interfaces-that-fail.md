@@ -46,7 +46,8 @@ price is that for up to 5 s after a stop nobody watches for steps of the wall cl
 
 ## A reader of an emptied page
 
-A reader still dies of SIGBUS. We looked twice for a way round that, and three promises of the API together leave none:
+A reader died of SIGBUS, until [the library took a handler after all](bug-cut-page-gives-wrong-span.md). We had looked twice
+for another way, and three promises of the API together leave none:
 
 1. A read makes no system call. So it must touch memory that it shares with the agent.
 2. A reader never waits for the agent and holds no descriptor, and a read-only mount of the folder is all that it needs.

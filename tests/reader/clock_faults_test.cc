@@ -72,6 +72,41 @@ TEST_F(ClockFaults, AStepForwardOfTheWallClockIsCoveredFromTheFirstRead) {
   }
 }
 
+TEST_F(ClockFaults, NoStepBackThatAReaderHasSeenHidesOneForward) {
+  Host host(page, {clocks.name(0)});
+  const spanclk::Clock clock(page);
+  const auto after_step = [&](Duration step) {
+    clocks.jump(0, Hand::wall, step);
+    return clock.now().half_width();
+  };
+  host.page().publish_wall_steps(host.clock().wall_steps());
+  const Slot slot = host.sync();
+  EXPECT_LT(after_step(-1s), 25ms);
+  EXPECT_GT(after_step(100ms), 50ms);
+  EXPECT_GT(after_step(-1s), 50ms);
+  EXPECT_GT(after_step(100ms), 100ms);
+  // A new agent finds only that the wall clock has gone back, and has yet to sync.
+  host.publish(slot);
+  host.page().publish_wall_steps(host.clock().wall_steps());
+  EXPECT_GT(clock.now().half_width(), 100ms);
+  host.sync();
+  EXPECT_LT(clock.now().half_width(), 25ms);
+}
+
+TEST_F(ClockFaults, ClocksThatWentBackPastTheSyncAreRefusedUntilTheNext) {
+  Host host(page, {clocks.name(0)});
+  const spanclk::Clock clock(page);
+  const Slot slot = host.sync();
+  clocks.jump(0, Hand::all, -1h);
+  EXPECT_EQ(settled_read(clock), SPANCLOCK_ERR_CLOCK_BREAK);
+  clocks.jump(0, Hand::all, 1h);  // as waiting would
+  EXPECT_EQ(settled_read(clock), SPANCLOCK_ERR_CLOCK_BREAK);
+  host.publish(slot);
+  EXPECT_EQ(settled_read(clock), SPANCLOCK_ERR_CLOCK_BREAK);
+  host.sync();
+  EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
+}
+
 // The machine's wall clock can't be stepped, but to a reader it is the same if the page's mark is.
 TEST_F(ClockFaults, SoDoesOneOfTheMachinesWallClock) {
   Host host(page);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 
 #include <fstream>
 
@@ -112,10 +113,34 @@ TEST_F(Page, NoLockThatAReaderCanTakeKeepsAnAgentOut) {
 
   struct flock whole{.l_type = F_RDLCK, .l_whence = SEEK_SET};
   ASSERT_EQ(fcntl(stranger.get(), F_OFD_SETLK, &whole), 0);
+  const auto file = FileId::at(page);
   Host host(page);
+  EXPECT_TRUE(host.page().found());
+  EXPECT_EQ(FileId::at(page), file);
   host.sync();
   EXPECT_TRUE(eventually([&] { return clock.now().half_width() < 50ms; }));
   EXPECT_THAT(error_of(PageWriter::open(page)), HasSubstr("another agent"));
+  whole.l_type = F_UNLCK;
+  ASSERT_EQ(fcntl(stranger.get(), F_OFD_SETLK, &whole), 0);
+  EXPECT_THAT(error_of(PageWriter::open(page)), HasSubstr("another agent"));
+}
+
+TEST_F(Page, CallsThatReadNoSpanFollowANewPageToo) {
+  Host(page).sync();
+  const spanclk::Clock watchdog(page);
+  const spanclk::Clock namer(page);
+  std::filesystem::remove(page);
+  Host host(page);
+  host.move_to("", "aurora");
+  Slot slot = host.sync();
+  slot.doubtful.count = 1;
+  host.publish(slot);
+  EXPECT_TRUE(eventually([&] {
+    spanclock_doubt doubt{};
+    return spanclock_doubtful(watchdog.handle(), &doubt) == SPANCLOCK_OK && doubt.count == 1;
+  }));
+  std::array<char, 64> name{};
+  EXPECT_EQ(spanclock_scope_name(namer.handle(), SPANCLOCK_SCOPE_SITE, name.data()), SPANCLOCK_OK);
 }
 
 TEST_F(Page, ReadersFollowAnAgentToAnotherClock) {
@@ -162,6 +187,49 @@ TEST_F(Page, ATruncatedOneIsRefusedUntilAnAgentMendsIt) {
     std::filesystem::resize_file(page, size);
     EXPECT_EQ(open_error(page), SPANCLOCK_ERR_BAD_PAGE) << size;
   }
+}
+
+TEST_F(Page, ACutUnderAReaderIsAnErrorUntilAnAgentMendsIt) {
+  Host(page).sync();
+  const spanclk::Clock clock(page);
+  for (int round = 0; round < 20; ++round) {
+    for (const int size : {5000, 4096, 200, 0}) {
+      ASSERT_EQ(checked_read(clock), SPANCLOCK_OK);
+      // Every other round makes enough reads to reach the quickest way, which needs no slot.
+      if (round % 2 == 1) settled_read(clock);
+      std::filesystem::resize_file(page, size);
+      ASSERT_TRUE(eventually([&] { return checked_read(clock) == SPANCLOCK_ERR_BAD_PAGE; }));
+      Host(page).sync();
+    }
+  }
+}
+
+TEST_F(Page, ThreadsThatReadThroughCutsGetTheTimeOrAnError) {
+  Host(page).sync();
+  const spanclk::Clock clock(page);
+  std::vector<std::jthread> readers(3);
+  for (std::jthread& reader : readers)
+    reader = std::jthread([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) checked_read(clock);
+    });
+  for (int size = 0; size < 8192; size += 100) {
+    std::filesystem::resize_file(page, size);
+    Host(page).sync();
+    ASSERT_TRUE(eventually([&] { return checked_read(clock) == SPANCLOCK_OK; }));
+  }
+}
+
+// In a new process, whose first mapping sets the handler.
+TEST(PageDeathTest, OtherBusErrorsGoWhereTheyWentBefore) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto touch_a_cut_file = [](void (*handler)(int)) {
+    std::signal(SIGBUS, handler);
+    const Fd empty(memfd_create("empty", MFD_CLOEXEC));
+    const auto guarded = Mapping::of(empty.get(), false);
+    return *static_cast<volatile char*>(mmap(nullptr, 1, PROT_READ, MAP_SHARED, empty.get(), 0));
+  };
+  EXPECT_EXIT(touch_a_cut_file(SIG_DFL), testing::KilledBySignal(SIGBUS), "");
+  EXPECT_EXIT(touch_a_cut_file([](int) { _exit(7); }), testing::ExitedWithCode(7), "");
 }
 
 TEST_F(Page, AnotherVersionIsRefusedAndUpgradedInPlace) {

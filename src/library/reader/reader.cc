@@ -60,8 +60,9 @@ int Reader::attach() try {
   if (!source) return SPANCLOCK_ERR_NO_CLOCK;
 
   const uint64_t key = clock_key_of(notes->clock);
-  if (current != nullptr && current->page.id() == page->id() && current->clock_key == key &&
-      current->page.has_scopes() == page->has_scopes() && current->source.same_as(*source))
+  if (current != nullptr && current->page.id() == page->id() && !current->page.detached() &&
+      current->clock_key == key && current->page.has_scopes() == page->has_scopes() &&
+      current->source.same_as(*source))
     return SPANCLOCK_OK;
   const Twin<SlotRecord>* slot = &page->slot(scope());
   auto fresh =
@@ -81,7 +82,7 @@ int Reader::load(Loaded& out, bool attached) {
     if (attachment != nullptr) {
       const PageView::Loaded loaded = attachment->page.load(scope());
       const SlotRecord& record = loaded.record;
-      if (loaded.generation == 0) {
+      if (loaded.generation == 0 && !attachment->page.detached()) {
         if (attached || !may_look_again()) return error;
       } else if (!loaded.intact) {
         error = SPANCLOCK_ERR_BAD_PAGE;
@@ -94,6 +95,24 @@ int Reader::load(Loaded& out, bool attached) {
     if (attached) return error;
     if (const int failed = attach(); failed != SPANCLOCK_OK) return failed;
   }
+}
+
+int Reader::load_newest(Loaded& out) {
+  for (;;) {
+    if (const int error = load(out); error != SPANCLOCK_OK) return error;
+    if (!follow_page(out, out.attachment->source.read())) return SPANCLOCK_OK;
+  }
+}
+
+// Moves to a page that has replaced an idle one, and says whether it did. Clocks off course may
+// mean that this process has moved to another namespace or machine.
+bool Reader::follow_page(const Loaded& loaded, const RawReading& now) {
+  const Slot& slot = loaded.record.slot;
+  const bool on_course = slot.baseline.instant(now).has_value();
+  const bool idle = slot.era.id == 0 || now.counter - slot.estimate.as_of > kIdle;
+  return (idle || !on_course) && may_look_again() &&
+         (!on_course || page_was_replaced(*loaded.attachment)) && attach() == SPANCLOCK_OK &&
+         attachment_.load() != loaded.attachment;
 }
 
 // Whether the slot is of the handle's timescale. An agent of format 1 doesn't say.
@@ -115,7 +134,7 @@ int Reader::find_scope() {
 
 int Reader::scopes(ScopesRecord& out) {
   Loaded loaded;
-  if (const int error = load(loaded); error != SPANCLOCK_OK) return error;
+  if (const int error = load_newest(loaded); error != SPANCLOCK_OK) return error;
   if (loaded.record.scope_key == 0) return SPANCLOCK_ERR_VERSION;
   const auto scopes = loaded.attachment->page.scopes();
   if (!scopes) return error_of(scopes.error());
@@ -123,43 +142,30 @@ int Reader::scopes(ScopesRecord& out) {
   return choice_.find_in(out);
 }
 
-bool Reader::confirm(Attachment& attachment, Look look, LocalTime counter,
+bool Reader::confirm(const Attachment& attachment, const SlotCopy& copy, LocalTime counter,
                      Duration coarse_wall) const {
-  const PageView::Loaded loaded = attachment.page.load(scope());
-  const SlotRecord& record = loaded.record;
+  const SlotRecord& record = copy.record;
   const Slot& slot = record.slot;
-  const uint64_t checked = attachment.checked.load(std::memory_order_relaxed);
-  if (!look.current() || !loaded.intact || slot.era.id == 0 ||
-      record.clock_key != attachment.clock_key || record.scope_key != choice_.key() ||
-      (counter - slot.estimate.as_of > kIdle && look_is_due(coarse_wall)) ||
-      steps_mark(coarse_wall) + slot.baseline.oscillator != checked)
-    return false;
-  attachment.confirmed.store(coarse_wall.count() + look.generation(), std::memory_order_relaxed);
-  return true;
+  return intact(copy) && slot.era.id != 0 && record.clock_key == attachment.clock_key &&
+         record.scope_key == choice_.key() && !memory_.went_back(slot) &&
+         (counter - slot.estimate.as_of <= kIdle || !look_is_due(coarse_wall)) &&
+         steps_mark(coarse_wall) + slot.baseline.oscillator ==
+             attachment.checked.load(std::memory_order_relaxed);
 }
 
-// Takes only the words that are needed, straight from the page.
 std::optional<SlotSpans> Reader::spans_at(LocalTime counter, const Attachment& attachment,
-                                          Scope scope, Look look) {
-  const uint64_t vm = look.field(offsetof(Slot, baseline.reading.markers.vm));
-  const auto as_of = look.field<LocalTime>(offsetof(Slot, estimate.as_of));
-  const Span estimate{look.field<ClusterTime>(offsetof(Slot, estimate.span.earliest)),
-                      look.field<ClusterTime>(offsetof(Slot, estimate.span.latest))};
-  const RateRange per_tick{look.field<Scale>(offsetof(Slot, per_tick.slow)),
-                           look.field<Scale>(offsetof(Slot, per_tick.fast))};
-  std::optional<Undelayed> held;
-  if (look.field(offsetof(SlotRecord, scope_key)) != 0 && attachment.page.has_scopes())
-    held = attachment.page.held(scope).load(look.generation()).held;
-  if (!look.current() || vm != attachment.source.vm_marker()) return std::nullopt;
-  const Duration elapsed = counter - as_of;
+                                          const SlotCopy& copy) {
+  const Slot& slot = copy.record.slot;
+  if (slot.baseline.reading.markers.vm != attachment.source.vm_marker()) return std::nullopt;
+  const Duration elapsed = counter - slot.estimate.as_of;
   if (elapsed <= 0ns || elapsed > kLongestElapsed) return std::nullopt;
-  return SlotSpans(estimate, per_tick, held, elapsed, elapsed);
+  return SlotSpans(slot.estimate.span, slot.per_tick, copy.held(), elapsed, elapsed);
 }
 
-[[gnu::flatten]] bool Reader::span_at(LocalTime counter, const Attachment& attachment, Scope scope,
-                                      Look look, Span& out) const {
-  const auto refuse = look.field<Duration>(offsetof(Slot, era.refuse));
-  const auto spans = spans_at(counter, attachment, scope, look);
+[[gnu::flatten]] bool Reader::span_at(LocalTime counter, const Attachment& attachment,
+                                      const SlotCopy& copy, Span& out) const {
+  const Duration refuse = copy.record.slot.era.refuse;
+  const auto spans = spans_at(counter, attachment, copy);
   if (!spans) return false;
   const SlotRead result = within_limit(
       spans->both(), std::min(refuse - spans->gain, limit_.load(std::memory_order_relaxed)));
@@ -168,16 +174,15 @@ std::optional<SlotSpans> Reader::spans_at(LocalTime counter, const Attachment& a
 }
 
 // Lets `read_cycles` serve the rest of this edition, if the agent vouches for the clock source.
-void Reader::draw_lines(Attachment& attachment, Look look, uint64_t edition) const {
+void Reader::draw_lines(Attachment& attachment, const SlotCopy& copy, uint64_t edition) const {
   // Longer, and the thread was held up between the clocks, which would blur the lines.
   constexpr Duration kLongestPause = 250ns;
   // A live agent moves the baseline once a second, or at each round if those are slower.
   constexpr Duration kAgentGone = 10s;
 
-  if (!attachment.page.counter_is_cycles() || look.field(offsetof(SlotRecord, scope_key)) == 0)
-    return;
-  const EdgeLines::Terms terms{edition, look.field(offsetof(Slot, baseline.reading.markers.vm)),
-                               limit_.load()};
+  if (!attachment.page.counter_is_cycles() || copy.record.scope_key == 0) return;
+  const Slot& slot = copy.record.slot;
+  const EdgeLines::Terms terms{edition, slot.baseline.reading.markers.vm, limit_.load()};
   const uint64_t version = attachment.lines.version();
   Span drawn;
   // Drawing again what another thread has drawn would send all readers here once more.
@@ -187,17 +192,14 @@ void Reader::draw_lines(Attachment& attachment, Look look, uint64_t edition) con
   const LocalTime counter{attachment.source.machine().counter()};
   const auto cycles_paused = static_cast<int64_t>(cycles_in_order() - before);
 
-  const auto scale = look.field<int64_t>(offsetof(Slot, baseline.scale.per_cycle));
+  const int64_t scale = slot.baseline.scale.per_cycle;
   const Duration length = WitnessScale::times(EdgeLines::kCycles, scale);
-  const auto baseline = look.field<LocalTime>(offsetof(Slot, baseline.reading.counter));
-  const auto refuse = look.field<Duration>(offsetof(Slot, era.refuse));
-  if (!look.current() || cycles_paused < 0 ||
-      WitnessScale::times(cycles_paused, scale) > kLongestPause || length > 500ms ||
-      counter - baseline > kAgentGone)
+  if (cycles_paused < 0 || WitnessScale::times(cycles_paused, scale) > kLongestPause ||
+      length > 500ms || counter - slot.baseline.reading.counter > kAgentGone)
     return;
-  const auto first = spans_at(counter, attachment, scope(), look);
-  const auto middle = spans_at(counter + length / 2, attachment, scope(), look);
-  const auto last = spans_at(counter + length, attachment, scope(), look);
+  const auto first = spans_at(counter, attachment, copy);
+  const auto middle = spans_at(counter + length / 2, attachment, copy);
+  const auto last = spans_at(counter + length, attachment, copy);
   if (!first || !middle || !last) return;
   // The edges of each span are straight or bend outward, so a chord holds. That of their
   // intersection would not. So each line follows the span that is now the tighter on its side.
@@ -209,7 +211,7 @@ void Reader::draw_lines(Attachment& attachment, Look look, uint64_t edition) con
       first->both().half_width() + end.half_width() - 2 * middle->both().half_width();
   const bool straight = end == last->both() && bow < 20ns;
   const Duration limit =
-      std::min(terms.limit, refuse - first->gain) - 2ns;  // for the lines' rounding
+      std::min(terms.limit, slot.era.refuse - first->gain) - 2ns;  // for the lines' rounding
   const SlotRead from = within_limit(first->both(), limit);
   const SlotRead to = within_limit(end, limit);
   if (from.refusal == Refusal::none && to.refusal == Refusal::none)
@@ -220,20 +222,19 @@ void Reader::draw_lines(Attachment& attachment, Look look, uint64_t edition) con
 // Reads the counter and the witness, and learns from the coarse wall clock that there was no
 // reboot, suspend or step. The hypervisor's marker is left to the caller. The order is as in
 // `read_cycles`: the kernel's read of the counter waits for all earlier loads.
-inline std::optional<Reader::Glance> Reader::glance(Attachment& attachment, Look look) const {
+inline std::optional<Reader::Glance> Reader::glance(Attachment& attachment, Look look,
+                                                    const SlotCopy& copy) const {
   if (attachment.source.is_software()) return std::nullopt;
   const LocalTime counter{attachment.source.machine().counter()};
   const uint64_t witness = cycles();
   const Duration coarse_wall = system_clock(CLOCK_REALTIME_COARSE);
   const uint64_t edition = coarse_wall.count() + look.generation();
-  const Baseline baseline{0,
-                          {look.field<LocalTime>(offsetof(Slot, baseline.reading.counter)),
-                           look.field(offsetof(Slot, baseline.reading.witness))},
-                          {look.field<int64_t>(offsetof(Slot, baseline.scale.per_cycle))}};
-  const bool first = edition != attachment.confirmed.load(std::memory_order_relaxed);
-  if ((first && !confirm(attachment, look, counter, coarse_wall)) || !look.current() ||
-      !baseline.in_step(counter, witness))
+  const uint64_t mark = edition + copy.digest();
+  const bool first = mark != attachment.confirmed.load(std::memory_order_relaxed);
+  if (!look.current() || (first && !confirm(attachment, copy, counter, coarse_wall)) ||
+      !copy.record.slot.baseline.in_step(counter, witness))
     return std::nullopt;
+  if (first) attachment.confirmed.store(mark, std::memory_order_relaxed);
   return Glance{counter, edition, first};
 }
 
@@ -241,18 +242,18 @@ int Reader::read_both_clocks(Span& out, uint64_t& edition) {
   Attachment* attachment = attachment_.load(std::memory_order_acquire);
   if (attachment == nullptr) return read_in_full(out, edition);
   const Look look(*attachment->slot);
-  const auto seen = glance(*attachment, look);
-  if (!seen || !span_at(seen->counter, *attachment, scope(), look, out))
-    return read_in_full(out, edition);
+  const SlotCopy copy = attachment->page.copy(scope(), look);
+  const auto seen = glance(*attachment, look, copy);
+  if (!seen || !span_at(seen->counter, *attachment, copy, out)) return read_in_full(out, edition);
   edition = seen->edition;
   // Not at the first read of an edition, which on a host that reads little is the only one.
-  if (!seen->first) draw_lines(*attachment, look, edition);
+  if (!seen->first) draw_lines(*attachment, copy, edition);
   return SPANCLOCK_OK;
 }
 
 // With every check.
-Reader::Checked Reader::read_record(const Attachment& attachment,
-                                    const PageView::Loaded& loaded) const {
+Reader::Checked Reader::read_record(const Attachment& attachment, const PageView::Loaded& loaded,
+                                    const Slot& own) {
   const SlotRecord& record = loaded.record;
   const ClockSource& source = attachment.source;
   const Slot& slot = record.slot;
@@ -260,11 +261,13 @@ Reader::Checked Reader::read_record(const Attachment& attachment,
   // The boot id is there to expose a page from another boot, and one in memory is from this.
   if (source.machine().boot_hidden && attachment.page.in_memory() && !source.is_software())
     now.markers.boot = slot.baseline.reading.markers.boot;
+  memory_.observe(own, now);
+  if (memory_.went_back(own)) return {{Refusal::clock_break, {}}, now};
   const Duration limit = std::min(limit_.load(std::memory_order_relaxed), slot.era.refuse);
-  const SlotRead result = read_slot(slot, now, limit, loaded.held);
+  const SlotRead result = read_slot(slot, now, limit, loaded.held());
 
   const Duration lost =
-      loaded.wall_steps ? lost_time(*loaded.wall_steps, source.wall_steps()) : 0ns;
+      loaded.wall_steps ? memory_.uncovered_steps(own, *loaded.wall_steps, source) : 0ns;
   if (lost == 0ns) return {result, now};
   return {cover_step(result, slot, now, lost, limit), now, true};
 }
@@ -281,19 +284,14 @@ int Reader::read_in_full(Span& out, uint64_t& edition) try {
     // Before the checks, so that a suspend after them changes it.
     const Duration coarse_wall = system_clock(CLOCK_REALTIME_COARSE);
     const int64_t steps = source.is_software() ? 0 : steps_mark(coarse_wall);
-    const auto [result, now, stepped] = read_record(*attachment, loaded);
-    const bool on_course = slot.baseline.instant(now).has_value();
-
-    // Clocks off course may mean that this process has moved to another namespace or machine.
-    const bool idle = slot.era.id == 0 || now.counter - slot.estimate.as_of > kIdle;
-    if ((idle || !on_course) && may_look_again() &&
-        (!on_course || page_was_replaced(*attachment)) && attach() == SPANCLOCK_OK &&
-        attachment_.load() != attachment)
-      continue;
+    const auto [result, now, stepped] = read_record(*attachment, loaded, slot);
+    if (follow_page(loaded, now)) continue;
 
     if (const int error = admit(loaded, result.refusal == Refusal::none); error != SPANCLOCK_OK)
       return error;
-    if (on_course && !stepped && !source.is_software())
+    // A later step back may restore the mark, but must not bring the quick ways back.
+    if (stepped) attachment->checked.store(0, std::memory_order_relaxed);
+    if (slot.baseline.instant(now) && !stepped && !source.is_software())
       attachment->checked.store(steps + slot.baseline.oscillator, std::memory_order_relaxed);
     out = result.span;
     edition = coarse_wall.count() + loaded.generation;
@@ -314,6 +312,8 @@ int Reader::read_named(spanclock_reading& out) {
     const uint64_t era = look->field(offsetof(Slot, era.id));
     const uint64_t key = look->field(offsetof(SlotRecord, scope_key));
     if (!look->current()) continue;
+    // The file may have been cut short since the span was read.
+    if (era == 0 || key != choice_.key()) return SPANCLOCK_ERR_BAD_PAGE;
     if (key == 0) return SPANCLOCK_ERR_VERSION;
     out = {to_c(span), {choice_.cluster(), era, static_cast<uint8_t>(scope()), choice_.id()}};
     return SPANCLOCK_OK;
@@ -329,22 +329,23 @@ int Reader::read_all(PerScope<spanclock_reading>& out) try {
   if (const int error = choice_.find_in(*scopes); error != SPANCLOCK_OK) return error;
 
   // The checks of the clocks hold for every slot on the same oscillator.
-  const Look own(*attachment.slot);
-  const OscillatorId oscillator = own.field(offsetof(Slot, baseline.oscillator));
-  const auto seen = glance(attachment, own);
+  const Look look(*attachment.slot);
+  const SlotCopy own = attachment.page.copy(scope(), look);
+  const auto seen = glance(attachment, look, own);
+  const PageView::Loaded checked = seen ? PageView::Loaded{own} : attachment.page.load(scope());
+  if (!seen && !checked.intact) return SPANCLOCK_ERR_BAD_PAGE;
+  const Slot& own_slot = checked.record.slot;
   for (const Scope kind : kScopes) {
     if (kind == scope() || scopes->id(kind) == 0) continue;
-    const Look look(attachment.page.slot(kind));
-    const PageView::Loaded loaded =
-        attachment.page.load(kind);  // `span_at` fails if `look` is older
+    const PageView::Loaded loaded = attachment.page.load(kind);
     const SlotRecord& record = loaded.record;
     if (record.scope_key != scopes->key(kind) || record.clock_key != attachment.clock_key ||
         record.slot.era.id == 0 || !loaded.intact)
       continue;
     SlotRead other;
-    if (!seen || record.slot.baseline.oscillator != oscillator ||
-        !span_at(seen->counter, attachment, kind, look, other.span))
-      other = read_record(attachment, loaded).result;
+    if (!seen || record.slot.baseline.oscillator != own_slot.baseline.oscillator ||
+        !span_at(seen->counter, attachment, loaded, other.span))
+      other = read_record(attachment, loaded, own_slot).result;
     if (other.refusal != Refusal::none) continue;
     out[kind] = {
         to_c(other.span),
@@ -423,7 +424,7 @@ Duration Reader::until_past(ClusterTime time, const Span& span) const {
 
 int Reader::doubtful(DoubtfulWindow& out) {
   Loaded loaded;
-  if (const int error = load(loaded); error != SPANCLOCK_OK) return error;
+  if (const int error = load_newest(loaded); error != SPANCLOCK_OK) return error;
   if (const int error = admit(loaded, false); error != SPANCLOCK_OK) return error;
   out = loaded.record.slot.doubtful;
   return SPANCLOCK_OK;

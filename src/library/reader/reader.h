@@ -5,6 +5,7 @@
 #include <atomic>
 #include <string>
 
+#include "library/reader/clock_memory.h"
 #include "library/reader/edge_lines.h"
 #include "library/reader/scope_choice.h"
 #include "platform/clock/source.h"
@@ -68,7 +69,8 @@ class Reader {
     // either changes: an oscillator has one boot and one set of markers, and a suspend is a step.
     std::atomic<uint64_t> checked = 0;
     // `checked` was found to hold, and the slot to be intact, when the coarse wall clock plus the
-    // generation was this. A step changes that clock, so this spares most reads a second one.
+    // generation plus the slot's digest was this. A step changes that clock, so this spares most
+    // reads a second one.
     std::atomic<uint64_t> confirmed = 0;
     ClockSource source;
     uint64_t clock_key = 0;
@@ -94,20 +96,27 @@ class Reader {
     uint64_t edition = 0;
     bool first = false;  // of that edition
   };
-  [[gnu::always_inline]] std::optional<Glance> glance(Attachment& attachment, Look look) const;
+  // These take a copy of the slot that `look` is at. All but `glance` need it to be intact.
+  [[gnu::always_inline]] std::optional<Glance> glance(Attachment& attachment, Look look,
+                                                      const SlotCopy& copy) const;
   static std::optional<SlotSpans> spans_at(LocalTime counter, const Attachment& attachment,
-                                           Scope scope, Look look);
-  bool span_at(LocalTime counter, const Attachment& attachment, Scope scope, Look look,
+                                           const SlotCopy& copy);
+  bool span_at(LocalTime counter, const Attachment& attachment, const SlotCopy& copy,
                Span& out) const;
-  void draw_lines(Attachment& attachment, Look look, uint64_t edition) const;
-  bool confirm(Attachment& attachment, Look look, LocalTime counter, Duration coarse_wall) const;
+  void draw_lines(Attachment& attachment, const SlotCopy& copy, uint64_t edition) const;
+  bool confirm(const Attachment& attachment, const SlotCopy& copy, LocalTime counter,
+               Duration coarse_wall) const;
   struct Checked {
     SlotRead result;
     RawReading now;
     bool stepped = false;  // the wall clock, forward, since the last sync
   };
-  Checked read_record(const Attachment& attachment, const PageView::Loaded& loaded) const;
+  // `own` is the slot of the handle's scope, by which it remembers.
+  Checked read_record(const Attachment& attachment, const PageView::Loaded& loaded,
+                      const Slot& own);
   int load(Loaded& out, bool attached = false);  // `attached`: just now, so don't try again
+  int load_newest(Loaded& out);                  // for calls that read no span
+  bool follow_page(const Loaded& loaded, const RawReading& now);
   int admit(const Loaded& loaded, bool for_good);
   bool look_is_due(Duration coarse_wall) const;
   bool may_look_again();
@@ -121,6 +130,7 @@ class Reader {
   std::atomic<Duration> limit_ = kLargestDuration;
   std::atomic<Duration> last_look_ = 0ns;
   ScopeChoice choice_;
+  ClockMemory memory_;
   const std::string path_;
 };
 

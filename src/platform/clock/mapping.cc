@@ -6,45 +6,11 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
-#include <atomic>
-#include <bit>
 #include <cerrno>
-#include <csignal>
 
 #include "platform/os/fd.h"
 
 namespace sc {
-namespace {
-
-std::atomic<uint64_t> fault_count = 0;
-
-bool map_zeros(void* at, size_t size) {
-  return mmap(at, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) ==
-         at;
-}
-
-void on_bus_error(int number, siginfo_t* info, void* /*context*/) {
-  ++fault_count;
-  char* const at = static_cast<char*>(info->si_addr);
-  if (info->si_code == BUS_ADRERR &&
-      map_zeros(at - std::bit_cast<uintptr_t>(at) % getpagesize(), 1))
-    return;
-  std::signal(number, SIG_DFL);
-  std::raise(number);
-}
-
-}  // namespace
-
-void Mapping::survive_faults() {
-  struct sigaction action{};
-  action.sa_sigaction = on_bus_error;
-  action.sa_flags = SA_SIGINFO;
-  sigaction(SIGBUS, &action, nullptr);
-}
-
-uint64_t Mapping::faults() { return fault_count; }
-
-void Mapping::detach() const { map_zeros(data_, size_); }
 
 std::optional<FileId> FileId::at(const std::string& path) {
   struct stat status{};
@@ -72,8 +38,6 @@ Mapping::OrError Mapping::read_only(const std::string& path) {
   return of(fd.get(), false);
 }
 
-Mapping::~Mapping() {
-  if (data_ != nullptr) munmap(data_, size_);
-}
+void Mapping::Unmap::operator()(void* data) const { munmap(data, size); }
 
 }  // namespace sc

@@ -7,6 +7,8 @@
 #include <string>
 #include <tl/expected.hpp>
 
+#include "platform/clock/fault_guard.h"
+
 namespace sc {
 
 // Tells a file from another that later took its name.
@@ -29,34 +31,32 @@ class Mapping {
   static OrError of(int fd, bool writable);
   static OrError read_only(const std::string& path);
 
-  // A touch of memory whose file was cut short, or has no room for it, ends a process with SIGBUS.
-  // After this it finds private zeros instead. It sets a signal handler, so it is not for
-  // libraries.
-  static void survive_faults();
-  // How often that has happened. Any mapping from before the last time may have left its file.
-  static uint64_t faults();
-
+  // It takes over the memory.
   Mapping(void* data, size_t size, FileId id, bool in_memory)
-      : data_(data), size_(size), id_(id), in_memory_(in_memory) {}
-  Mapping(const Mapping&) = delete;
-  Mapping& operator=(const Mapping&) = delete;
-  ~Mapping();
+      : memory_(data, Unmap{size}), guard_(data, size), id_(id), in_memory_(in_memory) {}
 
-  // Closes the file, and leaves private zeros in its place.
-  void detach() const;
+  // Closes the file, and leaves private zeros in its place. So does a touch of a part that was cut
+  // off the file, or for which it has no room.
+  void detach() const { guard_.trip(); }
+  bool detached() const { return guard_.tripped(); }
 
-  size_t size() const { return size_; }
+  size_t size() const { return memory_.get_deleter().size; }
   FileId id() const { return id_; }
   // The file is on a tmpfs, so it was written in this boot.
   bool in_memory() const { return in_memory_; }
   template <class T>
   T* at(size_t offset = 0) const {
-    return reinterpret_cast<T*>(static_cast<char*>(data_) + offset);
+    return reinterpret_cast<T*>(static_cast<char*>(memory_.get()) + offset);
   }
 
  private:
-  void* data_;
-  size_t size_;
+  struct Unmap {
+    size_t size;
+    void operator()(void* data) const;
+  };
+
+  std::unique_ptr<void, Unmap> memory_;
+  FaultGuard guard_;
   FileId id_;
   bool in_memory_;
 };

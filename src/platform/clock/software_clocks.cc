@@ -46,7 +46,7 @@ class SharedFiles {
     const std::lock_guard lock(mutex_);
     if (const auto found = files_.find(FileId::of(status)); found != files_.end()) {
       auto file = found->second.lock();
-      if (file && std::cmp_equal(file->size(), status.st_size)) return file;
+      if (file && !file->detached() && std::cmp_equal(file->size(), status.st_size)) return file;
     }
     auto file = Mapping::read_only(path);
     if (file) files_[(*file)->id()] = *file;

@@ -18,6 +18,14 @@ uint64_t ScopesRecord::key(Scope scope) const {
          (kind + 1);
 }
 
+bool intact(const SlotCopy& copy) {
+  const auto& [record, more] = copy;
+  return record.checksum == checksum_of(record) && record.slot.valid() &&
+         (!more ||
+          (more->checksum == checksum_of(*more) && more->slot_checksum == record.checksum &&
+           reasonable(more->held) && reasonable(more->estimate)));
+}
+
 tl::expected<PageView, PageFault> PageView::open(const std::string& path) {
   auto file = Mapping::read_only(path);
   if (file) return of(std::move(*file));
@@ -64,19 +72,9 @@ PageView::Loaded PageView::load(Scope scope) const {
   const auto steps = wall_steps();
   for (;;) {
     const Twin<SlotRecord>::Look look(slot(scope));
-    const SlotRecord record = look.whole();
-    const bool has_more = record.scope_key != 0 && has_scopes();
-    const HeldRecord more = has_more ? held(scope).load(look.generation()) : HeldRecord{};
-    if (!look.current()) continue;
-    if (!has_more) return {record, std::nullopt, {}, look.generation(), sc::intact(record)};
-    return {record,
-            more.held,
-            more.estimate,
-            look.generation(),
-            sc::intact(record) && more.checksum == checksum_of(more) &&
-                more.slot_checksum == record.checksum && reasonable(more.held) &&
-                reasonable(more.estimate),
-            steps};
+    const SlotCopy found = copy(scope, look);
+    if (look.current())
+      return {found, look.generation(), intact(found), found.more ? steps : std::nullopt};
   }
 }
 
@@ -99,16 +97,19 @@ tl::expected<Notes, PageFault> PageView::notes() const {
 }
 
 tl::expected<PageContents, PageFault> PageView::contents() const {
-  const auto [first, first_held, estimate, generation, whole, steps] = load(Scope::cluster);
-  if (generation != 0 && !whole) return tl::unexpected(PageFault::damaged);
+  const Loaded cluster = load(Scope::cluster);
+  const SlotRecord& first = cluster.record;
+  if (detached() || (cluster.generation != 0 && !cluster.intact))
+    return tl::unexpected(PageFault::damaged);
   auto written = notes();
   if (!written) return tl::unexpected(written.error());
   const auto named = scopes();
   if (!named) return tl::unexpected(named.error());
 
-  PageContents contents{generation != 0 ? first.slot : Slot{}, std::move(written->clock),
-                        std::move(written->agent), written->memory, steps};
-  contents.slots.cluster() = {contents.slot, first_held, estimate};
+  PageContents contents{cluster.generation != 0 ? first.slot : Slot{}, std::move(written->clock),
+                        std::move(written->agent), written->memory, cluster.wall_steps};
+  contents.slots.cluster() = cluster.delayed();
+  contents.slots.cluster().slot = contents.slot;
   // An agent of format 1 leaves the second part as it finds it.
   if (!has_scopes() || first.scope_key != named->key(Scope::cluster)) return contents;
   contents.scopes = {named->cluster, named->ids};
@@ -121,7 +122,7 @@ tl::expected<PageContents, PageFault> PageView::contents() const {
     const SlotRecord& record = loaded.record;
     if (loaded.intact && record.scope_key == named->key(scope) &&
         record.slot.baseline.oscillator == first.slot.baseline.oscillator)
-      contents.slots[scope] = {record.slot, loaded.held, loaded.estimate};
+      contents.slots[scope] = loaded.delayed();
   }
   return contents;
 }

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstddef>
+#include <numeric>
 
 #include "platform/clock/mapping.h"
 #include "platform/clock/twin.h"
@@ -135,14 +136,30 @@ uint64_t checksum_of(const Record& record) {
   return sum;
 }
 
-inline bool intact(const SlotRecord& record) {
-  return record.checksum == checksum_of(record) && record.slot.valid();
-}
-
 // Never 0.
 uint64_t clock_key_of(const ClockOptions& clock);
 
 enum class PageFault : uint8_t { missing, forbidden, foreign, truncated, damaged, version, system };
+
+// A slot's words as they were found. A cut of the file may have turned any of them into zeros.
+struct SlotCopy {
+  SlotRecord record;
+  std::optional<HeldRecord> more;  // an agent of format 1 writes none
+
+  // Quicker than the checksums, to know again a copy that was found intact.
+  uint64_t digest() const { return sum_of(record) + (more ? sum_of(*more) : 0); }
+  std::optional<Undelayed> held() const { return more ? std::optional(more->held) : std::nullopt; }
+  DelayedSlot delayed() const { return {record.slot, held(), more ? more->estimate : Span{}}; }
+
+ private:
+  template <class Record>
+  static uint64_t sum_of(const Record& record) {
+    const auto words = std::bit_cast<std::array<uint64_t, sizeof(Record) / 8>>(record);
+    return std::accumulate(words.begin(), words.end(), uint64_t{0});
+  }
+};
+
+bool intact(const SlotCopy& copy);
 
 // A page, mapped for reading.
 class PageView {
@@ -156,13 +173,16 @@ class PageView {
   const Twin<SlotRecord>& slot(Scope scope) const {
     return *file_->at<const Twin<SlotRecord>>(kSlotOffsets[scope]);
   }
-  const Companion<HeldRecord>& held(Scope scope) const {
-    return file_->at<const PageLayout>()->second.held[scope];
+  // It is of one generation if `look`, at that scope's slot, is current afterwards.
+  SlotCopy copy(Scope scope, Twin<SlotRecord>::Look look) const {
+    SlotCopy copy{look.whole()};
+    if (copy.record.scope_key != 0 && has_scopes())
+      copy.more = file_->at<const PageLayout>()->second.held[scope].load(look.generation());
+    return copy;
   }
-  struct Loaded {
-    SlotRecord record;
-    std::optional<Undelayed> held;  // an agent of format 1 writes none
-    Span estimate;
+  // The file was cut short, and this view has only zeros from then on.
+  bool detached() const { return file_->detached(); }
+  struct Loaded : SlotCopy {
     uint64_t generation = 0;  // 0: never written
     bool intact = false;
     std::optional<Duration> wall_steps;  // that it covers, at least

@@ -10,7 +10,7 @@
 #include "common/base/check.h"
 #include "common/wire/codec.h"
 #include "platform/clock/machine.h"
-#include "platform/os/fd.h"
+#include "platform/os/files.h"
 #include "platform/page/layout.h"
 
 namespace sc {
@@ -48,15 +48,10 @@ bool write_page(int fd, const PageWords& words = {}) {
 }
 
 // The lock belongs to the open file, which the mapping keeps open. Unlike `flock`, it has a kind
-// that only those who may write the file can take.
-bool lock_for_writing(const Fd& fd) {
-  struct flock whole{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+// that only those who may write the file can take: F_WRLCK.
+bool lock(const Fd& fd, short kind) {
+  struct flock whole{.l_type = kind, .l_whence = SEEK_SET};
   return fcntl(fd.get(), F_OFD_SETLK, &whole) == 0;
-}
-
-bool locked_by_a_writer(const Fd& fd) {
-  struct flock whole{.l_type = F_RDLCK, .l_whence = SEEK_SET};
-  return fcntl(fd.get(), F_OFD_GETLK, &whole) != 0 || whole.l_type != F_UNLCK;
 }
 
 // The page appears whole and locked or not at all, and never replaces one that appeared meanwhile.
@@ -65,7 +60,7 @@ Result<Fd> create(const std::string& path) {
   Fd fd(mkostemp(draft.data(), O_CLOEXEC));
   if (!fd) return fail("can't create the page {}: {}", path, last_error());
   Result<> made;
-  if (!lock_for_writing(fd) || fchmod(fd.get(), 0644) != 0 || !write_page(fd.get()) ||
+  if (!lock(fd, F_WRLCK) || fchmod(fd.get(), 0644) != 0 || !write_page(fd.get()) ||
       link(draft.c_str(), path.c_str()) != 0)
     made = fail("can't create the page {}: {}", path, last_error());
   unlink(draft.c_str());
@@ -91,21 +86,37 @@ Result<> make_usable(int fd, const std::string& path) {
   return {};
 }
 
-Result<Fd> claim(const std::string& path, Duration patience) {
-  Fd fd(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
-  if (!fd && errno == ENOENT) return create(path);
-  if (!fd) return fail("can't open the page {}: {}", path, last_error());
-  for (Duration waited{}; locked_by_a_writer(fd) && waited < patience; waited += 10ms)
+struct Claim {
+  Fd page;
+  Fd side_lock;
+};
+
+// Any user can hold a read lock, and must neither keep the agent out nor drive it to another file.
+// The agent then takes a read lock too, so that no other gets the write lock later, and locks a
+// file beside the page that only agents can open. Returns that, if it was needed.
+Result<Fd> exclude_other_agents(const Fd& fd, const std::string& path, Duration patience) {
+  for (Duration waited{}; !lock(fd, F_WRLCK); waited += 10ms) {
+    if (errno != EAGAIN && errno != EACCES)
+      return fail("can't lock the page {}: {}", path, last_error());
+    if (struct stat page{}; lock(fd, F_RDLCK) && fstat(fd.get(), &page) == 0) {
+      auto side_lock = lock_file(fmt::format("{}.{}.lock", path, page.st_ino), patience);
+      if (side_lock) return side_lock;
+      return fail("another agent may be writing the page {}: {}", path, side_lock.error());
+    }
+    if (waited >= patience) return fail("another agent is writing the page {}", path);
     std::this_thread::sleep_for(10ms);
-  const bool locked = lock_for_writing(fd);
-  if (!locked && errno != EAGAIN && errno != EACCES)
-    return fail("can't lock the page {}: {}", path, last_error());
-  if (!locked && locked_by_a_writer(fd)) return fail("another agent is writing the page {}", path);
+  }
+  return Fd();
+}
+
+Result<Claim> claim(const std::string& path, Duration patience) {
+  Fd fd(open(path.c_str(), O_RDWR | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
+  if (!fd && errno == ENOENT)
+    return create(path).map([](Fd made) { return Claim{std::move(made)}; });
+  if (!fd) return fail("can't open the page {}: {}", path, last_error());
+  Fd side_lock = TRY(exclude_other_agents(fd, path, patience));
   TRY(make_usable(fd.get(), path));
-  if (locked) return fd;
-  // Any user can hold a read lock, and must not keep the agent out. Readers follow to a new file.
-  unlink(path.c_str());
-  return create(path);
+  return Claim{std::move(fd), std::move(side_lock)};
 }
 
 }  // namespace
@@ -124,15 +135,15 @@ Result<PageContents> read_page(const std::string& path) {
   return std::move(*contents);
 }
 
-PageWriter::PageWriter(std::shared_ptr<Mapping> file)
-    : file_(std::move(file)), faults_(Mapping::faults()) {}
+PageWriter::PageWriter(std::shared_ptr<Mapping> file, Fd side_lock)
+    : file_(std::move(file)), side_lock_(std::move(side_lock)) {}
 
 Result<PageWriter> PageWriter::open(const std::string& path, Duration patience) {
-  const auto fd = TRY(claim(path, patience));
-  const auto file = Mapping::of(fd.get(), true);
+  Claim claimed = TRY(claim(path, patience));
+  const auto file = Mapping::of(claimed.page.get(), true);
   if (!file) return fail("can't map the page {}: {}", path, error_text(file.error()));
 
-  PageWriter writer(*file);
+  PageWriter writer(*file, std::move(claimed.side_lock));
   (*file)->at<PageLayout>()->second.end = kPageMagic;
   auto found = PageView::of(*file).and_then(&PageView::contents);
   if (found && found->slot.baseline.oscillator != 0) writer.found_ = std::move(*found);
@@ -147,8 +158,9 @@ bool PageWriter::drop_if_damaged() {
   // A cut within a memory page zeroes the rest of it, and causes no fault.
   const PageLayout& page = *file_->at<PageLayout>();
   const bool whole = page.first.header.magic == kPageMagic && page.second.end == kPageMagic;
-  if (dropped_ || (whole && faults_ == Mapping::faults())) return false;
+  if (dropped_ || (whole && !file_->detached())) return false;
   file_->detach();
+  side_lock_ = {};
   return dropped_ = true;
 }
 

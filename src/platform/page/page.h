@@ -12,6 +12,7 @@
 #include "common/time/scope.h"
 #include "common/time/slot.h"
 #include "platform/clock/options.h"
+#include "platform/os/fd.h"
 #include "protocol/utc/offset.h"
 
 namespace sc {
@@ -51,7 +52,8 @@ Result<PageContents> read_page(const std::string& path);
 
 class Mapping;
 
-// Holds the page's lock through its one mapping, and no file descriptor.
+// Holds the page's lock through its one mapping. It has a file descriptor only if some reader had
+// locked the page first.
 class PageWriter {
  public:
   // Creates the page, or takes over the one that is there, in place. Fails if another writer holds
@@ -66,7 +68,7 @@ class PageWriter {
   // False once the file has been deleted, replaced or dropped, so that new readers would miss it.
   bool is_at(const std::string& path) const;
   // If the file may have been cut short or overwritten, this lets go of it, so that `open` can mend
-  // it. Later writes then reach nobody. It says so only once. See Mapping::survive_faults.
+  // it. Later writes then reach nobody. It says so only once.
   bool drop_if_damaged();
 
   // Names the clocks (Clock::options()). Call it before `publish`, and when they change.
@@ -82,13 +84,13 @@ class PageWriter {
   void write_notes(ByteView notes, const PageMemory& memory = {});
 
  private:
-  explicit PageWriter(std::shared_ptr<Mapping> file);
+  PageWriter(std::shared_ptr<Mapping> file, Fd side_lock);
 
   std::shared_ptr<Mapping> file_;
+  Fd side_lock_;
   std::optional<PageContents> found_;
   Bytes encoded_clock_;
   uint64_t clock_key_ = 0;
-  uint64_t faults_;  // of the process, when the file was mapped
   bool dropped_ = false;
 };
 
