@@ -10,27 +10,34 @@ static const char kQueue[] = "spanclock.Queue";
 static const char kRemote[] = "spanclock.RemoteClock";
 
 /* From `bind`: two named tuples, the function that makes an exception from a code and a text, and
- * the constructor of plain tuples. */
-static PyObject* span_class;
-static PyObject* id_class;
-static PyObject* make_error;
-static newfunc new_tuple;
+ * the constructor of plain tuples. Each interpreter has its own. */
+typedef struct {
+  PyObject* span_class;
+  PyObject* id_class;
+  PyObject* make_error;
+  newfunc new_tuple;
+} State;
 
-static PyObject* raise_with(int error, const char* reason) {
-  PyObject* exception = PyObject_CallFunction(make_error, "iy", error, reason);
+static State* state_of(PyObject* module) { return PyModule_GetState(module); }
+
+static PyObject* raise_with(PyObject* module, int error, const char* reason) {
+  PyObject* exception = PyObject_CallFunction(state_of(module)->make_error, "iy", error, reason);
   if (exception != NULL) PyErr_SetObject((PyObject*)Py_TYPE(exception), exception);
   Py_XDECREF(exception);
   return NULL;
 }
 
-static PyObject* raise_error(int error) { return raise_with(error, spanclock_strerror(error)); }
+static PyObject* raise_error(PyObject* module, int error) {
+  return raise_with(module, error, spanclock_strerror(error));
+}
 
 /* A named tuple of two numbers, whose references it takes. This spares the class's own constructor,
  * which is Python code. */
-static PyObject* pair(PyObject* type, PyObject* first, PyObject* second) {
+static PyObject* pair(PyObject* module, PyObject* type, PyObject* first, PyObject* second) {
   PyObject* items = first != NULL && second != NULL ? PyTuple_Pack(2, first, second) : NULL;
   PyObject* arguments = items != NULL ? PyTuple_Pack(1, items) : NULL;
-  PyObject* result = arguments != NULL ? new_tuple((PyTypeObject*)type, arguments, NULL) : NULL;
+  PyObject* result =
+      arguments != NULL ? state_of(module)->new_tuple((PyTypeObject*)type, arguments, NULL) : NULL;
   Py_XDECREF(arguments);
   Py_XDECREF(items);
   Py_XDECREF(first);
@@ -38,15 +45,16 @@ static PyObject* pair(PyObject* type, PyObject* first, PyObject* second) {
   return result;
 }
 
-static PyObject* span_or_raise(int error, const spanclock_span* span) {
-  if (error != SPANCLOCK_OK) return raise_error(error);
-  return pair(span_class, PyLong_FromLongLong(span->earliest_ns),
+static PyObject* span_or_raise(PyObject* module, int error, const spanclock_span* span) {
+  if (error != SPANCLOCK_OK) return raise_error(module, error);
+  return pair(module, state_of(module)->span_class, PyLong_FromLongLong(span->earliest_ns),
               PyLong_FromLongLong(span->latest_ns));
 }
 
-static PyObject* id_or_raise(int error, const spanclock_id* id) {
-  if (error != SPANCLOCK_OK) return raise_error(error);
-  return pair(id_class, PyLong_FromLongLong(id->time_ns), PyLong_FromUnsignedLongLong(id->unique));
+static PyObject* id_or_raise(PyObject* module, int error, const spanclock_id* id) {
+  if (error != SPANCLOCK_OK) return raise_error(module, error);
+  return pair(module, state_of(module)->id_class, PyLong_FromLongLong(id->time_ns),
+              PyLong_FromUnsignedLongLong(id->unique));
 }
 
 static void* unwrap(PyObject* capsule, const char* kind) {
@@ -65,50 +73,55 @@ static int to_path(PyObject* argument, char** path) {
 
 /* `plain` is a subclass of tuple with no constructor of its own. Python 3.9 gives out the slots
  * only of such classes, and not of tuple itself. */
-static PyObject* bind(PyObject* Py_UNUSED(module), PyObject* arguments) {
+static PyObject* bind(PyObject* module, PyObject* arguments) {
+  State fresh = {0};
   PyTypeObject* plain = NULL;
-  if (!PyArg_ParseTuple(arguments, "OOOO", &span_class, &id_class, &make_error, &plain))
+  if (!PyArg_ParseTuple(arguments, "OOOO", &fresh.span_class, &fresh.id_class, &fresh.make_error,
+                        &plain))
     return NULL;
-  new_tuple = (newfunc)PyType_GetSlot(plain, Py_tp_new);
-  Py_INCREF(span_class);
-  Py_INCREF(id_class);
-  Py_INCREF(make_error);
+  fresh.new_tuple = (newfunc)PyType_GetSlot(plain, Py_tp_new);
+  Py_INCREF(fresh.span_class);
+  Py_INCREF(fresh.id_class);
+  Py_INCREF(fresh.make_error);
+  *state_of(module) = fresh; /* for good, since calls may come until the interpreter ends */
   Py_RETURN_NONE;
 }
 
-static PyObject* open_clock(PyObject* Py_UNUSED(module), PyObject* arguments) {
+static PyObject* open_clock(PyObject* module, PyObject* arguments) {
   PyObject* page = NULL;
   char* path = NULL;
   const char* scope = NULL;
   if (!PyArg_ParseTuple(arguments, "Oz", &page, &scope) || to_path(page, &path) != 0) return NULL;
   spanclock* clock = NULL;
   const int error = spanclock_open_scope(path, scope, &clock);
-  return error != SPANCLOCK_OK ? raise_error(error) : PyCapsule_New(clock, kClock, close_clock);
+  return error != SPANCLOCK_OK ? raise_error(module, error)
+                               : PyCapsule_New(clock, kClock, close_clock);
 }
 
-static PyObject* read_with(int (*read)(spanclock*, spanclock_span*), PyObject* handle) {
+static PyObject* read_with(PyObject* module, int (*read)(spanclock*, spanclock_span*),
+                           PyObject* handle) {
   spanclock* clock = unwrap(handle, kClock);
   spanclock_span span;
-  return clock == NULL ? NULL : span_or_raise(read(clock, &span), &span);
+  return clock == NULL ? NULL : span_or_raise(module, read(clock, &span), &span);
 }
 
-static PyObject* now(PyObject* Py_UNUSED(module), PyObject* handle) {
-  return read_with(spanclock_now, handle);
+static PyObject* now(PyObject* module, PyObject* handle) {
+  return read_with(module, spanclock_now, handle);
 }
 
-static PyObject* now_monotonic(PyObject* Py_UNUSED(module), PyObject* handle) {
-  return read_with(spanclock_now_monotonic, handle);
+static PyObject* now_monotonic(PyObject* module, PyObject* handle) {
+  return read_with(module, spanclock_now_monotonic, handle);
 }
 
-static PyObject* utc_or_raise(int error, const spanclock_utc* utc) {
-  if (error != SPANCLOCK_OK) return raise_error(error);
+static PyObject* utc_or_raise(PyObject* module, int error, const spanclock_utc* utc) {
+  if (error != SPANCLOCK_OK) return raise_error(module, error);
   return Py_BuildValue("LL", (long long)utc->earliest_ns, (long long)utc->latest_ns);
 }
 
-static PyObject* now_utc(PyObject* Py_UNUSED(module), PyObject* handle) {
+static PyObject* now_utc(PyObject* module, PyObject* handle) {
   spanclock* clock = unwrap(handle, kClock);
   spanclock_utc utc;
-  return clock == NULL ? NULL : utc_or_raise(spanclock_now_utc(clock, &utc), &utc);
+  return clock == NULL ? NULL : utc_or_raise(module, spanclock_now_utc(clock, &utc), &utc);
 }
 
 /* The arguments (handle, number), with an optional second number. */
@@ -118,34 +131,35 @@ static void* handle_and(PyObject* arguments, const char* kind, long long numbers
   return unwrap(handle, kind);
 }
 
-static PyObject* next_id(PyObject* Py_UNUSED(module), PyObject* handle) {
+static PyObject* next_id(PyObject* module, PyObject* handle) {
   spanclock* clock = unwrap(handle, kClock);
   spanclock_id id;
-  return clock == NULL ? NULL : id_or_raise(spanclock_next_id(clock, &id), &id);
+  return clock == NULL ? NULL : id_or_raise(module, spanclock_next_id(clock, &id), &id);
 }
 
-static PyObject* next_id_span(PyObject* Py_UNUSED(module), PyObject* handle) {
+static PyObject* next_id_span(PyObject* module, PyObject* handle) {
   spanclock* clock = unwrap(handle, kClock);
   if (clock == NULL) return NULL;
   spanclock_id id;
   spanclock_span span;
   const int error = spanclock_next_id_span(clock, &id, &span);
-  if (error != SPANCLOCK_OK) return raise_error(error);
-  return Py_BuildValue("NN", id_or_raise(error, &id), span_or_raise(error, &span));
+  if (error != SPANCLOCK_OK) return raise_error(module, error);
+  return Py_BuildValue("NN", id_or_raise(module, error, &id), span_or_raise(module, error, &span));
 }
 
-static PyObject* next_ids(PyObject* Py_UNUSED(module), PyObject* arguments) {
+static PyObject* next_ids(PyObject* module, PyObject* arguments) {
   long long numbers[2] = {0, 0};
   spanclock* clock = handle_and(arguments, kClock, numbers);
   if (clock == NULL) return NULL;
   const Py_ssize_t count = numbers[0];
-  if (count < 0 || count > SPANCLOCK_LARGEST_BATCH) return raise_error(SPANCLOCK_ERR_ARGUMENT);
+  if (count < 0 || count > SPANCLOCK_LARGEST_BATCH)
+    return raise_error(module, SPANCLOCK_ERR_ARGUMENT);
   spanclock_id* ids = PyMem_New(spanclock_id, count);
   if (ids == NULL) return PyErr_NoMemory();
   const int error = spanclock_next_ids(clock, ids, count);
-  PyObject* list = error != SPANCLOCK_OK ? raise_error(error) : PyList_New(count);
+  PyObject* list = error != SPANCLOCK_OK ? raise_error(module, error) : PyList_New(count);
   for (Py_ssize_t i = 0; list != NULL && i < count; ++i) {
-    PyObject* id = id_or_raise(SPANCLOCK_OK, &ids[i]);
+    PyObject* id = id_or_raise(module, SPANCLOCK_OK, &ids[i]);
     if (id == NULL || PyList_SetItem(list, i, id) != 0) Py_CLEAR(list);
   }
   PyMem_Free(ids);
@@ -160,97 +174,98 @@ static int to_id(PyObject* arguments, spanclock_id* id) {
   return 0;
 }
 
-static PyObject* id_to_text(PyObject* Py_UNUSED(module), PyObject* arguments) {
+static PyObject* id_to_text(PyObject* module, PyObject* arguments) {
   spanclock_id id;
   char text[SPANCLOCK_ID_TEXT_SIZE];
   if (to_id(arguments, &id) != 0) return NULL;
   const int error = spanclock_id_to_text(id, text);
-  return error != SPANCLOCK_OK ? raise_error(error) : PyUnicode_FromString(text);
+  return error != SPANCLOCK_OK ? raise_error(module, error) : PyUnicode_FromString(text);
 }
 
-static PyObject* id_to_uuid(PyObject* Py_UNUSED(module), PyObject* arguments) {
+static PyObject* id_to_uuid(PyObject* module, PyObject* arguments) {
   spanclock_id id;
   uint8_t uuid[SPANCLOCK_UUID_SIZE];
   if (to_id(arguments, &id) != 0) return NULL;
   const int error = spanclock_id_to_uuid(id, uuid);
-  return error != SPANCLOCK_OK ? raise_error(error)
+  return error != SPANCLOCK_OK ? raise_error(module, error)
                                : PyBytes_FromStringAndSize((const char*)uuid, sizeof uuid);
 }
 
-static PyObject* id_from_text(PyObject* Py_UNUSED(module), PyObject* arguments) {
+static PyObject* id_from_text(PyObject* module, PyObject* arguments) {
   const char* text = NULL;
   spanclock_id id;
   if (!PyArg_ParseTuple(arguments, "s", &text)) return NULL;
-  return id_or_raise(spanclock_id_from_text(text, &id), &id);
+  return id_or_raise(module, spanclock_id_from_text(text, &id), &id);
 }
 
-static PyObject* id_from_uuid(PyObject* Py_UNUSED(module), PyObject* bytes) {
+static PyObject* id_from_uuid(PyObject* module, PyObject* bytes) {
   char* uuid = NULL;
   Py_ssize_t size = 0;
   spanclock_id id;
   if (PyBytes_AsStringAndSize(bytes, &uuid, &size) != 0) return NULL;
-  if (size != SPANCLOCK_UUID_SIZE) return raise_error(SPANCLOCK_ERR_ARGUMENT);
-  return id_or_raise(spanclock_id_from_uuid((const uint8_t*)uuid, &id), &id);
+  if (size != SPANCLOCK_UUID_SIZE) return raise_error(module, SPANCLOCK_ERR_ARGUMENT);
+  return id_or_raise(module, spanclock_id_from_uuid((const uint8_t*)uuid, &id), &id);
 }
 
 /* As (span, scope, timescale), where the last is text. None if the reading is absent. */
-static PyObject* reading_or_raise(int error, const spanclock_reading* reading) {
+static PyObject* reading_or_raise(PyObject* module, int error, const spanclock_reading* reading) {
   char text[SPANCLOCK_NAME_SIZE];
-  if (error != SPANCLOCK_OK) return raise_error(error);
+  if (error != SPANCLOCK_OK) return raise_error(module, error);
   if (reading->timescale.scope_id == 0) Py_RETURN_NONE;
   spanclock_timescale_to_text(&reading->timescale, text);
-  return Py_BuildValue("Nis", span_or_raise(error, &reading->span), (int)reading->timescale.scope,
-                       text);
+  return Py_BuildValue("Nis", span_or_raise(module, error, &reading->span),
+                       (int)reading->timescale.scope, text);
 }
 
-static PyObject* read_named(PyObject* Py_UNUSED(module), PyObject* handle) {
+static PyObject* read_named(PyObject* module, PyObject* handle) {
   spanclock* clock = unwrap(handle, kClock);
   spanclock_reading reading;
-  return clock == NULL ? NULL : reading_or_raise(spanclock_read(clock, &reading), &reading);
+  return clock == NULL ? NULL : reading_or_raise(module, spanclock_read(clock, &reading), &reading);
 }
 
-static PyObject* read_all(PyObject* Py_UNUSED(module), PyObject* handle) {
+static PyObject* read_all(PyObject* module, PyObject* handle) {
   spanclock* clock = unwrap(handle, kClock);
   if (clock == NULL) return NULL;
   spanclock_reading all[SPANCLOCK_SCOPES];
   const int error = spanclock_read_all(clock, all);
-  if (error != SPANCLOCK_OK) return raise_error(error);
-  return Py_BuildValue("NNN", reading_or_raise(error, &all[0]), reading_or_raise(error, &all[1]),
-                       reading_or_raise(error, &all[2]));
+  if (error != SPANCLOCK_OK) return raise_error(module, error);
+  return Py_BuildValue("NNN", reading_or_raise(module, error, &all[0]),
+                       reading_or_raise(module, error, &all[1]),
+                       reading_or_raise(module, error, &all[2]));
 }
 
-static PyObject* scope_name(PyObject* Py_UNUSED(module), PyObject* arguments) {
+static PyObject* scope_name(PyObject* module, PyObject* arguments) {
   long long numbers[2] = {0, 0};
   spanclock* clock = handle_and(arguments, kClock, numbers);
   if (clock == NULL) return NULL;
   char name[SPANCLOCK_NAME_SIZE];
   const int error = spanclock_scope_name(clock, (int)numbers[0], name);
-  return error != SPANCLOCK_OK ? raise_error(error) : PyUnicode_FromString(name);
+  return error != SPANCLOCK_OK ? raise_error(module, error) : PyUnicode_FromString(name);
 }
 
 /* False on a timeout. */
-static PyObject* wait_past(PyObject* Py_UNUSED(module), PyObject* arguments) {
+static PyObject* wait_past(PyObject* module, PyObject* arguments) {
   long long numbers[2] = {0, 0};
   spanclock* clock = handle_and(arguments, kClock, numbers);
   if (clock == NULL) return NULL;
   PyThreadState* thread = PyEval_SaveThread();
   const int error = spanclock_wait_past(clock, numbers[0], numbers[1]);
   PyEval_RestoreThread(thread);
-  if (error != SPANCLOCK_OK && error != SPANCLOCK_ERR_TIMEOUT) return raise_error(error);
+  if (error != SPANCLOCK_OK && error != SPANCLOCK_ERR_TIMEOUT) return raise_error(module, error);
   return PyBool_FromLong(error == SPANCLOCK_OK);
 }
 
-static PyObject* until_past(PyObject* Py_UNUSED(module), PyObject* arguments) {
+static PyObject* until_past(PyObject* module, PyObject* arguments) {
   long long numbers[2] = {0, 0};
   spanclock* clock = handle_and(arguments, kClock, numbers);
   if (clock == NULL) return NULL;
   int64_t left = 0;
   const int error = spanclock_until_past(clock, numbers[0], &left);
-  return error != SPANCLOCK_OK ? raise_error(error) : PyLong_FromLongLong(left);
+  return error != SPANCLOCK_OK ? raise_error(module, error) : PyLong_FromLongLong(left);
 }
 
-static PyObject* none_or_raise(int error) {
-  if (error != SPANCLOCK_OK) return raise_error(error);
+static PyObject* none_or_raise(PyObject* module, int error) {
+  if (error != SPANCLOCK_OK) return raise_error(module, error);
   Py_RETURN_NONE;
 }
 
@@ -261,21 +276,22 @@ static void close_queue(PyObject* capsule) {
 }
 
 /* As (queue, its file descriptor). */
-static PyObject* open_queue(PyObject* Py_UNUSED(module), PyObject* handle) {
+static PyObject* open_queue(PyObject* module, PyObject* handle) {
   spanclock* clock = unwrap(handle, kClock);
   if (clock == NULL) return NULL;
   spanclock_queue* queue = NULL;
   const int error = spanclock_queue_open(clock, &queue);
-  if (error != SPANCLOCK_OK) return raise_error(error);
+  if (error != SPANCLOCK_OK) return raise_error(module, error);
   PyObject* capsule = PyCapsule_New(queue, kQueue, close_queue);
   if (capsule != NULL && PyCapsule_SetContext(capsule, handle) == 0) Py_IncRef(handle);
   return Py_BuildValue("Ni", capsule, spanclock_queue_fd(queue));
 }
 
-static PyObject* queue_push(PyObject* Py_UNUSED(module), PyObject* arguments) {
+static PyObject* queue_push(PyObject* module, PyObject* arguments) {
   long long numbers[2] = {0, 0};
   spanclock_queue* queue = handle_and(arguments, kQueue, numbers);
-  return queue == NULL ? NULL : none_or_raise(spanclock_queue_push(queue, numbers[0], numbers[1]));
+  return queue == NULL ? NULL
+                       : none_or_raise(module, spanclock_queue_push(queue, numbers[0], numbers[1]));
 }
 
 static PyObject* queue_cancel(PyObject* Py_UNUSED(module), PyObject* arguments) {
@@ -287,13 +303,13 @@ static PyObject* queue_cancel(PyObject* Py_UNUSED(module), PyObject* arguments) 
 }
 
 /* A list of tags. It doesn't wait. */
-static PyObject* queue_take(PyObject* Py_UNUSED(module), PyObject* handle) {
+static PyObject* queue_take(PyObject* module, PyObject* handle) {
   spanclock_queue* queue = unwrap(handle, kQueue);
   if (queue == NULL) return NULL;
   uint64_t tags[1024];
   size_t count = 0;
   const int error = spanclock_queue_take(queue, tags, sizeof tags / sizeof *tags, 0, &count);
-  if (error != SPANCLOCK_OK && error != SPANCLOCK_ERR_TIMEOUT) return raise_error(error);
+  if (error != SPANCLOCK_OK && error != SPANCLOCK_ERR_TIMEOUT) return raise_error(module, error);
   PyObject* list = PyList_New((Py_ssize_t)count);
   for (size_t i = 0; list != NULL && i < count; ++i) {
     PyObject* tag = PyLong_FromUnsignedLongLong(tags[i]);
@@ -309,21 +325,21 @@ static PyObject* queue_shutdown(PyObject* Py_UNUSED(module), PyObject* handle) {
   Py_RETURN_NONE;
 }
 
-static PyObject* set_limit(PyObject* Py_UNUSED(module), PyObject* arguments) {
+static PyObject* set_limit(PyObject* module, PyObject* arguments) {
   long long numbers[2] = {0, 0};
   spanclock* clock = handle_and(arguments, kClock, numbers);
-  return clock == NULL ? NULL : none_or_raise(spanclock_set_limit(clock, numbers[0]));
+  return clock == NULL ? NULL : none_or_raise(module, spanclock_set_limit(clock, numbers[0]));
 }
 
-static PyObject* doubtful(PyObject* Py_UNUSED(module), PyObject* handle) {
+static PyObject* doubtful(PyObject* module, PyObject* handle) {
   spanclock* clock = unwrap(handle, kClock);
   if (clock == NULL) return NULL;
   spanclock_doubt doubt = {0, {0, 0}};
-  PyObject* window = span_or_raise(spanclock_doubtful(clock, &doubt), &doubt.window);
+  PyObject* window = span_or_raise(module, spanclock_doubtful(clock, &doubt), &doubt.window);
   return Py_BuildValue("KN", (unsigned long long)doubt.count, window);
 }
 
-static PyObject* open_remote(PyObject* Py_UNUSED(module), PyObject* arguments) {
+static PyObject* open_remote(PyObject* module, PyObject* arguments) {
   PyObject* config = NULL;
   char* path = NULL;
   const char* scope = NULL;
@@ -334,11 +350,12 @@ static PyObject* open_remote(PyObject* Py_UNUSED(module), PyObject* arguments) {
   PyThreadState* thread = PyEval_SaveThread();
   const int error = spanclock_remote_open_scope(path, scope, &remote, reason, sizeof reason);
   PyEval_RestoreThread(thread);
-  if (error == SPANCLOCK_ERR_CONFIG) return raise_with(error, reason);
-  return error != SPANCLOCK_OK ? raise_error(error) : PyCapsule_New(remote, kRemote, close_remote);
+  if (error == SPANCLOCK_ERR_CONFIG) return raise_with(module, error, reason);
+  return error != SPANCLOCK_OK ? raise_error(module, error)
+                               : PyCapsule_New(remote, kRemote, close_remote);
 }
 
-static PyObject* remote_read(PyObject* Py_UNUSED(module), PyObject* arguments) {
+static PyObject* remote_read(PyObject* module, PyObject* arguments) {
   long long numbers[2] = {0, 0};
   spanclock_remote* remote = handle_and(arguments, kRemote, numbers);
   if (remote == NULL) return NULL;
@@ -346,10 +363,10 @@ static PyObject* remote_read(PyObject* Py_UNUSED(module), PyObject* arguments) {
   PyThreadState* thread = PyEval_SaveThread();
   const int error = spanclock_remote_read(remote, numbers[0], &reading);
   PyEval_RestoreThread(thread);
-  return reading_or_raise(error, &reading);
+  return reading_or_raise(module, error, &reading);
 }
 
-static PyObject* remote_now_utc(PyObject* Py_UNUSED(module), PyObject* arguments) {
+static PyObject* remote_now_utc(PyObject* module, PyObject* arguments) {
   long long numbers[2] = {0, 0};
   spanclock_remote* remote = handle_and(arguments, kRemote, numbers);
   if (remote == NULL) return NULL;
@@ -357,7 +374,7 @@ static PyObject* remote_now_utc(PyObject* Py_UNUSED(module), PyObject* arguments
   PyThreadState* thread = PyEval_SaveThread();
   const int error = spanclock_remote_now_utc(remote, numbers[0], &utc);
   PyEval_RestoreThread(thread);
-  return utc_or_raise(error, &utc);
+  return utc_or_raise(module, error, &utc);
 }
 
 static PyMethodDef methods[] = {
@@ -391,8 +408,8 @@ static PyMethodDef methods[] = {
     {NULL, NULL, 0, NULL},
 };
 
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "spanclock._native", .m_size = -1,
-                                 .m_methods = methods};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "spanclock._native",
+                                 .m_size = sizeof(State), .m_methods = methods};
 
 /* NOLINTNEXTLINE(readability-identifier-naming, misc-use-internal-linkage): Python calls it */
-PyMODINIT_FUNC PyInit__native(void) { return PyModule_Create(&definition); }
+PyMODINIT_FUNC PyInit__native(void) { return PyModuleDef_Init(&definition); }

@@ -21,6 +21,7 @@ from . import _native
 
 if TYPE_CHECKING:
     from asyncio import AbstractEventLoop, Future
+    from collections.abc import Callable, Iterator
     from uuid import UUID
 
 __all__ = ["Clock", "Doubt", "Error", "Id", "InvalidArgument", "Reading", "Refused", "RemoteClock",
@@ -28,6 +29,8 @@ __all__ = ["Clock", "Doubt", "Error", "Id", "InvalidArgument", "Reading", "Refus
 
 # A wait returns to Python this often, so that it can be interrupted.
 _SLICE_S = 0.05
+# So does a remote read, which must fit its round trips into one slice.
+_REMOTE_SLICE_S = 1.0
 # The codes in spanclock.h of NOT_SYNCED, TOO_WIDE, CLOCK_BREAK, NO_PAGE and NO_UTC, and of others.
 _REFUSALS = (1, 2, 3, 5, 16)
 _TIMEOUT = 4
@@ -159,6 +162,17 @@ def _path(path: str | os.PathLike[str] | None) -> bytes | None:
     return None if path is None else os.fsencode(path)
 
 
+def _slices(timeout: float, longest: float) -> Iterator[int]:
+    """Cuts a timeout into at least one piece, in nanoseconds, and raises Timeout after the last."""
+    left, end = timeout, time.monotonic() + timeout
+    while True:
+        yield int(max(0, min(left, longest)) * 1e9)
+        left = end - time.monotonic()
+        if not left > 0:
+            raise _error(_TIMEOUT, b"timed out")
+
+
+_Result = TypeVar("_Result")
 _Self = TypeVar("_Self", bound="_Handle")
 
 
@@ -222,8 +236,9 @@ class Clock(_Handle):
     def close(self) -> None:
         """Waits, and later calls, raise ValueError."""
         super().close()
-        for waits in list(self._waits.values()):
-            _native.queue_shutdown(waits.queue)
+        for reference in self._waits.valuerefs():  # a copy, since other threads may add to them
+            if waits := reference():
+                _native.queue_shutdown(waits.queue)
 
     def __del__(self) -> None:
         if hasattr(self, "_waits"):
@@ -270,12 +285,9 @@ class Clock(_Handle):
 
     def wait_past(self, time_ns: int, timeout: float | None = None) -> None:
         """Commit wait: returns once `time_ns` is certainly past, or raises Timeout."""
-        left = math.inf if timeout is None else timeout
-        end = time.monotonic() + left
-        while not _native.wait_past(self._handle, time_ns, int(max(0, min(left, _SLICE_S)) * 1e9)):
-            left = end - time.monotonic()
-            if left <= 0:
-                raise _error(_TIMEOUT, b"timed out")
+        for slice_ns in _slices(math.inf if timeout is None else timeout, _SLICE_S):
+            if _native.wait_past(self._handle, time_ns, slice_ns):
+                return
 
     async def wait_past_async(self, time_ns: int) -> None:
         """Commit wait for asyncio. Like `wait_past`, it rides out refusals.
@@ -287,8 +299,15 @@ class Clock(_Handle):
         waits = self._waits.get(id(loop))
         if waits is None or waits.ended or self._handle is None:
             waits = self._waits[id(loop)] = _Waits(self._handle, loop)
+            if self._handle is None:  # another thread has closed the clock, and missed this queue
+                _native.queue_shutdown(waits.queue)
         tag = waits.last_tag = waits.last_tag + 1
-        _native.queue_push(waits.queue, time_ns, tag)
+        try:
+            _native.queue_push(waits.queue, time_ns, tag)
+        except Error:
+            if self._handle is None:
+                raise ValueError("the clock is closed") from None
+            raise
         future = waits.futures[tag] = loop.create_future()
         try:
             await future
@@ -319,7 +338,16 @@ class RemoteClock(_Handle):
         return self.read(timeout).span
 
     def read(self, timeout: float = 1.0) -> Reading:
-        return _reading(*_native.remote_read(self._handle, int(max(0, timeout) * 1e9)))
+        return _reading(*self._ask(_native.remote_read, timeout))
 
     def now_utc(self, timeout: float = 1.0) -> Utc:
-        return Utc(*_native.remote_now_utc(self._handle, int(max(0, timeout) * 1e9)))
+        return Utc(*self._ask(_native.remote_now_utc, timeout))
+
+    def _ask(self, call: Callable[[object, int], _Result], timeout: float) -> _Result:
+        slices = _slices(timeout, _REMOTE_SLICE_S)
+        while True:
+            slice_ns = next(slices)
+            try:
+                return call(self._handle, slice_ns)
+            except Timeout:
+                continue

@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 use std::future::Future;
 use std::os::raw::c_void;
+use std::panic::{self, AssertUnwindSafe};
 use std::pin::Pin;
 use std::sync::atomic::{AtomicPtr, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -72,6 +73,11 @@ impl Table {
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Some executors' wakers panic once the executor has gone. Other waits still need this thread.
+fn wake(waker: Waker) {
+    let _ = panic::catch_unwind(AssertUnwindSafe(|| waker.wake()));
 }
 
 // SAFETY: the library's handles may be shared between threads.
@@ -167,11 +173,11 @@ impl Waits {
         });
         let wakers: Vec<_> = wakers.collect();
         drop(tables);
-        wakers.into_iter().for_each(Waker::wake);
+        wakers.into_iter().for_each(wake);
         if let [tag] = *tags {
             if tag & EARLY != 0 && self.has_one_wait() {
                 let waker = self.table_of(tag).get(tag & !EARLY).cloned();
-                waker.into_iter().for_each(Waker::wake);
+                waker.into_iter().for_each(wake);
             }
         }
     }
@@ -179,7 +185,7 @@ impl Waits {
     fn wake_all(&self) {
         for table in &self.tables {
             let tags: Vec<_> = lock(table).places.iter().map(|place| place.0).collect();
-            tags.into_iter().filter_map(|tag| self.cancel(tag)).for_each(Waker::wake);
+            tags.into_iter().filter_map(|tag| self.cancel(tag)).for_each(wake);
         }
     }
 }

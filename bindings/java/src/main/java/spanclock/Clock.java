@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
-import spanclock.Handle.Caller;
 import spanclock.SpanclockException.Reason;
 
 /**
@@ -30,9 +29,13 @@ import spanclock.SpanclockException.Reason;
 public final class Clock implements AutoCloseable {
   /** A wait looks this often for an interrupt or a close. */
   private static final long SLICE_NS = 10_000_000;
+  /** A deadline near Long.MAX_VALUE overflows in the timer that all virtual threads share. */
+  private static final long LONGEST_PARK_NS = Duration.ofDays(1).toNanos();
   private static final int WORDS_A_READING = 6;
 
   private final Handle handle;
+  /** Null until a thread's first id on this clock. */
+  private final ThreadLocal<LastId> lastIds = new ThreadLocal<>();
   private volatile Waits waits;
 
   private Clock(long pointer) {
@@ -62,13 +65,25 @@ public final class Clock implements AutoCloseable {
    * time are higher.
    */
   public Id nextId() {
-    return drawId().id();
+    LastId last = lastId();
+    Caller caller = handle.enter();
+    try {
+      return drawId(caller, last).id();
+    } finally {
+      caller.uses = Caller.FREE;
+    }
   }
 
   /** As {@link #nextId}, with the span that was read for it. */
   public Stamp nextIdSpan() {
-    Scratch both = drawId();
-    return new Stamp(both.id(), both.span(2));
+    LastId last = lastId();
+    Caller caller = handle.enter();
+    try {
+      Scratch both = drawId(caller, last);
+      return new Stamp(both.id(), both.span(2));
+    } finally {
+      caller.uses = Caller.FREE;
+    }
   }
 
   /**
@@ -77,70 +92,106 @@ public final class Clock implements AutoCloseable {
    */
   public void nextIds(long[] out) {
     if (out.length % 2 != 0) throw new IllegalArgumentException("an id takes two places");
-    if (out.length == 2) { // handing C the array would cost more than the id
-      Scratch id = drawId();
-      out[0] = id.word(0);
-      out[1] = id.word(1);
-    } else if (out.length > 0) {
-      Caller caller = enterForIds();
-      end(caller, Native.nextIds(handle.pointer, caller.lastId.timeNs, out, out.length / 2));
-      caller.lastId.timeNs = out[0];
+    if (out.length == 0) return;
+    LastId last = lastId();
+    Caller caller = handle.enter();
+    try {
+      if (out.length == 2) { // handing C the array would cost more than the id
+        drawId(caller, last).copyTwoWords(out);
+      } else {
+        Native.check(Native.nextIds(handle.pointer, last.timeNs, out, out.length / 2));
+        last.timeNs = out[0];
+      }
+    } finally {
+      caller.uses = Caller.FREE;
     }
   }
 
   /** Takes no lock, and never waits for the agent. */
   public Span now() {
-    return readSpan().span(0);
+    Caller caller = handle.enter();
+    try {
+      return caller.result(Native.now(handle.pointer, caller.out.address)).span(0);
+    } finally {
+      caller.uses = Caller.FREE;
+    }
   }
 
   /** As {@link #now()}, with the earliest in {@code out[0]} and the latest in {@code out[1]}. */
   public void now(long[] out) {
-    Scratch span = readSpan();
-    out[0] = span.word(0);
-    out[1] = span.word(1);
+    Caller caller = handle.enter();
+    try {
+      caller.result(Native.now(handle.pointer, caller.out.address)).copyTwoWords(out);
+    } finally {
+      caller.uses = Caller.FREE;
+    }
   }
 
   /** As {@link #now()}, but the center never goes back between such reads of this clock. */
   public Span nowMonotonic() {
     Caller caller = handle.enter();
-    return end(caller, Native.nowMonotonic(handle.pointer, caller.out.address)).span(0);
+    try {
+      return caller.result(Native.nowMonotonic(handle.pointer, caller.out.address)).span(0);
+    } finally {
+      caller.uses = Caller.FREE;
+    }
   }
 
   /** Throws with the reason NO_UTC unless most of the cluster's references have lately agreed. */
   public Utc nowUtc() {
-    return readUtc().utc();
+    Caller caller = handle.enter();
+    try {
+      return caller.result(Native.nowUtc(handle.pointer, caller.out.address)).utc();
+    } finally {
+      caller.uses = Caller.FREE;
+    }
   }
 
   /** As {@link #nowUtc()}, with the earliest in {@code out[0]} and the latest in {@code out[1]}. */
   public void nowUtc(long[] out) {
-    Scratch utc = readUtc();
-    out[0] = utc.word(0);
-    out[1] = utc.word(1);
+    Caller caller = handle.enter();
+    try {
+      caller.result(Native.nowUtc(handle.pointer, caller.out.address)).copyTwoWords(out);
+    } finally {
+      caller.uses = Caller.FREE;
+    }
   }
 
   /** As {@link #now()}, with the span's timescale. */
   public Reading read() {
     Caller caller = handle.enter();
-    return end(caller, Native.read(handle.pointer, caller.out.address)).reading(0);
+    try {
+      return caller.result(Native.read(handle.pointer, caller.out.address)).reading(0);
+    } finally {
+      caller.uses = Caller.FREE;
+    }
   }
 
   /** A reading in each of the host's scopes that has a span, the widest first. */
   public List<Reading> readAll() {
     Caller caller = handle.enter();
-    Scratch all = end(caller, Native.readAll(handle.pointer, caller.out.address));
-    List<Reading> readings = new ArrayList<>();
-    for (Scope scope : Scope.values()) {
-      Reading reading = all.reading(scope.ordinal() * WORDS_A_READING);
-      if (reading.timescale().scopeId() != 0) readings.add(reading);
+    try {
+      Scratch all = caller.result(Native.readAll(handle.pointer, caller.out.address));
+      List<Reading> readings = new ArrayList<>();
+      for (Scope scope : Scope.values()) {
+        Reading reading = all.reading(scope.ordinal() * WORDS_A_READING);
+        if (reading.timescale().scopeId() != 0) readings.add(reading);
+      }
+      return readings;
+    } finally {
+      caller.uses = Caller.FREE;
     }
-    return readings;
   }
 
   /** The name of this host's site or region. */
   public String scopeName(Scope scope) {
     int kind = scope.ordinal();
     Caller caller = handle.enter();
-    return end(caller, Native.scopeName(handle.pointer, kind, caller.out.address)).text(0);
+    try {
+      return caller.result(Native.scopeName(handle.pointer, kind, caller.out.address)).text(0);
+    } finally {
+      caller.uses = Caller.FREE;
+    }
   }
 
   /** Waits until a read succeeds, and throws if that takes longer than {@code timeout}. */
@@ -160,15 +211,13 @@ public final class Clock implements AutoCloseable {
     boolean virtual = Thread.currentThread().getClass().getName().equals("java.lang.VirtualThread");
     long sliceNs = virtual ? 0 : SLICE_NS;
     for (long left = allowed; ; ) {
-      Caller caller = handle.enter();
-      int error =
-          handle.leave(caller, Native.waitPast(handle.pointer, timeNs, Math.min(left, sliceNs)));
+      int error = waitInC(timeNs, Math.min(left, sliceNs));
       if (error == 0) return;
       left = allowed - (System.nanoTime() - start);
       if (Reason.of(error) != Reason.TIMEOUT || left <= 0 || Thread.currentThread().isInterrupted()) {
         Native.check(error);
       }
-      if (virtual) parkUntilPast(timeNs, left);
+      if (virtual) parkUntilPast(timeNs, Math.min(left, LONGEST_PARK_NS));
     }
   }
 
@@ -190,22 +239,34 @@ public final class Clock implements AutoCloseable {
   /** Zero if {@code timeNs} is certainly past, or else how long to sleep before asking again. */
   public long untilPastNs(long timeNs) {
     Caller caller = handle.enter();
-    return end(caller, Native.untilPast(handle.pointer, timeNs, caller.out.address)).word(0);
+    try {
+      return caller.result(Native.untilPast(handle.pointer, timeNs, caller.out.address)).word(0);
+    } finally {
+      caller.uses = Caller.FREE;
+    }
   }
 
   /** Makes this clock refuse past a half-width, as well as past the cluster's limit. */
   public void setLimit(Duration halfWidth) {
     long limitNs = NANOSECONDS.convert(halfWidth);
     Caller caller = handle.enter();
-    end(caller, Native.setLimit(handle.pointer, limitNs));
+    try {
+      Native.check(Native.setLimit(handle.pointer, limitNs));
+    } finally {
+      caller.uses = Caller.FREE;
+    }
   }
 
   /** The latest window in which this host's reads may have been wrong, if there was one. */
   public Optional<Doubt> doubtful() {
     Caller caller = handle.enter();
-    Scratch doubt = end(caller, Native.doubtful(handle.pointer, caller.out.address));
-    long count = doubt.word(0);
-    return count == 0 ? Optional.empty() : Optional.of(new Doubt(count, doubt.span(1)));
+    try {
+      Scratch doubt = caller.result(Native.doubtful(handle.pointer, caller.out.address));
+      long count = doubt.word(0);
+      return count == 0 ? Optional.empty() : Optional.of(new Doubt(count, doubt.span(1)));
+    } finally {
+      caller.uses = Caller.FREE;
+    }
   }
 
   /** Safe beside other threads' calls. Later calls, and waits, throw IllegalStateException. */
@@ -217,35 +278,28 @@ public final class Clock implements AutoCloseable {
     }
   }
 
-  private Scratch end(Caller caller, int error) {
-    Native.check(handle.leave(caller, error));
-    return caller.out;
+  private int waitInC(long timeNs, long timeoutNs) {
+    Caller caller = handle.enter();
+    try {
+      return Native.waitPast(handle.pointer, timeNs, timeoutNs);
+    } finally {
+      caller.uses = Caller.FREE;
+    }
   }
 
-  private Scratch readSpan() {
-    Caller caller = handle.enter();
-    return end(caller, Native.now(handle.pointer, caller.out.address));
-  }
-
-  private Scratch readUtc() {
-    Caller caller = handle.enter();
-    return end(caller, Native.nowUtc(handle.pointer, caller.out.address));
-  }
-
-  private Caller enterForIds() {
-    Caller caller = handle.enter();
-    if (caller.lastId != null) return caller;
+  private LastId lastId() {
+    LastId last = lastIds.get();
+    if (last != null) return last;
     // A handle stays with the scope of its first span.
-    Reading first = end(caller, Native.read(handle.pointer, caller.out.address)).reading(0);
-    caller.lastId = LastId.in(first.timescale());
-    return handle.enter();
+    last = LastId.in(read().timescale());
+    lastIds.set(last);
+    return last;
   }
 
   /** The id, and after it its span. */
-  private Scratch drawId() {
-    Caller caller = enterForIds();
-    Scratch id = end(caller, Native.nextId(handle.pointer, caller.lastId.timeNs, caller.out.address));
-    caller.lastId.timeNs = id.word(0);
+  private Scratch drawId(Caller caller, LastId last) {
+    Scratch id = caller.result(Native.nextId(handle.pointer, last.timeNs, caller.out.address));
+    last.timeNs = id.word(0);
     return id;
   }
 
@@ -258,9 +312,9 @@ public final class Clock implements AutoCloseable {
       endWaits();
       Caller caller = handle.enter();
       try {
-        return waits = new Waits(handle.pointer);
+        return waits = new Waits(caller.result(Native.queueOpen(handle.pointer, caller.out.address)).word(0));
       } finally {
-        handle.leave(caller, 0);
+        caller.uses = Caller.FREE;
       }
     }
   }

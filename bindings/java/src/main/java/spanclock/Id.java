@@ -21,12 +21,17 @@ public record Id(long timeNs, long unique) implements Comparable<Id> {
    * @throws IllegalArgumentException for anything else
    */
   public static Id parse(String text) {
-    Scratch memory = Scratch.own();
-    if (text.length() == TEXT_LENGTH) {
-      memory.bytes.put(0, (text + '\0').getBytes(US_ASCII));
-      if (Native.idFromText(memory.address, memory.address) == 0) return memory.id();
+    Caller caller = Caller.take();
+    try {
+      Scratch memory = caller.out;
+      if (text.length() == TEXT_LENGTH) {
+        memory.bytes.put(0, (text + '\0').getBytes(US_ASCII));
+        if (Native.idFromText(memory.address, memory.address) == 0) return memory.id();
+      }
+      throw new IllegalArgumentException("not an id: " + text);
+    } finally {
+      caller.uses = Caller.FREE;
     }
-    throw new IllegalArgumentException("not an id: " + text);
   }
 
   /**
@@ -35,27 +40,39 @@ public record Id(long timeNs, long unique) implements Comparable<Id> {
    * @throws IllegalArgumentException for a UUID that no id has
    */
   public static Id fromUuid(UUID uuid) {
-    Scratch memory = Scratch.own();
-    inNetworkOrder(memory)
-        .putLong(uuid.getMostSignificantBits())
-        .putLong(uuid.getLeastSignificantBits());
-    if (Native.idFromUuid(memory.address, memory.address) == 0) return memory.id();
-    throw new IllegalArgumentException("not an id: " + uuid);
+    Caller caller = Caller.take();
+    try {
+      Scratch memory = caller.out;
+      inNetworkOrder(memory)
+          .putLong(uuid.getMostSignificantBits())
+          .putLong(uuid.getLeastSignificantBits());
+      if (Native.idFromUuid(memory.address, memory.address) == 0) return memory.id();
+      throw new IllegalArgumentException("not an id: " + uuid);
+    } finally {
+      caller.uses = Caller.FREE;
+    }
   }
 
   /** One of version 7, which loses nothing. */
   public UUID toUuid() {
-    Scratch out = Scratch.own();
-    Native.check(Native.idToUuid(timeNs, unique, out.address));
-    ByteBuffer halves = inNetworkOrder(out);
-    return new UUID(halves.getLong(), halves.getLong());
+    Caller caller = Caller.take();
+    try {
+      Native.check(Native.idToUuid(timeNs, unique, caller.out.address));
+      ByteBuffer halves = inNetworkOrder(caller.out);
+      return new UUID(halves.getLong(), halves.getLong());
+    } finally {
+      caller.uses = Caller.FREE;
+    }
   }
 
   @Override
   public String toString() {
-    Scratch out = Scratch.own();
-    Native.check(Native.idToText(timeNs, unique, out.address));
-    return out.text(0);
+    Caller caller = Caller.take();
+    try {
+      return caller.result(Native.idToText(timeNs, unique, caller.out.address)).text(0);
+    } finally {
+      caller.uses = Caller.FREE;
+    }
   }
 
   @Override

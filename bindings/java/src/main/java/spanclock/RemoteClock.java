@@ -33,19 +33,23 @@ public final class RemoteClock implements AutoCloseable {
   /** The same, with the span's timescale. */
   public Reading read(Duration timeout) {
     long timeoutNs = Math.max(TimeUnit.NANOSECONDS.convert(timeout), 0);
-    Handle.Caller caller = handle.enter();
-    Native.check(
-        handle.leave(caller, Native.remoteRead(handle.pointer, timeoutNs, caller.out.address)));
-    return caller.out.reading(0);
+    Caller caller = handle.enter();
+    try {
+      return caller.result(Native.remoteRead(handle.pointer, timeoutNs, caller.out.address)).reading(0);
+    } finally {
+      caller.uses = Caller.FREE;
+    }
   }
 
   /** The same, for UTC. */
   public Utc nowUtc(Duration timeout) {
     long timeoutNs = Math.max(TimeUnit.NANOSECONDS.convert(timeout), 0);
-    Handle.Caller caller = handle.enter();
-    Native.check(
-        handle.leave(caller, Native.remoteNowUtc(handle.pointer, timeoutNs, caller.out.address)));
-    return caller.out.utc();
+    Caller caller = handle.enter();
+    try {
+      return caller.result(Native.remoteNowUtc(handle.pointer, timeoutNs, caller.out.address)).utc();
+    } finally {
+      caller.uses = Caller.FREE;
+    }
   }
 
   /** Waits for the reads in progress. Later ones throw {@link IllegalStateException}. */

@@ -12,10 +12,6 @@ import java.nio.file.Path;
  * after the call that is given its address.
  */
 final class Scratch {
-  /** Room for the largest result: a reading in each of three scopes. */
-  private static final int RESULT_BYTES = 144;
-  private static final ThreadLocal<Scratch> OWN =
-      ThreadLocal.withInitial(() -> new Scratch(RESULT_BYTES));
   private static final Charset FILE_NAMES = Charset.forName(System.getProperty("native.encoding"));
 
   final ByteBuffer bytes;
@@ -24,11 +20,6 @@ final class Scratch {
   Scratch(int size) {
     bytes = ByteBuffer.allocateDirect(size).order(ByteOrder.nativeOrder());
     address = Native.addressOf(bytes);
-  }
-
-  /** The calling thread's. */
-  static Scratch own() {
-    return OWN.get();
   }
 
   long word(int index) {
@@ -42,6 +33,11 @@ final class Scratch {
   Reading reading(int word) {
     Scope scope = Scope.values()[(int) word(word + 4)];
     return new Reading(span(word), new Timescale(word(word + 2), word(word + 3), scope, word(word + 5)));
+  }
+
+  void copyTwoWords(long[] to) {
+    to[0] = word(0);
+    to[1] = word(1);
   }
 
   Utc utc() {
@@ -72,14 +68,20 @@ final class Scratch {
     byte[] name = scope.getBytes(UTF_8);
     int fileAt = reasonAt + reasonSize;
     int nameAt = fileAt + file.length + 1;
-    Scratch memory = new Scratch(nameAt + name.length + 1);
-    memory.bytes.put(fileAt, file).put(nameAt, name);
-    long base = memory.address;
-    int error =
-        opener.open(path == null ? 0 : base + fileAt, base + nameAt, base, base + reasonAt, reasonSize);
-    String reason = memory.text(reasonAt);
-    if (error != 0 && !reason.isEmpty()) throw new SpanclockException(error, reason);
-    Native.check(error);
-    return memory.word(0);
+    Caller caller = Caller.take();
+    try {
+      Scratch memory = caller.room(nameAt + name.length + 1);
+      memory.bytes.put(reasonAt, (byte) 0);
+      memory.bytes.put(fileAt, file).put(nameAt - 1, (byte) 0);
+      memory.bytes.put(nameAt, name).put(nameAt + name.length, (byte) 0);
+      long base = memory.address;
+      int error =
+          opener.open(path == null ? 0 : base + fileAt, base + nameAt, base, base + reasonAt, reasonSize);
+      String reason = memory.text(reasonAt);
+      if (error != 0 && !reason.isEmpty()) throw new SpanclockException(error, reason);
+      return caller.result(error).word(0);
+    } finally {
+      caller.uses = Caller.FREE;
+    }
   }
 }

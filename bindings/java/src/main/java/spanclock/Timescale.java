@@ -4,8 +4,12 @@ package spanclock;
 public record Timescale(long cluster, long era, Scope scope, long scopeId) {
   @Override
   public String toString() {
-    Scratch out = Scratch.own();
-    Native.check(Native.timescaleToText(cluster, era, scope.ordinal(), scopeId, out.address));
-    return out.text(0);
+    Caller caller = Caller.take();
+    try {
+      long out = caller.out.address;
+      return caller.result(Native.timescaleToText(cluster, era, scope.ordinal(), scopeId, out)).text(0);
+    } finally {
+      caller.uses = Caller.FREE;
+    }
   }
 }

@@ -3,7 +3,6 @@ package spanclock;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import spanclock.Handle.Caller;
 
 /** A spanclock_queue whose tags stand for futures, and the thread that completes them. */
 final class Waits {
@@ -41,12 +40,10 @@ final class Waits {
   private final ConcurrentHashMap<Long, Wait> pending = new ConcurrentHashMap<>();
   private volatile RuntimeException whyEnded;
 
-  /** The clock must stay open until {@link #end} has returned. */
-  Waits(long clock) {
-    Scratch out = new Scratch((1 + BATCH) * Long.BYTES);
-    Native.check(Native.queueOpen(clock, out.address));
-    queue = new Handle(out.word(0), Native::queueClose);
-    Thread thread = new Thread(() -> release(out), "spanclock-waits");
+  /** Takes over a queue, whose clock must stay open until {@link #end} has returned. */
+  Waits(long pointer) {
+    queue = new Handle(pointer, Native::queueClose);
+    Thread thread = new Thread(this::release, "spanclock-waits");
     thread.setDaemon(true);
     thread.start();
   }
@@ -56,7 +53,11 @@ final class Waits {
     pending.put(wait.tag, wait);
     try {
       Caller caller = queue.enter();
-      Native.check(queue.leave(caller, Native.queuePush(queue.pointer, timeNs, wait.tag)));
+      try {
+        Native.check(Native.queuePush(queue.pointer, timeNs, wait.tag));
+      } finally {
+        caller.uses = Caller.FREE;
+      }
     } catch (SpanclockException | IllegalStateException error) {
       wait.completeExceptionally(hasEnded() ? whyEnded : error);
     }
@@ -79,20 +80,34 @@ final class Waits {
     if (pending.remove(tag) == null) return;
     try {
       Caller caller = queue.enter();
-      queue.leave(caller, Native.queueCancel(queue.pointer, tag));
+      try {
+        Native.queueCancel(queue.pointer, tag);
+      } finally {
+        caller.uses = Caller.FREE;
+      }
     } catch (IllegalStateException closed) {
       // The wait went with the queue.
     }
   }
 
-  /** {@code out} takes a count, and that many tags. */
-  private void release(Scratch out) {
+  /** Waits for some tags, and returns how many. */
+  private int take(long[] taken) {
+    Caller caller = queue.enter();
     try {
-      while (true) {
-        Caller caller = queue.enter();
-        Native.check(queue.leave(caller, Native.queueTake(queue.pointer, out.address, BATCH)));
-        for (int n = 1; n <= out.word(0); n++) {
-          Wait wait = pending.remove(out.word(n));
+      Scratch out = caller.room((1 + BATCH) * Long.BYTES); // a count, and that many tags
+      int count = (int) caller.result(Native.queueTake(queue.pointer, out.address, BATCH)).word(0);
+      for (int n = 0; n < count; n++) taken[n] = out.word(1 + n);
+      return count;
+    } finally {
+      caller.uses = Caller.FREE;
+    }
+  }
+
+  private void release() {
+    try {
+      for (long[] taken = new long[BATCH]; ; ) {
+        for (int n = 0, count = take(taken); n < count; n++) {
+          Wait wait = pending.remove(taken[n]);
           if (wait != null) wait.release();
         }
       }
