@@ -131,6 +131,17 @@ TEST_F(Scopes, AnUnknownOneIsAnErrorAsSoonAsTheAgentKnowsItsOwn) {
   EXPECT_EQ(error_of_all(early), SPANCLOCK_OK);
 }
 
+TEST_F(PageTest, ARegionWhoseNameIsYetToComeHasNone) {
+  Host host(page);
+  host.move_to("east", "aurora");
+  host.scopes.names[Scope::region].clear();
+  host.sync();
+  std::array<char, SPANCLOCK_NAME_SIZE> name{};
+  EXPECT_EQ(
+      spanclock_scope_name(spanclk::Clock(page).handle(), SPANCLOCK_SCOPE_REGION, name.data()),
+      SPANCLOCK_ERR_NOT_SYNCED);
+}
+
 TEST_F(Scopes, AHandleDoesNotFollowItsHostOutOfOne) {
   const spanclk::Clock cluster(page);
   const spanclk::Clock region(page, "jersey");

@@ -18,6 +18,8 @@ namespace {
 // Also how long a fast slew or a refusal can go unnoticed.
 constexpr Duration kSegmentPeriod = 20ms;
 constexpr Duration kBetweenTries = 100ms;
+// For a server's mark. That may list all of the machine's Unix sockets, and anyone can ask for NTP.
+constexpr Duration kBetweenLooks = 1s;
 
 // Logs when something begins to fail, and when it works again.
 class Trouble {
@@ -97,12 +99,13 @@ class FeedLoop {
 
   // Cluster time leans toward the servers' wall clocks. If those followed it, nothing would.
   bool beside_a_server(uint64_t cluster) {
+    if (system_clock(CLOCK_MONOTONIC) < next_look_) return beside_a_server_;
     const auto looked = server_runs_here(cluster, options_.servers_folder);
+    next_look_ = system_clock(CLOCK_MONOTONIC) + kBetweenLooks;
     looking_.note(looked.map([](bool) {}));
-    const bool found = looked.value_or(false);
-    if (found && !std::exchange(warned_, true))
+    if (!std::exchange(beside_a_server_, looked.value_or(false)) && beside_a_server_)
       log(Level::warning, "not serving NTP, because a server of this cluster runs on this machine");
-    return found;
+    return beside_a_server_;
   }
 
   void answer_ntp() {
@@ -119,7 +122,8 @@ class FeedLoop {
   std::unique_ptr<spanclock, decltype(&spanclock_close)> clock_{nullptr, spanclock_close};
   std::optional<UdpSocket> ntp_;
   ReceiveBuffer requests_{4};
-  bool warned_ = false;
+  bool beside_a_server_ = false;
+  Duration next_look_ = Duration::min();
   std::optional<Segments> segments_;
   Trouble reading_{"read the page for the feeds"};
   Trouble serving_{"serve NTP"};

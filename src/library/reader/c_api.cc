@@ -147,6 +147,7 @@ int spanclock_scope_name(spanclock* clock, int scope, char* out) {
   const auto kind = static_cast<sc::Scope>(scope);
   if (scopes.id(kind) == 0)
     return scopes.known() ? SPANCLOCK_ERR_NO_SCOPE : SPANCLOCK_ERR_NOT_SYNCED;
+  if (scopes.names[kind].front() == '\0') return SPANCLOCK_ERR_NOT_SYNCED;
   std::ranges::copy(scopes.names[kind], out);
   return SPANCLOCK_OK;
 }

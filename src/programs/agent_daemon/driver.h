@@ -59,6 +59,7 @@ class AgentDriver {
   void publish(bool anew = false);
 
   std::string site_;
+  std::string inherited_region_;  // its name, until a server gives one
   std::string page_path_;
   PageWriter page_;
   Clock clock_;

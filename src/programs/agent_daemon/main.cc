@@ -184,8 +184,9 @@ int run(int argc, char** argv) {
   const AgentConfig& config = files->config;
   const auto driver = AgentDriver::open(config);
   if (!driver) return complain(driver.error(), kFailed);
+  const ServerConfig usual_server;
   const auto feeds =
-      Feeds::start({config.page, config.ntp, config.clockbound_dir, ServerConfig{}.note_dir});
+      Feeds::start({config.page, config.ntp, config.clockbound_dir, usual_server.note_dir});
   notify_systemd("READY=1");
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
   serve(**driver, signals, *options);
