@@ -12,6 +12,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <system_error>
 #include <tuple>
 #include <utility>
@@ -22,13 +23,28 @@
 template <>
 struct std::is_error_code_enum<spanclock_error> : std::true_type {};
 
-inline std::error_code make_error_code(spanclock_error error) noexcept {
+[[gnu::visibility("default")]] inline std::error_code make_error_code(
+    spanclock_error error) noexcept {
   struct Category final : std::error_category {
     const char* name() const noexcept override { return "spanclock"; }
     std::string message(int code) const override { return spanclock_strerror(code); }
   };
   static const Category category;
   return {error, category};
+}
+
+// A plug-in may still have a copy of the category of its own, so these go by its name.
+inline bool operator==(const std::error_code& code, spanclock_error error) noexcept {
+  return code.value() == error && std::string_view(code.category().name()) == "spanclock";
+}
+inline bool operator==(spanclock_error error, const std::error_code& code) noexcept {
+  return code == error;
+}
+inline bool operator!=(const std::error_code& code, spanclock_error error) noexcept {
+  return !(code == error);
+}
+inline bool operator!=(spanclock_error error, const std::error_code& code) noexcept {
+  return !(code == error);
 }
 
 namespace spanclk {

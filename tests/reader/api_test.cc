@@ -140,6 +140,20 @@ TEST_F(Api, ThreadsShareAHandleFromBeforeThePageExists) {
     host.sync(Duration{random.below(100'000)}, Duration{random.below(100'000)});
 }
 
+TEST_F(PageTest, ACancelWaitsUntilAThreadHasLeftItsRead) {
+  const spanclk::Clock clock(page);
+  Host(page).sync();
+  bool read = false;
+  std::thread([&] {
+    pthread_cancel(pthread_self());
+    read = clock.try_now().has_value();  // which opens and closes files
+    spanclock_id id{};
+    read = spanclock_next_id(clock.handle(), &id) == SPANCLOCK_OK && read;
+    pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, nullptr);
+  }).join();
+  EXPECT_TRUE(read);
+}
+
 TEST_F(Api, AHandleWorksAcrossFork) {
   const spanclk::Clock early(page);
   Host host(page);

@@ -146,6 +146,23 @@ TEST_F(Ids, RiseInEachOfManyTimescalesUntilTheThreadIsGone) {
   }
 }
 
+TEST_F(Ids, OfNineClustersDoNotRaiseEachOther) {
+  std::vector<spanclk::Clock> clocks;
+  for (int i = 0; i < 9; ++i) {
+    const std::string path = folder / std::to_string(i);
+    Host host(path);
+    host.scopes.cluster += i;
+    host.leads.cluster() = i * 1h;
+    host.sync();
+    clocks.emplace_back(path);
+  }
+  std::jthread([&] {
+    spanclock_id id{};
+    for (int n = 0; n < 27; ++n)
+      EXPECT_EQ(spanclock_next_id(clocks[n % 9].handle(), &id), SPANCLOCK_OK) << n;
+  }).join();
+}
+
 TEST_F(Ids, ComeWithTheSpanThatWasReadForThem) {
   Host host(page);
   host.sync(0ns, 400ms);

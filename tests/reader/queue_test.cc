@@ -200,6 +200,23 @@ TEST_F(Queue, IsFullAtItsLimitUntilWaitsAreTakenOrCancelled) {
   EXPECT_THAT(take(0ns, 1), ElementsAre(SPANCLOCK_LARGEST_QUEUE / 2));
 }
 
+TEST_F(Queue, OneCancelOfManyWaitsMakesRoom) {
+  const auto push = [&](uint64_t tag) { return spanclock_queue_push(queue.handle(), 0, tag); };
+  for (int i = 0; i < SPANCLOCK_LARGEST_QUEUE; ++i) ASSERT_EQ(push(1), SPANCLOCK_OK);
+  queue.cancel(1);
+  EXPECT_EQ(push(2), SPANCLOCK_OK);
+}
+
+TEST_F(Queue, GivesNoErrorForWaitsThatAreAllCancelled) {
+  host.sync();
+  for (uint64_t tag = 0; tag < 10; ++tag) queue.push(tag == 0 ? Time::max() : Time{}, tag);
+  queue.cancel(0);
+  EXPECT_EQ(take(0ns, 9).size(), 9);
+  ++host.scopes.cluster;
+  host.sync();
+  EXPECT_EQ(take_error(), SPANCLOCK_ERR_TIMEOUT);
+}
+
 TEST_F(Queue, AShutdownEndsATakeAndReleasesNothing) {
   queue.push(Time::max(), 1);
   auto error = std::async(std::launch::async, [&] { return take_error(-1ns); });

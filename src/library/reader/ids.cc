@@ -1,9 +1,11 @@
 #include "library/reader/ids.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/base/check.h"
 #include "platform/os/entropy.h"
+#include "platform/os/no_cancel.h"
 
 namespace sc {
 namespace {
@@ -13,14 +15,14 @@ namespace {
 // and other destructors take ids too.
 class LastTimes {
  public:
-  // At least the last time that was kept for that timescale.
-  ClusterTime of(uint64_t scope_key) const {
-    const auto* const found = std::ranges::find(kept_, scope_key, &Entry::scope_key);
-    return found != kept_.end() ? found->last : highest_dropped_;
+  // At least the last time that was kept for that timescale, whose place is free again.
+  ClusterTime take(uint64_t scope_key) {
+    auto* const found = std::ranges::find(kept_, scope_key, &Entry::scope_key);
+    return found != kept_.end() ? std::exchange(*found, {}).last : highest_dropped_;
   }
 
   void keep(uint64_t scope_key, ClusterTime last) {
-    auto* entry = std::ranges::find(kept_, scope_key, &Entry::scope_key);
+    auto* entry = std::ranges::find(kept_, uint64_t{0}, &Entry::scope_key);
     if (entry == kept_.end()) {
       entry = std::ranges::min_element(kept_, {}, &Entry::last);
       highest_dropped_ = std::max(highest_dropped_, entry->last);
@@ -47,8 +49,9 @@ constinit thread_local PerScope<IdStream> id_streams;
 int renew(IdStream& stream, uint64_t scope_key, uint64_t edition) try {
   if (scope_key == 0) return SPANCLOCK_ERR_VERSION;
   const ChecksThrow in_library;
+  const NoCancel in_a_read;
   if (scope_key != stream.scope_key) {
-    const ClusterTime last = last_times.of(scope_key);
+    const ClusterTime last = last_times.take(scope_key);
     if (stream.scope_key != 0) last_times.keep(stream.scope_key, stream.last);
     stream = {.scope_key = scope_key, .last = last};
   }

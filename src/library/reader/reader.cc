@@ -5,6 +5,7 @@
 #include "common/base/check.h"
 #include "common/time/wall_steps.h"
 #include "library/reader/c_types.h"
+#include "platform/os/no_cancel.h"
 
 namespace sc {
 namespace {
@@ -49,6 +50,7 @@ Reader::~Reader() {
 }
 
 int Reader::attach() try {
+  const NoCancel in_a_read;
   const ChecksThrow in_library;
   Attachment* current = attachment_.load(std::memory_order_acquire);
   auto page = PageView::open(path_);
@@ -313,7 +315,7 @@ int Reader::read_named(spanclock_reading& out) {
     const uint64_t key = look->field(offsetof(SlotRecord, scope_key));
     if (!look->current()) continue;
     // The file may have been cut short since the span was read.
-    if (era == 0 || key != choice_.key()) return SPANCLOCK_ERR_BAD_PAGE;
+    if (era == 0 || (key != 0 && key != choice_.key())) return SPANCLOCK_ERR_BAD_PAGE;
     if (key == 0) return SPANCLOCK_ERR_VERSION;
     out = {to_c(span), {choice_.cluster(), era, static_cast<uint8_t>(scope()), choice_.id()}};
     return SPANCLOCK_OK;

@@ -44,11 +44,11 @@ int WaitQueue::push(ClusterTime time, uint64_t tag) {
   if (shut_down_) return SPANCLOCK_ERR_CLOSED;
   time = std::min(time, ClusterTime::max() - 1ns);  // in `alarm_for_`, the highest means none
   const uint64_t number = pushed_++;
-  if (number >= ended_ + SPANCLOCK_LARGEST_QUEUE) {
-    ++ended_;
-    return SPANCLOCK_ERR_FULL;
-  }
   try {
+    if (number >= ended_ + SPANCLOCK_LARGEST_QUEUE && !make_room_for(number)) {
+      ++ended_;
+      return SPANCLOCK_ERR_FULL;
+    }
     Lane& lane = lanes_[own_lane_number() % kLanes];
     const std::scoped_lock lock(lane.mutex);
     lane.waits.push_back({time, number, tag});
@@ -92,11 +92,30 @@ int WaitQueue::take(std::span<uint64_t> tags, Duration timeout, size_t& count) {
 int WaitQueue::cancel(uint64_t tag) {
   const std::scoped_lock lock(mutex_);
   cancelled_[tag] = pushed_;
+  ++cancels_;
   collect();
-  if (2 * cancelled_.size() < order_.size()) return SPANCLOCK_OK;
+  if (2 * cancels_ >= order_.size()) drop_cancelled();
+  return SPANCLOCK_OK;
+}
+
+void WaitQueue::drop_cancelled() {
+  if (cancels_ == 0) return;
   ended_ += order_.drop_if([this](const Wait& wait) { return is_cancelled(wait); });
   cancelled_ = decltype(cancelled_)();
-  return SPANCLOCK_OK;
+  cancels_ = 0;
+}
+
+// One cancel may have withdrawn any number of waits. A queue that is truly full must not be
+// searched at every push.
+bool WaitQueue::make_room_for(uint64_t number) {
+  const std::scoped_lock lock(mutex_);
+  if (const Duration now = system_clock(CLOCK_MONOTONIC_COARSE);
+      cancels_ > 0 && now >= next_search_) {
+    next_search_ = now + 1s;
+    collect();
+    drop_cancelled();
+  }
+  return number < ended_ + SPANCLOCK_LARGEST_QUEUE;
 }
 
 int WaitQueue::fd() {
@@ -152,7 +171,11 @@ int WaitQueue::release(std::span<uint64_t> tags, size_t& count) {
   collect();
   if (order_.empty()) return SPANCLOCK_OK;
   Span span;
-  if (const int error = reader_.read(span); error != SPANCLOCK_OK) return error;
+  if (const int error = reader_.read(span); error != SPANCLOCK_OK) {
+    // A taker that cancels all its waits at an error must not be given it for ever.
+    if (!may_pass(error)) drop_cancelled();
+    return order_.empty() ? SPANCLOCK_OK : error;
+  }
   const size_t before = order_.size();
   for (; count < tags.size() && !order_.empty(); order_.drop_lowest()) {
     const Wait& lowest = order_.lowest();

@@ -46,7 +46,10 @@ class WaitQueue {
     std::vector<Wait> waits;
   };
 
+  bool make_room_for(uint64_t number);
+
   // These need `mutex_`.
+  void drop_cancelled();  // after `collect`
   void collect();
   void merge_batches();
   int release(std::span<uint64_t> tags, size_t& count);
@@ -74,6 +77,8 @@ class WaitQueue {
   WaitOrder order_;
   // A tag's pushes below that number are cancelled.
   std::unordered_map<uint64_t, uint64_t> cancelled_;
+  size_t cancels_ = 0;  // since those were last dropped
+  Duration next_search_{};
   bool watched_ = false;  // an event loop has the timer
 };
 

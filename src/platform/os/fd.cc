@@ -10,11 +10,14 @@
 #include <tuple>
 
 #include "common/base/check.h"
+#include "platform/os/no_cancel.h"
 
 namespace sc {
 
 Fd::~Fd() {
-  if (fd_ >= 0) close(fd_);
+  if (fd_ < 0) return;
+  const NoCancel in_destructor;
+  close(fd_);
 }
 
 std::string error_text(int error) { return std::generic_category().message(error); }
