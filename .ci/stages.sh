@@ -61,7 +61,8 @@ build_release() {
 
 package_last_release() {
   build_release 0.3.0 fb7660a
-  cmake --build build-ci/0.3.0/build --target package
+  cmake --build build-ci/0.3.0/build
+  cpack --config build-ci/0.3.0/build/package/spanclock.cpack -B build-ci/0.3.0/build
 }
 
 stage_build_releases() {

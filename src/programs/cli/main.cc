@@ -18,7 +18,7 @@ CLI::Validator between(double least, double most) {
 CLI::Validator decimal() {
   const auto mend = [](std::string& text) -> std::string {
     if (text.empty() || text.find_first_not_of("0123456789") != std::string::npos)
-      return fmt::format("'{}' is not a whole number in plain digits", text);
+      return fmt::format("'{}' is not a number of plain digits", text);
     text.erase(0, std::min(text.find_first_not_of('0'), text.size() - 1));
     return "";
   };
