@@ -140,7 +140,6 @@ TEST_P(Regional, TimeFollowsTheWallClocks) {
   // Catching up at full lean may cost 0.1 ms; keeping up costs nothing.
   EXPECT_THAT(widest(400s), Each(Lt(4200)));
   EXPECT_THAT(widest(50s), Each(Lt(4080)));
-  // The full lean, 300 ppm, comes at 4 ms. So a third of that offsets the worst oscillator.
   EXPECT_LT(std::chrono::abs(world.ahead_of_wall()) / 1us, 1400);
   EXPECT_LT(std::chrono::abs(world.ahead_of_wall(Scope::site) - world.ahead_of_wall()) / 1us, 1400);
 }

@@ -27,7 +27,8 @@ TEST_P(UtcScenario, Passes) {
 INSTANTIATE_TEST_SUITE_P(Simulated, UtcScenario,
                          testing::Values("liar", "reference-down", "three-sites", "liar-left-alone",
                                          "two-references", "leap-insert", "leap-delete",
-                                         "all-smear", "lean", "new-era", "frozen-site"),
+                                         "all-smear", "lean", "lean-with-jitter", "new-era",
+                                         "frozen-site"),
                          [](const auto& file) {
                            std::string name = file.param;
                            std::ranges::replace(name, '-', '_');
