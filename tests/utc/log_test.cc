@@ -218,6 +218,41 @@ TEST_F(UtcLog, DamageThatNoCrashExplainsWithholdsTheVerdict) {
   EXPECT_FALSE(report().at("limit_held"));
 }
 
+TEST_F(UtcLog, ADamagedLineThatKeptItsLineBreakWasNotTorn) {
+  write(kNoon, 40s);
+  const std::string whole = must(read_file(file()));
+  for (const size_t end : {whole.find("\n\n"), whole.size() - 1}) {
+    folder.write("s1/2027-01-06.s1.utc", std::string(whole).replace(end - 1, 1, "#"));
+    EXPECT_FALSE(report().at("limit_held"));
+    const Ran converted = utc({"convert", ns(kNoon + 5s)});
+    EXPECT_EQ(converted.code, 1);
+    EXPECT_THAT(converted.err, HasSubstr("no crash explains"));
+  }
+}
+
+// As `mv` does between file systems.
+TEST_F(UtcLog, NoEntryIsLostWhenTheFileIsCopiedAndDeleted) {
+  for (const Duration deleted : {15s, 29s, 59s}) {
+    remove_all(folder / "s1");
+    Writer writer(folder / "s1", "s1");
+    for (Duration n{}; n < 60s; n += 1s) {
+      must(writer.append(entry(kNoon + n)));
+      if (n == deleted - 10s) folder.write("2027-01-06.s1.utc", must(read_file(file())));
+      if (n == deleted) remove(file());
+    }
+    must(writer.end_block());
+    EXPECT_THAT(report({"--from", ns(kNoon), "--to", ns(kNoon + 59s)}).at("gaps"),
+                testing::IsEmpty());
+  }
+}
+
+TEST_F(UtcLog, DatesAreTheSameInAZoneThatCountsLeapSeconds) {
+  write(kNoon, 10s);
+  const Ran ran = run({"env", "TZ=right/UTC", program("spanclock"), "utc", "convert", "--log",
+                       folder.path(), ns(kNoon + 5500ms)});
+  EXPECT_THAT(ran.out, testing::StartsWith("2027-01-06T12:00:05.49"));
+}
+
 TEST_F(UtcLog, BareCarriageReturnsAreNamed) {
   write(kNoon, 10s);
   std::string log = must(read_file(file()));
@@ -241,6 +276,10 @@ TEST_F(UtcLog, NoFileThatMayHoldALogIsPassedOver) {
                                           {"2026.tgz", "\x1f\x8b"},
                                           {"2026.tar.gz.gpg", "secret"},
                                           {"2026.zip.age", "secret"},
+                                          {"logs.gpg", "\x8c\x0d\x04\x09"},
+                                          {"logs.txt", std::string(400, 'Q')},
+                                          {"s1/2027-01-06.s1.utc.gpg", "secret"},
+                                          {"s1/2027-01-06.s1.utc.asc", "-----BEGIN PGP MESSAGE"},
                                           {"2027-01-09.s1.utc", log}}) {
     const Path other = folder.write(name, bytes);
     const Ran ran = run_report();

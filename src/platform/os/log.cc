@@ -1,6 +1,5 @@
 #include "platform/os/log.h"
 
-#include <fmt/chrono.h>
 #include <unistd.h>
 
 #include <array>
@@ -12,6 +11,7 @@
 #include <thread>
 #include <vector>
 
+#include "common/base/date.h"
 #include "platform/os/fd.h"
 
 namespace sc {
@@ -103,7 +103,7 @@ class LogQueue {
 std::string log_line(Level level, std::string_view text) {
   static constexpr std::array kPrefixes{"", "warning: ", "error: "};
   const Duration now = std::chrono::system_clock::now().time_since_epoch();
-  std::string line = fmt::format("{:%FT%T}.{:03}Z {}", fmt::gmtime(now / 1s), now % 1s / 1ms,
+  std::string line = fmt::format("{}.{:03}Z {}", date_and_time(now / 1s * 1s), now % 1s / 1ms,
                                  kPrefixes.at(static_cast<size_t>(level)));
   for (const char letter : text) {
     const auto code = static_cast<unsigned char>(letter);

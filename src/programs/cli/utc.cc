@@ -24,6 +24,10 @@ using utc_log::Stretch;
 int64_t ns(const auto& time) { return time.time_since_epoch().count(); }
 std::string utc_text(UtcTime time) { return date_text(ClusterTime{time.time_since_epoch()}); }
 
+std::string corruption_text(const std::string& file) {
+  return file + " has damaged lines that no crash explains; restore it, or move it away";
+}
+
 Archive open_logs(const UtcLogOptions& options) {
   utc_log::Selection selection;
   if (options.scope == "site") stop(ExitCode::bad_input, "--scope takes the site's name here");
@@ -137,8 +141,7 @@ void show(const utc_log::Question& question, const utc_log::Findings& findings,
   print(stretches_text("BREACH", findings.breaches) + stretches_text("GAP", findings.gaps) +
         stretches_text("CONTRADICTION", findings.contradictions));
   for (const std::string& file : findings.corrupt_files)
-    print(fmt::format(
-        "\n{} has damaged lines that no crash explains; restore it, or move it away\n", file));
+    print(fmt::format("\n{}\n", corruption_text(file)));
 }
 
 Span period_of(const UtcReportOptions& options, Archive& archive) {
@@ -168,6 +171,8 @@ void run_utc_convert(const UtcConvertOptions& options) {
     unsure += !result.utc || result.contradicted ? 1 : 0;
   }
   std::fflush(stdout);
+  if (const auto corrupt = archive.corrupt_files(); !corrupt.empty())
+    stop(ExitCode::failed, "{}", corruption_text(corrupt.front()));
   if (unsure == 0) return;
   stop(ExitCode::failed,
        "{} stamp(s) lie outside the logs, or where they contradict each other; add more logs, or "

@@ -1,10 +1,10 @@
 #include "tools/admin/text.h"
 
-#include <fmt/chrono.h>
-
 #include <array>
 #include <bit>
 #include <cmath>
+
+#include "common/base/date.h"
 
 namespace sc {
 namespace {
@@ -66,7 +66,7 @@ std::string duration_text(Duration duration) {
 
 std::string date_text(ClusterTime time) {
   const auto seconds = std::chrono::floor<std::chrono::seconds>(time.time_since_epoch());
-  return fmt::format("{:%FT%T}.{:09}Z", fmt::gmtime(static_cast<std::time_t>(seconds.count())),
+  return fmt::format("{}.{:09}Z", date_and_time(seconds),
                      (time.time_since_epoch() - seconds).count());
 }
 

@@ -25,13 +25,17 @@ auto refuse(const Path& file) {
       file.native());
 }
 
-// As a signature or a checksum would.
+// A signature or a checksum, beside its log.
 bool accompanies_a_log(const Path& file) {
-  return parse_file_name(file.stem().native()) && is_regular_file(file.parent_path() / file.stem());
+  constexpr std::array<std::string_view, 13> kEndings{
+      ".sig",    ".asc",    ".minisig", ".p7s",    ".tsr",       ".md5",      ".sha1",
+      ".sha256", ".sha512", ".b2",      ".md5sum", ".sha256sum", ".sha512sum"};
+  return std::ranges::count(kEndings, file.extension().native()) > 0 &&
+         parse_file_name(file.stem().native()) && is_regular_file(file.parent_path() / file.stem());
 }
 
 std::string first_bytes_of(const Path& file) {
-  std::string bytes(4096, '\0');
+  std::string bytes(16384, '\0');
   std::ifstream stream(file);
   bytes.resize(static_cast<size_t>(stream.read(bytes.data(), std::ssize(bytes)).gcount()));
   return bytes;
@@ -57,7 +61,11 @@ Result<bool> Archive::add(const Path& file, std::set<Path>& seen) {
   }
   // One that can't be opened goes by its name: a server's keys may lie beside its logs.
   const std::string bytes = is_regular_file(file) ? first_bytes_of(file) : "";
-  if (!may_hold_a_log(accompanies_a_log(file) ? "" : name, bytes)) return false;
+  // An encrypted file may end in .asc too.
+  if (accompanies_a_log(file) && !holds_a_header(bytes) &&
+      !bytes.starts_with("-----BEGIN PGP MESSAGE"))
+    return false;
+  if (!may_hold_a_log(name, bytes)) return false;
   const auto day = name.find(".utc") != std::string::npos ? day_in_name(name) : std::nullopt;
   if (!day) return refuse(file);
   unreadable_.emplace(*day, file);
@@ -91,7 +99,9 @@ Result<> Archive::read(const Path& file, Day day, const std::string& server) {
   std::ifstream lines(file);
   if (!lines) return fail("can't read {}: {}", file.native(), last_error());
   Parser parser;
-  for (std::string line; std::getline(lines, line);) {
+  while (lines.good()) {
+    std::string line;
+    std::getline(lines, line);
     const auto parsed = parser.parse(line);
     if (!parsed) return fail("{}: {}", file.native(), parsed.error());
     const std::optional<Parser::Record>& record = *parsed;

@@ -15,6 +15,21 @@ constexpr std::string_view kScopeLetters = "crs";
 constexpr std::string_view kExtension = ".utc";
 constexpr size_t kDateAndDot = 11;
 constexpr std::string_view kBlanks = " \t\r";
+// A server's saved state lies beside its logs.
+constexpr std::string_view kStateMagic = "SPANDISK";
+
+// Neither binary, nor binary that has been written out in Base64 or hex.
+bool is_plain_text(std::string_view bytes) {
+  constexpr size_t kLongestWord = 256;
+  size_t word = 0;
+  for (const char letter : bytes) {
+    if (letter == '\n' || letter == '\r') continue;
+    const auto code = static_cast<uint8_t>(letter);
+    word = std::isalnum(code) != 0 || letter == '+' || letter == '/' ? word + 1 : 0;
+    if ((code < ' ' && letter != '\t') || word > kLongestWord) return false;
+  }
+  return true;
+}
 
 // The first eight digits that `b2sum` gives.
 std::string checksum(std::string_view header, std::string_view line) {
@@ -119,26 +134,30 @@ std::optional<std::pair<Day, std::string>> parse_file_name(std::string_view name
 }
 
 bool may_hold_a_log(std::string_view name, std::string_view first_bytes) {
-  // gzip, zstd, xz, bzip2, lz4, zip and 7z.
-  constexpr std::array<std::string_view, 7> kPacked{"\x1f\x8b",  "\x28\xb5\x2f\xfd", "\xfd\x37zXZ",
-                                                    "BZh",       "\x04\x22\x4d\x18", "PK\x03\x04",
-                                                    "7z\xbc\xaf"};
   std::string lower(name);
   for (char& letter : lower) letter = static_cast<char>(std::tolower(static_cast<uint8_t>(letter)));
-  // Only the name shows an archive that has been encrypted, or that we may not read.
+  // Only the name shows an archive that we may not read.
   constexpr std::array<std::string_view, 3> kArchives{".tar.", ".tgz.", ".zip."};
   lower += '.';
   return lower.find(kExtension) != std::string::npos ||
          std::ranges::any_of(kArchives,
                              [&](auto part) { return lower.find(part) != std::string::npos; }) ||
-         first_bytes.find(fmt::format("{}{} ", kHeaderWord, kVersion)) != std::string_view::npos ||
-         std::ranges::any_of(kPacked, [&](auto magic) { return first_bytes.starts_with(magic); });
+         holds_a_header(first_bytes) ||
+         (!is_plain_text(first_bytes) && !first_bytes.starts_with(kStateMagic));
+}
+
+bool holds_a_header(std::string_view bytes) {
+  return bytes.find(fmt::format("{}{} ", kHeaderWord, kVersion)) != std::string_view::npos;
 }
 
 Result<std::optional<Parser::Record>> Parser::parse(std::string_view line) {
   if (line.starts_with("\xef\xbb\xbf")) line.remove_prefix(3);
   line = line.substr(0, line.find_last_not_of(kBlanks) + 1);
-  if (line.empty()) return std::nullopt;
+  if (line.empty()) {
+    // A torn line lacks its line break, and takes the one that comes before the next header.
+    if (std::exchange(torn_, false)) ++corrupt_;
+    return std::nullopt;
+  }
   const bool is_header = line.starts_with(kHeaderWord);
   if (header_text_.empty() && line.find('\r', line.find(kHeaderWord)) != std::string_view::npos)
     return fail("its lines end in bare carriage returns; turn those into line feeds");

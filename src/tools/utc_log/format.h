@@ -48,10 +48,12 @@ std::optional<std::pair<Day, std::string>> parse_file_name(std::string_view name
 
 // Of any name that begins with a date.
 std::optional<Day> day_in_name(std::string_view name);
-// Whether a file of another name may hold a log: renamed, compressed, or packed with others.
+// Whether a file of another name may hold a log: renamed, compressed, encrypted, or packed with
+// others. Any may, unless it can be seen to be something else.
 bool may_hold_a_log(std::string_view name, std::string_view first_bytes);
+bool holds_a_header(std::string_view bytes);
 
-// Takes the lines of one file in turn.
+// Takes the lines of one file in turn, with an empty one after a final line break.
 class Parser {
  public:
   struct Record {

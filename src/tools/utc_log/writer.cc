@@ -1,16 +1,50 @@
 #include "tools/utc_log/writer.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <utility>
+
 namespace sc::utc_log {
+namespace {
+
+Day day_for(const Entry& entry) { return day_of(entry.offsets.cluster().value_or(UtcOffset{}).at); }
+
+}  // namespace
 
 Result<> Writer::append(const Entry& entry) {
-  const Day day = day_of(entry.offsets.cluster().value_or(UtcOffset{}).at);
-  if (entry.header != header_ || day != day_) TRY(end_block());
+  // A past day's file is not made again, or archiving it would overwrite the whole one.
+  if (day_for(entry) == day_) TRY(make_up_for_a_move());
+  return add(entry);
+}
+
+Result<> Writer::end_block() {
+  TRY(make_up_for_a_move());
+  return sync();
+}
+
+// A move to another file system copies the file and then deletes it, so the copy may lack the last
+// entries. They are written again, as an entry that is logged twice does no harm.
+Result<> Writer::make_up_for_a_move() {
+  struct stat status{};
+  if (!last_file_) return {};
+  if (fstat(last_file_.get(), &status) == 0 && status.st_nlink > 0) return {};
+  file_ = Fd();
+  last_file_ = Fd();
+  for (const Entry& entry : std::exchange(recent_, {})) TRY(add(entry));
+  return {};
+}
+
+Result<> Writer::add(const Entry& entry) {
+  const Day day = day_for(entry);
+  if (day != day_) recent_.clear();
+  if (entry.header != header_ || day != day_) TRY(sync());
   if (!file_) TRY(begin_block(entry.header, day));
   TRY(write(offset_lines(entry)));
-  return ++entries_ >= kEntriesInABlock ? end_block() : Result<>{};
+  recent_.push_back(entry);
+  if (recent_.size() > kEntriesInABlock) recent_.pop_front();
+  return ++entries_ >= kEntriesInABlock ? sync() : Result<>{};
 }
 
 Result<> Writer::begin_block(const Header& header, Day day) {
@@ -22,6 +56,7 @@ Result<> Writer::begin_block(const Header& header, Day day) {
   path_ = folder_ / file_name_for(day, server_);
   file_ = Fd(open(path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC | O_NONBLOCK, 0644));
   if (!file_) return fail("can't open {}: {}", path_.native(), last_error());
+  last_file_ = Fd(fcntl(file_.get(), F_DUPFD_CLOEXEC, 0));
   header_ = header;
   day_ = day;
   entries_ = 0;
@@ -37,7 +72,7 @@ Result<> Writer::write(std::string_view text) {
   return fail("can't write {}: {}", path_.native(), error);
 }
 
-Result<> Writer::end_block() {
+Result<> Writer::sync() {
   const Fd file = std::move(file_);
   if (!file) return {};
   if (fdatasync(file.get()) != 0) return fail("can't fsync {}: {}", path_.native(), last_error());

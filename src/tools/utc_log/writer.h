@@ -2,6 +2,8 @@
 
 // Appends one server's entries to its log. Every call may block on the disk.
 
+#include <deque>
+
 #include "platform/os/files.h"
 #include "tools/utc_log/format.h"
 
@@ -22,6 +24,9 @@ class Writer {
   Result<> end_block();
 
  private:
+  Result<> add(const Entry& entry);
+  Result<> make_up_for_a_move();
+  Result<> sync();
   Result<> begin_block(const Header& header, Day day);
   Result<> write(std::string_view text);
 
@@ -29,6 +34,8 @@ class Writer {
   std::string server_;
   uintmax_t spare_bytes_;
   Fd file_;
+  Fd last_file_;              // stays open between blocks
+  std::deque<Entry> recent_;  // the last that went into it
   Path path_;
   Header header_;
   Day day_;
