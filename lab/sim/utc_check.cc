@@ -42,7 +42,7 @@ void UtcCheck::on_read(const Read& read, const PublishedUtc& published) {
   if (read.era != era_) rates_ = (era_ = read.era).rates();
 
   std::optional<Duration> half_width;
-  if (published.era == read.era.id) {
+  if (published.era == read.era.id && published.offset.known()) {
     const UtcSpan utc = utc_of(read.span, published.offset, rates_.real_per_cluster);
     const UtcSpan strict = utc.padded(-read.margin);
     const UtcTime truth = references_->utc(read.now);

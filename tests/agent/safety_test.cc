@@ -336,7 +336,7 @@ TEST(Safety, AnOffsetFromUtcEndsWithItsEra) {
   }
   site.run(1s);
   ASSERT_EQ(agent.published().era.id, 2);
-  EXPECT_EQ(agent.utc(), std::nullopt);
+  EXPECT_EQ(agent.utc(), UtcOffset::unknown({}));
 }
 
 TEST(Safety, AServerThatLacksASavedChangeIsNeitherBelievedNorToldTheTime) {

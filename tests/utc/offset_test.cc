@@ -196,6 +196,62 @@ TEST_F(Keeping, DismissingAReferenceWithdrawsTheOffsetFromHosts) {
   }
 }
 
+TEST_F(Keeping, AServerThatHoldsNoOffsetWithdrawsItToo) {
+  keeper.advance(kEra, std::nullopt);
+  keeper.set_references({});
+  pass(1s);
+  EXPECT_EQ(keeper.offset(kEra), UtcOffset::unknown(now));
+}
+
+// The servers have restarted since the dismissal, and have nothing to say.
+TEST(Withdrawal, AHostKeepsAStaleOffsetOnlyWhileAServerHoldsOne) {
+  const UtcOffset old = around(20ms, 100us);
+  std::optional<UtcOffset> held = old;
+  keep_newest(held, std::nullopt, kNoon + 1s);
+  EXPECT_EQ(held, old);
+  keep_newest(held, std::nullopt, kNoon + 3s);
+  EXPECT_FALSE(held.value().known());
+  keep_newest(held, old, kNoon + 4s);
+  EXPECT_EQ(held, old);
+
+  // A server that was cut off tallied this one just after the others' withdrawal.
+  keep_newest(held, UtcOffset::unknown(kNoon - 1s), kNoon + 5s);
+  keep_newest(held, old, kNoon + 6s);
+  EXPECT_FALSE(held.value().known());
+
+  // A new agent must overwrite what the last one left in the page.
+  held.reset();
+  keep_newest(held, std::nullopt, kNoon + 7s);
+  EXPECT_FALSE(held.value().known());
+}
+
+TEST_F(Keeping, WhatAnotherListAgreedOnLimitsNoEdge) {
+  keeper.set_references({1});
+  pass(1s);
+  vote(1, 50ms);
+  const UtcOffset old = keeper.offset(kEra).value();
+  UtcKeeper restarted{8};
+  restarted.set_references({1, 2});
+  keeper.set_references({1, 2});
+  for (UtcKeeper* one : {&keeper, &restarted}) {
+    one->advance(kEra, Span{now, now});
+    one->on_offset(kEra.id, old);
+    one->on_vote(1, {kEra.id, old});
+    one->on_vote(2, {kEra.id, around(0s, 100us, now)});
+    EXPECT_EQ(one->offset(kEra), around(25ms, 25100us, now));
+  }
+}
+
+TEST_F(Keeping, ALiarThatGrowsTooWideToReadEndsNoDispute) {
+  vote(1, 0s);
+  vote(2, 0s);
+  pass(3s);
+  vote(1, 0s);
+  vote(2, 1s);
+  keeper.on_vote(2, {kEra.id, around(500ms, 501ms, now)});
+  EXPECT_LT(keeper.offset(kEra).value().half_width(), 1ms);
+}
+
 // The offset then widens on the liar's side only, and time would follow its center away from UTC.
 TEST_F(Keeping, DoesNotLeanWhileTheReferencesThatAreLeftDisagree) {
   vote(1, 0s);

@@ -32,8 +32,15 @@ UtcOffset best_edges(UtcOffset newer, const std::optional<UtcOffset>& older,
 
 void keep_newest(std::optional<UtcOffset>& held, const std::optional<UtcOffset>& news,
                  ClusterTime now) {
-  if (news && news->reasonable() && (!held || abs(now - news->at) <= abs(now - held->at)))
-    held = news;
+  if (news && !news->reasonable()) return;
+  if (news && (!held || abs(now - news->at) <= abs(now - held->at))) held = news;
+  if (news && news->known()) return;
+  if (!held) {
+    held = UtcOffset::unknown({});
+  } else if (const ClusterTime stale = now - UtcOffset::kFresh; held->known() && held->at < stale) {
+    // A server that has none may only have restarted, so another may bring the same one back.
+    held = UtcOffset::unknown(news ? stale : held->at);
+  }
 }
 
 }  // namespace sc

@@ -32,6 +32,8 @@ struct UtcOffset {
   static constexpr Duration kLeapNotice = 1h;
   // Clocks take a leap second within this long of midnight.
   static constexpr Duration kLeapTakes = 2s;
+  // While references vote, every node's offset is younger than this.
+  static constexpr Duration kFresh = 2s;
 
   ClusterTime at;
   Duration least{};
@@ -103,6 +105,9 @@ UtcOffset best_edges(UtcOffset newer, const std::optional<UtcOffset>& older,
 
 // Keeps the one that is nearer to `now`, whole. Only the servers that count the votes can tell
 // whether an older edge still has references behind it.
+//
+// `news` is all that a server has. If that is no offset, one that is no longer fresh is withdrawn:
+// its references may have been dismissed, and a restart has made the server forget that.
 void keep_newest(std::optional<UtcOffset>& held, const std::optional<UtcOffset>& news,
                  ClusterTime now);
 
