@@ -1,5 +1,7 @@
 # A wall clock that moves behind chronyd
 
+The way chosen here has been [replaced](bug-leap-taken-by-the-node.md).
+
 **Problem.** The chart runs chronyd with `-x`, beside whatever keeps the node's clock. chronyd fits a line through its
 measurements of that clock, and believes that nobody else touches it. With real chronyds, UTC was 1 s wrong for 50 s after
 a leap second that the nodes didn't take, and 48 ms wrong for minutes after they were stepped by 50 ms. All references

@@ -32,7 +32,15 @@ void vote(ByteView bytes, const LeapList& leaps) {
   Reference reference;
   reference.set_leap_list(leaps);
   const WallReading clocks{kNow.time_since_epoch()};
-  const auto news = parse_tracking(bytes, 0).map([&](const Tracking& tracking) {
+  // A reply about a source may follow the one about the clock.
+  const auto source =
+      parse_source(bytes.subspan(std::min(bytes.size(), TrackingRequest{}.size())), 0);
+  const auto news = parse_tracking(bytes, 0).and_then([&](Tracking tracking) {
+    for (Duration before = 2s; before > 0s; before -= 250ms) {
+      const WallReading earlier{clocks.wall - before};
+      std::ignore = reference.read(tracking, 1, earlier, earlier, kLargestPpm);
+    }
+    tracking.measurement = source ? source->selected : Measurement{.error = tracking.bound};
     return reference.read(tracking, 1, clocks, clocks, kLargestPpm);
   });
   if (const auto own = keeper.on_reference(news, Estimate{{}, {kNow, kNow}}, {1}))

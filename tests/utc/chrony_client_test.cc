@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "common/wire/codec.h"
 #include "fake_chronyd.h"
 #include "platform/clock/machine.h"
 #include "support/basics.h"
@@ -10,36 +9,59 @@
 namespace sc::test {
 namespace {
 
-ReferenceState first_state(ChronyClient& client) {
-  const auto now = [] { return Instant{1, LocalTime{system_clock(CLOCK_MONOTONIC_RAW)}}; };
+Instant now() { return {1, LocalTime{system_clock(CLOCK_MONOTONIC_RAW)}}; }
+
+// Once chronyd answers.
+ReferenceNews first_news(ChronyClient& client) {
   std::optional<ReferenceNews> news;
-  EXPECT_TRUE(eventually([&] { return (news = client.step(now, 100)) && *news; }));
-  return news.value().value().state;
+  EXPECT_TRUE(eventually([&] {
+    news = client.step(now, 100);
+    return news && (*news || news->error() != ReferenceState::silent);
+  }));
+  return news.value();
 }
 
-TEST(ChronyClient, AStepOfTheWallClockIsRememberedThroughRestarts) {
-  const FakeChronyd chronyd;
+bool comes_to(ChronyClient& client, ReferenceState state) {
+  return eventually([&] {
+    const auto news = client.step(now, 100);
+    return news && *news && (*news)->state == state;
+  });
+}
+
+TEST(ChronyClient, MeasurementsAreRememberedThroughRestarts) {
+  FakeChronyd chronyd;
   const TempFolder folder;
   const Path history = folder / "history";
   const auto open = [&] { return must(ChronyClient::open(chronyd.address(), "", history)); };
+  ChronyClient first = open();
+  ASSERT_TRUE(comes_to(first, ReferenceState::good));
 
-  // The machine's clock can't be stepped, but it is the same if the last server saw it 5 s slow.
-  const Duration wall = system_clock(CLOCK_REALTIME) - 5s;
-  const WallReading clocks{.wall = wall, .adjusted = wall - system_clock(CLOCK_MONOTONIC_RAW)};
-  Reference last;
-  last.read({}, 1, clocks, clocks, 100);
-  Bytes bytes;
-  Encoder{bytes}(uint32_t{1}, last);
-  must(replace_file(history, bytes, Sync::none));
-
+  // The machine's clock can't be stepped, but a step of chronyd's time is the same.
+  chronyd.measures = false;
+  chronyd.correction = 5;
   for (int restart = 0; restart < 2; ++restart) {
     ChronyClient client = open();
     remove(history);
-    EXPECT_EQ(first_state(client), ReferenceState::clock_moved);
+    EXPECT_EQ(first_news(client).value().state, ReferenceState::clock_moved);
   }
   remove(history);
   ChronyClient rebooted = open();
-  EXPECT_EQ(first_state(rebooted), ReferenceState::good);
+  EXPECT_EQ(first_news(rebooted).error(), ReferenceState::unsynchronized);
+  chronyd.measures = true;
+  EXPECT_TRUE(comes_to(rebooted, ReferenceState::good));
+}
+
+TEST(ChronyClient, FollowsTheSelectedSourceThroughTheList) {
+  FakeChronyd chronyd;
+  const TempFolder folder;
+  ChronyClient client = must(ChronyClient::open(chronyd.address(), "", folder / "history"));
+  ASSERT_TRUE(comes_to(client, ReferenceState::good));
+  chronyd.selected = 0;
+  chronyd.correction = 5;
+  EXPECT_TRUE(eventually([&] {
+    const auto news = client.step(now, 100);
+    return news && *news && (*news)->utc.earliest > UtcTime{system_clock(CLOCK_REALTIME) + 4s};
+  }));
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #pragma once
 
-// Answers tracking requests as chronyd does, on a loopback port of its own.
+// Answers requests as chronyd does, on a loopback port of its own.
 
 #include <atomic>
 #include <thread>
@@ -19,11 +19,18 @@ struct Tracked {
   double dispersion = 50e-6;
   uint32_t updated = 0;
   double interval = 64;
-  double last_offset = 0;
-  double gain_ppm = 0;
+};
+
+struct Source {
+  uint16_t state = 0;  // selected
+  uint32_t age = 0;
+  double ahead = 0;
+  double error = 100e-6;
 };
 
 Bytes tracking_reply(const Tracked& tracked, uint32_t sequence);
+// With no source, the index was past the end of the list.
+Bytes source_reply(const std::optional<Source>& source, uint32_t sequence);
 
 class FakeChronyd {
  public:
@@ -33,6 +40,8 @@ class FakeChronyd {
 
   std::atomic<double> correction = 0;
   std::atomic<bool> answers = true;
+  std::atomic<bool> measures = true;   // anew for each request
+  std::atomic<uint32_t> selected = 1;  // of its three sources
 
  private:
   void serve(const std::stop_token& stop);

@@ -21,9 +21,7 @@ ReferenceState state_of(const Tracked& tracked) {
 }
 
 TEST(Chrony, AReplyGivesTheCorrectionAndItsBound) {
-  const Bytes reply = tracking_reply(
-      {.leap = 1, .correction = -0.25, .updated = 1000, .last_offset = 0.5, .gain_ppm = -32},
-      0x01020304);
+  const Bytes reply = tracking_reply({.leap = 1, .correction = -0.25, .updated = 1000}, 0x01020304);
   const Tracking tracking = parse_tracking(reply, 0x01020304).value();
   EXPECT_EQ(tracking.correction, -250ms);
   EXPECT_GE(tracking.bound, 100us);
@@ -31,8 +29,6 @@ TEST(Chrony, AReplyGivesTheCorrectionAndItsBound) {
   EXPECT_EQ(tracking.updated, UtcTime{1000s});
   EXPECT_EQ(tracking.interval, 64s);
   EXPECT_EQ(tracking.leap, -1s);
-  EXPECT_EQ(tracking.last_offset, 500ms);
-  EXPECT_DOUBLE_EQ(tracking.gain, -32e-6);
   EXPECT_FALSE(parse_tracking(reply, 0x01020305));
   EXPECT_FALSE(parse_tracking(ByteView(reply).first(103), 0x01020304));
 }
@@ -41,6 +37,23 @@ TEST(Chrony, ALargeCorrectionIsRoundedWithinTheBound) {
   const Tracking tracking =
       parse_tracking(tracking_reply({.correction = 1e6 + 0.06}, 1), 1).value();
   EXPECT_LE(abs(tracking.correction - (1'000'000s + 60ms)), tracking.bound);
+}
+
+TEST(Chrony, OnlyTheSelectedSourceGivesAMeasurement) {
+  const Bytes reply = source_reply(Source{.age = 3, .ahead = -0.25}, 7);
+  const Measurement measurement = parse_source(reply, 7).value().selected.value();
+  EXPECT_EQ(measurement.ahead, -250ms);
+  EXPECT_GE(measurement.error, 100us);
+  EXPECT_LE(measurement.error, 100'040ns);
+  EXPECT_EQ(measurement.age, 4s);
+  EXPECT_FALSE(parse_source(reply, 8));
+  EXPECT_FALSE(parse_source(tracking_reply({}, 7), 7));
+  for (const Source& other : {Source{.state = 4}, Source{.error = -1}, Source{.ahead = 1e12}}) {
+    const SourceReply parsed = parse_source(source_reply(other, 7), 7).value();
+    EXPECT_TRUE(parsed.listed);
+    EXPECT_FALSE(parsed.selected);
+  }
+  EXPECT_FALSE(parse_source(source_reply(std::nullopt, 7), 7).value().listed);
 }
 
 TEST(Chrony, OnlyASourceOfUtcCounts) {
@@ -52,10 +65,21 @@ TEST(Chrony, OnlyASourceOfUtcCounts) {
   EXPECT_EQ(state_of({.stratum = 15}), ReferenceState::good);
 }
 
-ReferenceReading read_at(Reference& reference, UtcTime now, bool leap = false, Duration age = 0s,
-                         Duration adjusted = 0s) {
-  const WallReading clocks{.wall = now.time_since_epoch(), .adjusted = adjusted};
-  return reference.read({0s, 100us, now - age, 64s, leap ? -1s : 0s}, 1, clocks, clocks, 100);
+// With a new measurement that bears chronyd out, and is narrower than its bound.
+ReferenceReading read_at(Reference& reference, UtcTime now, Tracking tracking) {
+  const auto read = [&](UtcTime at) {
+    const WallReading clocks{at.time_since_epoch()};
+    return reference.read(tracking, 1, clocks, clocks, 100);
+  };
+  for (const Duration error : {1ns, 2ns}) {
+    std::ignore = read(now - 1us);
+    tracking.measurement = Measurement{.error = error};
+  }
+  return read(now).value();
+}
+
+ReferenceReading read_at(Reference& reference, UtcTime now, bool leap = false, Duration age = 0s) {
+  return read_at(reference, now, {0s, 100us, now - age, 64s, leap ? -1s : 0s});
 }
 
 TEST(Reference, AChronydThatHasLostItsSourcesAgesAtTheOscillatorsBound) {
@@ -68,8 +92,7 @@ TEST(Reference, AnOutageIsNotTakenForALongPoll) {
   Reference reference;
   UtcTime updated = kEndOfJune - 100h;
   const auto half_width = [&](Duration interval, Duration age) {
-    const WallReading clocks{(updated + age).time_since_epoch()};
-    return reference.read({0s, 100us, updated, interval}, 1, clocks, clocks, 100).utc.half_width();
+    return read_at(reference, updated + age, {0s, 100us, updated, interval}).utc.half_width();
   };
   for (int n = 0; n < 20; ++n, updated += 2s) half_width(2s, 0s);
   for (int flap = 0; flap < 5; ++flap, updated += 500s)
@@ -82,22 +105,24 @@ TEST(Reference, AnOutageIsNotTakenForALongPoll) {
 TEST(Reference, AStepOfTheWallClockAfterTheAnswerIsCovered) {
   const Duration wall = (kEndOfJune - 100h).time_since_epoch();
   for (const Duration step : {-3s, 3s}) {
-    const UtcSpan utc = Reference()
+    Reference reference;
+    read_at(reference, UtcTime{wall});
+    const UtcSpan utc = reference
                             .read({0s, 0s, UtcTime{wall}, 64s}, 1, {wall, LocalTime{}},
                                   {wall + 80us + step, LocalTime{80us}}, 100)
+                            .value()
                             .utc;
     EXPECT_LE(utc.earliest, UtcTime{wall + 80us});
     EXPECT_GE(utc.latest, UtcTime{wall + 80us});
   }
 }
 
-TEST(Reference, IsDoubtedNearALeapSecondThatItHasNotAnnounced) {
+TEST(Reference, IsDoubtedNearALeapSecondThatItWasNotSeenToTake) {
   const auto doubted = [](const LeapList& list, Duration when, bool announces) {
     Reference reference;
     reference.set_leap_list(list);
     read_at(reference, kEndOfJune - 1h, announces);
-    const ReferenceReading reading =
-        read_at(reference, kEndOfJune + when, false, 0s, announces ? -1s : 0s);
+    const ReferenceReading reading = read_at(reference, kEndOfJune + when);
     const bool doubt = reading.state == ReferenceState::leap_doubt;
     EXPECT_EQ(reading.utc.half_width() > 1s, doubt);
     return doubt;
@@ -105,7 +130,8 @@ TEST(Reference, IsDoubtedNearALeapSecondThatItHasNotAnnounced) {
   const LeapList leap = must(LeapList::parse(kListWithLeap));
   EXPECT_TRUE(doubted(leap, -17h, false));
   EXPECT_TRUE(doubted(leap, 17h, false));
-  EXPECT_FALSE(doubted(leap, 17h, true));
+  EXPECT_TRUE(doubted(leap, -1min, true));
+  EXPECT_TRUE(doubted(leap, 17h, true));
   EXPECT_FALSE(doubted(leap, 19h, false));
   EXPECT_FALSE(doubted(must(LeapList::parse(kListWithout)), 0s, false));
   EXPECT_FALSE(doubted(LeapList::needless(), 0s, false));

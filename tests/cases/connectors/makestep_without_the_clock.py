@@ -10,7 +10,9 @@ from references import S, bring_up, miss, states, wall_shift, watch
 
 control = sys.argv[1:] == ["control"]
 wall_shift.value = 2 * S
-clock, _ = bring_up("iburst minpoll 3 maxpoll 3" + ("" if control else "\nmakestep 1 3"))
+# Reads may be refused through those three updates. The first that succeeds ends the wait.
+options = "iburst minpoll 3 maxpoll 3" + ("" if control else "\nmakestep 1 3")
+clock, _ = bring_up(options, patience_s=60)
 first, half_width, said = watch(clock, 3), miss.half_width, states()
 second = watch(clock, 25)
 wrong, worst = first[0] + second[0], max(first[1], second[1])

@@ -15,14 +15,18 @@ constexpr Duration kPoll = 16s;
 constexpr Duration kBound = 100us;
 constexpr Duration kMoveAt = 1000s;
 constexpr UtcTime kMidnight{1'814'400'000s};
-constexpr Duration kRecovery = (WallMoves::kUpdatesKept + 3) * kPoll;
+constexpr Duration kRecovery = 19 * kPoll;
 
 // Times are since the start. The oscillator gains 30 ppm.
 struct Story {
   std::function<Duration(Duration)> moved = [](Duration) { return 0ns; };  // by others
   bool steers = false;  // chronyd keeps the wall clock on its own time; otherwise, it has -x
   Duration leap{};      // of UTC, at kMoveAt
-  size_t fitted = 6;    // chronyd's fewest
+  bool smears = false;  // the source spreads that over a day, though chronyd announces it
+  bool listed = false;  // the server has a leap list
+  // What chronyd's time is wrong by for reasons of its own, which it doesn't learn from.
+  std::function<Duration(Duration)> blunder = [](Duration) { return 0ns; };
+  size_t fitted = 6;                           // chronyd's fewest
   std::pair<Duration, Duration> down{0s, 0s};  // when the server stops and starts, from kMoveAt
 };
 
@@ -32,6 +36,7 @@ struct Outcome {
   Duration widest{};  // once the leap second itself is over
   Duration final_half_width{};
   bool warned = false;
+  ReferenceState final_state = ReferenceState::none;
 };
 
 class Chronyd {
@@ -40,7 +45,6 @@ class Chronyd {
 
   // In seconds: when, and how far ahead of UTC the clock would be if chronyd left it alone.
   void measure(double clock, double ahead) {
-    const double expected = ahead_at(clock);
     samples_.emplace_back(clock, ahead);
     if (samples_.size() > fitted_) samples_.pop_front();
     mean_ = {};
@@ -52,8 +56,7 @@ class Chronyd {
       spread += (x - mean_.first) * (x - mean_.first);
       together += (x - mean_.first) * (y - mean_.second);
     }
-    gain = together / spread;
-    last_offset = ahead_at(clock) - expected;
+    gain_ = together / spread;
     double squares = 0;
     for (const auto& [x, y] : samples_) squares += std::pow(y - ahead_at(x), 2);
     const double deviation = std::sqrt(squares / std::max(count - 2, 1.0));
@@ -64,15 +67,13 @@ class Chronyd {
   double dispersion_at(double clock) const {
     return offset_error_ + 3 * gain_error_ * std::abs(clock - samples_.back().first);
   }
-  double ahead_at(double clock) const { return mean_.second + gain * (clock - mean_.first); }
-
-  double gain = 0;
-  double last_offset = 0;
+  double ahead_at(double clock) const { return mean_.second + gain_ * (clock - mean_.first); }
 
  private:
   size_t fitted_;
   std::deque<std::pair<double, double>> samples_;
   std::pair<double, double> mean_;
+  double gain_ = 0;
   double offset_error_ = 0;
   double gain_error_ = 0;
 };
@@ -81,34 +82,49 @@ double to_seconds(Duration time) { return std::chrono::duration<double>(time).co
 Duration in_ns(double seconds) { return std::chrono::round<Duration>(seconds * 1.0s); }
 
 Outcome play(const Story& story) {
-  const UtcTime start = kMidnight - kMoveAt - (story.leap == 0s ? 12h : 0h);
+  const UtcTime start =
+      kMidnight - kMoveAt - (story.leap == 0s ? 12h : 0h) - std::max(story.leap, 0ns);
+  const LeapList leaps = story.listed ? LeapList::parse("#@ 4040000000\n4023388800 38\n#h").value()
+                                      : LeapList::needless();
   Chronyd chronyd(story.fitted);
   Reference reference;
-  reference.set_leap_list(LeapList::needless());
+  reference.set_leap_list(leaps);
   Outcome outcome;
   UtcTime updated;
-  for (Duration t{}; t < kMoveAt + kRecovery + 1min; t += kReferencePeriod) {
+  Measurement measurement;
+  const Duration end = kMoveAt + kRecovery + story.fitted * kPoll;
+  for (Duration t{}; t < end; t += kReferencePeriod) {
     const Duration utc = t + (t >= kMoveAt ? story.leap : 0s);
+    const Duration source =
+        story.smears ? t + story.leap / 2 + story.leap * ((t - kMoveAt) / 1ms) / (24h / 1ms) : utc;
     const Duration raw = t + t / 33'333;
     const Duration left_alone = raw + story.moved(t - kMoveAt);
+    const auto chronyds_time = [&] {
+      return left_alone - in_ns(chronyd.ahead_at(to_seconds(raw))) + story.blunder(t - kMoveAt);
+    };
     if (t % kPoll == 0s) {
-      chronyd.measure(to_seconds(raw), to_seconds(left_alone - utc));
-      updated = start + utc;
+      measurement = {chronyds_time() - source, kBound + t / kPoll % 2 * 1ns};
+      chronyd.measure(to_seconds(raw), to_seconds(left_alone - source));
+      updated = start + source;
     }
+    measurement.age = std::chrono::floor<std::chrono::seconds>(t % kPoll) + 1s;
     if (t < 10 * kPoll || (t - kMoveAt >= story.down.first && t - kMoveAt < story.down.second))
       continue;
     if (story.down.first != story.down.second && t - kMoveAt == story.down.second) {
       reference = decode<Reference>(encode(reference)).value();
-      reference.set_leap_list(LeapList::needless());
+      reference.set_leap_list(leaps);
     }
-    const Duration said = left_alone - in_ns(chronyd.ahead_at(to_seconds(raw)));
+    const Duration said = chronyds_time();
     const Duration bound = kBound + in_ns(chronyd.dispersion_at(to_seconds(raw)));
     const Duration wall = start.time_since_epoch() + (story.steers ? said : left_alone);
     const WallReading clocks{wall, LocalTime{raw}, 0s, wall - raw};
-    const ReferenceReading reading =
+    const ReferenceNews news =
         reference.read({(start + said).time_since_epoch() - wall, bound, updated, kPoll,
-                        t < kMoveAt ? story.leap : 0s, in_ns(chronyd.last_offset), chronyd.gain},
+                        t < kMoveAt ? story.leap : 0s, measurement},
                        1, clocks, clocks, 100);
+    if (!news) continue;
+    const ReferenceReading& reading = *news;
+    outcome.final_state = reading.state;
     outcome.worst_miss = std::max({outcome.worst_miss, reading.utc.earliest - (start + utc),
                                    start + utc - reading.utc.latest});
     outcome.chronyds_worst_miss = std::max(outcome.chronyds_worst_miss, abs(said - utc) - bound);
@@ -127,10 +143,10 @@ void expect_covered_and_then_forgotten(const Story& story) {
   EXPECT_LT(outcome.final_half_width, 2 * kBound);
 }
 
-TEST(WallMoves, AStepIsCoveredUntilItHasLeftTheFit) {
+TEST(Measurements, AStepIsCoveredUntilItHasLeftTheFit) {
   for (const bool steers : {false, true}) {
     for (const Duration step : {50ms, -50ms, 3ms}) {
-      for (const size_t fitted : {6, 11}) {
+      for (const size_t fitted : {6, 11, 32}) {
         expect_covered_and_then_forgotten({.moved = [=](Duration t) { return t < 0s ? 0s : step; },
                                            .steers = steers,
                                            .fitted = fitted});
@@ -139,7 +155,7 @@ TEST(WallMoves, AStepIsCoveredUntilItHasLeftTheFit) {
   }
 }
 
-TEST(WallMoves, SoIsOneBeforeOrDuringARestartOfTheServer) {
+TEST(Measurements, SoIsOneBeforeOrDuringARestartOfTheServer) {
   for (const auto& down : {std::pair(2s, 3s), {-2s, 3s}, {-100s, 3s}, {10s, 30s}}) {
     SCOPED_TRACE(down.first.count());
     expect_covered_and_then_forgotten(
@@ -153,12 +169,17 @@ TEST(WallMoves, SoIsOneBeforeOrDuringARestartOfTheServer) {
               0ns);
 }
 
-TEST(WallMoves, ARestartAloneCostsNothing) {
-  for (const bool steers : {false, true})
-    EXPECT_LT(play({.steers = steers, .down = {-100s, 100s}}).widest, 2 * kBound);
+// Until the next measurement, the last ones age by 2 ppm.
+TEST(Measurements, ARestartAloneCostsOnlyTheMeasurementsThatItMisses) {
+  for (const bool steers : {false, true}) {
+    EXPECT_LT(play({.steers = steers, .down = {-5s, 5s}}).widest, 2 * kBound);
+    const Outcome outcome = play({.steers = steers, .down = {-100s, 100s}});
+    EXPECT_LT(outcome.widest, kBound + 2us * ((200s + 2 * kPoll) / 1s));
+    EXPECT_LT(outcome.final_half_width, 2 * kBound);
+  }
 }
 
-TEST(WallMoves, SoIsASlew) {
+TEST(Measurements, SoIsASlew) {
   const auto slew = [](Duration lasts, int64_t one_in) {
     return [=](Duration t) { return std::clamp(t, 0ns, lasts) / one_in; };
   };
@@ -169,11 +190,11 @@ TEST(WallMoves, SoIsASlew) {
   }
 }
 
-TEST(WallMoves, SoIsALeapSecondThatTheClockDoesNotTake) {
+TEST(Measurements, SoIsALeapSecondThatTheClockDoesNotTake) {
   for (const Duration leap : {-1s, 1s}) expect_covered_and_then_forgotten({.leap = leap});
 }
 
-TEST(WallMoves, ALeapSecondThatTheClockTakesCostsNothingAfterwards) {
+TEST(Measurements, ALeapSecondThatTheClockTakesCostsNothingAfterwards) {
   for (const Duration leap : {-1s, 1s}) {
     const Outcome outcome = play(
         {.moved = [=](Duration t) { return t < 0s ? 0s : leap; }, .steers = true, .leap = leap});
@@ -182,22 +203,54 @@ TEST(WallMoves, ALeapSecondThatTheClockTakesCostsNothingAfterwards) {
   }
 }
 
-TEST(WallMoves, ChronydsOwnStepsAndSlewsCostNothing) {
-  WallMoves moves;
-  Tracking tracking;
-  Duration adjusted{};
-  for (Duration raw{}; raw < 100s; raw += kReferencePeriod) {
-    // Every 10 s it finds the clock 20 ms fast, and takes that off at once or over 5 s.
-    const bool is_update = raw % 10s == 0s;
-    tracking.last_offset = 20ms;
-    if (is_update) tracking.correction -= tracking.last_offset;
-    const Duration taken =
-        raw < 50s ? tracking.correction : std::max<Duration>(tracking.correction, -200us);
+// With -x, chronyd takes the leap second itself, though the clock has.
+TEST(Measurements, SoIsALeapSecondThatIsTakenTwice) {
+  expect_covered_and_then_forgotten(
+      {.moved = [](Duration t) { return t < 0s ? 0s : -1s; },
+       .leap = -1s,
+       .blunder = [](Duration t) { return t >= 0s && t < 3 * kPoll ? -1s : 0s; }});
+}
+
+// With -x, its `makestep` fails unnoticed.
+TEST(Measurements, SoIsAnErrorFromBeforeTheServerStarted) {
+  expect_covered_and_then_forgotten({.blunder = [](Duration t) { return t < 0s ? 2s : 0s; }});
+}
+
+TEST(Measurements, ALeapSecondIsDoubtedUntilTheSourceIsSeenToStep) {
+  for (const Duration leap : {-1s, 1s}) {
+    for (const bool smears : {false, true}) {
+      const Outcome outcome = play({.moved = [=](Duration t) { return t < 0s ? 0s : leap; },
+                                    .leap = leap,
+                                    .smears = smears,
+                                    .listed = true});
+      EXPECT_EQ(outcome.worst_miss, 0ns);
+      EXPECT_EQ(outcome.final_state, smears ? ReferenceState::leap_doubt : ReferenceState::good);
+    }
+  }
+}
+
+TEST(Measurements, ChronydsOwnStepsAndSlewsCostNothing) {
+  Reference reference;
+  reference.set_leap_list(LeapList::needless());
+  Tracking tracking{.bound = kBound, .interval = 10s};
+  Duration adjusted = (kMidnight - 100h).time_since_epoch();
+  Duration widest{};
+  for (Duration raw{}; raw < 400s; raw += kReferencePeriod) {
+    // Its time is right, and every 10 s it moves the clock by 20 ms, at once or over 5 s.
+    if (raw % 10s == 0s) {
+      tracking.updated = UtcTime{raw + adjusted + tracking.correction};
+      tracking.measurement = Measurement{.error = kBound + raw / 10s * 1ns};
+    }
+    const Duration step = raw % 10s == 5s ? 20ms : 0ms;
+    const Duration slew = raw % 10s >= 4s && raw % 10s < 9s ? 200us : 0us;
+    const Duration taken = raw < 200s ? step : slew;
     adjusted += taken;
     tracking.correction -= taken;
-    moves.on_reply(tracking, is_update, {.wall = raw + adjusted, .adjusted = adjusted});
-    ASSERT_EQ(moves.unaccounted(), 0ns);
+    const WallReading clocks{.wall = raw + adjusted, .adjusted = adjusted};
+    const ReferenceNews news = reference.read(tracking, 1, clocks, clocks, 100);
+    if (raw > 100s) widest = std::max(widest, news.value().utc.half_width());
   }
+  EXPECT_LT(widest, 2 * kBound);
 }
 
 }  // namespace
