@@ -95,6 +95,28 @@ TEST(Unmasked, OnlyARosterThatGivesNoTimeMayChangeIntoAnotherSuch) {
   EXPECT_EQ(objection(roster_of(3, 3), remove_first), "");
 }
 
+TEST(Validate, LetsAChangeKeepAConflictOfAddressesButAddNone) {
+  Roster before{1};
+  for (const char* name : {"s1", "s2", "s3", "s4"})
+    before.members.push_back({name, "a", Address::v4(1, 7340), Address::v4(1, 7340)});
+  Roster after = before;
+  after.members.pop_back();
+  EXPECT_TRUE(validate_change(before, after));
+  after.members.insert(after.members.begin(), before.members.back());
+  after.members.front().name = "s5";
+  EXPECT_FALSE(validate_change(before, after));
+}
+
+TEST(Unmasked, BelowTheLevelASiteMayBeLeftOnlyToAServerThatIsSilent) {
+  Roster before{1, {.feature_level = 1}};
+  for (const uint32_t n : {1, 2})
+    before.members.push_back({std::to_string(n), "a", Address::v4(n, 7340), Address::v4(n, 7340)});
+  Roster after = before;
+  after.members.pop_back();
+  EXPECT_FALSE(validate_change(before, after, {id_of("2")}));
+  EXPECT_TRUE(validate_change(before, after, {id_of("1"), id_of("2")}));
+}
+
 TEST(Validate, NamesTheFault) {
   const std::vector<std::pair<std::function<void(Roster&)>, std::string>> cases{
       {[](Roster& r) { r.settings.unmasked_sites.assign(2, "x0"); }, "names 'x0' twice"},

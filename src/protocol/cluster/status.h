@@ -89,11 +89,12 @@ struct ServerStatus {
   uint32_t feature_level = 0;  // the highest that it offers
   KeyStage keys;
   UtcStatus utc;
+  Bytes history;  // its register's `quorum::ChangeHistory`, encoded; empty: not told
 
   void fields(auto& visit) {
     visit(id, standing, epoch, steerer, roster_version, era, span, parts, scopes, anchors,
           distances, retired(false), wait, frames_committed, clock_faults, alarms, rejected_packets,
-          version, feature_level, keys, later(utc));
+          version, feature_level, keys, later(utc, history));
   }
 };
 

@@ -1,5 +1,6 @@
 #include "protocol/quorum/quorum.h"
 
+#include "common/wire/codec.h"
 #include "protocol/quorum/waits.h"
 
 namespace sc {
@@ -157,6 +158,7 @@ Standing Quorum::standing() const {
 void Quorum::describe(ServerStatus& status) const {
   const Roster* shown = admin_.shown_roster();
   status.roster_version = shown != nullptr ? shown->version : 0;
+  status.history = encode(head().history);
   status.standing = steers() && !leader()->established() ? Standing::candidate : standing();
 }
 

@@ -76,10 +76,11 @@ namespace quorum {
 // Keeps one server's watch, from the moment that frames stopped.
 class Watcher {
  public:
-  // `new_cluster`: it is too young for any host to have backed off.
-  Watcher(LocalTime now, Duration host_poll, bool new_cluster)
+  // `period`: the longer of the cluster's poll and its time between frames, since a host shows a
+  // steerer elsewhere only by two frames. `new_cluster`: no host can have backed off from it yet.
+  Watcher(LocalTime now, Duration period, bool new_cluster)
       : began_(now),
-        window_(hosts_return_in(host_poll)),
+        window_(hosts_return_in(period)),
         listens_until_(now + (new_cluster ? 0ns : window_)) {}
 
   void hear(const HostClaim& claim, LocalTime now);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "common/base/vectors.h"
 #include "common/wire/codec.h"
 
 namespace sc {
@@ -17,7 +18,11 @@ constexpr Duration kPatienceWithoutSteerer = 900ms;
 
 Survey::Survey(const std::vector<Address>& seeds, const Roster& known, Extent extent,
                uint64_t first_nonce, LocalTime now)
-    : extent_(extent), first_nonce_(first_nonce), next_round_(now), last_news_(now) {
+    : extent_(extent),
+      first_nonce_(first_nonce),
+      known_members_(mapped(known.members, &Member::id)),
+      next_round_(now),
+      last_news_(now) {
   for (const Address& seed : seeds) add_contact(seed, 0);
   std::vector<AddressedRequest> left_to_first_round;
   adopt(known, left_to_first_round);
@@ -93,6 +98,7 @@ void Survey::on_status(const ServerStatus& status, size_t contact, LocalTime now
   contacts_[contact].server = status.id;
   const auto [entry, first] = answers_.try_emplace(status.id, Answer{status, contact});
   entry->second.status = status;
+  entry->second.history = decode<quorum::ChangeHistory>(status.history);
   entry->second.heard = now;
   if (first) last_news_ = now;
   if (view_.roster.find(status.id) != nullptr) view_.statuses[status.id] = status;
@@ -117,14 +123,38 @@ void Survey::on_page(const RosterPage& page, LocalTime now, std::vector<Addresse
   }
 }
 
+// An epoch says nothing between two histories: a stray's is often the higher. So the choice is
+// first the one that the servers will make when they meet. Servers of the last release don't tell
+// their history, and among those one that has a steerer goes before one that was left behind.
 const Survey::Answer* Survey::best_informed() const {
-  const auto best = std::ranges::max_element(answers_, {}, [](const auto& entry) {
+  const quorum::ChangeHistory* winner = nullptr;
+  for (const auto& [server, answer] : answers_) {
+    if (answer.history && (winner == nullptr || answer.history->prevails(*winner)))
+      winner = &*answer.history;
+  }
+  const auto best = std::ranges::max_element(answers_, {}, [&](const auto& entry) {
     const ServerStatus& status = entry.second.status;
-    return std::tuple{status.roster_version != 0, status.epoch,
-                      status.standing == Standing::steering, status.roster_version};
+    const auto& history = entry.second.history;
+    const bool loses = winner != nullptr && history && winner->prevails(*history);
+    return std::tuple{status.roster_version != 0,
+                      !loses,
+                      status.steerer != 0,
+                      status.epoch,
+                      status.standing == Standing::steering,
+                      status.roster_version};
   });
   return best == answers_.end() || best->second.status.roster_version == 0 ? nullptr
                                                                            : &best->second;
+}
+
+// Strays can make a majority among themselves, and only a seed outside their roster shows them up.
+bool Survey::outsiders_have_answered() const {
+  return std::ranges::all_of(contacts_, [&](const Contact& contact) {
+    return answers_.contains(contact.server) ||
+           std::ranges::any_of(view_.roster.members, [&](const Member& member) {
+             return member.address == contact.address || member.wan_address == contact.address;
+           });
+  });
 }
 
 std::optional<Wait> Survey::any_wait() const {
@@ -143,7 +173,8 @@ bool Survey::complete() const {
   // Servers that have rebooted may have been waiting to hear from anyone, and now hold an election.
   if (view_.steerer() == nullptr) return false;
   return roster_current() &&
-         (view_.statuses.size() == view_.roster.members.size() || extent_ == Extent::steerer);
+         (view_.statuses.size() == view_.roster.members.size() || extent_ == Extent::steerer) &&
+         (has(known_members_, view_.steerer()->id()) || outsiders_have_answered());
 }
 
 bool Survey::finished(LocalTime now) const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/quorum/admin.h"
+#include "protocol/quorum/change_history.h"
 #include "tools/admin/view.h"
 
 namespace sc {
@@ -56,6 +57,7 @@ class Survey {
     ServerStatus status;
     size_t contact = 0;
     LocalTime heard;
+    std::optional<quorum::ChangeHistory> history;
   };
 
   bool add_contact(const Address& address, ServerId server);
@@ -67,10 +69,12 @@ class Survey {
                  std::vector<AddressedRequest>& out);
   void on_page(const RosterPage& page, LocalTime now, std::vector<AddressedRequest>& out);
   const Answer* best_informed() const;
+  bool outsiders_have_answered() const;
   bool roster_current() const;
 
   Extent extent_;
   uint64_t first_nonce_;
+  std::vector<ServerId> known_members_;  // from an earlier survey
   std::vector<Contact> contacts_;
   std::map<ServerId, Answer> answers_;  // also of servers that are no members
   ClusterView view_;

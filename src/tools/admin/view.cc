@@ -152,7 +152,7 @@ double ClusterView::drift_bound_ppm() const {
 const ServerStatus* ClusterView::freshest() const {
   if (const Member* leader = steerer()) return status_of(leader->id());
   const auto best = std::ranges::max_element(statuses, {}, [](const auto& entry) {
-    return std::tuple{entry.second.epoch, entry.second.era.id};
+    return std::tuple{entry.second.epoch, entry.second.roster_version, entry.second.era.id};
   });
   return best == statuses.end() ? nullptr : &best->second;
 }

@@ -1,0 +1,86 @@
+// When a change may begin, and that its sender learns how it ended.
+
+#include "grown.h"
+
+namespace sc::test {
+namespace {
+
+TEST(Change, WaitsWhileItsMajorityNeedsAFailingDisk) {
+  Story world({.members = 3});
+  const auto followers = world.followers();
+  world[followers[0]].disk_fails = true;
+  EXPECT_THAT(remove(world, world.leader(), followers[1], 3s), kPending);
+  EXPECT_TRUE(world.is_member(followers[1]));
+  EXPECT_THAT(remove(world, world.leader(), followers[0]), kDone);
+}
+
+TEST(Change, CountsNoServerThatHasOnlyJustDied) {
+  Story world({.members = 3, .spares = 1});
+  world.kill(world.followers().back());
+  EXPECT_THAT(add(world, world.leader(), 3, 3s), kPending);
+  EXPECT_TRUE(world.commits(1s));
+  EXPECT_EQ(world.takeovers(), 0);
+}
+
+TEST(Change, IsConfirmedHoweverManyOthersAreAskedFor) {
+  Story world({.members = 3});
+  const uint64_t version = world.quorum(0).roster()->version;
+  const auto first = asks_for(polling(111ms), version, world.random);
+  ASSERT_THAT(std::get<Outcome>(call(world, 0, first)), kDone);
+  for (int n = 0; n < 20; ++n) ASSERT_THAT(change(world, 0, polling(200ms + 1ms * n)), kDone);
+  for (size_t n = 0; n < kChangesRemembered; ++n)
+    call(world, 0, asks_for(polling(1s), version, world.random));
+  EXPECT_THAT(std::get<Outcome>(call(world, 0, first)), kDone);
+}
+
+TEST(Change, CanUndoATakeoverTimeThatIsShorterThanTheNetwork) {
+  Story world({.members = 3});
+  ASSERT_THAT(change(world, 0, Settings{.takeover_after = 20ms}), kDone);
+  world.delay = [](Index, Index) { return 50ms; };
+  const Index steerer = world.leader();
+  world.kill(steerer);
+  world.start(steerer);
+  EXPECT_TRUE(world.run_until([&] { return world.takeovers() > 0; }));
+}
+
+class AtLevelOne : public World {
+ public:
+  AtLevelOne() : World({.members = 3}) {
+    Roster roster = *quorum(0).roster();
+    roster.settings.feature_level = 1;
+    for (Index n = 0; n < size(); ++n) {
+      power_off(n);
+      (*this)[n].disk = founding_record(keys.cluster, roster, 1);
+      start(n);
+    }
+    EXPECT_TRUE(calm_down());
+    raising = asks_for(Settings{}, quorum(0).roster()->version, random);
+  }
+  Outcome raise() { return std::get<Outcome>(call(*this, steerer().value(), raising)); }
+
+  std::vector<Ask> raising;
+};
+
+TEST(FeatureLevel, DoesNotRisePastAServerThatHasOnlyJustStopped) {
+  AtLevelOne world;
+  world.kill(world.followers().back());
+  EXPECT_THAT(world.raise(), kRefused);
+}
+
+TEST(FeatureLevel, DoesNotRiseByALateCopyOfARefusedRequest) {
+  AtLevelOne world;
+  const Index away = world.followers().back();
+  world.kill(away);
+  world.run(2s);
+  ASSERT_THAT(world.raise(), kRefused);
+  world.start(away);
+  ASSERT_TRUE(world.calm_down());
+  EXPECT_THAT(world.raise(), kRefused);
+  ASSERT_THAT(transfer(world, world.steerer().value(), away), kDone);
+  EXPECT_THAT(world.raise(), kStale);
+  EXPECT_EQ(world.quorum(away).roster()->settings.feature_level, 1);
+  EXPECT_THAT(change(world, away, Settings{}), kDone);
+}
+
+}  // namespace
+}  // namespace sc::test
