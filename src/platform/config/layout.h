@@ -24,6 +24,8 @@ class Layout {
   Path cluster_keys() const { return folder_ / "cluster.keys"; }  // all others come from these
   Path admin_config() const { return folder_ / "admin.toml"; }
   Path admin_keys() const { return folder_ / "admin.keys"; }
+  // The first servers' `state` file, once one of them has left.
+  Path founding_record() const { return folder_ / "state-from-init"; }
   Path server_folder(std::string_view name) const { return folder_ / "servers" / file_name(name); }
   Path server_config(std::string_view name) const { return server_folder(name) / "server.toml"; }
   Path server_keys(std::string_view name) const { return server_folder(name) / "server.keys"; }

@@ -7,6 +7,7 @@
 
 #include "common/base/vectors.h"
 #include "programs/cli/advice.h"
+#include "programs/cli/founding_record.h"
 #include "programs/cli/session.h"
 #include "programs/cli/status_text.h"
 #include "tools/admin/text.h"
@@ -164,11 +165,15 @@ void run_recover(const RecoverOptions& options) {
     return;
   }
   const auto down = vouched_down(view, options);
+  const uint64_t era_seen = word == Word::hosts_gone_walls_right ? session.era_seen() : 0;
   explain(view, word, down);
   if (!options.yes) confirm();
   session.restart_timeout();
-  session.achieve(Recover{word, mapped(down, id_of), session.era_seen()});
-  report(view, await_outcome(session), options.json);
+  session.achieve(Recover{word, mapped(down, id_of), era_seen});
+  const ClusterView after = await_outcome(session);
+  put_founding_records_aside(Layout(absolute(Path(options.config)).parent_path()),
+                             session.cluster(), after.roster);
+  report(view, after, options.json);
 }
 
 }  // namespace sc::cli

@@ -1,11 +1,9 @@
 #pragma once
 
-// A command's link to a running cluster. Beside the admin configuration it keeps a file of the
-// servers that it has seen, so that it still finds the cluster once all its seeds are replaced.
-
-#include <set>
+// A command's link to a running cluster. It notes what it sees there; see seen.h.
 
 #include "programs/cli/commands.h"
+#include "programs/cli/seen.h"
 #include "tools/admin/client.h"
 #include "tools/admin/hosts.h"
 
@@ -31,26 +29,20 @@ class Session {
   ClusterId cluster() const { return client_.keys().cluster; }
   // Whether a server of this name was a member at any look through this configuration.
   bool has_seen(const std::string& name) const { return seen_.names.contains(name); }
-  // The id of the newest; 0: none.
-  uint64_t era_seen() const { return seen_.era; }
-  // Notes servers, if the folder may be written.
+  // The id of the newest; 0: none. It stops the command if the file can't be read.
+  uint64_t era_seen() const;
+  // Notes the members, and warns if that can't be written.
   void remember(const std::vector<Member>& members, uint64_t era = 0);
 
  private:
-  struct Seen {
-    std::set<std::string> names;
-    std::set<std::string> addresses;  // of the latest members
-    uint64_t era = 0;
-
-    bool operator==(const Seen&) const = default;
-  };
-
-  static Seen load_seen(const Path& config, ClusterId cluster);
+  void store(Seen seen);
 
   Path config_;
   Duration timeout_;
   std::chrono::steady_clock::time_point deadline_;
   Seen seen_;
+  std::optional<std::string> unreadable_;  // why `seen_` began empty
+  bool warned_ = false;
   AdminClient client_{{}};
 };
 

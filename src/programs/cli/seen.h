@@ -1,0 +1,34 @@
+#pragma once
+
+// The file beside an admin configuration, in which commands note what they have seen of the
+// cluster. With it they find the cluster once all seeds are replaced, and tell that its servers'
+// disks have gone back.
+
+#include <set>
+#include <string>
+
+#include "common/wire/keys.h"
+#include "platform/os/files.h"
+
+namespace sc::cli {
+
+struct Seen {
+  std::set<std::string> names;      // of all members ever
+  std::set<std::string> addresses;  // of the latest members
+  uint64_t era = 0;                 // the id of the newest; 0: none
+
+  bool operator==(const Seen&) const = default;
+};
+
+inline constexpr uint64_t kSomeEra = 1;  // no id is lower
+
+Path seen_file(const Path& config);
+
+// Empty if there is no such file, or if it is another cluster's.
+Result<Seen> load_seen(const Path& config, ClusterId cluster);
+
+// Keeps the names and the era that other commands have noted meanwhile. A file that can't be read
+// is left as it is, since it may know of a later era.
+Result<> store_seen(const Path& config, ClusterId cluster, Seen seen);
+
+}  // namespace sc::cli

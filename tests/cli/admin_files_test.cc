@@ -1,0 +1,48 @@
+// The files beside admin.toml: what commands have seen, and the folder from `init`.
+
+#include "checks.h"
+#include "platform/config/layout.h"
+#include "protocol/quorum/io.h"
+
+namespace sc::test {
+namespace {
+
+TEST(Seen, ThatIsDamagedStopsAWordThatRestsOnItAndIsLeftAsItIs) {
+  const TestCluster cluster({.servers = 1});
+  const Path seen = cluster.dir() / "admin.toml.seen";
+  must(replace_file(seen, as_bytes(""), Sync::none));
+  EXPECT_TRUE(ended(cluster.admin({"status"}), 0, "admin.toml.seen can't be kept"));
+  EXPECT_TRUE(ended(cluster.admin({"found"}), 2, "delete it"));
+  EXPECT_TRUE(
+      ended(cluster.admin({"recover", "--no-host-survived", "--trust-wall-clocks", "--yes"}), 2,
+            "delete it"));
+  EXPECT_EQ(must(read_file(seen)), "");
+  remove(seen);
+  EXPECT_EQ(cluster.admin({"found"}).err, "");
+}
+
+TEST(Seen, ThatCannotBeWrittenIsReported) {
+  const TestCluster cluster({.servers = 1});
+  remove(cluster.dir() / "admin.toml.seen");
+  create_directory(cluster.dir() / "admin.toml.seen.new");
+  EXPECT_TRUE(ended(cluster.admin({"member", "list"}), 0, "admin.toml.seen can't be kept"));
+}
+
+TEST(FoundingRecord, LeavesTheFolderOfAServerThatIsNoMember) {
+  const TestCluster cluster({.servers = 4});
+  const Layout layout(cluster.dir());
+  const Path spare = state_file(layout.data_dir("gone"));
+  Roster first{1};
+  first.members.push_back({"gone", "a", Address::v4(1, 7340), Address::v4(1, 7340)});
+  const Bytes record =
+      founding_record(must(load_server_keys(layout.cluster_keys())).cluster, first);
+  must(make_folder(spare.parent_path()));
+  must(replace_file(spare, record, Sync::none));
+  ASSERT_TRUE(ended(cluster.admin({"member", "remove", "s4", "--timeout", "60"}), 0));
+  EXPECT_FALSE(exists(spare));
+  EXPECT_EQ(must(read_file(layout.founding_record())), as_text(record));
+  EXPECT_TRUE(exists(state_file(layout.data_dir("s4"))));  // a server has written that one
+}
+
+}  // namespace
+}  // namespace sc::test
