@@ -72,16 +72,22 @@ class Physical(LedgerCase):
             self.assertEqual(db.execute("DELETE FROM spanclock.gaps").rowcount, 1)
             self.assertEqual(snapshot(db, lost), [1])
 
-    def test_a_dump_has_the_gap_before_the_clock_is_used(self) -> None:
+    def test_a_dump_has_the_gap_before_the_promotion_and_before_the_clock_is_used(self) -> None:
+        def assert_dump_has_gap(name: str) -> None:
+            copy = self.create_database(name)
+            self.psql(name, subprocess.check_output(
+                [pg_config("--bindir") / "pg_dump", self.standby.conninfo(self.name)], text=True))
+            self.assertRaisesRegex(errors.SnapshotTooOld, "promoted", snapshot, copy, lost)
+            self.assertEqual(snapshot(copy, latest(copy)), [])
+
         self.standby.crash()
+        (self.standby.folder / "postgresql.auto.conf").write_text("")  # it follows nobody now
+        self.standby.start()
         self.db.execute("INSERT INTO entries VALUES (1)")
         lost = value(self.db, "CALL spanclock.read_at()")
+        assert_dump_has_gap("of_standby")
         self.promote()
-        copy = self.create_database("dumped")
-        self.psql("dumped", subprocess.check_output(
-            [pg_config("--bindir") / "pg_dump", self.standby.conninfo(self.name)], text=True))
-        self.assertRaisesRegex(errors.SnapshotTooOld, "promoted", snapshot, copy, lost)
-        self.assertEqual(snapshot(copy, latest(copy)), [])
+        assert_dump_has_gap("of_promoted")
 
     def test_only_the_last_promotion_s_gap_is_reopened(self) -> None:
         self.standby.crash()

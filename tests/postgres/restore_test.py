@@ -3,7 +3,7 @@
 
 import unittest
 
-from fixtures import LedgerCase, latest, snapshot
+from fixtures import LedgerCase, latest, propose_entry, snapshot
 from psycopg import errors
 from servers import Connection, value
 
@@ -55,6 +55,22 @@ class Restore(LedgerCase):
             self.assertRaises(errors.IntegrityConstraintViolation, copy_stamp)
             self.assertRaises(errors.IntegrityConstraintViolation, self.db.execute,
                               "INSERT INTO spanclock.commits VALUES (1e12, 1)")
+
+    def test_a_dump_refuses_the_times_of_commits_that_it_lacks(self) -> None:
+        stamp = propose_entry(self.db, 2)
+        self.db.execute("PREPARE TRANSACTION 'slow'")
+        self.other.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        begun = value(self.other, "SELECT pg_export_snapshot()")
+        dumps = [self.dump()]
+        self.db.execute("COMMIT PREPARED 'slow'")
+        self.db.execute("CALL spanclock.read_at()")
+        dumps.append(self.dump(f"--snapshot={begun}"))
+        for number, dump in enumerate(dumps):
+            copy = self.create_database(f"lacking_{number}")
+            self.psql(f"lacking_{number}", dump)
+            self.assertRaises(errors.SnapshotTooOld, snapshot, copy, stamp)
+            self.assertEqual(snapshot(copy, self.at_ns), [1])
+            self.assertEqual(snapshot(copy, latest(copy)), [1])
 
     def test_numbers_go_on_above_the_restored_ones(self) -> None:
         high = value(self.db, "SELECT pg_current_xact_id()::text::bigint") + 10**6
