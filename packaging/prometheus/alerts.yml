@@ -1,8 +1,19 @@
 # Alert rules for Spanclock. The runbook has a section for each.
-# A scrape that fails shows in Prometheus's own `up`, which these rules leave to you.
+# They hold for scrapes and evaluations up to a minute apart, which is Prometheus's default.
+# `increase` needs an earlier sample, so each rule that uses it also takes a count that is new to Prometheus.
 groups:
   - name: spanclock-servers
     rules:
+      # Every other rule needs a server that answers. The second part is for a Prometheus that has met none.
+      - alert: SpanclockNoServers
+        expr: >
+          group by (cluster_id) (last_over_time(spanclock_server_members[1d]))
+          unless group by (cluster_id) (spanclock_server_members)
+          or absent_over_time(spanclock_server_members[1d]) and on () count(up == 0) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No server answers a scrape, so the cluster may be down.
       - alert: SpanclockNoSteerer
         expr: max by (cluster_id) (spanclock_server_has_steerer) == 0
         for: 10s
@@ -32,12 +43,16 @@ groups:
         annotations:
           summary: The steerer changed more than three times in 15 minutes.
       # Any one server that follows the steerer can tell the first. The second is for a site that has
-      # no servers of its own to lose.
+      # no servers of its own to lose. The third is for one that took the majority with it.
       - alert: SpanclockSiteLost
         expr: >
           max by (cluster_id, host_site) (spanclock_server_site_steered) == 0
           or max by (cluster_id, host_site) (spanclock_server_hosts_heard) == 0
           and max by (cluster_id, host_site) (spanclock_server_hosts_in_trouble{trouble="silent"}) > 0
+          or group by (cluster_id, host_site) (last_over_time(spanclock_server_site_steered[1d]))
+          and on (cluster_id) max by (cluster_id) (spanclock_server_has_steerer) == 0
+          unless on (cluster_id, host_site)
+          label_replace(spanclock_server_has_steerer, "host_site", "$1", "site", "(.*)")
         for: 10s
         labels: {severity: critical}
         annotations:
@@ -86,23 +101,30 @@ groups:
         annotations:
           summary: "The control thread of server {{ $labels.server }} is stuck."
       - alert: SpanclockAssumptionBroken
-        expr: increase(spanclock_server_alarms_total[15m]) > 0
+        expr: >
+          increase(spanclock_server_alarms_total[15m]) > 0
+          or spanclock_server_alarms_total > 0
+          unless spanclock_server_alarms_total <= last_over_time(spanclock_server_alarms_total[15m] offset 15m)
         labels: {severity: critical}
         annotations:
           summary: "Server {{ $labels.server }} proved a floor or a clock wrong."
       - alert: SpanclockServerClockFault
-        expr: increase(spanclock_server_clock_faults_total[15m]) > 0
+        expr: >
+          increase(spanclock_server_clock_faults_total[15m]) > 0
+          or spanclock_server_clock_faults_total > 0
+          unless spanclock_server_clock_faults_total <= last_over_time(spanclock_server_clock_faults_total[15m] offset 15m)
         labels: {severity: warning}
         annotations:
           summary: "The clocks of server {{ $labels.server }} misbehaved."
 
-  # The steerer exports these for all hosts. max_over_time bridges a takeover.
+  # The steerer exports these for all hosts. max_over_time bridges a takeover, if its range holds a scrape.
   - name: spanclock-fleet
     rules:
       - alert: SpanclockHostsInTrouble
         expr: >
           max by (cluster_id, host_site, trouble) (max_over_time(
-          spanclock_server_hosts_in_trouble{trouble=~"silent|refusing|wide|not_syncing|duplicate"}[30s])) > 0
+          spanclock_server_hosts_in_trouble{trouble=~"silent|refusing|wide|not_syncing|duplicate"}[30s])
+          or spanclock_server_hosts_in_trouble{trouble=~"silent|refusing|wide|not_syncing|duplicate"}) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -154,7 +176,10 @@ groups:
         annotations:
           summary: "The chronyd of {{ $labels.server }} is silent, unsynchronized or outvoted."
       - alert: SpanclockUtcLogHasGaps
-        expr: increase(spanclock_server_utc_log_lost_total[15m]) > 0
+        expr: >
+          increase(spanclock_server_utc_log_lost_total[15m]) > 0
+          or spanclock_server_utc_log_lost_total > 0
+          unless spanclock_server_utc_log_lost_total <= last_over_time(spanclock_server_utc_log_lost_total[15m] offset 15m)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.server }} can't write its log of UTC."
@@ -182,7 +207,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is wider than 5 ms; `spanclock why` says why."
       - alert: SpanclockHostDoubtfulReads
-        expr: increase(spanclock_host_doubtful_windows_total[15m]) > 0
+        expr: >
+          increase(spanclock_host_doubtful_windows_total[15m]) > 0
+          or spanclock_host_doubtful_windows_total > 0
+          unless spanclock_host_doubtful_windows_total <= last_over_time(spanclock_host_doubtful_windows_total[15m] offset 15m)
         labels: {severity: critical}
         annotations:
           summary: "All clocks on {{ $labels.instance }} jumped, so some stamps may be wrong."

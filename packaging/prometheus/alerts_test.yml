@@ -143,10 +143,14 @@ tests:
       - series: 'spanclock_server_alarms_total{cluster_id="c", site="east", server="s1"}'
         values: 0x4 1x40
       - series: 'spanclock_server_clock_faults_total{cluster_id="c", site="east", server="s1"}'
-        values: 2x24 3x20
+        values: 0 2x23 3x20
     promql_expr_test:
-      - {eval_time: 4m, expr: *firing, exp_samples: []}
-      - eval_time: 6m
+      - {eval_time: 0m, expr: *firing, exp_samples: []}
+      - eval_time: 4m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockServerClockFault"}', value: 1}
+      - eval_time: 17m
         expr: *firing
         exp_samples:
           - {labels: '{alertname="SpanclockAssumptionBroken"}', value: 1}
@@ -155,6 +159,68 @@ tests:
         expr: *firing
         exp_samples:
           - {labels: '{alertname="SpanclockServerClockFault"}', value: 1}
+  - name: A count from before the first scrape alerts, and so does one that rose unseen, but no old one
+    interval: 1m
+    input_series:
+      - series: 'spanclock_server_alarms_total{cluster_id="c", server="s1"}'
+        values: 6x19 stale 6x50
+      - series: 'spanclock_host_doubtful_windows_total{instance="h1"}'
+        values: 0x19 stale _x19 1x30
+    promql_expr_test:
+      - eval_time: 1m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockAssumptionBroken"}', value: 1}
+      - {eval_time: 35m, expr: *firing, exp_samples: []}
+      - eval_time: 41m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockHostDoubtfulReads"}', value: 1}
+      - {eval_time: 60m, expr: *firing, exp_samples: []}
+  - name: Every server of one cluster dies
+    interval: 1m
+    input_series:
+      - {series: 'spanclock_server_members{cluster_id="c", server="s1"}', values: 1x4 stale}
+      - {series: 'spanclock_server_members{cluster_id="d", server="s1"}', values: 1x130}
+    promql_expr_test:
+      - {eval_time: 4m, expr: *firing, exp_samples: []}
+      - eval_time: 2h
+        expr: 'count by (alertname, cluster_id) (ALERTS{alertstate="firing"})'
+        exp_samples:
+          - {labels: '{alertname="SpanclockNoServers", cluster_id="c"}', value: 1}
+  - name: Prometheus starts while every server is dead
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="s1"}', values: 0x9 1x9}
+      - {series: 'spanclock_server_members{cluster_id="c", server="s1"}', values: _x10 1x9}
+    promql_expr_test:
+      - eval_time: 2m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockNoServers"}', value: 1}
+      - {eval_time: 11m, expr: *firing, exp_samples: []}
+  - name: A site takes the majority with it
+    interval: 1m
+    input_series:
+      - {series: 'spanclock_server_has_steerer{cluster_id="c", site="east"}', values: 1x4 0x9}
+      - {series: 'spanclock_server_site_steered{cluster_id="c", site="east", host_site="east"}', values: 1x4 stale}
+      - {series: 'spanclock_server_site_steered{cluster_id="c", site="east", host_site="west"}', values: 1x4 stale}
+    promql_expr_test:
+      - {eval_time: 4m, expr: *firing, exp_samples: []}
+      - eval_time: 6m
+        expr: 'count by (alertname, host_site) (ALERTS{alertstate="firing"})'
+        exp_samples:
+          - {labels: '{alertname="SpanclockNoSteerer"}', value: 1}
+          - {labels: '{alertname="SpanclockSiteLost", host_site="west"}', value: 1}
+  - name: Silent hosts alert with a scrape each minute
+    interval: 1m
+    input_series:
+      - {series: 'spanclock_server_hosts_in_trouble{cluster_id="c", host_site="east", trouble="silent"}', values: 3x9}
+    promql_expr_test:
+      - eval_time: 2m50s
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockHostsInTrouble"}', value: 1}
   - name: A host's agent dies, and its span widens until it is refused
     interval: 1m
     input_series:
