@@ -5,10 +5,14 @@ namespace {
 
 constexpr const char* kGroup = "On a running cluster";
 
-void add_admin_options(CLI::App& command, AdminOptions& options) {
+void add_config_option(CLI::App& command, AdminOptions& options) {
   add_value(command, "--config", "FILE", options.config, "The administrator's configuration")
       ->envname("SPANCLOCK_ADMIN_CONFIG")
       ->capture_default_str();
+}
+
+void add_admin_options(CLI::App& command, AdminOptions& options) {
+  add_config_option(command, options);
   add_duration(command, "--timeout", options.timeout, 1s, "Give up after this long");
   add_json_flag(command, options.json);
 }
@@ -91,6 +95,15 @@ void add_member(CLI::App& app) {
   auto [list, listing] = add_command(family, run_member_list,
                                      {kInFamily, "list", "List the servers and their addresses"});
   add_admin_options(list, listing);
+
+  auto [wait, waiting] = add_command(
+      family, run_member_wait_to_stop,
+      {kInFamily, "wait-to-stop", "Wait until a server can stop without being the second down",
+       R"(Exits 0 once all other servers are ready, or if it is no member. Servers that ask
+together get their answers some seconds apart. Exits 3 if the server has not been
+ready itself for 10 s, or no server is found. It stops nothing.)"});
+  wait.add_option("name", waiting.name, "The server's name")->required();
+  add_config_option(wait, waiting);
 }
 
 void add_steer(CLI::App& app) {

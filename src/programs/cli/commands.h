@@ -132,6 +132,7 @@ void run_hosts(const HostsOptions& options);
 void run_member_list(const AdminOptions& options);
 void run_member_add(const MemberOptions& options);
 void run_member_remove(const MemberOptions& options);
+void run_member_wait_to_stop(const MemberOptions& options);
 void run_transfer(const TransferOptions& options);
 void run_found(const AdminOptions& options);
 void run_recover(const RecoverOptions& options);

@@ -1,0 +1,79 @@
+#include "programs/cli/stopping.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "programs/cli/commands.h"
+#include "tools/admin/client.h"
+
+namespace sc::cli {
+namespace {
+
+constexpr int64_t kSecondsPerTurn = 3;
+constexpr Duration kLongestLook = 2s;
+// Longer than a takeover, in which no server is ready.
+constexpr Duration kGiveUpOnItAfter = 10s;
+
+bool is_ready(const ClusterView& view, const Member& member) {
+  const ServerStatus* status = view.status_of(member.id());
+  return view.serves(member.id()) && !status->wait && status->steerer != 0;
+}
+
+// From the configuration each time, so that a cluster whose names are gone counts as gone.
+std::optional<ClusterView> look(const Path& config) {
+  const auto target = load_admin_target(config);
+  if (!target) return std::nullopt;
+  const AdminResult view = AdminClient(*target).run(Look{Survey::Extent::everyone}, kLongestLook);
+  return view ? std::optional(*view) : std::nullopt;
+}
+
+}  // namespace
+
+Spare judge_stopping(const ClusterView& view, const std::string& name) {
+  const auto& members = view.roster.members;
+  const auto self = std::ranges::find(members, name, &Member::name);
+  if (self == members.end()) return {};
+  const auto other = std::ranges::find_if(members, [&](const Member& member) {
+    return member.name != name && !is_ready(view, member);
+  });
+  const bool ready = is_ready(view, *self);
+  if (other == members.end()) return {ready ? Spare::Verdict::in_turn : Spare::Verdict::yes};
+  return {ready ? Spare::Verdict::needed : Spare::Verdict::of_no_use, other->name};
+}
+
+bool has_turn(const Roster& roster, const std::string& name, int64_t wall_seconds) {
+  const int64_t place = std::ranges::count_if(
+      roster.members, [&](const Member& member) { return member.name < name; });
+  return wall_seconds % (kSecondsPerTurn * std::ssize(roster.members)) == kSecondsPerTurn * place;
+}
+
+void run_member_wait_to_stop(const MemberOptions& options) {
+  using std::chrono::seconds;
+  using std::chrono::steady_clock;
+  using std::chrono::system_clock;
+  auto last_of_use = steady_clock::now();
+  std::string told;
+  while (true) {
+    const auto second = std::chrono::floor<seconds>(system_clock::now());
+    const auto view = look(options.config);
+    const Spare spare =
+        view ? judge_stopping(*view, options.name) : Spare{Spare::Verdict::of_no_use};
+    if (spare.verdict == Spare::Verdict::yes ||
+        (spare.verdict == Spare::Verdict::in_turn &&
+         has_turn(view->roster, options.name, second.time_since_epoch().count()))) {
+      say("{} may stop.", options.name);
+      return;
+    }
+    if (spare.verdict != Spare::Verdict::of_no_use) last_of_use = steady_clock::now();
+    if (steady_clock::now() - last_of_use > kGiveUpOnItAfter) {
+      stop(ExitCode::unavailable, "{} is not ready or not found, so there is nothing to wait for",
+           options.name);
+    }
+    if (spare.verdict == Spare::Verdict::needed && spare.lacking != told) {
+      note(fmt::format("Waiting for {} to be ready.", told = spare.lacking));
+    }
+    std::this_thread::sleep_for(std::min<Duration>(second + 1s - system_clock::now(), 1s));
+  }
+}
+
+}  // namespace sc::cli

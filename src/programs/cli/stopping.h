@@ -1,0 +1,27 @@
+#pragma once
+
+// When a server can be stopped without being the second one down.
+
+#include <string>
+
+#include "tools/admin/view.h"
+
+namespace sc::cli {
+
+struct Spare {
+  enum class Verdict : uint8_t {
+    yes,       // it is no member, or all others are ready and it isn't
+    in_turn,   // all are ready, so no two may act on that at once
+    needed,    // it is ready, and `lacking` isn't
+    of_no_use  // it isn't ready itself, nor is `lacking`
+  };
+  Verdict verdict = Verdict::yes;
+  std::string lacking;
+};
+
+Spare judge_stopping(const ClusterView& view, const std::string& name);
+
+// Each member has one second in every few, by the wall clock. The gaps leave it time to stop.
+bool has_turn(const Roster& roster, const std::string& name, int64_t wall_seconds);
+
+}  // namespace sc::cli

@@ -1,0 +1,55 @@
+#include "programs/cli/stopping.h"
+
+#include <gtest/gtest.h>
+
+namespace sc::cli {
+namespace {
+
+using enum Spare::Verdict;
+
+ClusterView all_ready() {
+  ClusterView view;
+  for (const char* name : {"e1", "e2", "e3", "w1", "w2"}) {
+    view.roster.members.push_back({name, name[0] == 'e' ? "east" : "west"});
+    view.statuses[id_of(name)] = {
+        .id = id_of(name), .standing = Standing::following, .steerer = id_of("e1"), .span = Span{}};
+  }
+  return view;
+}
+
+TEST(Stopping, AServerIsNeededWhileAnyOtherIsNotReady) {
+  EXPECT_EQ(judge_stopping(all_ready(), "e2").verdict, in_turn);
+  const std::vector<void (*)(ClusterView&)> faults{
+      [](ClusterView& view) { view.statuses.erase(id_of("w1")); },
+      [](ClusterView& view) { view.statuses[id_of("w1")].standing = Standing::catching_up; },
+      [](ClusterView& view) { view.statuses[id_of("w1")].span.reset(); },
+      [](ClusterView& view) { view.statuses[id_of("w1")].steerer = 0; },
+      [](ClusterView& view) { view.statuses[id_of("w1")].wait.emplace(); }};
+  for (const auto fault : faults) {
+    ClusterView view = all_ready();
+    fault(view);
+    EXPECT_EQ(judge_stopping(view, "e2").verdict, needed);
+    EXPECT_EQ(judge_stopping(view, "e2").lacking, "w1");
+    EXPECT_EQ(judge_stopping(view, "w1").verdict, yes);
+    EXPECT_EQ(judge_stopping(view, "removed").verdict, yes);
+    view.statuses.erase(id_of("e2"));
+    EXPECT_EQ(judge_stopping(view, "e2").verdict, of_no_use);
+  }
+}
+
+TEST(Stopping, EachHasItsTurnAndNoTwoTurnsAreClose) {
+  const Roster roster = all_ready().roster;
+  std::set<std::string> served;
+  int64_t last = 0;
+  for (int64_t second = 1000; second < 1030; ++second) {
+    for (const Member& member : roster.members) {
+      if (!has_turn(roster, member.name, second)) continue;
+      EXPECT_GE(second - std::exchange(last, second), 3);
+      served.insert(member.name);
+    }
+  }
+  EXPECT_EQ(served.size(), roster.members.size());
+}
+
+}  // namespace
+}  // namespace sc::cli
