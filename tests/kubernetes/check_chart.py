@@ -139,7 +139,7 @@ class Check:
         while not self.over.wait(0.05):
             done = pods[len(self.reads) % 2].execute("spanclock", "wait", "--timeout=1", "--json")
             span = json.loads(done.stdout) if done.returncode == 0 else None
-            self.reads.append((span["earliest_ns"], span["latest_ns"]) if span else done.stdout)
+            self.reads.append((span["earliest_ns"], span["latest_ns"]) if span else done.stderr)
 
     def install(self) -> None:
         values, application = blocks("yaml")

@@ -13,10 +13,12 @@ import subprocess
 import threading
 import time
 import urllib.request
+import uuid
 from pathlib import Path
 from typing import Any
 
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+BOOT_ID = "/proc/sys/kernel/random/boot_id"
 
 
 def run(*argv: str | Path, stdin: str | None = None) -> str:
@@ -28,7 +30,7 @@ def get(*what: str) -> Any:
 
 
 class Pod:
-    """Runs on a thread of its own, from its start until `stop`."""
+    """Runs on a thread of its own, from its start until it is `deleted` and its hook ends."""
 
     def __init__(self, nodes: "Nodes", manifest: Any, number: int) -> None:
         self.nodes, self.manifest, self.spec = nodes, manifest, manifest["spec"]
@@ -38,8 +40,9 @@ class Pod:
         self.folder.mkdir()
         self.hosts = self.folder / "hosts"
         self.hosts.touch()
+        self.boot_id = nodes.boot_id(self.spec["nodeName"])
         self.volumes = {v["name"]: self.make_volume(v) for v in self.spec.get("volumes", [])}
-        self.stopping = threading.Event()
+        self.deleted, self.stopping = threading.Event(), threading.Event()
         self.thread = threading.Thread(target=self.live, daemon=True)
         run("ip", "netns", "add", self.netns)
         run("ip", "link", "add", self.netns, "master", "pods", "up", "type", "veth",
@@ -65,7 +68,9 @@ class Pod:
         folder.chmod(0o2775)
         for source in volume.get("projected", {}).get("sources", []):
             (kind, wanted), = source.items()
-            data = get(kind.lower(), "-n", self.namespace, wanted["name"])["data"]
+            found = run("kubectl", "get", "-o=json", kind.lower(), "-n", self.namespace,
+                        wanted["name"], f"--ignore-not-found={wanted.get('optional', False)}")
+            data = json.loads(found or "{}").get("data", {})
             for item in wanted.get("items") or [{"key": key, "path": key} for key in data]:
                 text, file = data[item["key"]], folder / item["path"]
                 file.write_bytes(base64.b64decode(text) if kind == "secret" else text.encode())
@@ -81,6 +86,7 @@ class Pod:
         words = ["ip", "netns", "exec", self.netns, "bwrap", *self.nodes.image, "--tmpfs", "/run",
                  "--tmpfs", "/var/lib", "--dev", "/dev", "--proc", "/proc", "--unshare-ipc",
                  "--ro-bind", str(self.hosts), "/etc/hosts", "--chdir", "/", "--cap-drop", "ALL"]
+        words += ["--ro-bind", str(self.boot_id), BOOT_ID]
         for capability in ["SETUID", "SETGID", *security["capabilities"].get("add", [])]:
             words += ["--cap-add", f"CAP_{capability}"]
         for mount in container["volumeMounts"]:
@@ -90,13 +96,14 @@ class Pod:
             words += ["--remount-ro", path]
         words += ["setpriv", f"--reuid={security['runAsUser']}", "--clear-groups",
                   f"--regid={security['runAsGroup']}"]
+        words += ["env", *(f"{name}={value}" for name, value in environment.items())]
         for name, value in environment.items():
             command = [word.replace(f"$({name})", value) for word in command]
         return words + command
 
     def execute(self, *command: str) -> "subprocess.CompletedProcess[str]":
         return subprocess.run(self.argv(self.spec["containers"][0], list(command)), text=True,
-                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+                              capture_output=True)
 
     def passes(self, probe: str) -> bool:
         container = self.spec["containers"][0]
@@ -119,29 +126,37 @@ class Pod:
         run("kubectl", "patch", "pod", "-n", self.namespace, self.name, "--subresource=status",
             "--patch", json.dumps({"status": status}))
 
-    def run_to_its_end(self, container: Any, probed: bool) -> int:
+    def start(self, container: Any, command: list[str]) -> "subprocess.Popen[bytes]":
         with open(self.folder / "log", "ab") as log:
-            process = subprocess.Popen(self.argv(container, container["command"]), stdout=log,
-                                       stderr=log, start_new_session=True)
-        was_ready = False
+            return subprocess.Popen(self.argv(container, command), stdout=log, stderr=log,
+                                    start_new_session=True)
+
+    def run_to_its_end(self, container: Any, probed: bool) -> int:
+        process = self.start(container, container["command"])
+        was_ready, hook = False, None
         while process.poll() is None:
-            if self.stopping.wait(0.5):
+            if self.deleted.is_set() and not hook:
+                pre_stop = container.get("lifecycle", {}).get("preStop", {}).get("exec")
+                hook = self.start(container, pre_stop["command"] if pre_stop else ["true"])
+            if self.stopping.wait(0.5) or (hook and hook.poll() is not None):
                 os.killpg(process.pid, signal.SIGTERM)
                 process.wait()
             elif probed and (ready := self.passes("readinessProbe")) != was_ready:
                 self.report("Running", was_ready := ready)
+        if hook and hook.poll() is None:
+            os.killpg(hook.pid, signal.SIGKILL)
         return process.returncode
 
     def live(self) -> None:
         self.report("Running", False)
-        for container in self.spec.get("initContainers", []):
+        for container in self.spec.get("initContainers") or []:
             if self.run_to_its_end(container, probed=False) != 0:
                 return
         while True:
             code = self.run_to_its_end(self.spec["containers"][0], probed=True)
             if code == 0 and self.spec["restartPolicy"] != "Always":
                 return self.report("Succeeded", False)
-            if self.stopping.wait(1):
+            if self.deleted.is_set() or self.stopping.wait(1):
                 return None
 
     def stop(self) -> None:
@@ -159,6 +174,15 @@ class Nodes:
         self.numbers = itertools.count(2)
         run("ip", "-batch", "-", stdin="link set lo up\nlink add pods up type bridge\n"
                                        "address add 10.73.0.1/24 dev pods\n")
+        # As a container with a boot id of its own, this process can read every node's page.
+        run("mount", "--bind", self.boot_id("outside"), BOOT_ID)
+
+    def boot_id(self, node: str) -> Path:
+        """Each node has its own, since servers count the agents of one machine as one host."""
+        file = self.folder / f"{node}.boot_id"
+        if not file.exists():
+            file.write_text(f"{uuid.uuid4()}\n")
+        return file
 
     def pod(self, name: str) -> Pod:
         return next(pod for pod in self.pods.values() if pod.name == name)
@@ -183,8 +207,11 @@ class Nodes:
         for manifest in get("pods", "-A")["items"]:
             facts = manifest["metadata"]
             if "deletionTimestamp" in facts:
-                if pod := self.pods.pop(facts["uid"], None):
-                    pod.stop()
+                if pod := self.pods.get(facts["uid"]):
+                    pod.deleted.set()
+                    if pod.thread.is_alive():
+                        continue
+                    self.pods.pop(facts["uid"]).stop()
                 path = "/api/v1/namespaces/{namespace}/pods/{name}".format(**facts)
                 run("kubectl", "delete", "--raw", f"{path}?gracePeriodSeconds=0")
             elif "nodeName" in manifest["spec"] and facts["uid"] not in self.pods:

@@ -15,7 +15,7 @@ sites:
     servers: 3
     nodeSelector: {}
 
-# Each of these gets a claim named RELEASE-page, which application pods mount.
+# Each of these gets a claim named RELEASE-page, which application pods mount. Helm never deletes it.
 readerNamespaces: []
 
 clusterDomain: cluster.local
@@ -39,7 +39,7 @@ server:
     requests: {cpu: 500m, memory: 128Mi}
 
 agent:
-  pageFolder: /run/spanclock  # on the node, memory-backed
+  pageFolder: /run/spanclock  # on the node, memory-backed. It can't be changed later
   priorityClassName: system-node-critical
   tolerations:
     - operator: Exists

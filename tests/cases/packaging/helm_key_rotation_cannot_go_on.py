@@ -1,33 +1,46 @@
-"""Right: the printed steps rotate the keys (S9, docs/kubernetes.md "rotate keys"), and `use` can
+"""Right: the printed steps rotate the keys (S9, docs/kubernetes.md "Rotating keys"), and `use` can
 tell whether a node lags.
-Trigger: none but the manual. The control first writes the pods' addresses into prod/admin.toml. See
-kube.py for what it needs."""
+Trigger: none but the manual. The control leaves out the `use` that comes too soon. See kube.py for
+what it needs."""
+import shlex
+import subprocess
 import sys
 import time
 from pathlib import Path
 
-from kube import Kube, finish, run, sh
+from kube import Kube, check_chart, finish
 
 k = Kube({f"node{n}": "east-1" for n in (1, 2, 3)})
 k.install({"east": 3})
 k.healthy()
-run("spanclock", "key", "rotate", "add", "--dir", "prod")
-k.secrets()
-run("kubectl", "-n", "spanclock", "rollout", "restart", "statefulset,daemonset")
-time.sleep(1)
-k.healthy()
-if sys.argv[1:] == ["control"]:
-    Path("prod/admin.toml").write_text(
-        f'seeds = ["{k.nodes.pod(k.first).ip}"]\nkeys = "admin.keys"\n'
-    )
-outside, inside = sh("spanclock key rotate use --dir prod --timeout 8"), k.admin(
-    "key", "rotate", "use", "--dir", "/etc/spanclock"
-)
-print(outside.stdout, inside.stdout)
-finish(
-    0 if outside.returncode == 0 else 1,
-    (
-        f"with every node ready, `key rotate use` exits {outside.returncode} where `init` ran, and"
-        f" {inside.returncode} in a server's pod"
-    ),
-)
+steps = next((block for block in check_chart.blocks("sh") if "key rotate" in block), None)
+if not steps:
+    finish(1, "the manual has no steps that reach the cluster")
+
+
+def rotate(step):
+    """The stand-in kubelets don't serve `kubectl exec`, so a function does. There is no west."""
+    pod = k.nodes.pod(k.first)
+    script = f"""kubectl() {{
+        if [ "$3" = exec ]; then shift 6; {shlex.join(pod.argv(pod.spec["containers"][0], []))} "$@"
+        else command kubectl "$@"; fi
+    }}
+    step={step}
+    {steps.replace("--from-file=west=prod/hosts/west/host.keys", "")}"""
+    keys = Path("prod/cluster.keys").read_text()
+    done = subprocess.run(["bash", "-c", script], text=True, capture_output=True)
+    print(done.stderr)
+    return done.returncode == 0, Path("prod/cluster.keys").read_text() != keys, done.stderr
+
+
+for step in "add", "use", "retire":
+    if rotate(step)[:2] != (True, True):
+        finish(1, f"with every node ready, the step `{step}` fails")
+    if step == "add" and sys.argv[1:] != ["control"]:
+        passed, changed, said = rotate("use")  # no pod has been replaced yet
+        if passed or changed or "would cut off" not in said:
+            finish(1, "`use` doesn't say that nodes lag")
+    time.sleep(1)
+    k.wait(k.rolled_out, 120, "the rollout does not end")
+    k.healthy()
+finish(0, "the three steps pass, and the cluster is healthy after each")

@@ -1,4 +1,16 @@
+{{- /* A tool that only renders the chart sees no cluster. It has no rollback, and would apply every hook. */}}
+{{- $hasHistory := lookup "v1" "ConfigMap" .Release.Namespace "" }}
 {{- if include "spanclock.founding" . }}
+# Your word. A rollback replays the first revision's manifest, but not this hook, and nothing founds without it.
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: {{ .Release.Name }}-found
+  labels: {{- include "spanclock.labels" . | nindent 4 }}
+  annotations: {helm.sh/hook: pre-install}
+data:
+  found: This cluster has never run.
+---
 # No hook, since `helm install --wait` runs hooks only once the servers are ready.
 apiVersion: batch/v1
 kind: Job
@@ -14,7 +26,7 @@ spec:
       containers:
         - name: found
           {{- include "spanclock.container" . | nindent 10 }}
-          command: [spanclock, found, --timeout, "30"]
+          command: [sh, -c, "test ! -e /etc/spanclock/found || exec spanclock found --timeout 30"]
           volumeMounts:
             - {name: config, mountPath: /etc/spanclock, readOnly: true}
       volumes:
@@ -28,4 +40,36 @@ spec:
               - secret:
                   name: {{ .Release.Name }}-servers
                   items: [{key: admin.keys, path: admin.keys}]
+              - configMap: {name: {{ .Release.Name }}-found, optional: true}
+{{- if $hasHistory }}
+---
+# Removes the Job that a rollback has made again, which would seem to have founded. It runs no pod.
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: {{ .Release.Name }}-found
+  annotations:
+    helm.sh/hook: post-rollback
+    helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
+spec:
+  completions: 0
+  template:
+    spec:
+      {{- include "spanclock.pod" . | nindent 6 }}
+      restartPolicy: Never
+      containers:
+        - name: none
+          {{- include "spanclock.container" . | nindent 10 }}
+{{- end }}
+{{- end }}
+{{- if $hasHistory }}
+---
+# Takes the word back, by replacing it and then being deleted.
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: {{ .Release.Name }}-found
+  annotations:
+    helm.sh/hook: pre-upgrade,pre-rollback,post-delete
+    helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
 {{- end }}

@@ -33,15 +33,33 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector: {matchLabels: *labels}
       {{- end }}
-      {{- if include "spanclock.founding" $ }}
+      # The longest that a server waits for another to come back, before it stops all the same.
+      terminationGracePeriodSeconds: 604800
       initContainers:
+        {{- if include "spanclock.founding" $ }}
         - name: founding-record
           {{- include "spanclock.container" $ | nindent 10 }}
-          command: [sh, -c, "test -e /var/lib/spanclock/state || install -m 600 /etc/spanclock/state /var/lib/spanclock"]
+          command:
+            - sh
+            - -c
+            - >-
+              test ! -e /etc/spanclock/found || test -e /var/lib/spanclock/state ||
+              install -m 600 /etc/spanclock/state /var/lib/spanclock
           volumeMounts:
             - {name: config, mountPath: /etc/spanclock, readOnly: true}
             - {name: data, mountPath: /var/lib/spanclock}
-      {{- end }}
+        {{- end }}
+        {{- if $.Values.server.chronySources }}
+        # A sidecar, so that it runs for as long as the server does.
+        - name: chronyd
+          {{- include "spanclock.container" $ | nindent 10 }}
+          restartPolicy: Always
+          # One that was killed leaves its process id behind, and each new container has that same id.
+          command: [sh, -c, "rm -f /run/chrony/chronyd.pid && exec /usr/sbin/chronyd -x -d -U -f /etc/chrony/chrony.conf"]
+          volumeMounts:
+            - {name: chrony-config, mountPath: /etc/chrony, readOnly: true}
+            - {name: chrony-run, mountPath: /run/chrony}
+        {{- end }}
       containers:
         - name: server
           {{- include "spanclock.container" $ | nindent 10 }}
@@ -54,19 +72,15 @@ spec:
             - {name: http, containerPort: 7342}
           livenessProbe: {httpGet: {path: /healthz, port: http}, periodSeconds: 5}
           readinessProbe: {httpGet: {path: /readyz, port: http}, periodSeconds: 2}
+          # A rollout waits only for its own site's pods of a higher number, and ignores the disruption budget.
+          lifecycle:
+            preStop: {exec: {command: [sh, -c, 'exec spanclock member wait-to-stop "$POD"']}}
           resources: {{ toJson $.Values.server.resources }}
           volumeMounts:
             - {name: config, mountPath: /etc/spanclock, readOnly: true}
             - {name: data, mountPath: /var/lib/spanclock}
             - {name: note, mountPath: /run/spanclock-server}
-        {{- if $.Values.server.chronySources }}
-        - name: chronyd
-          {{- include "spanclock.container" $ | nindent 10 }}
-          command: [/usr/sbin/chronyd, -x, -d, -U, -f, /etc/chrony/chrony.conf]
-          volumeMounts:
-            - {name: chrony-config, mountPath: /etc/chrony, readOnly: true}
-            - {name: chrony-run, mountPath: /run/chrony}
-        {{- end }}
+            - {name: scratch, mountPath: /tmp}
       volumes:
         {{- if $.Values.server.chronySources }}
         - name: chrony-config
@@ -80,6 +94,12 @@ spec:
             sources:
               - configMap: {name: {{ $.Release.Name }}}
               - secret: {name: {{ $.Release.Name }}-servers}
+              {{- if include "spanclock.founding" $ }}
+              - configMap: {name: {{ $.Release.Name }}-found, optional: true}
+              {{- end }}
+        # For a rotation of keys.
+        - name: scratch
+          emptyDir: {medium: Memory}
         # Never a hostPath: a pod that came back to a node would take its old note for the newest.
         - name: note
           emptyDir: {medium: Memory}
