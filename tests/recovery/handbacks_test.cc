@@ -405,5 +405,24 @@ TEST_F(HandingBack, OneClockWithThreeKeysIsOneHost) {
   }
 }
 
+TEST_F(HandingBack, HostsThatCannotReadTakeNoPlaceFromThoseThatCan) {
+  add_hosts(110, 1s, kEra, 1001ms);
+  add_hosts(3);
+  EXPECT_TRUE(truth_wins());
+}
+
+TEST_F(HandingBackScopes, HostsThatAreOutvotedInTheClustersHaveNoVoteInAnother) {
+  for (int frozen = 0; frozen < 4; ++frozen) {
+    Handback handback = from_host(++last_ip, -50ms);
+    handback.times[Scope::site] = handback.times.cluster();
+    handback.times[Scope::site].id = kSite;
+    add(handback);
+  }
+  add_in(Scope::site, kSite, 3);
+  add_hosts(7);
+  EXPECT_EQ(take().value().estimates[Scope::site].value().span,
+            aged(Span{kTrue, kTrue}.padded(50us), 1s, 1s, kEra.rates()));
+}
+
 }  // namespace
 }  // namespace sc

@@ -55,6 +55,7 @@ class Handbacks {
     OscillatorId clock = 0;
   };
 
+  void enter(Entry entry);
   static void keep_best_edges(Entry& entry, const Entry& earlier);
   bool has_room_for(const Entry& entry) const;
   bool ready(LocalTime now, const Known& known) const;
