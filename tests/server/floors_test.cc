@@ -82,6 +82,26 @@ TEST(ServerFloors, ADisproofOutlastsAChangeOfMembersAndIsPassedOn) {
   EXPECT_EQ(offered(8ms), 8ms);
 }
 
+TEST(ServerFloors, ADisproofEndsWhenCoordinatesChangeTheFloor) {
+  Timekeeper near = polled(11ms, 11ms, 10ms);
+  const auto offered = [&](int32_t longitude) {
+    const auto roster = roster_with(0ms);
+    roster->settings.floors.clear();
+    roster->settings.places = {{"a", 0, 0}, {"b", 0, longitude}};
+    near.set_roster(roster);
+    Mail mail;
+    near.on_message(id_of("far"), Poll{1}, kBack, mail);
+    return std::get<PollReply>(mail.letters.at(0).message).floor;
+  };
+  ASSERT_GT(offered(90'000'000), 11ms);
+  Mail mail;
+  near.on_timer(mail);
+  const auto poll = std::get<Poll>(mail.letters.at(0).message);
+  near.on_message(id_of("far"), PollReply{poll.nonce, 9, kBack, kBack, kEra}, kBack, mail);
+  ASSERT_EQ(offered(90'000'000), 0ms);
+  EXPECT_GT(offered(9'000'000), 0ms);
+}
+
 // The other server forgets its own disproof when it restarts.
 TEST(ServerFloors, EachEndDisprovesOneForItself) {
   Timekeeper near = polled(11ms, 0ms, 10ms);

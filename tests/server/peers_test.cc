@@ -98,5 +98,15 @@ TEST_F(Sources, ALinkLastsAsLongAsItsOscillatorHasARow) {
   EXPECT_EQ(report.links.size(), 1);
 }
 
+TEST_F(Sources, AnOldDisputeDoesNotBearOutANewOne) {
+  for (const Duration jump : {0us, 50us}) hear(1, kHere, jump);
+  now += 1min;
+  hear(1, kHere, 50us);
+  for (const Duration jump : {0ms, 50ms}) hear(2, kHere, jump);
+  EXPECT_FALSE(peers.outvote(kHere, topology, now));
+  hear(1, kHere, 50ms);
+  EXPECT_TRUE(peers.outvote(kHere, topology, now));
+}
+
 }  // namespace
 }  // namespace sc

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kWordLifetime = 1s;
 // A link may be of use to a frame that this server has yet to hear of.
 constexpr Duration kLinkLifetime = 10s;
+// A clock that is still wrong is caught again sooner. An older dispute says nothing of a new fault.
+constexpr Duration kDisputeLifetime = 10s;
 // A changed round trip becomes the usual one over so many exchanges, which take about a minute.
 constexpr int kUsualOver = 1024;
 // So many fit a report.
@@ -38,7 +40,7 @@ Peers::Peer& Peers::add(ServerId server, SiteId site, const Link& exchange, Dura
   if (!found)
     return peers_.emplace_back(Peer{server, site, exchange, floor, exchange.back.received, trip});
   if (found->link.contradicts(exchange, rates)) {
-    *found = {.server = server, .site = site, .link = exchange, .disputed = true};
+    *found = {.server = server, .site = site, .link = exchange, .disputed = exchange.back.received};
     found->usual_trip = trip;
   }
   found->usual_trip += (trip - found->usual_trip) / kUsualOver;
@@ -87,7 +89,8 @@ bool Peers::outvote(SiteId home, const Topology& topology, LocalTime now) const 
   size_t agreeing = 1;
   std::map<SiteId, size_t> dissenters;
   for (const Peer& peer : peers_) {
-    if (is_current(peer, now)) ++(peer.disputed || peer.crosses ? dissenters[peer.site] : agreeing);
+    const bool disputes = peer.disputed && now - *peer.disputed < kDisputeLifetime;
+    if (is_current(peer, now)) ++(disputes || peer.crosses ? dissenters[peer.site] : agreeing);
   }
   size_t against = 0;
   for (const auto& [site, count] : dissenters) {

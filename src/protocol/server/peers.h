@@ -27,8 +27,9 @@ class Peers {
     LocalTime heard;
     Duration usual_trip{};  // the mean of about a minute
     bool replaced = false;  // the server has gone on to another oscillator
-    bool disputed = false;  // two exchanges once proved that it or this server is unsound
     bool crosses = false;   // its last answer missed this server's span
+    // When two exchanges last proved that it or this server is unsound.
+    std::optional<LocalTime> disputed;
     PerScope<std::optional<Estimate>> times;  // the best edges of its answers
   };
 
