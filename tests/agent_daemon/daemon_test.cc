@@ -324,6 +324,18 @@ TEST_F(Daemon, AJumpOfAllClocksIsReportedAndHeals) {
   EXPECT_THAT(agent->err(), HasSubstr("clocks jumped"));
 }
 
+TEST_F(Daemon, ARestartKeepsASpanThatCoversAJumpOfOneClock) {
+  SoftwareClocks clocks = must(SoftwareClocks::open_or_create(folder / "clock"));
+  start({"--software-clock", clocks.name(0)});
+  ASSERT_TRUE(syncs_again());
+  servers.dead = 3;
+  agent.reset();
+  clocks.jump(0, Hand::witness, 50us);
+  start({"--software-clock", clocks.name(0)});
+  ASSERT_TRUE(eventually([&] { return report().counts.syncs == 0 && report().counts.rounds > 0; }));
+  EXPECT_TRUE(reads_right());
+}
+
 TEST_F(Daemon, TheDoubtfulWindowLastsUntilThePageIsMended) {
   SoftwareClocks clocks = must(SoftwareClocks::open_or_create(folder / "clock"));
   start({"--software-clock", clocks.name(0)});

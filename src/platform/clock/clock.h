@@ -58,6 +58,12 @@ class Clock {
     // VMClock has announced a restore or a migration, so this process may have run on from here
     // before, and forgotten it.
     bool restored = false;
+
+    // Where a process takes up what the last one saved, before it hands over any parting.
+    Instant on_saved_oscillator() const {
+      if (!parting) return instant;
+      return {parting->before.oscillator, std::max(parting->before.ticks, instant.ticks)};
+    }
   };
 
   // With `saved`, the last process's `baseline()`, the oscillator keeps its id if it is unbroken.

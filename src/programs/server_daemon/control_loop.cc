@@ -28,6 +28,7 @@ ControlLoop::ControlLoop(Holdings holdings, Reporter& reporter)
       utc_log_(held_.utc_log_dir, held_.setup.self.name),
       fleet_(held_.setup.self.id(), briefing_.keys, held_.control_port.side_socket(),
              held_.host_sockets.size()) {
+  if (first_parting_) server_.on_parting(*first_parting_);
   new_keys_.put(briefing_.keys);
   for (UdpSocket& socket : held_.host_sockets) {
     std::vector<XdpSource> sources;
@@ -113,9 +114,10 @@ void ControlLoop::sleep() {
 
 Now ControlLoop::first_reading() {
   const Clock::Reading reading = held_.clock.read();
-  oscillator_ = reading.instant.oscillator;
+  oscillator_ = reading.on_saved_oscillator().oscillator;
+  first_parting_ = reading.parting;
   if (reading.restored) drop_note();
-  return {reading.instant, reading.wall, held_.clock.wall_steps()};
+  return {reading.on_saved_oscillator(), reading.wall, held_.clock.wall_steps()};
 }
 
 Now ControlLoop::read_clock() {

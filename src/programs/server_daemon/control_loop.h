@@ -70,7 +70,8 @@ class ControlLoop {
   Latest<std::shared_ptr<const ServerKeys>> new_keys_;
 
   Memo memo_;
-  OscillatorId oscillator_ = 0;  // of the last event
+  OscillatorId oscillator_ = 0;           // of the last event
+  std::optional<Parting> first_parting_;  // while no process ran
   Server server_;
   Actions actions_;
   Briefing briefing_;
