@@ -135,7 +135,8 @@ in two, and stamps can be wrong. It names all that you vouch for, and asks first
 refuses if anything that the servers hear contradicts you.
 
 --no-host-survived needs every host and every server, heard or not, to have rebooted
-since it last had time. A host that is too wide to read in any scope counts as rebooted.
+since it last had time. A host counts as rebooted if its agent runs and it is too wide to
+read in any scope. Start a stopped agent first, or a step back may make it read again.
 The new era begins at least 18 minutes ahead of the wall clocks. If stamps led the date
 already, it adds to their lead, and you must never again restore a backup from before it.
 On restored disks it also needs wall clocks that are right, and were never fast.

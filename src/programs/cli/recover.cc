@@ -63,7 +63,7 @@ void explain(const ClusterView& view, Word word, const std::vector<std::string>&
   }
   if (ends_old_spans(word)) {
     note("  Every host and server, also a silent or removed one, has rebooted since it had time.");
-    note("  A host that is too wide to read in any scope counts as rebooted.");
+    note("  A host whose agent runs, and that is too wide in every scope, counts as rebooted.");
   }
   if (word == Word::hosts_gone_walls_right) {
     note(
