@@ -225,5 +225,16 @@ TEST(Jitter, ALossyNetworkKeepsASteadyWidth) {
   EXPECT_EQ(world.hosts_in(AgentState::unmasked), 0);
 }
 
+// One server can't bear itself out, however often it is asked.
+TEST(Jitter, AHostWhoseOtherFavouritesHaveDiedFindsASecondServer) {
+  Anchored world(2ms, 400us, 20);
+  world.add_servers("a", 1);
+  world.servers[3].detour = 1ms;
+  world.run(20s);
+  world.servers[0].up = world.servers[1].up = false;
+  world.run(3s);
+  EXPECT_LT(world.run(30s).oldest, 1500ms);
+}
+
 }  // namespace
 }  // namespace sc::test

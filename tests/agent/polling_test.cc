@@ -236,5 +236,33 @@ TEST(Polling, AHostWithALongPollAsksEveryServerOftenWhileTheyWantItsTime) {
   EXPECT_LT(world.run(10s).requests, 10);
 }
 
+TEST(Polling, HostsThatGetNoReplyBackOffOnlyOnceTheyHavePassedThePromise) {
+  Site site(3, 100);
+  site.loss = 1;
+  site.run(3s);
+  const Seen within = site.run(10s);
+  EXPECT_LT(within.widest, kPromisedHalfWidth);
+  EXPECT_GT(within.requests, 100 * 10 * 11);
+  EXPECT_LT(within.requests, 100 * 10 * 12);
+  site.run(2s);
+  EXPECT_LT(site.run(10s).requests, 100 * 10 * 4);
+}
+
+// The two that are left have long round trips, and all of the dead have short ones.
+TEST(Polling, HostsThatGetNoReplyTurnToSlowServersWithinAFewRounds) {
+  World world;
+  world.add_servers("a", 5);
+  for (const size_t slow : {3, 4}) world.servers[slow].detour = 2ms;
+  world.add_hosts("a", 50);
+  world.run(20s);
+  for (const size_t dead : {0, 1, 2}) world.servers[dead].up = false;
+  world.run(300ms);
+  world.loss = 1;
+  world.run(600ms);
+  world.loss = 0;
+  world.run(1200ms);
+  EXPECT_EQ(world.hosts_in(AgentState::synced), 50);
+}
+
 }  // namespace
 }  // namespace sc::test

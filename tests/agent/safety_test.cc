@@ -324,6 +324,15 @@ TEST(Safety, AHostMovesToALaterEraAndNeverBack) {
   }
 }
 
+TEST(Safety, NoSpanIsCarriedIntoALaterEra) {
+  Site site(3, 1);
+  site.servers[0].era.id = 2;
+  site.servers[1].up = site.servers[2].up = false;
+  site.run(2s);
+  EXPECT_EQ(site.hosts[0].agent.published().era.id, 2);
+  EXPECT_FALSE(site.span(site.hosts[0]));
+}
+
 TEST(Safety, AnOffsetFromUtcEndsWithItsEra) {
   Site site(3, 1);
   const Agent& agent = site.hosts[0].agent;

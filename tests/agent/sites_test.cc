@@ -225,6 +225,15 @@ TEST(Sites, AnImpossibleFloorRaisesAnAlarmAndIsNotUsed) {
   EXPECT_TRUE(healthy(world.run(2s), 1ms + kHealthyWidth));
 }
 
+TEST(Sites, AFloorThatWasDisprovedIsUsedOnceItIsCorrected) {
+  Sites world("edge");
+  for (const Duration floor : {6000us, 900us}) {
+    world.change_settings([=](Settings& settings) { settings.floors = {{"edge", "b", floor}}; });
+    world.run(2s);
+  }
+  EXPECT_TRUE(healthy(world.run(2s), 100us + kHealthyWidth));
+}
+
 // The servers' spans are so wide that the floor doesn't make the edges cross.
 TEST(Sites, AFloorStaysDisprovedWhenRoundTripsGrowPastIt) {
   World world;
@@ -345,6 +354,41 @@ TEST(Sites, RebootedServersGetBothEdgesBackFromHostsThatAreAway) {
     EXPECT_TRUE(slack >= 0ns && slack < kHealthyWidth + drift) << slack.count();
   }
   EXPECT_EQ(echoed.size(), world.hosts.size());
+}
+
+bool has_vote(const FakeServer& server) {
+  return std::ranges::any_of(server.handbacks, [](const Handback& handback) {
+    return handback.era.id != 0 && handback.echo_replied;
+  });
+}
+
+TEST(Sites, HostsWhoseOwnServersAreSilentHandTheTimeToAnotherSite) {
+  Sites world("a");
+  world.run(1s);
+  for (FakeServer& server : world.servers) {
+    server.has_time = false;
+    server.anchor = server.wants_handback = true;
+  }
+  world.set_site_a(&FakeServer::up, false);
+  world.run(3s);
+  for (size_t n = 3; n < 9; ++n) EXPECT_TRUE(has_vote(world.servers[n])) << n;
+}
+
+TEST(Sites, HostsFindTheSiteThatTheyUseAgainAfterItHasLostItsTimeAndItsServers) {
+  World world;
+  world.add_servers("a", 3);
+  world.add_hosts("edge", 5);
+  world.run(1s);
+  world.add_servers("a", 3);
+  for (size_t n = 0; n < 3; ++n) {
+    world.remove_server(n);
+    world.servers[n].up = false;
+    world.servers[n + 3].has_time = false;
+    world.servers[n + 3].wants_handback = true;
+  }
+  world.reload_seeds();
+  world.run(5s);
+  for (size_t n = 3; n < 6; ++n) EXPECT_TRUE(has_vote(world.servers[n])) << n;
 }
 
 }  // namespace

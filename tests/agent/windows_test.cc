@@ -27,8 +27,9 @@ TEST(Windows, AStepOfTheWallClockThatEndsAFreezeHidesNothing) {
       Site site(3, 1);
       FakeHost& host = site.hosts[0];
       site.loss = 1;
+      site.set_rate(host, -1e6);
       site.run(freeze);
-      host.offset -= freeze;
+      site.set_rate(host, 0);
       const Span wrong = site.span(host).value();
       if (new_era) begin_era(site);
       host.wall_steps = freeze;

@@ -71,6 +71,15 @@ void World::set_keys(const KeyRing& masters, bool on_hosts) {
   for (FakeHost& host : hosts) host.agent.set_setup(setup(host.site, {}));
 }
 
+void World::reload_seeds() {
+  for (FakeHost& host : hosts) {
+    auto fresh = std::make_shared<AgentSetup>(*setup(host.site, {}));
+    fresh->seeds.clear();
+    for (const Member& member : roster_->members) fresh->seeds.push_back(member.address);
+    host.agent.set_setup(fresh);
+  }
+}
+
 void World::restart(FakeHost& host) {
   const Published left = host.agent.published();
   host.agent = Agent(setup(host.site, {}), random_(), instant(host));

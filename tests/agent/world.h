@@ -86,6 +86,8 @@ class World {
   // Their seeds are the first three servers.
   void add_hosts(const std::string& site, size_t count, Duration poll = {});
   void set_keys(const KeyRing& masters, bool on_hosts);
+  // Gives all hosts the present members as their seeds.
+  void reload_seeds();
   void restart(FakeHost& host);
   void set_rate(FakeHost& host, double ppm) const;
   // Tells the host's agent that its counter is no longer the same one.

@@ -93,6 +93,7 @@ class Finder {
 
   enum class Found : uint8_t { nothing, directory, servers };
 
+  bool has_moved(const HostReply& reply, const Directory& directory) const;
   Found take_directory(const HostReply& reply, const Directory& directory, LocalTime received,
                        Heard& heard);
   void note_editions(const HostReply& reply, const Pool* asker);

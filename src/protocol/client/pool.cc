@@ -37,6 +37,7 @@ void note_trip(Source& source, Duration trip) {
 // The half-width to expect of it. An anchor is tried before it is judged. A slower pace adds the
 // drift over half of a period, and each silence doubles the drift that waiting for it may cost.
 Duration Pool::cost(const Source& source) const {
+  if (hard_pressed_ && source.failed()) return kFailed;
   if (source.misses > (source.verdict == Verdict::silent ? kMostSilences : 0)) return kFailed;
   if (source.usual_trip == 0ns) {
     if (source.misses > 0) return kUntried;
@@ -48,7 +49,12 @@ Duration Pool::cost(const Source& source) const {
 }
 
 // An insertion sort, in which a server passes only those that it clearly beats.
+//
+// Dead servers keep the round trips of better days, and would outrank live ones with queues for
+// many rounds. A host that is paced or gets no replies can't spare those, and goes by silences
+// first.
 void Pool::rank() {
+  hard_pressed_ = paced(LocalTime::min()) > 0 || mute_rounds_ > 0;
   as_good_ = kAsGood + pace() / kTimePerDrift / 4;
   // One that isn't pinned has its time from those that are, by a hop like the host's own.
   follower_cost_ = kUntried;
@@ -58,6 +64,7 @@ void Pool::rank() {
   }
   const auto passes = [this](const Source& one, const Source& other) {
     if (one.failed() && other.failed() && dry_rounds_ > 0) return one.sent < other.sent;
+    if (hard_pressed_ && (one.misses == 0) != (other.misses == 0)) return one.misses == 0;
     return cost(one) + as_good_ < cost(other);
   };
   for (auto next = sources_.begin(); next != sources_.end(); ++next) {

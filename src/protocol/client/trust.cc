@@ -12,7 +12,8 @@ constexpr Duration kBetweenTries = 60ms;
 constexpr Duration kBetweenLaterInquiries = 5s;
 constexpr Duration kAfterAnAnswer = 1min;  // from all of them
 // A floor that has held for so many exchanges may have been beaten by a slow spell of the host's
-// own clocks. It is then set aside only briefly, and for longer each time.
+// own clocks. It is then set aside only briefly, and for longer each time, until it has held for
+// the longest of those times.
 constexpr uint32_t kExchangesToUphold = 8;
 constexpr Duration kLongestFloorDoubt = 10min;
 
@@ -119,20 +120,31 @@ void Trust::ask_seeds_again() {
   check_ready();
 }
 
-bool Trust::disproves(Duration floor, Duration round_trip, LocalTime now) {
+bool Trust::disproves(SiteId site, Duration floor, Duration round_trip, LocalTime now) {
   if (floor == 0ns) return false;
   if (era_.rates().real_per_tick.most(round_trip) + kReadMargin >= 2 * floor) {
     upheld_ = std::min(upheld_ + 1, kExchangesToUphold);
     return false;
   }
   const bool first = this->floor(floor, now) > 0ns;
+  if (floor_disproved_ && passed(floor_doubt_ + kLongestFloorDoubt, *floor_disproved_, now))
+    floor_doubt_ = 0ns;
   floor_disproved_ = now;
+  disproved_ = {site, floor};
   if (!first) return false;
   floor_doubt_ = upheld_ == kExchangesToUphold
                      ? std::clamp<Duration>(8 * floor_doubt_, 2s, kLongestFloorDoubt)
                      : kLongestFloorDoubt;
   ++revision_;
   return true;
+}
+
+void Trust::on_floor(SiteId site, Duration floor) {
+  if (site != disproved_.first || floor >= disproved_.second) return;
+  floor_disproved_.reset();
+  floor_doubt_ = 0ns;
+  upheld_ = 0;
+  disproved_ = {};
 }
 
 Duration Trust::floor(Duration declared, LocalTime now) const {

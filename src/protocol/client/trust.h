@@ -69,7 +69,9 @@ class Trust {
   void ask_seeds_again();
 
   // Rule 4. True if this exchange is the first of late to take less than the two floors.
-  bool disproves(Duration floor, Duration round_trip, LocalTime now);
+  bool disproves(SiteId site, Duration floor, Duration round_trip, LocalTime now);
+  // A directory gives this floor to its site. If that has been lowered, it gets a trial of its own.
+  void on_floor(SiteId site, Duration floor);
   // The floor that an exchange may use. A host that has disproved one may be in another site than
   // it thinks, and slower exchanges would hide that, so for a while it uses none.
   Duration floor(Duration declared, LocalTime now) const;
@@ -87,8 +89,9 @@ class Trust {
   LocalTime confirmed_;  // when a server that is no stray last replied
   LocalTime inquired_;
   std::optional<LocalTime> floor_disproved_;
-  Duration floor_doubt_{};  // how long after that no floor is used
-  uint32_t upheld_ = 0;     // exchanges that took as long as their floors
+  std::pair<SiteId, Duration> disproved_;  // that floor
+  Duration floor_doubt_{};                 // how long after that no floor is used
+  uint32_t upheld_ = 0;                    // exchanges that took as long as their floors
   std::vector<Stranger> strangers_;
   uint32_t revision_ = 0;
   uint32_t tries_ = 0;

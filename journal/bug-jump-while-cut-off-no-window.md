@@ -1,0 +1,17 @@
+# A small jump during a long cut gets no window
+
+Found by a tester of the clocks, a model. **Not fixed: no node can tell.**
+
+A host's clocks all jumped by 3 ms as it was cut off for 25 s. It read out of order for 7 s, and reported no window after it synced.
+
+Take a second run with no jump, in which the host's oscillator runs at +60 ppm and the servers' at −60, for those 25 s. All are
+sound, and every read is right. After the cut, the host's counter has gained the same 3 ms on the servers'. No packet
+passed in between, so every node has seen the same in both runs.
+
+A host could report a window whenever a jump can't be ruled out. That is after every silence longer than the round trip
+divided by twice `oscillator_ppm`: half a second on a LAN. Every outage would then void the stamps of every sound host, which are promised to be
+right, and would displace a true window, since only the latest is kept. Going by the oscillator's earlier rate would blame sound ones that change theirs.
+
+The manual now says that a jump needs to exceed the drift since the last sync.
+
+Test, expected to fail: `jump_while_cut_off_no_window`.
