@@ -1,0 +1,713 @@
+"""load.py SEED SECONDS FOLDER [SHAPE]: a random cluster under reads, ids, commit waits, remote
+reads and commands, with overlapping faults that stay within the documented assumptions. It only
+records; check.py judges. ONLY=a,b picks the kinds; CLOCKS=1 adds bad clocks, and HOLD=16 keeps
+every fault up for so many seconds."""
+import collections
+import itertools
+import os
+import random
+import shutil
+import signal
+import subprocess as sp
+import sys
+import threading
+import time
+from time import sleep
+
+from net import MS, Net, raw, until
+
+seed, seconds, folder = int(sys.argv[1]), float(sys.argv[2]), sys.argv[3]
+R = random.Random(seed)
+ONLY = os.environ.get("ONLY")
+HOLD = float(os.environ.get("HOLD", 3.7))
+STOP, CONT = signal.SIGSTOP, signal.SIGCONT
+SHAPES = (
+    "3 33 333 2 22 222 5 32 21 221 30 330 4 321 311 22221 2220 43 111 1 31 3310 7 20 422".split()
+)
+shape = [int(c) for c in (sys.argv[4] if len(sys.argv) > 4 else SHAPES[seed % len(SHAPES)])]
+sites = "abcdefgh"[: len(shape)]
+unmask = max(shape) < 2 or R.random() < 0.3
+hostn = [R.choice([3, 4]) if len(shape) == 1 else R.choice([1, 2, 3, 3]) for _ in sites]
+# all hosts in one site, perhaps one without servers
+if len(shape) > 1 and R.random() < 0.25:
+    hostn = [0] * len(shape)
+    hostn[R.randrange(len(shape))] = 4
+while sum(hostn) < 3:
+    hostn[R.randrange(len(sites))] += 1
+spares = {f"x{i}": R.choice(sites) for i in (1, 2)}
+spares["x3"] = spares["x2"]
+regions = {"r1": list(sites[:2])}
+
+
+def words(rs):
+    return [x for r, v in rs.items() for x in ("--region", ",".join([r, *v]))]
+
+
+with Net(
+    shape,
+    hosts=hostn,
+    spares=spares,
+    flags=words(regions),
+    seed=seed,
+    keep=folder,
+    burst=int(os.environ.get("BURST", 30)),
+    unmask=unmask,
+) as w:
+    hosts, servers = w.hosts, w.servers
+    members = set(w.core)
+    unmasked = {x for x in sites if w.shape[x] == 1 and unmask}
+    lan = R.choice([0, 0, 100, 250])
+    rtt = {p: R.choice([1, 2, 4, 6]) * 1000 + 2 * lan for p in itertools.combinations(sites, 2)}
+    for (s, t), r in rtt.items():
+        k = R.choice([0.2, 0.8, 0.5, 0.5])
+        w.delay[s, t], w.delay[t, s] = int(r * k), int(r * (1 - k))
+    for x in sites:
+        w.delay[x, x] = lan
+    floors = len(sites) > 1 and R.random() < float(os.environ.get("FLOORS", 0.4))
+    extra = {p: R.choice([3, 8, 12]) * 1000 * floors for p in rtt}
+    w.heal()
+    paused, cuts, rebooted, olds, tags, over, counter = (
+        set(),
+        {},
+        set(),
+        collections.defaultdict(list),
+        set(),
+        False,
+        itertools.count(1),
+    )
+    admin = threading.Lock()
+    guard = threading.RLock()
+    down = collections.Counter()
+    liar = {x: R.choice([n for n in w.core if w.site[n] == x]) for x in sites if w.shape[x] >= 3}
+
+    def snap(what, **k):
+        w.note(
+            what,
+            members=sorted(members),
+            up=sorted(set(w.procs) - paused),
+            cut=sorted({p for c in cuts.values() for p in c}),
+            unmasked=sorted(unmasked),
+            regions=regions,
+            rebooted=sorted(rebooted),
+            tags=sorted(tags),
+            **k,
+        )
+
+    def poller():
+        while not over:
+            w.status()
+            sleep(0.4)
+
+    def boss():
+        return w.last["steerer"]
+
+    def M():
+        return sorted(members)
+
+    def pick():
+        return R.choice([boss(), R.choice(M())])
+
+    def site_servers(x):
+        return [n for n in M() if w.site[n] == x]
+
+    def gives(ms):
+        return any(sum(w.site[n] == x for n in ms) >= (1 if x in unmasked else 2) for x in sites)
+
+    def stop(ns, how, disk=None):
+        with guard:
+            # a wall clock that is wrong after the reboot
+            ns = list(ns)
+            rtc = R.random() < 0.3 and R.choice([-3600, -2, 2, 3600]) * 10**9
+            # three hosts, or two servers of a site, keep the time; most disks stay current
+            if how == "off" or disk:
+                left = [n for n in M() + hosts if n not in rebooted and n not in ns]
+                if sum(n in hosts for n in left) < 3 and not gives(
+                    [n for n in left if n in members]
+                ):
+                    how, disk = "kill", None
+                if disk and ("disk" in tags or len(members) < 3 or "members" in tags):
+                    disk = None
+            w.note("fault", do=how, nodes=ns, disk=disk)
+            w.sig(CONT, *ns)
+            paused.difference_update(ns)
+            down.update(ns)
+            (
+                w.off(*ns)
+                if how == "off"
+                else w.kill(*ns, how=signal.SIGTERM if how == "term" else signal.SIGKILL)
+            )
+            if how == "off" and rtc:
+                [w.bend(n, lambda c: c.__setitem__(7, c[7] + rtc)) for n in ns]
+            if how == "off" or disk:
+                rebooted.update(ns)
+            if disk:
+                tags.add("disk")
+                [w.disk(n, R.choice(olds[n] or [None]) if disk == "old" else None) for n in ns]
+
+        def undo():
+            for n in R.sample(ns, len(ns)):
+                with guard:
+                    down[n] -= 1
+                    down[n] or w.start(n)
+                sleep(R.choice([0, 0, 0.05, 0.3]))
+
+        return undo
+
+    def pause(ns):
+        w.note("fault", do="pause", nodes=ns)
+        w.sig(STOP, *ns)
+        paused.update(ns)
+        return lambda: (w.sig(CONT, *ns), paused.difference_update(ns))
+
+    def wire():
+        with guard:
+            dead = {p for c in cuts.values() for p in c}
+            for a in w.all:
+                for b in w.all:
+                    w.L[w.at(a, b) + 2] = 1000 if (a, b) in dead else 0
+
+    def cut(side, others=None, way=None):
+        others = [n for n in others or w.all if n not in side]
+        way = way or R.choice(["both", "both", "in", "out"])
+        key = next(counter)
+        w.note(
+            "fault",
+            do="cut",
+            nodes=side,
+            others=others if len(others) + len(side) < len(w.all) else "all",
+            way=way,
+        )
+        cuts[key] = [
+            p
+            for a in side
+            for b in others
+            for p in [(a, b)] * (way != "in") + [(b, a)] * (way != "out")
+        ]
+        wire()
+        return lambda: (cuts.pop(key), wire())
+
+    def how():
+        return R.choice(["kill", "off", "off", "term"])
+
+    def some(ns):
+        return R.sample(ns, R.randint(1, len(ns)))
+
+    def real(x):
+        return [n for n in w.insite(x) if n in members or n in hosts]
+
+    def f_crash():
+        return stop([boss()], "kill")
+
+    def f_one():
+        return stop([pick()], how())
+
+    def f_many():
+        return stop(some(M()), how())
+
+    def f_all():
+        return stop(M(), how())
+
+    def f_site_servers():
+        return stop(site_servers(w.site[pick()]), how())
+
+    def f_site():
+        return stop(real(R.choice(sites)) or [pick()], how())
+
+    def f_disk():
+        return stop([pick()], how(), R.choice(["old", "empty"]))
+
+    def f_hosts():
+        return stop(some(hosts), how())
+
+    def move(ns, swap):
+        ns = [n for n in ns if not down[n]]
+        if "move" in tags or "members" in tags or not ns:
+            return
+        tags.update(["move", "members"])
+        undo = stop(ns, how())
+        w.note("fault", do="swap" if swap else "move", nodes=ns)
+        for n, m in zip(ns, ns[1:]):
+            if swap:
+                w.ip[n], w.ip[m], w.port[n], w.port[m] = w.ip[m], w.ip[n], w.port[m], w.port[n]
+        for n in ns * (not swap):
+            w.port[n] = R.choice([p for p in (7340, 7350, 7360) if p != w.port[n]])
+        w.reseed(M())
+        w.heal()
+        wire()
+        sleep(0.1)
+        w.sig(
+            signal.SIGHUP,
+            *[
+                h
+                for h in hosts
+                if raw() - w.started[h] > 3e8 and (len(ns) > 1 or len(members) == 1) and not swap
+            ],
+        )
+        return undo
+
+    def f_move():
+        return move([pick()], False)
+
+    def f_move_many():
+        return move(R.choice([M(), some(M())]), False)
+
+    def f_swap():
+        return move(R.choice([R.sample(M(), len(M())), some(M())]), True)
+
+    def f_pause():
+        return pause([pick()])
+
+    def f_pause_many():
+        return pause(some(M() + hosts))
+
+    def f_isolate():
+        return cut([pick()], R.choice([None, None, servers, hosts]))
+
+    def f_site_cut():
+        return cut(w.insite(R.choice(sites)))
+
+    def f_link():
+        return (
+            cut(*map(w.insite, R.sample(sites, 2)))
+            if len(sites) > 1
+            else cut([pick()], [R.choice(M())])
+        )
+
+    def f_pair():
+        return cut([pick()], some(M()))
+
+    def f_split():
+        return cut(R.sample(list(w.num), len(w.num) // 2))
+
+    def f_host_cut():
+        return cut(some(hosts), R.choice([None, some(M()), site_servers(R.choice(sites)) or None]))
+
+    def f_weather():
+        tags.add("weather")
+        v = R.choice([0, 3000, 30000])
+        w.note("fault", do="weather", jitter=v)
+        w.link(w.all, w.all, 1, v, False)
+        w.link(w.all, w.all, 3, 50, False)
+        return lambda: (w.link(w.all, w.all, 1, 0, False), w.link(w.all, w.all, 3, 0, False))
+
+    def f_port():  # a firewall shuts one of a server's two ports
+        n = pick()
+        k = R.choice([0, 1])
+        tags.add("weather")
+        w.note("fault", do="port", nodes=[n], which=k, others="some")
+        w.link([n], None, 5, w.port[n] + k)
+        return lambda: w.link([n], None, 5, 0)
+
+    def f_loss():
+        ns = R.choice([[pick()], w.insite(R.choice(sites)), w.all])
+        tags.add("weather")
+        v = R.choice([100, 300, 600])
+        w.note("fault", do="loss", nodes=ns, per_mille=v, others="some")
+        for a in ns:
+            for b in w.all:
+                for o in (w.at(a, b), w.at(b, a)):
+                    w.L[o + 2] = max(w.L[o + 2], v)
+        return wire
+
+    def f_lag():
+        ns = R.choice([[pick()], [R.choice(hosts)]])
+        v = R.choice([2, 20, 150, 400]) * 1000
+        way = R.choice([(1, 0), (0, 1), (1, 1)])
+        tags.add("weather")
+        w.note("fault", do="lag", nodes=ns, us=v, way=way, others="some")
+
+        def put(v):
+            for a in ns:
+                for b in w.all:
+                    for (p, q), on in zip([(a, b), (b, a)], way):
+                        w.L[w.at(p, q)] = w.delay.get((w.site.get(p), w.site.get(q)), 0) + v * on
+
+        put(v)
+        return lambda: put(0)
+
+    def o_anchor_sites():
+        have = [x for x in sites if site_servers(x)]
+        command(
+            "anchor_sites",
+            "settings",
+            "set",
+            *R.choice([["--anchor-all-sites"], ["--anchor-sites", ",".join(some(have))]]),
+        )
+
+    def spare_clock():  # a node whose time the cluster can do without
+        n = R.choice([pick(), R.choice(hosts)])
+        left = [m for m in M() + hosts if m not in rebooted and m != n]
+        if (
+            sum(m in hosts for m in left) >= 3 or gives([m for m in left if m in members])
+        ) and "liar" not in tags:
+            rebooted.add(n)
+            return n
+
+    def c_hand():
+        if n := spare_clock():
+            d = R.choice([-1, 1]) * R.choice([50000, 3 * MS, 2000 * MS])
+            w.note("fault", do="hand", nodes=[n], by=d, others="some")
+            w.jump(n, *R.choice([(d, 0), (0, d)]))
+
+    def c_suspend():
+        if (n := spare_clock()) and n not in paused:
+            w.note("fault", do="suspend", nodes=[n])
+            w.mute(n, 1)
+            w.sig(STOP, n)
+            a = raw()
+            sleep(R.choice([0.1, 1]))
+            d = raw() - a
+
+            def f(c):
+                c[5] -= d
+                c[6] -= d
+                c[9] += d
+
+            w.bend(n, f)
+            w.note("jump", a, node=n)
+            w.sig(CONT, n)
+            w.mute(n, 0)
+
+    def c_freeze():
+        if (n := spare_clock()) and n not in paused:
+            w.note("fault", do="freeze", nodes=[n])
+            w.freeze([n], R.choice([0.02, 0.3, 1]))
+
+    def c_step_back():
+        d = -R.choice([1, 1000, 10**6]) * MS
+        w.note("fault", do="step_back", by=d)
+        [w.bend(n, lambda c: c.__setitem__(7, c[7] + d)) for n in servers + hosts]
+
+    # half of the servers or more are lost for good, and the operator recovers, truthfully
+    def f_lose():
+        left = set(R.sample(M(), len(members) // 2))
+        if not gives(left) or not left & set(w.core):
+            return
+        gone = sorted(members - left)
+        tags.add("members")
+        rebooted.update(gone)
+        w.note("fault", do="lose", nodes=gone)
+        a = raw()
+        w.off(*gone)
+        sleep(R.choice([0.3, 1]))
+        if (
+            os.environ.get("CLOCKS")
+            and R.random() < 0.4
+            and gives(left - {n := R.choice(sorted(left))})
+        ):
+            w.note("fault", do="step", nodes=[n], by=600 * 10**9)
+            w.jump(n, wall=600 * 10**9)
+        sleep(R.choice([0, 1]))
+        w.reseed(sorted(left))
+        w.sig(signal.SIGHUP, *hosts)
+        command("recover", "recover", "--yes", t=15).join()
+        for n in gone:
+            members.discard(n)
+            w.disk(n, None)
+            olds[n].clear()
+            w.note("member", a, node=n, verb="remove", rc=0)
+        for n in left:
+            olds[n].clear()
+
+    def o_needless_recover():  # with a steerer in office, no word may do anything
+        w.note("fault", do="needless_recover")
+        command(
+            "needless_recover",
+            "recover",
+            "--yes",
+            *R.choice([[], ["--trust-hosts"], ["--no-host-survived"]]),
+        ).join()
+
+    def f_drift():
+        [
+            w.rate(n, R.choice([-99.9, 99.9]))
+            for n in servers + hosts
+            if n not in liar.values() or "liar" not in tags
+        ]
+
+    # repeated until it is answered, as the manual says
+    def command(kind, *argv, then=None, t=3, **k):
+        def run():
+            with admin:
+                for _ in range(12):
+                    a = raw()
+                    r = w.cli(*argv, "--json", t=t)
+                    w.note(kind, a, argv=argv, rc=r.returncode, said=r.stderr[-300:], **k)
+                    if r.returncode != 3:
+                        break
+                if r.returncode == 0 and then:
+                    then()
+
+        job = threading.Thread(target=run)
+        job.start()
+        commands.append(job)
+        return job
+
+    def o_set():
+        v = next(counter)
+        command("set", "settings", "set", "--place", f"p,{v / 1000},0", value=v)
+
+    def o_transfer():
+        command("transfer", "steer", "transfer", *R.choice([[], [R.choice(M())]]))
+
+    def o_tune():
+        command(
+            "tune",
+            "settings",
+            "set",
+            *R.choice(
+                [
+                    ["--anchors-per-site", R.choice([3, 4, 16])],
+                    ["--poll-ms", R.choice([50, 200, 200, 400])],
+                    ["--frame-ms", R.choice([20, 50, 50, 100])],
+                    ["--takeover-ms", R.choice([150, 250, 250, 500])],
+                ]
+            ),
+        )
+
+    def o_regions():
+        if "regions" in tags:
+            return
+        new = collections.defaultdict(list)
+        [new[r].append(x) for x in sites if (r := R.choice(["r1", "r1", "r2", None]))]
+        new = dict(new)
+
+        def then():
+            global regions
+            regions = new
+
+        if new or regions:
+            tags.add("regions")
+            command(
+                "regions",
+                "settings",
+                "set",
+                *words(new),
+                *[x for r in set(regions) - set(new) for x in ("--no-region", r)],
+                then=then,
+            )
+
+    def o_unmask():
+        x = R.choice(sites)
+        on = x not in unmasked
+        if (
+            x in liar
+            and os.environ.get("CLOCKS")
+            or "members" in tags
+            or not site_servers(x)
+            or rebooted
+        ):
+            return
+        tags.add("members")
+        command(
+            "unmask",
+            "settings",
+            "set",
+            "--unmasked-site" if on else "--no-unmasked-site",
+            x,
+            then=lambda: (unmasked.add if on else unmasked.discard)(x),
+        )
+
+    def o_member():
+        if "members" in tags or "disk" in tags:
+            return
+        out = [n for n in servers if n not in members]
+        n = (
+            R.choice(out)
+            if out and R.random() < (0.7 if len(members) <= len(w.core) else 0.35)
+            else pick()
+        )
+        if n in members and (
+            len(members) < 2
+            or not gives(members - {n})
+            or n in w.core
+            and sum(c in members for c in w.core) < 2
+            or os.environ.get("CLOCKS")
+            and n in w.core
+        ):
+            return
+        tags.add("members")
+        if n in members:
+            command(
+                "member",
+                "member",
+                "remove",
+                n,
+                node=n,
+                verb="remove",
+                then=lambda: members.discard(n),
+            )
+        else:
+            down[n] or w.start(n)
+            command(
+                "member",
+                "member",
+                "add",
+                n,
+                "--no-files",
+                "--site",
+                w.site[n],
+                "--address",
+                w.addr(n),
+                node=n,
+                verb="add",
+                then=lambda: members.add(n),
+            )
+
+    o_member2 = o_member3 = o_member
+
+    def c_step():
+        d = R.choice([-1, 1]) * R.choice([1, 2, 37000]) * MS
+        ns = R.choice([[pick()], [R.choice(hosts)]])
+        tags.add("step")
+        w.note("fault", do="step", nodes=ns, by=d)
+        if d < 10 * MS or not tags - {"step"} and not rebooted:
+            [w.jump(n, wall=d) for n in ns]
+            d > 10 * MS and rebooted.update(ns)
+
+    def c_liar():
+        ns = [n for x, n in liar.items() if R.random() < 0.7 and x not in unmasked]
+        d = R.choice([-1, 1]) * R.choice([300000, 3 * MS, 2000 * MS])
+        tags.add("liar")
+        rebooted.update(ns)
+        w.note("fault", do="liar", nodes=ns, by=d)
+        if R.random() < 0.6:
+            [w.jump(n, d, d, d) for n in ns]
+        else:
+            [w.rate(n, R.choice([-1, 1]) * R.choice([300, 2000])) for n in ns]
+            return lambda: [w.rate(n, 0) for n in ns]
+
+    K = {
+        k[2:]: v
+        for k, v in globals().items()
+        if (k[:2] in ("f_", "o_") or k[:2] == "c_" and os.environ.get("CLOCKS"))
+        and (not ONLY or k[2:] in ONLY.split(","))
+    }
+
+    def owed(h):
+        x = w.site[h]
+
+        def g(y):
+            return len(site_servers(y)) >= (1 if y in unmasked else 2)
+
+        return ["cluster"] + ["site"] * g(x) + [r for r, v in regions.items() if x in v and g(x)]
+
+    def wide(limit):
+        return {f"{h}:{k}": v for h in hosts for k in owed(h) if (v := w.width(h, k)) >= limit}
+
+    def look(what):
+        if bad := wide(5):
+            h, k = max(bad, key=bad.get).split(":")
+            w.note("look", when=what, wide=bad, status=w.cli("status", t=1).stdout, why=w.why(h, k))
+
+    for (s, t), x in extra.items():  # longer links, with true floors
+        if x:
+            w.delay[s, t] += x
+            w.delay[t, s] += x
+            rtt[s, t] += 2 * x
+    w.heal()
+    if floors:
+        shutil.rmtree(w.D / "c/servers")
+        keep = {p: p.read_text() for p in w.D.glob("c/hosts/*/remote.toml")}
+        shutil.rmtree(w.D / "c")
+        sp.run(
+            [
+                *w.init_argv,
+                *[k for (s, t), x in extra.items() for k in ("--floor", f"{s},{t},{x / 1000}")],
+            ],
+            check=True,
+            capture_output=True,
+        )
+        [p.write_text(t) for p, t in keep.items()]
+    w.up()
+    w.reseed(M())
+    w.note(
+        "world",
+        site=w.site,
+        rtt_ms=max([*rtt.values(), 2 * lan]) / 1000,
+        lan_us=lan,
+        seed=seed,
+        floors=floors,
+    )
+    P = threading.Thread(target=poller)
+    P.start()
+    try:
+        a = raw() - 3 * 10**9
+        sleep(1)
+        snap("steady", a=a, kind="calm")
+        end = time.monotonic() + seconds
+        while time.monotonic() < end:
+            [olds[n].append(w.state(n).read_bytes()) for n in M() if w.state(n).exists()]
+            names = [R.choice(list(K)) for _ in range(R.choice([1, 2, 2, 3, 3, 4]))]
+            undos, commands = [], []
+            tags.clear()
+            rebooted.clear()
+            began = raw()
+            # the operator's word is true only if nothing else is going on
+            names = [n for n in names if n in ("lose", "needless_recover")][:1] or names
+            for name in names:
+                undos.append(K[name]())
+                sleep(R.choice([0, 0.02, 0.15, 0.3, 0.6, R.random() * 1.5]))
+            undos = [u for u in undos if u]
+            if undos and (R.random() < 0.4 or HOLD > 4):
+                a = raw()
+                busy = any(t.is_alive() for t in commands)
+                sleep(HOLD)
+                busy or (snap("steady", a=a, kind="hold"), look("hold"))
+            else:
+                sleep(R.choice([0, 0.1, 0.4, 1.5]))
+            for u in R.sample(undos, len(undos)):
+                sleep(R.choice([0, 0.1, 0.3, R.random()]))
+                u()
+            a = raw()
+            [t.join() for t in commands]
+            w.reseed(M())
+            w.note("episode", began, names=names, healed=a)
+            a = raw()
+            # a removed server is stopped, and its disk emptied, as the runbook says
+            for n in servers:
+                if n not in members and n in w.procs and R.random() < 0.4 and "members" not in tags:
+                    w.off(n)
+                    w.disk(n, None)
+                    olds[n].clear()
+            sleep(3.05)
+            st = w.status()
+            look("calm")
+            c = w.cli("status", "--check", "--servers-only", t=1)
+            sleep(0.4)
+            snap(
+                "steady",
+                a=a,
+                kind="calm",
+                steerer=st.get("steerer"),
+                waits=st.get("waits"),
+                states={
+                    m["name"]: [m["state"], m.get("half_width_ns")] for m in st.get("members", [])
+                },
+                check=c.returncode,
+                check_said=c.stdout[-1500:] + c.stderr[-500:] if c.returncode else "",
+            )
+            t = raw()
+
+            def servers_at(st):
+                return {
+                    m["name"]: m["half_width_ns"] / 1e6
+                    for m in st.get("members", [])
+                    if m.get("half_width_ns")
+                }
+
+            if not until(lambda: not wide(4.2), 15):
+                look("late")
+                w.note(
+                    "gave_up",
+                    before=servers_at(st),
+                    after=servers_at(w.status()),
+                    wide=wide(4.2),
+                    status=w.cli("status").stdout,
+                )
+                break
+            w.note("narrow", t)
+    finally:
+        over = True
+        P.join()
+        w.status()
