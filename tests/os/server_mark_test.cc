@@ -30,6 +30,8 @@ TEST(ServerMark, OfAnotherUserCountsOnlyIfThatOneHasTheServersFolder) {
   setfsuid(own);
   EXPECT_EQ(server_runs_here(cluster, "/"), false);
   EXPECT_EQ(server_runs_here(cluster, folder.path()), true);
+  const Fd own_mark = mark_server(cluster);
+  EXPECT_EQ(server_runs_here(cluster, "/"), true) << "the other user's mark does not hide it";
 }
 
 }  // namespace

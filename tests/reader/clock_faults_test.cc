@@ -93,6 +93,21 @@ TEST_F(ClockFaults, NoStepBackThatAReaderHasSeenHidesOneForward) {
   EXPECT_LT(clock.now().half_width(), 25ms);
 }
 
+TEST_F(ClockFaults, AStepThatTheAgentHasCoveredIsNotCoveredAgain) {
+  Host host(page, {clocks.name(0)});
+  const spanclk::Clock clock(page);
+  host.page().publish_wall_steps(host.clock().wall_steps());
+  Slot slot = host.sync();
+  for (const Duration step : {Duration{100ms}, Duration{-100ms}, Duration{100ms}}) {
+    clocks.jump(0, Hand::wall, step);
+    clock.now();
+    slot.estimate.span.latest += std::max(step, 0ns);
+    host.publish(slot);
+    host.page().publish_wall_steps(host.clock().wall_steps());
+    EXPECT_LT(clock.now().half_width(), slot.estimate.span.half_width() + 25ms);
+  }
+}
+
 TEST_F(ClockFaults, ClocksThatWentBackPastTheSyncAreRefusedUntilTheNext) {
   Host host(page, {clocks.name(0)});
   const spanclk::Clock clock(page);
@@ -103,6 +118,13 @@ TEST_F(ClockFaults, ClocksThatWentBackPastTheSyncAreRefusedUntilTheNext) {
   EXPECT_EQ(settled_read(clock), SPANCLOCK_ERR_CLOCK_BREAK);
   host.publish(slot);
   EXPECT_EQ(settled_read(clock), SPANCLOCK_ERR_CLOCK_BREAK);
+  Slot carried = slot;  // to a new oscillator, as after a small jump
+  carried.baseline.oscillator += 2;
+  carried.estimate.as_of += 1ns;
+  host.publish(carried);
+  EXPECT_EQ(settled_read(clock), SPANCLOCK_ERR_CLOCK_BREAK);
+  host.sync();
+  clock.try_now();  // this host's syncs all have one basis, so only the second shows
   host.sync();
   EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
 }

@@ -29,12 +29,14 @@ __all__ = ["Clock", "Doubt", "Error", "Id", "InvalidArgument", "Reading", "Refus
 
 # A wait returns to Python this often, so that it can be interrupted.
 _SLICE_S = 0.05
-# So does a remote read, which must fit its round trips into one slice.
-_REMOTE_SLICE_S = 1.0
+# So does a remote read, which begins anew in each slice, and takes over a second to reach its
+# longest patience.
+_REMOTE_SLICE_S = 3.0
 # The codes in spanclock.h of NOT_SYNCED, TOO_WIDE, CLOCK_BREAK, NO_PAGE and NO_UTC, and of others.
 _REFUSALS = (1, 2, 3, 5, 16)
 _TIMEOUT = 4
 _ARGUMENT = 10
+_CONFIG = 12
 _CLOSED = 18
 
 
@@ -163,13 +165,13 @@ def _path(path: str | os.PathLike[str] | None) -> bytes | None:
 
 
 def _slices(timeout: float, longest: float) -> Iterator[int]:
-    """Cuts a timeout into at least one piece, in nanoseconds, and raises Timeout after the last."""
+    """Cuts a timeout into at least one piece, in nanoseconds."""
     left, end = timeout, time.monotonic() + timeout
     while True:
         yield int(max(0, min(left, longest)) * 1e9)
         left = end - time.monotonic()
         if not left > 0:
-            raise _error(_TIMEOUT, b"timed out")
+            return
 
 
 _Result = TypeVar("_Result")
@@ -288,6 +290,7 @@ class Clock(_Handle):
         for slice_ns in _slices(math.inf if timeout is None else timeout, _SLICE_S):
             if _native.wait_past(self._handle, time_ns, slice_ns):
                 return
+        raise _error(_TIMEOUT, b"timed out")
 
     async def wait_past_async(self, time_ns: int) -> None:
         """Commit wait for asyncio. Like `wait_past`, it rides out refusals.
@@ -344,10 +347,11 @@ class RemoteClock(_Handle):
         return Utc(*self._ask(_native.remote_now_utc, timeout))
 
     def _ask(self, call: Callable[[object, int], _Result], timeout: float) -> _Result:
-        slices = _slices(timeout, _REMOTE_SLICE_S)
-        while True:
-            slice_ns = next(slices)
+        for slice_ns in _slices(timeout, _REMOTE_SLICE_S):
             try:
                 return call(self._handle, slice_ns)
-            except Timeout:
-                continue
+            except Error as error:
+                if error.code not in (_TIMEOUT, _CONFIG):  # either means that no server answered
+                    raise
+                last = error
+        raise last

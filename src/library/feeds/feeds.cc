@@ -18,7 +18,7 @@ namespace {
 // Also how long a fast slew or a refusal can go unnoticed.
 constexpr Duration kSegmentPeriod = 20ms;
 constexpr Duration kBetweenTries = 100ms;
-// For a server's mark. That may list all of the machine's Unix sockets, and anyone can ask for NTP.
+// For a server's mark. That lists all of the machine's Unix sockets, and anyone can ask for NTP.
 constexpr Duration kBetweenLooks = 1s;
 
 // Logs when something begins to fail, and when it works again.
@@ -98,22 +98,24 @@ class FeedLoop {
   }
 
   // Cluster time leans toward the servers' wall clocks. If those followed it, nothing would.
-  bool beside_a_server(uint64_t cluster) {
-    if (system_clock(CLOCK_MONOTONIC) < next_look_) return beside_a_server_;
+  void look_for_a_server(uint64_t cluster) {
     const auto looked = server_runs_here(cluster, options_.servers_folder);
     next_look_ = system_clock(CLOCK_MONOTONIC) + kBetweenLooks;
     looking_.note(looked.map([](bool) {}));
-    if (!std::exchange(beside_a_server_, looked.value_or(false)) && beside_a_server_)
+    const bool found = looked.value_or(false);
+    if (std::exchange(beside_a_server_, found) != found && found)
       log(Level::warning, "not serving NTP, because a server of this cluster runs on this machine");
-    return beside_a_server_;
   }
 
   void answer_ntp() {
     for (const Received& request : ntp_->receive(requests_)) {
       spanclock_reading now{};
       if (spanclock_read(clock_.get(), &now) != SPANCLOCK_OK) continue;
+      if (!beside_a_server_.has_value()) look_for_a_server(now.timescale.cluster);
       const auto reply = ntp_reply(request.bytes, span_of(now.span));
-      if (reply && !beside_a_server(now.timescale.cluster)) ntp_->send(request.from, *reply);
+      if (reply && beside_a_server_ == false) ntp_->send(request.from, *reply);
+      // Later looks come after the reply, which they would make late.
+      if (system_clock(CLOCK_MONOTONIC) >= next_look_) look_for_a_server(now.timescale.cluster);
     }
   }
 
@@ -122,7 +124,7 @@ class FeedLoop {
   std::unique_ptr<spanclock, decltype(&spanclock_close)> clock_{nullptr, spanclock_close};
   std::optional<UdpSocket> ntp_;
   ReceiveBuffer requests_{4};
-  bool beside_a_server_ = false;
+  std::optional<bool> beside_a_server_;  // nothing before the first look
   Duration next_look_ = Duration::min();
   std::optional<Segments> segments_;
   Trouble reading_{"read the page for the feeds"};

@@ -13,6 +13,9 @@ foreach(library spanclock spanclock_static)
   target_include_directories(${library} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 endforeach()
 
+# A later handler of SIGBUS may pass the signal on to ours, so nothing that holds it is unloaded.
+target_link_options(spanclock_static INTERFACE LINKER:-z,nodelete)
+
 set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 # It is never unloaded, because that would forget each thread's last id.
 target_link_options(spanclock PRIVATE

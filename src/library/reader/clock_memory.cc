@@ -7,37 +7,69 @@
 
 namespace sc {
 
+namespace {
+
+// Markers that have changed stay so, and need no memory.
+bool is_behind(const Slot& slot, const RawReading& now) {
+  const Baseline& baseline = slot.baseline;
+  const LocalTime reached = std::max(slot.estimate.as_of, baseline.reading.counter);
+  return now.markers.continues(baseline.reading.markers) &&
+         now.counter - reached + baseline.gap(now).most() < -kReadMargin;
+}
+
+}  // namespace
+
 ClockMemory::~ClockMemory() {
-  for (const Steps* next = steps_.load(); next != nullptr;)
+  for (const Entry* next = last_.load(); next != nullptr;)
     delete std::exchange(next, next->replaced);
 }
 
-// Markers that have changed stay so, and need no memory.
-void ClockMemory::observe(const Slot& slot, const RawReading& now) {
-  const Baseline& baseline = slot.baseline;
-  const LocalTime reached = std::max(slot.estimate.as_of, baseline.reading.counter);
-  if (slot.era.id != 0 && now.markers.continues(baseline.reading.markers) &&
-      now.counter - reached + baseline.gap(now).most() < -kReadMargin)
-    went_back_ = sync_of(slot);
+// On one oscillator, only a sync moves `as_of`. A span that is carried to another keeps its basis.
+// A sync may keep that too, and then only the next one shows.
+bool ClockMemory::Seen::holds_for(const Slot& slot) const {
+  return basis == slot.estimate.basis &&
+         (oscillator != slot.baseline.oscillator || as_of == slot.estimate.as_of);
 }
 
-Duration ClockMemory::uncovered_steps(const Slot& slot, Duration covered,
-                                      const ClockSource& source) {
+// A new sum on the page is one that the clock has had, and the agent has covered its rise.
+void ClockMemory::Seen::follow_steps(Duration page_sum, Duration clock_sum) {
+  if (page_sum != covered) {
+    owed += lost_time(std::exchange(sum, page_sum), page_sum);
+    owed -= lost_time(std::exchange(covered, page_sum), page_sum);
+  }
+  owed += lost_time(std::exchange(sum, clock_sum), clock_sum);
+  owed = std::clamp(owed, lost_time(covered, sum), kLongestElapsed);
+}
+
+bool ClockMemory::went_back(const Slot& slot) const {
+  const Entry* last = last_.load();
+  return last != nullptr && last->seen.went_back && last->seen.holds_for(slot);
+}
+
+ClockMemory::Findings ClockMemory::observe(const Slot& slot, const RawReading& now,
+                                           std::optional<Duration> covered,
+                                           const ClockSource& source) {
+  if (slot.era.id == 0) return {};
   for (;;) {
-    // Loaded first, so that a sum which is older than its own can't pass for a step.
-    const Steps* last = steps_.load();
-    const Duration sum = source.wall_steps();
-    const uint64_t sync = sync_of(slot);
-    Steps seen = last != nullptr && last->sync == sync ? *last : Steps{sync, covered, covered};
-    if (sum != seen.sum) {
-      seen = {sync, seen.origin, sum,
-              std::min(seen.forward + lost_time(seen.sum, sum), kLongestElapsed), last};
-      auto kept = std::make_unique<const Steps>(seen);
-      if (!steps_.compare_exchange_strong(last, kept.get())) continue;
+    // Loaded before the clock's sum, so that a sum which is older than its own can't pass for a
+    // step.
+    const Entry* last = last_.load();
+    Seen before{slot.baseline.oscillator, slot.estimate.as_of, slot.estimate.basis};
+    before.covered = before.sum = covered.value_or(0ns);
+    if (last != nullptr && last->seen.holds_for(slot)) before = last->seen;
+
+    Seen seen = before;
+    seen.oscillator = slot.baseline.oscillator;
+    seen.as_of = slot.estimate.as_of;
+    seen.went_back |= is_behind(slot, now);
+    if (covered) seen.follow_steps(*covered, source.wall_steps());
+    if (seen != before) {
+      auto kept = std::make_unique<const Entry>(seen, last);
+      if (!last_.compare_exchange_strong(last, kept.get())) continue;
       std::ignore = kept.release();
     }
-    // An agent that has raised the page's sum since has covered at least that much.
-    return std::max(lost_time(covered, sum), seen.forward - lost_time(seen.origin, covered));
+    return {seen.went_back, seen.owed,
+            !seen.went_back && seen.owed == 0ns && seen.sum == seen.covered};
   }
 }
 

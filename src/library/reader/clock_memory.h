@@ -19,32 +19,40 @@ class ClockMemory {
   ClockMemory& operator=(const ClockMemory&) = delete;
   ~ClockMemory();
 
-  // `now` was read after the slot.
-  void observe(const Slot& slot, const RawReading& now);
-  // Whether both clocks have been seen behind the slot, though they may have caught up since.
-  bool went_back(const Slot& slot) const { return went_back_.load() == sync_of(slot); }
-
-  // What the counter may have lost, by the wall clock's steps forward that the slot doesn't cover.
-  // `covered` is the page's sum of steps. No step back that this has seen hides one.
-  Duration uncovered_steps(const Slot& slot, Duration covered, const ClockSource& source);
+  struct Findings {
+    bool went_back = false;  // both clocks were behind the slot, though they may have caught up
+    // What the counter may have lost, by steps forward of the wall clock that the slot doesn't
+    // cover. No step back that the handle has seen hides one.
+    Duration lost{};
+    bool settled = true;  // there is neither, and the page has the present sum of steps
+  };
+  // `now` was read after the slot. `covered` is the page's sum of steps, if it has one.
+  Findings observe(const Slot& slot, const RawReading& now, std::optional<Duration> covered,
+                   const ClockSource& source);
+  bool went_back(const Slot& slot) const;
 
  private:
-  // Constant. Threads may still be using one that was replaced, so all are kept: one for each step.
-  struct Steps {
-    uint64_t sync = 0;
-    Duration origin{};   // the page's sum before the first of them
-    Duration sum{};      // after the last
-    Duration forward{};  // in all
-    const Steps* replaced = nullptr;
+  struct Seen {
+    OscillatorId oscillator = 0;  // these three are the slot's
+    LocalTime as_of;
+    ClusterTime basis;
+    bool went_back = false;
+    Duration covered{};  // the page's sum of steps
+    Duration sum{};      // the clock's
+    Duration owed{};     // steps forward, less those that an agent has covered
+
+    bool operator==(const Seen&) const = default;
+    bool holds_for(const Slot& slot) const;
+    void follow_steps(Duration page_sum, Duration clock_sum);
+  };
+  // Constant. Threads may still be using one that was replaced, so all are kept: a few for each
+  // fault of the clocks.
+  struct Entry {
+    Seen seen;
+    const Entry* replaced = nullptr;
   };
 
-  // Differs after each sync, and after nothing else that an agent does on one oscillator.
-  static uint64_t sync_of(const Slot& slot) {
-    return slot.baseline.oscillator + slot.estimate.as_of.time_since_epoch().count();
-  }
-
-  std::atomic<uint64_t> went_back_ = 0;
-  std::atomic<const Steps*> steps_ = nullptr;
+  std::atomic<const Entry*> last_ = nullptr;
 };
 
 }  // namespace sc

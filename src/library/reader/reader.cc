@@ -263,15 +263,11 @@ Reader::Checked Reader::read_record(const Attachment& attachment, const PageView
   // The boot id is there to expose a page from another boot, and one in memory is from this.
   if (source.machine().boot_hidden && attachment.page.in_memory() && !source.is_software())
     now.markers.boot = slot.baseline.reading.markers.boot;
-  memory_.observe(own, now);
-  if (memory_.went_back(own)) return {{Refusal::clock_break, {}}, now};
+  const auto [went_back, lost, settled] = memory_.observe(own, now, loaded.wall_steps, source);
+  if (went_back) return {{Refusal::clock_break, {}}, now};
   const Duration limit = std::min(limit_.load(std::memory_order_relaxed), slot.era.refuse);
   const SlotRead result = read_slot(slot, now, limit, loaded.held());
-
-  const Duration lost =
-      loaded.wall_steps ? memory_.uncovered_steps(own, *loaded.wall_steps, source) : 0ns;
-  if (lost == 0ns) return {result, now};
-  return {cover_step(result, slot, now, lost, limit), now, true};
+  return {lost > 0ns ? cover_step(result, slot, now, lost, limit) : result, now, settled};
 }
 
 int Reader::read_in_full(Span& out, uint64_t& edition) try {
@@ -286,14 +282,14 @@ int Reader::read_in_full(Span& out, uint64_t& edition) try {
     // Before the checks, so that a suspend after them changes it.
     const Duration coarse_wall = system_clock(CLOCK_REALTIME_COARSE);
     const int64_t steps = source.is_software() ? 0 : steps_mark(coarse_wall);
-    const auto [result, now, stepped] = read_record(*attachment, loaded, slot);
+    const auto [result, now, settled] = read_record(*attachment, loaded, slot);
     if (follow_page(loaded, now)) continue;
 
     if (const int error = admit(loaded, result.refusal == Refusal::none); error != SPANCLOCK_OK)
       return error;
     // A later step back may restore the mark, but must not bring the quick ways back.
-    if (stepped) attachment->checked.store(0, std::memory_order_relaxed);
-    if (slot.baseline.instant(now) && !stepped && !source.is_software())
+    if (!settled) attachment->checked.store(0, std::memory_order_relaxed);
+    if (slot.baseline.instant(now) && settled && !source.is_software())
       attachment->checked.store(steps + slot.baseline.oscillator, std::memory_order_relaxed);
     out = result.span;
     edition = coarse_wall.count() + loaded.generation;

@@ -109,7 +109,7 @@ class Reader {
   struct Checked {
     SlotRead result;
     RawReading now;
-    bool stepped = false;  // the wall clock, forward, since the last sync
+    bool settled = false;  // as in ClockMemory::Findings
   };
   // `own` is the slot of the handle's scope, by which it remembers.
   Checked read_record(const Attachment& attachment, const PageView::Loaded& loaded,

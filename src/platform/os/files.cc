@@ -110,11 +110,15 @@ Result<> sync_folder(const Path& path) {
 Result<Fd> lock_file(const Path& path, Duration patience) {
   struct stat status{};
   const bool folder = stat(path.c_str(), &status) == 0 && S_ISDIR(status.st_mode);
-  const bool inside = folder && (status.st_mode & (S_IRGRP | S_IROTH)) != 0;
-  const Path locked = inside ? path / ".lock" : path;
-  const int mode = folder && !inside ? O_RDONLY : O_RDWR | O_CREAT | O_NOFOLLOW;
-  Fd file(open(locked.c_str(), mode | O_CLOEXEC, 0600));
-  if (!file) return cannot("open", locked);
+  const auto open_private = [](const Path& file, int access) {
+    return Fd(open(file.c_str(), access | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  };
+  Fd file = folder ? Fd() : open_private(path, O_RDWR);
+  if (folder && (status.st_mode & (S_IRGRP | S_IROTH)) != 0)
+    file = open_private(path / ".lock", O_RDONLY);
+  // Also where a disk is full or has gone read-only, which must not stop a server.
+  if (folder && !file) file = Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return cannot("open", path);
   for (Duration waited{}; flock(file.get(), LOCK_EX | LOCK_NB) != 0; waited += 10ms) {
     if (errno != EWOULDBLOCK) return cannot("lock", path);
     if (waited >= patience) return fail("{} is in use by another process", path.native());

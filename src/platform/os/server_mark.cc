@@ -10,6 +10,9 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <set>
+
+#include "platform/os/entropy.h"
 
 namespace sc {
 namespace {
@@ -18,14 +21,12 @@ std::string name_of(uint64_t cluster) {
   return fmt::format("{}spanclock-server/{:016x}", '\0', cluster);
 }
 
-// Calls bind or connect on a new socket, which it returns if that succeeds.
-Fd with_name(const std::string& name, auto call) {
+Fd bound_to(const std::string& name) {
   sockaddr_un address{.sun_family = AF_UNIX};
   const auto size = static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) +
                                            name.copy(address.sun_path, sizeof address.sun_path));
   Fd fd(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  if (fd.get() < 0 || call(fd.get(), reinterpret_cast<const sockaddr*>(&address), size) != 0)
-    return {};
+  if (!fd || bind(fd.get(), reinterpret_cast<const sockaddr*>(&address), size) != 0) return {};
   return fd;
 }
 
@@ -42,7 +43,8 @@ std::optional<std::pair<Header, ByteView>> take_record(ByteView& bytes) {
   return std::pair{header, body};
 }
 
-// Of the socket that the kernel describes in `body`, if it is a datagram socket of that name.
+// Of the socket that the kernel describes in `body`, if it is a datagram socket whose name
+// begins with `name`.
 std::optional<uid_t> owner_if_named(ByteView body, std::string_view name) {
   if (body.size() < sizeof(unix_diag_msg) ||
       body[offsetof(unix_diag_msg, udiag_type)] != SOCK_DGRAM)
@@ -52,7 +54,7 @@ std::optional<uid_t> owner_if_named(ByteView body, std::string_view name) {
   bool named = false;
   while (const auto attribute = take_record<nlattr, &nlattr::nla_len>(body)) {
     const auto& [header, value] = *attribute;
-    if (header.nla_type == UNIX_DIAG_NAME) named = as_text(value) == name;
+    if (header.nla_type == UNIX_DIAG_NAME) named = as_text(value).starts_with(name);
     if (header.nla_type == UNIX_DIAG_UID && value.size() == sizeof(uid_t))
       std::memcpy(&owner.emplace(), value.data(), value.size());
   }
@@ -60,7 +62,7 @@ std::optional<uid_t> owner_if_named(ByteView body, std::string_view name) {
 }
 
 // See sock_diag(7).
-Result<uid_t> owner_of(std::string_view name) {
+Result<std::set<uid_t>> owners_of(std::string_view name) {
   const struct {
     nlmsghdr header;
     unix_diag_req body;
@@ -73,29 +75,33 @@ Result<uid_t> owner_of(std::string_view name) {
   const Fd kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
   if (!kernel || send(kernel.get(), &request, sizeof request, 0) < 0)
     return fail("can't list the Unix sockets: {}", last_error());
+  std::set<uid_t> owners;
   for (Bytes buffer(32 << 10);;) {
     const ssize_t size = recv(kernel.get(), buffer.data(), buffer.size(), 0);
     if (size <= 0) return fail("can't list the Unix sockets: {}", last_error());
     ByteView rest = ByteView(buffer).first(size);
     while (const auto message = take_record<nlmsghdr, &nlmsghdr::nlmsg_len>(rest)) {
+      if (message->first.nlmsg_type == NLMSG_DONE) return owners;
       if (message->first.nlmsg_type != SOCK_DIAG_BY_FAMILY)
-        return fail("the kernel does not say who owns the socket @{}", name.substr(1));
-      if (const auto owner = owner_if_named(message->second, name)) return *owner;
+        return fail("the kernel does not list the Unix sockets; it needs the module unix_diag");
+      if (const auto owner = owner_if_named(message->second, name)) owners.insert(*owner);
     }
   }
 }
 
 }  // namespace
 
-Fd mark_server(uint64_t cluster) { return with_name(name_of(cluster), bind); }
+Fd mark_server(uint64_t cluster) {
+  Fd mark = bound_to(name_of(cluster));
+  if (!mark) mark = bound_to(fmt::format("{}/{:016x}", name_of(cluster), random_u64()));
+  return mark;
+}
 
 Result<bool> server_runs_here(uint64_t cluster, const Path& servers_folder) {
-  const std::string name = name_of(cluster);
-  if (!with_name(name, connect)) return false;
-  const uid_t owner = TRY(owner_of(name));
+  const auto owners = TRY(owners_of(name_of(cluster)));
   struct stat folder{};
-  return owner == 0 || owner == geteuid() ||
-         (stat(servers_folder.c_str(), &folder) == 0 && owner == folder.st_uid);
+  return owners.contains(0) || owners.contains(geteuid()) ||
+         (stat(servers_folder.c_str(), &folder) == 0 && owners.contains(folder.st_uid));
 }
 
 }  // namespace sc

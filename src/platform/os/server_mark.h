@@ -9,7 +9,7 @@
 
 namespace sc {
 
-// The mark lasts as long as the descriptor. Of several servers, the first one holds it.
+// The mark lasts as long as the descriptor. If its name is taken, it gets a random ending.
 Fd mark_server(uint64_t cluster);
 // Any user can take the name, so it counts only from root, this process's user, or the owner of
 // `servers_folder`.
