@@ -10,7 +10,7 @@ scope must prove an event later than all earlier events of an origin. Proving ea
 frontier of events, whose size made-up input could drive up without limit. The rule proves all that the old one did,
 unless another scope contradicts it.
 
-**Cost.** Up to three comparisons in place of one. The twin in `Scopes.AgreesWithComparingEveryPair` had the old rule,
+**Cost.** Up to three comparisons in place of one. The twin in `Scopes.AgreesWithLookingAtEveryEarlierEvent` had the old rule,
 and now has this one.
 
 **Test.** `tests/cases/ledgers/wide_site_hides_contradiction.py`, and

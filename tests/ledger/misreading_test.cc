@@ -10,7 +10,7 @@ using Misreading = LedgerFiles;
 using testing::HasSubstr;
 
 TEST_F(Misreading, AMarkBesideATitleHidesNoColumn) {
-  for (const char* title : {"# seq", "#seq", "seq\u00A0", "\u200B# \u00A0seq "})
+  for (const char* title : {"# seq", "#seq", R"(# "seq")", "seq\u00A0", "\u200B# \u00A0seq "})
     EXPECT_EQ(outcome_of(fmt::format("{},earliest_ns,latest_ns\n2,1,2\n1,3,4\n", title)), "0/0/1");
   EXPECT_EQ(outcome_of("# earliest_ns,latest_ns\n1,2\n3,4\n"), "1/0/0");
 }
@@ -46,9 +46,9 @@ TEST_F(Misreading, AWideSpanInTheSiteHidesNothingThatTheClustersShows) {
 }
 
 TEST_F(Misreading, AListOfReferencesIsNeverTakenForOneMissingId) {
-  constexpr std::string_view kRows = "id|after|earliest_ns|latest_ns\na|NULL|1|2\nb|a|5|6\n";
+  constexpr std::string_view kRows = "id|after|earliest_ns|latest_ns\na| NULL |1|2\nb|a|5|6\n";
   EXPECT_EQ(outcome_of(kRows), "1/0/0");
-  for (const char* list : {R"(["a", "b"])", "{a,b}", "{b}", "a,b"})
+  for (const char* list : {R"(["a", "b"])", "{a,b}", "{b}", "a,b", "a b"})
     EXPECT_THAT(outcome_of(fmt::format("{}c|{}|3|4\n", kRows, list)), HasSubstr(":4: after holds"));
   EXPECT_EQ(outcome_of(fmt::format("{}{{c}}|b|7|8\nd|{{c}}|9|10\n", kRows)), "3/0/0");
 }

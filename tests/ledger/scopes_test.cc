@@ -235,7 +235,7 @@ int compare(std::span<const Drawn> earlier, const Drawn& a, const Drawn& b) {
   return verdict;
 }
 
-TEST_F(Scopes, AgreesWithComparingEveryPair) {
+TEST_F(Scopes, AgreesWithLookingAtEveryEarlierEvent) {
   for (uint64_t seed = 0; seed < 60; ++seed) {
     SCOPED_TRACE(seed);
     Random random(seed);

@@ -48,7 +48,8 @@ bool is_stamp(std::string_view cell) {
 }
 
 bool is_missing(std::string_view cell) {
-  return is_blank(cell) || cell == kNullOfCopy || cell == "NULL";
+  cell = trimmed(cell);
+  return cell.empty() || cell == kNullOfCopy || cell == "NULL";
 }
 
 // Whether this line has stamps where a row has them, if quotes are taken for text. It may have
@@ -259,9 +260,7 @@ Result<> CsvRecord::check_is_whole(const CsvHeader& header, const EventBuilder& 
   const Field field = header.fields[cells_.size() - 1];
   const std::string_view cell = trimmed(cells_.back());
   constexpr size_t kMostDigits = 19;
-  // A latest edge that has lost digits lies below its earliest, which is refused.
-  const bool whole = field == kLatest || field == kRegionLatest || field == kSiteLatest ||
-                     text_.ends_with('"') || time_of_id(cell) ||
+  const bool whole = text_.ends_with('"') || (field != kAfter && time_of_id(cell)) ||
                      (holds_integer(field) && cell.size() == kMostDigits && is_stamp(cell));
   if (whole || !builder.decides(field)) return {};
   return fail(

@@ -19,7 +19,8 @@ constexpr char folded(char c) {
   return c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c;
 }
 
-// Without the # that makes a header a comment, or the unseen spaces that pasting leaves.
+// Without the # that makes a header a comment, the quotes that it hides from the CSV reader, or the
+// unseen spaces that pasting leaves.
 std::string_view without_marks(std::string_view title) {
   constexpr std::array<std::string_view, 9> kUnseen{
       "\u00A0", "\u2007", "\u2009", "\u200B", "\u200E", "\u202F", "\u2060", "\u3000", "\uFEFF"};
@@ -27,6 +28,8 @@ std::string_view without_marks(std::string_view title) {
     size = title.size();
     title = trimmed(title);
     if (title.starts_with('#')) title.remove_prefix(1);
+    if (title.size() > 1 && title.starts_with('"') && title.ends_with('"'))
+      title = title.substr(1, title.size() - 2);
     for (const std::string_view mark : kUnseen) {
       if (title.starts_with(mark)) title.remove_prefix(mark.size());
       if (title.ends_with(mark)) title.remove_suffix(mark.size());

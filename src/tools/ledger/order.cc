@@ -85,7 +85,7 @@ enum Mark : uint8_t { kEvent, kReference, kReferenceLikeAList };
 constexpr uint64_t kMarks = 4;
 
 Mark mark_of_reference(std::string_view id) {
-  return id.find_first_of(",;[{") == std::string_view::npos ? kReference : kReferenceLikeAList;
+  return id.find_first_of(",;| [{") == std::string_view::npos ? kReference : kReferenceLikeAList;
 }
 
 // Each event comes out of the sorter just ahead of the references to it. Sets `any_found` if a
