@@ -26,6 +26,8 @@ A key that declares "these servers are never frozen together" would avoid it, by
 
 ## What works
 
-See [the manual](../docs/clocks.md#stepping-every-machine).
+[The manual's steps](../docs/clocks.md#stepping-every-machine) were run under load, with steps of 2 s, twice over. They kept the era and the order of
+reads in a site of three, and in two sites of two and of three. A lone site of two lost its time at the first step, unless
+three hosts ran on other machines. `makestep_by_the_manual` plays them.
 
 Test, expected to fail: `makestep_one_machine_at_a_time`.

@@ -391,5 +391,22 @@ TEST(Sites, HostsFindTheSiteThatTheyUseAgainAfterItHasLostItsTimeAndItsServers) 
   for (size_t n = 3; n < 6; ++n) EXPECT_TRUE(has_vote(world.servers[n])) << n;
 }
 
+TEST(Sites, HostsThatAreMovedToAnotherRegionFindItsSiteAtOnce) {
+  World world;
+  for (const char* site : {"a", "b", "c", "d", "e", "f"}) world.add_servers(site, 2);
+  world.wan[{"edge", "a"}] = 1ms;
+  world.change_settings(
+      [](Settings& settings) { settings.regions = {{"r1", {"a", "edge"}}, {"r2", {"b"}}}; });
+  world.add_hosts("edge", 30);
+  world.run(20s);
+  world.change_settings(
+      [](Settings& settings) { settings.regions = {{"r1", {"a"}}, {"r2", {"b", "edge"}}}; });
+  world.run(3s);
+  for (const FakeHost& host : world.hosts) {
+    EXPECT_EQ(host.agent.published().times[Scope::region].id, id_of("r2"));
+    EXPECT_TRUE(world.span(host, Scope::region));
+  }
+}
+
 }  // namespace
 }  // namespace sc::test

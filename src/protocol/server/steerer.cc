@@ -106,7 +106,11 @@ void Steerer::conclude(const Round& round, Quorum& quorum, LocalTime now, Action
   auto proposal = framer_.build(frame_, anchors_.worth_pinning(round.replies, now),
                                 anchors_.servers(), quorum, now, out);
   if (!proposal) return;
-  if (proposal->frame.horizon != frame_.horizon) anchors_.on_frame(proposal->frame, round.replies);
+  if (proposal->frame.horizon != frame_.horizon) {
+    anchors_.on_frame(proposal->frame, round.replies);
+  } else {
+    next_probe_ = now;  // it only repeats the last, so this period's frame is still to come
+  }
   frame_ = std::move(proposal->frame);
   announced_ = false;
   quorum.propose(payload_of(frame_), proposal->durability, now, actions);
