@@ -93,6 +93,8 @@ class Finder {
 
   enum class Found : uint8_t { nothing, directory, servers };
 
+  bool out_of_region() const;
+  bool rematch_due() const;
   bool has_moved(const HostReply& reply, const Directory& directory) const;
   Found take_directory(const HostReply& reply, const Directory& directory, LocalTime received,
                        Heard& heard);
