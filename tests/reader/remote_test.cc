@@ -159,7 +159,17 @@ TEST_F(Remote, ItFollowsItsKeyFile) {
   EXPECT_THAT([&] { remote.now(kPatience); }, throws("another cluster"));
   std::filesystem::remove(folder / "host.keys");
   EXPECT_THAT([&] { remote.now(30ms); }, throws("key can't be used"));
+  EXPECT_THAT([&] { remote.now(0ns); }, throws("key can't be used"));
   EXPECT_THAT([&] { const spanclk::RemoteClock other(config); }, throws("host.keys"));
+  use_keys(first_keys);
+  expect_truth(remote);
+  // With no file the last key serves, for exactly as long as the servers take it.
+  std::filesystem::remove(folder / "host.keys");
+  expect_truth(remote);
+  next.cluster = first_keys.cluster;
+  use_keys(next);
+  std::filesystem::remove(folder / "host.keys");
+  EXPECT_THAT([&] { remote.now(1s); }, throws("key can't be used"));
 }
 
 TEST_F(Remote, ItsKeysOutlastAFileThatIsBeingCopied) {

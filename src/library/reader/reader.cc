@@ -58,6 +58,9 @@ int Reader::attach() try {
   if (scope() != Scope::cluster && !page->has_scopes()) return SPANCLOCK_ERR_VERSION;
   const auto notes = page->notes();
   if (!notes) return error_of(notes.error());
+  // This touches the rest of the file, for which a full folder may have no room.
+  std::ignore = page->scopes();
+  if (page->detached()) return SPANCLOCK_ERR_BAD_PAGE;
   auto source = ClockSource::open(notes->clock);
   if (!source) return SPANCLOCK_ERR_NO_CLOCK;
 
