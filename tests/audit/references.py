@@ -12,7 +12,11 @@ from record import SECOND, real_time
 
 # From chrony's candm.h: the reply to `tracking`, with only the fields that say anything here.
 TRACKING = struct.Struct("!BB2xHHH6x4s8xI20xHH4xI4xI20x4xII")
+# The same of `sourcedata`, for the selected source.
+SOURCE_DATA = struct.Struct("!BB2xHHH6x4s8x44xI")
+ASKS_SOURCE_DATA = 15
 UNSYNCHRONIZED = 3
+ADMITTED = 200_000  # in ns
 
 
 def chrony_float(seconds: float) -> int:
@@ -47,13 +51,23 @@ class References:
             for key, _ in self.sockets.select(0.1):
                 server, listener = key.data
                 request, asker = listener.recvfrom(TRACKING.size)
-                if self.failures.get(server) != "silent":
+                if self.failures.get(server) == "silent":
+                    continue
+                if request[5] == ASKS_SOURCE_DATA:
+                    listener.sendto(self.source_data(request[8:12]), asker)
+                else:
                     listener.sendto(self.tracking(server, request[8:12]), asker)
+
+    def source_data(self, sequence: bytes) -> bytes:
+        """A new measurement, which bears out what `tracking` says."""
+        error = ADMITTED + random.randrange(1000)
+        return SOURCE_DATA.pack(6, 2, ASKS_SOURCE_DATA, 3, 0, sequence,
+                                chrony_float(error / SECOND))
 
     def tracking(self, server: str, sequence: bytes) -> bytes:
         """UTC lies at one edge of its bound."""
         before, wall, after = real_time(), time.time_ns(), real_time()
-        admitted = random.choice((-1, 1)) * 200_000
+        admitted = random.choice((-1, 1)) * ADMITTED
         utc = self.utc_base + before + admitted + self.errors.get(server, 0)
         correction, bound = utc - wall, abs(admitted) + after - before
         rounding = abs(correction) >> 22

@@ -1,6 +1,7 @@
 """Gives a cluster from `spanclock cluster up` a reference for UTC."""
 
 import contextlib
+import itertools
 import json
 import os
 import select
@@ -14,16 +15,21 @@ from pathlib import Path
 from typing import Iterator
 
 AHEAD_S = 8  # of the machine's wall clock
+SOURCE_DATA = 15
 
 
 def answer_as_chronyd(port: socket.socket) -> None:
     """Numbers of seconds have an exponent of 7 bits, above a coefficient of 25."""
     ahead, dispersion = 25 << 25 | AHEAD_S, 1 << 12
-    while True:
+    for measured in itertools.count():
         request, server = port.recvfrom(104)
         reply = bytearray(b"\6\2\0\0\0\x21\0\5".ljust(104, b"\0"))
         reply[16:20] = request[8:12]
-        for at, value in (60, int(time.time())), (68, ahead), (96, dispersion):
+        fields = {60: int(time.time()), 68: ahead, 96: dispersion}
+        if request[5] == SOURCE_DATA:  # the selected source, which it has just measured again
+            reply[5], reply[7] = SOURCE_DATA, 3
+            fields = {72: dispersion - measured % 16}
+        for at, value in fields.items():
             struct.pack_into(">I", reply, at, value)
         port.sendto(reply, server)
 
