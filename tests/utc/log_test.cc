@@ -222,7 +222,9 @@ TEST_F(UtcLog, ADamagedLineThatKeptItsLineBreakWasNotTorn) {
   write(kNoon, 40s);
   const std::string whole = must(read_file(file()));
   for (const size_t end : {whole.find("\n\n"), whole.size() - 1}) {
-    folder.write("s1/2027-01-06.s1.utc", std::string(whole).replace(end - 1, 1, "#"));
+    std::string damaged = whole;
+    damaged[end - 1] = '#';
+    folder.write("s1/2027-01-06.s1.utc", damaged);
     EXPECT_FALSE(report().at("limit_held"));
     const Ran converted = utc({"convert", ns(kNoon + 5s)});
     EXPECT_EQ(converted.code, 1);
