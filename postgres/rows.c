@@ -80,7 +80,7 @@ void require_stamps(int code) {
 static bool has_row_that(Oid table, bool (*counts)(int64)) {
   const List* parts = find_all_inheritors(table, NoLock, NULL);
   for (int i = 0; i < list_length(parts); ++i)
-    if (find_row(list_nth_oid(parts, i), AccessExclusiveLock, SnapshotSelf, counts)) return true;
+    if (find_row(list_nth_oid(parts, i), ShareLock, SnapshotSelf, counts)) return true;
   return false;
 }
 
@@ -126,8 +126,9 @@ static void drop_dead_versions(Oid id) {
 }
 
 void admit_rows(Oid table) {
-  if (may_restore()) return;
-  if (has_row_that(table, has_discarded_snapshots() ? lacks_stamp : is_foreign))
+  const bool has_old_rows = has_row_that(table, is_foreign);
+  if (has_old_rows && may_restore()) return;
+  if (has_old_rows && (!has_discarded_snapshots() || has_row_that(table, lacks_stamp)))
     ereport(ERROR, errcode(ERRCODE_INTEGRITY_CONSTRAINT_VIOLATION),
             errmsg("the rows of \"%s\" would change past snapshots, because this transaction "
                    "doesn't stamp them",
@@ -139,8 +140,8 @@ void admit_rows(Oid table) {
   const List* parts = find_all_inheritors(table, NoLock, NULL);
   for (int i = 0; i < list_length(parts); ++i) {
     const Oid part = list_nth_oid(parts, i);
-    if (!find_row(part, AccessExclusiveLock, SnapshotSelf, is_foreign) &&
-        find_row(part, AccessExclusiveLock, SnapshotAny, is_foreign))
+    if (!find_row(part, ShareLock, SnapshotSelf, is_foreign) &&
+        find_row(part, ShareLock, SnapshotAny, is_foreign))
       drop_dead_versions(part);
   }
   if (txn_number_if_any() != 0) note_ledger_write();

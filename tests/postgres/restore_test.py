@@ -45,6 +45,12 @@ class Restore(LedgerCase):
         copy.execute("CALL spanclock.use_scope('site'); CALL spanclock.make_ledger('entries')")
         self.assertEqual(snapshot(copy, latest(copy)), [1])
 
+    def test_the_first_use_may_follow_ddl_that_brings_no_old_rows(self) -> None:
+        copy = self.restore(self.dump())
+        copy.execute("""CREATE TABLE fresh (amount int); CALL spanclock.make_ledger('fresh');
+                        INSERT INTO fresh VALUES (2)""")
+        self.assertEqual(snapshot(copy, latest(copy), "fresh"), [2])
+
     def test_no_stamp_is_added_after_the_first_use(self) -> None:
         def copy_stamp() -> None:
             with self.db.cursor().copy("COPY spanclock.commits FROM STDIN") as rows:
