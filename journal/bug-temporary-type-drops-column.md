@@ -6,7 +6,8 @@ disconnected. PostgreSQL dropped the column with the domain.
 **Cause.** A session's end fires no event trigger, so the hook on drops was not armed.
 
 **Fix.** No ledger may depend on anything temporary, however indirectly: `catalogs.c` follows the dependencies. Two
-transactions that can't see each other could still bring that about, so the hook also stays armed for the whole session.
+transactions that can't see each other could still bring that about, so each is
+[judged again as it commits](bug-open-rename-changes-snapshot.md).
 
 **What failed.** Checking the columns' own types misses [other ways](bug-temporary-objects-take-ledger.md).
 

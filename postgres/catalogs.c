@@ -4,10 +4,12 @@
 #include <access/table.h>
 #include <catalog/dependency.h>
 #include <catalog/namespace.h>
+#include <catalog/objectaddress.h>
 #include <catalog/pg_depend.h>
 #include <catalog/pg_namespace.h>
 #include <miscadmin.h>
 #include <utils/fmgroids.h>
+#include <utils/syscache.h>
 
 List* catalog_rows(Oid catalog, Oid index, Snapshot snapshot, AttrNumber first, Oid value,
                    AttrNumber second, Oid other) {
@@ -31,6 +33,7 @@ static bool reaches_temporary(Oid catalog, Oid id, List** seen) { /* NOLINT(misc
   if (list_member(*seen, list_make2_oid(catalog, id))) return false;
   *seen = lappend(*seen, list_make2_oid(catalog, id));
   check_stack_depth();
+  CHECK_FOR_INTERRUPTS();
   const List* needs = catalog_rows(DependRelationId, DependDependerIndexId, NULL,
                                    Anum_pg_depend_classid, catalog, Anum_pg_depend_objid, id);
   for (int i = 0; i < list_length(needs); ++i) {
@@ -45,6 +48,11 @@ static bool reaches_temporary(Oid catalog, Oid id, List** seen) { /* NOLINT(misc
       return true;
   }
   return false;
+}
+
+bool is_permanent(Oid catalog, Oid id) {
+  return SearchSysCacheExists1(get_object_catcache_oid(catalog), id) &&
+         !isAnyTempNamespace(get_object_namespace(&(ObjectAddress){catalog, id, 0}));
 }
 
 bool leans_on_temporary(Oid catalog, Oid id) {

@@ -16,5 +16,8 @@ List* catalog_rows(Oid catalog, Oid index, Snapshot snapshot, AttrNumber first, 
 
 #define ROW_AT(form, rows, i) ((form)GETSTRUCT((HeapTuple)list_nth(rows, i)))
 
+/* Whether the object exists, and outside the temporary schemas. */
+bool is_permanent(Oid catalog, Oid id);
+
 /* Whether the object, or a column of it, would be dropped with some session's temporary schema. */
 bool leans_on_temporary(Oid catalog, Oid id);

@@ -65,7 +65,8 @@ List* ledger_tables(void) {
   const List* triggers = catalog_rows(TriggerRelationId, InvalidOid, NULL, 0, 0, 0, 0);
   List* tables = NIL;
   for (int i = 0; i < list_length(triggers); ++i)
-    if (guards_rows(ROW_AT(Form_pg_trigger, triggers, i)))
+    if (guards_rows(ROW_AT(Form_pg_trigger, triggers, i)) &&
+        is_permanent(RelationRelationId, ROW_AT(Form_pg_trigger, triggers, i)->tgrelid))
       tables = lappend_oid(tables, ROW_AT(Form_pg_trigger, triggers, i)->tgrelid);
   list_sort(tables, list_oid_cmp);
   list_deduplicate_oid(tables);

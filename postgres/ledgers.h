@@ -17,7 +17,8 @@ bool is_in_ledger(Oid table);
 /* Whether it would be one without this trigger. */
 bool is_in_ledger_without(Oid table, Oid trigger);
 
-/* The ids of all ledgers and their partitions. */
+/* The ids of all ledgers and their partitions. Under version 1 any role can give a temporary table
+ * the triggers, and those are left out. */
 List* ledger_tables(void);
 
 /* Whether the trigger calls any of the extension's functions. */

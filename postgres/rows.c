@@ -50,6 +50,10 @@ bool has_rows(Oid id) { return find_row(id, AccessExclusiveLock, SnapshotSelf, N
 
 static bool is_foreign(int64 txn) { return txn != txn_number_if_any(); }
 
+bool has_committed_rows(Oid id) {
+  return find_row(id, AccessExclusiveLock, SnapshotSelf, is_foreign);
+}
+
 static bool lacks_stamp(int64 txn) {
   if (!is_foreign(txn)) return false;
   Relation commits = table_open(lock_table(kCommits, AccessShareLock), NoLock);
@@ -112,7 +116,6 @@ static void copy_live_rows(Relation from, Relation to) {
 /* Rewrites the table as ALTER TABLE would, so that older transactions see no rows in it. */
 static void drop_dead_versions(Oid id) {
   Relation table = table_open(id, AccessExclusiveLock);
-  CheckTableNotInUse(table, "ATTACH");
   TransferPredicateLocksToHeapRelation(table);
   const Oid fresh = make_new_heap(id, table->rd_rel->reltablespace, table->rd_rel->relam,
                                   RELPERSISTENCE_PERMANENT, AccessExclusiveLock);
@@ -125,7 +128,16 @@ static void drop_dead_versions(Oid id) {
   CommandCounterIncrement();
 }
 
+/* A statement that is running keeps the triggers with which it began. */
+static void require_idle(Oid id) {
+  Relation table = table_open(id, ShareLock);
+  CheckTableNotInUse(table, "make a ledger of");
+  table_close(table, NoLock);
+}
+
 void admit_rows(Oid table) {
+  const List* parts = find_all_inheritors(table, NoLock, NULL);
+  for (int i = 0; i < list_length(parts); ++i) require_idle(list_nth_oid(parts, i));
   const bool has_old_rows = has_row_that(table, is_foreign);
   if (has_old_rows && may_restore()) return;
   if (has_old_rows && (!has_discarded_snapshots() || has_row_that(table, lacks_stamp)))
@@ -137,7 +149,6 @@ void admit_rows(Oid table) {
                     "spanclock.txn(). For a restored ledger, drop its column txn and CALL "
                     "spanclock.make_ledger, or restore the whole dump into a new database."));
   /* A transaction that is open now will see the new partition, but with its rows as they were. */
-  const List* parts = find_all_inheritors(table, NoLock, NULL);
   for (int i = 0; i < list_length(parts); ++i) {
     const Oid part = list_nth_oid(parts, i);
     if (!find_row(part, ShareLock, SnapshotSelf, is_foreign) &&

@@ -8,6 +8,9 @@
 /* Whether the table itself has any. It stays locked. */
 bool has_rows(Oid id);
 
+/* The same, but for those that this transaction has added. */
+bool has_committed_rows(Oid id);
+
 /* Fails with this SQLSTATE unless each row of each ledger has its stamp. It reads them all. */
 void require_stamps(int code);
 
