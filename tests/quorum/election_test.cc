@@ -383,5 +383,21 @@ TEST(Majority, IsBackAtWorkSoonAfterALongPause) {
   EXPECT_EQ(world.wait_of(1), "");
 }
 
+TEST(OneWayCut, AFollowerThatNobodyHearsSaysSo) {
+  Story world({.members = 11});
+  const Index mute = world.followers().back();
+  world.passes = [&](const Packet& packet) { return packet.from != mute; };
+  world.run(5s);
+  EXPECT_THAT(world.wait_of(mute), testing::HasSubstr("the steerer doesn't hear it"));
+  for (const Index other : world.followers()) {
+    ServerStatus status;
+    world.quorum(other).describe(status);
+    EXPECT_EQ(status.standing == Standing::following, other != mute);
+  }
+  world.heal();
+  world.run(1s);
+  EXPECT_EQ(world.wait_of(mute), "");
+}
+
 }  // namespace
 }  // namespace sc::test

@@ -3,6 +3,17 @@
 #include "protocol/quorum/election.h"
 
 namespace sc::quorum {
+namespace {
+
+bool is_unheard(const Heartbeat& heartbeat, const Context& context) {
+  if (heartbeat.head.membership != context.store.head().membership || !context.store.on_roster())
+    return false;
+  const Membership& membership = context.membership();
+  const auto seat = static_cast<size_t>(membership.find(context.self) - membership.seats().data());
+  return seat / 8 < heartbeat.unheard.size() && (heartbeat.unheard[seat / 8] >> seat % 8 & 1) != 0;
+}
+
+}  // namespace
 
 Election::Election(Context& context) : context_(&context), inquiries_(context), catch_up_(context) {
   // A server that has just started can't tell yet whether there is a steerer. Nor does its note
@@ -59,6 +70,7 @@ void Election::follow(const Heartbeat& heartbeat, const Sender& sender) {
   last_leader_.successors = heartbeat.successors;
   last_leader_.transferee = heartbeat.transferee;
   last_leader_.outage = heartbeat.outage.cause;
+  last_leader_.deaf = is_unheard(heartbeat, *context_);
   if (now < last_leader_.majority_due) support(heartbeat);
   if (heartbeat.resigning) {
     note_resignation(epoch, heartbeat.transferee != 0 && heartbeat.transferee != context_->self);

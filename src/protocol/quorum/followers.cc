@@ -297,6 +297,20 @@ ClusterTime Followers::furthest_wall() const {
   return ClusterTime{usual == 0ns ? furthest : std::min(furthest, usual + kFurthestLead)};
 }
 
+Bytes Followers::unheard_seats() const {
+  const Membership& membership = context_->membership();
+  Bytes bits;
+  for (size_t seat = 0; seat < membership.seats().size(); ++seat) {
+    const ServerId server = membership.id(seat);
+    if (server == context_->self ||
+        context_->now - find(server).heard <= context_->timing().resign_after())
+      continue;
+    bits.resize(seat / 8 + 1);
+    bits.back() |= 1U << seat % 8;
+  }
+  return bits;
+}
+
 uint64_t Followers::reached(uint64_t Follower::* field) const {
   const Membership& membership = context_->membership();
   return membership.reached([&](size_t seat) {

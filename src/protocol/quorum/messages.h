@@ -28,11 +28,12 @@ struct Heartbeat {
   Duration frameless{};  // as `Followers` has counted it
   Outage outage;         // why no frames come. Only the steerer hears enough to tell
   Digest spread =
-      0;  // if not 0, the payload is left out, and comes in `SpreadFragment`s. From level 2
+      0;          // if not 0, the payload is left out, and comes in `SpreadFragment`s. From level 2
+  Bytes unheard;  // a bit for each seat that has long not answered, up to the last such
 
   void fields(auto& visit) {
     visit(beat, confirmed, resigning, transferee, successors, head, frameless,
-          retired<std::optional<HostTime>>(), later(outage, spread));
+          retired<std::optional<HostTime>>(), later(outage, spread, unheard));
   }
   bool valid() const {
     return successors.size() <= kMostSuccessors && frameless < kLargestDuration / 2;

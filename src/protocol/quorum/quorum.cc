@@ -160,6 +160,9 @@ void Quorum::describe(ServerStatus& status) const {
   status.roster_version = shown != nullptr ? shown->version : 0;
   status.history = encode(head().history);
   status.standing = steers() && !leader()->established() ? Standing::candidate : standing();
+  // It adds nothing to a majority, so nobody may count it as following.
+  if (status.standing == Standing::following && election_.unheard())
+    status.standing = Standing::catching_up;
 }
 
 std::optional<Wait> Quorum::wait(LocalTime now) const {

@@ -236,6 +236,7 @@ void Store::flush(LocalTime now, Actions& out) {
     // From here on the disk may hold either membership.
     if (saved_.membership != head().membership) saved_.membership = 0;
     serial_ = advanced(serial_);
+    save_began_ = now;
     wall_estimate_due_ = false;
     out.save = {serial_, written(DiskRecord{cluster_, state_, configuration()})};
   }

@@ -59,6 +59,11 @@ class Store {
   // When saves began to fail, if the last one did.
   std::optional<LocalTime> failing_since() const { return failing_since_; }
 
+  // When the save that is under way began.
+  std::optional<LocalTime> saving_since() const {
+    return under_way_ ? std::optional(save_began_) : std::nullopt;
+  }
+
   // Has the ceiling on disk raised past this epoch, if it is near, without promising anything.
   void reserve(Epoch epoch);
   // Whether a promise of this epoch amounts to a vote yet.
@@ -113,6 +118,7 @@ class Store {
   bool note_due_ = true;
   OnDisk saved_;
   std::optional<OnDisk> under_way_;
+  LocalTime save_began_;
   uint64_t serial_ = 0;
   std::optional<LocalTime> failing_since_;
   LocalTime retry_at_;

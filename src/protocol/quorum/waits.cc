@@ -4,6 +4,8 @@ namespace sc::quorum {
 namespace {
 
 constexpr size_t kMostNamesShown = 3;
+// A sound disk may take a second or two when it is busy.
+constexpr Duration kLongestSave = 5s;
 
 std::string name_of(ServerId server, const Membership& membership) {
   const Seat* seat = membership.find(server);
@@ -87,6 +89,10 @@ std::optional<Wait> reason_to_wait(const Context& context, const Election& elect
     return Wait{"this server can't write to its disk, so it acknowledges nothing as saved",
                 "free space in its data directory, or replace the disk", context.now - *since};
   }
+  if (const auto since = store.saving_since(); since && context.now - *since > kLongestSave) {
+    return Wait{"a write to this server's disk doesn't end, so it acknowledges nothing as saved",
+                "check or replace the disk", context.now - *since};
+  }
   if (store.damaged()) {
     return Wait{"the state on this server's disk is damaged, and has yet to be replaced",
                 "it is, once the server has caught up; then look for the cause"};
@@ -99,6 +105,10 @@ std::optional<Wait> reason_to_wait(const Context& context, const Election& elect
     if (!since || context.now - *since < context.timing().longest_round_trip()) return std::nullopt;
     return Wait{"too few servers have saved the latest change",
                 "look for slow, full or failing disks", context.now - *since};
+  }
+  if (election.unheard()) {
+    return Wait{"this server hears the steerer, but the steerer doesn't hear it",
+                "check the network and the firewall for what this server sends"};
   }
   if (election.steerer() != 0) {
     if (store.seated()) return std::nullopt;
