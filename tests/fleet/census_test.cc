@@ -38,6 +38,10 @@ class Servers : public testing::Test {
     const std::scoped_lock lock(mutex_);
     tables_[server].add(host, kNow - ago);
   }
+  void listen_from(size_t server, Duration time) {
+    const std::scoped_lock lock(mutex_);
+    tables_[server].begin(time, server);
+  }
   size_t size(size_t server) {
     const std::scoped_lock lock(mutex_);
     return tables_[server].size();
@@ -108,6 +112,26 @@ TEST_F(Servers, AHostThatFallsSilentDuringACensusStaysListed) {
   ASSERT_TRUE(take_census(target));
   step = 1min;
   EXPECT_EQ(listed(), expected);
+}
+
+TEST_F(Servers, ADeadHostStaysOnEachListThoughItFallsSilentOnOneFirst) {
+  hear(0, sighting("dead", keys), kSilentAfter + 1s);
+  hear(1, sighting("dead", keys), kSilentAfter - 3s);
+  ASSERT_TRUE(take_census(target));
+  EXPECT_EQ(size(0), 1);
+}
+
+TEST_F(Servers, TwoNewListsOfOneSiteMayHideAHost) {
+  listen_from(0, kNow + 1s);
+  EXPECT_TRUE(must(take_census(target)).complete());
+  target.unmasked = {id_of("s0")};
+  EXPECT_THAT(must(take_census(target)).starting, ElementsAre("s0"));
+  target.unmasked.clear();
+  listen_from(2, kNow - 1s);
+  EXPECT_TRUE(must(take_census(target)).complete());
+  target.host_poll = 1s;
+  EXPECT_THAT(must(take_census(target)).starting, ElementsAre("s0", "s2"));
+  EXPECT_FALSE(must(take_census(target)).complete());
 }
 
 TEST_F(Servers, ADuplicateStaysListedAfterItHasLeftTheServerThatSawIt) {

@@ -25,6 +25,9 @@ class Table : public testing::Test {
     return std::get<Answer>(
         decode<FleetReply>(opened.value_or(Opened{}).body).value_or(FleetReply{}).answer);
   }
+  void forget(const std::vector<uint64_t>& hosts, Duration now) {
+    ask<Verdicts>(AskVerdicts{hosts, true, ask<Verdicts>(AskVerdicts{}, now).ticket}, now);
+  }
   std::vector<std::string_view> troubles(const Sighting& host, Duration age = 0s) {
     table.add(host, 0s);
     return ask<HostPage>(AskHosts{.all = true}, age).hosts.at(0).verdict.troubles.names();
@@ -49,6 +52,50 @@ TEST_F(Table, NamesEachTrouble) {
   EXPECT_THAT(with([](Sighting& host) { host.card.version = "1.9.7"; }),
               ElementsAre("old_version"));
   EXPECT_THAT(with([](Sighting& host) { host.card.version = "1.11.0"; }), IsEmpty());
+}
+
+TEST_F(Table, AHostIsTakenToWidenFromItsLastCard) {
+  Sighting host = sighting("h", keys, 4ms);
+  host.drift_ppm = 350;
+  EXPECT_THAT(troubles(host, kCardPeriod + 1s), IsEmpty()) << "an older agent's next isn't due";
+  host.card.serial = 1;
+  EXPECT_THAT(troubles(host, card_period(4ms, 350) + 1s), IsEmpty());
+  EXPECT_THAT(troubles(host, 3s), ElementsAre("wide"));
+  host.card.poll_ms = 10'000;
+  EXPECT_THAT(troubles(host, 10s), IsEmpty());
+}
+
+TEST_F(Table, ARepeatedOrOvertakenCardChangesNothing) {
+  for (const bool undated : {false, true}) {
+    table = {1, "1.10.0", keys};
+    Sighting host = sighting("h", keys);
+    host.undated = undated;
+    host.card.run = 1;
+    host.card.serial = 2;
+    table.add(host, 0s);
+    table.add(host, 1s);
+    host.card.serial = 1;
+    host.card.syncing = false;
+    table.add(host, 1s);
+    const HostVerdict verdict = ask<HostPage>(AskHosts{.all = true}, 1s).hosts.at(0).verdict;
+    EXPECT_EQ(verdict.age, 1s);
+    EXPECT_FALSE(verdict.troubles.any());
+  }
+}
+
+TEST_F(Table, ForgetsOnlyOnARecentTicketOfItsOwn) {
+  table.add(sighting("gone", keys), 0s);
+  const uint64_t ticket = ask<Verdicts>(AskVerdicts{}, 1min).ticket;
+  const auto forgets = [&](uint64_t shown, Duration now) {
+    ask<Verdicts>(AskVerdicts{{id_of("gone")}, true, shown}, now);
+    return table.size() == 0;
+  };
+  EXPECT_FALSE(forgets(0, 1min));
+  EXPECT_FALSE(forgets(ticket, 1min + kSilentAfter));
+  table.begin(0s, uint64_t{1} << 60);
+  EXPECT_FALSE(forgets(ticket, 1min));
+  table.begin(0s, 0);
+  EXPECT_TRUE(forgets(ticket, 1min + 1s));
 }
 
 TEST_F(Table, AHostThatPollsSeldomIsGivenLonger) {
@@ -91,6 +138,8 @@ TEST_F(Table, TellsHostsWithOneIdFromAnAgentThatRestarts) {
   EXPECT_TRUE(duplicate_after("12" + std::string(60, ' ') + "2 3     2"));
   EXPECT_FALSE(duplicate_after("1  2  3  4  5       5"));
   EXPECT_FALSE(duplicate_after("121       2       2")) << "a late card";
+  EXPECT_FALSE(duplicate_after("21      2       2"))
+      << "a card that was overtaken by the next run's";
   EXPECT_FALSE(duplicate_after("0   1       0       2")) << "an upgrade and a rollback";
   EXPECT_FALSE(duplicate_after("12" + std::string(60, ' ') + "1       1")) << "a run drawn again";
 }
@@ -131,7 +180,7 @@ TEST_F(Table, AFullTableSaysSoAndKeepsItsHosts) {
 TEST_F(Table, ForgetsOnlySilentHosts) {
   table.add(sighting("gone", keys), 0s);
   table.add(sighting("here", keys), 1min);
-  ask<Verdicts>(AskVerdicts{{id_of("gone"), id_of("here"), 5}, true}, 1min);
+  forget({id_of("gone"), id_of("here"), 5}, 1min);
   const auto left = ask<HostPage>(AskHosts{.all = true}, 1min).hosts;
   ASSERT_EQ(left.size(), 1);
   EXPECT_EQ(left[0].last.card.name, "here");
@@ -140,7 +189,7 @@ TEST_F(Table, ForgetsOnlySilentHosts) {
 TEST_F(Table, AForgottenHostThatReturnsIsListedOnce) {
   for (const char* name : {"a", "b", "c"}) table.add(sighting(name, keys), 0s);
   ask<HostPage>(AskHosts{.all = true});
-  ask<Verdicts>(AskVerdicts{{id_of("b")}, true}, 1min);
+  forget({id_of("b")}, 1min);
   for (const char* name : {"b", "d"}) table.add(sighting(name, keys), 1min);
   std::vector<uint64_t> ids;
   for (const HostRecord& host : ask<HostPage>(AskHosts{.all = true}, 1min).hosts)

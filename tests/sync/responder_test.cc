@@ -187,6 +187,18 @@ TEST_F(Responding, PassesOnAHostsCard) {
   EXPECT_EQ(with_site_scope(service.era.refuse + 1ms), std::nullopt);
 }
 
+TEST_F(Responding, DropsACardThatItsOwnSpanShowsToBeOld) {
+  HostRequest request{.era = service.era, .card = HostCard{1}};
+  const auto sighting_of_age = [&](Duration age) {
+    request.times.cluster().span = {kNoon - age, kNoon - age + 2ms};
+    return respond(seal_request(request, host_keys())).sighting;
+  };
+  EXPECT_FALSE(sighting_of_age(0s).value().undated);
+  EXPECT_FALSE(sighting_of_age(kCardPeriod));
+  ++request.era.id;
+  EXPECT_TRUE(sighting_of_age(kCardPeriod).value().undated);
+}
+
 TEST_F(Responding, DrawsEachServerFirstEquallyOften) {
   Random random(1);
   std::map<ServerId, int> firsts;

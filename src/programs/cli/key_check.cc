@@ -32,7 +32,15 @@ std::vector<std::string> laggards(const Session& session, const ClusterView& vie
   for (const std::string& server : census.full) {
     names.push_back(fmt::format("hosts that {} has no room to list", server));
   }
+  for (const std::string& server : census.starting) {
+    names.push_back(fmt::format("hosts that {} has yet to hear since it started", server));
+  }
   for (const HostRecord& host : census.hosts) {
+    if (host.verdict.troubles.has(Trouble::duplicate)) {
+      // The card is only one twin's.
+      names.push_back(fmt::format("host {:?} (duplicate)", host.last.card.name));
+      continue;
+    }
     if (ready(host.last.key, host.last.card.newest_key)) continue;
     names.push_back(fmt::format("host {:?}{}", host.last.card.name,
                                 host.verdict.troubles.has(Trouble::silent) ? " (silent)" : ""));

@@ -27,7 +27,7 @@ ControlLoop::ControlLoop(Holdings holdings, Reporter& reporter)
       disk_(held_.state_file, waker_),
       utc_log_(held_.utc_log_dir, held_.setup.self.name),
       fleet_(held_.setup.self.id(), briefing_.keys, held_.control_port.side_socket(),
-             held_.host_sockets.size()) {
+             held_.host_sockets.size(), held_.setup.note.has_value()) {
   if (first_parting_) server_.on_parting(*first_parting_);
   new_keys_.put(briefing_.keys);
   for (UdpSocket& socket : held_.host_sockets) {

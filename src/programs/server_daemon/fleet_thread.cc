@@ -1,6 +1,7 @@
 #include "programs/server_daemon/fleet_thread.h"
 
 #include "common/base/version.h"
+#include "platform/os/entropy.h"
 #include "platform/os/threads.h"
 
 namespace sc {
@@ -17,12 +18,13 @@ Duration steady_now() { return std::chrono::steady_clock::now().time_since_epoch
 bool FleetThread::Inlet::put(Sighting sighting) {
   // A wake-up costs as much as a reply does.
   if (++count_ % (kCapacity / 4) == 0) waker_->wake();
-  return queue_.push(std::move(sighting));
+  return queue_.push({std::move(sighting), steady_now()});
 }
 
 FleetThread::FleetThread(ServerId self, const std::shared_ptr<const ServerKeys>& keys,
-                         const UdpSocket& socket, size_t inlets)
+                         const UdpSocket& socket, size_t inlets, bool restarted)
     : socket_(&socket), table_(self, std::string(version()), *keys) {
+  table_.begin(steady_now() + (restarted ? kCardPeriod + 1s : 0s), random_u64());
   keys_.put(keys);
   while (inlets_.size() < inlets) inlets_.emplace_back(waker_);
   thread_ = std::thread([this] { run(); });
@@ -43,12 +45,11 @@ bool FleetThread::take(const Received& packet) {
 }
 
 void FleetThread::take_cards() {
-  const Duration now = steady_now();
   for (Inlet& inlet : inlets_) {
     for (size_t taken = 0; taken < Inlet::kCapacity; ++taken) {
       auto sighting = inlet.queue_.pop();
       if (!sighting) break;
-      table_.add(std::move(*sighting), now);
+      table_.add(std::move(sighting->first), sighting->second);
     }
   }
 }

@@ -28,13 +28,14 @@ class FleetThread {
     static constexpr size_t kCapacity = 1024;
 
     const Waker* waker_;
-    BoundedQueue<Sighting, kCapacity> queue_;
+    BoundedQueue<std::pair<Sighting, Duration>, kCapacity> queue_;
     size_t count_ = 0;
   };
 
-  // Replies leave through `socket`, which must outlive this.
+  // Replies leave through `socket`, which must outlive this. Hosts can't tell that a process has
+  // `restarted` within one boot, and send it their cards only when those are due.
   FleetThread(ServerId self, const std::shared_ptr<const ServerKeys>& keys, const UdpSocket& socket,
-              size_t inlets);
+              size_t inlets, bool restarted);
   FleetThread(const FleetThread&) = delete;
   FleetThread& operator=(const FleetThread&) = delete;
   ~FleetThread();

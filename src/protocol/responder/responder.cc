@@ -12,6 +12,8 @@ namespace {
 // A host gives up on a request after about this long. Answering a deep queue in order would then
 // help nobody, and keep the queue deep.
 constexpr Duration kLongestQueue = 150ms;
+// A card that is older has been held up or replayed, and says nothing of the present.
+constexpr Duration kOldestCard = kCardPeriod / 2;
 
 Handback handback_of(const HostRequest& request, uint64_t key, const Instant& received) {
   Handback handback{key, {}, request.site, request.era, request.times, received};
@@ -21,19 +23,6 @@ Handback handback_of(const HostRequest& request, uint64_t key, const Instant& re
   handback.present = request.present;
   handback.searching = request.searching_ms * 1ms;
   return handback;
-}
-
-std::optional<Sighting> sighting_of(const Header& header, const HostRequest& host) {
-  if (!host.card) return std::nullopt;
-  Sighting sighting{*host.card, host.site, header.generation};
-  Duration widest{};
-  for (const HandedTime& time : host.times.all) {
-    if (!ScopeAnswer::plausible(time.span.earliest) || !ScopeAnswer::plausible(time.span.latest))
-      return sighting;
-    widest = std::max(widest, time.span.half_width());
-  }
-  if (host.era.id != 0 && widest <= host.era.refuse) sighting.half_width = widest;
-  return sighting;
 }
 
 // As one function, this keeps its place in a register. A Room that calls share is stored and loaded
@@ -122,7 +111,19 @@ HostReply Responder::reply_at(LocalTime received, const Instant& now, const Serv
                       std::clamp<Duration>(now.ticks - received, 0s, kLongestQueue).count()),
                   .aim_ns = packed_aim(pacer_.aim())};
   tell_time(service, received, now, reply);
+  told_era_ = reply.era.id;
+  told_time_ = reply.times.cluster().answer.earliest_at_reply;
   return reply;
+}
+
+// The host's own span dates its request.
+std::optional<Sighting> Responder::sighting_of(const Asked& asked) const {
+  const HostRequest& host = asked.request;
+  if (!host.card) return std::nullopt;
+  const bool dated = told_era_ != 0 && host.era.id == told_era_;
+  if (dated && host.times.cluster().span.latest < told_time_ - kOldestCard) return std::nullopt;
+  return Sighting{*host.card,       host.site, asked.header.generation, host.half_width(), {},
+                  host.drift_ppm(), !dated};
 }
 
 std::optional<HostReply> Responder::common_reply(const Instant& now, const Service& service) {
@@ -158,7 +159,7 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
   Room room = encoded(asked.header, reply,
                       std::span{buffer}.first(std::min(request.size(), buffer.size())));
   append(room, mac_of(room.filled(), asked.secret));
-  Response response{.reply = room.filled(), .sighting = sighting_of(asked.header, host)};
+  Response response{.reply = room.filled(), .sighting = sighting_of(asked)};
   if (reply.wants_handback) {
     response.handback = handback_of(host, asked.header.host_key, {now.oscillator, received});
     if (auto& echo = response.handback->echo_replied) echo->oscillator ^= service.salt;
@@ -168,7 +169,7 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
 
 std::optional<Sighting> Responder::sighting_in(ByteView request) const {
   Asked asked;
-  return open(request, asked) ? sighting_of(asked.header, asked.request) : std::nullopt;
+  return open(request, asked) ? sighting_of(asked) : std::nullopt;
 }
 
 void Responder::on_load(double busy, Duration over) {

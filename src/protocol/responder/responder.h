@@ -67,6 +67,7 @@ class Responder {
   };
 
   bool open(ByteView packet, Asked& asked) const;
+  std::optional<Sighting> sighting_of(const Asked& asked) const;
   bool in_doubt(const Service& service) const;
   void follow(const Service& service);
   HostReply reply_at(LocalTime received, const Instant& now, const Service& service);
@@ -80,6 +81,8 @@ class Responder {
   bool unmasked_ = false;
   Era era_;
   Rates rates_;
+  uint64_t told_era_ = 0;  // in the last reply; 0: it gave no time
+  ClusterTime told_time_;
   Pacer pacer_;
   Duration wall_steps_{};
   ResponderCounts counts_;

@@ -3,17 +3,28 @@
 // What a host tells its servers about itself, for `spanclock hosts`. It rides on an ordinary
 // request, and has no bearing on any answer. Only the host key vouches for it.
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
 
+#include "common/time/span.h"
 #include "common/wire/codec.h"
 #include "protocol/cluster/roster.h"
 
 namespace sc {
 
-// A host sends its card to each server that it asks, once in this long.
+// A host sends its card to each server that it asks, at least once in this long.
 inline constexpr Duration kCardPeriod = 4s;
+
+// Servers take a host to widen from its last card on. So one that is near the promised half-width
+// sends the next when half of its room is used up.
+inline Duration card_period(Duration half_width, double drift_ppm) {
+  if (half_width >= kPromisedHalfWidth) return kCardPeriod;
+  const auto room = (kPromisedHalfWidth - half_width) * 1e6 / std::max(drift_ppm, 1.0);
+  return std::clamp<Duration>(std::chrono::floor<Duration>(room / 2), kCardPeriod / 16,
+                              kCardPeriod);
+}
 
 struct HostCard {
   uint64_t id = 0;   // the same after a restart of the agent or the machine
@@ -26,12 +37,14 @@ struct HostCard {
   bool wide = false;        // not under the promised half-width
   bool doubtful = false;    // its clocks have lately jumped
   uint16_t run = 0;         // drawn at each start of the agent; 0: an older one
+  uint32_t serial = 0;      // rises with each card of a run; 0: an older agent
 
   static constexpr size_t kLongestVersion = 15;
 
   bool operator==(const HostCard&) const = default;
   void fields(auto& visit) {
-    visit(id, name, site, version, newest_key, poll_ms, syncing, wide, doubtful, later(run));
+    visit(id, name, site, version, newest_key, poll_ms, syncing, wide, doubtful,
+          later(run, serial));
   }
   bool valid() const {
     return name.size() <= kLongestName && site.size() <= kLongestName &&
@@ -46,6 +59,8 @@ struct Sighting {
   uint32_t key = 0;                    // the generation that signed the request
   std::optional<Duration> half_width;  // in its widest scope; absent: reads are refused
   Address from;                        // set by whoever has the socket
+  double drift_ppm = 0;                // of the half-width, while the host doesn't sync
+  bool undated = false;  // it shows no span of the server's era, so it may be of any age
 };
 
 }  // namespace sc

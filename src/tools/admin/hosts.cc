@@ -33,14 +33,19 @@ Json site_json(const SiteHosts& site) {
 }  // namespace
 
 CensusTarget census_target(const ClusterView& view, const AdminClient& client, Duration timeout) {
-  CensusTarget target{client.keys(), view.roster.members, timeout, client.socket()};
+  CensusTarget target = CensusTarget::of(view.roster, client.keys(), timeout);
+  target.socket = client.socket();
   std::erase_if(target.servers, [&](const Member& member) { return !view.answered(member.id()); });
   return target;
 }
 
 std::optional<Duration> half_width_of(const HostRecord& host, const ClusterView& view) {
   const auto& last = host.last.half_width;
-  if (!last || !host.verdict.troubles.has(Trouble::silent)) return last;
+  const Troubles& troubles = host.verdict.troubles;
+  const bool aged =
+      troubles.has(Trouble::silent) ||
+      (troubles.has(Trouble::wide) && last < kPromisedHalfWidth && !host.last.card.wide);
+  if (!last || !aged) return last;
   return *last + std::chrono::ceil<Duration>(host.verdict.age * (view.drift_bound_ppm() / 1e6));
 }
 
@@ -87,6 +92,10 @@ std::vector<std::string> census_warnings(const Census& census, const Roster& ros
         fmt::format("no full list of hosts from {}, so some may be missed or misjudged",
                     fmt::join(census.unanswered, ", ")));
   }
+  if (!census.starting.empty()) {
+    warnings.push_back(fmt::format("{} started just now, so the list of hosts is not yet complete",
+                                   fmt::join(census.starting, ", ")));
+  }
   if (!census.full.empty()) {
     warnings.push_back(fmt::format(
         "no room for more hosts at {}; forget retired ones with `spanclock hosts --forget`",
@@ -96,7 +105,10 @@ std::vector<std::string> census_warnings(const Census& census, const Roster& ros
 }
 
 std::vector<std::string> host_warnings(const Census& census, const ClusterView& view) {
-  Census gaps{.unanswered = census.unanswered, .sites = census.sites, .full = census.full};
+  Census gaps{.unanswered = census.unanswered,
+              .sites = census.sites,
+              .full = census.full,
+              .starting = census.starting};
   std::erase_if(gaps.unanswered, [&](const auto& name) { return !view.answered(id_of(name)); });
   std::vector<std::string> warnings = census_warnings(gaps, view.roster);
   for (size_t n = 0; n < kTroubleNames.size(); ++n) {

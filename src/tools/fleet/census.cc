@@ -5,6 +5,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "common/base/vectors.h"
 #include "tools/fleet/caller.h"
 
 namespace sc {
@@ -40,24 +41,40 @@ std::vector<std::string> unanswered(const FleetCaller& caller, const CensusTarge
 
 using TakeVerdict = std::function<void(uint64_t host, const HostVerdict&, Time received)>;
 
-// Asks one server about each of `hosts`, which must outlive the caller's run.
-void ask_verdicts(FleetCaller& caller, size_t server, std::span<const uint64_t> hosts, bool forget,
-                  const TakeVerdict& take) {
+std::vector<std::vector<uint64_t>> in_requests(std::span<const uint64_t> hosts) {
+  std::vector<std::vector<uint64_t>> parts;
   while (!hosts.empty()) {
     const auto some = hosts.first(std::min(hosts.size(), kMostAskedHosts));
     hosts = hosts.subspan(some.size());
-    caller.ask(server, AskVerdicts{{some.begin(), some.end()}, forget},
-               [some, take](Answer& answer, Time received) {
-                 const auto& verdicts = std::get<Verdicts>(answer).hosts;
-                 for (size_t n = 0; n < std::min(some.size(), verdicts.size()); ++n) {
-                   if (const auto& verdict = verdicts[n]) take(some[n], *verdict, received);
-                 }
-               });
+    parts.emplace_back(some.begin(), some.end());
+  }
+  return parts;
+}
+
+void ask_verdicts(FleetCaller& caller, size_t server, std::span<const uint64_t> hosts,
+                  const TakeVerdict& take) {
+  for (const auto& some : in_requests(hosts)) {
+    caller.ask(server, AskVerdicts{some}, [some, take](Answer& answer, Time received) {
+      const auto& verdicts = std::get<Verdicts>(answer).hosts;
+      for (size_t n = 0; n < std::min(some.size(), verdicts.size()); ++n) {
+        if (const auto& verdict = verdicts[n]) take(some[n], *verdict, received);
+      }
+    });
   }
 }
 
+// The first answer brings a ticket. One that runs out on the way is replaced likewise.
+void ask_to_forget(FleetCaller& caller, size_t server, const AskVerdicts& ask) {
+  caller.ask(server, ask, [&caller, server, ask](Answer& answer, Time /*received*/) {
+    const uint64_t ticket = std::get<Verdicts>(answer).ticket;
+    if (ticket != 0 && !ask.is_valid_at(ticket))
+      ask_to_forget(caller, server, {ask.hosts, true, ticket});
+  });
+}
+
 void ask_to_forget(FleetCaller& caller, size_t server, std::span<const uint64_t> hosts) {
-  ask_verdicts(caller, server, hosts, /*forget=*/true, [](const auto&... /*verdict*/) {});
+  for (auto& some : in_requests(hosts))
+    ask_to_forget(caller, server, AskVerdicts{std::move(some), true});
 }
 
 class CensusTaker {
@@ -82,11 +99,15 @@ class CensusTaker {
     Time heard = Time::min();
     size_t freshest = 0;  // the server that heard it then
     std::bitset<kMostServers> silent_at;
+    Duration silent_for = Duration::max();  // the least, among those
     Troubles anywhere;
 
     // Returns whether this is the freshest word.
     bool hear(size_t server, const HostVerdict& verdict, Time received) {
-      if (verdict.troubles.has(Trouble::silent)) silent_at.set(server);
+      if (verdict.troubles.has(Trouble::silent)) {
+        silent_at.set(server);
+        silent_for = std::min(silent_for, verdict.age);
+      }
       anywhere.take(verdict.troubles, kByAnyServer);
       if (received - verdict.age <= heard) return false;
       heard = received - verdict.age;
@@ -98,7 +119,9 @@ class CensusTaker {
 
   void ask_spreads(size_t server) {
     caller_.ask(server, AskSpreads{}, [this, server](Answer& answer, Time /*received*/) {
-      const auto& [sites, full] = std::get<Spreads>(answer);
+      const auto& [sites, full, listening] = std::get<Spreads>(answer);
+      if (listening && *listening < 2 * target_->host_poll)
+        starting_.push_back(&target_->servers[server]);
       if (full) census_.full.push_back(target_->servers[server].name);
       for (const Spread& spread : sites) {
         spreads_.try_emplace(spread.site, spread).first->second.widen_to(spread);
@@ -130,7 +153,7 @@ class CensusTaker {
       if (host.record.verdict.troubles.any()) in_trouble.push_back(id);
     }
     for (size_t server = 0; server < target_->servers.size(); ++server) {
-      ask_verdicts(caller_, server, in_trouble, /*forget=*/false,
+      ask_verdicts(caller_, server, in_trouble,
                    [this, server](uint64_t id, const HostVerdict& verdict, Time received) {
                      hosts_.at(id).hear(server, verdict, received);
                    });
@@ -138,13 +161,13 @@ class CensusTaker {
     caller_.run();
   }
 
-  // The server with the freshest card always keeps it. A dead host may fall silent there too
-  // before the request arrives, and would then be on no list at all.
+  // A host has left a server only if another has heard it much later. A dead one falls silent at
+  // each of its servers at another moment, and must stay on all their lists.
   void forget_where_hosts_have_left() {
     std::vector<std::vector<uint64_t>> left(target_->servers.size());
     for (const auto& [id, host] : hosts_) {
       if (host.record.verdict.troubles.has(Trouble::silent) ||
-          host.anywhere.has(Trouble::duplicate))
+          host.anywhere.has(Trouble::duplicate) || host.record.verdict.age > host.silent_for / 2)
         continue;
       for (size_t server = 0; server < left.size(); ++server) {
         if (host.silent_at[server] && server != host.freshest) left[server].push_back(id);
@@ -154,6 +177,12 @@ class CensusTaker {
       ask_to_forget(caller_, server, left[server]);
     }
     caller_.run();
+  }
+
+  // A host tells as many servers as it needs to believe, so one new list alone hides none.
+  bool may_hide_hosts(const Member& server) const {
+    return has(target_->unmasked, server.id()) ||
+           std::ranges::count(starting_, server.site, &Member::site) > 1;
   }
 
   Census finish() {
@@ -167,6 +196,10 @@ class CensusTaker {
     });
     for (const auto& [site, spread] : spreads_) census_.spreads.push_back(spread);
     census_.unanswered = unanswered(caller_, *target_);
+    for (const Member* server : starting_) {
+      if (may_hide_hosts(*server)) census_.starting.push_back(server->name);
+    }
+    std::ranges::sort(census_.starting);
     for (size_t server = 0; server < target_->servers.size(); ++server) {
       if (caller_.answered(server)) census_.sites.insert(target_->servers[server].site);
     }
@@ -178,10 +211,21 @@ class CensusTaker {
   bool all_;
   std::unordered_map<uint64_t, Host> hosts_;
   std::map<SiteId, Spread> spreads_;
+  std::vector<const Member*> starting_;
   Census census_;
 };
 
 }  // namespace
+
+CensusTarget CensusTarget::of(const Roster& roster, AdminKeys keys, Duration timeout) {
+  CensusTarget target{std::move(keys), roster.members, timeout, nullptr, roster.settings.host_poll};
+  for (const Member& member : roster.members) {
+    const SiteId site = id_of(member.site);
+    if (roster.gives_time(site) && roster.sources_needed(site) == 1)
+      target.unmasked.push_back(member.id());
+  }
+  return target;
+}
 
 Result<Census> take_census(const CensusTarget& target, bool all) {
   return open_caller(target).map(

@@ -22,6 +22,9 @@ struct Census {
   std::vector<std::string> unanswered;  // servers, whose hosts may be missing or falsely silent
   std::set<std::string> sites;          // in which some server answered
   std::vector<std::string> full;        // servers that have had to turn hosts away
+  std::vector<std::string> starting;    // servers that have yet to hear from all of their hosts
+
+  bool complete() const { return unanswered.empty() && full.empty() && starting.empty(); }
 };
 
 struct CensusTarget {
@@ -29,6 +32,10 @@ struct CensusTarget {
   std::vector<Member> servers;
   Duration timeout{};
   std::shared_ptr<UdpSocket> socket;  // null: a new one
+  Duration host_poll{};
+  std::vector<ServerId> unmasked;  // the servers that a host believes alone
+
+  static CensusTarget of(const Roster& roster, AdminKeys keys, Duration timeout);
 };
 
 // Lists the hosts in trouble, or `all`. Servers that a host has left are told to forget it.

@@ -20,7 +20,7 @@ namespace sc {
 enum class Trouble : uint8_t {
   silent,       // no card for too long: its agent is dead or cut off
   refusing,     // it holds no span that may be read
-  wide,         // not under the promised half-width
+  wide,         // not known to be under the promised half-width
   not_syncing,  // its agent runs, but isn't given the time, or has a site that nobody knows
   doubtful,     // its clocks have lately jumped
   old_key,      // a step behind in a rotation
@@ -105,15 +105,23 @@ inline constexpr size_t kMostAskedHosts = 80;
 struct AskVerdicts {
   std::vector<uint64_t> hosts;
   bool forget = false;  // drop those that are forgettable. The answer is from before that
+  // From a recent answer of this server. Without it nothing is dropped, as this may be a replay.
+  uint64_t ticket = 0;
 
-  void fields(auto& visit) { visit(hosts, forget, later()); }
+  void fields(auto& visit) { visit(hosts, forget, later(ticket)); }
   bool valid() const { return hosts.size() <= kMostAskedHosts; }
+  // Tickets count nanoseconds. In their life, no host can come back and fall silent again.
+  bool is_valid_at(uint64_t newest_ticket) const {
+    constexpr uint64_t kLife = Duration{10s}.count();
+    return ticket != 0 && newest_ticket - ticket <= kLife;
+  }
 };
 
 struct Verdicts {
   std::vector<std::optional<HostVerdict>> hosts;  // absent: not known here
+  uint64_t ticket = 0;
 
-  void fields(auto& visit) { visit(hosts, later()); }
+  void fields(auto& visit) { visit(hosts, later(ticket)); }
 };
 
 // Answered with `Spreads`.
@@ -146,8 +154,11 @@ inline constexpr size_t kMostSpreads = 40;
 struct Spreads {
   std::vector<Spread> sites;  // those with the most hosts
   bool full = false;          // the server has lately turned hosts away, for want of room
+  // For how long every host that asked the server has been sure to be listed. It is negative just
+  // after a restart.
+  std::optional<Duration> listening;
 
-  void fields(auto& visit) { visit(sites, full, later()); }
+  void fields(auto& visit) { visit(sites, full, later(listening)); }
 };
 
 struct FleetRequest {

@@ -16,6 +16,16 @@ constexpr size_t kPageBytes = kLargestDatagram - kHeaderSize - kMacSize - 32;
 // A millisecond or two of work, so that cards don't pile up behind one request.
 constexpr size_t kMostScanned = 16'384;
 
+// The most that a host's half-width may be by now, if it has not synced since its last card.
+Duration widest_by_now(const Sighting& last, Duration age) {
+  // The card's width includes one poll's growth, and `poll_ms` is rounded up to seconds.
+  age -= std::max(last.card.poll_ms * 1ms - 1s, 0ms);
+  // An older agent sends its cards no sooner for being nearly too wide.
+  if (last.card.serial == 0) age -= kCardPeriod + 1s;
+  return last.half_width.value_or(0ns) +
+         std::chrono::ceil<Duration>(std::max(age, 0ns) * (last.drift_ppm / 1e6));
+}
+
 bool silent(const HostCard& card, Duration age) {
   return age > std::max<Duration>(kSilentAfter, card.poll_ms * 3ms + kCardPeriod);
 }
@@ -33,15 +43,33 @@ Spread spread_of(SiteId site, std::vector<uint32_t>& widths) {
 
 }  // namespace
 
-void HostTable::Entry::note_run(const HostCard& card, Duration now) {
-  const Duration since = now - displaced_at;
-  if (displaced != 0 && !silent(card, since)) {
-    // Any sooner, it may be the last card from before a restart, which was overtaken on its way.
-    duplicate |= card.run == displaced && since > kCardPeriod / 2;
-  } else if (card.run != last.card.run) {
-    displaced = last.card.run;
-    displaced_at = now;
+bool HostTable::Entry::note_run(const Sighting& sighting, Duration now) {
+  const HostCard& card = sighting.card;
+  if (card.run == 0) return true;
+  const auto last_heard = [](const Run& run) {
+    return run.heard ? run.heard->second : -kLargestDuration;
+  };
+  const auto over = [&](const Run& run) { return silent(card, now - last_heard(run)); };
+  auto* run = std::ranges::find(runs, card.run, &Run::id);
+  if (run == runs.end()) {
+    run = std::ranges::min_element(
+        runs, {}, [&](const Run& one) { return std::pair(last_heard(one), one.id != 0); });
+    if (!over(*run)) return true;
+    *run = {card.run};
+  } else if (over(*run) && !sighting.undated) {
+    run->serial = 0;  // a new run may have drawn the same id
   }
+  if (card.serial != 0 && card.serial <= run->serial) return false;
+  run->serial = card.serial;
+  if (sighting.undated) return true;
+  run->heard = {run->heard ? run->heard->first : now, now};
+  // Any sooner, it may be the last card from before a restart, which was overtaken on its way.
+  const auto outlasts = [](const Run& one, const Run& other) {
+    return one.heard && other.heard && one.heard->second - other.heard->first > kCardPeriod / 2;
+  };
+  duplicate |=
+      std::ranges::none_of(runs, over) && outlasts(runs[0], runs[1]) && outlasts(runs[1], runs[0]);
+  return true;
 }
 
 void HostTable::add(Sighting sighting, Duration now) {
@@ -53,7 +81,7 @@ void HostTable::add(Sighting sighting, Duration now) {
   const auto [host, is_new] = hosts_.try_emplace(id);
   if (is_new) ids_.push_back(id);
   Entry& entry = host->second;
-  entry.note_run(sighting.card, now);
+  if (!entry.note_run(sighting, now) || (!is_new && now < entry.heard)) return;
   entry.last = std::move(sighting);
   entry.heard = now;
 }
@@ -78,7 +106,9 @@ HostVerdict HostTable::judge(const Entry& entry, Duration now) const {
   }
   const KeyStage keys = KeyStage::of(keys_.host_master);
   troubles.add(Trouble::refusing, !entry.last.half_width);
-  troubles.add(Trouble::wide, card.wide || entry.last.half_width >= kPromisedHalfWidth);
+  troubles.add(Trouble::wide,
+               card.wide || (entry.last.half_width &&
+                             widest_by_now(entry.last, verdict.age) >= kPromisedHalfWidth));
   troubles.add(Trouble::not_syncing, !card.syncing);
   troubles.add(Trouble::doubtful, card.doubtful);
   troubles.add(Trouble::old_key, entry.last.key < keys.sends_with || card.newest_key < keys.newest);
@@ -111,15 +141,16 @@ HostPage HostTable::answer_to(const AskHosts& ask, Duration now) {
 }
 
 Verdicts HostTable::answer_to(const AskVerdicts& ask, Duration now) {
-  Verdicts verdicts;
+  Verdicts verdicts{.ticket = salt_ + static_cast<uint64_t>(now.count())};
+  const bool forget = ask.forget && ask.is_valid_at(verdicts.ticket);
   for (const uint64_t id : ask.hosts) {
     auto& verdict = verdicts.hosts.emplace_back();
     const auto host = hosts_.find(id);
     if (host == hosts_.end()) continue;
     verdict = judge(host->second, now);
-    if (!ask.forget) continue;
+    if (!forget) continue;
     // This server may have heard a twin that is now gone, and have yet to hear the survivor again.
-    host->second.displaced = 0;
+    for (Run& run : host->second.runs) run.heard.reset();
     if (verdict->troubles.forgettable()) hosts_.erase(host);
   }
   if (ids_.size() > 2 * hosts_.size()) {
@@ -128,6 +159,10 @@ Verdicts HostTable::answer_to(const AskVerdicts& ask, Duration now) {
     sorted_ids_ = ids_.size();
   }
   return verdicts;
+}
+
+Spreads HostTable::answer_to(const AskSpreads& /*ask*/, Duration now) const {
+  return {spreads_.sites, spreads_.full, now - listens_from_};
 }
 
 std::optional<Bytes> HostTable::respond(ByteView packet, Duration now) {

@@ -3,6 +3,7 @@
 // One server's memory of hosts: the last card of each. It owns no socket and reads no clock, and
 // every `now` is on one timeline that never goes back.
 
+#include <array>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -21,6 +22,12 @@ class HostTable {
   // Hosts are judged against the server's own `version` and keys.
   HostTable(ServerId self, std::string version, ServerKeys keys, size_t capacity = kMostHosts)
       : self_(self), version_(std::move(version)), keys_(std::move(keys)), capacity_(capacity) {}
+  // Every host that asks this server from `listens_from` on has sent it a card. `salt` is random,
+  // so that no other process's tickets are valid.
+  void begin(Duration listens_from, uint64_t salt) {
+    listens_from_ = listens_from;
+    salt_ = salt;
+  }
   void set_keys(ServerKeys keys) { keys_ = std::move(keys); }
 
   // Once the table is full, a new host is turned away. A silent one is never dropped to make room.
@@ -34,23 +41,29 @@ class HostTable {
   void measure(Duration now);
 
  private:
+  // One start of an agent.
+  struct Run {
+    uint16_t id = 0;
+    uint32_t serial = 0;  // the highest heard
+    // When it was heard, by cards that were dated. An agent that was restarted is not heard again,
+    // so two runs that overlap are twins.
+    std::optional<std::pair<Duration, Duration>> heard;
+  };
   struct Entry {
     Sighting last;
     Duration heard{};
-    // An earlier card's `run`, and when another took its place. An agent that was restarted is not
-    // heard again, so one that is has a twin.
-    uint16_t displaced = 0;
-    Duration displaced_at{};
+    std::array<Run, 2> runs;
     bool duplicate = false;
 
-    void note_run(const HostCard& card, Duration now);
+    // False for a card that is repeated, or has been overtaken.
+    bool note_run(const Sighting& sighting, Duration now);
   };
 
   void sort_ids();
   HostVerdict judge(const Entry& entry, Duration now) const;
   HostPage answer_to(const AskHosts& ask, Duration now);
   Verdicts answer_to(const AskVerdicts& ask, Duration now);
-  Spreads answer_to(const AskSpreads& /*ask*/, Duration /*now*/) const { return spreads_; }
+  Spreads answer_to(const AskSpreads& /*ask*/, Duration now) const;
 
   ServerId self_;
   std::string version_;
@@ -63,6 +76,8 @@ class HostTable {
   size_t sorted_ids_ = 0;
   std::optional<Duration> turned_away_;
   Spreads spreads_;
+  Duration listens_from_{};
+  uint64_t salt_ = 0;
 };
 
 }  // namespace sc

@@ -101,7 +101,7 @@ class HttpMonitor final : public Monitor {
     const bool wanted =
         own.status.standing == Standing::steering || Steady::now() < watched_until_.load();
     if (!wanted || !own.roster) return std::nullopt;
-    return CensusTarget{own.admin, own.roster->members, kCensusTimeout};
+    return CensusTarget::of(*own.roster, own.admin, kCensusTimeout);
   }
 
   HttpReply history() const {
@@ -128,8 +128,13 @@ class HttpMonitor final : public Monitor {
     AdminClient client({own.admin, {own.self.address}, own.roster ? *own.roster : Roster{}});
     const AdminResult view = client.run(Look{}, kSurveyTimeout);
     if (!view) return {503, view.error().text + "\n"};
-    const auto census = census_.latest();
-    Json json = census ? status_json(*view, *census) : status_json(*view);
+    auto census = census_.latest();
+    if (!census) {
+      auto taken = take_census(sc::census_target(*view, client, kCensusTimeout));
+      if (!taken) return {503, taken.error() + "\n"};
+      census = std::make_shared<const Census>(std::move(*taken));
+    }
+    Json json = status_json(*view, *census);
     json["seen_from"] = own.self.name;
     return {200, json_text(json), "application/json"};
   }

@@ -1,0 +1,13 @@
+# `status --check` passed beside a wide host
+
+A tester of clients' records, a model, found it. From 3 to 18 s after an agent died, the check passed while that host read 5.2 to 10.5 ms.
+
+**Cause.** A server judged a host by its last card, unaged, until it was silent.
+
+**Fix.** A card's width grows at the drift bound. That alone would accuse a healthy host of 4 ms between two cards. So an agent sends
+its next when half of its room is used up, and at most four a second.
+
+**Cost.** By default, a host that is wider than 2.2 ms sends more cards: at 4 ms, one in 1.4 s. One within 0.1 ms of the limit may be listed as `wide`.
+An agent of 0.3.0 is given 5 s of grace.
+
+**Tests.** `tests/cases/record/check_passes_wide_host.py`, and `Table.AHostIsTakenToWidenFromItsLastCard`.
