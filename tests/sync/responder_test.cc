@@ -185,6 +185,10 @@ TEST_F(Responding, PassesOnAHostsCard) {
   };
   EXPECT_EQ(with_site_scope(9ms), 9ms);
   EXPECT_EQ(with_site_scope(service.era.refuse + 1ms), std::nullopt);
+
+  // Those spans may be from before an outage, so a card's own word counts.
+  request.card = HostCard{.serial = 1, .half_width = 2ms};
+  EXPECT_EQ(with_site_scope(9ms), 2ms);
 }
 
 TEST_F(Responding, DropsACardThatItsOwnSpanShowsToBeOld) {

@@ -19,13 +19,14 @@ struct Source {
   LocalTime heard;  // the last reply's arrival
   Instant replied;  // and its departure, on the server's oscillator
   // Of the last exchange that gave time.
-  Duration round_trip{};             // without the server's queue
-  Duration own_width{};              // the half-width of the server's own span
-  Duration pin_width{};              // the part of that which is the pins'
-  Duration half_width{};             // of the span that it gave the host
-  Duration usual_trip{};             // a mean of the last few round trips; 0 until there is one
-  std::optional<LocalTime> carded;   // when it was last sent the host's card
-  std::shared_ptr<Samples> samples;  // an agent's own measurements, while it uses this server
+  Duration round_trip{};               // without the server's queue
+  Duration own_width{};                // the half-width of the server's own span
+  Duration pin_width{};                // the part of that which is the pins'
+  Duration half_width{};               // of the span that it gave the host
+  Duration usual_trip{};               // a mean of the last few round trips; 0 until there is one
+  std::optional<LocalTime> carded;     // when it was last sent the host's card
+  Duration card_period = kCardPeriod;  // until the next
+  std::shared_ptr<Samples> samples;    // an agent's own measurements, while it uses this server
   uint32_t pace_us = 0;
   uint8_t misses = 0;  // requests in a row that gave no time
   Verdict verdict = Verdict::unasked;

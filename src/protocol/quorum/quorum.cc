@@ -34,7 +34,7 @@ void Quorum::finish(Actions& out) {
   context_.transport.flush(out);
   std::ranges::move(context_.events, std::back_inserter(out.events));
   context_.events.clear();
-  if (store.seated() && election_.steerer() != 0) healthy_at_ = last_event_;
+  if (store.seated() && election_.steerer() != 0 && !election_.unheard()) healthy_at_ = last_event_;
   // A pause of this process passes for the silence of others only up to the next timer, so that is
   // never far off. The extra eighth lets a heartbeat arrive first, which saves a wake-up.
   sleep_ = context_.timing().heartbeat() * 9 / 8;

@@ -25,6 +25,17 @@ Handback handback_of(const HostRequest& request, uint64_t key, const Instant& re
   return handback;
 }
 
+std::optional<Duration> half_width_of(const HostRequest& host) {
+  if (host.card && host.card->serial != 0) return host.card->half_width;
+  Duration widest{};
+  for (const HandedTime& time : host.times.all) {
+    if (!ScopeAnswer::plausible(time.span.earliest) || !ScopeAnswer::plausible(time.span.latest))
+      return std::nullopt;
+    widest = std::max(widest, time.span.half_width());
+  }
+  return host.era.id != 0 && widest <= host.era.refuse ? std::optional(widest) : std::nullopt;
+}
+
 // As one function, this keeps its place in a register. A Room that calls share is stored and loaded
 // again for each field, since any byte that is written might be part of it.
 [[gnu::flatten]] Room encoded(const Header& header, const HostReply& reply,
@@ -122,7 +133,7 @@ std::optional<Sighting> Responder::sighting_of(const Asked& asked) const {
   if (!host.card) return std::nullopt;
   const bool dated = told_era_ != 0 && host.era.id == told_era_;
   if (dated && host.times.cluster().span.latest < told_time_ - kOldestCard) return std::nullopt;
-  return Sighting{*host.card,       host.site, asked.header.generation, host.half_width(), {},
+  return Sighting{*host.card,       host.site, asked.header.generation, half_width_of(host), {},
                   host.drift_ppm(), !dated};
 }
 

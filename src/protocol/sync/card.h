@@ -38,17 +38,20 @@ struct HostCard {
   bool doubtful = false;    // its clocks have lately jumped
   uint16_t run = 0;         // drawn at each start of the agent; 0: an older one
   uint32_t serial = 0;      // rises with each card of a run; 0: an older agent
+  // In its widest scope. Absent if reads are refused, and from an older agent.
+  std::optional<Duration> half_width;
 
   static constexpr size_t kLongestVersion = 15;
 
   bool operator==(const HostCard&) const = default;
   void fields(auto& visit) {
     visit(id, name, site, version, newest_key, poll_ms, syncing, wide, doubtful,
-          later(run, serial));
+          later(run, serial, half_width));
   }
   bool valid() const {
     return name.size() <= kLongestName && site.size() <= kLongestName &&
-           version.size() <= kLongestVersion;
+           version.size() <= kLongestVersion && half_width.value_or(0ns) >= 0ns &&
+           half_width <= kLargestDuration / 2;
   }
 };
 

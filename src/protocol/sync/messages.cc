@@ -8,16 +8,6 @@
 
 namespace sc {
 
-std::optional<Duration> HostRequest::half_width() const {
-  Duration widest{};
-  for (const HandedTime& time : times.all) {
-    if (!ScopeAnswer::plausible(time.span.earliest) || !ScopeAnswer::plausible(time.span.latest))
-      return std::nullopt;
-    widest = std::max(widest, time.span.half_width());
-  }
-  return era.id != 0 && widest <= era.refuse ? std::optional(widest) : std::nullopt;
-}
-
 PackedParts PackedParts::of(const WidthParts& parts) {
   const auto packed = [](Duration part) {
     return static_cast<int32_t>(std::clamp<int64_t>(

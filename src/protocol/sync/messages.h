@@ -60,10 +60,7 @@ struct HostRequest {
           retired<Duration>(), round_trip_us, later(aim_ns, searching_ms));
   }
   bool valid() const { return listing <= Listing::servers_site; }
-  // In the widest scope. Nothing if reads are refused.
-  std::optional<Duration> half_width() const;
   double drift_ppm() const { return drift_bound_ppm(era.oscillator_ppm, era.slew_ppm); }
-  Duration next_card_in() const { return card_period(half_width().value_or(0ns), drift_ppm()); }
   size_t least_size() const { return listing == Listing::none ? kTimePacket : kDirectoryPacket; }
 };
 
