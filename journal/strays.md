@@ -95,7 +95,7 @@ The handbacks take that long anyway.
   start sees nothing that the first didn't. Only chance can tell them apart, and it gives no order.
 
 Two limits come from the records' size. A register names three branches, so if one side has made changes after each of three or
-more recoveries of its own since they parted, the alarm is missed and a stray may even win. And in the last case above, each epoch
+more recoveries of its own since they parted, a stray may win, though [not in silence](bug-register-names-three-branches.md). And in the last case above, each epoch
 repeats with a chance of 2^-36; or up to 10^-5, if the clock gave the same plausible date both times, to a tenth of a second.
 
 ## The record from `init`

@@ -45,5 +45,34 @@ TEST(KeyRotation, TakesNoSilenceForConsent) {
   EXPECT_TRUE(ended(rotate(cluster, "use", {"--force"}), 0));
 }
 
+TEST(KeyRotation, TakesNoStepInAFolderThatTheServersAreAheadOf) {
+  const TestCluster cluster({.servers = 1, .hosts = 0});
+  const Path copy = cluster.dir().parent_path() / "copy";
+  std::filesystem::copy(cluster.dir(), copy, std::filesystem::copy_options::recursive);
+  const auto in_copy = [&](const char* step, const char* flag = "--json") {
+    return spanclock({"key", "rotate", step, "--dir", copy, flag});
+  };
+  ASSERT_TRUE(ended(rotate(cluster, "add"), 0));
+  cluster.signal_all(SIGHUP);
+  ASSERT_TRUE(eventually([&] {
+    return must(read_file(cluster.dir() / "logs/s1.log")).find("reloaded") != std::string::npos;
+  }));
+  EXPECT_TRUE(ended(in_copy("add"), 1, "later keys than this folder"));
+  ASSERT_TRUE(ended(in_copy("add", "--force"), 0));
+  EXPECT_TRUE(eventually([&] { return ended(in_copy("use"), 1, "to the new key"); }));
+}
+
+TEST(KeyRotation, OverwritesNoFileThatIsLaterThanClusterKeys) {
+  TestCluster cluster({.servers = 1, .hosts = 0});
+  cluster.down();
+  const std::string backup = must(read_file(cluster.dir() / "cluster.keys"));
+  for (const char* step : {"add", "use", "retire"})
+    ASSERT_TRUE(ended(rotate(cluster, step, {"--force"}), 0));
+  const std::string live = must(read_file(cluster.dir() / "servers/s1/server.keys"));
+  must(replace_file(cluster.dir() / "cluster.keys", as_bytes(backup), Sync::none, 0600));
+  EXPECT_TRUE(ended(rotate(cluster, "add", {"--force"}), 1, "later keys than cluster.keys"));
+  EXPECT_EQ(must(read_file(cluster.dir() / "servers/s1/server.keys")), live);
+}
+
 }  // namespace
 }  // namespace sc::test

@@ -82,5 +82,22 @@ TEST(FeatureLevel, DoesNotRiseByALateCopyOfARefusedRequest) {
   EXPECT_THAT(change(world, away, Settings{}), kDone);
 }
 
+TEST(Change, FromBeforeTheDisksWentBackIsStale) {
+  World world({.members = 3, .first_counter = std::nullopt});
+  const Disks founding = disks_of(world);
+  ASSERT_TRUE(world.calm_down());
+  auto old = asks_for(polling(111ms), world.quorum(0).roster()->version, world.random);
+  std::get<AskChange>(old.front()).epoch = world.quorum(0).epoch();
+  world.run(2s);
+  for (Index n = 0; n < world.size(); ++n) {
+    world.power_off(n);
+    world[n].disk = founding[n];
+  }
+  for (Index n = 0; n < world.size(); ++n) world.start(n);
+  ASSERT_TRUE(world.calm_down());
+  ASSERT_EQ(world.quorum(0).roster()->version, std::get<AskChange>(old.front()).against);
+  EXPECT_THAT(std::get<Outcome>(call(world, 0, old)), kStale);
+}
+
 }  // namespace
 }  // namespace sc::test

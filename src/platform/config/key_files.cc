@@ -130,6 +130,12 @@ Result<ServerKeys> rotated(ServerKeys keys, RotationStep step) {
   return keys;
 }
 
+bool takes_back(const KeyStage& stage, const ServerKeys& before, const ServerKeys& after) {
+  const KeyStage next = KeyStage::of(after.server);
+  return stage.newest > KeyStage::of(before.server).newest || stage.oldest > next.oldest ||
+         stage.sends_with > next.sends_with;
+}
+
 Result<ServerKeys> load_server_keys(const Path& file) {
   const Table top = TRY(open_keys(file, "server"));
   return top.finish(ServerKeys{read_id(top, "cluster"), read_ring(top, "server"),

@@ -20,6 +20,10 @@ enum class RotationStep : uint8_t {
 };
 Result<ServerKeys> rotated(ServerKeys keys, RotationStep step);
 
+// Whether a holder at `stage` would lose a key, or get a retired one back, by the step from
+// `before` to `after`.
+bool takes_back(const KeyStage& stage, const ServerKeys& before, const ServerKeys& after);
+
 Result<ServerKeys> load_server_keys(const Path& file);
 Result<AdminKeys> load_admin_keys(const Path& file);
 Result<HostKeys> load_host_keys(const Path& file);

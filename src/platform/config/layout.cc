@@ -14,9 +14,23 @@ namespace {
 constexpr size_t kSeedsAtHome = 5;
 constexpr size_t kSeedsElsewhere = 2;  // of each other site
 
+// Longer than a step of a rotation usually takes to ask the cluster.
+constexpr Duration kFolderPatience = 30s;
+
 bool present(const Path& path) {
   std::error_code ignored;
   return exists(path, ignored);
+}
+
+// Commands that write keys take turns, or they would mix the secrets of two.
+Result<Fd> lock(const Layout& layout) {
+  return lock_file(layout.folder() / ".lock", kFolderPatience);
+}
+
+Result<> check_absent(const std::vector<Path>& files, std::string_view remedy) {
+  const auto found = std::ranges::find_if(files, present);
+  if (found == files.end()) return {};
+  return fail("{} exists already; {}", found->native(), remedy);
 }
 
 // Always on loopback. Servers that share a machine there differ in address or port, and so do
@@ -62,16 +76,35 @@ Result<> write_admin(const Layout& layout, const ServerKeys& keys,
   return write_config(layout.admin_config(), config, sync);
 }
 
-Result<> spread_keys(const Layout& layout, const ServerKeys& keys) {
+// Every file is judged before any is written.
+Result<> spread_keys(const Layout& layout, const ServerKeys& before, const ServerKeys& keys) {
+  const auto check_replaceable = [&](const Path& file, ClusterId cluster,
+                                     const KeyRing& ring) -> Result<> {
+    if (cluster == keys.cluster && !takes_back(KeyStage::of(ring), before, keys)) return {};
+    return fail(
+        "{} holds {}, so nothing was changed; put the newest cluster.keys back, or move "
+        "that file away",
+        file.native(),
+        cluster == keys.cluster ? "later keys than cluster.keys" : "another cluster's keys");
+  };
+  if (const auto old = load_admin_keys(layout.admin_keys()))
+    TRY(check_replaceable(layout.admin_keys(), old->cluster, old->ring));
+  const auto servers = files_below(layout.folder() / "servers", "server.keys");
+  for (const Path& file : servers) {
+    if (const auto old = load_server_keys(file))
+      TRY(check_replaceable(file, old->cluster, old->server));
+  }
+  std::map<Path, uint64_t> host_ids;
+  for (const Path& file : files_below(layout.folder() / "hosts", "host.keys")) {
+    const HostKeys old = TRY(load_host_keys(file));
+    TRY(check_replaceable(file, old.cluster, old.ring));
+    host_ids[file] = old.id;
+  }
   // First, so that a second try goes on with the same new secrets.
   TRY(write_keys(layout.cluster_keys(), keys));
   TRY(write_keys(layout.admin_keys(), admin_keys_of(keys)));
-  for (const Path& file : files_below(layout.folder() / "servers", "server.keys"))
-    TRY(write_keys(file, keys));
-  for (const Path& file : files_below(layout.folder() / "hosts", "host.keys")) {
-    const HostKeys old = TRY(load_host_keys(file));
-    TRY(write_keys(file, host_keys_of(keys, old.id)));
-  }
+  for (const Path& file : servers) TRY(write_keys(file, keys));
+  for (const auto& [file, id] : host_ids) TRY(write_keys(file, host_keys_of(keys, id)));
   return {};
 }
 
@@ -131,17 +164,19 @@ Result<> lay_out_cluster(const Layout& layout, const Description& description,
   options.host_names.merge(description.host_names);
   const auto& members = description.roster.members;
   TRY(validate(description.roster));
-  const auto laid_out = [&](const Member& member) {
-    return present(layout.server_config(member.name));
-  };
-  if (present(layout.cluster_keys()) || present(layout.admin_keys()) ||
-      std::ranges::any_of(members, laid_out)) {
-    return fail("{} holds a cluster already; choose an empty folder", layout.folder().native());
+  std::vector<Path> files{layout.cluster_keys(), layout.admin_keys(), layout.admin_config()};
+  for (const Member& member : members) {
+    files.insert(files.end(), {layout.server_config(member.name), layout.server_keys(member.name),
+                               state_file(layout.data_dir(member.name))});
   }
+  for (const std::string& site : description.sites)
+    files.insert(files.end(), {layout.agent_config(site), layout.host_keys(site)});
+  TRY(make_folder(layout.folder(), options.sync));
+  const Fd only_writer = TRY(lock(layout));
+  TRY(check_absent(files, "that folder holds a cluster already, so choose an empty one"));
   const ServerKeys keys = generate_keys();
   const Bytes record = founding_record(keys.cluster, description.roster, options.first_counter,
                                        std::chrono::system_clock::now().time_since_epoch());
-  TRY(make_folder(layout.folder(), options.sync));
   TRY(write_keys(layout.cluster_keys(), keys, options.sync));
   for (const Member& member : members)
     TRY(write_server(layout, keys, member, members, record, options));
@@ -154,6 +189,8 @@ Result<> lay_out_joiner(const Layout& layout, const Member& joiner,
                         const std::vector<Member>& members, LayoutOptions options) {
   options.host_names.merge(host_names_in(layout));
   TRY(validate(Roster{.members = {joiner}}));
+  const Fd only_writer = TRY(lock(layout));
+  TRY(check_absent({layout.server_config(joiner.name)}, "repeat the command to go on with it"));
   const ServerKeys keys = TRY(load_server_keys(layout.cluster_keys()));
   return write_server(layout, keys, joiner, members, std::nullopt, options);
 }
@@ -161,14 +198,18 @@ Result<> lay_out_joiner(const Layout& layout, const Member& joiner,
 Result<> lay_out_site(const Layout& layout, const std::string& site,
                       const std::vector<Member>& members, LayoutOptions options) {
   options.host_names.merge(host_names_in(layout));
+  const Fd only_writer = TRY(lock(layout));
+  TRY(check_absent({layout.host_keys(site), layout.agent_config(site)}, "choose another name"));
   const ServerKeys keys = TRY(load_server_keys(layout.cluster_keys()));
   return write_site(layout, keys, site, members, options);
 }
 
-Result<> rotate_keys(const Layout& layout, RotationStep step) {
-  return load_server_keys(layout.cluster_keys())
-      .and_then([&](const ServerKeys& keys) { return rotated(keys, step); })
-      .and_then([&](const ServerKeys& keys) { return spread_keys(layout, keys); });
+Result<> rotate_keys(const Layout& layout, RotationStep step, const std::function<void()>& ask) {
+  const Fd only_writer = TRY(lock(layout));
+  const ServerKeys before = TRY(load_server_keys(layout.cluster_keys()));
+  const ServerKeys after = TRY(rotated(before, step));
+  if (ask) ask();
+  return spread_keys(layout, before, after);
 }
 
 }  // namespace sc

@@ -73,6 +73,8 @@ Result<> lay_out_site(const Layout& layout, const std::string& site,
                       const std::vector<Member>& members, LayoutOptions options = {});
 
 // Takes one step of a rotation in every key file of the folder. Safe to run again if cut short.
-Result<> rotate_keys(const Layout& layout, RotationStep step);
+// `ask` is called first, while no other command can change the keys, and may throw.
+Result<> rotate_keys(const Layout& layout, RotationStep step,
+                     const std::function<void()>& ask = {});
 
 }  // namespace sc

@@ -43,7 +43,12 @@ class Launch {
     await([&] { return steering(); });
     dismiss_former_members();
     or_stop(cluster_.reseed(view_.roster.members));
-    if (word == Word::never_ran) await([&] { return achieved(Found{}); });
+    if (exists(cluster_.unfounded_mark())) {
+      if (view_.era().id == 0) word = Word::never_ran;  // the first start was cut short
+      await([&] { return achieved(Found{}); });
+      std::filesystem::remove(cluster_.unfounded_mark());
+      or_stop(sync_folder(cluster_.layout().folder()));
+    }
     if (word == Word::hosts_gone) await([&] { return time_restarted(); });
     for (const LocalNode& host : cluster_.hosts()) hosts_.push_back(start(host));
     await([&] { return serving(); });

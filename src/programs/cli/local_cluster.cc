@@ -45,6 +45,8 @@ Description describe(const Shape& shape, const std::vector<Address>& addresses) 
         {fmt::format("s{}", n + 1), site_name(n % shape.sites), addresses[n], addresses[n]});
   }
   description.roster.declare_sites_of_one();
+  // Hosts stand in every site, also one that has no server, or loses its last.
+  if (shape.sites > 1) description.roster.settings.host_sites = description.sites;
   // Clocks that drift past the cluster's bound would give wrong spans, so the bound makes room.
   Settings& settings = description.roster.settings;
   settings.oscillator_ppm = std::max(settings.oscillator_ppm,
@@ -80,6 +82,7 @@ Result<LocalCluster> LocalCluster::create(const Layout& layout, const Shape& sha
   LocalCluster cluster(layout, random_u64() >> 1, shape);
   const auto addresses = TRY(free_server_addresses(cluster.loopback(), shape.servers));
   TRY(lay_out_cluster(layout, describe(shape, addresses), cluster.layout_options()));
+  TRY(replace_file(cluster.unfounded_mark(), {}, Sync::durable));
   TRY(replace_file(shape_file(layout), as_bytes(shape_text(cluster.id_, shape)), Sync::durable));
   return cluster;
 }

@@ -35,6 +35,8 @@ class LocalCluster {
 
   const Layout& layout() const { return layout_; }
   const Shape& shape() const { return shape_; }
+  // A file that is there until the cluster has been founded, before any host starts.
+  Path unfounded_mark() const { return layout_.folder() / "unfounded"; }
   Path runtime_dir() const;
   Path log_file(const std::string& node) const;
 

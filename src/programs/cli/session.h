@@ -26,6 +26,7 @@ class Session {
     return sc::census_target(view, client_, timeout_);
   }
 
+  void send_with(KeyRing ring) { client_.set_keys(std::move(ring)); }
   ClusterId cluster() const { return client_.keys().cluster; }
   // Whether a server of this name was a member at any look through this configuration.
   bool has_seen(const std::string& name) const { return seen_.names.contains(name); }

@@ -75,7 +75,8 @@ void add_key(CLI::App& app) {
        R"(The steps are `add` (accept new keys), `use` (send with them) and `retire` (forget
 the old). After each, copy the key files to every node and send it SIGHUP.
 No node loses touch as long as all are at most one step apart, so `use` and
-`retire` first ask the cluster whether every server and host has taken the last step.)"});
+`retire` first ask the cluster whether every server and host has taken the last step.
+Every step refuses if the servers have later keys than the folder.)"});
   rotate.add_flag("--force", rotated.force, "Don't ask the cluster");
   add_duration(rotate, "--timeout", rotated.timeout, 1s, "How long to wait for the last nodes");
   rotate.add_option("step", rotated.step)

@@ -11,8 +11,9 @@ void run_transfer(const TransferOptions& options) {
   if (to != 0 && roster.find(to) == nullptr)
     throw Stop(ExitCode::failed, no_such_server(options.to, roster));
   const ClusterView after = session.achieve(Transfer{to});
-  print_either(options.json, {{"steerer", after.steerer()->name}, {"epoch", after.epoch()}},
-               fmt::format("{} steers, in epoch {}.\n", after.steerer()->name, after.epoch()));
+  const std::string& steerer = after.named_steerer()->name;
+  print_either(options.json, {{"steerer", steerer}, {"epoch", after.epoch()}},
+               fmt::format("{} steers, in epoch {}.\n", steerer, after.epoch()));
 }
 
 }  // namespace sc::cli

@@ -42,7 +42,9 @@ ControlLoop::ControlLoop(Holdings holdings, Reporter& reporter)
 }
 
 Result<> ControlLoop::serve_http(const Address& listen) {
-  monitor_ = TRY(Monitor::start(listen, snapshot(read_clock())));
+  if (!first_snapshot_) first_snapshot_ = snapshot(read_clock());
+  monitor_.put(TRY(Monitor::start(listen, *first_snapshot_)));
+  waker_.wake();
   return {};
 }
 
@@ -65,7 +67,9 @@ Result<> ControlLoop::run() {
   }
   while (!stopping_ && outcome_) {
     take_keys();
-    server_.set_load(reply_counts().requests_per_s);
+    const ReplyCounts replies = reply_counts();
+    server_.set_load(replies.requests_per_s);
+    server_.set_old_key_reads(replies.responder.old_key_reads);
     // A timer runs only once all that arrived before it was due has been read. A thread that was
     // starved or stopped would otherwise take its own delay for the others' silence.
     const Instant before = read_clock().instant;
@@ -82,8 +86,9 @@ Result<> ControlLoop::run() {
     brief_reply_threads();
     follow_roster();
     follow_seeds();
-    if (const auto now = std::chrono::steady_clock::now(); monitor_ && now >= next_snapshot_) {
-      monitor_->publish(snapshot(read_clock()));
+    if (const auto now = std::chrono::steady_clock::now();
+        monitor_.get() && now >= next_snapshot_) {
+      monitor_.get()->publish(snapshot(read_clock()));
       next_snapshot_ = now + kSnapshotPeriod;
     }
     sleep();

@@ -23,7 +23,7 @@ class ControlLoop {
   // Starts the disk, fleet and reply threads. `reporter` must outlive this.
   ControlLoop(Holdings holdings, Reporter& reporter);
 
-  // Before `run`.
+  // First before `run`. If that fails, the same thread may try again at any time.
   Result<> serve_http(const Address& listen);
   // Until `stop`, or until the note can't be stored.
   Result<> run();
@@ -90,7 +90,8 @@ class ControlLoop {
   UtcLogThread utc_log_;
   FleetThread fleet_;
   std::deque<ReplyThread> repliers_;
-  std::unique_ptr<Monitor> monitor_;
+  std::optional<ServerSnapshot> first_snapshot_;
+  Latest<std::shared_ptr<Monitor>> monitor_;
 };
 
 }  // namespace sc

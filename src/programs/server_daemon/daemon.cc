@@ -1,6 +1,9 @@
 #include "programs/server_daemon/daemon.h"
 
+#include <functional>
+
 #include "platform/config/key_files.h"
+#include "platform/os/background.h"
 #include "platform/os/log.h"
 #include "platform/os/process.h"
 #include "platform/os/server_mark.h"
@@ -10,8 +13,11 @@
 namespace sc {
 namespace {
 
-void reload_keys(const Path& file, ClusterId cluster, ControlLoop& loop) {
-  auto keys = load_server_keys(file);
+// While the keys are being read, or the port for HTTP is taken.
+constexpr Duration kReloadPoll = 10ms;
+constexpr Duration kHttpRetry = 1s;
+
+void take_keys(Result<ServerKeys> keys, const Path& file, ClusterId cluster, ControlLoop& loop) {
   if (keys && keys->cluster != cluster) keys = fail("{} is of another cluster", file.native());
   if (!keys) {
     log(Level::error, "keeping the old keys: {}", keys.error());
@@ -20,6 +26,26 @@ void reload_keys(const Path& file, ClusterId cluster, ControlLoop& loop) {
   loop.set_keys(*keys);
   log(Level::info, "reloaded the keys: sending with generation {}, accepting {}",
       keys->server.front().generation, keys->server.size() == 1 ? "no other" : "the others too");
+}
+
+// Takes signals until the control thread has ended. `unserved` is a port for HTTP that was taken.
+void attend(const ServerConfig& config, ClusterId cluster, ControlLoop& loop,
+            const Signals& signals, const Waker& ended, std::optional<Address> unserved) {
+  std::array<pollfd, 2> fds{{{signals.fd(), POLLIN}, {ended.fd(), POLLIN}}};
+  Background<Result<ServerKeys>> reload;  // its storage may hang, and signals must still be heard
+  while (fds.back().revents == 0) {
+    const auto idle = unserved ? std::optional{kHttpRetry} : std::nullopt;
+    wait_for(fds, reload.running() ? kReloadPoll : idle);
+    if (auto read = reload.collect()) take_keys(std::move(*read), config.keys, cluster, loop);
+    if (unserved && loop.serve_http(*unserved)) {
+      log(Level::info, "now serving HTTP on {}", unserved->text());
+      unserved.reset();
+    }
+    while (const auto signal = signals.next()) {
+      if (*signal == SIGHUP) reload.start(std::bind_front(load_server_keys, config.keys));
+      if (*signal == SIGINT || *signal == SIGTERM) loop.stop();
+    }
+  }
 }
 
 }  // namespace
@@ -36,7 +62,9 @@ Result<> run_server(const ServerConfig& config, const ServerKeys& keys) {
       config.self.name, config.self.site, holdings.host_sockets.front().local().text(),
       keys.cluster, holdings.host_sockets.size());
   ControlLoop loop(std::move(holdings), reporter);
-  if (config.http) TRY(loop.serve_http(*config.http));
+  // Any local user can take that port, and the cluster must not lose a member for it.
+  const Result<> http = config.http ? loop.serve_http(*config.http) : Result<>{};
+  if (!http) log(Level::error, "{}; going on without HTTP until that port is free", http.error());
   write_log(Level::info, greeting);
 
   Result<> outcome;
@@ -46,14 +74,7 @@ Result<> run_server(const ServerConfig& config, const ServerKeys& keys) {
     ended.wake();
   });
   notify_systemd("READY=1");
-  std::array<pollfd, 2> fds{{{signals.fd(), POLLIN}, {ended.fd(), POLLIN}}};
-  while (fds.back().revents == 0) {
-    wait_for(fds, std::nullopt);
-    while (const auto signal = signals.next()) {
-      if (*signal == SIGHUP) reload_keys(config.keys, keys.cluster, loop);
-      if (*signal == SIGINT || *signal == SIGTERM) loop.stop();
-    }
-  }
+  attend(config, keys.cluster, loop, signals, ended, http ? std::nullopt : config.http);
   notify_systemd("STOPPING=1");
   control.join();
   return outcome;

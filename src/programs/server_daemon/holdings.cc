@@ -5,6 +5,7 @@
 #include "platform/os/log.h"
 #include "platform/os/process.h"
 #include "platform/os/resolve.h"
+#include "protocol/quorum/records.h"
 
 namespace sc {
 namespace {
@@ -67,12 +68,31 @@ Result<XdpPort> open_xdp(const std::string& interface, const Address& local, con
 }
 
 // Debian resolves a machine's own name to 127.0.1.1, where no other machine could reach it.
-Address usual_listen(const ServerConfig& config) {
-  const Address& address = config.self.address;
+Address usual_listen(const ServerConfig& config, const Address& address) {
   const bool misresolved =
       address.ip == Address::v4(0x7f000101, 0).ip && config.host_names.has(config.self, address) &&
       std::ranges::none_of(resolve_all(config.seeds).addresses, &Address::is_loopback);
   return misresolved ? Address{.port = address.port} : address;
+}
+
+// A name may have several addresses, as when it gains one of IPv6. The server keeps to the one on
+// its stored roster, or else to that family, since the others may reach no other.
+Member placed_as_stored(const ServerConfig& config, const std::optional<Bytes>& disk) {
+  Member self = config.self;
+  const auto record = disk ? quorum::read_stored(*disk, {}).disk : std::nullopt;
+  if (!record || !record->configuration) return self;
+  const Roster roster = record->configuration->roster();
+  const Member* listed = roster.find(self.id());
+  if (listed == nullptr) return self;
+  for (const auto field : {&Member::address, &Member::wan_address}) {
+    const auto choices = resolve(config.host_names.text(config.self, config.self.*field));
+    if (!choices) continue;
+    self.*field = std::ranges::max(*choices, {}, [&](const Address& address) {
+      return std::pair{address == listed->*field, address.is_v4() == (listed->*field).is_v4()};
+    });
+  }
+  if (config.self.wan_address == config.self.address) self.wan_address = self.address;
+  return self;
 }
 
 tl::unexpected<std::string> port_error(const std::string& cause) {
@@ -91,14 +111,14 @@ Result<Holdings> take_holdings(const ServerConfig& config, const ServerKeys& key
   auto disk = TRY(read_file_if_present(state_file(config.data_dir)));
   auto seeds = TRY(SeedList::of(config.seeds));
   const bool vouched = memo && settle_disk(config.data_dir);
-  ServerSetup setup{.self = config.self,
+  ServerSetup setup{.self = placed_as_stored(config, disk),
                     .keys = keys,
                     .seeds = seeds.addresses(),
                     .disk = std::move(disk),
                     .note = vouched ? std::move(memo->note) : std::nullopt,
                     .random_seed = random_u64()};
 
-  const Address local = config.listen.value_or(usual_listen(config));
+  const Address local = config.listen.value_or(usual_listen(config, setup.self.address));
   auto control_port = ControlPort::open(local.control(), keys.cluster);
   if (!control_port) return port_error(control_port.error());
   auto host_sockets = open_host_port(config, local);

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "common/wire/codec.h"
+#include "protocol/quorum/pieces.h"
 #include "protocol/quorum/register.h"
 
 namespace sc {
@@ -15,8 +16,8 @@ constexpr uint32_t kVersionWithoutLater = 1;  // of release 0.1.0
 constexpr size_t kPointerRoom = 4096;
 constexpr size_t kSlotRoom = size_t{1} << 20;  // only what is written or reserved takes memory
 // Of each slot, so that a folder that fills up later doesn't stop the server. Most notes take under
-// 1 kB, and one that holds a change of membership about 100 bytes more for each server.
-constexpr off_t kReserved = 64 << 10;
+// 1 kB, but one may hold an unsaved configuration, a frame, and the server's own time.
+constexpr off_t kReserved = size_t{kMostPieces} * kPieceSize + kLargestPayload + (size_t{48} << 10);
 
 // It lies within one page, so a fatal signal can't cut its write short.
 struct Pointer {

@@ -28,6 +28,7 @@ ReplyCounts& ReplyCounts::operator+=(const ReplyCounts& other) {
   responder.directories += other.responder.directories;
   responder.rejected += other.responder.rejected;
   responder.expired += other.responder.expired;
+  responder.old_key_reads += other.responder.old_key_reads;
   unsent += other.unsent;
   unclocked += other.unclocked;
   dropped_cards += other.dropped_cards;

@@ -90,11 +90,12 @@ struct ServerStatus {
   KeyStage keys;
   UtcStatus utc;
   Bytes history;  // its register's `quorum::ChangeHistory`, encoded; empty: not told
+  std::optional<Duration> old_key_read_ago;  // the last remote read that lagged in a rotation
 
   void fields(auto& visit) {
     visit(id, standing, epoch, steerer, roster_version, era, span, parts, scopes, anchors,
           distances, retired(false), wait, frames_committed, clock_faults, alarms, rejected_packets,
-          version, feature_level, keys, later(utc, history));
+          version, feature_level, keys, later(utc, history, old_key_read_ago));
   }
 };
 

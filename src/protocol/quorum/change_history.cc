@@ -55,6 +55,11 @@ bool ChangeHistory::undoes(const ChangeHistory& other) const {
   return forced_lost || lacks(other);
 }
 
+bool ChangeHistory::may_lack(const ChangeHistory& other) const {
+  return other.saved != 0 && forced_in == other.forced_in && branches.size() == kMostBranches &&
+         !branch_of(*this, other.saved);
+}
+
 bool ChangeHistory::prevails(const ChangeHistory& other) const {
   if (forced_in != other.forced_in) {
     return forced_in > other.forced_in;

@@ -40,6 +40,9 @@ struct ChangeHistory {
   bool lacks(const ChangeHistory& other) const;
   // Whether taking this in place of `other` undoes a saved change or a forced election.
   bool undoes(const ChangeHistory& other) const;
+  // Whether the last saved change of `other` is older than the branches here, so that nothing shows
+  // whether this has it. A forced election since then settles that by itself.
+  bool may_lack(const ChangeHistory& other) const;
   // Whether this wins over `other`, whatever their epochs. The later forced election wins; else the
   // one whose saved change the other lacks; and if each lacks one, the one that went on unbroken.
   bool prevails(const ChangeHistory& other) const;

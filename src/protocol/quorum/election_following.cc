@@ -119,11 +119,13 @@ void Election::withdraw_failed_vote(const Heartbeat& heartbeat) {
 
 void Election::acknowledge(Epoch epoch, uint64_t beat, const Sender& sender) {
   const Store& store = context_->store;
+  const auto stall = context_->stall();
   context_->transport.reply(
       sender,
       Packed(Ack{epoch, beat, sender.via == 0, store.state().incarnation, store.state().promised,
                  store.head().position, store.saved().position, store.state().heard, kFeatureLevel,
-                 context_->stall(), context_->stalled() ? context_->wall : 0ns}));
+                 stall, context_->stalled() ? context_->wall : 0ns,
+                 stall && stall->watch.readers_disagree}));
 }
 
 void Election::on(const Fetched& fetched, const Sender& /*sender*/) {

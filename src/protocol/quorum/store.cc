@@ -157,10 +157,13 @@ void Store::adopt(Head head, SharedMembership membership) {
 }
 
 void Store::learn(Head head, SharedMembership membership) {
-  const bool undone = head.history.undoes(state_.head.history);
+  const bool counted = seated() && on_roster();
+  // An old disk may well be that far behind. A server that still has its seat hardly can be.
+  const bool undone = head.history.undoes(state_.head.history) ||
+                      (counted && head.history.resumed_in != state_.head.history.resumed_in &&
+                       head.history.may_lack(state_.head.history));
   if (undone) undone_ = roster_;
   const bool strayed = undone || head.refutes(state_.head);
-  const bool counted = seated() && on_roster();
   adopt(std::move(head), std::move(membership));
   if (strayed) {
     reincarnate(Random(state_.incarnation)() | 1);

@@ -8,7 +8,16 @@ constexpr size_t blocking(size_t members) { return members - majority_of(members
 
 }  // namespace
 
+// A server that restarts on an old disk may hold a later payload, in a register without seats. If
+// the seated voters meet every majority, that payload was never committed, and nobody needs it.
 bool Tally::backs(size_t seat) const {
+  if (backs_and_is_not_ahead(seat)) return true;
+  const auto& answer = answers_[seat];
+  return answer && answer->result != VoteResult::refused && !answer->seated &&
+         context_->store.lacks_seats(*answer->newer) && seats_block();
+}
+
+bool Tally::backs_and_is_not_ahead(size_t seat) const {
   const auto& answer = answers_[seat];
   return answer && answer->result != VoteResult::refused &&
          (!answer->newer || answer->newer->position <= context_->store.head().position);
@@ -19,7 +28,8 @@ bool Tally::granted(size_t seat) const {
 }
 
 bool Tally::seated_backer(size_t seat) const {
-  return backs(seat) && context_->membership().seated_at(seat, answers_[seat]->incarnation);
+  return backs_and_is_not_ahead(seat) &&
+         context_->membership().seated_at(seat, answers_[seat]->incarnation);
 }
 
 bool Tally::all_answered() const {

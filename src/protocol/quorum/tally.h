@@ -59,6 +59,7 @@ class Tally {
   Watch watch() const;
 
  private:
+  bool backs_and_is_not_ahead(size_t seat) const;
   bool seated_backer(size_t seat) const;
 
   const Context* context_;

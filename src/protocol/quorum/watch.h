@@ -20,16 +20,27 @@ namespace sc {
 inline constexpr Duration kHostsReturnIn = 3s;
 inline Duration hosts_return_in(Duration poll) { return std::max(kHostsReturnIn, 2 * poll); }
 
+// One exchange with a host bounds its time from both sides, however long the packets took.
+struct HostBounds {
+  OscillatorId oscillator = 0;  // the server's, which counted `received` and `replied`
+  LocalTime received;           // of the host's request
+  ClusterTime earliest;         // by then
+  LocalTime replied;            // of an earlier reply to it
+  ClusterTime latest;           // back then
+};
+
 // The cluster's time as one request of a host shows it.
 struct HostClaim {
   Address from;
   Era era;  // id 0: it holds none
   Span span;
   ClusterTime basis;
-  bool live = false;       // the request is no replay
-  bool ahead = false;      // it derives from frames well after the server's newest
-  OscillatorId clock = 0;  // 0: unknown
-  Duration searching{};    // it may yet find frames elsewhere, and will say so within this
+  bool live = false;              // the request is no replay
+  bool ahead = false;             // it derives from frames well after the server's newest
+  OscillatorId clock = 0;         // 0: unknown
+  Duration searching{};           // it may yet find frames elsewhere, and will say so within this
+  bool reads_in_a_scope = false;  // narrower than the cluster's, where spans stay readable longer
+  std::optional<HostBounds> bounds;
 };
 
 // The middle of a host's span, aged to the present.
@@ -58,6 +69,8 @@ struct Watch {
   uint64_t era = 0;
   ClusterTime basis;
   Epoch epoch = 0;
+  // A server has heard just two readers, which can't both be right. Only an `Ack` carries this.
+  bool readers_disagree = false;
 
   void add(const Watch& other);
   // What contradicts the word, and what to do instead. Going on without the silent servers is
@@ -90,9 +103,11 @@ class Watcher {
   struct Reader {
     HostTime said;
     LocalTime at;
+    std::optional<HostBounds> bounds;
   };
 
-  void hear_reader(const HostTime& said, LocalTime now);
+  static bool is_ahead(const Reader& one, const Reader& other);
+  void hear_reader(const HostTime& said, const std::optional<HostBounds>& bounds, LocalTime now);
 
   LocalTime began_;
   Duration window_;  // in which every host in reach is heard

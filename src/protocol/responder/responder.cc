@@ -156,6 +156,8 @@ Response Responder::respond(ByteView request, LocalTime received, const Instant&
     return {};
   }
   const HostRequest& host = asked.request;
+  if (host.host == 0 && asked.header.generation < keys_.host_master.front().generation)
+    ++counts_.old_key_reads;
   if (host.site == service.site) pacer_.on_report(Duration{host.aim_ns}, host.round_trip_us * 1us);
   HostReply reply = reply_at(received, now, service);
   reply.nonce = host.nonce;

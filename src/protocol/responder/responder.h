@@ -22,11 +22,12 @@ struct Response {
 };
 
 struct ResponderCounts {
-  uint64_t answered = 0;     // with time
-  uint64_t timeless = 0;     // without
-  uint64_t directories = 0;  // among those two
-  uint64_t rejected = 0;     // not an authentic request
-  uint64_t expired = 0;      // dropped unread, after too long in the queue
+  uint64_t answered = 0;       // with time
+  uint64_t timeless = 0;       // without
+  uint64_t directories = 0;    // among those two
+  uint64_t rejected = 0;       // not an authentic request
+  uint64_t expired = 0;        // dropped unread, after too long in the queue
+  uint64_t old_key_reads = 0;  // remote reads under an older key than this server sends with
 };
 
 class Responder {

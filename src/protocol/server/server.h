@@ -29,6 +29,8 @@ class Server {
   // How many requests of hosts it has lately answered. The steerer pins more of a busy site's
   // servers.
   void set_load(double requests_per_s);
+  // The responders' count so far.
+  void set_old_key_reads(uint64_t count);
   void set_keys(const ServerKeys& keys);
   void set_seeds(std::vector<Address> seeds);
 

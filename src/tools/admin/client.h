@@ -24,6 +24,7 @@ class AdminClient {
   // Blocks for `timeout` at most. For example: run(Look{}, 2s), run(RemoveMember{"s3"}, 10s).
   AdminResult run(Goal goal, Duration timeout);
   const AdminKeys& keys() const { return target_.keys; }
+  void set_keys(KeyRing ring) { target_.keys.ring = std::move(ring); }
   // That of the last operation, if it went well. The next one uses it too, so that a command takes
   // one entry in each firewall on the way.
   const std::shared_ptr<UdpSocket>& socket() const { return socket_; }

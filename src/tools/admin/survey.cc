@@ -47,6 +47,7 @@ void Survey::adopt(Roster roster, std::vector<AddressedRequest>& out) {
       if (add_contact(address, member.id())) ask(contacts_.size() - 1, AskStatus{}, out);
     }
   }
+  view_.outsiders = answers_.size() - view_.statuses.size();
 }
 
 void Survey::ask(size_t contact, decltype(AdminRequest::ask) what,
@@ -102,6 +103,7 @@ void Survey::on_status(const ServerStatus& status, size_t contact, LocalTime now
   entry->second.heard = now;
   if (first) last_news_ = now;
   if (view_.roster.find(status.id) != nullptr) view_.statuses[status.id] = status;
+  view_.outsiders = answers_.size() - view_.statuses.size();
   if (best_informed() == &entry->second && status.roster_version != wanted) ask_for_roster(out);
 }
 

@@ -100,6 +100,16 @@ void add_upgrade_warnings(const ClusterView& view, std::vector<std::string>& war
 
 // For when no server gives a reason of its own.
 Wait inferred_wait(const ClusterView& view) {
+  // Only a member can recover, or any server that had been removed could evict the cluster.
+  if (view.statuses.empty() && view.outsiders > 0) {
+    const Member& first = view.roster.members.front();
+    return {fmt::format("no member answers, but only {} server(s) that their own roster lacks",
+                        view.outsiders),
+            fmt::format("start or reconnect the members. If all are gone for good, set name = {:?} "
+                        "and site = {:?} in one server.toml and restart that server; then run "
+                        "`spanclock recover`, and `spanclock member add` for the others",
+                        first.name, first.site)};
+  }
   if (view.statuses.size() >= view.majority()) {
     return {"no steerer has a majority yet", "nothing: an election takes under a second"};
   }
@@ -135,6 +145,11 @@ const Member* ClusterView::steerer() const {
     if (static_cast<size_t>(agreeing) >= majority()) return roster.find(id);
   }
   return nullptr;
+}
+
+const Member* ClusterView::named_steerer() const {
+  if (statuses.empty() || statuses.size() >= majority()) return steerer();
+  return roster.find(freshest()->steerer);
 }
 
 Epoch ClusterView::epoch() const {

@@ -17,6 +17,7 @@ namespace sc {
 struct ClusterView {
   Roster roster;
   std::map<ServerId, ServerStatus> statuses;  // of the members that answered
+  size_t outsiders = 0;                       // other servers that answered
 
   const ServerStatus* status_of(ServerId server) const;
   bool answered(ServerId server) const { return statuses.contains(server); }
@@ -26,6 +27,8 @@ struct ClusterView {
   size_t majority() const { return roster.members.size() / 2 + 1; }
   // The member that says it steers, if a majority say so too. Null otherwise.
   const Member* steerer() const;
+  // That one or, if too few answer to tell, the member that the freshest of them names.
+  const Member* named_steerer() const;
   Epoch epoch() const;
   double drift_bound_ppm() const;
   // The status that speaks for the cluster: the steerer's, or else the most advanced. May be null.

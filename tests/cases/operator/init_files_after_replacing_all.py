@@ -3,6 +3,7 @@ hosts; `recover` accepts the loss of later changes (C44; runbook, "Disks and sna
 `status` names a remedy that works (O6).
 Trigger: each of the first three servers has been replaced since, by the runbook. The control has
 replaced only two."""
+import re
 import sys
 import time
 
@@ -33,7 +34,15 @@ with World() as w:
         w.state(s).write_bytes(from_init)
     w.start(*live)
     time.sleep(5)
-    print("status:", [(x["why"], x["remedy"]) for x in w.status().get("waits", [])])
+    waits = [(x["why"], x["remedy"]) for x in w.status().get("waits", [])]
+    print("status:", waits)
+    if advised := re.search(r'set (name = "\w+") and site = "east" in one server.toml', str(waits)):
+        renamed = N.pop(0)
+        config = w.dir / "prod/servers" / renamed / "server.toml"
+        config.write_text(config.read_text().replace(f'name = "{renamed}"', advised[1]))
+        w.kill(renamed)
+        w.start(renamed)
+        time.sleep(3)
     recover = w.admin("recover", "--yes", "--timeout", 10)
     print(f"recover exits {recover.returncode}:", recover.stderr.strip().splitlines()[-1])
     for s in N:
