@@ -22,6 +22,6 @@ Costs, at default settings: every wait is 1 s longer. If stamps already lead by 
 5 s, or up to 80 s after slow disks. A waited era leads the date by 18 minutes, where it led by 17.
 
 No start can allow for any number of eras that `--no-host-survived` began. Each must begin a whole wait above the last,
-and disks that missed n of them are the same for every n. That assumption stays.
+and disks that missed n of them are the same for every n. That assumption stays. Nor can it allow for the leads that 0.3.0 added, so an upgrade calls for a new backup.
 
 Tests: `backup_misses_waited_eras`, three of `Eras.*` in the simulator, and `spec/check eras`. The swarm draws up to three missed eras.

@@ -8,6 +8,6 @@ order, and it reported no doubtful window. Covering the step had widened the spa
 **Rule: keep the span that programs read until an agreed answer, no wider than it, has tested it.** The agent sets it aside
 when it covers a step, and when it gives up its span because servers contradict each other, which was the same mistake.
 
-It costs nothing in width. An agent that restarts between the step and the sync has lost the span, and reports no window.
+It costs nothing in width.
 
 Tests: `freeze_then_wall_step_no_window`, and `Windows.AStepOfTheWallClockThatEndsAFreezeHidesNothing`.

@@ -227,6 +227,7 @@ TEST(Polling, AHostWithALongPollAsksEveryServerOftenWhileTheyWantItsTime) {
   world.run(16s);
   for (FakeServer& server : world.servers) server.handbacks.clear();
   world.run(1s);
+  EXPECT_EQ(world.hosts[0].agent.report().poll, 15s) << "servers judge its silence by this";
   for (FakeServer& server : world.servers) {
     EXPECT_FALSE(server.handbacks.empty());
     server.wants_handback = false;

@@ -42,6 +42,33 @@ TEST(Windows, AStepOfTheWallClockThatEndsAFreezeHidesNothing) {
   }
 }
 
+TEST(Windows, NorDoesARestartOrAServerThatIsOutOfTouch) {
+  for (const bool restart : {false, true}) {
+    Site site(3, 1);
+    FakeHost& host = site.hosts[0];
+    site.loss = 1;
+    site.set_rate(host, -1e6);
+    site.run(10 * kFreeze);
+    site.set_rate(host, 0);
+    const Span wrong = site.span(host).value();
+    host.wall_steps = 10 * kFreeze;
+    site.run(1s);
+    site.loss = 0;
+    if (restart) {
+      const Estimate untested = host.agent.report().untested.value();
+      site.restart(host);
+      host.agent.resume_untested(untested);
+    } else {
+      for (FakeServer& server : site.servers) server.is_member = false;
+      site.run(1s);
+      for (FakeServer& server : site.servers) server.is_member = true;
+      begin_era(site);
+    }
+    site.run(5s);
+    EXPECT_TRUE(flags(host, wrong)) << restart;
+  }
+}
+
 TEST(Windows, AStepWithNoFreezeOpensNone) {
   Site site(3, 5);
   for (FakeHost& host : site.hosts) host.wall_steps = kFreeze;

@@ -55,6 +55,8 @@ std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, 
                           left.slot.doubtful,
                           servers_in(left.notes, version),
                           open_doubt_in(left)};
+  if (const auto notes = decode<AgentNotes>(left.notes))
+    inheritance.untested = notes->report.untested;
   Decoder{left.memory}(inheritance.published.memory);
   inheritance.published.wall_steps = left.wall_steps;
   // By name, since a site with no server has no id on the page.

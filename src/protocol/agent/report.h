@@ -111,10 +111,11 @@ struct AgentReport {
   std::array<SourceReport, 12> sources{};
   std::string version;  // of the agent; its daemon fills in this and the next
   KeyStage keys;
+  std::optional<Estimate> untested;  // for the next agent: see Keeper::untested
 
   void fields(auto& visit) {
     visit(state, other_site, poll, width, region, unknown_site, outage, outage_heard, doubt, counts,
-          sources, version, keys, later());
+          sources, version, keys, later(untested));
   }
 };
 

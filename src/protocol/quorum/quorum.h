@@ -103,7 +103,7 @@ class Quorum {
   bool payload_saved() const { return steers() && leader()->payload_saved(); }
   // An upper edge for the present time of that era, by the wall estimates of a majority. With no
   // era on the disks, it is their wall clock.
-  std::optional<ClusterTime> wall_bound(uint64_t era) const;
+  std::optional<ClusterTime> wall_bound(std::optional<uint64_t> era = std::nullopt) const;
   // The wall clock that is furthest ahead, of the servers that answer.
   ClusterTime furthest_wall() const {
     return steers() ? leader()->followers().furthest_wall() : ClusterTime{};

@@ -64,16 +64,19 @@ Duration carried_excess(const Era& era) { return 3 * era.refuse; }
 
 // No span can be read after this, with 2% for the fastest counter within the limits. It lasts a
 // little longer still, so that the carried time is above all reads even without its excess.
+Duration wait_after(const Era& era, Duration hold) {
+  return (era.readable_for() + hold) / 50 * 51 + carried_excess(era) + era.refuse;
+}
+
 Duration shortest_wait(const Frame& last, const Settings& settings) {
   const Era era = last_era(last, settings);
-  return (era.readable_for() + std::max(last.hold, hold_for(era, settings))) / 50 * 51 +
-         carried_excess(era) + era.refuse;
+  return wait_after(era, std::max(last.hold, hold_for(era, settings)));
 }
 
 // The most that an era which an operator began at once leads the time before it: the wait that it
-// skipped, and how far the saved horizon was ahead.
+// skipped, under any settings, and how far the saved horizon was ahead.
 Duration lead_of_a_skip(const Frame& last, const Settings& settings) {
-  return shortest_wait(last, settings) + SavedHorizon::kFarthestAhead;
+  return wait_after(last_era(last, settings), kLongestHold) + SavedHorizon::kFarthestAhead;
 }
 
 // Above all that a read of an earlier era can give.
@@ -92,9 +95,11 @@ ClusterTime era_start(const History& old, const Watch& watch, const Quorum& quor
   if (quorum.word() == Word::never_ran) return start;
 
   // The time on the disks, carried on by the wall clocks.
-  const auto carried = quorum.wall_bound(std::max(era.id, watch.era));
-  if (carried && quorum.word() == Word::hosts_gone_walls_right && steered != ClusterTime{})
-    return *carried + era.refuse;
+  const auto carried = quorum.wall_bound();
+  // That is enough by itself only if nobody knows of a later era.
+  if (const auto exact = quorum.wall_bound(std::max(era.id, watch.era));
+      exact && quorum.word() == Word::hosts_gone_walls_right && steered != ClusterTime{})
+    return *exact + era.refuse;
   // A missed era may have gone by any server's wall clock.
   const Duration skip = lead_of_a_skip(last, settings);
   const ClusterTime by_date = quorum.furthest_wall() + skip;
