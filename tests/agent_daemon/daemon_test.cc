@@ -381,7 +381,7 @@ TEST_F(Daemon, SyncsFromAnotherPortIfItsOwnIsTaken) {
   config.listen = squatter.local();
   start();
   EXPECT_TRUE(syncs_again()) << agent->err();
-  EXPECT_THAT(agent->err(), HasSubstr("instead"));
+  EXPECT_TRUE(eventually([&] { return agent->err().find("instead") != std::string::npos; }));
 }
 
 }  // namespace

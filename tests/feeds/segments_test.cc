@@ -115,7 +115,8 @@ TEST(Segments, ComeOnceTheirFolderIsFreeAndDoNotHoldUpTheAgent) {
   std::filesystem::remove(host.cluster.page("h1"));
   host.agent.emplace(host.argv);
   EXPECT_TRUE(spanclk::Clock(host.cluster.page("h1")).wait_ready(kPatience)) << host.agent->err();
-  EXPECT_THAT(host.agent->err(), testing::HasSubstr("can't serve NTP"));
+  EXPECT_TRUE(
+      eventually([&] { return host.agent->err().find("can't serve NTP") != std::string::npos; }));
   other.reset();
   squatter.reset();
   EXPECT_TRUE(eventually([&] { return read_segment(segment, 2).has_value(); }));
