@@ -9,6 +9,8 @@ from time import sleep
 
 from net import MS, Net, raw, sys, until, verdict
 
+SO_RCVBUFFORCE = 33
+
 with Net([3, 2], hosts=3, remote=False, burst=5) as n:
     # wall clocks differ, as they may
     for s in n.servers:
@@ -19,6 +21,7 @@ with Net([3, 2], hosts=3, remote=False, burst=5) as n:
     n.cut(a, b + ["admin"])
     sleep(6)
     tap = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(3))
+    tap.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 64 << 20)
     tap.bind(("mirror", 3))
     tap.settimeout(30)
     orders, over = [], False
@@ -39,12 +42,9 @@ with Net([3, 2], hosts=3, remote=False, burst=5) as n:
     threading.Thread(target=listen, daemon=True).start()
     code = n.admin("recover", "--yes", "--down", ",".join(a), t=15)
     said = n.said.strip()
+    until(lambda: code == 1 and "still steer" in said, 0.1, f"not refused: {code} {said}")
+    until(lambda: orders, 10, "the order was not recorded")  # the listener may lag behind
     over = True
-    until(
-        lambda: code == 1 and orders and "still steer" in said,
-        0.1,
-        f"recover was not refused: {code} {said}",
-    )
     n.cut(n.insite("b"), n.insite("a"))
     n.cut(["admin"], b)
     n.link(["admin"], a, 2, 0)
