@@ -405,6 +405,11 @@ TEST_F(HandingBack, OneClockWithThreeKeysIsOneHost) {
   }
 }
 
+TEST_F(HandingBack, HostsThatCanNoLongerReadAtTheCountGiveNothing) {
+  add_hosts(3, 0ns, kEra, 249'900us);
+  EXPECT_FALSE(take());
+}
+
 TEST_F(HandingBack, HostsThatCannotReadTakeNoPlaceFromThoseThatCan) {
   add_hosts(110, 1s, kEra, 1001ms);
   add_hosts(3);

@@ -282,6 +282,15 @@ std::optional<ClusterTime> Followers::wall_bound() const {
   return reached == 0 ? std::nullopt : std::optional{ClusterTime{Duration(reached)}};
 }
 
+// Without a majority no broken clock is outvoted, but too high a bound costs only the date.
+std::optional<ClusterTime> Followers::any_wall_bound() const {
+  std::optional<ClusterTime> bound = wall_bound();
+  if (bound) return bound;
+  for (const size_t seat : context_->membership().succession())
+    bound = std::max(bound, stall_at(seat).value_or(StallReport{}).wall_bound);
+  return bound;
+}
+
 ClusterTime Followers::furthest_wall() const {
   // A clock that leads the majority's by more is broken, and mustn't take the date with it.
   constexpr Duration kFurthestLead = 1h;

@@ -171,8 +171,8 @@ std::optional<Wait> Quorum::wait(LocalTime now) const {
   return wait;
 }
 
-std::optional<ClusterTime> Quorum::wall_bound(std::optional<uint64_t> era) const {
-  if (!steers() || (era && era != context_.own_time.era.id)) return std::nullopt;
+std::optional<ClusterTime> Quorum::wall_bound(uint64_t era) const {
+  if (!steers() || era != context_.own_time.era.id) return std::nullopt;
   return leader()->followers().wall_bound();
 }
 

@@ -103,7 +103,11 @@ class Quorum {
   bool payload_saved() const { return steers() && leader()->payload_saved(); }
   // An upper edge for the present time of that era, by the wall estimates of a majority. With no
   // era on the disks, it is their wall clock.
-  std::optional<ClusterTime> wall_bound(std::optional<uint64_t> era = std::nullopt) const;
+  std::optional<ClusterTime> wall_bound(uint64_t era) const;
+  // The same for whichever era the disks know, and however few of them hold a span.
+  std::optional<ClusterTime> any_wall_bound() const {
+    return steers() ? leader()->followers().any_wall_bound() : std::nullopt;
+  }
   // The wall clock that is furthest ahead, of the servers that answer.
   ClusterTime furthest_wall() const {
     return steers() ? leader()->followers().furthest_wall() : ClusterTime{};

@@ -95,7 +95,7 @@ ClusterTime era_start(const History& old, const Watch& watch, const Quorum& quor
   if (quorum.word() == Word::never_ran) return start;
 
   // The time on the disks, carried on by the wall clocks.
-  const auto carried = quorum.wall_bound();
+  const auto carried = quorum.any_wall_bound();
   // That is enough by itself only if nobody knows of a later era.
   if (const auto exact = quorum.wall_bound(std::max(era.id, watch.era));
       exact && quorum.word() == Word::hosts_gone_walls_right && steered != ClusterTime{})
