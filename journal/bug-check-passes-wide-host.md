@@ -13,4 +13,4 @@ hosts of 0.5 ms were listed as `wide`. The card now states the width itself.
 **Cost.** By default, a host that is wider than 2.2 ms sends more cards: at 4 ms, one in 1.4 s. One within 0.1 ms of the limit may be listed as `wide`.
 An agent of 0.3.0 is given 5 s of grace.
 
-**Tests.** `tests/cases/record/check_passes_wide_host.py`, and `Table.AHostIsTakenToWidenFromItsLastCard`.
+**Tests.** `tests/cases/record/check_passes_wide_host.py`, `tests/agent/cards_test.cc` and `Table.AHostIsTakenToWidenFromItsLastCard`.

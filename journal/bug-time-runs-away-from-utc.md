@@ -17,6 +17,9 @@ Closing rates in ppm, against oscillators that are 100 ppm off, so that 50 is th
 
 A lead of 200 µs took `Regional.TimeFollowsTheWallClocks` 16 µs past its limit. Always giving the old full pull still lost 3 ppm at a jitter of 0.15 ms.
 
+**Left open.** While an anchor is away, `paced_aim` closes at half the spare slew, 25 ppm. The `Regional` tests pass with all of it, but an absent anchor
+with the worst oscillator could then only just follow, and that was not put to the swarm.
+
 **Cost.** While time is catching up, spans are wider: in a trial with a lead of 200 µs, by 0.13 ms in `metro.toml`. Otherwise they are the same.
 
 **Tests.** `tests/cases/connectors/time_runs_away_from_utc.py`, and `tests/utc/scenarios/lean-with-jitter.toml`.

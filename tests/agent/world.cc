@@ -247,6 +247,7 @@ void World::answer(const Packet& request, Duration arrived) {
     response.handback->from = Address::v4(request.host, kFirstPort);
     server.handbacks.push_back(*response.handback);
   }
+  if (response.sighting) server.sightings.push_back(*response.sighting);
   if (response.reply.empty()) return;
   const Packet reply{request.host, request.server, {response.reply.begin(), response.reply.end()}};
   if (on_reply) on_reply(reply);

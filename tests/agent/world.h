@@ -38,6 +38,7 @@ struct FakeServer {
   OscillatorId oscillator = 1;
   uint64_t requests = 0;
   std::vector<Handback> handbacks;
+  std::vector<Sighting> sightings;
   Duration free_at{};
   Duration interface_free_at{};
   Duration worked{};
