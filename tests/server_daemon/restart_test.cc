@@ -44,6 +44,14 @@ TEST_F(Restart, TimeAndChangesSurviveTheDeathOfEveryProcess) {
   }
 }
 
+// All die as soon as they give the time. One that starts alone has it from nothing but its note.
+TEST_F(Restart, AServerThatHasGivenTheTimeOnceKeepsIt) {
+  bring_up();
+  for (size_t server = 0; server < rig->size(); ++server) rig->kill(server);
+  rig->start(2);
+  EXPECT_TRUE(eventually([&] { return rig->serves(2); }));
+}
+
 TEST_F(Restart, ALoneServerKeepsItsOscillator) {
   bring_up({.servers = 1, .software_clocks = false});
   const HostKeys keys = host_keys_of(rig->keys(), 1);

@@ -47,6 +47,15 @@ class Timekeeper {
   void describe(Service& service) const;
   void describe(ServerStatus& status, LocalTime now) const;
   Bytes save() const;
+  // What `save` says, apart from the edges of the spans.
+  struct Outline {
+    OscillatorId oscillator = 0;
+    Era era;
+    PerScope<bool> has_time;
+
+    bool operator==(const Outline&) const = default;
+  };
+  Outline outline() const;
   OscillatorId oscillator() const { return oscillator_; }
   bool in_dispute() const { return state_.in_dispute(ticks()); }
   bool maybe_frozen() const { return freeze_.open(); }
