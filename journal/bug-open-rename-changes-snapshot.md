@@ -5,12 +5,11 @@ row. A time gave 'debit', and then 'credit'.
 
 **Cause.** The rename was judged once, and PostgreSQL takes no lock that keeps a type from getting new users.
 
-**Fix.** Each transaction with DDL takes one lock as it commits, and judges its changes again. It takes it exclusively if it
-has changed a type's values, or made something depend on a temporary object.
+**Fix.** As it commits, each transaction with DDL locks the types and functions that its changes use, and judges again. One
+that has changed a type's values, or made something depend on a temporary object, locks that exclusively.
 
-**What failed.** Not taken: locking all that each changed table depends on would multiply the locks of a restore in one
-transaction.
+**What failed.** One lock for the whole database [stopped unrelated work](bug-prepared-ddl-stops-ledger-writes.md).
 
-**Cost.** Such a commit waits for the other commits with DDL, and for prepared transactions with DDL; they wait for it.
+**Cost.** Each change's dependencies are walked again at the commit.
 
 **Tests.** The case `open_rename_changes_snapshot`, and `tests/postgres/ddl_test.py`.

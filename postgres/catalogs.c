@@ -7,8 +7,13 @@
 #include <catalog/objectaddress.h>
 #include <catalog/pg_depend.h>
 #include <catalog/pg_namespace.h>
+#include <catalog/pg_proc.h>
+#include <catalog/pg_ts_config.h>
+#include <catalog/pg_type.h>
 #include <miscadmin.h>
+#include <storage/lock.h>
 #include <utils/fmgroids.h>
+#include <utils/inval.h>
 #include <utils/syscache.h>
 
 List* catalog_rows(Oid catalog, Oid index, Snapshot snapshot, AttrNumber first, Oid value,
@@ -27,27 +32,51 @@ List* catalog_rows(Oid catalog, Oid index, Snapshot snapshot, AttrNumber first, 
   return rows;
 }
 
+void lock_object(Oid catalog, Oid id, LOCKMODE mode) {
+  /* No statement can take one of these, as with those in proposals.c. */
+  static const uint16 kObjectLock = 0x5344;
+  LOCKTAG tag;
+  SET_LOCKTAG_ADVISORY(tag, MyDatabaseId, catalog, id, kObjectLock);
+  LockAcquire(&tag, mode, false, false);
+  AcceptInvalidationMessages();
+}
+
+typedef struct {
+  List* seen;
+  bool locks;
+} Walk;
+
 /* An object goes with whatever it depends on, and with any of its internal parts. */
-static bool reaches_temporary(Oid catalog, Oid id, List** seen) { /* NOLINT(misc-no-recursion) */
+/* NOLINTNEXTLINE(misc-no-recursion) */
+static bool reaches_temporary(Oid catalog, Oid id, bool is_part, Walk* walk) {
   if (catalog == NamespaceRelationId && isAnyTempNamespace(id)) return true;
-  if (list_member(*seen, list_make2_oid(catalog, id))) return false;
-  *seen = lappend(*seen, list_make2_oid(catalog, id));
+  if (list_member(walk->seen, list_make2_oid(catalog, id))) return false;
+  walk->seen = lappend(walk->seen, list_make2_oid(catalog, id));
   check_stack_depth();
   CHECK_FOR_INTERRUPTS();
   const List* needs = catalog_rows(DependRelationId, DependDependerIndexId, NULL,
                                    Anum_pg_depend_classid, catalog, Anum_pg_depend_objid, id);
   for (int i = 0; i < list_length(needs); ++i) {
     const FormData_pg_depend* need = ROW_AT(Form_pg_depend, needs, i);
-    if (reaches_temporary(need->refclassid, need->refobjid, seen)) return true;
+    const bool leads_back = is_part && need->deptype == DEPENDENCY_INTERNAL;
+    if (walk->locks && !leads_back && is_definition(need->refclassid))
+      lock_object(need->refclassid, need->refobjid, ShareLock);
+    if (reaches_temporary(need->refclassid, need->refobjid, false, walk)) return true;
   }
   const List* parts = catalog_rows(DependRelationId, DependReferenceIndexId, NULL,
                                    Anum_pg_depend_refclassid, catalog, Anum_pg_depend_refobjid, id);
   for (int i = 0; i < list_length(parts); ++i) {
     const FormData_pg_depend* part = ROW_AT(Form_pg_depend, parts, i);
-    if (part->deptype == DEPENDENCY_INTERNAL && reaches_temporary(part->classid, part->objid, seen))
+    if (part->deptype == DEPENDENCY_INTERNAL &&
+        reaches_temporary(part->classid, part->objid, true, walk))
       return true;
   }
   return false;
+}
+
+bool is_definition(Oid catalog) {
+  return catalog == TypeRelationId || catalog == ProcedureRelationId ||
+         catalog == TSConfigRelationId;
 }
 
 bool is_permanent(Oid catalog, Oid id) {
@@ -56,5 +85,9 @@ bool is_permanent(Oid catalog, Oid id) {
 }
 
 bool leans_on_temporary(Oid catalog, Oid id) {
-  return reaches_temporary(catalog, id, &(List*){NIL});
+  return reaches_temporary(catalog, id, false, &(Walk){0});
+}
+
+void lock_definitions_under(Oid catalog, Oid id) {
+  reaches_temporary(catalog, id, false, &(Walk){.locks = true});
 }

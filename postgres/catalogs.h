@@ -6,6 +6,7 @@
 
 #include <access/htup_details.h>
 #include <nodes/pg_list.h>
+#include <storage/lockdefs.h>
 #include <utils/snapshot.h>
 
 /* Copies of a catalog's rows that have `value` in the column `first` and `other` in `second`. A
@@ -21,3 +22,13 @@ bool is_permanent(Oid catalog, Oid id);
 
 /* Whether the object, or a column of it, would be dropped with some session's temporary schema. */
 bool leans_on_temporary(Oid catalog, Oid id);
+
+/* Whether the catalog holds what a table can use, and an owner can alter without the table's lock.
+ */
+bool is_definition(Oid catalog);
+
+/* A lock of the extension's own, until the transaction ends. */
+void lock_object(Oid catalog, Oid id, LOCKMODE mode);
+
+/* Takes that lock, shared, on each definition that the object uses, however indirectly. */
+void lock_definitions_under(Oid catalog, Oid id);

@@ -8,10 +8,14 @@
 #include <access/xlog.h>
 #include <fmgr.h>
 #include <miscadmin.h>
+#include <utils/lsyscache.h>
 #include <utils/snapmgr.h>
 
+#include "catalogs.h"
+#include "ledgers.h"
 #include "marks.h"
 #include "proposals.h"
+#include "rows.h"
 #include "tables.h"
 
 /* Of the commits that have ended by now, but that the dump's transaction doesn't see. */
@@ -33,11 +37,35 @@ static int64 lowest_unseen_stamp(void) {
   return lowest_ns;
 }
 
+/* Its file as the snapshot has it, or 0. */
+static Oid file_of(Oid table, Snapshot snapshot) {
+  const List* rows =
+      catalog_rows(RelationRelationId, ClassOidIndexId, snapshot, Anum_pg_class_oid, table, 0, 0);
+  return rows ? ROW_AT(Form_pg_class, rows, 0)->relfilenode : InvalidOid;
+}
+
+/* pg_dump takes its snapshot before its locks, so it would find a table that was rewritten in
+ * between empty. VACUUM FULL changes the file too, but hides nothing. */
+static void refuse_rewritten_ledgers(void) {
+  const List* tables = ledger_tables();
+  for (int i = 0; i < list_length(tables); ++i) {
+    const Oid table = list_nth_oid(tables, i);
+    const Oid then = file_of(table, GetActiveSnapshot());
+    if (OidIsValid(then) && then != file_of(table, NULL) &&
+        hides_all_rows(table, GetActiveSnapshot()))
+      ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
+              errmsg("\"%s\" was rewritten after this dump began, so the dump would lack its rows",
+                     get_rel_name(table)),
+              errhint("Dump again."));
+  }
+}
+
 /* Null if it lacks no commit that has begun. Those that are under way are looked for first, so that
  * one which ends meanwhile is found in spanclock.commits. A standby doesn't know them, and a server
  * that was just promoted has yet to write its gap: for both, only the closed time is sure. */
 PG_FUNCTION_INFO_V1(sql_dump_is_whole_to);
 Datum sql_dump_is_whole_to(PG_FUNCTION_ARGS) {
+  refuse_rewritten_ledgers();
   const int64 under_way_ns = RecoveryInProgress() || is_on_new_timeline()
                                  ? peek_marks().closed_ns + 1
                                  : await_floors(PG_INT64_MIN);

@@ -48,6 +48,11 @@ static bool find_row(Oid id, LOCKMODE mode, Snapshot snapshot, bool (*counts)(in
 
 bool has_rows(Oid id) { return find_row(id, AccessExclusiveLock, SnapshotSelf, NULL); }
 
+bool hides_all_rows(Oid id, Snapshot snapshot) {
+  return !find_row(id, AccessShareLock, snapshot, NULL) &&
+         find_row(id, AccessShareLock, SnapshotSelf, NULL);
+}
+
 static bool is_foreign(int64 txn) { return txn != txn_number_if_any(); }
 
 bool has_committed_rows(Oid id) {

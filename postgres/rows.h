@@ -5,10 +5,15 @@
 
 #include <postgres.h>
 
+#include <utils/snapshot.h>
+
 /* Whether the table itself has any. It stays locked. */
 bool has_rows(Oid id);
 
-/* The same, but for those that this transaction has added. */
+/* Whether it has some, and the snapshot shows none of them. */
+bool hides_all_rows(Oid id, Snapshot snapshot);
+
+/* Like has_rows, but without those that this transaction has added. */
 bool has_committed_rows(Oid id);
 
 /* Fails with this SQLSTATE unless each row of each ledger has its stamp. It reads them all. */

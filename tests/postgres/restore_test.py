@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Old numbers and stamps come in only by a whole restore, which ends at the first use."""
 
+import subprocess
 import unittest
 
 from fixtures import LedgerCase, latest, propose_entry, snapshot
@@ -77,6 +78,15 @@ class Restore(LedgerCase):
             self.assertRaises(errors.SnapshotTooOld, snapshot, copy, stamp)
             self.assertEqual(snapshot(copy, self.at_ns), [1])
             self.assertEqual(snapshot(copy, latest(copy)), [1])
+
+    def test_a_dump_fails_if_a_rewrite_has_hidden_rows_from_it(self) -> None:
+        self.db.execute("CREATE TABLE loose AS SELECT 2 AS amount")
+        self.other.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        begun = f"--snapshot={value(self.other, 'SELECT pg_export_snapshot()')}"
+        self.db.execute("VACUUM FULL entries")
+        self.assertEqual(snapshot(self.restore(self.dump(begun)), self.at_ns), [1])
+        self.db.execute("CALL spanclock.make_ledger('loose')")
+        self.assertRaises(subprocess.CalledProcessError, self.dump, begun)
 
     def test_numbers_go_on_above_the_restored_ones(self) -> None:
         high = value(self.db, "SELECT pg_current_xact_id()::text::bigint") + 10**6

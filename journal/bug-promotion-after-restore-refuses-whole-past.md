@@ -1,0 +1,9 @@
+# A promotion before a restore's first use refuses the whole past
+
+**Found by** a tester of these fixes, a model. A dump was restored, and a standby promoted before anything used the clock. A time
+3 s before the last commit failed with 72000, since the gap began at 0.
+
+**Not fixed.** The standby can't tell two runs apart. In one it has the whole dump. In the other it has the stamps, but not yet
+the rows of one ledger, which the old primary went on to restore and to show in a snapshot. Every row that it has is stamped
+in both. A later start of the gap would give a wrong answer in the second, so it refuses. The manual says to use the clock
+once after a restore, and a superuser who knows better can delete the gap.
