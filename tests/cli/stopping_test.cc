@@ -43,7 +43,7 @@ TEST(Stopping, EachHasItsTurnAndNoTwoTurnsAreClose) {
   int64_t last = 0;
   for (int64_t second = 1000; second < 1030; ++second) {
     for (const Member& member : roster.members) {
-      if (!has_turn(roster, member.name, second)) continue;
+      if (!has_turn(roster, member.name, ClusterTime{second * 1s})) continue;
       EXPECT_GE(second - std::exchange(last, second), 3);
       served.insert(member.name);
     }

@@ -10,6 +10,7 @@ namespace sc::cli {
 namespace {
 
 constexpr int64_t kSecondsPerTurn = 3;
+constexpr Duration kBetweenLooks = 300ms;
 constexpr Duration kLongestLook = 2s;
 // Longer than a takeover, in which no server is ready.
 constexpr Duration kGiveUpOnItAfter = 10s;
@@ -41,26 +42,25 @@ Spare judge_stopping(const ClusterView& view, const std::string& name) {
   return {ready ? Spare::Verdict::needed : Spare::Verdict::of_no_use, other->name};
 }
 
-bool has_turn(const Roster& roster, const std::string& name, int64_t wall_seconds) {
+bool has_turn(const Roster& roster, const std::string& name, ClusterTime now) {
   const int64_t place = std::ranges::count_if(
       roster.members, [&](const Member& member) { return member.name < name; });
-  return wall_seconds % (kSecondsPerTurn * std::ssize(roster.members)) == kSecondsPerTurn * place;
+  const int64_t second = (now - ClusterTime{}) / 1s;
+  return second % (kSecondsPerTurn * std::ssize(roster.members)) == kSecondsPerTurn * place;
 }
 
 void run_member_wait_to_stop(const MemberOptions& options) {
-  using std::chrono::seconds;
   using std::chrono::steady_clock;
-  using std::chrono::system_clock;
   auto last_of_use = steady_clock::now();
   std::string told;
   while (true) {
-    const auto second = std::chrono::floor<seconds>(system_clock::now());
     const auto view = look(options.config);
     const Spare spare =
         view ? judge_stopping(*view, options.name) : Spare{Spare::Verdict::of_no_use};
     if (spare.verdict == Spare::Verdict::yes ||
         (spare.verdict == Spare::Verdict::in_turn &&
-         has_turn(view->roster, options.name, second.time_since_epoch().count()))) {
+         has_turn(view->roster, options.name,
+                  view->status_of(id_of(options.name))->span->latest))) {
       say("{} may stop.", options.name);
       return;
     }
@@ -72,7 +72,7 @@ void run_member_wait_to_stop(const MemberOptions& options) {
     if (spare.verdict == Spare::Verdict::needed && spare.lacking != told) {
       note(fmt::format("Waiting for {} to be ready.", told = spare.lacking));
     }
-    std::this_thread::sleep_for(std::min<Duration>(second + 1s - system_clock::now(), 1s));
+    std::this_thread::sleep_for(kBetweenLooks);
   }
 }
 

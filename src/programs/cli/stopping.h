@@ -21,7 +21,7 @@ struct Spare {
 
 Spare judge_stopping(const ClusterView& view, const std::string& name);
 
-// Each member has one second in every few, by the wall clock. The gaps leave it time to stop.
-bool has_turn(const Roster& roster, const std::string& name, int64_t wall_seconds);
+// Each member has one second in every few, by the cluster's time. The gaps leave it time to stop.
+bool has_turn(const Roster& roster, const std::string& name, ClusterTime now);
 
 }  // namespace sc::cli
