@@ -8,7 +8,7 @@ although a power cut is when it matters.
 
 **Fix.** A command that can't keep the file warns, and names the guards that are off. `found` and
 `--trust-wall-clocks` refuse if it is there but can't be read, and no command overwrites such a file. It is synced,
-has a lock of its own, and takes the era from a cluster with no steerer too.
+and takes the era from a cluster with no steerer too.
 
 **Cost.** A warning from each command in a read-only folder. The guard itself stays off there: refusing `found` would
 break the first start in a pod, which can keep no file.

@@ -10,6 +10,8 @@ roster.
 Otherwise the command goes on only if the version is unchanged or the roster is as it asked, and else exits 3. Keeping
 the ids in the register would spare that, but needs a new feature level.
 
+That first rule was too wary: see [first changes together fail](bug-first-changes-together-fail.md).
+
 **Cost.** A takeover together with somebody else's change gives exit 3, and the operator must look.
 
 **Tests.** The case `retry_undoes_later_change`, and `OperationTest.AChangeThatALostSteerer*` and

@@ -28,9 +28,22 @@ TEST(Change, IsConfirmedHoweverManyOthersAreAskedFor) {
   const auto first = asks_for(polling(111ms), version, world.random);
   ASSERT_THAT(std::get<Outcome>(call(world, 0, first)), kDone);
   for (int n = 0; n < 20; ++n) ASSERT_THAT(change(world, 0, polling(200ms + 1ms * n)), kDone);
-  for (size_t n = 0; n < kChangesRemembered; ++n)
+  for (size_t n = 0; n < quorum::kChangesRemembered; ++n)
     call(world, 0, asks_for(polling(1s), version, world.random));
   EXPECT_THAT(std::get<Outcome>(call(world, 0, first)), kDone);
+}
+
+TEST(Change, ThatASteererLeftUndoneIsKnownToBeSoAfterItHasResigned) {
+  Story world({.members = 3});
+  const uint64_t version = world.quorum(0).roster()->version;
+  auto late = asks_for(polling(111ms), version, world.random);
+  std::get<AskChange>(late.front()).epoch = world.quorum(0).epoch();
+  const Index former = world.leader();
+  const Index next = world.followers().front();
+  ASSERT_THAT(change(world, former, polling(222ms)), kDone);
+  ASSERT_THAT(transfer(world, former, next), kDone);
+  EXPECT_EQ(std::get<Outcome>(call(world, former, late)).known_since, version);
+  EXPECT_GT(std::get<Outcome>(call(world, next, late)).known_since, version);
 }
 
 TEST(Change, CanUndoATakeoverTimeThatIsShorterThanTheNetwork) {

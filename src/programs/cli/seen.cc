@@ -39,8 +39,17 @@ Result<Seen> load_seen(const Path& config, ClusterId cluster) {
   return table.finish(ours ? seen : Seen{});
 }
 
+std::vector<Address> addresses_in(const Seen& seen) {
+  std::vector<Address> addresses;
+  for (const std::string& text : seen.addresses) {
+    if (const auto address = Address::parse(text)) addresses.push_back(*address);
+  }
+  return addresses;
+}
+
 Result<> store_seen(const Path& config, ClusterId cluster, Seen seen) {
-  const Fd only_writer = TRY(lock_file(seen_file(config).native() + ".lock", kLockPatience));
+  // A lock file of its own would belong to the first of several operators.
+  const Fd only_writer = TRY(lock_file(config, kLockPatience));
   Seen stored = TRY(load_seen(config, cluster));
   seen.names.merge(stored.names);
   seen.era = std::max(seen.era, stored.era);

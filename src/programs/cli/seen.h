@@ -6,7 +6,9 @@
 
 #include <set>
 #include <string>
+#include <vector>
 
+#include "common/wire/address.h"
 #include "common/wire/keys.h"
 #include "platform/os/files.h"
 
@@ -26,6 +28,8 @@ Path seen_file(const Path& config);
 
 // Empty if there is no such file, or if it is another cluster's.
 Result<Seen> load_seen(const Path& config, ClusterId cluster);
+
+std::vector<Address> addresses_in(const Seen& seen);
 
 // Keeps the names and the era that other commands have noted meanwhile. A file that can't be read
 // is left as it is, since it may know of a later era.

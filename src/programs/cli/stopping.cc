@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "programs/cli/commands.h"
+#include "programs/cli/seen.h"
 #include "tools/admin/client.h"
 
 namespace sc::cli {
@@ -20,9 +21,12 @@ bool is_ready(const ClusterView& view, const Member& member) {
   return view.serves(member.id()) && !status->wait && status->steerer != 0;
 }
 
-// From the configuration each time, so that a cluster whose names are gone counts as gone.
+// From the configuration each time, so that a cluster whose names are gone counts as gone. The
+// chart's pods keep no admin.toml.seen.
 std::optional<ClusterView> look(const Path& config) {
-  const auto target = load_admin_target(config);
+  const auto target = load_admin_target(config, [&](ClusterId cluster) {
+    return addresses_in(load_seen(weakly_canonical(config), cluster).value_or(Seen{}));
+  });
   if (!target) return std::nullopt;
   const AdminResult view = AdminClient(*target).run(Look{Survey::Extent::everyone}, kLongestLook);
   return view ? std::optional(*view) : std::nullopt;

@@ -15,6 +15,12 @@ constexpr size_t kLongestText = 900;
 
 void AdminHandler::on_request(const ForwardedRequest& request,
                               const std::optional<Sender>& forwarder) {
+  const auto* change = std::get_if<AskChange>(&request.request.ask);
+  if (auto stale = change && !forwarder ? changes_.as_former_steerer(*change) : std::nullopt) {
+    finish(*stale);
+    context_->transport.reply_admin(request.client, {request.request.nonce, *stale});
+    return;
+  }
   const ServerId steerer = election_->known_steerer();
   const bool local = std::holds_alternative<AskRoster>(request.request.ask);
   if (!local && !forwarder && steerer != 0 && steerer != context_->self) {

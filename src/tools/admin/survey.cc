@@ -1,6 +1,7 @@
 #include "tools/admin/survey.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 
 #include "common/base/vectors.h"
@@ -47,7 +48,39 @@ void Survey::adopt(Roster roster, std::vector<AddressedRequest>& out) {
       if (add_contact(address, member.id())) ask(contacts_.size() - 1, AskStatus{}, out);
     }
   }
+  note_outsiders();
+}
+
+void Survey::note_outsiders() {
   view_.outsiders = answers_.size() - view_.statuses.size();
+  const Answer* rival = split().smaller;
+  view_.rival = rival != nullptr ? std::optional{contacts_[rival->contact].address} : std::nullopt;
+}
+
+// Two steerers, of which one was recovered without a saved change of the other. They may never
+// meet.
+Survey::Split Survey::split() const {
+  const auto steers = [](const Answer& answer) {
+    return answer.history && answer.status.standing == Standing::steering;
+  };
+  const auto size_of_half = [&](const Answer& steerer) {
+    return std::ranges::count_if(answers_, [&](const auto& entry) {
+      return entry.second.status.steerer == steerer.status.id;
+    });
+  };
+  for (const Answer& forced : std::views::values(answers_)) {
+    if (!steers(forced) || !forced.history) continue;
+    for (const Answer& other : std::views::values(answers_)) {
+      if (!steers(other) || !other.history ||
+          other.history->forced_in >= forced.history->forced_in ||
+          !forced.history->lacks(*other.history)) {
+        continue;
+      }
+      return size_of_half(other) > size_of_half(forced) ? Split{&other, &forced}
+                                                        : Split{&forced, &other};
+    }
+  }
+  return {};
 }
 
 void Survey::ask(size_t contact, decltype(AdminRequest::ask) what,
@@ -103,7 +136,7 @@ void Survey::on_status(const ServerStatus& status, size_t contact, LocalTime now
   entry->second.heard = now;
   if (first) last_news_ = now;
   if (view_.roster.find(status.id) != nullptr) view_.statuses[status.id] = status;
-  view_.outsiders = answers_.size() - view_.statuses.size();
+  note_outsiders();
   if (best_informed() == &entry->second && status.roster_version != wanted) ask_for_roster(out);
 }
 
@@ -129,6 +162,7 @@ void Survey::on_page(const RosterPage& page, LocalTime now, std::vector<Addresse
 // first the one that the servers will make when they meet. Servers of the last release don't tell
 // their history, and among those one that has a steerer goes before one that was left behind.
 const Survey::Answer* Survey::best_informed() const {
+  if (const Answer* larger = split().larger) return larger;
   const quorum::ChangeHistory* winner = nullptr;
   for (const auto& [server, answer] : answers_) {
     if (answer.history && (winner == nullptr || answer.history->prevails(*winner)))

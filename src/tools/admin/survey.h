@@ -60,8 +60,16 @@ class Survey {
     std::optional<quorum::ChangeHistory> history;
   };
 
+  // The steerers of its halves, by how many servers of each have answered; null if there is none.
+  struct Split {
+    const Answer* larger = nullptr;
+    const Answer* smaller = nullptr;
+  };
+
+  Split split() const;
   bool add_contact(const Address& address, ServerId server);
   void adopt(Roster roster, std::vector<AddressedRequest>& out);
+  void note_outsiders();
   void ask(size_t contact, decltype(AdminRequest::ask) what,
            std::vector<AddressedRequest>& out) const;
   void ask_for_roster(std::vector<AddressedRequest>& out) const;

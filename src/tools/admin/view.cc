@@ -264,8 +264,17 @@ std::vector<SitePair> measured_pairs(const ClusterView& view) {
   return pairs;
 }
 
+std::optional<Wait> split_wait(const ClusterView& view) {
+  if (!view.rival) return std::nullopt;
+  return Wait{
+      fmt::format("a `recover` has split the cluster: the server at {} steers other servers",
+                  view.rival->text()),
+      "stop the servers of the half that you give up, and empty their data folders"};
+}
+
 std::vector<SharedWait> summarize_waits(const ClusterView& view) {
   std::vector<SharedWait> waits;
+  if (const auto split = split_wait(view)) waits.push_back({*split});
   for (const Member& member : view.roster.members) {
     const ServerStatus* status = view.status_of(member.id());
     if (status == nullptr || !status->wait) continue;

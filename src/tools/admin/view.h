@@ -18,6 +18,8 @@ struct ClusterView {
   Roster roster;
   std::map<ServerId, ServerStatus> statuses;  // of the members that answered
   size_t outsiders = 0;                       // other servers that answered
+  // The steerer of other servers, if a `recover` has split the cluster.
+  std::optional<Address> rival;
 
   const ServerStatus* status_of(ServerId server) const;
   bool answered(ServerId server) const { return statuses.contains(server); }
@@ -91,6 +93,9 @@ struct SharedWait {
   Wait wait;
   std::vector<std::string> servers;  // empty if it is inferred from who answered
 };
+
+// If the view has a `rival`. Only the operator knows which of the two is the cluster.
+std::optional<Wait> split_wait(const ClusterView& view);
 
 std::vector<SharedWait> summarize_waits(const ClusterView& view);
 
