@@ -124,6 +124,12 @@ TEST_F(Files, ThoseWhoCanOnlyReadAFolderCannotTakeItsLock) {
   EXPECT_EQ(status.st_mode & 077, 0);
 }
 
+TEST_F(Files, AFolderIsNotLockedPastALockFileThatCannotBeOpened) {
+  ASSERT_EQ(chmod(folder.path().c_str(), 0755), 0);
+  create_symlink("elsewhere", folder / ".lock");  // which root can't open either
+  EXPECT_THAT(error_of(lock_file(folder.path())), HasSubstr("can't open"));
+}
+
 TEST_F(Files, TellsMemoryFromOtherStorage) {
   EXPECT_TRUE(is_memory_backed("/dev/shm").value());
   EXPECT_FALSE(is_memory_backed("/proc").value());

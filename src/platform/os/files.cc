@@ -114,9 +114,16 @@ Result<Fd> lock_file(const Path& path, Duration patience) {
     return Fd(open(file.c_str(), access | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
   };
   Fd file = folder ? Fd() : open_private(path, O_RDWR);
-  if (folder && (status.st_mode & (S_IRGRP | S_IROTH)) != 0)
-    file = open_private(path / ".lock", O_RDONLY);
-  // Also where a disk is full or has gone read-only, which must not stop a server.
+  if (folder && (status.st_mode & (S_IRGRP | S_IROTH)) != 0) {
+    const Path inner = path / ".lock";
+    file = open_private(inner, O_RDONLY);
+    if (!file) {
+      // If it is there, another process may hold it.
+      auto refusal = cannot("open", inner);
+      if (lstat(inner.c_str(), &status) == 0) return refusal;
+    }
+  }
+  // Also where `.lock` can't be made, as a full or read-only disk must not stop a server.
   if (folder && !file) file = Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return cannot("open", path);
   for (Duration waited{}; flock(file.get(), LOCK_EX | LOCK_NB) != 0; waited += 10ms) {
