@@ -248,6 +248,20 @@ TEST_F(UtcLog, NoEntryIsLostWhenTheFileIsCopiedAndDeleted) {
   }
 }
 
+TEST_F(UtcLog, AFileThatIsRenamedGrowsNoMore) {
+  Writer writer(folder / "s1", "s1");
+  const Path moved = folder / "2027-01-06.s1.utc";
+  for (Duration n{}; n < 5s; n += 1s) must(writer.append(entry(kNoon + n)));
+  rename(file(), moved);
+  const auto size = file_size(moved);
+  for (Duration n = 5s; n < 60s; n += 1s) must(writer.append(entry(kNoon + n)));
+  must(writer.end_block());
+  EXPECT_EQ(file_size(moved), size);
+  remove(moved);
+  EXPECT_THAT(report({"--from", ns(kNoon), "--to", ns(kNoon + 59s)}).at("gaps"),
+              testing::IsEmpty());
+}
+
 TEST_F(UtcLog, DatesAreTheSameInAZoneThatCountsLeapSeconds) {
   write(kNoon, 10s);
   const Ran ran = run({"env", "TZ=right/UTC", program("spanclock"), "utc", "convert", "--log",

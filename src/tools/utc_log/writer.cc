@@ -11,6 +11,13 @@ namespace {
 
 Day day_for(const Entry& entry) { return day_of(entry.offsets.cluster().value_or(UtcOffset{}).at); }
 
+bool is_at(const Fd& file, const Path& path) {
+  struct stat held{};
+  struct stat named{};
+  return fstat(file.get(), &held) == 0 && stat(path.c_str(), &named) == 0 &&
+         held.st_dev == named.st_dev && held.st_ino == named.st_ino;
+}
+
 }  // namespace
 
 Result<> Writer::append(const Entry& entry) {
@@ -24,12 +31,10 @@ Result<> Writer::end_block() {
   return sync();
 }
 
-// A move to another file system copies the file and then deletes it, so the copy may lack the last
-// entries. They are written again, as an entry that is logged twice does no harm.
+// Nothing more goes into a file that was moved. It may have been copied on its way, and the copy
+// may lack the last entries. They are written again, as an entry that is logged twice does no harm.
 Result<> Writer::make_up_for_a_move() {
-  struct stat status{};
-  if (!last_file_) return {};
-  if (fstat(last_file_.get(), &status) == 0 && status.st_nlink > 0) return {};
+  if (!last_file_ || is_at(last_file_, path_)) return {};
   file_ = Fd();
   last_file_ = Fd();
   for (const Entry& entry : std::exchange(recent_, {})) TRY(add(entry));
