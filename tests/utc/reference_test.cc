@@ -56,6 +56,17 @@ TEST(Chrony, OnlyTheSelectedSourceGivesAMeasurement) {
   EXPECT_FALSE(parse_source(source_reply(std::nullopt, 7), 7).value().listed);
 }
 
+TEST(Chrony, AReferenceClocksMeasurementReachesAPollFurtherBack) {
+  Bytes reply = source_reply(Source{.age = 3}, 7);
+  const auto age = [&] { return parse_source(reply, 7).value().selected.value().age; };
+  reply.at(49) = 3;  // a poll of 8 s
+  EXPECT_EQ(age(), 4s);
+  reply.at(55) = 2;  // a reference clock
+  EXPECT_EQ(age(), 12s);
+  reply.at(48) = reply.at(49) = 0xff;  // a poll of half a second
+  EXPECT_EQ(age(), 4500ms);
+}
+
 TEST(Chrony, OnlyASourceOfUtcCounts) {
   EXPECT_EQ(state_of({.leap = 3}), ReferenceState::unsynchronized);
   EXPECT_EQ(state_of({.dispersion = -1}), ReferenceState::unsynchronized);
