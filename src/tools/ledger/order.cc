@@ -84,21 +84,27 @@ Result<uint64_t> check_by_seq(Input& input, const Options& options, Scorecard& s
 enum Mark : uint8_t { kEvent, kReference, kReferenceLikeAList };
 constexpr uint64_t kMarks = 4;
 
-Mark mark_of_reference(std::string_view id) {
-  return id.find_first_of(",;| [{") == std::string_view::npos ? kReference : kReferenceLikeAList;
+bool looks_like_list(std::string_view id) {
+  return id.find_first_of(",;| [{") != std::string_view::npos;
 }
 
-// Each event comes out of the sorter just ahead of the references to it. Sets `any_found` if a
-// reference names an event of the ledger.
+// What any thread has seen of a ledger's ids. Each is read before it is set, since a store for
+// every event would have the threads contend.
+struct IdsSeen {
+  std::atomic<bool> like_a_list = false;  // then a missing id that looks so is nothing odd
+  std::atomic<bool> named = false;        // by a reference
+};
+
+// Each event comes out of the sorter just ahead of the references to it.
 Result<> judge_references(Sorter& sorter, const Input& input, const Options& options,
-                          Scorecard& score, std::atomic<bool>& any_found) {
+                          Scorecard& score, IdsSeen& ids) {
   std::optional<Keyed> named;
   return sorter.drain([&](const Keyed& record) -> Result<> {
     const bool same_id =
         named && named->key == record.key && named->subkey / kMarks == record.subkey / kMarks;
     const uint64_t mark = record.subkey % kMarks;
     // As one missing id it would be merely unproved, and the claims in it would go unchecked.
-    if (mark == kReferenceLikeAList && !same_id) {
+    if (mark == kReferenceLikeAList && !same_id && !ids.like_a_list) {
       const Mention event = input.mention(record.stamp);
       return fail(
           "{}:{}: {} holds what looks like a list, and no event has that as its {}. Write several "
@@ -107,7 +113,7 @@ Result<> judge_references(Sorter& sorter, const Input& input, const Options& opt
     }
     if (mark != kEvent) {
       const Stamp* first = same_id ? &named->stamp : nullptr;
-      if (same_id && !any_found) any_found = true;  // a store each time would have threads contend
+      if (same_id && !ids.named) ids.named = true;
       score.add_claim(first ? judge(*first, record.stamp) : Ruling{Verdict::unproved}, first,
                       record.stamp);
       score.add_neighbours(first, record.stamp);
@@ -138,29 +144,30 @@ Result<uint64_t> check_by_after(Input& input, const Options& options, Scorecard&
                                       {static_cast<int64_t>(high), low * kMarks + mark, stamp});
   };
 
+  IdsSeen ids;
   const auto take = [&](unsigned worker, const Event& event) -> Result<> {
     if (event.id.empty()) return fail("this event has no {}", options.names[kId]);
+    if (!ids.like_a_list && looks_like_list(event.id)) ids.like_a_list = true;
     for (const std::string_view id : event.after) {
       if (id == event.id) return fail("{} claims to come after itself", shown(id));
-      TRY(add(worker, id, mark_of_reference(id), event.stamp));
+      TRY(add(worker, id, looks_like_list(id) ? kReferenceLikeAList : kReference, event.stamp));
     }
     return add(worker, event.id, kEvent, event.stamp);
   };
   const uint64_t events = TRY(input.scan(options.threads, take));
 
-  std::atomic<bool> any_found = false;
   std::vector<std::future<Result<Scorecard>>> parts;
   parts.reserve(shards);
   for (Sorter& sorter : sorters)
     parts.push_back(std::async(std::launch::async, [&] {
       Scorecard part(options.examples);
-      return judge_references(sorter, input, options, part, any_found).map([&] { return part; });
+      return judge_references(sorter, input, options, part, ids).map([&] { return part; });
     }));
   for (auto& future : parts) {
     const Scorecard part = TRY(future.get());
     score.add(part);
   }
-  if (score.neighbours().pairs > 0 && !any_found)
+  if (score.neighbours().pairs > 0 && !ids.named)
     return fail("nothing to check: no {} names the {} of an event. Are the two written alike?",
                 options.names[kAfter], options.names[kId]);
   return events;
