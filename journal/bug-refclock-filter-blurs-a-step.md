@@ -7,7 +7,7 @@ So it could mix offsets from before and after a step that seemed to be older tha
 
 **Fix.** A reference clock's measurement counts as up to one poll older, so it gets the outer edges of chronyd's time over all of its samples.
 
-**Cost.** Such a reference is a little wider, and waits up to three polls after its first start. Neither was measured.
+**Cost.** Such a reference is a little wider (not measured), and waits up to three polls after its first start. In the case, with a poll of 8 s and a new chronyd, UTC is first read after 40 s.
 
 **Left.** An NTP source with an even `filter` may average two samples too, which chronyd's reply doesn't show. That was not tried.
 

@@ -59,7 +59,7 @@ def last_update():
         return ask.recv(200)[56:68]
 
 
-clock, _ = references.bring_up(PerChronyd(), patience_s=45)
+clock, _ = references.bring_up(PerChronyd(), patience_s=75)
 for _ in range(2):
     before = last_update()
     while last_update() == before:
