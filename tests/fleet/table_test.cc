@@ -90,7 +90,10 @@ TEST_F(Table, ForgetsOnlyOnARecentTicketOfItsOwn) {
     ask<Verdicts>(AskVerdicts{{id_of("gone")}, true, shown}, now);
     return table.size() == 0;
   };
-  EXPECT_FALSE(forgets(0, 1min));
+  const FleetRequest unticketed{7, 1, AskVerdicts{{id_of("gone")}, true}};
+  EXPECT_FALSE(table.respond(
+      seal(Channel::fleet_request, keys.cluster, keys.admin.front(), encode(unticketed)), 1min));
+  EXPECT_FALSE(forgets(AskVerdicts::kTicketWanted, 1min));
   EXPECT_FALSE(forgets(ticket, 1min + kSilentAfter));
   table.begin(0s, uint64_t{1} << 60);
   EXPECT_FALSE(forgets(ticket, 1min));

@@ -74,7 +74,7 @@ void ask_to_forget(FleetCaller& caller, size_t server, const AskVerdicts& ask) {
 
 void ask_to_forget(FleetCaller& caller, size_t server, std::span<const uint64_t> hosts) {
   for (auto& some : in_requests(hosts))
-    ask_to_forget(caller, server, AskVerdicts{std::move(some), true});
+    ask_to_forget(caller, server, AskVerdicts{std::move(some), true, AskVerdicts::kTicketWanted});
 }
 
 class CensusTaker {

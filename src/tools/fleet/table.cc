@@ -169,6 +169,8 @@ std::optional<Bytes> HostTable::respond(ByteView packet, Duration now) {
   const auto opened = open_sealed(packet, Channel::fleet_request, keys_.cluster, keys_.admin);
   const auto request = opened ? decode<FleetRequest>(opened->body) : std::nullopt;
   if (!opened || !request || request->server != self_) return std::nullopt;
+  if (const auto* ask = std::get_if<AskVerdicts>(&request->ask); ask && !ask->answerable())
+    return std::nullopt;
   FleetReply reply{request->nonce};
   std::visit([&](const auto& ask) { reply.answer = answer_to(ask, now); }, request->ask);
   return seal(Channel::fleet_reply, keys_.cluster, *opened->key, encode(reply));
