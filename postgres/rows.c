@@ -226,3 +226,15 @@ Datum sql_refuse_other_stamps(PG_FUNCTION_ARGS) {
             errhint("Restore into a new database, and don't use it until that has ended."));
   PG_RETURN_POINTER(NULL);
 }
+
+/* A subscriber may take writes one day, and must not give out its publisher's numbers then. */
+PG_FUNCTION_INFO_V1(sql_skip_published_number);
+Datum sql_skip_published_number(PG_FUNCTION_ARGS) {
+  require_trigger_of_commits(fcinfo);
+  const TriggerData* event = (TriggerData*)fcinfo->context;
+  if (IsLogicalWorker() && event->tg_trigslot) {
+    const int64 txn = DatumGetInt64(slot_getattr(event->tg_trigslot, 1, &(bool){false}));
+    if (is_foreign(txn)) raise_txn_base(txn);
+  }
+  PG_RETURN_POINTER(event->tg_trigtuple);
+}
