@@ -9,8 +9,8 @@ unproved. `NULL` from mysql made a right one unproved.
 pandas writes `1.0` for `1`. `NULL` is a missing value. We did not parse the lists: `{...}` is also how Windows writes
 one GUID, and such ids work.
 
-**Cost.** A slice of a ledger is refused if all its references point outside it, or if one that does holds `,`, `;`, `|`, a space, `[`
-or `{`. No CSV id can be `NULL`.
+**Cost.** A slice of a ledger is refused if all its references point outside it, or if one that does looks like a list
+[while no event's id does](bug-id-with-a-space-is-taken-for-a-list.md). No CSV id can be `NULL`.
 
 **Test.** `tests/cases/connectors/after_list_is_misread.py`, and
 `Misreading.AListOfReferencesIsNeverTakenForOneMissingId` and `ReferencesThatAllMissAreAnError`.
