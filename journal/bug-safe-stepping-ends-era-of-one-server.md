@@ -1,0 +1,11 @@
+# Stepping the only server ends the era
+
+Found by a tester of the fixes to the time core, a model. The manual's new steps ended the era of one unmasked server
+with two hosts.
+
+**Cause.** Its step [cannot be told from a freeze](bug-makestep-one-machine-at-a-time.md), and two hosts are too few to
+give it the time.
+
+**Open.** The manual no longer offers those steps for such a cluster. The outage remains.
+
+**Test.** `tests/cases/clocks/safe_stepping_ends_era_of_one_server.py`, which is expected to fail.
