@@ -9,4 +9,7 @@ A host whose site in use is outside its region now races all its contacts at onc
 fifth more requests for as long as no site of its region answers. A directory still lists eight contacts, so with more sites than that
 the region's may be missing from it.
 
+**Still open in part.** On a machine with about three times more work than cores the case was wrong in 9 runs of 10, by up to
+12 s. That is not traced, and the case is listed as wrong sometimes.
+
 Tests: `host_site_slow_to_join_region`, and `Sites.HostsThatAreMovedToAnotherRegionFindItsSiteAtOnce`.
