@@ -1,9 +1,11 @@
-# An old template makes a restored database refuse its past
+# A dump restored into a database from an old template lost its past
 
-**Found by** a tester of these fixes, a model. The extension was in `template1`, and the server had been promoted since. A dump
-restored into a new database then refused every earlier time with 72000.
+**Found by** a tester of these fixes, a model. The extension was in `template1`, and the server had been promoted since.
+A dump restored into a new database then refused all times before its first use. 0.3.0 did so too.
 
-**Cause.** The new database inherits the template's timeline, so its first use adds a gap from 0.
+**Cause.** The database inherited the template's timeline, so its first use took it for one that had just been promoted.
 
-**Not fixed, and not tried.** A restore could set the present timeline as it brings the first stamps. That must not drop the gap
-of a database that really was promoted. A database made from `template0` has no such marks.
+**Fix.** When a restore is about to add the first stamps of a database that was never used, the marks take the present
+timeline and server. That past comes from the dump, which brings its own gaps. A later promotion still gives a gap.
+
+**Tests.** The case `old_template_voids_restored_past`.

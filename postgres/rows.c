@@ -224,6 +224,7 @@ Datum sql_refuse_other_stamps(PG_FUNCTION_ARGS) {
             errmsg("this database is in use, so only its own commits may add stamps"),
             errdetail("Their numbers could be those of its own transactions."),
             errhint("Restore into a new database, and don't use it until that has ended."));
+  if (!IsLogicalWorker()) note_restored_stamps();
   PG_RETURN_POINTER(NULL);
 }
 
