@@ -12,3 +12,6 @@ cluster. So the case, which ran `recover` on the outsiders, now first does what 
 **Cost.** The operator edits one `server.toml`.
 
 **Tests.** The case `init_files_after_replacing_all`, and `OperationTest.NamesTheWayOn*`.
+
+**Still open in part.** In one of four full runs of the cases, `recover` and both additions succeeded, but the hosts got no
+time. That is not traced, and the case is listed as wrong sometimes.
