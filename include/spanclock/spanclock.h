@@ -43,7 +43,7 @@ enum spanclock_error {
   SPANCLOCK_ERR_LEFT_SCOPE = 14,    /* it has left the scope that this handle has read */
   SPANCLOCK_ERR_OTHER_CLUSTER = 15, /* its agent has left the cluster that this handle has read */
   SPANCLOCK_ERR_NO_UTC = 16,        /* UTC is unknown, or wider than the cluster's limit */
-  SPANCLOCK_ERR_FULL = 17,          /* the queue holds SPANCLOCK_LARGEST_QUEUE waits */
+  SPANCLOCK_ERR_FULL = 17,          /* the queue is full, counting waits just cancelled */
   SPANCLOCK_ERR_CLOSED = 18         /* the queue was shut down, or inherited through a fork */
 };
 
@@ -108,10 +108,10 @@ enum spanclock_order {
 /* Whether `a` was provably read before `b`, or after it. Spans that touch are uncertain. */
 enum spanclock_order spanclock_compare(spanclock_span a, spanclock_span b);
 
-/* Ids: the way to stamp an event. They are ordered by (time_ns, unique). No two are equal, and each
- * thread's rise within a scope. time_ns is at least the latest_ns of a read made in the call, so
- * an id that is taken after commit wait on it has ended is higher. Two ids alone don't show which
- * was taken first. `unique` is random, and below 2^54. */
+/* Ids: the way to stamp an event. They are ordered by (time_ns, unique), and each thread's rise
+ * within a scope. time_ns is at least the latest_ns of a read made in the call, so an id that is
+ * taken after commit wait on it has ended is higher. Two ids alone don't show which was taken
+ * first. `unique` is random, and below 2^54, so two ids are equal only by a rare chance. */
 typedef struct {
   int64_t time_ns;
   uint64_t unique;
@@ -147,7 +147,8 @@ enum spanclock_scope {
   SPANCLOCK_SCOPE_SITE = 2
 };
 enum { SPANCLOCK_SCOPES = 3, SPANCLOCK_NAME_SIZE = 64 };
-/* Two stamps can be compared only if all four numbers are equal. */
+/* Two stamps prove an order only if all four numbers are equal. A later era begins above the
+ * earlier ones too, but that may rest on an operator's word, which a stamp can't vouch for. */
 typedef struct {
   uint64_t cluster;  /* its id */
   uint64_t era;      /* rises when the cluster has lost its time and begins anew */
@@ -174,16 +175,17 @@ int spanclock_timescale_to_text(const spanclock_timescale* timescale,
 int spanclock_scope_name(spanclock* clock, int scope, char out[SPANCLOCK_NAME_SIZE]);
 
 /* An interval that contains UTC, as nanoseconds of Unix time, unless most of the cluster's
- * references are wrong. It is no stamp: it proves no order, and steps at a leap second. It comes
- * from the cluster's span, whatever the handle's scope, and fails when that does. */
+ * references were wrong within 4 s of when this host last heard them agree. It is no stamp: it
+ * proves no order, and steps at a leap second. It comes from the cluster's span, whatever the
+ * handle's scope, and fails when that does. */
 typedef struct {
   int64_t earliest_ns, latest_ns;
 } spanclock_utc;
 int spanclock_now_utc(spanclock* clock, spanclock_utc* out);
 
-/* If all of a host's clocks jump together, its reads are wrong until the agent's next sync shows
- * it. `count` says how often that has happened. The latest time, reads whose spans touch `window`
- * may have been wrong. */
+/* If all of a host's clocks jump together, its reads are wrong until its wall clock is set right or
+ * the agent syncs. `count` says how often a sync has shown such a jump. The latest time, reads
+ * whose spans touch `window` may have been wrong. */
 typedef struct {
   uint64_t count;
   spanclock_span window;
