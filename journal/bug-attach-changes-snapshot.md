@@ -7,7 +7,8 @@
 numbers that have old stamps.
 
 **Fix.** Rows that join a ledger carry this transaction's number, dead versions included. If only dead versions don't,
-`rows.c` rewrites the table, which older transactions then see as empty.
+`rows.c` rewrites the table, which older transactions then saw as empty. [That lost rows](bug-table-dump-beside-attach-is-empty.md),
+so it now renumbers the dead versions.
 
 **What failed.** Waiting for readers can't help, since a snapshot taken just before the commit sees the old versions too.
 Rewriting by `ALTER COLUMN ... TYPE` fails if a view uses `txn`.

@@ -9,6 +9,6 @@ of that table's 1,000 rows. The same goes for `make_ledger`, and a rewrite after
 **Fix.** The dump's filter fails if a ledger's table has another file than the dump's snapshot shows, and has rows of which
 the dump sees none.
 
-**Cost.** Such a dump must be run again. One that leaves out the extension's tables, as `pg_dump -t` does, is not checked.
+**Cost.** Such a dump must be run again. `ATTACH` and `make_ledger` [no longer hide rows](bug-table-dump-beside-attach-is-empty.md).
 
 **Tests.** The case `dump_beside_attach_loses_rows`, and `tests/postgres/restore_test.py`.

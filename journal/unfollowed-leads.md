@@ -32,9 +32,7 @@ Not shown. From reading, unless a line says otherwise.
 - Feeds: deleted segments are not made anew, and under umask 077 the folder that the agent makes is closed to readers.
 - Rust's wait thread should spin as Go's does (wait_thread_spins_after_error).
 - scope_name should miss a new page, as doubtful does (doubtful_misses_a_new_page).
-- PostgreSQL: if postgres_fdw is loaded after spanclock it commits first, so a COMMIT that fails with 58000 ("everything is rolled back") would keep the remote write.
 - PostgreSQL: a jump forward of all of the host's clocks raises marks.closed_ns for good, so commits should fail with 22023 long after the host is right again.
-- PostgreSQL: ADD COLUMN of a domain with a CHECK and a constant default is refused as a rewrite (seen; P23 says that such columns work).
 - PostgreSQL: COPY into commits after first use, a real pooler (none is installed) and recovery to a target time were not run.
 
 ## The operator's tools
@@ -69,9 +67,7 @@ Not tested
 - Seen: `after` = "a b" (a list with spaces; "a|b" by the code) is one missing id, so a contradicted ledger exits 0 under --allow-unproved if any other reference is found. 0.3.0 too.
 - Seen: `spanclock wait -- BAD` says "'--' is no command or option here" in place of the real fault. 0.3.0 too. `wait -- +5` and ' 5' worked in 0.3.0 and are now refused.
 - Seen, not compared with plain PostgreSQL: ADD z, ALTER z SET STATISTICS, ALTER z SET NOT NULL in one command on a partitioned ledger fails with 42703.
-- Not run: after a refused cleanup of a temporary schema, each later session with that backend id should fail at its first CREATE TEMP.
 - Not run: a superuser's own ddl_command_start trigger that runs DDL resets guard.c's `running`, so RENAME VALUE should pass.
-- Not run: any role should be able to make the update from version 1 fail, with refuse_change on a temporary table of its own.
 - Not run: updates under load, restores and promotions (read only).
 
 ## The library
@@ -150,7 +146,6 @@ Not run: the flood on real programs (its script needs four cores; I had three), 
 
 ## Restores, and the library again
 
-- Seen once: a dump of a database that is still at version 2 has no gap for a prepared transaction ([1] on the original, [] restored). postgres.md's table makes no exception for it.
 - Seen: a prepared DROP COLUMN of a plain table makes CREATE TABLE wait (part of prepared_ddl_stops_ledger_writes).
 - Seen: with four threads pushing, the queue takes up to about 900 waits more than 4,194,304. Harmless.
 - Seen: if the page is deleted or cut and the agent restarts before it has made it anew, `doubtful` goes from 1 back to 0. page.md calls deleting safe.
@@ -158,6 +153,5 @@ Not run: the flood on real programs (its script needs four cores; I had three), 
 - By the code: NTP now looks for a server after the reply, so the first request after a server has started is answered however much later it comes (feeds.cc).
 - By the code: `-z nodelete` reaches only those who link the static library through CMake.
 - By the code: ClockMemory::follow_steps counts a step twice if the page's new sum is older than the one that the handle last saw (two steps close together). A refusal only.
-- By the code: a logical subscriber's first copy of a table should lose rows beside ATTACH, as pg_dump does.
 - Not run: a pooler, recovery to a target time, pg_upgrade between two major versions (only 15 is here), server_mark with a stranger's socket.
 - Seen: at a round trip of 900 ms a first remote read fails in C too, as in 0.3.0 (620 ms works, in C and Python).

@@ -65,6 +65,11 @@ static void refuse_rewritten_ledgers(void) {
  * that was just promoted has yet to write its gap: for both, only the closed time is sure. */
 PG_FUNCTION_INFO_V1(sql_dump_is_whole_to);
 Datum sql_dump_is_whole_to(PG_FUNCTION_ARGS) {
+  /* What it then emptied or changed may be no ledger any more. */
+  if (misses_a_discard(GetActiveSnapshot()))
+    ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
+            errmsg("snapshots were discarded after this dump began, so it might change them"),
+            errhint("Dump again."));
   refuse_rewritten_ledgers();
   const int64 under_way_ns = RecoveryInProgress() || is_on_new_timeline()
                                  ? peek_marks().closed_ns + 1

@@ -2,18 +2,17 @@
 
 #include <access/genam.h>
 #include <access/heapam.h>
-#include <access/multixact.h>
 #include <access/table.h>
 #include <access/tableam.h>
 #include <access/xact.h>
 #include <catalog/pg_inherits.h>
-#include <commands/cluster.h>
 #include <commands/tablecmds.h>
 #include <commands/trigger.h>
 #include <executor/spi.h>
 #include <miscadmin.h>
 #include <replication/logicalworker.h>
-#include <storage/predicate.h>
+#include <storage/lmgr.h>
+#include <utils/acl.h>
 #include <utils/fmgroids.h>
 #include <utils/lsyscache.h>
 #include <utils/rel.h>
@@ -22,6 +21,7 @@
 #include "commit.h"
 #include "ledgers.h"
 #include "marks.h"
+#include "renumber.h"
 #include "tables.h"
 
 /* Whether the table itself has a row whose number `counts`, or any row if that is NULL. */
@@ -32,12 +32,12 @@ static bool find_row(Oid id, LOCKMODE mode, Snapshot snapshot, bool (*counts)(in
   TupleTableSlot* row = table_slot_create(table, NULL);
   TableScanDesc scan = table_beginscan(table, snapshot, 0, NULL);
   bool found = false;
-  int64 harmless = 0; /* a transaction's rows tend to be neighbours */
+  int64 harmless = PG_INT64_MIN; /* a transaction's rows tend to be neighbours */
   while (!found && table_scan_getnextslot(scan, ForwardScanDirection, row)) {
     CHECK_FOR_INTERRUPTS();
     bool is_null = false;
     const int64 number = txn > 0 ? DatumGetInt64(slot_getattr(row, txn, &is_null)) : 0;
-    found = !counts || number == 0 || (number != harmless && counts(number));
+    found = !counts || ((number != harmless || number == PG_INT64_MIN) && counts(number));
     harmless = number;
   }
   ExecDropSingleTupleTableSlot(row);
@@ -53,7 +53,9 @@ bool hides_all_rows(Oid id, Snapshot snapshot) {
          find_row(id, AccessShareLock, SnapshotSelf, NULL);
 }
 
-static bool is_foreign(int64 txn) { return txn != txn_number_if_any(); }
+static bool is_foreign(int64 txn) { return txn == 0 || txn != txn_number_if_any(); }
+
+static bool could_have_old_stamp(int64 txn) { return txn > 0 && is_foreign(txn); }
 
 bool has_committed_rows(Oid id) {
   return find_row(id, AccessExclusiveLock, SnapshotSelf, is_foreign);
@@ -93,46 +95,6 @@ static bool has_row_that(Oid table, bool (*counts)(int64)) {
   return false;
 }
 
-static void copy_live_rows(Relation from, Relation to) {
-  TupleTableSlot* old = table_slot_create(from, NULL);
-  TupleTableSlot* copy = table_slot_create(to, NULL);
-  TupleDesc columns = RelationGetDescr(from);
-  BulkInsertState bulk = GetBulkInsertState();
-  TableScanDesc scan = table_beginscan(from, SnapshotSelf, 0, NULL);
-  while (table_scan_getnextslot(scan, ForwardScanDirection, old)) {
-    CHECK_FOR_INTERRUPTS();
-    /* By its values, because the new file won't know the defaults of columns that came later. */
-    slot_getallattrs(old);
-    ExecClearTuple(copy);
-    for (int i = 0; i < columns->natts; ++i) {
-      copy->tts_values[i] = old->tts_values[i];
-      copy->tts_isnull[i] = old->tts_isnull[i] || TupleDescAttr(columns, i)->attisdropped;
-    }
-    table_tuple_insert(to, ExecStoreVirtualTuple(copy), GetCurrentCommandId(true),
-                       TABLE_INSERT_SKIP_FSM, bulk);
-  }
-  table_endscan(scan);
-  FreeBulkInsertState(bulk);
-  table_finish_bulk_insert(to, TABLE_INSERT_SKIP_FSM);
-  ExecDropSingleTupleTableSlot(copy);
-  ExecDropSingleTupleTableSlot(old);
-}
-
-/* Rewrites the table as ALTER TABLE would, so that older transactions see no rows in it. */
-static void drop_dead_versions(Oid id) {
-  Relation table = table_open(id, AccessExclusiveLock);
-  TransferPredicateLocksToHeapRelation(table);
-  const Oid fresh = make_new_heap(id, table->rd_rel->reltablespace, table->rd_rel->relam,
-                                  RELPERSISTENCE_PERMANENT, AccessExclusiveLock);
-  Relation copy = table_open(fresh, AccessExclusiveLock);
-  copy_live_rows(table, copy);
-  table_close(copy, NoLock);
-  table_close(table, NoLock);
-  finish_heap_swap(id, fresh, false, false, true, true, RecentXmin, ReadNextMultiXactId(),
-                   RELPERSISTENCE_PERMANENT);
-  CommandCounterIncrement();
-}
-
 /* A statement that is running keeps the triggers with which it began. */
 static void require_idle(Oid id) {
   Relation table = table_open(id, ShareLock);
@@ -157,10 +119,21 @@ void admit_rows(Oid table) {
   for (int i = 0; i < list_length(parts); ++i) {
     const Oid part = list_nth_oid(parts, i);
     if (!find_row(part, ShareLock, SnapshotSelf, is_foreign) &&
-        find_row(part, ShareLock, SnapshotAny, is_foreign))
-      drop_dead_versions(part);
+        find_row(part, ShareLock, SnapshotAny, could_have_old_stamp))
+      renumber_versions(part, txn_number_if_any());
   }
   if (txn_number_if_any() != 0) note_ledger_write();
+}
+
+/* For make_ledger. A table without rows asks for no stamp, and so needs no clock. */
+PG_FUNCTION_INFO_V1(sql_number_for_rows);
+Datum sql_number_for_rows(PG_FUNCTION_ARGS) {
+  const Oid table = PG_GETARG_OID(0);
+  if (!pg_class_ownercheck(table, GetUserId()))
+    aclcheck_error(ACLCHECK_NOT_OWNER, OBJECT_TABLE, get_rel_name(table));
+  LockRelationOid(table, AccessExclusiveLock);
+  find_all_inheritors(table, AccessExclusiveLock, NULL);
+  PG_RETURN_INT64(has_row_that(table, NULL) ? txn_number() : 0);
 }
 
 static bool has_own_number(const TriggerData* insert) {

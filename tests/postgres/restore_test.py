@@ -85,8 +85,59 @@ class Restore(LedgerCase):
         begun = f"--snapshot={value(self.other, 'SELECT pg_export_snapshot()')}"
         self.db.execute("VACUUM FULL entries")
         self.assertEqual(snapshot(self.restore(self.dump(begun)), self.at_ns), [1])
+        self.db.execute("ALTER TABLE loose ALTER amount TYPE bigint")
         self.db.execute("CALL spanclock.make_ledger('loose')")
         self.assertRaises(subprocess.CalledProcessError, self.dump, begun)
+
+    def test_a_dump_fails_if_it_has_missed_a_discard(self) -> None:
+        self.db.execute("""CREATE TABLE days (day int) PARTITION BY LIST (day);
+            CREATE TABLE old PARTITION OF days DEFAULT; CALL spanclock.make_ledger('days');
+            INSERT INTO days VALUES (1)""")
+        self.other.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        begun = f"--snapshot={value(self.other, 'SELECT pg_export_snapshot()')}"
+        self.db.execute("""CALL spanclock.discard_snapshots();
+                           ALTER TABLE days DETACH PARTITION old; TRUNCATE old""")
+        self.assertRaises(subprocess.CalledProcessError, self.dump, begun)
+        self.assertIn("discard_snapshots", self.dump())
+
+    def test_an_older_transaction_keeps_the_rows_of_a_table_that_joins_a_ledger(self) -> None:
+        self.db.execute("""CREATE TABLE loose AS SELECT generate_series(1, 2) AS day;
+            CREATE TABLE emptied AS TABLE loose;
+            CREATE TABLE days (day int, note text) PARTITION BY LIST (day);
+            CALL spanclock.make_ledger('days'); CREATE TABLE part (LIKE days INCLUDING DEFAULTS);
+            CREATE INDEX ON part (txn); CREATE UNIQUE INDEX ON part (day);
+            INSERT INTO part SELECT day, string_agg(md5(day || '.' || i), '')
+              FROM loose, generate_series(1, 1000) i GROUP BY day""")
+        rows = "SELECT day, md5(note) FROM part WHERE txn >= 0 ORDER BY day"
+        before = self.db.execute(rows).fetchall()
+        at_ns = value(self.other, "CALL spanclock.read_at()")
+        self.other.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        self.db.execute("DELETE FROM part WHERE day = 2; DELETE FROM emptied")
+        attach = """UPDATE part SET txn = spanclock.txn();
+                    ALTER TABLE days ATTACH PARTITION part DEFAULT;"""
+        numbers = self.db.execute("SELECT txn FROM part").fetchall()
+        self.db.execute(f"BEGIN; {attach} ROLLBACK")
+        self.assertEqual(self.db.execute("SELECT txn FROM part").fetchall(), numbers)
+        self.db.execute(attach + "CALL spanclock.make_ledger('loose')")
+        self.db.execute("CALL spanclock.make_ledger('emptied')")
+        self.db.execute("VACUUM part")
+        for scan in "on", "off":
+            self.other.execute(f"SET enable_seqscan = {scan}")
+            self.assertEqual(self.other.execute(rows).fetchall(), before)
+        for table in "loose", "emptied", "days":
+            self.assertEqual(value(self.other, f"SELECT count(*) FROM {table}"), 2)
+            self.assertEqual(value(self.other, f"""SELECT count(*) FROM {table}
+                JOIN spanclock.commits USING (txn) WHERE stamp_ns <= %s""", at_ns), 0)
+        self.other.rollback()
+        self.db.execute("VACUUM part")
+        self.restart()
+        self.assertEqual(self.db.execute(rows).fetchall(), before[:1])
+        self.assertEqual(
+            value(self.db, "SELECT count(*) FROM loose JOIN spanclock.commits USING (txn)"), 2)
+
+    def test_only_its_owner_locks_a_table_to_number_its_rows(self) -> None:
+        self.assertRaises(errors.InsufficientPrivilege, self.connect_as_new("passer").execute,
+                          "SELECT spanclock.number_for_rows('entries')")
 
     def test_numbers_go_on_above_the_restored_ones(self) -> None:
         high = value(self.db, "SELECT pg_current_xact_id()::text::bigint") + 10**6
