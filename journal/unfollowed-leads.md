@@ -64,7 +64,6 @@ Not tested
 
 ## PostgreSQL and `order`
 
-- Seen: `after` = "a b" (a list with spaces; "a|b" by the code) is one missing id, so a contradicted ledger exits 0 under --allow-unproved if any other reference is found. 0.3.0 too.
 - Seen: `spanclock wait -- BAD` says "'--' is no command or option here" in place of the real fault. 0.3.0 too. `wait -- +5` and ' 5' worked in 0.3.0 and are now refused.
 - Seen, not compared with plain PostgreSQL: ADD z, ALTER z SET STATISTICS, ALTER z SET NOT NULL in one command on a partitioned ledger fails with 42703.
 - Not run: a superuser's own ddl_command_start trigger that runs DDL resets guard.c's `running`, so RENAME VALUE should pass.
@@ -149,7 +148,6 @@ Not run: the flood on real programs (its script needs four cores; I had three), 
 - Seen: a prepared DROP COLUMN of a plain table makes CREATE TABLE wait (part of prepared_ddl_stops_ledger_writes).
 - Seen: with four threads pushing, the queue takes up to about 900 waits more than 4,194,304. Harmless.
 - Seen: if the page is deleted or cut and the agent restarts before it has made it anew, `doubtful` goes from 1 back to 0. page.md calls deleting safe.
-- Seen: `after` with a tab or a line break between ids is one missing id.
 - By the code: NTP now looks for a server after the reply, so the first request after a server has started is answered however much later it comes (feeds.cc).
 - By the code: `-z nodelete` reaches only those who link the static library through CMake.
 - By the code: ClockMemory::follow_steps counts a step twice if the page's new sum is older than the one that the handle last saw (two steps close together). A refusal only.

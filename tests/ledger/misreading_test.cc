@@ -48,7 +48,7 @@ TEST_F(Misreading, AWideSpanInTheSiteHidesNothingThatTheClustersShows) {
 TEST_F(Misreading, AListOfReferencesIsNeverTakenForOneMissingId) {
   constexpr std::string_view kRows = "id|after|earliest_ns|latest_ns\na| NULL |1|2\nb|a|5|6\n";
   EXPECT_EQ(outcome_of(kRows), "1/0/0");
-  for (const char* list : {R"(["a", "b"])", "{a,b}", "{b}", "a,b", "a b"})
+  for (const char* list : {R"(["a", "b"])", "{a,b}", "{b}", "a,b", "a b", "a\tb", "\"a\nb\""})
     EXPECT_THAT(outcome_of(fmt::format("{}c|{}|3|4\n", kRows, list)), HasSubstr(":4: after holds"));
   EXPECT_EQ(outcome_of(fmt::format("{}{{c}}|b|7|8\nd|{{c}}|9|10\n", kRows)), "3/0/0");
 }

@@ -85,7 +85,7 @@ enum Mark : uint8_t { kEvent, kReference, kReferenceLikeAList };
 constexpr uint64_t kMarks = 4;
 
 bool looks_like_list(std::string_view id) {
-  return id.find_first_of(",;| [{") != std::string_view::npos;
+  return id.find_first_of(",;| \t\r\n[{") != std::string_view::npos;
 }
 
 // What any thread has seen of a ledger's ids. Each is read before it is set, since a store for
