@@ -54,7 +54,7 @@ class Drafter {
   // Any number of servers, anywhere.
   void draw_odd_sites() {
     const int servers =
-        dice_.chance(0.002) ? 50 : dice_.one_of({1, 2, 3, 3, 3, 4, 4, 5, 5, 6, 7, 9, 12});
+        dice_.chance(0.003) ? 50 : dice_.one_of({1, 2, 3, 3, 3, 4, 4, 5, 5, 6, 7, 9, 12});
     const int sites = dice_.one_of({1, 1, 2, 2, 3, 3, 4, 5});
     add_sites(sites, 1, 3);
     shape_.sites[0].hosts += 2;
@@ -70,7 +70,7 @@ class Drafter {
     if (dice_.chance(0.01)) {  // sites of the real size
       add_sites(dice_.one_of({1, 2, 3, 3}), 24, 48);
       for (Shape::Site& site : shape_.sites) site.servers = 12;
-    } else if (dice_.chance(0.15)) {  // the smallest that the manual advises
+    } else if (dice_.chance(0.2)) {  // the smallest that the manual advises
       add_sites(dice_.one_of({1, 2, 3, 3}), 3, 4);
       for (Shape::Site& site : shape_.sites) site.servers = 3;
     } else {

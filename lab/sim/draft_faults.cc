@@ -28,6 +28,7 @@ class Episode {
         begins_(begins),
         length_(dice.one_of({0.5, 2.0, 2.0, 5.0, 5.0, 15.0}) * (dice.chance(0.02) ? 6 : 1)),
         lone_clock_(dice.one_of({"counter", "witness"})),
+        last_episode_(last),
         fewest_(last ? 2 : 3) {}
 
   // Returns when it is over.
@@ -36,7 +37,7 @@ class Episode {
     if (kind <= 5) wild_servers();
     if (kind >= 17) power_cut();
     for (int left = dice_.from(1, 7); left > 0; --left) {
-      if (wild_host_ || caught_liar_ || dice_.chance(wild_ ? 0.7 : 0.3)) {
+      if (wild_hosts_ > 0 || caught_liar_ || dice_.chance(wild_ ? 0.7 : 0.3)) {
         harmless_to_servers();
       } else {
         wild_ || dice_.chance(0.7) ? outage() : upset();
@@ -210,11 +211,7 @@ class Episode {
     if (kind <= 3 && !shape_.links.empty()) {
       trouble_link(shape_.links[dice_.from(0, count(shape_.links) - 1)]);
     } else if (kind <= 4) {
-      // A server that covers a step has lost its time, and can catch no liar or wild host.
-      const Victims victims = wild_host_ || caught_liar_ ? Victims{"hosts:50%"} : anyone();
-      upsets_ |= victims.servers > 0;
-      jump(aim(victims.target), "wall");
-      stepped_walls_ = true;
+      step_walls(servers_may_step() ? anyone() : Victims{"hosts:50%"});
     } else if (kind == 5) {
       add("storm", aim(servers().target) + "requests_per_s = 2000\n");
     } else if (kind == 6) {
@@ -224,15 +221,35 @@ class Episode {
       move_anchors();
     } else if (kind == 7) {
       dice_.chance(0.5) ? add("rotate-keys", "", false) : change_regions();
-    } else if (kind == 8 && !ordeal_.unlinked && !upsets_ && may_lose_clocks({.hosts = true})) {
-      // Only a sync as narrow as its own span can set it right, so the servers are then left alone.
-      wild_ = wild_host_ = true;
-      run_wild(aim("hosts:1"), 1.01);
+    } else if (kind == 8 && host_may_run_wild() && may_lose_clocks({.hosts = true})) {
+      wild_hosts();
     } else {
       const std::string keys = aim(servers().target);
       if (!wild_)
         add("drift", fmt::format("{}ppm = {}\n", keys, dice_.either_sign(shape_.oscillator_ppm)));
     }
+  }
+
+  // A server that covers a step has lost its time. It would take it from three wrong hosts, and it
+  // can't catch a liar before the next one of its site.
+  bool servers_may_step() const { return wild_hosts_ < 3 && (!caught_liar_ || last_episode_); }
+  bool host_may_run_wild() const {
+    return !ordeal_.unlinked && !upsets_ && (wild_hosts_ < 2 || !servers_stepped_);
+  }
+
+  void step_walls(const Victims& victims) {
+    jump(aim(victims.target), "wall");
+    stepped_walls_ = true;
+    servers_stepped_ |= victims.servers > 0;
+  }
+
+  // Only a sync as narrow as its own span can set one right, so no server is stopped afterwards.
+  void wild_hosts() {
+    const int hosts = wild_hosts_ == 0 ? dice_.from(1, 2) : 1;
+    wild_ = true;
+    wild_hosts_ += hosts;
+    run_wild(aim(fmt::format("hosts:{}", hosts)), 1.01);
+    if (servers_may_step() && dice_.chance(0.5)) step_walls(servers());
   }
 
   void move_anchors() {
@@ -323,6 +340,7 @@ class Episode {
       const std::string keys =
           aim((site.anchored && dice_.chance(0.5) ? "anchor@" : "servers:1@") + site.name);
       add("jump", keys + gross_jump_keys(dice_), false);
+      if (servers_may_step() && dice_.chance(0.5)) step_walls(servers());
       return;
     }
     ordeal_.subtle_liars.insert(site.name);
@@ -364,10 +382,12 @@ class Episode {
   double begins_;
   double length_;
   const char* lone_clock_;  // if both of a node's clocks jumped, neither could vouch
+  bool last_episode_;
   // Servers that run in a liar's site. Two never learn which of them it was, so neither may be left
   // alone afterwards.
   int fewest_;
   bool stepped_walls_ = false;
+  bool servers_stepped_ = false;
   double last_ = 0;
   int lost_clocks_ = 0;
   int lost_disks_ = 0;
@@ -375,7 +395,7 @@ class Episode {
   bool hosts_lost_clocks_ = false;
   bool added_ = false;
   bool wild_ = false;  // a server or a host
-  bool wild_host_ = false;
+  int wild_hosts_ = 0;
   bool liar_in_a_pair_ = false;  // which may drop its time, and leave the site to its hosts
   bool caught_liar_ = false;     // which must be, before the next server of its site may lie
   bool upsets_ = false;          // of servers, outages among them
