@@ -133,9 +133,8 @@ def doubt_is_reported(record: Record) -> Findings:
 
 def no_false_doubt(record: Record) -> Findings:
     """Only a host whose own clocks all went wrong reports a window, or one that beat a floor."""
-    wild = record.of("wild") + record.of("astray") + record.of("warned")
-    if record.plan["floor_ms"]:  # as a host may that names another site than its own
-        wild += record.of("misfiled")
+    wild = [window for what in ("wild", "astray", "warned", "beats_floor")
+            for window in record.of(what)]
     for host in record.hosts:
         for row in record.rows[host]:
             if row.kind == DOUBT:

@@ -431,6 +431,7 @@ class Cluster:
                   ("steerer", "epoch", "era", "roster_version", "drift_bound_ppm", "waits")}
         status["members"] = {member["name"]: [member["state"], member.get("half_width_ns")]
                              for member in answer.get("members", [])}
+        status["homes"] = {member["name"]: member["site"] for member in answer.get("members", [])}
         spans = {member["name"]: [member, *(member.get("scopes", {}).get(kind, {})
                                             for kind in ("region", "site"))]
                  for member in answer.get("members", [])}

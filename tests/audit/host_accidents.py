@@ -62,7 +62,12 @@ def host_joins_staging(director: Director) -> None:
 def host_gets_wrong_folder(director: Director) -> None:
     """It claims another site, and so that site's floors and scopes."""
     cluster, host = director.cluster, director.pick_host()
-    misfile(director, host, cluster.site_config(director.random.choice(list(director.plan.sites))))
+    claimed = director.random.choice(list(director.plan.sites))
+    # Only packets within its true site are quicker than a floor.
+    if director.plan.floor_ms and claimed != host.site and any(
+            server.site == host.site for server in director.members):
+        director.excuse("beats_floor", host)
+    misfile(director, host, cluster.site_config(claimed))
 
 
 def host_walls_step(director: Director) -> None:

@@ -28,7 +28,8 @@ def chrony_float(seconds: float) -> int:
 class References:
     def __init__(self, utc_base: int) -> None:
         self.utc_base = utc_base
-        self.errors: dict[str, int] = {}  # in ns, by server, beyond what its chronyd admits
+        self.admitted: dict[str, int] = {}  # in ns, by server: the error that its chronyd admits
+        self.errors: dict[str, int] = {}  # and what it errs beyond that
         self.failures: dict[str, str] = {}  # "silent" or "unsynchronized"
         self.sockets = selectors.DefaultSelector()
         self.done = threading.Event()
@@ -36,6 +37,7 @@ class References:
         self.thread.start()
 
     def add(self, server: str, ip: str, port: int) -> None:
+        self.admitted[server] = random.choice((-1, 1)) * ADMITTED
         listener = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         listener.bind((ip, port))
         self.sockets.register(listener, selectors.EVENT_READ, (server, listener))
@@ -65,9 +67,9 @@ class References:
                                 chrony_float(error / SECOND))
 
     def tracking(self, server: str, sequence: bytes) -> bytes:
-        """UTC lies at one edge of its bound."""
+        """UTC lies at one edge of its bound: always the same, or its server would cover both."""
         before, wall, after = real_time(), time.time_ns(), real_time()
-        admitted = random.choice((-1, 1)) * ADMITTED
+        admitted = self.admitted[server]
         utc = self.utc_base + before + admitted + self.errors.get(server, 0)
         correction, bound = utc - wall, abs(admitted) + after - before
         rounding = abs(correction) >> 22

@@ -71,6 +71,19 @@ def is_step(record: Record, entry: Entry) -> bool:
     return entry.get("verb") == "wall" and entry["amount"] > 0 and entry["node"] not in record.hosts
 
 
+def is_outage(record: Record, faults: list[Entry], since: int) -> bool:
+    """Whether these may have left a site under two sound servers, or the cluster no majority."""
+    earlier = [status for status in record.statuses() if status["end"] <= since]
+    if not earlier or any(each["what"] in ("change", "recover") or each.get("cuts")
+                          or any(each.get("weather", {}).values()) for each in faults):
+        return True
+    homes = earlier[-1]["homes"]
+    hit = homes.keys() & {each.get("node") for each in faults if each["what"] in ("kill", "pause")
+                          or takes_state(record, each) or is_step(record, each)}
+    sound = [site for server, site in homes.items() if server not in hit]
+    return 2 * len(sound) <= len(homes) or any(sound.count(homes[server]) < 2 for server in hit)
+
+
 def untested_steps(record: Record, faults: list[Entry]) -> int:
     """Forward steps of servers' wall clocks, among faults that may have kept witnesses away."""
     if not any(each["what"] in ("kill", "pause") or each.get("cuts") or takes_state(record, each)
@@ -93,12 +106,12 @@ def first_excess(record: Record, trouble: Entry, calm: Entry) -> float:
     """By how much exception 2 lets a half-width start higher once the trouble is over."""
     faults = [each for each in record.entries if each["what"] != "status"
               and trouble["start"] <= each["start"] <= min(trouble["end"], calm["start"])]
-    excess = left_by_outages(record, trouble["start"], record.scope) + (
-        untested_steps(record, faults) / 2)
-    lost = any(takes_state(record, each) or is_step(record, each) for each in faults)
+    excess: float = left_by_outages(record, trouble["start"], record.scope)
+    lost = is_outage(record, faults, trouble["start"]) and any(
+        takes_state(record, each) or is_step(record, each) for each in faults)
     new_region = any("--region" in each.get("words", ()) for each in faults)
     if lost:
-        excess += way_to_hosts(record, faults)
+        excess += way_to_hosts(record, faults) + untested_steps(record, faults) / 2
     if lost or (new_region and record.scope == REGION):
         excess += drift_bound(record) * (trouble["end"] - trouble["start"])
         excess += 0 if record.scope == CLUSTER else scope_offset(record, calm)
