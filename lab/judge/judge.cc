@@ -425,8 +425,7 @@ Report Judge::finish(const RunFacts& facts) {
   report.alarms = state.alarms;
   report.recovery = total.recovery;
   report.unrecovered_hosts = state.hosts.unrecovered();
-  const bool all_allowed = total.closing.count() == 0 && facts.closing_refusals_allowed;
-  report.final_half_width_ms = all_allowed ? 0 : total.closing.quantile_ms(1);
+  report.final_half_width_ms = total.closing.quantile_ms(1);
   report.stamps_per_s = facts.stamps_per_s.value_or(static_cast<double>(total.measured_reads) /
                                                     to_seconds(scenario.duration));
   report.faults = state.faults;

@@ -52,7 +52,6 @@ struct RunFacts {
   std::optional<double> stamps_per_s;          // if not the reads recorded over the duration
   std::optional<std::vector<NodeId>> members;  // at the end; absent if no steerer could say
   std::optional<Duration> utc_offset;          // cluster time less true time, at the end
-  bool closing_refusals_allowed = false;       // by the leeway, in the last second
   std::vector<Figure> costs;                   // such as {"server_cpu_percent", 3.1}
   std::vector<std::string> notes;              // for people, such as how hosts shared processes
 };

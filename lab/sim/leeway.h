@@ -27,6 +27,10 @@ class Leeway {
 
   // By how much the host's half-width may pass the limit. Nothing if its reads are not bound.
   std::optional<Duration> of(NodeId host, Scope scope) const;
+  // Whether `site` has two steered servers, and a sound link to the hosts of `home`.
+  bool serves(SiteIndex site, SiteIndex home) const {
+    return sites_[site].serves && linked(home, site);
+  }
   bool quiet() const { return strikes_.empty() && now_ >= waited_at_ + kGrace; }
   // Since when no fault has been in force, or has stood in the way of a frame; or kEndOfTime.
   RunTime faultless_since() const { return faultless_since_; }

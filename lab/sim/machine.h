@@ -42,6 +42,9 @@ class Machine : public Actor, public Endpoint {
   bool frozen() const { return paused_ || asleep(); }
   // Whether its clocks have ever all gone wrong together.
   bool was_wild() const { return was_wild_; }
+  // By how much at most, since it last forgot: its jumps, and its drift beyond the bound.
+  Duration slip() const;
+  void forget_slip();
   Duration wall_steps() const { return wall_steps_; }  // of the wall clock alone
   RawReading raw() const { return clock_.read(world_.now()); }
   const BentClock& clock() const { return clock_; }
@@ -74,6 +77,9 @@ class Machine : public Actor, public Endpoint {
   RealTime planned_ = kEndOfTime;  // the earliest wake on the agenda
   RealTime fell_asleep_{};
   Duration wall_steps_{};
+  Duration slipped_{};  // up to `slipping_since_`
+  RealTime slipping_since_{};
+  double excess_ppm_ = 0;
   uint32_t upsets_ = 0;
   uint32_t spins_ = 0;
   uint8_t sleepers_ = 0;

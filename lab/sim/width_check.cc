@@ -19,7 +19,6 @@ std::optional<Duration> WidthCheck::admit(const Read& read) {
       network_allows(*scenario_, host.site, read.scope) + detour(read.host) + *extra >=
           scenario_->settings.refuse) {
     ++excused_;
-    last_allowed_refusal_ = read.began;
     return std::nullopt;
   }
   const std::string kind =
@@ -37,13 +36,16 @@ std::optional<Duration> WidthCheck::admit(const Read& read) {
 
 Duration WidthCheck::detour(NodeId host) const {
   const SiteIndex home = (*nodes_)[host].site;
-  Duration hop{};
-  if (scenario_->sites[home].servers > 0 && !leeway_->of(host, Scope::site)) {
-    const Situation calm = calm_situation(*scenario_, {});
-    for (SiteIndex other = 0; other < scenario_->sites.size(); ++other)
-      hop = std::max(hop, slack(*scenario_, calm, home, other) / 2);
+  if (leeway_->serves(home, home)) return 0ns;
+  const Situation calm = calm_situation(*scenario_, {});
+  Duration at_first = scenario_->sites[home].servers > 0 ? 0ns : kLargestDuration;
+  Duration now = kLargestDuration;
+  for (SiteIndex other = 0; other < scenario_->sites.size(); ++other) {
+    const Duration hop = slack(*scenario_, calm, home, other) / 2;
+    if (scenario_->sites[other].servers > 0) at_first = std::min(at_first, hop);
+    if (leeway_->serves(other, home)) now = std::min(now, hop);
   }
-  return hop;
+  return now == kLargestDuration ? 0ns : std::max(now - at_first, 0ns);
 }
 
 std::vector<std::string> WidthCheck::failures() const {

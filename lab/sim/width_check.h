@@ -19,12 +19,11 @@ class WidthCheck {
 
   // What is to be taken off the half-width of a read that is bound, and within the limit.
   std::optional<Duration> admit(const Read& read);
-  // The longest hop to another site, if the host's own had servers and now gives no time.
+  // By how much the nearest site that serves is further from the host than it was at first.
   Duration detour(NodeId host) const;
   std::vector<std::string> failures() const;
   uint64_t bound() const { return bound_; }
   uint64_t excused() const { return excused_; }  // of those, past the limit but for an exception
-  RunTime last_allowed_refusal() const { return last_allowed_refusal_; }
 
  private:
   const Scenario* scenario_;
@@ -33,7 +32,6 @@ class WidthCheck {
   std::map<std::string, Violations> violations_;  // by kind
   uint64_t bound_ = 0;
   uint64_t excused_ = 0;
-  RunTime last_allowed_refusal_ = -kEndOfTime;
 };
 
 }  // namespace sc::lab

@@ -219,6 +219,20 @@ TEST_F(Leeways, ARefusalIsReportedAsOneWhateverAnOutageLeft) {
                           HasSubstr("reads too wide with no fault in force = 1; first: h4")));
 }
 
+TEST(Leeway, ASiteThatGivesNoTimeIsAllowedTheHopToTheNearestThatServes) {
+  const Scenario scenario = parse_scenario(R"(duration_s = 30
+    site = [{name = "a", servers = 1, hosts = 1}, {name = "b", servers = 3}, {name = "c", servers = 3}]
+    link = [{between = ["a", "b"], delay_ms = 1}, {between = ["a", "c"], delay_ms = 30},
+            {between = ["b", "c"], delay_ms = 30}])",
+                                           "test.toml")
+                                .value();
+  const std::vector<Node> nodes = draw_nodes(scenario);
+  Leeway leeway(scenario, kOffset, kTrip);
+  leeway.on_situation(calm_situation(scenario, nodes));
+  leeway.advance(1s, false);
+  EXPECT_EQ(WidthCheck(scenario, nodes, leeway).detour(7), 1ms);
+}
+
 // A product that is slow to take over, as this setting makes it, has no excuse.
 TEST(Leeway, ASlowTakeoverFailsTheRun) {
   const auto failures = [](int takeover_ms) {

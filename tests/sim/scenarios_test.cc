@@ -54,6 +54,19 @@ TEST_P(ScenarioFile, Passes) {
 INSTANTIATE_TEST_SUITE_P(Simulated, ScenarioFile, testing::ValuesIn(scenario_files()),
                          name_of_file);
 
+// The leeway passes these whether or not the servers wait, so this says that they must.
+TEST(Scenarios, ServersWaitWhereTooFewHostsHaveTheTime) {
+  for (const char* name : {"hosts-walls-step-as-servers-reboot", "one-far-host-has-the-time",
+                           "one-host-against-a-jumped-steerer", "whole-site-steps-its-walls"}) {
+    const auto scenario = load_scenario(fmt::format(SOURCE_DIR "/tests/sim/faults/{}.toml", name));
+    ASSERT_TRUE(scenario) << scenario.error();
+    const std::vector<Figure> costs = simulate(*scenario).costs;
+    const auto helps = std::ranges::find(costs, "operators_helps", &Figure::name);
+    ASSERT_NE(helps, costs.end());
+    EXPECT_GE(helps->value, 1) << name;
+  }
+}
+
 TEST(Swarm, DrawsOnlyValidScenariosAndEveryKindOfFault) {
   std::set<Action> actions;
   for (uint64_t seed = 1; seed <= 1000; ++seed) {

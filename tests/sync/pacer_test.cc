@@ -34,6 +34,10 @@ class Congestion : public testing::Test {
 
 TEST_F(Congestion, ADoubledRoundTripIsBorne) { EXPECT_EQ(pass(10s, 2 * kEmptyPath), 0s); }
 
+TEST_F(Congestion, AQueueThatCostsLessThanDriftIsBorne) {
+  EXPECT_EQ(pass(10s, kEmptyPath + 60us), 0s);
+}
+
 TEST_F(Congestion, DelaysThatSpareTheQuickerExchangesSlowNobody) {
   for (int step = 0; step < 50; ++step) {
     for (int n = 0; n < 3000; ++n) pacer.on_report(0ns, n % 2 == 0 ? kEmptyPath : 20ms);
