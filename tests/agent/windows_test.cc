@@ -55,9 +55,7 @@ TEST(Windows, NorDoesARestartOrAServerThatIsOutOfTouch) {
     site.run(1s);
     site.loss = 0;
     if (restart) {
-      const Estimate untested = host.agent.report().untested.value();
       site.restart(host);
-      host.agent.resume_untested(untested);
     } else {
       for (FakeServer& server : site.servers) server.is_member = false;
       site.run(1s);
@@ -67,6 +65,65 @@ TEST(Windows, NorDoesARestartOrAServerThatIsOutOfTouch) {
     site.run(5s);
     EXPECT_TRUE(flags(host, wrong)) << restart;
   }
+}
+
+TEST(Windows, NorDoesARestartFollowedByANewEra) {
+  Site site(3, 1);
+  FakeHost& host = site.hosts[0];
+  site.loss = 1;
+  site.set_rate(host, -1e6);
+  site.run(10 * kFreeze);
+  site.set_rate(host, 0);
+  const Span wrong = site.span(host).value();
+  host.wall_steps = 10 * kFreeze;
+  site.run(1s);
+  site.restart(host);
+  begin_era(site);
+  site.loss = 0;
+  site.run(5s);
+  EXPECT_TRUE(flags(host, wrong));
+}
+
+TEST(Windows, ARestartHidesNoFreezeThatOnlyANarrowerScopeShows) {
+  for (const Duration freeze : {0ms, 2ms}) {
+    World world;
+    world.add_servers("a", 3);
+    world.add_hosts("a", 1);
+    world.run(1s);
+    FakeHost& host = world.hosts[0];
+    world.loss = 1;
+    host.wall_steps = 2ms;
+    world.run(1s);
+    // The cluster's span is right, and the site's is behind by the freeze.
+    Untested untested = host.agent.report().untested.value();
+    Span& span = untested.scopes[Scope::site].value().span;
+    span = {span.earliest - freeze, span.latest - freeze};
+    world.restart(host);
+    host.agent.resume(host.agent.published(), untested);
+    world.loss = 0;
+    world.run(5s);
+    EXPECT_EQ(world.total(&AgentCounts::jumps) > 0, freeze > 0ms);
+  }
+}
+
+TEST(Windows, ARestartHidesNoSpanThatWasGivenUp) {
+  Site site(3, 1);
+  FakeHost& host = site.hosts[0];
+  site.loss = 1;
+  host.offset += kFreeze;
+  site.run(10ms);
+  const Span wrong = site.span(host).value();
+  site.servers[0].error = -1s;
+  site.servers[1].error = 1s;
+  site.servers[2].error = 2s;
+  site.loss = 0;
+  site.run(2s);
+  ASSERT_FALSE(site.span(host));
+  ASSERT_EQ(site.total(&AgentCounts::jumps), 0);
+  site.restart(host);
+  for (FakeServer& server : site.servers) server.error = 0s;
+  site.run(3s);
+  EXPECT_TRUE(flags(host, wrong));
 }
 
 TEST(Windows, AStepWithNoFreezeOpensNone) {

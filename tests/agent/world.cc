@@ -82,8 +82,9 @@ void World::reload_seeds() {
 
 void World::restart(FakeHost& host) {
   const Published left = host.agent.published();
+  const auto untested = host.agent.report().untested;
   host.agent = Agent(setup(host.site, {}), random_(), instant(host));
-  host.agent.resume(left);
+  host.agent.resume(left, untested);
   wake(host);
 }
 

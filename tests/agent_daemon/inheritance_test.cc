@@ -80,6 +80,7 @@ TEST(AgentNotes, TheLargestFitThePage) {
   AgentNotes notes;
   notes.report.region.resize(kLongestName);
   notes.report.version.resize(HostCard::kLongestVersion);
+  notes.report.untested.emplace().scopes.all.fill(Untested::Edges{});
   EXPECT_LE(encode(notes).size(), kLargestNotes);
 }
 

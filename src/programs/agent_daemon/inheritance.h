@@ -16,7 +16,7 @@ struct Inheritance {
   DoubtfulWindow doubtful;
   std::vector<Address> servers;
   std::optional<Doubt> open_doubt;  // if that window has no end yet
-  std::optional<Estimate> untested;
+  std::optional<Untested> untested;
 };
 
 // Nothing, if the page was another cluster's. Only the cluster's time comes from another site's.

@@ -76,6 +76,23 @@ struct Doubt {
   void fields(auto& visit) { visit(from, until, jump); }
 };
 
+// The spans that programs read before those were widened or given up, until answers have tested
+// them.
+struct Untested {
+  struct Edges {
+    LocalTime as_of;
+    Span span;
+
+    void fields(auto& visit) { visit(as_of, span); }
+  };
+
+  Era era;
+  bool era_outlived = false;  // a server was still in that era afterwards
+  PerScope<std::optional<Edges>> scopes;
+
+  void fields(auto& visit) { visit(era, era_outlived, scopes); }
+};
+
 // All since the agent started.
 struct AgentCounts {
   uint64_t requests = 0;
@@ -111,7 +128,7 @@ struct AgentReport {
   std::array<SourceReport, 12> sources{};
   std::string version;  // of the agent; its daemon fills in this and the next
   KeyStage keys;
-  std::optional<Estimate> untested;  // for the next agent: see Keeper::untested
+  std::optional<Untested> untested;  // for the next agent
 
   void fields(auto& visit) {
     visit(state, other_site, poll, width, region, unknown_site, outage, outage_heard, doubt, counts,
