@@ -21,13 +21,18 @@ class Framer {
     Durability durability = Durability::none;
   };
 
+  // An anchor's oscillator that the last round left out, as in Probe.
+  struct Contradiction {
+    OscillatorId refuted = 0;
+    OscillatorId disputed = 0;
+  };
+
   std::optional<Proposal> build(const Frame& last, const std::vector<ProbeReply>& replies,
                                 const std::vector<ServerId>& anchors, const Quorum& quorum,
                                 LocalTime now, Mail& out);
-  // That anchor's oscillator, if the last round proved it wrong and so left it out; or 0.
-  OscillatorId refuted(ServerId anchor) const {
-    const auto found = refuted_.find(anchor);
-    return found == refuted_.end() ? 0 : found->second;
+  Contradiction contradiction(ServerId anchor) const {
+    const auto found = contradictions_.find(anchor);
+    return found == contradictions_.end() ? Contradiction{} : found->second;
   }
 
  private:
@@ -40,7 +45,7 @@ class Framer {
   SavedHorizon saved_horizon_;
   std::shared_ptr<const Roster> roster_;
   Topology topology_;
-  std::map<ServerId, OscillatorId> refuted_;
+  std::map<ServerId, Contradiction> contradictions_;
   bool repeated_ = false;  // the last frame, after a gap
   std::optional<LocalTime> founding_since_;
 };

@@ -93,8 +93,9 @@ void Steerer::probe(const Quorum& quorum, LocalTime now, Mail& out) {
   std::erase_if(pins_, [&](const auto& held) { return !has(anchors, held.first); });
   for (const Anchors::Post& post : anchors_.posts()) {
     if (post.server == 0) continue;
-    out.letters.push_back({post.server, Probe{round_->nonce, anchors, pins_[post.server],
-                                              framer_.refuted(post.server)}});
+    const auto [refuted, disputed] = framer_.contradiction(post.server);
+    out.letters.push_back(
+        {post.server, Probe{round_->nonce, anchors, pins_[post.server], refuted, disputed}});
     if (answers_lately(post, now) && !post.late) round_->awaited.push_back(post.server);
   }
   if (round_->awaited.empty()) round_->awaited = anchors;

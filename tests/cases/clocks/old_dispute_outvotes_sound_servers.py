@@ -28,7 +28,7 @@ with net.Net([3], hosts=2, refuse_ms=refuse_ms, remote=False, burst=0, direct=Tr
     time.sleep(6)
     w.rate("a1", 0)
     time.sleep(refuse_ms * 4.2 + 3)
-    net.until(lambda: w.whole() and not dropped(w), 2, "the spell did not pass quietly")
+    net.until(lambda: w.whole() and not w.events("alarm"), 2, "the spell did not pass quietly")
     for _ in range(24):  # a3 often finds out before its peers have seen the jump
         w.jump("a3", *3 * [50 * net.MS])
         time.sleep(0.8)
