@@ -248,6 +248,8 @@ TEST(Sites, AFloorStaysDisprovedWhenRoundTripsGrowPastIt) {
   EXPECT_EQ(world.run(2s).wrong, 0);
   world.wan[{"edge", "a"}] = 4ms;
   world.outbound = 0.9;
+  EXPECT_EQ(world.run(11min).wrong, 0);
+  for (FakeHost& host : world.hosts) world.restart(host);
   EXPECT_EQ(world.run(20s).wrong, 0);
   EXPECT_EQ(world.hosts_in(AgentState::synced), 20);
 }

@@ -82,8 +82,8 @@ TEST(ServerFloors, ADisproofOutlastsAChangeOfMembersAndIsPassedOn) {
   EXPECT_EQ(offered(8ms), 8ms);
 }
 
-TEST(ServerFloors, ADisproofEndsWhenCoordinatesChangeTheFloor) {
-  Timekeeper near = polled(11ms, 11ms, 10ms);
+TEST(ServerFloors, ADisproofEndsWhenCoordinatesLowerTheFloor) {
+  Timekeeper near = polled(8ms, 8ms, 10ms);
   const auto offered = [&](int32_t longitude) {
     const auto roster = roster_with(0ms);
     roster->settings.floors.clear();
@@ -99,10 +99,20 @@ TEST(ServerFloors, ADisproofEndsWhenCoordinatesChangeTheFloor) {
   const auto poll = std::get<Poll>(mail.letters.at(0).message);
   near.on_message(id_of("far"), PollReply{poll.nonce, 9, kBack, kBack, kEra}, kBack, mail);
   ASSERT_EQ(offered(90'000'000), 0ms);
+  EXPECT_EQ(offered(91'000'000), 0ms);
   EXPECT_GT(offered(9'000'000), 0ms);
 }
 
-// The other server forgets its own disproof when it restarts.
+TEST(ServerFloors, ADisproofOutlastsARestart) {
+  const auto roster = roster_with(11ms);
+  Timekeeper next(roster->members.front(), polled(11ms, 11ms, 10ms).save(), 2, {{7, kBack}});
+  next.set_roster(roster);
+  Mail mail;
+  next.on_message(id_of("far"), Poll{1}, kBack, mail);
+  EXPECT_EQ(std::get<PollReply>(mail.letters.at(0).message).floor, 0ms);
+}
+
+// The other server forgets its own disproof when it reboots.
 TEST(ServerFloors, EachEndDisprovesOneForItself) {
   Timekeeper near = polled(11ms, 0ms, 10ms);
   Mail mail;

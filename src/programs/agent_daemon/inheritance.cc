@@ -61,6 +61,7 @@ std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, 
   inheritance.published.wall_steps = left.wall_steps;
   // By name, since a site with no server has no id on the page.
   const bool same_scopes = id_of(left.scopes.names[Scope::site]) == site;
+  if (!same_scopes) inheritance.published.memory.disproved = {};
   for (const Scope scope : kScopes) {
     HeldTime& time = inheritance.published.times[scope];
     const Slot slot = left.slots[scope].undelayed();

@@ -11,11 +11,6 @@ constexpr uint32_t kTries = 3;
 constexpr Duration kBetweenTries = 60ms;
 constexpr Duration kBetweenLaterInquiries = 5s;
 constexpr Duration kAfterAnAnswer = 1min;  // from all of them
-// A floor that has held for so many exchanges may have been beaten by a slow spell of the host's
-// own clocks. It is then set aside only briefly, and for longer each time, until it has held for
-// the longest of those times.
-constexpr uint32_t kExchangesToUphold = 8;
-constexpr Duration kLongestFloorDoubt = 10min;
 
 // A clock that went back must not put anything off.
 bool passed(Duration length, LocalTime since, LocalTime now) {
@@ -29,6 +24,7 @@ void Trust::resume(const HostMemory& memory, const Era& era, LocalTime now) {
   era_ = era;
   ready_ = era.id != 0;
   confirmed_ = now;
+  if (memory.disproved.site != 0) floors_ = {{memory.disproved, FloorTrial::lost()}};
 }
 
 Verdict Trust::admit(HostReply& reply, ServerId asked, LocalTime now) {
@@ -120,35 +116,37 @@ void Trust::ask_seeds_again() {
   check_ready();
 }
 
-bool Trust::disproves(SiteId site, Duration floor, Duration round_trip, LocalTime now) {
-  if (floor == 0ns) return false;
-  if (era_.rates().real_per_tick.most(round_trip) + kReadMargin >= 2 * floor) {
-    upheld_ = std::min(upheld_ + 1, kExchangesToUphold);
-    return false;
-  }
-  const bool first = this->floor(floor, now) > 0ns;
-  if (floor_disproved_ && passed(floor_doubt_ + kLongestFloorDoubt, *floor_disproved_, now))
-    floor_doubt_ = 0ns;
-  floor_disproved_ = now;
-  disproved_ = {site, floor};
-  if (!first) return false;
-  floor_doubt_ = upheld_ == kExchangesToUphold
-                     ? std::clamp<Duration>(8 * floor_doubt_, 2s, kLongestFloorDoubt)
-                     : kLongestFloorDoubt;
-  ++revision_;
-  return true;
+bool Trust::disproves(const ListedFloor& listed, const HostReply& reply, LocalTime sent,
+                      LocalTime heard) {
+  if (listed.floor == 0ns) return false;
+  auto found =
+      std::ranges::find(floors_, listed.site, [](const Floor& one) { return one.listed.site; });
+  if (found == floors_.end()) found = floors_.insert(found, {listed});
+  if (!found->trial.disproved()) found->listed = listed;
+  const Rates rates = era_.rates();
+  const Duration short_by = 2 * listed.floor - rates.real_per_tick.most(heard - sent);
+  const bool beaten = short_by > kReadMargin;
+  const auto& [oscillator, replied] = reply.replied;
+  if (!plausible(replied)) return false;
+  found->trial.add(reply.server, {oscillator, {sent, replied}, {replied, heard}},
+                   beaten ? short_by : 0ns, rates);
+  const bool first = beaten && floor(listed.floor) > 0ns;
+  revision_ += first ? 1 : 0;
+  remember_floors();
+  return first;
 }
 
-void Trust::on_floor(SiteId site, Duration floor) {
-  if (site != disproved_.first || floor >= disproved_.second) return;
-  floor_disproved_.reset();
-  floor_doubt_ = 0ns;
-  upheld_ = 0;
-  disproved_ = {};
+void Trust::on_floor(const ListedFloor& listed) {
+  std::erase_if(floors_, [&](const Floor& old) {
+    return listed.site == old.listed.site && listed.floor < old.listed.floor &&
+           listed.roster_version >= old.listed.roster_version;
+  });
+  remember_floors();
 }
 
-Duration Trust::floor(Duration declared, LocalTime now) const {
-  return floor_disproved_ && !passed(floor_doubt_, *floor_disproved_, now) ? 0ns : declared;
+void Trust::remember_floors() {
+  const auto found = std::ranges::find_if(floors_, &FloorTrial::disproved, &Floor::trial);
+  memory_.disproved = found == floors_.end() ? ListedFloor{} : found->listed;
 }
 
 }  // namespace sc

@@ -18,19 +18,32 @@
 
 #include "common/base/random.h"
 #include "protocol/client/verdict.h"
+#include "protocol/cluster/floor_trial.h"
 #include "protocol/sync/messages.h"
 
 namespace sc {
 
-// What a host has learnt of the changes of membership, by which it knows a stray server.
+// The floor to a site, as some version of the roster gave it.
+struct ListedFloor {
+  SiteId site = 0;  // 0: none
+  Duration floor{};
+  uint64_t roster_version = 0;
+
+  bool operator==(const ListedFloor&) const = default;
+  void fields(auto& visit) { visit(site, floor, roster_version); }
+};
+
+// What a host has learnt of the changes of membership, by which it knows a stray server, and of
+// floors.
 struct HostMemory {
   HighWaterMark heard;         // never forgotten, so that servers on old disks find out
   uint64_t saved_changes = 0;  // the most that any server has reported
   uint64_t era = 0;            // of the last server that gave time; 0: none has
   uint64_t era_changes = 0;    // those that it held
+  ListedFloor disproved;
 
   bool operator==(const HostMemory&) const = default;
-  void fields(auto& visit) { visit(heard, saved_changes, era, era_changes); }
+  void fields(auto& visit) { visit(heard, saved_changes, era, era_changes, disproved); }
 };
 
 // A request for a directory.
@@ -68,30 +81,33 @@ class Trust {
   // Holds time back until they have all been asked again.
   void ask_seeds_again();
 
-  // Rule 4. True if this exchange is the first of late to take less than the two floors.
-  bool disproves(SiteId site, Duration floor, Duration round_trip, LocalTime now);
-  // A directory gives this floor to its site. If that has been lowered, it gets a trial of its own.
-  void on_floor(SiteId site, Duration floor);
+  // Rule 4. True if this exchange took less than the two floors, which were in use until now.
+  bool disproves(const ListedFloor& listed, const HostReply& reply, LocalTime sent,
+                 LocalTime heard);
+  // A directory gives this floor. If it has been lowered, it gets a trial of its own.
+  void on_floor(const ListedFloor& listed);
   // The floor that an exchange may use. A host that has disproved one may be in another site than
-  // it thinks, and slower exchanges would hide that, so for a while it uses none.
-  Duration floor(Duration declared, LocalTime now) const;
+  // it thinks, and slower exchanges would hide that, so it uses none.
+  Duration floor(Duration declared) const { return memory_.disproved.site == 0 ? declared : 0ns; }
 
  private:
   struct Stranger {
     Inquiry inquiry;  // nonce 0: none is in flight
     bool answered = false;
   };
+  struct Floor {
+    ListedFloor listed;  // when it was first beaten
+    FloorTrial trial;
+  };
 
   void check_ready();
+  void remember_floors();
 
   HostMemory memory_;
   Era era_;
   LocalTime confirmed_;  // when a server that is no stray last replied
   LocalTime inquired_;
-  std::optional<LocalTime> floor_disproved_;
-  std::pair<SiteId, Duration> disproved_;  // that floor
-  Duration floor_doubt_{};                 // how long after that no floor is used
-  uint32_t upheld_ = 0;                    // exchanges that took as long as their floors
+  std::vector<Floor> floors_;
   std::vector<Stranger> strangers_;
   uint32_t revision_ = 0;
   uint32_t tries_ = 0;

@@ -3,6 +3,7 @@
 // What a server's next process on the same boot needs to go on with its time.
 
 #include <optional>
+#include <vector>
 
 #include "common/base/bytes.h"
 #include "protocol/server/own_time.h"
@@ -16,6 +17,12 @@ struct TimeNote {
 
     void fields(auto& visit) { visit(id, held); }
   };
+  struct Floor {
+    SiteId site = 0;
+    Duration floor{};
+
+    void fields(auto& visit) { visit(site, floor); }
+  };
 
   OscillatorId hardware = 0;    // the id that the clocks' guard gives the oscillator
   OscillatorId oscillator = 0;  // the id that peers know, which also changes when they outvote it
@@ -25,11 +32,13 @@ struct TimeNote {
   PerScope<InScope> times;
   bool parted = false;                 // and the span has been unhealthily wide ever since
   std::optional<Duration> wall_steps;  // the sum of those that the spans allow for
+  std::vector<Floor> disproved_floors;
 
   static std::optional<TimeNote> read(ByteView bytes);
   Bytes written() const;
   void fields(auto& visit) {
-    visit(hardware, oscillator, began, fault_recent_until, era, times, parted, later(wall_steps));
+    visit(hardware, oscillator, began, fault_recent_until, era, times, parted,
+          later(wall_steps, disproved_floors));
   }
 };
 

@@ -13,6 +13,7 @@
 
 #include "common/base/random.h"
 #include "common/wire/datagram.h"
+#include "protocol/cluster/floor_trial.h"
 #include "protocol/recovery/freeze_doubt.h"
 #include "protocol/server/now.h"
 #include "protocol/server/polls.h"
@@ -52,6 +53,7 @@ class Timekeeper {
     OscillatorId oscillator = 0;
     Era era;
     PerScope<bool> has_time;
+    size_t disproved_floors = 0;
 
     bool operator==(const Outline&) const = default;
   };
@@ -63,10 +65,10 @@ class Timekeeper {
   bool clocks_in_doubt() const { return maybe_frozen() || search_.parted(); }
 
  private:
-  // Of the floor between this site and another.
-  struct Disproof {
-    LocalTime latest;        // round trip that beat it
-    bool borne_out = false;  // a server of the other site has given the floor up too
+  // Between this site and another.
+  struct Floor {
+    Duration declared{};
+    FloorTrial trial;
   };
 
   LocalTime ticks() const { return now_.instant.ticks; }
@@ -75,8 +77,9 @@ class Timekeeper {
   void begin_oscillator(bool after_fault);
   void start_afresh(std::string_view why, Mail& out);
   void carry_over(Parting parting, bool after_fault);
-  Duration floor_to(SiteId site, Duration theirs, const Link& exchange, const Rates& rates,
+  Duration floor_to(ServerId server, Duration theirs, const Link& exchange, const Rates& rates,
                     Mail& out);
+  Duration own_floor(SiteId site) const;
   void learn_from(SiteId site, const PeerAnswer& given);
   void hear_in_doubt(ServerId from, const PollReply& reply, const Link& exchange, Mail& out);
 
@@ -91,13 +94,13 @@ class Timekeeper {
 
   TimeState state_;
   FreezeDoubt freeze_;
+  std::map<SiteId, Floor> floors_;
   // These are tied to one oscillator.
   OscillatorId oscillator_ = 0;  // the id that peers know
   LocalTime began_;
   LocalTime fault_recent_until_;
   Polls polls_;
   TimeSearch search_{{}, false};
-  std::map<SiteId, Disproof> disproved_floors_;
 
   LocalTime next_round_;
   uint64_t clock_faults_ = 0;

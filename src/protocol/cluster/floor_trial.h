@@ -1,0 +1,42 @@
+#pragma once
+
+// Whether a node's own round trips have disproved the floor to one site.
+//
+// A round trip also seems too short if the node's counter loses time during it. That leaves a mark:
+// from then on replies seem quicker than before, and requests slower. So a floor that was beaten is
+// used again only if later exchanges show that mark. Time alone never restores it.
+
+#include <vector>
+
+#include "common/time/link.h"
+#include "protocol/cluster/roster.h"
+
+namespace sc {
+
+class FloorTrial {
+ public:
+  // One that an earlier process left disproved.
+  static FloorTrial lost();
+
+  bool disproved() const { return state_ != State::upheld; }
+  // `short_by` is how much less than the two floors the exchange took, or 0.
+  void add(ServerId server, const Link& exchange, Duration short_by, const Rates& rates);
+  // The node's clocks have been caught at a fault, which may explain a beat that is still on trial.
+  void excuse();
+
+ private:
+  enum class State : uint8_t { upheld, on_trial, lost };
+  struct Witness {
+    ServerId server = 0;
+    Link before;          // the quickest messages until the trial began
+    Duration short_by{};  // the most of its exchanges on trial
+  };
+
+  void weigh(const Witness& witness, const Link& exchange, bool beaten, const Rates& rates);
+
+  std::vector<Witness> witnesses_;
+  int lead_ = 0;  // of exchanges that show the mark, over those that don't
+  State state_ = State::upheld;
+};
+
+}  // namespace sc

@@ -1,0 +1,78 @@
+// When a floor that a round trip has beaten is used again.
+
+#include "protocol/cluster/floor_trial.h"
+
+#include <gtest/gtest.h>
+
+namespace sc {
+namespace {
+
+class Trial : public testing::Test {
+ protected:
+  static constexpr Duration kFloor = 10ms;
+
+  // The node's counter loses `lost` while the reply is on its way.
+  void exchange(Duration out, Duration back, Duration lost = 0ns) {
+    const LocalTime sent = now - behind;
+    const LocalTime there = now + out;
+    behind += lost;
+    const LocalTime heard = there + back - behind;
+    trial.add(1, {7, {sent, there}, {there, heard}}, std::max(2 * kFloor - (heard - sent), 0ns),
+              Rates{100, 150});
+    now += 200ms;
+  }
+  void exchanges(int count, Duration out, Duration back) {
+    while (count-- > 0) exchange(out, back);
+  }
+
+  FloorTrial trial;
+  LocalTime now{1s};
+  Duration behind{};
+};
+
+TEST_F(Trial, EachFreezeInAnExchangeCostsTheFloorForThreeMore) {
+  for (int freeze = 0; freeze < 20; ++freeze) {
+    exchanges(5, 11ms, 11ms);
+    exchange(11ms, 11ms, 5ms);
+    exchanges(2, 11ms, 11ms);
+    EXPECT_TRUE(trial.disproved());
+    exchange(11ms, 11ms);
+    EXPECT_FALSE(trial.disproved());
+  }
+}
+
+TEST_F(Trial, SoDoesASlowSpell) {
+  exchanges(5, 11ms, 11ms);
+  for (int n = 0; n < 50; ++n) exchange(11ms, 11ms, 5ms);
+  exchanges(3, 11ms, 11ms);
+  EXPECT_FALSE(trial.disproved());
+}
+
+TEST_F(Trial, OneQuickPacketDisprovesItForGood) {
+  for (const auto& [out, back] : {std::pair{6ms, 11ms}, {11ms, 6ms}}) {
+    trial = {};
+    exchanges(20, 11ms, 11ms);
+    exchange(out, back);
+    exchanges(10'000, 11ms, 11ms);
+    exchange(11ms, 11ms, 5ms);
+    exchanges(5, 11ms, 11ms);
+    trial.excuse();
+    EXPECT_TRUE(trial.disproved());
+  }
+}
+
+TEST_F(Trial, AQuickerRouteBackIsNoMarkWithoutASlowerOneOut) {
+  exchanges(20, 12ms, 12ms);
+  exchange(11ms, 8ms);
+  exchanges(20, 12ms, 8ms);
+  EXPECT_TRUE(trial.disproved());
+}
+
+TEST_F(Trial, AFaultOfTheClocksExcusesABeatThatIsStillOnTrial) {
+  exchange(11ms, 11ms, 5ms);
+  trial.excuse();
+  EXPECT_FALSE(trial.disproved());
+}
+
+}  // namespace
+}  // namespace sc
