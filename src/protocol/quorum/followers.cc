@@ -291,20 +291,31 @@ std::optional<ClusterTime> Followers::any_wall_bound() const {
   return bound;
 }
 
+Duration Followers::wall_at(size_t seat) const {
+  const ServerId server = context_->membership().id(seat);
+  const Duration wall = server == context_->self ? context_->wall : find(server).wall;
+  return stall_at(seat) && WallEstimate::dated(wall) ? wall : 0ns;
+}
+
 ClusterTime Followers::furthest_wall() const {
   // A clock that leads the majority's by more is broken, and mustn't take the date with it.
   constexpr Duration kFurthestLead = 1h;
   const Membership& membership = context_->membership();
-  const auto wall_at = [&](size_t seat) {
-    const ServerId server = membership.id(seat);
-    const Duration wall = server == context_->self ? context_->wall : find(server).wall;
-    return stall_at(seat) && WallEstimate::dated(wall) ? wall.count() : 0;
-  };
   Duration furthest{};
-  for (const size_t seat : membership.succession())
-    furthest = std::max(furthest, Duration(wall_at(seat)));
-  const Duration usual(membership.reached(wall_at));
+  for (const size_t seat : membership.succession()) furthest = std::max(furthest, wall_at(seat));
+  const Duration usual(membership.reached([&](size_t seat) { return wall_at(seat).count(); }));
   return ClusterTime{usual == 0ns ? furthest : std::min(furthest, usual + kFurthestLead)};
+}
+
+std::optional<std::string> Followers::wall_in_dispute() const {
+  const Membership& membership = context_->membership();
+  const auto answers = [&](size_t seat) { return stall_at(seat).has_value(); };
+  if (std::ranges::all_of(membership.succession(), answers)) return std::nullopt;
+  const ClusterTime furthest = furthest_wall();
+  for (const size_t seat : membership.succession()) {
+    if (ClusterTime{wall_at(seat)} > furthest) return membership.seats()[seat].member.name;
+  }
+  return std::nullopt;
 }
 
 Bytes Followers::unheard_seats() const {

@@ -112,6 +112,11 @@ class Quorum {
   ClusterTime furthest_wall() const {
     return steers() ? leader()->followers().furthest_wall() : ClusterTime{};
   }
+  // A server whose wall clock is too far ahead to count in that, while another doesn't answer. With
+  // the silent one it may be in the majority, and an era that the disks missed may have gone by it.
+  std::optional<std::string> wall_in_dispute() const {
+    return steers() ? leader()->followers().wall_in_dispute() : std::nullopt;
+  }
   // Whether a member is caught up, and was heard from within `within`. True of the steerer itself.
   bool responsive(ServerId server, Duration within, LocalTime now) const;
 

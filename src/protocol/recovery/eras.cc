@@ -98,8 +98,11 @@ ClusterTime era_start(const History& old, const Watch& watch, const Quorum& quor
   const auto carried = quorum.any_wall_bound();
   // That is enough by itself only if nobody knows of a later era.
   if (const auto exact = quorum.wall_bound(std::max(era.id, watch.era));
-      exact && quorum.word() == Word::hosts_gone_walls_right && steered != ClusterTime{})
-    return *exact + era.refuse;
+      exact && quorum.word() == Word::hosts_gone_walls_right && steered != ClusterTime{}) {
+    // Others may have steered on while this disk was off, but never past the furthest wall clock.
+    const ClusterTime trusted = std::max(*exact, quorum.furthest_wall()) + era.refuse;
+    return watch.basis > last.saved_horizon ? std::max(trusted, start) : trusted;
+  }
   // A missed era may have gone by any server's wall clock.
   const Duration skip = lead_of_a_skip(last, settings);
   const ClusterTime by_date = quorum.furthest_wall() + skip;
@@ -118,6 +121,15 @@ Duration era_wait(const Frame& last, const Settings& settings, Duration waited, 
   const Duration added = beyond_reads(last_era(last, settings), last.saved_horizon) -
                          (wall + lead_of_a_skip(last, settings));
   return shortest + std::clamp(std::min(added, shortest + ahead) + waited - shortest, 0ns, ahead);
+}
+
+std::optional<Wait> wait_for_walls(const Quorum& quorum) {
+  const auto server = quorum.wall_in_dispute();
+  if (!server || quorum.word() == Word::never_ran) return std::nullopt;
+  return Wait{"no era can begin, since the wall clock of " + *server +
+                  " is over an hour ahead of another, and not all servers answer",
+              "set the wall clocks right, or start the silent servers, or run `spanclock member "
+              "remove` for them"};
 }
 
 History Eras::history(const Frame& last, const std::vector<ProbeReply>& replies,
@@ -142,6 +154,7 @@ std::optional<History> Eras::begin(const History& old, const Quorum& quorum) con
   const bool unread = waited >= era_wait(old.frame, settings, waited, quorum.furthest_wall()) ||
                       (ends_old_spans(quorum.word()) && !watch.keeps_time);
   if (idle_rounds_ < kRoundsBeforeFounding || !unread || watch.fed) return std::nullopt;
+  if (wait_for_walls(quorum)) return std::nullopt;
   const uint64_t id = std::max({quorum.epoch(), old.frame.era.id + 1, watch.era + 1});
   const ClusterTime start = era_start(old, watch, quorum);
   return History{.frame = {.era = settings.era(id)}, .not_before = start};

@@ -15,6 +15,9 @@ namespace sc {
 // They have seen none for `waited`, as the wall clock reads `wall`.
 Duration era_wait(const Frame& last, const Settings& settings, Duration waited, ClusterTime wall);
 
+// Why an era that is due can't begin, if the servers' wall clocks leave its start in doubt.
+std::optional<Wait> wait_for_walls(const Quorum& quorum);
+
 // Lives for one term of steering.
 class Eras {
  public:
