@@ -211,6 +211,16 @@ TEST_F(HandingBack, OneKeyCannotCrowdOutOrOutweighOthersWithForgedAddresses) {
   EXPECT_TRUE(truth_wins());
 }
 
+TEST_F(HandingBack, EightWrongHostsThatAskFirstDoNotOutvoteNine) {
+  known.spans.cluster() = Span{kTrue, kTrue + 1s}.padded(100ms);
+  known.era = kEra;
+  add_hosts(8, 50ms);
+  add_hosts(7);
+  EXPECT_FALSE(take(0s));
+  add_hosts(2);
+  EXPECT_TRUE(truth_wins());
+}
+
 TEST_F(HandingBack, TheFirstHostDoesNotWinWhileOthersHaveYetToEcho) {
   add_hosts(1, 500ms);
   for (const uint32_t ip : {1, 2, 3}) {
@@ -331,15 +341,15 @@ TEST_F(HandingBack, HostsNeitherOverruleServersNorNarrowASitePastItsOwnWidth) {
   known.spans.cluster() = Span{kTrue, kTrue}.padded(8ms);
   known.era = kEra;
   known.backing.frames_lost = true;
-  add_hosts(15, 20ms);
+  add_hosts(60, 20ms);
   EXPECT_FALSE(take(0s));
-  add_hosts(15, 0ns, kLaterEra);
+  add_hosts(60, 0ns, kLaterEra);
   EXPECT_FALSE(take(0s));
-  add_hosts(15, 5ms, kEra, 10us);
+  add_hosts(60, 5ms, kEra, 10us);
   EXPECT_FALSE(take(0s));
-  add_hosts(15, 8900us);
+  add_hosts(60, 8900us);
   EXPECT_FALSE(take(0s));
-  add_hosts(15);
+  add_hosts(60);
   EXPECT_TRUE(truth_wins(kEra, 0s));
 }
 
@@ -367,7 +377,7 @@ TEST_F(HandingBack, ARecentSpanNeitherEndsTheCreditOfMostNorLendsThemAnEdge) {
 TEST_F(HandingBack, HostsMayBearOutASpanThatIsNarrowerThanItsPins) {
   known.spans.cluster() = Span{kTrue, kTrue}.padded(200us);
   known.era = kEra;
-  add_hosts(15);
+  add_hosts(60);
   EXPECT_TRUE(truth_wins(kEra, 0s));
 }
 

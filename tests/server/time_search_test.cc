@@ -52,5 +52,30 @@ TEST_F(Searching, EndsSoonAfterAVoteThoughNoPinComes) {
   EXPECT_FALSE(asks_after(6s, /*awaits_pin=*/true));
 }
 
+TEST_F(Searching, ADisputeThatOnlyTheSitesScopeShowsIsSettledThere) {
+  constexpr ScopeId kSite = 5;
+  for (const Duration error : {0ms, 3ms}) {
+    search = {now, /*parted=*/false};
+    now += 200ms;
+    state.forget(Scope::site, kSite);
+    const Span span = around(1ms);
+    state.times[Scope::site].learn(Provenance::home,
+                                   {now, {span.earliest + error, span.latest + error}}, {});
+    const HandedTime wide{kClusterScope, around(20ms), span.latest, around(20ms).latest};
+    search.add({.from = Address::v4(1, 1000),
+                .era = kEra,
+                .times = {{wide, {}, HandedTime{kSite, span, span.latest, span.latest}}},
+                .received = {7, now},
+                .echo_replied = Instant{7, now}},
+               {7, now});
+    now += 500ms;
+    Peers::Peer& rival =
+        state.peers.add(2, state.site, {9, {now, now}, {now, now}}, 0ns, state.rates);
+    rival.times.cluster() = {now, around(20ms)};
+    rival.crosses = true;
+    EXPECT_EQ(search.count_votes(state, {}, /*awaits_pin=*/false, now), error == 0ms);
+  }
+}
+
 }  // namespace
 }  // namespace sc

@@ -58,8 +58,12 @@ bool TimeSearch::count_votes(TimeState& state, const Handbacks::Backing& backing
   const auto agreed = handbacks_.take(now, known);
   if (!agreed || !(disputed ? agreed->era == state.era : state.enter(agreed->era))) return true;
   // The vote had to overlap a span that is readable and undisputed. Any other, it can prove wrong.
-  const auto held = state.times.cluster().served(now);
-  if (held && intersect(held->span, agreed->estimates.cluster()->span).crossed()) return false;
+  const auto misses_vote = [&](Scope scope) {
+    const auto held = state.times[scope].served(now);
+    const auto& voted = agreed->estimates[scope];
+    return held && voted && intersect(held->span, voted->span).crossed();
+  };
+  if (std::ranges::any_of(kScopes, misses_vote)) return false;
   if (disputed) return true;
   answered_ = true;
   for (const Scope scope : kScopes) {
