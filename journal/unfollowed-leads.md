@@ -9,12 +9,7 @@ Not shown. All from reading the code.
 - While the horizon is far ahead (spans_widen_for_good_after_recover): `HostClaim::ahead` is never true, so the guard of `recover` is off; the next era
   begins that far ahead; and after a restore of old disks every host's vote is "later" (kFarthestBasis), so nobody hands the time back.
   Lowering takeover_ms from 5000 should turn the guard off for 10 s in the same way.
-- `era_start` with --trust-wall-clocks ignores the wall clock and the hosts' basis, and `WallEstimate::at` stops widening after 17 minutes. A survivor that was off for
-  weeks while cluster time caught up with the wall clocks at +150 ppm may begin the era below old stamps, with a true word.
 - `HostMemory::heard` is never lowered. A host that heard the longer, losing side of two histories should refuse the winner for 12 minutes, and make it wait after a reboot.
-- The handback counts the first 15 addresses of a key, not a sample. Eight hosts that thaw together as a vote opens may outvote any number of sound ones.
-- A dispute between two servers that shows only in the site's scope is tested against the hosts in the cluster's alone (`TimeSearch::count_votes`).
-- `Timekeeper::carry_over` keeps `disproved_floors_`, unlike `start_afresh`, so a frozen server that is no anchor may give a true floor up for good.
 - A server whose server.toml names another site than the roster starts with no complaint. `status --check` fails, but names neither the server nor the cause (seen once).
 - A counter that jumps back on a host with a paused agent is covered twice when the agent wakes: +1.6 ms for 3 ms (load seed 218156). Safe.
 - `check_level` trusting "heard lately" was not run. By reading it needs takeover_ms over 250, as change_without_running_majority does.
@@ -88,8 +83,6 @@ From reading only, unless it says otherwise.
 
 Not shown. All from reading the code.
 
-- A sound host whose wall clock stepped by over 0.5 s while it was cut off "counts as rebooted", but after a truthful --no-host-survived `judge_era` tests the span set aside, and
-  should report a false window that reaches about 36 minutes back.
 - One server that wants handbacks for good (the lone running server of a site) should keep every host that visits it at 200 ms and three requests a round, whatever poll_ms. Not measured under load.
 - While needed(), the extra visit is Visit::any, which displaces Visit::wants_time: in a site of many servers the one in need is asked less often than in 0.3.0.
 - A window that an agent inherits open gets no line in the log when it closes (narrator.cc:39 goes by counts.jumps).
@@ -134,10 +127,8 @@ Seen, but admitted:
 
 From reading only:
 
-- A span that `give_up` set aside is lost at a restart: `resume_untested` returns if none is held, and the page then has none.
 - A host site in a region that has no servers' site races three contacts every eight rounds for good (`out_of_region`).
 - With over eight sites, hosts of a dead site also know only eight contacts, so may miss the only servers that want their time.
-- A sound host with a stepped wall clock that hears only `no_steerer` before a new era should report a false window. 0 of 20 hosts did in one try; a slower path may.
 - With frame_ms near 10000, kLinkLifetime (10 s) can prune the link that a server in doubt needs for a witness.
 - `hard_pressed_` stays on while any listed server's last reply had a pace, even a dead one's.
 

@@ -1,0 +1,27 @@
+# Wrong answers that no node can rule out
+
+[Guarantees](../docs/guarantees.md#assumptions) admits these. For each, here are two runs in which the nodes that would have to act see the same
+clocks and the same packets. Whatever they do in the first, they do in the second. Refusing in both would end the service in an ordinary run.
+
+| exposure | an ordinary run | a run that looks the same |
+| --- | --- | --- |
+| A host's clocks all jump, and it reads wrongly until it syncs. | Nothing happens between two reads. | The machine is frozen between them. No clock of its own has moved, and it has heard nothing. |
+| A jump under the round trip gets no window. | The route out gets longer by x, and the route back shorter. | The counter loses x. |
+| A host that can only get wider spans keeps a small error. | The servers die, and the host is sound. | The host also jumps, by less than the far servers' width. |
+| All of a site's servers are frozen, and no wall clock is set afterwards. | The site is cut off for a while. | The same, and it loses a second. Once it meets one other site, that one may as well have jumped ahead. |
+| A frozen peer's wall clock is set over 250 ms after another's. | One server's wall clock is corrected, and its peers' are right. | All were frozen, and the peers' turn has yet to come. Any finite wait has such a run. |
+| Two sites are frozen together. | Every wall clock is corrected at once. | Every server was frozen for as long. One that is cut off ran on. |
+| Two servers of a site go wrong alike. | The third jumps by x. | The two jump by −x. Likewise for the one server of an unmasked site, against any one host. |
+| Most of the hosts that hand the time back are wrong alike. | The outage lasted 10 s, and a few hosts jumped ahead by 1 s. | It lasted 11 s, and the rest were frozen for 1 s. The servers' wall clocks may be off by either. |
+| A floor is too high, but no round trip beats it. | Packets take 10 ms each way. | They take 5 and 15, and the far counter reads 5 ms more. |
+| A reboot forgets a disproved floor. | The floor is right, and the machine is new. | The quick round trip came before the reboot. A host has no disk, and a server's may be an old copy. |
+| An era begins below old stamps, after a restore. | The disks are the last ones written. | They are copies, and the eras since then led the date by more, or went by a clock that is now silent or set back. No finite lead covers every such run. |
+| A false `found` or `--no-host-survived`. | No host survived. | One did, and is cut off. |
+| Copies of the servers ran elsewhere, and no host is in reach at the restart. | The processes were only stopped. | Copies steered meanwhile. The notes and counters are the same. |
+| The wall clock is slewed fast both ways between two samples. | It ran evenly. | It gained and lost as much. Samples and packet stamps are all that a process has of it. |
+
+Three more cost width or an outage, or only doubt:
+
+- **A false window.** A sound host is cut off, its wall clock is stepped by a second, and an era begins on the true word that it can't read. Or it was
+  frozen for that second as the era began, and read the old era afterwards. It reports a window in both runs. That only says that stamps prove nothing.
+- [One wide host of three](bug-one-stale-host-widens-cluster.md), and [a step of the only server](bug-safe-stepping-ends-era-of-one-server.md).
