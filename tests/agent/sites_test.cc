@@ -254,6 +254,19 @@ TEST(Sites, AFloorStaysDisprovedWhenRoundTripsGrowPastIt) {
   EXPECT_EQ(world.hosts_in(AgentState::synced), 20);
 }
 
+// Its directory then lists no server, and so no floor.
+TEST(Sites, AFloorStaysDisprovedThroughATimeInWhichItsSiteGivesNone) {
+  World world;
+  world.add_servers("a", 1);
+  world.change_settings([](Settings& settings) { settings.floors = {{"a", "edge", 3ms}}; });
+  world.wan[{"edge", "a"}] = 1ms;
+  world.add_hosts("edge", 1);
+  world.run(2s);
+  world.change_settings([](Settings& settings) { settings.unmasked_sites.clear(); });
+  world.run(2s);
+  EXPECT_EQ(world.hosts[0].agent.published().memory.disproved.floor, 3ms);
+}
+
 // The round trip stays as it was, so only the replies' roster says that the floor has gone.
 TEST(Sites, AHostThatMissedTheLoweringOfAFloorDoesNotUseIt) {
   World world;

@@ -118,7 +118,7 @@ void Trust::ask_seeds_again() {
 
 bool Trust::disproves(const ListedFloor& listed, const HostReply& reply, LocalTime sent,
                       LocalTime heard) {
-  if (listed.floor == 0ns) return false;
+  if (listed.floor == 0ns || era_.id == 0) return false;  // the era has the drift bound
   auto found =
       std::ranges::find(floors_, listed.site, [](const Floor& one) { return one.listed.site; });
   if (found == floors_.end()) found = floors_.insert(found, {listed});
