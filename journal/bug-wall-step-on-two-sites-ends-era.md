@@ -10,8 +10,7 @@ step. Those that were a round trip slower lost their witnesses, and covered the 
 
 Accepting witnesses that saw no step would be unsafe, since they can't see a loss shorter than a round trip.
 
-It costs 250 ms without new links between sites. A server must hear its witnesses within those 250 ms, so in doubt it polls every 50 ms, however long a frame is. Steps 220 ms apart were too late, and
-
-[can still end the era](bug-makestep-one-machine-at-a-time.md).
+It costs 250 ms without new links between sites. A server must hear its witnesses within those 250 ms, so in doubt it polls every 10 ms, however long a frame is. Steps that are further apart
+[can still end the era](bug-steps-within-250-ms-end-era.md).
 
 Tests: `wall_step_on_two_sites_ends_era`, and `AfterAStep.AClearedServerStaysAWitnessForAsLongAsItsDoubtWouldHaveLasted`.

@@ -98,6 +98,11 @@ TEST_F(AfterAStep, AServerGivesNoTimeAndNoReportWhileNobodyIsHeard) {
   EXPECT_TRUE(reply.in_doubt && reply.answers.empty());
 }
 
+TEST_F(AfterAStep, AServerLooksForWitnessesOftenEnoughToMeetLateOnes) {
+  step(false);
+  EXPECT_LE(keeper.next_timer() - now, 11ms);
+}
+
 TEST_F(AfterAStep, TimeAloneNeverClearsTheDoubtButCoversTheStep) {
   step(true);
   run(1min, {});
