@@ -153,8 +153,12 @@ struct HostReply {
     visit(nonce, server, roster_version, anchors, changes, offer, accompanied, wants_handback,
           outage, pace_us, replied, queued_ns, era, times, directory, later(utc, aim_ns));
   }
-  // Whether its time derives from a frame whose holds have yet to end.
-  bool steered() const { return offer == Offer::time && time() <= times.cluster().answer.basis; }
+  // Whether its time derives from a frame whose holds have yet to end. A span that is too wide to
+  // read can't say so: its lower edge may stay below those holds for hours.
+  bool steered() const {
+    return offer == Offer::time && time() <= times.cluster().answer.basis &&
+           half_width(0ns, 0ns) <= era.refuse;
+  }
   // Roughly, in the cluster's scope.
   ClusterTime time() const { return times.cluster().answer.earliest_at_reply; }
   // Of the cluster's span that this gives after a whole `round_trip`, but for drift.
