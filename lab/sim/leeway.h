@@ -31,6 +31,8 @@ class Leeway {
   bool serves(SiteIndex site, SiteIndex home) const {
     return sites_[site].serves && linked(home, site);
   }
+  // How many of its servers a host must hear.
+  int needed(SiteIndex site) const { return has(unmasked_, scenario_->sites[site].name) ? 1 : 2; }
   bool quiet() const { return strikes_.empty() && now_ >= waited_at_ + kGrace; }
   // Since when no fault has been in force, or has stood in the way of a frame; or kEndOfTime.
   RunTime faultless_since() const { return faultless_since_; }
@@ -50,7 +52,6 @@ class Leeway {
   void note_outage(int members);
   void allow(SiteState& site, Duration elapsed);
   bool due() const { return std::ranges::any_of(sites_, &SiteState::serves); }
-  int needed(SiteIndex site) const { return has(unmasked_, scenario_->sites[site].name) ? 1 : 2; }
   bool linked(SiteIndex a, SiteIndex b) const { return !has(cut_, {a, b}) && !has(cut_, {b, a}); }
   int sound_in_reach(SiteIndex home) const;
 
