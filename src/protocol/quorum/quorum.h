@@ -81,6 +81,7 @@ class Quorum {
 
   // Whether frames have stopped coming, so that the hosts are worth hearing.
   bool stalled() const { return context_.stalled(); }
+  bool next_frame_not_due() const { return context_.next_frame_not_due(); }
   // Nothing unless stalled. The steerer's has what all the members that answer it have seen.
   std::optional<Watch> watch() const {
     return steers() ? leader()->followers().watch() : context_.watch();
