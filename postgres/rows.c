@@ -173,17 +173,16 @@ Datum sql_refuse_change(PG_FUNCTION_ARGS) {
 }
 
 /* Any role may put a trigger function on a table of its own. */
-static void require_trigger_of_commits(FunctionCallInfo fcinfo) {
+static void require_trigger_of(Table table, FunctionCallInfo fcinfo) {
   if (!CALLED_AS_TRIGGER(fcinfo) ||
-      RelationGetRelid(((TriggerData*)fcinfo->context)->tg_relation) !=
-          find_table(kCommits, NoLock))
+      RelationGetRelid(((TriggerData*)fcinfo->context)->tg_relation) != find_table(table, NoLock))
     ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_PRIVILEGE),
-            errmsg("only a trigger of spanclock.commits may call this"));
+            errmsg("only a trigger of Spanclock's own tables may call this"));
 }
 
 PG_FUNCTION_INFO_V1(sql_keep_used_stamps);
 Datum sql_keep_used_stamps(PG_FUNCTION_ARGS) {
-  require_trigger_of_commits(fcinfo);
+  require_trigger_of(kCommits, fcinfo);
   require_stamps(ERRCODE_INTEGRITY_CONSTRAINT_VIOLATION);
   PG_RETURN_POINTER(NULL);
 }
@@ -191,7 +190,7 @@ Datum sql_keep_used_stamps(PG_FUNCTION_ARGS) {
 /* A subscriber to the stamps gives no snapshots, so it may go on taking them. */
 PG_FUNCTION_INFO_V1(sql_refuse_other_stamps);
 Datum sql_refuse_other_stamps(PG_FUNCTION_ARGS) {
-  require_trigger_of_commits(fcinfo);
+  require_trigger_of(kCommits, fcinfo);
   if (!IsLogicalWorker() && !may_restore())
     ereport(ERROR, errcode(ERRCODE_INTEGRITY_CONSTRAINT_VIOLATION),
             errmsg("this database is in use, so only its own commits may add stamps"),
@@ -201,14 +200,23 @@ Datum sql_refuse_other_stamps(PG_FUNCTION_ARGS) {
   PG_RETURN_POINTER(NULL);
 }
 
-/* A subscriber may take writes one day, and must not give out its publisher's numbers then. */
+/* A subscriber may take writes of its own, and must not give out its publisher's numbers. */
 PG_FUNCTION_INFO_V1(sql_skip_published_number);
 Datum sql_skip_published_number(PG_FUNCTION_ARGS) {
-  require_trigger_of_commits(fcinfo);
+  require_trigger_of(kCommits, fcinfo);
   const TriggerData* event = (TriggerData*)fcinfo->context;
   if (IsLogicalWorker() && event->tg_trigslot) {
     const int64 txn = DatumGetInt64(slot_getattr(event->tg_trigslot, 1, &(bool){false}));
     if (is_foreign(txn)) raise_txn_base(txn);
   }
   PG_RETURN_POINTER(event->tg_trigtuple);
+}
+
+PG_FUNCTION_INFO_V1(sql_keep_own_timescale);
+Datum sql_keep_own_timescale(PG_FUNCTION_ARGS) {
+  require_trigger_of(kTimescale, fcinfo);
+  const TriggerData* event = (TriggerData*)fcinfo->context;
+  const bool skips = IsLogicalWorker() &&
+                     find_row(RelationGetRelid(event->tg_relation), NoLock, SnapshotSelf, NULL);
+  PG_RETURN_POINTER(skips ? NULL : event->tg_trigtuple);
 }
