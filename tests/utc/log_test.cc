@@ -72,7 +72,8 @@ TEST_F(UtcLog, AStampIsBoundedFromBothSides) {
   EXPECT_THAT(offset_us(kNoon + 3s), between(4900, 5100));
   EXPECT_THAT(offset_us(kNoon + 3500ms), between(4775, 5225));
   EXPECT_THAT(offset_us(kNoon + 3900ms), between(4875, 5125));
-  EXPECT_THAT(offset_us(kNoon + 3s, {"--scope", "east"}), between(4900, 5100));
+  EXPECT_THAT(offset_us(kNoon + 3s, {"--scope", "east", "--trust-one-server"}),
+              between(4900, 5100));
 }
 
 TEST_F(UtcLog, EveryFormOfAStampIsTaken) {
@@ -86,7 +87,9 @@ TEST_F(UtcLog, EveryFormOfAStampIsTaken) {
                             id.text(), uuid, ns(kNoon + 2s), ns(kNoon + 2s)));
   const Ran ran = run({"sh", "-c", R"("$0" utc convert --json --log "$1" <"$2")",
                        program("spanclock"), folder.path(), lines});
-  EXPECT_EQ(ran.out, plain + plain + plain + plain) << ran;
+  const std::string none = utc({"convert", ns(kNoon + 48h)}).out;  // for the blank line
+  EXPECT_EQ(ran.out, plain + none + plain + plain + plain) << ran;
+  EXPECT_EQ(ran.code, 0);
   EXPECT_EQ(utc({"convert", ns(kNoon + 1s) + "," + ns(kNoon + 3s)}).json().at("half_width_ns"),
             1'000'100'000);
   for (const char* bad :
@@ -149,6 +152,14 @@ TEST_F(UtcLog, OneServersLogFillsAnothersGap) {
 
 TEST_F(UtcLog, ASitesOffsetTakesTwoServers) {
   write(kNoon, 10s);
+  write(kNoon - 2h, 10s, 0s, 1, "s3");
+  const Words period{"--scope", "east", "--from", ns(kNoon), "--to", ns(kNoon + 10s)};
+  for (const Ran& ran : {run_report(period), utc({"convert", ns(kNoon + 5s), "--scope", "east"})}) {
+    EXPECT_EQ(ran.code, 1);
+    EXPECT_THAT(ran.err, HasSubstr("two of its servers"));
+    EXPECT_EQ(ran.json().value("worst_ns", ran.json().value("latest_ns", nlohmann::json())),
+              nullptr);
+  }
   write(kNoon, 10s, 150us, 1, "s2");
   EXPECT_THAT(offset_us(kNoon + 5s), between(50, 100));
   EXPECT_THAT(offset_us(kNoon + 5s, {"--scope", "east"}), between(-100, 250));

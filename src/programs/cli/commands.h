@@ -145,6 +145,7 @@ struct UtcLogOptions {
   std::vector<std::string> logs{"/var/lib/spanclock/utc"};
   std::string scope = "cluster";
   std::string timescale;
+  bool trust_one_server = false;
   std::optional<Duration> margin;
   bool json = false;
 };

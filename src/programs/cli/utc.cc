@@ -5,7 +5,6 @@
 
 #include <iostream>
 #include <nlohmann/json.hpp>
-#include <numeric>
 
 #include "common/base/vectors.h"
 #include "programs/cli/commands.h"
@@ -28,8 +27,12 @@ std::string corruption_text(const std::string& file) {
   return file + " has damaged lines that no crash explains; restore it, or move it away";
 }
 
+constexpr std::string_view kLoneLog =
+    "a site's or a region's time takes the logs of two of its servers; add another's, or give "
+    "--trust-one-server if it has only one";
+
 Archive open_logs(const UtcLogOptions& options) {
-  utc_log::Selection selection;
+  utc_log::Selection selection{.trust_one_server = options.trust_one_server};
   if (options.scope == "site") stop(ExitCode::bad_input, "--scope takes the site's name here");
   if (options.scope != "cluster") selection.scope = id_of(options.scope);
   if (!options.timescale.empty())
@@ -37,18 +40,21 @@ Archive open_logs(const UtcLogOptions& options) {
   return or_reject(Archive::open({options.logs.begin(), options.logs.end()}, selection));
 }
 
-std::vector<Span> read_stamps(const std::vector<std::string>& arguments) {
-  auto stamps = mapped(arguments, [](const auto& text) { return or_reject(parse_span(text)); });
+// A blank line has no stamp, but keeps its place.
+std::vector<std::optional<Span>> read_stamps(const std::vector<std::string>& arguments) {
+  auto stamps = mapped(arguments,
+                       [](const auto& text) { return std::optional(or_reject(parse_span(text))); });
   if (!arguments.empty()) return stamps;
   if (isatty(STDIN_FILENO) == 1)
     stop(ExitCode::bad_input, "give the stamps, or pipe them in, one to a line");
   std::ios::sync_with_stdio(false);
   std::string line;
   for (size_t number = 1; std::getline(std::cin, line); ++number) {
+    stamps.emplace_back();
     if (ledger::trimmed(line).empty()) continue;
     const auto stamp = parse_span(line);
     if (!stamp) stop(ExitCode::bad_input, "line {}: {}", number, stamp.error());
-    stamps.push_back(*stamp);
+    stamps.back() = *stamp;
   }
   if (std::cin.bad()) stop(ExitCode::bad_input, "can't read standard input: {}", last_error());
   return stamps;
@@ -157,23 +163,27 @@ Span period_of(const UtcReportOptions& options, Archive& archive) {
 
 void run_utc_convert(const UtcConvertOptions& options) {
   Archive archive = open_logs(options);
-  const std::vector<Span> stamps = read_stamps(options.stamps);
+  const std::vector<std::optional<Span>> stamps = read_stamps(options.stamps);
 
-  std::vector<size_t> rising(stamps.size());
-  std::iota(rising.begin(), rising.end(), 0);
-  std::ranges::sort(rising, {}, [&](size_t n) { return stamps[n].earliest; });
-  std::vector<Converted> results(stamps.size());
-  for (const size_t n : rising)
-    results[n] = convert(archive, stamps[n].padded(options.margin.value_or(0ns)));
-  size_t unsure = 0;
-  for (const Converted& result : results) {
-    std::puts(line_for(result, options.json).c_str());
-    unsure += !result.utc || result.contradicted ? 1 : 0;
+  std::vector<std::pair<Span, size_t>> rising;
+  for (size_t n = 0; const auto& stamp : stamps) {
+    if (stamp) rising.emplace_back(*stamp, n);
+    ++n;
   }
+  std::ranges::sort(rising, {}, [](const auto& one) { return one.first.earliest; });
+  std::vector<Converted> results(stamps.size());
+  size_t unsure = 0;
+  for (const auto& [stamp, n] : rising) {
+    results[n] = convert(archive, stamp.padded(options.margin.value_or(0ns)));
+    unsure += !results[n].utc || results[n].contradicted ? 1 : 0;
+  }
+  for (size_t n = 0; n < results.size(); ++n)
+    std::puts(stamps[n] || options.json ? line_for(results[n], options.json).c_str() : "");
   std::fflush(stdout);
   if (const auto corrupt = archive.corrupt_files(); !corrupt.empty())
     stop(ExitCode::failed, "{}", corruption_text(corrupt.front()));
   if (unsure == 0) return;
+  if (archive.lacked_a_server()) stop(ExitCode::failed, "{}", kLoneLog);
   stop(ExitCode::failed,
        "{} stamp(s) lie outside the logs, or where they contradict each other; add more logs, or "
        "name the --timescale",
@@ -192,6 +202,10 @@ void run_utc_report(const UtcReportOptions& options) {
                                    *options.margin};
   const utc_log::Findings findings = or_reject(examine(archive, question));
   show(question, findings, archive, options.json);
+  if (archive.lacked_a_server()) {
+    std::fflush(stdout);
+    stop(ExitCode::failed, "{}", kLoneLog);
+  }
   if (!findings.limit_held()) throw Stop(ExitCode::failed);
 }
 

@@ -14,6 +14,8 @@ void add_log_options(CLI::App& command, UtcLogOptions& options) {
   add_value(command, "--timescale", "TEXT", options.timescale,
             "The stamps', as `spanclock now` prints it")
       ->excludes(scope);
+  command.add_flag("--trust-one-server", options.trust_one_server,
+                   "For a site of one server: its log alone bounds that site's stamps");
   add_duration(
       command, "--margin-ms", options.margin, 1ms,
       "How far a stamp may lie from its event: for a span's edge or an id, the host's width");

@@ -34,11 +34,19 @@ bool accompanies_a_log(const Path& file) {
          parse_file_name(file.stem().native()) && is_regular_file(file.parent_path() / file.stem());
 }
 
-std::string first_bytes_of(const Path& file) {
+// A server's own files may lie beside its logs, and be closed to an auditor.
+bool is_a_nodes_own(const Path& file) {
+  return file.extension() == ".keys" || file.extension() == ".toml" || file.filename() == "state" ||
+         file.filename() == "admin.toml.seen";
+}
+
+Result<std::string> first_bytes_of(const Path& file) {
+  if (!is_regular_file(file) || file_size(file) == 0) return "";
   std::string bytes(16384, '\0');
   std::ifstream stream(file);
   bytes.resize(static_cast<size_t>(stream.read(bytes.data(), std::ssize(bytes)).gcount()));
-  return bytes;
+  if (stream.is_open() && !stream.bad()) return bytes;
+  return fail("can't read {}, which may hold a log: {}", file.native(), last_error());
 }
 
 }  // namespace
@@ -59,14 +67,15 @@ Result<bool> Archive::add(const Path& file, std::set<Path>& seen) {
     if (seen.insert(canonical(file)).second) files_.insert({log->first, {file, log->second}});
     return true;
   }
-  // One that can't be opened goes by its name: a server's keys may lie beside its logs.
-  const std::string bytes = is_regular_file(file) ? first_bytes_of(file) : "";
+  const auto day = name.find(".utc") != std::string::npos ? day_in_name(name) : std::nullopt;
+  const Result<std::string> read = first_bytes_of(file);
+  if (!read && !day && !is_a_nodes_own(file)) return tl::unexpected(read.error());
+  const std::string bytes = read.value_or("");
   // An encrypted file may end in .asc too.
   if (accompanies_a_log(file) && !holds_a_header(bytes) &&
       !bytes.starts_with("-----BEGIN PGP MESSAGE"))
     return false;
   if (!may_hold_a_log(name, bytes)) return false;
-  const auto day = name.find(".utc") != std::string::npos ? day_in_name(name) : std::nullopt;
   if (!day) return refuse(file);
   unreadable_.emplace(*day, file);
   return true;
@@ -184,6 +193,7 @@ std::optional<Archive::Candidate> Archive::weigh(const Timescales::value_type& l
   // A narrower scope's offset rests on the clocks of the server that logged it.
   evidence.offset = combined(by_server, logs.first.scope == Scope::cluster ? 1 : 2,
                              evidence.real_per_cluster, evidence.contradicted);
+  found.rests_on_one_server = logs.first.scope != Scope::cluster && by_server.size() == 1;
   const bool enclosed = std::max(found.before, found.after) <= kReach;
   evidence.in_gap =
       (enclosed ? found.before + found.after : std::min(found.before, found.after)) > kGap;
@@ -192,7 +202,7 @@ std::optional<Archive::Candidate> Archive::weigh(const Timescales::value_type& l
 
 Result<std::optional<Evidence>> Archive::at(ClusterTime stamp) {
   TRY(load(day_of(stamp - kReach - kGap), day_of(stamp + kReach + kGap)));
-  std::optional<Evidence> chosen;
+  std::optional<Candidate> chosen;
   for (const auto& logs : timescales_) {
     const auto candidate = weigh(logs, stamp);
     if (!candidate) continue;
@@ -200,9 +210,12 @@ Result<std::optional<Evidence>> Archive::at(ClusterTime stamp) {
     if (!selection_.timescale && !enclosed && candidate->evidence.in_gap) continue;
     if (chosen)
       return fail("the logs hold several timescales at that time; name one with --timescale");
-    chosen = candidate->evidence;
+    chosen = candidate;
   }
-  return chosen;
+  if (!chosen) return std::nullopt;
+  if (!chosen->rests_on_one_server || selection_.trust_one_server) return chosen->evidence;
+  lacked_a_server_ = true;
+  return std::nullopt;
 }
 
 ClusterTime Archive::next_entry(ClusterTime stamp) const {

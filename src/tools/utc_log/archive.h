@@ -23,6 +23,7 @@ struct Timescale {
 struct Selection {
   std::optional<ScopeId> scope;  // a site's or a region's; absent: the cluster's
   std::optional<Timescale> timescale;
+  bool trust_one_server = false;  // for a site's or a region's offset
 
   bool admits(const Timescale& candidate) const;
 };
@@ -46,12 +47,16 @@ class Archive {
   static Result<Archive> open(const std::vector<Path>& paths, const Selection& selection);
 
   // Nothing if no entry is within reach. Without a timescale in the selection, also if the stamp
-  // might be of an era that the logs don't show. Ask in rising order, or it is slow.
+  // might be of an era that the logs don't show. A narrower scope takes two servers' entries.
+  // Ask in rising order, or it is slow.
   Result<std::optional<Evidence>> at(ClusterTime stamp);
   // After a call of `at` with this stamp: no entry lies between it and the result.
   ClusterTime next_entry(ClusterTime stamp) const;
   // The first and the last entry's times, as stamps.
   Result<Span> extent();
+
+  // Whether `at` has given nothing for want of a second server's entries.
+  bool lacked_a_server() const { return lacked_a_server_; }
 
   // These are of the files read so far.
   uint64_t damaged_lines() const;
@@ -70,6 +75,7 @@ class Archive {
     Evidence evidence;
     Duration before = Duration::max();  // to the nearest entries
     Duration after = Duration::max();
+    bool rests_on_one_server = false;
   };
 
   Result<bool> add(const Path& file, std::set<Path>& seen);
@@ -84,6 +90,7 @@ class Archive {
   Timescales timescales_;
   std::map<Path, uint64_t> damaged_;
   std::set<Path> corrupt_;
+  bool lacked_a_server_ = false;
 };
 
 }  // namespace sc::utc_log

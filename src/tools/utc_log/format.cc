@@ -136,7 +136,6 @@ std::optional<std::pair<Day, std::string>> parse_file_name(std::string_view name
 bool may_hold_a_log(std::string_view name, std::string_view first_bytes) {
   std::string lower(name);
   for (char& letter : lower) letter = static_cast<char>(std::tolower(static_cast<uint8_t>(letter)));
-  // Only the name shows an archive that we may not read.
   constexpr std::array<std::string_view, 3> kArchives{".tar.", ".tgz.", ".zip."};
   lower += '.';
   return lower.find(kExtension) != std::string::npos ||
