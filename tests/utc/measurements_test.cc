@@ -32,6 +32,7 @@ struct Story {
 
 struct Outcome {
   Duration worst_miss{};
+  Duration refused{};  // once it has given a reading
   Duration chronyds_worst_miss{};
   Duration widest{};  // once the leap second itself is over
   Duration final_half_width{};
@@ -92,7 +93,9 @@ Outcome play(const Story& story) {
   Outcome outcome;
   UtcTime updated;
   Measurement measurement;
-  const Duration end = kMoveAt + kRecovery + story.fitted * kPoll;
+  std::optional<Duration> first_reading;
+  // A longer fit than chronyd keeps across a step takes that much longer to forget one.
+  const Duration end = kMoveAt + kRecovery + 1min + (story.fitted > 11 ? story.fitted * kPoll : 0s);
   for (Duration t{}; t < end; t += kReferencePeriod) {
     const Duration utc = t + (t >= kMoveAt ? story.leap : 0s);
     const Duration source =
@@ -122,7 +125,9 @@ Outcome play(const Story& story) {
         reference.read({(start + said).time_since_epoch() - wall, bound, updated, kPoll,
                         t < kMoveAt ? story.leap : 0s, measurement},
                        1, clocks, clocks, 100);
+    if (!news && outcome.final_state != ReferenceState::none) outcome.refused += kReferencePeriod;
     if (!news) continue;
+    if (!first_reading) first_reading = t;
     const ReferenceReading& reading = *news;
     outcome.final_state = reading.state;
     outcome.worst_miss = std::max({outcome.worst_miss, reading.utc.earliest - (start + utc),
@@ -132,6 +137,8 @@ Outcome play(const Story& story) {
     if (t > kMoveAt + 4s) outcome.widest = std::max(outcome.widest, outcome.final_half_width);
     outcome.warned |= reading.state == ReferenceState::clock_moved;
   }
+  EXPECT_EQ(outcome.refused, 0ns);
+  EXPECT_LE(first_reading.value_or(end), 11 * kPoll);
   return outcome;
 }
 
@@ -251,6 +258,102 @@ TEST(Measurements, ChronydsOwnStepsAndSlewsCostNothing) {
     if (raw > 100s) widest = std::max(widest, news.value().utc.half_width());
   }
   EXPECT_LT(widest, 2 * kBound);
+}
+
+// It finds its time 20 ms fast at each measurement, and takes that off at once or over 5 s.
+TEST(Measurements, ThoseThatItMakesAsItMeasuresCostNoMoreThanTheirSize) {
+  constexpr Duration kError = 20ms;
+  Reference reference;
+  reference.set_leap_list(LeapList::needless());
+  Tracking tracking{.bound = kBound, .interval = 10s};
+  const Duration start = (kMidnight - 100h).time_since_epoch();
+  Duration adjusted = start;
+  for (Duration raw{}; raw < 400s; raw += kReferencePeriod) {
+    if (raw % 10s == 8s) adjusted += kError;  // by another
+    if (raw % 10s == 0s && raw > 0s) {
+      tracking.correction -= kError;
+      tracking.updated = UtcTime{raw + start};
+      tracking.measurement = Measurement{kError, kBound, 1s};
+    }
+    if (tracking.measurement)
+      tracking.measurement->age = floor<std::chrono::seconds>(raw % 10s) + 1s;
+    const Duration taken =
+        raw < 200s ? tracking.correction : std::max<Duration>(tracking.correction, -200us);
+    adjusted += taken;
+    tracking.correction -= taken;
+    const WallReading clocks{.wall = raw + adjusted, .adjusted = adjusted};
+    const ReferenceNews news = reference.read(tracking, 1, clocks, clocks, 100);
+    if (raw < 100s) continue;
+    ASSERT_LE(news.value().utc.earliest, UtcTime{raw + start});
+    ASSERT_GE(news->utc.latest, UtcTime{raw + start});
+    ASSERT_LT(news->utc.half_width(), kError + 20 * kBound);
+  }
+}
+
+// Of a reference clock with no noise. Its age is that of the middle of a poll, and a poll more.
+Duration half_width_after_polls_of(Duration poll, int polls) {
+  Reference reference;
+  reference.set_leap_list(LeapList::needless());
+  const Duration adjusted = (kMidnight - 100h).time_since_epoch();
+  ReferenceNews news;
+  for (Duration raw{}; raw < polls * poll; raw += 400ms) {
+    const Duration age = floor<std::chrono::seconds>(raw % poll + poll / 2) + 1s + poll;
+    const WallReading clocks{.wall = raw + adjusted, .adjusted = adjusted};
+    news = reference.read({.bound = kBound,
+                           .updated = UtcTime{adjusted + raw - raw % poll},
+                           .interval = poll,
+                           .measurement = Measurement{.error = kBound, .age = age, .spread = poll}},
+                          1, clocks, clocks, 100);
+  }
+  return news ? news->utc.half_width() : Duration::max();
+}
+
+TEST(Measurements, OneThatRepeatsTheLastExactlyCountsToo) {
+  EXPECT_LT(half_width_after_polls_of(16s, 40), 1ms);
+}
+
+// chronyd reckons an age on its own time, and gives one below zero as a huge one.
+TEST(Measurements, AStepBackMakesNoOldOneNew) {
+  Reference reference;
+  reference.set_leap_list(LeapList::needless());
+  const Duration start = (kMidnight - 100h).time_since_epoch();
+  for (Duration raw{}; raw < 200s; raw += kReferencePeriod) {
+    const Duration step = raw < 20s ? 0s : -100s;
+    const Duration age = floor<std::chrono::seconds>(raw + step - 10s) + 1s;
+    const WallReading clocks{.wall = raw + start + step, .adjusted = start + step};
+    Tracking tracking{.bound = kBound, .updated = UtcTime{start + 10s}, .interval = 1024s};
+    if (raw >= 10s) tracking.measurement = {.error = kBound, .age = age > 0s ? age : 1'000'000h};
+    const ReferenceNews news = reference.read(tracking, 1, clocks, clocks, 100);
+    if (raw < 10s) continue;
+    ASSERT_GE(news.value().utc.latest, UtcTime{raw + start});
+  }
+}
+
+// Half of the samples of the mean at 100 s are from before a step, and from before a long pause.
+TEST(Measurements, AReferenceClocksMeanReachesBackToTheOneBefore) {
+  Reference reference;
+  reference.set_leap_list(LeapList::needless());
+  const Duration start = (kMidnight - 100h).time_since_epoch();
+  for (Duration raw{}; raw < 102s; raw += kReferencePeriod) {
+    const Duration step = raw < 22s ? 0s : -50ms;
+    const Duration polled = raw < 100s ? std::min<Duration>(raw - raw % 2s, 20s) : 100s;
+    const Duration mean_at = polled == 100s ? 60s : polled - 1s;
+    const Measurement mean{.ahead = polled == 100s ? -25ms : 0ms,
+                           .error = kBound + polled / 1s * 1ns,
+                           .age = floor<std::chrono::seconds>(raw - mean_at) + 3s,
+                           .spread = 2s};
+    const WallReading clocks{.wall = raw + start + step, .adjusted = start + step};
+    const ReferenceNews news = reference.read(
+        {.bound = kBound, .updated = UtcTime{start + polled}, .interval = 2s, .measurement = mean},
+        1, clocks, clocks, 100);
+    if (raw < 10s) continue;
+    ASSERT_GE(news.value().utc.latest, UtcTime{raw + start}) << raw / 1ms;
+  }
+}
+
+TEST(Measurements, AReferenceClockMayPollRarely) {
+  EXPECT_LT(half_width_after_polls_of(1024s, 3), 500ms);
+  EXPECT_LT(half_width_after_polls_of(1024s, 40), 20ms);
 }
 
 }  // namespace

@@ -242,6 +242,36 @@ TEST_F(Keeping, WhatAnotherListAgreedOnLimitsNoEdge) {
   }
 }
 
+TEST_F(Keeping, AServerThatStartsInADisputeLearnsWhatItsOwnListAgreedOn) {
+  keeper.set_references({1, 2});
+  vote(1, 0s);
+  vote(2, 0s);
+  for (const std::vector<uint64_t>& list : {std::vector<uint64_t>{2, 1}, {1, 4}}) {
+    UtcKeeper restarted{8};
+    restarted.set_references(list);
+    const auto dispute = [&] {
+      pass(10ms);
+      restarted.advance(kEra, Span{now, now});
+      restarted.on_vote(list[1], {kEra.id, around(2s, 100us, now)});
+      restarted.on_vote(list[0], {kEra.id, around(0s, 100us, now)});
+    };
+    dispute();
+    EXPECT_EQ(restarted.offset(kEra), std::nullopt);
+    restarted.on_offset(kEra.id, keeper.offset(kEra), keeper.agreed_list());
+    dispute();
+    EXPECT_EQ(restarted.offset(kEra).value().half_width() < 1ms, list[0] == 2);
+  }
+}
+
+TEST_F(Keeping, IfNobodyTellsItTheOuterEdgesCount) {
+  for (const Duration wait : {0s, 1s}) {
+    pass(wait);
+    vote(1, 0s);
+    vote(2, 50ms);
+  }
+  EXPECT_EQ(keeper.offset(kEra), around(25ms, 25100us, now));
+}
+
 TEST_F(Keeping, ALiarThatGrowsTooWideToReadEndsNoDispute) {
   vote(1, 0s);
   vote(2, 0s);

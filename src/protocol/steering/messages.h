@@ -42,9 +42,11 @@ struct PollReply {
   std::optional<UtcOffset> utc;
   Duration floor{};  // between the two servers, by the replier's roster; 0 if it has disproved that
   bool in_doubt = false;  // its counter may have stood still; see FreezeDoubt
+  uint64_t utc_list = 0;  // see UtcKeeper::agreed_list
 
   void fields(auto& visit) {
-    visit(nonce, oscillator, received, replied, era, answers, later(utc, floor, in_doubt));
+    visit(nonce, oscillator, received, replied, era, answers,
+          later(utc, floor, in_doubt, utc_list));
   }
   bool valid() const { return plausible(received) && plausible(replied) && floor >= 0ns; }
 };

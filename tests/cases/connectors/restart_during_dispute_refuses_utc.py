@@ -3,6 +3,7 @@ only widens (docs/utc.md).
 Trigger: s2's source jumps by 2 s, and then s3, which is no reference, is restarted. The control
 restarts nothing."""
 
+import signal
 import sys
 import time
 
@@ -11,8 +12,13 @@ import sandbox
 
 clock, processes = references.bring_up("iburst minpoll 0 maxpoll 0", references="s1,s2")
 time.sleep(5)
+# While s2's chronyd follows the jump, its vote spans both times, and so disputes nothing.
+processes["c1"].send_signal(signal.SIGSTOP)
+time.sleep(3)
 references.Truth.error = [0, 2 * references.S, 0]
-if references.watch(clock, 12)[2]:
+time.sleep(15)
+processes["c1"].send_signal(signal.SIGCONT)
+if references.watch(clock, 6)[2]:
     print("could not set the scene: reads were refused before the restart")
     sys.exit(2)
 if sys.argv[1:] != ["control"]:
