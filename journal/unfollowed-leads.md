@@ -20,14 +20,9 @@ Not shown. All from reading the code.
 
 Not shown. From reading, unless a line says otherwise.
 
-- UTC: `utc convert --scope SITE` takes a single server's log with exit 0 and no warning (seen; `combined` in src/tools/utc_log/archive.cc, which `report` shares), though U11 asks for two. It gave no wrong bound while that server's clocks jumped.
-- UTC: `utc convert` skips blank lines of stdin, so a column with NULLs no longer lines up with the output.
 - UTC: with an anchor away, time closes on UTC at half the rate. Not run.
-- Feeds: the segments say "unknown" while the wall clock is over refuse_ms from cluster time (segments.cc `bound > refuse`), as for long after a new era. integrations.md doesn't list that.
-- Feeds: deleted segments are not made anew, and under umask 077 the folder that the agent makes is closed to readers.
 - Rust's wait thread should spin as Go's does (wait_thread_spins_after_error).
 - scope_name should miss a new page, as doubtful does (doubtful_misses_a_new_page).
-- PostgreSQL: a jump forward of all of the host's clocks raises marks.closed_ns for good, so commits should fail with 22023 long after the host is right again.
 - PostgreSQL: COPY into commits after first use, a real pooler (none is installed) and recovery to a target time were not run.
 
 ## The operator's tools
@@ -68,12 +63,9 @@ Not tested
 
 From reading only, unless it says otherwise.
 
-- lock_file: 0.3.0 locks a readable folder itself, 0.4.0 its `.lock`, so old and new don't exclude each other (data_dir, clockbound_dir). Nor do two new ones across a chmod.
-  A `.lock` left by a run as root (0600) keeps the daemon's own user out.
 - Seen once: while a new agent holds the side lock (a reader has locked the page), a 0.3.0 agent starts on the same path. Reads stayed right. PAGE.INODE.lock is never removed.
 - A second agent with the same clockbound_dir or ntp (another cluster's, say) now waits, and takes the feed over at the first one's next restart.
 - A page with a hole on a full tmpfs (cut, then grown; agent down): each read may map it, fault, and keep one more Attachment, until the process has no mappings left.
-- ClockMemory::uncovered_steps allocates inside a read after a wall step: a read in a signal handler may deadlock in malloc. The manual forbids only ids there.
 - ClockMemory: a thread that still has the previous slot may replace what was noted for the newer one.
 - server_runs_here: any failure of sock_diag (no unix_diag module, a sandbox) counts as "no server", so NTP is served beside one. 0.3.0 needed only connect().
 - Python: while the key file can't be used, a remote read gives CONFIG after its first silent second, whatever its timeout.
@@ -106,9 +98,7 @@ Not shown. All from reading the code.
 
 - Alerts, shown only with promtool: alarms_total is 1 from long ago, the server reboots, and is back at 1 before the next scrape ('0 1x59 stale _x3 1x20'). SpanclockAssumptionBroken stays silent.
   The rules for clock faults and lost log entries have the same form. A process start time would tell.
-- A refclock whose offset and error repeat exactly (mine, with no noise) never gave a measurement: `unsynchronized` for the 20 s watched, where 0.3.0 was good. measurements.cc:84 tells
   a new measurement only by those two numbers; a fall of `age` would do too.
-- chrony 4.7's `opencommands` without `sourcedata` should leave a reference `unsynchronized` for good, with a misleading remedy (not run; 4.3 here).
 - Writer::end_block at shutdown makes a past day's file again if UTC was off since and that file was archived, though append() avoids this (not run).
 - Under a steerer of 0.3.0, a new server that it doesn't hear passes `status --check` and `wait-to-stop` (seen once, 8 s into the cut). So the fix is absent for part of the upgrade.
 - A dead agent of 0.3.0 counts as `wide` 5 s (1.75 ms) late; with poll_ms of seconds, any host up to a poll late (table.cc widest_by_now). Not run.
@@ -116,7 +106,6 @@ Not shown. All from reading the code.
 - `wait-to-stop` exits 3 after 10 s without DNS (a pod has no admin.toml.seen), and the kubelet then stops a ready server as the second one down. Not run.
 - A log dumped as spaced hex (`od -tx1`) counts as plain text and is passed over (seen; far-fetched).
 - The chart was read, but not run on a control plane. Its chronyd sidecar can't be run by tests/kubernetes/nodes.py.
-- After a75af53, a refclock with `poll 10` has an age of about 512 + 1024 s, past kOldestMeasurement (1100 s), so it may stay `unsynchronized` for good (not run).
 
 ## Floods, regions and floors
 

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <thread>
 
+#include "platform/os/folder_lock.h"
 #include "support/basics.h"
 
 namespace {
@@ -103,31 +104,41 @@ TEST_F(Files, OnlyAMissingFileCountsAsAbsent) {
 }
 
 TEST_F(Files, ALockKeepsOthersOutUntilItIsDropped) {
-  for (const Path& path : {folder.path(), folder / "lock"}) {
-    auto held = lock_file(path);
-    ASSERT_TRUE(held);
-    EXPECT_THAT(error_of(lock_file(path, 20ms)), HasSubstr("in use by another process"));
-    held = Fd();
-    EXPECT_TRUE(lock_file(path));
-  }
+  const auto check = [](auto lock, const Path& path) {
+    {
+      const auto held = lock(path, 0s);
+      ASSERT_TRUE(held);
+      EXPECT_THAT(error_of(lock(path, 20ms)), HasSubstr("in use by another process"));
+    }
+    EXPECT_TRUE(lock(path, 0s));
+  };
+  check(lock_folder, folder.path());
+  check(lock_file, folder / "lock");
+}
+
+TEST_F(Files, AFolderStaysLockedWhenItIsMadePrivate) {
+  ASSERT_EQ(chmod(folder.path().c_str(), 0755), 0);
+  const auto held = lock_folder(folder.path());
+  ASSERT_EQ(chmod(folder.path().c_str(), 0700), 0);
+  EXPECT_THAT(error_of(lock_folder(folder.path())), HasSubstr("in use by another process"));
 }
 
 TEST_F(Files, ThoseWhoCanOnlyReadAFolderCannotTakeItsLock) {
   ASSERT_EQ(chmod(folder.path().c_str(), 0755), 0);
   const Fd stranger(open(folder.path().c_str(), O_RDONLY | O_CLOEXEC));
   ASSERT_EQ(flock(stranger.get(), LOCK_EX), 0);
-  const auto held = lock_file(folder.path());
+  const auto held = lock_folder(folder.path());
   ASSERT_TRUE(held);
-  EXPECT_THAT(error_of(lock_file(folder.path())), HasSubstr("in use by another process"));
+  EXPECT_THAT(error_of(lock_folder(folder.path())), HasSubstr("in use by another process"));
   struct stat status{};
-  ASSERT_EQ(fstat(held->get(), &status), 0);
+  ASSERT_EQ(fstat(held->inner.get(), &status), 0);
   EXPECT_EQ(status.st_mode & 077, 0);
 }
 
 TEST_F(Files, AFolderIsNotLockedPastALockFileThatCannotBeOpened) {
   ASSERT_EQ(chmod(folder.path().c_str(), 0755), 0);
   create_symlink("elsewhere", folder / ".lock");  // which root can't open either
-  EXPECT_THAT(error_of(lock_file(folder.path())), HasSubstr("can't open"));
+  EXPECT_THAT(error_of(lock_folder(folder.path())), HasSubstr("can't open"));
 }
 
 TEST_F(Files, TellsMemoryFromOtherStorage) {

@@ -108,6 +108,37 @@ TEST_F(ClockFaults, AStepThatTheAgentHasCoveredIsNotCoveredAgain) {
   }
 }
 
+TEST_F(ClockFaults, NorIsOneThatWasUndoneWhileTheHandleWasIdle) {
+  Host host(page, {clocks.name(0)});
+  const spanclk::Clock clock(page);
+  host.page().publish_wall_steps(host.clock().wall_steps());
+  Slot slot = host.sync();
+  const auto notice = [&](Duration step) {
+    slot.estimate.span.latest += std::max(step, 0ns);
+    host.publish(slot);
+    host.page().publish_wall_steps(host.clock().wall_steps());
+  };
+  clocks.jump(0, Hand::wall, 100ms);
+  clock.now();
+  notice(100ms);
+  for (int half = 0; half < 2; ++half) {
+    clocks.jump(0, Hand::wall, -50ms);
+    notice(-50ms);
+  }
+  EXPECT_LT(clock.now().half_width(), slot.estimate.span.half_width() + 25ms);
+
+  // A step that only the handle has seen stays covered, beside one that only the agent has.
+  for (const Duration step : {100ms, -100ms}) {
+    clocks.jump(0, Hand::wall, step);
+    clock.now();
+  }
+  for (const Duration step : {100ms, -100ms}) {
+    clocks.jump(0, Hand::wall, step);
+    notice(step);
+  }
+  EXPECT_GT(clock.now().half_width(), slot.estimate.span.half_width() + 45ms);
+}
+
 TEST_F(ClockFaults, ClocksThatWentBackPastTheSyncAreRefusedUntilTheNext) {
   Host host(page, {clocks.name(0)});
   const spanclk::Clock clock(page);

@@ -158,8 +158,8 @@ TEST_F(Remote, ItFollowsItsKeyFile) {
   use_keys(next);
   EXPECT_THAT([&] { remote.now(kPatience); }, throws("another cluster"));
   std::filesystem::remove(folder / "host.keys");
-  EXPECT_THAT([&] { remote.now(30ms); }, throws("key can't be used"));
-  EXPECT_THAT([&] { remote.now(0ns); }, throws("key can't be used"));
+  for (const Duration timeout : std::initializer_list<Duration>{kPatience, -1ns, 30ms, 0ns})
+    EXPECT_THAT([&] { remote.now(timeout); }, throws("key can't be used"));
   EXPECT_THAT([&] { const spanclk::RemoteClock other(config); }, throws("host.keys"));
   use_keys(first_keys);
   expect_truth(remote);

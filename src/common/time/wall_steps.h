@@ -32,6 +32,13 @@ class WallSteps {
   std::optional<Duration> sum_;
 };
 
+// The last sum that an agent covered before it saw a step back. A reader that missed both would
+// otherwise find the agent's sum unchanged.
+struct Summit {
+  uint64_t count = 0;
+  Duration sum{};
+};
+
 // A read, with its upper edge raised by `lost`.
 inline SlotRead cover_step(SlotRead read, const Slot& slot, const RawReading& now, Duration lost,
                            Duration limit) {

@@ -10,6 +10,7 @@
 #include "library/feeds/wall.h"
 #include "platform/clock/mapping.h"
 #include "platform/os/files.h"
+#include "platform/os/folder_lock.h"
 
 namespace sc {
 
@@ -35,8 +36,11 @@ struct SegmentSample {
 class SegmentJudge {
  public:
   std::optional<SegmentBound> next(const SegmentSample& sample);
+  // Whether the last bound that it worked out was past the limit of refusal.
+  bool too_far() const { return too_far_; }
 
  private:
+  bool too_far_ = false;
   std::optional<SegmentSample> last_;
   Duration distrusted_until_{};  // on the raw clock
 };
@@ -55,7 +59,7 @@ class Segments {
     std::shared_ptr<Mapping> memory;  // null until the file is whole
   };
 
-  Fd lock_;
+  FolderLock lock_;
   std::array<File, 2> files_;
 };
 

@@ -3,8 +3,6 @@
 #include <memory>
 #include <tuple>
 
-#include "common/time/wall_steps.h"
-
 namespace sc {
 
 namespace {
@@ -32,11 +30,16 @@ bool ClockMemory::Seen::holds_for(const Slot& slot) const {
 }
 
 // A new sum on the page is one that the clock has had, and the agent has covered its rise.
-void ClockMemory::Seen::follow_steps(Duration page_sum, Duration clock_sum) {
-  if (page_sum != covered) {
-    owed += lost_time(std::exchange(sum, page_sum), page_sum);
-    owed -= lost_time(std::exchange(covered, page_sum), page_sum);
-  }
+void ClockMemory::Seen::follow_page(Duration page_sum) {
+  if (page_sum == covered) return;
+  owed += lost_time(std::exchange(sum, page_sum), page_sum);
+  owed -= lost_time(std::exchange(covered, page_sum), page_sum);
+}
+
+void ClockMemory::Seen::follow_steps(Duration page_sum, const Summit& summit, Duration clock_sum) {
+  // A count that fell is a new page's. With nothing owed, there is nothing to credit.
+  if (std::exchange(summits, summit.count) < summit.count && owed > 0ns) follow_page(summit.sum);
+  follow_page(page_sum);
   owed += lost_time(std::exchange(sum, clock_sum), clock_sum);
   owed = std::clamp(owed, lost_time(covered, sum), kLongestElapsed);
 }
@@ -47,7 +50,7 @@ bool ClockMemory::went_back(const Slot& slot) const {
 }
 
 ClockMemory::Findings ClockMemory::observe(const Slot& slot, const RawReading& now,
-                                           std::optional<Duration> covered,
+                                           std::optional<Duration> covered, const Summit& summit,
                                            const ClockSource& source) {
   if (slot.era.id == 0) return {};
   for (;;) {
@@ -56,13 +59,14 @@ ClockMemory::Findings ClockMemory::observe(const Slot& slot, const RawReading& n
     const Entry* last = last_.load();
     Seen before{slot.baseline.oscillator, slot.estimate.as_of, slot.estimate.basis};
     before.covered = before.sum = covered.value_or(0ns);
+    before.summits = summit.count;
     if (last != nullptr && last->seen.holds_for(slot)) before = last->seen;
 
     Seen seen = before;
     seen.oscillator = slot.baseline.oscillator;
     seen.as_of = slot.estimate.as_of;
     seen.went_back |= is_behind(slot, now);
-    if (covered) seen.follow_steps(*covered, source.wall_steps());
+    if (covered) seen.follow_steps(*covered, summit, source.wall_steps());
     if (seen != before) {
       auto kept = std::make_unique<const Entry>(seen, last);
       if (!last_.compare_exchange_strong(last, kept.get())) continue;

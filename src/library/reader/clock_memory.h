@@ -7,7 +7,7 @@
 
 #include <atomic>
 
-#include "common/time/slot.h"
+#include "common/time/wall_steps.h"
 #include "platform/clock/source.h"
 
 namespace sc {
@@ -28,7 +28,7 @@ class ClockMemory {
   };
   // `now` was read after the slot. `covered` is the page's sum of steps, if it has one.
   Findings observe(const Slot& slot, const RawReading& now, std::optional<Duration> covered,
-                   const ClockSource& source);
+                   const Summit& summit, const ClockSource& source);
   bool went_back(const Slot& slot) const;
 
  private:
@@ -37,13 +37,15 @@ class ClockMemory {
     LocalTime as_of;
     ClusterTime basis;
     bool went_back = false;
-    Duration covered{};  // the page's sum of steps
-    Duration sum{};      // the clock's
-    Duration owed{};     // steps forward, less those that an agent has covered
+    Duration covered{};    // the page's sum of steps
+    uint64_t summits = 0;  // the page's count of them
+    Duration sum{};        // the clock's
+    Duration owed{};       // steps forward, less those that an agent has covered
 
     bool operator==(const Seen&) const = default;
     bool holds_for(const Slot& slot) const;
-    void follow_steps(Duration page_sum, Duration clock_sum);
+    void follow_page(Duration page_sum);
+    void follow_steps(Duration page_sum, const Summit& summit, Duration clock_sum);
   };
   // Constant. Threads may still be using one that was replaced, so all are kept: a few for each
   // fault of the clocks.

@@ -266,7 +266,8 @@ Reader::Checked Reader::read_record(const Attachment& attachment, const PageView
   // The boot id is there to expose a page from another boot, and one in memory is from this.
   if (source.machine().boot_hidden && attachment.page.in_memory() && !source.is_software())
     now.markers.boot = slot.baseline.reading.markers.boot;
-  const auto [went_back, lost, settled] = memory_.observe(own, now, loaded.wall_steps, source);
+  const auto [went_back, lost, settled] =
+      memory_.observe(own, now, loaded.wall_steps, loaded.summit, source);
   if (went_back) return {{Refusal::clock_break, {}}, now};
   const Duration limit = std::min(limit_.load(std::memory_order_relaxed), slot.era.refuse);
   const SlotRead result = read_slot(slot, now, limit, loaded.held());

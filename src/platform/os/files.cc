@@ -107,30 +107,19 @@ Result<> sync_folder(const Path& path) {
   return {};
 }
 
-Result<Fd> lock_file(const Path& path, Duration patience) {
-  struct stat status{};
-  const bool folder = stat(path.c_str(), &status) == 0 && S_ISDIR(status.st_mode);
-  const auto open_private = [](const Path& file, int access) {
-    return Fd(open(file.c_str(), access | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
-  };
-  Fd file = folder ? Fd() : open_private(path, O_RDWR);
-  if (folder && (status.st_mode & (S_IRGRP | S_IROTH)) != 0) {
-    const Path inner = path / ".lock";
-    file = open_private(inner, O_RDONLY);
-    if (!file) {
-      // If it is there, another process may hold it.
-      auto refusal = cannot("open", inner);
-      if (lstat(inner.c_str(), &status) == 0) return refusal;
-    }
-  }
-  // Also where `.lock` can't be made, as a full or read-only disk must not stop a server.
-  if (folder && !file) file = Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file) return cannot("open", path);
+Result<> take_lock(const Fd& file, const Path& path, Duration patience) {
   for (Duration waited{}; flock(file.get(), LOCK_EX | LOCK_NB) != 0; waited += 10ms) {
     if (errno != EWOULDBLOCK) return cannot("lock", path);
     if (waited >= patience) return fail("{} is in use by another process", path.native());
     std::this_thread::sleep_for(10ms);
   }
+  return {};
+}
+
+Result<Fd> lock_file(const Path& path, Duration patience) {
+  Fd file(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  if (!file) return cannot("open", path);
+  TRY(take_lock(file, path, patience));
   return file;
 }
 

@@ -46,9 +46,9 @@ Result<> sync_folder(const Path& path);
 // How long a daemon waits for one that was just killed to let go of its files.
 inline constexpr Duration kLockPatience = 1s;
 
-// Locks a folder, or a file, which it creates if need be and opens for reading and writing. The
-// lock lasts until the descriptor closes or the process ends. It waits up to `patience` for it.
-// Whoever can read something can lock it, so a folder that others can read gets a private `.lock`.
+// The lock lasts until the descriptor closes or the process ends. It waits up to `patience` for it.
+Result<> take_lock(const Fd& file, const Path& path, Duration patience);
+// Locks a file, which it creates if need be and opens for reading and writing.
 Result<Fd> lock_file(const Path& path, Duration patience = 0s);
 
 // Whether a reboot is sure to erase what is in this folder.

@@ -67,14 +67,20 @@ tl::expected<ScopesRecord, PageFault> PageView::scopes() const {
   return record;
 }
 
-// The agent writes the sum of the steps after the slots that cover them, so it is read first.
+// The agent writes the sum of the steps after the slots that cover them, so it is read first. It
+// writes a summit before the sum that follows it.
 PageView::Loaded PageView::load(Scope scope) const {
   const auto steps = wall_steps();
+  Summit summit;
+  if (steps) {
+    const auto [sum, count] = file_->at<const PageLayout>()->second.summit.load();
+    summit = {count, std::clamp(sum, -kLargestDuration, kLargestDuration)};
+  }
   for (;;) {
     const Twin<SlotRecord>::Look look(slot(scope));
     const SlotCopy found = copy(scope, look);
     if (look.current())
-      return {found, look.generation(), intact(found), found.more ? steps : std::nullopt};
+      return {found, look.generation(), intact(found), found.more ? steps : std::nullopt, summit};
   }
 }
 

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <numeric>
 
+#include "common/time/wall_steps.h"
 #include "platform/clock/mapping.h"
 #include "platform/clock/twin.h"
 #include "platform/page/page.h"
@@ -13,7 +14,7 @@
 namespace sc {
 
 inline constexpr uint64_t kPageMagic = 0x4b434c434e415053;  // "SPANCLCK"
-inline constexpr uint32_t kPageVersion = 2;
+inline constexpr uint32_t kPageVersion = 3;
 // A later format only adds to the page, so a library that knows this one can still read it.
 inline constexpr uint32_t kOldestPageVersion = 1;
 
@@ -105,7 +106,9 @@ struct SecondPart {
   Twin<StepsRecord> wall_steps;
   PerScope<Companion<HeldRecord>> held;
   Twin<UtcRecord> utc;
-  std::array<uint8_t, 1592> spare;
+  // From format 3 on: the sum in `wall_steps` when it last turned from rising to falling.
+  Twin<Duration> summit;
+  std::array<uint8_t, 1464> spare;
   uint64_t end;  // kPageMagic, by which the writer knows that the file is still whole
 };
 
@@ -186,6 +189,7 @@ class PageView {
     uint64_t generation = 0;  // 0: never written
     bool intact = false;
     std::optional<Duration> wall_steps;  // that it covers, at least
+    Summit summit;
   };
   Loaded load(Scope scope) const;
   bool in_memory() const { return file_->in_memory(); }

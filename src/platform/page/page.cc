@@ -213,7 +213,12 @@ void PageWriter::publish_utc(uint64_t cluster, const Era& era, const UtcOffset& 
 }
 
 void PageWriter::publish_wall_steps(Duration sum) {
-  file_->at<PageLayout>()->second.wall_steps.store({sum});
+  SecondPart& page = file_->at<PageLayout>()->second;
+  const auto [last, generation] = page.wall_steps.load();
+  if (generation != 0 && sum < last.sum && std::exchange(steps_rose_, false))
+    page.summit.store(last.sum);
+  steps_rose_ |= generation != 0 && sum > last.sum;
+  page.wall_steps.store({sum});
 }
 
 void PageWriter::write_notes(ByteView notes, const PageMemory& memory) {

@@ -91,6 +91,7 @@ class PageWriter {
   std::optional<PageContents> found_;
   Bytes encoded_clock_;
   uint64_t clock_key_ = 0;
+  bool steps_rose_ = true;  // since they last fell, as they may have under the last agent
   bool dropped_ = false;
 };
 

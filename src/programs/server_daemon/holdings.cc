@@ -14,11 +14,11 @@ constexpr unsigned kMostDefaultThreads = 8;
 // About ten milliseconds of one thread's work. A longer queue would only age what is in it.
 constexpr int kRequestQueueBytes = 1 << 20;
 
-Result<Fd> lock_data(const Path& folder) {
+Result<FolderLock> lock_data(const Path& folder) {
   if (const auto made = make_folder(folder, Sync::durable, kDataFolderMode); !made) {
     return fail("{}; set data_dir to a writable folder", made.error());
   }
-  auto lock = lock_file(folder, kLockPatience);
+  auto lock = lock_folder(folder, kLockPatience);
   if (!lock) return fail("{}; each server needs a data_dir of its own", lock.error());
   return lock;
 }

@@ -4,6 +4,7 @@
 
 #include "platform/clock/clock.h"
 #include "platform/config/node_config.h"
+#include "platform/os/folder_lock.h"
 #include "platform/os/seeds.h"
 #include "platform/xdp/port.h"
 #include "programs/server_daemon/chrony_client.h"
@@ -15,7 +16,7 @@ namespace sc {
 
 struct Holdings {
   ServerSetup setup;
-  Fd data_lock;
+  FolderLock data_lock;
   Path state_file;
   NoteFile note_file;
   Clock clock;
