@@ -32,7 +32,7 @@ struct Story {
 
 struct Outcome {
   Duration worst_miss{};
-  Duration refused{};  // once it has given a reading
+  int refusals = 0;
   Duration chronyds_worst_miss{};
   Duration widest{};  // once the leap second itself is over
   Duration final_half_width{};
@@ -82,7 +82,7 @@ class Chronyd {
 double to_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
 Duration in_ns(double seconds) { return std::chrono::round<Duration>(seconds * 1.0s); }
 
-Outcome play(const Story& story) {
+Outcome outcome_of(const Story& story) {
   const UtcTime start =
       kMidnight - kMoveAt - (story.leap == 0s ? 12h : 0h) - std::max(story.leap, 0ns);
   const LeapList leaps = story.listed ? LeapList::parse("#@ 4040000000\n4023388800 38\n#h").value()
@@ -93,9 +93,9 @@ Outcome play(const Story& story) {
   Outcome outcome;
   UtcTime updated;
   Measurement measurement;
-  std::optional<Duration> first_reading;
   // A longer fit than chronyd keeps across a step takes that much longer to forget one.
-  const Duration end = kMoveAt + kRecovery + 1min + (story.fitted > 11 ? story.fitted * kPoll : 0s);
+  const Duration end =
+      kMoveAt + kRecovery + 1min + static_cast<int>(story.fitted > 11) * story.fitted * kPoll;
   for (Duration t{}; t < end; t += kReferencePeriod) {
     const Duration utc = t + (t >= kMoveAt ? story.leap : 0s);
     const Duration source =
@@ -125,9 +125,8 @@ Outcome play(const Story& story) {
         reference.read({(start + said).time_since_epoch() - wall, bound, updated, kPoll,
                         t < kMoveAt ? story.leap : 0s, measurement},
                        1, clocks, clocks, 100);
-    if (!news && outcome.final_state != ReferenceState::none) outcome.refused += kReferencePeriod;
+    outcome.refusals += static_cast<int>(!news);
     if (!news) continue;
-    if (!first_reading) first_reading = t;
     const ReferenceReading& reading = *news;
     outcome.final_state = reading.state;
     outcome.worst_miss = std::max({outcome.worst_miss, reading.utc.earliest - (start + utc),
@@ -137,8 +136,13 @@ Outcome play(const Story& story) {
     if (t > kMoveAt + 4s) outcome.widest = std::max(outcome.widest, outcome.final_half_width);
     outcome.warned |= reading.state == ReferenceState::clock_moved;
   }
-  EXPECT_EQ(outcome.refused, 0ns);
-  EXPECT_LE(first_reading.value_or(end), 11 * kPoll);
+  return outcome;
+}
+
+// It may refuse only until the first poll that it watches.
+Outcome play(const Story& story) {
+  const Outcome outcome = outcome_of(story);
+  EXPECT_LE(outcome.refusals * kReferencePeriod, kPoll);
   return outcome;
 }
 
