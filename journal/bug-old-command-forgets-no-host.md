@@ -4,8 +4,7 @@ A tester of this release's fixes, a model, found it. Against upgraded servers, t
 
 **Cause.** Since [the fix for replays](bug-replayed-forget.md), a server forgets only on a ticket. It still answered a request with none, and the old command takes any answer for success.
 
-**Fix.** Such a request gets no answer. Today's command says in its first request that it wants a ticket.
+**Fix.** Such a request is obeyed once. Today's command says in its first request that it wants a ticket. At first we gave no
+answer instead, which [broke other commands](bug-old-command-fails-once-a-host-has-moved.md).
 
-**Cost.** The old command fails with "no answer", and only the new one forgets.
-
-**Tests.** `tests/cases/operator/old_command_forgets_no_host.py`, and `Table.ForgetsOnlyOnARecentTicketOfItsOwn`.
+**Tests.** `tests/cases/operator/old_command_forgets_no_host.py`, and `Table.ObeysARequestToForgetThatHasNoTicketOnlyOnce`.

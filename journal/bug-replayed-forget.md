@@ -6,6 +6,6 @@ A tester of the network under stress, a model, found it. The datagrams of an ear
 
 **Fix.** It must carry a ticket that this process gave out within 10 s. No host can come back and fall silent again in that time.
 
-**Cost.** One more round trip. The command of 0.3.0 has no ticket, so a newer server forgets nothing for it.
+**Cost.** One more round trip. The command of 0.3.0 has no ticket, so [its requests are obeyed once each](bug-old-command-fails-once-a-host-has-moved.md).
 
 **Tests.** `tests/cases/stress/replayed_forget.py`, and `Table.ForgetsOnlyOnARecentTicketOfItsOwn`.

@@ -90,15 +90,22 @@ TEST_F(Table, ForgetsOnlyOnARecentTicketOfItsOwn) {
     ask<Verdicts>(AskVerdicts{{id_of("gone")}, true, shown}, now);
     return table.size() == 0;
   };
-  const FleetRequest unticketed{7, 1, AskVerdicts{{id_of("gone")}, true}};
-  EXPECT_FALSE(table.respond(
-      seal(Channel::fleet_request, keys.cluster, keys.admin.front(), encode(unticketed)), 1min));
   EXPECT_FALSE(forgets(AskVerdicts::kTicketWanted, 1min));
   EXPECT_FALSE(forgets(ticket, 1min + kSilentAfter));
   table.begin(0s, uint64_t{1} << 60);
   EXPECT_FALSE(forgets(ticket, 1min));
   table.begin(0s, 0);
   EXPECT_TRUE(forgets(ticket, 1min + 1s));
+}
+
+TEST_F(Table, ObeysARequestToForgetThatHasNoTicketOnlyOnce) {
+  const AskVerdicts unticketed{{id_of("gone")}, true};
+  table.add(sighting("gone", keys), 0s);
+  ask<Verdicts>(unticketed, 1min);
+  EXPECT_EQ(table.size(), 0);
+  table.add(sighting("gone", keys), 2min);
+  ask<Verdicts>(unticketed, 3min);
+  EXPECT_EQ(table.size(), 1);
 }
 
 TEST_F(Table, AHostThatPollsSeldomIsGivenLonger) {

@@ -51,11 +51,6 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const auto packet = table.respond(
         seal(Channel::fleet_request, keys.cluster, keys.admin[0], encode(FleetRequest{.ask = ask})),
         now);
-    if (const auto* verdicts = std::get_if<AskVerdicts>(&ask);
-        verdicts && verdicts->forget && verdicts->ticket == 0) {
-      check(!packet, "a request to forget with no ticket gets no reply");
-      continue;
-    }
     check(packet && packet->size() <= kLargestDatagram, "a request gets one datagram");
     const auto opened = open_sealed(*packet, Channel::fleet_reply, keys.cluster, keys.admin);
     const auto reply = opened ? decode<FleetReply>(opened->body) : std::nullopt;

@@ -107,13 +107,11 @@ struct AskVerdicts {
 
   std::vector<uint64_t> hosts;
   bool forget = false;  // drop those that are forgettable. The answer is from before that
-  // From a recent answer of this server. Without it nothing is dropped, as this may be a replay.
+  // From a recent answer of this server, to show that this is no replay. 0.3.0 sends none.
   uint64_t ticket = 0;
 
   void fields(auto& visit) { visit(hosts, forget, later(ticket)); }
   bool valid() const { return hosts.size() <= kMostAskedHosts; }
-  // A command that knows no tickets would take any answer to mean that the hosts are forgotten.
-  bool answerable() const { return !forget || ticket != 0; }
   // Tickets count nanoseconds. In their life, no host can come back and fall silent again.
   bool is_valid_at(uint64_t newest_ticket) const {
     constexpr uint64_t kLife = Duration{10s}.count();

@@ -142,7 +142,7 @@ HostPage HostTable::answer_to(const AskHosts& ask, Duration now) {
 
 Verdicts HostTable::answer_to(const AskVerdicts& ask, Duration now) {
   Verdicts verdicts{.ticket = salt_ + static_cast<uint64_t>(now.count())};
-  const bool forget = ask.forget && ask.is_valid_at(verdicts.ticket);
+  const bool forget = ask.forget && (ask.ticket == 0 || ask.is_valid_at(verdicts.ticket));
   for (const uint64_t id : ask.hosts) {
     auto& verdict = verdicts.hosts.emplace_back();
     const auto host = hosts_.find(id);
@@ -167,10 +167,10 @@ Spreads HostTable::answer_to(const AskSpreads& /*ask*/, Duration now) const {
 
 std::optional<Bytes> HostTable::respond(ByteView packet, Duration now) {
   const auto opened = open_sealed(packet, Channel::fleet_request, keys_.cluster, keys_.admin);
-  const auto request = opened ? decode<FleetRequest>(opened->body) : std::nullopt;
+  auto request = opened ? decode<FleetRequest>(opened->body) : std::nullopt;
   if (!opened || !request || request->server != self_) return std::nullopt;
-  if (const auto* ask = std::get_if<AskVerdicts>(&request->ask); ask && !ask->answerable())
-    return std::nullopt;
+  if (auto* ask = std::get_if<AskVerdicts>(&request->ask); ask && ask->forget && ask->ticket == 0)
+    ask->forget = obeyed_without_ticket_.insert(request->nonce).second;
   FleetReply reply{request->nonce};
   std::visit([&](const auto& ask) { reply.answer = answer_to(ask, now); }, request->ask);
   return seal(Channel::fleet_reply, keys_.cluster, *opened->key, encode(reply));

@@ -6,6 +6,7 @@
 #include <array>
 #include <string>
 #include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "common/wire/keys.h"
@@ -78,6 +79,7 @@ class HostTable {
   Spreads spreads_;
   Duration listens_from_{};
   uint64_t salt_ = 0;
+  std::unordered_set<uint64_t> obeyed_without_ticket_;  // nonces, so that none is obeyed twice
 };
 
 }  // namespace sc
