@@ -13,7 +13,10 @@ those were wrong both ways: [freezes cost a true floor](bug-second-freeze-costs-
 later replies seem quicker than any before, and requests slower. When exchanges with the mark lead those without by three, the floor is back.
 When they trail by eight, it is gone until it is lowered. The page and the server's note carry that over a restart.
 
-**Cost.** A node that gets no verdict stays without the floor: a host that is frozen in an exchange and at once moves to another site or restarts,
+The first version let a frozen host race at once. Without its floor the site lost to a nearer one, and so no verdict ever came. A host now
+stays until it has one, while the site gives time.
+
+**Cost.** A node that gets no verdict stays without the floor: a host that is frozen in an exchange and at once loses that site or restarts,
 or a remote reader whose exchange before the freeze is minutes old. So does a host whose disproved site is removed. Deleting the page of a stopped
 agent clears that.
 

@@ -8,6 +8,7 @@ clocks and the same packets. Whatever they do in the first, they do in the secon
 | A host's clocks all jump, and it reads wrongly until it syncs. | Nothing happens between two reads. | The machine is frozen between them. No clock of its own has moved, and it has heard nothing. |
 | A jump under the round trip gets no window. | The route out gets longer by x, and the route back shorter. | The counter loses x. |
 | A host that can only get wider spans keeps a small error. | The servers die, and the host is sound. | The host also jumps, by less than the far servers' width. |
+| A host that only one server contradicts keeps its error. | That server lies, and its peer is away. | The host has jumped. Widening to both would be right in each, but would let one liar make sound hosts refuse. |
 | All of a site's servers are frozen, and no wall clock is set afterwards. | The site is cut off for a while. | The same, and it loses a second. Once it meets one other site, that one may as well have jumped ahead. |
 | A frozen peer's wall clock is set over 250 ms after another's. | One server's wall clock is corrected, and its peers' are right. | All were frozen, and the peers' turn has yet to come. Any finite wait has such a run. |
 | Two sites are frozen together. | Every wall clock is corrected at once. | Every server was frozen for as long. One that is cut off ran on. |

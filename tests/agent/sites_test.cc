@@ -296,6 +296,28 @@ TEST(Sites, ATrueFloorIsUsedAgainAfterASlowSpellOfTheHostsClocks) {
   EXPECT_TRUE(healthy(world.run(2s)));
 }
 
+// Without its floor, the site in use loses to one that is nearer.
+TEST(Sites, AFreezeInAnExchangeCostsNoFloorThoughAnotherSiteIsNearer) {
+  World world;
+  world.add_servers("a", 3);
+  world.add_servers("b", 3);
+  world.wan[{"edge", "a"}] = 20ms;
+  world.wan[{"edge", "b"}] = 4ms;
+  world.change_settings([](Settings& settings) { settings.floors = {{"a", "edge", 19500us}}; });
+  world.add_hosts("edge", 1);
+  FakeHost& host = world.hosts[0];
+  world.run(30s);
+  for (int freeze = 0; freeze < 10; ++freeze) {
+    ASSERT_TRUE(healthy(world.run(2s), 1ms)) << freeze;
+    while (host.agent.awaits_replies()) world.run(1ms);
+    while (!host.agent.awaits_replies()) world.run(1ms);
+    world.run(20ms);
+    host.offset -= 5ms;
+    world.run(3s);
+  }
+  EXPECT_GE(world.total(&AgentCounts::alarms), 10);
+}
+
 TEST(Sites, ARestartedAgentWithNoSiteOfItsOwnHandsItsTimeBack) {
   World world;
   world.add_servers("a", 1);

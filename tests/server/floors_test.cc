@@ -103,6 +103,15 @@ TEST(ServerFloors, ADisproofEndsWhenCoordinatesLowerTheFloor) {
   EXPECT_GT(offered(9'000'000), 0ms);
 }
 
+TEST(ServerFloors, AFreezeThatTheWallClockShowsExcusesABeat) {
+  Timekeeper near = polled(11ms, 11ms, 10ms);
+  Mail mail;
+  for (const LocalTime now : {kBack, kBack + 1s}) near.advance({{7, now}, {}, 5ms}, mail);
+  mail = {};
+  near.on_message(id_of("far"), Poll{1}, kBack + 1s, mail);
+  EXPECT_EQ(std::get<PollReply>(mail.letters.at(0).message).floor, 11ms);
+}
+
 TEST(ServerFloors, ADisproofOutlastsARestart) {
   const auto roster = roster_with(11ms);
   Timekeeper next(roster->members.front(), polled(11ms, 11ms, 10ms).save(), 2, {{7, kBack}});

@@ -106,6 +106,7 @@ class Finder {
   Duration active_width() const { return is_away_ ? away_width_ : 2 * home_.half_width(); }
   bool home_is_better() const;
   bool seeks_frames() const;
+  bool may_leave_for(const HostReply& reply) const;
   void choose_pool();
   std::vector<Address> racers(bool search);
   Found adopt_home(const HostReply& reply, const Directory& directory);

@@ -144,6 +144,12 @@ void Trust::on_floor(const ListedFloor& listed) {
   remember_floors();
 }
 
+bool Trust::awaits_verdict(SiteId site) const {
+  return std::ranges::any_of(floors_, [&](const Floor& one) {
+    return one.listed.site == site && one.trial.verdict_near();
+  });
+}
+
 void Trust::remember_floors() {
   const auto found = std::ranges::find_if(floors_, &FloorTrial::disproved, &Floor::trial);
   memory_.disproved = found == floors_.end() ? ListedFloor{} : found->listed;

@@ -86,6 +86,8 @@ class Trust {
                  LocalTime heard);
   // A directory gives this floor. If it has been lowered, it gets a trial of its own.
   void on_floor(const ListedFloor& listed);
+  // Leaving this site now would leave its floor disproved for want of evidence.
+  bool awaits_verdict(SiteId site) const;
   // The floor that an exchange may use. A host that has disproved one may be in another site than
   // it thinks, and slower exchanges would hide that, so it uses none.
   Duration floor(Duration declared) const { return memory_.disproved.site == 0 ? declared : 0ns; }

@@ -10,6 +10,7 @@ namespace {
 // Luck can fake the mark in one exchange, and a late packet can hide it.
 constexpr int kLeadToRestore = 3;
 constexpr int kLeadToLose = -8;
+constexpr int kLongestTrial = 32;
 
 }  // namespace
 
@@ -19,11 +20,17 @@ FloorTrial FloorTrial::lost() {
   return trial;
 }
 
+// None comes if the servers whose exchanges beat it are no longer asked.
+bool FloorTrial::verdict_near() const {
+  return state_ == State::on_trial && since_beat_ < kLongestTrial;
+}
+
 void FloorTrial::add(ServerId server, const Link& exchange, Duration short_by, const Rates& rates) {
   if (state_ == State::lost) return;
   auto witness = std::ranges::find(witnesses_, server, &Witness::server);
   if (witness == witnesses_.end()) witness = witnesses_.insert(witness, {server, exchange});
   if (short_by > 0ns) state_ = State::on_trial;
+  since_beat_ = short_by > 0ns ? 0 : std::min(since_beat_ + 1, kLongestTrial);
   witness->short_by = std::max(witness->short_by, short_by);
   if (witness->short_by > 0ns) {
     weigh(*witness, exchange, short_by > 0ns, rates);

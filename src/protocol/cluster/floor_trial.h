@@ -19,6 +19,8 @@ class FloorTrial {
   static FloorTrial lost();
 
   bool disproved() const { return state_ != State::upheld; }
+  // A few more exchanges with this site may restore the floor.
+  bool verdict_near() const;
   // `short_by` is how much less than the two floors the exchange took, or 0.
   void add(ServerId server, const Link& exchange, Duration short_by, const Rates& rates);
   // The node's clocks have been caught at a fault, which may explain a beat that is still on trial.
@@ -35,7 +37,8 @@ class FloorTrial {
   void weigh(const Witness& witness, const Link& exchange, bool beaten, const Rates& rates);
 
   std::vector<Witness> witnesses_;
-  int lead_ = 0;  // of exchanges that show the mark, over those that don't
+  int lead_ = 0;        // of exchanges that show the mark, over those that don't
+  int since_beat_ = 0;  // exchanges
   State state_ = State::upheld;
 };
 
