@@ -155,6 +155,16 @@ TEST_P(Regional, TimeStaysWithTheWallClocksWhileASiteIsAbsent) {
   EXPECT_LT(std::chrono::abs(world.ahead_of_wall()) / 1us, 1400);
 }
 
+TEST_P(Regional, TimeClosesOnTheWallClocksAtFiftyPpmWhileASiteIsAbsent) {
+  world.wall_error = 1s;
+  world.run(1s);
+  world.cut_off = {3};
+  world.run(10s);
+  const Duration before = world.ahead_of_wall();
+  world.run(100s);
+  EXPECT_GT((world.ahead_of_wall() - before) / 1us, 4800);
+}
+
 // On a quick LAN a short outage leaves pins many times as wide as they need be. Leaning would use
 // the slew that they need to narrow.
 TEST(OneSite, TimeLeansTowardTheWallClocksOnlyOnceThePinsHaveNarrowed) {
