@@ -1,10 +1,12 @@
-# Long frames are skipped after a crash
+# Long frames were skipped after a crash
 
 Found by a tester of the fixes to the time core, a model. With `frame_ms = 10000`, a steerer's crash left 30 s without a
 frame, and hosts reached 11 ms.
 
-**Cause.** By reading: the steerer waits a whole period for a dead anchor.
+**Causes.** A round waited a whole period for a dead anchor's reply. And an anchor called itself lagging if it had had no prompt exchange for half a second,
+though it polls only once a period, so its report could be dropped. With only the first mended, hosts still reached 5.3 ms.
 
-**Open.** No time. To try: a patience that does not grow with the period.
+**Rule: a round waits half a second at most for replies, unless they have been slower, and one that makes no frame is repeated as soon.** An anchor lags only after two periods.
+Nothing changes at a `frame_ms` of 250 or less.
 
-**Test.** `tests/cases/clocks/long_frames_skipped_after_crash.py`, which is expected to fail.
+Tests: `long_frames_skipped_after_crash`, `tests/sim/faults/steerer-dies-between-long-frames.toml`, and `Sources.AServerLagsOnlyIfItsUsualRoundTripsHaveGrown`.

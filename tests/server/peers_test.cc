@@ -94,8 +94,25 @@ TEST_F(Sources, ALinkLastsAsLongAsItsOscillatorHasARow) {
   peers.prune(frame, now + 1min);
   EXPECT_EQ(peers.link_to(1), nullptr);
   Report report;
-  peers.report_links({}, frame, report);
+  peers.report_links({}, frame, 50ms, report);
   EXPECT_EQ(report.links.size(), 1);
+}
+
+TEST_F(Sources, AServerLagsOnlyIfItsUsualRoundTripsHaveGrown) {
+  const auto lags_after = [&](int exchanges, Duration trip, Duration period) {
+    for (int n = 0; n < exchanges; ++n) {
+      const LocalTime there = now + trip / 2;
+      peers.add(1, kHere, {1, {now, there}, {there, now + trip}}, 0ns, rates);
+      now += period;
+    }
+    Report report{.at = {9, now}};
+    peers.report_links({}, {}, period, report);
+    return report.lagging;
+  };
+  EXPECT_FALSE(lags_after(1, 12ms, 50ms));
+  EXPECT_FALSE(lags_after(20, 16ms, 50ms)) << "one quick exchange doesn't make the usual";
+  EXPECT_FALSE(lags_after(1, 16ms, 10s)) << "the next poll isn't due yet";
+  EXPECT_TRUE(lags_after(20, 20ms, 50ms));
 }
 
 TEST_F(Sources, AnOldDisputeDoesNotBearOutANewOne) {

@@ -18,6 +18,8 @@ constexpr Duration kLinkLifetime = 10s;
 constexpr Duration kDisputeLifetime = 10s;
 // A changed round trip becomes the usual one over so many exchanges, which take about a minute.
 constexpr int kUsualOver = 1024;
+// So many come first. One exchange may have been late, or have taken another route.
+constexpr int kFirstExchanges = 8;
 // So many fit a report.
 constexpr size_t kMostLinks = 160;
 
@@ -43,7 +45,9 @@ Peers::Peer& Peers::add(ServerId server, SiteId site, const Link& exchange, Dura
     *found = {.server = server, .site = site, .link = exchange, .disputed = exchange.back.received};
     found->usual_trip = trip;
   }
-  found->usual_trip += (trip - found->usual_trip) / kUsualOver;
+  const bool early = found->exchanges < kFirstExchanges;
+  found->exchanges += early ? 1 : 0;
+  found->usual_trip += (trip - found->usual_trip) / (early ? 2 : kUsualOver);
   found->site = site;
   found->link.absorb(exchange, rates);
   if (floor > std::exchange(found->floor, floor) || found->link.beats(floor, rates))
@@ -116,7 +120,7 @@ bool Peers::stands_alone(SiteId home, LocalTime now, const Rates& rates) const {
   });
 }
 
-void Peers::report_links(const std::vector<ServerId>& anchors, const Frame& frame,
+void Peers::report_links(const std::vector<ServerId>& anchors, const Frame& frame, Duration period,
                          Report& report) const {
   for (const bool of_anchors : {true, false}) {
     for (const Peer& peer : peers_) {
@@ -127,7 +131,7 @@ void Peers::report_links(const std::vector<ServerId>& anchors, const Frame& fram
       report.floors.push_back(peer.floor);
     }
   }
-  report.lagging = report.at.ticks - prompt_at_ > kLately;
+  report.lagging = report.at.ticks - prompt_at_ > std::max(kLately, 2 * period);
   while (!report.floors.empty() && report.floors.back() == 0ns) report.floors.pop_back();
 }
 

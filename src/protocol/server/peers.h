@@ -26,6 +26,7 @@ class Peers {
     Duration floor{};  // that both ends held when the link's messages passed
     LocalTime heard;
     Duration usual_trip{};  // the mean of about a minute
+    int exchanges = 0;      // counted only while they are few
     bool replaced = false;  // the server has gone on to another oscillator
     bool crosses = false;   // its last answer missed this server's span
     // When two exchanges last proved that it or this server is unsound.
@@ -51,7 +52,9 @@ class Peers {
   // Whether a peer of its own site disagrees with it, and no other there with that peer.
   bool stands_alone(SiteId home, LocalTime now, const Rates& rates) const;
   // Adds the links that the steerer can use: to the other anchors, and to the frame's oscillators.
-  void report_links(const std::vector<ServerId>& anchors, const Frame& frame, Report& report) const;
+  // Peers are polled once in each `period`.
+  void report_links(const std::vector<ServerId>& anchors, const Frame& frame, Duration period,
+                    Report& report) const;
   // The anchors that the frame pins, those first whose links leave their pins the least room.
   // A better exchange with one of those narrows the pins; with any other, it changes nothing.
   std::vector<ServerId> tightest(const Frame& frame, SiteId home, LocalTime now,

@@ -10,6 +10,14 @@ namespace {
 
 constexpr size_t kRoundsRemembered = 32;
 constexpr Duration kLongestPatience = 1500ms;
+// A round waits a frame's period for its replies, but no longer than this unless they have been
+// slower. The pins of those that have answered age meanwhile.
+constexpr Duration kLongestUsualWait = 500ms;
+
+Duration wait_after(Duration slowest_reply, Duration period) {
+  return std::max(std::min(slowest_reply * 3 / 2, kLongestPatience),
+                  std::min(period, kLongestUsualWait));
+}
 
 }  // namespace
 
@@ -42,6 +50,12 @@ void Steerer::on_reply(ServerId from, const ProbeReply& reply, LocalTime now) {
   if (!current) return;
   round_->replies.push_back(reply);
   std::erase(round_->awaited, from);
+  // The wait is still long for a while after a lag. A lost reply must not cost all of that.
+  const auto sets_pace = [&](const Anchors::Post& other) {
+    return has(round.awaited, other.server) && worth_waiting_for(other.site, round, now);
+  };
+  if (std::ranges::none_of(anchors_.posts(), sets_pace))
+    reply_wait_ = std::min(reply_wait_, wait_after(took, period_));
 }
 
 bool Steerer::answers_lately(const Anchors::Post& post, LocalTime now) const {
@@ -69,7 +83,8 @@ void Steerer::step(Quorum& quorum, LocalTime now, Actions& actions, Mail& out) {
   announce_if_committed();
   if (round_) {
     const bool overdue = now >= round_->sent + patience_;
-    const bool ready = quorum.settled() && (overdue || round_->awaited.empty());
+    if (now >= round_->sent + reply_wait_) round_->awaited.clear();
+    const bool ready = quorum.settled() && round_->awaited.empty();
     if (ready) conclude(*round_, quorum, now, actions, out);
     if (ready || overdue) {
       earlier_.push_back(
@@ -82,9 +97,15 @@ void Steerer::step(Quorum& quorum, LocalTime now, Actions& actions, Mail& out) {
   if (!round_ && now >= next_probe_) probe(quorum, now, out);
 }
 
+LocalTime Steerer::next_timer() const {
+  if (!round_) return next_probe_;
+  return round_->sent + (round_->awaited.empty() ? patience_ : reply_wait_);
+}
+
 void Steerer::probe(const Quorum& quorum, LocalTime now, Mail& out) {
-  const Duration period = quorum.roster()->settings.frame_period;
-  patience_ = std::max(std::min(slowest_reply_ * 3 / 2, kLongestPatience), period);
+  period_ = quorum.roster()->settings.frame_period;
+  reply_wait_ = wait_after(slowest_reply_, period_);
+  patience_ = std::max(reply_wait_, period_);
   slowest_reply_ -= slowest_reply_ / 8;
   anchors_.review(quorum, self_, patience_, now, out);
 
@@ -99,14 +120,17 @@ void Steerer::probe(const Quorum& quorum, LocalTime now, Mail& out) {
     if (answers_lately(post, now) && !post.late) round_->awaited.push_back(post.server);
   }
   if (round_->awaited.empty()) round_->awaited = anchors;
-  next_probe_ = now + period;
+  next_probe_ = now + period_;
 }
 
 void Steerer::conclude(const Round& round, Quorum& quorum, LocalTime now, Actions& actions,
                        Mail& out) {
   auto proposal = framer_.build(frame_, anchors_.worth_pinning(round.replies, now),
                                 anchors_.servers(), quorum, now, out);
-  if (!proposal) return;
+  if (!proposal) {
+    next_probe_ = std::min(next_probe_, now + kLongestUsualWait);
+    return;
+  }
   if (proposal->frame.horizon != frame_.horizon) {
     anchors_.on_frame(proposal->frame, round.replies);
   } else {

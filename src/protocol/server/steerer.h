@@ -22,7 +22,7 @@ class Steerer {
   void on_reply(ServerId from, const ProbeReply& reply, LocalTime now);
   // After each event.
   void step(Quorum& quorum, LocalTime now, Actions& actions, Mail& out);
-  LocalTime next_timer() const { return round_ ? round_->sent + patience_ : next_probe_; }
+  LocalTime next_timer() const;
 
   Epoch epoch() const { return epoch_; }
 
@@ -54,8 +54,10 @@ class Steerer {
   std::optional<Round> round_;
   std::deque<Round> earlier_;  // whose late replies say how long to wait
   LocalTime next_probe_;
+  Duration period_{};
   Duration slowest_reply_{};
-  Duration patience_{};
+  Duration patience_{};    // for a whole round, with the commit of the last frame
+  Duration reply_wait_{};  // for its replies
 };
 
 }  // namespace sc
