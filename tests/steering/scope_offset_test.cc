@@ -126,10 +126,21 @@ TEST_F(ScopeOffset, AStoredFrameWithoutOneGetsOneThatCoversItsScopes) {
   }
 }
 
+TEST_F(ScopeOffset, RowsOfAScopeThatHasEndedCountLessTheSlewSince) {
+  for (const Duration lead : {20ms, -20ms}) {
+    Frame frame = pinned(empty, 0s, 0s).value();
+    frame = next({frame}, reports({1, 2}, 10s), around(10s)).value();
+    for (Row& row : frame.timelines.back().rows) row.own.limit = {kPinned + lead, kPinned + lead};
+    EXPECT_NEAR(migrated(frame).scope_offset / 1us, 18'500, 1);
+  }
+}
+
 TEST_F(ScopeOffset, ItIsTheLargestWhereSuchAFramesRowsCannotTell) {
   Frame lost = pinned(empty, 0s, 0s).value();
   EXPECT_EQ(migrated(lost).scope_offset, kOffset);
-  EXPECT_EQ(migrated(next({lost}, reports({1, 2}, 1s), around(1s)).value()).scope_offset, 125ms);
+  Frame strangers = lost;
+  for (Row& row : strangers.timelines.back().rows) row.at.oscillator += 10;
+  EXPECT_EQ(migrated(strangers).scope_offset, 125ms);
   lost.timelines.back().lost_until = lost.horizon;
   EXPECT_EQ(migrated(lost).scope_offset, 125ms);
 }

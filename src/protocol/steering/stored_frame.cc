@@ -46,6 +46,7 @@ Frame with_offset(Frame frame) {
   if (frame.scope_offset > 0ns || cluster == nullptr) return frame;
   const Duration unknown = frame.era.refuse / 2;
   const Duration holds = frame.era.rates().cluster_per_tick.most(frame.hold) - frame.hold;
+  const RateRange slew = frame.era.rates().held_per_tick;
   Duration& offset = frame.scope_offset;
   for (const Row& row : cluster->rows)
     offset = std::max(offset, offset_for(frame.era, row.reserve));
@@ -54,11 +55,17 @@ Frame with_offset(Frame frame) {
     if (line.lost_until) offset = std::max(offset, unknown);
     for (const Row& row : line.rows) {
       const Row* same = cluster->row(row.at.oscillator);
+      if (!same || same->at.ticks < row.at.ticks) {
+        offset = std::max(offset, unknown);
+        continue;
+      }
+      // A scope that has ended has older rows than the cluster, whose limits have loosened since.
+      const Duration age = same->at.ticks - row.at.ticks;
       const Limit limit = tighter(row.own.limit, row.legacy.value_or(row.own).limit);
-      offset = std::max(offset, same && same->at == row.at
-                                    ? holds + std::max(limit.lowest_latest - same->pin.earliest,
-                                                       same->pin.latest - limit.highest_earliest)
-                                    : unknown);
+      const Duration apart =
+          holds + std::max(limit.lowest_latest + slew.slow.up(age) - same->pin.earliest,
+                           same->pin.latest - limit.highest_earliest - slew.fast.down(age));
+      offset = std::max(offset, age > 0ns ? std::min(apart, unknown) : apart);
     }
   }
   offset = std::min<Duration>(offset, 1h);
