@@ -183,6 +183,17 @@ TEST(Sites, HostsWhoseSpansRunOutSearchAtOnce) {
   EXPECT_TRUE(healthy(world.run(10s), kPromisedHalfWidth * 3 / 4));
 }
 
+TEST(Sites, ALongPollDoesNotSlowTheProbesOfASilentHome) {
+  Sites world("a");
+  world.change_settings([](Settings& settings) { settings.host_poll = 400ms; });
+  world.run(2s);
+  for (size_t n = 0; n < 3; ++n) world.servers[n].up = false;
+  world.run(10s);
+  for (size_t n = 0; n < 3; ++n) world.servers[n].up = true;
+  world.run(600ms);
+  for (const FakeHost& host : world.hosts) ASSERT_EQ(host.agent.report().other_site, 0);
+}
+
 TEST(Sites, HostsWhoseContactsAreDownGetOthers) {
   World world;
   world.add_servers("a", 2);

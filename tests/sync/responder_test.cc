@@ -106,6 +106,21 @@ TEST_F(Responding, TheLargestDirectoryFitsItsRequest) {
   EXPECT_EQ(directory.contacts.size(), kListedContacts);
 }
 
+TEST_F(Responding, TheFirstContactIsInTheHostsRegionHoweverManySitesThereAre) {
+  std::vector<std::pair<std::string, int>> sites;
+  sites.reserve(kMostSites);
+  for (size_t n = 0; n < kMostSites; ++n) sites.emplace_back(std::to_string(n), 2);
+  for (const auto& [site, servers] : sites) {
+    const auto roster = roster_of(sites);
+    roster->settings.regions = {{"r", {site, "edge"}}};
+    service = service_of(roster);
+    const Address first = list("edge", 1).contacts.at(0);
+    EXPECT_TRUE(std::ranges::any_of(roster->members, [&, &name = site](const Member& member) {
+      return member.site == name && member.address_from(id_of("edge")) == first;
+    })) << site;
+  }
+}
+
 TEST_F(Responding, PassesHandbacksUpOnlyWhenWanted) {
   const HostRequest request{.host = 4,
                             .era = service.era,

@@ -65,6 +65,8 @@ Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw) {
       .site = listed, .anchors = anchors_digest(listed), .host_poll = roster_->settings.host_poll};
   if (const Region* region = roster_->settings.region_of(hosts_site))
     directory.region = region->name;
+  const ScopeId region = directory.scopes(hosts_site)[Scope::region];
+  std::vector<Address> in_region;
   std::vector<Address> reserves;
   for (const Site& site : sites_) {
     const auto entries = drawn(site, draw, site.id == listed ? kListedServers : 2);
@@ -82,17 +84,21 @@ Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw) {
       directory.site_scope = true;
       continue;
     }
-    directory.contacts.push_back(address(entries[0]));
+    const bool favoured = region != 0 && in_region.size() < kListedContacts / 2 &&
+                          roster_->settings.scopes_of(site.id)[Scope::region] == region;
+    (favoured ? in_region : directory.contacts).push_back(address(entries[0]));
     if (entries.size() > 1) reserves.push_back(address(entries[1]));
   }
   directory.site_known =
       roster_->members_in(hosts_site) > 0 || names_site(roster_->settings, hosts_site);
   auto& contacts = directory.contacts;
   // With more sites than fit and no floors to rank them, each draw offers different ones.
-  if (contacts.size() > kListedContacts && sites_.back().floor == 0ns) {
+  if (in_region.size() + contacts.size() > kListedContacts && sites_.back().floor == 0ns) {
     std::ranges::rotate(contacts,
                         contacts.begin() + static_cast<ptrdiff_t>(draw % contacts.size()));
   }
+  // Only those can give the host its region's scope. The rest are for when the region is down.
+  contacts.insert(contacts.begin(), in_region.begin(), in_region.end());
   // While no site gives time, a host must still know where to ask. Its seeds may be gone for good.
   if (sites_.empty()) {
     for (const Member& member : roster_->members)

@@ -80,7 +80,7 @@ struct Directory {
   Duration floor{};           // between the host's site and this one
   Duration host_poll{};
   std::vector<ListedServer> servers;  // anchors first
-  std::vector<Address> contacts;      // servers of every site but the host's, taking turns
+  std::vector<Address> contacts;      // servers of every site but the host's; its region's first
   // The rest is of the host's site.
   std::string region;       // empty: it is in none
   bool site_scope = false;  // it has servers
