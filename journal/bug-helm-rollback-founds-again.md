@@ -12,6 +12,6 @@ rollback delete. Without it, neither the Job nor the step that places the record
 **What failed.** Making the Job a hook deadlocks `helm install --wait`. Letting the word expire would leave an hour in which
 a rollback still founds.
 
-**Cost.** A revision that the chart of 0.3.0 stored is replayed as it was.
+**Cost.** A revision that the chart of 0.3.0 stored is replayed as it was, which took [another fix](bug-helm-rollback-to-last-release-founds-again.md).
 
 **Tests.** The case `helm_rollback_founds_again`.

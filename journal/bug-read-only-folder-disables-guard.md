@@ -10,7 +10,7 @@ although a power cut is when it matters.
 `--trust-wall-clocks` refuse if it is there but can't be read, and no command overwrites such a file. It is synced,
 and takes the era from a cluster with no steerer too.
 
-**Cost.** A warning from each command in a read-only folder. The guard itself stays off there: refusing `found` would
-break the first start in a pod, which can keep no file.
+**Cost.** A warning from each command in a read-only folder. At first the guard stayed off there; now
+[both words are refused](bug-read-only-folder-founds-again.md).
 
 **Tests.** The case `read_only_folder_disables_guard`, and `Seen.*`.

@@ -28,6 +28,15 @@ TEST(Seen, ThatCannotBeWrittenIsReported) {
   EXPECT_TRUE(ended(cluster.admin({"member", "list"}), 0, "admin.toml.seen can't be kept"));
 }
 
+TEST(Seen, ThatCannotBeWrittenStopsAWordThatRestsOnItButNoRepeatOfFound) {
+  const TestCluster cluster({.servers = 1});
+  create_directory(cluster.dir() / "admin.toml.seen.new");
+  EXPECT_TRUE(
+      ended(cluster.admin({"recover", "--no-host-survived", "--trust-wall-clocks", "--yes"}), 1,
+            "nothing was done"));
+  EXPECT_TRUE(ended(cluster.admin({"found"}), 0));
+}
+
 TEST(FoundingRecord, LeavesTheFolderOfAServerThatIsNoMember) {
   const TestCluster cluster({.servers = 4});
   const Layout layout(cluster.dir());

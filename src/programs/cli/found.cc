@@ -27,7 +27,12 @@ void await_time(Session& session) {
 
 void run_found(const AdminOptions& options) {
   Session session(options);
-  session.achieve(Found{session.era_seen() != 0});
+  const bool ran_before = session.era_seen() != 0;
+  if (const Result<> kept = session.check_seen_is_kept()) {
+    session.achieve(Found{ran_before});
+  } else if (session.achieve(Look{}).era().id == 0) {
+    stop(ExitCode::failed, "{}.", kept.error());
+  }
   await_time(session);
   print_either(options.json, {{"founded", true}},
                "The cluster is founded, and its servers give time.\n"

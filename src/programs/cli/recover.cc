@@ -166,6 +166,10 @@ void run_recover(const RecoverOptions& options) {
   }
   const auto down = vouched_down(view, options);
   const uint64_t era_seen = word == Word::hosts_gone_walls_right ? session.era_seen() : 0;
+  if (word == Word::hosts_gone_walls_right) {
+    if (const Result<> kept = session.check_seen_is_kept(); !kept)
+      stop(ExitCode::failed, "{}, or leave out --trust-wall-clocks.", kept.error());
+  }
   explain(view, word, down);
   if (!options.yes) confirm();
   session.restart_timeout();

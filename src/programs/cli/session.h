@@ -32,6 +32,8 @@ class Session {
   bool has_seen(const std::string& name) const { return seen_.names.contains(name); }
   // The id of the newest; 0: none. It stops the command if the file can't be read.
   uint64_t era_seen() const;
+  // Fails unless the file can be written. If it can't, it may lack an era that was seen from here.
+  Result<> check_seen_is_kept() const;
   // Notes the members, and warns if that can't be written.
   void remember(const std::vector<Member>& members, uint64_t era = 0);
 

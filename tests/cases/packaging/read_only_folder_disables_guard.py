@@ -1,6 +1,6 @@
 """Right: `found` is refused if this admin.toml has seen the cluster run (O10), so that stamps never
-go back (B1), and removing a former member succeeds (O8); or else the commands say that they can't
-keep admin.toml.seen.
+go back (B1). Removing a former member succeeds (O8), or else the commands say that they can't keep
+admin.toml.seen.
 Trigger: admin.toml lies in a read-only folder, as in every pod of the chart, or for a user who may
 only read it. In the control it is writable."""
 import shutil
@@ -92,7 +92,7 @@ with World() as w:
     time.sleep(1)
     count, worst = disorder(w.reads)
     verdict(
-        (found.returncode != 1 or count or any(removals)) and not warnings,
+        found.returncode != 1 or count or (any(removals) and not warnings),
         (
             f"a removal and its repeat exit {removals}; a second found exits {found.returncode} (1"
             f" is right), with {len(warnings)} warnings; {count} of {len(w.reads)} reads lie below"

@@ -1,6 +1,6 @@
 """Right: `found` is refused if this admin.toml has seen the cluster run (O10), so that stamps never
 go back (B1). Trigger: admin.toml lies in a read-only folder. In the control it is writable.
-This is the scene of read_only_folder_disables_guard, where a warning is enough."""
+This is the scene of read_only_folder_disables_guard, judged by `found` alone."""
 
 import re
 import subprocess

@@ -4,6 +4,8 @@ kind: ConfigMap
 metadata:
   name: {{ .Release.Name }}
   labels: {{- include "spanclock.labels" . | nindent 4 }}
+  # Releases up to 0.3.0 lack this. See old-founding.yaml.
+  annotations: {spanclock/founds-once: "true"}
 data:
   admin.toml: |
     {{ include "spanclock.seeds" . }}

@@ -26,10 +26,20 @@ spec:
       containers:
         - name: found
           {{- include "spanclock.container" . | nindent 10 }}
-          command: [sh, -c, "test ! -e /etc/spanclock/found || exec spanclock found --timeout 30"]
+          # `found` needs a folder in which it can note that it has run.
+          command:
+            - sh
+            - -ec
+            - >-
+              test -e /etc/spanclock/found || exit 0;
+              install -m 600 /etc/spanclock/admin.toml /etc/spanclock/admin.keys /tmp;
+              exec spanclock found --config /tmp/admin.toml --timeout 30
           volumeMounts:
             - {name: config, mountPath: /etc/spanclock, readOnly: true}
+            - {name: scratch, mountPath: /tmp}
       volumes:
+        - name: scratch
+          emptyDir: {medium: Memory}
         - name: config
           projected:
             defaultMode: 0440
