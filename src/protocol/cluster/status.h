@@ -89,7 +89,7 @@ struct ServerStatus {
   uint32_t feature_level = 0;  // the highest that it offers
   KeyStage keys;
   UtcStatus utc;
-  Bytes history;  // its register's `quorum::ChangeHistory`, encoded; empty: not told
+  Bytes history;  // its register's `quorum::WholeHistory`, encoded; empty: not told
   std::optional<Duration> old_key_read_ago;  // the last remote read that lagged in a rotation
 
   void fields(auto& visit) {

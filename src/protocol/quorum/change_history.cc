@@ -3,13 +3,17 @@
 #include <algorithm>
 #include <ranges>
 
+#include "common/wire/codec.h"
+
 namespace sc::quorum {
 namespace {
 
 // Nothing, if that change is older than the branches that are remembered.
 std::optional<Epoch> branch_of(const ChangeHistory& history, uint64_t change) {
-  for (const Branch& branch : std::views::reverse(history.branches)) {
-    if (branch.from < change) return branch.resumed_in;
+  for (const auto* branches : {&history.branches, &history.ancestors}) {
+    for (const Branch& branch : std::views::reverse(*branches)) {
+      if (branch.from < change) return branch.resumed_in;
+    }
   }
   return std::nullopt;
 }
@@ -24,7 +28,7 @@ bool differ_at(const ChangeHistory& a, const ChangeHistory& b, uint64_t change) 
 bool is_unbroken(const ChangeHistory& a, const ChangeHistory& b) {
   uint64_t first = std::min(a.saved, b.saved);
   for (const ChangeHistory* either : {&a, &b}) {
-    for (const Branch& branch : either->branches) {
+    for (const Branch& branch : either->all_branches()) {
       if (branch.from < first && differ_at(a, b, branch.from + 1)) first = branch.from + 1;
     }
   }
@@ -33,9 +37,20 @@ bool is_unbroken(const ChangeHistory& a, const ChangeHistory& b) {
 
 }  // namespace
 
+std::vector<Branch> ChangeHistory::all_branches() const {
+  std::vector<Branch> all = ancestors;
+  all.insert(all.end(), branches.begin(), branches.end());
+  return all;
+}
+
 void ChangeHistory::count_changes_up_to(uint64_t count) {
   if (branches.empty() || branches.back().resumed_in != resumed_in) {
-    if (branches.size() == kMostBranches) branches.erase(branches.begin());
+    if (branches.size() == kMostBranches) {
+      if (ancestors.size() == kMostAncestors) ancestors.erase(ancestors.begin());
+      ancestors.push_back(branches.front());
+      ancestry = digest_of(encode(ancestors));
+      branches.erase(branches.begin());
+    }
     branches.push_back({resumed_in, changes});
   }
   changes = count;
@@ -48,11 +63,12 @@ bool ChangeHistory::lacks(const ChangeHistory& other) const {
 bool ChangeHistory::undoes(const ChangeHistory& other) const {
   // A forced election may have been acknowledged although `other` doesn't yet count it as saved. So
   // it is looked for among the branches, if those reach back far enough.
-  const bool remembered = !branches.empty() && (branches.size() < kMostBranches ||
-                                                branches.front().resumed_in <= other.forced_in);
-  const bool forced_lost = other.forced_in != 0 && other.forced_in != forced_in && remembered &&
-                           std::ranges::count(branches, other.forced_in, &Branch::resumed_in) == 0;
-  return forced_lost || lacks(other);
+  if (lacks(other)) return true;
+  if (other.forced_in == 0 || other.forced_in == forced_in) return false;
+  const std::vector<Branch> all = all_branches();
+  const bool remembered =
+      !all.empty() && (all.size() < kMostBranches || all.front().resumed_in <= other.forced_in);
+  return remembered && std::ranges::count(all, other.forced_in, &Branch::resumed_in) == 0;
 }
 
 bool ChangeHistory::may_lack(const ChangeHistory& other) const {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "protocol/cluster/roster.h"
+#include "protocol/quorum/pieces.h"
 
 namespace sc::quorum {
 
@@ -27,6 +28,8 @@ struct Branch {
 
 // Bounds the size of a head, which must fit a datagram beside a fragment of its payload.
 inline constexpr size_t kMostBranches = 3;
+// Those before them are named by a digest, and fetched; see ancestries.h. So many fill one fetch.
+inline constexpr size_t kMostAncestors = 1000;
 
 struct ChangeHistory {
   uint64_t changes = 0;  // adding or removing a member takes two; a forced election skips many
@@ -34,7 +37,12 @@ struct ChangeHistory {
   Epoch resumed_in = 0;
   Epoch forced_in = 0;           // the last resumption that was forced
   std::vector<Branch> branches;  // the last few that have a change, oldest first
+  // These two are not among `fields`, since release 0.3.0 knows neither, and drops them.
+  std::vector<Branch> ancestors;  // the branches before those
+  Digest ancestry = 0;            // of `ancestors`, encoded; 0: there are none
 
+  // All that are known, oldest first.
+  std::vector<Branch> all_branches() const;
   void count_changes_up_to(uint64_t count);
   // Whether `other` has a change that it knows to be saved, and that isn't here.
   bool lacks(const ChangeHistory& other) const;
@@ -53,6 +61,13 @@ struct ChangeHistory {
   bool valid() const {
     return changes <= kLargestCounter && saved <= changes && branches.size() <= kMostBranches;
   }
+};
+
+// As a server's status has it.
+struct WholeHistory {
+  ChangeHistory history;
+
+  void fields(auto& visit) { visit(history, history.ancestors); }
 };
 
 }  // namespace sc::quorum

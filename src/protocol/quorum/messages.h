@@ -97,7 +97,9 @@ struct VoteRequest {
   Position held;
   ChangeHistory history;
 
-  void fields(auto& visit) { visit(round, stage, epoch, rank, resigned, held, history, later()); }
+  void fields(auto& visit) {
+    visit(round, stage, epoch, rank, resigned, held, history, later(history.ancestry));
+  }
   bool valid() const { return stage <= Stage::vote && epoch <= kLargestCounter; }
 };
 
@@ -154,7 +156,8 @@ struct VoteReply {
 // A burst of 16 KiB, which a socket's default buffer holds with ease.
 inline constexpr uint32_t kPiecesPerFetch = 16;
 
-// Asks for up to kPiecesPerFetch pieces of an encoded `Configuration`.
+// Asks for up to kPiecesPerFetch pieces of an encoded `Configuration`, or of a history's
+// `ancestors`.
 struct Fetch {
   Digest membership = 0;
   uint32_t first = 0;

@@ -80,7 +80,7 @@ Upcall Quorum::on_packet(const Incoming& packet, LocalTime now, Actions& out) {
       admin_.on_request(*asked, std::nullopt);
     }
   } else if (auto received = transport.open(packet); received && !context_.store.obstacle()) {
-    upcall.delivery = dispatch(*received);
+    if (ancestries_.complete(*received)) upcall.delivery = dispatch(*received);
   }
   finish(out);
   return upcall;
@@ -158,7 +158,7 @@ Standing Quorum::standing() const {
 void Quorum::describe(ServerStatus& status) const {
   const Roster* shown = admin_.shown_roster();
   status.roster_version = shown != nullptr ? shown->version : 0;
-  status.history = encode(head().history);
+  status.history = encode(WholeHistory{head().history});
   status.standing = steers() && !leader()->established() ? Standing::candidate : standing();
   // It adds nothing to a majority, so nobody may count it as following.
   if (status.standing == Standing::following && election_.unheard())

@@ -16,6 +16,7 @@
 // Read on in this order: register.h, membership.h, store.h, tally.h, leader.h, election.h.
 
 #include "protocol/quorum/admin_handler.h"
+#include "protocol/quorum/ancestries.h"
 #include "protocol/quorum/moves.h"
 
 namespace sc {
@@ -135,6 +136,7 @@ class Quorum {
   std::optional<Delivery> dispatch(quorum::ReceivedMessage& received);
 
   quorum::Context context_;
+  quorum::Ancestries ancestries_{context_};
   quorum::Election election_{context_};
   quorum::AdminHandler admin_{context_, election_};
   quorum::Moves moves_;

@@ -35,7 +35,7 @@ struct HardState {
 
   void fields(auto& visit) {
     visit(incarnation, promised, round, ceiling, known_saved, heard, was_member, founded, head,
-          wall_estimate, later());
+          wall_estimate, later(head.history.ancestors));
   }
   bool valid() const { return promised <= kLargestCounter && ceiling <= kLargestCounter; }
 };

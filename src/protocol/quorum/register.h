@@ -88,7 +88,7 @@ struct Head {
 
   void fields(auto& visit) {
     visit(position, history, durable, membership, saving, payload_waits, loss, word, payload,
-          later());
+          later(history.ancestry));
   }
   bool valid() const {
     return durable <= position && loss <= Loss::any && word <= Word::never_ran &&

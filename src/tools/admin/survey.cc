@@ -132,7 +132,8 @@ void Survey::on_status(const ServerStatus& status, size_t contact, LocalTime now
   contacts_[contact].server = status.id;
   const auto [entry, first] = answers_.try_emplace(status.id, Answer{status, contact});
   entry->second.status = status;
-  entry->second.history = decode<quorum::ChangeHistory>(status.history);
+  const auto whole = decode<quorum::WholeHistory>(status.history);
+  entry->second.history = whole ? std::optional(whole->history) : std::nullopt;
   entry->second.heard = now;
   if (first) last_news_ = now;
   if (view_.roster.find(status.id) != nullptr) view_.statuses[status.id] = status;
