@@ -1,6 +1,7 @@
 # Alert rules for Spanclock. The runbook has a section for each.
 # They hold for scrapes and evaluations up to a minute apart, which is Prometheus's default.
 # `increase` needs an earlier sample, so each rule that uses it also takes a count that is new to Prometheus.
+# Nor does it see a restart after which a count is back where it was, so a young server's counts are taken too.
 groups:
   - name: spanclock-servers
     rules:
@@ -103,6 +104,7 @@ groups:
       - alert: SpanclockAssumptionBroken
         expr: >
           increase(spanclock_server_alarms_total[15m]) > 0
+          or spanclock_server_alarms_total > 0 and spanclock_server_uptime_seconds < 15 * 60
           or spanclock_server_alarms_total > 0
           unless spanclock_server_alarms_total <= last_over_time(spanclock_server_alarms_total[15m] offset 15m)
         labels: {severity: critical}
@@ -111,6 +113,7 @@ groups:
       - alert: SpanclockServerClockFault
         expr: >
           increase(spanclock_server_clock_faults_total[15m]) > 0
+          or spanclock_server_clock_faults_total > 0 and spanclock_server_uptime_seconds < 15 * 60
           or spanclock_server_clock_faults_total > 0
           unless spanclock_server_clock_faults_total <= last_over_time(spanclock_server_clock_faults_total[15m] offset 15m)
         labels: {severity: warning}
@@ -178,6 +181,7 @@ groups:
       - alert: SpanclockUtcLogHasGaps
         expr: >
           increase(spanclock_server_utc_log_lost_total[15m]) > 0
+          or spanclock_server_utc_log_lost_total > 0 and spanclock_server_uptime_seconds < 15 * 60
           or spanclock_server_utc_log_lost_total > 0
           unless spanclock_server_utc_log_lost_total <= last_over_time(spanclock_server_utc_log_lost_total[15m] offset 15m)
         labels: {severity: warning}

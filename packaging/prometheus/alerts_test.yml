@@ -177,6 +177,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="SpanclockHostDoubtfulReads"}', value: 1}
       - {eval_time: 60m, expr: *firing, exp_samples: []}
+  - name: A count alerts that is back at its old value after a restart
+    interval: 1m
+    input_series:
+      - series: 'spanclock_server_alarms_total{cluster_id="c", server="s1"}'
+        values: 0 1x59 stale _x3 1x30
+      - series: 'spanclock_server_uptime_seconds{cluster_id="c", server="s1"}'
+        values: 0+60x60 stale _x3 30+60x30
+    promql_expr_test:
+      - {eval_time: 59m, expr: *firing, exp_samples: []}
+      - eval_time: 67m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockAssumptionBroken"}', value: 1}
+      - {eval_time: 85m, expr: *firing, exp_samples: []}
   - name: Every server of one cluster dies
     interval: 1m
     input_series:

@@ -27,6 +27,7 @@ struct ServerSnapshot {
   AdminKeys admin;                       // to ask the other members, while someone watches the page
   std::vector<DaemonCounter> counters;
   bool vmclock_unused = false;
+  Duration uptime{};  // since the counts in `status` began
 };
 
 class Monitor {

@@ -171,6 +171,7 @@ std::string server_metrics(const ServerSnapshot& snapshot, Duration age, const C
   add_utc(out, snapshot);
   if (census != nullptr && snapshot.roster) add_hosts(out, *census, *snapshot.roster);
   const ServerStatus& status = snapshot.status;
+  out.gauge("uptime_seconds", "Since its counts began.", in_seconds(snapshot.uptime));
   out.counter("frames_committed", "Steering frames committed.", status.frames_committed);
   out.counter("clock_faults", "Times that its own clocks misbehaved.", status.clock_faults);
   out.counter("alarms", "Times that an assumption was proved wrong.", status.alarms);
