@@ -13,5 +13,16 @@ cluster. So the case, which ran `recover` on the outsiders, now first does what 
 
 **Tests.** The case `init_files_after_replacing_all`, and `OperationTest.NamesTheWayOn*`.
 
-**Still open in part.** In one of four full runs of the cases, `recover` and both additions succeeded, but the hosts got no
-time. That is not traced, and the case is listed as wrong sometimes.
+## Hosts that then got no time
+
+In 5 of 22 runs on a busy machine, `recover` and both additions succeeded, but some hosts got no time. Their metrics showed that they knew no server.
+
+**Cause.** The renamed server recovers with a roster that has the address from `init`, and commits its own a save later. A host that took a
+directory in between kept only that dead address, and its seeds were dead too.
+
+**Fix.** When a directory lists none of the addresses that a host knew, it keeps those as further seeds until it has time again.
+
+**A wrong guess.** That the directory of a lone voter was empty. It lists the members as contacts, and a pause before the additions made the
+failure no likelier.
+
+**Test.** `Sites.HostsWhoseSeedsAreGoneOutlastADirectoryOfDeadAddresses`. The case now also checks each exit code, and the order of all reads.

@@ -367,6 +367,37 @@ TEST(Sites, HostsMoveToServersThatTheirSiteGains) {
   EXPECT_TRUE(healthy(world.run(1s)));
 }
 
+// As just after a `recover` by a server that has moved, whose roster still has its old address.
+TEST(Sites, HostsWhoseSeedsAreGoneOutlastADirectoryOfDeadAddresses) {
+  World world;
+  world.add_servers("a", 3);
+  world.add_hosts("a", 10);
+  world.run(1s);
+  world.add_servers("a", 3);
+  for (size_t n = 0; n < 3; ++n) world.remove_server(n);
+  world.run(5s);
+  for (size_t n = 0; n < 3; ++n) world.servers[n].up = false;
+  world.run(2s);
+  ASSERT_EQ(world.hosts_in(AgentState::synced), 10);
+
+  world.change_settings([](Settings&) {});
+  auto outdated = std::make_shared<Roster>(*world.roster());
+  outdated->members = {world.servers[0].member};
+  for (FakeServer& server : world.servers) {
+    server.own_roster = outdated;
+    server.has_time = false;
+  }
+  world.run(5s);
+  ASSERT_EQ(world.hosts_in(AgentState::synced), 0);
+  world.change_settings([](Settings&) {});
+  for (FakeServer& server : world.servers) {
+    server.own_roster.reset();
+    server.has_time = true;
+  }
+  world.run(5s);
+  EXPECT_EQ(world.hosts_in(AgentState::synced), 10);
+}
+
 TEST(Sites, HostsMoveOnWhenTheirSiteLosesItsServers) {
   Sites world("a");
   world.run(1s);

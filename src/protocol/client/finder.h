@@ -93,6 +93,7 @@ class Finder {
 
   enum class Found : uint8_t { nothing, directory, servers };
 
+  std::vector<Address> known_addresses() const;
   bool out_of_region() const;
   bool rematch_due() const;
   bool has_moved(const HostReply& reply, const Directory& directory) const;
@@ -125,6 +126,9 @@ class Finder {
   Race race_;
   std::vector<Entrant> entrants_;      // of this race and the last
   std::vector<Address> wanting_time_;  // anchors that want the time; the next racers
+  // The servers that were known before a directory that listed none of them. Its addresses may be
+  // out of date, and the seeds long gone, so these count as seeds until the host has time again.
+  std::vector<Address> former_;
   uint64_t seed_nonce_ = 0;
   uint64_t race_nonce_ = 0;
   LocalTime inquired_at_;

@@ -7,7 +7,7 @@ import re
 import sys
 import time
 
-from world import World, until, verdict
+from world import World, disorder, until, verdict
 
 control = sys.argv[1:] == ["control"]
 S, H = ["s1", "s2", "s3"], ["h1", "h2", "h3"]
@@ -45,11 +45,13 @@ with World() as w:
         time.sleep(3)
     recover = w.admin("recover", "--yes", "--timeout", 10)
     print(f"recover exits {recover.returncode}:", recover.stderr.strip().splitlines()[-1])
+    codes = [recover.returncode]
     for s in N:
         add = w.admin(
             "member", "add", s, "--site", "east", "--address", w.address(s), "--timeout", 4
         )
         print(f"member add {s} exits {add.returncode}", add.stderr.strip())
+        codes.append(add.returncode)
     back = until(
         lambda: all(
             w.cli(
@@ -61,9 +63,9 @@ with World() as w:
         10,
     )
     verdict(
-        not back,
+        not back or any(codes) or disorder(w.reads)[0],
         (
-            f"three servers and three hosts run; recover exits {recover.returncode}; the hosts"
+            f"three servers and three hosts run; the commands exit {codes}; the hosts"
             f" {'sync again' if back else 'get no time'}"
         ),
     )
