@@ -22,6 +22,7 @@ TEST(Regions, AreSetChangedAndEndedWithNoRestart) {
   EXPECT_TRUE(ended(set({"--region", "site,c"}), 2, "another scope's name"));
   EXPECT_TRUE(ended(set({"--region", "west"}), 2, "the form is"));
   EXPECT_TRUE(ended(set({"--anchors-per-site", "2"}), 2));
+  EXPECT_TRUE(ended(set({"--host-site", "caf\xe9"}), 2, "use UTF-8"));
   EXPECT_EQ(shown().at("regions").size(), 1);
 
   ASSERT_TRUE(ended(set({"--region", "east,a", "--region", "west,b,c"}), 0));

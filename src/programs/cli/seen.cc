@@ -1,6 +1,8 @@
 #include "programs/cli/seen.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <limits>
 
@@ -49,7 +51,10 @@ std::vector<Address> addresses_in(const Seen& seen) {
 
 Result<> store_seen(const Path& config, ClusterId cluster, Seen seen) {
   // A lock file of its own would belong to the first of several operators.
-  const Fd only_writer = TRY(lock_file(config, kLockPatience));
+  // Over NFS only a file that is open for writing can be locked.
+  const int mode = access(config.c_str(), W_OK) == 0 ? O_RDWR : O_RDONLY;
+  const Fd only_writer(open(config.c_str(), mode | O_CLOEXEC));
+  TRY(take_lock(only_writer, config, kLockPatience));
   Seen stored = TRY(load_seen(config, cluster));
   seen.names.merge(stored.names);
   seen.era = std::max(seen.era, stored.era);

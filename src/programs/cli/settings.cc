@@ -78,6 +78,20 @@ void check_region_sites(const Roster& wanted, const Settings& before) {
   }
 }
 
+// Those that the roster has already pass, so that they can be removed.
+void check_new_names(const Roster& wanted, const Roster& before) {
+  const auto names_in = [](const Roster& roster) {
+    std::set<std::string> names = sites_of(roster);
+    for (const Region& region : roster.settings.regions) names.insert(region.name);
+    names.insert(roster.settings.unmasked_sites.begin(), roster.settings.unmasked_sites.end());
+    return names;
+  };
+  const std::set<std::string> known = names_in(before);
+  for (const std::string& name : names_in(wanted)) {
+    if (!known.contains(name)) or_reject(check_name(name));
+  }
+}
+
 // A misspelt site would stay unmasked in silence.
 void check_withdrawals(const std::vector<std::string>& withdrawn, const Roster& roster) {
   if (!withdrawn.empty() && roster.settings.feature_level < kDeclaredSitesLevel) {
@@ -117,12 +131,17 @@ void run_settings_set(const SettingsOptions& options) {
   Roster wanted = edited(view.roster);
   check_withdrawals(options.flags.no_unmasked_sites, view.roster);
   or_reject(validate_change(view.roster, wanted));
+  check_new_names(wanted, view.roster);
   check_region_sites(wanted, view.roster.settings);
   check_references(options.flags.utc_references, wanted);
   for (const std::string& name : options.flags.no_regions) {
     if (std::ranges::count(view.roster.settings.regions, name, &Region::name) == 0) {
       warn(fmt::format("no region is named '{}'", name));
     }
+  }
+  for (const std::string& site : options.flags.no_host_sites) {
+    if (!has(view.roster.settings.host_sites, site))
+      warn(fmt::format("no host site is named '{}'", site));
   }
   // Only floors that rise are judged, so that wrong ones can be taken back one at a time.
   auto raised = measured_pairs(view);
