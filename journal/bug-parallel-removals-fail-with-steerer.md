@@ -8,7 +8,10 @@ any change of steerer.
 **Fix.** A command repeats its request to the new steerer, which answers as in [first changes together
 fail](bug-first-changes-together-fail.md). A steerer that has resigned still answers for requests that it left undone.
 
-**Still open, rarely.** One of 120 removals still exited 3, against about a quarter before. It was not traced. By reading, a
-request that is forwarded while two steerers resign in turn reaches a third that can't know of it. That errs on the safe side.
+One of 120 removals still exited 3. A steerer can make a change and resign between two repeats of a waiting request, and its successor
+couldn't know whose change that was. So a resignation now carries the ids of the last eight requests that changed the roster, and
+each steerer adds to what it inherited. They count only if they end at the present version, so a crash or a steerer of 0.3.0 leaves the doubt as it was.
 
-**Tests.** The case `parallel_removals_fail_with_steerer`, and `Change.ThatASteererLeftUndone*`.
+**Cost.** Up to 145 bytes in a steerer's last heartbeat.
+
+**Tests.** The case `parallel_removals_fail_with_steerer`, `Change.ThatASteererLeftUndone*` and `Change.Is*KnownToBeUndone*`.

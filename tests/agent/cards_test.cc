@@ -36,5 +36,27 @@ TEST(Cards, ARebootedServerGetsOneAtOnce) {
   EXPECT_EQ(site.servers[0].sightings.size(), 2);
 }
 
+TEST(Cards, TheFirstOfASlowHostDoesNotWaitForItsPoll) {
+  World world;
+  world.add_servers("a", 2);
+  world.add_hosts("a", 1, 60s);
+  world.run(5s);
+  world.hosts[0].agent.set_card({.id = 1});
+  world.wake(world.hosts[0]);
+  world.run(1s);
+  EXPECT_EQ(world.servers[0].sightings.size(), 1);
+}
+
+// They show which key the host sends with.
+TEST(Cards, AreSentAtOnceAfterAReload) {
+  Site site(2, 1);
+  site.hosts[0].agent.set_card({.id = 1});
+  site.run(1s);
+  ASSERT_EQ(site.servers[0].sightings.size(), 1);
+  site.reload_seeds();
+  site.run(1s);
+  EXPECT_EQ(site.servers[0].sightings.size(), 2);
+}
+
 }  // namespace
 }  // namespace sc::test

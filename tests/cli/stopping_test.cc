@@ -37,6 +37,36 @@ TEST(Stopping, AServerIsNeededWhileAnyOtherIsNotReady) {
   }
 }
 
+TEST(Stopping, AServerIsNeededIfNoOtherReachesAMajority) {
+  ClusterView view = all_ready();
+  view.statuses[id_of("w1")].unheard = {id_of("e2"), id_of("e3")};
+  EXPECT_EQ(judge_stopping(view, "e1").verdict, in_turn);
+  view.statuses[id_of("w2")].unheard = {id_of("e2"), id_of("e3")};
+  EXPECT_EQ(judge_stopping(view, "e1").verdict, needed);
+  EXPECT_EQ(judge_stopping(view, "e2").verdict, in_turn);
+  EXPECT_NE(summarize_warnings(view).front().find("no majority is left if e1 stops"),
+            std::string::npos);
+}
+
+TEST(Stopping, AServerThatIsNotReadyIsNeededForItsSeatWhileAnotherIsSilent) {
+  ClusterView view = all_ready();
+  for (auto& [id, status] : view.statuses) status.steerer = 0;
+  view.statuses.erase(id_of("w1"));
+  EXPECT_EQ(judge_stopping(view, "e2").verdict, of_no_use);
+  view.statuses.erase(id_of("w2"));
+  EXPECT_EQ(judge_stopping(view, "e2").verdict, needed);
+  view.statuses[id_of("e2")].standing = Standing::catching_up;
+  EXPECT_EQ(judge_stopping(view, "e2").verdict, of_no_use);
+}
+
+TEST(Stopping, NeitherOfTwoCanBeSparedButALoneServerHasNothingToWaitFor) {
+  ClusterView view = all_ready();
+  view.roster.members.resize(2);
+  EXPECT_EQ(judge_stopping(view, "e1").verdict, needed);
+  view.roster.members.resize(1);
+  EXPECT_EQ(judge_stopping(view, "e1").verdict, in_turn);
+}
+
 TEST(Stopping, EachHasItsTurnAndNoTwoTurnsAreClose) {
   const Roster roster = all_ready().roster;
   std::set<std::string> served;

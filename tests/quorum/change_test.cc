@@ -43,7 +43,55 @@ TEST(Change, ThatASteererLeftUndoneIsKnownToBeSoAfterItHasResigned) {
   ASSERT_THAT(change(world, former, polling(222ms)), kDone);
   ASSERT_THAT(transfer(world, former, next), kDone);
   EXPECT_EQ(std::get<Outcome>(call(world, former, late)).known_since, version);
-  EXPECT_GT(std::get<Outcome>(call(world, next, late)).known_since, version);
+  EXPECT_EQ(std::get<Outcome>(call(world, next, late)).known_since, version);
+}
+
+TEST(Change, IsKnownToBeUndoneAfterSeveralResignationsButNeverIfItWasMade) {
+  Story world({.members = 3});
+  const uint64_t version = world.quorum(0).roster()->version;
+  const auto request = [&](Duration poll) {
+    auto asks = asks_for(polling(poll), version, world.random);
+    std::get<AskChange>(asks.front()).epoch = world.quorum(0).epoch();
+    return asks;
+  };
+  const auto made = request(111ms);
+  const auto late = request(112ms);
+  const auto known_since = [&](const std::vector<Ask>& asks) {
+    return std::get<Outcome>(call(world, world.leader(), asks)).known_since;
+  };
+  ASSERT_THAT(std::get<Outcome>(call(world, world.leader(), made)), kDone);
+  for (size_t n = 1; n <= quorum::kMostReceipts; ++n) {
+    ASSERT_THAT(change(world, world.leader(), polling(200ms + n * 1ms)), kDone);
+    ASSERT_THAT(transfer(world, world.leader(), world.followers().front()), kDone);
+    EXPECT_GT(known_since(made), version);
+    EXPECT_EQ(known_since(late) == version, n < quorum::kMostReceipts);
+  }
+}
+
+TEST(Change, IsNotKnownToBeUndoneAfterASteererHasCrashed) {
+  Story world({.members = 3});
+  const uint64_t version = world.quorum(0).roster()->version;
+  auto made = asks_for(polling(111ms), version + 1, world.random);
+  ASSERT_THAT(change(world, world.leader(), polling(222ms)), kDone);
+  ASSERT_THAT(transfer(world, world.leader(), world.followers().front()), kDone);
+  auto& ask = std::get<AskChange>(made.front());
+  ask.against = world.quorum(0).roster()->version;
+  ask.epoch = world.quorum(0).epoch();
+  ASSERT_THAT(std::get<Outcome>(call(world, world.leader(), made)), kDone);
+  ASSERT_THAT(change(world, world.leader(), polling(333ms)), kDone);
+  world.kill(world.leader());
+  world.takeover_time();
+  EXPECT_GT(std::get<Outcome>(call(world, world.leader(), made)).known_since, ask.against);
+}
+
+TEST(Change, ItsReceiptsFitTheLargestHeartbeat) {
+  quorum::Heartbeat heartbeat{.successors = std::vector<ServerId>(quorum::kMostSuccessors),
+                              .head = {.payload = Bytes(kLargestPayload)},
+                              .unheard = Bytes(kMostServers / 8),
+                              .receipts = {{std::vector<quorum::Receipt>(quorum::kMostReceipts)}}};
+  heartbeat.head.history.branches.resize(quorum::kMostBranches);
+  heartbeat.head.history.ancestry = 1;
+  EXPECT_LE(quorum::Packed(heartbeat).datagrams.size(), kMostFragments);
 }
 
 TEST(Change, CanUndoATakeoverTimeThatIsShorterThanTheNetwork) {

@@ -7,6 +7,7 @@
 
 #include "programs/cli/session.h"
 #include "programs/cli/status_text.h"
+#include "tools/admin/cuts.h"
 #include "tools/admin/text.h"
 
 namespace sc::cli {
@@ -18,7 +19,7 @@ bool healthy(const ClusterView& view) {
   };
   const auto site_well = [&](const SiteSummary& site) { return site.votes_only || well(site); };
   return view.steerer() != nullptr && view.silent().empty() && summarize_waits(view).empty() &&
-         std::ranges::all_of(summarize_sites(view), site_well) &&
+         bridges_in(view).empty() && std::ranges::all_of(summarize_sites(view), site_well) &&
          std::ranges::all_of(summarize_scopes(view), well);
 }
 
@@ -30,7 +31,7 @@ bool healthy(const Census& census) {
 
 ExitCode look_and_show(Session& session, const StatusOptions& options, const char* prelude = "") {
   const bool json = options.admin.json;
-  const AdminResult view = session.run(Look{});
+  const AdminResult view = session.run(Look{Survey::Extent::links});
   const auto census = view ? take_census(session.census_target(*view)) : Census{};
   std::fputs(prelude, stdout);
   if (!view || !census) {

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <thread>
 
+#include "common/base/vectors.h"
 #include "programs/cli/commands.h"
 #include "programs/cli/seen.h"
 #include "tools/admin/client.h"
+#include "tools/admin/cuts.h"
 
 namespace sc::cli {
 namespace {
@@ -21,6 +23,21 @@ bool is_ready(const ClusterView& view, const Member& member) {
   return view.serves(member.id()) && !status->wait && status->steerer != 0;
 }
 
+bool has_seat(const ClusterView& view, const Member& member) {
+  const ServerStatus* status = view.status_of(member.id());
+  return status != nullptr && status->standing != Standing::catching_up &&
+         status->standing != Standing::removed;
+}
+
+// While a member is silent the servers can't go on by their disks, so a seat that is given up may
+// be the one that the next election lacks.
+bool seat_is_needed(const ClusterView& view, const Member& self) {
+  const auto others = std::ranges::count_if(view.roster.members, [&](const Member& member) {
+    return member.name != self.name && has_seat(view, member);
+  });
+  return has_seat(view, self) && !view.silent().empty() && std::cmp_less(others, view.majority());
+}
+
 // From the configuration each time, so that a cluster whose names are gone counts as gone. The
 // chart's pods keep no admin.toml.seen.
 std::optional<ClusterView> look(const Path& config) {
@@ -28,7 +45,7 @@ std::optional<ClusterView> look(const Path& config) {
     return addresses_in(load_seen(weakly_canonical(config), cluster).value_or(Seen{}));
   });
   if (!target) return std::nullopt;
-  const AdminResult view = AdminClient(*target).run(Look{Survey::Extent::everyone}, kLongestLook);
+  const AdminResult view = AdminClient(*target).run(Look{Survey::Extent::links}, kLongestLook);
   return view ? std::optional(*view) : std::nullopt;
 }
 
@@ -42,8 +59,14 @@ Spare judge_stopping(const ClusterView& view, const std::string& name) {
     return member.name != name && !is_ready(view, member);
   });
   const bool ready = is_ready(view, *self);
+  // The one that was left would have no majority, and could not give this one its time back.
+  if (other == members.end() && ready && members.size() == 2)
+    return {Spare::Verdict::needed, "a third server"};
+  if (other == members.end() && ready && has(bridges_in(view), name))
+    return {Spare::Verdict::needed, "every link between the other servers"};
   if (other == members.end()) return {ready ? Spare::Verdict::in_turn : Spare::Verdict::yes};
-  return {ready ? Spare::Verdict::needed : Spare::Verdict::of_no_use, other->name};
+  const bool needed = ready || seat_is_needed(view, *self);
+  return {needed ? Spare::Verdict::needed : Spare::Verdict::of_no_use, other->name};
 }
 
 bool has_turn(const Roster& roster, const std::string& name, ClusterTime now) {

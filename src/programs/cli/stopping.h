@@ -12,7 +12,7 @@ struct Spare {
   enum class Verdict : uint8_t {
     yes,       // it is no member, or all others are ready and it isn't
     in_turn,   // all are ready, so no two may act on that at once
-    needed,    // it is ready, and `lacking` isn't
+    needed,    // it is ready or an election needs its seat, and `lacking` isn't ready
     of_no_use  // it isn't ready itself, nor is `lacking`
   };
   Verdict verdict = Verdict::yes;

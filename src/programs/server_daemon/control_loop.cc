@@ -70,6 +70,7 @@ Result<> ControlLoop::run() {
     const ReplyCounts replies = reply_counts();
     server_.set_load(replies.requests_per_s);
     server_.set_old_key_reads(replies.responder.old_key_reads);
+    server_.set_slowest_poll(fleet_.slowest_poll());
     // A timer runs only once all that arrived before it was due has been read. A thread that was
     // starved or stopped would otherwise take its own delay for the others' silence.
     const Instant before = read_clock().instant;
@@ -158,6 +159,7 @@ void ControlLoop::start_anew(const Now& now) {
   // The kernel's generator is in the snapshot too, and not every kernel reseeds it.
   setup.random_seed = random_u64() ^ now.instant.oscillator ^ now.wall.count();
   server_ = Server(setup, now);
+  server_began_ = std::chrono::steady_clock::now();
   actions_ = {};
 }
 
@@ -319,7 +321,8 @@ ServerSnapshot ControlLoop::snapshot(const Now& now) {
        {"utc_log_lost", "Entries that did not reach the log of UTC.", utc_log_.lost_entries()},
        {"saves", "Records written to disk and fsynced.", counts_.saves},
        {"failed_saves", "Records that could not be written or fsynced.", counts_.failed_saves}},
-      vmclock_unused_};
+      vmclock_unused_,
+      std::chrono::steady_clock::now() - server_began_};
 }
 
 }  // namespace sc

@@ -73,6 +73,7 @@ class ControlLoop {
   OscillatorId oscillator_ = 0;           // of the last event
   std::optional<Parting> first_parting_;  // while no process ran
   Server server_;
+  std::chrono::steady_clock::time_point server_began_ = std::chrono::steady_clock::now();
   Actions actions_;
   Briefing briefing_;
   std::shared_ptr<const Roster> favoured_;

@@ -70,6 +70,7 @@ void FleetThread::run() {
       // Cards that come meanwhile may be dropped, so a large table is measured less often.
       next_measure = start + std::max(kMeasurePeriod, 20 * (steady_now() - start));
     }
+    slowest_poll_ = table_.slowest_poll();
     const auto request = requests_.pop();
     if (!request) {
       wait_readable(waker_.fd(), kLongestSleep);

@@ -42,10 +42,11 @@ class FleetThread {
 
   Inlet& inlet(size_t index) { return inlets_[index]; }
 
-  // These two are for the control thread.
+  // These three are for the control thread.
   // False if the packet doesn't claim to be for this thread.
   bool take(const Received& packet);
   void set_keys(const std::shared_ptr<const ServerKeys>& keys) { keys_.put(keys); }
+  Duration slowest_poll() const { return slowest_poll_; }
 
  private:
   struct Request {
@@ -61,6 +62,7 @@ class FleetThread {
   std::deque<Inlet> inlets_;
   BoundedQueue<Request, 256> requests_;
   Latest<std::shared_ptr<const ServerKeys>> keys_;
+  std::atomic<Duration> slowest_poll_;
   std::atomic<bool> stopping_ = false;
 
   // The thread's own.

@@ -94,6 +94,7 @@ class Finder {
   enum class Found : uint8_t { nothing, directory, servers };
 
   std::vector<Address> known_addresses() const;
+  void keep_if_all_are_gone(std::vector<Address> known);
   bool out_of_region() const;
   bool rematch_due() const;
   bool has_moved(const HostReply& reply, const Directory& directory) const;

@@ -56,6 +56,7 @@ struct StatusQuery {
   Address from;
   uint64_t nonce = 0;
   uint32_t generation = 0;
+  bool probe = false;
 };
 
 // What a packet held for the layer above.

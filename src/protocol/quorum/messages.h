@@ -9,6 +9,7 @@
 #include "protocol/cluster/outage.h"
 #include "protocol/quorum/admin.h"
 #include "protocol/quorum/pieces.h"
+#include "protocol/quorum/receipts.h"
 #include "protocol/quorum/register.h"
 #include "protocol/quorum/watch.h"
 
@@ -30,10 +31,11 @@ struct Heartbeat {
   Digest spread =
       0;          // if not 0, the payload is left out, and comes in `SpreadFragment`s. From level 2
   Bytes unheard;  // a bit for each seat that has long not answered, up to the last such
+  std::optional<Receipts> receipts;  // with a resignation
 
   void fields(auto& visit) {
     visit(beat, confirmed, resigning, transferee, successors, head, frameless,
-          retired<std::optional<HostTime>>(), later(outage, spread, unheard));
+          retired<std::optional<HostTime>>(), later(outage, spread, unheard, receipts));
   }
   bool valid() const {
     return successors.size() <= kMostSuccessors && frameless < kLargestDuration / 2;
@@ -76,12 +78,15 @@ struct Ack {
   HighWaterMark heard;
   uint32_t feature_level = kFeatureLevel;  // the highest that it offers
   std::optional<StallReport> stall;
-  Duration wall{};                // the sender's wall clock, beside a stall
-  bool readers_disagree = false;  // that of the stall's watch
+  Duration wall{};  // the sender's wall clock, beside a stall
+  // These three are of the stall's watch.
+  bool readers_disagree = false;
+  bool witness = false;
+  bool heard_new_host = false;
 
   void fields(auto& visit) {
     visit(epoch, beat, direct, incarnation, promised, held, saved, heard, feature_level, stall,
-          later(wall, readers_disagree));
+          later(wall, readers_disagree, witness, heard_new_host));
   }
 };
 

@@ -34,7 +34,8 @@ void Quorum::finish(Actions& out) {
   context_.transport.flush(out);
   std::ranges::move(context_.events, std::back_inserter(out.events));
   context_.events.clear();
-  if (store.seated() && election_.steerer() != 0 && !election_.unheard()) healthy_at_ = last_event_;
+  if (store.seated() && election_.steerer() != 0 && !election_.unheard() && !misplaced())
+    healthy_at_ = last_event_;
   // A pause of this process passes for the silence of others only up to the next timer, so that is
   // never far off. The extra eighth lets a heartbeat arrive first, which saves a wake-up.
   sleep_ = context_.timing().heartbeat() * 9 / 8;
@@ -74,12 +75,15 @@ Upcall Quorum::on_packet(const Incoming& packet, LocalTime now, Actions& out) {
   if (const auto header = peek(packet.bytes); header && header->channel == Channel::admin_request) {
     const auto asked = transport.open_admin(packet);
     if (asked) context_.note_contact();
-    if (asked && std::holds_alternative<AskStatus>(asked->request.ask)) {
-      upcall.status_query = {packet.from, asked->request.nonce, asked->client.generation};
+    if (const auto* status = asked ? std::get_if<AskStatus>(&asked->request.ask) : nullptr) {
+      if (status->probe) probes_.probe();
+      upcall.status_query = {packet.from, asked->request.nonce, asked->client.generation,
+                             status->probe};
     } else if (asked) {
       admin_.on_request(*asked, std::nullopt);
     }
   } else if (auto received = transport.open(packet); received && !context_.store.obstacle()) {
+    probes_.hear(received->sender);
     if (ancestries_.complete(*received)) upcall.delivery = dispatch(*received);
   }
   finish(out);
@@ -111,6 +115,7 @@ void Quorum::obstruct(Wait why, LocalTime now, Actions& out) {
 void Quorum::propose(Bytes payload, Durability durability, LocalTime now, Actions& out) {
   check(steers(), "only the steerer writes the register");
   begin(now);
+  context_.saw_frames = context_.saw_frames || payload != head().payload;
   election_.leader()->propose(std::move(payload), durability);
   finish(out);
 }
@@ -128,6 +133,14 @@ void Quorum::hear_host(const HighWaterMark& heard, const HostClaim& claim) {
   if (context_.watcher) context_.watcher->hear(claim, context_.now);
 }
 
+void Quorum::set_slowest_poll(Duration poll) {
+  poll = hosts_return_in(poll) > kHostsReturnIn ? std::min(poll, kLongestSearchRound / 2) : 0ns;
+  // A process that has just begun may have yet to hear of the slow hosts.
+  const bool knows_all = context_.now.time_since_epoch() > kLongestSearchRound && !stalled();
+  if (knows_all || poll > context_.store.state().slowest_poll)
+    context_.store.set_slowest_poll(poll);
+}
+
 // This advances nothing, so that the caller's standing can't change under it.
 void Quorum::send(ServerId to, ByteView body, Route route, uint64_t tag, Actions& out) {
   check(body.size() <= kLargestBody, "a body is within its limit");
@@ -140,8 +153,9 @@ void Quorum::send(ServerId to, ByteView body, Route route, uint64_t tag, Actions
   context_.transport.flush(out);
 }
 
-void Quorum::send_status(const StatusQuery& query, const ServerStatus& status, Actions& out) {
-  context_.transport.reply_admin({query.from, query.generation}, {query.nonce, status});
+void Quorum::send_status(const StatusQuery& query, ServerStatus status, Actions& out) {
+  if (query.probe) status.unheard = probes_.unheard();
+  context_.transport.reply_admin({query.from, query.generation}, {query.nonce, std::move(status)});
   context_.transport.flush(out);
 }
 

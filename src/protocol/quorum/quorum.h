@@ -18,6 +18,7 @@
 #include "protocol/quorum/admin_handler.h"
 #include "protocol/quorum/ancestries.h"
 #include "protocol/quorum/moves.h"
+#include "protocol/quorum/probes.h"
 
 namespace sc {
 
@@ -40,6 +41,10 @@ class Quorum {
   // it.
   void hear_host(const HighWaterMark& heard, const HostClaim& claim = {});
 
+  // The longest poll of the hosts that this process knows. The disk keeps it, so that a watch after
+  // a reboot lasts until such a host has asked. The next event acts on it.
+  void set_slowest_poll(Duration poll);
+
   // For a payload that can't be decoded. The server resigns, takes no more part until it restarts,
   // and leaves its disk as it is.
   void obstruct(Wait why, LocalTime now, Actions& out);
@@ -48,7 +53,7 @@ class Quorum {
   // More than about 1,100 take several datagrams, and arrive only if all of those do; fragments
   // from repeats of the same bytes add up. `tag` goes with the first datagram.
   void send(ServerId to, ByteView body, Route route, uint64_t tag, Actions& out);
-  void send_status(const StatusQuery& query, const ServerStatus& status, Actions& out);
+  void send_status(const StatusQuery& query, ServerStatus status, Actions& out);
 
   // Null until known. The pointer changes whenever the roster does.
   const std::shared_ptr<const Roster>& roster() const { return context_.store.roster(); }
@@ -64,6 +69,8 @@ class Quorum {
   // Rises when this server finds that the cluster's history is not the one that it had a seat in.
   // Whatever it derived from the payloads until then is void.
   uint64_t histories_left() const { return context_.store.histories_left(); }
+  // Whether the roster has it in another site than its configuration. It then only votes.
+  bool misplaced() const { return context_.misplaced(); }
   // Whether somebody knows of a saved change of roster that this server lacks.
   bool contradicted() const { return context_.store.contradicted(); }
 
@@ -83,6 +90,8 @@ class Quorum {
   // Whether frames have stopped coming, so that the hosts are worth hearing.
   bool stalled() const { return context_.stalled(); }
   bool next_frame_not_due() const { return context_.next_frame_not_due(); }
+  // Whether no frame has come since this process began.
+  bool just_started() const { return !context_.saw_frames; }
   // Nothing unless stalled. The steerer's has what all the members that answer it have seen.
   std::optional<Watch> watch() const {
     return steers() ? leader()->followers().watch() : context_.watch();
@@ -140,6 +149,7 @@ class Quorum {
   quorum::Election election_{context_};
   quorum::AdminHandler admin_{context_, election_};
   quorum::Moves moves_;
+  quorum::Probes probes_{context_};
   LocalTime last_event_;
   LocalTime healthy_at_;  // when it last had a seat and a steerer
   Duration sleep_{};

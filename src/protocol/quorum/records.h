@@ -32,10 +32,11 @@ struct HardState {
   Duration founded{};  // the wall clock when the founding record was made, or 0
   Head head;
   WallEstimate wall_estimate;
+  Duration slowest_poll{};  // of this server's hosts, if that is too slow for an ordinary watch
 
   void fields(auto& visit) {
     visit(incarnation, promised, round, ceiling, known_saved, heard, was_member, founded, head,
-          wall_estimate, later(head.history.ancestors));
+          wall_estimate, later(head.history.ancestors, slowest_poll));
   }
   bool valid() const { return promised <= kLargestCounter && ceiling <= kLargestCounter; }
 };

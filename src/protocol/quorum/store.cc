@@ -192,8 +192,12 @@ void Store::count_frameless(Duration count) {
 
 void Store::set_wall_estimate(const WallEstimate& wall_estimate) {
   if (!wall_estimate.valid()) return;
-  wall_estimate_due_ = wall_estimate_due_ || wall_estimate.era != state_.wall_estimate.era;
+  save_asked_ = save_asked_ || wall_estimate.era != state_.wall_estimate.era;
   state_.wall_estimate = wall_estimate;
+}
+
+void Store::set_slowest_poll(Duration poll) {
+  if (std::exchange(state_.slowest_poll, poll) != poll) save_asked_ = note_due_ = true;
 }
 
 void Store::reincarnate(Incarnation fresh) {
@@ -211,7 +215,7 @@ void Store::set_membership(SharedMembership membership) {
 }
 
 bool Store::save_due() const {
-  return !obstacle_ && (wall_estimate_due_ || saved_.position < head().durable ||
+  return !obstacle_ && (save_asked_ || saved_.position < head().durable ||
                         saved_.membership != head().membership || saved_.ceiling < state_.ceiling);
 }
 
@@ -240,7 +244,7 @@ void Store::flush(LocalTime now, Actions& out) {
     if (saved_.membership != head().membership) saved_.membership = 0;
     serial_ = advanced(serial_);
     save_began_ = now;
-    wall_estimate_due_ = false;
+    save_asked_ = false;
     out.save = {serial_, written(DiskRecord{cluster_, state_, configuration()})};
   }
   if (!std::exchange(note_due_, false)) return;

@@ -86,6 +86,8 @@ class Store {
   void count_frameless(Duration count);
   // It reaches the disk with the next save, which is due at once for a new era.
   void set_wall_estimate(const WallEstimate& wall_estimate);
+  // A change is saved at once.
+  void set_slowest_poll(Duration poll);
   // Takes back all promises above the register's epoch, at the price of the seat.
   void reincarnate(Incarnation fresh);
 
@@ -114,7 +116,7 @@ class Store {
   uint64_t histories_left_ = 0;
   std::shared_ptr<const Roster> undone_;
   Duration frameless_{};
-  bool wall_estimate_due_ = false;
+  bool save_asked_ = false;
   bool note_due_ = true;
   OnDisk saved_;
   std::optional<OnDisk> under_way_;

@@ -85,6 +85,12 @@ std::optional<Wait> reason_to_wait(const Context& context, const Election& elect
   const Store& store = context.store;
   if (store.obstacle()) return store.obstacle();
   if (!store.on_roster()) return as_outsider(store);
+  if (context.misplaced()) {
+    return Wait{fmt::format("the roster has this server in site '{}', but its server.toml says "
+                            "'{}', so it gives no time",
+                            context.membership().find(context.self)->member.site, context.site),
+                "correct that file and restart it, or remove the server and add it again"};
+  }
   if (const auto since = store.failing_since()) {
     return Wait{"this server can't write to its disk, so it acknowledges nothing as saved",
                 "free space in its data directory, or replace the disk", context.now - *since};

@@ -18,6 +18,8 @@ namespace sc {
 
 // Hosts that have long had no reply reach a server again within this time, or two of their polls.
 inline constexpr Duration kHostsReturnIn = 3s;
+// Twice the longest poll period that a host may set.
+inline constexpr Duration kLongestSearchRound = 2min;
 inline Duration hosts_return_in(Duration poll) { return std::max(kHostsReturnIn, 2 * poll); }
 
 // One exchange with a host bounds its time from both sides, however long the packets took.
@@ -41,6 +43,7 @@ struct HostClaim {
   Duration searching{};           // it may yet find frames elsewhere, and will say so within this
   bool reads_in_a_scope = false;  // narrower than the cluster's, where spans stay readable longer
   std::optional<HostBounds> bounds;
+  bool of_old = false;  // it last heard from this server before this process began
 };
 
 // The middle of a host's span, aged to the present.
@@ -71,7 +74,13 @@ struct Watch {
   Epoch epoch = 0;
   // A server has heard just two readers, which can't both be right. Only an `Ack` carries this.
   bool readers_disagree = false;
+  // Likewise these two.
+  bool witness = false;         // a server has run since the last frames, or a host was `of_old`
+  bool heard_new_host = false;  // one that had no span
 
+  // Whether anyone would know of frames that copies of these servers made while they were stopped.
+  // They may have given the time to a new host since, which then knows no more than they do.
+  bool has_witness() const { return witness || (era != 0 && !heard_new_host); }
   void add(const Watch& other);
   // What contradicts the word, and what to do instead. Going on without the silent servers is
   // Word::none, and every other word includes that.
@@ -89,7 +98,7 @@ namespace quorum {
 // Keeps one server's watch, from the moment that frames stopped.
 class Watcher {
  public:
-  // `period`: the longer of the cluster's poll and its time between frames, since a host shows a
+  // `period`: the longer of the slowest poll and the time between frames, since a host shows a
   // steerer elsewhere only by two frames. `new_cluster`: no host can have backed off from it yet.
   Watcher(LocalTime now, Duration period, bool new_cluster)
       : began_(now),
@@ -117,6 +126,8 @@ class Watcher {
   LocalTime fed_until_ = LocalTime::min();
   uint64_t era_ = 0;
   ClusterTime basis_;
+  bool witness_ = false;
+  bool heard_new_host_ = false;
 };
 
 }  // namespace quorum

@@ -59,6 +59,18 @@ History with_lost_frames(const Frame& last, const std::vector<ProbeReply>& repli
   return {last, saved_horizon_holds ? std::min(until, last.saved_horizon) : until};
 }
 
+// A note can't show that no copies of the servers made frames while they were stopped. Only a host
+// that has kept the time can. Until one is heard, this is how long the pins have been out of force.
+Duration unwitnessed_gap(const Frame& last, const std::vector<ProbeReply>& replies,
+                         const Quorum& quorum) {
+  if (!quorum.just_started() || quorum.payload_incomplete() || last.era.id == 0 ||
+      quorum.watch().value_or(Watch{}).has_witness()) {
+    return 0ns;
+  }
+  const auto latest = borne_out_latest(last.era, replies, *quorum.roster());
+  return latest ? std::max(*latest - last.horizon, 0ns) : 0ns;
+}
+
 // The carried time is an upper edge that has widened. That lies at most this far above the time.
 Duration carried_excess(const Era& era) { return 3 * era.refuse; }
 
@@ -132,6 +144,12 @@ std::optional<Wait> wait_for_walls(const Quorum& quorum) {
               "remove` for them"};
 }
 
+// After a short gap they are still asking often, and to go without their word costs little width.
+bool awaits_hosts(const Frame& last, const std::vector<ProbeReply>& replies, const Quorum& quorum) {
+  return unwitnessed_gap(last, replies, quorum) > kHostsReturnIn &&
+         !quorum.watch().value_or(Watch{}).listened;
+}
+
 History Eras::history(const Frame& last, const std::vector<ProbeReply>& replies,
                       const Quorum& quorum) {
   ++idle_rounds_;
@@ -142,7 +160,9 @@ History Eras::history(const Frame& last, const std::vector<ProbeReply>& replies,
   if (era != last.era) return with_lost_frames({era}, replies, false, roster);
   // Hosts know of any frames that copies of these servers made, or that their disks have lost.
   const ClusterTime basis = quorum.watch().value_or(Watch{}).basis;
-  if (!quorum.payload_incomplete() && basis <= last.horizon) return {last};
+  const bool complete =
+      !quorum.payload_incomplete() && unwitnessed_gap(last, replies, quorum) == 0ns;
+  if (complete && basis <= last.horizon) return {last};
   const bool disks_old = basis > last.saved_horizon || !quorum.payload_incomplete();
   return with_lost_frames(last, replies, !quorum.durable_payload_lost() && !disks_old, roster);
 }

@@ -18,6 +18,10 @@ Duration era_wait(const Frame& last, const Settings& settings, Duration waited, 
 // Why an era that is due can't begin, if the servers' wall clocks leave its start in doubt.
 std::optional<Wait> wait_for_walls(const Quorum& quorum);
 
+// Whether servers that have all restarted should first give their hosts time to return, who know
+// whether any frames are missing.
+bool awaits_hosts(const Frame& last, const std::vector<ProbeReply>& replies, const Quorum& quorum);
+
 // Lives for one term of steering.
 class Eras {
  public:

@@ -31,6 +31,7 @@ class Server {
   void set_load(double requests_per_s);
   // The responders' count so far.
   void set_old_key_reads(uint64_t count);
+  void set_slowest_poll(Duration poll);
   void set_keys(const ServerKeys& keys);
   void set_seeds(std::vector<Address> seeds);
 

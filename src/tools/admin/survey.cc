@@ -6,14 +6,21 @@
 
 #include "common/base/vectors.h"
 #include "common/wire/codec.h"
+#include "tools/admin/cuts.h"
 
 namespace sc {
 namespace {
 
 // How long after the last new answer a silent member counts as unreachable. "No steerer" is the
-// graver verdict, so it waits longer, and outlasts an ordinary takeover.
+// graver verdict, so it waits longer, and outlasts an ordinary takeover. So does "a link is cut".
 constexpr Duration kPatience = 250ms;
 constexpr Duration kPatienceWithoutSteerer = 900ms;
+
+// Among the servers of one history, the best informed is the highest.
+auto rank_of(const ServerStatus& status) {
+  return std::tuple{status.steerer != 0, status.epoch, status.standing == Standing::steering,
+                    status.roster_version};
+}
 
 }  // namespace
 
@@ -45,7 +52,7 @@ void Survey::adopt(Roster roster, std::vector<AddressedRequest>& out) {
     }
     // The client doesn't know which site it stands in, so it tries both ways.
     for (const Address& address : {member.address, member.wan_address}) {
-      if (add_contact(address, member.id())) ask(contacts_.size() - 1, AskStatus{}, out);
+      if (add_contact(address, member.id())) ask(contacts_.size() - 1, ask_status(), out);
     }
   }
   note_outsiders();
@@ -55,30 +62,32 @@ void Survey::note_outsiders() {
   view_.outsiders = answers_.size() - view_.statuses.size();
   const Answer* rival = split().smaller;
   view_.rival = rival != nullptr ? std::optional{contacts_[rival->contact].address} : std::nullopt;
+  view_.rival_steers = rival != nullptr && rival->status.standing == Standing::steering;
 }
 
-// Two steerers, of which one was recovered without a saved change of the other. They may never
-// meet.
+// Two histories, of which one was recovered without a saved change of the other. They may never
+// meet. Either may be between two steerers just now.
 Survey::Split Survey::split() const {
-  const auto steers = [](const Answer& answer) {
-    return answer.history && answer.status.standing == Standing::steering;
+  const auto takes_part = [](const Answer& answer) {
+    return answer.history && answer.status.standing != Standing::removed;
   };
-  const auto size_of_half = [&](const Answer& steerer) {
-    return std::ranges::count_if(answers_, [&](const auto& entry) {
-      return entry.second.status.steerer == steerer.status.id;
-    });
+  struct Half {
+    const Answer* best = nullptr;
+    size_t size = 0;
   };
-  for (const Answer& forced : std::views::values(answers_)) {
-    if (!steers(forced) || !forced.history) continue;
-    for (const Answer& other : std::views::values(answers_)) {
-      if (!steers(other) || !other.history ||
-          other.history->forced_in >= forced.history->forced_in ||
-          !forced.history->lacks(*other.history)) {
-        continue;
-      }
-      return size_of_half(other) > size_of_half(forced) ? Split{&other, &forced}
-                                                        : Split{&forced, &other};
-    }
+  std::map<Epoch, Half> halves;  // by their last forced election
+  for (const Answer& answer : std::views::values(answers_) | std::views::filter(takes_part)) {
+    Half& half = halves[answer.history.value().forced_in];
+    if (half.size++ == 0 || rank_of(answer.status) > rank_of(half.best->status))
+      half.best = &answer;
+  }
+  if (halves.empty()) return {};
+  const Half& forced = halves.rbegin()->second;
+  for (const Half& other : std::views::values(halves)) {
+    if (&other == &forced || !forced.best->history.value().lacks(other.best->history.value()))
+      continue;
+    return other.size > forced.size ? Split{other.best, forced.best}
+                                    : Split{forced.best, other.best};
   }
   return {};
 }
@@ -110,7 +119,9 @@ void Survey::on_timer(LocalTime now, std::vector<AddressedRequest>& out) {
     });
   }
   for (size_t contact = 0; contact < contacts_.size(); ++contact) {
-    if (!settled || !answers_.contains(contacts_[contact].server)) ask(contact, AskStatus{}, out);
+    const auto answer = answers_.find(contacts_[contact].server);
+    if (!settled || answer == answers_.end() || !answer->second.status.unheard.empty())
+      ask(contact, ask_status(), out);
   }
   ask_for_roster(out);
 }
@@ -173,12 +184,7 @@ const Survey::Answer* Survey::best_informed() const {
     const ServerStatus& status = entry.second.status;
     const auto& history = entry.second.history;
     const bool loses = winner != nullptr && history && winner->prevails(*history);
-    return std::tuple{status.roster_version != 0,
-                      !loses,
-                      status.steerer != 0,
-                      status.epoch,
-                      status.standing == Standing::steering,
-                      status.roster_version};
+    return std::tuple{status.roster_version != 0, !loses, rank_of(status)};
   });
   return best == answers_.end() || best->second.status.roster_version == 0 ? nullptr
                                                                            : &best->second;
@@ -211,11 +217,13 @@ bool Survey::complete() const {
   if (view_.steerer() == nullptr) return false;
   return roster_current() &&
          (view_.statuses.size() == view_.roster.members.size() || extent_ == Extent::steerer) &&
-         (has(known_members_, view_.steerer()->id()) || outsiders_have_answered());
+         (has(known_members_, view_.steerer()->id()) || outsiders_have_answered()) &&
+         cuts_in(view_).empty();
 }
 
 bool Survey::finished(LocalTime now) const {
-  const Duration patience = view_.steerer() != nullptr ? kPatience : kPatienceWithoutSteerer;
+  const Duration patience =
+      view_.steerer() != nullptr && cuts_in(view_).empty() ? kPatience : kPatienceWithoutSteerer;
   return complete() || (roster_current() && now - last_news_ >= patience);
 }
 

@@ -24,6 +24,7 @@ class Survey {
  public:
   enum class Extent : uint8_t {
     everyone,  // waits briefly for each member
+    links,     // likewise, and until they have all heard each other
     steerer,   // ends as soon as a majority names one
   };
 
@@ -79,6 +80,7 @@ class Survey {
   const Answer* best_informed() const;
   bool outsiders_have_answered() const;
   bool roster_current() const;
+  AskStatus ask_status() const { return {.probe = extent_ == Extent::links}; }
 
   Extent extent_;
   uint64_t first_nonce_;

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "common/base/vectors.h"
+#include "tools/admin/cuts.h"
 #include "tools/admin/text.h"
 #include "tools/admin/utc.h"
 
@@ -266,10 +267,9 @@ std::vector<SitePair> measured_pairs(const ClusterView& view) {
 
 std::optional<Wait> split_wait(const ClusterView& view) {
   if (!view.rival) return std::nullopt;
-  return Wait{
-      fmt::format("a `recover` has split the cluster: the server at {} steers other servers",
-                  view.rival->text()),
-      "stop the servers of the half that you give up, and empty their data folders"};
+  return Wait{fmt::format("a `recover` has split the cluster: the server at {} is of another half",
+                          view.rival->text()),
+              "stop the servers of the half that you give up, and empty their data folders"};
 }
 
 std::vector<SharedWait> summarize_waits(const ClusterView& view) {
@@ -322,6 +322,7 @@ std::vector<std::string> summarize_warnings(const ClusterView& view) {
   }
   if (const auto silent = mapped(view.silent(), &Member::name); !silent.empty())
     warnings.push_back(fmt::format("no answer from {}", fmt::join(silent, ", ")));
+  if (const auto cut = cut_warning(view)) warnings.push_back(*cut);
   for (const SiteSummary& site : summarize_sites(view))
     add_site_warnings(site, view.era(), warnings);
   std::ranges::move(source_warnings(view.roster), std::back_inserter(warnings));

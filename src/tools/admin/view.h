@@ -18,8 +18,9 @@ struct ClusterView {
   Roster roster;
   std::map<ServerId, ServerStatus> statuses;  // of the members that answered
   size_t outsiders = 0;                       // other servers that answered
-  // The steerer of other servers, if a `recover` has split the cluster.
+  // A server of the other half, if a `recover` has split the cluster.
   std::optional<Address> rival;
+  bool rival_steers = false;
 
   const ServerStatus* status_of(ServerId server) const;
   bool answered(ServerId server) const { return statuses.contains(server); }

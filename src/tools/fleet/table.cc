@@ -82,6 +82,7 @@ void HostTable::add(Sighting sighting, Duration now) {
   if (is_new) ids_.push_back(id);
   Entry& entry = host->second;
   if (!entry.note_run(sighting, now) || (!is_new && now < entry.heard)) return;
+  slowest_poll_ = std::max<Duration>(slowest_poll_, sighting.card.poll_ms * 1ms);
   entry.last = std::move(sighting);
   entry.heard = now;
 }
@@ -178,8 +179,10 @@ std::optional<Bytes> HostTable::respond(ByteView packet, Duration now) {
 
 void HostTable::measure(Duration now) {
   std::map<SiteId, std::vector<uint32_t>> widths;
+  slowest_poll_ = 0ns;
   for (const auto& [id, entry] : hosts_) {
     const Sighting& last = entry.last;
+    slowest_poll_ = std::max<Duration>(slowest_poll_, last.card.poll_ms * 1ms);
     if (!last.half_width || silent(last.card, now - entry.heard)) continue;
     const Duration width = std::clamp<Duration>(*last.half_width, 0s, 1h);
     widths[last.site].push_back(std::chrono::ceil<std::chrono::microseconds>(width).count());

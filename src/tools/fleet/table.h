@@ -40,6 +40,8 @@ class HostTable {
 
   // Goes over all hosts, to have the answer to `AskSpreads` ready.
   void measure(Duration now);
+  // It falls only as it is measured. Silent hosts count too, since they may still read.
+  Duration slowest_poll() const { return slowest_poll_; }
 
  private:
   // One start of an agent.
@@ -77,6 +79,7 @@ class HostTable {
   size_t sorted_ids_ = 0;
   std::optional<Duration> turned_away_;
   Spreads spreads_;
+  Duration slowest_poll_{};
   Duration listens_from_{};
   uint64_t salt_ = 0;
   std::unordered_set<uint64_t> obeyed_without_ticket_;  // nonces, so that none is obeyed twice

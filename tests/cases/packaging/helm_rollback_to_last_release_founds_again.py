@@ -1,16 +1,18 @@
 """Right: `found=true` founds on install only (O32), so that stamps never go back (B1). A rollback
 to the last release works (docs/upgrades.md).
 Trigger: the chart of 0.3.0 installs with found=true, and this one upgrades it. Then `helm rollback
-clock 1`, which replays that revision's Job. The control installs with this chart. Every pod runs
-this release's programs. See kube.py for what it needs."""
+clock 1`, which replays that revision's Job. All pods have one image, of 0.3.0. The control has
+this release's chart and image. See kube.py for what it needs."""
 import os
 import sys
+from pathlib import Path
 
 import kube
 from kube import CHART, Kube, finish, get
 
 if sys.argv[1:] != ["control"]:
-    kube.CHART = os.environ["LAST_RELEASE"] + "/source/packaging/helm/spanclock"
+    last = Path(os.environ["LAST_RELEASE"])
+    kube.CHART, kube.BIN = last / "source/packaging/helm/spanclock", last / "build/bin"
 k = Kube(dict.fromkeys([f"node{n}" for n in (1, 2, 3)], "east-1"))
 k.install({"east": 3})
 
