@@ -109,6 +109,15 @@ TEST_F(AfterAStep, TimeAloneNeverClearsTheDoubtButCoversTheStep) {
   EXPECT_TRUE(covered());
 }
 
+TEST_F(AfterAStep, TheNoteIsDueAsSoonAsASpanThatWasTooWideCanBeReadAgain) {
+  steps += 1s;
+  run(1s, {});
+  const Timekeeper::Outline lapsed = keeper.outline();
+  run(100ms, {"2", "3"});
+  ASSERT_LT(given().value().half_width(), 5ms);
+  EXPECT_NE(keeper.outline(), lapsed);
+}
+
 TEST_F(AfterAStep, AStepBackChangesNothingAndHidesNoLaterOne) {
   steps -= 1h;
   run(0ms, {});
