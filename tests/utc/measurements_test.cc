@@ -326,10 +326,60 @@ TEST(Measurements, AStepBackMakesNoOldOneNew) {
     const Duration age = floor<std::chrono::seconds>(raw + step - 10s) + 1s;
     const WallReading clocks{.wall = raw + start + step, .adjusted = start + step};
     Tracking tracking{.bound = kBound, .updated = UtcTime{start + 10s}, .interval = 1024s};
+    tracking.measurement = {.error = 2 * kBound, .age = 100s};
     if (raw >= 10s) tracking.measurement = {.error = kBound, .age = age > 0s ? age : 1'000'000h};
     const ReferenceNews news = reference.read(tracking, 1, clocks, clocks, 100);
     if (raw < 10s) continue;
     ASSERT_GE(news.value().utc.latest, UtcTime{raw + start});
+  }
+}
+
+// The wall clock steps back by 5 s at 100 s. At 108 s chronyd shows a measurement from 98 s.
+TEST(Measurements, NorDoesItMoveOneFromBeforeIt) {
+  for (const auto& [source, watched_from] : {std::pair(0U, 0s), {1U, 0s}, {1U, 101s}}) {
+    Reference reference;
+    reference.set_leap_list(LeapList::needless());
+    const Duration start = (kMidnight - 100h).time_since_epoch();
+    for (Duration raw = watched_from; raw < 110s; raw += kReferencePeriod) {
+      const Duration step = raw < 100s ? 0s : -5s;
+      const Duration taken = raw >= 108s ? 98s : std::min<Duration>(raw - raw % 8s, 88s);
+      const WallReading clocks{.wall = raw + start + step, .adjusted = start + step};
+      const Measurement measurement{.error = kBound + taken / 1s * 1ns,
+                                    .age = floor<std::chrono::seconds>(raw + step - taken) + 1s,
+                                    .source = raw >= 108s ? source : 0};
+      const ReferenceNews news = reference.read({.bound = kBound,
+                                                 .updated = UtcTime{start + taken},
+                                                 .interval = 1024s,
+                                                 .measurement = measurement},
+                                                1, clocks, clocks, 100);
+      ASSERT_TRUE(!news || news->utc.latest >= UtcTime{raw + start}) << raw / 1ms;
+    }
+  }
+}
+
+TEST(Measurements, APulseDoesNotNumberTheSeconds) {
+  for (const Duration step : {-1000ms, 1020ms, 700ms}) {
+    Reference reference;
+    reference.set_leap_list(LeapList::needless());
+    const Duration start = (kMidnight - 100h).time_since_epoch();
+    for (Duration raw{}; raw < 200s; raw += kReferencePeriod) {
+      const Duration moved = raw < 101s ? 0s : step;
+      const Duration polled = raw - raw % 4s;
+      const Measurement pulse{
+          .ahead = polled > 101s ? step - round<std::chrono::seconds>(step) : 0s,
+          .error = kBound + polled / 1s * 1ns,
+          .age = floor<std::chrono::seconds>(raw - polled) + 7s,
+          .spread = 4s};
+      const WallReading clocks{.wall = raw + start + moved, .adjusted = start + moved};
+      const ReferenceNews news = reference.read({.bound = kBound,
+                                                 .updated = UtcTime{start + polled},
+                                                 .interval = 4s,
+                                                 .measurement = pulse},
+                                                1, clocks, clocks, 100);
+      if (raw < 20s) continue;
+      ASSERT_LE(news.value().utc.earliest, UtcTime{raw + start});
+      ASSERT_GE(news->utc.latest, UtcTime{raw + start});
+    }
   }
 }
 
