@@ -1,6 +1,6 @@
 """check.py [-v] FOLDER...: judges records of load.py against the promises. Exit 1 if one is broken.
-FORGE=order|width|refusal|epoch|stale|member|setting|steerer changes the record in memory first, to
-show that the check can fail."""
+FORGE=order|width|refusal|epoch|stale|member|setting|steerer|era|unsaved|lag|retired|utc|no_utc
+changes the record in memory first, to show that the check can fail."""
 import bisect
 import collections
 import itertools
@@ -48,6 +48,7 @@ def judge(d):
     rows = rows[rows[:, 0] >= 0]
     rows = rows[np.argsort(rows[:, 2], kind="stable")]
     steady, st = of("steady"), sorted(of("status"), key=lambda e: e["b"])
+    utc = np.loadtxt(d / "utc", np.int64) if world.get("references") else np.zeros((0, 4), np.int64)
     if FORGE:
         i = np.flatnonzero(
             (rows[:, 0] == 0) & (rows[:, 1] == 0) & (rows[:, 2] > steady[0]["b"] - S // 2)
@@ -74,6 +75,18 @@ def judge(d):
             log.append({"what": "set", "a": t0, "b": t0 + 1, "rc": 0, "value": 10**6})
         if FORGE == "steerer":
             st.append({**st[-1], "steerer": "other"})
+        if FORGE == "era":
+            st += [{**st[-1], "era": st[-1]["era"] + n} for n in range(1, 99)]
+        if FORGE == "unsaved":
+            log.append({"what": "unsaving", "a": t0, "b": t0 + 9, "nodes": list(site)})
+            log.append({"what": "set", "a": t0 + 1, "b": t0 + 2, "rc": 0, "value": None})
+        if FORGE == "lag":
+            lagging = {"node": hosts[0], "since": t0}
+            log.append({"what": "rotate", "a": t0, "b": t0, "rc": 0, "lagging": lagging})
+        if FORGE == "retired":
+            log.append({"what": "retired_key", "a": t0, "b": t0, "rc": 0})
+        if FORGE in ("utc", "no_utc"):
+            utc[:, 3 if FORGE == "utc" else 2] = 1
 
     def episode(t):
         return ([e for e in episodes if e["a"] <= t] or [{"a": t0, "b": t0, "names": []}])[-1]
@@ -143,6 +156,37 @@ def judge(d):
             e["places"].get("p") == o["value"] for e in st
         ):
             bad("O2_refused_change_made", o["a"], o)
+    # C31: nothing is acknowledged while half of the disks fail.
+    for e in of("unsaving"):
+        sets = [x["members"] for x in st if x["b"] > e["a"] - S and x["a"] < e["b"] + S]
+        if sets and all(2 * len(set(ms) & set(e["nodes"])) >= len(ms) for ms in sets):
+            c["spells_with_no_saving_majority"] += 1
+            for o in of("set"):
+                first = min(x["a"] for x in of("set") if x["value"] == o["value"])
+                if o["rc"] == 0 and e["a"] < first and o["b"] < e["b"]:
+                    bad("C31_acknowledged_unsaved", o["a"], o)
+    # S9: no step passes a node that has missed the last, and a retired key gets no answer.
+    for e in of("rotate"):
+        lag = e["lagging"]
+        if not lag or any(
+            x["node"] == lag["node"] and episode(e["a"])["a"] <= x["a"] <= e["b"]
+            for x in of("start") + of("kill") + of("member")
+        ):
+            continue
+        reloaded = any(
+            x["do"] in ("move", "swap", "lose") and episode(e["a"])["a"] <= x["a"] <= e["b"]
+            for x in of("fault")
+        )
+        if lag["node"] in hosts and not reloaded or lag.get("member"):
+            c["steps_beside_a_laggard"] += 1
+            e["rc"] or bad("S9_step_passes_laggard", e["a"], e)
+    for e in of("retired_key"):
+        c["retired_keys_tried"] += 1
+        e["rc"] == 3 or bad("S9_retired_key_works", e["a"], e)
+    # U1 and U4: with at most one wrong source of three, no read misses UTC.
+    c["utc_reads"] = np.count_nonzero(utc[:, 2] == 0)
+    for r in utc[utc[:, 3] > 0][:3]:
+        bad("U1_misses_utc", r[1], hosts[r[0]], r[3] / 1e6)
     # Width and liveness: from 3 s after anything last changed, every read that is owed succeeds and
     # is under 5 ms, plus exception 2.
     excess = (0, t0)
@@ -161,7 +205,7 @@ def judge(d):
         if hold:  # the largest set of running members that all hear each other and no other
             if "weather" in e["tags"] or "liar" in e["tags"]:
                 continue
-            run = [n for n in run if n not in e["rebooted"]]
+            run = [n for n in run if n not in e["rebooted"] + e.get("unsaving", [])]
             parts = [
                 p
                 for k in range(len(run), len(ms) // 2, -1)
@@ -227,6 +271,10 @@ def judge(d):
                     worst[h, name] = f"{half:.2f} ms, limit {limit:.2f}"
                 elif half >= 5:
                     c["over_5_ms_but_excused"] += 1
+        r = utc[(utc[:, 1] > e["a"] + 3 * S) & (utc[:, 1] < e["b"]) & (utc[:, 2] != 0)]
+        if len(r) and not (hold or worst or e["rebooted"] or of("source")):
+            if set(world["references"]) <= set(ms):
+                bad("U2_utc_refused", e["a"], hosts[r[0, 0]], f"error {r[0, 2]}")
         if worst:
             bad("C7_" + e["kind"], e["a"], worst)
         if (
@@ -306,7 +354,8 @@ def judge(d):
             and e["places"].get("p") != last["value"]
         ):
             bad("O8_setting_lost", e["a"], last, e)
-    if len({e["era"] for e in st if e["era"]}) > 1:
+    c["new_eras"] = len({e["era"] for e in st if e["era"]}) - 1
+    if c["new_eras"] > sum(e["do"] == "era" for e in of("fault")):
         bad("C37_needless_era", t0)
     for node in {e["node"] for e in of("member")}:
         ops = sorted((e for e in of("member") if e["node"] == node), key=lambda e: e["a"])
@@ -337,13 +386,16 @@ def judge(d):
             + "\n        "
             + "; ".join(story(e["a"]))[:900]
         )
-    # C38: with no fault in force, the servers' excess falls. A host's may still be rising to meet
-    # theirs
+    # C38: with no fault in force, the servers' excess falls. That of a host, or of a site's lone
+    # server, may still be rising to meet theirs.
     for e in of("gave_up"):
         if up := {
             k: (e["before"][k], v)
             for k, v in e.get("after", {}).items()
             if v > e["before"].get(k, v) + 0.5
+            and (
+                sum(site[n] == site[k] for n in e["after"]) > 1 or site[k] in steady[-1]["unmasked"]
+            )
         }:
             bad("C38_excess_grows", e["a"], up)
     c["episodes"] = len(episodes)

@@ -1,7 +1,9 @@
 """load.py SEED SECONDS FOLDER [SHAPE]: a random cluster under reads, ids, commit waits, remote
 reads and commands, with overlapping faults that stay within the documented assumptions. It only
 records; check.py judges. ONLY=a,b picks the kinds; CLOCKS=1 adds bad clocks, and HOLD=16 keeps
-every fault up for so many seconds."""
+every fault up for so many seconds. MORE=1 adds new eras, floods, failing disks, key rotations and
+racing changes of members; UTC=1 references and reads of UTC; OLD=FOLDER upgrades from the release
+whose programs are there."""
 import collections
 import itertools
 import os
@@ -14,13 +16,16 @@ import threading
 import time
 from time import sleep
 
-from net import MS, Net, raw, until
+from net import MS, B, raw, until
+from rig import Rig
 
 seed, seconds, folder = int(sys.argv[1]), float(sys.argv[2]), sys.argv[3]
 R = random.Random(seed)
 ONLY = os.environ.get("ONLY")
 HOLD = float(os.environ.get("HOLD", 3.7))
+MORE, UTC, OLD = map(os.environ.get, ("MORE", "UTC", "OLD"))
 STOP, CONT = signal.SIGSTOP, signal.SIGCONT
+ROTATION = "add", "use", "retire"
 SHAPES = (
     "3 33 333 2 22 222 5 32 21 221 30 330 4 321 311 22221 2220 43 111 1 31 3310 7 20 422".split()
 )
@@ -43,7 +48,7 @@ def words(rs):
     return [x for r, v in rs.items() for x in ("--region", ",".join([r, *v]))]
 
 
-with Net(
+with Rig(
     shape,
     hosts=hostn,
     spares=spares,
@@ -80,6 +85,10 @@ with Net(
     down = collections.Counter()
     liar = {x: R.choice([n for n in w.core if w.site[n] == x]) for x in sites if w.shape[x] >= 3}
 
+    unsaving, afterwards, steps = collections.Counter(), [], collections.deque(ROTATION)
+    references = R.sample(w.core, 3 if len(w.core) >= 3 else 1) if UTC else []
+    walls_right = not os.environ.get("CLOCKS")
+
     def snap(what, **k):
         w.note(
             what,
@@ -90,6 +99,7 @@ with Net(
             regions=regions,
             rebooted=sorted(rebooted),
             tags=sorted(tags),
+            unsaving=sorted(+unsaving),
             **k,
         )
 
@@ -97,6 +107,13 @@ with Net(
         while not over:
             w.status()
             sleep(0.4)
+
+    def utc_reader():
+        with open(w.D / "utc", "w") as out:
+            while not over:
+                for row in filter(None, map(w.utc, hosts)):
+                    print(*row, file=out)
+                sleep(0.02)
 
     def boss():
         return w.last["steerer"]
@@ -114,6 +131,7 @@ with Net(
         return any(sum(w.site[n] == x for n in ms) >= (1 if x in unmasked else 2) for x in sites)
 
     def stop(ns, how, disk=None):
+        global walls_right
         with guard:
             # a wall clock that is wrong after the reboot
             ns = list(ns)
@@ -125,7 +143,8 @@ with Net(
                     [n for n in left if n in members]
                 ):
                     how, disk = "kill", None
-                if disk and ("disk" in tags or len(members) < 3 or "members" in tags):
+                changing = "members" in tags and (not MORE or len(members) < 5 or "move" in tags)
+                if disk and ("disk" in tags or len(members) < 3 or changing):
                     disk = None
             w.note("fault", do=how, nodes=ns, disk=disk)
             w.sig(CONT, *ns)
@@ -137,6 +156,7 @@ with Net(
                 else w.kill(*ns, how=signal.SIGTERM if how == "term" else signal.SIGKILL)
             )
             if how == "off" and rtc:
+                walls_right = False
                 [w.bend(n, lambda c: c.__setitem__(7, c[7] + rtc)) for n in ns]
             if how == "off" or disk:
                 rebooted.update(ns)
@@ -426,9 +446,9 @@ with Net(
         ]
 
     # repeated until it is answered, as the manual says
-    def command(kind, *argv, then=None, t=3, **k):
+    def command(kind, *argv, then=None, t=3, lock=admin, **k):
         def run():
-            with admin:
+            with lock:
                 for _ in range(12):
                     a = raw()
                     r = w.cli(*argv, "--json", t=t)
@@ -509,7 +529,7 @@ with Net(
         )
 
     def o_member():
-        if "members" in tags or "disk" in tags:
+        if "members" in tags or "disk" in tags and (not MORE or len(members) < 5):
             return
         out = [n for n in servers if n not in members]
         n = (
@@ -577,11 +597,141 @@ with Net(
             [w.rate(n, R.choice([-1, 1]) * R.choice([300, 2000])) for n in ns]
             return lambda: [w.rate(n, 0) for n in ns]
 
+    def m_bad_disk():
+        ns = R.choice([[pick()], [pick()], some(M())])
+        slow = R.choice([0, 0, 0.05, 0.4, 1.5])  # seconds for each fsync; 0: all fail
+        w.note("fault", do="bad_disk", nodes=ns, slow=slow, others="some")
+        unsaving.update(ns)
+        for n in ns:
+            w.disks[n][0 if slow else 1] = int(slow * 1e9) or 1
+        a = raw()
+
+        def undo():
+            w.note("unsaving", a, nodes=[n for n in ns if not slow and w.disks[n][1]])
+            unsaving.subtract(ns)
+            for n in ns:
+                w.disks[n][0 if slow else 1] = 0
+            sleep(slow)
+
+        return undo
+
+    m_bad_disk2 = m_bad_disk
+
+    def m_flood():
+        ns, rate = R.choice([[pick()], M()]), R.choice([10000, 40000])
+        w.note("fault", do="flood", nodes=ns, rate=rate, others="some")
+        return w.flood(ns, rate).kill
+
+    def m_members_race():  # two operators, each with a change of their own
+        if "members" in tags or "disk" in tags or os.environ.get("CLOCKS"):
+            return
+        ns = R.sample(servers, 2)
+        left = members - set(ns)
+        if not gives(left) or not left & set(w.core):
+            return
+        tags.add("members")
+        for n in ns:
+            verb = "remove" if n in members else "add"
+            new = ["--no-files", "--site", w.site[n], "--address", w.addr(n)] * (verb == "add")
+            new and (down[n] or w.start(n))
+            command(
+                *["member", "member", verb, n, *new],
+                lock=threading.Lock(),
+                node=n,
+                verb=verb,
+                then=lambda n=n: members.symmetric_difference_update([n]),
+            )
+
+    def m_era():  # every machine reboots; the operator speaks once all are back
+        if "era" in tags or "disk" in tags:
+            return
+        tags.update(["era", "disk"])
+        ns = [n for n in servers + hosts if n in w.procs or down[n]]
+        w.note("fault", do="era", nodes=ns)
+        with guard:
+            w.sig(CONT, *ns)
+            paused.clear()
+            down.update(ns)
+            w.off(*ns)
+            rebooted.update(servers + hosts)
+
+        def undo():
+            for n in ns:
+                with guard:
+                    down[n] -= 1
+                    down[n] or w.start(n)
+
+        def recover():
+            until(lambda: w.status().get("steerer"), 15)
+            trust = ["--trust-wall-clocks"] * (walls_right and R.random() < 0.5)
+            command("era", "recover", "--yes", "--no-host-survived", *trust, t=15).join()
+            until(lambda: all(w.now(h) for h in hosts), 5)
+
+        afterwards.append(recover)
+        return undo
+
+    def rotate(lagging=None):
+        a, step = raw(), steps[0]
+        step == "add" and shutil.copytree(w.D / "c", w.D / "before", ignore=only_top(w.D / "c"))
+        argv = ["key", "rotate", step, "--dir", str(w.D / "c")]
+        r = sp.run([B + "spanclock", *argv], capture_output=True, text=True, stdin=sp.DEVNULL)
+        w.note("rotate", a, argv=argv[:3], rc=r.returncode, said=r.stderr[-300:], lagging=lagging)
+        if r.returncode == 0:
+            steps.rotate(-1)
+        elif step == "add":
+            shutil.rmtree(w.D / "before")
+        return r.returncode == 0 and step
+
+    def only_top(top):
+        return lambda _, names: [n for n in names if (top / n).is_dir() or n.endswith(".new")]
+
+    def try_retired_key():
+        sleep(0.5)
+        config = w.D / "before/admin.toml"
+        shutil.copy(w.D / "c/admin.toml", config)
+        argv = [B + "spanclock", "status", "--config", config, "--timeout", "0.5"]
+        w.note("retired_key", rc=sp.run(argv, capture_output=True).returncode)
+        shutil.rmtree(w.D / "before")
+
+    def m_rotate():  # one step; or two, between which one node misses its reload
+        if "rotate" in tags:
+            return
+        tags.add("rotate")
+        n = R.random() < 0.5 and R.choice([*w.core, *hosts])
+
+        def run():
+            a = raw()
+            step = rotate()
+            w.reload(*(m for m in servers + hosts if m != n))
+            if step in ("add", "use") and n:
+                step = rotate({"node": n, "since": a, "member": n in members}) or step
+            w.reload(*servers, *hosts)
+            step == "retire" and afterwards.append(try_retired_key)
+
+        commands.append(threading.Thread(target=run))
+        commands[-1].start()
+
+    m_rotate2 = m_rotate
+
+    def r_upgrade():  # or roll back
+        n = R.choice([pick(), R.choice(M() + hosts)])
+        if not w.release.pop(n, None) and R.random() < 0.3:
+            w.release[n] = OLD + "/"
+        return stop([n], "term")
+
+    r_upgrade2 = r_upgrade3 = r_upgrade4 = r_upgrade5 = r_upgrade6 = r_upgrade
+
+    def u_wrong_source():  # always the same one of three, and for good
+        if len(references) == 3:
+            d = R.choice([-1, 0, 1]) * R.choice([5, 100, 2000]) * MS
+            w.note("source", node=references[0], by=d)
+            w.source_error[references[0]] = d
+
+    drawn = {"f_": 1, "o_": 1, "c_": os.environ.get("CLOCKS"), "m_": MORE, "r_": OLD, "u_": UTC}
     K = {
         k[2:]: v
         for k, v in globals().items()
-        if (k[:2] in ("f_", "o_") or k[:2] == "c_" and os.environ.get("CLOCKS"))
-        and (not ONLY or k[2:] in ONLY.split(","))
+        if drawn.get(k[:2]) and (not ONLY or k[2:] in ONLY.split(","))
     }
 
     def owed(h):
@@ -606,20 +756,32 @@ with Net(
             w.delay[t, s] += x
             rtt[s, t] += 2 * x
     w.heal()
-    if floors:
+    if OLD:
+        w.release = dict.fromkeys(w.core + hosts, OLD + "/")
+        w.init_argv[0] = OLD + "/spanclock"
+    if floors or OLD:
         shutil.rmtree(w.D / "c/servers")
         keep = {p: p.read_text() for p in w.D.glob("c/hosts/*/remote.toml")}
         shutil.rmtree(w.D / "c")
         sp.run(
             [
                 *w.init_argv,
-                *[k for (s, t), x in extra.items() for k in ("--floor", f"{s},{t},{x / 1000}")],
+                *[
+                    k
+                    for (s, t), x in extra.items()
+                    for k in ("--floor", f"{s},{t},{x / 1000}")
+                    if x
+                ],
             ],
             check=True,
             capture_output=True,
         )
         [p.write_text(t) for p, t in keep.items()]
+    [w.add_reference(n) for n in references]
     w.up()
+    if UTC:
+        w.admin("settings", "set", "--utc-references", ",".join(references))
+        until(lambda: not any(w.utc(h)[2] for h in hosts), 30, "no UTC")
     w.reseed(M())
     w.note(
         "world",
@@ -628,9 +790,10 @@ with Net(
         lan_us=lan,
         seed=seed,
         floors=floors,
+        references=references,
     )
-    P = threading.Thread(target=poller)
-    P.start()
+    watchers = [threading.Thread(target=f) for f in [poller] + [utc_reader] * bool(UTC)]
+    [t.start() for t in watchers]
     try:
         a = raw() - 3 * 10**9
         sleep(1)
@@ -662,6 +825,8 @@ with Net(
             a = raw()
             [t.join() for t in commands]
             w.reseed(M())
+            while afterwards:
+                afterwards.pop()()
             w.note("episode", began, names=names, healed=a)
             a = raw()
             # a removed server is stopped, and its disk emptied, as the runbook says
@@ -709,5 +874,5 @@ with Net(
             w.note("narrow", t)
     finally:
         over = True
-        P.join()
+        [t.join() for t in watchers]
         w.status()

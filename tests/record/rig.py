@@ -1,0 +1,139 @@
+"""A `Net` with disks that can fail, two releases, floods, and real chronyds as references for UTC.
+Every packet stays in the test's own network namespace."""
+import ctypes
+import os
+import re
+import signal
+import socket
+import struct
+import subprocess as sp
+import sys
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+from net import LIB, B, Net, raw, shared
+
+S = 10**9
+FLOOD = """
+import os, socket, sys, time
+request, rate, parent = bytes.fromhex(sys.argv[1]), int(sys.argv[2]), os.getppid()
+targets = [(a.split(":")[0], int(a.split(":")[1])) for a in sys.argv[3:]]
+out, due = socket.socket(type=socket.SOCK_DGRAM), time.monotonic()
+while os.getppid() == parent:
+    for n in range(200):
+        ip, port = targets[n % len(targets)]
+        out.sendto(request, (ip, port + (n % 7 == 0)))
+    due += 200 / rate
+    time.sleep(max(due - time.monotonic(), 0))
+"""
+
+
+class Rig(Net):
+    def __init__(self, *args: Any, **options: Any) -> None:
+        self.release: dict[str, str] = {}  # a node's folder of programs, if not this build's
+        self.chronyd: dict[str, int] = {}  # a reference's command port
+        self.source_error: dict[str, int] = {}
+        self.helpers: list[sp.Popen[bytes]] = []
+        super().__init__(*args, **options)
+        self.disks = {n: shared(self.M / f"{n}.disk", 24, ctypes.c_int64) for n in self.servers}
+        for h in self.hosts:
+            self.argv[h] += ["--name", h]
+
+    def __exit__(self, *_: object) -> None:
+        for helper in self.helpers:
+            helper.kill()
+            helper.wait()
+        super().__exit__()
+
+    def configure(self, n: str) -> None:
+        super().configure(n)
+        path = self.D / f"{n}.toml"
+        if n in self.chronyd:
+            head = f'chronyd="127.0.0.1:{self.chronyd[n]}"\nleap_list="none"\n'
+            path.with_suffix(".new").write_text(head + path.read_text())
+            path.with_suffix(".new").rename(path)
+
+    def start(self, *ns: str) -> None:
+        for n in ns:
+            if n in self.procs:
+                continue
+            program, *words = self.argv[n]
+            env = dict(os.environ)
+            if n in self.disks:
+                env["LD_PRELOAD"] = B + "spanclock-lab-disk.so"
+                env["SPANCLOCK_LAB_DISK"] = str(self.M / f"{n}.disk")
+            with open(self.D / f"{n}.log", "ab") as log:
+                argv = [self.release.get(n, B) + Path(program).name, *words]
+                self.procs[n] = sp.Popen(argv, stdout=log, stderr=log, env=env)
+            self.note("start", node=n, old=n in self.release)
+            self.started[n] = raw()
+
+    def reload(self, *ns: str) -> None:
+        """A process that doesn't handle SIGHUP yet has not read its files either."""
+        for n in ns:
+            try:
+                process = self.procs[n]
+                status = Path(f"/proc/{process.pid}/status").read_text()
+            except (KeyError, OSError):
+                continue
+            if any(int(mask, 16) & 1 for mask in re.findall(r"Sig(?:Blk|Cgt):\s*(\w+)", status)):
+                process.send_signal(signal.SIGHUP)
+
+    def request(self) -> bytes:
+        """A real one, from an agent that takes our socket for a server."""
+        config = self.D / "c/hosts/a/ear.toml"
+        with socket.socket(type=socket.SOCK_DGRAM) as ear:
+            ear.bind(("127.0.0.1", 0))
+            ear.settimeout(10)
+            seeds = f'seeds = ["127.0.0.1:{ear.getsockname()[1]}"]'
+            text = config.with_name("agent.toml").read_text()
+            config.write_text(re.sub(r"seeds = \[[^]]*\]", seeds, text))
+            argv = [B + "spanclock-agent", "--config", config, "--page", self.M / "ear.page"]
+            with sp.Popen(argv, stderr=sp.DEVNULL) as agent:
+                try:
+                    return ear.recv(1500)
+                finally:
+                    agent.kill()
+
+    def flood(self, ns: list[str], rate: int) -> sp.Popen[bytes]:
+        """So many requests a second, of which a seventh goes to the servers' own ports."""
+        targets = [f"10.1.0.{self.ip[n]}:{self.port[n]}" for n in ns]
+        argv = [sys.executable, "-c", FLOOD, self.request().hex(), str(rate), *targets]
+        self.helpers.append(sp.Popen(argv))
+        return self.helpers[-1]
+
+    def add_reference(self, n: str) -> None:
+        """Its chronyd sets no clock. Its source gives the machine's, plus `source_error[n]`."""
+        self.chronyd[n], self.source_error[n] = 7300 + self.num[n], 0
+        source = socket.socket(type=socket.SOCK_DGRAM)
+        source.bind((f"127.0.1.{self.num[n]}", 123))
+        threading.Thread(target=self.serve_ntp, args=[n, source], daemon=True).start()
+        config = self.D / f"{n}.chrony"
+        config.write_text(
+            f"server 127.0.1.{self.num[n]} minpoll 0 maxpoll 0\ncmdport {self.chronyd[n]}\n"
+            f"bindcmdaddress /\npidfile {self.M}/{n}.pid\n"
+        )
+        argv = [os.environ.get("CHRONYD", "chronyd"), "-x", "-d", "-U", "-u", "root", "-f", config]
+        with open(self.D / f"{n}.chrony.log", "w") as log:
+            self.helpers.append(sp.Popen(argv, stderr=log))
+        self.configure(n)
+
+    def serve_ntp(self, n: str, source: socket.socket) -> None:
+        while True:
+            request, client = source.recvfrom(500)
+            now = time.time_ns() + self.source_error[n]
+            stamp = struct.pack(">Q", ((now + 2208988800 * S) << 32) // S)
+            head = struct.pack(">BBBbII4s", 0x24, 1, request[2], -20, 0, 32, b"GPS")
+            source.sendto(head + stamp + request[40:48] + 2 * stamp, client)
+
+    def utc(self, h: str) -> list[int] | None:
+        """When a read of UTC began, its error, and by how much it missed the machine's clock."""
+        span, muted = (ctypes.c_int64 * 2)(), self.mutes[self.hosts.index(h)]
+        began, before = raw(), time.time_ns()
+        error = LIB.spanclock_now_utc(self.handles[h, "cluster"], span)
+        miss = 0 if error else max(span[0] - time.time_ns(), before - span[1], 0)
+        if muted & 1 or muted != self.mutes[self.hosts.index(h)]:
+            return None
+        return [self.hosts.index(h), began, error, miss]
