@@ -28,7 +28,7 @@ with Rig(
     ppm=2000,
     refuse_ms=60,
     seed=seed,
-    burst=10,
+    burst=60,
     flags=["--slew-ppm=3000", "--region", "r1,a", *R.choice(PACES).split()],
 ) as w:
     if old := os.environ.get("OLD"):
@@ -93,6 +93,7 @@ with Rig(
         if R.random() < 0.4:
             words = R.choice(["steer transfer", f"settings set --place p,{R.randrange(90)},0"])
             tell(words, "exits", w.admin(*words.split(), t=2))
+            backups.clear()  # the cluster rightly waits if a host knows of a change that they lack
         if not survivors and R.random() < 0.5 and w.status().get("waits"):
             rc = w.admin("recover", "--yes", "--no-host-survived", t=10)
             tell("recover exits", rc)

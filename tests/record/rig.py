@@ -49,11 +49,10 @@ class Rig(Net):
 
     def configure(self, n: str) -> None:
         super().configure(n)
-        path = self.D / f"{n}.toml"
-        if n in self.chronyd:
+        if n in self.chronyd:  # in a file of its own, since the server may be starting just now
             head = f'chronyd="127.0.0.1:{self.chronyd[n]}"\nleap_list="none"\n'
-            path.with_suffix(".new").write_text(head + path.read_text())
-            path.with_suffix(".new").rename(path)
+            (self.D / f"{n}.new").write_text(head + (self.D / f"{n}.toml").read_text())
+            self.argv[n][-1] = (self.D / f"{n}.new").rename(self.D / f"{n}-utc.toml")
 
     def start(self, *ns: str) -> None:
         for n in ns:
