@@ -1,3 +1,10 @@
+{{- /* An uninstalled server stops once its names are gone. A new Service would bring them back, and it would wait for good. */}}
+{{- range (.Release.IsInstall | ternary (lookup "v1" "Pod" .Release.Namespace "").items list) }}
+{{- $labels := .metadata.labels | default dict }}
+{{- if and .metadata.deletionTimestamp (eq (get $labels "app.kubernetes.io/instance") $.Release.Name) (eq (get $labels "app.kubernetes.io/component") "server") }}
+{{- fail (printf "pod %s of the last install is still stopping; try again in a minute" .metadata.name) }}
+{{- end }}
+{{- end }}
 {{- range $site := .Values.sites }}
 ---
 apiVersion: apps/v1
