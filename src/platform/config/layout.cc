@@ -22,9 +22,19 @@ bool present(const Path& path) {
   return exists(path, ignored);
 }
 
-// Commands that write keys take turns, or they would mix the secrets of two.
+// Commands that write keys take turns, or they would mix the secrets of two. The lock is for those
+// who may read the keys, so that operators can share the folder, and nobody else can hold them up.
 Result<Fd> lock(const Layout& layout) {
-  return lock_file(layout.folder() / ".lock", kFolderPatience);
+  using std::filesystem::perms;
+  const Path path = layout.folder() / ".lock";
+  const bool is_new = !present(path);
+  Fd file = TRY(lock_file(path, kFolderPatience));
+  std::error_code error;
+  const perms of_keys = status(layout.cluster_keys(), error).permissions();
+  if (is_new && !error && (of_keys & perms::group_read) != perms::none)
+    permissions(path, perms::group_read | perms::group_write, std::filesystem::perm_options::add,
+                error);
+  return file;
 }
 
 Result<> check_absent(const std::vector<Path>& files, std::string_view remedy) {
