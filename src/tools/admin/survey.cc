@@ -16,6 +16,9 @@ namespace {
 constexpr Duration kPatience = 250ms;
 constexpr Duration kPatienceWithoutSteerer = 900ms;
 
+// A nonce counts up from the first: by contact, and above that by when it was sent.
+constexpr uint64_t kNoncesPerMillisecond = uint64_t{1} << 20;
+
 // Among the servers of one history, the best informed is the highest.
 auto rank_of(const ServerStatus& status) {
   return std::tuple{status.steerer != 0, status.epoch, status.standing == Standing::steering,
@@ -29,6 +32,8 @@ Survey::Survey(const std::vector<Address>& seeds, const Roster& known, Extent ex
     : extent_(extent),
       first_nonce_(first_nonce),
       known_members_(mapped(known.members, &Member::id)),
+      began_(now),
+      now_(now),
       next_round_(now),
       last_news_(now) {
   for (const Address& seed : seeds) add_contact(seed, 0);
@@ -94,7 +99,9 @@ Survey::Split Survey::split() const {
 
 void Survey::ask(size_t contact, decltype(AdminRequest::ask) what,
                  std::vector<AddressedRequest>& out) const {
-  out.push_back({contacts_[contact].address, {first_nonce_ + contact, std::move(what)}});
+  const auto sent = static_cast<uint64_t>((now_ - began_) / 1ms);
+  const uint64_t nonce = first_nonce_ + contact + sent * kNoncesPerMillisecond;
+  out.push_back({contacts_[contact].address, {nonce, std::move(what)}});
 }
 
 void Survey::ask_for_roster(std::vector<AddressedRequest>& out) const {
@@ -108,12 +115,14 @@ void Survey::ask_for_roster(std::vector<AddressedRequest>& out) const {
 
 void Survey::on_timer(LocalTime now, std::vector<AddressedRequest>& out) {
   if (now < next_round_) return;
+  now_ = now;
   next_round_ = now + kAskAgainAfter;
   const bool settled = roster_current() && view_.steerer() != nullptr;
   if (!roster_current()) {
     // A server that has died since it answered must not stay the only source of the roster.
     std::erase_if(answers_, [&](const auto& entry) {
-      const bool silent = now - entry.second.heard > kPatienceWithoutSteerer;
+      const bool silent =
+          now - entry.second.heard > std::max(kPatienceWithoutSteerer, 2 * nearest());
       if (silent) view_.statuses.erase(entry.first);
       return silent;
     });
@@ -127,8 +136,13 @@ void Survey::on_timer(LocalTime now, std::vector<AddressedRequest>& out) {
 }
 
 void Survey::on_reply(const AdminReply& reply, LocalTime now, std::vector<AddressedRequest>& out) {
-  const uint64_t contact = reply.nonce - first_nonce_;
-  if (contact >= contacts_.size()) return;
+  now_ = now;
+  const uint64_t contact = (reply.nonce - first_nonce_) % kNoncesPerMillisecond;
+  const auto sent = static_cast<int64_t>((reply.nonce - first_nonce_) / kNoncesPerMillisecond);
+  if (contact >= contacts_.size() || sent > (now - began_) / 1ms) return;
+  const Duration round_trip = now - began_ - sent * 1ms;
+  std::optional<Duration>& least = contacts_[contact].round_trip;
+  least = std::min(least.value_or(round_trip), round_trip);
   if (const auto* status = std::get_if<ServerStatus>(&reply.answer)) {
     on_status(*status, contact, now, out);
   } else if (const auto* page = std::get_if<RosterPage>(&reply.answer)) {
@@ -212,6 +226,14 @@ bool Survey::roster_current() const {
   return source != nullptr && source->status.roster_version == view_.roster.version;
 }
 
+Duration Survey::nearest() const {
+  std::optional<Duration> least;
+  for (const Contact& contact : contacts_) {
+    if (contact.round_trip && (!least || contact.round_trip < least)) least = contact.round_trip;
+  }
+  return least.value_or(0ns);
+}
+
 bool Survey::complete() const {
   // Servers that have rebooted may have been waiting to hear from anyone, and now hold an election.
   if (view_.steerer() == nullptr) return false;
@@ -224,7 +246,7 @@ bool Survey::complete() const {
 bool Survey::finished(LocalTime now) const {
   const Duration patience =
       view_.steerer() != nullptr && cuts_in(view_).empty() ? kPatience : kPatienceWithoutSteerer;
-  return complete() || (roster_current() && now - last_news_ >= patience);
+  return complete() || (roster_current() && now - last_news_ >= std::max(patience, 2 * nearest()));
 }
 
 }  // namespace sc

@@ -48,11 +48,15 @@ class Survey {
   Address address_of(ServerId server) const {
     return contacts_[answers_.at(server).contact].address;
   }
+  Duration round_trip_to(ServerId server) const {
+    return contacts_[answers_.at(server).contact].round_trip.value_or(0ns);
+  }
 
  private:
   struct Contact {
     Address address;
-    ServerId server = 0;  // 0: not known yet
+    ServerId server = 0;                 // 0: not known yet
+    std::optional<Duration> round_trip;  // the shortest
   };
   struct Answer {
     ServerStatus status;
@@ -80,6 +84,8 @@ class Survey {
   const Answer* best_informed() const;
   bool outsiders_have_answered() const;
   bool roster_current() const;
+  // The shortest round trip to any server.
+  Duration nearest() const;
   AskStatus ask_status() const { return {.probe = extent_ == Extent::links}; }
 
   Extent extent_;
@@ -90,6 +96,8 @@ class Survey {
   ClusterView view_;
   uint64_t assembling_version_ = 0;
   Assembly assembly_;
+  LocalTime began_;
+  LocalTime now_;
   LocalTime next_round_;
   LocalTime last_news_;
 };
