@@ -10,7 +10,6 @@ Not shown. All from reading the code.
   begins that far ahead; and after a restore of old disks every host's vote is "later" (kFarthestBasis), so nobody hands the time back.
   Lowering takeover_ms from 5000 should turn the guard off for 10 s in the same way.
 - `HostMemory::heard` is never lowered. A host that heard the longer, losing side of two histories should refuse the winner for 12 minutes, and make it wait after a reboot.
-- A server whose server.toml names another site than the roster starts with no complaint. `status --check` fails, but names neither the server nor the cause (seen once).
 - A counter that jumps back on a host with a paused agent is covered twice when the agent wakes: +1.6 ms for 3 ms (load seed 218156). Safe.
 - `check_level` trusting "heard lately" was not run. By reading it needs takeover_ms over 250, as change_without_running_majority does.
 - An agent's restart losing its counter's history was not run. By reading, a site's scope catches the jump anyway, and hosts with none are inside N3.
@@ -29,13 +28,8 @@ Not shown. From reading, unless a line says otherwise.
 
 Seen once, no script
 
-- A server whose server.toml names another site than the roster does ("remove it and add it again" without a restart on the new file) is taken by `member add` with exit 0.
-  It raises a false alarm, "correct the floor", and `status --check` fails without naming it or the cause. No wrong read. With it and one sound server left, the site's scope widens.
-  Not tried: the reverse (file moved, roster not) with a floor to a site of hosts, which might give wrong spans.
-- `key rotate retire` soon after the reloads of `use` was refused 6 times in two fast rolling runs, naming hosts that had been sent SIGHUP. Likely cause: it waits 3 s, and cards come every 4 s.
 - `status` says of a disproved floor "round trip 24.2 ms, floor 37.6 ms allow a half-width of 0", and has no warning that names it.
 - `spanclock-server --check` passes a `note_dir` that is not on tmpfs, and an `xdp_interface` that doesn't exist.
-- `settings set` takes site and region names that are not UTF-8, which `init` refuses; `--no-host-site` of an unknown name is silent.
 - A symbolic link to agent.toml looks for host.keys beside the link.
 
 By reading only
@@ -85,9 +79,6 @@ Not shown. All from reading the code.
 
 ## Members and keys
 
-- `key rotate retire` right after SIGHUP is sometimes refused at its default 3 s timeout though the host has reloaded (5 of about 15 rotations, also with the command
-  or the servers of 0.3.0 beside new agents; 0 of 4 on plain 0.3.0). `hosts` showed them heard 3 s ago. A repeat works. Not traced; perhaps the period of the cards.
-- `key issue` from a folder whose keys are retired warns only that the cluster doesn't answer, and still prints "Servers accept the key already".
 - `member remove` and `recover` move the founding record under absolute(config).parent_path(), not through a symlinked admin.toml.
 - First servers that are still members, rebuilt at NEW addresses from prod/servers/*/data/state, have only each other as seeds: a second cluster?
 - `request.probe` is taken once: a disk that fails while a change waits for a joiner still counts as able to save.
@@ -96,9 +87,6 @@ Not shown. All from reading the code.
 
 ## UTC and monitoring
 
-- Alerts, shown only with promtool: alarms_total is 1 from long ago, the server reboots, and is back at 1 before the next scrape ('0 1x59 stale _x3 1x20'). SpanclockAssumptionBroken stays silent.
-  The rules for clock faults and lost log entries have the same form. A process start time would tell.
-  a new measurement only by those two numbers; a fall of `age` would do too.
 - Writer::end_block at shutdown makes a past day's file again if UTC was off since and that file was archived, though append() avoids this (not run).
 - Under a steerer of 0.3.0, a new server that it doesn't hear passes `status --check` and `wait-to-stop` (seen once, 8 s into the cut). So the fix is absent for part of the upgrade.
 - A dead agent of 0.3.0 counts as `wide` 5 s (1.75 ms) late; with poll_ms of seconds, any host up to a poll late (table.cc widest_by_now). Not run.
