@@ -17,6 +17,6 @@ Disks from before that, beside that clock, look just like current disks beside a
 
 **The same mistake elsewhere,** from a tester's reading. With `--trust-wall-clocks` an era began at the disk's time, carried on by the wall clock. Other
 servers may have steered on for weeks while that disk was off. It now begins no lower than the furthest wall clock, and above any frame that a host
-knows of and the disks don't.
+knows of and the disks don't. With slow wall clocks, stamps had gone back by 21 s.
 
-Tests: `tests/sim/faults/era-from-a-backup-beside-a-far-wall-clock.toml`, and `Eras.OnThatWordANewOneBeginsNoLowerThanTheFurthestWallClock`.
+Tests: `era-from-a-backup-beside-a-far-wall-clock.toml` and `trusted-wall-clocks-behind-hosts-frames.toml` in `tests/sim/faults`, and `Eras.OnThatWordANewOneBeginsNoLowerThanTheFurthestWallClock`.
