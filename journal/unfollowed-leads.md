@@ -97,11 +97,6 @@ Not shown. All from reading the code.
 
 ## Floods, regions and floors
 
-Seen, but admitted:
-
-- outvoted_hosts_set_the_site_scope still works with a jump that fits in the cluster's span (sites 40 ms apart, four of a site's seven hosts 5 ms behind): sound hosts read 3.5 ms out of order
-  in the site's scope, with 10 of 14 voters right (1 of 1; control 0 of 1). guarantees.md admits it ("half of ... the server's site").
-
 From reading only:
 
 - A host site in a region that has no servers' site races three contacts every eight rounds for good (`out_of_region`).

@@ -439,5 +439,28 @@ TEST_F(HandingBackScopes, HostsThatAreOutvotedInTheClustersHaveNoVoteInAnother) 
             aged(Span{kTrue, kTrue}.padded(50us), 1s, 1s, kEra.rates()));
 }
 
+TEST_F(HandingBackScopes, MostOfASitesHostsDoNotOutvoteThreeThatFarOnesCannotFault) {
+  for (int near = 0; near < 7; ++near) {
+    Handback handback = from_host(++last_ip, near < 4 ? -5ms : 0ms);
+    handback.site = kSite;
+    handback.times[Scope::site] = handback.times.cluster();
+    handback.times[Scope::site].id = kSite;
+    add(handback);
+  }
+  add_hosts(7, 0ms, kEra, 40ms);
+  const auto estimates = take().value().estimates;
+  for (const Scope scope : {Scope::cluster, Scope::site}) {
+    EXPECT_EQ(estimates[scope].value().span,
+              aged(Span{kTrue - 6ms, kTrue + 1ms}, 1s, 1s, kEra.rates()));
+  }
+}
+
+TEST_F(HandingBack, ExactlyHalfThatAreWrongSetNoEdge) {
+  add_hosts(4, 500us);
+  add_hosts(4);
+  EXPECT_EQ(take().value().estimates.cluster().value().span,
+            aged(Span{kTrue - 1ms, kTrue + 1500us}, 1s, 1s, kEra.rates()));
+}
+
 }  // namespace
 }  // namespace sc

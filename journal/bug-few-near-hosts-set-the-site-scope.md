@@ -1,0 +1,15 @@
+# Four wrong hosts of fourteen set a site's time
+
+Found by a tester of the fixes, a model. **Fixed in part.** All servers rebooted while four of a site's seven hosts were frozen for 5 ms. Seven more
+hosts were 40 ms away, and too wide to fault them. Sound hosts read 3.8 ms out of order. The manual had been changed to admit it, though 0.3.0, which
+counted alike, promised that most of *all* hosts must be wrong.
+
+**Rule: most of a site or a region don't outvote three hosts that the whole vote allows.** The span is widened to hold what those three say too.
+It costs a site that has three wrong hosts the width of their error.
+
+**What stays.** Sound hosts that are wide enough to overlap the wrong ones contradict nothing, and that showed when the same freeze was repeated at five
+reboots in a row. Nor is there any evidence if nearly all of the site is wrong: the servers then hear the same as if the outage had been 5 ms shorter and
+two of its hosts had jumped. Taking the third-worst edge of a site would cover the first, but three stale hosts of sixty would then set everybody's width.
+That was not built.
+
+Test: `HandingBackScopes.MostOfASitesHostsDoNotOutvoteThree*`. On real processes the outcome depends on which hosts each server hears in time, so no case plays it.
