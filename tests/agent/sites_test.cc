@@ -265,6 +265,29 @@ TEST(Sites, AFloorStaysDisprovedWhenRoundTripsGrowPastIt) {
   EXPECT_EQ(world.hosts_in(AgentState::synced), 20);
 }
 
+TEST(Sites, ARestartedHostThatDisprovedTwoFloorsNeedsMoreThanTheLoweringOfOne) {
+  World world;
+  world.add_servers("a", 3);
+  world.add_servers("b", 3);
+  const auto set_floors = [&](Duration to_a) {
+    world.change_settings(
+        [=](Settings& settings) { settings.floors = {{"a", "edge", to_a}, {"b", "edge", 6ms}}; });
+  };
+  set_floors(6ms);
+  world.wan[{"edge", "a"}] = 1ms;
+  world.add_hosts("edge", 1);
+  world.run(5s);
+  for (size_t n = 0; n < 3; ++n) world.servers[n].reachable = false;
+  world.run(5s);
+  world.wan[{"edge", "a"}] = 30ms;
+  world.wan[{"edge", "b"}] = 7ms;
+  world.outbound = 0.9;
+  for (size_t n = 0; n < 3; ++n) world.servers[n].reachable = true;
+  world.restart(world.hosts[0]);
+  set_floors(1ms);
+  EXPECT_EQ(world.run(1min).wrong, 0);
+}
+
 // Its directory then lists no server, and so no floor.
 TEST(Sites, AFloorStaysDisprovedThroughATimeInWhichItsSiteGivesNone) {
   World world;

@@ -68,6 +68,39 @@ TEST_F(Trial, AQuickerRouteBackIsNoMarkWithoutASlowerOneOut) {
   EXPECT_TRUE(trial.disproved());
 }
 
+TEST_F(Trial, ARouteThatGoesOnBeatingItDisprovesItWhateverTheOtherDoes) {
+  for (const Duration out : {11ms, 16ms}) {
+    trial = {};
+    exchanges(20, 11ms, 11ms);
+    exchanges(9, out, 1ms);
+    EXPECT_FALSE(trial.verdict_near());
+    exchanges(20, 30ms, 1ms);
+    EXPECT_TRUE(trial.disproved());
+  }
+}
+
+TEST_F(Trial, SoDoesOneThatEveryThirdReplyTakes) {
+  exchanges(20, 11ms, 11ms);
+  for (int n = 0; n < 4; ++n) {
+    exchange(11ms, 1ms);
+    exchanges(2, 11ms, 11ms);
+  }
+  exchanges(20, 30ms, 1ms);
+  EXPECT_TRUE(trial.disproved());
+}
+
+TEST_F(Trial, OneFreezeExplainsAllExchangesThatWereUnderWay) {
+  exchanges(20, 11ms, 11ms);
+  for (int n = 0; n < 10; ++n) {
+    behind = 0ms;
+    exchange(11ms, 11ms, 5ms);
+    now -= 199ms;
+  }
+  now += 200ms;
+  exchanges(3, 11ms, 11ms);
+  EXPECT_FALSE(trial.disproved());
+}
+
 TEST_F(Trial, AFaultOfTheClocksExcusesABeatThatIsStillOnTrial) {
   exchange(11ms, 11ms, 5ms);
   trial.excuse();

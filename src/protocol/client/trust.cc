@@ -153,6 +153,9 @@ bool Trust::awaits_verdict(SiteId site) const {
 void Trust::remember_floors() {
   const auto found = std::ranges::find_if(floors_, &FloorTrial::disproved, &Floor::trial);
   memory_.disproved = found == floors_.end() ? ListedFloor{} : found->listed;
+  // There is room for one. The next agent must not take its lowering for that of all.
+  if (std::ranges::count_if(floors_, &FloorTrial::disproved, &Floor::trial) > 1)
+    memory_.disproved.floor = 0ns;
 }
 
 }  // namespace sc

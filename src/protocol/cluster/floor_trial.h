@@ -32,9 +32,10 @@ class FloorTrial {
     ServerId server = 0;
     Link before;          // the quickest messages until the trial began
     Duration short_by{};  // the most of its exchanges on trial
+    Crossing latest;      // a reply from before its next request left
   };
 
-  void weigh(const Witness& witness, const Link& exchange, bool beaten, const Rates& rates);
+  void weigh(Witness& witness, const Link& exchange, bool beaten, const Rates& rates);
 
   std::vector<Witness> witnesses_;
   int lead_ = 0;        // of exchanges that show the mark, over those that don't
