@@ -124,6 +124,7 @@ bool Pool::hear(Source& source, const HostReply& reply, Verdict verdict, Duratio
   if (!source.fresh || rebooted) source.samples.reset();
   const bool favourite = &source < sources_.data() + kMostFavourites;
   if (favourite || waits_.last() == 0ns) time_reply(round_trip);
+  last_wait_ = round_trip;
   last_trip_ = std::max(round_trip - Duration{reply.queued_ns}, 1ns);
   if (!source.fresh) return rebooted;
   note_trip(source, last_trip_);
