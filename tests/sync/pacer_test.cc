@@ -81,6 +81,15 @@ TEST_F(Congestion, ADelayThatSlowingDoesNotShortenIsThePathsOwn) {
   EXPECT_EQ(pass(10s, kEmptyPath + 1ms), 0s);
 }
 
+TEST_F(Congestion, HostsTooFewToFillAQueueAreNotSlowedForLong) {
+  EXPECT_GT(pass(kStep, kEmptyPath + 6ms), 0s);
+  for (Duration time{}; time < 3s; time += kStep) {
+    for (int n = 0; n < 4; ++n) pacer.on_report(0ns, kEmptyPath + 6ms);
+    pacer.on_load(0.01, kStep, kUsual);
+  }
+  EXPECT_EQ(pacer.pace(), 0s);
+}
+
 TEST(Pacing, OnALongPathIgnoresASmallRiseAndSlowsGentlyBeyondIt) {
   Pacer pacer;
   const auto pace_after = [&](int periods, Duration round_trip) {

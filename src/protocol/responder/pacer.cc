@@ -57,7 +57,10 @@ void Pacer::on_load(double busy, Duration over, Duration usual) {
   } else if (count > 0) {
     unloaded_ += (std::min(*quartile, 2 * unloaded_) - unloaded_) / 2;
   }
-  if (count < kWindow / 8) for_network_ = 0ns;
+  // A burst may have begun the pace, and a slow path kept it. It ends if these hosts could fill no
+  // queue even at their usual poll.
+  if (count < kWindow / 8 || rate * for_network_ / usual < kLeastQueueingRate / 4.0)
+    for_network_ = 0ns;
   reports_ = 0;
   gathered_for_ = 0ns;
 }
