@@ -6,10 +6,10 @@ A site of hosts was moved into the region of one of six other sites. Half of its
 raced three of its eight contacts, and the next three only 64 rounds later.
 
 A host whose site in use is outside its region now races all its contacts at once, and three more in every eighth round. That costs a
-fifth more requests for as long as no site of its region answers. A directory still lists eight contacts, so with more sites than that
-the region's may be missing from it.
+fifth more requests for as long as no site of its region answers.
 
-**Still open in part.** On a machine with about three times more work than cores the case was wrong in 9 runs of 10, by up to
-12 s. That is not traced, and the case is listed as wrong sometimes.
+That left the case wrong on a busy machine, by up to 14 s. One late reply loses a race, and the region's site was then raced again only in its turn, about
+every 4 s. [A directory now lists it first](bug-region-beyond-eight-sites-never-found.md), and a host races that contact in each of its first 16 rounds outside the region, and in every race after.
+On one busy core the case was wrong in 6 runs of 6 before, and in none of 18 after.
 
-Tests: `host_site_slow_to_join_region`, and `Sites.HostsThatAreMovedToAnotherRegionFindItsSiteAtOnce`.
+Tests: `host_site_slow_to_join_region`, and `MovedHosts.*`.

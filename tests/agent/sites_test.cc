@@ -493,21 +493,40 @@ TEST(Sites, HostsFindTheSiteThatTheyUseAgainAfterItHasLostItsTimeAndItsServers) 
   for (size_t n = 3; n < 6; ++n) EXPECT_TRUE(has_vote(world.servers[n])) << n;
 }
 
-TEST(Sites, HostsThatAreMovedToAnotherRegionFindItsSiteAtOnce) {
-  World world;
-  for (const char* site : {"a", "b", "c", "d", "e", "f"}) world.add_servers(site, 2);
-  world.wan[{"edge", "a"}] = 1ms;
-  world.change_settings(
-      [](Settings& settings) { settings.regions = {{"r1", {"a", "edge"}}, {"r2", {"b"}}}; });
-  world.add_hosts("edge", 30);
-  world.run(20s);
-  world.change_settings(
-      [](Settings& settings) { settings.regions = {{"r1", {"a"}}, {"r2", {"b", "edge"}}}; });
-  world.run(3s);
-  for (const FakeHost& host : world.hosts) {
-    EXPECT_EQ(host.agent.published().times[Scope::region].id, id_of("r2"));
-    EXPECT_TRUE(world.span(host, Scope::region));
+// Thirty hosts of a site without servers, which has just been moved to the region of site b.
+class MovedHosts : public testing::Test {
+ protected:
+  MovedHosts() {
+    for (const char* site : {"a", "b", "c", "d", "e", "f"}) world.add_servers(site, 2);
+    world.wan[{"edge", "a"}] = 1ms;
+    world.change_settings(
+        [](Settings& settings) { settings.regions = {{"r1", {"a", "edge"}}, {"r2", {"b"}}}; });
+    world.add_hosts("edge", 30);
+    world.run(20s);
+    world.change_settings(
+        [](Settings& settings) { settings.regions = {{"r1", {"a"}}, {"r2", {"b", "edge"}}}; });
   }
+  void expect_their_region() const {
+    for (const FakeHost& host : world.hosts) {
+      EXPECT_EQ(host.agent.published().times[Scope::region].id, id_of("r2"));
+      EXPECT_TRUE(world.span(host, Scope::region));
+    }
+  }
+
+  World world;
+};
+
+TEST_F(MovedHosts, FindTheirRegionsSiteAtOnce) {
+  world.run(3s);
+  expect_their_region();
+}
+
+TEST_F(MovedHosts, FindItThoughItsFirstRepliesAreLate) {
+  world.wan[{"edge", "b"}] = 30ms;
+  world.run(1500ms);
+  world.wan[{"edge", "b"}] = 5ms;
+  world.run(1500ms);
+  expect_their_region();
 }
 
 }  // namespace

@@ -142,7 +142,8 @@ class Finder {
   uint32_t next_contact_ = 0;
   uint32_t empty_rounds_ = 0;
   uint32_t away_rounds_ = 0;
-  uint32_t unsteered_rounds_ = 0;  // in a row, in whichever pool
+  uint32_t regionless_rounds_ = 0;  // in a row, at a site outside the host's region
+  uint32_t unsteered_rounds_ = 0;   // in a row, in whichever pool
   bool is_away_ = false;
   bool home_stale_ = false;  // a server has a newer directory
   bool away_stale_ = false;
