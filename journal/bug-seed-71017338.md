@@ -1,0 +1,11 @@
+# A server that covers a jump stays wide beside one peer and two hosts
+
+Found by the swarm, at seed 71017338. **Open.** It costs width only, and `status` shows the wide server.
+
+One of two servers sees its counter and its witness part by 482 ms, and covers both. Only its peer and two hosts have the time, as three hosts are rebooting. Those come back and
+take the wide span, which then narrows at the slew: for minutes.
+
+**Why no fix was made.** In this run the witness jumped. In another the server's counter jumped, and so did those of its peer and of the two hosts, as on one hypervisor. Every message is the same in both.
+To narrow, the server would have to believe one peer and two hosts, and it takes time only from [two servers of a site or three hosts](two-sources-or-none.md). Seed 91000267 is of the same kind.
+
+Test, expected to fail: `tests/cases/simulated/seed-71017338.toml`.
