@@ -8,6 +8,8 @@ same went for a `data_dir` that others can read.
 **Fix.** They take both. If the folder's lock is held, `/proc/locks` tells by whom, and only one of our programs that runs as the
 same user counts. A user's id alone would not do, since anyone can run a setuid program.
 
+**A flaw in the first try** showed once, on a busy machine: `/proc/locks` may skip a line while other locks end. It is now read again until it shows the holder.
+
 **Left.** A daemon of 0.3.0 that came first is not seen if it runs as another user, or in another container.
 
 **Tests.** The case `last_release_shares_a_locked_folder`, and `Files.AFolderStaysLockedWhenItIsMadePrivate`.

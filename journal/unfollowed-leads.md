@@ -21,8 +21,7 @@ Not shown. From reading, unless a line says otherwise.
 
 - UTC: with an anchor away, time closes on UTC at half the rate. Not run.
 - Rust's wait thread should spin as Go's does (wait_thread_spins_after_error).
-- scope_name should miss a new page, as doubtful does (doubtful_misses_a_new_page).
-- PostgreSQL: COPY into commits after first use, a real pooler (none is installed) and recovery to a target time were not run.
+- PostgreSQL: a real pooler (none is installed) and recovery to a target time were not run.
 
 ## The operator's tools
 
@@ -49,8 +48,7 @@ Not tested
 ## PostgreSQL and `order`
 
 - Seen: `spanclock wait -- BAD` says "'--' is no command or option here" in place of the real fault. 0.3.0 too. `wait -- +5` and ' 5' worked in 0.3.0 and are now refused.
-- Seen, not compared with plain PostgreSQL: ADD z, ALTER z SET STATISTICS, ALTER z SET NOT NULL in one command on a partitioned ledger fails with 42703.
-- Not run: a superuser's own ddl_command_start trigger that runs DDL resets guard.c's `running`, so RENAME VALUE should pass.
+- Seen: a superuser's own ddl_command_start trigger that runs DDL resets guard.c's `running`. A superuser can then drop the triggers of `spanclock.commits`. Ledgers with rows stay guarded.
 - Not run: updates under load, restores and promotions (read only).
 
 ## The library

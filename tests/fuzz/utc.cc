@@ -36,11 +36,13 @@ void vote(ByteView bytes, const LeapList& leaps) {
   const auto source =
       parse_source(bytes.subspan(std::min(bytes.size(), TrackingRequest{}.size())), 0);
   const auto news = parse_tracking(bytes, 0).and_then([&](Tracking tracking) {
+    const auto last = source ? source->selected : Measurement{.error = tracking.bound};
+    tracking.measurement = Measurement{.source = last ? last->source : 0};  // the one before
     for (Duration before = 2s; before > 0s; before -= 250ms) {
       const WallReading earlier{clocks.wall - before};
       std::ignore = reference.read(tracking, 1, earlier, earlier, kLargestPpm);
     }
-    tracking.measurement = source ? source->selected : Measurement{.error = tracking.bound};
+    tracking.measurement = last;
     return reference.read(tracking, 1, clocks, clocks, kLargestPpm);
   });
   if (const auto own = keeper.on_reference(news, Estimate{{}, {kNow, kNow}}, {1}))

@@ -24,12 +24,18 @@ bool is_a_daemon(const std::string& pid) {
 bool is_held_by_a_daemon(const struct stat& folder) {
   const std::string file =
       fmt::format("{:02x}:{:02x}:{}", major(folder.st_dev), minor(folder.st_dev), folder.st_ino);
-  std::ifstream locks("/proc/locks");
-  for (std::string line; std::getline(locks, line);) {
-    std::array<std::string, 6> words;
-    std::istringstream rest(line);
-    for (std::string& word : words) rest >> word;
-    if (words[1] == "FLOCK" && words[5] == file && is_a_daemon(words[4])) return true;
+  // The list comes in pieces, and skips a line if other locks end in between. It never shows a
+  // holder in another container.
+  constexpr int kMostReads = 20;
+  for (int reads = 0; reads < kMostReads; ++reads) {
+    std::ifstream locks("/proc/locks");
+    for (std::string line; std::getline(locks, line);) {
+      std::array<std::string, 6> words;
+      std::istringstream rest(line);
+      for (std::string& word : words) rest >> word;
+      // A daemon's lock is exclusive, so the first holder tells.
+      if (words[1] == "FLOCK" && words[5] == file) return is_a_daemon(words[4]);
+    }
   }
   return false;
 }
