@@ -1,14 +1,19 @@
-# An install just after an uninstall never ended
+# A quick reinstall left the old servers waiting for ever
 
-Found by a tester of the chart, a model. One old server stopped and was never made again, and the others waited for it.
+**Found by** a tester of the chart, a model. With `helm install` right after `helm uninstall`, one old server stopped and was never
+made again, and the others stayed `Terminating`. No release had this.
 
-**Cause.** [The hook](bug-helm-upgrade-takes-second-server.md) takes 10 s without the cluster's names for an uninstall. The new Service brought them back sooner,
-and the new StatefulSet made no pod while an old one of a lower number was there.
+**Cause.** A pod's hook learns of an uninstall only from DNS, and the new Service brought the names back. The old servers then
+waited for the missing one, whose pod the new StatefulSet doesn't make while an old pod of a lower number exists.
 
-**Fix.** The chart refuses to install while a server's pod of that release is being deleted.
+**Fix.** An install that finds servers whose StatefulSet is gone first runs a Job, which ends when none of them listens any
+more. The Service comes after that.
 
-**Rejected.** An id of the install in the Service's selector would drop the running pods from it in the upgrade that added it.
+**Not taken.** An install's id in the Service's selector would change with each rendering by other tools, and the first new pod
+would lead the old ones back to the cluster. A first fix refused the install while a server's pod was being deleted. That broke
+scripts that work with 0.3.0, and would miss pods that the garbage collector had yet to reach.
 
-**Cost.** An install lists the namespace's pods, and may have to be repeated. A tool that only renders the chart gets no such check.
+**Cost.** Such an install takes 10 to 15 s longer. A tool that only renders the chart can't see the old pods, nor can a
+rollback after `uninstall --keep-history`. The manual says to wait for them there.
 
-**Test.** The case `helm_quick_reinstall_never_ends`.
+**Tests.** The case `helm_quick_reinstall_never_ends`. The stand-in kubelets now go on working during an install, as real ones do.

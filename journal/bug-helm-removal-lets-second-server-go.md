@@ -7,6 +7,6 @@ replaced, and two hosts were too few to give it the time back. In `helm_removed_
 
 **Fix.** Neither of two servers may stop.
 
-**Cost.** A cluster that is meant to have two needs `kubectl delete pod --grace-period=1` for each rollout.
+**Cost.** A cluster that is meant to have two needs the manual's command for stopping several servers in each rollout.
 
 **Tests.** Those two cases, and `Stopping.NeitherOfTwo*`.

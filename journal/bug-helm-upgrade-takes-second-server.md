@@ -15,7 +15,7 @@ would mend a cluster. `OrderedReady` can't be set on an existing StatefulSet, an
 for ever.
 
 **Cost.** Upgrades take longer, since each server waits for its turn. Stopping several servers on purpose needs
-`--grace-period`. A chronyd needs Kubernetes 1.29.
+[a command](bug-helm-dns-outage-stops-waiting-server.md). A chronyd needs Kubernetes 1.29.
 
 **Tests.** The case `helm_upgrade_takes_second_server`, and `tests/cli/stopping_test.cc`. The stand-in kubelets now run the
 hook; no real one has.

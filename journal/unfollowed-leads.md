@@ -89,7 +89,6 @@ Not shown. All from reading the code.
 - Under a steerer of 0.3.0, a new server that it doesn't hear passes `status --check` and `wait-to-stop` (seen once, 8 s into the cut). So the fix is absent for part of the upgrade.
 - A dead agent of 0.3.0 counts as `wide` 5 s (1.75 ms) late; with poll_ms of seconds, any host up to a poll late (table.cc widest_by_now). Not run.
 - SpanclockNoServers ends after a day if the targets have left service discovery, or another cluster is scraped too. Not run.
-- `wait-to-stop` exits 3 after 10 s without DNS (a pod has no admin.toml.seen), and the kubelet then stops a ready server as the second one down. Not run.
 - A log dumped as spaced hex (`od -tx1`) counts as plain text and is passed over (seen; far-fetched).
 - The chart was read, but not run on a control plane. Its chronyd sidecar can't be run by tests/kubernetes/nodes.py.
 

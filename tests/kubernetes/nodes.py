@@ -1,14 +1,17 @@
 """Stands in for the kubelets: runs each scheduled pod's containers under bubblewrap.
 
 A pod gets a network namespace with an address that no earlier pod had, and the volumes, users and
-probes of its manifest. /etc/hosts stands in for the cluster's DNS.
+probes of its manifest. /etc/hosts holds the names of the cluster's DNS, and a name server denies
+all others.
 """
 
 import base64
+import contextlib
 import itertools
 import json
 import os
 import signal
+import socket
 import subprocess
 import threading
 import time
@@ -86,10 +89,11 @@ class Pod:
         words = ["ip", "netns", "exec", self.netns, "bwrap", *self.nodes.image, "--tmpfs", "/run",
                  "--tmpfs", "/var/lib", "--dev", "/dev", "--proc", "/proc", "--unshare-ipc",
                  "--ro-bind", str(self.hosts), "/etc/hosts", "--chdir", "/", "--cap-drop", "ALL"]
-        words += ["--ro-bind", str(self.boot_id), BOOT_ID]
+        words += ["--ro-bind", str(self.boot_id), BOOT_ID,
+                  "--ro-bind", str(self.nodes.folder / "resolv.conf"), "/etc/resolv.conf"]
         for capability in ["SETUID", "SETGID", *security["capabilities"].get("add", [])]:
             words += ["--cap-add", f"CAP_{capability}"]
-        for mount in container["volumeMounts"]:
+        for mount in container.get("volumeMounts", []):
             words += ["--ro-bind" if mount.get("readOnly") else "--bind",
                       str(self.volumes[mount["name"]]), mount["mountPath"]]
         for path in ("/run", "/var/lib"):
@@ -176,6 +180,19 @@ class Nodes:
                                        "address add 10.73.0.1/24 dev pods\n")
         # As a container with a boot id of its own, this process can read every node's page.
         run("mount", "--bind", self.boot_id("outside"), BOOT_ID)
+        self.dns_works = True
+        (folder / "resolv.conf").write_text("nameserver 10.73.0.1\n")
+        threading.Thread(target=self.deny_names, daemon=True).start()
+
+    def deny_names(self) -> None:
+        no_such_name, server_failure = b"\x85\x83", b"\x81\x82"
+        with socket.socket(type=socket.SOCK_DGRAM) as server:
+            server.bind(("10.73.0.1", 53))
+            while True:
+                query, asker = server.recvfrom(512)
+                flags = no_such_name if self.dns_works else server_failure
+                with contextlib.suppress(OSError):  # the pod may have gone
+                    server.sendto(query[:2] + flags + query[4:], asker)
 
     def boot_id(self, node: str) -> Path:
         """Each node has its own, since servers count the agents of one machine as one host."""
@@ -189,7 +206,7 @@ class Nodes:
 
     def publish_names(self) -> None:
         lines = []
-        for service in get("services", "-A")["items"]:
+        for service in get("services", "-A")["items"] if self.dns_works else []:
             domain = "{name}.{namespace}.svc.cluster.local".format(**service["metadata"])
             selector = service["spec"].get("selector", {"selects": "nothing"}).items()
             for pod in self.pods.values():

@@ -18,20 +18,28 @@ namespace {
 constexpr Duration kUnlimited = Duration::max();
 std::atomic<Duration> patience = kUnlimited;
 
+struct Answer {
+  int error = 0;
+  std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> list;
+};
+
+Answer ask_for(const std::string& host) {
+  const addrinfo hints{.ai_family = AF_UNSPEC, .ai_socktype = SOCK_DGRAM};
+  addrinfo* list = nullptr;
+  const int error = getaddrinfo(host.c_str(), nullptr, &hints, &list);
+  return {error, {list, freeaddrinfo}};
+}
+
 Result<std::vector<Address>> look_up(const HostAndPort& parts) {
   if (const auto numeric = parts.numeric()) return std::vector{*numeric};
   // glibc would read "10.0.1" as 10.0.0.1, and "010.0.0.1" as octal.
   if (parts.host.find(':') != std::string::npos ||
       parts.host.find_first_not_of("0123456789.") == std::string::npos)
     return fail("\"{}\" is no valid IP address", parts.host);
-  const addrinfo hints{.ai_family = AF_UNSPEC, .ai_socktype = SOCK_DGRAM};
-  addrinfo* list = nullptr;
-  if (const int error = getaddrinfo(parts.host.c_str(), nullptr, &hints, &list); error != 0) {
-    return fail("can't resolve \"{}\": {}", parts.host, gai_strerror(error));
-  }
-  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(list, freeaddrinfo);
+  const auto [error, list] = ask_for(parts.host);
+  if (error != 0) return fail("can't resolve \"{}\": {}", parts.host, gai_strerror(error));
   std::vector<Address> addresses;
-  for (const addrinfo* entry = list; entry != nullptr; entry = entry->ai_next) {
+  for (const addrinfo* entry = list.get(); entry != nullptr; entry = entry->ai_next) {
     SocketAddress found;
     std::memcpy(found.raw(), entry->ai_addr, std::min(entry->ai_addrlen, found.size));
     const Address address{found.address().ip, parts.port};
@@ -105,6 +113,11 @@ Resolved resolve_all(const std::vector<std::string>& texts) {
     all.problems.insert(all.problems.end(), one->problems.begin(), one->problems.end());
   }
   return all;
+}
+
+bool awaits_name_server(std::string_view text) {
+  const auto parts = split_host(text);
+  return parts && ask_for(parts->host).error == EAI_AGAIN;
 }
 
 void limit_look_ups(Duration limit) { patience = limit; }

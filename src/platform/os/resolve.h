@@ -33,6 +33,9 @@ struct Resolved {
 };
 Resolved resolve_all(const std::vector<std::string>& texts);
 
+// Whether the text has a name that can't be resolved now, though no name server denies it.
+bool awaits_name_server(std::string_view text);
+
 // From now on, this process waits no longer than this for a name, or for a list of them. A command
 // that has a timeout calls it before it reads any file.
 void limit_look_ups(Duration limit);

@@ -4,6 +4,8 @@
 #include <thread>
 
 #include "common/base/vectors.h"
+#include "platform/config/node_config.h"
+#include "platform/os/resolve.h"
 #include "programs/cli/commands.h"
 #include "programs/cli/seen.h"
 #include "tools/admin/client.h"
@@ -49,6 +51,14 @@ std::optional<ClusterView> look(const Path& config) {
   return view ? std::optional(*view) : std::nullopt;
 }
 
+// An outage of DNS doesn't show that the cluster is gone.
+Spare judge_unseen(const Path& config) {
+  const auto loaded = load_admin_config(config);
+  if (loaded && std::ranges::any_of(loaded->seeds, awaits_name_server))
+    return {Spare::Verdict::needed, "the name server"};
+  return {Spare::Verdict::of_no_use};
+}
+
 }  // namespace
 
 Spare judge_stopping(const ClusterView& view, const std::string& name) {
@@ -78,12 +88,13 @@ bool has_turn(const Roster& roster, const std::string& name, ClusterTime now) {
 
 void run_member_wait_to_stop(const MemberOptions& options) {
   using std::chrono::steady_clock;
-  auto last_of_use = steady_clock::now();
+  // Counted from the end of a look, since one that waits for DNS may itself outlast the limit.
+  constexpr auto kNever = steady_clock::time_point::max();
+  auto give_up_at = kNever;
   std::string told;
   while (true) {
     const auto view = look(options.config);
-    const Spare spare =
-        view ? judge_stopping(*view, options.name) : Spare{Spare::Verdict::of_no_use};
+    const Spare spare = view ? judge_stopping(*view, options.name) : judge_unseen(options.config);
     if (spare.verdict == Spare::Verdict::yes ||
         (spare.verdict == Spare::Verdict::in_turn &&
          has_turn(view->roster, options.name,
@@ -91,8 +102,10 @@ void run_member_wait_to_stop(const MemberOptions& options) {
       say("{} may stop.", options.name);
       return;
     }
-    if (spare.verdict != Spare::Verdict::of_no_use) last_of_use = steady_clock::now();
-    if (steady_clock::now() - last_of_use > kGiveUpOnItAfter) {
+    const auto now = steady_clock::now();
+    const bool of_use = spare.verdict != Spare::Verdict::of_no_use;
+    give_up_at = of_use ? kNever : std::min(give_up_at, now + kGiveUpOnItAfter);
+    if (now > give_up_at) {
       stop(ExitCode::unavailable, "{} is not ready or not found, so there is nothing to wait for",
            options.name);
     }

@@ -9,6 +9,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 if not all(
@@ -144,7 +145,12 @@ class Kube:
             )
 
     def helm(self, words, must=True):
-        done = sh(f"helm -n spanclock {words}")
+        """The kubelets go on working during an install, which may wait for a hook's pod."""
+        with ThreadPoolExecutor() as pool:
+            running = pool.submit(sh, f"helm -n spanclock {words}")
+            while words.startswith("install") and wait([running], timeout=1).not_done:
+                self.nodes.step()
+        done = running.result()
         assert done.returncode == 0 or not must, done.stdout
         return done
 

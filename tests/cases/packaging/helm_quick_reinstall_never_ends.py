@@ -1,5 +1,5 @@
 """Right: `helm uninstall` needs no help to stop the servers, and the chart can be installed again
-on the same Secrets (docs/kubernetes.md, O32), at once or after a refusal that says to wait.
+on the same Secrets (docs/kubernetes.md, O32).
 Trigger: `helm install` follows `helm uninstall` at once, and the first server whose turn comes is
 not the first of its site. The control waits for the old pods to go. See kube.py for what it needs.
 """
@@ -28,14 +28,7 @@ k.wait(lambda: second_of_turns() in (0, 1), 20, "no time")  # the turn of clock-
 k.helm("uninstall clock")
 if control:
     k.wait(lambda: not left(), 30, "the old pods stay")
-install = f"install clock {CHART} -f values.yaml"
-if "is still stopping" in (done := k.helm(install, must=False)).stdout:
-    if not k.wait(lambda: not left(), 30):
-        finish(1, f"the install is refused, and {left()} stay")
-    k.helm(install)
-    k.healthy()
-    finish(0, "the install is refused until the old pods have gone, and then works")
-assert done.returncode == 0, done.stdout
+k.helm(f"install clock {CHART} -f values.yaml")
 k.wait(lambda: len(left()) < 3, 20, "no old pod stops")
 # Once a server is back, the next one has its turn within 9 s.
 went_on = k.wait(lambda: len(left()) < 2, 25)

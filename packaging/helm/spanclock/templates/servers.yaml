@@ -1,10 +1,3 @@
-{{- /* An uninstalled server stops once its names are gone. A new Service would bring them back, and it would wait for good. */}}
-{{- range (.Release.IsInstall | ternary (lookup "v1" "Pod" .Release.Namespace "").items list) }}
-{{- $labels := .metadata.labels | default dict }}
-{{- if and .metadata.deletionTimestamp (eq (get $labels "app.kubernetes.io/instance") $.Release.Name) (eq (get $labels "app.kubernetes.io/component") "server") }}
-{{- fail (printf "pod %s of the last install is still stopping; try again in a minute" .metadata.name) }}
-{{- end }}
-{{- end }}
 {{- range $site := .Values.sites }}
 ---
 apiVersion: apps/v1
@@ -80,8 +73,9 @@ spec:
           livenessProbe: {httpGet: {path: /healthz, port: http}, periodSeconds: 5}
           readinessProbe: {httpGet: {path: /readyz, port: http}, periodSeconds: 2}
           # A rollout waits only for its own site's pods of a higher number, and ignores the disruption budget.
+          # A kubelet lets a hook run on when the grace period is shortened, so operators end it by its process id.
           lifecycle:
-            preStop: {exec: {command: [sh, -c, 'exec spanclock member wait-to-stop "$POD"']}}
+            preStop: {exec: {command: [sh, -c, 'echo ${$} > /tmp/waiting; exec spanclock member wait-to-stop "$POD"']}}
           resources: {{ toJson $.Values.server.resources }}
           volumeMounts:
             - {name: config, mountPath: /etc/spanclock, readOnly: true}
