@@ -112,6 +112,23 @@ TEST(ServerFloors, AFreezeThatTheWallClockShowsExcusesABeat) {
   EXPECT_EQ(std::get<PollReply>(mail.letters.at(0).message).floor, 11ms);
 }
 
+TEST(ServerFloors, OneThatOnlyAPeersStatedHoldBeatsIsLeftOutOfThatExchangeAlone) {
+  Timekeeper near = server(0, 8ms, kSent);
+  Mail mail;
+  near.on_timer(mail);
+  const auto poll = std::get<Poll>(mail.letters.at(0).message);
+  near.advance({{7, kBack}}, mail);
+  const PollReply reply{poll.nonce, 9, kSent + 5ms, kSent + 15ms, kEra, {}, {}, 8ms};
+  near.on_message(id_of("far"), reply, kBack, mail);
+  mail = {};
+  near.on_message(id_of("far"), Poll{1}, kBack, mail);
+  near.on_message(id_of("far"), Probe{1, {id_of("near"), id_of("far")}}, kBack, mail);
+  EXPECT_EQ(std::get<PollReply>(mail.letters.at(0).message).floor, 8ms);
+  const Report& report = std::get<ProbeReply>(mail.letters.at(1).message).report;
+  EXPECT_EQ(report.links.size(), 1);
+  EXPECT_TRUE(report.floors.empty());
+}
+
 TEST(ServerFloors, ADisproofOutlastsARestart) {
   const auto roster = roster_with(11ms);
   Timekeeper next(roster->members.front(), polled(11ms, 11ms, 10ms).save(), 2, {{7, kBack}});

@@ -144,6 +144,11 @@ void Trust::on_floor(const ListedFloor& listed) {
   remember_floors();
 }
 
+void Trust::excuse_beats() {
+  for (Floor& one : floors_) one.trial.excuse();
+  remember_floors();
+}
+
 bool Trust::awaits_verdict(SiteId site) const {
   return std::ranges::any_of(floors_, [&](const Floor& one) {
     return one.listed.site == site && one.trial.verdict_near();

@@ -86,6 +86,9 @@ class Trust {
                  LocalTime heard);
   // A directory gives this floor. If it has been lowered, it gets a trial of its own.
   void on_floor(const ListedFloor& listed);
+  // Answers have caught the host's clocks at a fault, which may explain the beats that are on
+  // trial.
+  void excuse_beats();
   // Leaving this site now would leave its floor disproved for want of evidence.
   bool awaits_verdict(SiteId site) const;
   // The floor that an exchange may use. A host that has disproved one may be in another site than
