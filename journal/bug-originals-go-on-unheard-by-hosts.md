@@ -11,10 +11,10 @@ it goes on as after lost frames, by spans that hold whatever the copies did. Aft
 have backed off.
 
 **What failed.** Taking any host with a span for a witness. The restarted servers had just given the new host one. So a host counts only if it echoes a
-reply from before the restart, or if no server has heard a host without a span. Swarm seed 216 then stalled for 3.5 s, as a rebooted steerer waited for
+reply from before the restart, or if no server has heard that host without a span. Swarm seed 216 then stalled for 3.5 s, as a rebooted steerer waited for
 hosts beside servers that had never stopped. Such a server is now a witness too.
 
-**Cost.** If all servers restart and no such host reaches them: up to 3 s more without frames, and spans that start as wide as the stop's
+**Cost.** If all servers restart and no such host reaches them: no frame in their first 2 s, and spans that start as wide as the stop's
 whole drift. Nothing changes when hosts are heard.
 
 **What is left.** The first hosts to be heard may have been cut off from the copies all along. Then the servers hold and receive the same as after

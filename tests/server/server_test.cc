@@ -93,22 +93,24 @@ TEST(Server, CountsAStopAsUnsteeredOnlyOnTheWordOfAHost) {
     now.instant.ticks += 60s;
     now.wall += 60s;
     Server again(setup, now);
+    again.set_slowest_poll(60s);  // which must not prolong the wait
     run(again, 100ms);
     const Span span = before.span.value();
-    if (host == Host::is_new || host == Host::old)
-      again.on_handback({.from = Address::v4(2, 1), .received = now.instant}, now);
+    const OscillatorId newcomer = host == Host::restarted ? 8 : 7;
+    again.on_handback({.from = Address::v4(2, 1), .received = now.instant, .clock = newcomer}, now);
     if (host != Host::none) {
       again.on_handback(
           {.from = Address::v4(1, 1),
            .era = before.era,
            .times = {{HandedTime{kClusterScope, span, span.earliest, span.latest}}},
            .received = now.instant,
-           .echo_replied = host == Host::old ? std::optional(last_reply) : std::nullopt},
+           .echo_replied = host == Host::old ? std::optional(last_reply) : std::nullopt,
+           .clock = 7},
           now);
     }
-    run(again, 2s);
+    run(again, 1500ms);
     EXPECT_EQ(again.status(now).frames_committed > 0, host >= Host::restarted);
-    run(again, 2s);
+    run(again, 1s);
     EXPECT_GT(again.status(now).frames_committed, 0);
     return again.status(now).span.value().half_width();
   };

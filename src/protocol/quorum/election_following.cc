@@ -130,7 +130,7 @@ void Election::acknowledge(Epoch epoch, uint64_t beat, const Sender& sender) {
                  store.head().position, store.saved().position, store.state().heard, kFeatureLevel,
                  stall, context_->stalled() ? context_->wall : 0ns,
                  stall && stall->watch.readers_disagree, stall && stall->watch.witness,
-                 stall && stall->watch.heard_new_host}));
+                 stall ? stall->watch.hosts : HostBits{}}));
 }
 
 void Election::on(const Fetched& fetched, const Sender& /*sender*/) {

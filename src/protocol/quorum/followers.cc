@@ -50,7 +50,7 @@ void Followers::on_ack(const Ack& ack, const Sender& sender) {
       Watch& watch = follower.stall->watch;
       watch.readers_disagree = ack.readers_disagree;
       watch.witness = ack.witness;
-      watch.heard_new_host = ack.heard_new_host;
+      watch.hosts = ack.hosts;
     }
     follower.wall = ack.wall;
   }

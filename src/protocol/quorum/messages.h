@@ -82,11 +82,11 @@ struct Ack {
   // These three are of the stall's watch.
   bool readers_disagree = false;
   bool witness = false;
-  bool heard_new_host = false;
+  HostBits hosts;
 
   void fields(auto& visit) {
     visit(epoch, beat, direct, incarnation, promised, held, saved, heard, feature_level, stall,
-          later(wall, readers_disagree, witness, heard_new_host));
+          later(wall, readers_disagree, witness, hosts));
   }
 };
 

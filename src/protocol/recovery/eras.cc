@@ -11,6 +11,9 @@ namespace {
 // An era's first pins take many seconds to reshape, so they wait for good links.
 constexpr uint32_t kRoundsBeforeFounding = 8;
 
+// Hosts that have backed off ask again within this, and the first frame still comes within 3 s.
+constexpr Duration kWaitForHosts = 2s;
+
 // Disks that hold no era may be old copies, so one with the cluster's settings is assumed.
 Era last_era(const Frame& last, const Settings& settings) {
   return last.era.id != 0 ? last.era : settings.era(0);
@@ -146,8 +149,7 @@ std::optional<Wait> wait_for_walls(const Quorum& quorum) {
 
 // After a short gap they are still asking often, and to go without their word costs little width.
 bool awaits_hosts(const Frame& last, const std::vector<ProbeReply>& replies, const Quorum& quorum) {
-  return unwitnessed_gap(last, replies, quorum) > kHostsReturnIn &&
-         !quorum.watch().value_or(Watch{}).listened;
+  return unwitnessed_gap(last, replies, quorum) > kHostsReturnIn && quorum.age() < kWaitForHosts;
 }
 
 History Eras::history(const Frame& last, const std::vector<ProbeReply>& replies,
