@@ -17,7 +17,7 @@ That was to [believe one source](two-sources-or-none.md), or to take [a step for
 | 6 | An assumption that two sites are not frozen together. | Kept: no server can tell that from [a step of every machine](a-step-or-a-freeze.md). |
 | 7 | The 250 ms within which a frozen site's wall clocks are set. | Kept, untested. It is [an assumption about hypervisors](witnesses-of-a-freeze.md). |
 | 8 | A wild host's reads were excused for a whole outage. | Narrowed: they may be wrong by no more than its clocks have slipped. No time limit is possible, since it can't sync. |
-| 9 | A disproved floor is tried again. | Kept as a stated assumption. It needs a floor that is false. |
+| 9 | A disproved floor is tried again. | Taken out: [only evidence restores it](bug-disproved-floor-is-used-again.md). |
 | 10 | Any misfiled host might report a window if the plan had a floor. | Taken out. It must claim another site, and have servers in its true one, whose packets then beat the floor. |
 | 11 | UTC rests on when the references last agreed. | Kept as the promise. A clock that moved before a server's first start is now [seen](bug-makestep-without-the-clock.md). |
 | 12 | `utc report` covers only hosts within a margin. | Kept: the old claim was false. |
@@ -66,6 +66,16 @@ That was to [believe one source](two-sources-or-none.md), or to take [a step for
 | 52 | Fewer clusters of 50 servers, and of three in each site, were drawn. | Restored. |
 
 Two scenarios that had been deleted or rewritten are back too, and pass: `frozen-site-and-a-far-liar` and `frozen-servers-and-one-of-four-hosts-lags`.
+
+## Excuses that were not on the list
+
+| excuse | now |
+| --- | --- |
+| Once any server had lied, any sound host might report a window. | Taken out. It takes two liars in one site, or one that is its site's only server. |
+| A host that had been wild was never held to calm widths, if the cluster had floors. | Taken out. It hid [a bug](bug-slow-host-loses-a-true-floor.md), now fixed. |
+
+One excuse grew. The judge ended a wild host's exposure 3 s after any one server could contradict it, but a host needs two of a site.
+That showed once servers' steps were drawn again.
 
 ## Changes since 0.3.0
 

@@ -3,6 +3,7 @@
 // What can be judged from one host's reads alone: growth, the refusal limit, recovery and width.
 
 #include <atomic>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -68,7 +69,7 @@ class HostCheck {
   void on_span_replaced(NodeId host);
   RunTime exposed_since(NodeId host) const { return hosts_[host].exposed_since.load(); }
   // Whether any fault so far could make the host doubt its clocks.
-  bool may_doubt(NodeId host) const { return hosts_[host].was_bent || server_was_wild_; }
+  bool may_doubt(NodeId host) const { return hosts_[host].was_bent || liar_was_unmasked_; }
   uint64_t unrecovered() const;  // once all reads are in
 
  private:
@@ -107,6 +108,7 @@ class HostCheck {
     PerScope<Track> tracks;
   };
 
+  void note_liar(NodeId id, const NodeSituation& node);
   void follow_exposure(const Read& read, Duration half_width, Host& host) const;
   void follow_syncs(const Read& read, Duration half_width, Host& host) const;
   Duration allowance_for_steps(const Read& read, const Host& host) const;
@@ -118,7 +120,8 @@ class HostCheck {
   double drift_bound_;
   Situation calm_;
   std::vector<Host> hosts_;
-  bool server_was_wild_ = false;
+  std::map<SiteIndex, NodeId> first_liars_;
+  bool liar_was_unmasked_ = false;  // the second of a site, or its only server
 };
 
 }  // namespace sc::lab

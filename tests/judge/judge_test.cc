@@ -242,6 +242,16 @@ TEST_F(Judging, FailsASoundHostThatDoubtsItsClocks) {
   EXPECT_THAT(finish().failures, ElementsAre(HasSubstr("a sound host reported")));
 }
 
+TEST_F(Judging, OneLiarIsNoReasonForAHostToDoubtItsClocks) {
+  situation.nodes[0].wild = true;
+  judge.on_situation(1s, situation);
+  judge.on_doubt_reported(kEast);
+  situation.nodes[1].wild = true;
+  judge.on_situation(2s, situation);
+  judge.on_doubt_reported(kWest);
+  EXPECT_THAT(finish().failures, ElementsAre(HasSubstr("a sound host reported")));
+}
+
 TEST_F(Judging, HeadlineIsTheWorstSiteInItsWorstSecond) {
   scenario.expect = {.max_half_width = 5ms, .headline_half_width = 1ms, .median_half_width = 2ms};
   for (RunTime at{}; at < 10s; at += 200us) {
