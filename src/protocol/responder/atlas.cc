@@ -28,6 +28,7 @@ Atlas::Atlas(std::shared_ptr<const Roster> roster, std::vector<ServerId> anchors
     site->servers.push_back({member.id(), &member, std::ranges::count(anchors_, member.id()) > 0});
   }
   std::erase_if(sites_, [this](const Site& site) { return !roster_->gives_time(site.id); });
+  for (Site& site : sites_) site.region = roster_->settings.scopes_of(site.id)[Scope::region];
 }
 
 uint32_t Atlas::anchors_digest(SiteId site) const {
@@ -84,8 +85,8 @@ Directory Atlas::directory(SiteId listed, SiteId hosts_site, uint64_t draw) {
       directory.site_scope = true;
       continue;
     }
-    const bool favoured = region != 0 && in_region.size() < kListedContacts / 2 &&
-                          roster_->settings.scopes_of(site.id)[Scope::region] == region;
+    const bool favoured =
+        region != 0 && in_region.size() < kListedContacts / 2 && site.region == region;
     (favoured ? in_region : directory.contacts).push_back(address(entries[0]));
     if (entries.size() > 1) reserves.push_back(address(entries[1]));
   }

@@ -32,6 +32,7 @@ class Atlas {
   };
   struct Site {
     SiteId id = 0;
+    ScopeId region = 0;
     std::vector<Entry> servers;
     Duration floor{};  // from `floors_from_`
   };
