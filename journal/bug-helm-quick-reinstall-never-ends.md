@@ -13,7 +13,7 @@ more. The Service comes after that.
 would lead the old ones back to the cluster. A first fix refused the install while a server's pod was being deleted. That broke
 scripts that work with 0.3.0, and would miss pods that the garbage collector had yet to reach.
 
-**Cost.** Such an install takes 10 to 15 s longer. A tool that only renders the chart can't see the old pods, nor can a
+**Cost.** Such an install waits for 10 s or more: about 30 s, for six servers on a busy machine. A tool that only renders the chart can't see the old pods, nor can a
 rollback after `uninstall --keep-history`. The manual says to wait for them there.
 
 **Tests.** The case `helm_quick_reinstall_never_ends`. The stand-in kubelets now go on working during an install, as real ones do.

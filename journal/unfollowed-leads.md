@@ -90,7 +90,8 @@ Not shown. All from reading the code.
 - A dead agent of 0.3.0 counts as `wide` 5 s (1.75 ms) late; with poll_ms of seconds, any host up to a poll late (table.cc widest_by_now). Not run.
 - SpanclockNoServers ends after a day if the targets have left service discovery, or another cluster is scraped too. Not run.
 - A log dumped as spaced hex (`od -tx1`) counts as plain text and is passed over (seen; far-fetched).
-- The chart was read, but not run on a control plane. Its chronyd sidecar can't be run by tests/kubernetes/nodes.py.
+- `wait-to-stop` takes no notice of a split (`ClusterView::rival`). Not run.
+- The chart's chronyd sidecar can't be run by tests/kubernetes/nodes.py.
 
 ## Floods, regions and floors
 

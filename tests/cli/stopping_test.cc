@@ -67,6 +67,24 @@ TEST(Stopping, NeitherOfTwoCanBeSparedButALoneServerHasNothingToWaitFor) {
   EXPECT_EQ(judge_stopping(view, "e1").verdict, in_turn);
 }
 
+TEST(Stopping, AServerThatIsNotReadyIsStillNeededAsALinkOrAsOneOfTwo) {
+  ClusterView view = all_ready();
+  view.statuses[id_of("e1")].wait.emplace();
+  view.statuses[id_of("w1")].unheard = {id_of("e2"), id_of("e3")};
+  EXPECT_EQ(judge_stopping(view, "e1").verdict, yes);
+  view.statuses[id_of("w2")].unheard = {id_of("e2"), id_of("e3")};
+  EXPECT_EQ(judge_stopping(view, "e1").verdict, needed);
+  view.statuses[id_of("e2")].wait.emplace();
+  EXPECT_EQ(judge_stopping(view, "e1").verdict, needed);
+
+  view = all_ready();
+  view.roster.members.resize(2);
+  view.statuses[id_of("e1")].wait.emplace();
+  EXPECT_EQ(judge_stopping(view, "e1").verdict, needed);
+  view.statuses[id_of("e1")].standing = Standing::catching_up;
+  EXPECT_EQ(judge_stopping(view, "e1").verdict, yes);
+}
+
 TEST(Stopping, EachHasItsTurnAndNoTwoTurnsAreClose) {
   const Roster roster = all_ready().roster;
   std::set<std::string> served;

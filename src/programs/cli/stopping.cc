@@ -69,10 +69,11 @@ Spare judge_stopping(const ClusterView& view, const std::string& name) {
     return member.name != name && !is_ready(view, member);
   });
   const bool ready = is_ready(view, *self);
+  const bool seated = has_seat(view, *self);
   // The one that was left would have no majority, and could not give this one its time back.
-  if (other == members.end() && ready && members.size() == 2)
+  if (other == members.end() && seated && members.size() == 2)
     return {Spare::Verdict::needed, "a third server"};
-  if (other == members.end() && ready && has(bridges_in(view), name))
+  if (seated && has(bridges_in(view), name))
     return {Spare::Verdict::needed, "every link between the other servers"};
   if (other == members.end()) return {ready ? Spare::Verdict::in_turn : Spare::Verdict::yes};
   const bool needed = ready || seat_is_needed(view, *self);

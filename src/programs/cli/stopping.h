@@ -10,7 +10,7 @@ namespace sc::cli {
 
 struct Spare {
   enum class Verdict : uint8_t {
-    yes,       // it is no member, or all others are ready and it isn't
+    yes,       // it is no member, or it isn't ready and the others can do without it
     in_turn,   // all are ready, so no two may act on that at once
     needed,    // it is ready or an election needs its seat, and `lacking` isn't ready
     of_no_use  // it isn't ready itself, nor is `lacking`
