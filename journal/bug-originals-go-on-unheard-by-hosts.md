@@ -15,7 +15,7 @@ reply from before the restart, or if no server has heard that host without a spa
 hosts beside servers that had never stopped. Such a server is now a witness too.
 
 **Cost.** If all servers restart and no such host reaches them: no frame in their first 2 s, and spans that start as wide as the stop's
-whole drift. Nothing changes when hosts are heard.
+whole drift. [A long stop then ends the era](bug-long-stop-without-old-hosts-ends-era.md).
 
 **What is left.** The first hosts to be heard may have been cut off from the copies all along. Then the servers hold and receive the same as after
 a plain stop. Only always giving the credit up would cover that, and every restart of all servers would then pass 5 ms for minutes.

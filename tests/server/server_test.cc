@@ -94,7 +94,8 @@ TEST(Server, CountsAStopAsUnsteeredOnlyOnTheWordOfAHost) {
     now.wall += 60s;
     Server again(setup, now);
     again.set_slowest_poll(60s);  // which must not prolong the wait
-    run(again, 100ms);
+    run(again, 30s);
+    EXPECT_THAT(again.status(now).wait.value().remedy, testing::HasSubstr("start the agents"));
     const Span span = before.span.value();
     const OscillatorId newcomer = host == Host::restarted ? 8 : 7;
     again.on_handback({.from = Address::v4(2, 1), .received = now.instant, .clock = newcomer}, now);

@@ -13,6 +13,8 @@ constexpr uint32_t kRoundsBeforeFounding = 8;
 
 // Hosts that have backed off ask again within this, and the first frame still comes within 3 s.
 constexpr Duration kWaitForHosts = 2s;
+// At the default rates, spans have then passed the promised width.
+constexpr Duration kCostlyGap = 15s;
 
 // Disks that hold no era may be old copies, so one with the cluster's settings is assumed.
 Era last_era(const Frame& last, const Settings& settings) {
@@ -148,8 +150,14 @@ std::optional<Wait> wait_for_walls(const Quorum& quorum) {
 }
 
 // After a short gap they are still asking often, and to go without their word costs little width.
-bool awaits_hosts(const Frame& last, const std::vector<ProbeReply>& replies, const Quorum& quorum) {
-  return unwitnessed_gap(last, replies, quorum) > kHostsReturnIn && quorum.age() < kWaitForHosts;
+// After a long one it costs minutes, and until some host asks, nobody has any use for frames. So
+// that wait lasts as long as the stop did.
+bool Eras::awaits_hosts(const Frame& last, const std::vector<ProbeReply>& replies,
+                        const Quorum& quorum) {
+  const Duration gap = unwitnessed_gap(last, replies, quorum);
+  if (gap > kCostlyGap && quorum.age() < gap / 2 && quorum.no_host_has_asked())
+    hosts_due_ = quorum.age() + kWaitForHosts;
+  return gap > kHostsReturnIn && quorum.age() < std::max(hosts_due_, kWaitForHosts);
 }
 
 History Eras::history(const Frame& last, const std::vector<ProbeReply>& replies,

@@ -1,0 +1,38 @@
+"""Right: after losing every process but no machine, width returns as before (C38), and is under
+5 ms within 3 s of the last start, since three hosts kept the time (C6).
+Trigger: all servers and agents stop for 5 minutes, which pass here by advancing every clock alike.
+The servers are started first, and the agents 6 s after there is a steerer. In the
+control the agents are started first."""
+
+import sys
+import time
+
+from world import MS, World, until, verdict
+
+S, H = ["s1", "s2", "s3"], ["h1", "h2", "h3"]
+STOP = 5 * 60 * 1000 * MS
+with World() as w:
+    w.software_clocks()
+    w.init(dict.fromkeys(S, "east"))
+    w.start(*S)
+    for name in H:
+        w.host(name, "east")
+    w.healthy()
+    time.sleep(2)
+    w.kill(*S, *H)
+    for name in S + H:
+        w.jump(name, counters=STOP, wall=STOP)
+    if sys.argv[1:] == ["control"]:
+        w.start(*H, *S)
+    else:
+        w.start(*S)
+        until(lambda: w.status().get("steerer"), 10, "no steerer")
+        time.sleep(6)
+        w.start(*H)
+
+    def half_width() -> float:
+        low, high = until(lambda: w.now("h1"), 10, "the host doesn't read")
+        return float(high - low) / 2 / MS
+
+    narrow = until(lambda: half_width() < 5, 15)
+    verdict(not narrow, f"the half-width of a host that kept its span is {half_width():.2f} ms")
