@@ -4,8 +4,9 @@ Found by a tester of the fixes, a model. **Fixed in part.** All servers rebooted
 hosts were 40 ms away, and too wide to fault them. Sound hosts read 3.8 ms out of order. The manual had been changed to admit it, though 0.3.0, which
 counted alike, promised that most of *all* hosts must be wrong.
 
-**Rule: most of a site or a region don't outvote three hosts that the whole vote allows.** The span is widened to hold what those three say too.
-It costs a site that has three wrong hosts the width of their error.
+**Rule: most of a site or a region, unless they are most of all, don't outvote a third of their own that the whole vote allows,** if that is three hosts. The span is widened
+to hold what those say too. Where that third is the wrong one, it costs the site the width of their error, and they stay wrong until it fades.
+[Any three were enough at first](bug-three-wrong-hosts-of-twelve-stay-wrong.md).
 
 **What stays.** Sound hosts that are wide enough to overlap the wrong ones contradict nothing, and that showed when the same freeze was repeated at five
 reboots in a row. Nor is there any evidence if nearly all of the site is wrong: the servers then hear the same as if the outage had been 5 ms shorter and

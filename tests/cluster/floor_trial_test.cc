@@ -17,8 +17,8 @@ class Trial : public testing::Test {
     const LocalTime there = now + out;
     behind += lost;
     const LocalTime heard = there + back - behind;
-    trial.add(1, {7, {sent, there}, {there, heard}}, std::max(2 * kFloor - (heard - sent), 0ns),
-              Rates{100, 150});
+    trial.add(server, {7, {sent, there}, {there, heard}},
+              std::max(2 * kFloor - (heard - sent), 0ns), Rates{100, 150});
     now += 200ms;
   }
   void exchanges(int count, Duration out, Duration back) {
@@ -26,6 +26,7 @@ class Trial : public testing::Test {
   }
 
   FloorTrial trial;
+  ServerId server = 1;
   LocalTime now{1s};
   Duration behind{};
 };
@@ -72,7 +73,7 @@ TEST_F(Trial, ARouteThatGoesOnBeatingItDisprovesItWhateverTheOtherDoes) {
   for (const Duration out : {11ms, 16ms}) {
     trial = {};
     exchanges(20, 11ms, 11ms);
-    exchanges(9, out, 1ms);
+    exchanges(2, out, 1ms);
     EXPECT_FALSE(trial.verdict_near());
     exchanges(20, 30ms, 1ms);
     EXPECT_TRUE(trial.disproved());
@@ -97,6 +98,33 @@ TEST_F(Trial, OneFreezeExplainsAllExchangesThatWereUnderWay) {
     now -= 199ms;
   }
   now += 200ms;
+  exchanges(3, 11ms, 11ms);
+  EXPECT_FALSE(trial.disproved());
+}
+
+TEST_F(Trial, AnyServerThatWasHeardBeforeCanShowTheMark) {
+  exchanges(5, 11ms, 11ms);
+  server = 2;
+  exchange(11ms, 11ms, 5ms);
+  exchanges(10, 11ms, 11ms);
+  server = 1;
+  exchanges(4, 11ms, 11ms);
+  EXPECT_FALSE(trial.disproved());
+}
+
+TEST_F(Trial, OneThatNoServerCanJudgeIsLost) {
+  exchange(6ms, 11ms);
+  exchanges(32, 11ms, 11ms);
+  trial.excuse();
+  EXPECT_TRUE(trial.disproved());
+}
+
+TEST_F(Trial, AFreezeJustAfterAnotherFaultIsJudgedToo) {
+  exchanges(5, 11ms, 11ms);
+  behind -= 10ms;
+  exchange(11ms, 11ms);
+  trial.excuse();
+  exchange(11ms, 11ms, 5ms);
   exchanges(3, 11ms, 11ms);
   EXPECT_FALSE(trial.disproved());
 }

@@ -20,7 +20,7 @@ class FloorTrial {
 
   bool disproved() const { return state_ != State::upheld; }
   // A few more exchanges with this site may restore the floor.
-  bool verdict_near() const;
+  bool verdict_near() const { return state_ == State::on_trial; }
   // `short_by` is how much less than the two floors the exchange took, or 0.
   void add(ServerId server, const Link& exchange, Duration short_by, const Rates& rates);
   // The node's clocks have been caught at a fault, which may explain a beat that is still on trial.
@@ -30,16 +30,19 @@ class FloorTrial {
   enum class State : uint8_t { upheld, on_trial, lost };
   struct Witness {
     ServerId server = 0;
-    Link before;          // the quickest messages until the trial began
-    Duration short_by{};  // the most of its exchanges on trial
-    Crossing latest;      // a reply from before its next request left
+    Link before;  // the quickest messages until the trial began
+    Link last;
+    Crossing latest;         // a reply from before its next request left
+    bool came_late = false;  // first heard on trial, so it can't show an earlier loss
+    bool beat_it = false;
   };
 
-  void weigh(Witness& witness, const Link& exchange, bool beaten, const Rates& rates);
+  void weigh(Witness& witness, const Link& exchange, Duration short_by, const Rates& rates);
 
   std::vector<Witness> witnesses_;
-  int lead_ = 0;        // of exchanges that show the mark, over those that don't
-  int since_beat_ = 0;  // exchanges
+  Duration short_by_{};  // the most of any exchange on trial
+  int lead_ = 0;         // of exchanges that show the mark, over those that don't
+  int since_beat_ = 0;   // exchanges
   State state_ = State::upheld;
 };
 
