@@ -199,13 +199,6 @@ void Anchors::on_frame(const Frame& frame, const std::vector<ProbeReply>& replie
     } else {
       post.passed_over += std::ranges::any_of(rows, pinned_here) ? kOwnFault : 1;
     }
-    // A lagging anchor's row keeps it from a pin for many seconds. In a site of two, the site's
-    // scope would go without pins as long. A new oscillator has no row, but needs links.
-    const bool needed = roster_->members_in(post.site) == roster_->sources_needed(post.site) &&
-                        std::ranges::any_of(rows, pinned_here);
-    const bool stuck = reply != replies.end() && post.lagging && post.nearest &&
-                       post.passed_over >= kMostPassedOver;
-    post.outgrown = needed && stuck ? reply->report.at.oscillator : 0;
     if (row == rows.end()) continue;
     const bool wide = row->pin.half_width() > second_narrowest(frame, post.site) + kMuchWider;
     post.wide_for = wide ? post.wide_for + 1 : 0;

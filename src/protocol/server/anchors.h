@@ -30,7 +30,6 @@ class Anchors {
     uint32_t requests_per_s = 0;      // by that reply
     std::optional<Duration> nearest;  // its shortest round trip to another anchor, likewise
     bool lagging = false;             // likewise
-    OscillatorId outgrown = 0;        // its own, if that can get no pin though its site needs one
   };
 
   // `inherited` are the last steerer's.

@@ -115,8 +115,8 @@ void Steerer::probe(const Quorum& quorum, LocalTime now, Mail& out) {
   for (const Anchors::Post& post : anchors_.posts()) {
     if (post.server == 0) continue;
     const auto [refuted, disputed] = framer_.contradiction(post.server);
-    out.letters.push_back({post.server, Probe{round_->nonce, anchors, pins_[post.server], refuted,
-                                              disputed != 0 ? disputed : post.outgrown}});
+    out.letters.push_back(
+        {post.server, Probe{round_->nonce, anchors, pins_[post.server], refuted, disputed}});
     if (answers_lately(post, now) && !post.late) round_->awaited.push_back(post.server);
   }
   if (round_->awaited.empty()) round_->awaited = anchors;

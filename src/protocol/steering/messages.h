@@ -62,10 +62,9 @@ struct Pins {
 struct Probe {
   uint64_t nonce = 0;
   std::vector<ServerId> anchors;
-  Pins pins;                 // the last ones again, in case they were lost
-  OscillatorId refuted = 0;  // the anchor's, if its last report could be of no sound one
-  // Likewise, if it contradicted too few others to say who is wrong, or if it is Post::outgrown.
-  OscillatorId disputed = 0;
+  Pins pins;                  // the last ones again, in case they were lost
+  OscillatorId refuted = 0;   // the anchor's, if its last report could be of no sound one
+  OscillatorId disputed = 0;  // likewise, if it contradicted too few others to say who is wrong
 
   void fields(auto& visit) { visit(nonce, anchors, pins, later(refuted, disputed)); }
   bool valid() const { return anchors.size() <= kMostAnchors; }
