@@ -458,7 +458,7 @@ TEST_F(HandingBackScopes, MostOfASitesHostsDoNotOutvoteThreeThatFarOnesCannotFau
 TEST_F(HandingBackScopes, TheyDoIfTheyAreMostOfAllOrOverTwoThirdsOfTheSite) {
   for (const auto& [sound, far] : {std::pair{4U, 0U}, {7U, 20U}}) {
     add_in(Scope::site, kSite, sound);
-    add_in(Scope::site, kSite, 3, 500us);
+    add_in(Scope::site, kSite, 3, 5ms);
     add_hosts(far);
     EXPECT_EQ(take().value().estimates[Scope::site].value().span,
               aged(Span{kTrue, kTrue}.padded(50us), 1s, 1s, kEra.rates()));
