@@ -13,4 +13,5 @@ reboots in a row. Nor is there any evidence if nearly all of the site is wrong: 
 two of its hosts had jumped. Taking the third-worst edge of a site would cover the first, but three stale hosts of sixty would then set everybody's width.
 That was not built.
 
-Test: `HandingBackScopes.MostOfASitesHostsDoNotOutvoteThree*`. On real processes one reboot was wrong before (1 of 1), and right in 4 runs of 4 with the first form of the rule. With the present one it was right in 3 of 4, and 6.8 ms wrong in the other, which was not traced. The outcome depends on which hosts each server hears in time, so no case plays it.
+Test: `HandingBackScopes.MostOfASitesHostsDoNotOutvoteThree*`. On real processes one reboot was wrong before (1 of 1), and right in 4 runs of 4 with the first form of the rule. With the present one it was right in 3 of 4, and 6.8 ms wrong in the other, which was not traced. The case
+`few_near_hosts_set_the_site_scope` plays six reboots, and may fail.
