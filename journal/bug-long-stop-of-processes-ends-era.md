@@ -1,7 +1,9 @@
 # A long stop of all processes ended the era if one host was new
 
-Found by a tester of these fixes, a model. After 15 minutes the spans were past the refusal limit, and only the credit for the gap could have pinned a site.
+Found by a tester of this release's fixes, a model. After 15 minutes every read was refused, where 0.3.0 was back at once.
 
-It has [the same cause and fix](bug-one-new-host-voids-three-witnesses.md) as another bug.
+**Cause.** [An attempt](bug-originals-go-on-unheard-by-hosts.md) to have restarted servers ask for a witness before they narrow.
+
+**Fix.** It was undone, and no release had it. So the bug that it was for is open again.
 
 **Test.** The case `long_stop_of_processes_ends_era`.

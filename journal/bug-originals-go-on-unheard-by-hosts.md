@@ -1,23 +1,24 @@
-# Servers that were moved and moved back gave wrong spans
+# Servers that are moved and moved back can give wrong spans
 
-Found by [the audit](what-the-large-swarms-found.md), and kept as an assumption. Copies of all servers steered for 45 s. The originals
-then started on their notes, and only a new host reached them. Its reads lay 4.95 ms below those of the old hosts.
+Found by [the audit](what-the-large-swarms-found.md), and kept as an assumption. Copies of all servers steer for 45 s. The originals
+then start on their notes, and only a new host reaches them. Its reads lay 4.95 ms below those of the old hosts.
 
-**Cause.** After half a second with no word from a host, the originals took it that nobody had steered since their last frame, and narrowed
-their spans by [the credit for a gap](credit-for-a-gap.md). Silence was taken for evidence.
+**Cause.** After half a second with no word from a host, the originals take it that nobody has steered since their last frame, and narrow
+their spans by [the credit for a gap](credit-for-a-gap.md).
 
-**Fix.** A steerer that has had no frame since it started takes that credit only once some server has heard a host that kept the time. Otherwise
-it goes on as after lost frames, by spans that hold whatever the copies did. After a stop of over 3 s it first waits for hosts, which may
-have backed off.
+**Open, since two runs look alike.** All servers stop, and then only new hosts reach them. In one run nothing happened meanwhile. In the other, copies steered, and
+their hosts still read behind a cut. To be right in the second, the servers must stay wide in the first.
 
-**What failed.** Taking any host with a span for a witness. The restarted servers had just given the new host one. So a host counts only if it echoes a
-reply from before the restart, or if no server has heard that host without a span. Swarm seed 216 then stalled for 3.5 s, as a rebooted steerer waited for
-hosts beside servers that had never stopped. Such a server is now a witness too.
+**The attempt, which was undone.** The steerer took the credit only once a *witness* was heard, and otherwise went on as after lost frames. That passed the case. Testers,
+who were models, then broke it again and again:
 
-**Cost.** If all servers restart and no such host reaches them: no frame in their first 2 s, and spans that start as wide as the stop's
-whole drift. [A long stop then ends the era](bug-long-stop-without-old-hosts-ends-era.md).
+| a witness was | what went wrong |
+| --- | --- |
+| any host with a span | The restarted servers had just given the new host one. |
+| one that echoed a reply from before the restart, or any if no host lacked a span | A rebooted steerer waited beside servers that had never stopped (swarm seed 216). [One new host voided all restarted agents](bug-one-new-host-voids-three-witnesses.md). |
+| also a server that had kept running, and any host that no server had heard without a span | [Agents that came 6 s late](bug-servers-before-agents-stay-wide.md) were 106 ms wide. One more restart of a server made the new host a witness after all, 6.9 ms wrong. |
 
-**What is left.** The first hosts to be heard may have been cut off from the copies all along. Then the servers hold and receive the same as after
-a plain stop. Only always giving the credit up would cover that, and every restart of all servers would then pass 5 ms for minutes.
+Whatever the rule, [a long stop ended the era](bug-long-stop-without-old-hosts-ends-era.md) if no host had kept its span. That is plain use, and going back to the originals is not.
+A reboot of the originals voids their notes, and then they take the time from the hosts.
 
-**Tests.** The case `originals_go_on_unheard_by_hosts`, and `Server.CountsAStopAsUnsteeredOnlyOnTheWordOfAHost`.
+**Test.** `tests/cases/membership/originals_go_on_unheard_by_hosts.py`, which is expected to fail.

@@ -63,64 +63,6 @@ TEST(Server, TakesNoEraFromHostsBeforeItHasCaughtUp) {
   EXPECT_EQ(server.service().era.id, 0);
 }
 
-// Copies of it may have steered meanwhile, and only a host that has kept the time would know.
-TEST(Server, CountsAStopAsUnsteeredOnlyOnTheWordOfAHost) {
-  enum class Host : uint8_t { none, is_new, restarted, old };
-  const auto width_after_restart = [](Host host) {
-    Roster roster = largest_roster();
-    roster.members.resize(1);
-    roster.settings = {.unmasked_sites = {roster.members[0].site}};
-    ServerSetup setup{.self = roster.members[0], .keys = {7, {Key{}}}, .random_seed = 1};
-    Now now{{1, LocalTime{1s}}, 1'800'000'000s};
-    setup.disk = founding_record(setup.keys.cluster, roster, std::nullopt, now.wall);
-    const auto run = [&](Server& server, Duration duration) {
-      for (; duration > 0ns; duration -= 10ms) {
-        now.instant.ticks += 10ms;
-        now.wall += 10ms;
-        Actions out;
-        server.on_timer(now, out);
-        while (const auto save = std::exchange(out.save, {})) {
-          setup.disk = save->record;
-          server.on_saved(save->serial, true, now, out);
-        }
-        if (out.note) setup.note = out.note;
-      }
-    };
-    Server first(setup, now);
-    run(first, 30min);  // past the wait for the first era
-    const ServerStatus before = first.status(now);
-    const Instant last_reply = now.instant;
-    now.instant.ticks += 60s;
-    now.wall += 60s;
-    Server again(setup, now);
-    again.set_slowest_poll(60s);  // which must not prolong the wait
-    run(again, 30s);
-    EXPECT_THAT(again.status(now).wait.value().remedy, testing::HasSubstr("start the agents"));
-    const Span span = before.span.value();
-    const OscillatorId newcomer = host == Host::restarted ? 8 : 7;
-    again.on_handback({.from = Address::v4(2, 1), .received = now.instant, .clock = newcomer}, now);
-    if (host != Host::none) {
-      again.on_handback(
-          {.from = Address::v4(1, 1),
-           .era = before.era,
-           .times = {{HandedTime{kClusterScope, span, span.earliest, span.latest}}},
-           .received = now.instant,
-           .echo_replied = host == Host::old ? std::optional(last_reply) : std::nullopt,
-           .clock = 7},
-          now);
-    }
-    run(again, 1500ms);
-    EXPECT_EQ(again.status(now).frames_committed > 0, host >= Host::restarted);
-    run(again, 1s);
-    EXPECT_GT(again.status(now).frames_committed, 0);
-    return again.status(now).span.value().half_width();
-  };
-  EXPECT_GT(width_after_restart(Host::none), 10ms);
-  EXPECT_GT(width_after_restart(Host::is_new), 10ms);
-  EXPECT_LT(width_after_restart(Host::restarted), 1ms);
-  EXPECT_LT(width_after_restart(Host::old), 1ms);
-}
-
 // Each reply to a poll brings another reading, so a poll for each parting would feed itself.
 TEST(Server, ClocksThatPartAtEveryReadingCauseNoFlood) {
   Roster roster = largest_roster();

@@ -37,9 +37,6 @@ void Election::on(const Heartbeat& heartbeat, const Sender& sender) {
   // and then a fetch from it would never end.
   const bool futile = campaign_ && context_->store.seated() && !context_->store.head().untried() &&
                       heartbeat.head.membership != context_->store.head().membership;
-  const Head& own = context_->store.head();
-  if (!context_->saw_frames && own.position.epoch == epoch && !heartbeat.head.payload_missing)
-    context_->saw_frames = own.payload != heartbeat.head.payload;
   if (!futile) catch_up_.offer(heartbeat.head, sender);
   // A server that has rebooted takes over the others' count of the time without frames.
   if (context_->store.head().position == heartbeat.head.position) {
@@ -129,8 +126,7 @@ void Election::acknowledge(Epoch epoch, uint64_t beat, const Sender& sender) {
       Packed(Ack{epoch, beat, sender.via == 0, store.state().incarnation, store.state().promised,
                  store.head().position, store.saved().position, store.state().heard, kFeatureLevel,
                  stall, context_->stalled() ? context_->wall : 0ns,
-                 stall && stall->watch.readers_disagree, stall && stall->watch.witness,
-                 stall ? stall->watch.hosts : HostBits{}}));
+                 stall && stall->watch.readers_disagree}));
 }
 
 void Election::on(const Fetched& fetched, const Sender& /*sender*/) {

@@ -46,12 +46,7 @@ void Followers::on_ack(const Ack& ack, const Sender& sender) {
   follower.saved = std::max(follower.saved, sequence_in(epoch_, ack.saved));
   if (ack.beat >= follower.beat && follower.held == sequence_in(epoch_, ack.held)) {
     follower.stall = ack.stall;
-    if (follower.stall) {
-      Watch& watch = follower.stall->watch;
-      watch.readers_disagree = ack.readers_disagree;
-      watch.witness = ack.witness;
-      watch.hosts = ack.hosts;
-    }
+    if (follower.stall) follower.stall->watch.readers_disagree = ack.readers_disagree;
     follower.wall = ack.wall;
   }
 

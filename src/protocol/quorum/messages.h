@@ -78,15 +78,12 @@ struct Ack {
   HighWaterMark heard;
   uint32_t feature_level = kFeatureLevel;  // the highest that it offers
   std::optional<StallReport> stall;
-  Duration wall{};  // the sender's wall clock, beside a stall
-  // These three are of the stall's watch.
-  bool readers_disagree = false;
-  bool witness = false;
-  HostBits hosts;
+  Duration wall{};                // the sender's wall clock, beside a stall
+  bool readers_disagree = false;  // that of the stall's watch
 
   void fields(auto& visit) {
     visit(epoch, beat, direct, incarnation, promised, held, saved, heard, feature_level, stall,
-          later(wall, readers_disagree, witness, hosts));
+          later(wall, readers_disagree));
   }
 };
 

@@ -115,7 +115,6 @@ void Quorum::obstruct(Wait why, LocalTime now, Actions& out) {
 void Quorum::propose(Bytes payload, Durability durability, LocalTime now, Actions& out) {
   check(steers(), "only the steerer writes the register");
   begin(now);
-  context_.saw_frames = context_.saw_frames || payload != head().payload;
   election_.leader()->propose(std::move(payload), durability);
   finish(out);
 }
@@ -136,7 +135,7 @@ void Quorum::hear_host(const HighWaterMark& heard, const HostClaim& claim) {
 void Quorum::set_slowest_poll(Duration poll) {
   poll = hosts_return_in(poll) > kHostsReturnIn ? std::min(poll, kLongestSearchRound / 2) : 0ns;
   // A process that has just begun may have yet to hear of the slow hosts.
-  const bool knows_all = age() > kLongestSearchRound && !stalled();
+  const bool knows_all = context_.now.time_since_epoch() > kLongestSearchRound && !stalled();
   if (knows_all || poll > context_.store.state().slowest_poll)
     context_.store.set_slowest_poll(poll);
 }

@@ -90,10 +90,6 @@ class Quorum {
   // Whether frames have stopped coming, so that the hosts are worth hearing.
   bool stalled() const { return context_.stalled(); }
   bool next_frame_not_due() const { return context_.next_frame_not_due(); }
-  // How long this process has run, and whether no frame has come in that time.
-  Duration age() const { return context_.now.time_since_epoch(); }
-  bool just_started() const { return !context_.saw_frames; }
-  bool no_host_has_asked() const { return watch().value_or(Watch{}).hosts == HostBits{}; }
   // Nothing unless stalled. The steerer's has what all the members that answer it have seen.
   std::optional<Watch> watch() const {
     return steers() ? leader()->followers().watch() : context_.watch();

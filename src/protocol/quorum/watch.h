@@ -43,7 +43,6 @@ struct HostClaim {
   Duration searching{};           // it may yet find frames elsewhere, and will say so within this
   bool reads_in_a_scope = false;  // narrower than the cluster's, where spans stay readable longer
   std::optional<HostBounds> bounds;
-  bool of_old = false;  // it last heard from this server before this process began
 };
 
 // The middle of a host's span, aged to the present.
@@ -63,19 +62,6 @@ struct HostTime {
 // So many hosts, at different addresses, outvote one that is wrong.
 inline constexpr size_t kEnoughHosts = 3;
 
-// Each host stands for one of 64 bits, so that any number of them fit an acknowledgement.
-struct HostBits {
-  uint64_t with_span = 0;
-  uint64_t without = 0;
-
-  bool operator==(const HostBits&) const = default;
-  void add(const HostBits& other) {
-    with_span |= other.with_span;
-    without |= other.without;
-  }
-  void fields(auto& visit) { visit(with_span, without); }
-};
-
 struct Watch {
   bool listened = false;          // long enough for every host to look for frames and tell
   bool keeps_time = false;        // the server's own span is readable
@@ -87,13 +73,7 @@ struct Watch {
   Epoch epoch = 0;
   // A server has heard just two readers, which can't both be right. Only an `Ack` carries this.
   bool readers_disagree = false;
-  // Likewise these two.
-  bool witness = false;  // a server has run since the last frames, or a host was `of_old`
-  HostBits hosts;
 
-  // Whether anyone would know of frames that copies of these servers made while they were stopped.
-  // They may have given the time to a new host since, which then knows no more than they do.
-  bool has_witness() const { return witness || (hosts.with_span & ~hosts.without) != 0; }
   void add(const Watch& other);
   // What contradicts the word, and what to do instead. Going on without the silent servers is
   // Word::none, and every other word includes that.
@@ -139,8 +119,6 @@ class Watcher {
   LocalTime fed_until_ = LocalTime::min();
   uint64_t era_ = 0;
   ClusterTime basis_;
-  bool witness_ = false;
-  HostBits hosts_;
 };
 
 }  // namespace quorum

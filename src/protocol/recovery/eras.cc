@@ -11,11 +11,6 @@ namespace {
 // An era's first pins take many seconds to reshape, so they wait for good links.
 constexpr uint32_t kRoundsBeforeFounding = 8;
 
-// Hosts that have backed off ask again within this, and the first frame still comes within 3 s.
-constexpr Duration kWaitForHosts = 2s;
-// At the default rates, spans have then passed the promised width.
-constexpr Duration kCostlyGap = 15s;
-
 // Disks that hold no era may be old copies, so one with the cluster's settings is assumed.
 Era last_era(const Frame& last, const Settings& settings) {
   return last.era.id != 0 ? last.era : settings.era(0);
@@ -62,18 +57,6 @@ History with_lost_frames(const Frame& last, const std::vector<ProbeReply>& repli
     }
   }
   return {last, saved_horizon_holds ? std::min(until, last.saved_horizon) : until};
-}
-
-// A note can't show that no copies of the servers made frames while they were stopped. Only a host
-// that has kept the time can. Until one is heard, this is how long the pins have been out of force.
-Duration unwitnessed_gap(const Frame& last, const std::vector<ProbeReply>& replies,
-                         const Quorum& quorum) {
-  if (!quorum.just_started() || quorum.payload_incomplete() || last.era.id == 0 ||
-      quorum.watch().value_or(Watch{}).has_witness()) {
-    return 0ns;
-  }
-  const auto latest = borne_out_latest(last.era, replies, *quorum.roster());
-  return latest ? std::max(*latest - last.horizon, 0ns) : 0ns;
 }
 
 // The carried time is an upper edge that has widened. That lies at most this far above the time.
@@ -149,17 +132,6 @@ std::optional<Wait> wait_for_walls(const Quorum& quorum) {
               "remove` for them"};
 }
 
-// After a short gap they are still asking often, and to go without their word costs little width.
-// After a long one it costs minutes, and until some host asks, nobody has any use for frames. So
-// that wait lasts as long as the stop did.
-bool Eras::awaits_hosts(const Frame& last, const std::vector<ProbeReply>& replies,
-                        const Quorum& quorum) {
-  const Duration gap = unwitnessed_gap(last, replies, quorum);
-  if (gap > kCostlyGap && quorum.age() < gap / 2 && quorum.no_host_has_asked())
-    hosts_due_ = quorum.age() + kWaitForHosts;
-  return gap > kHostsReturnIn && quorum.age() < std::max(hosts_due_, kWaitForHosts);
-}
-
 History Eras::history(const Frame& last, const std::vector<ProbeReply>& replies,
                       const Quorum& quorum) {
   ++idle_rounds_;
@@ -170,9 +142,7 @@ History Eras::history(const Frame& last, const std::vector<ProbeReply>& replies,
   if (era != last.era) return with_lost_frames({era}, replies, false, roster);
   // Hosts know of any frames that copies of these servers made, or that their disks have lost.
   const ClusterTime basis = quorum.watch().value_or(Watch{}).basis;
-  const bool complete =
-      !quorum.payload_incomplete() && unwitnessed_gap(last, replies, quorum) == 0ns;
-  if (complete && basis <= last.horizon) return {last};
+  if (!quorum.payload_incomplete() && basis <= last.horizon) return {last};
   const bool disks_old = basis > last.saved_horizon || !quorum.payload_incomplete();
   return with_lost_frames(last, replies, !quorum.durable_payload_lost() && !disks_old, roster);
 }

@@ -21,10 +21,6 @@ std::optional<Wait> wait_for_walls(const Quorum& quorum);
 // Lives for one term of steering.
 class Eras {
  public:
-  // Whether servers that have all restarted should first give their hosts time to return, who know
-  // whether any frames are missing.
-  bool awaits_hosts(const Frame& last, const std::vector<ProbeReply>& replies,
-                    const Quorum& quorum);
   // Once for each round of reports. Its era is 0 if no server knows of one.
   History history(const Frame& last, const std::vector<ProbeReply>& replies, const Quorum& quorum);
   // For a round in which `old` allowed no pin: the empty history of a new era, if one may begin.
@@ -33,7 +29,6 @@ class Eras {
   void on_frame() { idle_rounds_ = 0; }
 
  private:
-  Duration hosts_due_{};  // by the age of this process
   uint32_t idle_rounds_ = 0;
 };
 
