@@ -48,7 +48,15 @@ std::optional<ClusterView> look(const Path& config) {
   });
   if (!target) return std::nullopt;
   const AdminResult view = AdminClient(*target).run(Look{Survey::Extent::links}, kLongestLook);
-  return view ? std::optional(*view) : std::nullopt;
+  if (!view) return std::nullopt;
+  if (cuts_in(*view).empty()) return *view;
+  // It takes a while to be sure of a cut, and meanwhile another server may have had its turn.
+  AdminResult fresh = AdminClient(*target).run(Look{}, kLongestLook);
+  if (!fresh) return std::nullopt;
+  for (auto& [server, status] : fresh->statuses) {
+    if (const ServerStatus* probed = view->status_of(server)) status.unheard = probed->unheard;
+  }
+  return *fresh;
 }
 
 // An outage of DNS doesn't show that the cluster is gone.
