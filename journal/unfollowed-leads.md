@@ -114,3 +114,83 @@ Not run: the flood on real programs (its script needs four cores; I had three), 
 - By the code: ClockMemory::follow_steps counts a step twice if the page's new sum is older than the one that the handle last saw (two steps close together). A refusal only.
 - Not run: a pooler, recovery to a target time, pg_upgrade between two major versions (only 15 is here), server_mark with a stranger's socket.
 - Seen: at a round trip of 900 ms a first remote read fails in C too, as in 0.3.0 (620 ms works, in C and Python).
+
+## From the testers of the second set of fixes
+
+### The core, again
+
+Seen, no script:
+
+- In an unmasked site, after a change of settings, the agent's log and `why` say "synced: servers agree, and a wrong one would be outvoted" for under a second (2 of 3; 0.3.0: 0 of 2).
+  Pool::check_edition sets sources_needed to 2, and Agent::note_agreement picks the state by that. Widths are unaffected.
+- A server that is paused while it holds an order to recover carries it out when it wakes, after the command has exited 3. The command says that it may.
+- A 0.3.0 steerer, a 0.4.0 follower and a site of hosts: after both servers rebooted at new addresses, the time was not back within 3 s (load seed 430010, MORE=1 and OLD; once, not traced).
+
+By reading only:
+
+- With frame_ms over 2500, UTC offsets are older than UtcOffset::kFresh between frames, so one restarted server should make its hosts refuse UTC until the next frame. Same root as long_frames_never_lean_to_utc.
+- A server that wants handbacks for good (the one left of a site of two) holds its hosts at 200 ms, whatever poll_ms. The changelog's "half as often again" is true only of the default poll.
+- An agent that restarts every second or two has never "searched in vain", so it should keep `recover` with under half of the servers listening for ever (Watcher::hear).
+- `recover --trust-hosts` with half of the servers may evict the silent ones before the watch has listened, and then exit 1 on the word, if the survivors give no time.
+- A host's `heard.changes` from a history that was lost now also blocks an election after a mere restart of all servers' processes (campaign.cc, seats_count), until `recover`.
+- Epochs and era ids come from the candidate's wall clock alone. After a restore, a cut-off host that knows an era from a fast clock should reject the new one until it reboots.
+
+Tried, and not a bug:
+
+- The old lead that --trust-wall-clocks on a stale survivor begins below old stamps while cluster time catches up with the wall clocks: the era begins at the wall clock at least.
+  Not tried with references that lead the wall clocks.
+
+Not run: an era waited for at default settings (17 minutes), floods past capacity, changes of floors or references under load, disks that lose unsynced writes, upgrades together with UTC.
+
+### Clients and connectors, again
+
+Seen, but admitted or too small for a case
+
+- f921eea: one id with a space ("opening balance") turns the guard off for every kind of list. A contradicted ledger whose `after` is PostgreSQL's "{a,b}" then exits 0 under --allow-unproved (exit 2 without that id).
+  ledgers.md admits it. Remembering which separators the ids hold would close most of it.
+- ddfb387: RENAME VALUE; ADD COLUMN of that enum; SAVEPOINT; ALTER that column; ROLLBACK TO; COMMIT is still refused (the aborted version of the row has no hint bit yet). A refusal only.
+- pg_restore --data-only --disable-triggers reports an error for each ledger. The data came out right.
+- tests/cases/kit/world.py: the relay dies with a KeyError once it has over 400 clients, as remote reads make (it pops a socket that select has just returned).
+
+By reading, not run
+
+- A former subscriber to spanclock.commits (the cut-over of ed36258), and a dump of a subscriber, get no gap for the commits that had yet to arrive. They answer [10] where the publisher showed [10, 20]. postgres.md says nothing of it.
+- A subscriber FOR ALL TABLES whose timescale differs from its publisher's (the update to version 3 keeps the subscriber's row): the publisher's next use_scope should stop the whole subscription on one_timescale.
+- A logical worker fires no statement trigger, so a publisher's DELETE of stamps is not checked against the subscriber's own ledgers.
+- 0475294: a standby that is promoted with a restore's rows but not its stamps, and is then given just the stamps, gets no gap for what the old primary showed after the restore.
+- Rename an enum's value, then ADD ATTRIBUTE of it to a composite that a ledger has: still refused.
+- step_back_misplaces_other_source should also work with `xleave`, and with samples that chronyd -r reloads.
+- A refclock with poll 10 is placeable only if its samples' mean age is under 75 s: so with 64 samples at 1 Hz, but not with slower ones.
+- While logging is paused for room, past midnight, the writer holds yesterday's file open, so moving that file frees nothing.
+
+Not run: Java, Go, Rust and Python (read only, nothing found); ClockBound's real clients; the NTP feed; a pooler; recovery to a target time; NTP sources with an even `filter`.
+
+### Floors, handbacks and eras, again
+
+Not followed (from reading, unless figures are given):
+
+- home_probes() goes by the cluster's poll, not the agent's own poll_ms. One run, own poll 1500: 3 of 8 hosts took 3.8-4.2 s to get their site's scope back after a cut; 1.4 s at most with the cluster's poll at 1500.
+- Two floors disproved and the agent restarted: correcting both no longer helps (10.5 ms against 1.06). Documented at bc4123c.
+- FloorTrial::weigh() compares with `before` without checking the peer's oscillator, so a server that reboots or jumps during a trial can fake or erase the mark.
+- frame_ms 10000 with wall steps every 4 s: up to 7.3 ms, as at 7270f26.
+- `recover` exits 0 while wait_for_walls blocks the era (it does print the wait). wait_for_walls() is the steerer's alone: check followers' /status.json and /readyz.
+- --trust-wall-clocks now begins at the furthest wall clock, so one fast clock puts stamps up to an hour ahead (against the stated condition).
+- misses_vote() in a dispute: one host, wrong only in the site's scope, may make both servers start afresh.
+- Not run: the lean, more than eight sites, former_ seeds, disproved floors in remote reads.
+
+### Restarts and stopping, again
+
+- `wait-to-stop` samples a turn of 1 s. With probing a loop can last over 1 s (a cut, or a far command), and fall in step with the round of turns: at a round trip of 400 ms with one seed it had no turn for 40 s, silently (seen once). At 900 ms with one seed its look of 2 s runs out, and it exits 3 (seen once).
+- At a round trip of 900 ms `status --check` says "site east is lost: none of its servers answers" though all do: the census has its own patience (seen 6 of 6; not tried on 0.3.0).
+- With a slow host on disk, `fed` is raised only after the longer window (up to 2 min), and Eras::begin doesn't ask for `listened`. With a small refuse_ms the era's wait is shorter than that. Not run.
+- A server with an obstacle answers `status` but no probe, so it should show as "the link is cut ... check the firewall". Not run.
+- `judge_stopping`: of two members, one that is not ready gets `yes` too. Not run.
+- The upgrade from the chart of 0.3.0 makes cluster-scoped policies, which a namespace's administrator may not. Helm was only read.
+- Probing with 256 servers: the cluster didn't come up on four cores. With 100, `status` takes up to 0.5 s instead of 0.1 to 0.2, with no takeover.
+
+### Noted while fixing
+
+- In the simulator, 20,000 hosts never finish a cold start on 12 servers with `reply_us = 150` and the default queue. It may be the model's cost for dropped requests.
+- Swarm seed 91003277, a slow liar in a site of two, fails on calm width.
+- In `audit.small`, `doubt_is_reported` judges no real read, and the simulator never demands a window from a wild host.
+- `wait-to-stop` ignores a split, and no alert covers one. The chart's chronyd sidecar has never run, nor has the chart on a real kubelet.

@@ -3,7 +3,8 @@
 Release 0.3.0 (fb7660a) and the fixes for 0.4.0 as of daaf550 ran in turn, on 32-vCPU AMD EPYC KVM guests that ran
 nothing else but shared their hosts. The clock source was the TSC.
 
-**Harrowgate failed its limits on width in four of six runs at daaf550, and in one of six at fb7660a.** Reads and ids cost
+**Harrowgate failed its limits on width in four of six runs at daaf550, and in one of six at fb7660a.** [That was
+traced and fixed](bug-lean-widens-harrowgate.md), and it [passed again](#again-at-862a6cf). Reads and ids cost
 what they did. `spanclock_read_all` takes 26% longer, and UTC is about 18 µs wider.
 
 ## Harrowgate
@@ -53,6 +54,26 @@ Medians and ranges of three runs, on the first guest. Calls are on one thread un
 PostgreSQL's rate fell by 8% with stamps and by 6% without, so these short runs show no added cost for a commit.
 UTC's median was 2 µs over its target in one run at daaf550.
 
+## Again, at 862a6cf
+
+After the second set of fixes, on another such guest. Medians and ranges of three runs, in turn. No run waited for the host for over 12 s.
+
+| | fb7660a | 862a6cf |
+| --- | --- | --- |
+| Harrowgate: runs that passed | 3 | 3 |
+| its median, ms | 3.596 (3.596 to 3.604) | 3.604 (3.604 to 3.613) |
+| its headline, ms | 4.170 (4.162 to 4.211) | 4.194 (4.194 to 4.243) |
+| its maximum, ms | 4.217 (4.198 to 4.269) | 4.277 (4.264 to 4.300) |
+| `spanclock_now`, ns | 27.6 (27.5 to 28.0) | 27.8 (27.7 to 27.9) |
+| `spanclock_next_id`, ns | 28.7 (28.3 to 29.3) | 28.6 (28.5 to 28.7) |
+| `spanclock_read_all`, ns | 391 (387 to 395) | **481** (480 to 482) |
+| `spanclock_now_utc`, ns | 65.0 (64.7 to 65.1) | 66.4 (66.4 to 66.6) |
+| `spanclock_now` on a software clock, ns | 225 (224 to 226) | **315** (314 to 342) |
+| `spanclock_now_monotonic`, 32 threads, ns | 87.8 (87.3 to 89.4) | **95.4** (92.7 to 100.5) |
+
+So the second set added nothing that shows in reads. Harrowgate's margin is thin: one run was 0.007 ms under its limit.
+Java, UTC's width, PostgreSQL and `status` were not timed again.
+
 ## Commands
 
 ```sh
@@ -65,6 +86,6 @@ build/bin/spanclock-lab run scenarios/harrowgate.toml --quiet --json h.json
 
 ## Not measured
 
-Commits after daaf550; other scenarios and seeds; a million hosts; a server's replies a second and memory; the
+Commits after 862a6cf; other scenarios and seeds; a million hosts; a server's replies a second and memory; the
 benchmarks of commit waits; remote reads; Rust, Go and Python; clock sources other than the TSC; UTC with a distant or
 slowly polled reference; and PostgreSQL with busy rows, early release or the cluster's scope.
