@@ -150,7 +150,6 @@ Seen, but admitted or too small for a case
   ledgers.md admits it. Remembering which separators the ids hold would close most of it.
 - ddfb387: RENAME VALUE; ADD COLUMN of that enum; SAVEPOINT; ALTER that column; ROLLBACK TO; COMMIT is still refused (the aborted version of the row has no hint bit yet). A refusal only.
 - pg_restore --data-only --disable-triggers reports an error for each ledger. The data came out right.
-- tests/cases/kit/world.py: the relay dies with a KeyError once it has over 400 clients, as remote reads make (it pops a socket that select has just returned).
 
 By reading, not run
 
