@@ -9,4 +9,7 @@ though it polls only once a period, so its report could be dropped. With only th
 **Rule: a round waits half a second at most for replies, unless they have been slower, and one that makes no frame is repeated as soon.** An anchor lags only after two periods.
 Nothing changes at a `frame_ms` of 250 or less.
 
+**Still open in part.** Beside many other clusters on one machine, 2 of 20 runs of the case reached 5.2 and 5.5 ms, for a second or less, at 21 s and 30 s. That is
+when frames were due, so we think that none was skipped, and that a pin rested on one slow exchange. We didn't trace it. The case stays listed as open.
+
 Tests: `long_frames_skipped_after_crash`, `tests/sim/faults/steerer-dies-between-long-frames.toml`, and `Sources.AServerLagsOnlyIfItsUsualRoundTripsHaveGrown`.
