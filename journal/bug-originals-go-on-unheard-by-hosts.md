@@ -22,3 +22,5 @@ Whatever the rule, [a long stop ended the era](bug-long-stop-without-old-hosts-e
 A reboot of the originals voids their notes, and then they take the time from the hosts.
 
 **Test.** `tests/cases/membership/originals_go_on_unheard_by_hosts.py`, which is expected to fail.
+
+The cases `one_rebooted_host_widens_a_restart` and `slow_host_delays_frames_after_restart`, from a model that tested the attempt, show two more of its costs, and pass without it.

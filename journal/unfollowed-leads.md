@@ -192,4 +192,5 @@ Not followed (from reading, unless figures are given):
 - In the simulator, 20,000 hosts never finish a cold start on 12 servers with `reply_us = 150` and the default queue. It may be the model's cost for dropped requests.
 - Swarm seed 91003277, a slow liar in a site of two, fails on calm width.
 - In `audit.small`, `doubt_is_reported` judges no real read, and the simulator never demands a window from a wild host.
+- Two PostgreSQL subscribers get the same lead in numbers over one publisher, so their own could meet.
 - `wait-to-stop` ignores a split, and no alert covers one. The chart's chronyd sidecar has never run, nor has the chart on a real kubelet.

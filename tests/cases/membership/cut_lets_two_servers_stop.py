@@ -27,15 +27,19 @@ with World(relayed=True) as w:
         w.procs["hook-" + name] = hook = subprocess.Popen([BIN / "spanclock", *words])
         return hook
 
-    def stop_first() -> None:
-        if first.wait() == 0:
-            time.sleep(0.5)
-            w.kill("s1")
+    hooks: dict[str, "subprocess.Popen[bytes]"] = {}
 
-    first = ask_at(0.88, "s1")
+    def let_go() -> list[str]:
+        return [name for name, hook in list(hooks.items()) if hook.poll() == 0]
+
+    def stop_first() -> None:
+        if names := until(let_go, 26):
+            time.sleep(0.5)
+            w.kill(names[0])
+
+    hooks["s1"] = ask_at(0.88, "s1")
     w.thread(stop_first)
-    second = ask_at(2.2, "s2")
-    allowed = until(lambda: second.poll() == 0, 4)
-    both = allowed and first.poll() == 0
-    first.kill()
-    verdict(both, f"the hook of s1 ends with {first.wait()}, and that of s2 with {second.poll()}")
+    hooks["s2"] = ask_at(2.2, "s2")
+    until(let_go, 24, "neither server may stop")
+    both = until(lambda: len(let_go()) == 2, 4)
+    verdict(both, f"these were let go: {let_go()}")

@@ -27,10 +27,14 @@ with World() as w:
     w.kill("s3")
     time.sleep(14)
     w.start("s3")
+    began = time.monotonic()
     time.sleep(0.15)
     until(lambda: narrow() == SERVERS, 10, "s3 gets no time")
     if control:
         time.sleep(1)
+    elif time.monotonic() - began > 0.48:
+        print("could not set the scene: s3 took too long to give time")
+        sys.exit(2)
     w.kill("s3")
     w.power_off("s1", "s4", "s5")
     w.start("s3", "s1", "s4", "s5")
