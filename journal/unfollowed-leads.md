@@ -187,10 +187,23 @@ Not followed (from reading, unless figures are given):
 - The upgrade from the chart of 0.3.0 makes cluster-scoped policies, which a namespace's administrator may not. Helm was only read.
 - Probing with 256 servers: the cluster didn't come up on four cores. With 100, `status` takes up to 0.5 s instead of 0.1 to 0.2, with no takeover.
 
+### PostgreSQL and UTC, again
+
+By reading only; none was run.
+
+- A subscriber to spanclock.commits but not to spanclock.gaps gets no gap for its publisher's discards. After it takes over, it answers discarded times with fewer rows.
+- Swapping the names of two ledgers or partitions beside a dump should swap their rows, with no error at the restore (as dump_beside_rename_changes_rows).
+- A suspend or a paused VM stops the raw oscillator. With a PHC or another refclock, and a wall clock that is set right, the reference should then stay wide for 4 h (as mended_receiver_stays_wide_for_hours).
+- On a host wider than 5 ms, commits don't end the open gap of a discard without a clock (keep_marks goes by closable_ns), so it grows until now() or read_at.
+- A server that is paused while a list of references first agrees, and resumed in a dispute, tallies at once with list_has_agreed_ false, and may widen all.
+- Segments::open opens only the last folder to readers; parents that it makes keep the umask.
+- A 0.3.0 server with capabilities is not dumpable, so /proc/PID is root's, and folder_lock.cc doesn't recognise it.
+
+Read, with nothing found, but not run: the page's version 3 and summits, folder locks, the UTC log's commands, EarlierWatch, waived gaps, misses_a_discard, remote reads' keys.
+
 ### Noted while fixing
 
 - In the simulator, 20,000 hosts never finish a cold start on 12 servers with `reply_us = 150` and the default queue. It may be the model's cost for dropped requests.
 - Swarm seed 91003277, a slow liar in a site of two, fails on calm width.
 - In `audit.small`, `doubt_is_reported` judges no real read, and the simulator never demands a window from a wild host.
-- Two PostgreSQL subscribers get the same lead in numbers over one publisher, so their own could meet.
 - `wait-to-stop` ignores a split, and no alert covers one. The chart's chronyd sidecar has never run, nor has the chart on a real kubelet.
