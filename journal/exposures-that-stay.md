@@ -26,3 +26,14 @@ Three more cost width or an outage, or only doubt:
 - **A false window.** A sound host is cut off, its wall clock is stepped by a second, and an era begins on the true word that it can't read. Or it was
   frozen for that second as the era began, and read the old era afterwards. It reports a window in both runs. That only says that stamps prove nothing.
 - [One wide host of three](bug-one-stale-host-widens-cluster.md), and [a step of the only server](bug-safe-stepping-ends-era-of-one-server.md).
+
+## Played
+
+`tests/cases/assumptions` plays the commonest of these, and of [the losses](what-no-server-can-tell.md), as expected failures. Three guesses at a scene were wrong,
+because the product did better than the manual says, in the simulator at one seed:
+
+- Two of a site's servers, all three, or a lone one lost 50 ms or 2 s on every clock, and no read was out of order. It took a loss of a few milliseconds at most, or a gain.
+- Four of five hosts lost 400 ms or 2 s while the servers rebooted. The servers took no wrong time. At 50 ms they did.
+- All servers were off for two minutes beside six hosts, and spans were back at 0.64 ms within a second.
+
+Not played: strays among hosts that never heard of a change, a server's restored memory, opposite slews around one packet, a step under ClockBound's reader, and a stolen host key.
