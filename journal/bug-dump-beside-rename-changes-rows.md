@@ -5,6 +5,13 @@ database gave [0, 0] for a snapshot of [10, 20], with no error. With a partition
 
 **Cause.** `pg_dump` copies by the names of its snapshot, which by then mean other objects. `postgres/dump.c` compares only each table's file.
 
-**Open; no fix has been tried.** It could also fail the dump if a ledger's schema, name or columns' names differ between the snapshot and now.
+**Fix.** The dump fails with 40001 if a ledger's name, its schema's or a column's differs between the snapshot and now. After that check
+`pg_dump`'s own locks keep the names of tables and columns. A schema is renamed without any lock, at any point of a dump, so the check takes one for which the rename waits.
 
-**Test.** The case `dump_beside_rename_changes_rows`, which is expected to fail.
+**Rejected.** Having a schema's rename lock its ledgers would stop their writers behind a dump.
+
+**Cost.** Such a dump must be run again, even if it leaves the renamed ledger out.
+
+**Left.** Two schemas that swap names twice in one dump, before the check, go unseen. A dump of single tables runs no check, and has no stamps either.
+
+**Tests.** The case `dump_beside_rename_changes_rows`, and `tests/postgres/restore_test.py` for swapped tables, columns and schemas.

@@ -32,13 +32,27 @@ List* catalog_rows(Oid catalog, Oid index, Snapshot snapshot, AttrNumber first, 
   return rows;
 }
 
-void lock_object(Oid catalog, Oid id, LOCKMODE mode) {
+bool is_schema_renamed(Oid schema, Snapshot snapshot) {
+  const List* rows = catalog_rows(NamespaceRelationId, NamespaceOidIndexId, snapshot,
+                                  Anum_pg_namespace_oid, schema, 0, 0);
+  return rows &&
+         get_namespace_oid(NameStr(ROW_AT(Form_pg_namespace, rows, 0)->nspname), true) != schema;
+}
+
+static bool acquire(Oid catalog, Oid id, LOCKMODE mode, bool waits) {
   /* No statement can take one of these, as with those in proposals.c. */
   static const uint16 kObjectLock = 0x5344;
   LOCKTAG tag;
   SET_LOCKTAG_ADVISORY(tag, MyDatabaseId, catalog, id, kObjectLock);
-  LockAcquire(&tag, mode, false, false);
+  const bool is_held = LockAcquire(&tag, mode, false, !waits) != LOCKACQUIRE_NOT_AVAIL;
   AcceptInvalidationMessages();
+  return is_held;
+}
+
+void lock_object(Oid catalog, Oid id, LOCKMODE mode) { acquire(catalog, id, mode, true); }
+
+bool try_lock_object(Oid catalog, Oid id, LOCKMODE mode) {
+  return acquire(catalog, id, mode, false);
 }
 
 typedef struct {

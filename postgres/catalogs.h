@@ -27,8 +27,12 @@ bool leans_on_temporary(Oid catalog, Oid id);
  */
 bool is_definition(Oid catalog);
 
+/* Whether the schema has another name in the snapshot than the caches give it. */
+bool is_schema_renamed(Oid schema, Snapshot snapshot);
+
 /* A lock of the extension's own, until the transaction ends. */
 void lock_object(Oid catalog, Oid id, LOCKMODE mode);
+bool try_lock_object(Oid catalog, Oid id, LOCKMODE mode);
 
 /* Takes that lock, shared, on each definition that the object uses, however indirectly. */
 void lock_definitions_under(Oid catalog, Oid id);

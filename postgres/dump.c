@@ -6,8 +6,10 @@
 #include <access/table.h>
 #include <access/tableam.h>
 #include <access/xlog.h>
+#include <catalog/pg_namespace.h>
 #include <fmgr.h>
 #include <miscadmin.h>
+#include <utils/acl.h>
 #include <utils/lsyscache.h>
 #include <utils/snapmgr.h>
 
@@ -37,25 +39,52 @@ static int64 lowest_unseen_stamp(void) {
   return lowest_ns;
 }
 
-/* Its file as the snapshot has it, or 0. */
-static Oid file_of(Oid table, Snapshot snapshot) {
+/* Its row as the snapshot has it, or NULL. */
+static const FormData_pg_class* class_of(Oid table, Snapshot snapshot) {
   const List* rows =
       catalog_rows(RelationRelationId, ClassOidIndexId, snapshot, Anum_pg_class_oid, table, 0, 0);
-  return rows ? ROW_AT(Form_pg_class, rows, 0)->relfilenode : InvalidOid;
+  return rows ? ROW_AT(Form_pg_class, rows, 0) : NULL;
 }
 
-/* pg_dump takes its snapshot before its locks, so it would find a table that was rewritten in
- * between empty. VACUUM FULL changes the file too, but hides nothing. */
-static void refuse_rewritten_ledgers(void) {
+static bool has_renamed_column(Oid table) {
+  const List* columns = catalog_rows(AttributeRelationId, AttributeRelidNumIndexId,
+                                     GetActiveSnapshot(), Anum_pg_attribute_attrelid, table, 0, 0);
+  for (int i = 0; i < list_length(columns); ++i) {
+    const FormData_pg_attribute* then = ROW_AT(Form_pg_attribute, columns, i);
+    if (!then->attisdropped && get_attnum(table, NameStr(then->attname)) != then->attnum)
+      return true;
+  }
+  return false;
+}
+
+static bool was_renamed(const FormData_pg_class* then, const FormData_pg_class* now) {
+  /* pg_dump's locks keep the other names from now on, but not this one. A rename waits for it
+   * (guard.c). The dump doesn't wait, as a deadlock with a parallel one would go unnoticed. */
+  if (pg_class_aclcheck(now->oid, GetUserId(), ACL_SELECT) == ACLCHECK_OK &&
+      !try_lock_object(NamespaceRelationId, now->relnamespace, ShareLock))
+    return true;
+  return strcmp(NameStr(then->relname), NameStr(now->relname)) != 0 ||
+         then->relnamespace != now->relnamespace ||
+         is_schema_renamed(now->relnamespace, GetActiveSnapshot()) || has_renamed_column(now->oid);
+}
+
+/* VACUUM FULL changes the file too, but hides nothing. */
+static bool was_rewritten(const FormData_pg_class* then, const FormData_pg_class* now) {
+  return then->relfilenode != now->relfilenode && hides_all_rows(now->oid, GetActiveSnapshot());
+}
+
+/* pg_dump takes its snapshot before its locks, and copies by the names in that snapshot. A table
+ * that was rewritten in between looks empty, and a name may have come to mean something else. */
+static void refuse_changed_ledgers(void) {
   const List* tables = ledger_tables();
   for (int i = 0; i < list_length(tables); ++i) {
-    const Oid table = list_nth_oid(tables, i);
-    const Oid then = file_of(table, GetActiveSnapshot());
-    if (OidIsValid(then) && then != file_of(table, NULL) &&
-        hides_all_rows(table, GetActiveSnapshot()))
+    const FormData_pg_class* then = class_of(list_nth_oid(tables, i), GetActiveSnapshot());
+    const FormData_pg_class* now = class_of(list_nth_oid(tables, i), NULL);
+    if (then && now && (was_renamed(then, now) || was_rewritten(then, now)))
       ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
-              errmsg("\"%s\" was rewritten after this dump began, so the dump would lack its rows",
-                     get_rel_name(table)),
+              errmsg("\"%s\" was rewritten after this dump began, or it, its schema or a column "
+                     "was renamed, so the dump might not have its rows",
+                     NameStr(then->relname)),
               errhint("Dump again."));
   }
 }
@@ -70,7 +99,7 @@ Datum sql_dump_is_whole_to(PG_FUNCTION_ARGS) {
     ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
             errmsg("snapshots were discarded after this dump began, so it might change them"),
             errhint("Dump again."));
-  refuse_rewritten_ledgers();
+  refuse_changed_ledgers();
   const int64 under_way_ns = RecoveryInProgress() || is_on_new_timeline()
                                  ? peek_marks().closed_ns + 1
                                  : await_floors(PG_INT64_MIN);

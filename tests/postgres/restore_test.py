@@ -89,6 +89,43 @@ class Restore(LedgerCase):
         self.db.execute("CALL spanclock.make_ledger('loose')")
         self.assertRaises(subprocess.CalledProcessError, self.dump, begun)
 
+    def test_a_dump_fails_if_a_name_has_come_to_mean_other_rows(self) -> None:
+        for schema in "blue", "green":
+            self.db.execute(f"CREATE SCHEMA {schema}")
+            for table in f"{schema}.debits", f"{schema}.credits":
+                self.db.execute(f"""CREATE TABLE {table} (net int, gross int);
+                    CALL spanclock.make_ledger('{table}'); INSERT INTO {table} VALUES (1, 2)""")
+        for swap in (
+                """ALTER TABLE blue.debits RENAME TO t; ALTER TABLE blue.credits RENAME TO debits;
+                   ALTER TABLE blue.t RENAME TO credits""",
+                """ALTER TABLE blue.debits RENAME net TO t;
+                   ALTER TABLE blue.debits RENAME gross TO net;
+                   ALTER TABLE blue.debits RENAME t TO gross""",
+                """ALTER TABLE blue.debits SET SCHEMA public;
+                   ALTER TABLE green.debits SET SCHEMA blue;
+                   ALTER TABLE public.debits SET SCHEMA green""",
+                """ALTER SCHEMA blue RENAME TO t; ALTER SCHEMA green RENAME TO blue;
+                   ALTER SCHEMA t RENAME TO green"""):
+            with self.subTest(swap), self.other.transaction():
+                self.other.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+                begun = f"--snapshot={value(self.other, 'SELECT pg_export_snapshot()')}"
+                self.db.execute("ALTER TABLE entries ADD IF NOT EXISTS note text")
+                self.dump(begun)
+                self.db.execute(swap)
+                self.assertRaises(subprocess.CalledProcessError, self.dump, begun)
+
+    def test_a_ledger_s_schema_keeps_its_name_until_a_dump_has_ended(self) -> None:
+        passer = self.connect_as_new("onlooker")
+        for db in self.other, passer:
+            db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT spanclock.dump_is_whole_to()")
+        self.db.execute("SET lock_timeout = '100ms'; ALTER SCHEMA public OWNER TO onlooker")
+        rename = "ALTER SCHEMA public RENAME TO books"
+        self.assertRaises(errors.LockNotAvailable, self.db.execute, rename)
+        self.other.rollback()
+        self.db.execute(f"BEGIN; {rename}")
+        self.assertRaises(subprocess.CalledProcessError, self.dump)
+        self.db.commit()
+
     def test_a_dump_fails_if_it_has_missed_a_discard(self) -> None:
         self.db.execute("""CREATE TABLE days (day int) PARTITION BY LIST (day);
             CREATE TABLE old PARTITION OF days DEFAULT; CALL spanclock.make_ledger('days');
