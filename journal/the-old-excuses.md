@@ -15,7 +15,7 @@ That was to [believe one source](two-sources-or-none.md), or to take [a step for
 | 4 | An assumption on restored disks. | Narrowed for [eras that were waited for](bug-backup-misses-waited-eras.md). The rest is [an open bug](bug-backup-misses-eras-of-last-release.md). |
 | 5 | A backup missed only one era. | Restored: it misses up to three. |
 | 6 | An assumption that two sites are not frozen together. | Kept: no server can tell that from [a step of every machine](a-step-or-a-freeze.md). |
-| 7 | The 250 ms within which a frozen site's wall clocks are set. | Kept, untested. It is [an assumption about hypervisors](witnesses-of-a-freeze.md). |
+| 7 | The 250 ms within which a frozen site's wall clocks are set. | Kept, with the expected failure `frozen-peers-wall-clocks-set-late`. It is [an assumption about hypervisors](witnesses-of-a-freeze.md). |
 | 8 | A wild host's reads were excused for a whole outage. | Narrowed: they may be wrong by no more than its clocks have slipped. No time limit is possible, since it can't sync. |
 | 9 | A disproved floor is tried again. | Taken out: [only evidence restores it](bug-disproved-floor-is-used-again.md). |
 | 10 | Any misfiled host might report a window if the plan had a floor. | Taken out. It must claim another site, and have servers in its true one, whose packets then beat the floor. |
@@ -58,9 +58,9 @@ That was to [believe one source](two-sources-or-none.md), or to take [a step for
 | 44 | Hosts need not stay narrow through a step of their wall clocks. | Kept: the old tests took a step for no freeze. |
 | 45 | `steerer-loses-the-seats` lost three limits. | Kept: its twin, `steerer-loses-the-seats-and-recovers`, is the old file. |
 | 46 | Some scenarios need catch no planted bug. | Kept: they still run, and unit tests catch those bugs. |
-| 47 | Four tests of the pacer went or were loosened. | One is restored. **Three fail, and are not:** a burst slows hosts to 0.41 s, a long queue to 0.53 s rather than 2, and one overflow is soon forgotten. They describe the former pacer, and no promise. |
+| 47 | Four tests of the pacer went or were loosened. | One is restored. **Three are expected failures:** a burst slows hosts to 0.41 s, a long queue to 0.53 s rather than 2, and one overflow is soon forgotten. They describe the former pacer, and no promise. |
 | 48 | Hosts might fill a server's interface. | Was restored before 0.3.0. |
-| 49 | The widest hosts need ask only 1.25 times as often, not 1.5. | **Not restored:** they ask 1.37 times as often. No promise rests on it. |
+| 49 | The widest hosts need ask only 1.25 times as often, not 1.5. | Restored as **an expected failure:** they ask 1.37 times as often. No promise rests on it. |
 | 50 | The README admits widths past 5 ms under load. | Kept as measured. [A flood](bug-flood-past-five-ms.md) is an open bug. |
 | 51 | A first span that is held back is refused. | Kept: it [would be too wide](widths-that-stay.md). |
 | 52 | Fewer clusters of 50 servers, and of three in each site, were drawn. | Restored. |

@@ -1,5 +1,6 @@
 #include "protocol/responder/pacer.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace sc::test {
@@ -87,6 +88,27 @@ TEST_F(Congestion, HostsTooFewToFillAQueueAreNotSlowedForLong) {
     for (int n = 0; n < 4; ++n) pacer.on_report(0ns, kEmptyPath + 6ms);
     pacer.on_load(0.01, kStep, kUsual);
   }
+  EXPECT_EQ(pacer.pace(), 0s);
+}
+
+// What an earlier pacer did, and this one doesn't. No promise rests on these. Each is expected
+// to fail, and loses its wrapper once it passes.
+using CongestionShortfall = Congestion;
+
+TEST_F(CongestionShortfall, BurstsSlowNobody) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pass(800ms, kEmptyPath + 300us), 0s), "pass(");
+}
+
+TEST_F(CongestionShortfall, ALongQueueSlowsHostsToTwoSeconds) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pass(kStep, kEmptyPath + 1ms), 2s), "pass(");
+}
+
+TEST_F(CongestionShortfall, HostsReturnToAShareOfTheRateThatFilledTheQueue) {
+  pass(kStep, kEmptyPath + 1ms);
+  pass(20s, kEmptyPath);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(period(), kUsual * 3 / 2), "period()");
+  EXPECT_LT(period(), kUsual * 2);
+  pass(300s, kEmptyPath);
   EXPECT_EQ(pacer.pace(), 0s);
 }
 
