@@ -5,6 +5,10 @@ chose the site's, the subscriber had that too. 0.3.0 passes the case.
 
 **Cause.** The trigger that keeps a subscriber's scope fires only on `INSERT`. The publisher's `DELETE` matches the subscriber's equal row, and its `INSERT` then finds the table empty.
 
-**Open; no fix has been tried.** The trigger could keep the row from the `DELETE` too.
+**Fix.** `spanclock.origin` records whether the row came from a publisher. A subscription may delete only such a row.
 
-**Test.** The case `publisher_changes_subscribers_scope`, which is expected to fail.
+**Rejected.** Keeping every row from the `DELETE` would leave a subscriber that never chose a scope in its publisher's first one. In 0.3.0 it follows.
+
+**Left.** A `use_scope` that is rolled back also ends the following. The update takes a subscriber's only row for a copy, since version 2 treated it so.
+
+**Tests.** The case `publisher_changes_subscribers_scope`, and `tests/postgres/replication_test.py`.

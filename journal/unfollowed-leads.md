@@ -153,9 +153,6 @@ Seen, but admitted or too small for a case
 
 By reading, not run
 
-- A former subscriber to spanclock.commits (the cut-over of ed36258), and a dump of a subscriber, get no gap for the commits that had yet to arrive. They answer [10] where the publisher showed [10, 20]. postgres.md says nothing of it.
-- A subscriber FOR ALL TABLES whose timescale differs from its publisher's (the update to version 3 keeps the subscriber's row): the publisher's next use_scope should stop the whole subscription on one_timescale.
-- A logical worker fires no statement trigger, so a publisher's DELETE of stamps is not checked against the subscriber's own ledgers.
 - 0475294: a standby that is promoted with a restore's rows but not its stamps, and is then given just the stamps, gets no gap for what the old primary showed after the restore.
 - Rename an enum's value, then ADD ATTRIBUTE of it to a composite that a ledger has: still refused.
 - step_back_misplaces_other_source should also work with `xleave`, and with samples that chronyd -r reloads.
@@ -191,8 +188,6 @@ Not followed (from reading, unless figures are given):
 
 By reading only; none was run.
 
-- A subscriber to spanclock.commits but not to spanclock.gaps gets no gap for its publisher's discards. After it takes over, it answers discarded times with fewer rows.
-- Swapping the names of two ledgers or partitions beside a dump should swap their rows, with no error at the restore (as dump_beside_rename_changes_rows).
 - A suspend or a paused VM stops the raw oscillator. With a PHC or another refclock, and a wall clock that is set right, the reference should then stay wide for 4 h (as mended_receiver_stays_wide_for_hours).
 - On a host wider than 5 ms, commits don't end the open gap of a discard without a clock (keep_marks goes by closable_ns), so it grows until now() or read_at.
 - A server that is paused while a list of references first agrees, and resumed in a dispute, tallies at once with list_has_agreed_ false, and may widen all.

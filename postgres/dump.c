@@ -91,7 +91,8 @@ static void refuse_changed_ledgers(void) {
 
 /* Null if it lacks no commit that has begun. Those that are under way are looked for first, so that
  * one which ends meanwhile is found in spanclock.commits. A standby doesn't know them, and a server
- * that was just promoted has yet to write its gap: for both, only the closed time is sure. */
+ * that was just promoted has yet to write its gap: for both, only the closed time is sure. For a
+ * subscriber to the stamps, no time is. */
 PG_FUNCTION_INFO_V1(sql_dump_is_whole_to);
 Datum sql_dump_is_whole_to(PG_FUNCTION_ARGS) {
   /* What it then emptied or changed may be no ledger any more. */
@@ -100,6 +101,7 @@ Datum sql_dump_is_whole_to(PG_FUNCTION_ARGS) {
             errmsg("snapshots were discarded after this dump began, so it might change them"),
             errhint("Dump again."));
   refuse_changed_ledgers();
+  if (may_lack_published_commits()) PG_RETURN_INT64(PG_INT64_MIN);
   const int64 under_way_ns = RecoveryInProgress() || is_on_new_timeline()
                                  ? peek_marks().closed_ns + 1
                                  : await_floors(PG_INT64_MIN);

@@ -201,13 +201,16 @@ Datum sql_refuse_other_stamps(PG_FUNCTION_ARGS) {
 }
 
 /* A subscriber may take writes of its own, and must not give out its publisher's numbers. */
-PG_FUNCTION_INFO_V1(sql_skip_published_number);
-Datum sql_skip_published_number(PG_FUNCTION_ARGS) {
+PG_FUNCTION_INFO_V1(sql_note_published_stamp);
+Datum sql_note_published_stamp(PG_FUNCTION_ARGS) {
   require_trigger_of(kCommits, fcinfo);
   const TriggerData* event = (TriggerData*)fcinfo->context;
   if (IsLogicalWorker() && event->tg_trigslot) {
     const int64 txn = DatumGetInt64(slot_getattr(event->tg_trigslot, 1, &(bool){false}));
-    if (is_foreign(txn)) raise_txn_base(txn);
+    if (is_foreign(txn)) {
+      raise_txn_base(txn);
+      note_subscription();
+    }
   }
   PG_RETURN_POINTER(event->tg_trigtuple);
 }
@@ -216,7 +219,11 @@ PG_FUNCTION_INFO_V1(sql_keep_own_timescale);
 Datum sql_keep_own_timescale(PG_FUNCTION_ARGS) {
   require_trigger_of(kTimescale, fcinfo);
   const TriggerData* event = (TriggerData*)fcinfo->context;
-  const bool skips = IsLogicalWorker() &&
-                     find_row(RelationGetRelid(event->tg_relation), NoLock, SnapshotSelf, NULL);
-  PG_RETURN_POINTER(skips ? NULL : event->tg_trigtuple);
+  const bool is_insert = TRIGGER_FIRED_BY_INSERT(event->tg_event);
+  if (IsLogicalWorker() &&
+      (is_insert ? find_row(RelationGetRelid(event->tg_relation), NoLock, SnapshotSelf, NULL)
+                 : !follows_scope()))
+    PG_RETURN_POINTER(NULL);
+  if (is_insert) set_follows_scope(IsLogicalWorker());
+  PG_RETURN_POINTER(event->tg_trigtuple);
 }

@@ -118,6 +118,18 @@ class Logical(LedgerCase):
             WITH (create_slot = false, copy_data = false, disable_on_error = true)""")
         self.addCleanup(self.copy.execute, f"DROP SUBSCRIPTION {self.name}")
 
+    def publish(self, tables: str) -> None:
+        self.db.execute(f"ALTER PUBLICATION p SET TABLE {tables}")
+        self.copy.execute(
+            f"ALTER SUBSCRIPTION {self.name} REFRESH PUBLICATION WITH (copy_data = false)")
+
+    def scope_after(self, scope: str) -> str:
+        self.db.execute("CALL spanclock.use_scope(%s)", [scope])
+        txn = value(self.db, "SELECT spanclock.txn()")
+        wait_until(lambda: value(self.copy, """SELECT count(*) FROM spanclock.commits
+                                               WHERE txn = %s""", txn), "the stamp")
+        return str(value(self.copy, "SELECT string_agg(scope, ',') FROM spanclock.timescale"))
+
     def test_rows_with_another_server_s_numbers_are_refused(self) -> None:
         self.subscribe("entries")
         at_ns = latest(self.copy)
@@ -138,6 +150,39 @@ class Logical(LedgerCase):
     def test_a_subscriber_to_stamps_refuses_snapshots(self) -> None:
         self.subscribe("entries, spanclock.commits")
         self.assertRaisesRegex(errors.FeatureNotSupported, "subscriber", snapshot, self.copy, 0)
+
+    def test_a_subscriber_that_takes_over_refuses_the_past_until_it_is_reopened(self) -> None:
+        self.subscribe("spanclock.commits")
+        self.db.execute("INSERT INTO entries VALUES (2)")
+        wait_until(lambda: value(self.copy, "SELECT count(*) FROM spanclock.commits") == 2, "it")
+        first = latest(self.copy)
+        reopen = "CALL spanclock.reopen_last_promotion()"
+        self.assertRaises(errors.ObjectNotInPrerequisiteState, self.copy.execute, reopen)
+        self.publish("entries (amount)")
+        self.assertRaises(errors.SnapshotTooOld, snapshot, self.copy, first)
+        self.assertEqual(snapshot(self.copy, second := latest(self.copy)), [1])
+        self.publish("spanclock.commits")
+        self.publish("entries (amount)")
+        self.assertRaises(errors.SnapshotTooOld, snapshot, self.copy, second)
+        self.copy.execute(reopen)
+        self.assertEqual(snapshot(self.copy, second), [1])
+        self.assertRaises(errors.SnapshotTooOld, snapshot, self.copy, first)
+
+    def test_a_subscriber_follows_its_publisher_s_scope_until_it_chooses_one(self) -> None:
+        self.subscribe("spanclock.timescale, spanclock.commits")
+        self.copy.execute("DELETE FROM spanclock.timescale")
+        for scope in "cluster", "site", "cluster":
+            self.assertEqual(self.scope_after(scope), scope)
+        self.copy.execute("CALL spanclock.use_scope('cluster')")
+        for scope in "site", "cluster", "site":
+            self.assertEqual(self.scope_after(scope), "cluster")
+
+    def test_one_that_followed_it_under_version_2_goes_on_doing_so(self) -> None:
+        self.version = "2"
+        self.subscribe("spanclock.timescale, spanclock.commits")
+        self.assertEqual(self.scope_after("cluster"), "cluster")
+        self.copy.execute("ALTER EXTENSION spanclock UPDATE")
+        self.assertEqual(self.scope_after("site"), "site")
 
     def test_a_publication_of_all_tables_hinders_nothing(self) -> None:
         self.db.execute("CREATE PUBLICATION everything FOR ALL TABLES")
