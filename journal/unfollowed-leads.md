@@ -189,7 +189,6 @@ Not followed (from reading, unless figures are given):
 By reading only; none was run.
 
 - A suspend or a paused VM stops the raw oscillator. With a PHC or another refclock, and a wall clock that is set right, the reference should then stay wide for 4 h (as mended_receiver_stays_wide_for_hours).
-- On a host wider than 5 ms, commits don't end the open gap of a discard without a clock (keep_marks goes by closable_ns), so it grows until now() or read_at.
 - A server that is paused while a list of references first agrees, and resumed in a dispute, tallies at once with list_has_agreed_ false, and may widen all.
 - Segments::open opens only the last folder to readers; parents that it makes keep the umask.
 - A 0.3.0 server with capabilities is not dumpable, so /proc/PID is root's, and folder_lock.cc doesn't recognise it.

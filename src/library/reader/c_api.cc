@@ -8,6 +8,7 @@
 #include "library/reader/c_types.h"
 #include "library/reader/handle.h"
 #include "library/reader/ids.h"
+#include "library/reader/last_sync.h"
 #include "library/reader/waits.h"
 
 using sc::ClusterTime;
@@ -178,6 +179,13 @@ int spanclock_set_limit(spanclock* clock, int64_t limit_ns) {
 spanclock_order spanclock_compare(spanclock_span a, spanclock_span b) {
   if (a.latest_ns < b.earliest_ns) return SPANCLOCK_BEFORE;
   return b.latest_ns < a.earliest_ns ? SPANCLOCK_AFTER : SPANCLOCK_UNCERTAIN;
+}
+
+int sc_last_sync(spanclock* clock, int64_t* earliest_ns) {
+  sc::Span span;
+  const int error = clock->last_sync(span);
+  if (error == SPANCLOCK_OK) *earliest_ns = to_c(span).earliest_ns;
+  return error;
 }
 
 int spanclock_doubtful(spanclock* clock, spanclock_doubt* out) {

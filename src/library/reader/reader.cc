@@ -424,6 +424,15 @@ Duration Reader::until_past(ClusterTime time, const Span& span) const {
   return std::max(source.machine_duration(behind + behind / 2048), 1ns);
 }
 
+int Reader::last_sync(Span& out) {
+  Loaded loaded;
+  if (const int error = load(loaded); error != SPANCLOCK_OK) return error;
+  if (const int error = admit(loaded, false); error != SPANCLOCK_OK) return error;
+  if (loaded.record.slot.era.id == 0) return SPANCLOCK_ERR_NOT_SYNCED;
+  out = loaded.record.slot.estimate.span;
+  return SPANCLOCK_OK;
+}
+
 int Reader::doubtful(DoubtfulWindow& out) {
   Loaded loaded;
   if (const int error = load_newest(loaded); error != SPANCLOCK_OK) return error;

@@ -49,6 +49,7 @@ class Reader {
   // The same, from a span that was just read.
   Duration until_past(ClusterTime time, const Span& span) const;
   int doubtful(DoubtfulWindow& out);
+  int last_sync(Span& out);  // the span that the agent published then
   void set_limit(Duration limit) { limit_.store(limit, std::memory_order_relaxed); }
   // The lower of the handle's and the cluster's. Call it after a read has succeeded.
   Duration limit() const;
