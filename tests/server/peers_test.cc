@@ -94,7 +94,7 @@ TEST_F(Sources, ALinkLastsAsLongAsItsOscillatorHasARow) {
   peers.prune(frame, now + 1min);
   EXPECT_EQ(peers.link_to(1), nullptr);
   Report report;
-  peers.report_links({}, frame, 50ms, report);
+  peers.report_links({}, frame, report);
   EXPECT_EQ(report.links.size(), 1);
 }
 
@@ -106,12 +106,12 @@ TEST_F(Sources, AServerLagsOnlyIfItsUsualRoundTripsHaveGrown) {
       now += period;
     }
     Report report{.at = {9, now}};
-    peers.report_links({}, {}, period, report);
+    peers.report_links({}, {}, report);
     return report.lagging;
   };
   EXPECT_FALSE(lags_after(1, 12ms, 50ms));
   EXPECT_FALSE(lags_after(20, 16ms, 50ms)) << "one quick exchange doesn't make the usual";
-  EXPECT_FALSE(lags_after(1, 16ms, 10s)) << "the next poll isn't due yet";
+  EXPECT_FALSE(lags_after(1, 16ms, 200ms)) << "the next poll isn't due yet";
   EXPECT_TRUE(lags_after(20, 20ms, 50ms));
 }
 

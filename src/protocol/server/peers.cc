@@ -120,7 +120,7 @@ bool Peers::stands_alone(SiteId home, LocalTime now, const Rates& rates) const {
   });
 }
 
-void Peers::report_links(const std::vector<ServerId>& anchors, const Frame& frame, Duration period,
+void Peers::report_links(const std::vector<ServerId>& anchors, const Frame& frame,
                          Report& report) const {
   for (const bool of_anchors : {true, false}) {
     for (const Peer& peer : peers_) {
@@ -131,7 +131,7 @@ void Peers::report_links(const std::vector<ServerId>& anchors, const Frame& fram
       report.floors.push_back(peer.floor);
     }
   }
-  report.lagging = report.at.ticks - prompt_at_ > std::max(kLately, 2 * period);
+  report.lagging = report.at.ticks - prompt_at_ > kLately;
   while (!report.floors.empty() && report.floors.back() == 0ns) report.floors.pop_back();
 }
 

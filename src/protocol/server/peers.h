@@ -52,9 +52,7 @@ class Peers {
   // Whether a peer of its own site disagrees with it, and no other there with that peer.
   bool stands_alone(SiteId home, LocalTime now, const Rates& rates) const;
   // Adds the links that the steerer can use: to the other anchors, and to the frame's oscillators.
-  // Peers are polled once in each `period`.
-  void report_links(const std::vector<ServerId>& anchors, const Frame& frame, Duration period,
-                    Report& report) const;
+  void report_links(const std::vector<ServerId>& anchors, const Frame& frame, Report& report) const;
   // The anchors that the frame pins, those first whose links leave their pins the least room.
   // A better exchange with one of those narrows the pins; with any other, it changes nothing.
   std::vector<ServerId> tightest(const Frame& frame, SiteId home, LocalTime now,

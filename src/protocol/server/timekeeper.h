@@ -74,6 +74,7 @@ class Timekeeper {
   LocalTime ticks() const { return now_.instant.ticks; }
   const Settings& settings() const { return roster_->settings; }
   const std::vector<ServerId>& anchors() const;
+  Duration poll_period() const;
   void begin_oscillator(bool after_fault);
   void start_afresh(std::string_view why, Mail& out);
   void carry_over(Parting parting, bool after_fault);
