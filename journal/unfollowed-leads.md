@@ -203,12 +203,9 @@ By reading, not run:
 - look() asks afresh only if a cut is left at the end. One that heals 0.8 s into the look leaves answers that old. Two servers stopping would take a flapping link.
 - The chart's waiting Job's pod has no labels or resources. A default-deny NetworkPolicy makes it end at once, and the old servers then wait for good; a ResourceQuota may refuse it. Its name passes 63 bytes if the release's has 46.
 - Agent::take_answer's excuse_beats() takes any jump, also a forward one, or a false one that the wrong floor caused (I saw one such false jump in a log), as the excuse of a beat.
-- flooded() retries every 50 to 100 ms by last_wait(), which only a heard reply updates, and a new request voids the old nonce. If all delays rise past 100 ms in a silence, no reply counts until 5 ms is passed.
-- The pacer's new end goes by the cluster's poll. Hosts with a much shorter poll_ms of their own may end a pace that they need.
 
 ### Noted while fixing
 
-- In the simulator, 20,000 hosts never finish a cold start on 12 servers with `reply_us = 150` and the default queue. It may be the model's cost for dropped requests.
 - Swarm seed 91003277, a slow liar in a site of two, fails on calm width.
 - In `audit.small`, `doubt_is_reported` judges no real read, and the simulator never demands a window from a wild host.
 - `wait-to-stop` ignores a split, and no alert covers one. The chart's chronyd sidecar has never run, nor has the chart on a real kubelet.
