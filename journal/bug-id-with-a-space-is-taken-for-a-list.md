@@ -7,6 +7,6 @@ reference pointed outside it. Release 0.3.0 judged it.
 
 **Fix.** Such an id is odd only in a ledger whose own ids hold none.
 
-**Cost.** Where ids do hold separators, a list in an unknown form is again just a missing id.
+**Cost.** Where ids do hold separators, a list in an unknown form was again just a missing id, until [a later fix](bug-odd-id-hides-lists.md).
 
 **Test.** `tests/cases/ledgers/id_with_a_space_is_taken_for_a_list.py`.

@@ -7,3 +7,7 @@
 the rows of one ledger, which the old primary went on to restore and to show in a snapshot. Every row that it has is stamped
 in both. A later start of the gap would give a wrong answer in the second, so it refuses. The manual says to use the clock
 once after a restore, and a superuser who knows better can delete the gap.
+
+**Also weighed, and not built.** The ledgers' triggers don't mark the end of a restore: a table that lacks them looks like no ledger, and a parallel
+restore makes them while partitions still load. A dump could carry each ledger's count of rows, by which the standby could tell. Every dump would then read
+every ledger twice, and older dumps would still be refused. That is too much for a refusal that one call prevents.

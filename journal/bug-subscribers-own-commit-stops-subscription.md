@@ -7,6 +7,6 @@ In 0.3.0 an operator could prevent that by setting a sequence.
 
 **Fix.** It numbers from 2^44 above that.
 
-**Left.** Numbers that it gave out before any stamp had arrived can still meet its publisher's.
+**Left.** Numbers that it gave out before any stamp had arrived [can still meet its publisher's](bug-early-commits-stop-subscription.md).
 
 **Test.** The case `subscribers_own_commit_stops_subscription`.

@@ -47,7 +47,6 @@ Not tested
 
 ## PostgreSQL and `order`
 
-- Seen: `spanclock wait -- BAD` says "'--' is no command or option here" in place of the real fault. 0.3.0 too. `wait -- +5` and ' 5' worked in 0.3.0 and are now refused.
 - Seen: a superuser's own ddl_command_start trigger that runs DDL resets guard.c's `running`. A superuser can then drop the triggers of `spanclock.commits`. Ledgers with rows stay guarded.
 - Not run: updates under load, restores and promotions (read only).
 
@@ -146,8 +145,6 @@ Not run: an era waited for at default settings (17 minutes), floods past capacit
 
 Seen, but admitted or too small for a case
 
-- f921eea: one id with a space ("opening balance") turns the guard off for every kind of list. A contradicted ledger whose `after` is PostgreSQL's "{a,b}" then exits 0 under --allow-unproved (exit 2 without that id).
-  ledgers.md admits it. Remembering which separators the ids hold would close most of it.
 - ddfb387: RENAME VALUE; ADD COLUMN of that enum; SAVEPOINT; ALTER that column; ROLLBACK TO; COMMIT is still refused (the aborted version of the row has no hint bit yet). A refusal only.
 - pg_restore --data-only --disable-triggers reports an error for each ledger. The data came out right.
 

@@ -51,6 +51,7 @@ TEST(Usage, BadArgumentsExitWithTwoAndNameTheCause) {
       {{"settings", "set", "--floor", "a,b"}, "SITE,SITE,MS"},
       {{"settings", "set", "--place", "a,91,0"}, "from -90 to 90"},
       {{"wait", "soon"}, "not a number"},
+      {{"wait", "--", "soon"}, "not a number"},
       {{"wait", "5", "--ready"}, "excludes"},
       {{"now", "--remote", "--config", dir}, "No such file"},
       {{"metrics", "--serve", "--listen", "nowhere"}, "--listen"},

@@ -53,6 +53,21 @@ TEST_F(Misreading, AListOfReferencesIsNeverTakenForOneMissingId) {
   EXPECT_EQ(outcome_of(fmt::format("{}{{c}}|b|7|8\nd|{{c}}|9|10\n", kRows)), "3/0/0");
 }
 
+TEST_F(Misreading, IdsThatHoldSeparatorsHideNoListAndAreNotTakenForOne) {
+  constexpr std::string_view kRows =
+      "id|after|earliest_ns|latest_ns\na||1|2\nb|a|3|4\nsale a|b|5|6\nLee, J|sale a|7|8\n";
+  const auto outcome_after = [&](const char* id, const char* after) {
+    return outcome_of(fmt::format("{}{}|{}|9|10\n", kRows, id, after));
+  };
+  for (const char* list : {"{x}", "a b", "x b", "x, b", "('b','x')"})
+    EXPECT_THAT(outcome_after("c", list), HasSubstr(":6: after holds")) << list;
+  EXPECT_THAT(outcome_after("sale b", "x,sale a"), HasSubstr(":6: after holds"));
+  EXPECT_EQ(outcome_after("c", "sale a"), "4/0/0");
+  const std::string one_missing = outcome_after("c", "x");
+  EXPECT_EQ(outcome_after("c", "sale x"), one_missing);
+  EXPECT_EQ(outcome_after("refund a", "sale b"), one_missing);
+}
+
 TEST_F(Misreading, ReferencesThatAllMissAreAnError) {
   EXPECT_THAT(outcome_of("id,after,earliest_ns,latest_ns\n1,,3,4\n2,1.0,1,2\n"),
               HasSubstr("no after names the id of an event"));

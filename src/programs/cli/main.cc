@@ -48,7 +48,9 @@ Stop usage_error(const CLI::App& app, const CLI::ParseError& error) {
   const auto [command, words] = chosen_command(app);
   std::string problem = error.what();
   // CLI11 reports what is missing before what it doesn't know, which is often the cause.
-  if (const auto unknown = app.remaining(true); !unknown.empty()) {
+  auto unknown = app.remaining(true);
+  std::erase(unknown, "--");  // it ends the options, and is listed with them all the same
+  if (!unknown.empty()) {
     problem = fmt::format("'{}' is no command or option here", unknown.front());
   } else if (command->get_require_subcommand_min() > 0) {
     note(command->help(

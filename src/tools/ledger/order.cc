@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "tools/ledger/sorter.h"
+#include "tools/ledger/unread_lists.h"
 
 namespace sc::ledger {
 namespace {
@@ -80,40 +81,27 @@ Result<uint64_t> check_by_seq(Input& input, const Options& options, Scorecard& s
   return judged.map([&] { return events; });
 }
 
-// What a sorted record stands for. It is kept in the last bits of the id's hash.
-enum Mark : uint8_t { kEvent, kReference, kReferenceLikeAList };
+// What a sorted record stands for. It is kept in the last bits of the id's hash, with a reference's
+// Separators above it.
+enum Mark : uint8_t { kEvent, kReference, kItem };
 constexpr uint64_t kMarks = 4;
-
-bool looks_like_list(std::string_view id) {
-  return id.find_first_of(",;| \t\r\n[{") != std::string_view::npos;
-}
-
-// What any thread has seen of a ledger's ids. Each is read before it is set, since a store for
-// every event would have the threads contend.
-struct IdsSeen {
-  std::atomic<bool> like_a_list = false;  // then a missing id that looks so is nothing odd
-  std::atomic<bool> named = false;        // by a reference
-};
+constexpr uint64_t kLastBits = kMarks * kSetsOfSeparators;
 
 // Each event comes out of the sorter just ahead of the references to it.
-Result<> judge_references(Sorter& sorter, const Input& input, const Options& options,
-                          Scorecard& score, IdsSeen& ids) {
+Result<> judge_references(Sorter& sorter, unsigned shard, const Input& input,
+                          const Options& options, Scorecard& score, UnreadLists& lists,
+                          std::atomic<bool>& any_found) {
   std::optional<Keyed> named;
   return sorter.drain([&](const Keyed& record) -> Result<> {
     const bool same_id =
-        named && named->key == record.key && named->subkey / kMarks == record.subkey / kMarks;
+        named && named->key == record.key && named->subkey / kLastBits == record.subkey / kLastBits;
     const uint64_t mark = record.subkey % kMarks;
-    // As one missing id it would be merely unproved, and the claims in it would go unchecked.
-    if (mark == kReferenceLikeAList && !same_id && !ids.like_a_list) {
-      const Mention event = input.mention(record.stamp);
-      return fail(
-          "{}:{}: {} holds what looks like a list, and no event has that as its {}. Write several "
-          "ids as an array in JSON, or with ; between them in CSV",
-          event.file, event.line, options.names[kAfter], options.names[kId]);
-    }
+    if (mark == kItem) return same_id ? lists.add_found_item(shard, record.stamp) : Result<>{};
+    if (mark == kReference && !same_id)
+      TRY(lists.add_missing(shard, record.stamp, record.subkey % kLastBits / kMarks));
     if (mark != kEvent) {
       const Stamp* first = same_id ? &named->stamp : nullptr;
-      if (same_id && !ids.named) ids.named = true;
+      if (same_id && !any_found) any_found = true;  // a store each time would have threads contend
       score.add_claim(first ? judge(*first, record.stamp) : Ruling{Verdict::unproved}, first,
                       record.stamp);
       score.add_neighbours(first, record.stamp);
@@ -126,7 +114,7 @@ Result<> judge_references(Sorter& sorter, const Input& input, const Options& opt
   });
 }
 
-// Events and references meet by sorting on 126 bits of the id's hash, and the Mark. The hash also
+// Events and references meet by sorting on 117 bits of the id's hash, and the Mark. The hash also
 // picks one of several sorters, which are merged side by side.
 Result<uint64_t> check_by_after(Input& input, const Options& options, Scorecard& score) {
   const unsigned shards = std::min(options.threads, 8U);
@@ -135,39 +123,52 @@ Result<uint64_t> check_by_after(Input& input, const Options& options, Scorecard&
     sorters.emplace_back(options.threads, options.memory_bytes / shards);
   std::array<uint8_t, crypto_shorthash_siphashx24_KEYBYTES> hash_key{};
   randombytes_buf(hash_key.data(), hash_key.size());
-  const auto add = [&](unsigned worker, std::string_view id, Mark mark, const Stamp& stamp) {
+  const auto add = [&](unsigned worker, std::string_view id, uint64_t mark, const Stamp& stamp) {
     std::array<uint8_t, crypto_shorthash_siphashx24_BYTES> hash{};
     crypto_shorthash_siphashx24(hash.data(), reinterpret_cast<const uint8_t*>(id.data()), id.size(),
                                 hash_key.data());
     const auto [high, low] = std::bit_cast<std::array<uint64_t, 2>>(hash);
     return sorters[high % shards].add(worker,
-                                      {static_cast<int64_t>(high), low * kMarks + mark, stamp});
+                                      {static_cast<int64_t>(high), low * kLastBits + mark, stamp});
   };
 
-  IdsSeen ids;
+  UnreadLists lists(shards, options.memory_bytes / 16);
   const auto take = [&](unsigned worker, const Event& event) -> Result<> {
     if (event.id.empty()) return fail("this event has no {}", options.names[kId]);
-    if (!ids.like_a_list && looks_like_list(event.id)) ids.like_a_list = true;
+    const Separators own = separators_in(event.id);
+    lists.add_id(own);
     for (const std::string_view id : event.after) {
       if (id == event.id) return fail("{} claims to come after itself", shown(id));
-      TRY(add(worker, id, looks_like_list(id) ? kReferenceLikeAList : kReference, event.stamp));
+      const Separators separators = separators_in(id);
+      TRY(add(worker, id, separators * kMarks + kReference, event.stamp));
+      for (const std::string_view item : items_of(id, separators & ~own))
+        TRY(add(worker, item, kItem, event.stamp));
     }
     return add(worker, event.id, kEvent, event.stamp);
   };
   const uint64_t events = TRY(input.scan(options.threads, take));
 
+  std::atomic<bool> any_found = false;
   std::vector<std::future<Result<Scorecard>>> parts;
   parts.reserve(shards);
-  for (Sorter& sorter : sorters)
-    parts.push_back(std::async(std::launch::async, [&] {
+  for (unsigned shard = 0; shard < shards; ++shard)
+    parts.push_back(std::async(std::launch::async, [&, shard] {
       Scorecard part(options.examples);
-      return judge_references(sorter, input, options, part, ids).map([&] { return part; });
+      return judge_references(sorters[shard], shard, input, options, part, lists, any_found)
+          .map([&] { return part; });
     }));
   for (auto& future : parts) {
     const Scorecard part = TRY(future.get());
     score.add(part);
   }
-  if (score.neighbours().pairs > 0 && !ids.named)
+  if (const auto stamp = TRY(lists.first())) {
+    const Mention event = input.mention(*stamp);
+    return fail(
+        "{}:{}: {} holds what looks like a list, and no event has that as its {}. Write several "
+        "ids as an array in JSON, or with ; between them in CSV",
+        event.file, event.line, options.names[kAfter], options.names[kId]);
+  }
+  if (score.neighbours().pairs > 0 && !any_found)
     return fail("nothing to check: no {} names the {} of an event. Are the two written alike?",
                 options.names[kAfter], options.names[kId]);
   return events;
