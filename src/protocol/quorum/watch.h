@@ -119,6 +119,7 @@ class Watcher {
   LocalTime fed_until_ = LocalTime::min();
   uint64_t era_ = 0;
   ClusterTime basis_;
+  ClusterTime live_basis_;  // a frame stays news until a request that is no replay has shown it
 };
 
 }  // namespace quorum
