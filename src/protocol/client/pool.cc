@@ -130,6 +130,7 @@ bool Pool::hear(Source& source, const HostReply& reply, Verdict verdict, Duratio
   note_trip(source, last_trip_);
   source.half_width = reply.half_width(round_trip, floor);
   trusted_floor_ = floor;
+  basis_ = reply.times.cluster().answer.basis;
   const WidthParts parts = reply.times.cluster().parts.unpacked();
   // A takeover widens all servers alike, and must not make those that weren't asked look better.
   passing_ = source.steered ? parts.frame_age + parts.takeover : 0ns;
