@@ -1,6 +1,9 @@
 #include "programs/server_daemon/daemon.h"
 
+#include <cstdlib>
 #include <functional>
+#include <memory>
+#include <thread>
 
 #include "platform/config/key_files.h"
 #include "platform/os/background.h"
@@ -8,6 +11,7 @@
 #include "platform/os/process.h"
 #include "platform/os/server_mark.h"
 #include "platform/os/signals.h"
+#include "platform/os/threads.h"
 #include "programs/server_daemon/control_loop.h"
 
 namespace sc {
@@ -16,6 +20,21 @@ namespace {
 // While the keys are being read, or the port for HTTP is taken.
 constexpr Duration kReloadPoll = 10ms;
 constexpr Duration kHttpRetry = 1s;
+constexpr Duration kLongestStop = 10s;
+
+// Wakes on SIGINT or SIGTERM. A disk or a thread may hang, and a supervisor's SIGKILL may be days
+// away, so it then ends the process if that doesn't stop in time. A crash is safe at any moment.
+std::shared_ptr<const Waker> watch_for_stop() {
+  auto told = std::make_shared<const Waker>();
+  std::thread([told, signals = Signals{SIGINT, SIGTERM}] {
+    name_this_thread("stop");
+    while (!signals.next()) wait_readable(signals.fd(), std::nullopt);
+    told->wake();
+    std::this_thread::sleep_for(kLongestStop);
+    std::_Exit(EXIT_FAILURE);
+  }).detach();
+  return told;
+}
 
 void take_keys(Result<ServerKeys> keys, const Path& file, ClusterId cluster, ControlLoop& loop) {
   if (keys && keys->cluster != cluster) keys = fail("{} is of another cluster", file.native());
@@ -30,8 +49,10 @@ void take_keys(Result<ServerKeys> keys, const Path& file, ClusterId cluster, Con
 
 // Takes signals until the control thread has ended. `unserved` is a port for HTTP that was taken.
 void attend(const ServerConfig& config, ClusterId cluster, ControlLoop& loop,
-            const Signals& signals, const Waker& ended, std::optional<Address> unserved) {
-  std::array<pollfd, 2> fds{{{signals.fd(), POLLIN}, {ended.fd(), POLLIN}}};
+            const Signals& signals, const Waker& told_to_stop, const Waker& ended,
+            std::optional<Address> unserved) {
+  std::array<pollfd, 3> fds{
+      {{told_to_stop.fd(), POLLIN}, {signals.fd(), POLLIN}, {ended.fd(), POLLIN}}};
   Background<Result<ServerKeys>> reload;  // its storage may hang, and signals must still be heard
   while (fds.back().revents == 0) {
     const auto idle = unserved ? std::optional{kHttpRetry} : std::nullopt;
@@ -43,7 +64,10 @@ void attend(const ServerConfig& config, ClusterId cluster, ControlLoop& loop,
     }
     while (const auto signal = signals.next()) {
       if (*signal == SIGHUP) reload.start(std::bind_front(load_server_keys, config.keys));
-      if (*signal == SIGINT || *signal == SIGTERM) loop.stop();
+    }
+    if (fds.front().revents != 0) {
+      told_to_stop.clear();
+      loop.stop();
     }
   }
 }
@@ -51,7 +75,8 @@ void attend(const ServerConfig& config, ClusterId cluster, ControlLoop& loop,
 }  // namespace
 
 Result<> run_server(const ServerConfig& config, const ServerKeys& keys) {
-  const Signals signals{SIGINT, SIGTERM, SIGHUP, SIGPIPE, SIGXFSZ};
+  const Signals signals{SIGHUP, SIGPIPE, SIGXFSZ};
+  const auto told_to_stop = watch_for_stop();
   Reporter reporter(config.self.name);
   if (!config.events.empty()) TRY(reporter.append_events_to(config.events));
   Holdings holdings = TRY(take_holdings(config, keys));
@@ -74,7 +99,8 @@ Result<> run_server(const ServerConfig& config, const ServerKeys& keys) {
     ended.wake();
   });
   notify_systemd("READY=1");
-  attend(config, keys.cluster, loop, signals, ended, http ? std::nullopt : config.http);
+  attend(config, keys.cluster, loop, signals, *told_to_stop, ended,
+         http ? std::nullopt : config.http);
   notify_systemd("STOPPING=1");
   control.join();
   return outcome;

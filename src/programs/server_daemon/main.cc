@@ -23,7 +23,7 @@ int run(int argc, char** argv) {
   app.add_flag("--check", check_only, "Read the configuration and the keys, and exit");
   app.set_version_flag("--version", "spanclock-server " SPANCLOCK_VERSION);
   app.footer(
-      "SIGHUP reloads the keys. SIGINT and SIGTERM stop the server.\n"
+      "SIGHUP reloads the keys. SIGINT and SIGTERM stop the server, within 10 s.\n"
       "Exit codes: 0 stopped, 1 failed, 2 bad usage or configuration.");
   try {
     app.parse(argc, argv);
