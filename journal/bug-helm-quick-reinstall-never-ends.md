@@ -17,3 +17,5 @@ scripts that work with 0.3.0, and would miss pods that the garbage collector had
 rollback after `uninstall --keep-history`. The manual says to wait for them there.
 
 **Tests.** The case `helm_quick_reinstall_never_ends`. The stand-in kubelets now go on working during an install, as real ones do.
+
+**Later.** The Job's pod had no labels for a network policy and no resources for a quota, and its name was too long for a release's of 46 letters. Both Jobs have them now, and the case `helm_quota_refuses_jobs` shows it.

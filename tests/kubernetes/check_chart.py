@@ -41,7 +41,7 @@ def create(kind: str, metadata: Any, **fields: Any) -> None:
     run("kubectl", "create", "-f", "-", stdin=json.dumps(manifest))
 
 
-def start_control_plane() -> None:
+def start_control_plane(*api_server_flags: str) -> None:
     def start(*argv: str) -> None:
         subprocess.Popen(argv, stderr=open(f"{argv[0]}.log", "wb"), stdout=subprocess.DEVNULL)
 
@@ -53,7 +53,7 @@ def start_control_plane() -> None:
           "--token-auth-file=tokens", "--service-account-issuer=test",
           "--service-account-key-file=accounts.key",
           "--service-account-signing-key-file=accounts.key",
-          "--disable-admission-plugins=TaintNodesByCondition,ServiceAccount")
+          "--disable-admission-plugins=TaintNodesByCondition,ServiceAccount", *api_server_flags)
     os.environ["KUBECONFIG"] = config = os.path.abspath("kubeconfig")
     for words in ("set-cluster c --server=https://127.0.0.1:6443 --insecure-skip-tls-verify",
                   "set-credentials u --token=test", "set-context x --cluster=c --user=u",

@@ -82,14 +82,14 @@ def sh(command):
 
 
 class Kube:
-    def __init__(self, zones):
+    def __init__(self, zones, *api_server_flags):
         os.environ["PATH"] = f"{BIN}:/usr/sbin:{os.environ['PATH']}"
         run("mount", "-t", "tmpfs", "none", "/run")
         os.environ["HOME"] = folder = tempfile.mkdtemp(dir="/run")
         self.nodes, self.handles = Nodes(Path(folder), check_chart.image_of(BIN, "")), {}
         os.chdir(folder)
         check_chart.ZONES = zones
-        check_chart.start_control_plane()
+        check_chart.start_control_plane(*api_server_flags)
 
     def wait(self, holds, seconds, what=None):
         end = time.monotonic() + seconds

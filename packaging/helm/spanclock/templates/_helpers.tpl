@@ -7,6 +7,12 @@ app.kubernetes.io/name: spanclock
 app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{- end }}
 
+{{/* For network policies. They also tell a Job's pod from that of a chart up to 0.3.0; see old-founding.yaml. */}}
+{{- define "spanclock.jobLabels" -}}
+{{ include "spanclock.labels" . }}
+app.kubernetes.io/component: job
+{{- end }}
+
 {{/* An upgrade never founds, even if it reuses the values. */}}
 {{- define "spanclock.founding" -}}
 {{ if and .Values.found .Release.IsInstall }}yes{{ end }}

@@ -30,6 +30,7 @@ spec:
         - name: page-folder
           {{- include "spanclock.image" $ | nindent 10 }}
           command: [chown, "7340:7340", /run/spanclock]
+          resources: {{ toJson $.Values.agent.resources }}
           securityContext:
             runAsUser: 0
             runAsNonRoot: false

@@ -20,12 +20,15 @@ metadata:
 spec:
   backoffLimit: 10
   template:
+    metadata:
+      labels: {{- include "spanclock.jobLabels" . | nindent 8 }}
     spec:
       {{- include "spanclock.pod" . | nindent 6 }}
       restartPolicy: OnFailure
       containers:
         - name: found
           {{- include "spanclock.container" . | nindent 10 }}
+          resources: {{ toJson .Values.agent.resources }}
           # `found` needs a folder in which it can note that it has run.
           command:
             - sh

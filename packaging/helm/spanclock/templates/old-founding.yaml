@@ -5,8 +5,8 @@ revision's Job from making a pod. As a hook it is in no manifest, and no rollbac
 */}}
 {{- $running := lookup "v1" "ConfigMap" .Release.Namespace .Release.Name }}
 {{- $fromOldChart := and .Release.IsUpgrade $running (not (dig "metadata" "annotations" "spanclock/founds-once" "" $running)) }}
-{{- if and $fromOldChart (.Capabilities.APIVersions.Has "admissionregistration.k8s.io/v1/ValidatingAdmissionPolicy") }}
 {{- $name := printf "%s.%s.founds-once" .Release.Name .Release.Namespace }}
+{{- if and $fromOldChart (.Capabilities.APIVersions.Has "admissionregistration.k8s.io/v1/ValidatingAdmissionPolicy") }}
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicy
 metadata:
@@ -32,4 +32,24 @@ metadata:
 spec:
   policyName: {{ $name }}
   validationActions: [Deny]
+{{- else if $fromOldChart }}
+# Kubernetes before 1.30 has no such policies. A webhook whose Service doesn't exist refuses all that it matches.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingWebhookConfiguration
+metadata:
+  name: {{ $name }}
+  labels: {{- include "spanclock.labels" . | nindent 4 }}
+  annotations: {helm.sh/hook: pre-upgrade}
+webhooks:
+  - name: {{ $name }}
+    namespaceSelector: {matchLabels: {kubernetes.io/metadata.name: {{ quote .Release.Namespace }}}}
+    objectSelector:
+      matchLabels: {job-name: {{ .Release.Name }}-found}
+      matchExpressions: [{key: app.kubernetes.io/component, operator: NotIn, values: [job]}]
+    rules:
+      - {apiGroups: [""], apiVersions: [v1], operations: [CREATE], resources: [pods]}
+    clientConfig: {service: {namespace: {{ quote .Release.Namespace }}, name: this-cluster-has-run-before}}
+    failurePolicy: Fail
+    sideEffects: None
+    admissionReviewVersions: [v1]
 {{- end }}

@@ -20,13 +20,15 @@ too, and they would wait for pods that can't be made while they hold the names. 
 apiVersion: batch/v1
 kind: Job
 metadata:
-  name: {{ .Release.Name }}-await-old-servers
+  name: {{ .Release.Name }}-await
   labels: {{- include "spanclock.labels" . | nindent 4 }}
   annotations:
     helm.sh/hook: pre-install
     helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded,hook-failed
 spec:
   template:
+    metadata:
+      labels: {{- include "spanclock.jobLabels" . | nindent 8 }}
     spec:
       {{- include "spanclock.pod" . | nindent 6 }}
       tolerations: {{ toJson .Values.server.tolerations }}
@@ -34,6 +36,7 @@ spec:
       containers:
         - name: await
           {{- include "spanclock.container" . | nindent 10 }}
+          resources: {{ toJson .Values.agent.resources }}
           command:
             - sh
             - -c

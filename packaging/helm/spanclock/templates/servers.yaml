@@ -39,6 +39,7 @@ spec:
         {{- if include "spanclock.founding" $ }}
         - name: founding-record
           {{- include "spanclock.container" $ | nindent 10 }}
+          resources: {{ toJson $.Values.server.resources }}
           command:
             - sh
             - -c
@@ -54,6 +55,7 @@ spec:
         - name: chronyd
           {{- include "spanclock.container" $ | nindent 10 }}
           restartPolicy: Always
+          resources: {{ toJson $.Values.agent.resources }}
           # One that was killed leaves its process id behind, and each new container has that same id.
           command: [sh, -c, "rm -f /run/chrony/chronyd.pid && exec /usr/sbin/chronyd -x -d -U -f /etc/chrony/chrony.conf"]
           volumeMounts:
