@@ -117,7 +117,9 @@ Resolved resolve_all(const std::vector<std::string>& texts) {
 
 bool awaits_name_server(std::string_view text) {
   const auto parts = split_host(text);
-  return parts && ask_for(parts->host).error == EAI_AGAIN;
+  if (!parts || ask_for(parts->host).error != EAI_AGAIN) return false;
+  // The resolver also says that if any one search domain fails. A final dot leaves those out.
+  return parts->host.ends_with('.') || ask_for(parts->host + '.').error != EAI_NONAME;
 }
 
 void limit_look_ups(Duration limit) { patience = limit; }

@@ -33,7 +33,7 @@ struct Resolved {
 };
 Resolved resolve_all(const std::vector<std::string>& texts);
 
-// Whether the text has a name that can't be resolved now, though no name server denies it.
+// Whether the text has a name that can't be resolved now, and isn't denied as it is written.
 bool awaits_name_server(std::string_view text);
 
 // From now on, this process waits no longer than this for a name, or for a list of them. A command
