@@ -7,8 +7,6 @@ later changes exited 0 on the stray alone.
 
 **Fix.** One of former members alone, at none of the noted addresses, doesn't, unless the command is `recover` or `member add`.
 
-**Cost.** If all servers move at once, the file keeps their old addresses until one is added, and commands take 250 ms longer.
-
-**What is left.** A change that is given during the pause reaches the stray, since that looks like a cluster that is gone. And a stray at a noted address still displaces the others.
+That rule [missed a move of all servers](bug-seen-file-never-follows-a-move-of-all.md), and has given way to [one by history](bug-change-reaches-only-a-stray.md).
 
 **Test.** The case `one_blind_look_hands_commands_to_stray`.

@@ -5,6 +5,8 @@ exited 3 while the seed was down, though a majority ran. 0.3.0 is right.
 
 **Cause.** [The fix for strays](bug-one-blind-look-hands-commands-to-stray.md) counts a member as former if its name is known and its address is not. That is also true of one that has moved.
 
-**Open; no fix has been tried.** The rule stays, since the bug that it fixed lost changes. The file could keep the present members' names.
+**Fix.** That rule is gone. Strays are now [known by the history that they lack](bug-change-reaches-only-a-stray.md), and a move loses none.
 
-**Test.** The case `seen_file_never_follows_a_move_of_all`, which is expected to fail.
+**Cost.** Servers of 0.3.0 tell no history, so strays of that release displace the addresses, as they did then.
+
+**Test.** The case `seen_file_never_follows_a_move_of_all`.

@@ -76,8 +76,6 @@ Not shown. All from reading the code.
 
 ## Members and keys
 
-- `member remove` and `recover` move the founding record under absolute(config).parent_path(), not through a symlinked admin.toml.
-- First servers that are still members, rebuilt at NEW addresses from prod/servers/*/data/state, have only each other as seeds: a second cluster?
 - `request.probe` is taken once: a disk that fails while a change waits for a joiner still counts as able to save.
 - `drop_change` assumes that a steerer remembers 1,024 requests, also one of 0.3.0.
 - `retire` can't see remote reads at servers of 0.3.0, and doesn't say so.
@@ -89,7 +87,6 @@ Not shown. All from reading the code.
 - A dead agent of 0.3.0 counts as `wide` 5 s (1.75 ms) late; with poll_ms of seconds, any host up to a poll late (table.cc widest_by_now). Not run.
 - SpanclockNoServers ends after a day if the targets have left service discovery, or another cluster is scraped too. Not run.
 - A log dumped as spaced hex (`od -tx1`) counts as plain text and is passed over (seen; far-fetched).
-- `wait-to-stop` takes no notice of a split (`ClusterView::rival`). Not run.
 - The chart's chronyd sidecar can't be run by tests/kubernetes/nodes.py.
 
 ## Floods, regions and floors
@@ -174,11 +171,8 @@ Not followed (from reading, unless figures are given):
 ### Restarts and stopping, again
 
 - `wait-to-stop` samples a turn of 1 s. With probing a loop can last over 1 s (a cut, or a far command), and fall in step with the round of turns: at a round trip of 400 ms with one seed it had no turn for 40 s, silently (seen once). At 900 ms with one seed its look of 2 s runs out, and it exits 3 (seen once).
-- At a round trip of 900 ms `status --check` says "site east is lost: none of its servers answers" though all do: the census has its own patience (seen 6 of 6; not tried on 0.3.0).
 - With a slow host on disk, `fed` is raised only after the longer window (up to 2 min), and Eras::begin doesn't ask for `listened`. With a small refuse_ms the era's wait is shorter than that. Not run.
 - A server with an obstacle answers `status` but no probe, so it should show as "the link is cut ... check the firewall". Not run.
-- `judge_stopping`: of two members, one that is not ready gets `yes` too. Not run.
-- The upgrade from the chart of 0.3.0 makes cluster-scoped policies, which a namespace's administrator may not. Helm was only read.
 - Probing with 256 servers: the cluster didn't come up on four cores. With 100, `status` takes up to 0.5 s instead of 0.1 to 0.2, with no takeover.
 
 ### PostgreSQL and UTC, again
@@ -198,11 +192,10 @@ Read, with nothing found, but not run: the page's version 3 and summits, folder 
 By reading, not run:
 
 - look() asks afresh only if a cut is left at the end. One that heals 0.8 s into the look leaves answers that old. Two servers stopping would take a flapping link.
-- The chart's waiting Job's pod has no labels or resources. A default-deny NetworkPolicy makes it end at once, and the old servers then wait for good; a ResourceQuota may refuse it. Its name passes 63 bytes if the release's has 46.
 - Agent::take_answer's excuse_beats() takes any jump, also a forward one, or a false one that the wrong floor caused (I saw one such false jump in a log), as the excuse of a beat.
 
 ### Noted while fixing
 
 - Swarm seed 91003277, a slow liar in a site of two, fails on calm width.
 - In `audit.small`, `doubt_is_reported` judges no real read, and the simulator never demands a window from a wild host.
-- `wait-to-stop` ignores a split, and no alert covers one. The chart's chronyd sidecar has never run, nor has the chart on a real kubelet.
+- The chart's chronyd sidecar has never run, nor has the chart on a real kubelet.

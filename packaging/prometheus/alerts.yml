@@ -21,6 +21,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No server steers, so every span widens until reads are refused.
+      # A former steerer that is cut off may still say that it steers, but it waits.
+      - alert: SpanclockClusterSplit
+        expr: >
+          count by (cluster_id) (group by (cluster_id, server) (spanclock_server_state{state="steering"} == 1
+          unless ignoring (state) spanclock_server_waiting_seconds > 0)) > 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Two servers steer, so the cluster is split, and its halves may give contradictory stamps.
       - alert: SpanclockMajorityAtRisk
         expr: >
           sum by (cluster_id) (spanclock_server_state{state=~"following|steering"})

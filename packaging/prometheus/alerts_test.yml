@@ -25,6 +25,24 @@ tests:
         values: 1x20
     promql_expr_test:
       - {eval_time: 15m, expr: *firing, exp_samples: []}
+  - name: Two steerers are a split, unless one is cut off or scraped twice
+    interval: 1m
+    input_series:
+      - series: 'spanclock_server_state{cluster_id="c", server="s1", job="one", state="steering"}'
+        values: 1x20
+      - series: 'spanclock_server_state{cluster_id="c", server="s1", job="two", state="steering"}'
+        values: 1x20
+      - series: 'spanclock_server_state{cluster_id="c", server="s2", state="steering"}'
+        values: 0 1 0x2 1x15
+      - series: 'spanclock_server_waiting_seconds{cluster_id="c", server="s2"}'
+        values: 0x4 20x4 0x10
+    promql_expr_test:
+      - {eval_time: 3m, expr: *firing, exp_samples: []}
+      - {eval_time: 9m, expr: *firing, exp_samples: []}
+      - eval_time: 13m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="SpanclockClusterSplit"}', value: 1}
   - name: One of three is lost
     interval: 1m
     input_series:

@@ -26,6 +26,20 @@ TEST(Cards, TheNextComesBeforeTheLastHasAgedToThePromisedWidth) {
   EXPECT_LE(cards_in_20s(6ms), 5);
 }
 
+TEST(Cards, NameASilentServerWhileTheHostHasNoneToSpare) {
+  for (const size_t count : {3, 4}) {
+    Site site(count, 1);
+    site.hosts[0].agent.set_card({.id = 1});
+    const auto missed = [&] { return site.servers[0].sightings.back().card.missed; };
+    site.servers[2].reachable = false;
+    site.run(60s);
+    EXPECT_EQ(missed(), count == 3 ? site.servers[2].member.id() : 0);
+    site.servers[2].reachable = true;
+    site.run(8s);
+    EXPECT_EQ(missed(), 0);
+  }
+}
+
 TEST(Cards, ARebootedServerGetsOneAtOnce) {
   Site site(2, 1);
   site.hosts[0].agent.set_card({.id = 1});

@@ -2,6 +2,7 @@
 
 #include "checks.h"
 #include "platform/config/layout.h"
+#include "programs/cli/founding_record.h"
 #include "protocol/quorum/io.h"
 
 namespace sc::test {
@@ -51,6 +52,14 @@ TEST(FoundingRecord, LeavesTheFolderOfAServerThatIsNoMember) {
   EXPECT_FALSE(exists(spare));
   EXPECT_EQ(must(read_file(layout.founding_record())), as_text(record));
   EXPECT_TRUE(exists(state_file(layout.data_dir("s4"))));  // a server has written that one
+}
+
+TEST(FoundingRecord, IsFoundThroughALinkToTheConfiguration) {
+  const TestCluster cluster({.servers = 1});
+  const Path link = cluster.dir() / "etc" / "admin.toml";
+  must(make_folder(link.parent_path()));
+  create_symlink(cluster.dir() / "admin.toml", link);
+  EXPECT_TRUE(equivalent(cli::layout_beside(link).folder(), cluster.dir()));
 }
 
 }  // namespace

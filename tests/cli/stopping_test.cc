@@ -85,6 +85,13 @@ TEST(Stopping, AServerThatIsNotReadyIsStillNeededAsALinkOrAsOneOfTwo) {
   EXPECT_EQ(judge_stopping(view, "e1").verdict, yes);
 }
 
+TEST(Stopping, NoServerCanBeSparedWhileTheClusterIsSplit) {
+  ClusterView view = all_ready();
+  view.rival = Address::v4(1, 7340);
+  EXPECT_EQ(judge_stopping(view, "e1").verdict, needed);
+  EXPECT_EQ(judge_stopping(view, "of the other half").verdict, needed);
+}
+
 TEST(Stopping, EachHasItsTurnAndNoTwoTurnsAreClose) {
   const Roster roster = all_ready().roster;
   std::set<std::string> served;

@@ -37,6 +37,21 @@ class Table : public testing::Test {
   HostTable table{1, "1.10.0", keys, 50'000};
 };
 
+TEST_F(Table, NamesAHostThatMissesAServerWhileItsCardIsRecent) {
+  Sighting host = sighting("h", keys);
+  host.card.missed = 3;
+  table.add(host, 0s);
+  for (SiteId site = 1; site <= kMostSpreads; ++site) {
+    Sighting other = sighting(std::to_string(site), keys);
+    other.site = site;
+    table.add(other, 0s);
+  }
+  table.measure(kCardPeriod);
+  EXPECT_EQ(ask<Spreads>(AskSpreads{}, kCardPeriod).missing, host.card.id);
+  table.measure(2 * kCardPeriod);
+  EXPECT_EQ(ask<Spreads>(AskSpreads{}, 2 * kCardPeriod).missing, 0);
+}
+
 TEST_F(Table, NamesEachTrouble) {
   const auto with = [&](auto change) {
     Sighting host = sighting("h", keys);

@@ -7,6 +7,13 @@
 
 namespace sc::cli {
 
+Layout layout_beside(const Path& config) {
+  Layout beside(absolute(config).parent_path());
+  std::error_code ignored;
+  if (exists(beside.cluster_keys(), ignored)) return beside;
+  return Layout(weakly_canonical(absolute(config)).parent_path());
+}
+
 Result<> put_founding_record_aside(const Layout& layout, ClusterId cluster, const Path& file) {
   // Whoever can't read the file can't copy it to a server either.
   const auto bytes = read_file(file);

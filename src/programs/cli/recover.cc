@@ -175,8 +175,7 @@ void run_recover(const RecoverOptions& options) {
   session.restart_timeout();
   session.achieve(Recover{word, mapped(down, id_of), era_seen});
   const ClusterView after = await_outcome(session);
-  put_founding_records_aside(Layout(absolute(Path(options.config)).parent_path()),
-                             session.cluster(), after.roster);
+  put_founding_records_aside(layout_beside(options.config), session.cluster(), after.roster);
   report(view, after, options.json);
 }
 

@@ -12,33 +12,65 @@ namespace sc::cli {
 namespace {
 
 constexpr int64_t kVersion = 2;
+constexpr int64_t kLatestVersion = 1;
+constexpr int64_t kLargest = std::numeric_limits<int64_t>::max();
 
 std::string cluster_text(ClusterId cluster) { return fmt::format("{:016x}", cluster); }
 
-}  // namespace
+Path latest_file(const Path& config) { return config.native() + ".latest"; }
 
-Path seen_file(const Path& config) { return config.native() + ".seen"; }
+std::set<std::string> set_of(const Table& table, std::string_view key) {
+  const auto texts = table.texts(key).value_or(std::vector<std::string>{});
+  return {texts.begin(), texts.end()};
+}
 
-Result<Seen> load_seen(const Path& config, ClusterId cluster) {
-  const Path file = seen_file(config);
+Result<Latest> read_latest(const Path& file, ClusterId cluster) {
+  const auto content = TRY(read_file_if_present(file));
+  if (!content) return Latest{};
+  const Table table = TRY(Table::parse(as_text(*content), file));
+  table.require({"version", "cluster", "members", "saved", "branch"});
+  table.integer("version", 1, kLatestVersion);
+  const bool ours = table.text("cluster") == cluster_text(cluster);
+  Latest latest{set_of(table, "members")};
+  latest.saved = table.integer("saved", 0, kLargest).value_or(0);
+  latest.branch = table.integer("branch", 0, kLargest).value_or(0);
+  return table.finish(ours ? latest : Latest{});
+}
+
+Result<> write_latest(const Path& file, ClusterId cluster, const Latest& latest) {
+  const std::string text = fmt::format(
+      "# The cluster as `spanclock` last saw it. Commands tell strays by it.\n"
+      "version = {}\ncluster = \"{}\"\nmembers = {}\nsaved = {}\nbranch = {}\n",
+      kLatestVersion, cluster_text(cluster),
+      toml_list({latest.members.begin(), latest.members.end()}), latest.saved, latest.branch);
+  return replace_file(file, as_bytes(text), Sync::durable);
+}
+
+Result<Seen> read_seen(const Path& file, ClusterId cluster) {
   const auto content = TRY(read_file_if_present(file));
   if (!content) return Seen{};
   const Table table = TRY(Table::parse(as_text(*content), file));
   table.require({"version", "cluster", "names", "addresses"});
   const auto version = table.integer("version", 1, kVersion);
   const bool ours = table.text("cluster") == cluster_text(cluster);
-  const auto set_of = [&](std::string_view key) {
-    const auto texts = table.texts(key).value_or(std::vector<std::string>{});
-    return std::set(texts.begin(), texts.end());
-  };
-  Seen seen{set_of("names"), set_of("addresses")};
+  Seen seen{set_of(table, "names"), set_of(table, "addresses")};
   if (version == 1) {
     seen.era = table.flag("era").value_or(false) ? kSomeEra : 0;
   } else {
     table.require({"era"});
-    seen.era = table.integer("era", 0, std::numeric_limits<int64_t>::max()).value_or(0);
+    seen.era = table.integer("era", 0, kLargest).value_or(0);
   }
   return table.finish(ours ? seen : Seen{});
+}
+
+}  // namespace
+
+Path seen_file(const Path& config) { return config.native() + ".seen"; }
+
+Result<Seen> load_seen(const Path& config, ClusterId cluster) {
+  Seen seen = TRY(read_seen(seen_file(config), cluster));
+  seen.latest = TRY(read_latest(latest_file(config), cluster));
+  return seen;
 }
 
 std::vector<Address> addresses_in(const Seen& seen) {
@@ -63,7 +95,9 @@ Result<> store_seen(const Path& config, ClusterId cluster, Seen seen) {
       "version = {}\ncluster = \"{}\"\nnames = {}\naddresses = {}\nera = {}\n",
       kVersion, cluster_text(cluster), toml_list({seen.names.begin(), seen.names.end()}),
       toml_list({seen.addresses.begin(), seen.addresses.end()}), seen.era);
-  return replace_file(seen_file(config), as_bytes(text), Sync::durable);
+  TRY(replace_file(seen_file(config), as_bytes(text), Sync::durable));
+  if (seen.latest == stored.latest) return {};
+  return write_latest(latest_file(config), cluster, seen.latest);
 }
 
 }  // namespace sc::cli

@@ -1,8 +1,8 @@
 #pragma once
 
-// The file beside an admin configuration, in which commands note what they have seen of the
-// cluster. With it they find the cluster once all seeds are replaced, and tell that its servers'
-// disks have gone back.
+// The two files beside an admin configuration, in which commands note what they have seen of the
+// cluster. With them they find the cluster once all seeds are replaced, tell it from strays, and
+// tell that its servers' disks have gone back.
 
 #include <set>
 #include <string>
@@ -11,6 +11,7 @@
 #include "common/wire/address.h"
 #include "common/wire/keys.h"
 #include "platform/os/files.h"
+#include "tools/admin/survey.h"
 
 namespace sc::cli {
 
@@ -18,6 +19,7 @@ struct Seen {
   std::set<std::string> names;      // of all members ever
   std::set<std::string> addresses;  // of the latest members
   uint64_t era = 0;                 // the id of the newest; 0: none
+  Latest latest;                    // in a file of its own, so that it can be deleted alone
 
   bool operator==(const Seen&) const = default;
 };

@@ -35,7 +35,7 @@ class Session {
   // Fails unless the file can be written. If it can't, it may lack an era that was seen from here.
   Result<> check_seen_is_kept() const;
   // Notes the members, and warns if that can't be written.
-  void remember(const std::vector<Member>& members, uint64_t era = 0);
+  void remember(const std::vector<Member>& members);
 
  private:
   void store(Seen seen);

@@ -24,9 +24,9 @@ bool healthy(const ClusterView& view) {
 }
 
 bool healthy(const Census& census) {
-  return census.complete() && std::ranges::none_of(census.hosts, [](const HostRecord& host) {
-           return host.verdict.troubles.acute();
-         });
+  return census.complete() && census.missed_by.empty() &&
+         std::ranges::none_of(census.hosts,
+                              [](const HostRecord& host) { return host.verdict.troubles.acute(); });
 }
 
 ExitCode look_and_show(Session& session, const StatusOptions& options, const char* prelude = "") {

@@ -70,6 +70,8 @@ Spare judge_unseen(const Path& config) {
 }  // namespace
 
 Spare judge_stopping(const ClusterView& view, const std::string& name) {
+  // The view is of one half, and a member that has gone over to the other seems ready.
+  if (view.rival) return {Spare::Verdict::needed, "one undivided cluster"};
   const auto& members = view.roster.members;
   const auto self = std::ranges::find(members, name, &Member::name);
   if (self == members.end()) return {};

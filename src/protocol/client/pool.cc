@@ -16,6 +16,8 @@ constexpr size_t kMostFavourites = 3;
 constexpr Duration kAsGood = kReadMargin;
 constexpr Duration kUsualPoll = 200ms;
 constexpr uint8_t kMostSilences = 8;
+// Among thousands of hosts, a few lost packets make shorter runs all the time.
+constexpr uint8_t kSilencesOfACut = 4;
 constexpr Duration kUntried = 1h;
 constexpr Duration kFailed = 2h;
 
@@ -153,6 +155,15 @@ void Pool::stop_waiting() {
 }
 
 size_t Pool::good() const { return std::ranges::count_if(sources_, &Source::good); }
+
+ServerId Pool::missed() const {
+  const auto lost = [](const Source& source) {
+    return source.verdict == Verdict::silent && source.misses >= kSilencesOfACut;
+  };
+  const auto found = std::ranges::find_if(sources_, lost);
+  const size_t left = sources_.size() - std::ranges::count_if(sources_, lost);
+  return found != sources_.end() && left <= needed() ? found->server.id : 0;
+}
 
 // A third takes turns with the best two if luck could make up for what it lacks.
 size_t Pool::favourites() const {

@@ -40,13 +40,14 @@ struct HostCard {
   uint32_t serial = 0;      // rises with each card of a run; 0: an older agent
   // In its widest scope. Absent if reads are refused, and from an older agent.
   std::optional<Duration> half_width;
+  ServerId missed = 0;  // one that doesn't answer it, if that leaves it none to spare
 
   static constexpr size_t kLongestVersion = 15;
 
   bool operator==(const HostCard&) const = default;
   void fields(auto& visit) {
     visit(id, name, site, version, newest_key, poll_ms, syncing, wide, doubtful,
-          later(run, serial, half_width));
+          later(run, serial, half_width, missed));
   }
   bool valid() const {
     return name.size() <= kLongestName && site.size() <= kLongestName &&

@@ -35,6 +35,7 @@ Json site_json(const SiteHosts& site) {
 CensusTarget census_target(const ClusterView& view, const AdminClient& client, Duration timeout) {
   CensusTarget target = CensusTarget::of(view.roster, client.keys(), timeout);
   target.socket = client.socket();
+  target.round_trip = view.round_trip;
   std::erase_if(target.servers, [&](const Member& member) { return !view.answered(member.id()); });
   return target;
 }
@@ -111,6 +112,13 @@ std::vector<std::string> host_warnings(const Census& census, const ClusterView& 
               .starting = census.starting};
   std::erase_if(gaps.unanswered, [&](const auto& name) { return !view.answered(id_of(name)); });
   std::vector<std::string> warnings = census_warnings(gaps, view.roster);
+  for (const auto& [server, host] : census.missed_by) {
+    if (!view.answered(id_of(server))) continue;
+    warnings.push_back(fmt::format(
+        "{} doesn't reach hosts such as {}, which so have no server to spare; check the network "
+        "and the firewall",
+        server, host));
+  }
   for (size_t n = 0; n < kTroubleNames.size(); ++n) {
     size_t count = 0;
     std::vector<std::string_view> named;

@@ -27,9 +27,22 @@ auto rank_of(const ServerStatus& status) {
 
 }  // namespace
 
-Survey::Survey(const std::vector<Address>& seeds, const Roster& known, Extent extent,
+std::optional<Latest> Latest::of(const ClusterView& view) {
+  if (view.steerer() == nullptr) return std::nullopt;
+  const auto whole = decode<quorum::WholeHistory>(view.freshest()->history);
+  if (!whole) return std::nullopt;
+  Latest latest{.saved = whole->history.saved};
+  for (const Member& member : view.roster.members) latest.members.insert(member.name);
+  for (const quorum::Branch& branch : whole->history.all_branches()) {
+    if (branch.from < latest.saved) latest.branch = branch.resumed_in;
+  }
+  return latest;
+}
+
+Survey::Survey(const std::vector<Address>& seeds, const Roster& known, Latest latest, Extent extent,
                uint64_t first_nonce, LocalTime now)
-    : extent_(extent),
+    : latest_(std::move(latest)),
+      extent_(extent),
       first_nonce_(first_nonce),
       known_members_(mapped(known.members, &Member::id)),
       began_(now),
@@ -68,6 +81,18 @@ void Survey::note_outsiders() {
   const Answer* rival = split().smaller;
   view_.rival = rival != nullptr ? std::optional{contacts_[rival->contact].address} : std::nullopt;
   view_.rival_steers = rival != nullptr && rival->status.standing == Standing::steering;
+  view_.strays = shows_strays();
+  for (const ServerId member : std::views::keys(view_.statuses))
+    view_.round_trip = std::max(view_.round_trip, round_trip_to(member));
+}
+
+// The members themselves may lack a saved change, after a restore or a `recover`.
+bool Survey::shows_strays() const {
+  const auto answers = [&](const std::string& name) { return view_.answered(id_of(name)); };
+  const Answer* source = best_informed();
+  return source != nullptr && source->history && latest_.saved != 0 && !view_.statuses.empty() &&
+         std::ranges::none_of(latest_.members, answers) &&
+         source->history->lacks({.saved = latest_.saved, .branches = {{latest_.branch}}});
 }
 
 // Two histories, of which one was recovered without a saved change of the other. They may never
@@ -236,7 +261,7 @@ Duration Survey::nearest() const {
 
 bool Survey::complete() const {
   // Servers that have rebooted may have been waiting to hear from anyone, and now hold an election.
-  if (view_.steerer() == nullptr) return false;
+  if (view_.steerer() == nullptr || view_.strays) return false;
   return roster_current() &&
          (view_.statuses.size() == view_.roster.members.size() || extent_ == Extent::steerer) &&
          (has(known_members_, view_.steerer()->id()) || outsiders_have_answered()) &&

@@ -4,6 +4,8 @@
 
 #include <map>
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "protocol/quorum/admin.h"
@@ -20,6 +22,18 @@ struct AddressedRequest {
   AdminRequest request;
 };
 
+// The cluster as it was last seen with a steerer. Strays are known by it while the cluster is
+// silent.
+struct Latest {
+  std::set<std::string> members;
+  uint64_t saved = 0;  // changes
+  Epoch branch = 0;    // of the last of those
+
+  // Nothing, unless the view has a steerer that tells its history, which those of 0.3.0 don't.
+  static std::optional<Latest> of(const ClusterView& view);
+  bool operator==(const Latest&) const = default;
+};
+
 class Survey {
  public:
   enum class Extent : uint8_t {
@@ -29,7 +43,7 @@ class Survey {
   };
 
   // `known`, if its version is still current, spares fetching it. Nonces count up from the first.
-  Survey(const std::vector<Address>& seeds, const Roster& known, Extent extent,
+  Survey(const std::vector<Address>& seeds, const Roster& known, Latest latest, Extent extent,
          uint64_t first_nonce, LocalTime now);
 
   void on_timer(LocalTime now, std::vector<AddressedRequest>& out);
@@ -72,6 +86,7 @@ class Survey {
   };
 
   Split split() const;
+  bool shows_strays() const;
   bool add_contact(const Address& address, ServerId server);
   void adopt(Roster roster, std::vector<AddressedRequest>& out);
   void note_outsiders();
@@ -88,6 +103,7 @@ class Survey {
   Duration nearest() const;
   AskStatus ask_status() const { return {.probe = extent_ == Extent::links}; }
 
+  Latest latest_;
   Extent extent_;
   uint64_t first_nonce_;
   std::vector<ServerId> known_members_;  // from an earlier survey

@@ -272,6 +272,13 @@ std::optional<Wait> split_wait(const ClusterView& view) {
               "stop the servers of the half that you give up, and empty their data folders"};
 }
 
+std::optional<Wait> stray_wait(const ClusterView& view) {
+  if (!view.strays) return std::nullopt;
+  return Wait{"only strays answer, which lack a saved change that has been seen from here",
+              "start or reconnect the cluster's servers; if all are gone for good, delete the "
+              "`.latest` file beside admin.toml"};
+}
+
 std::vector<SharedWait> summarize_waits(const ClusterView& view) {
   std::vector<SharedWait> waits;
   if (const auto split = split_wait(view)) waits.push_back({*split});
@@ -285,6 +292,7 @@ std::vector<SharedWait> summarize_waits(const ClusterView& view) {
     shared->servers.push_back(member.name);
   }
   if (waits.empty() && view.steerer() == nullptr) waits.push_back({inferred_wait(view)});
+  if (const auto strays = stray_wait(view)) waits.insert(waits.begin(), {*strays});
   if (view.steerer() != nullptr && !view.roster.any_site_gives_time()) {
     waits.push_back({{"no site gives time, since none has two servers",
                       "add a server to a site or, to believe a single server, run `spanclock "

@@ -18,9 +18,12 @@ struct ClusterView {
   Roster roster;
   std::map<ServerId, ServerStatus> statuses;  // of the members that answered
   size_t outsiders = 0;                       // other servers that answered
+  Duration round_trip{};                      // to the furthest member that answered
   // A server of the other half, if a `recover` has split the cluster.
   std::optional<Address> rival;
   bool rival_steers = false;
+  // None of the latest members answers, and these servers lack a change that those had saved.
+  bool strays = false;
 
   const ServerStatus* status_of(ServerId server) const;
   bool answered(ServerId server) const { return statuses.contains(server); }
@@ -97,6 +100,9 @@ struct SharedWait {
 
 // If the view has a `rival`. Only the operator knows which of the two is the cluster.
 std::optional<Wait> split_wait(const ClusterView& view);
+
+// If the view is of `strays`.
+std::optional<Wait> stray_wait(const ClusterView& view);
 
 std::vector<SharedWait> summarize_waits(const ClusterView& view);
 

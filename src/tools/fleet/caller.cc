@@ -10,16 +10,17 @@ using Steady = std::chrono::steady_clock;
 
 constexpr size_t kWindow = 160;
 constexpr Duration kRepeatAfter = 100ms;
-// Of one server's silence.
+// Of one server's silence, beyond the round trip.
 constexpr Duration kPatience = 750ms;
 
 }  // namespace
 
 FleetCaller::FleetCaller(std::shared_ptr<UdpSocket> socket, AdminKeys keys,
-                         const std::vector<Member>& servers, Time deadline)
+                         const std::vector<Member>& servers, Time deadline, Duration round_trip)
     : socket_(std::move(socket)),
       keys_(std::move(keys)),
       deadline_(deadline),
+      patience_(kPatience + round_trip),
       next_nonce_(random_u64()) {
   for (const Member& member : servers) {
     // The caller doesn't know which site it stands in, so it tries both ways.
@@ -44,7 +45,7 @@ void FleetCaller::send(uint64_t nonce, Call& call, Time now) {
 void FleetCaller::repeat_or_give_up(Time now) {
   for (auto& [nonce, call] : awaited_) {
     Server& server = servers_[call.server];
-    if (now >= deadline_ || now - std::max(call.first_sent, server.heard) > kPatience) {
+    if (now >= deadline_ || now - std::max(call.first_sent, server.heard) > patience_) {
       server.given_up = true;
     } else if (now - call.sent >= kRepeatAfter) {
       send(nonce, call, now);

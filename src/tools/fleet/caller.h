@@ -25,7 +25,7 @@ class FleetCaller {
   using Then = std::function<void(Answer&, Time received)>;
 
   FleetCaller(std::shared_ptr<UdpSocket> socket, AdminKeys keys, const std::vector<Member>& servers,
-              Time deadline);
+              Time deadline, Duration round_trip);
 
   // `server` is an index into those of the constructor.
   void ask(size_t server, Ask what, Then then);
@@ -58,6 +58,7 @@ class FleetCaller {
   AdminKeys keys_;
   std::vector<Server> servers_;
   Time deadline_;
+  Duration patience_;
   uint64_t next_nonce_;
   std::deque<Call> unsent_;
   std::map<uint64_t, Call> awaited_;  // by nonce

@@ -28,7 +28,7 @@ Result<FleetCaller> open_caller(const CensusTarget& target) {
     socket = std::make_shared<UdpSocket>(std::move(opened));
   }
   return FleetCaller(std::move(socket), target.keys, target.servers,
-                     std::chrono::steady_clock::now() + target.timeout);
+                     std::chrono::steady_clock::now() + target.timeout, target.round_trip);
 }
 
 std::vector<std::string> unanswered(const FleetCaller& caller, const CensusTarget& target) {
@@ -119,12 +119,24 @@ class CensusTaker {
 
   void ask_spreads(size_t server) {
     caller_.ask(server, AskSpreads{}, [this, server](Answer& answer, Time /*received*/) {
-      const auto& [sites, full, listening] = std::get<Spreads>(answer);
+      const auto& [sites, full, listening, missing] = std::get<Spreads>(answer);
       if (listening && *listening < 2 * target_->host_poll)
         starting_.push_back(&target_->servers[server]);
+      if (missing != 0) ask_who_is_missed(server, missing);
       if (full) census_.full.push_back(target_->servers[server].name);
       for (const Spread& spread : sites) {
         spreads_.try_emplace(spread.site, spread).first->second.widen_to(spread);
+      }
+    });
+  }
+
+  void ask_who_is_missed(size_t server, uint64_t host) {
+    caller_.ask(server, AskHosts{host, host, true}, [this](Answer& answer, Time /*received*/) {
+      for (const HostRecord& record : std::get<HostPage>(answer).hosts) {
+        const auto missed =
+            std::ranges::find(target_->servers, record.last.card.missed, &Member::id);
+        if (missed != target_->servers.end())
+          census_.missed_by[missed->name] = record.last.card.name;
       }
     });
   }

@@ -4,6 +4,7 @@
 // move to others, so a server's own "silent" is a mere suspicion: the freshest card anywhere
 // counts.
 
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -23,6 +24,8 @@ struct Census {
   std::set<std::string> sites;          // in which some server answered
   std::vector<std::string> full;        // servers that have had to turn hosts away
   std::vector<std::string> starting;    // servers that have yet to hear from all of their hosts
+  // Servers that don't answer a host which has none to spare, each with one such host.
+  std::map<std::string, std::string> missed_by;
 
   bool complete() const { return unanswered.empty() && full.empty() && starting.empty(); }
 };
@@ -34,6 +37,7 @@ struct CensusTarget {
   std::shared_ptr<UdpSocket> socket;  // null: a new one
   Duration host_poll{};
   std::vector<ServerId> unmasked;  // the servers that a host believes alone
+  Duration round_trip{};           // to the furthest server, if it is known
 
   static CensusTarget of(const Roster& roster, AdminKeys keys, Duration timeout);
 };

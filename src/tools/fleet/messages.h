@@ -159,8 +159,9 @@ struct Spreads {
   // For how long every host that asked the server has been sure to be listed. It is negative just
   // after a restart.
   std::optional<Duration> listening;
+  uint64_t missing = 0;  // one of the hosts whose recent card names a `missed` server; 0: none
 
-  void fields(auto& visit) { visit(sites, full, later(listening)); }
+  void fields(auto& visit) { visit(sites, full, later(listening, missing)); }
 };
 
 struct FleetRequest {

@@ -163,7 +163,7 @@ Verdicts HostTable::answer_to(const AskVerdicts& ask, Duration now) {
 }
 
 Spreads HostTable::answer_to(const AskSpreads& /*ask*/, Duration now) const {
-  return {spreads_.sites, spreads_.full, now - listens_from_};
+  return {spreads_.sites, spreads_.full, now - listens_from_, spreads_.missing};
 }
 
 std::optional<Bytes> HostTable::respond(ByteView packet, Duration now) {
@@ -180,14 +180,18 @@ std::optional<Bytes> HostTable::respond(ByteView packet, Duration now) {
 void HostTable::measure(Duration now) {
   std::map<SiteId, std::vector<uint32_t>> widths;
   slowest_poll_ = 0ns;
+  uint64_t missing = 0;
   for (const auto& [id, entry] : hosts_) {
     const Sighting& last = entry.last;
     slowest_poll_ = std::max<Duration>(slowest_poll_, last.card.poll_ms * 1ms);
+    // A host with none to spare sends its cards here without a break.
+    if (last.card.missed != 0 && now - entry.heard <= kCardPeriod + last.card.poll_ms * 1ms)
+      missing = id;
     if (!last.half_width || silent(last.card, now - entry.heard)) continue;
     const Duration width = std::clamp<Duration>(*last.half_width, 0s, 1h);
     widths[last.site].push_back(std::chrono::ceil<std::chrono::microseconds>(width).count());
   }
-  spreads_ = {.full = turned_away_ && now - *turned_away_ < kSilentAfter};
+  spreads_ = {.full = turned_away_ && now - *turned_away_ < kSilentAfter, .missing = missing};
   for (auto& [site, all] : widths) spreads_.sites.push_back(spread_of(site, all));
   std::ranges::stable_sort(spreads_.sites, std::greater{}, &Spread::hosts);
   spreads_.sites.resize(std::min(spreads_.sites.size(), kMostSpreads));

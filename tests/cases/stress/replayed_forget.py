@@ -7,24 +7,7 @@ import socket
 from time import sleep
 
 from net import Net, sys, until, verdict
-
-
-def capture(during):
-    """The administrator's datagrams about hosts (channel 6), as seen on this namespace's
-    loopback."""
-    tap = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x0800))
-    tap.bind(("lo", 0))
-    tap.setblocking(False)
-    tap.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
-    during()
-    seen = set()
-    try:
-        while p := tap.recv(2048):
-            if p[9] == 17 and len(p) > 30 and p[29] == 6:
-                seen.add((p[28:], (socket.inet_ntoa(p[16:20]), p[22] << 8 | p[23])))
-    except BlockingIOError:
-        return seen
-
+from tap import capture
 
 with Net([3], hosts=3, direct=True, remote=False, burst=1) as n:
     for h in n.hosts:
