@@ -161,7 +161,6 @@ Not followed (from reading, unless figures are given):
 
 - home_probes() goes by the cluster's poll, not the agent's own poll_ms. One run, own poll 1500: 3 of 8 hosts took 3.8-4.2 s to get their site's scope back after a cut; 1.4 s at most with the cluster's poll at 1500.
 - Two floors disproved and the agent restarted: correcting both no longer helps (10.5 ms against 1.06). Documented at bc4123c.
-- FloorTrial::weigh() compares with `before` without checking the peer's oscillator, so a server that reboots or jumps during a trial can fake or erase the mark.
 - frame_ms 10000 with wall steps every 4 s: up to 7.3 ms, as at 7270f26.
 - `recover` exits 0 while wait_for_walls blocks the era (it does print the wait). wait_for_walls() is the steerer's alone: check followers' /status.json and /readyz.
 - --trust-wall-clocks now begins at the furthest wall clock, so one fast clock puts stamps up to an hour ahead (against the stated condition).
@@ -192,7 +191,6 @@ Read, with nothing found, but not run: the page's version 3 and summits, folder 
 By reading, not run:
 
 - look() asks afresh only if a cut is left at the end. One that heals 0.8 s into the look leaves answers that old. Two servers stopping would take a flapping link.
-- Agent::take_answer's excuse_beats() takes any jump, also a forward one, or a false one that the wrong floor caused (I saw one such false jump in a log), as the excuse of a beat.
 
 ### Noted while fixing
 

@@ -352,6 +352,23 @@ TEST(Sites, AFreezeInAnExchangeCostsNoFloorThoughAnotherSiteIsNearer) {
   EXPECT_GE(world.total(&AgentCounts::alarms), 10);
 }
 
+TEST(Sites, AHostWithALongPollGetsItsFloorBackBeforeDriftHidesTheFreeze) {
+  World world;
+  world.add_servers("a", 3);
+  world.wan[{"edge", "a"}] = 20ms;
+  world.change_settings([](Settings& settings) { settings.floors = {{"a", "edge", 19500us}}; });
+  world.add_hosts("edge", 1, 5s);
+  FakeHost& host = world.hosts[0];
+  world.run(60s);
+  while (host.agent.awaits_replies()) world.run(1ms);
+  while (!host.agent.awaits_replies()) world.run(1ms);
+  world.run(20ms);
+  host.offset -= 4ms;
+  world.run(3s);
+  ASSERT_GT(world.total(&AgentCounts::alarms), 0);
+  EXPECT_TRUE(healthy(world.run(30s), 4ms));
+}
+
 TEST(Sites, ARestartedAgentWithNoSiteOfItsOwnHandsItsTimeBack) {
   World world;
   world.add_servers("a", 1);

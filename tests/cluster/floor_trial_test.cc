@@ -4,6 +4,9 @@
 
 #include <gtest/gtest.h>
 
+#include "common/base/random.h"
+#include "common/time/span.h"
+
 namespace sc {
 namespace {
 
@@ -17,14 +20,22 @@ class Trial : public testing::Test {
     const LocalTime there = now + out;
     behind += lost;
     const LocalTime heard = there + back - behind;
-    trial.add(server, {7, {sent, there}, {there, heard}},
-              std::max(2 * kFloor - (heard - sent), 0ns), Rates{100, 150});
+    const Duration short_by = 2 * kFloor - (heard - sent);
+    trial.add(server, {7, {sent, there}, {there, heard}}, kFloor,
+              short_by > kReadMargin ? short_by : 0ns, Rates{100, 150});
     now += 200ms;
   }
   void exchanges(int count, Duration out, Duration back) {
     while (count-- > 0) exchange(out, back);
   }
+  // With one of three servers, and up to 4 ms later each way.
+  void jittery(Duration out, Duration back, Duration lost = 0ns) {
+    server = server % 3 + 1;
+    out += scaled(4ms, random.fraction());
+    exchange(out, back + scaled(4ms, random.fraction()), lost);
+  }
 
+  Random random{1};
   FloorTrial trial;
   ServerId server = 1;
   LocalTime now{1s};
@@ -88,6 +99,28 @@ TEST_F(Trial, SoDoesOneThatEveryThirdReplyTakes) {
   }
   exchanges(20, 30ms, 1ms);
   EXPECT_TRUE(trial.disproved());
+}
+
+TEST_F(Trial, JitterDoesNotPassForTheMark) {
+  int restored = 0;
+  for (int run = 0; run < 1000; ++run) {
+    trial = {};
+    for (int n = 0; n < 30; ++n) jittery(11ms, 11ms);
+    while (!trial.disproved()) jittery(11ms, 7ms);
+    while (trial.verdict_near()) jittery(11ms, 7ms);
+    restored += trial.disproved() ? 0 : 1;
+  }
+  EXPECT_EQ(restored, 0);
+}
+
+TEST_F(Trial, NorDoesItHideThatOfAFreeze) {
+  for (int run = 0; run < 1000; ++run) {
+    trial = {};
+    for (int n = 0; n < 30; ++n) jittery(11ms, 11ms);
+    jittery(11ms, 11ms, 8ms);
+    while (trial.verdict_near()) jittery(11ms, 11ms);
+    ASSERT_FALSE(trial.disproved());
+  }
 }
 
 TEST_F(Trial, OneFreezeExplainsAllExchangesThatWereUnderWay) {

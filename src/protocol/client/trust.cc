@@ -128,7 +128,7 @@ bool Trust::disproves(const ListedFloor& listed, const HostReply& reply, LocalTi
   const bool beaten = short_by > kReadMargin;
   const auto& [oscillator, replied] = reply.replied;
   if (!plausible(replied)) return false;
-  found->trial.add(reply.server, {oscillator, {sent, replied}, {replied, heard}},
+  found->trial.add(reply.server, {oscillator, {sent, replied}, {replied, heard}}, listed.floor,
                    beaten ? short_by : 0ns, rates);
   const bool first = beaten && floor(listed.floor) > 0ns;
   revision_ += first ? 1 : 0;

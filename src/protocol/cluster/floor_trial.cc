@@ -8,10 +8,20 @@
 namespace sc {
 namespace {
 
-// Luck can fake the mark in one exchange, and a late packet can hide it.
-constexpr int kLeadToRestore = 3;
+// A mark counts for one, since jitter can fake it. It counts for more if it is exact: as large both
+// ways, and as in the reply before.
+constexpr int kExactMark = 8;
+constexpr int kLeadToRestore = 3 * kExactMark;
 constexpr int kLeadToLose = -8;
-constexpr int kLongestTrial = 32;  // exchanges after the last beat
+constexpr int kMostBlanks = 32;
+
+// The least by which the one message was quicker than the other, on the counters at its ends.
+Duration gain(const Crossing& quicker, const Crossing& slower, const Rates& rates) {
+  return quicker.least_gap(slower.sent, slower.received, rates);
+}
+
+// A beat within the margin of a read is too small to leave a mark.
+bool shows(Duration beat, Duration gain) { return beat < kReadMargin || gain > beat / 2; }
 
 }  // namespace
 
@@ -21,7 +31,8 @@ FloorTrial FloorTrial::lost() {
   return trial;
 }
 
-void FloorTrial::add(ServerId server, const Link& exchange, Duration short_by, const Rates& rates) {
+void FloorTrial::add(ServerId server, const Link& exchange, Duration floor, Duration short_by,
+                     const Rates& rates) {
   if (state_ == State::lost) return;
   if (short_by > 0ns) state_ = State::on_trial;
   short_by_ = std::max(short_by_, short_by);
@@ -30,45 +41,67 @@ void FloorTrial::add(ServerId server, const Link& exchange, Duration short_by, c
   if (witness == witnesses_.end()) witness = witnesses_.insert(witness, first);
   if (witness->before.peer != exchange.peer) *witness = first;
   witness->last = exchange;
-  if (state_ == State::on_trial) {
-    weigh(*witness, exchange, short_by, rates);
-  } else if (witness->before.contradicts(exchange, rates)) {
-    *witness = first;
-  } else {
+  if (state_ == State::upheld) {
+    if (witness->before.contradicts(exchange, rates)) *witness = first;
     witness->before.absorb(exchange, rates);
     witness->latest = exchange.back;
+    return;
+  }
+  ++blanks_;
+  if (short_by > 0ns) {
+    weigh_beat(*witness, exchange, short_by, rates);
+    for (Witness& each : witnesses_) each.since.reset();
+    beaten_ = exchange.back.received;
+    blanks_ = 0;
+  } else if (exchange.out.sent >= beaten_ || exchange.back.received < beaten_) {
+    // One that was under way at the beat may have left before the loss.
+    weigh(*witness, exchange, floor, rates);
+  }
+  if (exchange.out.sent >= witness->latest.received) witness->latest = exchange.back;
+  if (lead_ >= kLeadToRestore) {
+    excuse();
+  } else if (lead_ <= kLeadToLose || blanks_ == kMostBlanks) {
+    *this = lost();
   }
 }
 
-void FloorTrial::weigh(Witness& witness, const Link& exchange, Duration short_by,
-                       const Rates& rates) {
-  // A beat within the margin of a read is too small to leave a mark.
-  const auto shows = [&](Duration beat, const Crossing& quicker, const Crossing& slower) {
-    return beat < kReadMargin || quicker.least_gap(slower.sent, slower.received, rates) > beat / 2;
-  };
-  const bool quicker = shows(short_by_, exchange.back, witness.before.back);
-  const bool marked = quicker && shows(short_by_, witness.before.out, exchange.out);
+void FloorTrial::weigh_beat(Witness& witness, const Link& exchange, Duration short_by,
+                            const Rates& rates) {
+  const bool quicker = shows(short_by_, gain(exchange.back, witness.before.back, rates));
+  const bool slower = shows(short_by_, gain(witness.before.out, exchange.out, rates));
   // One loss of time explains only the exchanges that were under way.
   const bool overlaps = exchange.out.sent < witness.latest.received;
-  const bool lost_more = shows(short_by, exchange.back, witness.latest);
-  witness.beat_it |= short_by > 0ns;
-  if (short_by == 0ns) {
-    // Any other's `before` may already be from after the loss.
-    const bool would_show = witness.beat_it && !witness.came_late;
-    lead_ += marked ? 1 : -int{would_show};
-  } else if (marked && lost_more) {
+  const bool lost_more = shows(short_by, gain(exchange.back, witness.latest, rates));
+  if (quicker && slower && lost_more) {
     lead_ = 0;  // the counter runs slow
   } else if (quicker && !overlaps && !lost_more) {
     lead_ = kLeadToLose;  // the way back has stayed quick
   } else {
     lead_ = std::min(lead_, 0) - (quicker ? 0 : 1);
   }
-  if (!overlaps) witness.latest = exchange.back;
-  since_beat_ = short_by > 0ns ? 0 : since_beat_ + 1;
-  if (lead_ == kLeadToRestore) {
-    excuse();
-  } else if (lead_ == kLeadToLose || since_beat_ == kLongestTrial) {
-    *this = lost();
+}
+
+void FloorTrial::weigh(Witness& witness, const Link& exchange, Duration floor, const Rates& rates) {
+  if (!witness.since) witness.since = exchange;
+  witness.since->absorb(exchange, rates);
+  // Jitter seldom spares both ways of one exchange, but soon spares each way of some.
+  if (const Duration short_by = 2 * floor - witness.since->round_trip(rates);
+      short_by > kReadMargin) {
+    witness.since = exchange;
+    weigh_beat(witness, exchange, short_by, rates);
+    return;
+  }
+  if (witness.came_late) return;
+  const Duration quicker = gain(exchange.back, witness.before.back, rates);
+  const Duration slower = gain(witness.before.out, exchange.out, rates);
+  if (shows(short_by_, quicker) && shows(short_by_, slower)) {
+    const Duration jitter =
+        std::max({std::chrono::abs(quicker - slower), gain(exchange.back, witness.latest, rates),
+                  gain(witness.latest, exchange.back, rates)});
+    lead_ += short_by_ < kReadMargin || jitter < short_by_ / 8 ? kExactMark : 1;
+    blanks_ = 0;
+  } else if (!shows(short_by_, -gain(exchange.out, witness.before.out, rates))) {
+    lead_ = std::min(lead_, 0) - 1;  // the request was as quick as before
   }
 }
 

@@ -5,7 +5,12 @@
 // A round trip also seems too short if the node's counter loses time during it. That leaves a mark:
 // from then on replies seem quicker than before, and requests slower. So a floor that was beaten is
 // used again only if later exchanges show that mark. Time alone never restores it.
+//
+// Jitter can fake the mark or hide it, but only by delaying packets. So it takes many marks on a
+// path with jitter, and meanwhile the quickest request and the quickest reply must not beat the
+// floor.
 
+#include <optional>
 #include <vector>
 
 #include "common/time/link.h"
@@ -22,7 +27,8 @@ class FloorTrial {
   // A few more exchanges with this site may restore the floor.
   bool verdict_near() const { return state_ == State::on_trial; }
   // `short_by` is how much less than the two floors the exchange took, or 0.
-  void add(ServerId server, const Link& exchange, Duration short_by, const Rates& rates);
+  void add(ServerId server, const Link& exchange, Duration floor, Duration short_by,
+           const Rates& rates);
   // The node's clocks have been caught at a fault, which may explain a beat that is still on trial.
   void excuse();
 
@@ -32,17 +38,19 @@ class FloorTrial {
     ServerId server = 0;
     Link before;  // the quickest messages until the trial began
     Link last;
-    Crossing latest;         // a reply from before its next request left
-    bool came_late = false;  // first heard on trial, so it can't show an earlier loss
-    bool beat_it = false;
+    Crossing latest;            // a reply from before its next request left
+    bool came_late = false;     // first heard on trial, so it can't show an earlier loss
+    std::optional<Link> since;  // the quickest messages after the last beat
   };
 
-  void weigh(Witness& witness, const Link& exchange, Duration short_by, const Rates& rates);
+  void weigh_beat(Witness& witness, const Link& exchange, Duration short_by, const Rates& rates);
+  void weigh(Witness& witness, const Link& exchange, Duration floor, const Rates& rates);
 
   std::vector<Witness> witnesses_;
   Duration short_by_{};  // the most of any exchange on trial
-  int lead_ = 0;         // of exchanges that show the mark, over those that don't
-  int since_beat_ = 0;   // exchanges
+  LocalTime beaten_;     // when the last such exchange ended
+  int lead_ = 0;         // of the marks, over the exchanges that speak against a loss
+  int blanks_ = 0;       // exchanges since the last beat or mark
   State state_ = State::upheld;
 };
 
