@@ -106,6 +106,27 @@ TEST(Windows, ARestartHidesNoFreezeThatOnlyANarrowerScopeShows) {
   }
 }
 
+TEST(Windows, APartingAfterAJumpDoesNotPutOffTheWindowsStart) {
+  for (const bool restart : {false, true}) {
+    Site site(3, 1);
+    FakeHost& host = site.hosts[0];
+    site.loss = 1;
+    host.offset += kFreeze;
+    site.run(10ms);
+    const Span wrong = site.span(host).value();
+    site.run(1s);
+    const Instant before = site.instant(host);
+    host.oscillator = 2;
+    host.agent.on_parting({before, site.instant(host), 0us, 10us});
+    site.wake(host);
+    site.run(1s);
+    if (restart) site.restart(host);
+    site.loss = 0;
+    site.run(3s);
+    EXPECT_TRUE(flags(host, wrong)) << restart;
+  }
+}
+
 TEST(Windows, ARestartHidesNoSpanThatWasGivenUp) {
   Site site(3, 1);
   FakeHost& host = site.hosts[0];

@@ -76,8 +76,8 @@ struct Doubt {
   void fields(auto& visit) { visit(from, until, jump); }
 };
 
-// The spans that programs read before those were widened or given up, until answers have tested
-// them.
+// The spans that programs read before those were widened, carried or given up, until answers have
+// tested them.
 struct Untested {
   struct Edges {
     LocalTime as_of;
@@ -89,8 +89,9 @@ struct Untested {
   Era era;
   bool era_outlived = false;  // a server was still in that era afterwards
   PerScope<std::optional<Edges>> scopes;
+  ClusterTime since;  // the lower edge at the last sync before that
 
-  void fields(auto& visit) { visit(era, era_outlived, scopes); }
+  void fields(auto& visit) { visit(era, era_outlived, scopes, since); }
 };
 
 // All since the agent started.
