@@ -5,6 +5,12 @@ Found by a tester of the fixes to PostgreSQL and UTC, a model. A receiver that g
 
 **Cause.** [The rule for pulses](bug-pulse-source-hides-whole-seconds.md) takes every reference clock for a pulse, and drops all measurements that agree with chronyd.
 
-**Open; no fix has been tried.** The rule stays, since the bug that it fixed was a wrong answer. By reading, a suspended reference should suffer alike.
+**Fix.** chronyd takes no pulse until it is synchronized. So its first update, which it reports with an interval of 0, is by a source that gives the whole time. Samples that are
+over 0.4 s from it are dropped, and earlier moves of the clock are forgotten. chronyd also starts over when it notices a jump of over 10 s, as after a suspend: with the wall clock and the
+receiver both moved back by 15 s, the reference was `good` within 5 s, where it had stayed 7.5 s wide.
 
-**Test.** The case `mended_receiver_stays_wide_for_hours`, which is expected to fail.
+**Cost.** A chronyd with `local` numbers pulses by the wall clock alone, so a step before its restart is no longer doubted. Such a source breaks its bound at any first start too.
+
+**Left.** [A shorter pause](bug-fast-pulses-hide-a-step.md) can't be told from a step among pulses. Nor is a restart of chronyd seen while the server is down.
+
+**Tests.** The case `mended_receiver_stays_wide_for_hours`, and `Measurements.AReferenceClockThatIsMendedIsBelieved`.

@@ -32,6 +32,8 @@ Bytes tracking_reply(const Tracked& tracked, uint32_t sequence) {
   put(reply, 54, 2, tracked.leap);
   put(reply, 60, 4, tracked.updated);
   put(reply, 68, 4, packed(tracked.correction));
+  put(reply, 72, 4, packed(tracked.last_offset));
+  put(reply, 80, 4, packed(tracked.frequency_ppm));
   put(reply, 92, 4, packed(tracked.delay));
   put(reply, 96, 4, packed(tracked.dispersion));
   put(reply, 100, 4, packed(tracked.interval));

@@ -19,6 +19,8 @@ struct Tracked {
   double dispersion = 50e-6;
   uint32_t updated = 0;
   double interval = 64;
+  double last_offset = 0;
+  double frequency_ppm = 0;
 };
 
 struct Source {

@@ -383,6 +383,92 @@ TEST(Measurements, APulseDoesNotNumberTheSeconds) {
   }
 }
 
+// A sound reference clock with a poll of 4 s, and a chronyd whose time is on it until 101 s.
+struct ClockStory {
+  Duration step{};        // of the wall clock by another, at 101 s
+  Duration period{};      // of the pulses; 0 if the clock gives the whole time
+  Duration error{};       // of the clock, until 101 s
+  bool steers = false;    // chronyd steps the wall clock at each update; otherwise it has -x
+  bool restarts = false;  // chronyd, at 101 s
+};
+
+Duration as_measured(const ClockStory& story, Duration raw, Duration ahead) {
+  const Duration whole = ahead - (raw < 101s ? story.error : 0s);
+  if (story.period == 0s) return whole;
+  return whole - story.period * std::lround(1.0 * whole / story.period);
+}
+
+// Returns the last half-width.
+Duration expect_utc_throughout(const ClockStory& story) {
+  Reference reference;
+  reference.set_leap_list(LeapList::needless());
+  const Duration start = (kMidnight - 100h).time_since_epoch();
+  Duration ahead = story.error;  // chronyd's time, of UTC
+  Duration wall_ahead = story.steers ? ahead : 0s;
+  Tracking tracking{.bound = kBound, .interval = 4s};
+  Duration half_width{};
+  for (Duration raw{}; raw < 200s; raw += kReferencePeriod) {
+    if (raw == 101s) {
+      wall_ahead += story.step;
+      ahead += story.step;
+    }
+    if (story.restarts && raw >= 101s && raw < 104s) continue;
+    if (raw % 4s == 0s) {
+      const bool is_first = story.restarts && raw == 104s;
+      const Duration seen = as_measured(story, raw, ahead);
+      ahead -= seen;
+      if (story.steers) wall_ahead = ahead;
+      tracking.updated = UtcTime{start + raw};
+      tracking.interval = is_first ? 0s : 4s;
+      tracking.taken_off = seen;
+      tracking.measurement = {.ahead = seen, .error = kBound + raw / 1s * 1ns, .spread = 4s};
+    }
+    tracking.correction = ahead - wall_ahead;
+    tracking.measurement.value().age = floor<std::chrono::seconds>(raw % 4s) + 7s;
+    const WallReading clocks{.wall = raw + start + wall_ahead, .adjusted = start + wall_ahead};
+    const ReferenceNews news = reference.read(tracking, 1, clocks, clocks, 100);
+    if (raw < (story.error == 0s ? 20s : 120s)) continue;
+    const UtcSpan utc = news.value().utc;
+    if (utc.earliest > UtcTime{raw + start} || utc.latest < UtcTime{raw + start}) {
+      ADD_FAILURE() << "UTC is missed at " << raw / 1ms << " ms";
+      break;
+    }
+    half_width = utc.half_width();
+  }
+  return half_width;
+}
+
+TEST(Measurements, NorDoFasterPulsesNumberThemselves) {
+  for (const bool steers : {false, true}) {
+    for (const Duration period : {500ms, 200ms, 10ms}) {
+      for (const int percent : {-110, -100, -90, 50, 60, 100, 300}) {
+        SCOPED_TRACE(testing::Message() << percent << "% of " << period / 1ms << " ms");
+        expect_utc_throughout({.step = period * percent / 100, .period = period, .steers = steers});
+      }
+    }
+  }
+}
+
+TEST(Measurements, AReferenceClockIsNarrowAgainOnceChronydHasUndoneAStep) {
+  for (const bool steers : {false, true}) {
+    EXPECT_LT(expect_utc_throughout({.step = 60ms, .period = 200ms, .steers = steers}), 1ms);
+    for (const Duration step : {-3ms, 200ms, 2000ms})
+      EXPECT_LT(expect_utc_throughout({.step = step, .steers = steers}), 1ms);
+  }
+}
+
+TEST(Measurements, AReferenceClockThatIsMendedIsBelieved) {
+  for (const bool steers : {false, true}) {
+    for (const bool restarts : {false, true}) {
+      for (const Duration error : {3ms, -200ms, 2000ms}) {
+        EXPECT_LT(expect_utc_throughout({.error = error, .steers = steers, .restarts = restarts}),
+                  1ms)
+            << error / 1ms << " ms, " << steers << restarts;
+      }
+    }
+  }
+}
+
 // Half of the samples of the mean at 100 s are from before a step, and from before a long pause.
 TEST(Measurements, AReferenceClocksMeanReachesBackToTheOneBefore) {
   Reference reference;

@@ -33,6 +33,13 @@ TEST(Chrony, AReplyGivesTheCorrectionAndItsBound) {
   EXPECT_FALSE(parse_tracking(ByteView(reply).first(103), 0x01020304));
 }
 
+TEST(Chrony, AReplySaysHowChronydMovesItsOwnTime) {
+  const Bytes reply = tracking_reply({.last_offset = -0.125, .frequency_ppm = -30.5}, 1);
+  const Tracking tracking = parse_tracking(reply, 1).value();
+  EXPECT_EQ(tracking.taken_off, -125ms);
+  EXPECT_EQ(tracking.trim_ppm, 31);
+}
+
 TEST(Chrony, ALargeCorrectionIsRoundedWithinTheBound) {
   const Tracking tracking =
       parse_tracking(tracking_reply({.correction = 1e6 + 0.06}, 1), 1).value();
