@@ -37,7 +37,6 @@ By reading only
 - A region ended under 0.3.0, and made again under a 0.2.0 steerer, while a host is cut off.
 - `hosts --forget` exits 0 while a server is cut off; the host should come back with that server.
 - Raising poll_ms past 20 s should list hosts as silent once, as their last card has the old poll. Such hosts are past 5 ms anyway.
-- The units' RemoveIPC=yes would delete a note_dir or page under /dev/shm, which the server's own error text suggests.
 - A umask of 077 at `init` or at deployment.md's `sudo cp` leaves server.toml unreadable for the daemon's user.
 
 Not tested
@@ -178,9 +177,7 @@ Not followed (from reading, unless figures are given):
 
 By reading only; none was run.
 
-- A suspend or a paused VM stops the raw oscillator. With a PHC or another refclock, and a wall clock that is set right, the reference should then stay wide for 4 h (as mended_receiver_stays_wide_for_hours).
 - A server that is paused while a list of references first agrees, and resumed in a dispute, tallies at once with list_has_agreed_ false, and may widen all.
-- Segments::open opens only the last folder to readers; parents that it makes keep the umask.
 - A 0.3.0 server with capabilities is not dumpable, so /proc/PID is root's, and folder_lock.cc doesn't recognise it.
 
 Read, with nothing found, but not run: the page's version 3 and summits, folder locks, the UTC log's commands, EarlierWatch, waived gaps, misses_a_discard, remote reads' keys.

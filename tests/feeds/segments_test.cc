@@ -1,5 +1,7 @@
 #include "library/feeds/segments.h"
 
+#include <sys/stat.h>
+
 #include <cstring>
 
 #include "fixture.h"
@@ -66,6 +68,16 @@ TEST(Segments, ComeBackAfterTheyOrThePageAreEmptied) {
     resize_file(segment, 0);
     ASSERT_TRUE(eventually(known)) << file << host.agent->err();
   }
+}
+
+TEST(Segments, OpenEachFolderThatTheyMakeToReaders) {
+  const TempFolder folder;
+  const mode_t before = umask(077);
+  const auto segments = Segments::open(folder / "a/b/");
+  umask(before);
+  ASSERT_TRUE(segments);
+  for (const char* made : {"a", "a/b"})
+    EXPECT_EQ(status(folder / made).permissions(), std::filesystem::perms{0755}) << made;
 }
 
 TEST(Segments, KeepTheirFilesAndHaveOneWriter) {
@@ -175,10 +187,20 @@ TEST_F(SegmentJudging, TimeLostInAFreezeIsCoveredByTheOldBoundAndTheNextIsUnknow
   EXPECT_FALSE(after(1us));
 }
 
-TEST_F(SegmentJudging, ARefusalOrAWallClockFarOffIsUnknown) {
+TEST_F(SegmentJudging, ARefusalIsUnknown) {
   EXPECT_FALSE(after(20ms, 0, true));
   EXPECT_TRUE(after(20ms));
-  EXPECT_FALSE(after(300s, 900));
+}
+
+TEST_F(SegmentJudging, AWallClockFarOffGetsABoundAsWide) {
+  for (const Duration step : std::array<Duration, 3>{1s, -2h, -wall}) {
+    wall += step;
+    after(20ms);
+    const Duration bound = after(2s).value().bound;
+    const Duration far_edge = abs(time.time_since_epoch() - wall) + 100us;
+    EXPECT_GE(bound, far_edge);
+    EXPECT_LE(bound, far_edge + 50us);
+  }
 }
 
 }  // namespace

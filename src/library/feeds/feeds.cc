@@ -21,10 +21,6 @@ constexpr Duration kBetweenTries = 100ms;
 // For a server's mark. That lists all of the machine's Unix sockets, and anyone can ask for NTP.
 constexpr Duration kBetweenLooks = 1s;
 
-constexpr std::string_view kTooFar =
-    "it is over refuse_ms from cluster time, so they say \"unknown\"; have it follow the agent's "
-    "`ntp`, or use ClockBound's library";
-
 // Logs when something begins to fail, and when it works again.
 class Trouble {
  public:
@@ -56,7 +52,6 @@ class FeedLoop {
       if (step.revents != 0) wall_steps_.clear();
       const auto bound = options_.clockbound_dir.empty() ? std::nullopt : judge_.next(sample());
       if (segments_) writing_.note(segments_->write(bound));
-      bounding_.note(judge_.too_far() ? fail("{}", kTooFar) : Result<>{});
       if (request.revents != 0) answer_ntp();
     }
   }
@@ -136,7 +131,6 @@ class FeedLoop {
   Trouble serving_{"serve NTP"};
   Trouble looking_{"tell whether a server runs on this machine"};
   Trouble writing_{"publish ClockBound's segments"};
-  Trouble bounding_{"bound the system clock in ClockBound's segments"};
   WallStepAlarm wall_steps_;
   SegmentJudge judge_;
   Era era_;

@@ -132,17 +132,18 @@ std::optional<SegmentBound> SegmentJudge::next(const SegmentSample& sample) {
   const uint32_t ppm =
       (2 * sample.era->oscillator_ppm + sample.era->slew_ppm + kFastestSlewPpm) * 21 / 20;
   const Duration bound = sample.wall.offset_bound() + ppm_of(kCoarseLag, ppm);
-  too_far_ = bound > sample.era->refuse;
-  if (too_far_) return std::nullopt;
   return SegmentBound{sample.coarse, bound, ppm * 1000};
 }
 
 Result<Segments> Segments::open(const Path& folder) {
-  std::error_code ignored;
-  const bool is_new = !exists(folder, ignored);
-  TRY(make_folder(folder));
-  if (is_new && chmod(folder.c_str(), 0755) != 0)  // whatever the umask
-    return fail("can't open {} to readers: {}", folder.native(), last_error());
+  Path reached;
+  for (const Path& part : folder) {
+    reached /= part;
+    if (std::error_code ignored; exists(reached, ignored)) continue;
+    TRY(make_folder(reached));
+    if (chmod(reached.c_str(), 0755) != 0)  // whatever the umask
+      return fail("can't open {} to readers: {}", reached.native(), last_error());
+  }
   Segments segments;
   segments.lock_ = TRY(lock_folder(folder));
   for (size_t n = 0; n < kLayouts.size(); ++n) {

@@ -36,11 +36,8 @@ struct SegmentSample {
 class SegmentJudge {
  public:
   std::optional<SegmentBound> next(const SegmentSample& sample);
-  // Whether the last bound that it worked out was past the limit of refusal.
-  bool too_far() const { return too_far_; }
 
  private:
-  bool too_far_ = false;
   std::optional<SegmentSample> last_;
   Duration distrusted_until_{};  // on the raw clock
 };
