@@ -1,6 +1,7 @@
 """check.py [-v] FOLDER...: judges records of load.py against the promises. Exit 1 if one is broken.
 FORGE=order|width|refusal|epoch|stale|member|setting|steerer|era|unsaved|lag|retired|utc|no_utc
-changes the record in memory first, to show that the check can fail."""
+or window|late|false_window|evicted|floor changes the record in memory first, to show that the
+check can fail."""
 import bisect
 import collections
 import itertools
@@ -87,6 +88,17 @@ def judge(d):
             log.append({"what": "retired_key", "a": t0, "b": t0, "rc": 0})
         if FORGE in ("utc", "no_utc"):
             utc[:, 3 if FORGE == "utc" else 2] = 1
+        for e in of("wild"):
+            if FORGE == "window":
+                e["windows"] = {k: [v[0], 1, 2] for k, v in e["windows"].items()}
+            if FORGE == "late":
+                e["calm"] = e["jumped"] - 3 * S
+        if FORGE == "false_window":
+            steady[-1]["doubts"] = dict.fromkeys(hosts, 99)
+        if FORGE == "evicted":
+            [e["members"].pop() for e in of("recovered")]
+        if FORGE == "floor":
+            [e.update(us=1) for e in of("floor")]
 
     def episode(t):
         return ([e for e in episodes if e["a"] <= t] or [{"a": t0, "b": t0, "names": []}])[-1]
@@ -183,6 +195,39 @@ def judge(d):
     for e in of("retired_key"):
         c["retired_keys_tried"] += 1
         e["rc"] == 3 or bad("S9_retired_key_works", e["a"], e)
+    # L12 and C28: the wrong spans of a host whose clocks all jumped touch its window, and end.
+    for e in of("wild"):
+        c["wild_hosts"] += 1
+        # A reboot leaves no span for a sync to contradict.
+        lost = any(x["node"] == e["host"] and e["a"] < x["a"] < e["b"] for x in of("reboot"))
+        for scope, wrong in e["wrong"].items():
+            count, first, last = e["windows"][scope]
+            c["wrong_reads_of_wild_hosts"] += len(wrong)
+            missed = [r for r in wrong if count <= e["count"] or r[2] < first or r[1] > last]
+            if missed and not lost:
+                bad("L12_no_window", e["a"], e["host"], scope, len(missed), missed[0], first, last)
+            if wrong[-1][0] > e["calm"] + 2 * S:
+                bad("C28_still_wrong", e["a"], e["host"], scope)
+    # A host has no window unless its own clocks jumped, or a server's.
+    for before, e in itertools.pairwise(x for x in steady if "doubts" in x):
+        faulty = {x["node"] for x in of("jump") if before["a"] < x["a"] < e["b"]}
+        faulty |= {x["node"] for x in of("rate") if abs(x["ppm"]) > 100}
+        for h, count in e["doubts"].items():
+            if count > before["doubts"][h] and h not in faulty and faulty <= set(hosts):
+                bad("L12_false_window", e["a"], h)
+    # `recover` removes those that the operator named, and no others.
+    for e in of("recovered"):
+        c["recoveries_beside_a_cut"] += 1
+        if set(e["survivors"]) - set(e["members"]):
+            bad("O11_survivor_removed", e["a"], e)
+    for e in steady:
+        set_to = {tuple(x["pair"]): x["us"] for x in of("floor") if not x["rc"] and x["b"] < e["a"]}
+        for pair, us in set_to.items() if e.get("steerer") else ():
+            c["floors_compared"] += 1
+            shown = [x["floor_ns"] for x in e["floors"] if set(x["between"]) == set(pair)]
+            sum(shown) == us * 1000 or bad("O8_floor_lost", e["a"], pair, us, shown)
+    c["unsynced_saves_lost"], c["leap_seconds"] = len(of("unsynced_lost")), len(of("leap"))
+    c["max_times_capacity"] = max([e["times_capacity"] for e in of("overload")], default=0)
     # U1 and U4: with at most one wrong source of three, no read misses UTC.
     c["utc_reads"] = np.count_nonzero(utc[:, 2] == 0)
     for r in utc[utc[:, 3] > 0][:3]:
@@ -244,6 +289,9 @@ def judge(d):
             # the test's own wire was starved
             if i >= 200 and any(e["a"] + 2 * S < t < e["b"] + S for t in late):
                 continue
+            # it is left out of the record; and a flood takes most of a remote read's requests
+            if h in e.get("wild", []) or i >= 200 and hold and "overload" in e["tags"]:
+                continue
             if i < 200 and h not in up or not any(map(serves, sites)):
                 continue
             for k, name in enumerate(SCOPE):
@@ -272,7 +320,7 @@ def judge(d):
                 elif half >= 5:
                     c["over_5_ms_but_excused"] += 1
         r = utc[(utc[:, 1] > e["a"] + 3 * S) & (utc[:, 1] < e["b"]) & (utc[:, 2] != 0)]
-        if len(r) and not (hold or worst or e["rebooted"] or of("source")):
+        if len(r) and not (hold or worst or e["rebooted"] or of("source") or of("leap")):
             if set(world["references"]) <= set(ms):
                 bad("U2_utc_refused", e["a"], hosts[r[0, 0]], f"error {r[0, 2]}")
         if worst:

@@ -3,7 +3,9 @@ reads and commands, with overlapping faults that stay within the documented assu
 records; check.py judges. ONLY=a,b picks the kinds; CLOCKS=1 adds bad clocks, and HOLD=16 keeps
 every fault up for so many seconds. MORE=1 adds new eras, floods, failing disks, key rotations and
 racing changes of members; UTC=1 references and reads of UTC; OLD=FOLDER upgrades from the release
-whose programs are there."""
+whose programs are there. CORE=1 adds hosts whose clocks all jump, frozen sites, floods past
+capacity, power cuts during saves, partitions during `recover` and changes of floors; LEAP=30 a leap
+second, so many seconds in."""
 import collections
 import itertools
 import os
@@ -14,16 +16,17 @@ import subprocess as sp
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from time import sleep
 
 from net import MS, B, raw, until
-from rig import Rig
+from rig import Rig, S
 
 seed, seconds, folder = int(sys.argv[1]), float(sys.argv[2]), sys.argv[3]
 R = random.Random(seed)
 ONLY = os.environ.get("ONLY")
 HOLD = float(os.environ.get("HOLD", 3.7))
-MORE, UTC, OLD = map(os.environ.get, ("MORE", "UTC", "OLD"))
+MORE, UTC, OLD, CORE, LEAP = map(os.environ.get, ("MORE", "UTC", "OLD", "CORE", "LEAP"))
 STOP, CONT = signal.SIGSTOP, signal.SIGCONT
 ROTATION = "add", "use", "retire"
 SHAPES = (
@@ -88,6 +91,7 @@ with Rig(
     unsaving, afterwards, steps = collections.Counter(), [], collections.deque(ROTATION)
     references = R.sample(w.core, 3 if len(w.core) >= 3 else 1) if UTC else []
     walls_right = not os.environ.get("CLOCKS")
+    wild, pool = set(), ThreadPoolExecutor()
 
     def snap(what, **k):
         w.note(
@@ -100,6 +104,7 @@ with Rig(
             rebooted=sorted(rebooted),
             tags=sorted(tags),
             unsaving=sorted(+unsaving),
+            wild=sorted(wild),
             **k,
         )
 
@@ -357,6 +362,8 @@ with Rig(
     def spare_clock():  # a node whose time the cluster can do without
         n = R.choice([pick(), R.choice(hosts)])
         left = [m for m in M() + hosts if m not in rebooted and m != n]
+        if n in wild:
+            return None
         if (
             sum(m in hosts for m in left) >= 3 or gives([m for m in left if m in members])
         ) and "liar" not in tags:
@@ -399,7 +406,7 @@ with Rig(
         [w.bend(n, lambda c: c.__setitem__(7, c[7] + d)) for n in servers + hosts]
 
     # half of the servers or more are lost for good, and the operator recovers, truthfully
-    def f_lose():
+    def f_lose(partition=False):
         left = set(R.sample(M(), len(members) // 2))
         if not gives(left) or not left & set(w.core):
             return
@@ -420,7 +427,10 @@ with Rig(
         sleep(R.choice([0, 1]))
         w.reseed(sorted(left))
         w.sig(signal.SIGHUP, *hosts)
-        command("recover", "recover", "--yes", t=15).join()
+        if partition:
+            recover_beside_a_cut(sorted(left), gone)
+        else:
+            command("recover", "recover", "--yes", t=15).join()
         for n in gone:
             members.discard(n)
             w.disk(n, None)
@@ -428,6 +438,34 @@ with Rig(
             w.note("member", a, node=n, verb="remove", rc=0)
         for n in left:
             olds[n].clear()
+
+    def recover_beside_a_cut(left, gone):  # the word names only those that are truly gone
+        argv = "recover", "--yes", "--down", ",".join(gone)
+        side = R.choice([some(left), [R.choice(left)], ["admin"], hosts])
+        others, lasts = R.choice([None, left]), R.choice([0.3, 1, 4])
+
+        def partition():
+            sleep(R.choice([0, R.random() / 10, R.random(), R.random() * 3]))
+            kind, n = R.choice(["cut", "cut", "pause", "kill"]), R.choice(left)
+            heal = {
+                "cut": lambda: cut(side, others),
+                "pause": lambda: pause([n]),
+                "kill": lambda: stop([n], "kill"),
+            }[kind]()
+            sleep(lasts)
+            heal()
+
+        (job := threading.Thread(target=partition)).start()
+        sleep(0.03)
+        command("recover", *argv, t=R.choice([2, 6])).join()
+        job.join()
+        sleep(1)
+        command("recover", *argv[:2], t=15).join()
+        until(lambda: w.status().get("steerer"), 3)
+        w.note("recovered", survivors=left, members=[m["name"] for m in w.last["members"]])
+
+    def x_lose_in_partition():
+        f_lose(partition=True)
 
     def o_needless_recover():  # with a steerer in office, no word may do anything
         w.note("fault", do="needless_recover")
@@ -727,7 +765,145 @@ with Rig(
             w.note("source", node=references[0], by=d)
             w.source_error[references[0]] = d
 
+    def u_references():  # the wrong source is never most of a list
+        able = [n for n in references if n in members]
+        new = able and R.choice([able, some(able)])
+        if len(references) == 3 and new and new != references[:1] and "members" not in tags:
+            tags.add("members")
+            w.note("source", list=new)
+            command("references", "settings", "set", "--utc-references", ",".join(new))
+
+    def watch_wild(h, done):
+        """Notes the spans of `h` that lie wholly before or after those of sound hosts."""
+        wrong = collections.defaultdict(list)
+        while not done.is_set() and not over:
+            for k in ("cluster", "site", "r1"):
+                sound = [o for o in hosts if o != h and (k != "site" or w.site[o] == w.site[h])]
+                before = [x[0] for o in sound if (x := w.now(o, k))]
+                a, span = raw(), w.now(h, k)
+                after = [x[1] for o in sound if (x := w.now(o, k))]
+                if span and before and after and (span[1] < max(before) or span[0] > min(after)):
+                    wrong[k].append([a, *span])
+            sleep(0.004)
+        return wrong
+
+    def x_wild_host():  # all its clocks jump together, which only a sync can show
+        h = R.choice(hosts)
+        left = [m for m in M() + hosts if m not in rebooted and m != h]
+        if wild or rebooted or tags or h in paused or not gives([m for m in left if m in members]):
+            return
+        wild.add(h)
+        rebooted.add(h)
+        tags.update(["regions", "era"])
+        by = R.choice([-1, 1]) * R.choice([60, 300, 1000, 20000]) * MS
+        frozen, done = -S <= by < 0 and R.random() < 0.7, threading.Event()
+        w.note("fault", do="wild", nodes=[h], by=by, frozen=frozen, others="some")
+        w.mute(h, 1)
+        count, began = w.window(h, "cluster")[0], raw()
+        if frozen:
+            w.sig(STOP, h)
+            sleep(-by / S)
+        w.jump(h, by, by, by)
+        jumped, watch = raw(), pool.submit(watch_wild, h, done)
+        w.sig(CONT, *[h] * (frozen and h not in paused))
+        if by < 0 and R.random() < 0.5:  # its wall clock is set right
+            sleep(R.choice([0.001, 0.05, 0.3]))
+            w.jump(h, wall=-by)
+
+        def report():
+            calm = raw()
+            sleep(3)
+            done.set()
+            wrong = watch.result()
+            windows = {k: w.window(h, k) for k in wrong}
+            facts = dict(host=h, count=count, jumped=jumped, calm=calm)
+            w.note("wild", began, wrong=wrong, windows=windows, **facts)
+            wild.clear()
+            w.mute(h, 0)
+
+        afterwards.append(report)
+
+    x_wild_host2 = x_wild_host3 = x_wild_host
+
+    def x_site_frozen():  # with its wall clocks set right, and perhaps its hosts too
+        x = R.choice(sites)
+        ns = site_servers(x) + [h for h in hosts if w.site[h] == x] * (R.random() < 0.4)
+        kept = sum(h not in ns for h in hosts) >= 3 or gives(members - set(ns))
+        if not ns or not kept or rebooted or tags or paused & set(ns):
+            return
+        rebooted.update(ns)
+        tags.update(["step", "members"])
+        apart = R.choice([0, 0, 10000, -10000, MS])
+        w.note("fault", do="site_frozen", nodes=ns, apart=apart)
+        lasts = R.choice([0.005, 0.05, 0.3, 1])
+        w.freeze(ns, lasts, then=lambda: [w.jump(n, 0, apart) for n in ns])
+
+    def x_uneven_liar():  # counter and witness part as they jump, and perhaps again and again
+        ns = [n for x, n in liar.items() if x not in unmasked and set(w.core) <= members]
+        if "liar" in tags or rebooted:
+            return
+        tags.update(["liar", "members"])
+        rebooted.update(ns)
+        d = R.choice([-1, 1]) * R.choice([100000, MS, 20 * MS, 2000 * MS])
+        w.note("fault", do="uneven_liar", nodes=ns, by=d)
+        for _ in range(R.choice([1, 1, 5, 40])):
+            [w.jump(n, d, d + 10000, d) for n in ns]
+            sleep(R.choice([0.01, 0.05]))
+
+    def x_overload():
+        if "overload" not in tags:
+            tags.add("overload")
+            ns = R.choice([[pick()], site_servers(w.site[pick()]) or M(), M()])
+            w.note("fault", do="overload", nodes=ns, others="some")
+            with guard:
+                return w.overload(ns)
+
+    def x_power_cut():  # while slow disks save a change, or just as it is acknowledged
+        ns = R.choice([M(), M(), some(M())])
+        for n in M():
+            w.disks[n][0] = R.choice([20, 150, 400]) * MS
+        o_set()
+        commands[-1].join(R.choice([2, R.random()]))
+        undo = stop(ns, "off")
+        for n in servers:
+            w.disks[n][0] = 0
+        return undo
+
+    x_power_cut2 = x_power_cut
+
+    def x_floor():  # lowered before its link gets quicker, or raised after it has got slower
+        if not rtt or "floor" in tags:
+            return
+        tags.add("floor")
+        s, t = pair = R.choice(list(rtt))
+        by = R.choice([-1, 1] if extra[pair] >= 2000 else [1]) * R.choice([500, 2000])
+
+        def reroute():
+            with guard:
+                for a, b in (pair, pair[::-1]):
+                    w.delay[a, b] += by
+                    for p, q in itertools.product(w.insite(a), w.insite(b)):
+                        w.L[w.at(p, q)] += by
+
+        def change():
+            new = extra[pair] + by
+            argv = "settings", "set", "--floor", f"{s},{t},{new / 1000}"
+            command("floor", *argv, then=lambda: then(new), pair=pair, us=new)
+
+        def then(new):
+            extra[pair] = new
+            by < 0 and afterwards.append(lambda: (sleep(1), reroute()))
+
+        w.note("fault", do="floor", pair=pair, by=by, others="some")
+        if by > 0:
+            reroute()
+            sleep(0.5)
+        change()
+
+    x_floor2 = x_floor
+
     drawn = {"f_": 1, "o_": 1, "c_": os.environ.get("CLOCKS"), "m_": MORE, "r_": OLD, "u_": UTC}
+    drawn["x_"] = CORE
     K = {
         k[2:]: v
         for k, v in globals().items()
@@ -777,6 +953,7 @@ with Rig(
             capture_output=True,
         )
         [p.write_text(t) for p, t in keep.items()]
+    LEAP and w.plan_leap(float(LEAP))
     [w.add_reference(n) for n in references]
     w.up()
     if UTC:
@@ -807,7 +984,7 @@ with Rig(
             rebooted.clear()
             began = raw()
             # the operator's word is true only if nothing else is going on
-            names = [n for n in names if n in ("lose", "needless_recover")][:1] or names
+            names = [n for n in names if "lose" in n or "recover" in n][:1] or names
             for name in names:
                 undos.append(K[name]())
                 sleep(R.choice([0, 0.02, 0.15, 0.3, 0.6, R.random() * 1.5]))
@@ -845,6 +1022,8 @@ with Rig(
                 a=a,
                 kind="calm",
                 steerer=st.get("steerer"),
+                floors=st.get("settings", {}).get("floors"),
+                doubts={h: w.window(h, "cluster")[0] for h in hosts},
                 waits=st.get("waits"),
                 states={
                     m["name"]: [m["state"], m.get("half_width_ns")] for m in st.get("members", [])

@@ -1,5 +1,5 @@
-"""A `Net` with disks that can fail, two releases, floods, and real chronyds as references for UTC.
-Every packet stays in the test's own network namespace."""
+"""A `Net` with disks that can fail or lose what was not synced, two releases, floods, and real
+chronyds as references for UTC. Every packet stays in the test's own network namespace."""
 import ctypes
 import os
 import re
@@ -11,11 +11,12 @@ import sys
 import threading
 import time
 from pathlib import Path
-from typing import Any
+from typing import Any, Callable
 
-from net import LIB, B, Net, raw, shared
+from net import LIB, ROOT, B, Net, raw, shared
 
 S = 10**9
+MIDNIGHT = 1798761600 * S  # the end of 2026
 FLOOD = """
 import os, socket, sys, time
 request, rate, parent = bytes.fromhex(sys.argv[1]), int(sys.argv[2]), os.getppid()
@@ -40,6 +41,34 @@ class Rig(Net):
         self.disks = {n: shared(self.M / f"{n}.disk", 24, ctypes.c_int64) for n in self.servers}
         for h in self.hosts:
             self.argv[h] += ["--name", h]
+        self.wall_shift = shared(self.M / "shift", 8, ctypes.c_int64)
+        self.leap_at, self.true_shift, self.leap_due = 0, 0, False
+        self.shim = self.build("tests/record/machine.c", "-shared", "-fPIC")
+        self.flooder = self.build("tests/cases/record/flood_past_five_ms.c")
+
+    def build(self, source: str, *flags: str) -> Path:
+        program = self.D / Path(source).stem
+        sp.run(["cc", "-O1", *flags, ROOT / source, "-o", program], check=True)
+        return program
+
+    def machine(self) -> dict[str, str]:
+        return {**os.environ, "LD_PRELOAD": str(self.shim), "WALL_SHIFT": str(self.M / "shift")}
+
+    def synced(self, n: str) -> Path:
+        return self.D / f"{n}.synced"
+
+    def off(self, *ns: str) -> None:
+        """A rename that was not synced may or may not outlast the power."""
+        super().off(*ns)
+        for n in ns:
+            if self.synced(n).exists() and self.state(n).exists() and self.R.random() < 0.7:
+                if (kept := self.synced(n).read_bytes()) != self.state(n).read_bytes():
+                    super().disk(n, kept)
+                    self.note("unsynced_lost", node=n)
+
+    def disk(self, n: str, data: bytes | None) -> None:
+        super().disk(n, data)
+        self.synced(n).unlink(missing_ok=True)
 
     def __exit__(self, *_: object) -> None:
         for helper in self.helpers:
@@ -61,7 +90,9 @@ class Rig(Net):
             program, *words = self.argv[n]
             env = dict(os.environ)
             if n in self.disks:
-                env["LD_PRELOAD"] = B + "spanclock-lab-disk.so"
+                env = self.machine()
+                env["LD_PRELOAD"] += f":{B}spanclock-lab-disk.so"
+                env["SYNCED_STATE"] = str(self.synced(n))
                 env["SPANCLOCK_LAB_DISK"] = str(self.M / f"{n}.disk")
             with open(self.D / f"{n}.log", "ab") as log:
                 argv = [self.release.get(n, B) + Path(program).name, *words]
@@ -103,8 +134,59 @@ class Rig(Net):
         self.helpers.append(sp.Popen(argv))
         return self.helpers[-1]
 
+    def overload(self, ns: list[str]) -> Callable[[], None]:
+        """Their reply threads get a small share of the core that floods them. Returns the cure."""
+        (self.D / "request").write_bytes(self.request())
+        cores, threads, began = os.sched_getaffinity(0), [], raw()
+        core = self.R.choice(sorted(cores))
+        for process in filter(None, map(self.procs.get, ns)):
+            names = Path(f"/proc/{process.pid}/task").glob("*/comm")
+            threads += [(process, int(p.parent.name)) for p in names if "reply" in p.read_text()]
+
+        def place(on: set[int], nicer: int) -> None:
+            for process, thread in threads:
+                if process.poll() is None:
+                    os.sched_setaffinity(thread, on)
+                    nice = os.getpriority(os.PRIO_PROCESS, thread)
+                    os.setpriority(os.PRIO_PROCESS, thread, nice + nicer)
+
+        def udp(name: str) -> int:
+            rows = [line.split() for line in open("/proc/net/snmp") if line.startswith("Udp:")]
+            return int(dict(zip(*rows))[name])
+
+        place({core}, 3)
+        dropped, taken = udp("RcvbufErrors"), udp("InDatagrams")
+        argv = ["taskset", "-c", str(core), self.flooder, self.D / "request", "60"]
+        self.helpers.append(flood := sp.Popen([*argv, *(f"10.1.0.{self.ip[n]}" for n in ns)]))
+
+        def cure() -> None:
+            flood.kill()
+            place(cores, -3)
+            times = (udp("RcvbufErrors") - dropped) / max(udp("InDatagrams") - taken, 1) + 1
+            self.note("overload", began, times_capacity=round(times, 1))
+
+        return cure
+
+    def plan_leap(self, seconds: float) -> None:
+        """Before anything starts. Sources announce it, and the servers' machines take it."""
+        self.wall_shift[0] = MIDNIGHT - int(seconds * S) - time.time_ns()
+        self.leap_at, self.leap_due = MIDNIGHT - self.wall_shift[0], True
+
+        def take() -> None:
+            time.sleep((self.leap_at - time.time_ns()) / S)
+            self.wall_shift[0] -= S
+            self.leap_due = False
+            self.note("leap")
+
+        self.true_shift = self.wall_shift[0]
+        threading.Thread(target=take, daemon=True).start()
+
+    def true_utc(self) -> int:
+        now = time.time_ns()
+        return now + self.true_shift - S * (0 < self.leap_at <= now)
+
     def add_reference(self, n: str) -> None:
-        """Its chronyd sets no clock. Its source gives the machine's, plus `source_error[n]`."""
+        """Its chronyd sets no clock. Its source gives UTC, plus `source_error[n]`."""
         self.chronyd[n], self.source_error[n] = 7300 + self.num[n], 0
         source = socket.socket(type=socket.SOCK_DGRAM)
         source.bind((f"127.0.1.{self.num[n]}", 123))
@@ -116,23 +198,33 @@ class Rig(Net):
         )
         argv = [os.environ.get("CHRONYD", "chronyd"), "-x", "-d", "-U", "-u", "root", "-f", config]
         with open(self.D / f"{n}.chrony.log", "w") as log:
-            self.helpers.append(sp.Popen(argv, stderr=log))
+            self.helpers.append(sp.Popen(argv, stderr=log, env=self.machine()))
         self.configure(n)
 
     def serve_ntp(self, n: str, source: socket.socket) -> None:
         while True:
             request, client = source.recvfrom(500)
-            now = time.time_ns() + self.source_error[n]
+            now = self.true_utc() + self.source_error[n]
             stamp = struct.pack(">Q", ((now + 2208988800 * S) << 32) // S)
-            head = struct.pack(">BBBbII4s", 0x24, 1, request[2], -20, 0, 32, b"GPS")
+            flags = 0x24 | 0x40 * self.leap_due
+            head = struct.pack(">BBBbII4s", flags, 1, request[2], -20, 0, 32, b"GPS")
             source.sendto(head + stamp + request[40:48] + 2 * stamp, client)
 
+    def window(self, h: str, scope: str) -> list[int]:
+        """The count of doubtful windows, and the ends of the latest."""
+        doubt = (ctypes.c_int64 * 3)()
+        self.now(h, scope)
+        if handle := self.handles.get((h, scope)):
+            LIB.spanclock_doubtful(handle, doubt)
+        return list(doubt)
+
     def utc(self, h: str) -> list[int] | None:
-        """When a read of UTC began, its error, and by how much it missed the machine's clock."""
+        """When a read of UTC began, its error, and by how much it missed UTC."""
         span, muted = (ctypes.c_int64 * 2)(), self.mutes[self.hosts.index(h)]
-        began, before = raw(), time.time_ns()
+        began, before = raw(), self.true_utc()
         error = LIB.spanclock_now_utc(self.handles[h, "cluster"], span)
-        miss = 0 if error else max(span[0] - time.time_ns(), before - span[1], 0)
+        before, after = sorted([before, self.true_utc()])
+        miss = 0 if error else max(span[0] - after, before - span[1], 0)
         if muted & 1 or muted != self.mutes[self.hosts.index(h)]:
             return None
         return [self.hosts.index(h), began, error, miss]
