@@ -1,8 +1,10 @@
 """windows.py SEED SECONDS: on each of eight hosts, again and again, all clocks jump once or run
 wild, amid restarts and pauses of its agent, cuts, lag and steps of its wall clock. The servers keep
 sound clocks, but restart, and take changes. Every span that misses a sound host's must touch a
-window that the host reported (L12), and reads must be right again (C28). FORGE=window|late shows
-that each check can fail. WITHOUT=a,b leaves out some of what happens beside the jump."""
+window that the host reported (L12), and reads must be right again (C28). In the share NOTICED
+of the trials the fault is one that the host can notice by itself, and no span may miss (C23).
+FORGE=window|late|noticed shows that each check can fail.
+WITHOUT=a,b leaves out some of what happens beside the jump."""
 import os
 import random
 import signal
@@ -14,7 +16,7 @@ from time import sleep
 from net import MS, raw, verdict
 from rig import Rig, S
 
-seed, end = int(sys.argv[1]), time.monotonic() + float(sys.argv[2])
+seed, seconds = int(sys.argv[1]), float(sys.argv[2])
 FORGE, WITHOUT = os.environ.get("FORGE"), os.environ.get("WITHOUT", "").split(",")
 # Servers, hosts, and the round trip between the sites.
 WORLDS = [([3], [9], 0), ([3, 0], [1, 8], 10), ([2, 2], [9, 0], 2), ([1], [9], 0), ([5], [9], 0)]
@@ -25,6 +27,7 @@ flags = [f"--poll-ms={[200, 200, 1000][seed % 3]}", *["--floor=a,b,4.5"] * (rtt_
 with Rig(shape, hosts=hosts, rtt_ms=rtt_ms, flags=flags, seed=seed, burst=1, remote=False) as w:
     sound, *others = w.hosts
     w.up()
+    end = time.monotonic() + seconds
     scopes = ["cluster"] + ["site"] * (rtt_ms != 10)
     wrong = {(h, k): [] for h in others for k in scopes}
     windows = {key: {} for key in wrong}
@@ -58,6 +61,28 @@ with Rig(shape, hosts=hosts, rtt_ms=rtt_ms, flags=flags, seed=seed, burst=1, rem
             sleep(0.5)
             w.rate(h, 0)
 
+        def one_clock():
+            w.jump(h, *R.choice([(by, 0, by), (by, 0, 0), (0, by, 0)]))
+
+        def stand_still(suspended):
+            w.sig(signal.SIGSTOP, h)
+            lost = abs(by) % (19 * S)
+
+            def thaw(c):
+                c[5] -= lost
+                c[6] -= lost - R.choice([0, 10000])
+                c[9] += lost * suspended
+
+            sleep(lost / S)
+            w.bend(h, thaw)
+            w.sig(signal.SIGCONT, h)
+
+        def suspend():
+            stand_still(True)
+
+        def freeze_with_wall_set():
+            stand_still(False)
+
         def lag(us):
             for n in w.core:
                 w.L[w.at(n, h)] = w.delay.get((w.site[n], w.site[h]), 0) + us
@@ -80,7 +105,11 @@ with Rig(shape, hosts=hosts, rtt_ms=rtt_ms, flags=flags, seed=seed, burst=1, rem
             "counter_on": lambda: w.jump(h, counter=50000),
         }
         steps = R.sample([x for x in beside.items() if x[0] not in WITHOUT], R.randint(0, 5))
-        fault = R.choice([jump, jump, freeze, run_wild])
+        noticed = R.random() < float(os.environ.get("NOTICED", 0.3))
+        faults = [one_clock, suspend, freeze_with_wall_set] if noticed else [jump, freeze, run_wild]
+        fault = jump if FORGE == "noticed" else R.choice(faults)
+        if fault is freeze_with_wall_set:  # a step back at once would hide it from everyone
+            steps = [x for x in steps if x[0] not in ("wall_back", "wall_set")]
         steps.insert(R.randint(0, len(steps)) // 2, (f"{fault.__name__} {by // MS}", fault))
         for name, step in steps:
             story.append(f"{(raw() - began) / S:.3f} {name}")
@@ -96,7 +125,10 @@ with Rig(shape, hosts=hosts, rtt_ms=rtt_ms, flags=flags, seed=seed, burst=1, rem
             spans, wrong[h, k] = wrong[h, k], []
             known = [] if FORGE == "window" else list(windows[h, k].values())
             missed = [r for r in spans if not any(r[1] <= b and a <= r[2] for a, b in known)]
-            if missed:
+            if noticed and spans:
+                first, last = ((spans[i][0] - began) / S for i in (0, -1))
+                broken.append(f"C23 {h} {k} {first:.3f} to {last:.3f} s: {story}")
+            elif missed:
                 first, last = ((missed[i][0] - began) / S for i in (0, -1))
                 near = [[(t - missed[0][1]) // MS for t in x] for x in known[-2:]]
                 broken.append(f"L12 {h} {k} {first:.3f} to {last:.3f} s, windows {near}: {story}")
