@@ -9,4 +9,6 @@ a prepared transaction keeps.
 **Fix.** The lock is on the type or function in question. A table's own row type is not locked, or a restore in one
 transaction would need several times as many locks.
 
+**Left.** A new table whose column has another table's row type waits for a prepared `DROP COLUMN` of that one, as it must. Other new tables don't.
+
 **Tests.** The case `prepared_ddl_stops_ledger_writes`.

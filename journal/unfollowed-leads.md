@@ -21,7 +21,7 @@ Not shown. From reading, unless a line says otherwise.
 
 - UTC: with an anchor away, time closes on UTC at half the rate. Not run.
 - Rust's wait thread should spin as Go's does (wait_thread_spins_after_error).
-- PostgreSQL: a real pooler (none is installed) and recovery to a target time were not run.
+- PostgreSQL: a real pooler was not run.
 
 ## The operator's tools
 
@@ -46,7 +46,6 @@ Not tested
 
 ## PostgreSQL and `order`
 
-- Seen: a superuser's own ddl_command_start trigger that runs DDL resets guard.c's `running`. A superuser can then drop the triggers of `spanclock.commits`. Ledgers with rows stay guarded.
 - Not run: updates under load, restores and promotions (read only).
 
 ## The library
@@ -101,13 +100,12 @@ Not run: the flood on real programs (its script needs four cores; I had three), 
 
 ## Restores, and the library again
 
-- Seen: a prepared DROP COLUMN of a plain table makes CREATE TABLE wait (part of prepared_ddl_stops_ledger_writes).
 - Seen: with four threads pushing, the queue takes up to about 900 waits more than 4,194,304. Harmless.
 - Seen: if the page is deleted or cut and the agent restarts before it has made it anew, `doubtful` goes from 1 back to 0. page.md calls deleting safe.
 - By the code: NTP now looks for a server after the reply, so the first request after a server has started is answered however much later it comes (feeds.cc).
 - By the code: `-z nodelete` reaches only those who link the static library through CMake.
 - By the code: ClockMemory::follow_steps counts a step twice if the page's new sum is older than the one that the handle last saw (two steps close together). A refusal only.
-- Not run: a pooler, recovery to a target time, pg_upgrade between two major versions (only 15 is here), server_mark with a stranger's socket.
+- Not run: a pooler, pg_upgrade between two major versions (only 15 is here), server_mark with a stranger's socket.
 - Seen: at a round trip of 900 ms a first remote read fails in C too, as in 0.3.0 (620 ms works, in C and Python).
 
 ## From the testers of the second set of fixes
@@ -152,7 +150,7 @@ By reading, not run
 - A refclock with poll 10 is placeable only if its samples' mean age is under 75 s: so with 64 samples at 1 Hz, but not with slower ones.
 - While logging is paused for room, past midnight, the writer holds yesterday's file open, so moving that file frees nothing.
 
-Not run: Java, Go, Rust and Python (read only, nothing found); ClockBound's real clients; the NTP feed; a pooler; recovery to a target time; NTP sources with an even `filter`.
+Not run: Java, Go, Rust and Python (read only, nothing found); ClockBound's real clients; the NTP feed; a pooler; NTP sources with an even `filter`.
 
 ### Floors, handbacks and eras, again
 
