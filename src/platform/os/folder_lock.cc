@@ -49,7 +49,11 @@ Result<FolderLock> lock_folder(const Path& path, Duration patience) {
     return fail("can't open {}: {}", path.native(), last_error());
   if ((status.st_mode & (S_IRGRP | S_IROTH)) != 0) {
     const Path inner = path / ".lock";
-    lock.inner = Fd(open(inner.c_str(), O_RDONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+    // Over NFS only a file that is open for writing can be locked.
+    for (const int mode : {O_RDWR, O_RDONLY}) {
+      lock.inner = Fd(open(inner.c_str(), mode | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+      if (lock.inner) break;
+    }
     // If it is there, another process may hold it. If not, a full or read-only disk must not stop
     // a server.
     const std::string error = last_error();
