@@ -3,7 +3,7 @@
 namespace sc::quorum {
 namespace {
 
-// Longer than an administrator's look, so that what was heard at its start still counts at its end.
+// A member is called again after half of this, so that a sound link never lapses during a look.
 constexpr Duration kHeardFor = 2s;
 constexpr Duration kBetweenProbes = 50ms;
 // Every release answers a challenge. The answer to round 0 would be passed on to the steerer.
@@ -18,18 +18,20 @@ void Probes::probe() {
   listens_until_ = now + kHeardFor;
   std::erase_if(heard_, [&](const auto& entry) { return now - entry.second >= kHeardFor; });
   const Packed challenge(AddressChallenge{kRound});
-  for (const ServerId server : unheard()) context_->transport.send(server, challenge);
+  for (const ServerId server : unheard_since(now - kHeardFor / 2))
+    context_->transport.send(server, challenge);
 }
 
 void Probes::hear(const Sender& sender) {
   if (context_->now < listens_until_ && sender.via == 0) heard_[sender.server] = context_->now;
 }
 
-std::vector<ServerId> Probes::unheard() const {
+std::vector<ServerId> Probes::unheard_since(LocalTime since) const {
   std::vector<ServerId> servers;
   if (!context_->store.roster()) return servers;
   for (const Member& member : context_->store.roster()->members) {
-    if (member.id() != context_->self && !heard_.contains(member.id()))
+    const auto heard = heard_.find(member.id());
+    if (member.id() != context_->self && (heard == heard_.end() || heard->second < since))
       servers.push_back(member.id());
   }
   return servers;

@@ -13,13 +13,15 @@ class Probes {
  public:
   explicit Probes(Context& context) : context_(&context) {}
 
-  // Calls the members that are unheard.
+  // Calls the members that are unheard, or soon would be.
   void probe();
   void hear(const Sender& sender);
   // The members that have sent nothing directly, in the last moments of probing.
-  std::vector<ServerId> unheard() const;
+  std::vector<ServerId> unheard() const { return unheard_since(LocalTime::min()); }
 
  private:
+  std::vector<ServerId> unheard_since(LocalTime since) const;
+
   Context* context_;
   std::map<ServerId, LocalTime> heard_;
   LocalTime probe_at_;
