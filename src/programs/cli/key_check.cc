@@ -19,7 +19,10 @@ std::vector<std::string> laggards(const Session& session, const ClusterView& vie
   const auto ready = [&](uint32_t sends_with, uint32_t accepts) {
     return (step == RotationStep::use ? accepts : sends_with) >= newest;
   };
-  const Census census = or_stop(take_census(session.census_target(view), true));
+  CensusTarget target = session.census_target(view);
+  for (const auto& [server, status] : view.statuses)
+    target.host_poll = std::max(target.host_poll, status.slowest_poll);
+  const Census census = or_stop(take_census(target, true));
   std::vector<std::string> names;
   for (const Member& member : view.roster.members) {
     const ServerStatus* status = view.status_of(member.id());

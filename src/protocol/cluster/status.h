@@ -92,11 +92,13 @@ struct ServerStatus {
   Bytes history;  // its register's `quorum::WholeHistory`, encoded; empty: not told
   std::optional<Duration> old_key_read_ago;  // the last remote read that lagged in a rotation
   std::vector<ServerId> unheard;  // members not heard directly of late; only in answer to a probe
+  Duration slowest_poll{};        // of its hosts, as its disk remembers; 0: none is slow
 
   void fields(auto& visit) {
     visit(id, standing, epoch, steerer, roster_version, era, span, parts, scopes, anchors,
           distances, retired(false), wait, frames_committed, clock_faults, alarms, rejected_packets,
-          version, feature_level, keys, later(utc, history, old_key_read_ago, unheard));
+          version, feature_level, keys,
+          later(utc, history, old_key_read_ago, unheard, slowest_poll));
   }
 };
 

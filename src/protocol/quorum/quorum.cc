@@ -172,6 +172,7 @@ void Quorum::describe(ServerStatus& status) const {
   const Roster* shown = admin_.shown_roster();
   status.roster_version = shown != nullptr ? shown->version : 0;
   status.history = encode(WholeHistory{head().history});
+  status.slowest_poll = context_.store.state().slowest_poll;
   status.standing = steers() && !leader()->established() ? Standing::candidate : standing();
   // It adds nothing to a majority, so nobody may count it as following.
   if (status.standing == Standing::following && election_.unheard())

@@ -15,6 +15,7 @@ namespace {
 // graver verdict, so it waits longer, and outlasts an ordinary takeover. So does "a link is cut".
 constexpr Duration kPatience = 250ms;
 constexpr Duration kPatienceWithoutSteerer = 900ms;
+constexpr Duration kFurthestSite = 1s;  // a longer round trip was measured in a stall
 
 // A nonce counts up from the first: by contact, and above that by when it was sent.
 constexpr uint64_t kNoncesPerMillisecond = uint64_t{1} << 20;
@@ -259,6 +260,16 @@ Duration Survey::nearest() const {
   return least.value_or(0ns);
 }
 
+// A far member is no further than the way through the nearest, whose site has measured the rest.
+Duration Survey::longest_wait() const {
+  Duration longer_leg = nearest();
+  for (const ServerStatus& status : std::views::values(view_.statuses)) {
+    for (const SiteDistance& distance : status.distances)
+      longer_leg = std::max(longer_leg, std::min(distance.round_trip, kFurthestSite));
+  }
+  return 2 * longer_leg;
+}
+
 bool Survey::complete() const {
   // Servers that have rebooted may have been waiting to hear from anyone, and now hold an election.
   if (view_.steerer() == nullptr || view_.strays) return false;
@@ -271,7 +282,7 @@ bool Survey::complete() const {
 bool Survey::finished(LocalTime now) const {
   const Duration patience =
       view_.steerer() != nullptr && cuts_in(view_).empty() ? kPatience : kPatienceWithoutSteerer;
-  return complete() || (roster_current() && now - last_news_ >= std::max(patience, 2 * nearest()));
+  return complete() || (roster_current() && now - last_news_ >= std::max(patience, longest_wait()));
 }
 
 }  // namespace sc

@@ -101,6 +101,8 @@ class Survey {
   bool roster_current() const;
   // The shortest round trip to any server.
   Duration nearest() const;
+  // How long a member that runs may take to answer.
+  Duration longest_wait() const;
   AskStatus ask_status() const { return {.probe = extent_ == Extent::links}; }
 
   Latest latest_;

@@ -1,8 +1,8 @@
 """Right: in the chart, "a server that is not ready itself stops within seconds"
 (docs/kubernetes.md "One server at a time"), so deleting its pod replaces it.
-Trigger: one follower's fsync never returns (a preloaded library holds it), as with a hung network volume. The
-case then does what a kubelet does: the chart's preStop hook, SIGTERM, and SIGKILL only after the
-chart's grace period. The control leaves the disk alone."""
+Trigger: one follower's fsync never returns (a preloaded library holds it), as with a hung network
+volume. The case then does what a kubelet does: the chart's preStop hook, SIGTERM, and SIGKILL only
+after the chart's grace period. The control leaves the disk alone."""
 
 import os
 import re
