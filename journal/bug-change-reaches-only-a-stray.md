@@ -1,7 +1,7 @@
 # A change reached only a stray, and exited 0
 
 Left by [an earlier fix](bug-one-blind-look-hands-commands-to-stray.md), whose author, a model, pointed it out. A removed server had been recovered alone, and was still a seed.
-While the cluster was paused, `settings set` changed only that server.
+While the cluster was down, `settings set` changed only that server.
 
 **Cause.** A command told strays only by hearing both histories at once.
 

@@ -1,10 +1,10 @@
 """Right: a change that exits 0 is on the disks of the cluster's majority (O8, B5).
 Trigger: a removed server, which is still a seed in admin.toml, was recovered alone. A change is
-asked for while the cluster's servers are paused. In the control they run."""
+asked for while the cluster's servers are down. In the control they are back, and the stray is off.
+"""
 
 import json
 import shutil
-import signal
 import sys
 
 from world import World, until, verdict
@@ -25,19 +25,23 @@ with World() as w:
     (w.dir / "prod/new.toml").write_text(
         f'seeds = {json.dumps([w.address(name) for name in NEW])}\nkeys = "admin.keys"\n'
     )
-    paused = [] if sys.argv[1:] == ["control"] else NEW
-    w.signal(signal.SIGSTOP, *NEW)
+    w.kill(*NEW)
     w.start("s3")
     until(
         lambda: w.admin("recover", "--yes", "--timeout", 15, config="other.toml").returncode == 0,
         20,
         "the stray is not recovered",
     )
-    w.signal(signal.SIGCONT, *set(NEW) - set(paused))
+
+    def bring_cluster_back() -> None:
+        w.kill("s3")
+        w.start(*(name for name in NEW if name not in w.procs))
+        until(lambda: w.status(config="new.toml").get("steerer"), 10, "the cluster is not back")
+
+    if sys.argv[1:] == ["control"]:
+        bring_cluster_back()
     change = w.admin("settings", "set", "--poll-ms", 777, "--timeout", 3)
-    w.kill("s3")
-    w.signal(signal.SIGCONT, *paused)
-    until(lambda: w.status(config="new.toml").get("steerer"), 10, "the cluster is not back")
+    bring_cluster_back()
     poll = w.status(config="new.toml")["settings"]["host_poll_ns"] // 10**6
     verdict(
         change.returncode == 0 and poll != 777,
