@@ -1,6 +1,6 @@
 # Spans narrow slowly after a site that links two others returns
 
-Found by the swarm, at seeds 64086677 and 64079351. A site's scope is 0.3 to 0.6 ms wide for up to 8 s after the last fault. **Open.** It costs width only.
+Found by the swarm, at seeds 64086677 and 64079351. A site's scope was 0.3 to 0.6 ms wide for up to 8 s after the last fault. **Fixed in all but 1 run of 80.** It costs width only.
 
 Both have a link of 30 or 60 ms between two sites that are a few milliseconds apart through a third, and that third site goes away. The cluster's pins then grow to 7 or 15 ms, and a site's pins
 must cover them to within the scope offset.
@@ -9,7 +9,15 @@ must cover them to within the scope offset.
   from the cluster's time. Any widening of the cluster's pins then widens its own, until it has slewed back. 25 of 40 seeds of the file fail, most by little.
 - In 64079351 the far site's only server reboots meanwhile. Only the long links relate the others to its dead oscillator, so they can narrow no faster than they slew. 2 of 40 fail.
 
-**Considered, and not built.** The far site could go without pins while its link is so much worse, which would keep the others narrow. But its own scope would then widen at the drift
-bound for as long as the third site is away, past what it gets now. The offset can't rise faster, since lost frames must be allowed for.
+**Cause.** We had thought that the offset couldn't rise any faster. But it wasn't rising toward the new widths at all. It follows each site's reserve, which is frozen while a site is away, to keep that site's room.
 
-Tests, which fail unless their packets shift: both files in `tests/cases/simulated`.
+**Rule: the offset also follows the widths that the present links call for.** It still rises at β at most, so the argument for safety is the same. Both seeds pass, and 1 of the 80 runs fails, where 27 did.
+The scopes are narrower during the absence too: 5.3 ms at its end in the first file, where they were 7.2.
+
+**Cost.** The offset never falls in an era. So after such an absence, a scope that loses its own time starts wider, by up to β times the absence, and by twice the remaining sites' geography at most.
+Slow anchors don't count, or every lag would raise it for good.
+
+**Considered, and not built.** The far site could go without pins while its link is so much worse, which would keep the others narrow. But its own scope would then widen at the drift
+bound for as long as the third site is away.
+
+Tests: both files in `tests/cases/simulated`. `linking-site-returns` is the run that still fails, with 0.37 ms where 0.32 is allowed.

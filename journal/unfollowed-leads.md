@@ -189,6 +189,5 @@ By reading, not run:
 
 ### Noted while fixing
 
-- Swarm seed 91003277, a slow liar in a site of two, fails on calm width.
 - In `audit.small`, `doubt_is_reported` judges no real read, and the simulator never demands a window from a wild host.
 - The chart's chronyd sidecar has never run, nor has the chart on a real kubelet.

@@ -179,7 +179,9 @@ bool in_range(const Frame& frame) {
 }
 
 Duration wanted_offset(const Era& era, const std::vector<Choice>& cluster) {
-  return offset_for(era, std::ranges::max(cluster, {}, &Choice::reserve).reserve);
+  Duration widest{};
+  for (const Choice& choice : cluster) widest = std::max({widest, choice.reserve, choice.needed});
+  return offset_for(era, widest);
 }
 
 // The invariant of Frame::scope_offset.

@@ -31,6 +31,9 @@ struct Choice {
   Span pin;
   Duration reserve{};
   Duration skew{};
+  // The half-width that its links call for at present; 0 if it is slow. It passes the reserve while
+  // a site that links others is away.
+  Duration needed{};
 };
 
 struct Plan {
