@@ -19,7 +19,8 @@ who were models, then broke it again and again:
 | also a server that had kept running, and any host that no server had heard without a span | [Agents that came 6 s late](bug-servers-before-agents-stay-wide.md) were 106 ms wide. One more restart of a server made the new host a witness after all, 6.9 ms wrong. |
 
 Whatever the rule, [a long stop ended the era](bug-long-stop-without-old-hosts-ends-era.md) if no host had kept its span. That is plain use, and going back to the originals is not.
-A reboot of the originals voids their notes, and then they take the time from the hosts.
+Nor can the originals tell that they were copied. A copy made while they ran, or from a snapshot, leaves no trace on their disks, and a backup leaves the same one as a move.
+So any rule acts alike in both runs, and the only choice is which to fail. A reboot of the originals voids their notes, and then they take the time from the hosts.
 
 **Test.** `tests/cases/membership/originals_go_on_unheard_by_hosts.py`, which is expected to fail.
 

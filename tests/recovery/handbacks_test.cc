@@ -455,6 +455,22 @@ TEST_F(HandingBackScopes, MostOfASitesHostsDoNotOutvoteThreeThatFarOnesCannotFau
   }
 }
 
+TEST_F(HandingBackScopes, NorThreeWhoseSpansOverlapTheirs) {
+  for (int near = 0; near < 7; ++near) {
+    Handback handback = from_host(++last_ip, near < 4 ? -1500us : 0us);
+    handback.site = kSite;
+    handback.times[Scope::site] = handback.times.cluster();
+    handback.times[Scope::site].id = kSite;
+    add(handback);
+  }
+  add_hosts(7, 0ms, kEra, 40ms);
+  const auto estimates = take().value().estimates;
+  for (const Scope scope : {Scope::cluster, Scope::site}) {
+    EXPECT_EQ(estimates[scope].value().span,
+              aged(Span{kTrue - 2500us, kTrue + 1ms}, 1s, 1s, kEra.rates()));
+  }
+}
+
 TEST_F(HandingBackScopes, TheyDoIfTheyAreMostOfAllOrOverTwoThirdsOfTheSite) {
   for (const auto& [sound, far] : {std::pair{4U, 0U}, {7U, 20U}}) {
     add_in(Scope::site, kSite, sound);

@@ -11,10 +11,13 @@ import time
 
 import net
 
+NEAR = [f"ha{n}" for n in range(1, 8)]
+FROZEN = 5 if "five" in sys.argv else 4
+
 
 def disorder(w, scope):
     first = w.now("ha8", scope)
-    later = [span for host in ("ha5", "ha6", "ha7") if (span := w.now(host, scope))]
+    later = [span for host in NEAR[FROZEN:] if (span := w.now(host, scope))]
     return max([0] + [(first[0] - span[1]) / net.MS for span in later if first])
 
 
@@ -27,7 +30,7 @@ with net.Net([3, 0], hosts=[8, 7], rtt_ms=40, remote=False, burst=0, drift=0.3) 
         w.off(*w.core)
         time.sleep(0.5)
         if "control" not in sys.argv:
-            w.freeze(["ha1", "ha2", "ha3", "ha4"], 0.005, wall_set_right=False)
+            w.freeze(NEAR[:FROZEN], 0.005, wall_set_right=False)
         w.start(*w.core)
         end = time.monotonic() + 3
         while time.monotonic() < end:
