@@ -11,6 +11,7 @@ never been asked before could show no mark, which counted against the floor.
 Excusing a beat also forgot all witnesses, so a freeze in the very next exchange had none. That failed `second_freeze_costs_the_floor` in most runs. Each link now starts again from its last exchange.
 
 **What stays.** Jitter can hide the mark. With real agents on a made-up network, freezes of 9 ms cost the floor in none of 10,392 beats at 0.1 ms of jitter, in 1 of 11,335 at 2 ms, and in 27 of
-6,040 at 8 ms. The case passed 2 runs of 2, but a busy machine has such jitter, so it may fail.
+6,040 at 8 ms. Since [an exchange with no mark no longer counts against the floor](bug-jitter-restores-disproved-floor.md), it takes 32 in a row.
+Freezes of 4 ms at a mean jitter of 3 ms still cost it in 1 of 1,181 beats. A busy machine has such jitter, so the case may fail.
 
 Tests: `freeze_costs_the_floor_at_a_large_site`, and `Trial.AnyServerThatWasHeardBefore*`.

@@ -121,7 +121,6 @@ Seen, no script:
 
 By reading only:
 
-- With frame_ms over 2500, UTC offsets are older than UtcOffset::kFresh between frames, so one restarted server should make its hosts refuse UTC until the next frame. Same root as long_frames_never_lean_to_utc.
 - A server that wants handbacks for good (the one left of a site of two) holds its hosts at 200 ms, whatever poll_ms. The changelog's "half as often again" is true only of the default poll.
 - An agent that restarts every second or two has never "searched in vain", so it should keep `recover` with under half of the servers listening for ever (Watcher::hear).
 - `recover --trust-hosts` with half of the servers may evict the silent ones before the watch has listened, and then exit 1 on the word, if the survivors give no time.
@@ -132,6 +131,7 @@ Tried, and not a bug:
 
 - The old lead that --trust-wall-clocks on a stale survivor begins below old stamps while cluster time catches up with the wall clocks: the era begins at the wall clock at least.
   Not tried with references that lead the wall clocks.
+- That one restarted server makes hosts refuse UTC between long frames. At frame_ms 8000, four restarts gave no refusal.
 
 Not run: an era waited for at default settings (17 minutes), floods past capacity, changes of floors or references under load, disks that lose unsynced writes, upgrades together with UTC.
 

@@ -145,6 +145,15 @@ TEST_F(Trial, AnyServerThatWasHeardBeforeCanShowTheMark) {
   EXPECT_FALSE(trial.disproved());
 }
 
+TEST_F(Trial, OneThatIsFirstHeardOnTrialCannot) {
+  exchanges(5, 11ms, 11ms);
+  exchange(11ms, 8ms);
+  server = 2;
+  exchange(11ms, 13ms);
+  exchanges(10, 13ms, 11ms);
+  EXPECT_TRUE(trial.disproved());
+}
+
 TEST_F(Trial, OneThatNoServerCanJudgeIsLost) {
   exchange(6ms, 11ms);
   exchanges(32, 11ms, 11ms);

@@ -100,8 +100,6 @@ void FloorTrial::weigh(Witness& witness, const Link& exchange, Duration floor, c
                   gain(witness.latest, exchange.back, rates)});
     lead_ += short_by_ < kReadMargin || jitter < short_by_ / 8 ? kExactMark : 1;
     blanks_ = 0;
-  } else if (!shows(short_by_, -gain(exchange.out, witness.before.out, rates))) {
-    lead_ = std::min(lead_, 0) - 1;  // the request was as quick as before
   }
 }
 

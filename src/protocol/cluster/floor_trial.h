@@ -49,7 +49,7 @@ class FloorTrial {
   std::vector<Witness> witnesses_;
   Duration short_by_{};  // the most of any exchange on trial
   LocalTime beaten_;     // when the last such exchange ended
-  int lead_ = 0;         // of the marks, over the exchanges that speak against a loss
+  int lead_ = 0;         // the marks since the last beat, less the beats that no loss explains
   int blanks_ = 0;       // exchanges since the last beat or mark
   State state_ = State::upheld;
 };
