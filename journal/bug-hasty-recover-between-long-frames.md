@@ -8,6 +8,6 @@ search, and their requests echo nothing. So one of those showed each frame first
 
 **Rule: a frame stays news until a live request has shown it.** No seed then failed, from 50 to 10000 ms. We found no cost.
 
-A majority that makes no frames at all can't be shown this way. With long frames that can last for three periods, if the steerer must make itself an anchor.
+A majority that makes no frames at all can't be shown this way.
 
 Test: `tests/sim/faults/hasty-recover-between-long-frames.toml`.

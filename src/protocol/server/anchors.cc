@@ -33,6 +33,9 @@ constexpr Duration kQuickLan = 200us;
 constexpr Duration kSpareFor = 10s;
 
 constexpr Duration kLately = 500ms;
+// The steerer waits no longer for another server to take a vacant post. Heartbeats show who runs,
+// however far apart frames are.
+constexpr Duration kLongestVacancy = 2s;
 
 // Of the site's pins in this frame; the largest duration if there is none.
 Duration second_narrowest(const Frame& frame, SiteId site) {
@@ -141,7 +144,8 @@ void Anchors::review(const Quorum& quorum, ServerId steerer, Duration patience, 
     }
     if (!post.doubted_since) post.doubted_since = now;
     const bool at_once = unfit || (vacant && next->id() != steerer);
-    if (!at_once && now - *post.doubted_since < grace) continue;
+    const Duration wait = vacant ? std::min(grace, kLongestVacancy) : grace;
+    if (!at_once && now - *post.doubted_since < wait) continue;
     post = {post.site, next->id(), now};
     out.notice(fmt::format("{} is now an anchor of {}", next->name, next->site));
   }
