@@ -5,7 +5,7 @@ space beside a name, a contradicted ledger was "proved" by the order of its line
 
 **Cause.** The title matched no field, and unknown columns are ignored.
 
-**Fix.** One function, `is_title_of`, matches titles and keys, and passes over a leading `#` and unseen spaces. We did
+**Fix.** One class, `Title`, matches titles and keys, and passes over a leading `#` and unseen spaces. We did
 not strip every character that is no letter: `_id` is a common column that is not `id`.
 
 **Cost.** None.

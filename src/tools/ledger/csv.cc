@@ -107,7 +107,7 @@ std::optional<CsvHeader> as_header(std::string_view line, char separator, const 
   while (!header.titles.empty() && header.titles.back().empty()) header.titles.pop_back();
   for (const std::string& name : stamp_names(names)) {
     const auto found = std::ranges::find_if(
-        header.titles, [&](const std::string& title) { return is_title_of(name, title); });
+        header.titles, [&](const std::string& title) { return Title(title).gives(name); });
     if (found == header.titles.end()) return std::nullopt;
     header.stamp_columns.push_back(found - header.titles.begin());
   }

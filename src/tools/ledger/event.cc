@@ -103,13 +103,15 @@ bool same_name(std::string_view a, std::string_view b) {
          (a == b || std::ranges::equal(a, b, {}, folded, folded));
 }
 
-bool is_title_of(std::string_view name, std::string_view title) {
-  return same_name(name, trimmed(title)) || same_name(name, without_marks(title));
+Title::Title(std::string_view text) : trimmed_(trimmed(text)), unmarked_(without_marks(text)) {}
+
+bool Title::gives(std::string_view name) const {
+  return same_name(name, trimmed_) || same_name(name, unmarked_);
 }
 
 Field field_named(std::string_view title, const FieldNames& names) {
   const auto* const found = std::ranges::find_if(
-      names, [title](std::string_view name) { return is_title_of(name, title); });
+      names, [read = Title(title)](std::string_view name) { return read.gives(name); });
   return static_cast<Field>(found - names.begin());
 }
 

@@ -62,8 +62,18 @@ inline FieldNames usual_field_names() {
 
 // Ignores letter case, and takes a space or a hyphen for an underscore. An empty name is no match.
 bool same_name(std::string_view a, std::string_view b);
-// Whether a column's title, or a key, gives this name. Spaces and a leading # are no part of it.
-bool is_title_of(std::string_view name, std::string_view title);
+
+// A column's title, or a key. Spaces and a leading # are no part of the name that it gives.
+class Title {
+ public:
+  explicit Title(std::string_view text);
+  bool gives(std::string_view name) const;
+
+ private:
+  std::string_view trimmed_;
+  std::string_view unmarked_;
+};
+
 // The first of the fields that have this title.
 Field field_named(std::string_view title, const FieldNames& names);
 
