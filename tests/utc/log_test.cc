@@ -328,6 +328,17 @@ TEST_F(UtcLog, ACompressedDayStopsOnlyWhatItBearsOn) {
   EXPECT_EQ(run_report(period).code, 2);
 }
 
+TEST_F(UtcLog, APastDaysFileIsLetGoThoughTheNextCannotBeBegun) {
+  Writer writer(folder.path(), "s1");
+  must(writer.append(entry(kNoon, 50ms)));
+  create_directory(folder / utc_log::file_name_for(utc_log::day_of(kNoon + 24h), "s1"));
+  ASSERT_FALSE(writer.append(entry(kNoon + 24h, 50ms)));
+  for (const auto& open : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::error_code ignored;
+    EXPECT_NE(read_symlink(open.path(), ignored).extension(), ".utc");
+  }
+}
+
 TEST_F(UtcLog, ALinkedFolderIsRead) {
   write(kNoon, 10s);
   const TempFolder older;

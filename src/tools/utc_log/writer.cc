@@ -43,7 +43,10 @@ Result<> Writer::make_up_for_a_move() {
 
 Result<> Writer::add(const Entry& entry) {
   const Day day = day_for(entry);
-  if (day != day_) recent_.clear();
+  if (day != day_) {
+    recent_.clear();
+    last_file_ = Fd();  // or archiving it would free no room
+  }
   if (entry.header != header_ || day != day_) TRY(sync());
   if (!file_) TRY(begin_block(entry.header, day));
   TRY(write(offset_lines(entry)));
