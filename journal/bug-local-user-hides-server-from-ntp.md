@@ -8,3 +8,6 @@ lists the machine's Unix sockets up to once a second while it is asked for NTP, 
 
 `ServerMark.OfAnotherUserCountsOnlyIfThatOneHasTheServersFolder` and the case `local_user_hides_server_from_ntp` show
 it.
+
+Where the kernel can't list the sockets, the agent logs an error and serves NTP. That stays: refusing would silence every host in such a sandbox, and
+trusting a bare name, as 0.3.0 did, would let any user do so.

@@ -20,7 +20,6 @@ Not shown. All from reading the code.
 Not shown. From reading, unless a line says otherwise.
 
 - UTC: with an anchor away, time closes on UTC at half the rate. Not run.
-- Rust's wait thread should spin as Go's does (wait_thread_spins_after_error).
 - PostgreSQL: a real pooler was not run.
 
 ## The operator's tools
@@ -56,7 +55,6 @@ From reading only, unless it says otherwise.
 - A second agent with the same clockbound_dir or ntp (another cluster's, say) now waits, and takes the feed over at the first one's next restart.
 - A page with a hole on a full tmpfs (cut, then grown; agent down): each read may map it, fault, and keep one more Attachment, until the process has no mappings left.
 - ClockMemory: a thread that still has the previous slot may replace what was noted for the newer one.
-- server_runs_here: any failure of sock_diag (no unix_diag module, a sandbox) counts as "no server", so NTP is served beside one. 0.3.0 needed only connect().
 - Python: while the key file can't be used, a remote read gives CONFIG after its first silent second, whatever its timeout.
 - Not run: Rust's wakers, Python's subinterpreters, Java's stack overflow, ClockBound's real clients, a remote read across eras or with strays.
 
@@ -101,7 +99,6 @@ Not run: the flood on real programs (its script needs four cores; I had three), 
 ## Restores, and the library again
 
 - Seen: with four threads pushing, the queue takes up to about 900 waits more than 4,194,304. Harmless.
-- Seen: if the page is deleted or cut and the agent restarts before it has made it anew, `doubtful` goes from 1 back to 0. page.md calls deleting safe.
 - By the code: NTP now looks for a server after the reply, so the first request after a server has started is answered however much later it comes (feeds.cc).
 - By the code: `-z nodelete` reaches only those who link the static library through CMake.
 - By the code: ClockMemory::follow_steps counts a step twice if the page's new sum is older than the one that the handle last saw (two steps close together). A refusal only.
@@ -146,9 +143,8 @@ By reading, not run
 
 - 0475294: a standby that is promoted with a restore's rows but not its stamps, and is then given just the stamps, gets no gap for what the old primary showed after the restore.
 - Rename an enum's value, then ADD ATTRIBUTE of it to a composite that a ledger has: still refused.
-- step_back_misplaces_other_source should also work with `xleave`, and with samples that chronyd -r reloads.
+- step_back_misplaces_other_source should also work with samples that chronyd -r reloads.
 - A refclock with poll 10 is placeable only if its samples' mean age is under 75 s: so with 64 samples at 1 Hz, but not with slower ones.
-- While logging is paused for room, past midnight, the writer holds yesterday's file open, so moving that file frees nothing.
 
 Not run: Java, Go, Rust and Python (read only, nothing found); ClockBound's real clients; the NTP feed; a pooler; NTP sources with an even `filter`.
 

@@ -357,6 +357,30 @@ TEST(Measurements, NorDoesItMoveOneFromBeforeIt) {
   }
 }
 
+// With `xleave` a measurement is a poll old when it shows. The server restarts at 98 s.
+TEST(Measurements, NorOneFromBeforeARestart) {
+  for (const Duration stepped_at : {97s, 98s}) {
+    Reference reference;
+    const Duration start = (kMidnight - 100h).time_since_epoch();
+    for (Duration raw{}; raw < 112s; raw += kReferencePeriod) {
+      if (raw == 98s) reference = decode<Reference>(encode(reference)).value();
+      reference.set_leap_list(LeapList::needless());
+      const Duration step = raw < stepped_at ? 0s : -5s;
+      const Duration taken = raw - raw % 8s - 8s;
+      const WallReading clocks{.wall = raw + start + step, .adjusted = start + step};
+      const Measurement measurement{.error = kBound + taken / 1s * 1ns,
+                                    .age = floor<std::chrono::seconds>(raw + step - taken) + 1s};
+      const ReferenceNews news = reference.read({.bound = kBound,
+                                                 .updated = UtcTime{start + taken},
+                                                 .interval = 8s,
+                                                 .measurement = measurement},
+                                                1, clocks, clocks, 100);
+      if (raw < 30s) continue;
+      ASSERT_GE(news.value().utc.latest, UtcTime{raw + start}) << raw / 1ms;
+    }
+  }
+}
+
 TEST(Measurements, APulseDoesNotNumberTheSeconds) {
   for (const Duration step : {-1000ms, 1020ms, 700ms}) {
     Reference reference;
