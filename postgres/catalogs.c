@@ -14,6 +14,7 @@
 #include <storage/lock.h>
 #include <utils/fmgroids.h>
 #include <utils/inval.h>
+#include <utils/memutils.h>
 #include <utils/syscache.h>
 
 List* catalog_rows(Oid catalog, Oid index, Snapshot snapshot, AttrNumber first, Oid value,
@@ -77,6 +78,7 @@ static bool reaches_temporary(Oid catalog, Oid id, bool is_part, Walk* walk) {
       lock_object(need->refclassid, need->refobjid, ShareLock);
     if (reaches_temporary(need->refclassid, need->refobjid, false, walk)) return true;
   }
+  if (catalog == NamespaceRelationId) return false; /* it has many members, but no parts */
   const List* parts = catalog_rows(DependRelationId, DependReferenceIndexId, NULL,
                                    Anum_pg_depend_refclassid, catalog, Anum_pg_depend_refobjid, id);
   for (int i = 0; i < list_length(parts); ++i) {
@@ -86,6 +88,18 @@ static bool reaches_temporary(Oid catalog, Oid id, bool is_part, Walk* walk) {
       return true;
   }
   return false;
+}
+
+/* It copies a row for each partition of a table's parent, and is run for each of those. So its
+ * memory is freed at once. */
+static bool walk_from(Oid catalog, Oid id, bool locks) {
+  MemoryContext own =
+      AllocSetContextCreate(CurrentMemoryContext, "spanclock", ALLOCSET_DEFAULT_SIZES);
+  MemoryContext outer = MemoryContextSwitchTo(own);
+  const bool reaches = reaches_temporary(catalog, id, false, &(Walk){.locks = locks});
+  MemoryContextSwitchTo(outer);
+  MemoryContextDelete(own);
+  return reaches;
 }
 
 bool is_definition(Oid catalog) {
@@ -98,10 +112,6 @@ bool is_permanent(Oid catalog, Oid id) {
          !isAnyTempNamespace(get_object_namespace(&(ObjectAddress){catalog, id, 0}));
 }
 
-bool leans_on_temporary(Oid catalog, Oid id) {
-  return reaches_temporary(catalog, id, false, &(Walk){0});
-}
+bool leans_on_temporary(Oid catalog, Oid id) { return walk_from(catalog, id, false); }
 
-void lock_definitions_under(Oid catalog, Oid id) {
-  reaches_temporary(catalog, id, false, &(Walk){.locks = true});
-}
+void lock_definitions_under(Oid catalog, Oid id) { walk_from(catalog, id, true); }
