@@ -4,9 +4,9 @@ Found by a tester of the clients and connectors, a model. `make_ledger` on 1,000
 
 **Cause.** For each change, the search for temporary objects copied every row of `pg_depend` that refers to the table's schema or parent, and freed none.
 
-**Fix.** Each search has its own memory, and looks for no parts of a schema. Those two now peak at 91 and 82 MB.
+**Fix.** Each search has its own memory. It looks for no parts of a schema, and for a partitioned table's only among what refers to its columns. Those two now peak at 91 and 82 MB.
+Freeing alone left the time quadratic: `make_ledger` took 3.1 s, and now takes 1.2 s.
 
-**Left.** The parent's rows are still read for each partition, so the time grows with the square of their number. `ADD COLUMN` took 0.3 s with 400 and 2.0 s with 1,000.
-Remembering a parent's verdict would need care, since an owner's code or another transaction may change it between two partitions.
+**Rejected.** Remembering a parent's verdict would need care, since an owner's code or another transaction may change it between two partitions.
 
 **Test.** The case `many_partitions_exhaust_memory`.

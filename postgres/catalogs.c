@@ -5,6 +5,7 @@
 #include <catalog/dependency.h>
 #include <catalog/namespace.h>
 #include <catalog/objectaddress.h>
+#include <catalog/pg_class.h>
 #include <catalog/pg_depend.h>
 #include <catalog/pg_namespace.h>
 #include <catalog/pg_proc.h>
@@ -14,23 +15,27 @@
 #include <storage/lock.h>
 #include <utils/fmgroids.h>
 #include <utils/inval.h>
+#include <utils/lsyscache.h>
 #include <utils/memutils.h>
 #include <utils/syscache.h>
 
-List* catalog_rows(Oid catalog, Oid index, Snapshot snapshot, AttrNumber first, Oid value,
-                   AttrNumber second, Oid other) {
+static List* rows_with(Oid catalog, Oid index, Snapshot snapshot, int count, ScanKeyData* keys) {
   Relation table = table_open(catalog, AccessShareLock);
-  ScanKeyData keys[2];
-  ScanKeyInit(&keys[0], first, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(value));
-  ScanKeyInit(&keys[1], second, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(other));
-  SysScanDesc scan =
-      systable_beginscan(table, index, OidIsValid(index), snapshot, !!first + !!second, keys);
+  SysScanDesc scan = systable_beginscan(table, index, OidIsValid(index), snapshot, count, keys);
   List* rows = NIL;
   for (HeapTuple row = NULL; (row = systable_getnext(scan));)
     rows = lappend(rows, heap_copytuple(row));
   systable_endscan(scan);
   table_close(table, AccessShareLock);
   return rows;
+}
+
+List* catalog_rows(Oid catalog, Oid index, Snapshot snapshot, AttrNumber first, Oid value,
+                   AttrNumber second, Oid other) {
+  ScanKeyData keys[2];
+  ScanKeyInit(&keys[0], first, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(value));
+  ScanKeyInit(&keys[1], second, BTEqualStrategyNumber, F_OIDEQ, ObjectIdGetDatum(other));
+  return rows_with(catalog, index, snapshot, !!first + !!second, keys);
 }
 
 bool is_schema_renamed(Oid schema, Snapshot snapshot) {
@@ -61,6 +66,23 @@ typedef struct {
   bool locks;
 } Walk;
 
+/* The rows of pg_depend among which are the object's parts. Each member of a schema, and each
+ * partition, leads here, so it must not list all the others. A schema has no parts. A partitioned
+ * table's belong to its columns, but for its row type, which needs nothing else. */
+static List* possible_parts(Oid catalog, Oid id) {
+  if (catalog == NamespaceRelationId) return NIL;
+  const bool is_partitioned =
+      catalog == RelationRelationId && RELKIND_HAS_PARTITIONS(get_rel_relkind(id));
+  ScanKeyData keys[3];
+  ScanKeyInit(&keys[0], Anum_pg_depend_refclassid, BTEqualStrategyNumber, F_OIDEQ,
+              ObjectIdGetDatum(catalog));
+  ScanKeyInit(&keys[1], Anum_pg_depend_refobjid, BTEqualStrategyNumber, F_OIDEQ,
+              ObjectIdGetDatum(id));
+  ScanKeyInit(&keys[2], Anum_pg_depend_refobjsubid, BTGreaterStrategyNumber, F_INT4GT,
+              Int32GetDatum(0));
+  return rows_with(DependRelationId, DependReferenceIndexId, NULL, is_partitioned ? 3 : 2, keys);
+}
+
 /* An object goes with whatever it depends on, and with any of its internal parts. */
 /* NOLINTNEXTLINE(misc-no-recursion) */
 static bool reaches_temporary(Oid catalog, Oid id, bool is_part, Walk* walk) {
@@ -78,9 +100,7 @@ static bool reaches_temporary(Oid catalog, Oid id, bool is_part, Walk* walk) {
       lock_object(need->refclassid, need->refobjid, ShareLock);
     if (reaches_temporary(need->refclassid, need->refobjid, false, walk)) return true;
   }
-  if (catalog == NamespaceRelationId) return false; /* it has many members, but no parts */
-  const List* parts = catalog_rows(DependRelationId, DependReferenceIndexId, NULL,
-                                   Anum_pg_depend_refclassid, catalog, Anum_pg_depend_refobjid, id);
+  const List* parts = possible_parts(catalog, id);
   for (int i = 0; i < list_length(parts); ++i) {
     const FormData_pg_depend* part = ROW_AT(Form_pg_depend, parts, i);
     if (part->deptype == DEPENDENCY_INTERNAL &&
@@ -90,8 +110,7 @@ static bool reaches_temporary(Oid catalog, Oid id, bool is_part, Walk* walk) {
   return false;
 }
 
-/* It copies a row for each partition of a table's parent, and is run for each of those. So its
- * memory is freed at once. */
+/* One command may walk from thousands of objects, so the memory is freed at once. */
 static bool walk_from(Oid catalog, Oid id, bool locks) {
   MemoryContext own =
       AllocSetContextCreate(CurrentMemoryContext, "spanclock", ALLOCSET_DEFAULT_SIZES);
