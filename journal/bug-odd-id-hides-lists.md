@@ -9,7 +9,7 @@ Found by a tester of the connectors, a model. A contradicted ledger whose `after
 **Rejected.** Remembering the separators alone passes `login order` beside "opening balance". Going by the event's own id alone refuses a slice of a ledger with ids of several forms.
 Cutting every reference would triple the sorting where all ids hold a space.
 
-**Cost.** Where ids have several forms, a reference to another form is sorted once more for each piece, which was not timed. An event is refused if it refers to a missing id with a separator, and a piece of any of its references is an id.
+**Cost.** Where ids have several forms, a reference to another form is sorted once more for each piece, which was not timed.
 
 **Left.** `a b` on the event `x y` is one missing id, of the same form as the event's own.
 

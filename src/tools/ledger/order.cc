@@ -82,10 +82,11 @@ Result<uint64_t> check_by_seq(Input& input, const Options& options, Scorecard& s
 }
 
 // What a sorted record stands for. It is kept in the last bits of the id's hash, with a reference's
-// Separators above it.
+// Separators above it, and above those its position in its event's list.
 enum Mark : uint8_t { kEvent, kReference, kItem };
 constexpr uint64_t kMarks = 4;
-constexpr uint64_t kLastBits = kMarks * kSetsOfSeparators;
+constexpr uint64_t kOnePosition = kMarks * kSetsOfSeparators;
+constexpr uint64_t kLastBits = kOnePosition << 16;
 
 // Each event comes out of the sorter just ahead of the references to it.
 Result<> judge_references(Sorter& sorter, unsigned shard, const Input& input,
@@ -96,9 +97,11 @@ Result<> judge_references(Sorter& sorter, unsigned shard, const Input& input,
     const bool same_id =
         named && named->key == record.key && named->subkey / kLastBits == record.subkey / kLastBits;
     const uint64_t mark = record.subkey % kMarks;
-    if (mark == kItem) return same_id ? lists.add_found_item(shard, record.stamp) : Result<>{};
+    const auto position = static_cast<uint16_t>(record.subkey / kOnePosition);
+    if (mark == kItem)
+      return same_id ? lists.add_found_item(shard, record.stamp, position) : Result<>{};
     if (mark == kReference && !same_id)
-      TRY(lists.add_missing(shard, record.stamp, record.subkey % kLastBits / kMarks));
+      TRY(lists.add_missing(shard, record.stamp, position, record.subkey % kOnePosition / kMarks));
     if (mark != kEvent) {
       const Stamp* first = same_id ? &named->stamp : nullptr;
       if (same_id && !any_found) any_found = true;  // a store each time would have threads contend
@@ -114,7 +117,7 @@ Result<> judge_references(Sorter& sorter, unsigned shard, const Input& input,
   });
 }
 
-// Events and references meet by sorting on 117 bits of the id's hash, and the Mark. The hash also
+// Events and references meet by sorting on 101 bits of the id's hash, and the Mark. The hash also
 // picks one of several sorters, which are merged side by side.
 Result<uint64_t> check_by_after(Input& input, const Options& options, Scorecard& score) {
   const unsigned shards = std::min(options.threads, 8U);
@@ -137,12 +140,13 @@ Result<uint64_t> check_by_after(Input& input, const Options& options, Scorecard&
     if (event.id.empty()) return fail("this event has no {}", options.names[kId]);
     const Separators own = separators_in(event.id);
     lists.add_id(own);
-    for (const std::string_view id : event.after) {
+    for (uint16_t position = 0; const std::string_view id : event.after) {
       if (id == event.id) return fail("{} claims to come after itself", shown(id));
       const Separators separators = separators_in(id);
-      TRY(add(worker, id, separators * kMarks + kReference, event.stamp));
+      const uint64_t which = position++ * kOnePosition;
+      TRY(add(worker, id, which + separators * kMarks + kReference, event.stamp));
       for (const std::string_view item : items_of(id, separators & ~own))
-        TRY(add(worker, item, kItem, event.stamp));
+        TRY(add(worker, item, which + kItem, event.stamp));
     }
     return add(worker, event.id, kEvent, event.stamp);
   };

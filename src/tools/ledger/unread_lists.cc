@@ -39,27 +39,30 @@ void UnreadLists::add_id(Separators separators) {
   if ((separators & ~in_ids_) != 0) in_ids_ |= separators;
 }
 
-Result<> UnreadLists::add(unsigned worker, const Stamp& event, Sign sign) {
+Result<> UnreadLists::add(unsigned worker, const Stamp& event, uint16_t position, Sign sign) {
   const uint64_t place = uint64_t{event.place.block} << 32 | event.place.line;
-  return signs_.add(worker, {static_cast<int64_t>(place), sign, event});
+  return signs_.add(worker,
+                    {static_cast<int64_t>(place), uint64_t{position} * kSigns + sign, event});
 }
 
-Result<> UnreadLists::add_missing(unsigned worker, const Stamp& event, Separators separators) {
+Result<> UnreadLists::add_missing(unsigned worker, const Stamp& event, uint16_t position,
+                                  Separators separators) {
   if (separators == 0) return {};
-  if ((separators & ~in_ids_) != 0) TRY(add(worker, event, kMayBeList));
-  return add(worker, event, kMissing);
+  if ((separators & ~in_ids_) != 0) TRY(add(worker, event, position, kMayBeList));
+  return add(worker, event, position, kMissing);
 }
 
-Result<> UnreadLists::add_found_item(unsigned worker, const Stamp& event) {
-  return add(worker, event, kMayBeList);
+Result<> UnreadLists::add_found_item(unsigned worker, const Stamp& event, uint16_t position) {
+  return add(worker, event, position, kMayBeList);
 }
 
 Result<std::optional<Stamp>> UnreadLists::first() {
-  std::optional<int64_t> suspect;
+  std::optional<std::pair<int64_t, uint64_t>> suspect;
   std::optional<Stamp> found;
   const auto drained = signs_.drain([&](const Keyed& sign) {
-    if (sign.subkey == kMayBeList) suspect = sign.key;
-    if (sign.subkey == kMissing && suspect == sign.key && !found) found = sign.stamp;
+    const std::pair reference(sign.key, sign.subkey / kSigns);
+    if (sign.subkey % kSigns == kMayBeList) suspect = reference;
+    if (sign.subkey % kSigns == kMissing && suspect == reference && !found) found = sign.stamp;
     return Result<>{};
   });
   return drained.map([&] { return found; });

@@ -31,18 +31,19 @@ class UnreadLists {
 
   // For every event, before the calls below.
   void add_id(Separators separators);
-  // The event refers to an id that no event has.
-  Result<> add_missing(unsigned worker, const Stamp& event, Separators separators);
-  // An item of one of its references is an event's id.
-  Result<> add_found_item(unsigned worker, const Stamp& event);
+  // The event's reference at this position is to an id that no event has.
+  Result<> add_missing(unsigned worker, const Stamp& event, uint16_t position,
+                       Separators separators);
+  // An item of that reference is an event's id.
+  Result<> add_found_item(unsigned worker, const Stamp& event, uint16_t position);
   // The first event that has such a list.
   Result<std::optional<Stamp>> first();
 
  private:
-  // An event's come out of the sorter in this order.
-  enum Sign : uint8_t { kMayBeList, kMissing };
+  // A reference's come out of the sorter in this order.
+  enum Sign : uint8_t { kMayBeList, kMissing, kSigns };
 
-  Result<> add(unsigned worker, const Stamp& event, Sign sign);
+  Result<> add(unsigned worker, const Stamp& event, uint16_t position, Sign sign);
 
   std::atomic<Separators> in_ids_ = 0;
   Sorter signs_;
