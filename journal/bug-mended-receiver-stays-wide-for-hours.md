@@ -9,7 +9,7 @@ Found by a tester of the fixes to PostgreSQL and UTC, a model. A receiver that g
 over 0.4 s from it are dropped, and earlier moves of the clock are forgotten. chronyd also starts over when it notices a jump of over 10 s, as after a suspend: with the wall clock and the
 receiver both moved back by 15 s, the reference was `good` within 5 s, where it had stayed 7.5 s wide.
 
-**Cost.** A chronyd with `local` numbers pulses by the wall clock alone, so a step before its restart is no longer doubted. Such a source breaks its bound at any first start too.
+That [doesn't hold with `local`](bug-local-pulses-hide-a-noticed-step.md), which the first version let pass.
 
 **Left.** [A shorter pause](bug-fast-pulses-hide-a-step.md) can't be told from a step among pulses. Nor is a restart of chronyd seen while the server is down.
 

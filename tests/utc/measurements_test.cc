@@ -414,6 +414,7 @@ struct ClockStory {
   Duration error{};       // of the clock, until 101 s
   bool steers = false;    // chronyd steps the wall clock at each update; otherwise it has -x
   bool restarts = false;  // chronyd, at 101 s
+  bool local = false;     // chronyd has that directive, and so takes pulses from its start
 };
 
 Duration as_measured(const ClockStory& story, Duration raw, Duration ahead) {
@@ -447,6 +448,7 @@ Duration expect_utc_throughout(const ClockStory& story) {
       tracking.taken_off = seen;
       tracking.measurement = {.ahead = seen, .error = kBound + raw / 1s * 1ns, .spread = 4s};
     }
+    tracking.was_unsynchronized = story.restarts && !story.local && raw == 104s;
     tracking.correction = ahead - wall_ahead;
     tracking.measurement.value().age = floor<std::chrono::seconds>(raw % 4s) + 7s;
     const WallReading clocks{.wall = raw + start + wall_ahead, .adjusted = start + wall_ahead};
@@ -471,6 +473,11 @@ TEST(Measurements, NorDoFasterPulsesNumberThemselves) {
       }
     }
   }
+}
+
+TEST(Measurements, NorDoesAChronydThatStartsOnItsOwnClock) {
+  for (const Duration step : {-200ms, 1000ms, -15000ms})
+    expect_utc_throughout({.step = step, .period = 200ms, .restarts = true, .local = true});
 }
 
 TEST(Measurements, AReferenceClockIsNarrowAgainOnceChronydHasUndoneAStep) {
