@@ -46,6 +46,7 @@ class Pod:
         self.boot_id = nodes.boot_id(self.spec["nodeName"])
         self.volumes = {v["name"]: self.make_volume(v) for v in self.spec.get("volumes", [])}
         self.deleted, self.stopping = threading.Event(), threading.Event()
+        self.ready = False
         self.thread = threading.Thread(target=self.live, daemon=True)
         run("ip", "netns", "add", self.netns)
         run("ip", "link", "add", self.netns, "master", "pods", "up", "type", "veth",
@@ -124,6 +125,7 @@ class Pod:
         return True
 
     def report(self, phase: str, ready: bool) -> None:
+        self.ready = ready
         now = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
         status = {"phase": phase, "podIP": self.ip, "podIPs": [{"ip": self.ip}], "conditions": [
             {"type": "Ready", "status": str(ready), "lastTransitionTime": now}]}
@@ -210,7 +212,9 @@ class Nodes:
             domain = "{name}.{namespace}.svc.cluster.local".format(**service["metadata"])
             selector = service["spec"].get("selector", {"selects": "nothing"}).items()
             for pod in self.pods.values():
-                if selector <= pod.manifest["metadata"].get("labels", {}).items():
+                listed = service["spec"].get("publishNotReadyAddresses") or (
+                    pod.ready and not pod.deleted.is_set())
+                if listed and selector <= pod.manifest["metadata"].get("labels", {}).items():
                     own = f"{pod.spec['hostname']}.{pod.spec['subdomain']}.{pod.namespace}"
                     lines += [f"{pod.ip} {own}.svc.cluster.local\n", f"{pod.ip} {domain}\n"]
         for pod in self.pods.values():
@@ -230,7 +234,9 @@ class Nodes:
                         continue
                     self.pods.pop(facts["uid"]).stop()
                 path = "/api/v1/namespaces/{namespace}/pods/{name}".format(**facts)
-                run("kubectl", "delete", "--raw", f"{path}?gracePeriodSeconds=0")
+                # A Job's finished pod may have gone by itself. Any other is tried again.
+                subprocess.run(["kubectl", "delete", "--raw", f"{path}?gracePeriodSeconds=0"],
+                               capture_output=True)
             elif "nodeName" in manifest["spec"] and facts["uid"] not in self.pods:
                 started.append(Pod(self, manifest, next(self.numbers)))
                 self.pods[facts["uid"]] = started[-1]

@@ -103,6 +103,8 @@ void add_member(CLI::App& app) {
 together get their answers some seconds apart. Exits 3 if the server has not been
 ready itself for 10 s, or no server is found. It stops nothing.)"});
   wait.add_option("name", waiting.name, "The server's name")->required();
+  wait.add_option("--staying", waiting.staying,
+                  "A DNS name of the servers that stay. Exit 3 once it has had none for 30 s");
   add_config_option(wait, waiting);
 }
 

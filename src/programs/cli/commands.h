@@ -78,6 +78,7 @@ struct MemberOptions : AdminOptions {
   std::string address;
   std::string wan_address;
   std::string dir;
+  std::string staying;
   bool no_files = false;
   bool files_only = false;
   bool if_present = false;

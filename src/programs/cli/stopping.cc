@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "common/base/vectors.h"
+#include "platform/config/key_files.h"
 #include "platform/config/node_config.h"
 #include "platform/os/resolve.h"
 #include "programs/cli/commands.h"
@@ -19,6 +20,8 @@ constexpr Duration kBetweenLooks = 300ms;
 constexpr Duration kLongestLook = 2s;
 // Longer than a takeover, in which no server is ready.
 constexpr Duration kGiveUpOnItAfter = 10s;
+// Lets the first of several servers that were told to stop come back, and stay.
+constexpr Duration kGiveUpOnAllAfter = 30s;
 
 bool is_ready(const ClusterView& view, const Member& member) {
   const ServerStatus* status = view.status_of(member.id());
@@ -67,6 +70,10 @@ Spare judge_unseen(const Path& config) {
   return {Spare::Verdict::of_no_use};
 }
 
+bool is_denied(const std::string& name) {
+  return !name.empty() && !resolve(name) && !awaits_name_server(name);
+}
+
 }  // namespace
 
 Spare judge_stopping(const ClusterView& view, const std::string& name) {
@@ -102,8 +109,12 @@ void run_member_wait_to_stop(const MemberOptions& options) {
   // Counted from the end of a look, since one that waits for DNS may itself outlast the limit.
   constexpr auto kNever = steady_clock::time_point::max();
   auto give_up_at = kNever;
+  auto give_up_on_all_at = kNever;
   std::string told;
+  or_reject(load_admin_keys(or_reject(load_admin_config(options.config)).keys));
+  if (!options.staying.empty()) or_reject(split_host(options.staying));
   while (true) {
+    const bool none_stays = is_denied(options.staying);
     const auto view = look(options.config);
     const Spare spare = view ? judge_stopping(*view, options.name) : judge_unseen(options.config);
     if (spare.verdict == Spare::Verdict::yes ||
@@ -120,6 +131,15 @@ void run_member_wait_to_stop(const MemberOptions& options) {
       stop(ExitCode::unavailable, "{} is not ready or not found, so there is nothing to wait for",
            options.name);
     }
+    // The name has only ready servers. So it shows that all are leaving only while some are ready.
+    const Member* self = view ? view->roster.find(id_of(options.name)) : nullptr;
+    if (!none_stays) {
+      give_up_on_all_at = kNever;
+    } else if (self != nullptr && is_ready(*view, *self)) {
+      give_up_on_all_at = std::min(give_up_on_all_at, now + kGiveUpOnAllAfter);
+    }
+    if (now > give_up_on_all_at)
+      stop(ExitCode::unavailable, "all servers are stopping, so there is nothing to wait for");
     if (spare.verdict == Spare::Verdict::needed && spare.lacking != told) {
       note(fmt::format("Waiting for {} to be ready.", told = spare.lacking));
     }

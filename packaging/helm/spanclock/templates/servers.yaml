@@ -77,7 +77,14 @@ spec:
           # A rollout waits only for its own site's pods of a higher number, and ignores the disruption budget.
           # A kubelet lets a hook run on when the grace period is shortened, so operators end it by its process id.
           lifecycle:
-            preStop: {exec: {command: [sh, -c, 'echo ${$} > /tmp/waiting; exec spanclock member wait-to-stop "$POD"']}}
+            preStop:
+              exec:
+                command:
+                  - sh
+                  - -c
+                  - >-
+                    echo ${$} > /tmp/waiting; exec spanclock member wait-to-stop "$POD"
+                    --staying {{ $.Release.Name }}-staying.{{ $.Release.Namespace }}.svc.{{ $.Values.clusterDomain }}
           resources: {{ toJson $.Values.server.resources }}
           volumeMounts:
             - {name: config, mountPath: /etc/spanclock, readOnly: true}
