@@ -180,6 +180,22 @@ TEST(Windows, ASpanThatCanStillBeReadInALaterEraWasWrong) {
   }
 }
 
+TEST(Windows, SoWasOneThatCanBeReadOnlyInANarrowerScope) {
+  World world;
+  world.add_servers("a", 3);
+  world.add_hosts("a", 1);
+  world.run(1s);
+  FakeHost& host = world.hosts[0];
+  Published left = host.agent.published();
+  Span& span = left.times.cluster().estimate.value().span;
+  span = span.padded(left.era.refuse);
+  world.restart(host);
+  host.agent.resume(left);
+  begin_era(world);
+  world.run(3s);
+  EXPECT_TRUE(flags(host, span));
+}
+
 TEST(Windows, AWindowThatTheLastAgentLeftOpenEndsAtTheFirstSync) {
   Site site(3, 1);
   FakeHost& host = site.hosts[0];
