@@ -159,6 +159,11 @@ Not followed (from reading, unless figures are given):
 - --trust-wall-clocks now begins at the furthest wall clock, so one fast clock puts stamps up to an hour ahead (against the stated condition).
 - misses_vote() in a dispute: one host, wrong only in the site's scope, may make both servers start afresh.
 - Not run: the lean, more than eight sites, former_ seeds, disproved floors in remote reads.
+- Seen: a server that was cut off while a floor was lowered, and returns after the link got quicker, raises the floor's alarm (2 of 3). Order and widths were right. Silencing it by the peer's lower floor would
+  also silence a true one, after a raise that the peer has missed.
+- Seen once: a freeze with the wall clock set right, and a step back 1 ms later, gave wrong reads for 66 ms beside a running agent. That was on software clocks, which wake no agent.
+- A freeze that a suspend, a reboot or VMClock's marker follows before the next sync should get no window. It looks like a longer suspend.
+- Clocks that jump forward and back again during a cut should get a window that ends too early, if the sync comes sooner after that than the jump was long.
 
 ### Restarts and stopping, again
 

@@ -113,6 +113,19 @@ TEST_F(Trial, JitterDoesNotPassForTheMark) {
   EXPECT_EQ(restored, 0);
 }
 
+TEST_F(Trial, NorDoesJitterOnTheWayOutAlone) {
+  int restored = 0;
+  for (int run = 0; run < 1000; ++run) {
+    trial = {};
+    exchanges(10, 11ms, 11ms);
+    const auto next = [&] { exchange(11ms + scaled(8ms, random.fraction()), 8500us); };
+    while (!trial.disproved()) next();
+    while (trial.verdict_near()) next();
+    restored += trial.disproved() ? 0 : 1;
+  }
+  EXPECT_EQ(restored, 0);
+}
+
 TEST_F(Trial, NorDoesItHideThatOfAFreeze) {
   for (int run = 0; run < 1000; ++run) {
     trial = {};

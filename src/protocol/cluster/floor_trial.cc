@@ -14,6 +14,8 @@ constexpr int kExactMark = 8;
 constexpr int kLeadToRestore = 3 * kExactMark;
 constexpr int kLeadToLose = -8;
 constexpr int kMostBlanks = 32;
+// If jitter is spread evenly, about one beat in 100,000 stands out so far by luck.
+constexpr int kOddsAgainstLuck = 26;
 
 // The least by which the one message was quicker than the other, on the counters at its ends.
 Duration gain(const Crossing& quicker, const Crossing& slower, const Rates& rates) {
@@ -52,13 +54,14 @@ void FloorTrial::add(ServerId server, const Link& exchange, Duration floor, Dura
     weigh_beat(*witness, exchange, short_by, rates);
     for (Witness& each : witnesses_) each.since.reset();
     beaten_ = exchange.back.received;
+    later_ = {};
     blanks_ = 0;
   } else if (exchange.out.sent >= beaten_ || exchange.back.received < beaten_) {
     // One that was under way at the beat may have left before the loss.
     weigh(*witness, exchange, floor, rates);
   }
   if (exchange.out.sent >= witness->latest.received) witness->latest = exchange.back;
-  if (lead_ >= kLeadToRestore) {
+  if (lead_ >= kLeadToRestore && beat_stands_out()) {
     excuse();
   } else if (lead_ <= kLeadToLose || blanks_ == kMostBlanks) {
     *this = lost();
@@ -91,6 +94,9 @@ void FloorTrial::weigh(Witness& witness, const Link& exchange, Duration floor, c
     weigh_beat(witness, exchange, short_by, rates);
     return;
   }
+  ++later_.count;
+  later_.sum += std::min<Duration>(exchange.round_trip(rates) - 2 * floor, 1s);
+  later_.least = std::min(later_.least, witness.since->round_trip(rates) - 2 * floor);
   if (witness.came_late) return;
   const Duration quicker = gain(exchange.back, witness.before.back, rates);
   const Duration slower = gain(witness.before.out, exchange.out, rates);
@@ -101,6 +107,14 @@ void FloorTrial::weigh(Witness& witness, const Link& exchange, Duration floor, c
     lead_ += short_by_ < kReadMargin || jitter < short_by_ / 8 ? kExactMark : 1;
     blanks_ = 0;
   }
+}
+
+// The least of n round trips lies about an nth of their jitter above the least that there can be.
+// The beat must lie much further below it, or the path itself may be that quick.
+bool FloorTrial::beat_stands_out() const {
+  const Duration jitter = later_.sum / later_.count - later_.least;
+  return short_by_ < kReadMargin ||
+         later_.least + short_by_ >= kOddsAgainstLuck * jitter / later_.count;
 }
 
 // The next fault may come at once, so each link starts again from its last exchange.

@@ -43,10 +43,19 @@ class FloorTrial {
     std::optional<Link> since;  // the quickest messages after the last beat
   };
 
+  // The round trips since the last beat, less the two floors.
+  struct Trips {
+    int count = 0;
+    Duration sum{};
+    Duration least = kLargestDuration;
+  };
+
+  bool beat_stands_out() const;
   void weigh_beat(Witness& witness, const Link& exchange, Duration short_by, const Rates& rates);
   void weigh(Witness& witness, const Link& exchange, Duration floor, const Rates& rates);
 
   std::vector<Witness> witnesses_;
+  Trips later_;
   Duration short_by_{};  // the most of any exchange on trial
   LocalTime beaten_;     // when the last such exchange ended
   int lead_ = 0;         // the marks since the last beat, less the beats that no loss explains

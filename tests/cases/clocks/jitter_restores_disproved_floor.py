@@ -13,6 +13,7 @@ import time
 from net import MS, Net, until, verdict
 
 FLOOR = ["--floor", "a,b,19"]
+DISPROOF = "jumped by about -19000000 ns"  # as the agent logs it
 with Net([8, 0], hosts=[1, 32], rtt_ms=40, flags=FLOOR, remote=False, burst=0, drift=0) as net:
     net.up()
     net.finish()
@@ -30,9 +31,11 @@ with Net([8, 0], hosts=[1, 32], rtt_ms=40, flags=FLOOR, remote=False, burst=0, d
             if not earlier or not later:
                 continue
             width = (earlier[1] - earlier[0]) / 2 / MS
-            # With no floor, a span is half of a round trip wide.
+            # With no floor, a span is half of a round trip wide. So is one that comes from a
+            # single exchange whose wait in the server hid a beat, but that disproves nothing.
             if width > 15:
-                dropped.add(host)
+                if host not in dropped and DISPROOF in (net.D / f"{host}.log").read_text():
+                    dropped.add(host)
             elif host in dropped and width < 10:
                 restored.add(host)
                 if earlier[0] > later[1]:
