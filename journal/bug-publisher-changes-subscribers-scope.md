@@ -9,6 +9,6 @@ chose the site's, the subscriber had that too. 0.3.0 passes the case.
 
 **Rejected.** Keeping every row from the `DELETE` would leave a subscriber that never chose a scope in its publisher's first one. In 0.3.0 it follows.
 
-**Left.** A `use_scope` that is rolled back also ends the following. The update takes a subscriber's only row for a copy, since version 2 treated it so.
+**Left.** The update takes a subscriber's only row for a copy, since version 2 treated it so.
 
 **Tests.** The case `publisher_changes_subscribers_scope`, and `tests/postgres/replication_test.py`.

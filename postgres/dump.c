@@ -68,24 +68,38 @@ static bool was_renamed(const FormData_pg_class* then, const FormData_pg_class* 
          is_schema_renamed(now->relnamespace, GetActiveSnapshot()) || has_renamed_column(now->oid);
 }
 
-/* VACUUM FULL changes the file too, but hides nothing. */
+/* Whether a table that the snapshot doesn't see has the name of one that it does. */
+static bool took_old_name(const FormData_pg_class* now) {
+  List* old = catalog_rows(RelationRelationId, InvalidOid, GetActiveSnapshot(),
+                           Anum_pg_class_relnamespace, now->relnamespace, 0, 0);
+  bool found = false;
+  for (int i = 0; i < list_length(old); ++i)
+    found |= strcmp(NameStr(ROW_AT(Form_pg_class, old, i)->relname), NameStr(now->relname)) == 0;
+  list_free_deep(old);
+  return found;
+}
+
+/* VACUUM FULL changes the file too, but not what the snapshot sees. */
 static bool was_rewritten(const FormData_pg_class* then, const FormData_pg_class* now) {
-  return then->relfilenode != now->relfilenode && hides_all_rows(now->oid, GetActiveSnapshot());
+  return then->relfilenode != now->relfilenode &&
+         (hides_all_rows(now->oid, GetActiveSnapshot()) || shows_later_rows(now->oid));
 }
 
 /* pg_dump takes its snapshot before its locks, and copies by the names in that snapshot. A table
- * that was rewritten in between looks empty, and a name may have come to mean something else. */
+ * that was rewritten in between shows other rows, and a name may have come to mean something else.
+ */
 static void refuse_changed_ledgers(void) {
   const List* tables = ledger_tables();
   for (int i = 0; i < list_length(tables); ++i) {
     const FormData_pg_class* then = class_of(list_nth_oid(tables, i), GetActiveSnapshot());
     const FormData_pg_class* now = class_of(list_nth_oid(tables, i), NULL);
-    if (then && now && (was_renamed(then, now) || was_rewritten(then, now)))
-      ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
-              errmsg("\"%s\" was rewritten after this dump began, or it, its schema or a column "
-                     "was renamed, so the dump might not have its rows",
-                     NameStr(then->relname)),
-              errhint("Dump again."));
+    if (now && (then ? was_renamed(then, now) || was_rewritten(then, now) : took_old_name(now)))
+      ereport(
+          ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
+          errmsg("\"%s\" was rewritten or replaced after this dump began, or it, its schema or a "
+                 "column was renamed, so the dump might not have its rows",
+                 NameStr(now->relname)),
+          errhint("Dump again."));
   }
 }
 

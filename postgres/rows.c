@@ -11,6 +11,7 @@
 #include <executor/spi.h>
 #include <miscadmin.h>
 #include <replication/logicalworker.h>
+#include <replication/worker_internal.h>
 #include <storage/lmgr.h>
 #include <utils/acl.h>
 #include <utils/fmgroids.h>
@@ -21,6 +22,7 @@
 #include "commit.h"
 #include "ledgers.h"
 #include "marks.h"
+#include "proposals.h"
 #include "renumber.h"
 #include "tables.h"
 
@@ -61,17 +63,24 @@ bool has_committed_rows(Oid id) {
   return find_row(id, AccessExclusiveLock, SnapshotSelf, is_foreign);
 }
 
-static bool lacks_stamp(int64 txn) {
-  if (!is_foreign(txn)) return false;
+static bool lacks_stamp_in(Snapshot snapshot, int64 txn) {
   Relation commits = table_open(lock_table(kCommits, AccessShareLock), NoLock);
   ScanKeyData key;
   ScanKeyInit(&key, 1, BTEqualStrategyNumber, F_INT8EQ, Int64GetDatum(txn));
   SysScanDesc scan =
-      systable_beginscan(commits, RelationGetPrimaryKeyIndex(commits), true, SnapshotSelf, 1, &key);
+      systable_beginscan(commits, RelationGetPrimaryKeyIndex(commits), true, snapshot, 1, &key);
   const bool lacking = !systable_getnext(scan);
   systable_endscan(scan);
   table_close(commits, NoLock);
   return lacking;
+}
+
+static bool lacks_stamp(int64 txn) { return is_foreign(txn) && lacks_stamp_in(SnapshotSelf, txn); }
+
+static bool lacks_visible_stamp(int64 txn) { return lacks_stamp_in(GetActiveSnapshot(), txn); }
+
+bool shows_later_rows(Oid id) {
+  return find_row(id, AccessShareLock, GetActiveSnapshot(), lacks_visible_stamp);
 }
 
 void require_stamps(int code) {
@@ -210,6 +219,8 @@ Datum sql_note_published_stamp(PG_FUNCTION_ARGS) {
     if (is_foreign(txn)) {
       raise_txn_base(txn);
       note_subscription();
+      /* It may be prepared, and outlast the subscription. One floor does for all its stamps. */
+      if (MySubscription->twophasestate == LOGICALREP_TWOPHASE_STATE_ENABLED) announce_floor(0);
     }
   }
   PG_RETURN_POINTER(event->tg_trigtuple);
@@ -219,11 +230,13 @@ PG_FUNCTION_INFO_V1(sql_keep_own_timescale);
 Datum sql_keep_own_timescale(PG_FUNCTION_ARGS) {
   require_trigger_of(kTimescale, fcinfo);
   const TriggerData* event = (TriggerData*)fcinfo->context;
-  const bool is_insert = TRIGGER_FIRED_BY_INSERT(event->tg_event);
-  if (IsLogicalWorker() &&
-      (is_insert ? find_row(RelationGetRelid(event->tg_relation), NoLock, SnapshotSelf, NULL)
-                 : !follows_scope()))
+  if (!IsLogicalWorker()) PG_RETURN_POINTER(event->tg_trigtuple);
+  if (TRIGGER_FIRED_BY_INSERT(event->tg_event)) {
+    if (find_row(RelationGetRelid(event->tg_relation), NoLock, SnapshotSelf, NULL))
+      PG_RETURN_POINTER(NULL);
+    note_copied_scope();
+  } else if (!give_up_copied_scope(HeapTupleHeaderGetRawXmin(event->tg_trigtuple->t_data))) {
     PG_RETURN_POINTER(NULL);
-  if (is_insert) set_follows_scope(IsLogicalWorker());
+  }
   PG_RETURN_POINTER(event->tg_trigtuple);
 }

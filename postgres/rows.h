@@ -13,6 +13,9 @@ bool has_rows(Oid id);
 /* Whether it has some, and the snapshot shows none of them. */
 bool hides_all_rows(Oid id, Snapshot snapshot);
 
+/* Whether the active snapshot sees a row, but not its stamp, as after COPY FREEZE. */
+bool shows_later_rows(Oid id);
+
 /* Like has_rows, but without those that this transaction has added. */
 bool has_committed_rows(Oid id);
 

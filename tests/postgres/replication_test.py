@@ -177,6 +177,19 @@ class Logical(LedgerCase):
         for scope in "site", "cluster", "site":
             self.assertEqual(self.scope_after(scope), "cluster")
 
+    def test_it_follows_though_its_worker_has_rolled_a_change_back(self) -> None:
+        self.subscribe("spanclock.timescale, spanclock.commits")
+        self.copy.execute("DELETE FROM spanclock.timescale")
+        self.assertEqual(self.scope_after("cluster"), "cluster")
+        self.copy.execute("VACUUM (FULL, FREEZE) spanclock.timescale")
+        self.copy.execute("ALTER TABLE spanclock.commits ADD CONSTRAINT no CHECK (false) NOT VALID")
+        self.db.execute("CALL spanclock.use_scope('site'); SELECT spanclock.txn()")
+        wait_until(lambda: not value(self.copy, "SELECT bool_or(subenabled) FROM pg_subscription"),
+                   "the error")
+        self.copy.execute("ALTER TABLE spanclock.commits DROP CONSTRAINT no")
+        self.copy.execute(f"ALTER SUBSCRIPTION {self.name} ENABLE")
+        self.assertEqual(self.scope_after("site"), "site")
+
     def test_one_that_followed_it_under_version_2_goes_on_doing_so(self) -> None:
         self.version = "2"
         self.subscribe("spanclock.timescale, spanclock.commits")

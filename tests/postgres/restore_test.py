@@ -114,6 +114,26 @@ class Restore(LedgerCase):
                 self.db.execute(swap)
                 self.assertRaises(subprocess.CalledProcessError, self.dump, begun)
 
+    def test_a_dump_fails_beside_a_new_partition_only_if_that_takes_an_old_name(self) -> None:
+        self.db.execute("""CREATE TABLE days (day int) PARTITION BY LIST (day);
+            CREATE TABLE first PARTITION OF days FOR VALUES IN (1);
+            CALL spanclock.make_ledger('days')""")
+        self.other.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        begun = f"--snapshot={value(self.other, 'SELECT pg_export_snapshot()')}"
+
+        def load(name: str, day: int) -> None:
+            self.db.execute(f"BEGIN; CREATE TABLE {name} PARTITION OF days FOR VALUES IN ({day})")
+            with self.db.cursor().copy(f"COPY {name} (day) FROM STDIN (FREEZE)") as rows:
+                rows.write_row((day,))
+            self.db.commit()
+
+        load("second", 2)
+        self.assertEqual(snapshot(self.restore(self.dump(begun)), self.at_ns, "entries"), [1])
+        self.db.execute("DROP TABLE first")
+        load("first", 1)
+        check = "SELECT spanclock.dump_is_whole_to()"
+        self.assertRaises(errors.SerializationFailure, self.other.execute, check)
+
     def test_a_ledger_s_schema_keeps_its_name_until_a_dump_has_ended(self) -> None:
         passer = self.connect_as_new("onlooker")
         for db in self.other, passer:

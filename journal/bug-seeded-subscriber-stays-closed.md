@@ -1,0 +1,10 @@
+# A subscriber that was seeded from a dump stays closed
+
+Found by a tester of the fixes to subscribers and dumps, a model. After its takeover and `reopen_last_promotion`, it still refused the times since the dump. It gave no wrong rows.
+
+**Cause.** The dump brought a gap of its own, for the commits that it lacked. The call reopens only the takeover's.
+
+**Open.** The call could delete every gap inside the takeover's, or each that was still open then. But the publisher's own gaps look the same, open ones
+too, and reopening those would give wrong answers. Telling them apart needs a new `cause`, which databases of version 2 refuse.
+
+**Test.** The case `seeded_subscriber_stays_closed`, which is expected to fail.
