@@ -12,6 +12,9 @@ namespace {
 // A host gives up on a request after about this long. Answering a deep queue in order would then
 // help nobody, and keep the queue deep.
 constexpr Duration kLongestQueue = 150ms;
+// Hosts may ask more often than the cluster's poll, as they do while a server wants their time. So
+// a long poll must leave room for a pace.
+constexpr Duration kLongestUsualPoll = 500ms;
 // A card that is older has been held up or replayed, and says nothing of the present.
 constexpr Duration kOldestCard = kCardPeriod / 2;
 
@@ -188,7 +191,7 @@ std::optional<Sighting> Responder::sighting_in(ByteView request) const {
 void Responder::on_load(double busy, Duration over) {
   const Duration usual =
       atlas_.roster() ? atlas_.roster()->settings.host_poll : Settings{}.host_poll;
-  pacer_.on_load(busy, over, usual);
+  pacer_.on_load(busy, over, std::min(usual, kLongestUsualPoll));
 }
 
 }  // namespace sc
