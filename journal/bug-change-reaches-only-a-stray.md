@@ -5,16 +5,16 @@ While the cluster was down, `settings set` changed only that server.
 
 **Cause.** A command told strays only by hearing both histories at once.
 
-**Fix.** Commands note the latest members and their last saved change in `admin.toml.latest`. Servers that lack that change are strays if none of those members is among them.
-A change then waits for the cluster, and `status` says why. `member remove` looks once more, to note its own change. A `recover` or a `found` of such servers clears the note.
+**Fix.** Commands note the latest members' addresses and their last saved change in `admin.toml.latest`. Servers that lack that change are strays if none of those members is among them.
+A change then waits for the cluster, and `status` says why. `member remove` looks once more, to note its own change. A `recover` that such servers needed clears the note.
 
-Names alone would not do, since old names can be added again. History alone would not either: the members themselves lack a change after a restore.
+Addresses alone would not do, since all servers may move. History alone would not either: the members themselves lack a change after a restore.
 
 **Rejected.** More keys in `admin.toml.seen`. The command of 0.3.0 takes a later version of it for empty, and would overwrite the era that guards `found`.
 
-**Cost.** A second file, written after each change. If someone else recovers former members, your changes wait until you delete it.
+**Cost.** A second file, written after each change. If someone else recovers former members, or old backups come up at new addresses and need no `recover`, your commands exit 3 until you delete it.
 
 **What can't be closed.** Without that note, as in a pod or on a machine that last looked before the removal, a stray beside a silent cluster answers exactly as a cluster
-that has been recovered. Nor can a copy of a present member be told from that member.
+that has been recovered. Nor can an old disk at a present member's address be told from that member.
 
 **Test.** The case `change_reaches_only_a_stray`.

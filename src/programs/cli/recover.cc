@@ -158,6 +158,7 @@ void report(const ClusterView& before, const ClusterView& after, bool json) {
 
 void run_recover(const RecoverOptions& options) {
   Session session(options);
+  session.show_strays();
   const ClusterView view = session.achieve(Look{});
   const Word word = word_of(options);
   if (view.steerer() != nullptr && word == Word::none) {
@@ -174,6 +175,7 @@ void run_recover(const RecoverOptions& options) {
   if (!options.yes) confirm();
   session.restart_timeout();
   session.achieve(Recover{word, mapped(down, id_of), era_seen});
+  if (view.strays && steered(view) == nullptr) session.forget_latest();
   const ClusterView after = await_outcome(session);
   put_founding_records_aside(layout_beside(options.config), session.cluster(), after.roster);
   report(view, after, options.json);

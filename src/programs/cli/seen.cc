@@ -28,10 +28,10 @@ Result<Latest> read_latest(const Path& file, ClusterId cluster) {
   const auto content = TRY(read_file_if_present(file));
   if (!content) return Latest{};
   const Table table = TRY(Table::parse(as_text(*content), file));
-  table.require({"version", "cluster", "members", "saved", "branch"});
+  table.require({"version", "cluster", "addresses", "saved", "branch"});
   table.integer("version", 1, kLatestVersion);
   const bool ours = table.text("cluster") == cluster_text(cluster);
-  Latest latest{set_of(table, "members")};
+  Latest latest{set_of(table, "addresses")};
   latest.saved = table.integer("saved", 0, kLargest).value_or(0);
   latest.branch = table.integer("branch", 0, kLargest).value_or(0);
   return table.finish(ours ? latest : Latest{});
@@ -40,9 +40,9 @@ Result<Latest> read_latest(const Path& file, ClusterId cluster) {
 Result<> write_latest(const Path& file, ClusterId cluster, const Latest& latest) {
   const std::string text = fmt::format(
       "# The cluster as `spanclock` last saw it. Commands tell strays by it.\n"
-      "version = {}\ncluster = \"{}\"\nmembers = {}\nsaved = {}\nbranch = {}\n",
+      "version = {}\ncluster = \"{}\"\naddresses = {}\nsaved = {}\nbranch = {}\n",
       kLatestVersion, cluster_text(cluster),
-      toml_list({latest.members.begin(), latest.members.end()}), latest.saved, latest.branch);
+      toml_list({latest.addresses.begin(), latest.addresses.end()}), latest.saved, latest.branch);
   return replace_file(file, as_bytes(text), Sync::durable);
 }
 

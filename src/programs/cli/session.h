@@ -16,7 +16,11 @@ class Session {
 
   // All operations share the command's one timeout, until `restart_timeout`.
   AdminResult run(Goal goal);
-  // The same, but an error stops the command.
+  // Otherwise a view of strays is an error.
+  void show_strays() { shows_strays_ = true; }
+  // The servers that answer are the cluster from now on, whatever they lack.
+  void forget_latest();
+  // As `run`, but an error stops the command.
   ClusterView achieve(Goal goal);
   void restart_timeout() { deadline_ = std::chrono::steady_clock::now() + timeout_; }
   bool timed_out() const { return std::chrono::steady_clock::now() >= deadline_; }
@@ -46,6 +50,7 @@ class Session {
   Seen seen_;
   std::optional<std::string> unreadable_;  // why `seen_` began empty
   bool warned_ = false;
+  bool shows_strays_ = false;
   AdminClient client_{{}};
 };
 

@@ -60,6 +60,7 @@ ExitCode look_and_show(Session& session, const StatusOptions& options, const cha
 
 void run_status(const StatusOptions& options) {
   Session session(options.admin);
+  session.show_strays();
   if (options.watch) watch(session, options);
   if (const ExitCode code = look_and_show(session, options); code != ExitCode::ok) throw Stop(code);
 }

@@ -33,7 +33,7 @@ std::optional<Latest> Latest::of(const ClusterView& view) {
   const auto whole = decode<quorum::WholeHistory>(view.freshest()->history);
   if (!whole) return std::nullopt;
   Latest latest{.saved = whole->history.saved};
-  for (const Member& member : view.roster.members) latest.members.insert(member.name);
+  for (const Member& member : view.roster.members) latest.addresses.insert(member.address.text());
   for (const quorum::Branch& branch : whole->history.all_branches()) {
     if (branch.from < latest.saved) latest.branch = branch.resumed_in;
   }
@@ -89,11 +89,15 @@ void Survey::note_outsiders() {
 
 // The members themselves may lack a saved change, after a restore or a `recover`.
 bool Survey::shows_strays() const {
-  const auto answers = [&](const std::string& name) { return view_.answered(id_of(name)); };
+  const auto is_latest = [&](const Member& member) {
+    return view_.answered(member.id()) &&
+           (latest_.addresses.contains(member.address.text()) ||
+            latest_.addresses.contains(address_of(member.id()).text()));
+  };
   const Answer* source = best_informed();
   return source != nullptr && source->history && latest_.saved != 0 && !view_.statuses.empty() &&
-         std::ranges::none_of(latest_.members, answers) &&
-         source->history->lacks({.saved = latest_.saved, .branches = {{latest_.branch}}});
+         source->history->lacks({.saved = latest_.saved, .branches = {{latest_.branch}}}) &&
+         std::ranges::none_of(view_.roster.members, is_latest);
 }
 
 // Two histories, of which one was recovered without a saved change of the other. They may never
@@ -182,8 +186,14 @@ void Survey::on_status(const ServerStatus& status, size_t contact, LocalTime now
   const uint64_t wanted = before != nullptr ? before->status.roster_version : 0;
   contacts_[contact].server = status.id;
   const auto [entry, first] = answers_.try_emplace(status.id, Answer{status, contact});
-  entry->second.status = status;
   const auto whole = decode<quorum::WholeHistory>(status.history);
+  // A stray may have a member's name. Of the two, the one whose history would win speaks for it.
+  if (const auto& other = entry->second.history;
+      entry->second.contact != contact && whole && other) {
+    if (other->prevails(whole->history)) return;
+    if (whole->history.prevails(*other)) entry->second.contact = contact;
+  }
+  entry->second.status = status;
   entry->second.history = whole ? std::optional(whole->history) : std::nullopt;
   entry->second.heard = now;
   if (first) last_news_ = now;

@@ -25,9 +25,9 @@ struct AddressedRequest {
 // The cluster as it was last seen with a steerer. Strays are known by it while the cluster is
 // silent.
 struct Latest {
-  std::set<std::string> members;
-  uint64_t saved = 0;  // changes
-  Epoch branch = 0;    // of the last of those
+  std::set<std::string> addresses;  // of its members, whose names a stray may share
+  uint64_t saved = 0;               // changes
+  Epoch branch = 0;                 // of the last of those
 
   // Nothing, unless the view has a steerer that tells its history, which those of 0.3.0 don't.
   static std::optional<Latest> of(const ClusterView& view);
