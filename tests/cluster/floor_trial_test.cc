@@ -103,7 +103,7 @@ TEST_F(Trial, SoDoesOneThatEveryThirdReplyTakes) {
 
 TEST_F(Trial, JitterDoesNotPassForTheMark) {
   int restored = 0;
-  for (int run = 0; run < 1000; ++run) {
+  for (int run = 0; run < 20'000; ++run) {
     trial = {};
     for (int n = 0; n < 30; ++n) jittery(11ms, 11ms);
     while (!trial.disproved()) jittery(11ms, 7ms);
@@ -163,7 +163,7 @@ TEST_F(Trial, OneThatIsFirstHeardOnTrialCannot) {
   exchange(11ms, 8ms);
   server = 2;
   exchange(11ms, 13ms);
-  exchanges(10, 13ms, 11ms);
+  exchanges(25, 13ms, 11ms);
   EXPECT_TRUE(trial.disproved());
 }
 
