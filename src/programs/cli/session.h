@@ -42,6 +42,8 @@ class Session {
   void remember(const std::vector<Member>& members);
 
  private:
+  // Other commands, or the operator, may have changed the files, and must not be undone.
+  void read_again();
   void store(Seen seen);
 
   Path config_;

@@ -1,0 +1,47 @@
+"""Right: after the runbook's restore and a `recover`, the servers are the cluster, and can be
+changed (docs/commands.md: "A `recover` that they need does so too").
+Trigger: `status --watch` runs in another terminal. The first servers had been replaced, all disks
+are lost, and the first servers come back on the file from `init`. The control has no watch."""
+
+import shutil
+import sys
+import time
+
+from world import World, until, verdict
+
+OLD, NEW = ["s1", "s2", "s3"], ["s4", "s5", "s6"]
+with World() as w:
+    w.init(dict.fromkeys(OLD, "east"))
+    from_init = w.state("s1").read_bytes()
+    w.start(*OLD)
+    w.healthy()
+    for old, new in zip(OLD, NEW):
+        w.join(new, "east")
+        w.healthy()
+        if w.admin("member", "remove", old).returncode:
+            sys.exit(2)
+        w.power_off(old)
+    w.healthy()
+    if sys.argv[1:] != ["control"]:
+        config = w.dir / "prod/admin.toml"
+        w.argv["watch"] = [w.bin / "spanclock", "status", "--watch", "--config", config]
+        w.start("watch")
+        time.sleep(1)
+
+    w.power_off(*NEW)
+    for name in NEW:
+        shutil.rmtree(w.state(name).parent)
+    for name in OLD:
+        w.state(name).write_bytes(from_init)
+    w.start(*OLD)
+    until(lambda: w.status().get("steerer"), 15, "the restored servers elect nobody")
+    if w.admin("recover", "--yes", "--no-host-survived").returncode:
+        sys.exit(2)
+    time.sleep(4)
+    check = w.admin("status", "--check")
+    change = w.admin("settings", "set", "--poll-ms", 777, "--timeout", 3)
+    verdict(
+        check.returncode or change.returncode,
+        f"`recover` exited 0; 4 s later `status --check` exits {check.returncode}, and a change "
+        f"exits {change.returncode}: {change.stderr.strip()}",
+    )
