@@ -16,4 +16,6 @@ The server need not stay ready, or the last ones would wait for their seats' sak
 **Cost.** Pods stop together, as under 0.3.0, where all ready ones are deleted and none is back within 30 s: after `kubectl delete pod --all`, or in a rollout where each site has one server.
 A rollback to the chart of 0.3.0 deletes that Service, so its waits last 30 s at most. No real cluster DNS has been tried.
 
+**Later.** Both of those costs [were bugs](bug-helm-rollout-taken-for-deletion.md), and the Service of the agents was made after all.
+
 **Test.** The case `helm_namespace_deletion_hangs`.

@@ -190,11 +190,8 @@ By reading, not run:
 
 ### The chart and the commands, last
 
-- Seen once: with two servers that give time, a third that only votes, and two hosts, `wait-to-stop` lets one go. After its reboot the cluster waits for an era.
 - Seen once: while nobody steers, SpanclockSiteLost goes pending for a site whose servers were all removed that day.
 - A pod whose own network is broken sees all others silent, so it waits for its seat's sake until its wait is ended by hand.
-- A server that stalls for over 250 ms in its own hook's look gets `yes` out of turn.
-- `status --watch` keeps the keys that it started with, so it goes blind after `retire`.
 - A second operator, who may not write `admin.toml`, can't lock it over NFS, so `found` is refused.
 
 ### Noted while fixing

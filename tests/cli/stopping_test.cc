@@ -67,6 +67,19 @@ TEST(Stopping, NeitherOfTwoCanBeSparedButALoneServerHasNothingToWaitFor) {
   EXPECT_EQ(judge_stopping(view, "e1").verdict, in_turn);
 }
 
+TEST(Stopping, NeitherOfTheLastTwoThatGiveTimeCanBeSpared) {
+  ClusterView view = all_ready();
+  view.roster.settings.feature_level = kDeclaredSitesLevel;
+  EXPECT_EQ(judge_stopping(view, "w1").verdict, in_turn);
+  view.roster.members.erase(view.roster.members.begin() + 1, view.roster.members.begin() + 3);
+  EXPECT_EQ(judge_stopping(view, "w1").verdict, needed);
+  EXPECT_EQ(judge_stopping(view, "e1").verdict, in_turn);
+  view.roster.settings.unmasked_sites = {"east"};
+  EXPECT_EQ(judge_stopping(view, "w1").verdict, in_turn);
+  view.roster.settings.unmasked_sites = {"west"};
+  EXPECT_EQ(judge_stopping(view, "w1").verdict, in_turn);
+}
+
 TEST(Stopping, AServerThatIsNotReadyIsStillNeededAsALinkOrAsOneOfTwo) {
   ClusterView view = all_ready();
   view.statuses[id_of("e1")].wait.emplace();

@@ -215,8 +215,9 @@ class Nodes:
                 listed = service["spec"].get("publishNotReadyAddresses") or (
                     pod.ready and not pod.deleted.is_set())
                 if listed and selector <= pod.manifest["metadata"].get("labels", {}).items():
-                    own = f"{pod.spec['hostname']}.{pod.spec['subdomain']}.{pod.namespace}"
-                    lines += [f"{pod.ip} {own}.svc.cluster.local\n", f"{pod.ip} {domain}\n"]
+                    if pod.spec.get("subdomain") == service["metadata"]["name"]:
+                        lines.append(f"{pod.ip} {pod.spec['hostname']}.{domain}\n")
+                    lines.append(f"{pod.ip} {domain}\n")
         for pod in self.pods.values():
             with open(pod.hosts, "r+") as file:  # never empty, not even for a moment
                 file.write("".join(lines))

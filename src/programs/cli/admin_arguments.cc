@@ -104,7 +104,10 @@ together get their answers some seconds apart. Exits 3 if the server has not bee
 ready itself for 10 s, or no server is found. It stops nothing.)"});
   wait.add_option("name", waiting.name, "The server's name")->required();
   wait.add_option("--staying", waiting.staying,
-                  "A DNS name of the servers that stay. Exit 3 once it has had none for 30 s");
+                  "A DNS name of nodes that stay. Exit 3 once all such have had none for 30 s")
+      ->allow_extra_args(false);
+  wait.add_option("--published", waiting.published,
+                  "A DNS name that comes and goes with those. They count only while it exists");
   add_config_option(wait, waiting);
 }
 

@@ -78,7 +78,8 @@ struct MemberOptions : AdminOptions {
   std::string address;
   std::string wan_address;
   std::string dir;
-  std::string staying;
+  std::vector<std::string> staying;
+  std::string published;
   bool no_files = false;
   bool files_only = false;
   bool if_present = false;

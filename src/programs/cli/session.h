@@ -31,6 +31,8 @@ class Session {
   }
 
   void send_with(KeyRing ring) { client_.set_keys(std::move(ring)); }
+  // For a command that may outlast a rotation. It keeps its keys while the file can't be used.
+  void reload_keys();
   ClusterId cluster() const { return client_.keys().cluster; }
   // Whether a server of this name was a member at any look through this configuration.
   bool has_seen(const std::string& name) const { return seen_.names.contains(name); }
@@ -46,7 +48,8 @@ class Session {
   void read_again();
   void store(Seen seen);
 
-  Path config_;
+  Path given_config_;
+  Path config_;  // with its links resolved
   Duration timeout_;
   std::chrono::steady_clock::time_point deadline_;
   Seen seen_;

@@ -49,6 +49,7 @@ ExitCode look_and_show(Session& session, const StatusOptions& options, const cha
   const bool redraw = !options.admin.json && isatty(STDOUT_FILENO) == 1;
   while (true) {
     const auto next = std::chrono::steady_clock::now() + options.interval;
+    session.reload_keys();
     session.restart_timeout();
     look_and_show(session, options, redraw ? "\x1b[H\x1b[2J" : "");
     if (!options.admin.json) print("\n");

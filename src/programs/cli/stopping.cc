@@ -18,6 +18,9 @@ namespace {
 constexpr int64_t kSecondsPerTurn = 3;
 constexpr Duration kBetweenLooks = 300ms;
 constexpr Duration kLongestLook = 2s;
+// A server that has only stalled may have seemed ready to the one whose turn it was. By now, that
+// one has stopped.
+constexpr Duration kDownForCertainAfter = kSecondsPerTurn * 1s;
 // Longer than a takeover, in which no server is ready.
 constexpr Duration kGiveUpOnItAfter = 10s;
 // Lets the first of several servers that were told to stop come back, and stay.
@@ -70,8 +73,26 @@ Spare judge_unseen(const Path& config) {
   return {Spare::Verdict::of_no_use};
 }
 
-bool is_denied(const std::string& name) {
-  return !name.empty() && !resolve(name) && !awaits_name_server(name);
+void reject_bad_input(const MemberOptions& options) {
+  or_reject(load_admin_keys(or_reject(load_admin_config(options.config)).keys));
+  for (const std::string& name : options.staying) or_reject(split_host(name));
+  if (!options.published.empty()) or_reject(split_host(options.published));
+}
+
+bool is_denied(const std::string& name) { return !resolve(name) && !awaits_name_server(name); }
+
+// DNS denies a name that has no nodes just as one that has been withdrawn.
+bool nobody_stays(const MemberOptions& options) {
+  return !options.staying.empty() && std::ranges::all_of(options.staying, is_denied) &&
+         (options.published.empty() || resolve(options.published));
+}
+
+// Whether it gives time in a cluster that would give none without it. A lone source has no peer to
+// wait for.
+bool is_one_of_last_two_sources(const Roster& roster, const Member& self) {
+  Roster rest = roster;
+  std::erase_if(rest.members, [&](const Member& member) { return member.name == self.name; });
+  return roster.members_in(self.site_id()) == 2 && !rest.any_site_gives_time();
 }
 
 }  // namespace
@@ -90,6 +111,9 @@ Spare judge_stopping(const ClusterView& view, const std::string& name) {
   // The one that was left would have no majority, and could not give this one its time back.
   if (other == members.end() && seated && members.size() == 2)
     return {Spare::Verdict::needed, "a third server"};
+  if (other == members.end() && view.serves(self->id()) &&
+      is_one_of_last_two_sources(view.roster, *self))
+    return {Spare::Verdict::needed, "a third server in site " + self->site};
   if (seated && has(bridges_in(view), name))
     return {Spare::Verdict::needed, "every link between the other servers"};
   if (other == members.end()) return {ready ? Spare::Verdict::in_turn : Spare::Verdict::yes};
@@ -108,30 +132,32 @@ void run_member_wait_to_stop(const MemberOptions& options) {
   using std::chrono::steady_clock;
   // Counted from the end of a look, since one that waits for DNS may itself outlast the limit.
   constexpr auto kNever = steady_clock::time_point::max();
+  auto go_at = kNever;
   auto give_up_at = kNever;
   auto give_up_on_all_at = kNever;
   std::string told;
-  or_reject(load_admin_keys(or_reject(load_admin_config(options.config)).keys));
-  if (!options.staying.empty()) or_reject(split_host(options.staying));
+  reject_bad_input(options);
   while (true) {
-    const bool none_stays = is_denied(options.staying);
+    const bool none_stays = nobody_stays(options);
     const auto view = look(options.config);
     const Spare spare = view ? judge_stopping(*view, options.name) : judge_unseen(options.config);
-    if (spare.verdict == Spare::Verdict::yes ||
-        (spare.verdict == Spare::Verdict::in_turn &&
-         has_turn(view->roster, options.name,
-                  view->status_of(id_of(options.name))->span->latest))) {
+    const auto now = steady_clock::now();
+    const bool down = spare.verdict == Spare::Verdict::yes;
+    go_at = down ? std::min(go_at, now + kDownForCertainAfter) : kNever;
+    const bool its_turn =
+        spare.verdict == Spare::Verdict::in_turn &&
+        has_turn(view->roster, options.name, view->status_of(id_of(options.name))->span->latest);
+    if (its_turn || now > go_at) {
       say("{} may stop.", options.name);
       return;
     }
-    const auto now = steady_clock::now();
     const bool of_use = spare.verdict != Spare::Verdict::of_no_use;
     give_up_at = of_use ? kNever : std::min(give_up_at, now + kGiveUpOnItAfter);
     if (now > give_up_at) {
       stop(ExitCode::unavailable, "{} is not ready or not found, so there is nothing to wait for",
            options.name);
     }
-    // The name has only ready servers. So it shows that all are leaving only while some are ready.
+    // A name may have only ready nodes. So it shows that all are leaving only while some are ready.
     const Member* self = view ? view->roster.find(id_of(options.name)) : nullptr;
     if (!none_stays) {
       give_up_on_all_at = kNever;

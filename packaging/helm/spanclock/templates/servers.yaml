@@ -84,7 +84,9 @@ spec:
                   - -c
                   - >-
                     echo ${$} > /tmp/waiting; exec spanclock member wait-to-stop "$POD"
-                    --staying {{ $.Release.Name }}-staying.{{ $.Release.Namespace }}.svc.{{ $.Values.clusterDomain }}
+                    {{- $domain := printf "%s.svc.%s" $.Release.Namespace $.Values.clusterDomain }}
+                    --staying {{ $.Release.Name }}-staying.{{ $domain }} --staying {{ $.Release.Name }}-agents.{{ $domain }}
+                    --published {{ $.Release.Name }}-published.{{ $domain }}
           resources: {{ toJson $.Values.server.resources }}
           volumeMounts:
             - {name: config, mountPath: /etc/spanclock, readOnly: true}

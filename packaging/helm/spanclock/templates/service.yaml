@@ -16,8 +16,8 @@ spec:
     - {name: control, port: 7341, protocol: UDP}
     - {name: http, port: 7342}
 ---
-# Names the servers that are ready and not being deleted. With none left, as when the namespace is being deleted,
-# the others stop waiting.
+# The next three show a waiting server that the namespace is being deleted: the first two are empty, and the third is not.
+# This one names the servers that are ready and not being deleted.
 apiVersion: v1
 kind: Service
 metadata:
@@ -25,6 +25,37 @@ metadata:
   labels: {{- include "spanclock.labels" . | nindent 4 }}
 spec:
   clusterIP: None
+  selector:
+    {{- include "spanclock.labels" . | nindent 4 }}
+    app.kubernetes.io/component: server
+  ports:
+    - {name: control, port: 7341, protocol: UDP}
+---
+# A rollout may delete all servers' pods at once, if each is alone in its site. It leaves agents, if only unready ones.
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .Release.Name }}-agents
+  labels: {{- include "spanclock.labels" . | nindent 4 }}
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector:
+    {{- include "spanclock.labels" . | nindent 4 }}
+    app.kubernetes.io/component: agent
+  # Nothing listens there, but some name servers list no Service without a port.
+  ports:
+    - {name: unused, port: 9, protocol: UDP}
+---
+# DNS denies an empty Service and a missing one alike. A rollback to a chart up to 0.3.0 deletes this with those two.
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .Release.Name }}-published
+  labels: {{- include "spanclock.labels" . | nindent 4 }}
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
   selector:
     {{- include "spanclock.labels" . | nindent 4 }}
     app.kubernetes.io/component: server
