@@ -6,6 +6,6 @@ Found by a tester of the fixes to subscribers and dumps, a model. The primary ga
 
 **Fix.** The rename also writes an exclusive lock on each of the schema's ledgers to the WAL. It doesn't take them on the primary, where writers would queue behind it.
 
-**Cost.** On a standby that rename now conflicts with queries on those ledgers, as a table's does.
+**Cost.** On a standby that rename then conflicted with queries on those ledgers. [It is one lock now](bug-schema-rename-kills-standby.md).
 
 **Test.** The case `standby_dump_beside_schema_swap`.

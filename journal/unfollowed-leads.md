@@ -136,7 +136,6 @@ Not run: an era waited for at default settings (17 minutes), floods past capacit
 
 Seen, but admitted or too small for a case
 
-- ddfb387: RENAME VALUE; ADD COLUMN of that enum; SAVEPOINT; ALTER that column; ROLLBACK TO; COMMIT is still refused (the aborted version of the row has no hint bit yet). A refusal only.
 - pg_restore --data-only --disable-triggers reports an error for each ledger. The data came out right.
 
 By reading, not run

@@ -48,6 +48,19 @@ class Physical(LedgerCase):
         self.assertEqual(snapshot(promoted, given), [1])
         self.assertEqual(snapshot(promoted, latest(promoted)), [1])
 
+    def test_renaming_a_schema_takes_one_lock_on_the_standby_and_that_stops_dumps(self) -> None:
+        for i in range(5):
+            self.db.execute(f"CREATE TABLE t{i} (); CALL spanclock.make_ledger('t{i}')")
+        self.db.execute("BEGIN; ALTER SCHEMA public RENAME TO books")
+        self.other.execute("CREATE SCHEMA later")  # its commit sends the WAL so far
+        with self.standby.connect(self.name) as copy:
+            wait_until(lambda: value(copy, "SELECT to_regnamespace('later')"), "the replay")
+            self.assertEqual(
+                value(copy, "SELECT count(*) FROM pg_locks WHERE mode = 'AccessExclusiveLock'"), 1)
+            copy.execute("SET lock_timeout = '100ms'; TABLE entries")
+            self.assertRaises(errors.LockNotAvailable, copy.execute,
+                              "SELECT spanclock.dump_is_whole_to()")
+
     def test_a_promoted_standby_refuses_the_times_that_it_may_lack(self) -> None:
         self.db.execute("INSERT INTO entries VALUES (1)")
         kept = value(self.db, "CALL spanclock.read_at()")
