@@ -6,7 +6,7 @@ Found by a tester of the fixes to subscribers and dumps, a model. A `two_phase` 
 
 **Fix.** Under `two_phase` it announces a floor of 0, which `PREPARE` keeps. A floor at each stamp would fill the lock table in the first copy.
 
-**Cost.** Until such a transaction ends, every snapshot waits, as does `use_scope`.
+**Cost.** Until such a transaction ends, every snapshot waits. `use_scope` [no longer does](bug-use-scope-stops-two-phase-subscriber.md).
 
 **Left.** One that was prepared before the update to version 3 has no floor.
 

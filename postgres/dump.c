@@ -103,6 +103,20 @@ static void refuse_changed_ledgers(void) {
   }
 }
 
+/* pg_dump locks an extension's tables only as it copies them. A VACUUM FULL before that freezes
+ * rows by the primary's snapshots alone, so a standby's older one sees later stamps and gaps. */
+static void refuse_rewritten_on_standby(Table table) {
+  if (!GetActiveSnapshot()->takenDuringRecovery) return;
+  const Oid id = lock_table(table, AccessShareLock);
+  const FormData_pg_class* then = class_of(id, GetActiveSnapshot());
+  if (!then || then->relfilenode != class_of(id, NULL)->relfilenode)
+    ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
+            errmsg("spanclock.%s was rewritten after this dump began on a standby, so the dump "
+                   "can't tell which commits it lacks",
+                   get_rel_name(id)),
+            errhint("Dump again."));
+}
+
 /* Null if it lacks no commit that has begun. Those that are under way are looked for first, so that
  * one which ends meanwhile is found in spanclock.commits. A standby doesn't know them, and a server
  * that was just promoted has yet to write its gap: for both, only the closed time is sure. For a
@@ -114,6 +128,8 @@ Datum sql_dump_is_whole_to(PG_FUNCTION_ARGS) {
     ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
             errmsg("snapshots were discarded after this dump began, so it might change them"),
             errhint("Dump again."));
+  refuse_rewritten_on_standby(kGaps);
+  refuse_rewritten_on_standby(kCommits);
   refuse_changed_ledgers();
   if (may_lack_published_commits()) PG_RETURN_INT64(PG_INT64_MIN);
   const int64 under_way_ns = RecoveryInProgress() || is_on_new_timeline()

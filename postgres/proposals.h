@@ -12,8 +12,12 @@
 
 #include <postgres.h>
 
-/* For the whole transaction, whatever becomes of its savepoints. */
+/* For the whole transaction, whatever becomes of its savepoints. It keeps the scope too. */
 void announce_floor(int64 floor_ns);
+
+/* A floor below all stamps, for a subscriber's worker. It doesn't keep the scope: use_scope would
+ * wait for a prepared transaction, and the worker, which must end that, for use_scope. */
+void announce_published_stamps(void);
 
 /* Waits for the transactions whose floor is at most `at_ns`. Returns the lowest floor of the
  * others, or PG_INT64_MAX. */

@@ -219,8 +219,9 @@ Datum sql_note_published_stamp(PG_FUNCTION_ARGS) {
     if (is_foreign(txn)) {
       raise_txn_base(txn);
       note_subscription();
-      /* It may be prepared, and outlast the subscription. One floor does for all its stamps. */
-      if (MySubscription->twophasestate == LOGICALREP_TWOPHASE_STATE_ENABLED) announce_floor(0);
+      /* It may be prepared, and outlast the subscription. */
+      if (MySubscription->twophasestate == LOGICALREP_TWOPHASE_STATE_ENABLED)
+        announce_published_stamps();
     }
   }
   PG_RETURN_POINTER(event->tg_trigtuple);

@@ -2,9 +2,10 @@
 """No replication or promotion changes a finished snapshot."""
 
 import subprocess
+import time
 import unittest
 
-from fixtures import LedgerCase, latest, snapshot, stamps
+from fixtures import LedgerCase, latest, propose_entry, snapshot, stamps
 from psycopg import errors
 from servers import Connection, Postgres, pg_config, value, wait_until
 
@@ -120,7 +121,7 @@ class Physical(LedgerCase):
 class Logical(LedgerCase):
     """self.db publishes, and self.copy subscribes."""
 
-    def subscribe(self, tables: str) -> None:
+    def subscribe(self, tables: str, two_phase: bool = False) -> None:
         self.copy = self.create_database(f"{self.name}_copy")
         self.create_ledger(self.copy)
         self.copy.execute("INSERT INTO entries VALUES (1)")
@@ -128,7 +129,8 @@ class Logical(LedgerCase):
         self.db.execute("SELECT pg_create_logical_replication_slot(%s, 'pgoutput')", [self.name])
         self.copy.execute(f"""CREATE SUBSCRIPTION {self.name} CONNECTION
             '{self.server.conninfo(self.name)}' PUBLICATION p
-            WITH (create_slot = false, copy_data = false, disable_on_error = true)""")
+            WITH (create_slot = false, copy_data = false, disable_on_error = true,
+                  two_phase = {two_phase})""")
         self.addCleanup(self.copy.execute, f"DROP SUBSCRIPTION {self.name}")
 
     def publish(self, tables: str) -> None:
@@ -209,6 +211,29 @@ class Logical(LedgerCase):
         self.assertEqual(self.scope_after("cluster"), "cluster")
         self.copy.execute("ALTER EXTENSION spanclock UPDATE")
         self.assertEqual(self.scope_after("site"), "site")
+
+    def update_beside_a_prepared_stamp(self, version: str) -> None:
+        self.version = version
+        self.subscribe("spanclock.commits", two_phase=True)
+        propose_entry(self.db, 2)
+        self.db.execute("PREPARE TRANSACTION 'transfer'")
+        wait_until(lambda: value(self.db, "SELECT count(*) FROM pg_prepared_xacts") == 2, "it")
+        update = "ALTER EXTENSION spanclock UPDATE"
+        self.copy.execute("SET deadlock_timeout = '20ms'; SET lock_timeout = '300ms'")
+        self.assertRaises(errors.LockNotAvailable, self.copy.execute, update)
+        self.copy.execute("RESET lock_timeout; SET statement_timeout = '30s'")
+        updating = self.pool.submit(self.copy.execute, update)
+        time.sleep(1)  # longer than ten tries from version 1
+        self.db.execute("INSERT INTO entries VALUES (3)")
+        self.db.execute("COMMIT PREPARED 'transfer'")
+        updating.result()
+        self.assertEqual(value(self.copy, "SELECT count(*) FROM spanclock.commits"), 3)
+
+    def test_an_update_from_version_1_gives_way_to_a_two_phase_worker(self) -> None:
+        self.update_beside_a_prepared_stamp("1")
+
+    def test_an_update_from_version_2_gives_way_to_a_two_phase_worker(self) -> None:
+        self.update_beside_a_prepared_stamp("2")
 
     def test_a_publication_of_all_tables_hinders_nothing(self) -> None:
         self.db.execute("CREATE PUBLICATION everything FOR ALL TABLES")
