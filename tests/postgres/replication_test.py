@@ -235,6 +235,27 @@ class Logical(LedgerCase):
     def test_an_update_from_version_2_gives_way_to_a_two_phase_worker(self) -> None:
         self.update_beside_a_prepared_stamp("2")
 
+    def test_reading_the_clock_leaves_a_seeded_subscriber_s_ledgers_open(self) -> None:
+        self.db.execute("CREATE PUBLICATION p FOR TABLE entries, spanclock.commits")
+        self.db.execute("SELECT pg_create_logical_replication_slot('seeded', 'pgoutput')")
+        copy = self.create_database("seeded")
+        self.psql("seeded", self.dump())
+        copy.execute(f"""CREATE SUBSCRIPTION seeded CONNECTION '{self.server.conninfo(self.name)}'
+                         PUBLICATION p WITH (create_slot = false, copy_data = false)""")
+        self.addCleanup(copy.execute, "DROP SUBSCRIPTION IF EXISTS seeded")
+        for amount, use in enumerate(("SELECT spanclock.now()", "SELECT spanclock.wait_past(0)",
+                                      "CALL spanclock.use_scope('site')")):
+            copy.execute(use)
+            self.db.execute("INSERT INTO entries VALUES (%s)", [amount])
+            wait_until(lambda: stamps(copy) == stamps(self.db), f"a row after {use}")
+        self.assertEqual(snapshot(self.db, at_ns := latest(self.db)), [0, 1, 2])
+        copy.execute("DROP SUBSCRIPTION seeded")
+        self.assertRaises(errors.SnapshotTooOld, snapshot, copy, at_ns)
+        self.assertRaises(errors.IntegrityConstraintViolation, copy.execute,
+                          "INSERT INTO entries TABLE entries")
+        copy.execute("CALL spanclock.reopen_last_promotion()")
+        self.assertEqual(snapshot(copy, at_ns), [0, 1, 2])
+
     def test_a_publication_of_all_tables_hinders_nothing(self) -> None:
         self.db.execute("CREATE PUBLICATION everything FOR ALL TABLES")
         self.db.execute("CALL spanclock.use_scope('cluster')")
