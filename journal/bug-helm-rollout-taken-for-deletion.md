@@ -18,4 +18,4 @@ with the other two, must still resolve. If the Services are missing, the servers
 **Cost.** Two more Services, one with an endpoint for each node. It is asked only when no server stays. Where the chart's agents run on no node, or an upgrade
 leaves every agent and every server unschedulable at once, lone servers still stop together. Deleting the namespace during a rollback to 0.3.0 needs the waits ended by hand.
 
-**Tests.** The cases `helm_upgrade_stops_all_lone_servers` and `helm_rollback_takes_second_server`.
+**Tests.** The cases `helm_upgrade_stops_all_lone_servers`, `helm_upgrade_stops_small_sites_together`, which a second tester wrote, and `helm_rollback_takes_second_server`.

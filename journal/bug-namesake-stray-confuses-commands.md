@@ -6,6 +6,6 @@ Found by a tester of [the fix for strays](bug-change-reaches-only-a-stray.md), a
 
 **Fix.** It keeps the answer whose history would win, with its address.
 
-**Cost.** If that stray was recovered, it hides the member's own status while the split is reported.
+**Cost.** A stray could still hide the member, until [both answers were kept](bug-namesake-hides-the-member.md).
 
 **Test.** The case `namesake_stray_confuses_commands`.

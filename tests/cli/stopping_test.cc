@@ -98,6 +98,13 @@ TEST(Stopping, AServerThatIsNotReadyIsStillNeededAsALinkOrAsOneOfTwo) {
   EXPECT_EQ(judge_stopping(view, "e1").verdict, yes);
 }
 
+TEST(Stopping, OnlyARosterWithASteererShowsThatAServerIsNoMember) {
+  ClusterView view = all_ready();
+  EXPECT_EQ(judge_stopping(view, "newer").verdict, yes);
+  for (auto& [id, status] : view.statuses) status.steerer = 0;
+  EXPECT_EQ(judge_stopping(view, "newer").verdict, of_no_use);
+}
+
 TEST(Stopping, NoServerCanBeSparedWhileTheClusterIsSplit) {
   ClusterView view = all_ready();
   view.rival = Address::v4(1, 7340);

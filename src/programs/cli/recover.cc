@@ -51,9 +51,16 @@ void explain_losses(const ClusterView& view) {
     note("No site will give time until you add a server to one, or declare one unmasked.");
 }
 
-void explain(const ClusterView& view, Word word, const std::vector<std::string>& down) {
+void explain(const ClusterView& view, Word word, const std::vector<std::string>& down,
+             const Latest& latest) {
+  if (view.strays) note("Only strays answer, which lack a change that has been seen from here.");
   if (view.steerer() == nullptr) explain_losses(view);
-  if (!down.empty() || word != Word::none) note("Stamps can be wrong unless all of this is true:");
+  if (view.strays || !down.empty() || word != Word::none)
+    note("Stamps can be wrong unless all of this is true:");
+  if (view.strays) {
+    note(fmt::format("  The cluster's latest servers are DOWN, not just cut off: {}",
+                     fmt::join(latest.addresses, ", ")));
+  }
   if (!down.empty())
     note(fmt::format("  These are DOWN, not just cut off: {}", fmt::join(down, ", ")));
   if (word == Word::hosts_right) {
@@ -162,6 +169,8 @@ void run_recover(const RecoverOptions& options) {
   const ClusterView view = session.achieve(Look{});
   const Word word = word_of(options);
   if (view.steerer() != nullptr && word == Word::none) {
+    if (const auto strays = stray_wait(view))
+      stop(ExitCode::unavailable, "{}; {}", strays->why, strays->remedy);
     report(view, view, options.json);
     return;
   }
@@ -171,11 +180,12 @@ void run_recover(const RecoverOptions& options) {
     if (const Result<> kept = session.check_seen_is_kept(); !kept)
       stop(ExitCode::failed, "{}, or leave out --trust-wall-clocks.", kept.error());
   }
-  explain(view, word, down);
+  explain(view, word, down, session.latest());
   if (!options.yes) confirm();
   session.restart_timeout();
   session.achieve(Recover{word, mapped(down, id_of), era_seen});
-  if (view.strays && steered(view) == nullptr) session.forget_latest();
+  // Restored servers may seem to be the latest members only until their moves are committed.
+  if (steered(view) == nullptr) session.forget_latest();
   const ClusterView after = await_outcome(session);
   put_founding_records_aside(layout_beside(options.config), session.cluster(), after.roster);
   report(view, after, options.json);

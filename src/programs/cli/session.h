@@ -18,6 +18,7 @@ class Session {
   AdminResult run(Goal goal);
   // Otherwise a view of strays is an error.
   void show_strays() { shows_strays_ = true; }
+  const Latest& latest() const { return seen_.latest; }
   // The servers that answer are the cluster from now on, whatever they lack.
   void forget_latest();
   // As `run`, but an error stops the command.

@@ -49,16 +49,19 @@ bool seat_is_needed(const ClusterView& view, const Member& self) {
 // From the configuration each time, so that a cluster whose names are gone counts as gone. The
 // chart's pods keep no admin.toml.seen.
 std::optional<ClusterView> look(const Path& config) {
-  const auto target = load_admin_target(config, [&](ClusterId cluster) {
-    return addresses_in(load_seen(weakly_canonical(config), cluster).value_or(Seen{}));
+  Seen seen;
+  auto target = load_admin_target(config, [&](ClusterId cluster) {
+    seen = load_seen(weakly_canonical(config), cluster).value_or(Seen{});
+    return addresses_in(seen);
   });
   if (!target) return std::nullopt;
+  target->latest = seen.latest;
   const AdminResult view = AdminClient(*target).run(Look{Survey::Extent::links}, kLongestLook);
-  if (!view) return std::nullopt;
+  if (!view || view->strays) return std::nullopt;
   if (cuts_in(*view).empty()) return *view;
   // It takes a while to be sure of a cut, and meanwhile another server may have had its turn.
   AdminResult fresh = AdminClient(*target).run(Look{}, kLongestLook);
-  if (!fresh) return std::nullopt;
+  if (!fresh || fresh->strays) return std::nullopt;
   for (auto& [server, status] : fresh->statuses) {
     if (const ServerStatus* probed = view->status_of(server)) status.unheard = probed->unheard;
   }
@@ -102,7 +105,12 @@ Spare judge_stopping(const ClusterView& view, const std::string& name) {
   if (view.rival) return {Spare::Verdict::needed, "one undivided cluster"};
   const auto& members = view.roster.members;
   const auto self = std::ranges::find(members, name, &Member::name);
-  if (self == members.end()) return {};
+  if (self == members.end()) {
+    // Without a steerer, the roster may be one from before it joined.
+    const bool steered = std::ranges::any_of(
+        view.statuses, [](const auto& entry) { return entry.second.steerer != 0; });
+    return {steered ? Spare::Verdict::yes : Spare::Verdict::of_no_use};
+  }
   const auto other = std::ranges::find_if(members, [&](const Member& member) {
     return member.name != name && !is_ready(view, member);
   });
@@ -157,13 +165,7 @@ void run_member_wait_to_stop(const MemberOptions& options) {
       stop(ExitCode::unavailable, "{} is not ready or not found, so there is nothing to wait for",
            options.name);
     }
-    // A name may have only ready nodes. So it shows that all are leaving only while some are ready.
-    const Member* self = view ? view->roster.find(id_of(options.name)) : nullptr;
-    if (!none_stays) {
-      give_up_on_all_at = kNever;
-    } else if (self != nullptr && is_ready(*view, *self)) {
-      give_up_on_all_at = std::min(give_up_on_all_at, now + kGiveUpOnAllAfter);
-    }
+    give_up_on_all_at = none_stays ? std::min(give_up_on_all_at, now + kGiveUpOnAllAfter) : kNever;
     if (now > give_up_on_all_at)
       stop(ExitCode::unavailable, "all servers are stopping, so there is nothing to wait for");
     if (spare.verdict == Spare::Verdict::needed && spare.lacking != told) {

@@ -45,7 +45,7 @@ AdminResult AdminClient::run(Goal goal, Duration timeout) {
     operation.on_timer(steady_now(), sends);
     if (const auto& result = operation.result()) {
       if (*result) {
-        target_.known = (*result)->roster;
+        target_.learn_from(**result);
         socket_ = std::move(socket);
       }
       return *result;

@@ -26,16 +26,20 @@ auto rank_of(const ServerStatus& status) {
                     status.roster_version};
 }
 
+bool is_at(const Member& member, const Address& address) {
+  return member.address == address || member.wan_address == address;
+}
+
 }  // namespace
 
-std::optional<Latest> Latest::of(const ClusterView& view) {
-  if (view.steerer() == nullptr) return std::nullopt;
+Latest Latest::after(const ClusterView& view) const {
   const auto whole = decode<quorum::WholeHistory>(view.freshest()->history);
-  if (!whole) return std::nullopt;
-  Latest latest{.saved = whole->history.saved};
+  if (!whole && addresses.empty()) return {};
+  Latest latest = whole ? Latest{.saved = whole->history.saved} : Latest{{}, saved, branch};
   for (const Member& member : view.roster.members) latest.addresses.insert(member.address.text());
-  for (const quorum::Branch& branch : whole->history.all_branches()) {
-    if (branch.from < latest.saved) latest.branch = branch.resumed_in;
+  if (!whole) return latest;
+  for (const quorum::Branch& past : whole->history.all_branches()) {
+    if (past.from < latest.saved) latest.branch = past.resumed_in;
   }
   return latest;
 }
@@ -65,9 +69,9 @@ bool Survey::add_contact(const Address& address, ServerId server) {
 void Survey::adopt(Roster roster, std::vector<AddressedRequest>& out) {
   view_ = {std::move(roster)};
   for (const Member& member : view_.roster.members) {
-    if (const auto answer = answers_.find(member.id()); answer != answers_.end()) {
-      view_.statuses[member.id()] = answer->second.status;
-      continue;
+    if (answers_.contains(member.id())) {
+      view_.statuses[member.id()] = answer_of(member.id()).status;
+      if (!in_doubt(member)) continue;
     }
     // The client doesn't know which site it stands in, so it tries both ways.
     for (const Address& address : {member.address, member.wan_address}) {
@@ -77,7 +81,38 @@ void Survey::adopt(Roster roster, std::vector<AddressedRequest>& out) {
   note_outsiders();
 }
 
+bool Survey::Answer::departs_from(const Answer& source) const {
+  if (!history || !source.history) return history.has_value() != source.history.has_value();
+  return history->forced_in != source.history->forced_in || source.history->prevails(*history);
+}
+
+const Survey::Answer& Survey::answer_of(ServerId server) const {
+  const auto [first, last] = answers_.equal_range(server);
+  const Answer* source = std::next(first) != last ? best_informed() : nullptr;
+  if (source == nullptr) return first->second;
+  const Member* member = view_.roster.find(server);
+  const auto claim = [&](const auto& entry) {
+    const Answer& answer = entry.second;
+    return std::tuple{&answer == source, !answer.departs_from(*source),
+                      member != nullptr && is_at(*member, contacts_[answer.contact].address)};
+  };
+  return std::ranges::max_element(first, last, {}, claim)->second;
+}
+
+bool Survey::in_doubt(const Member& member) const {
+  const auto answered_there = [&](const Contact& contact) {
+    return contact.round_trip && is_at(member, contact.address);
+  };
+  if (!answers_.contains(member.id()) || std::ranges::any_of(contacts_, answered_there))
+    return false;
+  const Answer* source = best_informed();
+  return source != nullptr && answer_of(member.id()).departs_from(*source);
+}
+
 void Survey::note_outsiders() {
+  for (auto& [server, status] : view_.statuses) {
+    if (answers_.count(server) > 1) status = answer_of(server).status;
+  }
   view_.outsiders = answers_.size() - view_.statuses.size();
   const Answer* rival = split().smaller;
   view_.rival = rival != nullptr ? std::optional{contacts_[rival->contact].address} : std::nullopt;
@@ -87,7 +122,8 @@ void Survey::note_outsiders() {
     view_.round_trip = std::max(view_.round_trip, round_trip_to(member));
 }
 
-// The members themselves may lack a saved change, after a restore or a `recover`.
+// The members themselves may lack a saved change, after a restore or a `recover`. A server of 0.3.0
+// can't show that it has it.
 bool Survey::shows_strays() const {
   const auto is_latest = [&](const Member& member) {
     return view_.answered(member.id()) &&
@@ -95,9 +131,14 @@ bool Survey::shows_strays() const {
             latest_.addresses.contains(address_of(member.id()).text()));
   };
   const Answer* source = best_informed();
-  return source != nullptr && source->history && latest_.saved != 0 && !view_.statuses.empty() &&
-         source->history->lacks({.saved = latest_.saved, .branches = {{latest_.branch}}}) &&
+  return source != nullptr && latest_.saved != 0 && !view_.statuses.empty() &&
+         (!source->history ||
+          source->history->lacks({.saved = latest_.saved, .branches = {{latest_.branch}}})) &&
          std::ranges::none_of(view_.roster.members, is_latest);
+}
+
+bool Survey::is_among_latest(const Answer& answer) const {
+  return latest_.addresses.contains(contacts_[answer.contact].address.text());
 }
 
 // Two histories, of which one was recovered without a saved change of the other. They may never
@@ -108,12 +149,17 @@ Survey::Split Survey::split() const {
   };
   struct Half {
     const Answer* best = nullptr;
-    size_t size = 0;
+    std::set<ServerId> servers;
+    bool has_latest = false;
+
+    auto weight() const { return std::pair{has_latest, servers.size()}; }
   };
   std::map<Epoch, Half> halves;  // by their last forced election
   for (const Answer& answer : std::views::values(answers_) | std::views::filter(takes_part)) {
     Half& half = halves[answer.history.value().forced_in];
-    if (half.size++ == 0 || rank_of(answer.status) > rank_of(half.best->status))
+    half.servers.insert(answer.status.id);
+    half.has_latest = half.has_latest || is_among_latest(answer);
+    if (half.best == nullptr || rank_of(answer.status) > rank_of(half.best->status))
       half.best = &answer;
   }
   if (halves.empty()) return {};
@@ -121,8 +167,8 @@ Survey::Split Survey::split() const {
   for (const Half& other : std::views::values(halves)) {
     if (&other == &forced || !forced.best->history.value().lacks(other.best->history.value()))
       continue;
-    return other.size > forced.size ? Split{other.best, forced.best}
-                                    : Split{forced.best, other.best};
+    return other.weight() > forced.weight() ? Split{other.best, forced.best}
+                                            : Split{forced.best, other.best};
   }
   return {};
 }
@@ -151,15 +197,22 @@ void Survey::on_timer(LocalTime now, std::vector<AddressedRequest>& out) {
   if (!roster_current()) {
     // A server that has died since it answered must not stay the only source of the roster.
     std::erase_if(answers_, [&](const auto& entry) {
-      const bool silent =
-          now - entry.second.heard > std::max(kPatienceWithoutSteerer, 2 * nearest());
-      if (silent) view_.statuses.erase(entry.first);
-      return silent;
+      return now - entry.second.heard > std::max(kPatienceWithoutSteerer, 2 * nearest());
     });
+    std::erase_if(view_.statuses,
+                  [&](const auto& entry) { return !answers_.contains(entry.first); });
+    for (auto& [server, status] : view_.statuses) status = answer_of(server).status;
+  }
+  for (const Member& member : view_.roster.members) {
+    if (!in_doubt(member)) continue;
+    add_contact(member.address, member.id());
+    add_contact(member.wan_address, member.id());
   }
   for (size_t contact = 0; contact < contacts_.size(); ++contact) {
-    const auto answer = answers_.find(contacts_[contact].server);
-    if (!settled || answer == answers_.end() || !answer->second.status.unheard.empty())
+    const ServerId server = contacts_[contact].server;
+    const Member* member = view_.roster.find(server);
+    if (!settled || !answers_.contains(server) || !answer_of(server).status.unheard.empty() ||
+        (member != nullptr && in_doubt(*member)))
       ask(contact, ask_status(), out);
   }
   ask_for_roster(out);
@@ -185,18 +238,25 @@ void Survey::on_status(const ServerStatus& status, size_t contact, LocalTime now
   const Answer* before = best_informed();
   const uint64_t wanted = before != nullptr ? before->status.roster_version : 0;
   contacts_[contact].server = status.id;
-  const auto [entry, first] = answers_.try_emplace(status.id, Answer{status, contact});
-  const auto whole = decode<quorum::WholeHistory>(status.history);
-  // A stray may have a member's name. Of the two, the one whose history would win speaks for it.
-  if (const auto& other = entry->second.history;
-      entry->second.contact != contact && whole && other) {
-    if (other->prevails(whole->history)) return;
-    if (whole->history.prevails(*other)) entry->second.contact = contact;
+  Answer answer{status, contact, now};
+  if (const auto whole = decode<quorum::WholeHistory>(status.history))
+    answer.history = whole->history;
+  // One server may answer at several addresses. Only its history tells it from a namesake.
+  const auto [first, last] = answers_.equal_range(status.id);
+  auto entry =
+      std::find_if(first, last, [&](const auto& e) { return e.second.contact == contact; });
+  if (entry == last) {
+    entry = std::find_if(first, last, [&](const auto& e) {
+      return !answer.departs_from(e.second) && !e.second.departs_from(answer);
+    });
   }
-  entry->second.status = status;
-  entry->second.history = whole ? std::optional(whole->history) : std::nullopt;
-  entry->second.heard = now;
-  if (first) last_news_ = now;
+  if (entry == last) {
+    entry = answers_.emplace(status.id, std::move(answer));
+    last_news_ = now;
+  } else {
+    answer.contact = entry->second.contact;
+    entry->second = std::move(answer);
+  }
   if (view_.roster.find(status.id) != nullptr) view_.statuses[status.id] = status;
   note_outsiders();
   if (best_informed() == &entry->second && status.roster_version != wanted) ask_for_roster(out);
@@ -222,7 +282,8 @@ void Survey::on_page(const RosterPage& page, LocalTime now, std::vector<Addresse
 
 // An epoch says nothing between two histories: a stray's is often the higher. So the choice is
 // first the one that the servers will make when they meet. Servers of the last release don't tell
-// their history, and among those one that has a steerer goes before one that was left behind.
+// their history. One of those loses unless it is among the latest members, and among the rest one
+// that has a steerer goes before one that was left behind.
 const Survey::Answer* Survey::best_informed() const {
   if (const Answer* larger = split().larger) return larger;
   const quorum::ChangeHistory* winner = nullptr;
@@ -233,7 +294,9 @@ const Survey::Answer* Survey::best_informed() const {
   const auto best = std::ranges::max_element(answers_, {}, [&](const auto& entry) {
     const ServerStatus& status = entry.second.status;
     const auto& history = entry.second.history;
-    const bool loses = winner != nullptr && history && winner->prevails(*history);
+    const bool loses =
+        winner != nullptr && (history ? winner->prevails(*history)
+                                      : latest_.saved != 0 && !is_among_latest(entry.second));
     return std::tuple{status.roster_version != 0, !loses, rank_of(status)};
   });
   return best == answers_.end() || best->second.status.roster_version == 0 ? nullptr
@@ -245,7 +308,7 @@ bool Survey::outsiders_have_answered() const {
   return std::ranges::all_of(contacts_, [&](const Contact& contact) {
     return answers_.contains(contact.server) ||
            std::ranges::any_of(view_.roster.members, [&](const Member& member) {
-             return member.address == contact.address || member.wan_address == contact.address;
+             return is_at(member, contact.address);
            });
   });
 }
@@ -282,11 +345,13 @@ Duration Survey::longest_wait() const {
 
 bool Survey::complete() const {
   // Servers that have rebooted may have been waiting to hear from anyone, and now hold an election.
-  if (view_.steerer() == nullptr || view_.strays) return false;
+  if (view_.steerer() == nullptr || view_.strays || expects_rival_) return false;
   return roster_current() &&
          (view_.statuses.size() == view_.roster.members.size() || extent_ == Extent::steerer) &&
          (has(known_members_, view_.steerer()->id()) || outsiders_have_answered()) &&
-         cuts_in(view_).empty();
+         cuts_in(view_).empty() &&
+         std::ranges::none_of(view_.roster.members,
+                              [&](const Member& member) { return in_doubt(member); });
 }
 
 bool Survey::finished(LocalTime now) const {

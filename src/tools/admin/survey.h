@@ -29,8 +29,8 @@ struct Latest {
   uint64_t saved = 0;               // changes
   Epoch branch = 0;                 // of the last of those
 
-  // Nothing, unless the view has a steerer that tells its history, which those of 0.3.0 don't.
-  static std::optional<Latest> of(const ClusterView& view);
+  // After a view with a steerer. One of 0.3.0 tells no history, so only the addresses follow it.
+  Latest after(const ClusterView& view) const;
   bool operator==(const Latest&) const = default;
 };
 
@@ -46,6 +46,9 @@ class Survey {
   Survey(const std::vector<Address>& seeds, const Roster& known, Latest latest, Extent extent,
          uint64_t first_nonce, LocalTime now);
 
+  // The quicker half of a split cluster looks whole. So the survey waits out its patience.
+  void expect_a_rival() { expects_rival_ = true; }
+
   void on_timer(LocalTime now, std::vector<AddressedRequest>& out);
   void on_reply(const AdminReply& reply, LocalTime now, std::vector<AddressedRequest>& out);
   LocalTime next_timer() const { return next_round_; }
@@ -59,11 +62,9 @@ class Survey {
   std::optional<Wait> any_wait() const;
   const ClusterView& view() const { return view_; }
   // Where a member of `view().statuses` answered.
-  Address address_of(ServerId server) const {
-    return contacts_[answers_.at(server).contact].address;
-  }
+  Address address_of(ServerId server) const { return contacts_[answer_of(server).contact].address; }
   Duration round_trip_to(ServerId server) const {
-    return contacts_[answers_.at(server).contact].round_trip.value_or(0ns);
+    return contacts_[answer_of(server).contact].round_trip.value_or(0ns);
   }
 
  private:
@@ -77,9 +78,13 @@ class Survey {
     size_t contact = 0;
     LocalTime heard;
     std::optional<quorum::ChangeHistory> history;
+
+    // Whether it may be of another history than `source`, or behind it.
+    bool departs_from(const Answer& source) const;
   };
 
   // The steerers of its halves, by how many servers of each have answered; null if there is none.
+  // A half with none of the latest members counts as the smaller.
   struct Split {
     const Answer* larger = nullptr;
     const Answer* smaller = nullptr;
@@ -87,6 +92,11 @@ class Survey {
 
   Split split() const;
   bool shows_strays() const;
+  bool is_among_latest(const Answer& answer) const;
+  // The one that speaks for a name under which some server has answered.
+  const Answer& answer_of(ServerId server) const;
+  // Whether its answer may be a stray's, while it has given none at its own address.
+  bool in_doubt(const Member& member) const;
   bool add_contact(const Address& address, ServerId server);
   void adopt(Roster roster, std::vector<AddressedRequest>& out);
   void note_outsiders();
@@ -107,10 +117,12 @@ class Survey {
 
   Latest latest_;
   Extent extent_;
+  bool expects_rival_ = false;
   uint64_t first_nonce_;
   std::vector<ServerId> known_members_;  // from an earlier survey
   std::vector<Contact> contacts_;
-  std::map<ServerId, Answer> answers_;  // also of servers that are no members
+  // Also of servers that are no members. A stray may have a member's name.
+  std::multimap<ServerId, Answer> answers_;
   ClusterView view_;
   uint64_t assembling_version_ = 0;
   Assembly assembly_;
