@@ -12,4 +12,4 @@ And the half with the latest members is the one shown, so that `status` doesn't 
 
 **Cost.** A look beside such a stray may take 250 ms longer. Two namesakes that both run 0.3.0 still can't be told apart.
 
-**Tests.** The cases `namesake_hides_the_member` and `namesakes_hide_the_whole_cluster`.
+**Tests.** The cases `namesake_hides_the_member`, `nearer_namesake_speaks_for_member` and `namesakes_hide_the_whole_cluster`.

@@ -24,12 +24,6 @@ Not shown. From reading, unless a line says otherwise.
 
 ## The operator's tools
 
-Seen once, no script
-
-- `status` says of a disproved floor "round trip 24.2 ms, floor 37.6 ms allow a half-width of 0", and has no warning that names it.
-- `spanclock-server --check` passes a `note_dir` that is not on tmpfs, and an `xdp_interface` that doesn't exist.
-- A symbolic link to agent.toml looks for host.keys beside the link.
-
 By reading only
 
 - 0.2.0 agents reject every reply that carries the new outage cause `few_servers` (Outage::valid).
@@ -166,7 +160,7 @@ Not followed (from reading, unless figures are given):
 
 ### Restarts and stopping, again
 
-- `wait-to-stop` samples a turn of 1 s. With probing a loop can last over 1 s (a cut, or a far command), and fall in step with the round of turns: at a round trip of 400 ms with one seed it had no turn for 40 s, silently (seen once). At 900 ms with one seed its look of 2 s runs out, and it exits 3 (seen once).
+- `wait-to-stop`: at a round trip of 900 ms with one seed its look of 2 s runs out, and it exits 3 (seen once).
 - With a slow host on disk, `fed` is raised only after the longer window (up to 2 min), and Eras::begin doesn't ask for `listened`. With a small refuse_ms the era's wait is shorter than that. Not run.
 - A server with an obstacle answers `status` but no probe, so it should show as "the link is cut ... check the firewall". Not run.
 - Probing with 256 servers: the cluster didn't come up on four cores. With 100, `status` takes up to 0.5 s instead of 0.1 to 0.2, with no takeover.
@@ -182,7 +176,6 @@ Read, with nothing found, but not run: the page's version 3 and summits, folder 
 
 ### The last fixes
 
-- Beside a cut, a loop of `wait-to-stop` lasts 1.2 s and a turn 1 s: 1 of 12 hooks missed a turn (23.8 s, where kubernetes.md says up to 12).
 By reading, not run:
 
 - look() asks afresh only if a cut is left at the end. One that heals 0.8 s into the look leaves answers that old. Two servers stopping would take a flapping link.

@@ -113,6 +113,13 @@ TEST(View, GeographyIsAQuarterOfWhatFloorsLeave) {
   EXPECT_EQ(measured_pairs(view)[0].least_half_width(), 4ms);
   view.roster.settings.floors = {{"west", "east", 3ms}};
   EXPECT_EQ(measured_pairs(view)[0].least_half_width(), 2500us);
+
+  const auto names_the_floor = [](const std::string& text) {
+    return text.starts_with("the floor");
+  };
+  EXPECT_EQ(std::ranges::count_if(summarize_warnings(view), names_the_floor), 0);
+  view.roster.settings.floors.front().floor = 9ms;
+  EXPECT_EQ(std::ranges::count_if(summarize_warnings(view), names_the_floor), 1);
 }
 
 TEST(View, ServersWithOneReasonShareAWait) {

@@ -126,5 +126,18 @@ TEST(Stopping, EachHasItsTurnAndNoTwoTurnsAreClose) {
   EXPECT_EQ(served.size(), roster.members.size());
 }
 
+TEST(Stopping, SlowLooksMissNoTurn) {
+  const Roster roster = all_ready().roster;
+  for (Duration look = 0ms; look <= 2s; look += 100ms) {
+    for (ClusterTime first{1000s}; first < ClusterTime{1015s}; first += 130ms) {
+      ClusterTime now = first;
+      while (!has_turn(roster, "e2", now)) {
+        now += look + pause_for_turn(roster, "e2", now, look);
+        ASSERT_LT(now - first, 16s + look);
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace sc::cli

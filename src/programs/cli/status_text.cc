@@ -19,9 +19,9 @@ std::string summary_text(const ClusterView& view) {
       {"servers", fmt::format("{} of {} answer; a majority is {}", view.statuses.size(),
                               view.roster.members.size(), view.majority())},
       {"drift bound", fmt::format("{:.0f} ppm", view.drift_bound_ppm())}};
-  if (const auto pairs = measured_pairs(view); !pairs.empty()) {
-    rows.push_back({"geography", limit_text(pairs.front())});
-  }
+  auto pairs = measured_pairs(view);
+  std::erase_if(pairs, [](const SitePair& pair) { return pair.floor_is_beaten(); });
+  if (!pairs.empty()) rows.push_back({"geography", limit_text(pairs.front())});
   if (const UtcSummary utc = summarize_utc(view); !utc.references.empty()) {
     rows.push_back({"UTC", utc.offset ? "cluster time " + offset_text(*utc.offset) : "UNKNOWN"});
   }

@@ -17,6 +17,7 @@ namespace {
 
 constexpr int64_t kSecondsPerTurn = 3;
 constexpr Duration kBetweenLooks = 300ms;
+constexpr Duration kAimIntoTurn = 300ms;
 constexpr Duration kLongestLook = 2s;
 // A server that has only stalled may have seemed ready to the one whose turn it was. By now, that
 // one has stopped.
@@ -66,6 +67,16 @@ std::optional<ClusterView> look(const Path& config) {
     if (const ServerStatus* probed = view->status_of(server)) status.unheard = probed->unheard;
   }
   return *fresh;
+}
+
+Duration round_of(const Roster& roster) {
+  return kSecondsPerTurn * std::ssize(roster.members) * 1s;
+}
+
+Duration since_turn_began(const Roster& roster, const std::string& name, ClusterTime now) {
+  const int64_t place = std::ranges::count_if(
+      roster.members, [&](const Member& member) { return member.name < name; });
+  return (now - ClusterTime{} - kSecondsPerTurn * place * 1s) % round_of(roster);
 }
 
 // An outage of DNS doesn't show that the cluster is gone.
@@ -130,10 +141,14 @@ Spare judge_stopping(const ClusterView& view, const std::string& name) {
 }
 
 bool has_turn(const Roster& roster, const std::string& name, ClusterTime now) {
-  const int64_t place = std::ranges::count_if(
-      roster.members, [&](const Member& member) { return member.name < name; });
-  const int64_t second = (now - ClusterTime{}) / 1s;
-  return second % (kSecondsPerTurn * std::ssize(roster.members)) == kSecondsPerTurn * place;
+  return since_turn_began(roster, name, now) < 1s;
+}
+
+Duration pause_for_turn(const Roster& roster, const std::string& name, ClusterTime now,
+                        Duration look_takes) {
+  const Duration left =
+      round_of(roster) - since_turn_began(roster, name, now + look_takes - kAimIntoTurn);
+  return left < look_takes + 2 * kBetweenLooks ? left : kBetweenLooks;
 }
 
 void run_member_wait_to_stop(const MemberOptions& options) {
@@ -146,16 +161,17 @@ void run_member_wait_to_stop(const MemberOptions& options) {
   std::string told;
   reject_bad_input(options);
   while (true) {
+    const auto began = steady_clock::now();
     const bool none_stays = nobody_stays(options);
     const auto view = look(options.config);
     const Spare spare = view ? judge_stopping(*view, options.name) : judge_unseen(options.config);
     const auto now = steady_clock::now();
     const bool down = spare.verdict == Spare::Verdict::yes;
     go_at = down ? std::min(go_at, now + kDownForCertainAfter) : kNever;
-    const bool its_turn =
-        spare.verdict == Spare::Verdict::in_turn &&
-        has_turn(view->roster, options.name, view->status_of(id_of(options.name))->span->latest);
-    if (its_turn || now > go_at) {
+    const auto time = spare.verdict == Spare::Verdict::in_turn
+                          ? std::optional(view->status_of(id_of(options.name))->span->latest)
+                          : std::nullopt;
+    if (now > go_at || (time && has_turn(view->roster, options.name, *time))) {
       say("{} may stop.", options.name);
       return;
     }
@@ -171,7 +187,8 @@ void run_member_wait_to_stop(const MemberOptions& options) {
     if (spare.verdict == Spare::Verdict::needed && spare.lacking != told) {
       note(fmt::format("Waiting for {} to be ready.", told = spare.lacking));
     }
-    std::this_thread::sleep_for(kBetweenLooks);
+    std::this_thread::sleep_for(
+        time ? pause_for_turn(view->roster, options.name, *time, now - began) : kBetweenLooks);
   }
 }
 

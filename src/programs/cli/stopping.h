@@ -24,4 +24,8 @@ Spare judge_stopping(const ClusterView& view, const std::string& name);
 // Each member has one second in every few, by the cluster's time. The gaps leave it time to stop.
 bool has_turn(const Roster& roster, const std::string& name, ClusterTime now);
 
+// After a look that showed the time `now`. Slow looks at a steady pace could miss every turn.
+Duration pause_for_turn(const Roster& roster, const std::string& name, ClusterTime now,
+                        Duration look_takes);
+
 }  // namespace sc::cli

@@ -333,6 +333,13 @@ std::vector<std::string> summarize_warnings(const ClusterView& view) {
   if (const auto cut = cut_warning(view)) warnings.push_back(*cut);
   for (const SiteSummary& site : summarize_sites(view))
     add_site_warnings(site, view.era(), warnings);
+  for (const SitePair& pair : measured_pairs(view)) {
+    if (!pair.floor_is_beaten()) continue;
+    warnings.push_back(fmt::format(
+        "the floor between {} and {} is {} each way, but their round trip takes only {}; correct "
+        "it",
+        pair.site_a, pair.site_b, duration_text(pair.floor), duration_text(pair.round_trip)));
+  }
   std::ranges::move(source_warnings(view.roster), std::back_inserter(warnings));
   add_scope_warnings(view, warnings);
   add_upgrade_warnings(view, warnings);

@@ -85,6 +85,7 @@ struct SitePair {
   Duration round_trip{};
   Duration floor{};
 
+  bool floor_is_beaten() const { return round_trip < 2 * floor; }
   // Two sites share what the floors leave unknown, so one of them is at least this wide.
   Duration least_half_width() const { return std::max(round_trip - 2 * floor, 0ns) / 4; }
 };
