@@ -5,7 +5,7 @@ update. PostgreSQL saw no deadlock, so both stood until a cancel. The update fro
 
 **Cause.** The update must lock `spanclock.commits` to give it triggers, and waited for that without end.
 
-**Fix.** In a database that has such a subscription, each try gives way, until `lock_timeout` if that is set. Other databases wait as before: there a loop could hide a real deadlock.
+**Fix.** In a database that subscribes to the stamps ([its `two_phase` option doesn't tell](bug-two-phase-slot-changes-snapshot.md)), each try gives way, until `lock_timeout` if that is set. Other databases wait as before: there a loop could hide a real deadlock.
 
 **Cost.** Replication lags meanwhile, and the update needs a moment when nothing is prepared.
 

@@ -11,7 +11,6 @@
 #include <executor/spi.h>
 #include <miscadmin.h>
 #include <replication/logicalworker.h>
-#include <replication/worker_internal.h>
 #include <storage/lmgr.h>
 #include <utils/acl.h>
 #include <utils/fmgroids.h>
@@ -219,9 +218,8 @@ Datum sql_note_published_stamp(PG_FUNCTION_ARGS) {
     if (is_foreign(txn)) {
       raise_txn_base(txn);
       note_subscription();
-      /* It may be prepared, and outlast the subscription. */
-      if (MySubscription->twophasestate == LOGICALREP_TWOPHASE_STATE_ENABLED)
-        announce_published_stamps();
+      /* It may be prepared, and outlast the subscription. The publisher's slot decides that. */
+      announce_published_stamps();
     }
   }
   PG_RETURN_POINTER(event->tg_trigtuple);

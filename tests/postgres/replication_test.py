@@ -183,6 +183,16 @@ class Logical(LedgerCase):
         self.assertEqual(snapshot(self.copy, second), [1])
         self.assertRaises(errors.SnapshotTooOld, snapshot, self.copy, first)
 
+    def test_a_subscription_that_is_rolled_back_leaves_the_past_open(self) -> None:
+        self.subscribe("entries (amount)")
+        at_ns = value(self.copy, "CALL spanclock.read_at()")
+        self.db.execute("CREATE PUBLICATION stamps FOR TABLE spanclock.commits")
+        self.copy.execute(f"""BEGIN; CREATE SUBSCRIPTION undone CONNECTION
+            '{self.server.conninfo(self.name)}' PUBLICATION stamps WITH (create_slot = false)""")
+        self.assertRaises(errors.FeatureNotSupported, snapshot, self.copy, at_ns)
+        self.copy.rollback()
+        self.assertEqual(snapshot(self.copy, at_ns), [1])
+
     def test_a_subscriber_follows_its_publisher_s_scope_until_it_chooses_one(self) -> None:
         self.subscribe("spanclock.timescale, spanclock.commits")
         self.copy.execute("DELETE FROM spanclock.timescale")
