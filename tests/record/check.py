@@ -238,6 +238,13 @@ def judge(d):
     elected = [e for e in ev if e["kind"] == "elected"]
     for e in steady:
         ms, up, cut, ep = e["members"], set(e["up"]), {tuple(p) for p in e["cut"]}, episode(e["a"])
+        # A wild host opens no exception. The load marks it only to keep other faults away.
+        faults = [x for x in of("fault") if ep["a"] <= x["a"] <= e["a"]]
+        for x in faults:
+            if x["do"] == "wild":
+                e["rebooted"] = [n for n in e["rebooted"] if n not in x["nodes"]]
+                e["tags"] = [t for t in e["tags"] if t != "regions"]
+        flooded = {n for x in faults if x["do"] == "overload" for n in x["nodes"]}
 
         def linked(a, b):
             return (a, b) not in cut and (b, a) not in cut
@@ -289,8 +296,11 @@ def judge(d):
             # the test's own wire was starved
             if i >= 200 and any(e["a"] + 2 * S < t < e["b"] + S for t in late):
                 continue
-            # it is left out of the record; and a flood takes most of a remote read's requests
-            if h in e.get("wild", []) or i >= 200 and hold and "overload" in e["tags"]:
+            if h in e.get("wild", []):  # it is left out of the record
+                continue
+            # a flood takes most of a remote read's requests to the servers that it hits
+            spared = sum(site[n] == x and linked(h, n) and n not in flooded for n in run)
+            if i >= 200 and hold and flooded and spared < need(x):
                 continue
             if i < 200 and h not in up or not any(map(serves, sites)):
                 continue
@@ -320,7 +330,10 @@ def judge(d):
                 elif half >= 5:
                     c["over_5_ms_but_excused"] += 1
         r = utc[(utc[:, 1] > e["a"] + 3 * S) & (utc[:, 1] < e["b"]) & (utc[:, 2] != 0)]
-        if len(r) and not (hold or worst or e["rebooted"] or of("source") or of("leap")):
+        for x in of("leap"):  # U8: a few seconds around it, and 16 polls of a second
+            r = r[(r[:, 1] < x["a"] - 5 * S) | (r[:, 1] > x["a"] + 21 * S)]
+        disputed = any(x.get("by") and x["a"] < e["b"] for x in of("source"))
+        if len(r) and not (hold or worst or e["rebooted"] or disputed):
             if set(world["references"]) <= set(ms):
                 bad("U2_utc_refused", e["a"], hosts[r[0, 0]], f"error {r[0, 2]}")
         if worst:
