@@ -86,3 +86,25 @@ That showed once servers' steps were drawn again.
 | The audit's chronyd changed the sign of its error with each reply. | Looser, since a server now covers all recent replies, and so UTC no longer lay at an edge. Each keeps one sign. |
 | A withdrawn offset counts as no UTC. | Stricter: it passed as a very wide one. |
 | Backups miss up to three eras, and files from `init` have the founders' roster version. | Stricter, and [true to `init`](bug-seed-64020978.md). |
+
+## Changes beside the last fixes
+
+A model that wrote none of these checked them.
+
+| change | verdict |
+| --- | --- |
+| `tests/record` excused refused UTC for a whole run that had a leap second or a change of references. | **Looser, and narrowed** to 5 s before a leap and 21 s after it, and to the time after a source goes wrong. Forged refusals had passed. |
+| It left a wild host out of the record. | Sound, as that host is judged apart. But its marks also opened exception 2 for all hosts, which is **taken out**. |
+| It excused all remote reads during a flood. | **Narrowed** to sites with too few servers spared. With all three flooded, a remote read's narrowest half-width was 9 to 32 ms. The rule on width doesn't bind while a fault is in force. |
+| `jitter_restores_disproved_floor` looks for the disproof in the log. | Sound. The old case still fails at times: the two hosts that we traced were wide for one round, 2 s before their first disproof. With the fixes undone, the new one finds 18 hosts out of order. |
+| `cut_lets_two_servers_stop` lets either server go first. | Stricter: one must be let go. Both versions fail with the fix undone. |
+| `change_reaches_only_a_stray` kills the cluster, where it paused it. | The verdict is the same, and the old case passes too. |
+| A test of lag polls after 200 ms, not 10 s. | Outdated: no poll is longer now. |
+| The simulator allows a wild host's slip 2ρ more. | Sound: a slip is in ticks. That is 0.02% by default. |
+| Two tests of a floor's trial run longer, and one planted bug went with its code. | Stricter. Each catches its bug, and a late witness that counts against a floor is still caught. |
+| Segments give a bound beside a far clock, not "unknown". | Intended. The tester's case passes unchanged, and the unit test holds the bound to 50 µs. |
+| The stand-in for Kubernetes lists only ready pods, and retries a failed deletion. | By reading, truer to Kubernetes. |
+| `helm_hung_server_never_stops` and `retire_cuts_off_slow_host` | Both are new, and pass. Only a comment has changed since. We had no testers' scripts to compare. |
+| `open.toml` | Only new cases were put on it. |
+
+The product passes the narrower checker in six runs of 70 to 80 s, with 13 million reads.
