@@ -9,3 +9,6 @@ A dump restored into a new database then refused all times before its first use.
 timeline and server. That past comes from the dump, which brings its own gaps. A later promotion still gives a gap.
 
 **Tests.** The case `old_template_voids_restored_past`.
+
+**Tried later.** A standby was promoted with a restore's rows, and then given the rest of the dump. It gave [10] for a time at which the old primary, which had finished the restore and gone
+on, showed [10, 20]. The same dump in a new database gave [10] too. So this is the rule that a restored dump agrees with its original only up to the copy, and the manual now names it.

@@ -134,7 +134,6 @@ Seen, but admitted or too small for a case
 
 By reading, not run
 
-- 0475294: a standby that is promoted with a restore's rows but not its stamps, and is then given just the stamps, gets no gap for what the old primary showed after the restore.
 - Rename an enum's value, then ADD ATTRIBUTE of it to a composite that a ledger has: still refused.
 - step_back_misplaces_other_source should also work with samples that chronyd -r reloads.
 - A refclock with poll 10 is placeable only if its samples' mean age is under 75 s: so with 64 samples at 1 Hz, but not with slower ones.
