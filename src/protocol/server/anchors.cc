@@ -33,7 +33,7 @@ constexpr Duration kQuickLan = 200us;
 constexpr Duration kSpareFor = 10s;
 
 constexpr Duration kLately = 500ms;
-// The steerer waits no longer for another server to take a vacant post. Heartbeats show who runs,
+// The steerer waits no longer to fill a post that is vacant or silent. Heartbeats show who runs,
 // however far apart frames are.
 constexpr Duration kLongestVacancy = 2s;
 
@@ -128,15 +128,15 @@ void Anchors::review(const Quorum& quorum, ServerId steerer, Duration patience, 
   const Settings& settings = roster_->settings;
   // An anchor goes once it has been silent for takeover_after, and then for a little longer while
   // another server of its site was heard. So a site that is cut off and returns keeps its anchors.
-  const Duration grace = 2 * settings.frame_period + patience;
+  const Duration grace = std::min(2 * settings.frame_period + patience, kLongestVacancy);
+  const Duration heard_within = std::min(patience, kLongestVacancy) + settings.takeover_after / 4;
   for (Post& post : posts_) {
     const bool vacant = post.server == 0;
     const bool unfit = std::max(post.passed_over, post.wide_for) >= kMostPassedOver;
     const bool silent =
         now - post.answered.value_or(post.appointed) >= settings.takeover_after + patience;
     const Member* next = vacant || unfit || silent
-                             ? successor(post, servers(), quorum, steerer,
-                                         patience + settings.takeover_after / 4, now)
+                             ? successor(post, servers(), quorum, steerer, heard_within, now)
                              : nullptr;
     if (!next) {
       post.doubted_since.reset();
@@ -144,8 +144,7 @@ void Anchors::review(const Quorum& quorum, ServerId steerer, Duration patience, 
     }
     if (!post.doubted_since) post.doubted_since = now;
     const bool at_once = unfit || (vacant && next->id() != steerer);
-    const Duration wait = vacant ? std::min(grace, kLongestVacancy) : grace;
-    if (!at_once && now - *post.doubted_since < wait) continue;
+    if (!at_once && now - *post.doubted_since < grace) continue;
     post = {post.site, next->id(), now};
     out.notice(fmt::format("{} is now an anchor of {}", next->name, next->site));
   }

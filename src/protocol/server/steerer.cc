@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/vectors.h"
+#include "protocol/server/peers.h"
 #include "protocol/steering/stored_frame.h"
 
 namespace sc {
@@ -29,7 +30,8 @@ Steerer::Steerer(ServerId self, Epoch epoch, Frame adopted, uint64_t seed, Local
       frame_(std::move(adopted)),
       next_probe_(now) {}
 
-void Steerer::on_reply(ServerId from, const ProbeReply& reply, LocalTime now) {
+void Steerer::on_reply(ServerId from, ProbeReply reply, LocalTime now) {
+  if (period_ <= Peers::kLately) reply.report.lagging |= reply.lagging_or_idle;
   Anchors::Post* post = anchors_.post_of(from);
   if (!post || reply.report.anchor != from || reply.report.site != post->site) return;
   const bool current = round_ && round_->nonce == reply.nonce;
@@ -48,7 +50,7 @@ void Steerer::on_reply(ServerId from, const ProbeReply& reply, LocalTime now) {
   anchors_.note_load(*post, reply);
   // Only a reply to this round's probe is known to be later than every pin so far.
   if (!current) return;
-  round_->replies.push_back(reply);
+  round_->replies.push_back(std::move(reply));
   std::erase(round_->awaited, from);
   // The wait is still long for a while after a lag. A lost reply must not cost all of that.
   const auto sets_pace = [&](const Anchors::Post& other) {
@@ -74,6 +76,12 @@ bool Steerer::worth_waiting_for(SiteId site, const Round& round, LocalTime now) 
   return before->second == 1 && (answering > 2 || std::ranges::none_of(round.answers, has_two));
 }
 
+bool Steerer::missed_an_anchor(const Round& round) const {
+  return std::ranges::any_of(anchors_.posts(), [&](const Anchors::Post& post) {
+    return post.answered != round.sent || post.passed_over > 0;
+  });
+}
+
 void Steerer::step(Quorum& quorum, LocalTime now, Actions& actions, Mail& out) {
   const auto announce_if_committed = [&] {
     if (!announced_ && !quorum.payload_incomplete() && quorum.settled()) {
@@ -87,6 +95,8 @@ void Steerer::step(Quorum& quorum, LocalTime now, Actions& actions, Mail& out) {
     const bool ready = quorum.settled() && round_->awaited.empty();
     if (ready) conclude(*round_, quorum, now, actions, out);
     if (ready || overdue) {
+      // Its pin would otherwise be two periods old, and more if it must be replaced.
+      if (missed_an_anchor(*round_)) next_probe_ = std::min(next_probe_, now + kLongestUsualWait);
       earlier_.push_back(
           {.nonce = round_->nonce, .sent = round_->sent, .answers = round_->answers});
       if (earlier_.size() > kRoundsRemembered) earlier_.pop_front();

@@ -19,7 +19,7 @@ class Steerer {
   // `adopted` is the newest frame that the majority held at the election.
   Steerer(ServerId self, Epoch epoch, Frame adopted, uint64_t seed, LocalTime now);
 
-  void on_reply(ServerId from, const ProbeReply& reply, LocalTime now);
+  void on_reply(ServerId from, ProbeReply reply, LocalTime now);
   // After each event.
   void step(Quorum& quorum, LocalTime now, Actions& actions, Mail& out);
   LocalTime next_timer() const;
@@ -38,6 +38,7 @@ class Steerer {
 
   bool answers_lately(const Anchors::Post& post, LocalTime now) const;
   bool worth_waiting_for(SiteId site, const Round& round, LocalTime now) const;
+  bool missed_an_anchor(const Round& round) const;
   void probe(const Quorum& quorum, LocalTime now, Mail& out);
   void conclude(const Round& round, Quorum& quorum, LocalTime now, Actions& actions, Mail& out);
   void announce(Mail& out);
