@@ -74,6 +74,23 @@ After the second set of fixes, on another such guest. Medians and ranges of thre
 So the second set added nothing that shows in reads. Harrowgate's margin is thin: one run was 0.007 ms under its limit.
 Java, UTC's width, PostgreSQL and `status` were not timed again.
 
+## Again, at b733d2c
+
+After the fixes to long frames, the pacer and the scope offset, in the same way. No run waited for the host for over 6 s.
+
+| | fb7660a | b733d2c |
+| --- | --- | --- |
+| Harrowgate: runs that passed | 3 | 3 |
+| its commit wait: median / p99, ms | 7.209 / 8.274 in each | 7.209 / 8.274 (8.258 to 8.274) |
+| `spanclock_now`, ns | 27.6 (27.6 to 27.6) | 27.7 (27.7 to 27.7) |
+| `spanclock_next_id`, ns | 28.5 (28.5 to 28.9) | 28.6 (28.6 to 28.8) |
+| `spanclock_read_all`, ns | 390 (388 to 391) | **482** (482 to 483) |
+| `spanclock_now_utc`, ns | 65.1 (64.8 to 65.5) | 66.2 (66.2 to 66.3) |
+| `spanclock_now` on a software clock, ns | 225 (224 to 232) | **324** (323 to 324) |
+| `spanclock_now_monotonic`, 32 threads, ns | 88.0 (84.1 to 91.4) | 92.7 (88.8 to 94.1) |
+
+So these added nothing either. Harrowgate's widths were not kept, only its verdict.
+
 ## Commands
 
 ```sh
@@ -86,6 +103,6 @@ build/bin/spanclock-lab run scenarios/harrowgate.toml --quiet --json h.json
 
 ## Not measured
 
-Commits after 862a6cf; other scenarios and seeds; a million hosts; a server's replies a second and memory; the
+Commits after b733d2c; other scenarios and seeds; a million hosts; a server's replies a second and memory; the
 benchmarks of commit waits; remote reads; Rust, Go and Python; clock sources other than the TSC; UTC with a distant or
 slowly polled reference; and PostgreSQL with busy rows, early release or the cluster's scope.
