@@ -9,6 +9,6 @@ The reference then spans both times until chronyd is right again. A clock that j
 
 **Cost.** If the samples were the wrong ones, as after a leap second that the server never heard of, the reference stays a second wide for four hours.
 
-**Left.** A step before the server's first measurement can't be seen in pulses. Nor can one that nothing has corrected in four hours. Such a source breaks its bound.
+**Left.** A step before the server's first measurement [can't be seen in pulses](bug-pulses-hide-a-step-before-first-start.md). Nor can one that nothing has corrected in four hours. Such a source breaks its bound.
 
 **Tests.** The case `pulse_source_hides_whole_seconds`, and `Measurements.APulseDoesNotNumberTheSeconds`.

@@ -6,10 +6,8 @@ did no harm. With a restart of the server in the same poll, reads missed UTC by 
 **Cause.** A measurement that was seen to follow another counted as taken while the server watched. An interleaved one is a poll old when it shows, and the
 step had made its age too small. The readings that would have shown the step went with the old process.
 
-**Fix.** The first reading after a gap notes how far others had moved chronyd's time back, which the server keeps across a restart. A measurement counts only if it is later than that reading by as much.
+**Fix.** One more measurement is passed over [if it may be a poll old](bug-step-back-before-first-start-misplaces-xleave.md).
 
-**Cost.** After such a step and a restart, no measurement counts for as long as the step was, up to 18 minutes.
-
-**Left.** A server's first start since the boot has no history. Passing over one more measurement there would delay every reference by a poll.
+**A wrong first try** [waited for as long as the step was](bug-source-mended-while-server-is-down.md).
 
 **Tests.** The case `step_back_beside_restart_misplaces_xleave`, and `Measurements.NorOneFromBeforeARestart`.

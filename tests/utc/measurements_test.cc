@@ -381,6 +381,34 @@ TEST(Measurements, NorOneFromBeforeARestart) {
   }
 }
 
+// chronyd times its polls by the wall clock, which steps back by 5 s just after one, at 96 s.
+// The server first starts 10 ms later.
+TEST(Measurements, NorOneFromBeforeTheFirstStart) {
+  for (const Duration poll : {500ms, 8000ms}) {
+    Reference reference;
+    reference.set_leap_list(LeapList::needless());
+    const Duration adjusted = (kMidnight - 100h).time_since_epoch() - 5s;
+    ReferenceNews news;
+    for (Duration raw = 96'010ms; raw < 130s; raw += kReferencePeriod) {
+      const Duration time = raw - 5s;
+      const Duration taken = std::max<Duration>(time - time % poll, 96s) - poll;
+      const WallReading clocks{.wall = raw + adjusted, .adjusted = adjusted};
+      const Measurement measurement{
+          .ahead = taken > 96s ? -5s : 0s,
+          .error = kBound + taken / poll * 1ns,
+          .age = time < taken ? 1'000'000h : floor<std::chrono::seconds>(time - taken) + 1s,
+          .polls_quickly = poll < 8s};
+      news = reference.read({.bound = kBound,
+                             .updated = UtcTime{adjusted + 5s + taken},
+                             .interval = poll,
+                             .measurement = measurement},
+                            1, clocks, clocks, 100);
+      ASSERT_TRUE(!news || news->utc.latest >= UtcTime{raw + adjusted + 5s}) << raw / 1ms;
+    }
+    EXPECT_TRUE(news);
+  }
+}
+
 TEST(Measurements, APulseDoesNotNumberTheSeconds) {
   for (const Duration step : {-1000ms, 1020ms, 700ms}) {
     Reference reference;

@@ -74,6 +74,14 @@ TEST(Chrony, AReferenceClocksMeasurementReachesAPollFurtherBack) {
   EXPECT_EQ(age(), 4500ms);
 }
 
+TEST(Chrony, APollOfUnderEightSecondsIsQuick) {
+  Bytes reply = source_reply(Source{}, 7);
+  for (const uint8_t poll : {2, 3}) {
+    reply.at(49) = poll;
+    EXPECT_EQ(parse_source(reply, 7).value().selected.value().polls_quickly, poll == 2);
+  }
+}
+
 TEST(Chrony, OnlyASourceOfUtcCounts) {
   EXPECT_EQ(state_of({.leap = 3}), ReferenceState::unsynchronized);
   EXPECT_EQ(state_of({.dispersion = -1}), ReferenceState::unsynchronized);
