@@ -47,9 +47,6 @@ From reading only, unless it says otherwise.
 
 - Seen once: while a new agent holds the side lock (a reader has locked the page), a 0.3.0 agent starts on the same path. Reads stayed right. PAGE.INODE.lock is never removed.
 - A second agent with the same clockbound_dir or ntp (another cluster's, say) now waits, and takes the feed over at the first one's next restart.
-- A page with a hole on a full tmpfs (cut, then grown; agent down): each read may map it, fault, and keep one more Attachment, until the process has no mappings left.
-- ClockMemory: a thread that still has the previous slot may replace what was noted for the newer one.
-- Python: while the key file can't be used, a remote read gives CONFIG after its first silent second, whatever its timeout.
 - Not run: Rust's wakers, Python's subinterpreters, Java's stack overflow, ClockBound's real clients, a remote read across eras or with strays.
 
 ## Handbacks, eras and windows
@@ -95,7 +92,6 @@ Not run: the flood on real programs (its script needs four cores; I had three), 
 - Seen: with four threads pushing, the queue takes up to about 900 waits more than 4,194,304. Harmless.
 - By the code: NTP now looks for a server after the reply, so the first request after a server has started is answered however much later it comes (feeds.cc).
 - By the code: `-z nodelete` reaches only those who link the static library through CMake.
-- By the code: ClockMemory::follow_steps counts a step twice if the page's new sum is older than the one that the handle last saw (two steps close together). A refusal only.
 - Not run: a pooler, pg_upgrade between two major versions (only 15 is here), server_mark with a stranger's socket.
 - Seen: at a round trip of 900 ms a first remote read fails in C too, as in 0.3.0 (620 ms works, in C and Python).
 

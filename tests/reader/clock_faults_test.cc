@@ -3,6 +3,7 @@
 #include <sched.h>
 #include <sys/mount.h>
 
+#include <csignal>
 #include <fstream>
 
 #include "fixture.h"
@@ -91,6 +92,64 @@ TEST_F(ClockFaults, NoStepBackThatAReaderHasSeenHidesOneForward) {
   EXPECT_GT(clock.now().half_width(), 100ms);
   host.sync();
   EXPECT_LT(clock.now().half_width(), 25ms);
+}
+
+// A thread that reads all the time, and can be held up wherever it is, as by the scheduler.
+class BusyReader {
+ public:
+  explicit BusyReader(const spanclk::Clock& clock)
+      : handler_before_(std::signal(SIGUSR1, stand_still)),
+        thread_([&](const std::stop_token& stop) {
+          for (; !stop.stop_requested(); ++reads_) clock.try_now();
+        }) {}
+  BusyReader(const BusyReader&) = delete;
+  BusyReader& operator=(const BusyReader&) = delete;
+  ~BusyReader() { std::ignore = std::signal(SIGUSR1, handler_before_); }
+
+  void hold() {
+    finish_a_read();
+    pthread_kill(thread_.native_handle(), SIGUSR1);
+    while (!held_) std::this_thread::yield();
+  }
+  void release() {
+    held_ = false;
+    finish_a_read();
+  }
+
+ private:
+  static void stand_still(int /*signal*/) {
+    for (held_ = true; held_;) sched_yield();
+  }
+  void finish_a_read() const {
+    for (const uint64_t done = reads_ + 2; reads_ < done;) std::this_thread::yield();
+  }
+
+  static inline std::atomic<bool> held_ = false;
+  std::atomic<uint64_t> reads_ = 0;
+  sighandler_t handler_before_;
+  std::jthread thread_;
+};
+
+TEST_F(ClockFaults, NorDoesAThreadThatWasHeldUpAcrossASync) {
+  Host host(page, {clocks.name(0)});
+  const spanclk::Clock clock(page);
+  const auto sync = [&] {
+    host.page().publish_wall_steps(host.clock().wall_steps());
+    host.sync();
+  };
+  sync();
+  BusyReader other(clock);
+  for (int round = 0; round < 100; ++round) {
+    other.hold();
+    sync();
+    for (const Duration step : {100ms, -200ms}) {
+      clocks.jump(0, Hand::wall, step);
+      clock.try_now();
+    }
+    other.release();
+    ASSERT_GT(clock.now().half_width(), 50ms) << round;
+    sync();
+  }
 }
 
 TEST_F(ClockFaults, AStepThatTheAgentHasCoveredIsNotCoveredAgain) {

@@ -49,32 +49,32 @@ bool ClockMemory::went_back(const Slot& slot) const {
   return last != nullptr && last->seen.went_back && last->seen.holds_for(slot);
 }
 
-ClockMemory::Findings ClockMemory::observe(const Slot& slot, const RawReading& now,
-                                           std::optional<Duration> covered, const Summit& summit,
-                                           const ClockSource& source) {
-  if (slot.era.id == 0) return {};
-  for (;;) {
-    // Loaded before the clock's sum, so that a sum which is older than its own can't pass for a
-    // step.
-    const Entry* last = last_.load();
-    Seen before{slot.baseline.oscillator, slot.estimate.as_of, slot.estimate.basis};
-    before.covered = before.sum = covered.value_or(0ns);
-    before.summits = summit.count;
-    if (last != nullptr && last->seen.holds_for(slot)) before = last->seen;
+std::optional<ClockMemory::Findings> ClockMemory::observe(Version version, const Slot& slot,
+                                                          const RawReading& now,
+                                                          std::optional<Duration> covered,
+                                                          const Summit& summit,
+                                                          const ClockSource& source) {
+  if (slot.era.id == 0) return Findings{};
+  // Loaded before the clock's sum, so that a sum which is older than its own can't pass for a step.
+  const Entry* last = last_.load();
+  if (last != version) return std::nullopt;
+  Seen before{slot.baseline.oscillator, slot.estimate.as_of, slot.estimate.basis};
+  before.covered = before.sum = covered.value_or(0ns);
+  before.summits = summit.count;
+  if (last != nullptr && last->seen.holds_for(slot)) before = last->seen;
 
-    Seen seen = before;
-    seen.oscillator = slot.baseline.oscillator;
-    seen.as_of = slot.estimate.as_of;
-    seen.went_back |= is_behind(slot, now);
-    if (covered) seen.follow_steps(*covered, summit, source.wall_steps());
-    if (seen != before) {
-      auto kept = std::make_unique<const Entry>(seen, last);
-      if (!last_.compare_exchange_strong(last, kept.get())) continue;
-      std::ignore = kept.release();
-    }
-    return {seen.went_back, seen.owed,
-            !seen.went_back && seen.owed == 0ns && seen.sum == seen.covered};
+  Seen seen = before;
+  seen.oscillator = slot.baseline.oscillator;
+  seen.as_of = slot.estimate.as_of;
+  seen.went_back |= is_behind(slot, now);
+  if (covered) seen.follow_steps(*covered, summit, source.wall_steps());
+  if (seen != before) {
+    auto kept = std::make_unique<const Entry>(seen, last);
+    if (!last_.compare_exchange_strong(last, kept.get())) return std::nullopt;
+    std::ignore = kept.release();
   }
+  return Findings{seen.went_back, seen.owed,
+                  !seen.went_back && seen.owed == 0ns && seen.sum == seen.covered};
 }
 
 }  // namespace sc

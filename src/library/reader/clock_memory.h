@@ -13,6 +13,8 @@
 namespace sc {
 
 class ClockMemory {
+  struct Entry;
+
  public:
   ClockMemory() = default;
   ClockMemory(const ClockMemory&) = delete;
@@ -26,9 +28,15 @@ class ClockMemory {
     Duration lost{};
     bool settled = true;  // there is neither, and the page has the present sum of steps
   };
+  // Take one before looking at the page. The memory can then be of no later slot than the caller's.
+  using Version = const Entry*;
+  Version version() const { return last_.load(); }
+
   // `now` was read after the slot. `covered` is the page's sum of steps, if it has one.
-  Findings observe(const Slot& slot, const RawReading& now, std::optional<Duration> covered,
-                   const Summit& summit, const ClockSource& source);
+  // Nothing if the memory has changed since `version`: the caller must begin again.
+  std::optional<Findings> observe(Version version, const Slot& slot, const RawReading& now,
+                                  std::optional<Duration> covered, const Summit& summit,
+                                  const ClockSource& source);
   bool went_back(const Slot& slot) const;
 
  private:

@@ -257,8 +257,10 @@ int Reader::read_both_clocks(Span& out, uint64_t& edition) {
 }
 
 // With every check.
-Reader::Checked Reader::read_record(const Attachment& attachment, const PageView::Loaded& loaded,
-                                    const Slot& own) {
+std::optional<Reader::Checked> Reader::read_record(ClockMemory::Version memory,
+                                                   const Attachment& attachment,
+                                                   const PageView::Loaded& loaded,
+                                                   const Slot& own) {
   const SlotRecord& record = loaded.record;
   const ClockSource& source = attachment.source;
   const Slot& slot = record.slot;
@@ -266,17 +268,19 @@ Reader::Checked Reader::read_record(const Attachment& attachment, const PageView
   // The boot id is there to expose a page from another boot, and one in memory is from this.
   if (source.machine().boot_hidden && attachment.page.in_memory() && !source.is_software())
     now.markers.boot = slot.baseline.reading.markers.boot;
-  const auto [went_back, lost, settled] =
-      memory_.observe(own, now, loaded.wall_steps, loaded.summit, source);
-  if (went_back) return {{Refusal::clock_break, {}}, now};
+  const auto findings = memory_.observe(memory, own, now, loaded.wall_steps, loaded.summit, source);
+  if (!findings) return std::nullopt;
+  const auto [went_back, lost, settled] = *findings;
+  if (went_back) return Checked{{Refusal::clock_break, {}}, now};
   const Duration limit = std::min(limit_.load(std::memory_order_relaxed), slot.era.refuse);
   const SlotRead result = read_slot(slot, now, limit, loaded.held());
-  return {lost > 0ns ? cover_step(result, slot, now, lost, limit) : result, now, settled};
+  return Checked{lost > 0ns ? cover_step(result, slot, now, lost, limit) : result, now, settled};
 }
 
 int Reader::read_in_full(Span& out, uint64_t& edition) try {
   const ChecksThrow in_library;
   for (;;) {
+    const ClockMemory::Version memory = memory_.version();
     Loaded loaded;
     if (const int error = load(loaded); error != SPANCLOCK_OK) return error;
     Attachment* attachment = loaded.attachment;
@@ -286,15 +290,18 @@ int Reader::read_in_full(Span& out, uint64_t& edition) try {
     // Before the checks, so that a suspend after them changes it.
     const Duration coarse_wall = system_clock(CLOCK_REALTIME_COARSE);
     const int64_t steps = source.is_software() ? 0 : steps_mark(coarse_wall);
-    const auto [result, now, settled] = read_record(*attachment, loaded, slot);
+    const auto checked = read_record(memory, *attachment, loaded, slot);
+    if (!checked) continue;
+    const auto [result, now, settled] = *checked;
     if (follow_page(loaded, now)) continue;
 
     if (const int error = admit(loaded, result.refusal == Refusal::none); error != SPANCLOCK_OK)
       return error;
-    // A later step back may restore the mark, but must not bring the quick ways back.
-    if (!settled) attachment->checked.store(0, std::memory_order_relaxed);
     if (slot.baseline.instant(now) && settled && !source.is_software())
-      attachment->checked.store(steps + slot.baseline.oscillator, std::memory_order_relaxed);
+      attachment->checked = steps + slot.baseline.oscillator;
+    // A later step back may restore the mark, but must not bring the quick ways back. Nor must this
+    // thread, if another has seen a step meanwhile.
+    if (!settled || memory_.version() != memory) attachment->checked = 0;
     out = result.span;
     edition = coarse_wall.count() + loaded.generation;
     return error_of(result.refusal);
@@ -325,6 +332,14 @@ int Reader::read_named(spanclock_reading& out) {
 int Reader::read_all(PerScope<spanclock_reading>& out) try {
   const ChecksThrow in_library;
   if (const int error = read_named(out[scope()]); error != SPANCLOCK_OK) return error;
+  for (;;)
+    if (const auto result = read_others(out)) return *result;
+} catch (const std::exception&) {
+  return SPANCLOCK_ERR_SYSTEM;
+}
+
+std::optional<int> Reader::read_others(PerScope<spanclock_reading>& out) {
+  const ClockMemory::Version memory = memory_.version();
   Attachment& attachment = *attachment_.load(std::memory_order_acquire);
   const auto scopes = attachment.page.scopes();
   if (!scopes) return error_of(scopes.error());
@@ -346,16 +361,17 @@ int Reader::read_all(PerScope<spanclock_reading>& out) try {
       continue;
     SlotRead other;
     if (!seen || record.slot.baseline.oscillator != own_slot.baseline.oscillator ||
-        !span_at(seen->counter, attachment, loaded, other.span))
-      other = read_record(attachment, loaded, own_slot).result;
+        !span_at(seen->counter, attachment, loaded, other.span)) {
+      const auto in_full = read_record(memory, attachment, loaded, own_slot);
+      if (!in_full) return std::nullopt;
+      other = in_full->result;
+    }
     if (other.refusal != Refusal::none) continue;
     out[kind] = {
         to_c(other.span),
         {scopes->cluster, record.slot.era.id, static_cast<uint8_t>(kind), scopes->id(kind)}};
   }
   return SPANCLOCK_OK;
-} catch (const std::exception&) {
-  return SPANCLOCK_ERR_SYSTEM;
 }
 
 int Reader::read_utc(UtcSpan& out) {

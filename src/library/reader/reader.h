@@ -112,9 +112,11 @@ class Reader {
     RawReading now;
     bool settled = false;  // as in ClockMemory::Findings
   };
-  // `own` is the slot of the handle's scope, by which it remembers.
-  Checked read_record(const Attachment& attachment, const PageView::Loaded& loaded,
-                      const Slot& own);
+  // `own` is the slot of the handle's scope, by which it remembers. Nothing as for
+  // ClockMemory::observe.
+  std::optional<Checked> read_record(ClockMemory::Version memory, const Attachment& attachment,
+                                     const PageView::Loaded& loaded, const Slot& own);
+  std::optional<int> read_others(PerScope<spanclock_reading>& out);  // likewise
   int load(Loaded& out, bool attached = false);  // `attached`: just now, so don't try again
   int load_newest(Loaded& out);                  // for calls that read no span
   bool follow_page(const Loaded& loaded, const RawReading& now);
