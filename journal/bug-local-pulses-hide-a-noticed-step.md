@@ -9,6 +9,6 @@ chronyd counts as synchronized on its own clock, and takes pulses at once. That 
 
 **Cost.** With `local`, a mended receiver or a suspend still leaves the reference wide for four hours.
 
-**Left.** By reading, `chronyd -r` may make its first update from the stored samples of a pulse, after a step while it was down.
+**Left.** `chronyd -r` [made its first update from the stored samples of a pulse](bug-reloaded-pulses-hide-a-step.md).
 
 **Tests.** The case `local_pulses_hide_a_noticed_step`, and `Measurements.NorDoesAChronydThatStartsOnItsOwnClock`.

@@ -476,7 +476,7 @@ Duration expect_utc_throughout(const ClockStory& story) {
       tracking.taken_off = seen;
       tracking.measurement = {.ahead = seen, .error = kBound + raw / 1s * 1ns, .spread = 4s};
     }
-    tracking.was_unsynchronized = story.restarts && !story.local && raw == 104s;
+    tracking.was_gathering = story.restarts && !story.local && raw == 104s;
     tracking.correction = ahead - wall_ahead;
     tracking.measurement.value().age = floor<std::chrono::seconds>(raw % 4s) + 7s;
     const WallReading clocks{.wall = raw + start + wall_ahead, .adjusted = start + wall_ahead};

@@ -74,6 +74,12 @@ TEST(Chrony, AReferenceClocksMeasurementReachesAPollFurtherBack) {
   EXPECT_EQ(age(), 4500ms);
 }
 
+TEST(Chrony, ASourceWithNoSampleSaysSoByItsAge) {
+  for (const uint32_t age : {3U, 0xffffffffU})
+    EXPECT_EQ(parse_source(source_reply(Source{.state = 1, .age = age}, 7), 7).value().has_samples,
+              age == 3);
+}
+
 TEST(Chrony, APollOfUnderEightSecondsIsQuick) {
   Bytes reply = source_reply(Source{}, 7);
   for (const uint8_t poll : {2, 3}) {
