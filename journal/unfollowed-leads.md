@@ -69,7 +69,6 @@ Not shown. All from reading the code.
 
 ## UTC and monitoring
 
-- Writer::end_block at shutdown makes a past day's file again if UTC was off since and that file was archived, though append() avoids this (not run).
 - Under a steerer of 0.3.0, a new server that it doesn't hear passes `status --check` and `wait-to-stop` (seen once, 8 s into the cut). So the fix is absent for part of the upgrade.
 - A dead agent of 0.3.0 counts as `wide` 5 s (1.75 ms) late; with poll_ms of seconds, any host up to a poll late (table.cc widest_by_now). Not run.
 - SpanclockNoServers ends after a day if the targets have left service discovery, or another cluster is scraped too. Not run.
@@ -131,8 +130,6 @@ Seen, but admitted or too small for a case
 By reading, not run
 
 - Rename an enum's value, then ADD ATTRIBUTE of it to a composite that a ledger has: still refused.
-- step_back_misplaces_other_source should also work with samples that chronyd -r reloads.
-- A refclock with poll 10 is placeable only if its samples' mean age is under 75 s: so with 64 samples at 1 Hz, but not with slower ones.
 
 Not run: Java, Go, Rust and Python (read only, nothing found); ClockBound's real clients; the NTP feed; a pooler; NTP sources with an even `filter`.
 
