@@ -56,8 +56,9 @@ class Physical(LedgerCase):
         self.other.execute("CREATE SCHEMA later")  # its commit sends the WAL so far
         with self.standby.connect(self.name) as copy:
             wait_until(lambda: value(copy, "SELECT to_regnamespace('later')"), "the replay")
-            self.assertEqual(
-                value(copy, "SELECT count(*) FROM pg_locks WHERE mode = 'AccessExclusiveLock'"), 1)
+            self.assertEqual(value(copy, """SELECT count(*) FROM pg_locks, pg_database d
+                WHERE mode = 'AccessExclusiveLock' AND database = d.oid AND datname = %s""",
+                                   self.name), 1)
             copy.execute("SET lock_timeout = '100ms'; TABLE entries")
             self.assertRaises(errors.LockNotAvailable, copy.execute,
                               "SELECT spanclock.dump_is_whole_to()")
