@@ -10,6 +10,9 @@ While an answer from another address disagrees, the member is asked at its own, 
 That was not enough: a change looks twice, and its second look ended once the quicker half had answered. So a look after one that showed a split waits out its patience.
 And the half with the latest members is the one shown, so that `status` doesn't say that only strays answer.
 
-**Cost.** A look beside such a stray may take 250 ms longer. Two namesakes that both run 0.3.0 still can't be told apart.
+**Cost.** A look beside such a stray may take 250 ms longer. So may one of servers of 0.3.0 that can't be reached at their listed addresses.
 
-**Tests.** The cases `namesake_hides_the_member`, `nearer_namesake_speaks_for_member` and `namesakes_hide_the_whole_cluster`.
+**What failed.** At first two answers without a history counted as agreeing. So under a steerer of 0.3.0, an old stray displaced an upgraded member, as another tester found.
+Now only two histories can agree, and otherwise the listed address decides.
+
+**Tests.** The cases `namesake_hides_the_member`, `nearer_namesake_speaks_for_member`, `old_namesake_speaks_during_upgrade` and `namesakes_hide_the_whole_cluster`.

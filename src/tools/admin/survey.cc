@@ -81,9 +81,9 @@ void Survey::adopt(Roster roster, std::vector<AddressedRequest>& out) {
   note_outsiders();
 }
 
-bool Survey::Answer::departs_from(const Answer& source) const {
-  if (!history || !source.history) return history.has_value() != source.history.has_value();
-  return history->forced_in != source.history->forced_in || source.history->prevails(*history);
+bool Survey::Answer::agrees_with(const Answer& source) const {
+  return history && source.history && history->forced_in == source.history->forced_in &&
+         !source.history->prevails(*history);
 }
 
 const Survey::Answer& Survey::answer_of(ServerId server) const {
@@ -93,7 +93,7 @@ const Survey::Answer& Survey::answer_of(ServerId server) const {
   const Member* member = view_.roster.find(server);
   const auto claim = [&](const auto& entry) {
     const Answer& answer = entry.second;
-    return std::tuple{&answer == source, !answer.departs_from(*source),
+    return std::tuple{&answer == source, answer.agrees_with(*source),
                       member != nullptr && is_at(*member, contacts_[answer.contact].address)};
   };
   return std::ranges::max_element(first, last, {}, claim)->second;
@@ -106,7 +106,8 @@ bool Survey::in_doubt(const Member& member) const {
   if (!answers_.contains(member.id()) || std::ranges::any_of(contacts_, answered_there))
     return false;
   const Answer* source = best_informed();
-  return source != nullptr && answer_of(member.id()).departs_from(*source);
+  const Answer& answer = answer_of(member.id());
+  return source != nullptr && source != &answer && !answer.agrees_with(*source);
 }
 
 void Survey::note_outsiders() {
@@ -247,7 +248,7 @@ void Survey::on_status(const ServerStatus& status, size_t contact, LocalTime now
       std::find_if(first, last, [&](const auto& e) { return e.second.contact == contact; });
   if (entry == last) {
     entry = std::find_if(first, last, [&](const auto& e) {
-      return !answer.departs_from(e.second) && !e.second.departs_from(answer);
+      return answer.agrees_with(e.second) && e.second.agrees_with(answer);
     });
   }
   if (entry == last) {

@@ -79,8 +79,8 @@ class Survey {
     LocalTime heard;
     std::optional<quorum::ChangeHistory> history;
 
-    // Whether it may be of another history than `source`, or behind it.
-    bool departs_from(const Answer& source) const;
+    // Whether both tell their histories, and it is neither of another nor behind.
+    bool agrees_with(const Answer& source) const;
   };
 
   // The steerers of its halves, by how many servers of each have answered; null if there is none.
