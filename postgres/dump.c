@@ -68,10 +68,22 @@ static bool was_renamed(const FormData_pg_class* then, const FormData_pg_class* 
          is_schema_renamed(now->relnamespace, GetActiveSnapshot()) || has_renamed_column(now->oid);
 }
 
+/* The schema that has this one's name in the snapshot, or 0. */
+static Oid old_namesake(Oid schema) {
+  const char* name = get_namespace_name(schema);
+  List* old = catalog_rows(NamespaceRelationId, InvalidOid, GetActiveSnapshot(), 0, 0, 0, 0);
+  Oid found = InvalidOid;
+  for (int i = 0; name && i < list_length(old); ++i)
+    if (strcmp(NameStr(ROW_AT(Form_pg_namespace, old, i)->nspname), name) == 0)
+      found = ROW_AT(Form_pg_namespace, old, i)->oid;
+  list_free_deep(old);
+  return found;
+}
+
 /* Whether a table that the snapshot doesn't see has the name of one that it does. */
 static bool took_old_name(const FormData_pg_class* now) {
   List* old = catalog_rows(RelationRelationId, InvalidOid, GetActiveSnapshot(),
-                           Anum_pg_class_relnamespace, now->relnamespace, 0, 0);
+                           Anum_pg_class_relnamespace, old_namesake(now->relnamespace), 0, 0);
   bool found = false;
   for (int i = 0; i < list_length(old); ++i)
     found |= strcmp(NameStr(ROW_AT(Form_pg_class, old, i)->relname), NameStr(now->relname)) == 0;

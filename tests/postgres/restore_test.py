@@ -134,6 +134,15 @@ class Restore(LedgerCase):
         check = "SELECT spanclock.dump_is_whole_to()"
         self.assertRaises(errors.SerializationFailure, self.other.execute, check)
 
+    def test_a_dump_fails_if_a_new_schema_s_ledger_takes_an_old_name(self) -> None:
+        create = "CREATE SCHEMA books; CREATE TABLE books.days (day int)"
+        self.db.execute(create)
+        self.other.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        self.db.execute(f"""DROP SCHEMA books CASCADE; {create};
+                            CALL spanclock.make_ledger('books.days')""")
+        self.assertRaises(errors.SerializationFailure, self.other.execute,
+                          "SELECT spanclock.dump_is_whole_to()")
+
     def test_a_ledger_s_schema_keeps_its_name_until_a_dump_has_ended(self) -> None:
         passer = self.connect_as_new("onlooker")
         for db in self.other, passer:
