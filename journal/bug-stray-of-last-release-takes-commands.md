@@ -7,6 +7,11 @@ though the cluster answered too, and the note of the members was overwritten.
 
 **Fix.** A server that tells no history counts as lacking the noted change, unless it is among the latest members. Under a steerer of 0.3.0 the note's addresses are kept up.
 
-**Cost.** After a rollback to 0.3.0, a move of all servers between two commands needs `admin.toml.latest` deleted, as `status` says. With no such file, the epoch still decides.
+**What failed.** At first any such server lost if the address at which it answered was not in the note, which lacked the `wan_address`es. So in an upgrade, commands from
+afar went by an upgraded server that was cut off, as another tester found. Now both addresses are noted. And it loses only to a latest member, and only if no latest member
+is in its epoch, which covers servers that have moved or joined since. Seeds 3 and 6 of `tests/record/runbook.py` then showed that a cluster under a steerer of 0.3.0 counted as
+strays once all its servers had moved. Now an upgraded member in the steerer's epoch can show the change for it.
 
-**Test.** The case `stray_of_last_release_takes_commands`.
+**Cost.** After a rollback of all servers to 0.3.0, a move of all servers between two commands needs `admin.toml.latest` deleted, as `status` says. With no such file, the epoch still decides.
+
+**Tests.** The cases `stray_of_last_release_takes_commands`, `move_during_upgrade_makes_strays` and `wan_commands_go_by_cut_off_server`.

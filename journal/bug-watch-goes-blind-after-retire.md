@@ -4,7 +4,7 @@ A tester of the chart and the commands, a model, noted the lead. After `key rota
 
 **Cause.** It read its keys once.
 
-**Fix.** It reads them before each look, and keeps those that it has while the file can't be used, or is another cluster's.
+**Fix.** It reads them before each look, and keeps those that it has while the file can't be used.
 
 **Cost.** Two small files are read at each look.
 

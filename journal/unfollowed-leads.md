@@ -192,3 +192,12 @@ By reading only:
 - A subscriber's restored dump gives snapshots from its first use on, though it has the subscription, without tables. If that is resumed, ledgers refuse its rows, but other tables take them.
   The same goes for a subscriber that went through `pg_upgrade` at version 2.
 - The ClockBound and NTP feeds, and the Python, Rust and Java packages, were read in part by that tester, but not run.
+
+## From the testers of the last fixes to the commands and the chart
+
+By reading, not run:
+
+- A slow look that began before a `member remove` writes its older members over the newer note, until the next command.
+- A damaged `.latest` makes `load_seen` fail whole, so `.seen`'s addresses are lost too, and no note is written again.
+- CoreDNS may cache a denial for 30 s, which is all that `--staying` allows.
+- Seen: servers answer a name at its listed address, so a stray with a member's name is never told that it is one, and stays `catching_up`.

@@ -36,7 +36,8 @@ Latest Latest::after(const ClusterView& view) const {
   const auto whole = decode<quorum::WholeHistory>(view.freshest()->history);
   if (!whole && addresses.empty()) return {};
   Latest latest = whole ? Latest{.saved = whole->history.saved} : Latest{{}, saved, branch};
-  for (const Member& member : view.roster.members) latest.addresses.insert(member.address.text());
+  for (const Member& member : view.roster.members)
+    latest.addresses.insert({member.address.text(), member.wan_address.text()});
   if (!whole) return latest;
   for (const quorum::Branch& past : whole->history.all_branches()) {
     if (past.from < latest.saved) latest.branch = past.resumed_in;
@@ -124,17 +125,24 @@ void Survey::note_outsiders() {
 }
 
 // The members themselves may lack a saved change, after a restore or a `recover`. A server of 0.3.0
-// can't show that it has it.
+// can't show that it has it, but an upgraded member in its epoch can.
 bool Survey::shows_strays() const {
   const auto is_latest = [&](const Member& member) {
     return view_.answered(member.id()) &&
            (latest_.addresses.contains(member.address.text()) ||
             latest_.addresses.contains(address_of(member.id()).text()));
   };
+  const auto has_change = [&](const Answer& answer) {
+    return answer.history &&
+           !answer.history->lacks({.saved = latest_.saved, .branches = {{latest_.branch}}});
+  };
   const Answer* source = best_informed();
-  return source != nullptr && latest_.saved != 0 && !view_.statuses.empty() &&
-         (!source->history ||
-          source->history->lacks({.saved = latest_.saved, .branches = {{latest_.branch}}})) &&
+  if (source == nullptr || latest_.saved == 0 || view_.statuses.empty()) return false;
+  const auto shows_it_for_source = [&](const auto& entry) {
+    return !source->history && view_.answered(entry.first) && has_change(entry.second) &&
+           entry.second.status.epoch == source->status.epoch;
+  };
+  return !has_change(*source) && std::ranges::none_of(answers_, shows_it_for_source) &&
          std::ranges::none_of(view_.roster.members, is_latest);
 }
 
@@ -283,8 +291,8 @@ void Survey::on_page(const RosterPage& page, LocalTime now, std::vector<Addresse
 
 // An epoch says nothing between two histories: a stray's is often the higher. So the choice is
 // first the one that the servers will make when they meet. Servers of the last release don't tell
-// their history. One of those loses unless it is among the latest members, and among the rest one
-// that has a steerer goes before one that was left behind.
+// their history. One of those loses to a latest member that does, unless it shares its epoch with
+// a latest member. Among the rest, one that has a steerer goes before one that was left behind.
 const Survey::Answer* Survey::best_informed() const {
   if (const Answer* larger = split().larger) return larger;
   const quorum::ChangeHistory* winner = nullptr;
@@ -292,12 +300,20 @@ const Survey::Answer* Survey::best_informed() const {
     if (answer.history && (winner == nullptr || answer.history->prevails(*winner)))
       winner = &*answer.history;
   }
+  std::set<Epoch> latest_epochs;
+  bool winner_is_latest = false;
+  if (std::ranges::any_of(answers_, [](const auto& entry) { return !entry.second.history; })) {
+    for (const Answer& answer : std::views::values(answers_)) {
+      if (!is_among_latest(answer)) continue;
+      latest_epochs.insert(answer.status.epoch);
+      winner_is_latest = winner_is_latest || (answer.history && !winner->prevails(*answer.history));
+    }
+  }
   const auto best = std::ranges::max_element(answers_, {}, [&](const auto& entry) {
     const ServerStatus& status = entry.second.status;
     const auto& history = entry.second.history;
-    const bool loses =
-        winner != nullptr && (history ? winner->prevails(*history)
-                                      : latest_.saved != 0 && !is_among_latest(entry.second));
+    const bool loses = history ? winner->prevails(*history)
+                               : winner_is_latest && !latest_epochs.contains(status.epoch);
     return std::tuple{status.roster_version != 0, !loses, rank_of(status)};
   });
   return best == answers_.end() || best->second.status.roster_version == 0 ? nullptr
