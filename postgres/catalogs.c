@@ -45,11 +45,16 @@ bool is_schema_renamed(Oid schema, Snapshot snapshot) {
          get_namespace_oid(NameStr(ROW_AT(Form_pg_namespace, rows, 0)->nspname), true) != schema;
 }
 
-static bool acquire(Oid catalog, Oid id, LOCKMODE mode, bool waits) {
+static LOCKTAG tag_of(Oid catalog, Oid id) {
   /* No statement can take one of these, as with those in proposals.c. */
   static const uint16 kObjectLock = 0x5344;
   LOCKTAG tag;
   SET_LOCKTAG_ADVISORY(tag, MyDatabaseId, catalog, id, kObjectLock);
+  return tag;
+}
+
+static bool acquire(Oid catalog, Oid id, LOCKMODE mode, bool waits) {
+  const LOCKTAG tag = tag_of(catalog, id);
   const bool is_held = LockAcquire(&tag, mode, false, !waits) != LOCKACQUIRE_NOT_AVAIL;
   AcceptInvalidationMessages();
   return is_held;
@@ -59,6 +64,12 @@ void lock_object(Oid catalog, Oid id, LOCKMODE mode) { acquire(catalog, id, mode
 
 bool try_lock_object(Oid catalog, Oid id, LOCKMODE mode) {
   return acquire(catalog, id, mode, false);
+}
+
+void await_object(Oid catalog, Oid id, LOCKMODE mode) {
+  const LOCKTAG tag = tag_of(catalog, id);
+  lock_object(catalog, id, mode);
+  LockRelease(&tag, mode, false);
 }
 
 typedef struct {

@@ -33,6 +33,8 @@ bool is_schema_renamed(Oid schema, Snapshot snapshot);
 /* A lock of the extension's own, until the transaction ends. */
 void lock_object(Oid catalog, Oid id, LOCKMODE mode);
 bool try_lock_object(Oid catalog, Oid id, LOCKMODE mode);
+/* Waits for that lock, and doesn't keep it. */
+void await_object(Oid catalog, Oid id, LOCKMODE mode);
 
 /* Takes that lock, shared, on each definition that the object uses, however indirectly. */
 void lock_definitions_under(Oid catalog, Oid id);

@@ -5,7 +5,9 @@
 
 #include <access/table.h>
 #include <access/tableam.h>
+#include <access/transam.h>
 #include <access/xlog.h>
+#include <catalog/namespace.h>
 #include <catalog/pg_namespace.h>
 #include <fmgr.h>
 #include <miscadmin.h>
@@ -57,6 +59,20 @@ static bool has_renamed_column(Oid table) {
   return false;
 }
 
+/* Whether it has had another name since the snapshot, if only for a while. The snapshot keeps those
+ * versions of its row from being pruned. */
+static bool had_other_name(Oid schema) {
+  const List* versions = catalog_rows(NamespaceRelationId, NamespaceOidIndexId, SnapshotAny,
+                                      Anum_pg_namespace_oid, schema, 0, 0);
+  for (int i = 0; i < list_length(versions); ++i) {
+    const TransactionId maker = HeapTupleHeaderGetXmin(((HeapTuple)list_nth(versions, i))->t_data);
+    if (XidInMVCCSnapshot(maker, GetActiveSnapshot()) && TransactionIdDidCommit(maker) &&
+        get_namespace_oid(NameStr(ROW_AT(Form_pg_namespace, versions, i)->nspname), true) != schema)
+      return true;
+  }
+  return false;
+}
+
 static bool was_renamed(const FormData_pg_class* then, const FormData_pg_class* now) {
   /* pg_dump's locks keep the other names from now on, but not this one. A rename waits for it
    * (guard.c). The dump doesn't wait, as a deadlock with a parallel one would go unnoticed. */
@@ -65,7 +81,8 @@ static bool was_renamed(const FormData_pg_class* then, const FormData_pg_class* 
     return true;
   return strcmp(NameStr(then->relname), NameStr(now->relname)) != 0 ||
          then->relnamespace != now->relnamespace ||
-         is_schema_renamed(now->relnamespace, GetActiveSnapshot()) || has_renamed_column(now->oid);
+         is_schema_renamed(now->relnamespace, GetActiveSnapshot()) ||
+         had_other_name(now->relnamespace) || has_renamed_column(now->oid);
 }
 
 /* The schema that has this one's name in the snapshot, or 0. */

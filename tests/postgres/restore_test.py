@@ -143,6 +143,20 @@ class Restore(LedgerCase):
         self.assertRaises(errors.SerializationFailure, self.other.execute,
                           "SELECT spanclock.dump_is_whole_to()")
 
+    def test_a_dump_fails_if_a_schema_has_had_another_name_meanwhile(self) -> None:
+        check = "SELECT spanclock.dump_is_whole_to()"
+        there_and_back = "ALTER SCHEMA public RENAME TO old", "ALTER SCHEMA old RENAME TO public"
+        for rename in there_and_back:
+            self.db.execute(rename)
+        self.other.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        self.db.execute("GRANT CREATE ON SCHEMA public TO PUBLIC")
+        self.db.execute(f"BEGIN; {there_and_back[0]}; ROLLBACK")
+        self.other.execute(f"SAVEPOINT s; {check}; ROLLBACK TO s")
+        for rename in there_and_back:
+            self.db.execute(rename)
+        self.db.execute("VACUUM pg_namespace")
+        self.assertRaises(errors.SerializationFailure, self.other.execute, check)
+
     def test_a_ledger_s_schema_keeps_its_name_until_a_dump_has_ended(self) -> None:
         passer = self.connect_as_new("onlooker")
         for db in self.other, passer:
