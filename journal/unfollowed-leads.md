@@ -194,6 +194,9 @@ By reading only:
 
 ## From the testers of the last fixes to the commands and the chart
 
+Seen once, in seed 9 of `tests/record/runbook.py`: of five servers, two ran 0.3.0. After a restore at new addresses and a `recover`, `recover --trust-hosts`
+was refused because a host "gets new frames from elsewhere", though all five answered.
+
 By reading, not run:
 
 - A slow look that began before a `member remove` writes its older members over the newer note, until the next command.

@@ -34,7 +34,9 @@ bool is_at(const Member& member, const Address& address) {
 
 Latest Latest::after(const ClusterView& view) const {
   const auto whole = decode<quorum::WholeHistory>(view.freshest()->history);
-  if (!whole && addresses.empty()) return {};
+  const auto tells_none = [](const auto& entry) { return entry.second.history.empty(); };
+  const bool rolled_back = view.silent().empty() && std::ranges::all_of(view.statuses, tells_none);
+  if (rolled_back || (!whole && addresses.empty())) return {};
   Latest latest = whole ? Latest{.saved = whole->history.saved} : Latest{{}, saved, branch};
   for (const Member& member : view.roster.members)
     latest.addresses.insert({member.address.text(), member.wan_address.text()});
@@ -291,8 +293,9 @@ void Survey::on_page(const RosterPage& page, LocalTime now, std::vector<Addresse
 
 // An epoch says nothing between two histories: a stray's is often the higher. So the choice is
 // first the one that the servers will make when they meet. Servers of the last release don't tell
-// their history. One of those loses to a latest member that does, unless it shares its epoch with
-// a latest member. Among the rest, one that has a steerer goes before one that was left behind.
+// their history. One of those loses to a latest member that does and has a steerer, unless it
+// shares its epoch with a latest member. Among the rest, one that has a steerer goes before one
+// that was left behind.
 const Survey::Answer* Survey::best_informed() const {
   if (const Answer* larger = split().larger) return larger;
   const quorum::ChangeHistory* winner = nullptr;
@@ -306,7 +309,8 @@ const Survey::Answer* Survey::best_informed() const {
     for (const Answer& answer : std::views::values(answers_)) {
       if (!is_among_latest(answer)) continue;
       latest_epochs.insert(answer.status.epoch);
-      winner_is_latest = winner_is_latest || (answer.history && !winner->prevails(*answer.history));
+      if (answer.history && answer.status.steerer != 0 && !winner->prevails(*answer.history))
+        winner_is_latest = true;
     }
   }
   const auto best = std::ranges::max_element(answers_, {}, [&](const auto& entry) {

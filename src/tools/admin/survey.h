@@ -30,6 +30,7 @@ struct Latest {
   Epoch branch = 0;                 // of the last of those
 
   // After a view with a steerer. One of 0.3.0 tells no history, so only the addresses follow it.
+  // Empty once all members run 0.3.0, since none could then show that it is no stray.
   Latest after(const ClusterView& view) const;
   bool operator==(const Latest&) const = default;
 };
