@@ -10,6 +10,8 @@ Found twice by a tester of the time core, a model.
 **Rule: a round in which any anchor was silent or got no pin is repeated after half a second, and the grace is 2 s at most.** Hosts then reached 2.7 and 4.0 ms.
 With only the grace shortened, a site would still wait for periods on end while other sites keep the frames coming.
 
+A tester of that fix, also a model, killed the steerer with the anchors. The new one allowed each a whole period to answer, and hosts reached 6 ms. An anchor that has missed a probe now gets 2 s beyond `takeover_ms` at most.
+
 **Cost.** While a site lacks an anchor, frames come up to twice a second, whatever `frame_ms`. Nothing changes at the default.
 
 Tests: `dead_anchors_kept_for_four_frames`, `brief_cut_costs_a_whole_frame`, and `tests/sim/faults/two-anchors-die-between-long-frames.toml`.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "common/base/vectors.h"
 
@@ -129,12 +130,14 @@ void Anchors::review(const Quorum& quorum, ServerId steerer, Duration patience, 
   // An anchor goes once it has been silent for takeover_after, and then for a little longer while
   // another server of its site was heard. So a site that is cut off and returns keeps its anchors.
   const Duration grace = std::min(2 * settings.frame_period + patience, kLongestVacancy);
-  const Duration heard_within = std::min(patience, kLongestVacancy) + settings.takeover_after / 4;
+  const Duration brief = std::min(patience, kLongestVacancy);
+  const Duration heard_within = brief + settings.takeover_after / 4;
+  const LocalTime last_probe = std::exchange(probed_, now);
   for (Post& post : posts_) {
     const bool vacant = post.server == 0;
     const bool unfit = std::max(post.passed_over, post.wide_for) >= kMostPassedOver;
-    const bool silent =
-        now - post.answered.value_or(post.appointed) >= settings.takeover_after + patience;
+    const bool silent = now - post.answered.value_or(post.appointed) >=
+                        settings.takeover_after + (post.answered == last_probe ? patience : brief);
     const Member* next = vacant || unfit || silent
                              ? successor(post, servers(), quorum, steerer, heard_within, now)
                              : nullptr;

@@ -35,7 +35,7 @@ class Anchors {
   // `inherited` are the last steerer's.
   explicit Anchors(std::vector<ServerId> inherited) : inherited_(std::move(inherited)) {}
 
-  // `patience` is how long a report may take.
+  // Just before each probe. `patience` is how long a report may take.
   void review(const Quorum& quorum, ServerId steerer, Duration patience, LocalTime now, Mail& out);
   // Without those of anchors whose clocks misbehaved lately, where two others in the site will do,
   // or one other if the clocks may not be done. Nor those that lag, while another site gives time.
@@ -64,6 +64,7 @@ class Anchors {
   std::vector<Post> posts_;  // by site; a vacant one has server 0
   std::map<SiteId, Demand> demands_;
   std::shared_ptr<const Roster> roster_;
+  LocalTime probed_;
 };
 
 }  // namespace sc
