@@ -7,4 +7,6 @@ knew of none, so it always took it anew, with the parting of the counters over t
 
 **Rule: a new steerer takes the sites that were present from the last frame.** Hosts then stayed at 4.4 ms. We found no cost.
 
-Tests: `takeovers_add_up_while_a_site_is_away`, and `tests/sim/faults/takeovers-while-a-site-is-away.toml`.
+A tester of that fix, also a model, showed the same beside a slow site, which is pinned but doesn't count as present. A new steerer now takes a site that is slow to have been so.
+
+Tests: `takeovers_add_up_while_a_site_is_away`, `takeovers_add_up_beside_a_slow_site`, and `tests/sim/faults/takeovers-while-a-site-is-away.toml`.
