@@ -203,3 +203,15 @@ By reading, not run:
 - A damaged `.latest` makes `load_seen` fail whole, so `.seen`'s addresses are lost too, and no note is written again.
 - CoreDNS may cache a denial for 30 s, which is all that `--staying` allows.
 - Seen: servers answer a name at its listed address, so a stray with a member's name is never told that it is one, and stays `catching_up`.
+
+## From the last testers of steering
+
+By reading, unless a line says otherwise.
+
+- A partial cut that still widens hosts should peak after about 40 minutes, when the link's round trip reaches four times `refuse_ms`, and reads may be refused around then. At `refuse_ms` 6 none was.
+- After such a cut the scope offset has followed the widths, and never falls.
+- A floor's trial pools all witnesses, so servers at unequal distances count as jitter. A freeze under about 1 ms may then cost a tight true floor.
+- A host that has just left for another site knows none of its frames for a round trip, so any racer may win. With no majority anywhere, hosts may flap between sites.
+- Seen: at `frame_ms` 1000, hosts of a site without servers hop to far sites now and then, and stay under 2.3 ms.
+- Seen in the simulator: 3,000 cold hosts got no time in 120 s from servers with `reply_us = 900` and the default queue of 4,096, which then takes seconds. With a queue of 50 they did. Not traced.
+- Not run: hosts that are paced, in a real flood at a long poll.

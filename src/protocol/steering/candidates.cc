@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 namespace sc {
 namespace {
@@ -18,16 +19,25 @@ Duration round_trip(const Evidence& evidence, const Candidate& a, const Candidat
   return there && back ? -(*there + *back) : kLargestDuration;
 }
 
+ClusterTime earliest_of(const Candidate& one) {
+  return std::min(one.limit.highest_earliest, one.limit.lowest_latest);
+}
+
+bool is_behind(const Candidate& late, const Candidate& ahead) {
+  return std::max(late.limit.highest_earliest, late.limit.lowest_latest) + kRoundSpread <
+         earliest_of(ahead);
+}
+
 // Until its links are measured again, a counter that jumped ahead would get a pin in the future.
-// That would be outvoted, but it would drag the horizon along.
+// That would be outvoted, but it would drag the horizon along. One that is behind most of the
+// others has jumped back instead, and says nothing against them.
 bool runs_ahead(const Candidate& one, const Group& all, const Frame& last) {
-  const ClusterTime earliest = std::min(one.limit.highest_earliest, one.limit.lowest_latest);
   const auto behind = [&](const Candidate& other) {
-    return std::max(other.limit.highest_earliest, other.limit.lowest_latest) + kRoundSpread <
-           earliest;
+    const auto leads = [&](const Candidate& third) { return is_behind(other, third); };
+    return leads(one) && std::cmp_less_equal(2 * std::ranges::count_if(all, leads), all.size());
   };
   const auto count = static_cast<size_t>(std::ranges::count_if(all, behind));
-  return earliest > last.horizon && count > 0 && 2 * count >= all.size() - 1;
+  return earliest_of(one) > last.horizon && count > 0 && 2 * count >= all.size() - 1;
 }
 
 enum class Strain : uint8_t { none, slow, fast };
@@ -48,6 +58,16 @@ Strain strain_of(const Candidate& one, const Group& all, const Evidence& evidenc
   return slow > fast ? Strain::slow : Strain::fast;
 }
 
+// Two that are cut off from each other widen, and so strain a sound third.
+bool two_in_touch(const std::vector<const Report*>& reports, const Rates& rates) {
+  return std::ranges::any_of(reports, [&](const Report* one) {
+    const auto linked = [&](const Report* other) {
+      return other != one && has_fresh_link(*one, *other, rates);
+    };
+    return std::ranges::any_of(reports, linked);
+  });
+}
+
 // Leaves out at most one anchor in a site of three or more: the only one there that is strained in
 // its direction. If slow and fast ones pull against each other, the fewer give way. Such a row is
 // soon retired, and its oscillator starts with a clean one.
@@ -59,14 +79,16 @@ Group without_strained(const Group& all, const Evidence& evidence) {
   const Strain odd = fast == 0 || (slow > 0 && slow <= fast) ? Strain::slow : Strain::fast;
   Group kept;
   for (size_t i = 0; i < all.size(); ++i) {
-    size_t sound_peers = 0;
+    std::vector<const Report*> peers;
     size_t odd_peers = 0;
     for (size_t j = 0; j < all.size(); ++j) {
       const Report& peer = *all[j].report;
-      if (j != i && peer.site == all[i].report->site && all[j].row && !peer.lagging)
-        ++(strains[j] == odd ? odd_peers : sound_peers);
+      if (j == i || peer.site != all[i].report->site || !all[j].row || peer.lagging) continue;
+      if (strains[j] == odd) ++odd_peers;
+      peers.push_back(&peer);
     }
-    if (strains[i] != odd || odd_peers > 0 || sound_peers < 2) kept.push_back(all[i]);
+    if (strains[i] != odd || odd_peers > 0 || !two_in_touch(peers, evidence.rates()))
+      kept.push_back(all[i]);
   }
   return kept;
 }
@@ -97,6 +119,14 @@ Group largest_connected(const Group& usable, const Evidence& evidence, Duration 
 }
 
 }  // namespace
+
+bool has_fresh_link(const Report& from, const Report& to, const Rates& rates) {
+  return std::ranges::any_of(from.links, [&](const Link& link) {
+    const Duration age = from.at.ticks - std::max(link.out.sent, link.back.received);
+    return link.peer == to.at.oscillator &&
+           rates.parting(std::clamp<Duration>(age, 0ns, 1h)) < kStaleLink;
+  });
+}
 
 std::vector<Candidate> candidates(const Frame& last, const Timeline& line, const Evidence& evidence,
                                   const std::vector<size_t>& reports) {

@@ -11,6 +11,11 @@ namespace sc {
 
 // A row's limit may lie this far inside its pin from jitter alone.
 inline constexpr Duration kOrdinaryStrain = 100us;
+// A link keeps its best messages until newer ones are better. Jitter seldom explains so much drift.
+inline constexpr Duration kStaleLink = 1ms;
+
+// Whether `from` reports a link to `to` that has drifted by less than that.
+bool has_fresh_link(const Report& from, const Report& to, const Rates& rates);
 
 struct Candidate {
   size_t index = 0;  // into the evidence

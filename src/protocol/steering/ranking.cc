@@ -39,6 +39,34 @@ bool lags(const Merit& one, const Merit& peer, const Rooms& room) {
   return excess > kMarkedlySlower && local > excess;
 }
 
+// The steerer may reach it through a relay, but polls take none. Its links to other sites then only
+// age, which would pass for a distance that grows.
+bool is_cut_off(const Report& one, const std::vector<Candidate>& group, const Rates& rates) {
+  const auto far = [&](const Candidate& other) { return other.report->site != one.site; };
+  const auto in_touch = [&](const Candidate& other) {
+    return far(other) && has_fresh_link(one, *other.report, rates);
+  };
+  return std::ranges::any_of(group, far) && std::ranges::none_of(group, in_touch);
+}
+
+// Likewise for a cut between two anchors of a site, if no chain of messages makes up for it. Hosts
+// need two narrow pins, so where there is a third anchor, one end pays for the whole link. Which
+// one must not change from frame to frame.
+void blame_local_cuts(std::vector<Merit>& site, const std::vector<Candidate>& group,
+                      const Rooms& room, const Rates& rates) {
+  for (Merit& one : site) {
+    const Report& own = *group[one.index].report;
+    const auto cut_from = [&](const Merit& peer) {
+      const Report& other = *group[peer.index].report;
+      return !peer.slow && other.anchor < own.anchor &&
+             -(room[one.index][peer.index] + room[peer.index][one.index]) > kStaleLink &&
+             !has_fresh_link(own, other, rates) && !has_fresh_link(other, own, rates);
+    };
+    if (std::ranges::count(site, false, &Merit::slow) > 2)
+      one.slow |= std::ranges::any_of(site, cut_from);
+  }
+}
+
 // A site's lag would pass for distance, which is shared. What tells them apart is that even its
 // quickest two anchors are far from each other, or that each one's round trips have all grown.
 std::set<SiteId> slow_sites(const std::vector<Candidate>& group, const Rooms& room) {
@@ -65,7 +93,8 @@ std::set<SiteId> slow_sites(const std::vector<Candidate>& group, const Rooms& ro
 }
 
 std::vector<Merit> merits_of(const std::vector<Candidate>& group, const Rooms& room,
-                             const Topology& topology) {
+                             const Evidence& evidence) {
+  const Topology& topology = evidence.topology();
   std::map<SiteId, std::vector<Merit>> sites;
   for (size_t i = 0; i < group.size(); ++i) {
     const SiteId site = group[i].report->site;
@@ -74,6 +103,9 @@ std::vector<Merit> merits_of(const std::vector<Candidate>& group, const Rooms& r
                            .index = i});
   }
   const std::set<SiteId> slow = slow_sites(group, room);
+  const auto cut_off = [&](const Merit& merit) {
+    return is_cut_off(*group[merit.index].report, group, evidence.rates());
+  };
   std::vector<Merit> all;
   bool gives_time = false;  // some site does, without its slow anchors
   for (auto& [site, merits] : sites) {
@@ -81,11 +113,15 @@ std::vector<Merit> merits_of(const std::vector<Candidate>& group, const Rooms& r
     // The best of three may be a liar.
     const Merit usual = merits[merits.size() >= 3 ? 1 : 0];
     for (size_t n = 0; n < merits.size(); ++n) {
-      merits[n].slow = slow.contains(site) || lags(merits[n], usual, room);
+      // Chains of messages through its peers may make up for its own links.
+      const bool worse = merits[n].round_trip > merits.front().round_trip + kMarkedlySlower;
+      const bool pays = cut_off(merits[n]) && (worse || cut_off(merits.front()));
+      merits[n].slow = slow.contains(site) || lags(merits[n], usual, room) || pays;
       merits[n].spare = n >= kLeadersPerSite;
       gives_time |= !merits[n].slow && n + 1 >= topology.sources_needed(site);
-      all.push_back(merits[n]);
     }
+    blame_local_cuts(merits, group, room, evidence.rates());
+    all.insert(all.end(), merits.begin(), merits.end());
   }
   for (Merit& merit : all) merit.slow &= gives_time;
   std::ranges::sort(all);
@@ -100,7 +136,7 @@ Ranking rank(std::vector<Candidate>& group, const Evidence& evidence) {
     for (const Candidate& high : group)
       unsorted[i].push_back(room(evidence, group[i].index, high.index).value_or(0ns));
   }
-  const std::vector<Merit> merits = merits_of(group, unsorted, evidence.topology());
+  const std::vector<Merit> merits = merits_of(group, unsorted, evidence);
   Ranking ranking;
   std::vector<Candidate> sorted;
   for (const Merit& merit : merits) {
