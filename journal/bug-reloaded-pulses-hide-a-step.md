@@ -8,6 +8,8 @@ its samples. Its first update was by the stored pulses, and the server dropped i
 
 **Fix.** chronyd must have been unsynchronized while a source had samples. No source has any before the reload, and a live one needs three before it is selected.
 
+That was [not enough for a quick restart](bug-quick-reload-of-pulses-hides-a-step.md).
+
 **Cost.** With `-r` or `maxsamples 1`, a restart of chronyd no longer ends the doubt of a reference clock.
 
 **Left.** By reading, stored pulses that chronyd selects only some time after the reload would still pass.
