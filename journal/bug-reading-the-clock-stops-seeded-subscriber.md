@@ -4,7 +4,7 @@ Found by a tester of clients and connectors, a model. One `SELECT spanclock.now(
 
 **Cause.** A dump brings the ledgers' triggers, which take rows with a publisher's numbers only until the database's first use. Reading the clock counted as that.
 
-**Fix.** While a database that has ledgers and was never used subscribes to the stamps, `now`, `wait_past` and `use_scope` don't end its restore. It gives no snapshots meanwhile, and the first use
+**Fix.** While a database that was never used subscribes to the stamps, `now`, `wait_past` and `use_scope` don't end its restore. It gives no snapshots meanwhile, and the first use
 after the subscription checks the stamps and writes the gap as before. It costs nothing else.
 
 **Left.** [A use before the subscription, or a stamp of its own](bug-ended-restore-stops-subscription.md).

@@ -6,4 +6,4 @@ Found by a tester of the fixes to PostgreSQL, a model. A session that read the c
 
 **Fix.** They share one snapshot.
 
-**Test.** The case `refresh_counts_as_taking_over`. The tester's subscriber had no ledger; it was given one, since [only then does a reading leave the restore open](bug-subscribers-failover-blocks-reopening.md).
+**Test.** The case `refresh_counts_as_taking_over`. Unlike the tester's, its subscriber has a ledger.

@@ -4,8 +4,10 @@ Found by a tester of the fixes to PostgreSQL, a model. A subscriber that never s
 
 **Cause.** [Reading the clock was no use there any more](bug-reading-the-clock-stops-seeded-subscriber.md), so the failover had no gap of its own, and the takeover's covered both.
 
-**Fix.** That rule holds only in a database that has ledgers, which are what needs it.
+**Fix.** `now()` there still writes a promotion's gap, though it doesn't end the restore.
 
-**Cost.** There the gap must still be deleted by hand after a failover, as the manual says of a gap that covers two promotions. Each `now()` there reads the list of triggers.
+**Cost.** Such a subscriber has closed no time, so that gap covers its whole past. It is reopened like any other, after the failover.
+
+**Failed attempt.** The rule was first kept to databases that have ledgers. [That stopped a restore whose triggers come last](bug-clock-before-post-data-ends-restore.md).
 
 **Test.** The case `subscribers_failover_blocks_reopening`.

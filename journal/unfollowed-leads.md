@@ -187,7 +187,6 @@ By reading, not run:
 
 By reading only:
 
-- The lock that a schema's rename logs is in no checkpoint's list of locks. A standby that starts while that transaction is open or prepared may lack it, and so let the rename pass a dump.
 - A subscriber's restored dump gives snapshots from its first use on, though it has the subscription, without tables. If that is resumed, ledgers refuse its rows, but other tables take them.
   The same goes for a subscriber that went through `pg_upgrade` at version 2.
 - The ClockBound and NTP feeds, and the Python, Rust and Java packages, were read in part by that tester, but not run.

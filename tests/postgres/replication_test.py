@@ -63,6 +63,16 @@ class Physical(LedgerCase):
             self.assertRaises(errors.LockNotAvailable, copy.execute,
                               "SELECT spanclock.dump_is_whole_to()")
 
+    def test_a_prepared_rename_stops_dumps_on_a_standby_that_is_made_later(self) -> None:
+        self.db.execute("BEGIN; ALTER SCHEMA public RENAME TO books; PREPARE TRANSACTION 'rename'")
+        self.addCleanup(self.db.execute, "ROLLBACK PREPARED 'rename'")
+        later = Postgres(self.cleanup, self.server.program, self.cluster.pages[0],
+                         standby_of=self.server)
+        with later.connect(self.name) as copy:
+            copy.execute("SET lock_timeout = '100ms'")
+            self.assertRaises(errors.LockNotAvailable, copy.execute,
+                              "SELECT spanclock.dump_is_whole_to()")
+
     def test_a_promoted_standby_refuses_the_times_that_it_may_lack(self) -> None:
         self.db.execute("INSERT INTO entries VALUES (1)")
         kept = value(self.db, "CALL spanclock.read_at()")
