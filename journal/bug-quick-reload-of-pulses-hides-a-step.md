@@ -9,6 +9,6 @@ that second. 0.3.0 refused.
 
 **Cost.** A server that starts after all of chronyd's sources have their first sample no longer sees that restart.
 
-**Left.** By reading, a pool that replaces a server while there is no majority looks the same, and a quick restart with `-r` would then still pass.
+**Left.** [A pool that replaces a server](bug-pool-and-quick-reload-hide-a-step.md) while there is no majority looked the same.
 
 **Test.** The case `quick_reload_of_pulses_hides_a_step`.
