@@ -10,6 +10,6 @@ while chronyd was unsynchronized.
 
 **Cost.** After such a move, it takes another restart of chronyd to end a doubt early.
 
-**Left.** By reading, a step in the last 50 ms before the first update still passes, as chronyd's own `makestep` comes then too.
+**Left.** By reading, a step in the last 50 ms before the first update still passes, as chronyd's own `makestep` comes then too. [A paused server](bug-paused-server-misses-step-before-first-update.md) made that longer.
 
 **Test.** The case `step_before_first_update_misnumbers_pulses`.
