@@ -202,7 +202,7 @@ Seen once, in `tests/record/dumps.py`: a restore failed on `CLUSTER ON` an index
 ## From the testers of the last fixes to the commands and the chart
 
 Seen once, in seed 9 of `tests/record/runbook.py`: of five servers, two ran 0.3.0. After a restore at new addresses and a `recover`, `recover --trust-hosts`
-was refused because a host "gets new frames from elsewhere", though all five answered.
+was refused because a host "gets new frames from elsewhere", though all five answered. A rerun passed, and it was not traced.
 
 By reading, not run:
 
