@@ -7,15 +7,14 @@ Found by a tester of the time core, a model, at the default settings. 0.3.0 has 
 
 **Cause.** The steerer reaches such an anchor through a relay, and pins it. But polls aren't relayed, so its links only age, and the policy shared that like any distance. The simulator cuts only whole nodes and sites, so it never showed.
 
-**Rule: an anchor pays alone for links that have drifted by 1 ms, as a slow one does.** That holds if it has no fresher link to any other site. It also holds for one end of a cut within a site that has a third anchor.
-Hosts then stayed under 3 ms in three sites 10 ms apart, and under 0.5 ms in one site, sampled every 8 s.
+**Rule, for a cut within a site that has a third anchor: one end pays alone for a link that has drifted by 1 ms, as a slow anchor does.** Hosts then stayed under 0.5 ms, sampled every 8 s.
+No anchor is left out as strained in favour of two that can't reach each other. A first attempt lacked that, and lost the sound one.
 
-Two attempts fell short, both because the *sound* anchor was left out as strained once the cut ones had widened it. So a site whose anchors are all cut off is slow as a whole, and no anchor is left out
-in favour of two that can't reach each other.
+**Cost.** All still widen for the first 5 s. A host that reaches only the paying end and the third anchor [widens twice as fast as before](bug-cut-link-widens-hosts-behind-it.md).
 
-**Cost.** All still widen for the first 5 s. A site that is left with one anchor in touch gives no time, and its hosts use another.
+**Open between sites: tried, and undone.** The same rule for an anchor with no fresh link to any other site kept hosts under 3 ms in both scenes. But it
+[cost sound sites their own scope](bug-congested-wan-costs-a-site-its-scope.md), which was worse. Nor did it help where a whole site reaches just one server of all the others, since its anchors each have a fresh link.
 
-**Open.** A whole site reaches just one server of all the others. Its anchors each have a fresh link, so nothing marks them. Asking for fresh links to two anchors of a site would blame the sound
-site in the first cut above, where there are only two. Blaming by single far links would take more care than there was time for, since jitter ages those too.
+What is left to try: judge a link by its last answered poll rather than by the age of its best messages, and choose a site's anchors for its own scope apart from the cluster's.
 
-Tests: `one_cut_off_anchor_widens_all`, `two_cut_off_anchors_widen_all`, `one_cut_link_widens_the_site`, and `site_that_reaches_one_server_widens_all`, which is expected to fail.
+Tests: `one_cut_link_widens_the_site`. Expected to fail: `one_cut_off_anchor_widens_all`, `two_cut_off_anchors_widen_all` and `site_that_reaches_one_server_widens_all`.

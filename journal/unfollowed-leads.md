@@ -228,3 +228,7 @@ By reading, unless a line says otherwise.
 - Seen: at `frame_ms` 1000, hosts of a site without servers hop to far sites now and then, and stay under 2.3 ms.
 - Seen in the simulator: 3,000 cold hosts got no time in 120 s from servers with `reply_us = 900` and the default queue of 4,096, which then takes seconds. With a queue of 50 they did. Not traced.
 - Not run: hosts that are paced, in a real flood at a long poll.
+- Seen: with three sites of two, and two to six random links between servers cut for 20 s, hosts reach 6 ms. Not traced.
+- Seen: with one of four sites down, 32 cuts of the steerer's site took hosts from 3.7 to 4.5 ms. Nothing lets a skew decay.
+- Seen: at `frame_ms` 1000, while the steerer's site still runs 0.3.0, hosts peak at 6.1 ms.
+- The planted bug `long-poll-while-a-floor-is-on-trial` must also take out the hurry of probation to be caught, so no test needs the trial's own hurry.

@@ -39,19 +39,9 @@ bool lags(const Merit& one, const Merit& peer, const Rooms& room) {
   return excess > kMarkedlySlower && local > excess;
 }
 
-// The steerer may reach it through a relay, but polls take none. Its links to other sites then only
-// age, which would pass for a distance that grows.
-bool is_cut_off(const Report& one, const std::vector<Candidate>& group, const Rates& rates) {
-  const auto far = [&](const Candidate& other) { return other.report->site != one.site; };
-  const auto in_touch = [&](const Candidate& other) {
-    return far(other) && has_fresh_link(one, *other.report, rates);
-  };
-  return std::ranges::any_of(group, far) && std::ranges::none_of(group, in_touch);
-}
-
-// Likewise for a cut between two anchors of a site, if no chain of messages makes up for it. Hosts
-// need two narrow pins, so where there is a third anchor, one end pays for the whole link. Which
-// one must not change from frame to frame.
+// The link between two anchors of a site that are cut off from each other only ages, unless a chain
+// of messages makes up for it. Hosts need two narrow pins, so where there is a third anchor, one
+// end pays for the whole link. Which one must not change from frame to frame.
 void blame_local_cuts(std::vector<Merit>& site, const std::vector<Candidate>& group,
                       const Rooms& room, const Rates& rates) {
   for (Merit& one : site) {
@@ -103,9 +93,6 @@ std::vector<Merit> merits_of(const std::vector<Candidate>& group, const Rooms& r
                            .index = i});
   }
   const std::set<SiteId> slow = slow_sites(group, room);
-  const auto cut_off = [&](const Merit& merit) {
-    return is_cut_off(*group[merit.index].report, group, evidence.rates());
-  };
   std::vector<Merit> all;
   bool gives_time = false;  // some site does, without its slow anchors
   for (auto& [site, merits] : sites) {
@@ -113,10 +100,7 @@ std::vector<Merit> merits_of(const std::vector<Candidate>& group, const Rooms& r
     // The best of three may be a liar.
     const Merit usual = merits[merits.size() >= 3 ? 1 : 0];
     for (size_t n = 0; n < merits.size(); ++n) {
-      // Chains of messages through its peers may make up for its own links.
-      const bool worse = merits[n].round_trip > merits.front().round_trip + kMarkedlySlower;
-      const bool pays = cut_off(merits[n]) && (worse || cut_off(merits.front()));
-      merits[n].slow = slow.contains(site) || lags(merits[n], usual, room) || pays;
+      merits[n].slow = slow.contains(site) || lags(merits[n], usual, room);
       merits[n].spare = n >= kLeadersPerSite;
       gives_time |= !merits[n].slow && n + 1 >= topology.sources_needed(site);
     }
