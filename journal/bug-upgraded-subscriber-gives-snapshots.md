@@ -8,6 +8,6 @@ A lead from a tester of clients and connectors, a model, which the extension's f
 
 **Cost.** A takeover needs such a subscription dropped, or refreshed to some table.
 
-**Left.** A restored dump has no such note. It is a new database, and the case `subscriber_takes_over_with_fewer_rows` demands its snapshots.
+**Left.** A restored dump has no such note, nor have versions 1 and 2. [Those were fixed later](bug-dormant-subscription-changes-snapshot.md).
 
 **Test.** The case `upgraded_subscriber_gives_snapshots`.

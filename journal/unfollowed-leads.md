@@ -189,15 +189,10 @@ By reading, not run:
 
 By reading only:
 
-- A subscriber's restored dump gives snapshots from its first use on, though it has the subscription, without tables. If that is resumed, ledgers refuse its rows, but other tables take them.
-  The same goes for a subscriber that went through `pg_upgrade` at version 1 or 2.
 - A `CREATE SUBSCRIPTION` that is prepared and rolled back leaves its note, so the whole past is refused. While it is prepared, each use of the clock waits.
 - `BEGIN; DROP SUBSCRIPTION; SELECT spanclock.now(); ROLLBACK` leaves a takeover's gap, and ends a seeded restore.
-- A standby's `pg_dump -n` or `-t`, without `spanclock.gaps`, doesn't hold up a schema's rename. Nor does a primary's.
 - The gap of a never-used subscriber's failover covers its whole past, and stays after its takeover unless it was reopened before.
 - The ClockBound and NTP feeds, and the Python, Rust and Java packages, were read in part by that tester, but not run.
-
-Seen once, in `tests/record/dumps.py`: a restore failed on `CLUSTER ON` an index whose definition the dump lacked. It looks like `pg_dump`'s own race with `DROP INDEX`, and was not traced.
 
 ## From the testers of the last fixes to the commands and the chart
 

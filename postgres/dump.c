@@ -132,6 +132,23 @@ static void refuse_changed_ledgers(void) {
   }
 }
 
+/* An empty table may leave a ledger without a discard. The dump still restores it as part of one,
+ * with whatever rows its name has come to show. */
+static void refuse_changed_former_ledgers(void) {
+  const List* tables = ledger_tables_in(GetActiveSnapshot());
+  for (int i = 0; i < list_length(tables); ++i) {
+    const FormData_pg_class* then = class_of(list_nth_oid(tables, i), GetActiveSnapshot());
+    const FormData_pg_class* now = class_of(list_nth_oid(tables, i), NULL);
+    if (!then || then->relpersistence == RELPERSISTENCE_TEMP || is_in_ledger(then->oid)) continue;
+    if (!now || was_renamed(then, now) || then->relfilenode != now->relfilenode)
+      ereport(ERROR, errcode(ERRCODE_T_R_SERIALIZATION_FAILURE),
+              errmsg("\"%s\" left its ledger after this dump began, and was dropped, rewritten or "
+                     "renamed, so the dump might have other rows for it",
+                     NameStr(then->relname)),
+              errhint("Dump again."));
+  }
+}
+
 /* pg_dump locks an extension's tables only as it copies them. A VACUUM FULL before that freezes
  * rows by the primary's snapshots alone, so a standby's older one sees later stamps and gaps. */
 static void refuse_rewritten_on_standby(Table table) {
@@ -160,6 +177,7 @@ Datum sql_dump_is_whole_to(PG_FUNCTION_ARGS) {
   refuse_rewritten_on_standby(kGaps);
   refuse_rewritten_on_standby(kCommits);
   refuse_changed_ledgers();
+  refuse_changed_former_ledgers();
   if (may_lack_published_commits()) PG_RETURN_INT64(PG_INT64_MIN);
   const int64 under_way_ns = RecoveryInProgress() || is_on_new_timeline()
                                  ? peek_marks().closed_ns + 1

@@ -61,16 +61,38 @@ bool is_in_ledger_without(Oid table, Oid trigger) {
 
 bool is_in_ledger(Oid table) { return is_in_ledger_without(table, InvalidOid); }
 
-List* ledger_tables(void) {
-  const List* triggers = catalog_rows(TriggerRelationId, InvalidOid, NULL, 0, 0, 0, 0);
+List* ledger_tables_in(Snapshot snapshot) {
+  const List* triggers = catalog_rows(TriggerRelationId, InvalidOid, snapshot, 0, 0, 0, 0);
   List* tables = NIL;
   for (int i = 0; i < list_length(triggers); ++i)
-    if (guards_rows(ROW_AT(Form_pg_trigger, triggers, i)) &&
-        is_permanent(RelationRelationId, ROW_AT(Form_pg_trigger, triggers, i)->tgrelid))
+    if (guards_rows(ROW_AT(Form_pg_trigger, triggers, i)))
       tables = lappend_oid(tables, ROW_AT(Form_pg_trigger, triggers, i)->tgrelid);
   list_sort(tables, list_oid_cmp);
   list_deduplicate_oid(tables);
   return tables;
+}
+
+List* ledger_tables(void) {
+  const List* all = ledger_tables_in(NULL);
+  List* tables = NIL;
+  for (int i = 0; i < list_length(all); ++i)
+    if (is_permanent(RelationRelationId, list_nth_oid(all, i)))
+      tables = lappend_oid(tables, list_nth_oid(all, i));
+  return tables;
+}
+
+bool has_unguarded_table(void) {
+  const List* ledgers = ledger_tables();
+  List* tables = catalog_rows(RelationRelationId, InvalidOid, NULL, 0, 0, 0, 0);
+  bool found = !ledgers;
+  for (int i = 0; !found && i < list_length(tables); ++i) {
+    const FormData_pg_class* table = ROW_AT(Form_pg_class, tables, i);
+    found = table->relkind == RELKIND_RELATION && table->relpersistence != RELPERSISTENCE_TEMP &&
+            get_attnum(table->oid, "txn") > 0 && !is_own_table(table->oid) &&
+            !list_member_oid(ledgers, table->oid);
+  }
+  list_free_deep(tables);
+  return found;
 }
 
 static bool is_as_it_should_be(HeapTuple row, const struct Guard* guard) {

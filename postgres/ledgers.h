@@ -11,6 +11,7 @@
 #include <access/htup.h>
 #include <catalog/pg_trigger.h>
 #include <nodes/pg_list.h>
+#include <utils/snapshot.h>
 
 bool is_in_ledger(Oid table);
 
@@ -20,6 +21,13 @@ bool is_in_ledger_without(Oid table, Oid trigger);
 /* The ids of all ledgers and their partitions. Under version 1 any role can give a temporary table
  * the triggers, and those are left out. */
 List* ledger_tables(void);
+
+/* The same as a snapshot has them, with the temporary ones. */
+List* ledger_tables_in(Snapshot snapshot);
+
+/* Whether numbers may be kept where no trigger guards them: some table has the column txn and is no
+ * ledger, or there is no ledger at all. */
+bool has_unguarded_table(void);
 
 /* Whether the trigger calls any of the extension's functions. */
 bool is_ours(const FormData_pg_trigger* trigger);

@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """No replication or promotion changes a finished snapshot."""
 
+import itertools
 import subprocess
 import time
 import unittest
@@ -203,6 +204,37 @@ class Logical(LedgerCase):
         self.assertRaises(errors.FeatureNotSupported, snapshot, self.copy, at_ns)
         self.copy.rollback()
         self.assertEqual(snapshot(self.copy, at_ns), [1])
+
+    def test_a_subscription_without_tables_stops_snapshots_that_it_could_change(self) -> None:
+        self.db.execute("INSERT INTO entries VALUES (1); CREATE TEMP TABLE scratch (LIKE entries)")
+        self.db.execute(f"""CREATE SUBSCRIPTION idle CONNECTION '{self.server.conninfo(self.name)}'
+                            PUBLICATION p WITH (connect = false, slot_name = NONE)""")
+        self.addCleanup(self.db.execute, "DROP SUBSCRIPTION IF EXISTS idle")
+        self.assertEqual(snapshot(self.db, at_ns := latest(self.db)), [1])
+        self.db.execute("CREATE TABLE loose (LIKE entries)")
+        self.assertRaises(errors.FeatureNotSupported, snapshot, self.db, at_ns)
+        self.db.execute("DROP SUBSCRIPTION idle")
+        self.assertEqual(snapshot(self.db, at_ns), [1])
+
+    def test_an_update_takes_it_for_one_to_the_stamps_only_if_some_are_foreign(self) -> None:
+        for self.version, is_foreign in itertools.product("12", (False, True)):
+            with self.subTest(version=self.version, is_foreign=is_foreign):
+                db = self.create_database(f"idle_{self.version}_{is_foreign:d}")
+                self.create_ledger(db)
+                db.execute("INSERT INTO entries VALUES (1)")
+                at_ns = latest(db)
+                if is_foreign:
+                    db.execute("INSERT INTO spanclock.commits VALUES (1000, 1)")
+                db.execute("""CREATE SUBSCRIPTION idle CONNECTION '' PUBLICATION p
+                              WITH (connect = false, slot_name = NONE)""")
+                self.addCleanup(db.execute, "DROP SUBSCRIPTION IF EXISTS idle")
+                db.execute("ALTER EXTENSION spanclock UPDATE")
+                if is_foreign:
+                    self.assertRaises(errors.FeatureNotSupported, snapshot, db, at_ns)
+                    db.execute("DROP SUBSCRIPTION idle")
+                    self.assertRaises(errors.SnapshotTooOld, snapshot, db, at_ns)
+                    db.execute("CALL spanclock.reopen_last_promotion()")
+                self.assertEqual(snapshot(db, at_ns), [1])
 
     def test_a_subscriber_follows_its_publisher_s_scope_until_it_chooses_one(self) -> None:
         self.subscribe("spanclock.timescale, spanclock.commits")

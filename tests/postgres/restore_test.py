@@ -143,6 +143,20 @@ class Restore(LedgerCase):
         self.assertRaises(errors.SerializationFailure, self.other.execute,
                           "SELECT spanclock.dump_is_whole_to()")
 
+    def test_a_dump_fails_if_a_table_has_left_its_ledger_and_then_changed(self) -> None:
+        check = "SELECT spanclock.dump_is_whole_to()"
+        self.db.execute("""CREATE TABLE days (day int) PARTITION BY LIST (day);
+                           CALL spanclock.make_ledger('days')""")
+        for day, change in enumerate(("DROP TABLE day0", "ALTER TABLE day1 RENAME TO spare",
+                                      "TRUNCATE day2", "ALTER TABLE day3 RENAME day TO night")):
+            self.db.execute(f"CREATE TABLE day{day} PARTITION OF days FOR VALUES IN ({day})")
+            with self.subTest(change), self.other.transaction(force_rollback=True):
+                self.other.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+                self.db.execute(f"ALTER TABLE days DETACH PARTITION day{day}")
+                self.other.execute(f"SAVEPOINT s; {check}; ROLLBACK TO s")
+                self.db.execute(change)
+                self.assertRaises(errors.SerializationFailure, self.other.execute, check)
+
     def test_a_dump_fails_if_a_schema_has_had_another_name_meanwhile(self) -> None:
         check = "SELECT spanclock.dump_is_whole_to()"
         there_and_back = "ALTER SCHEMA public RENAME TO old", "ALTER SCHEMA old RENAME TO public"

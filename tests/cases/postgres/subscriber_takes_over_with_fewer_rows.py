@@ -67,6 +67,8 @@ with databases() as (world, server):
     text = subprocess.check_output([where("bindir") / "pg_dump", target.dsn + " dbname=behind"])
     restore = [where("bindir") / "psql", "-q", "-v", "ON_ERROR_STOP=1", restored.info.dsn]
     subprocess.run(restore, input=text, capture_output=True, check=True)
+    restored.execute("ALTER SUBSCRIPTION behind SET (slot_name = NONE)")
+    restored.execute("DROP SUBSCRIPTION behind")
     ask("dump", restored)
     for name, db in copies.items():
         db.execute(f"DROP SUBSCRIPTION {name}")
