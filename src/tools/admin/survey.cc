@@ -334,6 +334,14 @@ bool Survey::outsiders_have_answered() const {
   });
 }
 
+std::optional<Address> Survey::outside_source() const {
+  const Answer* source = best_informed();
+  if (source == nullptr || source->status.steerer != 0 ||
+      view_.roster.find(source->status.id) != nullptr)
+    return std::nullopt;
+  return contacts_[source->contact].address;
+}
+
 std::optional<Wait> Survey::any_wait() const {
   for (const auto& [server, answer] : answers_) {
     if (answer.status.wait) return answer.status.wait;

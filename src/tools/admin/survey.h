@@ -62,6 +62,8 @@ class Survey {
   // What one of those that answered waits for.
   std::optional<Wait> any_wait() const;
   const ClusterView& view() const { return view_; }
+  // Where the roster came from, if that server is not on it and hears no steerer.
+  std::optional<Address> outside_source() const;
   // Where a member of `view().statuses` answered.
   Address address_of(ServerId server) const { return contacts_[answer_of(server).contact].address; }
   Duration round_trip_to(ServerId server) const {
