@@ -22,6 +22,17 @@ TEST(Seen, ThatIsDamagedStopsAWordThatRestsOnItAndIsLeftAsItIs) {
   EXPECT_EQ(cluster.admin({"found"}).err, "");
 }
 
+TEST(Seen, IsKeptBesideADamagedLatestWhichIsWrittenAnew) {
+  const TestCluster cluster({.servers = 1});
+  const Path seen = cluster.dir() / "admin.toml.seen";
+  const Path latest = cluster.dir() / "admin.toml.latest";
+  remove(seen);
+  must(replace_file(latest, as_bytes("saved = "), Sync::none));
+  EXPECT_TRUE(ended(cluster.admin({"member", "list"}), 0, "admin.toml.latest"));
+  EXPECT_TRUE(exists(seen));
+  EXPECT_EQ(cluster.admin({"member", "list"}).err, "");
+}
+
 TEST(Seen, ThatCannotBeWrittenIsReported) {
   const TestCluster cluster({.servers = 1});
   remove(cluster.dir() / "admin.toml.seen");

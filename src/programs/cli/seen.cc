@@ -67,9 +67,13 @@ Result<Seen> read_seen(const Path& file, ClusterId cluster) {
 
 Path seen_file(const Path& config) { return config.native() + ".seen"; }
 
-Result<Seen> load_seen(const Path& config, ClusterId cluster) {
+Result<Seen> load_seen(const Path& config, ClusterId cluster, std::string* damage) {
   Seen seen = TRY(read_seen(seen_file(config), cluster));
-  seen.latest = TRY(read_latest(latest_file(config), cluster));
+  if (auto latest = read_latest(latest_file(config), cluster)) {
+    seen.latest = std::move(*latest);
+  } else if (damage != nullptr) {
+    *damage = latest.error();
+  }
   return seen;
 }
 
@@ -81,7 +85,7 @@ std::vector<Address> addresses_in(const Seen& seen) {
   return addresses;
 }
 
-Result<> store_seen(const Path& config, ClusterId cluster, Seen seen) {
+Result<> store_seen(const Path& config, ClusterId cluster, Seen seen, const Latest& began_with) {
   // A lock file of its own would belong to the first of several operators.
   // Over NFS only a file that is open for writing can be locked.
   const int mode = access(config.c_str(), W_OK) == 0 ? O_RDWR : O_RDONLY;
@@ -90,6 +94,10 @@ Result<> store_seen(const Path& config, ClusterId cluster, Seen seen) {
   Seen stored = TRY(load_seen(config, cluster));
   seen.names.merge(stored.names);
   seen.era = std::max(seen.era, stored.era);
+  if (stored.latest != began_with && stored.latest.saved > seen.latest.saved) {
+    seen.addresses = stored.addresses;
+    seen.latest = stored.latest;
+  }
   const std::string text = fmt::format(
       "# What `spanclock` has seen of the cluster. `found` and `recover` check your word by it.\n"
       "version = {}\ncluster = \"{}\"\nnames = {}\naddresses = {}\nera = {}\n",

@@ -28,13 +28,15 @@ inline constexpr uint64_t kSomeEra = 1;  // no id is lower
 
 Path seen_file(const Path& config);
 
-// Empty if there is no such file, or if it is another cluster's.
-Result<Seen> load_seen(const Path& config, ClusterId cluster);
+// Empty if there is no such file, or if it is another cluster's. A file of `latest` that can't be
+// read counts as deleted, and `damage` then says why.
+Result<Seen> load_seen(const Path& config, ClusterId cluster, std::string* damage = nullptr);
 
 std::vector<Address> addresses_in(const Seen& seen);
 
-// Keeps the names and the era that other commands have noted meanwhile. A file that can't be read
-// is left as it is, since it may know of a later era.
-Result<> store_seen(const Path& config, ClusterId cluster, Seen seen);
+// Keeps the names and the era that other commands have noted meanwhile, and the members too if
+// they come with a later change. `began_with` is the note from before the look behind `seen`.
+// A `seen_file` that can't be read is left as it is, since it may know of a later era.
+Result<> store_seen(const Path& config, ClusterId cluster, Seen seen, const Latest& began_with);
 
 }  // namespace sc::cli

@@ -47,7 +47,7 @@ class Session {
  private:
   // Other commands, or the operator, may have changed the files, and must not be undone.
   void read_again();
-  void store(Seen seen);
+  void store(Seen seen, const Latest& began_with);
 
   Path given_config_;
   Path config_;  // with its links resolved

@@ -1,0 +1,12 @@
+# A damaged `admin.toml.latest` stopped all notes
+
+A tester of the commands, a model, saw it in the code. Commands lost the addresses in `admin.toml.seen`, and noted no further era, so after the operator
+had deleted the damaged file the guard of `--trust-wall-clocks` could rest on an old one. The guard of `found` stayed on: it exited 2. No release had that file.
+
+**Cause.** Both files were read as one, and an error in either left both untouched.
+
+**Fix.** A damaged `.latest` counts as deleted. The command warns, and the next look at a cluster with a steerer writes it anew.
+
+**Cost.** None. Until then strays are not known by it, as before.
+
+**Test.** `Seen.IsKeptBesideADamagedLatestWhichIsWrittenAnew`.
