@@ -28,9 +28,7 @@ By reading only
 
 - 0.2.0 agents reject every reply that carries the new outage cause `few_servers` (Outage::valid).
 - A region ended under 0.3.0, and made again under a 0.2.0 steerer, while a host is cut off.
-- `hosts --forget` exits 0 while a server is cut off; the host should come back with that server.
 - Raising poll_ms past 20 s should list hosts as silent once, as their last card has the old poll. Such hosts are past 5 ms anyway.
-- A umask of 077 at `init` or at deployment.md's `sudo cp` leaves server.toml unreadable for the daemon's user.
 
 Not tested
 
@@ -201,14 +199,11 @@ was refused because a host "gets new frames from elsewhere", though all five ans
 
 By reading, not run:
 
-- A slow look that began before a `member remove` writes its older members over the newer note, until the next command.
-- A damaged `.latest` makes `load_seen` fail whole, so `.seen`'s addresses are lost too, and no note is written again.
 - Deleting the namespace beside a dead node: its agent's pod keeps an address, so the servers wait until that pod is forced away.
 - Scaling a StatefulSet to 0, or deleting it, leaves servers waiting until their waits are ended by hand.
 - An upgraded server that is cut off, whose peers of 0.3.0 have all moved and are in a later epoch, gives commands its old roster while it still names a steerer.
 - `recover` with a word, on strays that give time, keeps `.latest` and exits 0. One that was needed under a steerer of 0.3.0 drops it until an upgraded server steers.
 - A server of 0.3.0 that answers at two addresses counts twice in "only N server(s) that their own roster lacks".
-- Seen once in seven tries: the first `settings set` after founding, while servers announced their wan addresses, exited 3 with "no steerer can tell whether this change was made".
 - CoreDNS may cache a denial for 30 s, which is all that `--staying` allows.
 - Seen: servers answer a name at its listed address, so a stray with a member's name is never told that it is one, and stays `catching_up`.
 
