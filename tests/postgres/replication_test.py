@@ -205,6 +205,20 @@ class Logical(LedgerCase):
         self.copy.rollback()
         self.assertEqual(snapshot(self.copy, at_ns), [1])
 
+    def test_no_snapshot_rests_on_a_drop_of_the_subscription_that_may_be_rolled_back(self) -> None:
+        self.subscribe("entries (amount)")
+        self.db.execute("CREATE PUBLICATION stamps FOR TABLE spanclock.commits")
+        self.copy.execute(f"""CREATE SUBSCRIPTION kept CONNECTION
+            '{self.server.conninfo(self.name)}' PUBLICATION stamps
+            WITH (create_slot = false, enabled = false, slot_name = NONE)""")
+        self.addCleanup(self.copy.execute, "DROP SUBSCRIPTION IF EXISTS kept")
+        with self.copy.transaction(force_rollback=True):
+            self.copy.execute("DROP SUBSCRIPTION kept")
+            self.assertRaises(errors.InvalidTransactionState, self.copy.execute,
+                              "CALL spanclock.read_at()")
+        self.copy.execute("DROP SUBSCRIPTION kept")
+        self.assertEqual(snapshot(self.copy, latest(self.copy)), [1])
+
     def test_a_subscription_without_tables_stops_snapshots_that_it_could_change(self) -> None:
         self.db.execute("INSERT INTO entries VALUES (1); CREATE TEMP TABLE scratch (LIKE entries)")
         self.db.execute(f"""CREATE SUBSCRIPTION idle CONNECTION '{self.server.conninfo(self.name)}'
