@@ -147,6 +147,23 @@ TEST(Windows, ARestartHidesNoSpanThatWasGivenUp) {
   EXPECT_TRUE(flags(host, wrong));
 }
 
+TEST(Windows, AJumpBackHidesNoJumpForwardBeforeIt) {
+  for (const Duration cut : {0s, 2s, 3s, 4s}) {
+    Site site(3, 1);
+    FakeHost& host = site.hosts[0];
+    site.loss = 1;
+    host.offset += 3s;
+    site.run(2s);
+    const Span wrong = site.span(host).value();
+    host.offset -= 3s;
+    site.run(cut);
+    site.loss = 0;
+    site.run(10s);
+    EXPECT_TRUE(flags(host, wrong)) << cut.count();
+    EXPECT_FALSE(flags(host, site.span(host).value()));
+  }
+}
+
 TEST(Windows, AStepWithNoFreezeOpensNone) {
   Site site(3, 5);
   for (FakeHost& host : site.hosts) host.wall_steps = kFreeze;

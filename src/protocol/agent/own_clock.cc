@@ -48,13 +48,15 @@ void OwnClock::admit_jump(Duration jump, std::optional<ClusterTime> since, Agent
   const bool goes_on = counts.jumps > 0 && confirmed_ - doubt_.until <= kSameDoubt &&
                        (jump > 0ns) == (doubt_.jump > 0ns);
   if (goes_on && std::chrono::abs(doubt_.jump) > std::chrono::abs(jump)) jump = doubt_.jump;
+  if (!goes_on) least_until_ = {};
   doubt_ = {goes_on ? std::min(doubt_.from, confirmed_) : confirmed_, ClusterTime{kLargestDuration},
             jump};
   ++counts.jumps;
 }
 
 void OwnClock::close_doubt(const Estimate& held) {
-  if (std::exchange(doubt_open_, false)) doubt_.until = held.span.latest + kReadMargin;
+  if (std::exchange(doubt_open_, false))
+    doubt_.until = std::max(held.span.latest, least_until_) + kReadMargin;
 }
 
 }  // namespace sc

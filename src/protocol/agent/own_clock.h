@@ -2,6 +2,7 @@
 
 // What a host has caught its own clocks at, and which of its reads are therefore in doubt.
 
+#include <algorithm>
 #include <optional>
 #include <span>
 
@@ -31,6 +32,8 @@ class OwnClock {
   void change_oscillator() { synced_ = LocalTime{-kLargestTicks}; }
   // Opens a doubtful window. It begins at the last sync, or at `since` if that is earlier.
   void admit_jump(Duration jump, std::optional<ClusterTime> since, AgentCounts& counts);
+  // Programs may have read this, so the open window ends no sooner.
+  void doubt_up_to(ClusterTime read) { least_until_ = std::max(least_until_, read); }
   // A span has had to yield, so the window goes on.
   void prolong_doubt() { doubt_open_ = true; }
   // The host has a span again, so the window has an end.
@@ -39,6 +42,7 @@ class OwnClock {
  private:
   Doubt doubt_;
   ClusterTime confirmed_;  // before this, the clocks were sound as far as servers can tell
+  ClusterTime least_until_;
   LocalTime synced_{-kLargestTicks};
   uint8_t probation_ = 0;  // rounds
   bool doubt_open_ = false;
