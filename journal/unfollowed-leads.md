@@ -6,9 +6,6 @@ Testers, who were models, noted these while the fixes of 0.4.0 were being made. 
 
 Not shown. All from reading the code.
 
-- While the horizon is far ahead (spans_widen_for_good_after_recover): `HostClaim::ahead` is never true, so the guard of `recover` is off; the next era
-  begins that far ahead; and after a restore of old disks every host's vote is "later" (kFarthestBasis), so nobody hands the time back.
-  Lowering takeover_ms from 5000 should turn the guard off for 10 s in the same way.
 - `HostMemory::heard` is never lowered. A host that heard the longer, losing side of two histories should refuse the winner for 12 minutes, and make it wait after a reboot.
 - A counter that jumps back on a host with a paused agent is covered twice when the agent wakes: +1.6 ms for 3 ms (load seed 218156). Safe.
 - `check_level` trusting "heard lately" was not run. By reading it needs takeover_ms over 250, as change_without_running_majority does.
@@ -108,8 +105,6 @@ Seen, no script:
 By reading only:
 
 - A server that wants handbacks for good (the one left of a site of two) holds its hosts at 200 ms, whatever poll_ms. The changelog's "half as often again" is true only of the default poll.
-- An agent that restarts every second or two has never "searched in vain", so it should keep `recover` with under half of the servers listening for ever (Watcher::hear).
-- `recover --trust-hosts` with half of the servers may evict the silent ones before the watch has listened, and then exit 1 on the word, if the survivors give no time.
 - A host's `heard.changes` from a history that was lost now also blocks an election after a mere restart of all servers' processes (campaign.cc, seats_count), until `recover`.
 - Epochs and era ids come from the candidate's wall clock alone. After a restore, a cut-off host that knows an era from a fast clock should reject the new one until it reboots.
 
@@ -147,8 +142,6 @@ Not followed (from reading, unless figures are given):
 - Seen: a server that was cut off while a floor was lowered, and returns after the link got quicker, raises the floor's alarm (2 of 3). Order and widths were right. Silencing it by the peer's lower floor would
   also silence a true one, after a raise that the peer has missed.
 - Seen once: a freeze with the wall clock set right, and a step back 1 ms later, gave wrong reads for 66 ms beside a running agent. That was on software clocks, which wake no agent.
-- A freeze that a suspend, a reboot or VMClock's marker follows before the next sync should get no window. It looks like a longer suspend.
-- Clocks that jump forward and back again during a cut should get a window that ends too early, if the sync comes sooner after that than the jump was long.
 
 ### Restarts and stopping, again
 
