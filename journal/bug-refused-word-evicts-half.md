@@ -8,6 +8,6 @@ still listened to their hosts. It exited 1, as no host could read, but had remov
 **Fix.** An order that comes with a word is given only once the servers have listened, and the word has passed. A steerer alone can test that the wall clocks
 measured the outage, or that two hosts of another server disagree, and a host may turn up late. A refusal after the election now says that the silent servers have been removed.
 
-**Cost.** With half of the servers, a `recover` with a word waits for the listening, 3 s from the stall by default, even if the word proves needless.
+**Cost.** With half of the servers, a `recover` with a word waits for the listening, 3 s from the stall by default, even if the word proves needless. The news that all have listened comes with the next round of votes, which is a second or four times `takeover_ms`.
 
 **Tests.** The case `refused_word_evicts_half`, `Word.IsTestedBeforeHalfOfTheServersRemoveTheOthers` and `Word.ThatOnlyASteererCanRefuseSaysThatTheOthersAreRemoved`.
