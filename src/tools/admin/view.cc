@@ -149,8 +149,9 @@ const Member* ClusterView::steerer() const {
 }
 
 const Member* ClusterView::named_steerer() const {
-  if (statuses.empty() || statuses.size() >= majority()) return steerer();
-  return roster.find(freshest()->steerer);
+  if (statuses.empty()) return nullptr;
+  const ServerId named = freshest()->steerer;
+  return statuses.size() >= majority() && answered(named) ? steerer() : roster.find(named);
 }
 
 Epoch ClusterView::epoch() const {
