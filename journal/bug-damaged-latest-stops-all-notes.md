@@ -6,7 +6,8 @@ had deleted the damaged file the guard of `--trust-wall-clocks` could rest on an
 **Cause.** Both files were read as one, and an error in either left both untouched.
 
 **Fix.** A damaged `.latest` counts as deleted. The command warns, and the next look at a cluster with a steerer writes it anew.
+Likewise a damaged `.seen` no longer hides `.latest`, which had let strays pass for the cluster.
 
 **Cost.** None. Until then strays are not known by it, as before.
 
-**Test.** `Seen.IsKeptBesideADamagedLatestWhichIsWrittenAnew`.
+**Tests.** `Seen.IsKeptBesideADamagedLatestWhichIsWrittenAnew` and `Seen.ThatIsDamagedLeavesStraysKnownByLatest`.

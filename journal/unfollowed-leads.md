@@ -188,7 +188,7 @@ By reading only:
 ## From the testers of the last fixes to the commands and the chart
 
 Seen once, in seed 9 of `tests/record/runbook.py`: of five servers, two ran 0.3.0. After a restore at new addresses and a `recover`, `recover --trust-hosts`
-was refused because a host "gets new frames from elsewhere", though all five answered. A rerun passed, and it was not traced.
+was refused because a host "gets new frames from elsewhere", though all five answered. It was not traced: six more runs of that seed passed, and so did 100 such restores, each followed by three `recover`s.
 
 By reading, not run:
 

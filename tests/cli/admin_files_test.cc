@@ -33,6 +33,18 @@ TEST(Seen, IsKeptBesideADamagedLatestWhichIsWrittenAnew) {
   EXPECT_EQ(cluster.admin({"member", "list"}).err, "");
 }
 
+TEST(Seen, ThatIsDamagedLeavesStraysKnownByLatest) {
+  const TestCluster cluster({.servers = 1});
+  const Path latest = cluster.dir() / "admin.toml.latest";
+  ASSERT_TRUE(ended(cluster.admin({"member", "list"}), 0));
+  std::string text = must(read_file(latest));
+  text.replace(text.find("addresses"), std::string::npos,
+               "addresses = [\"127.0.0.1:1\"]\nsaved = 99\nbranch = 1\n");
+  must(replace_file(latest, as_bytes(text), Sync::none));
+  must(replace_file(cluster.dir() / "admin.toml.seen", as_bytes(""), Sync::none));
+  EXPECT_TRUE(ended(cluster.admin({"member", "list"}), 3, "only strays answer"));
+}
+
 TEST(Seen, ThatCannotBeWrittenIsReported) {
   const TestCluster cluster({.servers = 1});
   remove(cluster.dir() / "admin.toml.seen");

@@ -67,13 +67,13 @@ Result<Seen> read_seen(const Path& file, ClusterId cluster) {
 
 Path seen_file(const Path& config) { return config.native() + ".seen"; }
 
-Result<Seen> load_seen(const Path& config, ClusterId cluster, std::string* damage) {
+Result<Latest> load_latest(const Path& config, ClusterId cluster) {
+  return read_latest(latest_file(config), cluster);
+}
+
+Result<Seen> load_seen(const Path& config, ClusterId cluster) {
   Seen seen = TRY(read_seen(seen_file(config), cluster));
-  if (auto latest = read_latest(latest_file(config), cluster)) {
-    seen.latest = std::move(*latest);
-  } else if (damage != nullptr) {
-    *damage = latest.error();
-  }
+  seen.latest = load_latest(config, cluster).value_or(Latest{});
   return seen;
 }
 

@@ -29,8 +29,9 @@ inline constexpr uint64_t kSomeEra = 1;  // no id is lower
 Path seen_file(const Path& config);
 
 // Empty if there is no such file, or if it is another cluster's. A file of `latest` that can't be
-// read counts as deleted, and `damage` then says why.
-Result<Seen> load_seen(const Path& config, ClusterId cluster, std::string* damage = nullptr);
+// read counts as deleted.
+Result<Seen> load_seen(const Path& config, ClusterId cluster);
+Result<Latest> load_latest(const Path& config, ClusterId cluster);
 
 std::vector<Address> addresses_in(const Seen& seen);
 

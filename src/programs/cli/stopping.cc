@@ -53,6 +53,7 @@ std::optional<ClusterView> look(const Path& config) {
   Seen seen;
   auto target = load_admin_target(config, [&](ClusterId cluster) {
     seen = load_seen(weakly_canonical(config), cluster).value_or(Seen{});
+    seen.latest = load_latest(weakly_canonical(config), cluster).value_or(Latest{});
     return addresses_in(seen);
   });
   if (!target) return std::nullopt;
