@@ -74,6 +74,31 @@ TEST_F(Files, ALeftoverDraftLendsNeitherContentNorMode) {
   EXPECT_EQ(status(file).permissions(), std::filesystem::perms{0600});
 }
 
+TEST_F(Files, AMarkedFileIsToldFromItsCopies) {
+  ASSERT_TRUE(replace_file(file, as_bytes("old"), Sync::marked));
+  EXPECT_THAT(synced, ElementsAre("file", "folder"));
+  struct statx facts{};
+  ASSERT_EQ(statx(AT_FDCWD, file.c_str(), 0, STATX_BTIME, &facts), 0);
+  if ((facts.stx_mask & STATX_BTIME) == 0) GTEST_SKIP() << "no times of birth here";
+  ASSERT_EQ(chmod(file.c_str(), 0600), 0);
+  EXPECT_FALSE(is_copy(file));
+
+  const auto modified = last_write_time(file);
+  const Path backup = file.native() + ".backup";
+  std::this_thread::sleep_for(20ms);  // files' times move in ticks
+  copy_file(file, backup);
+  EXPECT_TRUE(is_copy(backup));
+  last_write_time(backup, modified);
+  EXPECT_TRUE(is_copy(backup));
+
+  ASSERT_TRUE(replace_file(file, as_bytes("new"), Sync::marked));
+  EXPECT_FALSE(is_copy(file));
+  copy_file(backup, file, std::filesystem::copy_options::overwrite_existing);
+  EXPECT_TRUE(is_copy(file));
+  last_write_time(file, modified);
+  EXPECT_TRUE(is_copy(file));
+}
+
 TEST_F(Files, AReaderNeverSeesAMix) {
   const std::array contents{std::string(50'000, 'a'), std::string(20'000, 'b')};
   folder.write("state", contents[0]);

@@ -99,6 +99,7 @@ void World::start(Index server) {
   Machine& machine = machines_[server];
   if (machine.quorum) return;
   ServerSetup setup{machine.member, keys, {}, machine.disk, machine.note, random()};
+  setup.disk_is_copy = machine.disk_is_copy;
   if (!machine.seedless) setup.seeds = addresses();
   machine.quorum.emplace(setup, now_);
   if (machine.host) machine.quorum->hear_host(*machine.host);

@@ -43,6 +43,7 @@ struct Machine {
   std::optional<Bytes> note;
   Duration fsync = 2ms;
   bool disk_fails = false;
+  bool disk_is_copy = false;
   bool seedless = false;
   Duration wall_error{};
   std::optional<HighWaterMark> host = HighWaterMark{};  // of one that it hears as it starts

@@ -20,6 +20,21 @@ tl::unexpected<std::string> cannot(std::string_view verb, const Path& path) {
   return fail("can't {} {}: {}", verb, path.native(), last_error());
 }
 
+// The mark is a time of modification just before the file's birth. Any write moves it, and a copy
+// that preserves it has another birth.
+std::optional<timespec> mark_for(const struct statx& facts) {
+  if ((facts.stx_mask & STATX_BTIME) == 0 || facts.stx_btime.tv_sec == 0) return std::nullopt;
+  return timespec{facts.stx_btime.tv_sec - 1, facts.stx_btime.tv_nsec};
+}
+
+// A file that can't be marked passes for a copy, which is safe.
+void mark(const Fd& file) {
+  struct statx facts{};
+  if (statx(file.get(), "", AT_EMPTY_PATH, STATX_BTIME, &facts) != 0) return;
+  if (const auto modified = mark_for(facts))
+    futimens(file.get(), std::array{timespec{0, UTIME_OMIT}, *modified}.data());
+}
+
 Result<> write_new_file(const Path& path, ByteView content, Sync sync, mode_t mode) {
   const auto create = [&] {
     return Fd(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
@@ -33,7 +48,8 @@ Result<> write_new_file(const Path& path, ByteView content, Sync sync, mode_t mo
     if (size < 0) return cannot("write", path);
     content = content.subspan(size);
   }
-  if (sync == Sync::durable && fsync(file.get()) != 0) return cannot("fsync", path);
+  if (sync == Sync::marked) mark(file);
+  if (sync != Sync::none && fsync(file.get()) != 0) return cannot("fsync", path);
   return {};
 }
 
@@ -84,7 +100,15 @@ Result<> replace_file(const Path& path, ByteView content, Sync sync, mode_t mode
     unlink(draft.c_str());
     return result;
   }
-  return sync == Sync::durable ? sync_folder(folder_of(path)) : Result<>{};
+  return sync != Sync::none ? sync_folder(folder_of(path)) : Result<>{};
+}
+
+bool is_copy(const Path& path) {
+  struct statx facts{};
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_MTIME, &facts) != 0) return false;
+  const auto marked = mark_for(facts);
+  return marked &&
+         (facts.stx_mtime.tv_sec != marked->tv_sec || facts.stx_mtime.tv_nsec != marked->tv_nsec);
 }
 
 Result<> make_folder(const Path& path, Sync sync, mode_t mode) {
@@ -96,7 +120,7 @@ Result<> make_folder(const Path& path, Sync sync, mode_t mode) {
     if (mkdir(reached.c_str(), mode) != 0 && (errno != EEXIST || !is_directory(reached, ignored))) {
       return cannot("create the folder", reached);
     }
-    if (sync == Sync::durable) TRY(sync_folder(folder_of(reached)));
+    if (sync != Sync::none) TRY(sync_folder(folder_of(reached)));
   }
   return {};
 }

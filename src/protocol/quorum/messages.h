@@ -138,6 +138,7 @@ struct VoteReply {
   std::optional<Head> newer;  // the voter's, if the candidate's is older or a stray
   bool seated = false;        // by its own register
   std::optional<Watch> watch;
+  std::optional<Position> came_back_with;  // on its disk, if it has had no seat since
 
   // One that the voter still hears, or 0.
   ServerId steerer() const {
@@ -147,7 +148,7 @@ struct VoteReply {
 
   void fields(auto& visit) {
     visit(round, stage, result, incarnation, promised, ceiling, known_saved, contacted, seated,
-          heard, newer, watch, later());
+          heard, newer, watch, later(came_back_with));
   }
   bool valid() const {
     return stage <= Stage::vote && result <= VoteResult::cannot_save &&

@@ -33,10 +33,13 @@ struct HardState {
   Head head;
   WallEstimate wall_estimate;
   Duration slowest_poll{};  // of this server's hosts, if that is too slow for an ordinary watch
+  // What its disk held when it lost its seat, until it has one again. Catching up would otherwise
+  // hide that the disk had gone back.
+  std::optional<Position> came_back_with;
 
   void fields(auto& visit) {
     visit(incarnation, promised, round, ceiling, known_saved, heard, was_member, founded, head,
-          wall_estimate, later(head.history.ancestors, slowest_poll));
+          wall_estimate, later(head.history.ancestors, slowest_poll, came_back_with));
   }
   bool valid() const { return promised <= kLargestCounter && ceiling <= kLargestCounter; }
 };

@@ -56,7 +56,7 @@ enum class Loss : uint8_t { none, unsaved, any };
 struct KnownSaved {
   Position position;            // the newest that it knew to be on a majority of disks
   uint64_t roster_version = 0;  // the roster's at that point
-  bool blank = false;           // it started with nothing, and hasn't held a seat since
+  bool blank = false;           // it started with nothing or a copy, and has had no seat since
 
   void fields(auto& visit) { visit(position, roster_version, blank); }
 };

@@ -33,6 +33,8 @@ Store::Store(const ServerSetup& setup, Incarnation fresh)
     start_from_note(std::move(*note), std::move(disk), fresh);
   } else {
     start_from_disk(std::move(disk), fresh);
+    // A copy says nothing of what was saved after it was taken. The founding record always is one.
+    if (setup.disk_is_copy && !head().payload.empty()) state_.known_saved.blank = true;
   }
 }
 
@@ -62,6 +64,7 @@ void Store::start_from_disk(DiskRecord disk, Incarnation fresh) {
   state_ = std::move(disk.state);
   if (disk.configuration) set_membership(share(std::move(*disk.configuration)));
   if (!membership_) state_.known_saved.blank = true;
+  if (!state_.came_back_with) state_.came_back_with = head().position;
   reincarnate(fresh);
   if (account_.empty()) account_ = "no note from this boot vouches for the disk";
   account_ += ", so this is a new incarnation";
@@ -147,6 +150,7 @@ void Store::adopt(Head head, SharedMembership membership) {
     known_saved.roster_version = roster_->version;
   }
   known_saved.blank = known_saved.blank && !seated();
+  if (seated()) state_.came_back_with.reset();
   if (seated() && !head.untried()) state_.heard = {};
   const bool resumed = head.history.resumed_in != state_.head.history.resumed_in;
   const bool news = head.payload != state_.head.payload;

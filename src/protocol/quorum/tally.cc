@@ -79,14 +79,18 @@ bool Tally::roster_lost() const {
 }
 
 // A durable payload was saved by a majority. It is here unless somebody remembers a later save, or
-// the disks that weren't emptied are too few to meet that majority.
+// the disks that were kept are too few to meet that majority. One that came back without a save
+// that somebody remembers may be an old copy, and counts no more than an empty one.
 Loss Tally::loss_by_disks() const {
   const Head& head = context_->store.head();
-  const bool missed = std::ranges::any_of(answers_, [&](const auto& answer) {
-    return answer && answer->known_saved.position > head.position;
-  });
+  Position saved;
+  for (const auto& answer : answers_) {
+    if (answer) saved = std::max(saved, answer->known_saved.position);
+  }
+  const bool missed = saved > head.position;
   const auto kept = [&](size_t seat) {
-    return answers_[seat] && !answers_[seat]->known_saved.blank;
+    const auto& answer = answers_[seat];
+    return answer && !answer->known_saved.blank && answer->came_back_with.value_or(saved) >= saved;
   };
   if (missed || !context_->membership().enough(kept, blocking)) return Loss::any;
   // The first payload is durable, so none was committed if the disks have none.
