@@ -1,5 +1,6 @@
 #include "library/reader/reader.h"
 
+#include <bit>
 #include <memory>
 
 #include "common/base/check.h"
@@ -40,6 +41,12 @@ int error_of(Refusal refusal) {
       break;
   }
   return SPANCLOCK_ERR_NOT_SYNCED;
+}
+
+// A step back may restore `steps`, but the memory of a handle that saw the step forward has changed
+// for good. The factor keeps two near addresses from making up for a small step.
+uint64_t mark_of_checks(int64_t steps, OscillatorId oscillator, ClockMemory::Version memory) {
+  return steps + oscillator + std::bit_cast<uintptr_t>(memory) * 0x9e3779b97f4a7c15;
 }
 
 }  // namespace
@@ -154,7 +161,7 @@ bool Reader::confirm(const Attachment& attachment, const SlotCopy& copy, LocalTi
   return intact(copy) && slot.era.id != 0 && record.clock_key == attachment.clock_key &&
          record.scope_key == choice_.key() && !memory_.went_back(slot) &&
          (counter - slot.estimate.as_of <= kIdle || !look_is_due(coarse_wall)) &&
-         steps_mark(coarse_wall) + slot.baseline.oscillator ==
+         mark_of_checks(steps_mark(coarse_wall), slot.baseline.oscillator, memory_.version()) ==
              attachment.checked.load(std::memory_order_relaxed);
 }
 
@@ -298,10 +305,8 @@ int Reader::read_in_full(Span& out, uint64_t& edition) try {
     if (const int error = admit(loaded, result.refusal == Refusal::none); error != SPANCLOCK_OK)
       return error;
     if (slot.baseline.instant(now) && settled && !source.is_software())
-      attachment->checked = steps + slot.baseline.oscillator;
-    // A later step back may restore the mark, but must not bring the quick ways back. Nor must this
-    // thread, if another has seen a step meanwhile.
-    if (!settled || memory_.version() != memory) attachment->checked = 0;
+      attachment->checked = mark_of_checks(steps, slot.baseline.oscillator, memory);
+    if (!settled) attachment->checked = 0;
     out = result.span;
     edition = coarse_wall.count() + loaded.generation;
     return error_of(result.refusal);

@@ -66,8 +66,8 @@ class Reader {
   struct Attachment {
     PageView page;
     const Twin<SlotRecord>* slot = nullptr;  // of the handle's scope
-    // The full checks passed when `steps_mark` plus the oscillator's id was this. They hold until
-    // either changes: an oscillator has one boot and one set of markers, and a suspend is a step.
+    // The full checks passed when `mark_of_checks` was this. They hold until it changes: an
+    // oscillator has one boot and one set of markers, and a suspend is a step.
     std::atomic<uint64_t> checked = 0;
     // `checked` was found to hold, and the slot to be intact, when the coarse wall clock plus the
     // generation plus the slot's digest was this. A step changes that clock, so this spares most
