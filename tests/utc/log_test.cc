@@ -328,6 +328,32 @@ TEST_F(UtcLog, ACompressedDayStopsOnlyWhatItBearsOn) {
   EXPECT_EQ(run_report(period).code, 2);
 }
 
+TEST_F(UtcLog, ACompressedDayIsAnErrorJustWithinThePeriod) {
+  const ClusterTime midnight = kNoon - 12h;
+  write(midnight, 10s);
+  folder.write("2027-01-05.s1.utc.gz", "\x1f\x8b");
+  folder.write("2027-01-09.s1.utc.gz", "\x1f\x8b");
+  const auto from_to = [&](Duration from, Duration to) {
+    return run_report({"--from", ns(midnight + from), "--to", ns(midnight + to)}).code;
+  };
+  EXPECT_EQ(from_to(0s, 10s), 0);
+  EXPECT_EQ(from_to(-1s, 10s), 2);
+  EXPECT_EQ(from_to(0s, 72h), 1);
+  EXPECT_EQ(from_to(0s, 200h), 2);
+}
+
+TEST_F(UtcLog, AListOfStampsIsPlainTextButWrappedHexIsNot) {
+  write(kNoon, 10s);
+  for (const auto& [columns, code] : {std::pair(19, 0), {60, 2}, {76, 2}}) {
+    for (const char* line_break : {"\n", "\r\n"}) {
+      std::string text;
+      for (int line = 0; line < 100; ++line) text += std::string(columns, '1') + line_break;
+      folder.write("list.txt", text);
+      EXPECT_EQ(run_report().code, code) << columns;
+    }
+  }
+}
+
 TEST_F(UtcLog, APastDaysFileIsLetGoThoughTheNextCannotBeBegun) {
   Writer writer(folder.path(), "s1");
   must(writer.append(entry(kNoon, 50ms)));

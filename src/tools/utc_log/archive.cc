@@ -137,8 +137,6 @@ Result<> Archive::read(const Path& file, Day day, const std::string& server) {
 // Keeps what it can of the days that are loaded.
 Result<> Archive::load(Day first, Day last) {
   if (loaded_ && loaded_->first <= first && last <= loaded_->second) return {};
-  if (const auto file = unreadable_.lower_bound(first); file != unreadable_.upper_bound(last))
-    return refuse(file->second);
   const bool goes_on = loaded_ && loaded_->first <= first && first <= loaded_->second;
   const Day unread = goes_on ? loaded_->second + std::chrono::days{1} : first;
   if (!goes_on) timescales_.clear();
@@ -201,6 +199,8 @@ std::optional<Archive::Candidate> Archive::weigh(const Timescales::value_type& l
 }
 
 Result<std::optional<Evidence>> Archive::at(ClusterTime stamp) {
+  if (const auto file = unreadable_.find(day_of(stamp)); file != unreadable_.end())
+    return refuse(file->second);
   TRY(load(day_of(stamp - kReach - kGap), day_of(stamp + kReach + kGap)));
   std::optional<Candidate> chosen;
   for (const auto& logs : timescales_) {
@@ -223,6 +223,8 @@ ClusterTime Archive::next_entry(ClusterTime stamp) const {
   const auto last_day = floor<std::chrono::days>(kLargestDuration);
   ClusterTime next{unread == files_.end() ? last_day
                                           : std::min(unread->first.time_since_epoch(), last_day)};
+  if (const auto file = unreadable_.upper_bound(day_of(stamp)); file != unreadable_.end())
+    next = std::min(next, ClusterTime{std::min(file->first.time_since_epoch(), last_day)});
   for (const auto& [timescale, logs] : timescales_) {
     for (const auto& [server, series] : logs) {
       const auto entry = std::ranges::upper_bound(series.offsets, stamp, {}, &UtcOffset::at);

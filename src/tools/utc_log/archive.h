@@ -43,7 +43,7 @@ class Archive {
   static constexpr Duration kReach = 1h;
 
   // Each path is a log, or a folder with logs at any depth. They are read a day at a time.
-  // A file that may hold a log, and can't be read as one, fails every call that it could bear on.
+  // A file that may hold a log, and can't be read as one, fails every call for its day.
   static Result<Archive> open(const std::vector<Path>& paths, const Selection& selection);
 
   // Nothing if no entry is within reach. Without a timescale in the selection, also if the stamp

@@ -21,9 +21,17 @@ constexpr std::string_view kStateMagic = "SPANDISK";
 // Neither binary, nor binary that has been written out in Base64 or hex.
 bool is_plain_text(std::string_view bytes) {
   constexpr size_t kLongestWord = 256;
+  // Encoders wrap at this column or a later one. A shorter line is an item of a list.
+  constexpr size_t kShortestWrap = 60;
   size_t word = 0;
+  size_t column = 0;
   for (const char letter : bytes) {
-    if (letter == '\n' || letter == '\r') continue;
+    if (letter == '\n' || letter == '\r') {
+      if (column > 0 && column < kShortestWrap) word = 0;
+      column = 0;
+      continue;
+    }
+    ++column;
     const auto code = static_cast<uint8_t>(letter);
     word = std::isalnum(code) != 0 || letter == '+' || letter == '/' ? word + 1 : 0;
     if ((code < ' ' && letter != '\t') || word > kLongestWord) return false;
