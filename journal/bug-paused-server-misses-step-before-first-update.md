@@ -6,6 +6,6 @@ Found by a tester of the fixes to UTC, a model. It is [the bug of a step before 
 
 **Fix.** A first update ends the doubt only if the server heard chronyd within half a second before it.
 
-**Left.** A step within that half second. Telling it from chronyd's own first correction takes chronyd's correction while it was unsynchronized, which the server doesn't read. There was no time to try that.
+**Left.** A step within that half second. Telling it from chronyd's own first correction takes chronyd's correction while it was unsynchronized, which the server [now reads](bug-first-update-is-believed-unchecked.md).
 
 **Test.** The case `paused_server_misses_step_before_first_update`.

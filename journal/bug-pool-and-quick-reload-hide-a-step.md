@@ -6,6 +6,6 @@ Found by a tester of the fixes to UTC, a model. It is [the bug of a quick restar
 
 **Fix.** The source that was seen to gain samples must be of the kind that chronyd then follows. Pulses gain none while it is unsynchronized.
 
-**Left.** By reading, it would still pass if the next chronyd selected an NTP server's stored samples from before the step.
+**Left.** It still passed if the next chronyd selected [an NTP server's stored samples](bug-first-update-is-believed-unchecked.md) from before the step.
 
 **Test.** The case `pool_and_quick_reload_hide_a_step`.

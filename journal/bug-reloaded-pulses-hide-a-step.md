@@ -12,6 +12,6 @@ That was [not enough for a quick restart](bug-quick-reload-of-pulses-hides-a-ste
 
 **Cost.** With `-r` or `maxsamples 1`, a restart of chronyd no longer ends the doubt of a reference clock.
 
-**Left.** By reading, stored pulses that chronyd selects only some time after the reload would still pass.
+**Left.** [Stored pulses that chronyd selects only some time after the reload](bug-first-update-is-believed-unchecked.md) still passed.
 
 **Tests.** The case `reloaded_pulses_hide_a_step`, and `Chrony.ASourceWithNoSampleSaysSoByItsAge`.

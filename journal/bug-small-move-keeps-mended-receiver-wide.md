@@ -5,6 +5,8 @@ and by the code stays so for four hours. No read is wrong.
 
 **Cause.** It is the cost of [the fix for a step before that update](bug-step-before-first-update-misnumbers-pulses.md), which stays, as that bug made UTC wrong.
 
-**Open.** There was no time for an attempt. A move from before any source had a sample is harmless, and could be let pass. By the code, another restart of chronyd ends the doubt.
+**Fix.** [The first update is now checked against a measurement](bug-first-update-is-believed-unchecked.md). A move counts only until the source has measured twice since.
 
-**Test.** The case `small_move_keeps_mended_receiver_wide`, which is expected to fail.
+**Left.** A move after that may have spoiled the newest measurement, as with `xleave`, so it keeps the doubt. Even 2 ms misnumbers fast pulses. Another restart of chronyd ends it.
+
+**Tests.** The case `small_move_keeps_mended_receiver_wide`, and `FirstUpdate.SoIsOneAfterAMoveThatTwoMeasurementsHaveFollowed`.

@@ -18,6 +18,6 @@ Ages are whole seconds, so a poll under 8 s, whose bursts are under 2 s apart, c
 
 **Cost.** After a start, a gap or a change of source, the first measurement comes one poll later with `xleave`, `filter`, a `refclock` or a poll under 8 s. Most of those were too old to count already.
 
-**Left.** By reading, a symmetric `peer` with `xleave` answers at its own pace. A step back before a first start, within a second of its measurement's age, would still hide that age.
+**Left.** [A symmetric `peer`](bug-step-back-before-first-start-misplaces-peer.md) answers at its own pace, so a step could still hide its measurement's age.
 
 **Tests.** The case `step_back_before_first_start_misplaces_xleave`, and `Measurements.NorOneFromBeforeTheFirstStart`.

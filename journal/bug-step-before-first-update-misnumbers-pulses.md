@@ -10,6 +10,6 @@ while chronyd was unsynchronized.
 
 **Cost.** After such a move, it takes another restart of chronyd to end a doubt early.
 
-**Left.** By reading, a step in the last 50 ms before the first update still passes, as chronyd's own `makestep` comes then too. [A paused server](bug-paused-server-misses-step-before-first-update.md) made that longer.
+**Left.** [A step within 50 ms of the first update](bug-first-update-is-believed-unchecked.md) still passed, as chronyd's own `makestep` comes then too. [A paused server](bug-paused-server-misses-step-before-first-update.md) made that longer.
 
 **Test.** The case `step_before_first_update_misnumbers_pulses`.

@@ -64,12 +64,10 @@ Not shown. All from reading the code.
 
 ## UTC and monitoring
 
-- By reading, a step may still make UTC wrong in four ways: with [a symmetric peer](bug-step-back-before-first-start-misplaces-xleave.md), with [stored pulses that are selected late](bug-reloaded-pulses-hide-a-step.md),
-  with [stored NTP samples and a pool](bug-pool-and-quick-reload-hide-a-step.md), or [in the moment before chronyd's first update](bug-step-before-first-update-misnumbers-pulses.md). None was run.
 - Under a steerer of 0.3.0, a new server that it doesn't hear passes `status --check` and `wait-to-stop` (seen once, 8 s into the cut). So the fix is absent for part of the upgrade.
 - A dead agent of 0.3.0 counts as `wide` 5 s (1.75 ms) late; with poll_ms of seconds, any host up to a poll late (table.cc widest_by_now). Not run.
 - SpanclockNoServers ends after a day if the targets have left service discovery, or another cluster is scraped too. Not run.
-- A log dumped as spaced hex (`od -tx1`) counts as plain text and is passed over (seen; far-fetched).
+- A log dumped as spaced hex (`od -tx1`), or wrapped at under 60 columns, counts as plain text and is passed over (seen; far-fetched).
 - The chart's chronyd sidecar can't be run by tests/kubernetes/nodes.py.
 
 ## Floods, regions and floors

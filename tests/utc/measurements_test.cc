@@ -409,6 +409,42 @@ TEST(Measurements, NorOneFromBeforeTheFirstStart) {
   }
 }
 
+// chronyd measured at 100 s, and the wall clock then stepped back by 5 s. The server first starts
+// at 101 s. At 105.5 s, when that measurement looks young, `change` is made to chronyd's replies.
+void expect_no_measurement_after(const std::function<void(Tracking&)>& change) {
+  Reference reference;
+  reference.set_leap_list(LeapList::needless());
+  const Duration adjusted = (kMidnight - 100h).time_since_epoch() - 5s;
+  Tracking tracking{.bound = kBound, .updated = UtcTime{adjusted + 105s}, .interval = 64s};
+  Measurement& measurement = tracking.measurement.emplace(Measurement{.error = kBound});
+  for (Duration raw = 101s; raw < 110s; raw += kReferencePeriod) {
+    measurement.age = raw < 105s ? 1'000'000h : floor<std::chrono::seconds>(raw - 105s) + 1s;
+    if (raw == 105'500ms) change(tracking);
+    const WallReading clocks{.wall = raw + adjusted, .adjusted = adjusted};
+    ASSERT_FALSE(reference.read(tracking, 1, clocks, clocks, 100)) << raw / 1ms;
+  }
+}
+
+TEST(Measurements, AnOldOneIsNotNewBecauseASlewAddsToItsError) {
+  expect_no_measurement_after(
+      [](Tracking& tracking) { tracking.measurement.value().error += 1us; });
+}
+
+TEST(Measurements, NorBecauseChronydReloadsItRounded) {
+  expect_no_measurement_after([](Tracking& tracking) {
+    tracking.measurement.value().ahead += 1ns;
+    tracking.updated += 1ms;
+    tracking.interval = 0s;
+  });
+}
+
+TEST(Measurements, APeersFirstOneMayBeOlderThanItLooks) {
+  expect_no_measurement_after([](Tracking& tracking) {
+    tracking.measurement = {.ahead = 1us, .error = kBound, .age = 1s, .from_peer = true};
+    tracking.updated += 1ms;
+  });
+}
+
 TEST(Measurements, APulseDoesNotNumberTheSeconds) {
   for (const Duration step : {-1000ms, 1020ms, 700ms}) {
     Reference reference;

@@ -76,8 +76,9 @@ TEST(Chrony, AReferenceClocksMeasurementReachesAPollFurtherBack) {
 
 TEST(Chrony, ASourceWithNoSampleSaysSoByItsAge) {
   for (const uint32_t age : {3U, 0xffffffffU})
-    EXPECT_EQ(parse_source(source_reply(Source{.state = 1, .age = age}, 7), 7).value().has_samples,
-              age == 3);
+    EXPECT_EQ(
+        parse_source(source_reply(Source{.state = 1, .age = age}, 7), 7).value().newest.has_value(),
+        age == 3);
 }
 
 TEST(Chrony, APollOfUnderEightSecondsIsQuick) {
@@ -85,6 +86,14 @@ TEST(Chrony, APollOfUnderEightSecondsIsQuick) {
   for (const uint8_t poll : {2, 3}) {
     reply.at(49) = poll;
     EXPECT_EQ(parse_source(reply, 7).value().selected.value().polls_quickly, poll == 2);
+  }
+}
+
+TEST(Chrony, ASymmetricPeerSaysSoByItsMode) {
+  Bytes reply = source_reply(Source{}, 7);
+  for (const uint8_t mode : {0, 1, 2}) {
+    reply.at(55) = mode;
+    EXPECT_EQ(parse_source(reply, 7).value().selected.value().from_peer, mode == 1);
   }
 }
 
@@ -103,9 +112,9 @@ ReferenceReading read_at(Reference& reference, UtcTime now, Tracking tracking) {
     const WallReading clocks{at.time_since_epoch()};
     return reference.read(tracking, 1, clocks, clocks, 100);
   };
-  for (const Duration error : {1ns, 2ns}) {
+  for (const Duration ahead : {1ns, 0ns}) {
     std::ignore = read(now - 1us);
-    tracking.measurement = Measurement{.error = error};
+    tracking.measurement = Measurement{.ahead = ahead, .error = 2ns};
   }
   return read(now).value();
 }

@@ -1,0 +1,124 @@
+#include "protocol/utc/gathering.h"
+
+#include <gmock/gmock.h>
+
+namespace sc::test {
+namespace {
+
+// Of a chronyd with one source, which has just started.
+class FirstUpdate : public testing::Test {
+ protected:
+  FirstUpdate() {
+    shows(std::nullopt);
+    shows(std::nullopt);
+  }
+
+  void shows(std::optional<Duration> newest) {
+    gathering.on_source(0, {.listed = true, .id = id, .newest = newest});
+    gathering.on_unsynchronized(correction, next_reading());
+  }
+  // It has taken `taken_off` off its time. With no `newest`, another source was asked for.
+  bool is_vouched_for(std::optional<Duration> newest, Duration taken_off) {
+    Tracking tracking{.correction = correction - taken_off,
+                      .updated = updated,
+                      .interval = interval,
+                      .taken_off = taken_off};
+    if (newest) {
+      tracking.measurement = {.ahead = *newest, .error = 100us, .age = 1s, .source = id};
+      gathering.on_source(0, {true, tracking.measurement, id, newest});
+    }
+    return gathering.vouches_for(tracking, next_reading(), 100);
+  }
+  WallReading next_reading() {
+    raw += kReferencePeriod;
+    return {.wall = raw + adjusted, .adjusted = adjusted};
+  }
+
+  Gathering gathering;
+  uint64_t id = 7;
+  Duration raw{};
+  Duration adjusted{};
+  Duration correction{};
+  UtcTime updated;
+  Duration interval{};
+};
+
+TEST_F(FirstUpdate, IsBelievedOnceIfItAgreesWithASourceThatWasSeenToMeasure) {
+  shows(2s + 1us);
+  EXPECT_FALSE(is_vouched_for(std::nullopt, 2s));
+  EXPECT_TRUE(is_vouched_for(2s + 2us, 2s));
+  EXPECT_FALSE(is_vouched_for(2s + 2us, 2s));
+}
+
+TEST_F(FirstUpdate, SoIsOneThatStepsTheWallClock) {
+  shows(2s + 1us);
+  adjusted -= 2s;
+  correction += 2s;
+  EXPECT_TRUE(is_vouched_for(2s + 2us, 2s));
+}
+
+TEST_F(FirstUpdate, SoIsOneAfterAMoveThatTwoMeasurementsHaveFollowed) {
+  adjusted += 2ms;
+  shows(std::nullopt);
+  shows(std::nullopt);
+  shows(2ms + 1us);
+  EXPECT_TRUE(is_vouched_for(2ms + 2us, 2ms));
+}
+
+TEST_F(FirstUpdate, NotOneAfterAMoveThatOnlyOneHas) {
+  shows(1us);
+  adjusted += 2ms;
+  shows(1us);
+  shows(1us);
+  EXPECT_FALSE(is_vouched_for(2us, 0s));
+}
+
+TEST_F(FirstUpdate, NorOneThatComesWithAMove) {
+  shows(1us);
+  shows(2us);
+  adjusted -= 1s;
+  EXPECT_FALSE(is_vouched_for(3us, 0s));
+}
+
+TEST_F(FirstUpdate, NorOneThatItsNewestMeasurementContradicts) {
+  shows(1us);
+  shows(-1s);
+  EXPECT_FALSE(is_vouched_for(-1s + 1us, -300ms));
+}
+
+TEST_F(FirstUpdate, NorOneByReloadedSamples) {
+  shows(1us);
+  shows(1us);
+  EXPECT_FALSE(is_vouched_for(1us, 0s));
+}
+
+TEST_F(FirstUpdate, NorOneByASourceThatWasNeverSeenEmpty) {
+  shows(1us);
+  id = 8;
+  shows(2us);
+  shows(3us);
+  EXPECT_FALSE(is_vouched_for(4us, 0s));
+}
+
+TEST_F(FirstUpdate, NorOneAfterALull) {
+  shows(1us);
+  raw += 1s;
+  shows(2us);
+  EXPECT_FALSE(is_vouched_for(3us, 0s));
+}
+
+TEST_F(FirstUpdate, NorALaterUpdate) {
+  shows(1us);
+  interval = 1s;
+  EXPECT_FALSE(is_vouched_for(2us, 0s));
+}
+
+TEST_F(FirstUpdate, NorThatOfTheNextChronyd) {
+  shows(1us);
+  EXPECT_FALSE(is_vouched_for(std::nullopt, 0s));
+  updated += 1s;
+  EXPECT_FALSE(is_vouched_for(2us, 0s));
+}
+
+}  // namespace
+}  // namespace sc::test
