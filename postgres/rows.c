@@ -18,6 +18,7 @@
 #include <utils/rel.h>
 #include <utils/snapmgr.h>
 
+#include "catalogs.h"
 #include "commit.h"
 #include "ledgers.h"
 #include "marks.h"
@@ -110,10 +111,18 @@ static void require_idle(Oid id) {
   table_close(table, NoLock);
 }
 
+/* Deleting stamps and admitting old rows can't see each other's work until it is committed. So
+ * each kind waits for the other before its check, but not for its own. */
+static void lock_old_stamps(bool deletes) {
+  lock_object(RelationRelationId, lock_table(kCommits, NoLock),
+              deletes ? RowExclusiveLock : ShareLock);
+}
+
 void admit_rows(Oid table) {
   const List* parts = find_all_inheritors(table, NoLock, NULL);
   for (int i = 0; i < list_length(parts); ++i) require_idle(list_nth_oid(parts, i));
   const bool has_old_rows = has_row_that(table, is_foreign);
+  if (has_old_rows) lock_old_stamps(false);
   if (has_old_rows && may_restore()) return;
   if (has_old_rows && (!has_discarded_snapshots() || has_row_that(table, lacks_stamp)))
     ereport(ERROR, errcode(ERRCODE_INTEGRITY_CONSTRAINT_VIOLATION),
@@ -191,6 +200,7 @@ static void require_trigger_of(Table table, FunctionCallInfo fcinfo) {
 PG_FUNCTION_INFO_V1(sql_keep_used_stamps);
 Datum sql_keep_used_stamps(PG_FUNCTION_ARGS) {
   require_trigger_of(kCommits, fcinfo);
+  lock_old_stamps(true);
   require_stamps(ERRCODE_INTEGRITY_CONSTRAINT_VIOLATION);
   PG_RETURN_POINTER(NULL);
 }
