@@ -88,36 +88,73 @@ TEST(Server, ClocksThatPartAtEveryReadingCauseNoFlood) {
   EXPECT_GT(polls_after(1, 100ms), 0);
 }
 
-// The step may be the correction after a freeze, and then the span is behind by as much.
-TEST(Server, ComparesNoSpanWithUtcJustAfterItsWallClockHasStepped) {
-  Roster roster = largest_roster();
-  roster.members.resize(1);
-  roster.settings = {.utc_references = {roster.members[0].name},
-                     .unmasked_sites = {roster.members[0].site}};
-  ServerSetup setup{.self = roster.members[0], .keys = {7, {Key{}}}, .random_seed = 1};
-  Now now{{1, LocalTime{1s}}, 1'800'000'000s};
-  setup.disk = founding_record(setup.keys.cluster, roster, std::nullopt, now.wall);
-  Server server(setup, now);
-  const auto tick = [&] {
-    now.instant.ticks += 10ms;
-    now.wall += 10ms;
-    Actions out;
-    server.on_timer(now, out);
+// A cluster of one server, which is its own reference, and whose wall clock reads UTC.
+class LoneReference : public testing::Test {
+ protected:
+  LoneReference() {
+    for (int n = 0; n < 30min / 10ms; ++n) tick();  // past the wait for the first era
+  }
+
+  static ServerSetup setup(Duration wall) {
+    Roster roster = largest_roster();
+    roster.members.resize(1);
+    roster.settings = {.utc_references = {roster.members[0].name},
+                       .unmasked_sites = {roster.members[0].site}};
+    ServerSetup setup{.self = roster.members[0], .keys = {7, {Key{}}}, .random_seed = 1};
+    setup.disk = founding_record(setup.keys.cluster, roster, std::nullopt, wall);
+    return setup;
+  }
+
+  void pass(Duration time) {
+    now.instant.ticks += time;
+    now.wall += time;
+  }
+
+  // As after a freeze, which leaves the span behind by as much.
+  void step_wall(Duration by) {
+    now.wall += by;
+    now.wall_steps += by;
+  }
+
+  void hear_chronyd(Actions& out) {
     const UtcTime utc{now.wall};
     server.on_reference(ReferenceReading{now.instant, {utc, utc}}, now, out);
+  }
+
+  void tick() {
+    pass(10ms);
+    Actions out;
+    server.on_timer(now, out);
+    hear_chronyd(out);
     while (const auto save = std::exchange(out.save, {}))
       server.on_saved(save->serial, true, now, out);
-  };
-  for (int n = 0; n < 30min / 10ms; ++n) tick();  // past the wait for the first era
+  }
+
+  Now now{{1, LocalTime{1s}}, 1'800'000'000s};
+  Server server{setup(now.wall), now};
+};
+
+TEST_F(LoneReference, ComparesNoSpanWithUtcJustAfterItsWallClockHasStepped) {
   const std::optional<UtcOffset> before = server.service().utc;
   tick();
   const std::optional<UtcOffset> latest = server.service().utc;
   ASSERT_TRUE(before && latest != before) << "each reading should count";
 
-  now.wall += 2s;
-  now.wall_steps += 2s;
+  step_wall(2s);
   tick();
   EXPECT_EQ(server.service().utc, latest);
+}
+
+TEST_F(LoneReference, ComparesUtcWithTheCoveredSpanInTheEventThatCoversAStep) {
+  const UtcOffset before = server.service().utc.value();
+  step_wall(100ms);
+  tick();
+  pass(300ms);
+  Actions out;
+  hear_chronyd(out);
+  const UtcOffset after = server.service().utc.value();
+  ASSERT_NE(after.at, before.at) << "the reading should count";
+  EXPECT_FALSE(after.misses(before));
 }
 
 }  // namespace
