@@ -1,6 +1,6 @@
 # A thawed server put UTC off by the freeze
 
-**Found** by the audit, in seed 950013 of `audit.py large`, and by no tester. 0.3.0 was not tried.
+**Found** by the audit, in seed 950013 of `audit.py large`, and by no tester. By reading, it came with 482f75d, which let a covered span vote; 0.3.0 did not.
 
 **How it showed.** All five servers of a site were frozen for 1.16 s, and their wall clocks stayed right. From 0.3 s after the thaw, and for
 0.6 s, every host's interval for UTC was 1.08 to 1.23 s ahead of the truth. No span of cluster time was wrong.
