@@ -128,8 +128,10 @@ Ranking rank(std::vector<Candidate>& group, const Evidence& evidence) {
     std::vector<Duration>& row = ranking.room.emplace_back();
     for (const Merit& high : merits) row.push_back(unsorted[merit.index][high.index]);
     ranking.quick += merit.slow ? 0 : 1;
+    // Spare ones lead if no others are quick, as when a cut is blamed on a site's first three.
+    const Merit& best = merits.front();
     ranking.leading +=
-        !merit.slow && !merit.spare && merit.unfavoured == merits.front().unfavoured ? 1 : 0;
+        !merit.slow && merit.spare == best.spare && merit.unfavoured == best.unfavoured ? 1 : 0;
   }
   group = std::move(sorted);
   return ranking;
