@@ -69,7 +69,7 @@ void check_rotation(const Layout& layout, RotationStep step, Duration timeout) {
   const ServerKeys keys = or_stop(load_server_keys(layout.cluster_keys()));
   or_stop(rotated(keys, step));
   const auto deadline = std::chrono::steady_clock::now() + timeout;
-  Session session({.config = layout.admin_config(), .timeout = timeout});
+  Session session(layout, timeout);
   while (true) {
     session.restart_timeout();
     const AdminResult view = session.run(Look{});

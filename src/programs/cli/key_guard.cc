@@ -29,7 +29,7 @@ ClusterView look(Session& session) {
 void check_folder_is_current(const Layout& layout, RotationStep step, Duration timeout) {
   const ServerKeys keys = or_stop(load_server_keys(layout.cluster_keys()));
   const ServerKeys next = or_stop(rotated(keys, step));
-  Session session({.config = layout.admin_config(), .timeout = timeout});
+  Session session(layout, timeout);
   const ClusterView view = look(session);
   for (const Member& member : view.roster.members) {
     const ServerStatus* status = view.status_of(member.id());
@@ -55,7 +55,7 @@ void check_folder_is_current(const Layout& layout, RotationStep step, Duration t
 }
 
 void check_remote_reads(const Layout& layout, Duration timeout) {
-  Session session({.config = layout.admin_config(), .timeout = timeout});
+  Session session(layout, timeout);
   const auto began = std::chrono::steady_clock::now();
   for (bool lately = true; std::exchange(lately, false);) {
     const ClusterView view = look(session);

@@ -2,6 +2,7 @@
 
 // A command's link to a running cluster. It notes what it sees there; see seen.h.
 
+#include "platform/config/layout.h"
 #include "programs/cli/commands.h"
 #include "programs/cli/seen.h"
 #include "tools/admin/client.h"
@@ -12,7 +13,11 @@ namespace sc::cli {
 class Session {
  public:
   // Names may take half of the timeout. The rest is for the addresses that are known without them.
-  explicit Session(const AdminOptions& options);
+  explicit Session(const AdminOptions& options) : Session(options, nullptr) {}
+  // By the admin.toml of a folder from `init`. Changes may have been made through a copy of that
+  // file, so the servers in the folder are asked too.
+  Session(const Layout& layout, Duration timeout)
+      : Session({.config = layout.admin_config(), .timeout = timeout}, &layout) {}
 
   // All operations share the command's one timeout, until `restart_timeout`.
   AdminResult run(Goal goal);
@@ -45,6 +50,8 @@ class Session {
   void remember(const std::vector<Member>& members);
 
  private:
+  Session(const AdminOptions& options, const Layout* folder);
+
   // Other commands, or the operator, may have changed the files, and must not be undone.
   void read_again();
   void store(Seen seen, const Latest& began_with);
