@@ -133,5 +133,19 @@ TEST(Originals, WaitIfHostsKnowOfAChangeThatTheirCopiesMade) {
   EXPECT_THAT(recover(world, 0), kDone);
 }
 
+TEST(Originals, WaitForHostsThatComeBackFromOtherAddresses) {
+  Story world({.members = 3});
+  for (Index n = 0; n < 3; ++n) {
+    world.kill(n);
+    world[n].host.reset();
+  }
+  for (Index n = 0; n < 3; ++n) world.start(n);
+  world.run(1200ms);
+  for (Index n = 0; n < 3; ++n) world.quorum(n).hear_host({.changes = 1});
+  world.run(5s);
+  EXPECT_EQ(world.takeovers(), 0);
+  EXPECT_THAT(recover(world, 0), kDone);
+}
+
 }  // namespace
 }  // namespace sc::test

@@ -128,6 +128,7 @@ void Quorum::set_own_time(const OwnTimeNews& news) {
 
 void Quorum::hear_host(const HighWaterMark& heard, const HostClaim& claim) {
   context_.note_contact();
+  context_.awaits_hosts_until = std::min(context_.awaits_hosts_until, context_.now);
   context_.store.hear(heard);
   if (context_.watcher) context_.watcher->hear(claim, context_.now);
 }
