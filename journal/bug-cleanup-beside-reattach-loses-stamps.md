@@ -9,4 +9,4 @@ held [1, 2], and every new snapshot showed [2]. 0.3.0 does so too.
 
 **Cost.** Such a transaction waits for an open one of the other kind. So does a restore that makes a ledger's triggers.
 
-**Test.** The case `cleanup_beside_reattach_loses_stamps`. Unlike the tester's, it tries both orders, and its `DELETE` doesn't read the ledger, which an `ATTACH` now locks.
+**Test.** The case `cleanup_beside_reattach_loses_stamps`. Unlike the tester's, it tries both orders.

@@ -5,16 +5,15 @@ same time after its commit. With psycopg's defaults, 10 of 40 attaches gave a wr
 
 **Cause.** `ATTACH` waits for no reader. A backend hears of changes only when it parses, begins a transaction or takes a new lock, so a cached plan kept the old list of partitions.
 
-**Fix.** Attaching to a ledger takes `ACCESS EXCLUSIVE` on the parent, which also reaches standbys. It first waits for those who hold the parent, without queueing, so that writers don't
-stand behind a dump. The lock comes at the command's end. With a default partition or a foreign key it comes first, since `ATTACH` locks those tables, and their waiters hold the parent.
-If a foreign key's table is then busy, it lets go of the parent and takes that table first. Without that, writers that updated an account before they added an entry met 16 deadlocks in 8 s.
+**Fix.** At its end `read_at` takes in the catalogs' changes. If any table has changed since its session last did so, it also sends PostgreSQL's own catch-up signal to each open transaction of the
+database. A backend acts on that whenever it reads from its client, and so before any statement that is sent after `read_at` has returned. It need not have loaded the library.
 
-**Rejected.** Having `read_at` take in changes mends only the session that calls it. Other sessions may not even have loaded the library. A catch-up signal reaches none that is inside a function.
+**Failed attempt.** `ATTACH` first took `ACCESS EXCLUSIVE` on the parent. A tester of that fix, a model, showed five plain uses that then deadlocked or stalled: two loaders, a dump, writers that
+read a foreign key's table, a second report, and a subscriber with `two_phase`. Timed tries cured the last, but nothing could cure the first. That fix is undone.
 
-**Cost.** `ATTACH` waits for open readers and dumps, and stops the ledger until its transaction ends; with a default partition or a foreign key, also while it checks and copies the rows. It can
-deadlock with writers that take several tables in other orders, and with a dump that begins during it.
+**Cost.** One signal for each open transaction, at a session's first `read_at` and after a change to any table's definition or statistics. Nobody waits. Not measured.
 
-**Left.** Version 1 has no event triggers, so it stays wrong until it is updated.
+**Left.** A function that another session is running all the while reads nothing from its client. It is an earlier statement, and is right if it calls `read_at` itself.
 
-**Tests.** The case `open_reader_misses_attached_rows`, in which the `ATTACH` now has a thread of its own, and five tests in `ddl_test.py`. In `attach_changes_snapshot` the auditor no longer
-holds the ledger, so that the `ATTACH` still goes through.
+**Tests.** The case `open_reader_misses_attached_rows`, and `test_an_open_transaction_s_cached_plan_learns_of_an_attached_partition` in `ddl_test.py`. Against the failed attempt:
+`two_loaders_deadlock_at_attach`, `dump_deadlocks_with_attach`, `attach_deadlocks_with_readers_of_accounts`, `attach_stalls_writers_behind_second_report` and `attach_stops_two_phase_subscriber`.

@@ -19,12 +19,15 @@ with databases() as (world, server):
 
     auditor = pg.connect()
     at = one(auditor, "CALL spanclock.read_at()")
-    before = [row[0] for row in auditor.execute(SNAPSHOT, [at])]
     auditor.execute("BEGIN ISOLATION LEVEL " + ("READ COMMITTED" if control else "REPEATABLE READ"))
-    auditor.execute("SELECT 1")  # if it read the ledger, the ATTACH would wait for it
-    with db.transaction():
-        db.execute("UPDATE loaded SET txn = spanclock.txn()")
-        db.execute("ALTER TABLE entries ATTACH PARTITION loaded FOR VALUES IN (2)")
+    before = [row[0] for row in auditor.execute(SNAPSHOT, [at])]
+    db.execute("SET lock_timeout = '3s'")
+    try:
+        with db.transaction():
+            db.execute("UPDATE loaded SET txn = spanclock.txn()")
+            db.execute("ALTER TABLE entries ATTACH PARTITION loaded FOR VALUES IN (2)")
+    except psycopg.Error as error:
+        print("the ATTACH did not go through:", error.sqlstate)
     try:
         during = [row[0] for row in auditor.execute(SNAPSHOT, [at])]
     except psycopg.Error as error:
@@ -34,5 +37,5 @@ with databases() as (world, server):
     after = snapshot(auditor, at)
 verdict(
     not before == during == after,
-    f"one snapshot gave {before}, then {during} in an older transaction, then {after}",
+    f"one snapshot gave {before}, then {during} in the same transaction, then {after}",
 )
