@@ -493,6 +493,21 @@ TEST(Sites, HostsWhoseOwnServersAreSilentHandTheTimeToAnotherSite) {
   for (size_t n = 3; n < 9; ++n) EXPECT_TRUE(has_vote(world.servers[n])) << n;
 }
 
+// Until one of them has a vote there, the other site can't know that any host has the time.
+TEST(Sites, HostsWhoseOwnServersGetNoFramesHandTheTimeToASiteThatKnowsOfNoHost) {
+  Sites world("a");
+  world.run(1s);
+  for (size_t n = 0; n < 9; ++n) {
+    FakeServer& server = world.servers[n];
+    server.anchor = server.wants_handback = true;
+    server.last_frame = world.truth();
+    server.has_time = n < 3;
+    server.outage = {n < 3 ? Outage::Cause::no_steerer : Outage::Cause::time_lost};
+  }
+  world.run(3s);
+  for (size_t n = 3; n < 9; ++n) EXPECT_TRUE(has_vote(world.servers[n])) << n;
+}
+
 TEST(Sites, HostsFindTheSiteThatTheyUseAgainAfterItHasLostItsTimeAndItsServers) {
   World world;
   world.add_servers("a", 3);
@@ -508,6 +523,32 @@ TEST(Sites, HostsFindTheSiteThatTheyUseAgainAfterItHasLostItsTimeAndItsServers) 
   world.reload_seeds();
   world.run(5s);
   for (size_t n = 3; n < 6; ++n) EXPECT_TRUE(has_vote(world.servers[n])) << n;
+}
+
+// A move raises the roster's version, but is no change that the old disks could be said to lack.
+TEST(Sites, HostsHandTheTimeToServersThatAreBackOnARosterFromBeforeTheyMoved) {
+  for (const char* site : {"a", "edge"}) {
+    for (const bool lack_a_change : {false, true}) {
+      World world;
+      world.add_servers("a", 3);
+      world.add_hosts(site, 5);
+      world.run(1s);
+      const auto before = std::make_shared<const Roster>(*world.roster());
+      world.add_servers("a", 3);
+      for (size_t n = 0; n < 3; ++n) {
+        world.remove_server(n);
+        if (lack_a_change) world.servers[n + 3].changes = {.held = 1, .saved = 1};
+      }
+      world.run(5s);
+      for (size_t n = 0; n < 3; ++n) {
+        world.servers[n + 3].up = world.servers[n].has_time = false;
+        world.servers[n].is_member = world.servers[n].wants_handback = true;
+        world.servers[n].own_roster = before;
+      }
+      world.run(5s);
+      for (size_t n = 0; n < 3; ++n) EXPECT_EQ(has_vote(world.servers[n]), !lack_a_change) << site;
+    }
+  }
 }
 
 // Thirty hosts of a site without servers, which has just been moved to the region of site b.

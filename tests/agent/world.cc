@@ -238,6 +238,7 @@ void World::answer(const Packet& request, Duration arrived) {
     if (other.anchor) service.anchors.push_back(other.member.id());
   }
   service.wants_handback = server.wants_handback;
+  service.outage = server.outage;
   service.changes = server.changes;
   service.utc = server.utc;
   ReplyBuffer buffer;

@@ -24,6 +24,7 @@ struct FakeServer {
   bool is_member = true;
   bool anchor = false;
   bool wants_handback = false;
+  Outage outage;
   ChangeCount changes;
   std::shared_ptr<const Roster> own_roster;  // if it has an older one
   Era era = kEra;

@@ -28,9 +28,13 @@ struct Edition {
   }
   // A stray's version may be the higher, but it lacks a saved change. While the servers listed are
   // `failing`, any that gives time will do: one that gives none may be removed, with an old roster.
-  bool yields_to(const HostReply& reply, bool failing) const {
+  // Once they are `silent`, so will one that needs the host's time and lacks no change, since its
+  // roster can differ only in addresses.
+  bool yields_to(const HostReply& reply, bool failing, bool silent) const {
+    const bool needs_time =
+        reply.offer == Offer::no_time && reply.wants_handback && reply.changes.held >= changes;
     return reply.changes.saved > changes || reply.roster_version >= roster_version ||
-           (failing && reply.offer == Offer::time);
+           (failing && reply.offer == Offer::time) || (silent && needs_time);
   }
 };
 
