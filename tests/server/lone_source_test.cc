@@ -74,6 +74,29 @@ TEST_F(LoneSource, TwoPeersGiveTheTimeAtOnce) {
   EXPECT_FALSE(is_wrong());
 }
 
+TEST_F(LoneSource, PeersDoNotGiveBackANotedTimeWhoseEraAHostHasSeenEnd) {
+  const Handback later{.era = {kEra.id + 1, 100, 150, 250ms}};
+  run(60ms, {{"2"}, {"3"}});
+  keeper.on_handback(later);
+  ASSERT_TRUE(span());  // no host can stop a server that has kept running
+
+  const Frame last{.era = kEra, .horizon = truth() + 500ms};
+  now += 10s;
+  keeper = Timekeeper(roster.members.front(), keeper.save(), 2, {{7, now}});
+  keeper.set_roster(std::make_shared<Roster>(roster));
+  keeper.set_frame(last);
+  keeper.on_handback({.era = kEra});
+  ASSERT_TRUE(span());
+  keeper.on_handback(later);
+  run(1s, {{"2"}, {"3"}});
+  EXPECT_FALSE(span());
+
+  keeper.set_frame({.era = kEra, .horizon = truth() + 500ms});
+  run(1s, {{"2"}, {"3"}});
+  keeper.on_handback(later);
+  EXPECT_TRUE(span());
+}
+
 TEST_F(LoneSource, OnePeerOfEachSiteGivesNoTimeHoweverLongNoOtherAnswers) {
   run(1min, {{"2"}});
   run(1min, {{"2"}, {"4"}});

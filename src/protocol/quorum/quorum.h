@@ -108,6 +108,11 @@ class Quorum {
   // Needs `settled()`. A cluster's first payload is always saved before it commits. The wish for a
   // save travels with its payload, so no successor can inherit one without the other.
   void propose(Bytes payload, Durability durability, LocalTime now, Actions& out);
+  // Whether all that shows `payload()` to be the newest is notes from before these processes began.
+  bool steers_by_notes() const { return steers() && !context_.had_payload && !head().untried(); }
+  // Needs that. Hosts have shown a later payload, so copies of the servers have run. The cluster
+  // goes on as after a recovery that may have lost any.
+  void admit_loss(LocalTime now, Actions& out);
   // Whether every save that a proposal has asked for so far, under any steerer, is done.
   bool payload_saved() const { return steers() && leader()->payload_saved(); }
   // An upper edge for the present time of that era, by the wall estimates of a majority. With no

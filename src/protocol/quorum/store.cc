@@ -155,7 +155,7 @@ void Store::adopt(Head head, SharedMembership membership) {
   const bool resumed = head.history.resumed_in != state_.head.history.resumed_in;
   const bool news = head.payload != state_.head.payload;
   payloads_ += news ? 1 : 0;
-  if (news || (resumed && head.untried())) frameless_ = 0ns;
+  if (news || (resumed && head.untried()) || head.loss > state_.head.loss) frameless_ = 0ns;
   state_.head = std::move(head);
   note_due_ = true;
 }

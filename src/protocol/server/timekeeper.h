@@ -94,6 +94,10 @@ class Timekeeper {
   LocalTime probed_until_ = LocalTime::min();
 
   TimeState state_;
+  // The time when this process took it from its note, until a frame passes that. Copies of the
+  // servers may have run meanwhile.
+  std::optional<ClusterTime> resumed_at_;
+  uint64_t ended_era_ = 0;  // the note's, if a host is in a later one; peers can't give it back
   FreezeDoubt freeze_;
   std::map<SiteId, Floor> floors_;
   // These are tied to one oscillator.
