@@ -89,7 +89,8 @@ bool has_unguarded_table(void) {
     const FormData_pg_class* table = ROW_AT(Form_pg_class, tables, i);
     found = table->relkind == RELKIND_RELATION && table->relpersistence != RELPERSISTENCE_TEMP &&
             get_attnum(table->oid, "txn") > 0 && !is_own_table(table->oid) &&
-            !list_member_oid(ledgers, table->oid);
+            !list_member_oid(ledgers, table->oid) &&
+            !is_in_ledger(table->oid); /* it may be newer than the list */
   }
   list_free_deep(tables);
   return found;
