@@ -12,9 +12,9 @@ and any new file has another birth, so neither `cp` nor `cp -p` keeps that. A ma
 After 2 minutes with no server, that is 42 ms, and 4 minutes to get under 5. A restore that hosts exposed was always so.
 
 **Open for snapshots of a volume, since two runs look alike.** In one the servers lose power at the time of the snapshot, and in the other they steer on and are rolled back. Their disks and all that they hear are the same.
-The same holds on a file system that keeps no times of birth.
+The same holds on a file system that keeps no times of birth, and for rebooted originals whose copies have steered, since copying leaves no trace on them. A tester of the fix, a model, showed that.
 
 The attempt gave no credit after any election by the disks. In the simulator, three servers then took 253 s to get under 5 ms after a power cut of 2 minutes, instead of 1 s, and `all-servers-reboot.toml` failed its limit
-of 15 s with 45. Every power cut would pay for a rare kind of restore, so it was left out. The runbook says to restore a copy of the file.
+of 15 s with 45. Every power cut would pay for a rare kind of restore, so it was left out. The runbook says to `touch` such files, which makes them copies.
 
-**Tests.** The case `restore_beside_cut_off_hosts`, `Files.AMarkedFileIsToldFromItsCopies` and `OldDisks.ThatAreKnownToBeCopiesCountForNoMoreThanEmptyOnes`. The case `snapshots_beside_cut_off_hosts` is expected to fail.
+**Tests.** The case `restore_beside_cut_off_hosts`, `Files.AMarkedFileIsToldFromItsCopies` and `OldDisks.ThatAreKnownToBeCopiesCountForNoMoreThanEmptyOnes`. The cases `snapshots_beside_cut_off_hosts` and `rebooted_originals_beside_cut_off_hosts` are expected to fail.
