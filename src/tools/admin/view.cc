@@ -151,7 +151,13 @@ const Member* ClusterView::steerer() const {
 const Member* ClusterView::named_steerer() const {
   if (statuses.empty()) return nullptr;
   const ServerId named = freshest()->steerer;
-  return statuses.size() >= majority() && answered(named) ? steerer() : roster.find(named);
+  const ServerStatus* own = status_of(named);
+  if (own == nullptr || statuses.size() < majority()) return roster.find(named);
+  const auto against = std::ranges::count_if(statuses, [&](const auto& other) {
+    return other.second.steerer != named || other.second.epoch != own->epoch;
+  });
+  const bool may_have_majority = roster.members.size() - static_cast<size_t>(against) >= majority();
+  return own->standing == Standing::steering && may_have_majority ? roster.find(named) : nullptr;
 }
 
 Epoch ClusterView::epoch() const {
@@ -169,7 +175,8 @@ double ClusterView::drift_bound_ppm() const {
 const ServerStatus* ClusterView::freshest() const {
   if (const Member* leader = steerer()) return status_of(leader->id());
   const auto best = std::ranges::max_element(statuses, {}, [](const auto& entry) {
-    return std::tuple{entry.second.epoch, entry.second.roster_version, entry.second.era.id};
+    const ServerStatus& status = entry.second;
+    return std::tuple{status.epoch, status.roster_version, status.era.id, status.steerer != 0};
   });
   return best == statuses.end() ? nullptr : &best->second;
 }

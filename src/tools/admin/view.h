@@ -33,7 +33,7 @@ struct ClusterView {
   size_t majority() const { return roster.members.size() / 2 + 1; }
   // The member that says it steers, if a majority say so too. Null otherwise.
   const Member* steerer() const;
-  // The member that the freshest names. If that one answers, and a majority does, `steerer`.
+  // The member that the freshest names. Null if a majority answers, and shows that to be wrong.
   const Member* named_steerer() const;
   Epoch epoch() const;
   double drift_bound_ppm() const;
