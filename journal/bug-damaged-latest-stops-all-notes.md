@@ -7,7 +7,8 @@ had deleted the damaged file the guard of `--trust-wall-clocks` could rest on an
 
 **Fix.** A damaged `.latest` counts as deleted. The command warns, and the next look at a cluster with a steerer writes it anew.
 Likewise a damaged `.seen` no longer hides `.latest`, which had let strays pass for the cluster.
+At first it still stopped that file from being written, and another model showed that a recovered cluster then counted as strays. It is now written too.
 
 **Cost.** None. Until then strays are not known by it, as before.
 
-**Tests.** `Seen.IsKeptBesideADamagedLatestWhichIsWrittenAnew` and `Seen.ThatIsDamagedLeavesStraysKnownByLatest`.
+**Tests.** `Seen.IsKeptBesideADamagedLatestWhichIsWrittenAnew` and `Seen.ThatIsDamagedLeavesStraysKnownByLatest`, and the case `damaged_seen_keeps_stale_latest`.

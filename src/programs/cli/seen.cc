@@ -91,7 +91,11 @@ Result<> store_seen(const Path& config, ClusterId cluster, Seen seen, const Late
   const int mode = access(config.c_str(), W_OK) == 0 ? O_RDWR : O_RDONLY;
   const Fd only_writer(open(config.c_str(), mode | O_CLOEXEC));
   TRY(take_lock(only_writer, config, kLockPatience));
-  Seen stored = TRY(load_seen(config, cluster));
+  Result<Seen> loaded = load_seen(config, cluster);
+  // Commands go by the other file all the same, so that one must not fall behind.
+  if (!loaded && seen.latest != began_with)
+    TRY(write_latest(latest_file(config), cluster, seen.latest));
+  Seen stored = TRY(std::move(loaded));
   seen.names.merge(stored.names);
   seen.era = std::max(seen.era, stored.era);
   if (stored.latest != began_with && stored.latest.saved > seen.latest.saved) {
