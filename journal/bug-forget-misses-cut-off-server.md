@@ -1,11 +1,11 @@
-# `hosts --forget` exited 0 though a silent server kept the host
+# `hosts --forget` exits 0 though a silent server keeps the host
 
-A tester of the operator's tools, a model, saw it in the code. With one server of three paused, six hosts of six were listed again when it resumed. 0.3.0 has the same code.
+**Open: the fix was undone.** A tester of the operator's tools, a model, saw it in the code. With one server of three paused, six hosts of six were listed again when it resumed. 0.3.0 has the same code.
 
-**Cause.** Only a server that fell silent during the command counted as unanswered.
+**Cause.** The command tells only the servers that answer, and warns of the rest.
 
-**Fix.** The command still tells those that answer, and exits 3 while any member is silent.
+**The attempt.** It exited 3 while any member was silent. Another model showed the cost. A server that is down comes back with an empty list, so the repeat exited 1 with "no silent host is named",
+and a script that worked with 0.3.0 failed whenever a server was down. That is the commoner fault, and the command can't tell it from a cut. Nor can it tell a repeat from a misspelt name,
+since nothing remembers a forgotten host. A cure needs the servers to keep those, and pass them on.
 
-**Cost.** It also exits 3 beside a server that is down and will come back with an empty list, since the command can't tell that from a cut.
-
-**Test.** The case `forget_misses_cut_off_server`.
+**Tests.** The case `forget_misses_cut_off_server`, which is expected to fail; `repeated_forget_is_refused` fails with the attempt.

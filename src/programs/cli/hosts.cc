@@ -85,12 +85,7 @@ void run_hosts(const HostsOptions& options) {
     print(options.all ? "No host has been heard.\n" : "No host is in trouble.\n");
   }
   for (const std::string& warning : warnings) warn(warning);
-  if (forgetting && !census.unanswered.empty()) {
-    stop(ExitCode::unavailable,
-         "{} may still list a forgotten host; if one comes back, repeat this",
-         fmt::join(census.unanswered, ", "));
-  }
-  if (cut_short || !lost.empty()) throw Stop(ExitCode::unavailable);
+  if (cut_short || (!lost.empty() && !forgetting)) throw Stop(ExitCode::unavailable);
 }
 
 }  // namespace sc::cli
