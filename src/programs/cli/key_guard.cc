@@ -15,11 +15,12 @@ constexpr Duration kOldKeyUnusedFor = 5s;
 ClusterView look(Session& session) {
   session.restart_timeout();
   const AdminResult view = session.run(Look{});
-  if (!view) {
+  // A removed server goes on answering to keys that the cluster has retired, but hears no steerer.
+  if (!view || view->named_steerer() == nullptr) {
     stop(ExitCode::unavailable,
          "{}\nNothing was changed. If this folder came from a backup, its keys may have been "
          "retired: see \"Rotating keys\" in the manual. If the cluster is stopped, pass --force.",
-         view.error().text);
+         view ? "the servers that answer have no steerer" : view.error().text);
   }
   return *view;
 }
