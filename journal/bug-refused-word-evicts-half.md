@@ -5,9 +5,11 @@ still listened to their hosts. It exited 1, as no host could read, but had remov
 
 **Cause.** Half of the servers meet every majority, so their forced election waits for no listening. The word was tested in full only after it.
 
-**Fix.** An order that comes with a word is given only once the servers have listened, and the word has passed. A steerer alone can test that the wall clocks
+**Fix.** A forced election that comes with a word begins its vote only once the servers have listened, and the word has passed. A steerer alone can test that the wall clocks
 measured the outage, or that two hosts of another server disagree, and a host may turn up late. A refusal after the election now says that the silent servers have been removed.
 
-**Cost.** With half of the servers, a `recover` with a word waits for the listening, 3 s from the stall by default, even if the word proves needless. The news that all have listened comes with the next round of votes, which is a second or four times `takeover_ms`.
+**Cost.** With half of the servers, a `recover` with a word waits for the listening, 3 s from the stall by default, even if the word proves needless.
+
+The first fix held back the order itself, and [made `recover` slow](bug-word-outlasts-recovers-timeout.md).
 
 **Tests.** The case `refused_word_evicts_half`, `Word.IsTestedBeforeHalfOfTheServersRemoveTheOthers` and `Word.ThatOnlyASteererCanRefuseSaysThatTheOthersAreRemoved`.

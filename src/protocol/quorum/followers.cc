@@ -222,7 +222,8 @@ std::optional<Watch> Followers::watch() const {
     const Follower follower = find(membership.id(seat));
     if (membership.id(seat) == context_->self) continue;
     // A member that hasn't answered yet counts as not having listened.
-    if (may_be_running(seat)) all->add(follower.stall ? follower.stall->watch : Watch{});
+    if (may_be_running(seat))
+      all->add(follower.stall ? follower.stall->watch : Watch{}, context_->now - follower.heard);
   }
   return all;
 }

@@ -8,6 +8,11 @@ constexpr size_t blocking(size_t members) { return members - majority_of(members
 
 }  // namespace
 
+void Tally::hear(size_t seat, VoteReply reply) {
+  answers_[seat] = std::move(reply);
+  heard_[seat] = context_->now;
+}
+
 // A server that restarts on an old disk may hold a later payload, in a register without seats. If
 // the seated voters meet every majority, that payload was never committed, and nobody needs it.
 bool Tally::backs(size_t seat) const {
@@ -109,8 +114,9 @@ Epoch Tally::highest_epoch(ElectionKind kind) const {
 
 Watch Tally::watch() const {
   Watch all{.listened = true};
-  for (const auto& answer : answers_) {
-    if (answer) all.add(answer->watch.value_or(Watch{}));
+  for (size_t seat = 0; seat < size(); ++seat) {
+    if (const auto& answer = answers_[seat])
+      all.add(answer->watch.value_or(Watch{}), context_->now - heard_[seat]);
   }
   return all;
 }

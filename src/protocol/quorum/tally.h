@@ -29,11 +29,13 @@ constexpr size_t nearly_all(size_t members) { return members - members / 8; }
 class Tally {
  public:
   explicit Tally(const Context& context)
-      : context_(&context), answers_(context.membership().seats().size()) {}
+      : context_(&context), answers_(context.membership().seats().size()), heard_(size()) {}
 
   size_t size() const { return answers_.size(); }
-  std::optional<VoteReply>& operator[](size_t seat) { return answers_[seat]; }
   const std::optional<VoteReply>& operator[](size_t seat) const { return answers_[seat]; }
+
+  // Records an answer as of now.
+  void hear(size_t seat, VoteReply reply);
 
   // Whether that server hasn't refused, and holds nothing newer than the candidate now does.
   bool backs(size_t seat) const;
@@ -64,6 +66,7 @@ class Tally {
 
   const Context* context_;
   std::vector<std::optional<VoteReply>> answers_;  // by seat
+  std::vector<LocalTime> heard_;                   // when each came
 };
 
 }  // namespace sc::quorum

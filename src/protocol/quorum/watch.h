@@ -74,7 +74,8 @@ struct Watch {
   // A server has heard just two readers, which can't both be right. Only an `Ack` carries this.
   bool readers_disagree = false;
 
-  void add(const Watch& other);
+  // `other` was taken `age` ago, and its readers' times have run on since.
+  void add(const Watch& other, Duration age);
   // What contradicts the word, and what to do instead. Going on without the silent servers is
   // Word::none, and every other word includes that.
   std::optional<std::string> objection(Word word) const;
