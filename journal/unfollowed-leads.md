@@ -6,7 +6,6 @@ Testers, who were models, noted these while the fixes of 0.4.0 were being made. 
 
 Not shown. All from reading the code.
 
-- `HostMemory::heard` is never lowered. A host that heard the longer, losing side of two histories should refuse the winner for 12 minutes, and make it wait after a reboot.
 - A counter that jumps back on a host with a paused agent is covered twice when the agent wakes: +1.6 ms for 3 ms (load seed 218156). Safe.
 - `check_level` trusting "heard lately" was not run. By reading it needs takeover_ms over 250, as change_without_running_majority does.
 - An agent's restart losing its counter's history was not run. By reading, a site's scope catches the jump anyway, and hosts with none are inside N3.
@@ -103,7 +102,6 @@ Seen, no script:
 By reading only:
 
 - A server that wants handbacks for good (the one left of a site of two) holds its hosts at 200 ms, whatever poll_ms. The changelog's "half as often again" is true only of the default poll.
-- A host's `heard.changes` from a history that was lost now also blocks an election after a mere restart of all servers' processes (campaign.cc, seats_count), until `recover`.
 - Epochs and era ids come from the candidate's wall clock alone. After a restore, a cut-off host that knows an era from a fast clock should reject the new one until it reboots.
 
 Tried, and not a bug:
@@ -111,6 +109,7 @@ Tried, and not a bug:
 - The old lead that --trust-wall-clocks on a stale survivor begins below old stamps while cluster time catches up with the wall clocks: the era begins at the wall clock at least.
   Not tried with references that lead the wall clocks.
 - That one restarted server makes hosts refuse UTC between long frames. At frame_ms 8000, four restarts gave no refusal.
+- That a host which heard a lost change blocks elections. It rejects the cluster until its span is unreadable, and then makes a restart of all servers wait. That is the promised wait: `status` names it, and one `recover` ended it for later restarts too.
 
 Not run: an era waited for at default settings (17 minutes), floods past capacity, changes of floors or references under load, disks that lose unsynced writes, upgrades together with UTC.
 
@@ -144,7 +143,7 @@ Not followed (from reading, unless figures are given):
 ### Restarts and stopping, again
 
 - `wait-to-stop`: at a round trip of 900 ms with one seed its look of 2 s runs out, and it exits 3 (seen once).
-- With a slow host on disk, `fed` is raised only after the longer window (up to 2 min), and Eras::begin doesn't ask for `listened`. With a small refuse_ms the era's wait is shorter than that. Not run.
+- With a slow host on disk, `fed` is raised only after the longer window (up to 2 min), and Eras::begin doesn't ask for `listened`. With a small refuse_ms the era's wait is shorter than that. Not run. By reading, others can steer beside a frameless majority only if an assumption has failed, and asking for `listened` would let one restarting server put off every era.
 - A server with an obstacle answers `status` but no probe, so it should show as "the link is cut ... check the firewall". Not run.
 - Probing with 256 servers: the cluster didn't come up on four cores. With 100, `status` takes up to 0.5 s instead of 0.1 to 0.2, with no takeover.
 
