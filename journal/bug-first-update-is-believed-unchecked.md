@@ -12,10 +12,10 @@ Earlier fixers, who were models, noted three ways from the code. Another ran eac
 
 **Fix.** `Gathering` replaces those signs with one rule: the update must agree with the selected source's newest measurement, and that must be from after the last move of chronyd's time.
 
-- The server must have seen that very source empty, and then its newest sample change twice while chronyd was unsynchronized. A reload changes it once, and pulses don't.
+- The server must have seen that very source's newest sample change twice while chronyd was unsynchronized. A reload changes it once, and pulses don't.
 - It follows chronyd's time, not the wall clock, and takes out what the update took off. So it tells another's step from `makestep`, up to the reply that shows the measurement.
 
-**Cost.** A doubt also outlasts a restart of chronyd if the server stalls for half a second after the source's first sample, or if the second update comes before the server has asked for the selected source.
-It asks for one source each 50 ms. A chronyd without `-x` was tested only as a model.
+**Cost.** A doubt also outlasts a restart of chronyd if the server stalls for half a second after the source's first sample, or if the source polls faster than the server goes through chronyd's list,
+at one entry each 50 ms. The first version [also failed with a pool](bug-pool-keeps-restarted-reference-wide.md). A chronyd without `-x` was tested only as a model.
 
 **Tests.** Those cases, and `FirstUpdate.*`.

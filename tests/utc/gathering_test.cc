@@ -14,7 +14,8 @@ class FirstUpdate : public testing::Test {
   }
 
   void shows(std::optional<Duration> newest) {
-    gathering.on_source(0, {.listed = true, .id = id, .newest = newest});
+    gathering.on_source(0,
+                        {.listed = true, .id = id, .newest = newest, .age = age, .error = error});
     gathering.on_unsynchronized(correction, next_reading());
   }
   // It has taken `taken_off` off its time. With no `newest`, another source was asked for.
@@ -25,7 +26,7 @@ class FirstUpdate : public testing::Test {
                       .taken_off = taken_off};
     if (newest) {
       tracking.measurement = {.ahead = *newest, .error = 100us, .age = 1s, .source = id};
-      gathering.on_source(0, {true, tracking.measurement, id, newest});
+      gathering.on_source(0, {true, tracking.measurement, id, newest, age, error});
     }
     return gathering.vouches_for(tracking, next_reading(), 100);
   }
@@ -36,6 +37,8 @@ class FirstUpdate : public testing::Test {
 
   Gathering gathering;
   uint64_t id = 7;
+  Duration age{};
+  Duration error{};
   Duration raw{};
   Duration adjusted{};
   Duration correction{};
@@ -65,6 +68,43 @@ TEST_F(FirstUpdate, SoIsOneAfterAMoveThatTwoMeasurementsHaveFollowed) {
   EXPECT_TRUE(is_vouched_for(2ms + 2us, 2ms));
 }
 
+TEST_F(FirstUpdate, SoIsOneByAServerOfAPoolThatWasNeverSeenEmpty) {
+  id = 8;
+  shows(1us);
+  shows(2us);
+  EXPECT_FALSE(is_vouched_for(std::nullopt, 0s));
+  EXPECT_EQ(gathering.index_of(id), 0);
+  EXPECT_TRUE(is_vouched_for(3us, 0s));
+  EXPECT_FALSE(gathering.index_of(id));
+}
+
+TEST_F(FirstUpdate, SoIsOneByOffsetsThatAreTooLargeToDiffer) {
+  id = 8;
+  age = 1s;
+  shows(24h);
+  age = 0s;
+  shows(24h);
+  error += 1us;
+  shows(24h);
+  EXPECT_TRUE(is_vouched_for(24h, 24h + 5ms));
+}
+
+TEST_F(FirstUpdate, NotOneThatItselfMakesAStoredSampleLookNew) {
+  age = 1s;
+  shows(24h);
+  age = 0s;
+  error += 1us;
+  EXPECT_FALSE(is_vouched_for(24h, 24h));
+}
+
+TEST_F(FirstUpdate, NorOneByAPulseThatHasSlippedIntoTheNextSecond) {
+  age = 1s;
+  shows(1us);
+  age = 0s;
+  shows(1us);
+  EXPECT_FALSE(is_vouched_for(1us, 0s));
+}
+
 TEST_F(FirstUpdate, NotOneAfterAMoveThatOnlyOneHas) {
   shows(1us);
   adjusted += 2ms;
@@ -92,12 +132,18 @@ TEST_F(FirstUpdate, NorOneByReloadedSamples) {
   EXPECT_FALSE(is_vouched_for(1us, 0s));
 }
 
-TEST_F(FirstUpdate, NorOneByASourceThatWasNeverSeenEmpty) {
+TEST_F(FirstUpdate, NorOneByARoundedCopy) {
+  id = 8;
+  shows(10ms);
+  shows(12'345'678ns);
+  EXPECT_FALSE(is_vouched_for(12'345'680ns, 12ms));
+}
+
+TEST_F(FirstUpdate, NorOneByASourceThatHasJustReplacedAnother) {
   shows(1us);
   id = 8;
   shows(2us);
-  shows(3us);
-  EXPECT_FALSE(is_vouched_for(4us, 0s));
+  EXPECT_FALSE(is_vouched_for(3us, 0s));
 }
 
 TEST_F(FirstUpdate, NorOneAfterALull) {

@@ -97,6 +97,20 @@ TEST(Chrony, ASymmetricPeerSaysSoByItsMode) {
   }
 }
 
+TEST(Chrony, BothRepliesNameASourceAlike) {
+  Bytes source = source_reply(Source{}, 7);
+  Bytes tracking = tracking_reply({.source = 0x47000000}, 7);
+  const auto id = [&] { return parse_source(source, 7).value().id; };
+  source.at(28) = 0x47;
+  EXPECT_EQ(parse_tracking(tracking, 7).value().source, id());
+  source.at(43) = 1;
+  EXPECT_NE(parse_tracking(tracking, 7).value().source, id());
+  tracking.at(32) = 0x47;
+  tracking.at(47) = 1;
+  tracking.at(49) = 2;  // IPv6
+  EXPECT_EQ(parse_tracking(tracking, 7).value().source, id());
+}
+
 TEST(Chrony, OnlyASourceOfUtcCounts) {
   EXPECT_EQ(state_of({.leap = 3}), ReferenceState::unsynchronized);
   EXPECT_EQ(state_of({.dispersion = -1}), ReferenceState::unsynchronized);

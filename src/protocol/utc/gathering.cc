@@ -5,30 +5,48 @@
 namespace sc {
 namespace {
 
-// The first may be a reload. If it isn't, the next measurement may reach back to it.
+// The first may be a reload, or a pulse that chronyd took earlier. If it is neither, the next
+// measurement may reach back to it.
 constexpr int kChangesNeeded = 2;
 
 // What chronyd's replies may lose of it.
 Duration rounding_of(Duration value) { return abs(value) / (1 << 22); }
 
+// A chronyd that restarts unseen shows a copy of its samples, rounded to seven digits.
+bool differ_in_seven_digits(Duration a, Duration b) {
+  return abs(a - b) > abs(a) / 1'000'000 + 1ns;
+}
+
+// An offset that is too large for a pulse may have too few digits to change. An update changes
+// these signs too, and so may a reload, for a pulse that lies at the edge of a second.
+bool looks_new(const SourceReply& before, const SourceReply& now) {
+  return abs(now.newest.value_or(0ns)) > 500ms &&
+         (now.age < before.age || differ_in_seven_digits(before.error, now.error));
+}
+
 }  // namespace
 
 void Gathering::on_source(uint32_t index, const SourceReply& source) {
-  if (!source.listed) return;
-  if (!source.newest) {
-    sources_[index] = {.id = source.id, .seen = true};
+  if (!source.listed) {
+    sources_.erase(index);
     return;
   }
-  const auto known = sources_.find(index);
-  if (known == sources_.end()) return;
-  Source& one = known->second;
-  if (one.id != source.id) {
-    sources_.erase(known);
-    return;
-  }
-  const bool changed = std::exchange(one.newest, source.newest) != source.newest;
-  if (std::exchange(one.seen, true) && changed)
+  Source& one = sources_[index];
+  if (one.last.id != source.id || !source.newest) one = {.was_empty = !source.newest};
+  const SourceReply before = std::exchange(one.last, source);
+  if (!std::exchange(one.seen, true) || !source.newest) return;
+  const bool is_updated = update_ || source.selected;
+  if (!before.newest || differ_in_seven_digits(*before.newest, *source.newest) ||
+      (one.was_empty && before.newest != source.newest) ||
+      (!is_updated && looks_new(before, source)))
     one.changes = std::min(one.changes + 1, kChangesNeeded);
+}
+
+std::optional<uint32_t> Gathering::index_of(uint64_t source) const {
+  for (const auto& [index, one] : sources_) {
+    if (one.last.id == source) return index;
+  }
+  return std::nullopt;
 }
 
 void Gathering::follow(Duration correction, Duration taken_off, const WallReading& clock) {
@@ -38,7 +56,7 @@ void Gathering::follow(Duration correction, Duration taken_off, const WallReadin
     sources_.clear();
   } else if (abs(now.ahead - before->ahead) >
              kNotableMove + rounding_of(correction) + rounding_of(taken_off)) {
-    for (auto& [index, source] : sources_) source = {.id = source.id};
+    for (auto& [index, source] : sources_) source = {source.last, source.was_empty};
   }
 }
 
@@ -56,12 +74,12 @@ bool Gathering::vouches_for(const Tracking& tracking, const WallReading& clock,
   if (is_first && !measurement) return false;  // the selected source has yet to be asked for
   const auto sources = std::exchange(sources_, {});
   const auto was_measured = [&](const auto& entry) {
-    return entry.second.id == measurement->source && entry.second.changes == kChangesNeeded &&
-           entry.second.newest == measurement->ahead;
+    return entry.second.last.id == measurement->source && entry.second.changes == kChangesNeeded;
   };
   return is_first && std::ranges::any_of(sources, was_measured) &&
          abs(measurement->ahead - tracking.taken_off) <=
-             measurement->error + kNotableMove + measurement->age / 1'000'000 * oscillator_ppm;
+             measurement->error + kNotableMove + rounding_of(tracking.taken_off) +
+                 measurement->age / 1'000'000 * oscillator_ppm;
 }
 
 }  // namespace sc

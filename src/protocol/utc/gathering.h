@@ -20,15 +20,15 @@ class Gathering {
   void on_unsynchronized(Duration correction, const WallReading& clock);
   // For each reply that follows a source. True at most once for each first update.
   bool vouches_for(const Tracking& tracking, const WallReading& clock, uint32_t oscillator_ppm);
+  // Where to ask for that source, while a first update waits for its measurement.
+  std::optional<uint32_t> index_of(uint64_t source) const;
 
  private:
-  // One that was seen with no sample. A reload, or a restart's rounding, changes its newest sample
-  // once, and may happen unseen.
   struct Source {
-    uint64_t id = 0;
-    bool seen = false;               // since the last move
-    std::optional<Duration> newest;  // as in SourceReply
-    int changes = 0;                 // of that, since the last move
+    SourceReply last;
+    bool was_empty = false;
+    bool seen = false;  // since the last move
+    int changes = 0;    // of its newest sample, since then
   };
   // At `raw`, chronyd's time was this far ahead of the raw oscillator.
   struct Course {

@@ -5,14 +5,12 @@ stepped back by a second, and that server falls silent. In the control that is 0
 
 import sys
 import time
-from pathlib import Path
 
 import pulses
 import references
 
 pulses.pulsing.set()
-Path("drift").write_text("0 1\n")  # or it would take no pulse until it knows its rate
-pulses.follow("server 127.0.1.1 minpoll 1 maxpoll 1\ndriftfile /run/t/drift")
+pulses.follow("server 127.0.1.1 minpoll 1 maxpoll 1")
 pulses.wait_until(pulses.is_synchronized, pause_s=0.0005)
 if sys.argv[1:] == ["control"]:
     time.sleep(0.3)

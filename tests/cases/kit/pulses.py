@@ -83,7 +83,8 @@ def follow(sources: str) -> None:
     """Restarts chronyd with these lines, and the pulses. The name ntp.test is kept in HOSTS."""
     stop()
     rest = CONF.read_text().split("\n", 1)[1]
-    CONF.write_text(f"{sources}\n{REFCLOCK}dumpdir /run/t/dump\n{rest}")
+    Path("drift").write_text("0 1\n")  # chronyd takes no pulse until it knows its rate
+    CONF.write_text(f"{sources}\n{REFCLOCK}dumpdir /run/t/dump\ndriftfile /run/t/drift\n{rest}")
     start()
 
 
