@@ -12,7 +12,9 @@ By then the operator's word covers the silent members of the later roster, and t
 
 **Rejected.** Never taking a roster from a removed server. It may be the only one that knows of later members, which the operator must vouch for.
 
-**Cost.** One more look. Until the recovery, `status` still shows the later roster. If the lost change removed a member that is silent, `recover` is refused, since
-the word doesn't cover that one; stopping the stray lets it go on.
+**Cost.** One more look. Until the recovery, `status` still shows the later roster.
+
+**Open: no time.** If the lost change removed a member that is silent, `recover` is refused, since
+the word doesn't cover that one; stopping the stray lets it go on. The case `stray_hides_silent_member_from_recover` shows that, and is expected to fail.
 
 **Tests.** The case `stray_stalls_recover_after_restore`, and `OperationTest.RecoveryGoesOnWithoutARemovedServers*`.

@@ -4,7 +4,7 @@ A tester of the operator's tools, a model, saw it in the manual. With a umask of
 
 **Cause.** The steps copied them with `cp`, which keeps the source's mode less the umask.
 
-**Fix.** They use `install -m`, with 644 for the configuration and 600 for the keys.
+**Fix.** They use `install -m 644` for the configuration. Keys still go by `cp`, which in a rotation keeps the old file's owner and group.
 
 **Rejected.** Setting the mode in `tmpfiles.d`, which would undo a narrower one of the operator's at each boot.
 

@@ -212,3 +212,24 @@ By reading, unless a line says otherwise.
 - Seen: with one of four sites down, 32 cuts of the steerer's site took hosts from 3.7 to 4.5 ms. Nothing lets a skew decay.
 - Seen: at `frame_ms` 1000, while the steerer's site still runs 0.3.0, hosts peak at 6.1 ms.
 - The planted bug `long-poll-while-a-floor-is-on-trial` must also take out the hurry of probation to be caught, so no test needs the trial's own hurry.
+
+## From the last testers of the operator's tools
+
+Seen:
+
+- `recover --yes` from a machine that reaches one follower of a healthy cluster exits 0 with "There is no time to give yet". By the code it also drops `.latest`.
+- An empty `admin.toml.seen`, which 0.3.0 could leave in a power cut, is never rewritten. Commands warn, and `found` exits 2, until it is deleted.
+- Agents of 0.3.0 at a `poll_ms` of 7000 or more are listed as `wide`, so `status --check` fails until they are upgraded. It does under 0.3.0 too.
+- `key issue` on a server whose own name resolves to 127.0.1.1 writes that server's seed as a number, where 0.3.0 wrote the name.
+- With half of the servers, a word and `takeover_ms` 5000, `recover` takes 14.9 s of its default 15.
+- Once, on overloaded cores: with one of four servers cut off, and only the transferee in reach, `steer transfer` took two epochs and exited 3. 48 repeats passed.
+
+By reading, not run:
+
+- `retire`'s guard for remote reads starts afresh with each server.
+- A joiner for a new site that is no member yet exports `scope_serving` 0, which should fire SpanclockScopeHasNoTime after 30 s.
+- `sudo spanclock status` under a umask of 027 or 077 leaves a `.seen` that the folder's owner can neither read nor renew.
+- A damaged `.latest` beside a cluster of 0.3.0 alone is never rewritten, so every command warns.
+- `key` commands log each damaged `server.toml` in the folder, up to three times. Host names there beside a dead DNS were not tried.
+- `spanclock-java` needs `spanclock-host` of exactly its version, so apt should remove it if only `spanclock` is upgraded.
+- A copy of a UTC log named `2027-01-06.s1-copy.utc` counts as a second server for `utc --scope`.
