@@ -181,6 +181,15 @@ By reading only:
 - `BEGIN; DROP SUBSCRIPTION; SELECT spanclock.now(); ROLLBACK` leaves a takeover's gap, and ends a seeded restore.
 - The gap of a never-used subscriber's failover covers its whole past, and stays after its takeover unless it was reopened before.
 - The ClockBound and NTP feeds, and the Python, Rust and Java packages, were read in part by that tester, but not run.
+- A trigger `AFTER INSERT` on `spanclock.commits`, as pg_repack makes, should fail every commit, since `record_stamp` opens no trigger query.
+
+Seen, and not traced:
+
+- Once, DDL failed with "cache lookup failed for relation" while others dropped ledgers. `require_lasting_ledgers` walks the ledgers without locks, and so do a `DELETE` of stamps and a dump's check.
+- With a deferred foreign key, `SAVEPOINT; propose; commit_at; ROLLBACK TO; PREPARE` fails with 25000, probably as the check runs again. That is safe, but the manual says that the stamp is kept.
+- `order` refuses JSON Lines that begin with two byte order marks.
+
+Not run: tokio (the tester's Rust registry didn't resolve), real ClockBound clients, the recipes as printed, and pgbouncer in session or statement mode.
 
 ## From the testers of the last fixes to the commands and the chart
 
