@@ -7,7 +7,7 @@ One host of a stray can't choose it, and can do nothing to a server that has had
 
 **Cost.** Beside such a host, a restart of all servers needs three hosts, as their reboot does.
 
-**Left.** Two originals of one site that no such host reaches before their first frame still go on. That is [the open bug](bug-originals-go-on-unheard-by-hosts.md) of originals that nobody corrects. Making them wait on another
+**Left.** Two originals of one site that no such host reaches before their first frame, which [now waits 3 s](bug-moved-back-originals-go-on-in-an-ended-era.md), still go on, as do those that run 0.3.0. That is [the open bug](bug-originals-go-on-unheard-by-hosts.md) of originals that nobody corrects. Making them wait on another
 server's word would let one host of a stray stop them until their spans ran out.
 
 **Tests.** The case `originals_go_on_in_an_ended_era`, and `LoneSource.PeersDoNotGiveBackANotedTimeWhoseEraAHostHasSeenEnd`.

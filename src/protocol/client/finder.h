@@ -145,6 +145,7 @@ class Finder {
   uint32_t regionless_rounds_ = 0;  // in a row, at a site outside the host's region
   uint32_t unsteered_rounds_ = 0;   // in a row, in whichever pool
   bool is_away_ = false;
+  bool readable_ = false;    // the host's own span, as the round began
   bool home_stale_ = false;  // a server has a newer directory
   bool away_stale_ = false;
   bool race_next_ = false;      // a reply gave reason to race in the next round
