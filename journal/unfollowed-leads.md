@@ -242,3 +242,21 @@ By reading, not run:
 - `key` commands log each damaged `server.toml` in the folder, up to three times. Host names there beside a dead DNS were not tried.
 - `spanclock-java` needs `spanclock-host` of exactly its version, so apt should remove it if only `spanclock` is upgraded.
 - A copy of a UTC log named `2027-01-06.s1-copy.utc` counts as a second server for `utc --scope`.
+
+## From the last testers of the time core
+
+By reading, unless a line says otherwise.
+
+- Seen, with no control: three sites with 4, 6 and 4 hosts, all servers off for 2 s, and all six of one site jump back by 50 ms. Sound hosts read up to 44 ms out of order. That site's servers seem to hear only their own hosts, which the assumptions don't cover.
+- Seen: a site is cut off while another's servers move. After a brief cut of their own, hosts take its old directory, and with outdated seeds had not found the moved servers after 20 s.
+- Seen once: at `poll_ms` 5000, restarting originals that had dropped their copies' change did not make them wait, and `recover` exited 0.
+- Seen once: with half of the originals on 0.3.0, after their copies began an era, no frames came, and `recover --trust-hosts` exited 0 without effect.
+- Seen at a load of 150, with no logs, and not in six reruns: servers that gave no time.
+- Seen once: a server widened from 0.7 to 1.9 ms after three others rebooted (record seed 881014, with CORE, MORE and CLOCKS).
+- An agent that restarts after a window has closed forgets how far that had to reach, so a second jump back may shorten it.
+- After a short stay of the copies, originals may stay as wide as their notes.
+- `Trust::era_` never falls, so a host that once saw a stray's higher era rejects the cluster until it reboots, unless the cluster has a later change.
+- `Handbacks::count` leaves later votes out of the basis, though they can set the own site's median. Any error is tiny.
+- Replayed pins of an ended era may be taken by a server that has the next era's frame but no span yet.
+- A steerer whose counter runs 100 times too fast, with its majority nearby, may never wait long enough for a far site's reports.
+- Not run: the reader's quick paths under steps of a real wall clock, XDP and IPv6.
