@@ -260,3 +260,11 @@ By reading, unless a line says otherwise.
 - Replayed pins of an ended era may be taken by a server that has the next era's frame but no span yet.
 - A steerer whose counter runs 100 times too fast, with its majority nearby, may never wait long enough for a far site's reports.
 - Not run: the reader's quick paths under steps of a real wall clock, XDP and IPv6.
+
+## From the last tester of UTC
+
+- Seen: a `refclock` with 100 ns of jitter, on a wall clock 0.4 s off, stayed `clock_moved` after one of three restarts of chronyd. Its samples are alike to seven digits, and `Gathering` looks for other signs only past half a second.
+- Seen: UTC is refused for about 0.2 s, some 0.9 s after all servers thaw. Not traced.
+- Seen: with `maxsamples 1` there was no UTC in 60 s, as in 0.3.0. Not traced.
+- By reading, a compressed log of the next or the last day may hide a second timescale near midnight, so that `convert` doesn't ask which is meant.
+- Not run: a chronyd without `-x`.
