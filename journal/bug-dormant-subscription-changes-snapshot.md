@@ -13,7 +13,7 @@ The update writes the note if such a subscription exists and `spanclock.commits`
 each restored database that subscribes to anything.
 
 **Cost.** Such a database refuses snapshots until the subscription is refreshed to some table or dropped, even if it never was one to the stamps. While a subscription has no tables,
-`read_at` reads `pg_class` and `pg_trigger`. Not measured.
+`read_at` reads `pg_class` and `pg_trigger`: a tester measured 17 ms at 3,000 partitions, against 0.1 before.
 
 **Left.** An upgraded subscriber of version 1 or 2 that has no stamp above its own sequence leaves the update no evidence. If it is updated before the refresh, and has only ledgers, it acts like a
 restored one: a new database, whose snapshots never change, and whose ledgers [refuse the publisher's rows](bug-ended-restore-stops-subscription.md) once it is in use. A table that keeps numbers

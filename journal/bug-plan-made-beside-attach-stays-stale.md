@@ -8,7 +8,7 @@ after its own `read_at`. It showed with two levels of partitions, with an inline
 
 **Fix.** `read_at` drops all of its session's caches if a partitioned table has changed since its last call. It also does so at its first call, and after changes to over 64 tables.
 
-**Cost.** That session then plans its prepared queries anew. Not measured.
+**Cost.** That session then plans its prepared queries anew. A tester measured 9 to 10 ms for such a `read_at` and a query of 500 partitions, against 3. Other sessions' temporary tables count toward the 64.
 
 **Open.** A session that relies on another's `read_at` can stay stale. It need not have loaded the library, so only a second shared invalidation would reach it. No moment is known to be after its planning,
 and if each `read_at` sent one, they would answer each other without end. The catch-up signal doesn't reach a standby's open transactions either. An exclusive lock for `ATTACH` was tried, and undone

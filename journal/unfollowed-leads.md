@@ -178,7 +178,7 @@ By reading, not run:
 By reading only:
 
 - A `CREATE SUBSCRIPTION` that is prepared and rolled back leaves its note, so the whole past is refused. While it is prepared, each use of the clock waits.
-- `BEGIN; DROP SUBSCRIPTION; SELECT spanclock.now(); ROLLBACK` leaves a takeover's gap, and ends a seeded restore.
+- `BEGIN; DROP SUBSCRIPTION; SELECT spanclock.now(); ROLLBACK` leaves a takeover's gap, and ends a seeded restore. After a `pg_upgrade` it also clears the note, so a later drop without a refresh adds no gap.
 - The gap of a never-used subscriber's failover covers its whole past, and stays after its takeover unless it was reopened before.
 - The ClockBound and NTP feeds, and the Python, Rust and Java packages, were read in part by that tester, but not run.
 - A trigger `AFTER INSERT` on `spanclock.commits`, as pg_repack makes, should fail every commit, since `record_stamp` opens no trigger query.
@@ -187,6 +187,8 @@ Seen, and not traced:
 
 - Once, DDL failed with "cache lookup failed for relation" while others dropped ledgers. `require_lasting_ledgers` walks the ledgers without locks, and so do a `DELETE` of stamps and a dump's check.
 - With a deferred foreign key, `SAVEPOINT; propose; commit_at; ROLLBACK TO; PREPARE` fails with 25000, probably as the check runs again. That is safe, but the manual says that the stamp is kept.
+- One run of a load with `ATTACH` had wrong snapshots: 1 of 612, and 6 of 340 against its restored dumps. It came before [the fix for stale plans](bug-plan-made-beside-attach-stays-stale.md), which is the likely cause. Six later runs had none.
+- Deleting stamps beside attaching their rows can deadlock, if the ledger has a default partition. No stamp was lost.
 - `order` refuses JSON Lines that begin with two byte order marks.
 
 Not run: tokio (the tester's Rust registry didn't resolve), real ClockBound clients, the recipes as printed, and pgbouncer in session or statement mode.
