@@ -20,12 +20,12 @@ SOURCE_DATA = 15
 
 def answer_as_chronyd(port: socket.socket) -> None:
     """Numbers of seconds have an exponent of 7 bits, above a coefficient of 25."""
-    ahead, dispersion = 25 << 25 | AHEAD_S, 1 << 12
+    ahead, dispersion, interval = 25 << 25 | AHEAD_S, 1 << 12, 25 << 25 | 1
     for measured in itertools.count():
         request, server = port.recvfrom(104)
         reply = bytearray(b"\6\2\0\0\0\x21\0\5".ljust(104, b"\0"))
         reply[16:20] = request[8:12]
-        fields = {60: int(time.time()), 68: ahead, 96: dispersion}
+        fields = {60: int(time.time()), 68: ahead, 96: dispersion, 100: interval}
         if request[5] == SOURCE_DATA:  # the selected source, which it has just measured again
             reply[5], reply[7] = SOURCE_DATA, 3
             fields = {72: dispersion - measured % 16}
