@@ -222,7 +222,6 @@ By reading, unless a line says otherwise.
 - Seen: with three sites of two, and two to six random links between servers cut for 20 s, hosts reach 6 ms. Not traced.
 - Seen: with one of four sites down, 32 cuts of the steerer's site took hosts from 3.7 to 4.5 ms. Nothing lets a skew decay.
 - Seen: at `frame_ms` 1000, while the steerer's site still runs 0.3.0, hosts peak at 6.1 ms.
-- The planted bug `long-poll-while-a-floor-is-on-trial` must also take out the hurry of probation to be caught, so no test needs the trial's own hurry.
 
 ## From the last testers of the operator's tools
 

@@ -369,6 +369,27 @@ TEST(Sites, AHostWithALongPollGetsItsFloorBackBeforeDriftHidesTheFreeze) {
   EXPECT_TRUE(healthy(world.run(30s), 4ms));
 }
 
+// A beat also puts it on probation, which hurries it too, but only for four rounds.
+TEST(Sites, AHostWithALongPollHurriesWhileAFloorIsOnTrial) {
+  World world;
+  world.add_servers("a", 3);
+  world.wan[{"edge", "a"}] = 20ms;
+  world.change_settings([](Settings& settings) { settings.floors = {{"a", "edge", 19900us}}; });
+  world.add_hosts("edge", 1, 5s);
+  world.run(60s);
+  FakeHost& host = world.hosts[0];
+  while (host.agent.awaits_replies()) world.run(1ms);
+  world.wan[{"edge", "a"}] = 19500us;
+  while (!host.agent.awaits_replies()) world.run(1ms);
+  world.run(100ms);
+  ASSERT_GT(world.total(&AgentCounts::alarms), 0);
+  world.wan[{"edge", "a"}] = 20ms;
+  world.run(1500ms);
+  const auto before = world.total(&AgentCounts::requests);
+  world.run(1s);
+  EXPECT_GE(world.total(&AgentCounts::requests) - before, 4);
+}
+
 TEST(Sites, ARestartedAgentWithNoSiteOfItsOwnHandsItsTimeBack) {
   World world;
   world.add_servers("a", 1);
