@@ -6,6 +6,7 @@
 #define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier)
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/mman.h>
@@ -34,6 +35,8 @@ int fsync(int fd) {
   if (!synced || fstat(fd, &it) != 0) return 0;
   if (S_ISREG(it.st_mode)) whole = it.st_ino;
   if (fstatat(fd, "state", &state, 0) != 0) return 0;
+  static pthread_mutex_t one_draft = PTHREAD_MUTEX_INITIALIZER;  // two threads sync this folder
+  pthread_mutex_lock(&one_draft);
   unlink(draft);
   if (whole && whole != state.st_ino) {
     close(creat(draft, 0600));
@@ -41,6 +44,7 @@ int fsync(int fd) {
     abort();
   }
   if (rename(draft, synced) != 0) abort();
+  pthread_mutex_unlock(&one_draft);
   return 0;
 }
 static void shift(struct timespec* t) {
