@@ -248,7 +248,6 @@ By reading, not run:
 
 By reading, unless a line says otherwise.
 
-- Seen, with no control: three sites with 4, 6 and 4 hosts, all servers off for 2 s, and all six of one site jump back by 50 ms. Sound hosts read up to 44 ms out of order. That site's servers seem to hear only their own hosts, which the assumptions don't cover.
 - Seen: a site is cut off while another's servers move. After a brief cut of their own, hosts take its old directory, and with outdated seeds had not found the moved servers after 20 s.
 - Seen once: at `poll_ms` 5000, restarting originals that had dropped their copies' change did not make them wait, and `recover` exited 0.
 - Seen once: with half of the originals on 0.3.0, after their copies began an era, no frames came, and `recover --trust-hosts` exited 0 without effect.
