@@ -377,7 +377,7 @@ TEST(Sites, AHostWithALongPollHurriesWhileAFloorIsOnTrial) {
   world.change_settings([](Settings& settings) { settings.floors = {{"a", "edge", 19900us}}; });
   world.add_hosts("edge", 1, 5s);
   world.run(60s);
-  FakeHost& host = world.hosts[0];
+  const FakeHost& host = world.hosts[0];
   while (host.agent.awaits_replies()) world.run(1ms);
   world.wan[{"edge", "a"}] = 19500us;
   while (!host.agent.awaits_replies()) world.run(1ms);
