@@ -12,5 +12,6 @@ For an offset of over half a second, a fall of the age or a change of the error 
 **Not taken.** Counting any fall of the age. Pulses lie at the edge of a second, so the update or a reload could tip a stored one into the next, and it would pass for new.
 
 **Left.** A source whose samples are all alike to the nanosecond keeps the doubt, or alike to seven digits if it was not seen empty. So may one that polls faster than the server goes through chronyd's list.
+The case `noiseless_samples_keep_reference_wide` shows the first, and is expected to fail.
 
 **Tests.** The cases `pool_keeps_restarted_reference_wide`, `pools_keep_paused_reference_wide` and `equal_samples_keep_paused_reference_wide`, and `FirstUpdate.*`.

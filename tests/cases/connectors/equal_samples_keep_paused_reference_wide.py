@@ -6,6 +6,7 @@ The wall clock is an hour ahead, so chronyd's replies round all samples alike. I
 is right."""
 
 import json
+import os
 import random
 import socket
 import struct
@@ -19,6 +20,7 @@ from references import S
 
 CONTROL = sys.argv[1:] == ["control"]
 POOLS = ""
+NOISE_S = float(os.environ.get("NOISE_S", 2e-6))
 WALL_AHEAD = 0 if CONTROL else 3600 * S
 stepping = threading.Lock()
 
@@ -31,7 +33,7 @@ def receiver() -> None:
         with stepping:
             shift = references.wall_shift.value
             wall = time.time_ns() + shift
-            offset = (references.Truth.shift - shift) / S + random.gauss(0, 2e-6)
+            offset = (references.Truth.shift - shift) / S + random.gauss(0, NOISE_S)
             sample = wall // S, wall % S // 1000, offset, 0, 0, 0, 0x534F434B
             try:
                 out.sendto(struct.pack("qqdiiii", *sample), "/run/t/gps.sock")
