@@ -28,6 +28,6 @@ none](two-sources-or-none.md) and [what broke as it grew](bottlenecks-in-order.m
 | simulation | [the oracle](the-oracle.md), [what the swarm found](what-the-swarm-found.md), [leeway](leeway.md), [a plain judge](a-plain-judge.md), [the old excuses](the-old-excuses.md), [recorded delays](recorded-delays.md), [drawing accidents](drawing-accidents.md), [planted bugs](planted-bugs.md) |
 | real processes | [faults without root](faults-without-root.md), [20,000 processes](twenty-thousand-processes.md), [a million hosts](a-million-hosts.md), [the lab's own delays](the-labs-own-delays.md), [separate machines](separate-machines.md), [what the large swarms found](what-the-large-swarms-found.md), [the audit](an-independent-audit.md), [CI on two cores](ci-on-two-cores.md) |
 | what can't be fixed | [exposures that stay](exposures-that-stay.md), [what no server can tell](what-no-server-can-tell.md), [what clients can't tell](what-clients-cannot-tell.md) |
-| the code | [the tree](the-tree.md), [where the manual contradicted itself](where-the-manual-contradicted-itself.md), [what the fixes of 0.4.0 cost](what-the-fixes-cost.md), [leads that nobody has followed](unfollowed-leads.md) |
+| the code | [the tree](the-tree.md), [where the manual contradicted itself](where-the-manual-contradicted-itself.md), [what the fixes of 0.4.0 cost](what-the-fixes-cost.md), [its last check](the-last-check.md), [leads that nobody has followed](unfollowed-leads.md) |
 | baselines | [the first working version](first-working.md), [other clocks](other-clocks.md), [a second look at them](peers-again.md) |
 | replaced by three anchors | [outvoting a server](outvoting-a-server.md), [slip](slip.md), [narrowing one site](narrowing-one-site.md) and [its patch](narrowing-one-site.anchor-twice.patch) |

@@ -251,7 +251,7 @@ By reading, unless a line says otherwise.
 - Seen: a site is cut off while another's servers move. After a brief cut of their own, hosts take its old directory, and with outdated seeds had not found the moved servers after 20 s.
 - Seen once: at `poll_ms` 5000, restarting originals that had dropped their copies' change did not make them wait, and `recover` exited 0.
 - Seen once: with half of the originals on 0.3.0, after their copies began an era, no frames came, and `recover --trust-hosts` exited 0 without effect.
-- Seen at a load of 150, with no logs, and not in six reruns: servers that gave no time.
+- `windows.py` at seeds 9101 and 9102 had 39 and 127 broken trials, at a load of 150 on 32 cores. The servers seemed to give no time, so no window could come. No logs were kept, and 20 later runs had none.
 - Seen once: a server widened from 0.7 to 1.9 ms after three others rebooted (record seed 881014, with CORE, MORE and CLOCKS).
 - An agent that restarts after a window has closed forgets how far that had to reach, so a second jump back may shorten it.
 - After a short stay of the copies, originals may stay as wide as their notes.

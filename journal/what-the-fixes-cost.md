@@ -91,6 +91,25 @@ After the fixes to long frames, the pacer and the scope offset, in the same way.
 
 So these added nothing either. Harrowgate's widths were not kept, only its verdict.
 
+## Again, at 28162b3
+
+After the last fixes, in the same way. Harrowgate ran alone on a second guest, where no run waited for the host for over 1 s.
+
+| | fb7660a | 28162b3 |
+| --- | --- | --- |
+| Harrowgate: runs that passed | 3 | 3 |
+| its worst site's headline, ms | 4.162 (4.162 to 4.170) | 4.178 (4.178 to 4.227) |
+| its maximum, ms | 4.188 (4.184 to 4.212) | 4.227 (4.214 to 4.265) |
+| `spanclock_now`, ns | 28.2 (27.6 to 33.3) | 27.9 (27.7 to 28.6) |
+| `spanclock_next_id`, ns | 29.5 (28.2 to 37.6) | 28.9 (28.7 to 29.2) |
+| `spanclock_read_all`, ns | 392 (387 to 395) | **505** (504 to 510) |
+| `spanclock_now_utc`, ns | 66.0 (65.1 to 66.2) | 67.1 (65.8 to 67.6) |
+| `spanclock_now` on a software clock, ns | 226 (224 to 227) | **342** (340 to 373) |
+| `spanclock_now_monotonic`, 32 threads, ns | 90.4 (89.0 to 90.4) | **101** (97.1 to 130) |
+
+So the last fixes added about 20 ns to the slow way of reading. On the first guest, which gave the reads, Harrowgate ran after them. There it could not be made in two runs of
+each commit (exit code 2; the message was not kept). The third failed at fb7660a, on growth and refusals, and passed at 28162b3.
+
 ## Commands
 
 ```sh
@@ -103,6 +122,6 @@ build/bin/spanclock-lab run scenarios/harrowgate.toml --quiet --json h.json
 
 ## Not measured
 
-Commits after b733d2c; other scenarios and seeds; a million hosts; a server's replies a second and memory; the
+Other scenarios and seeds; a million hosts; a server's replies a second and memory; the
 benchmarks of commit waits; remote reads; Rust, Go and Python; clock sources other than the TSC; UTC with a distant or
 slowly polled reference; and PostgreSQL with busy rows, early release or the cluster's scope.
