@@ -4,7 +4,7 @@ Each file is one design decision: the problem, the options with their numbers, a
 the code as it was then, in the words and figures of that time. [The manual](../docs/README.md) describes the
 present.
 
-Each file `bug-NAME.md` is one bug instead: who found it, how it showed, its cause, the fix and what that cost, or why it is
+Each file in [`bugs/`](bugs/README.md) is one bug instead: who found it, how it showed, its cause, the fix and what that cost, or why it is
 still open. Most have [a case](../tests/cases/README.md) of the same name.
 
 Start with [pins, not leases](pins-not-leases.md), [three anchors](three-anchors.md), [two sources or

@@ -1,6 +1,6 @@
 # A wall clock that moves behind chronyd
 
-The way chosen here has been [replaced](bug-leap-taken-by-the-node.md).
+The way chosen here has been [replaced](bugs/utc/leap-taken-by-the-node.md).
 
 **Problem.** The chart runs chronyd with `-x`, beside whatever keeps the node's clock. chronyd fits a line through its
 measurements of that clock, and believes that nobody else touches it. With real chronyds, UTC was 1 s wrong for 50 s after

@@ -18,14 +18,14 @@ clocks and the same packets. Whatever they do in the first, they do in the secon
 | A reboot forgets a disproved floor. | The floor is right, and the machine is new. | The quick round trip came before the reboot. A host has no disk, and a server's may be an old copy. |
 | An era begins below old stamps, after a restore. | The disks are the last ones written. | They are copies, and the eras since then led the date by more, or went by a clock that is now silent or set back. No finite lead covers every such run. |
 | A false `found` or `--no-host-survived`. | No host survived. | One did, and is cut off. |
-| Copies of the servers ran elsewhere, [and no host of theirs is heard](bug-originals-go-on-unheard-by-hosts.md). | The processes were only stopped. | Copies steered meanwhile. The notes and the counters are the same. |
+| Copies of the servers ran elsewhere, [and no host of theirs is heard](bugs/eras/originals-go-on-unheard-by-hosts.md). | The processes were only stopped. | Copies steered meanwhile. The notes and the counters are the same. |
 | The wall clock is slewed fast both ways between two samples. | It ran evenly. | It gained and lost as much. Samples and packet stamps are all that a process has of it. |
 
 Three more cost width or an outage, or only doubt:
 
 - **A false window.** A sound host is cut off, its wall clock is stepped by a second, and an era begins on the true word that it can't read. Or it was
   frozen for that second as the era began, and read the old era afterwards. It reports a window in both runs. That only says that stamps prove nothing.
-- [One wide host of three](bug-one-stale-host-widens-cluster.md), and [a step of the only server](bug-safe-stepping-ends-era-of-one-server.md).
+- [One wide host of three](bugs/handbacks/one-stale-host-widens-cluster.md), and [a step of the only server](bugs/steps/safe-stepping-ends-era-of-one-server.md).
 
 ## Played
 

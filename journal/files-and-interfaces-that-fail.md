@@ -46,7 +46,7 @@ price is that for up to 5 s after a stop nobody watches for steps of the wall cl
 
 ## A reader of an emptied page
 
-A reader died of SIGBUS, until [the library took a handler after all](bug-cut-page-gives-wrong-span.md). We had looked twice
+A reader died of SIGBUS, until [the library took a handler after all](bugs/library/cut-page-gives-wrong-span.md). We had looked twice
 for another way, and three promises of the API together leave none:
 
 1. A read makes no system call. So it must touch memory that it shares with the agent.

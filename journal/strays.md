@@ -94,7 +94,7 @@ The handbacks take that long anyway.
 - **The order of two starts from one disk.** If the clock went back and no witness is left, the second
   start sees nothing that the first didn't. Only chance can tell them apart, and it gives no order.
 
-Two limits come from the records' size. A register names [about a thousand branches](bug-register-names-three-branches.md), so a
+Two limits come from the records' size. A register names [about a thousand branches](bugs/membership/register-names-three-branches.md), so a
 stray that has made changes after each of that many recoveries of its own may win, though not in silence. And in the last case above, each epoch
 repeats with a chance of 2^-36; or up to 10^-5, if the clock gave the same plausible date both times, to a tenth of a second.
 

@@ -17,7 +17,7 @@ All runs of `eras.py` (13), `windows.py` (14) and `runbook.py` (10) held too, an
 
 | seed | flag |
 | --- | --- |
-| 8101011 | [A first read came late](bug-first-span-after-handback.md). |
+| 8101011 | [A first read came late](bugs/handbacks/first-span-after-handback.md). |
 | 8101065, 8101111, 8102016 | Only agents of 0.3.0 were hit, in ways that match bugs fixed since. |
 | 8101103 | A joining server aborted with a silent log. The record's own `machine.c` had a race that does just that, and it is mended. No core file confirms it. |
 | 8101099 | Six rebooted servers came back 18 ms wide, not 12. The test's wire was 20 ms late at about the handback. Not repeated. |
@@ -33,12 +33,12 @@ It doesn't cover real scale, the waits of 12 and 17 minutes, XDP, VMClock, Postg
 | 0d12392 | 36,000 | 142000001 | 5 |
 | 7d90be4 | 24,000 | 143000001 | 1 |
 
-None of [the failures](bug-seeds-from-142000001.md) is a wrong span or a lost change. The 100,000 seeds that were planned for the final code did not fit in the time.
+None of [the failures](bugs/steering/seeds-from-142000001.md) is a wrong span or a lost change. The 100,000 seeds that were planned for the final code did not fit in the time.
 
 ## The audit
 
 32 seeds from 950001 ran at 13138b0, four at a time on seven shared cores. That is too few: the relay often kept packets waiting for over 5 ms. 22 passed.
-One found [a wrong UTC](bug-thawed-server-misplaces-utc.md), which is fixed. In 950020 a creeping host's window came 0.2 s after the audit's limit.
+One found [a wrong UTC](bugs/utc/thawed-server-misplaces-utc.md), which is fixed. In 950020 a creeping host's window came 0.2 s after the audit's limit.
 The other eight failed on widths alone, and were not traced.
 
 ## The first list of bugs

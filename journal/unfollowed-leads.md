@@ -187,7 +187,7 @@ Seen, and not traced:
 
 - Once, DDL failed with "cache lookup failed for relation" while others dropped ledgers. `require_lasting_ledgers` walks the ledgers without locks, and so do a `DELETE` of stamps and a dump's check.
 - With a deferred foreign key, `SAVEPOINT; propose; commit_at; ROLLBACK TO; PREPARE` fails with 25000, probably as the check runs again. That is safe, but the manual says that the stamp is kept.
-- One run of a load with `ATTACH` had wrong snapshots: 1 of 612, and 6 of 340 against its restored dumps. It came before [the fix for stale plans](bug-plan-made-beside-attach-stays-stale.md), which is the likely cause. Six later runs had none.
+- One run of a load with `ATTACH` had wrong snapshots: 1 of 612, and 6 of 340 against its restored dumps. It came before [the fix for stale plans](bugs/postgres/plan-made-beside-attach-stays-stale.md), which is the likely cause. Six later runs had none.
 - Deleting stamps beside attaching their rows can deadlock, if the ledger has a default partition. No stamp was lost.
 - `order` refuses JSON Lines that begin with two byte order marks.
 

@@ -23,5 +23,5 @@ Some could be traded for something else:
 Others lie outside what the extension sees. A query that doesn't call `read_at` never tells it the time, `postgres_fdw` and `dblink` commit on connections of their own, and a
 table that is no ledger has asked for no guard.
 
-Two have been closed. A reference votes only on [measurements that it has watched](bug-makestep-without-the-clock.md), so a move of the clock before a server's first start
-shows. And a database that is used during its restore [takes no more old rows](bug-restored-database-takes-old-numbers.md).
+Two have been closed. A reference votes only on [measurements that it has watched](bugs/utc/makestep-without-the-clock.md), so a move of the clock before a server's first start
+shows. And a database that is used during its restore [takes no more old rows](bugs/postgres/restored-database-takes-old-numbers.md).

@@ -2,7 +2,7 @@
 
 The manual states these as assumptions. For each, here are two runs in which every node that acts holds and receives the same. In the first it must go on, or
 the cluster would not survive an ordinary fault. So it goes on in the second too. [Strays](strays.md#what-cant-be-closed) has three more, and
-[servers that are moved back](bug-originals-go-on-unheard-by-hosts.md) one.
+[servers that are moved back](bugs/eras/originals-go-on-unheard-by-hosts.md) one.
 
 | loss | it must go on when | and so it does when |
 | --- | --- | --- |

@@ -4,7 +4,7 @@ Release 0.3.0 (fb7660a) and the fixes for 0.4.0 as of daaf550 ran in turn, on 32
 nothing else but shared their hosts. The clock source was the TSC.
 
 **Harrowgate failed its limits on width in four of six runs at daaf550, and in one of six at fb7660a.** [That was
-traced and fixed](bug-lean-widens-harrowgate.md), and it [passed again](#again-at-862a6cf). Reads and ids cost
+traced and fixed](bugs/steering/lean-widens-harrowgate.md), and it [passed again](#again-at-862a6cf). Reads and ids cost
 what they did. `spanclock_read_all` takes 26% longer, and UTC is about 18 µs wider.
 
 ## Harrowgate

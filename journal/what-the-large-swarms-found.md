@@ -13,7 +13,7 @@ about 315, 48, 29, 66, 16, 11 and 18. The rise to 66 came mostly from our own fi
 | After nearly all machines rebooted, a jumped steerer set the time, 53 s ahead. | Hosts that can't read don't outvote one that can, if they agree with it. | We suspected that the liar's pin vetoed the vote, which was already ruled out. Passing a host's dissent between servers would have stalled the cluster instead of mending it. |
 
 The audit added one that no seed draws. Servers were moved to other machines and back, and went on from notes that knew nothing
-of the copies. A note vouches only for its own machine, so restarted servers now listen to their hosts for half a second first. [That was not enough](bug-originals-go-on-unheard-by-hosts.md).
+of the copies. A note vouches only for its own machine, so restarted servers now listen to their hosts for half a second first. [That was not enough](bugs/eras/originals-go-on-unheard-by-hosts.md).
 
 ## A judge that we did not loosen
 

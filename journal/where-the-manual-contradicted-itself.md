@@ -20,7 +20,7 @@ disagreed. Each was settled against the code. Where the code keeps the stronger 
 | a cluster that nobody founded | It begins after the wait. |
 | whether ids are unique | By chance, which the API's page puts a number to. Certainty would need a name for each thread from the servers. |
 | negative timeouts | No limit in C; already over in C++, as in `std::chrono`. |
-| a page that is cut short | [Fixed in the product](bug-cut-page-ends-masked-reader.md), but for programs that take the signal over. |
+| a page that is cut short | [Fixed in the product](bugs/library/cut-page-ends-masked-reader.md), but for programs that take the signal over. |
 | how far an id leads | By at most 510 ms: the library refuses to raise one further. A raised id can pass twice `refuse_ms` by 10 ms, but only if it was raised to a time that is no stamp of its scope. |
 | the condition for UTC | Most references right within 4 s of when the host last heard them agree. |
 | eras | Ordered, but `compare_readings` won't vouch for an operator's word. |

@@ -44,7 +44,7 @@ class Rig(Net):
         self.wall_shift = shared(self.M / "shift", 8, ctypes.c_int64)
         self.leap_at, self.true_shift, self.leap_due = 0, 0, False
         self.shim = self.build("tests/record/machine.c", "-shared", "-fPIC")
-        self.flooder = self.build("tests/cases/record/flood_past_five_ms.c")
+        self.flooder = self.build("tests/cases/load/flood_past_five_ms.c")
 
     def build(self, source: str, *flags: str) -> Path:
         program = self.D / Path(source).stem

@@ -16,7 +16,7 @@ std::vector<std::string> scenario_files() {
   std::vector<std::string> files;
   for (const char* folder : {SOURCE_DIR "/scenarios", SOURCE_DIR "/tests/sim/faults",
                              SOURCE_DIR "/tests/sim/regressions"}) {
-    for (const auto& file : std::filesystem::directory_iterator(folder)) {
+    for (const auto& file : std::filesystem::recursive_directory_iterator(folder)) {
       if (file.path().extension() == ".toml") files.push_back(file.path());
     }
   }
@@ -56,8 +56,9 @@ INSTANTIATE_TEST_SUITE_P(Simulated, ScenarioFile, testing::ValuesIn(scenario_fil
 
 // The leeway passes these whether or not the servers wait, so this says that they must.
 TEST(Scenarios, ServersWaitWhereTooFewHostsHaveTheTime) {
-  for (const char* name : {"hosts-walls-step-as-servers-reboot", "one-far-host-has-the-time",
-                           "one-host-against-a-jumped-steerer", "whole-site-steps-its-walls"}) {
+  for (const char* name :
+       {"handbacks/hosts-walls-step-as-servers-reboot", "handbacks/one-far-host-has-the-time",
+        "handbacks/one-host-against-a-jumped-steerer", "steps/whole-site-steps-its-walls"}) {
     const auto scenario = load_scenario(fmt::format(SOURCE_DIR "/tests/sim/faults/{}.toml", name));
     ASSERT_TRUE(scenario) << scenario.error();
     const std::vector<Figure> costs = simulate(*scenario).costs;

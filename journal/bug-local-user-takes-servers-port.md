@@ -1,27 +1,0 @@
-# A local user can take a server's port
-
-Left by an earlier fix, whose author, a model, pointed it out. With its port bound by `nobody` during a restart, the
-server did not come back.
-
-**Cause.** Any user may bind a port from 1024 up, and the default is 7340.
-
-**Open.** The kernel gives such a port to whoever binds it first, and a process that is down holds nothing. So no change to the server can help, short of another port.
-
-| option | why not |
-| --- | --- |
-| a default below 1024 | Every released roster, seed and firewall names its port. Anyone may choose one today. |
-| move to a free port, and announce it | Firewalls and seeds name the old one, and the user can take them all. |
-
-Having the package hold or reserve the ports was then tried with plain sockets in a network namespace:
-
-| option | what happened |
-| --- | --- |
-| `ip_local_reserved_ports` | `nobody` still bound the port. It only steers the kernel's own choice. |
-| `ip_unprivileged_port_start` above 7341 | It takes every lower port from every service: an ordinary user could no longer bind 5432. |
-| a socket of root's, as a systemd socket unit makes | It kept `nobody` out, but also the server's user, even with `SO_REUSEPORT`. So the unit would have to make each reply thread's and each lane's socket, and repeat the address from `server.toml`. |
-| a placeholder under the server's user | It kept `nobody` out, but took 111 of 200 datagrams from the server that joined it, and a second server could join too. |
-| `SocketBindDeny` on `user.slice` | Not run: Debian 12's systemd is built without the BPF framework that it needs. It would also miss cron jobs and other services. |
-
-systemd's store of descriptors would keep the server's own sockets through a restart, but not before its first start or after a stop. No real systemd runs in the tests, so it was not built.
-
-**Test.** `tests/cases/stress/local_user_takes_servers_port.py`, which is expected to fail.

@@ -1,9 +1,0 @@
-# A long stop of all processes ended the era if one host was new
-
-Found by a tester of this release's fixes, a model. After 15 minutes every read was refused, where 0.3.0 was back at once.
-
-**Cause.** [An attempt](bug-originals-go-on-unheard-by-hosts.md) to have restarted servers ask for a witness before they narrow.
-
-**Fix.** It was undone, and no release had it. So the bug that it was for is open again.
-
-**Test.** The case `long_stop_of_processes_ends_era`.

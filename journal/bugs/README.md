@@ -1,0 +1,564 @@
+# Bugs
+
+By [subject](../../tests/cases/README.md). `journal/bugs/index >journal/bugs/README.md` writes this page.
+
+## eras
+
+- [A backup that missed a longer takeover sent stamps back](eras/backup-misses-longer-takeover.md)
+- [A restored backup sent stamps back](eras/backup-misses-waited-eras.md)
+- [Reads resumed, wrong, once clocks that had gone back caught up](eras/clocks-back-reads-resume-wrong.md)
+- [An era began below old stamps, beside a wall clock that was hours ahead](eras/era-from-a-backup-beside-a-far-wall-clock.md)
+- [Hosts that couldn't read asked every site through the wait for an era](eras/hosts-flood-servers-that-wait-for-an-era.md)
+- [Disks from `init` leave a site's scope wide](eras/init-disks-leave-scope-wide.md)
+- [An interrupted first `cluster up` put stamps ahead of the date](eras/interrupted-cluster-up-leads-the-date.md)
+- [Originals that started long after their copies took no time from the hosts](eras/late-originals-refuse-the-hosts-time.md)
+- [A long stop of all processes ended the era if one host was new](eras/long-stop-of-processes-ends-era.md)
+- [A long stop ended the era if no host had kept its span](eras/long-stop-without-old-hosts-ends-era.md)
+- [Originals at other addresses than their copies still went on in an ended era](eras/moved-back-originals-go-on-in-an-ended-era.md)
+- [A server forgot a time that it had just regained](eras/note-keeps-lapsed-span.md)
+- [One new host cancelled the word of three old ones](eras/one-new-host-voids-three-witnesses.md)
+- [One restored disk lost the lead](eras/one-restored-disk-loses-lead.md)
+- [Originals began an era while every host could read](eras/originals-begin-an-era-early.md)
+- [Going back to the originals dropped a change in silence](eras/originals-drop-change-and-hosts.md)
+- [Originals went on in an era that their copies had ended](eras/originals-go-on-in-an-ended-era.md)
+- [Servers that are moved and moved back can give wrong spans](eras/originals-go-on-unheard-by-hosts.md)
+- [A remote read returned the time of an era that had ended](eras/remote-read-of-ended-era.md)
+- [A restore that no host could expose gave wrong spans](eras/restore-beside-cut-off-hosts.md)
+- [Restored disks passed for current ones, beside servers that knew better](eras/restored-disks-pass-for-current.md)
+- [Starting the servers before the agents left all hosts wide](eras/servers-before-agents-stay-wide.md)
+- [A slow host kept restarted servers from making frames](eras/slow-host-holds-restarted-servers.md)
+- [A stale host made restored servers drop their lead](eras/stale-host-voids-backups-lead.md)
+- [A host that counted as rebooted read again](eras/too-wide-host-reads-again.md)
+- [`--trust-wall-clocks` was taken on the files from `init`](eras/trust-wall-clocks-on-init-disks.md)
+
+## feeds
+
+- [Any local user could keep the agent from starting](feeds/clockbound-lock.md)
+- [A local user could hide a server from the agent beside it](feeds/local-user-hides-server-from-ntp.md)
+- [Any local user could silence the agent's NTP](feeds/ntp-local-user.md)
+- [ClockBound's clients saw "unknown" on a healthy host](feeds/segment-unknown-while-healthy.md)
+- [Segments said "unknown" beside a far system clock, and nothing said why](feeds/segments-unknown-beside-wrong-wall-clock.md)
+- [A strict umask hid ClockBound's segments](feeds/umask-hides-segments.md)
+- [An unloaded libclockbound.so left its handler of SIGBUS in the chain](feeds/unloaded-clockbound-leaves-signal-handler.md)
+
+## floors
+
+- [A beaten floor held a host at a wide site](floors/beaten-floor-holds-host-at-wide-site.md)
+- [A jump back and forward again costs a true floor](floors/brief-jump-costs-the-floor-for-good.md)
+- [Corrected coordinates stayed unused](floors/corrected-coordinates-stay-unused.md)
+- [A host that had changed sites missed a corrected floor](floors/corrected-floor-unseen-after-failover.md)
+- [A floor that had been disproved was used again](floors/disproved-floor-is-used-again.md)
+- [At a large site, a plain freeze could cost the floor](floors/freeze-costs-the-floor-at-a-large-site.md)
+- [A host ignored a corrected floor](floors/host-ignores-corrected-floor.md)
+- [Jitter restores a disproved floor](floors/jitter-restores-disproved-floor.md)
+- [With a long poll, quick replies still restored a floor](floors/long-poll-restores-disproved-floor.md)
+- [One fast server cost the cluster its floor](floors/one-fast-server-costs-cluster-its-floor.md)
+- [Jitter on the way out alone still restored a floor](floors/one-way-jitter-restores-disproved-floor.md)
+- [Quick replies restored a disproved floor](floors/quick-replies-restore-disproved-floor.md)
+- [A reused address disproved a true floor](floors/reused-address-disproves-true-floor.md)
+- [A restart forgot a second disproved floor](floors/second-disproved-floor-forgotten-at-restart.md)
+- [Each freeze of a host cost it a true floor for longer](floors/second-freeze-costs-the-floor.md)
+- [A slow host lost a true floor](floors/slow-host-loses-a-true-floor.md)
+- [`status` said that a beaten floor allows a half-width of 0](floors/status-praises-beaten-floor.md)
+
+## handbacks
+
+- [Four wrong hosts of fourteen set a site's time](handbacks/few-near-hosts-set-the-site-scope.md)
+- [The first fifteen hosts decided a handback](handbacks/first-fifteen-hosts-decide.md)
+- [A rebooted host's first read comes late after a handback](handbacks/first-span-after-handback.md)
+- [Hosts of a dead site never handed the time to another](handbacks/hosts-of-dead-site-never-hand-back.md)
+- [Hosts whose own servers were cut off never handed the time to the majority](handbacks/hosts-with-own-servers-never-hand-back.md)
+- [Hosts with a long poll never handed the time back](handbacks/long-poll-never-hands-back.md)
+- [Nearly all of a site's hosts set its time, though most of all hosts are sound](handbacks/nearly-all-near-hosts-set-the-time.md)
+- [One machine had three votes](handbacks/one-machine-three-votes.md)
+- [One site's wrong hosts set the time, though most of all hosts were sound](handbacks/one-sites-wrong-hosts-set-the-time.md)
+- [One wide host of three widens the cluster](handbacks/one-stale-host-widens-cluster.md)
+- [Outvoted hosts set the site's scope](handbacks/outvoted-hosts-set-the-site-scope.md)
+- [Recovery takes longer than 3 s at long periods](handbacks/reboots-between-long-frames.md)
+- [The simulator called a wait needless that was not](handbacks/seed-64010265.md)
+- [A server forgot a time that it had only just got](handbacks/server-forgets-new-time.md)
+- [Copies of one running machine have one vote](handbacks/snapshot-clones-have-one-vote.md)
+- [Three wrong hosts of twelve stayed wrong](handbacks/three-wrong-hosts-of-twelve-stay-wrong.md)
+- [Two wrong hosts outvoted eight sound ones](handbacks/two-near-hosts-outvote-eight.md)
+- [Two wrong hosts of three set the servers' time](handbacks/two-wild-hosts-set-stepped-servers.md)
+- [Hosts that could not read crowded out the vote](handbacks/unreadable-hosts-crowd-out-the-vote.md)
+- [A wild host stays wrong beside servers that covered a step](handbacks/wild-host-beside-stepped-servers.md)
+
+## hosts
+
+- [Hosts of another site never found servers that had moved](hosts/far-hosts-never-find-moved-servers.md)
+- [A host that had polled fast was listed as silent](hosts/fast-poll-makes-hosts-silent.md)
+- [Hosts never handed the time to servers that were back at their old addresses](hosts/hosts-never-follow-a-move-back.md)
+- [An idle remote handle believed one server of a site that had grown](hosts/idle-remote-trusts-withdrawn-site.md)
+- [Under a long poll, a host widened seconds after its own jump](hosts/probation-under-a-long-poll.md)
+- [A quick return to the originals dropped a change, and lost the hosts](hosts/quick-way-back-strands-hosts.md)
+- [Remote reads in a slow site's scope timed out with no fault](hosts/remote-site-read-times-out.md)
+
+## installation
+
+- [`cluster up` never got ready with more sites than servers](installation/cluster-up-site-without-server.md)
+- [A data folder on NFS stopped an upgraded server](installation/data-folder-on-nfs-stops-server.md)
+- [`--` hid the real fault in a command line](installation/double-dash-hides-the-fault.md)
+- [`found` was taken twice through a symbolic link](installation/found-through-symlink.md)
+- [A server whose reload hung ignored SIGTERM](installation/hung-reload.md)
+- [A leading zero meant octal](installation/leading-zero-means-octal.md)
+- [A local user can take a server's port](installation/local-user-takes-servers-port.md)
+- [A server whose name gained an IPv6 address was lost at its restart](installation/name-gains-ipv6-address.md)
+- [With a prefix of one's own, no language's package built](installation/own-prefix-builds-no-binding.md)
+- [A read-only `admin.toml` turned the guard of `found` off](installation/read-only-admin-toml-founds-again.md)
+- [A server on a read-only disk no longer started](installation/read-only-data-folder-stops-server.md)
+- [A read-only folder turned the guard of `found` off](installation/read-only-folder-disables-guard.md)
+- [`found` was taken again from a read-only folder](installation/read-only-folder-founds-again.md)
+- [One operator's `.lock` kept the next out of a shared folder](installation/second-operator-locked-out-of-folder.md)
+- [The manual's steps left the daemons' configuration unreadable](installation/strict-umask-stops-daemons.md)
+- [A taken side port kept a daemon from starting](installation/taken-side-port-stops-daemons.md)
+- [Two users ran servers on one data folder](installation/two-users-share-one-data-folder.md)
+- [The units would delete a page or a note in /dev/shm](installation/units-delete-files-in-dev-shm.md)
+
+## keys
+
+- [A restored folder brought retired keys back](keys/add-on-restored-folder-revives-keys.md)
+- [The agent exited 1 on a bad key file](keys/agent-exits-1-on-bad-keys.md)
+- [Two `key rotate add` at once split the keys](keys/concurrent-add-splits-keys.md)
+- [`init` overwrote another cluster's host keys](keys/init-overwrites-host-keys.md)
+- [Remote reads failed while their key file was being copied](keys/key-copy-fails-remote-reads.md)
+- [`key issue` named removed servers as seeds](keys/key-issue-dead-seeds.md)
+- [`member add` handed out retired keys](keys/member-add-revives-retired-keys.md)
+- [A removed server vouched for a folder with retired keys](keys/removed-server-vouches-for-old-keys.md)
+- [After the servers' reboots, `retire` cut off a host of 0.3.0](keys/retire-after-reboot-cuts-old-host-off.md)
+- [An empty list passed for a complete one](keys/retire-after-restart-cuts-host-off.md)
+- [`key rotate retire` cuts off a machine that seldom reads](keys/retire-cuts-off-rare-remote-reader.md)
+- [`retire` cut off a machine that only makes remote reads](keys/retire-cuts-off-remote-readers.md)
+- [After the servers' reboots, `retire` cut off a slow host](keys/retire-cuts-off-slow-host.md)
+- [`key rotate retire` was refused just after a reload](keys/retire-refused-after-reload.md)
+- [A rotation of keys asked only a stray](keys/rotation-asks-only-a-stray.md)
+- [A rotation cut off a cloned host](keys/rotation-cuts-off-cloned-host.md)
+- [`key rotate` found no server after the first ones were replaced](keys/rotation-loses-replaced-servers.md)
+- [Two `init` at once mixed two clusters](keys/two-inits-split-the-keys.md)
+- [`status --watch` went blind after a rotation of keys](keys/watch-goes-blind-after-retire.md)
+
+## kubernetes
+
+- [A broken search domain keeps an uninstalled server running](kubernetes/broken-search-domain-keeps-uninstalled-server.md)
+- [The namespace of a cluster without a majority could not be deleted](kubernetes/helm-broken-namespace-never-goes.md)
+- [The chart's chronyd never restarted after a kill](kubernetes/helm-chronyd-stale-pid.md)
+- [An outage of DNS let a waiting server stop](kubernetes/helm-dns-outage-stops-waiting-server.md)
+- [A server whose disk hung never ended](kubernetes/helm-hung-server-never-stops.md)
+- [Keys couldn't be rotated by the chart's manual](kubernetes/helm-key-rotation-cannot-go-on.md)
+- [Deleting the chart's namespace took a week](kubernetes/helm-namespace-deletion-hangs.md)
+- [A change of pageFolder stranded readers](kubernetes/helm-page-folder-strands-readers.md)
+- [A quick reinstall left the old servers waiting for ever](kubernetes/helm-quick-reinstall-never-ends.md)
+- [A reinstall lost the page's claim](kubernetes/helm-reinstall-loses-page-claim.md)
+- [Removing a lost server let an upgrade take one of the last two](kubernetes/helm-removal-lets-second-server-go.md)
+- [A removed server's pod took a member's node](kubernetes/helm-removed-pod-takes-members-node.md)
+- [helm rollback founded the cluster again](kubernetes/helm-rollback-founds-again.md)
+- [A rollback to a revision of 0.3.0 founded the cluster again](kubernetes/helm-rollback-to-last-release-founds-again.md)
+- [An upgrade or a rollback was taken for the namespace's deletion](kubernetes/helm-rollout-taken-for-deletion.md)
+- [helm upgrade took a second server down](kubernetes/helm-upgrade-takes-second-server.md)
+
+## ledgers
+
+- [A list in `after` was taken for one missing id](ledgers/after-list-is-misread.md)
+- [A list in `after` with tabs or line breaks was taken for one missing id](ledgers/after-list-with-tabs-is-misread.md)
+- [The manual overstated what spans prove after a commit wait](ledgers/commit-waited-ledger-is-unproved.md)
+- [A CSV file cut in its last cell gave false verdicts](ledgers/csv-cut-in-its-last-cell.md)
+- [An id with a space was taken for a list](ledgers/id-with-a-space-is-taken-for-a-list.md)
+- [The manual's own log was refused, or misjudged](ledgers/log-recipe-with-a-limit.md)
+- [A mark beside a title dropped its column](ledgers/marked-header-drops-a-column.md)
+- [A `#` before a quoted title dropped its column](ledgers/marked-quoted-header-drops-a-column.md)
+- [A missing id beside a found one was taken for a list](ledgers/missing-id-beside-found-one-is-a-list.md)
+- [Mixed kinds of event slowed `order` tenfold](ledgers/mixed-events-slow-order.md)
+- [One id with a space hid every list in `after`](ledgers/odd-id-hides-lists.md)
+- [`order --json` printed many lines](ledgers/order-json-has-many-lines.md)
+- [A padded `NULL` was taken for an id](ledgers/padded-null-is-an-id.md)
+- [`order --pair` still judged a cut stamp](ledgers/pair-judges-cut-stamp.md)
+- [`order --stamp-field` related the stamps of two sites](ledgers/stamp-field-relates-two-sites.md)
+- [A wide site span hid a contradiction](ledgers/wide-site-hides-contradiction.md)
+
+## liars
+
+- [An old dispute outvoted sound servers](liars/old-dispute-outvotes-sound-servers.md)
+- [A sound server was blamed for a peer's clock](liars/sound-server-blamed-for-peers-clock.md)
+- [A steerer whose counter jumped by 19 years made no frames](liars/steerers-far-counter-stops-frames.md)
+
+## library
+
+- [Cancelling a thread in a remote read ended the process](library/cancelled-thread-aborts-process.md)
+- [C++ errors from another shared library weren't recognised](library/cpp-error-code-across-libraries.md)
+- [A cut page ends a reader that blocks SIGBUS](library/cut-page-ends-masked-reader.md)
+- [A page that was cut short gave a span in 1970, or ended the reader](library/cut-page-gives-wrong-span.md)
+- [A watchdog stayed on a deleted page, and missed doubtful windows](library/doubtful-misses-a-new-page.md)
+- [A thread that was held up erased its handle's memory of a step](library/held-up-thread-erases-readers-memory.md)
+- [An idle handle counted a covered step twice](library/idle-handle-counts-covered-step-again.md)
+- [A thread kept its last id in eight clusters, not nine](library/ids-in-nine-clusters.md)
+- [Java's close hung after a stack overflow in a read](library/java-close-after-stack-overflow.md)
+- [An endless Java wait stopped all virtual threads' timers](library/java-endless-wait-stops-virtual-timers.md)
+- [Virtual threads used up Java's direct memory](library/java-virtual-threads-direct-memory.md)
+- [Any local user could make a restarted agent blank its page](library/page-read-lock.md)
+- [Closing a Python clock could miss a wait](library/python-close-misses-a-wait.md)
+- [Ctrl-C didn't end Python's remote read](library/python-remote-read-ignores-ctrl-c.md)
+- [Python's remote read never ended on a slow path](library/python-remote-read-never-ends-far-away.md)
+- [A second Python interpreter broke the first](library/python-two-interpreters.md)
+- [A queue with 30 waits was full](library/queue-full-of-cancelled-waits.md)
+- [After an agent's restart, its region had an empty name](library/region-name-empty-after-restart.md)
+- [Remote reads timed out for good once the seeds had been replaced](library/remote-read-stuck-on-dead-seeds.md)
+- [Remote reads in a site's scope timed out while another site stood in](library/remote-site-read-hangs-while-away.md)
+- [A waker's panic hung all later Rust waits](library/rust-waker-panic-hangs-later-waits.md)
+- [A small jump made a handle forget what its clocks had done](library/small-jump-erases-readers-memory.md)
+- [A step back made a handle cover an earlier step twice](library/step-back-counts-covered-step-again.md)
+- [A handle forgot a step that came within a read](library/step-within-a-read-is-forgotten.md)
+- [Reads that timed out kept a shared remote handle from settling](library/timed-out-reads-starve-shared-handle.md)
+- [Go's wait thread took a whole core after an error](library/wait-thread-spins-after-error.md)
+
+## load
+
+- [Hosts asked too soon in a flood that followed a busy spell](load/flood-after-a-busy-spell.md)
+- [Hosts took a flood for a crash](load/flood-onset.md)
+- [A flood of about twenty times capacity passes 5 ms](load/flood-past-five-ms.md)
+- [The fuzzer of the hosts' table got no answer to a request](load/fuzzer-expects-an-answer-to-every-request.md)
+- [Hosts kept to dead servers when half of a busy site died](load/half-of-a-busy-site-dies.md)
+- [With a long poll, servers had no pace to ask for](load/hurried-hosts-of-a-long-poll.md)
+
+## membership
+
+- [A pause of a third server let a waiting one stop](membership/blip-stops-waiting-server.md)
+- [A removal left the majority to a failing disk](membership/change-needs-failing-disk.md)
+- [A change began on a majority that had just died](membership/change-without-running-majority.md)
+- [Commands kept asking a server that was cut off](membership/commands-stick-to-cut-off-server.md)
+- [Beside a harmless cut, two servers were let go together](membership/cut-lets-two-servers-stop.md)
+- [A damaged `admin.toml.latest` stopped all notes](membership/damaged-latest-stops-all-notes.md)
+- [The first changes of a cluster failed if asked for together](membership/first-changes-together-fail.md)
+- [First servers that were rebuilt at new addresses made a second cluster](membership/first-servers-rebuilt-elsewhere.md)
+- [A full note folder stopped the servers](membership/full-note-folder-large-roster.md)
+- [`status` prescribed a `recover` that no server could take](membership/init-files-after-replacing-all.md)
+- [Twenty changes at once never ended](membership/many-admins-livelock.md)
+- [Rebuilding the first servers founded a second cluster](membership/member-add-hands-out-founding-record.md)
+- [`member add` overwrote an edited `server.toml`](membership/member-add-overwrites-edited-config.md)
+- [A server's move failed a steerer's first change](membership/move-fails-first-change.md)
+- [`member wait-to-stop` let one of the only two sources of time go](membership/one-of-two-sources-stops.md)
+- [Removals at once failed if one was of the steerer](membership/parallel-removals-fail-with-steerer.md)
+- [A stray with many branches won](membership/register-names-three-branches.md)
+- [One `member remove` took effect twice](membership/retry-undoes-later-change.md)
+- [Reused addresses locked the roster](membership/reused-addresses-lock-roster.md)
+- [A second operator could not keep `admin.toml.seen`](membership/second-operator-cannot-keep-seen.md)
+- [The simulator's disks from `init` had the wrong version](membership/seed-64020978.md)
+- [`admin.toml.seen` never follows a move of all servers](membership/seen-file-never-follows-a-move-of-all.md)
+- [A short `takeover_ms` could not be taken back](membership/short-takeover-cannot-be-undone.md)
+- [A server with a failing disk stopped, though it was the only link](membership/sick-server-stops-though-only-link.md)
+- [Skewed wall clocks let two servers stop at once](membership/skewed-wall-clocks-stop-two-servers.md)
+- [A slow look put a removed server back among the latest members](membership/slow-look-undoes-note.md)
+- [`member wait-to-stop` could miss its turns](membership/slow-looks-miss-the-turn.md)
+- [In a split a second server was let go, and no alert fired](membership/split-lets-a-second-server-stop.md)
+- [A stall let a server stop out of turn](membership/stall-lets-two-servers-stop.md)
+- [`steer transfer` to a steerer that had just died exited 0](membership/transfer-names-a-dead-steerer.md)
+- [`steer transfer` needed a majority in reach of the command](membership/transfer-needs-majority-in-reach.md)
+- [`steer transfer` needed the steerer in reach, if a majority was](membership/transfer-needs-steerer-in-reach.md)
+- [`member wait-to-stop` found no cluster once its seeds were replaced](membership/wait-to-stop-misses-replaced-seeds.md)
+
+## monitoring
+
+- [An alarm before the first scrape was silent](monitoring/alarm-before-first-scrape-is-silent.md)
+- [An alarm after a reboot raised no alert](monitoring/alert-misses-a-reboot.md)
+- [`status --check` passed beside a wide host](monitoring/check-passes-wide-host.md)
+- [One restart dropped dead hosts from the list](monitoring/dead-host-lost-with-one-server.md)
+- [No change was confirmed from 500 ms away](monitoring/far-operator-confirms-nothing.md)
+- [Commands took a far site for silent](monitoring/far-site-counts-as-silent.md)
+- [A far `status` called a healthy site lost](monitoring/far-status-calls-site-lost.md)
+- [Two followers that were cut apart looked healthy](monitoring/followers-cut-apart-look-healthy.md)
+- [`hosts --forget` exits 0 though a silent server keeps the host](monitoring/forget-misses-cut-off-server.md)
+- [A host that is cut from one server looks healthy](monitoring/host-cut-from-server-looks-healthy.md)
+- [Dead hosts raised no alert at Prometheus's defaults](monitoring/hosts-alert-never-fires-at-default-scrape.md)
+- [A server with a hung disk looked healthy](monitoring/hung-disk-looks-healthy.md)
+- [A server whose file named another site than the roster went unnamed](monitoring/server-in-wrong-site-is-not-named.md)
+- [A lost site was not named if it took the majority](monitoring/site-lost-silent-without-steerer.md)
+- [`/status.json` left out the hosts](monitoring/status-json-hides-dead-hosts.md)
+- [Beside one cut, `status` named sound links too](monitoring/status-names-sound-links-as-cut.md)
+- [A server that nobody heard looked healthy](monitoring/unheard-server-looks-healthy.md)
+- [`status --watch` brought back a note that `recover` had cleared](monitoring/watch-brings-back-stale-latest.md)
+- [`status --watch` overwrote another cluster's note](monitoring/watch-wipes-other-clusters-note.md)
+
+## postgres
+
+- [The manual's ATTACH changed a snapshot](postgres/attach-changes-snapshot.md)
+- [The update stopped a backup role's dumps](postgres/backup-role-cannot-dump.md)
+- [A hand-made trigger dropped committed rows](postgres/before-trigger-drops-rows.md)
+- [A brief jump of a host's clocks stopped commits for minutes](postgres/brief-jump-stops-commits-for-minutes.md)
+- [COMMIT failed although it had committed](postgres/cancel-reports-failure-after-commit.md)
+- [A refused restore stopped all commits](postgres/clean-restore-stops-commits.md)
+- [Stamps were deleted while their rows were attached again](postgres/cleanup-beside-reattach-loses-stamps.md)
+- [Reading the clock ended a subscriber's restore before its triggers came](postgres/clock-before-post-data-ends-restore.md)
+- [A copy of a subscriber never gave a snapshot](postgres/copy-of-subscriber-never-reads.md)
+- [A copy of a subscriber that no stamp had reached gave an empty past](postgres/copy-of-unfed-subscriber-gives-empty-past.md)
+- [A cursor locked a row after propose](postgres/cursor-locks-row-after-propose.md)
+- [Five kinds of DDL changed a finished snapshot](postgres/ddl-slips-past-guards.md)
+- [Any role could run code as the superuser](postgres/definer-trigger-gives-rights.md)
+- [Deleting a stamp ran an owner's code as the superuser](postgres/deleting-stamps-runs-owners-code.md)
+- [A crash undid a discard that a snapshot had shown](postgres/discard-undone-by-crash.md)
+- [A discard without a clock refused nothing](postgres/discard-without-clock-refuses-nothing.md)
+- [A subscription that had lost its tables changed a snapshot](postgres/dormant-subscription-changes-snapshot.md)
+- [Dropped databases used up early release](postgres/dropped-databases-keep-slots.md)
+- [A dump lost a promotion's gap](postgres/dump-after-promotion-loses-gap.md)
+- [A dump beside an ATTACH lost the rows](postgres/dump-beside-attach-loses-rows.md)
+- [A dump beside `COPY FREEZE` restored to an unusable database](postgres/dump-beside-copy-freeze-is-unusable.md)
+- [A dump beside a partition's detach gained rows](postgres/dump-beside-detach-gains-rows.md)
+- [A dump beside a discard had neither the rows nor the gap](postgres/dump-beside-discard-loses-rows-and-gap.md)
+- [A dump beside a rename has other rows](postgres/dump-beside-rename-changes-rows.md)
+- [A dump split a prepared transfer](postgres/dump-splits-prepared-transfer.md)
+- [Commits from before a subscription stop it](postgres/early-commits-stop-subscription.md)
+- [A restore that has ended takes no publisher's rows](postgres/ended-restore-stops-subscription.md)
+- [A restore that brought no stamps lost a promotion's gap](postgres/failed-restore-loses-promotions-gap.md)
+- [A subscriber's first copy beside an ATTACH was empty](postgres/first-copy-beside-attach-is-empty.md)
+- [A first use of the clock beside a dump lost the promotion's gap](postgres/first-use-beside-dump-loses-gap.md)
+- [The guard ran an owner's code as the superuser](postgres/guard-runs-owners-code.md)
+- [With good oscillators, a jump still stops commits](postgres/jump-stops-commits-with-good-oscillators.md)
+- [lastval() gave the transaction's number](postgres/lastval-gives-txn-number.md)
+- [DDL on many tables took gigabytes](postgres/many-partitions-exhaust-memory.md)
+- [A trigger's name let TRUNCATE through](postgres/named-trigger-lets-truncate-through.md)
+- [Another event trigger's DDL made the guards forget their command](postgres/nested-ddl-hides-the-command.md)
+- [Nested domains crashed the server](postgres/nested-domains-crash-server.md)
+- [A new partition failed `read_at` beside a subscription without tables](postgres/new-partition-fails-read-at.md)
+- [A ledger in a new schema took an old table's name unnoticed by a dump](postgres/new-schema-hides-taken-name.md)
+- [A new standby lacked the lock of a schema's rename](postgres/new-standby-lacks-renames-lock.md)
+- [A dump restored into a database from an old template lost its past](postgres/old-template-voids-restored-past.md)
+- [An open reader missed an attached partition's rows](postgres/open-reader-misses-attached-rows.md)
+- [An open rename of an enum's value changed a snapshot](postgres/open-rename-changes-snapshot.md)
+- [An owner's code changed a snapshot from inside a command](postgres/owners-code-inside-ddl.md)
+- [A parallel restore deadlocked](postgres/parallel-restore-deadlocks.md)
+- [One ledger's dump left its rows without stamps](postgres/partial-restore-leaves-rows-unstamped.md)
+- [A plan that was made beside an ATTACH stayed stale](postgres/plan-made-beside-attach-stays-stale.md)
+- [A prepared CREATE TABLE stopped a ledger's writers](postgres/prepared-ddl-stops-ledger-writes.md)
+- [A former subscriber's prepared transaction changed a snapshot](postgres/prepared-on-subscriber-changes-snapshot.md)
+- [A two-phase rename of a schema deadlocked with a snapshot](postgres/prepared-rename-deadlocks-with-reader.md)
+- [A procedure kept 2 kB for each stamped commit](postgres/procedure-commits-leak-memory.md)
+- [A promotion before a restore's first use refuses the whole past](postgres/promotion-after-restore-refuses-whole-past.md)
+- [A statement went on writing after its proposal](postgres/propose-in-statement-backdates.md)
+- [A publisher's `use_scope` changes its subscriber's](postgres/publisher-changes-subscribers-scope.md)
+- [A role with no grants stopped all snapshots](postgres/reader-blocks-all-snapshots.md)
+- [Reading the clock stopped a subscriber that was seeded from a dump](postgres/reading-the-clock-stops-seeded-subscriber.md)
+- [A recovery after pg_upgrade had no gap](postgres/recovery-after-upgrade-has-no-gap.md)
+- [A refresh counted as taking over](postgres/refresh-counts-as-taking-over.md)
+- [A migration that renamed a value and then added a column was refused](postgres/rename-then-new-column-is-refused.md)
+- [Reopening a gap beside `use_scope` took an older one](postgres/reopening-beside-use-scope-takes-older-gap.md)
+- [Reopening a gap reopened older ones](postgres/reopening-gap-reopens-older-ones.md)
+- [A restored database took old numbers from anyone](postgres/restored-database-takes-old-numbers.md)
+- [A rolled-back change made a new column count as old](postgres/rolled-back-change-ages-new-column.md)
+- [A rolled-back scope hung the database](postgres/rolled-back-scope-hangs-database.md)
+- [A rolled-back `use_scope` stopped a subscriber from following](postgres/rolled-back-scope-stops-following.md)
+- [A takeover that was rolled back changed a snapshot](postgres/rolled-back-takeover-changes-snapshot.md)
+- [A running statement added old rows to a table that had just joined](postgres/running-statement-backdates-rows.md)
+- [Renaming a schema of many ledgers stopped the standbys](postgres/schema-rename-kills-standby.md)
+- [Two subscribers get the same numbers](postgres/second-subscriber-shares-first-ones-numbers.md)
+- [A subscriber that was seeded from a dump stays closed](postgres/seeded-subscriber-stays-closed.md)
+- [A standby's dump beside a schema's rename lacked rows](postgres/standby-dump-beside-schema-swap.md)
+- [A dump beside a schema's swap, which was taken back, lacked rows](postgres/standby-dump-beside-swap-and-back.md)
+- [A standby's dump beside VACUUM FULL lacked a commit, and its gap](postgres/standby-dump-beside-vacuum-full.md)
+- [A standby's read of a large object skipped the wait](postgres/standby-large-object-ends-early.md)
+- [A standby stayed shut after early release was turned off](postgres/standby-stays-shut-after-early-release.md)
+- [Any role could crash the server](postgres/statement-trigger-crashes-server.md)
+- [A role with no grants stopped a ledger's commits](postgres/stranger-locks-ledger.md)
+- [A former subscriber gave out its publisher's numbers](postgres/subscriber-reuses-publishers-numbers.md)
+- [A subscriber that took over gave snapshots with fewer rows](postgres/subscriber-takes-over-with-fewer-rows.md)
+- [A subscriber that had chosen a scope never got in sync](postgres/subscriber-with-a-scope-never-syncs.md)
+- [A subscriber's failover kept its past from being reopened](postgres/subscribers-failover-blocks-reopening.md)
+- [A subscriber's first use lowered its numbers again](postgres/subscribers-first-use-lowers-its-numbers.md)
+- [A subscriber's own commit stopped its subscription](postgres/subscribers-own-commit-stops-subscription.md)
+- [Reopening a gap also reopened a former publisher's](postgres/subscribers-reopening-reopens-publishers-gap.md)
+- [Subscribing counted as taking over](postgres/subscribing-counts-as-taking-over.md)
+- [A dump of one table beside an ATTACH was empty](postgres/table-dump-beside-attach-is-empty.md)
+- [A temporary dictionary took a ledger](postgres/temporary-dictionary-drops-ledger.md)
+- [Temporary objects took a whole ledger](postgres/temporary-objects-take-ledger.md)
+- [A temporary type took a ledger's column](postgres/temporary-type-drops-column.md)
+- [A slot with two_phase changed a former subscriber's snapshot](postgres/two-phase-slot-changes-snapshot.md)
+- [The update deadlocked with writers](postgres/update-deadlocks-with-writers.md)
+- [The update ran an owner's code as the superuser](postgres/update-runs-owners-code.md)
+- [A subscriber's update never got its locks](postgres/update-starves-on-subscriber.md)
+- [The update from version 1 stopped a subscriber whose tables are ledgers](postgres/update-stops-subscriber-with-ledgers.md)
+- [The update stopped a subscription with two_phase](postgres/update-stops-two-phase-subscriber.md)
+- [A subscriber's update waited out autovacuum](postgres/update-waits-out-autovacuum.md)
+- [A pg_upgrade before the update still left no gap](postgres/upgrade-before-update-has-no-gap.md)
+- [A subscriber gave snapshots after pg_upgrade](postgres/upgraded-subscriber-gives-snapshots.md)
+- [use_scope stopped a subscription with two_phase](postgres/use-scope-stops-two-phase-subscriber.md)
+
+## recover
+
+- [Searching hosts hid a working majority from `recover`](recover/hasty-recover-between-long-frames.md)
+- [A late datagram armed a refused `recover` again](recover/late-request-rearms-refused-recover.md)
+- [Old disks don't know of a slow host](recover/old-disks-forget-slow-host.md)
+- [`recover` evicted a server that nobody had called down](recover/recover-evicts-unnamed-server.md)
+- [`--no-host-survived` was taken between the polls of a slow host](recover/recover-forgets-slow-host.md)
+- [`recover` missed a majority that made frames slowly](recover/recover-ignores-slow-frames.md)
+- [A removed server evicted the cluster at its next takeover](recover/recover-on-removed-server-later-ousts.md)
+- [`recover` on a removed server evicted the cluster](recover/recover-on-removed-server-ousts-cluster.md)
+- [`recover` overlooked the hosts of a lost site](recover/recover-overlooks-hosts-of-lost-site.md)
+- [`--no-host-survived` overlooked hosts that read in their site's scope](recover/recover-overlooks-site-scope.md)
+- [`recover --no-host-survived` overlooked a host that polls rarely](recover/recover-overlooks-slow-host.md)
+- [`recover` listened for ever while servers covered a jump back](recover/recover-while-servers-cover-a-jump-back.md)
+- [`recover` hung beside a survivor that missed a change](recover/recover-with-half-hangs.md)
+- [A survivor that missed a change never learned of it](recover/recover-with-half-loses-change.md)
+- [`recover` never ended with a long `takeover_ms`](recover/recover-with-long-takeover.md)
+- [A refused `recover` took effect later](recover/refused-recover-takes-effect.md)
+- [A `recover` that was refused had removed half of the servers](recover/refused-word-evicts-half.md)
+- [One agent that kept restarting held up `recover` for good](recover/restarting-agent-stalls-recover.md)
+- [A survivor without seats blocked an election](recover/seatless-survivor-blocks-election.md)
+- [Spans widened for good after `recover`](recover/spans-widen-for-good-after-recover.md)
+- [`recover --trust-hosts` said that two sound hosts disagree](recover/trust-hosts-calls-sound-hosts-apart.md)
+- [`--trust-hosts` took two hosts that were 300 ms apart](recover/trust-hosts-takes-two-that-disagree.md)
+- [`recover` with a word waited for a whole campaign](recover/word-outlasts-recovers-timeout.md)
+
+## replays
+
+- [Replayed requests hid a dead host](replays/dead-host-replayed.md)
+- [A replay made an old change again on restored disks](replays/old-change-replayed-on-init-disks.md)
+- [A quickly restarted agent became a `duplicate`](replays/quick-restart-duplicate.md)
+- [A replay raised a feature level that had been refused](replays/refused-level-replayed.md)
+- [A replay carried out a refused `recover`](replays/refused-recover-replayed.md)
+- [One late request made a host a `duplicate`](replays/replayed-card.md)
+- [A replayed `--forget` hid a dead host](replays/replayed-forget.md)
+
+## scopes
+
+- [A congested link to other sites cost a site its own scope](scopes/congested-wan-costs-a-site-its-scope.md)
+- [One anchor's lost route cost a site of two its own scope](scopes/cut-off-anchor-costs-a-site-its-scope.md)
+- [Hosts took up to 38 s to join a new region](scopes/host-site-slow-to-join-region.md)
+- [Hosts never found their region among more than eight sites](scopes/region-beyond-eight-sites-never-found.md)
+- [A past lie kept a sound anchor from its pins](scopes/seed-64017589.md)
+- [One quick exchange made a site seem to lag](scopes/seed-64022164.md)
+- [A server reboots while the site that links it is away](scopes/seed-64079351.md)
+- [Spans narrow slowly after a site that links two others returns](scopes/seed-64086677.md)
+- [A past lie left an anchor unpinned for good](scopes/seed-66006577.md)
+- [A host with a long poll was slow to find its site again](scopes/seed-71000782.md)
+- [A host held back its first span in a narrower scope for too long](scopes/seed-71010588.md)
+- [A run of lost packets with a long poll](scopes/seed-71016598.md)
+- [After a lag, each lost reply stopped frames for a second](scopes/seed-71021497.md)
+- [A slow liar in a site of two leaves spans wide for seconds](scopes/seed-91003277.md)
+- [A slow peer leaves its site's scope unpinned](scopes/slow-peer-unpins-site-scope.md)
+
+## steering
+
+- [A host behind a cut link widens](steering/cut-link-widens-hosts-behind-it.md)
+- [A cut link between two anchors passed for a growing distance](steering/cut-links-pass-for-distance.md)
+- [A far site's loss widened a narrow one](steering/far-sites-loss-widens-a-narrow-site.md)
+- [Time closes on UTC at less than 50 ppm](steering/lean-slowed-by-jitter.md)
+- [The lean took harrowgate past its limit](steering/lean-widens-harrowgate.md)
+- [A frame was skipped at a long `frame_ms`](steering/long-frame-skipped.md)
+- [Long frames were skipped after a crash](steering/long-frames-skipped-after-crash.md)
+- [Long frames made hosts ignore their poll](steering/long-frames-void-the-poll.md)
+- [A site that was lost in a congestion left the others wide for good](steering/lost-site-freezes-passing-width.md)
+- [Anchors that missed a long frame waited for the next](steering/missed-anchors-wait-for-long-frames.md)
+- [Starting an agent dropped a span that readers covered](steering/restart-drops-covered-span.md)
+- [One anchor that had jumped back stopped the frames for good](steering/seed-131010595.md)
+- [A host refused four reads at a small `refuse_ms`](steering/seed-132005542.md)
+- [The simulator called a calm stretch wide that was not](steering/seed-64005931.md)
+- [Runs of lost packets in a short calm stretch](steering/seed-66003070.md)
+- [A lag left 35 hosts paced to one round in 1.5 s](steering/seed-71001839.md)
+- [A server that covers a jump stays wide beside one peer and two hosts](steering/seed-71017338.md)
+- [Seven seeds of the swarm](steering/seeds-from-142000001.md)
+- [Hosts stayed with cut-off servers between long frames](steering/site-cut-off-between-long-frames.md)
+- [With slow frames, a server in doubt found no witness](steering/slow-frames-leave-no-witness.md)
+- [A site that split in two had no anchor to fit the others around](steering/split-site-has-no-leading-anchor.md)
+- [Takeovers added up while a site was away](steering/takeovers-add-up-while-a-site-is-away.md)
+- [Two waits grew with `frame_ms`](steering/waits-that-grew-with-the-frame.md)
+
+## steps
+
+- [Steps of the wall clocks, 200 ms apart, end the era in one site](steps/makestep-one-machine-at-a-time.md)
+- [Stepping the only server ends the era](steps/safe-stepping-ends-era-of-one-server.md)
+- [With the agent down, a step back of the wall clock hid a later one forward](steps/step-back-hides-step-forward.md)
+- [Two steps that no handle saw hide a freeze](steps/steps-that-no-handle-saw.md)
+- [Wall steps on two sites, 220 ms apart, end the era](steps/steps-within-250-ms-end-era.md)
+- [A step of every wall clock ended the era, with two sites](steps/wall-step-on-two-sites-ends-era.md)
+- [A step of every wall clock left one of two sites wide](steps/wall-step-on-two-sites-too-wide.md)
+
+## strays
+
+- [A change reached only a stray, and exited 0](strays/change-reaches-only-a-stray.md)
+- [A command gave its change to a stray](strays/command-prefers-stray-to-cluster.md)
+- [A stray with a member's name hid that member](strays/namesake-hides-the-member.md)
+- [A stray with a member's name made changes fail at random](strays/namesake-stray-confuses-commands.md)
+- [A stray of 0.3.0 hides a cluster that has no steerer](strays/old-stray-hides-cluster-without-steerer.md)
+- [One look during a pause made commands forget the cluster](strays/one-blind-look-hands-commands-to-stray.md)
+- [Servers that were restored on new machines stayed strays](strays/recover-at-new-addresses-leaves-strays.md)
+- [`recover` did not say that it would recover strays](strays/recover-keeps-quiet-about-strays.md)
+- [A recovered stray took every command](strays/recovered-stray-captures-commands.md)
+- [Overlapping remote reads believed replaced servers](strays/remote-read-believes-strays.md)
+- [A repeated `found` handed the commands to a stray](strays/repeated-found-hands-commands-to-stray.md)
+- [A stray stalls `recover` after a restore at new addresses](strays/stray-stalls-recover-after-restore.md)
+- [A recovered stray took a change while the cluster was between steerers](strays/stray-takes-change-during-takeover.md)
+- [A stray with a member's name took the commands](strays/stray-with-reused-name-captures-commands.md)
+- [`member wait-to-stop` went by a stray](strays/wait-to-stop-goes-by-a-stray.md)
+
+## upgrades
+
+- [A backup that missed eras of 0.3.0 sends stamps back](upgrades/backup-misses-eras-of-last-release.md)
+- [Old and new daemons didn't keep each other out of a folder](upgrades/last-release-shares-a-locked-folder.md)
+- [A lost site could not be removed at feature level 1](upgrades/level-1-lost-site-deadlock.md)
+- [The last release's `hosts` and `status --check` failed in an upgrade](upgrades/old-command-fails-once-a-host-has-moved.md)
+- [The last release's `hosts --forget` claimed success](upgrades/old-command-forgets-no-host.md)
+- [A replayed request of 0.3.0 drops a dead host](upgrades/old-forget-replayed-after-restart.md)
+- [A stray that ran 0.3.0 took the commands](upgrades/stray-of-last-release-takes-commands.md)
+- [An upgrade from 0.2.0 left the scope offset at 125 ms](upgrades/upgrade-leaves-offset-125ms.md)
+- [An upgrade silenced every reference for a poll](upgrades/upgrade-silences-every-reference.md)
+- [At long frames, an upgraded site cost the old ones their pins](upgrades/upgrade-unpins-old-site.md)
+
+## utc
+
+- [`utc convert` skipped blank lines](utc/convert-skips-blank-lines.md)
+- [A dismissed reference voted for itself](utc/dismissed-reference-returns.md)
+- [A dismissed reference went on logging](utc/dismissed-while-cut-off.md)
+- [Fast pulses hide a step of the wall clock](utc/fast-pulses-hide-a-step.md)
+- [chronyd's first update was believed unchecked](utc/first-update-is-believed-unchecked.md)
+- [References stopped voting after a step](utc/good-references-stop-voting.md)
+- [A leap second counted twice](utc/leap-taken-by-the-node.md)
+- [A list of stamps was taken for a log](utc/list-of-stamps-is-taken-for-a-log.md)
+- [With `local`, pulses hid a step that chronyd noticed](utc/local-pulses-hide-a-noticed-step.md)
+- [Logs that could not be read were skipped](utc/log-is-passed-over.md)
+- [With long frames, time never leaned toward UTC](utc/long-frames-never-lean-to-utc.md)
+- [A `makestep` that failed unnoticed](utc/makestep-without-the-clock.md)
+- [A mended receiver stays wide for hours](utc/mended-receiver-stays-wide-for-hours.md)
+- [A compressed log of the day before stopped a report](utc/packed-day-before-stops-report.md)
+- [A paused log of UTC held the past day's file](utc/paused-log-holds-past-day.md)
+- [A paused server missed a step before chronyd's first update](utc/paused-server-misses-step-before-first-update.md)
+- [A pool and a quick restart with `-r` let stored pulses hide a step](utc/pool-and-quick-reload-hide-a-step.md)
+- [With a pool, a restart of chronyd left a reference wide](utc/pool-keeps-restarted-reference-wide.md)
+- [A pulse per second hid a step of a whole second](utc/pulse-source-hides-whole-seconds.md)
+- [Pulses hide a step from before the server's first measurement](utc/pulses-hide-a-step-before-first-start.md)
+- [A quick restart with `-r` let stored pulses hide a step](utc/quick-reload-of-pulses-hides-a-step.md)
+- [A receiver that was mended while the server was down stays wide](utc/receiver-mended-while-server-is-down.md)
+- [A reference clock's dropout blurred a step](utc/refclock-dropout-blurs-a-step.md)
+- [A reference clock's filter blurred a step](utc/refclock-filter-blurs-a-step.md)
+- [Some reference clocks stayed unsynchronized](utc/refclock-never-measures.md)
+- [An old measurement passed for a new one](utc/reloaded-measurement-passes-for-new.md)
+- [Pulses that chronyd reloaded hid a step](utc/reloaded-pulses-hide-a-step.md)
+- [A renamed log went on growing](utc/renamed-utc-log-goes-on-growing.md)
+- [A restart during a dispute refused UTC](utc/restart-during-dispute-refuses-utc.md)
+- [A restart forgot a withdrawal](utc/restart-forgets-withdrawal.md)
+- [A wrong reference overruled one that was added](utc/second-reference-is-overruled.md)
+- [A site's bounds on UTC rested on one server's log](utc/site-utc-rests-on-one-log.md)
+- [A small move while chronyd starts keeps a mended receiver wide](utc/small-move-keeps-mended-receiver-wide.md)
+- [An announced leap second that the sources smeared](utc/smear-with-leapsectz.md)
+- [A source that was mended while the server was down stayed unused](utc/source-mended-while-server-is-down.md)
+- [A step back before the server's first start misplaced a peer's measurement](utc/step-back-before-first-start-misplaces-peer.md)
+- [A step back before the server's first start misplaced an interleaved measurement](utc/step-back-before-first-start-misplaces-xleave.md)
+- [A step back beside a restart misplaced an interleaved measurement](utc/step-back-beside-restart-misplaces-xleave.md)
+- [A step back misplaced another source's measurement](utc/step-back-misplaces-other-source.md)
+- [A step before chronyd's first update misnumbered the pulses](utc/step-before-first-update-misnumbers-pulses.md)
+- [A step that stayed in chronyd's fit](utc/step-outlasts-the-widening.md)
+- [A thawed server put UTC off by the freeze](utc/thawed-server-misplaces-utc.md)
+- [Cluster time ran away from UTC](utc/time-runs-away-from-utc.md)
+- [A packed log that could not be opened was passed over](utc/unreadable-packed-log-is-passed-over.md)
+- [Dates were 27 s off in a `right/` time zone](utc/utc-dates-in-right-zone.md)
+- [Archiving the log lost entries](utc/utc-log-moved-while-open.md)
+- [A withdrawal that no server sent](utc/withdrawal-is-lost.md)
+
+## windows
+
+- [A freeze across a new era got no window](windows/freeze-across-an-era-no-window.md)
+- [A freeze that a step of the wall clock ended got no window](windows/freeze-then-wall-step-no-window.md)
+- [Clocks that jumped forward and back got a window that missed every wrong span](windows/jump-and-back-ends-window-early.md)
+- [A small jump during a long cut gets no window](windows/jump-while-cut-off-no-window.md)
+- [A new era hid a freeze from a host that read only in its site's scope](windows/new-era-hides-freeze-in-a-narrower-scope.md)
+- [A restart after a wall step hid a window](windows/restart-after-wall-step-no-window.md)
+- [A restart hid a freeze that showed only in the site's scope](windows/restart-hides-site-scope-window.md)
+- [A restart left a doubtful window open for good](windows/restart-leaves-window-open.md)
+- [A reply with no time hid a window](windows/timeless-reply-hides-window.md)
+- [An uneven jump had a window that began too late](windows/uneven-jump-has-late-window.md)
