@@ -66,7 +66,7 @@ TEST_P(Release, FilesFromInitOpen) {
                  .places = {{"east", 40'500'000, -74'250'000}},
                  .floors = {{"east", "west", 0ns}},
                  .feature_level = 1};
-  if (std::string_view(GetParam()) == "0.3.0") {
+  if (std::string_view(GetParam()) >= "0.3.0") {
     given.feature_level = 2;
     given.unmasked_sites = {"west"};
   }
@@ -122,7 +122,7 @@ TEST_P(Release, AnIntactDiskThatCannotBeDecodedIsAnErrorAndNoEmptyDisk) {
   EXPECT_FALSE(out.note || out.save);
 }
 
-INSTANTIATE_TEST_SUITE_P(Samples, Release, testing::Values("0.1.0", "0.2.0", "0.3.0"));
+INSTANTIATE_TEST_SUITE_P(Samples, Release, testing::Values("0.1.0", "0.2.0", "0.3.0", "0.4.0"));
 
 }  // namespace
 }  // namespace sc::test

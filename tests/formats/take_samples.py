@@ -1,7 +1,11 @@
 #!/usr/bin/env python3
-"""take_samples.py BUILD: runs a cluster, and keeps its files as the samples of BUILD's version."""
+"""take_samples.py BUILD: runs clusters, and keeps their files as the samples of BUILD's version.
+
+It takes only the samples that the version lacks.
+"""
 
 import contextlib
+import json
 import shutil
 import signal
 import struct
@@ -10,6 +14,9 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "support"))
+from utc_reference import reference  # noqa: E402
 
 BIN = Path(sys.argv[1]).resolve() / "bin"
 SERVERS = {"s1": "east", "s2": "east", "s3": "west", "s4": "west"}
@@ -38,8 +45,7 @@ def note_in_first_slot(server: "subprocess.Popen[bytes]", file: Path) -> bytes:
         time.sleep(0.03)
 
 
-def main(stack: contextlib.ExitStack) -> None:
-    samples = Path(__file__).parent / spanclock("--version").split()[1]
+def take_init_and_ran(samples: Path, stack: contextlib.ExitStack) -> None:
     folder = Path(stack.enter_context(tempfile.TemporaryDirectory())) / "cluster"
     notes = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
     admin = ["--config", str(folder / "admin.toml")]
@@ -75,6 +81,33 @@ def main(stack: contextlib.ExitStack) -> None:
         (ran / f"{name}.note").write_bytes(note)
 
 
+def take_used(samples: Path, stack: contextlib.ExitStack) -> None:
+    folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+    up = stack.enter_context(subprocess.Popen(
+        [BIN / "spanclock", "cluster", "up", "--dir", folder, "--servers=3", "--sites=1",
+         "--hosts=1"], stdout=subprocess.PIPE))
+    stack.callback(up.terminate)
+    assert up.stdout is not None and up.stdout.readline().startswith(b"ready")
+    manifest = json.loads((folder / "cluster.json").read_text())
+    page, logs = manifest["hosts"][0]["page"], folder / "servers/s1/data/utc"
+    used = samples / "used"
+    used.mkdir()
+    with reference(BIN / "spanclock", folder):
+        time.sleep(3)  # the log has an entry for each second
+        stamp = json.loads(spanclock("now", "--json", "--page", page))["latest_ns"]
+        time.sleep(3)
+        (used / "status.json").write_text(
+            spanclock("status", "--json", "--config", manifest["admin_config"]))
+        shutil.copy(page, used / "page")
+    shutil.copytree(logs, used / "utc")
+    (used / "utc.json").write_text(spanclock("utc", "convert", "--json", "--log", logs, str(stamp)))
+    for file in folder.glob("admin.toml.*"):
+        shutil.copy(file, used)
+
+
 if __name__ == "__main__":
-    with contextlib.ExitStack() as cleanup:
-        main(cleanup)
+    release = Path(__file__).parent / spanclock("--version").split()[1]
+    for sample, take in (("ran", take_init_and_ran), ("used", take_used)):
+        if not (release / sample).exists():
+            with contextlib.ExitStack() as cleanup:
+                take(release, cleanup)
