@@ -197,6 +197,7 @@ class Director::Play {
     for (const auto& [number, strike] : in_force_) {
       const Fault& fault = *strike.fault;
       if (fault.action == Action::link) impose_on_link(fault, state.situation);
+      if (fault.action == Action::regions) state.situation.regions = fault.regions;
       if (fault.action == Action::lag)
         state.situation.lags.push_back({strike.targets, fault.lag, fault.jitter.value_or(0ns)});
       for (const NodeId id : strike.targets)

@@ -1,5 +1,7 @@
 #include "scenario/scenario.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "platform/config/description.h"
@@ -138,7 +140,22 @@ Machines read_machines(const Table& table, const std::vector<Site>& sites) {
           read_trace(table, sites)};
 }
 
+std::vector<KnownWidth> read_known_widths(const Table& table) {
+  std::vector<KnownWidth> kinds;
+  for (const std::string& name : table.texts("too_wide").value_or(std::vector<std::string>{})) {
+    if (const auto* found = std::ranges::find(kKnownWidths, name); found != kKnownWidths.end()) {
+      kinds.push_back(static_cast<KnownWidth>(found - kKnownWidths.begin()));
+    } else {
+      table.reject("too_wide", fmt::format("names no known kind of width; choose from {}",
+                                           fmt::join(kKnownWidths, ", ")));
+    }
+  }
+  return kinds;
+}
+
 Expect read_expect(const Table& table, const Scenario& scenario) {
+  if (table.flag("network_limit").value_or(false) && !table.flag("leeway").value_or(false))
+    table.reject("network_limit", "binds only what the leeway binds; add `leeway = true`");
   for (const char* key : {"site_headline_half_width_ms", "region_headline_half_width_ms"}) {
     if (table.has(key) && !scenario.load.scopes)
       table.reject(key, "needs reads in that scope; add `scopes = true` to [load]");
@@ -156,7 +173,9 @@ Expect read_expect(const Table& table, const Scenario& scenario) {
           table.flag("leeway").value_or(false),
           table.number("calm_width_factor", 0, 1e9),
           read_ms(table, "site_headline_half_width_ms"),
-          read_ms(table, "region_headline_half_width_ms")};
+          read_ms(table, "region_headline_half_width_ms"),
+          table.flag("network_limit").value_or(false),
+          read_known_widths(table)};
 }
 
 void read_faults(const Table& top, Scenario& scenario) {

@@ -16,6 +16,7 @@
 #include "common/base/result.h"
 #include "protocol/cluster/roster.h"
 #include "protocol/quorum/word.h"
+#include "scenario/known_widths.h"
 #include "scenario/recording.h"
 #include "scenario/utc_plan.h"
 
@@ -182,6 +183,10 @@ struct Expect {
   std::optional<double> calm_width_factor;
   std::optional<Duration> site_headline_half_width;    // the worst among the sites' own scopes
   std::optional<Duration> region_headline_half_width;  // and among the regions'
+  // With `leeway`, each site's reads in each scope also have a limit from the network (`sim`).
+  bool network_limit = false;
+  // Reads of these kinds are held to no limit on width, and some of each must break one.
+  std::vector<KnownWidth> too_wide;
 };
 
 struct Scenario {
@@ -209,6 +214,10 @@ std::string_view name_of(Action action);  // as `do` spells it
 bool takes_state(const Fault& fault);
 // Whether it stays within what a healthy cluster must bear: a storm, or a drift within the bound.
 bool is_harmless(const Fault& fault, const Settings& settings);
+// Whether all that it does is to take routes away, so that the situation tells whom it harms.
+inline bool only_cuts(const Fault& fault) {
+  return fault.action == Action::isolate || fault.action == Action::cut;
+}
 // What a fault does to the settings as it begins or ends; empty if nothing.
 std::function<void(Settings&)> settings_edit(const Fault& fault, const Scenario& scenario,
                                              bool begins);

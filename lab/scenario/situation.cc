@@ -14,7 +14,7 @@ Duration Situation::lag(NodeId from, NodeId to, Random& random) const {
 }
 
 Situation calm_situation(const Scenario& scenario, const std::vector<Node>& nodes) {
-  Situation situation{.sites = scenario.sites.size()};
+  Situation situation{.sites = scenario.sites.size(), .regions = scenario.settings.regions};
   situation.nodes.reserve(nodes.size());
   for (const Node& node : nodes) {
     situation.nodes.push_back({.site = node.site,

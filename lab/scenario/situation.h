@@ -41,6 +41,7 @@ struct Situation {
   std::vector<NodeSituation> nodes;
   std::vector<Path> paths;  // by pairs of sites; a cut loses everything
   std::vector<Lag> lags;
+  std::vector<Region> regions;  // as the operator last asked for them
   // The bits of each `isolate` that lets pass what goes between two servers, or any other packet.
   uint64_t spares_servers = 0;
   uint64_t spares_hosts = 0;

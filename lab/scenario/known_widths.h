@@ -1,0 +1,26 @@
+#pragma once
+
+// The ways in which the product is known to be wider than the judge's rule allows. Each is a defect.
+// Whoever mends one deletes it here, and the swarm then fails on it like on any other.
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+namespace sc::lab {
+
+enum class KnownWidth : uint8_t {
+  cut_off_scope,     // of a site or region whose servers reach no majority of the cluster
+  half_broken_site,  // others pay for servers that run, but are slow or partly out of reach
+  host_stays_away,   // from nearer servers that serve again
+};
+
+// As `too_wide` spells them.
+inline constexpr std::array<std::string_view, 3> kKnownWidths{"cut-off-scope", "half-broken-site",
+                                                              "host-stays-away"};
+
+inline std::string_view name_of(KnownWidth kind) {
+  return kKnownWidths.at(static_cast<size_t>(kind));
+}
+
+}  // namespace sc::lab
