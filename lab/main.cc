@@ -11,6 +11,8 @@
 #include "run/block.h"
 #include "run/demo.h"
 #include "run/progress.h"
+#include "sim/digest.h"
+#include "sim/digest_command.h"
 #include "sim/simulation.h"
 #include "sim/swarm_command.h"
 
@@ -27,6 +29,7 @@ struct Arguments {
   std::string html;
   bool quiet = false;
   bool trace = false;
+  bool digest = false;
   double trace_every_ms = 1000;
   Block block;
 };
@@ -79,13 +82,15 @@ Result<Report> run_file(Arguments& arguments) {
 
 Result<Report> simulate_file(const Arguments& arguments) {
   std::vector<std::string> notes;
-  const SimOptions options{arguments.trace ? &std::cout : nullptr,
-                           scaled(1ms, arguments.trace_every_ms),
-                           arguments.quiet ? nullptr : &std::cerr};
+  Digest digest;
+  const SimOptions options{
+      arguments.trace ? &std::cout : nullptr, scaled(1ms, arguments.trace_every_ms),
+      arguments.quiet ? nullptr : &std::cerr, arguments.digest ? &digest : nullptr};
   return load_with_overrides(arguments.scenario, arguments.overrides, notes)
       .map([&](const Scenario& scenario) {
         Report report = simulate(scenario, options);
         report.notes.insert(report.notes.begin(), notes.begin(), notes.end());
+        if (arguments.digest) report.notes.push_back("digest " + digest.hex());
         return report;
       });
 }
@@ -144,6 +149,7 @@ void add_sim(CLI::App& app, Arguments& arguments, int& exit_code) {
   add_scenario(sim, arguments);
   sim.add_flag("--trace", arguments.trace,
                "Print faults, events and each change of a node's state");
+  sim.add_flag("--digest", arguments.digest, "Note a digest of all packets and pages");
   sim.add_option("--trace-every", arguments.trace_every_ms,
                  "Milliseconds between lines of all servers' spans; under 100, frames show too")
       ->check(CLI::Range(0.01, 1e9))
@@ -200,6 +206,7 @@ int run_lab(int argc, char** argv) {
   add_run(app, arguments, exit_code);
   add_sim(app, arguments, exit_code);
   add_swarm_command(app, exit_code);
+  add_digest_command(app, exit_code);
   add_machine_commands(app, exit_code);
   add_demo(app, arguments, exit_code);
   add_html(app, arguments, exit_code);

@@ -11,6 +11,10 @@
 
 namespace sc::lab {
 
+// Each secret becomes one that follows from the cluster's id and the key's kind and generation, so
+// that a run repeats to the last byte of its MACs.
+ServerKeys with_repeatable_secrets(ServerKeys keys);
+
 class Operator : public Actor, public Endpoint {
  public:
   // `distribute` gives keys to every other node, those with an odd or an even number.

@@ -9,12 +9,18 @@
 
 namespace sc::lab {
 
+class Digest;
+
 struct SimOptions {
   std::ostream* trace = nullptr;     // gets faults, events and changes of state
   Duration trace_every = 1s;         // between lines on every server; under 100 ms, frames too
   std::ostream* progress = nullptr;  // gets a line every few seconds of a long run
+  Digest* digest = nullptr;          // gets every packet that is sent, and every page
 };
 
 Report simulate(const Scenario& scenario, const SimOptions& options = {});
+
+// With few stamps, and few hosts where it has thousands, so that it plays in seconds.
+Scenario thinned(Scenario scenario);
 
 }  // namespace sc::lab

@@ -37,8 +37,7 @@ using ScenarioFile = testing::TestWithParam<std::string>;
 TEST_P(ScenarioFile, Passes) {
   auto scenario = load_scenario(GetParam());
   ASSERT_TRUE(scenario) << scenario.error();
-  for (Site& site : scenario->sites) site.hosts = site.hosts > 300 ? 20 : site.hosts;
-  scenario->machines.sampled_stamps_per_s = 2000;
+  scenario = thinned(*scenario);
   if (scenario->name == "one-site") {
     scenario->expect.median_half_width = 115us;
     scenario->expect.headline_half_width = 230us;
