@@ -1,5 +1,6 @@
 #include "judge/expectations.h"
 
+#include "common/base/vectors.h"
 #include "judge/read.h"
 
 namespace sc::lab {
@@ -42,6 +43,22 @@ void check_expectations(const Expect& expect, Report& report) {
   }
   if (report.hosts > 0 && report.reads_checked == 0)
     report.failures.emplace_back("no host was read, so nothing was checked");
+}
+
+void check_known_widths(const Expect& expect, const std::map<KnownWidth, Violations>& found,
+                        Report& report) {
+  for (const auto& [kind, reads] : found) {
+    if (reads.count == 0) continue;
+    const std::string story = fmt::format("{}{} = {}; first: {}", kKnownWidthPrefix, name_of(kind),
+                                          reads.count, reads.first);
+    (has(expect.too_wide, kind) ? report.notes : report.failures).push_back(story);
+  }
+  for (const KnownWidth kind : expect.too_wide) {
+    if (found.contains(kind) && found.at(kind).count > 0) continue;
+    report.failures.push_back(
+        fmt::format("too_wide names {}, but all such reads were within the limits: take it out",
+                    name_of(kind)));
+  }
 }
 
 }  // namespace sc::lab

@@ -6,17 +6,17 @@
 
 namespace sc::lab {
 
-// A host stays unhealthy for this long after its affliction ends.
+// A host is bound only once the rule has held of it for this long.
 inline constexpr Duration kGrace = 3s;
 
-// Whether a packet can go straight from one node to the other.
-bool passes(const Situation& situation, NodeId from, NodeId to);
-// The most of `servers` that all have routes to each other, perhaps through others of them.
-std::vector<NodeId> largest_connected(const Situation& situation,
-                                      const std::vector<NodeId>& servers);
+// What the rule of judge/reach.h says of one host at one moment. Every member that runs works.
+struct Health {
+  PerScope<bool> bound;
+  PerScope<bool> by_cluster;  // its servers in that scope reach a majority of the cluster, too
+  bool site_stopped = false;  // none of its own site's servers runs
+};
 
-// For each host: whether a fault targets it, stops every server of its site, or leaves it without
-// a two-way route to a majority of the members that is running. False for servers.
-std::vector<bool> afflicted_hosts(const Situation& situation, const Scenario& scenario);
+// By node. Nothing holds of a server.
+std::vector<Health> health_of_hosts(const Situation& situation, const Scenario& scenario);
 
 }  // namespace sc::lab

@@ -29,12 +29,15 @@ struct Violations {
 
 struct SiteTally {
   Histogram healthy;  // half-widths
-  Duration widest{};  // answered, by any host
+  Duration widest{};  // of any host; kEndOfTime for a refusal
 };
 
 // What one feed found since it last handed in.
 struct Tally {
   PerScope<std::vector<SiteTally>> sites;  // empty for a kind of scope that isn't read
+  // The same without the reads that are expected to be too wide; empty if none are.
+  PerScope<std::vector<SiteTally>> held;
+  Violations cut_off_too_wide;  // of those left out
   PerScope<Histogram> commit_waits;
   Histogram closing;  // half-widths in the last second, of hosts that nothing afflicts
   uint64_t reads = 0;
@@ -59,9 +62,12 @@ class HostCheck {
   void on_situation(RunTime now, const Situation& situation);
   // From one thread for each host.
   void check(const Read& read, Tally& tally);
-  void measure(const Read& read, Tally& tally);
+  // `leeway` is taken off its half-width. With none at all, it counts only toward the widest.
+  void measure(const Read& read, std::optional<Duration> leeway, Tally& tally);
 
-  bool healthy(NodeId host, RunTime at) const { return at >= hosts_[host].healthy_from.load(); }
+  bool healthy(NodeId host, Scope scope, RunTime at) const {
+    return at >= hosts_[host].bonds[scope].healthy_from.load();
+  }
   bool exposed(NodeId host, RunTime at) const { return at < hosts_[host].trusted_from.load(); }
   // The same for a read, on its host's thread. One scope may be set right before the others.
   bool exposed(const Read& read) const;
@@ -79,7 +85,7 @@ class HostCheck {
     // The read from which the drift bound allows the least width now.
     RunTime base_at = -kEndOfTime;
     Duration base_half_width{};
-    RunTime recovered_for = -kEndOfTime;  // the `healthy_from` that it has recovered for
+    RunTime recovered_for = -kEndOfTime;  // the `restored_from` that it has recovered for
     bool wide = false;                    // its last read, while it recovers
     Duration widest{};                    // since it last narrowed, which shows a sync
     Duration steps_tested{};              // the host's `wall_steps` that a sync has followed
@@ -92,9 +98,15 @@ class HostCheck {
     bool healed = false;  // they are enough
   };
 
-  struct alignas(64) Host {
-    // Each is kEndOfTime while its cause lasts.
+  // Each of these times is kEndOfTime while its cause lasts, here and in Host.
+  struct Bond {
     std::atomic<RunTime> healthy_from{-kEndOfTime};
+    std::atomic<RunTime> steered_from{-kEndOfTime};   // healthy, and by a majority of the cluster
+    std::atomic<RunTime> restored_from{-kEndOfTime};  // and a server of its own site runs
+  };
+
+  struct alignas(64) Host {
+    PerScope<Bond> bonds;
     std::atomic<RunTime> steady_from{-kEndOfTime};  // its growth is checked
     std::atomic<RunTime> trusted_from{-kEndOfTime};
     std::atomic<RunTime> exposed_since{-kEndOfTime};
@@ -113,11 +125,14 @@ class HostCheck {
   void follow_syncs(const Read& read, Duration half_width, Host& host) const;
   Duration allowance_for_steps(const Read& read, const Host& host) const;
   void check_growth(const Read& read, Duration half_width, Host& host, Tally& tally) const;
-  void follow_recovery(const Read& read, RunTime healthy_from, Track& track, Tally& tally) const;
+  void follow_recovery(const Read& read, Duration half_width, RunTime restored_from, Track& track,
+                       Tally& tally) const;
+  void note_cut_off(const Read& read, Duration half_width, Tally& tally) const;
 
   const Scenario* scenario_;
   const std::vector<Node>* nodes_;
   double drift_bound_;
+  bool expects_cut_off_wide_;
   Situation calm_;
   std::vector<Host> hosts_;
   std::map<SiteIndex, NodeId> first_liars_;

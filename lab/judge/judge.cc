@@ -7,6 +7,7 @@
 #include <set>
 #include <thread>
 
+#include "common/base/vectors.h"
 #include "judge/epochs.h"
 #include "judge/expectations.h"
 #include "judge/hosts.h"
@@ -38,6 +39,7 @@ struct Judge::State {
         timescales(scenario),
         epochs(nodes),
         timelines{{Timeline(scenario), Timeline(scenario), Timeline(scenario)}},
+        held(timelines),
         sample_hosts(scenario.sites.size()) {
     for (NodeId id = 0; id < nodes.size(); ++id) {
       if (nodes[id].is_host()) sample_hosts[nodes[id].site] = id;
@@ -73,8 +75,10 @@ struct Judge::State {
   void take(int64_t second, const Tally& tally) {
     for (const Scope scope : kScopes) {
       timelines[scope].add(second, tally.sites[scope]);
+      if (!tally.held[scope].empty()) held[scope].add(second, tally.held[scope]);
       total.commit_waits[scope].merge(tally.commit_waits[scope]);
     }
+    known_widths[KnownWidth::cut_off_scope].merge(tally.cut_off_too_wide);
     total.closing.merge(tally.closing);
     total.reads += tally.reads;
     total.measured_reads += tally.measured_reads;
@@ -121,13 +125,13 @@ struct Judge::State {
         wrong_hosts, [this](NodeId host) { return doubting_hosts.contains(host); });
   }
 
-  void fill_widths(Report& report) {
-    for (Timeline& timeline : timelines.all) timeline.close_before(kEndOfTime);
-    timelines.cluster().fill(report, steerer_crashes);
+  void fill_widths(Report& report, PerScope<Timeline>& from) const {
+    for (Timeline& timeline : from.all) timeline.close_before(kEndOfTime);
+    from.cluster().fill(report, steerer_crashes);
     report.commit_wait = commit_waits_of(total.commit_waits.cluster());
     if (!scenario.load.scopes) return;
     for (const Scope scope : {Scope::region, Scope::site}) {
-      ScopeReport& added = report.scopes.emplace_back(timelines[scope].widths());
+      ScopeReport& added = report.scopes.emplace_back(from[scope].widths());
       added.kind = scope;
       added.commit_wait = commit_waits_of(total.commit_waits[scope]);
       std::erase_if(added.sites,
@@ -145,6 +149,8 @@ struct Judge::State {
   std::vector<OrderCheck> orders;  // by timescale; a feed has the same lane in each
   EpochCheck epochs;
   PerScope<Timeline> timelines;
+  PerScope<Timeline> held;  // without the reads that are expected to be too wide, if any are
+  std::map<KnownWidth, Violations> known_widths;
   Tally total;
   Violations disorder;
   Violations lost;
@@ -264,12 +270,9 @@ Feed::~Feed() {
   state_->flush();
 }
 
-void Feed::record(const Read& read, Duration leeway) {
+void Feed::record(const Read& read, std::optional<Duration> leeway) {
   record_probe(read);
-  Read counted = read;
-  if (leeway > 0ns && read.span)
-    counted.span = Span{}.padded(std::max(read.span->half_width() - leeway, 0ns));
-  state_->judge.hosts.measure(counted, state_->tally);
+  state_->judge.hosts.measure(read, leeway, state_->tally);
 }
 
 void Feed::record_probe(const Read& read) {
@@ -279,7 +282,7 @@ void Feed::record_probe(const Read& read) {
 
 void Feed::record_commit_wait(NodeId host, Duration took, Scope scope) {
   const RunTime began = state_->watermark - took;
-  if (began >= 0s && state_->judge.hosts.healthy(host, began))
+  if (began >= 0s && state_->judge.hosts.healthy(host, scope, began))
     state_->tally.commit_waits[scope].add(took);
 }
 
@@ -361,13 +364,18 @@ void Judge::count_requests(RunTime at, uint64_t requests) {
 void Judge::on_width_parts(SiteIndex site, const WidthParts& parts, Scope scope) {
   const std::scoped_lock lock(state_->mutex);
   const std::optional<NodeId> host = state_->sample_hosts[site];
-  if (host && state_->hosts.healthy(*host, state_->watermark()))
+  if (host && state_->hosts.healthy(*host, scope, state_->watermark()))
     state_->timelines[scope].add_parts(site, parts);
 }
 
 void Judge::on_failure(std::string what) {
   const std::scoped_lock lock(state_->mutex);
   if (state_->failures.size() < kMostFailures) state_->failures.push_back(std::move(what));
+}
+
+void Judge::on_known_width(KnownWidth kind, const Violations& reads) {
+  const std::scoped_lock lock(state_->mutex);
+  state_->known_widths[kind].merge(reads);
 }
 
 void Judge::prolong_exposure(NodeId host, RunTime now) {
@@ -430,8 +438,15 @@ Report Judge::finish(const RunFacts& facts) {
                                                     to_seconds(scenario.duration));
   report.faults = state.faults;
   report.takeovers = state.epochs.takeovers();
-  state.fill_widths(report);
-  check_expectations(scenario.expect, report);
+  // The report shows every bound read, even those that the limits leave out.
+  Report judged = report;
+  state.fill_widths(report, state.timelines);
+  state.fill_widths(judged, has(scenario.expect.too_wide, KnownWidth::cut_off_scope)
+                                ? state.held
+                                : state.timelines);
+  check_expectations(scenario.expect, judged);
+  report.failures = std::move(judged.failures);
+  check_known_widths(scenario.expect, state.known_widths, report);
   return report;
 }
 

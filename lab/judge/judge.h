@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "judge/hosts.h"
 #include "judge/read.h"
 #include "judge/report.h"
 #include "protocol/cluster/status.h"
@@ -30,8 +31,9 @@ class Feed {
 
   // Call it right after the read. All of a host's `record`s go to the same feed. Reads in other
   // scopes than the cluster's need `[load] scopes`.
-  // `leeway` is taken off its half-width. A refusal stays one.
-  void record(const Read& read, Duration leeway = {});
+  // `leeway` is taken off its half-width, and a refusal stays one. With none at all, the read is
+  // held to no limit on width. `max_of_all` has it as it was.
+  void record(const Read& read, std::optional<Duration> leeway = 0ns);
   // As `record`, for a read at a chosen instant, which would bias the widths.
   void record_probe(const Read& read);
   void record_commit_wait(NodeId host, Duration took, Scope scope = Scope::cluster);
@@ -84,6 +86,8 @@ class Judge : public Audience {
   void on_width_parts(SiteIndex site, const WidthParts& parts, Scope scope = Scope::cluster);
   // A failure that only the runner can see, such as a daemon that crashed. It fails the run.
   void on_failure(std::string what);
+  // Reads that only the runner can see are too wide. They fail the run unless it expects them.
+  void on_known_width(KnownWidth kind, const Violations& reads);
 
   // Whether all of the host's clocks went wrong, and it may not know yet.
   bool exposed(NodeId host, RunTime at) const;

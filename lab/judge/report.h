@@ -28,7 +28,7 @@ struct Moment {
   double median = 0;
   double p999 = 0;
   double max = 0;
-  double max_of_all = 0;  // over answered reads of all hosts
+  double max_of_all = 0;  // over all hosts
 };
 
 struct SiteReport {

@@ -11,6 +11,11 @@ constexpr double kNoReads = std::numeric_limits<double>::quiet_NaN();
 constexpr int64_t kLongestSeries = 1500;
 constexpr Duration kTenth = 100ms;
 
+double widest_ms(Duration widest) {
+  if (widest == kEndOfTime) return std::numeric_limits<double>::infinity();
+  return widest > 0ns ? to_ms(widest) : kNoReads;
+}
+
 // The worst of each figure over some seconds.
 Moment worst(const std::vector<Moment>& seconds, int64_t first, int64_t end) {
   Moment result{kNoReads, kNoReads, kNoReads, kNoReads};
@@ -49,8 +54,7 @@ void Timeline::close_before(RunTime watermark) {
       const auto& [healthy, widest] = tallies[i];
       sites_[i].healthy.merge(healthy);
       sites_[i].seconds.push_back({healthy.quantile_ms(0.5), healthy.quantile_ms(0.999),
-                                   healthy.quantile_ms(1),
-                                   widest > 0ns ? to_ms(widest) : kNoReads});
+                                   healthy.quantile_ms(1), widest_ms(widest)});
     }
   }
 }

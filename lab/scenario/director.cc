@@ -223,7 +223,7 @@ class Director::Play {
       if (fault.by > 0ns || fault.lasts) node.wall_step += std::chrono::abs(fault.by);
       return;
     }
-    node.targeted = true;
+    node.targeted |= !only_cuts(fault) && !is_harmless(fault, scenario_.settings);
     switch (fault.action) {
       case Action::kill:
         node.up = false;

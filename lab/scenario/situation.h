@@ -15,7 +15,7 @@ struct NodeSituation {
   bool up = true;         // its process exists
   bool powered = true;    // false until a reboot ends: nothing on the machine can read
   bool frozen = false;    // paused or suspended
-  bool targeted = false;  // by a fault that makes a host unhealthy
+  bool targeted = false;  // by a fault that does more than take routes away
   bool bent = false;      // a counter of its own misbehaves, so its width may jump
   bool wild = false;      // both do, so that it can't notice
   Duration wall_step{};   // how far the faults in force step its wall clock forward, or will

@@ -6,63 +6,107 @@
 namespace sc::lab {
 namespace {
 
-using testing::ElementsAre;
-using testing::IsEmpty;
-
-// Servers 0 and 1 are in site a, 2 and 3 in b, 4 in c. Site d has none. Hosts 5 to 8 follow.
-class Health : public testing::Test {
+// Sites a and b have the servers 0 to 2 and 3 to 6, and form a region. Site c has 7 to 9, d has 10,
+// and e has none. Each has one host.
+class Hosts : public testing::Test {
  protected:
-  Health() {
-    scenario.sites = {{"a", 2, 1}, {"b", 2, 1}, {"c", 1, 1}, {"d", 0, 1}};
+  static constexpr NodeId kFirstHost = 11;
+
+  Hosts() {
+    scenario.sites = {{"a", 3, 1}, {"b", 4, 1}, {"c", 3, 1}, {"d", 1, 1}, {"e", 0, 1}};
+    scenario.settings.regions = {{"ab", {"a", "b"}}};
+    scenario.load.scopes = true;
     situation = calm_situation(scenario, draw_nodes(scenario));
   }
-  std::vector<NodeId> afflicted() const {
-    std::vector<NodeId> hosts;
-    const auto flags = afflicted_hosts(situation, scenario);
-    for (NodeId id = 0; id < flags.size(); ++id) {
-      if (flags[id]) hosts.push_back(id);
+  // The sites whose hosts are bound in this kind of scope.
+  std::string bound(Scope scope, PerScope<bool> Health::*how = &Health::bound) const {
+    std::string sites;
+    const auto hosts = health_of_hosts(situation, scenario);
+    for (NodeId id = kFirstHost; id < hosts.size(); ++id) {
+      if ((hosts[id].*how)[scope]) sites += scenario.sites[id - kFirstHost].name;
     }
-    return hosts;
+    return sites;
+  }
+  void stop(std::initializer_list<NodeId> servers) {
+    for (const NodeId id : servers) situation.nodes[id].up = false;
+  }
+  // One way only, which is as bad as both.
+  void cut(std::string_view sites, std::string_view from) {
+    for (const char one : sites) {
+      for (const char other : from) situation.path(one - 'a', other - 'a').loss = 1;
+    }
   }
 
   Scenario scenario;
   Situation situation;
 };
 
-TEST_F(Health, LosingAMinorityHarmsNobody) {
-  situation.nodes[0].up = false;
-  situation.nodes[2].frozen = true;
-  EXPECT_THAT(afflicted(), IsEmpty());
+TEST_F(Hosts, LosingAMinorityUnbindsNobody) {
+  stop({0, 7});
+  situation.nodes[3].frozen = true;
+  EXPECT_EQ(bound(Scope::cluster), "abcde");
+  EXPECT_EQ(bound(Scope::site), "abcd");
 }
 
-TEST_F(Health, ATargetIsUnhealthy) {
-  situation.nodes[6].targeted = true;
-  EXPECT_THAT(afflicted(), ElementsAre(6));
+TEST_F(Hosts, ATargetIsNotBound) {
+  situation.nodes[kFirstHost + 1].targeted = true;
+  EXPECT_EQ(bound(Scope::cluster), "acde");
+  EXPECT_EQ(bound(Scope::site), "acd");
 }
 
-TEST_F(Health, ASiteWhoseServersAllStopIsUnhealthy) {
-  situation.nodes[0].up = false;
-  situation.nodes[1].frozen = true;
-  EXPECT_THAT(afflicted(), ElementsAre(5));
+TEST_F(Hosts, OfASiteWithOneRunningServerAreBoundThroughOtherSites) {
+  stop({0, 1});
+  EXPECT_EQ(bound(Scope::cluster), "abcde");
+  EXPECT_THAT(bound(Scope::region), testing::StartsWith("ab"));
+  EXPECT_EQ(bound(Scope::site), "bcd");
 }
 
-TEST_F(Health, AllAreUnhealthyWithoutAMajority) {
-  situation.nodes[0].up = situation.nodes[2].up = false;
-  situation.nodes[1].isolated = situation.nodes[1].deaf = 1;
-  EXPECT_THAT(afflicted(), ElementsAre(5, 6, 7, 8));
+TEST_F(Hosts, OfACutOffSiteAreBoundInItsOwnScope) {
+  cut("a", "bcde");
+  EXPECT_EQ(bound(Scope::cluster), "bcde");
+  EXPECT_THAT(bound(Scope::region), testing::StartsWith("b"));
+  EXPECT_EQ(bound(Scope::site), "abcd");
+  EXPECT_EQ(bound(Scope::site, &Health::by_cluster), "bcd");
 }
 
-TEST_F(Health, ARouteMayPassThroughOtherSitesButMustGoBothWays) {
-  situation.path(2, 0).loss = situation.path(0, 2).loss = 1;
-  EXPECT_THAT(afflicted(), IsEmpty());
-  situation.path(2, 1).loss = 1;
-  EXPECT_THAT(afflicted(), ElementsAre(7));
+TEST_F(Hosts, OfACutOffRegionAreBoundInItWhileMostOfItsServersRun) {
+  cut("ab", "cde");
+  stop({0, 3, 4});
+  EXPECT_EQ(bound(Scope::cluster), "");
+  EXPECT_EQ(bound(Scope::region), "ab");
+  stop({5});
+  EXPECT_EQ(bound(Scope::region), "");
 }
 
-TEST_F(Health, RemovedServersCountForNothing) {
-  situation.nodes[0].member = situation.nodes[2].member = false;
-  situation.nodes[4].up = false;
-  EXPECT_THAT(afflicted(), ElementsAre(7));
+TEST_F(Hosts, HalfOfAScopesServersNeedOneFromOutside) {
+  cut("b", "acde");
+  stop({3});
+  EXPECT_EQ(bound(Scope::site), "abcd");
+  stop({4});
+  EXPECT_EQ(bound(Scope::site), "acd");
+}
+
+TEST_F(Hosts, AnEvenSplitBindsNobodyInTheClustersScope) {
+  situation.nodes[10].member = false;
+  cut("a", "bc");
+  stop({3, 7});
+  EXPECT_EQ(bound(Scope::cluster), "");
+  EXPECT_EQ(bound(Scope::site), "abc");
+}
+
+TEST_F(Hosts, ARouteMayPassThroughASiteThatCanBeBelieved) {
+  cut("a", "bd");
+  EXPECT_EQ(bound(Scope::cluster), "abcde");
+  stop({7, 8});
+  EXPECT_EQ(bound(Scope::cluster), "bcde");
+}
+
+TEST_F(Hosts, OneServerInReachIsNotEnough) {
+  for (const NodeId id : {NodeId{0}, kFirstHost}) situation.nodes[id].isolated = 1;
+  situation.nodes[kFirstHost].deaf = 1;
+  EXPECT_EQ(bound(Scope::cluster), "bcde");
+  situation.nodes[1].isolated = 1;
+  EXPECT_EQ(bound(Scope::cluster), "abcde");
 }
 
 }  // namespace

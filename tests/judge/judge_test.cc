@@ -355,6 +355,31 @@ TEST_F(Judging, ARefusalInAnyScopeCountsAgainstAHealthyHost) {
   EXPECT_THAT(report.failures, ElementsAre(HasSubstr("in a site's scope, max_half_width_ms")));
 }
 
+TEST_F(Judging, TheWidestOfAllHasRefusalsAndReadsThatNoLimitBinds) {
+  afflict(0s, true);
+  read(kWest, 1s, 1ms);
+  refuse(kWest, 1500ms);
+  feed->record(read_of(kEast, 2s, 9ms), std::nullopt);
+  feed->record(read_of(kEast, 3s, 8ms), 7ms);
+  const auto sites = nlohmann::json::parse(to_json(finish()))["sites"];
+  EXPECT_EQ(sites["west"]["series"]["max_of_all"][1], 1e9);
+  EXPECT_EQ(sites["east"]["series"]["max_of_all"][2], 9);
+  EXPECT_EQ(sites["east"]["series"]["max_of_all"][3], 8);
+  EXPECT_EQ(sites["east"]["max"], 1);
+}
+
+TEST_F(Judging, BindsACutOffSitesHostsInTheirOwnScopeAlone) {
+  scenario.expect.max_half_width = 5ms;
+  situation.path(0, 1).loss = 1;
+  judge.on_situation(0s, situation);
+  read(kEast, 1s, 1ms);
+  read(kWest, 2s, 9ms);
+  read_in(Scope::region, read_of(kWest, 3s, 8ms));
+  read_in(Scope::site, read_of(kWest, 4s, 7ms));
+  EXPECT_THAT(finish().failures,
+              ElementsAre("in a site's scope, max_half_width_ms = 5, but the run had 7"));
+}
+
 TEST_F(Judging, WritesEveryKeyOfTheReport) {
   for (RunTime at{}; at < 20s; at += 100ms) judge.count_requests(at, at / 1s == 7 ? 30 : 10);
   event(1, 7s, Kind::elected, 2);

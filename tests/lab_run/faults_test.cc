@@ -135,7 +135,7 @@ TEST_F(Lab, ARebootedHostKnowsNothingUntilItSyncs) {
   ASSERT_EQ(run(scenario), 0) << output();
   EXPECT_GT(figure("/sites/a/series/max_of_all/1"), 0.3);
   ASSERT_EQ(run(scenario + "reboot = true"), 0) << output();
-  EXPECT_TRUE(report["sites"]["a"]["series"]["max_of_all"][1].is_null()) << "no read is answered";
+  EXPECT_EQ(figure("/sites/a/series/max_of_all/1"), 1e9) << "reads are refused";
 }
 
 TEST_F(Lab, NothingReadsOnAHostThatIsPoweredOff) {
@@ -155,6 +155,17 @@ TEST_F(Lab, HostsAreJudgedAgainAfterARecovery) {
       << output();
   EXPECT_TRUE(report["sites"]["a"]["series"]["median"][1].is_null());
   EXPECT_FALSE(report["sites"]["a"]["series"]["median"][11].is_null()) << output();
+}
+
+// At this drift bound a scope that nobody steers passes 40 ms in under 3 s.
+TEST_F(Lab, ASiteThatIsCutOffIsBoundInItsOwnScopeAlone) {
+  const std::string scenario =
+      std::string("duration_s = 6\n") + kFastDrift + site("a", 3, 1) + site("b", 4, 1) +
+      link("a", "b", 0.1) + fault(0, "isolate", "target = \"site:a\"") +
+      "[load]\nscopes = true\n[expect]\nsite_headline_half_width_ms = 40\n";
+  ASSERT_EQ(run(scenario + "too_wide = [\"cut-off-scope\"]\n"), 0) << output();
+  EXPECT_GT(figure("/scopes/site/sites/a/series/max/5"), 40);
+  EXPECT_TRUE(report["sites"]["a"]["series"]["max"][5].is_null());
 }
 
 // Both hosts are busy enough to wait through a queue, and the run fails if one releases early.

@@ -32,12 +32,27 @@ double widest_ms(const Report& report, SiteIndex site, size_t second) {
   return report.sites.at(site).series.at(second).max_of_all;
 }
 
-TEST(Sites, AFarSiteWhoseServersAllRebootIsSoonBack) {
-  const Report report = play(3, R"(
-    fault = [{at_s = 5, do = "kill", target = "servers:3@far", reboot = true, for_s = 10}]
-    expect = {max_recovery_s = 3, max_half_width_ms = 5, settled = true})");
+// Only the far site's hosts pay for the way to other servers, until 3 s after their own are back.
+void expect_narrow_but_for_outage(const Report& report, size_t from_s, size_t until_s) {
   EXPECT_THAT(report.failures, IsEmpty());
-  EXPECT_GT(widest_ms(report, kFar, 14), 5);
+  for (SiteIndex site = 0; site < report.sites.size(); ++site) {
+    for (size_t second = 0; second < report.sites[site].series.size(); ++second) {
+      if (site == kFar && second >= from_s && second < until_s + 3) continue;
+      EXPECT_LE(widest_ms(report, site, second), 5) << site << " at " << second;
+    }
+  }
+  EXPECT_GT(report.sites.at(kFar).series.at(until_s - 1).max, 5);
+}
+
+TEST(Sites, AFarSiteWhoseServersAllRebootIsSoonBack) {
+  expect_narrow_but_for_outage(play(3, R"(
+    fault = [{at_s = 5, do = "kill", target = "servers:3@far", reboot = true, for_s = 10}]
+    expect = {max_recovery_s = 3, max_half_width_ms = 11.5, settled = true})"),
+                               5, 15);
+  expect_narrow_but_for_outage(
+      simulate(
+          load_scenario(SOURCE_DIR "/tests/sim/faults/handbacks/site-servers-reboot.toml").value()),
+      5, 25);
 }
 
 TEST(Sites, LosingTheOnlyAnchorSiteLeavesTheOthersAsTheyWere) {

@@ -1,0 +1,145 @@
+#include "judge/reach.h"
+
+#include <algorithm>
+
+#include "common/base/vectors.h"
+
+namespace sc::lab {
+namespace {
+
+bool passes(const Situation& situation, NodeId from, NodeId to) {
+  return !situation.blocked(from, to) &&
+         situation.path(situation.nodes[from].site, situation.nodes[to].site).loss < 1;
+}
+
+}  // namespace
+
+bool exchanges(const Situation& situation, NodeId a, NodeId b) {
+  return passes(situation, a, b) && passes(situation, b, a);
+}
+
+std::vector<Reach::Site> sites_in(const Scenario& scenario, const std::vector<Region>& regions) {
+  const Settings settings{.regions = regions};
+  return mapped(scenario.sites, [&](const Site& site) {
+    return Reach::Site{.region = settings.scopes_of(id_of(site.name))[Scope::region]};
+  });
+}
+
+Reach::Reach(std::vector<Server> members, std::vector<Site> sites, Exchanges exchanges)
+    : members_(std::move(members)),
+      sites_(std::move(sites)),
+      exchanges_(std::move(exchanges)),
+      steered_(sites_.size()) {
+  link_sites();
+  std::vector<Group> groups;
+  for (size_t i = 0; i < members_.size(); ++i) {
+    const auto holds = [i](const Group& group) { return has(group.servers, i); };
+    if (members_[i].works && linked(members_[i].site, members_[i].site) &&
+        std::ranges::none_of(groups, holds))
+      groups.push_back(group_of(i));
+  }
+  // Two groups may each have a majority, by a voter that can't pass the time between them. Only one
+  // can be steered, and the choice is the product's.
+  const auto winner = [&](SiteIndex site, Scope scope) -> const Group* {
+    const auto wins = [&](const Group& group) { return has_majority(group, site, scope); };
+    return std::ranges::count_if(groups, wins) == 1 ? &*std::ranges::find_if(groups, wins)
+                                                    : nullptr;
+  };
+  for (SiteIndex site = 0; site < sites_.size(); ++site) {
+    const Group* of_cluster = winner(site, Scope::cluster);
+    for (const Scope voters : kScopes) {
+      const Group* own = winner(site, voters);
+      for (size_t i = 0; i < members_.size(); ++i) {
+        const auto in = [i](const Group* group) { return group && has(group->servers, i); };
+        if (members_[i].site == site && (in(of_cluster) || in(own)))
+          steered_[site][voters].push_back(members_[i].id);
+      }
+    }
+  }
+}
+
+bool Reach::talk(size_t a, size_t b) const {
+  return members_[a].works && members_[b].works &&
+         (a == b || exchanges_(members_[a].id, members_[b].id));
+}
+
+void Reach::link_sites() {
+  const size_t count = sites_.size();
+  std::vector<int> reaching(count * count);  // servers of one site that reach any of the other
+  for (size_t a = 0; a < members_.size(); ++a) {
+    std::vector<bool> reached(count);
+    for (size_t b = 0; b < members_.size(); ++b) {
+      if (reached[members_[b].site] || !talk(a, b)) continue;
+      reached[members_[b].site] = true;
+      ++reaching[members_[a].site * count + members_[b].site];
+    }
+  }
+  for (size_t a = 0; a < count; ++a) {
+    for (size_t b = 0; b < count; ++b) {
+      linked_.push_back(reaching[a * count + b] >= sites_[a].needed &&
+                        reaching[b * count + a] >= sites_[b].needed);
+    }
+  }
+}
+
+Reach::Group Reach::group_of(size_t first) const {
+  Group group{{first}, std::vector<bool>(members_.size())};
+  for (size_t n = 0; n < group.servers.size(); ++n) {
+    const size_t via = group.servers[n];
+    for (size_t i = 0; i < members_.size(); ++i) {
+      if (!talk(via, i)) continue;
+      group.reaches[i] = true;
+      if (linked(members_[via].site, members_[i].site) && !has(group.servers, i))
+        group.servers.push_back(i);
+    }
+  }
+  return group;
+}
+
+// One server from outside breaks a tie. The product may choose any, so all must be in reach.
+bool Reach::has_majority(const Group& group, SiteIndex site, Scope scope) const {
+  const auto inside = [&](size_t i) { return share(site, members_[i].site, scope); };
+  if (std::ranges::none_of(group.servers, inside)) return false;
+  int lead = 0;
+  std::optional<bool> outsider;
+  for (size_t i = 0; i < members_.size(); ++i) {
+    if (inside(i)) {
+      lead += group.reaches[i] ? 1 : -1;
+    } else {
+      outsider = outsider.value_or(true) && group.reaches[i];
+    }
+  }
+  return lead > 0 || (lead == 0 && outsider.value_or(false));
+}
+
+bool Reach::share(SiteIndex a, SiteIndex b, Scope scope) const {
+  if (scope == Scope::region) return sites_[a].region != 0 && sites_[a].region == sites_[b].region;
+  return scope == Scope::cluster || a == b;
+}
+
+bool Reach::steered(SiteIndex site, Scope voters) const {
+  return std::ssize(steered_[site][voters]) >= sites_[site].needed;
+}
+
+bool Reach::serves(SiteIndex site, NodeId host, Scope voters) const {
+  int missing = sites_[site].needed;
+  return std::ranges::any_of(steered_[site][voters], [&](NodeId server) {
+    return exchanges_(host, server) && --missing == 0;
+  });
+}
+
+std::vector<SiteIndex> Reach::sources(NodeId host, SiteIndex home, Scope scope,
+                                      Scope voters) const {
+  std::vector<SiteIndex> found;
+  for (SiteIndex site = 0; site < sites_.size(); ++site) {
+    if ((site == home || share(home, site, scope)) && serves(site, host, voters))
+      found.push_back(site);
+  }
+  return found;
+}
+
+bool Reach::binds(NodeId host, SiteIndex home, Scope scope, Scope voters) const {
+  return serves(home, host, voters) || !sources(host, home, scope, voters).empty();
+}
+
+}  // namespace sc::lab
