@@ -72,8 +72,6 @@ TEST_F(Table, NamesEachTrouble) {
 TEST_F(Table, AHostIsTakenToWidenFromItsLastCard) {
   Sighting host = sighting("h", keys, 4ms);
   host.drift_ppm = 350;
-  EXPECT_THAT(troubles(host, kCardPeriod + 1s), IsEmpty()) << "an older agent's next isn't due";
-  host.card.serial = 1;
   EXPECT_THAT(troubles(host, card_period(4ms, 350) + 1s), IsEmpty());
   EXPECT_THAT(troubles(host, 3s), ElementsAre("wide"));
   host.card.poll_ms = 10'000;
@@ -105,22 +103,13 @@ TEST_F(Table, ForgetsOnlyOnARecentTicketOfItsOwn) {
     ask<Verdicts>(AskVerdicts{{id_of("gone")}, true, shown}, now);
     return table.size() == 0;
   };
+  EXPECT_FALSE(forgets(0, 1min));
   EXPECT_FALSE(forgets(AskVerdicts::kTicketWanted, 1min));
   EXPECT_FALSE(forgets(ticket, 1min + kSilentAfter));
   table.begin(0s, uint64_t{1} << 60);
   EXPECT_FALSE(forgets(ticket, 1min));
   table.begin(0s, 0);
   EXPECT_TRUE(forgets(ticket, 1min + 1s));
-}
-
-TEST_F(Table, ObeysARequestToForgetThatHasNoTicketOnlyOnce) {
-  const AskVerdicts unticketed{{id_of("gone")}, true};
-  table.add(sighting("gone", keys), 0s);
-  ask<Verdicts>(unticketed, 1min);
-  EXPECT_EQ(table.size(), 0);
-  table.add(sighting("gone", keys), 2min);
-  ask<Verdicts>(unticketed, 3min);
-  EXPECT_EQ(table.size(), 1);
 }
 
 TEST_F(Table, AHostThatPollsSeldomIsGivenLonger) {

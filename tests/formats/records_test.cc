@@ -30,10 +30,9 @@ class Release : public testing::TestWithParam<const char*> {
   }
 
   // As that release's own `status` printed them.
-  void expect_roster_and_epoch(const quorum::Store& store) const {
+  void expect_roster(const quorum::Store& store) const {
     ASSERT_TRUE(store.roster()) << store.account();
     EXPECT_EQ(store.roster()->version, status_.at("roster_version"));
-    EXPECT_EQ(store.head().position.epoch, status_.at("epoch"));
     EXPECT_GT(store.state().ceiling, status_.at("epoch"));
     const Json settings = settings_json(store.roster()->settings);
     for (const auto& [key, value] : status_.at("settings").items())
@@ -51,6 +50,8 @@ class Release : public testing::TestWithParam<const char*> {
   Layout layout_ = copy_of_init(GetParam(), folder_);
   Json status_ = Json::parse(must(read_file(sample(GetParam(), "ran/status.json"))));
 };
+
+class ReleaseWithNotes : public Release {};
 
 TEST_P(Release, FilesFromInitOpen) {
   must(load_admin_keys(must(load_admin_config(layout_.admin_config())).keys));
@@ -75,11 +76,12 @@ TEST_P(Release, FilesFromInitOpen) {
   EXPECT_GT(store.state().founded, 0ns);
 }
 
-TEST_P(Release, ANoteKeepsTheSeatAndTheNewestFrame) {
+TEST_P(ReleaseWithNotes, ANoteKeepsTheSeatAndTheNewestFrame) {
   for (const char* name : {"s1", "s2", "s3", "s4"}) {
     const ServerSetup setup = ran(name, true);
     const quorum::Store store(setup, kFresh);
-    expect_roster_and_epoch(store);
+    expect_roster(store);
+    EXPECT_EQ(store.head().position.epoch, status_.at("epoch"));
     EXPECT_TRUE(store.seated()) << store.account();
     EXPECT_EQ(store.saved().membership, store.head().membership);
     EXPECT_GT(store.head().position, store.saved().position);
@@ -92,26 +94,28 @@ TEST_P(Release, ADiskAloneKeepsAllButTheSeat) {
   const ServerSetup setup = ran("s4", false);
   const quorum::Store store(setup, kFresh);
   EXPECT_FALSE(store.seated());
-  EXPECT_EQ(*store.roster(), *quorum::Store(ran("s1", true), kFresh).roster());
-  EXPECT_GT(store.state().ceiling, status_.at("epoch"));
+  expect_roster(store);
+  EXPECT_EQ(store.head().membership, quorum::digest_of_configuration(
+                                         quorum::read_stored(*setup.disk, {}).disk->configuration));
   EXPECT_GT(store.head().payload.size(), 100);
   EXPECT_FALSE(std::ranges::search(setup.disk.value(), store.head().payload).empty());
   EXPECT_EQ(frame_in(store.head().payload).value().era.id, status_.at("era"));
 }
 
-TEST_P(Release, TheSeatOutlivesARestartBetweenTheNewNoteAndTheNewDisk) {
+TEST_P(ReleaseWithNotes, TheSeatOutlivesARestartBetweenTheNewNoteAndTheNewDisk) {
   ServerSetup setup = ran("s2", true);
   quorum::Store first(setup, kFresh);
   Actions out;
   first.flush({}, out);
   setup.note = out.note.value();
   const quorum::Store second(setup, kFresh);
-  expect_roster_and_epoch(second);
+  expect_roster(second);
+  EXPECT_EQ(second.head().position.epoch, status_.at("epoch"));
   EXPECT_TRUE(second.seated()) << second.account();
 }
 
 TEST_P(Release, AnIntactDiskThatCannotBeDecodedIsAnErrorAndNoEmptyDisk) {
-  ServerSetup setup = ran("s1", true);
+  ServerSetup setup = ran("s1", false);
   Bytes& disk = setup.disk.value();
   disk.resize(disk.size() - 20);
   Encoder{disk}(digest_of(disk));
@@ -123,6 +127,7 @@ TEST_P(Release, AnIntactDiskThatCannotBeDecodedIsAnErrorAndNoEmptyDisk) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Samples, Release, testing::Values("0.1.0", "0.2.0", "0.3.0", "0.4.0"));
+INSTANTIATE_TEST_SUITE_P(Samples, ReleaseWithNotes, testing::Values("0.2.0", "0.3.0", "0.4.0"));
 
 }  // namespace
 }  // namespace sc::test

@@ -100,7 +100,8 @@ def take_used(samples: Path, stack: contextlib.ExitStack) -> None:
             spanclock("status", "--json", "--config", manifest["admin_config"]))
         shutil.copy(page, used / "page")
     shutil.copytree(logs, used / "utc")
-    (used / "utc.json").write_text(spanclock("utc", "convert", "--json", "--log", logs, str(stamp)))
+    converted = json.loads(spanclock("utc", "convert", "--json", "--log", logs, str(stamp)))
+    (used / "utc.json").write_text(json.dumps({"stamp": stamp, "utc": converted}) + "\n")
     for file in folder.glob("admin.toml.*"):
         shutil.copy(file, used)
 

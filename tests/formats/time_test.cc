@@ -36,12 +36,12 @@ TEST(ReleasedTime, AFrameKeepsItsEraHorizonsAndRows) {
 }
 
 TEST(ReleasedTime, ANoteKeepsTheOscillatorThatItsRowNames) {
-  const Frame frame = frame_on_disk("s1");
+  const Frame frame = frame_on_disk("s1", "0.4.0");
   size_t pinned = 0;
   for (const std::string name : {"s1", "s2", "s3", "s4"}) {
     uint8_t version = 0;
     Bytes time;
-    const Bytes whole = memo_of("0.1.0", name).note.value();
+    const Bytes whole = memo_of("0.4.0", name).note.value();
     Decoder{whole}(version, time);
     const TimeNote note = TimeNote::read(time).value();
     EXPECT_EQ(note.era, frame.era);
@@ -50,7 +50,7 @@ TEST(ReleasedTime, ANoteKeepsTheOscillatorThatItsRowNames) {
     pinned += frame.has_row_on(note.oscillator) ? 1 : 0;
     EXPECT_EQ(TimeNote::read(note.written()).value().times.cluster().held.front(), home);
   }
-  EXPECT_EQ(pinned, 2);
+  EXPECT_EQ(pinned, frame.timeline(Scope::cluster, kClusterScope)->rows.size());
 }
 
 TEST(ReleasedTime, ADamagedFrameIsNoEmptyOne) {
@@ -73,6 +73,17 @@ TEST(ReleasedTime, AFrameGetsAnOffsetThatCoversItsScopesPins) {
   EXPECT_GT(frame.scope_offset, 0ns);
   EXPECT_LT(frame.scope_offset, 5ms);
   EXPECT_EQ(frame_in(payload_of(frame)).value().scope_offset, frame.scope_offset);
+}
+
+TEST(ReleasedTime, TheRowsOfAScopeThatHasEndedLeaveTheOffsetSmall) {
+  const Bytes disk = bytes_of(sample("0.2.0", "ended-region.state"));
+  const Frame frame =
+      frame_in(quorum::read_stored(disk, {}).disk.value().state.head.payload).value();
+  const Timeline* ended = frame.timeline(Scope::region, id_of("r1"));
+  ASSERT_NE(ended, nullptr);
+  const Instant& last = ended->rows.at(0).at;
+  ASSERT_LT(last.ticks + 1s, frame.timelines.front().row(last.oscillator)->at.ticks);
+  EXPECT_LT(frame.scope_offset, 5ms);
 }
 
 }  // namespace

@@ -170,6 +170,13 @@ class Check:
 
     def upgrade(self) -> None:
         """Every server and agent moves to a new address, and one more server joins."""
+        annotate = "kubectl", "-n", "spanclock", "annotate", "configmap", "clock"
+        run(*annotate, "spanclock/founds-once-")
+        refused = subprocess.run(["helm", "upgrade", "clock", CHART, "-n", "spanclock",
+                                  "--reuse-values"], text=True, capture_output=True)
+        expect("the chart of 0.4.0 first" in refused.stderr, "no older chart is upgraded")
+        run(*annotate, "spanclock/founds-once=true")
+
         reader = threading.Thread(target=self.read_in_turn, daemon=True)
         reader.start()
         old = {uid for uid, pod in self.nodes.pods.items() if "found" not in pod.name}

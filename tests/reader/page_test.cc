@@ -244,43 +244,18 @@ TEST_F(Page, AnotherVersionIsRefusedAndUpgradedInPlace) {
   EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
 }
 
-// Makes what an agent of format 1 would leave: the first part, with no version and no scope key.
-void cut_to_format_1(const std::string& page) {
-  {
-    const Fd fd(open(page.c_str(), O_RDWR | O_CLOEXEC));
-    const auto file = Mapping::of(fd.get(), true).value();
-    FirstPart& part = *file->at<FirstPart>();
-    part.header = {.size = sizeof part, .version = 0};
-    SlotRecord record = part.slot.load().value;
-    record.scope_key = 0;
-    record.checksum = checksum_of(record);
-    part.slot.store(record);
-  }
+TEST_F(Page, OneOfFormat1IsRefusedAndBlanked) {
+  Host(page).sync();
+  overwrite(page, offsetof(PageHeader, size) + 1, "\x10");
   std::filesystem::resize_file(page, sizeof(FirstPart));
-}
-
-TEST_F(Page, OneOfFormat1IsReadAndThenExtendedWithoutAGap) {
-  const Slot last = Host(page).sync();
-  cut_to_format_1(page);
-  const spanclk::Clock clock(page);
-  EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
-  spanclock_id id{};
-  spanclock_reading reading{};
-  spanclock* site = nullptr;
-  EXPECT_EQ(spanclock_next_id(clock.handle(), &id), SPANCLOCK_ERR_VERSION);
-  EXPECT_EQ(spanclock_read(clock.handle(), &reading), SPANCLOCK_ERR_VERSION);
-  EXPECT_EQ(spanclock_open_scope(page.c_str(), "site", &site), SPANCLOCK_ERR_VERSION);
-
+  EXPECT_EQ(open_error(page), SPANCLOCK_ERR_VERSION);
   Host host(page);
-  EXPECT_EQ(host.page().found().value_or(PageContents{}).slot.estimate, last.estimate);
-  EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
-  host.move_to("", "aurora");
+  EXPECT_FALSE(host.page().found());
   host.sync();
-  EXPECT_EQ(settled_read(clock), SPANCLOCK_OK);
-  EXPECT_EQ(clock.read_all().size(), 2);
+  EXPECT_EQ(settled_read(spanclk::Clock(page)), SPANCLOCK_OK);
 }
 
-// These are what a library of format 1 goes by.
+// docs/internals/page.md promises these to readers of every version.
 TEST_F(Page, TheFirstPartStaysAsFormat1HasIt) {
   const Slot slot = Host(page).sync(1ms);
   std::array<uint64_t, 64> words{};

@@ -127,32 +127,5 @@ TEST_F(Sources, AnOldDisputeDoesNotBearOutANewOne) {
   EXPECT_TRUE(peers.outvote(kHere, topology, now));
 }
 
-// That release polls once a frame, and its steerer leaves out anchors that have been idle for
-// longer than another site's.
-TEST(Reports, AnAnchorPassesForIdleAsOftenAsOneOfTheLastRelease) {
-  const auto idle_of_100 = [](Duration period) {
-    auto roster = std::make_shared<Roster>(Roster{.members = {{"near", "a"}, {"far", "a"}}});
-    roster->settings.frame_period = period;
-    const LocalTime now{1s};
-    Timekeeper keeper(roster->members.at(0), {}, 1, {{7, now}});
-    keeper.set_roster(roster);
-    keeper.set_frame({.anchors = {id_of("near"), id_of("far")}});
-    Mail mail;
-    keeper.on_timer(mail);
-    const uint64_t nonce = std::get<Poll>(mail.letters.at(0).message).nonce;
-    keeper.on_message(id_of("far"), PollReply{nonce, 9, now, now}, now, mail);
-    int idle = 0;
-    for (int n = 0; n < 100; ++n) {
-      keeper.on_message(id_of("far"), Probe{}, now, mail);
-      const auto& reply = std::get<ProbeReply>(mail.letters.back().message);
-      EXPECT_FALSE(reply.report.lagging);
-      idle += reply.lagging_or_idle ? 1 : 0;
-    }
-    return idle;
-  };
-  EXPECT_EQ(idle_of_100(500ms), 0);
-  EXPECT_NEAR(idle_of_100(2s), 75, 15);
-}
-
 }  // namespace
 }  // namespace sc

@@ -183,8 +183,8 @@ TEST_F(Responding, TellsAHostItsScopesAndWhetherItsSiteIsKnown) {
 }
 
 TEST_F(Responding, PassesOnAHostsCard) {
-  const HostCard card{1, std::string(kLongestName, 'h'),
-                      std::string(HostCard::kLongestVersion, '1')};
+  HostCard card{1, std::string(kLongestName, 'h'), std::string(HostCard::kLongestVersion, '1')};
+  card.half_width = 2ms;
   HostRequest request{.site = 4, .era = service.era};
   request.times.cluster().span = {kNoon, kNoon + 2ms};
   EXPECT_FALSE(respond(seal_request(request, host_keys())).sighting);
@@ -192,18 +192,7 @@ TEST_F(Responding, PassesOnAHostsCard) {
   const Sighting seen = respond(seal_request(request, host_keys())).sighting.value_or(Sighting{});
   EXPECT_EQ(seen.card, card);
   EXPECT_EQ(seen.site, 4);
-  EXPECT_EQ(seen.half_width, 1ms);
-
-  const auto with_site_scope = [&](Duration half_width) {
-    request.times[Scope::site].span = Span{kNoon, kNoon}.padded(half_width);
-    return respond(seal_request(request, host_keys())).sighting.value_or(Sighting{}).half_width;
-  };
-  EXPECT_EQ(with_site_scope(9ms), 9ms);
-  EXPECT_EQ(with_site_scope(service.era.refuse + 1ms), std::nullopt);
-
-  // Those spans may be from before an outage, so a card's own word counts.
-  request.card = HostCard{.serial = 1, .half_width = 2ms};
-  EXPECT_EQ(with_site_scope(9ms), 2ms);
+  EXPECT_EQ(seen.half_width, 2ms) << "the request's spans may be from before an outage";
 }
 
 TEST_F(Responding, DropsACardThatItsOwnSpanShowsToBeOld) {

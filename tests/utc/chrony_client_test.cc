@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "common/wire/codec.h"
 #include "fake_chronyd.h"
 #include "platform/clock/machine.h"
 #include "support/basics.h"
@@ -50,30 +49,6 @@ TEST(ChronyClient, MeasurementsAreRememberedThroughRestarts) {
   EXPECT_EQ(first_news(rebooted).error(), ReferenceState::unsynchronized);
   chronyd.measures = true;
   EXPECT_TRUE(comes_to(rebooted, ReferenceState::good));
-}
-
-TEST(ChronyClient, VotesAtOnceByWhatTheLastReleaseHadSeen) {
-  FakeChronyd chronyd;
-  chronyd.measures = false;
-  const TempFolder folder;
-  for (const Duration step : {Duration{}, Duration{10s}}) {
-    const Duration raw = system_clock(CLOCK_MONOTONIC_RAW);
-    const Duration ahead = system_clock(CLOCK_REALTIME) - raw - step;
-    const std::vector<Duration> one{1s};
-    const std::vector<Duration> calm{0ns};
-    Bytes file;
-    const auto add = [&](const auto&... values) { (append(file, encode(values)), ...); };
-    add(uint32_t{1}, false, 0ns, true, UtcTime{}, one);
-    for (int clock = 0; clock < 2; ++clock) add(ahead, 0ns, one.front(), calm);
-    add(0ns, 0ns, true, raw, raw, false);
-    must(replace_file(folder / "history", file, Sync::none));
-    for (int restart = 0; restart < 2; ++restart) {
-      ChronyClient client = must(ChronyClient::open(chronyd.address(), "", folder / "history"));
-      ReferenceNews news;
-      ASSERT_TRUE(eventually([&] { return (news = first_news(client)).has_value(); }));
-      EXPECT_EQ(news->utc.half_width() > 10s, step > 0s);
-    }
-  }
 }
 
 TEST(ChronyClient, FollowsTheSelectedSourceThroughTheList) {

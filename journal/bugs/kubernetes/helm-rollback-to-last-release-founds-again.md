@@ -15,4 +15,4 @@ upgrade goes back. Deleting the revision from Helm's history would destroy the o
 **Before Kubernetes 1.30** there are no such policies. The upgrade leaves a webhook there, whose Service doesn't exist, so that the pod is refused. It is
 not used everywhere, since some platforms report a webhook that can't be called. A quota can't single out that pod. It was tried only on 1.34, with the policies turned off.
 
-**Tests.** The cases `helm_rollback_to_last_release_founds_again` and `helm_rollback_founds_again_without_policies`.
+**Tests.** Two cases, which went with this fix in 0.5.0. That chart refuses to upgrade one from before 0.4.0: see [one release beside this one](../../one-release-beside-this-one.md).

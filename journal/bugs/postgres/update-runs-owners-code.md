@@ -7,7 +7,7 @@ in an owner's partition key as postgres.
 
 **Fix.** Before the guard makes a trigger, it opens the table and its partitions and builds each key as that table's owner,
 restricted as under `VACUUM`. The script from 1 to 2 had to change, since it runs first. The one that 0.3.0 shipped is in
-`tests/postgres/released/`.
+`tests/formats/0.3.0/postgres/`.
 
 **What failed.** The first fix changed only the user. The owner's code still counted as part of the extension's script, where
 any role may call `pg_extension_config_dump`, and so choose a condition that a superuser's `pg_dump` runs. That flag is

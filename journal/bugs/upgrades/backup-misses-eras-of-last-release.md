@@ -8,4 +8,4 @@ adding any. The restored disks hold nothing that says how many were missed, so n
 
 **Open.** Take a new backup after the upgrade; the changelog says so.
 
-**Test.** `tests/cases/upgrades/backup_misses_eras_of_last_release.py`, which is expected to fail.
+**Test.** None since 0.5.0. The case needed servers of 0.3.0, and went with them: see [one release beside this one](../../one-release-beside-this-one.md).

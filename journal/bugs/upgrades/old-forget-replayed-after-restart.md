@@ -15,4 +15,6 @@ Left by [an earlier fix](old-command-fails-once-a-host-has-moved.md), whose auth
 
 It ends with a rotation of keys, and for good in the release that no longer runs beside 0.3.0.
 
-**Test.** The case `old_forget_replayed_after_restart`, which is expected to fail.
+**Closed in 0.5.0,** which obeys no request without a ticket: see [one release beside this one](../../one-release-beside-this-one.md).
+
+**Test.** `Table.ForgetsOnlyOnARecentTicketOfItsOwn`.

@@ -8,4 +8,4 @@ before still had rows, from an earlier instant than the cluster's. For those the
 **Fix.** Such a row's limit is carried along its own counter to the cluster's row, loosening by the slew as it would in any frame. The largest offset is still taken where
 the cluster has no row on that oscillator, as when its server rebooted in those minutes. A cluster that 0.3.0 gave the largest offset keeps it until a new era.
 
-Tests: `upgrade_leaves_offset_125ms`, and `ScopeOffset.RowsOfAScopeThatHasEndedCountLessTheSlewSince`.
+Tests: `ReleasedTime.TheRowsOfAScopeThatHasEndedLeaveTheOffsetSmall`, and `ScopeOffset.RowsOfAScopeThatHasEndedCountLessTheSlewSince`.

@@ -14,4 +14,4 @@ chronyd's last measurement shows it.
 **Rejected.** Failing `status --check` until the next poll would add up to 17 minutes for each reference. chronyd takes
 `burst` only on its private socket.
 
-**Tests.** The case `upgrade_silences_every_reference`, and `ChronyClient.VotesAtOnceByWhatTheLastReleaseHadSeen`.
+**Test.** The case `upgrade_silences_every_reference`. Since 0.5.0 it starts from 0.4.0, and the reader of 0.3.0's file is gone.

@@ -51,7 +51,7 @@ struct Slot {
 // of the agent's, and first narrows.
 struct DelayedSlot {
   Slot slot;
-  std::optional<Undelayed> held;  // absent: the slot's span alone, as from an agent of format 1
+  std::optional<Undelayed> held;  // absent: the slot's span alone
   Span estimate;                  // the agent's own, of T, as of the slot's
 
   // From a slot with the agent's estimate. `last` is the one before in the same scope, unless the

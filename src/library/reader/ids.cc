@@ -47,7 +47,6 @@ constinit thread_local LastTimes last_times;
 constinit thread_local PerScope<IdStream> id_streams;
 
 int renew(IdStream& stream, uint64_t scope_key, uint64_t edition) try {
-  if (scope_key == 0) return SPANCLOCK_ERR_VERSION;
   const ChecksThrow in_library;
   const NoCancel in_a_read;
   if (scope_key != stream.scope_key) {

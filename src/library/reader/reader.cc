@@ -62,7 +62,6 @@ int Reader::attach() try {
   Attachment* current = attachment_.load(std::memory_order_acquire);
   auto page = PageView::open(path_);
   if (!page) return error_of(page.error());
-  if (scope() != Scope::cluster && !page->has_scopes()) return SPANCLOCK_ERR_VERSION;
   const auto notes = page->notes();
   if (!notes) return error_of(notes.error());
   // This touches the rest of the file, for which a full folder may have no room.
@@ -73,8 +72,7 @@ int Reader::attach() try {
 
   const uint64_t key = clock_key_of(notes->clock);
   if (current != nullptr && current->page.id() == page->id() && !current->page.detached() &&
-      current->clock_key == key && current->page.has_scopes() == page->has_scopes() &&
-      current->source.same_as(*source))
+      current->clock_key == key && current->source.same_as(*source))
     return SPANCLOCK_OK;
   const Twin<SlotRecord>* slot = &page->slot(scope());
   auto fresh =
@@ -98,8 +96,7 @@ int Reader::load(Loaded& out, bool attached) {
         if (attached || !may_look_again()) return error;
       } else if (!loaded.intact) {
         error = SPANCLOCK_ERR_BAD_PAGE;
-      } else if (record.clock_key == attachment->clock_key &&
-                 (record.scope_key == 0 || attachment->page.has_scopes())) {
+      } else if (record.clock_key == attachment->clock_key) {
         out = {loaded, attachment};
         return SPANCLOCK_OK;
       }
@@ -127,10 +124,10 @@ bool Reader::follow_page(const Loaded& loaded, const RawReading& now) {
          attachment_.load() != loaded.attachment;
 }
 
-// Whether the slot is of the handle's timescale. An agent of format 1 doesn't say.
+// Whether the slot is of the handle's timescale.
 int Reader::admit(const Loaded& loaded, bool for_good) {
   const uint64_t key = loaded.record.scope_key;
-  if (key == 0 || key == choice_.key()) return SPANCLOCK_OK;
+  if (key == choice_.key()) return SPANCLOCK_OK;
   const auto scopes = loaded.attachment->page.scopes();
   if (!scopes) return error_of(scopes.error());
   if (const int error = choice_.find_in(*scopes); error != SPANCLOCK_OK) return error;
@@ -147,7 +144,6 @@ int Reader::find_scope() {
 int Reader::scopes(ScopesRecord& out) {
   Loaded loaded;
   if (const int error = load_newest(loaded); error != SPANCLOCK_OK) return error;
-  if (loaded.record.scope_key == 0) return SPANCLOCK_ERR_VERSION;
   const auto scopes = loaded.attachment->page.scopes();
   if (!scopes) return error_of(scopes.error());
   out = *scopes;
@@ -171,7 +167,7 @@ std::optional<SlotSpans> Reader::spans_at(LocalTime counter, const Attachment& a
   if (slot.baseline.reading.markers.vm != attachment.source.vm_marker()) return std::nullopt;
   const Duration elapsed = counter - slot.estimate.as_of;
   if (elapsed <= 0ns || elapsed > kLongestElapsed) return std::nullopt;
-  return SlotSpans(slot.estimate.span, slot.per_tick, copy.held(), elapsed, elapsed);
+  return SlotSpans(slot.estimate.span, slot.per_tick, copy.more.held, elapsed, elapsed);
 }
 
 [[gnu::flatten]] bool Reader::span_at(LocalTime counter, const Attachment& attachment,
@@ -192,7 +188,7 @@ void Reader::draw_lines(Attachment& attachment, const SlotCopy& copy, uint64_t e
   // A live agent moves the baseline once a second, or at each round if those are slower.
   constexpr Duration kAgentGone = 10s;
 
-  if (!attachment.page.counter_is_cycles() || copy.record.scope_key == 0) return;
+  if (!attachment.page.counter_is_cycles()) return;
   const Slot& slot = copy.record.slot;
   const EdgeLines::Terms terms{edition, slot.baseline.reading.markers.vm, limit_.load()};
   const uint64_t version = attachment.lines.version();
@@ -280,7 +276,7 @@ std::optional<Reader::Checked> Reader::read_record(ClockMemory::Version memory,
   const auto [went_back, lost, settled] = *findings;
   if (went_back) return Checked{{Refusal::clock_break, {}}, now};
   const Duration limit = std::min(limit_.load(std::memory_order_relaxed), slot.era.refuse);
-  const SlotRead result = read_slot(slot, now, limit, loaded.held());
+  const SlotRead result = read_slot(slot, now, limit, loaded.more.held);
   return Checked{lost > 0ns ? cover_step(result, slot, now, lost, limit) : result, now, settled};
 }
 
@@ -327,8 +323,7 @@ int Reader::read_named(spanclock_reading& out) {
     const uint64_t key = look->field(offsetof(SlotRecord, scope_key));
     if (!look->current()) continue;
     // The file may have been cut short since the span was read.
-    if (era == 0 || (key != 0 && key != choice_.key())) return SPANCLOCK_ERR_BAD_PAGE;
-    if (key == 0) return SPANCLOCK_ERR_VERSION;
+    if (era == 0 || key != choice_.key()) return SPANCLOCK_ERR_BAD_PAGE;
     out = {to_c(span), {choice_.cluster(), era, static_cast<uint8_t>(scope()), choice_.id()}};
     return SPANCLOCK_OK;
   }

@@ -27,7 +27,7 @@ class Reader {
 
   const std::string& path() const { return path_; }
   Scope scope() const { return choice_.scope(); }
-  // Names the cluster and the scope, once a read has succeeded. 0 under an agent of format 1.
+  // Names the cluster and the scope, once a read has succeeded.
   uint64_t scope_key() const { return choice_.key(); }
   // Whether the page has the handle's scope. Call it after `attach`.
   int find_scope();

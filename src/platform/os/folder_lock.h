@@ -4,7 +4,7 @@
 //
 // Whoever can read something can lock it, so a folder that others can read gets a private `.lock`.
 // The folder itself is locked too, if it is free. That is the only lock of a daemon that found the
-// folder private, could make no `.lock`, or is of release 0.3.0.
+// folder private, or could make no `.lock`.
 
 #include "platform/os/files.h"
 

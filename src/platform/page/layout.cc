@@ -21,9 +21,8 @@ uint64_t ScopesRecord::key(Scope scope) const {
 bool intact(const SlotCopy& copy) {
   const auto& [record, more] = copy;
   return record.checksum == checksum_of(record) && record.slot.valid() &&
-         (!more ||
-          (more->checksum == checksum_of(*more) && more->slot_checksum == record.checksum &&
-           reasonable(more->held) && reasonable(more->estimate)));
+         more.checksum == checksum_of(more) && more.slot_checksum == record.checksum &&
+         reasonable(more.held) && reasonable(more.estimate);
 }
 
 tl::expected<PageView, PageFault> PageView::open(const std::string& path) {
@@ -50,16 +49,14 @@ tl::expected<PageView, PageFault> PageView::of(std::shared_ptr<const Mapping> fi
   if (file->size() < sizeof(PageHeader)) return tl::unexpected(PageFault::truncated);
   const PageHeader& header = *file->at<const PageHeader>();
   if (header.magic != kPageMagic) return tl::unexpected(PageFault::foreign);
-  if (header.oldest_version != kOldestPageVersion) return tl::unexpected(PageFault::version);
-  if (file->size() < std::max<size_t>(header.size, sizeof(FirstPart)))
-    return tl::unexpected(PageFault::truncated);
+  if (!header.readable()) return tl::unexpected(PageFault::version);
+  if (file->size() < header.size) return tl::unexpected(PageFault::truncated);
   PageView view;
   view.file_ = std::move(file);
   return view;
 }
 
 tl::expected<ScopesRecord, PageFault> PageView::scopes() const {
-  if (!has_scopes()) return ScopesRecord{};
   auto [record, generation] = file_->at<const PageLayout>()->second.scopes.load();
   if (generation == 0) return ScopesRecord{};
   if (record.checksum != checksum_of(record)) return tl::unexpected(PageFault::damaged);
@@ -79,13 +76,11 @@ PageView::Loaded PageView::load(Scope scope) const {
   for (;;) {
     const Twin<SlotRecord>::Look look(slot(scope));
     const SlotCopy found = copy(scope, look);
-    if (look.current())
-      return {found, look.generation(), intact(found), found.more ? steps : std::nullopt, summit};
+    if (look.current()) return {found, look.generation(), intact(found), steps, summit};
   }
 }
 
 std::optional<Duration> PageView::wall_steps() const {
-  if (!has_scopes()) return std::nullopt;
   const auto [record, generation] = file_->at<const PageLayout>()->second.wall_steps.load();
   if (generation == 0) return std::nullopt;
   return std::clamp(record.sum, -kLargestDuration, kLargestDuration);
@@ -116,8 +111,8 @@ tl::expected<PageContents, PageFault> PageView::contents() const {
                         std::move(written->agent), written->memory, cluster.wall_steps};
   contents.slots.cluster() = cluster.delayed();
   contents.slots.cluster().slot = contents.slot;
-  // An agent of format 1 leaves the second part as it finds it.
-  if (!has_scopes() || first.scope_key != named->key(Scope::cluster)) return contents;
+  // The agent names new scopes before it writes their slots.
+  if (first.scope_key != named->key(Scope::cluster)) return contents;
   contents.scopes = {named->cluster, named->ids};
   if (const auto record = utc();
       record && record->cluster == named->cluster && record->era == first.slot.era.id)

@@ -21,7 +21,7 @@ inline constexpr uint32_t kOldestPageVersion = 1;
 struct SlotRecord {
   Slot slot;
   uint64_t clock_key = 0;  // of the ClockOptions whose readings these are
-  uint64_t scope_key = 0;  // ScopesRecord::key of its scope; 0 from an agent of format 1
+  uint64_t scope_key = 0;  // ScopesRecord::key of its scope
   uint64_t checksum = 0;
 };
 
@@ -82,20 +82,23 @@ struct PageHeader {
   uint64_t magic = kPageMagic;
   uint32_t oldest_version = kOldestPageVersion;
   uint32_t size = 8192;
-  uint64_t version = kPageVersion;  // 0 in format 1
+  uint64_t version = kPageVersion;
+
+  // A page of format 1 is smaller, and has no scopes.
+  bool readable() const {
+    return oldest_version == kOldestPageVersion && size >= PageHeader{}.size;
+  }
 };
 
-// All of format 1.
 struct FirstPart {
   PageHeader header;
   Twin<SlotRecord> slot;  // the cluster's
   Twin<NotesRecord> notes;
 };
 
-// What format 2 adds.
 struct StepsRecord {
   Duration sum{};
-  LocalTime unused{-kLargestTicks};  // until this, readers of release 0.2.0 leave a step uncovered
+  LocalTime unused{-kLargestTicks};  // holds the place of a retired field
 };
 
 struct SecondPart {
@@ -147,12 +150,11 @@ enum class PageFault : uint8_t { missing, forbidden, foreign, truncated, damaged
 // A slot's words as they were found. A cut of the file may have turned any of them into zeros.
 struct SlotCopy {
   SlotRecord record;
-  std::optional<HeldRecord> more;  // an agent of format 1 writes none
+  HeldRecord more;
 
   // Quicker than the checksums, to know again a copy that was found intact.
-  uint64_t digest() const { return sum_of(record) + (more ? sum_of(*more) : 0); }
-  std::optional<Undelayed> held() const { return more ? std::optional(more->held) : std::nullopt; }
-  DelayedSlot delayed() const { return {record.slot, held(), more ? more->estimate : Span{}}; }
+  uint64_t digest() const { return sum_of(record) + sum_of(more); }
+  DelayedSlot delayed() const { return {record.slot, more.held, more.estimate}; }
 
  private:
   template <class Record>
@@ -171,17 +173,13 @@ class PageView {
   static tl::expected<PageView, PageFault> of(std::shared_ptr<const Mapping> file);
 
   FileId id() const { return file_->id(); }
-  // False if the page was of format 1 when it was mapped. Only the cluster has a slot then.
-  bool has_scopes() const { return file_->size() >= sizeof(PageLayout); }
   const Twin<SlotRecord>& slot(Scope scope) const {
     return *file_->at<const Twin<SlotRecord>>(kSlotOffsets[scope]);
   }
   // It is of one generation if `look`, at that scope's slot, is current afterwards.
   SlotCopy copy(Scope scope, Twin<SlotRecord>::Look look) const {
-    SlotCopy copy{look.whole()};
-    if (copy.record.scope_key != 0 && has_scopes())
-      copy.more = file_->at<const PageLayout>()->second.held[scope].load(look.generation());
-    return copy;
+    return {look.whole(),
+            file_->at<const PageLayout>()->second.held[scope].load(look.generation())};
   }
   // The file was cut short, and this view has only zeros from then on.
   bool detached() const { return file_->detached(); }
@@ -194,14 +192,13 @@ class PageView {
   Loaded load(Scope scope) const;
   bool in_memory() const { return file_->in_memory(); }
   bool counter_is_cycles() const {
-    return has_scopes() && file_->at<const PageLayout>()->second.counter_is_cycles.load(
-                               std::memory_order_relaxed) == 1;
+    return file_->at<const PageLayout>()->second.counter_is_cycles.load(
+               std::memory_order_relaxed) == 1;
   }
   // The sum of the wall clock's steps that the slots cover. Nothing before the agent's first.
   std::optional<Duration> wall_steps() const;
   // Nothing unless the page has an intact one.
   std::optional<UtcRecord> utc() const {
-    if (!has_scopes()) return std::nullopt;
     const UtcRecord record = file_->at<const PageLayout>()->second.utc.load().value;
     if (record.era == 0 || record.checksum != checksum_of(record) || !record.offset().reasonable())
       return std::nullopt;

@@ -67,9 +67,8 @@ Result<Fd> create(const std::string& path) {
   return made.map([&] { return std::move(fd); });
 }
 
-// Extends a page of format 1. Makes a blank page of one that is cut short or of a format that can't
-// be read, of an empty file, or of the zeros that a power cut can leave. Anything else may be
-// someone's data.
+// Makes a blank page of one that is cut short or of a format that can't be read, of an empty file,
+// or of the zeros that a power cut can leave. Anything else may be someone's data.
 Result<> make_usable(int fd, const std::string& path) {
   struct stat status{};
   PageWords words{};
@@ -77,8 +76,9 @@ Result<> make_usable(int fd, const std::string& path) {
       pread(fd, words.data(), sizeof words, 0) < 0)
     return fail("{} is not an ordinary file, so it can't be the page", path);
   const bool ours = words[0] == kPageMagic;
-  const bool readable = ours && static_cast<uint32_t>(words[1]) == kOldestPageVersion &&
-                        std::cmp_greater_equal(status.st_size, sizeof(FirstPart));
+  const auto header = std::bit_cast<PageHeader>(std::array{words[0], words[1], words[2]});
+  const bool readable =
+      ours && header.readable() && std::cmp_greater_equal(status.st_size, sizeof(FirstPart));
   if (!ours && (words != PageWords{} || std::cmp_greater(status.st_size, sizeof words)))
     return fail("{} is not a Spanclock page; move it away or choose another path", path);
   if (!write_page(fd, readable ? words : PageWords{}))

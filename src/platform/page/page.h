@@ -28,7 +28,7 @@ std::string page_path(const std::string& path);
 
 // Whose time the slots hold.
 struct PageScopes {
-  uint64_t cluster = 0;  // its id; 0 on a page of format 1
+  uint64_t cluster = 0;  // its id
   // All 0 until a server has told the agent. After that, 0 means that the host has no such scope.
   PerScope<ScopeId> ids;
   PerScope<std::string> names;  // for people; the page keeps 63 bytes of each

@@ -12,18 +12,14 @@ namespace {
 
 constexpr size_t kMostNamesShown = 8;
 constexpr Duration kBetweenLooks = 200ms;
-// A rebooted server counts on its hosts' cards at once, but an agent of 0.3.0 sends one only when
-// it is due.
-constexpr Duration kOldCardsDueIn = kCardPeriod + 1s;
 
 // The nodes that `step` would cut off, or may.
 std::vector<std::string> laggards(const Session& session, const ClusterView& view,
-                                  RotationStep step, uint32_t newest, Duration cards_due_in) {
+                                  RotationStep step, uint32_t newest) {
   const auto ready = [&](uint32_t sends_with, uint32_t accepts) {
     return (step == RotationStep::use ? accepts : sends_with) >= newest;
   };
   CensusTarget target = session.census_target(view);
-  target.cards_due_in = cards_due_in;
   for (const auto& [server, status] : view.statuses)
     target.host_poll = std::max(target.host_poll, status.slowest_poll);
   const Census census = or_stop(take_census(target, true));
@@ -78,10 +74,9 @@ void check_rotation(const Layout& layout, RotationStep step, Duration timeout) {
            "{}\nNothing was changed. If the cluster is stopped, pass --force.", view.error().text);
     }
     const uint32_t newest = KeyStage::of(keys.server).newest;
-    if (laggards(session, *view, step, newest, kOldCardsDueIn).empty()) return;
-    // The wait for those cards ends by itself, so it is no reason to refuse.
-    const auto behind = laggards(session, *view, step, newest, 0s);
-    if (!behind.empty() && std::chrono::steady_clock::now() >= deadline) {
+    const auto behind = laggards(session, *view, step, newest);
+    if (behind.empty()) return;
+    if (std::chrono::steady_clock::now() >= deadline) {
       stop(ExitCode::failed,
            "this step would cut off {}, so nothing was changed.\nCopy the present key files "
            "to them, and send them SIGHUP. For nodes that are gone, use `member remove` or "

@@ -12,7 +12,6 @@ namespace sc {
 namespace {
 
 constexpr uint32_t kVersion = 2;
-constexpr uint32_t kVersionWithoutLater = 1;  // of release 0.1.0
 constexpr size_t kPointerRoom = 4096;
 constexpr size_t kSlotRoom = size_t{1} << 20;  // only what is written or reserved takes memory
 // Of each slot, so that a folder that fills up later doesn't stop the server. Most notes take under
@@ -32,8 +31,7 @@ off_t offset_of(uint32_t slot) { return static_cast<off_t>(kPointerRoom + slot *
 std::optional<Pointer> read_pointer(const Fd& file) {
   Pointer pointer;
   if (pread(file.get(), &pointer, sizeof(pointer), 0) != sizeof(pointer) ||
-      (pointer.version != kVersion && pointer.version != kVersionWithoutLater) ||
-      pointer.slot > 1 || pointer.size > kSlotRoom) {
+      pointer.version != kVersion || pointer.slot > 1 || pointer.size > kSlotRoom) {
     return std::nullopt;
   }
   return pointer;
@@ -86,8 +84,7 @@ std::optional<Memo> NoteFile::load() const {
   Memo memo;
   bool has_note = false;
   Decoder decoder(bytes);
-  decoder(memo.boot, memo.baseline, has_note);
-  if (pointer->version != kVersionWithoutLater) decoder(later());
+  decoder(memo.boot, memo.baseline, has_note, later());
   if (!decoder.ok()) return std::nullopt;
   if (has_note) memo.note.emplace(decoder.rest().begin(), decoder.rest().end());
   return memo;

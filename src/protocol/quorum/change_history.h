@@ -37,7 +37,7 @@ struct ChangeHistory {
   Epoch resumed_in = 0;
   Epoch forced_in = 0;           // the last resumption that was forced
   std::vector<Branch> branches;  // the last few that have a change, oldest first
-  // These two are not among `fields`, since release 0.3.0 knows neither, and drops them.
+  // These two came after the encoding was fixed, so they are not among `fields`.
   std::vector<Branch> ancestors;  // the branches before those
   Digest ancestry = 0;            // of `ancestors`, encoded; 0: there are none
 

@@ -57,50 +57,21 @@ struct OldDisk {
   void fields(auto& visit) { visit(now.cluster, state, configuration); }
 };
 
-struct OldNote {
-  NoteRecord now;
-  OldState state;
-  std::optional<OldConfiguration> configuration;
-
-  void fields(auto& visit) {
-    visit(now.cluster, now.server, state, now.saved, now.roster_version, now.joint, configuration);
-  }
-};
-
-// Also enters the configuration's old and new digests in `digests`.
-template <class Old>
-std::optional<decltype(Old::now)> convert(ByteView body, std::map<Digest, Digest>& digests) {
-  auto old = decode<Old>(body);
-  if (!old) return std::nullopt;
-  old->now.state = std::move(old->state.now);
-  if (old->configuration) {
-    old->now.configuration = old->configuration->converted();
-    digests[digest_of(encode(*old->configuration))] =
-        digest_of_configuration(old->now.configuration);
-  }
-  return std::move(old->now);
-}
-
 }  // namespace
 
-std::optional<DiskRecord> Format2::disk(ByteView body) {
-  auto disk = convert<OldDisk>(body, digests_);
-  if (disk) disk->state.head.membership = renamed(disk->state.head.membership);
+std::optional<DiskRecord> disk_of_format2(ByteView body) {
+  auto old = decode<OldDisk>(body);
+  if (!old) return std::nullopt;
+  DiskRecord disk = std::move(old->now);
+  disk.state = std::move(old->state.now);
+  if (!old->configuration) return disk;
+  disk.configuration = old->configuration->converted();
+  // The head names a configuration by its digest, which changes with the encoding. If it names one
+  // that is lost, it still names none at hand.
+  Digest& named = disk.state.head.membership;
+  if (named == digest_of(encode(*old->configuration)))
+    named = digest_of_configuration(disk.configuration);
   return disk;
-}
-
-std::optional<NoteRecord> Format2::note(ByteView body) {
-  auto note = convert<OldNote>(body, digests_);
-  if (!note) return std::nullopt;
-  note->state.head.membership = renamed(note->state.head.membership);
-  note->saved.membership = renamed(note->saved.membership);
-  return note;
-}
-
-// One whose configuration is lost stays as it is, and so still names no configuration at hand.
-Digest Format2::renamed(Digest old) const {
-  const auto found = digests_.find(old);
-  return found != digests_.end() ? found->second : old;
 }
 
 }  // namespace sc::quorum

@@ -43,14 +43,14 @@ std::optional<Unwrapped> unwrap(const Magic& expected, ByteView bytes) {
 }
 
 Wait unreadable(uint32_t format) {
-  const bool known = format == kFormat || format == Format2::kFormat;
-  return {known ? "the stored state is intact, but this program can't decode it"
-                : fmt::format(
-                      "the stored state has format {}, and this program reads formats {} and {}",
-                      format, Format2::kFormat, kFormat),
-          format < Format2::kFormat
-              ? "run the release that wrote it, or take the upgrade step in the changelog"
-              : "run the release that wrote it, or empty the data directory and restart"};
+  const bool known = format == kFormat || format == kFormat2;
+  return {
+      known
+          ? "the stored state is intact, but this program can't decode it"
+          : fmt::format("the stored state has format {}, and this program reads formats {} and {}",
+                        format, kFormat2, kFormat),
+      format < kFormat2 ? "run the release that wrote it, or take the upgrade step in the changelog"
+                        : "run the release that wrote it, or empty the data directory and restart"};
 }
 
 }  // namespace
@@ -65,18 +65,15 @@ Digest digest_of_configuration(const std::optional<Configuration>& configuration
 // A note that can't be read costs nothing but the incarnation, so it is no obstacle.
 Stored read_stored(ByteView disk, ByteView note) {
   Stored stored;
-  Format2 format2;
   if (const auto found = unwrap(kDiskMagic, disk)) {
     if (found->format == kFormat) stored.disk = decode<DiskRecord>(found->body);
-    if (found->format == Format2::kFormat) stored.disk = format2.disk(found->body);
+    if (found->format == kFormat2) stored.disk = disk_of_format2(found->body);
     if (!stored.disk) stored.obstacle = unreadable(found->format);
   } else {
     stored.disk_damaged = !disk.empty();
   }
-  if (const auto found = unwrap(kNoteMagic, note)) {
-    if (found->format == kFormat) stored.note = decode<NoteRecord>(found->body);
-    if (found->format == Format2::kFormat) stored.note = format2.note(found->body);
-  }
+  if (const auto found = unwrap(kNoteMagic, note); found && found->format == kFormat)
+    stored.note = decode<NoteRecord>(found->body);
   return stored;
 }
 

@@ -28,17 +28,6 @@ Handback handback_of(const HostRequest& request, uint64_t key, const Instant& re
   return handback;
 }
 
-std::optional<Duration> half_width_of(const HostRequest& host) {
-  if (host.card && host.card->serial != 0) return host.card->half_width;
-  Duration widest{};
-  for (const HandedTime& time : host.times.all) {
-    if (!ScopeAnswer::plausible(time.span.earliest) || !ScopeAnswer::plausible(time.span.latest))
-      return std::nullopt;
-    widest = std::max(widest, time.span.half_width());
-  }
-  return host.era.id != 0 && widest <= host.era.refuse ? std::optional(widest) : std::nullopt;
-}
-
 // As one function, this keeps its place in a register. A Room that calls share is stored and loaded
 // again for each field, since any byte that is written might be part of it.
 [[gnu::flatten]] Room encoded(const Header& header, const HostReply& reply,
@@ -80,7 +69,6 @@ void Responder::follow(const Service& service) {
   if (service.roster != atlas_.roster() || service.anchors != atlas_.anchors()) {
     atlas_ = Atlas(service.roster, service.anchors);
     anchor_ = std::ranges::count(service.anchors, service.server) > 0;
-    unmasked_ = service.roster && service.roster->sources_needed(service.site) == 1;
     anchors_digest_ = atlas_.anchors_digest(service.site);
   }
   if (service.era != era_) {
@@ -116,7 +104,6 @@ HostReply Responder::reply_at(LocalTime received, const Instant& now, const Serv
                   .roster_version = service.roster ? service.roster->version : 0,
                   .anchors = anchors_digest_,
                   .changes = service.changes,
-                  .accompanied = !unmasked_,
                   .wants_handback = service.wants_handback,
                   .outage = service.outage,
                   .pace_us = static_cast<uint32_t>(pace() / 1us),
@@ -136,7 +123,7 @@ std::optional<Sighting> Responder::sighting_of(const Asked& asked) const {
   if (!host.card) return std::nullopt;
   const bool dated = told_era_ != 0 && host.era.id == told_era_;
   if (dated && host.times.cluster().span.latest < told_time_ - kOldestCard) return std::nullopt;
-  return Sighting{*host.card,       host.site, asked.header.generation, half_width_of(host), {},
+  return Sighting{*host.card,       host.site, asked.header.generation, host.card->half_width, {},
                   host.drift_ppm(), !dated};
 }
 

@@ -79,7 +79,6 @@ class Responder {
   Atlas atlas_;
   uint32_t anchors_digest_ = 0;
   bool anchor_ = false;
-  bool unmasked_ = false;
   Era era_;
   Rates rates_;
   uint64_t told_era_ = 0;  // in the last reply; 0: it gave no time

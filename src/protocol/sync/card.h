@@ -38,7 +38,7 @@ struct HostCard {
   bool doubtful = false;    // its clocks have lately jumped
   uint16_t run = 0;         // drawn at each start of the agent; 0: an older one
   uint32_t serial = 0;      // rises with each card of a run; 0: an older agent
-  // In its widest scope. Absent if reads are refused, and from an older agent.
+  // In its widest scope. Absent if reads are refused.
   std::optional<Duration> half_width;
   ServerId missed = 0;  // one that doesn't answer it, if that leaves it none to spare
 

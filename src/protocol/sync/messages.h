@@ -87,8 +87,7 @@ struct Directory {
   bool site_known = false;  // the roster names it somewhere
   bool unmasked = false;    // of `site`: the operator has declared that one server is believed
 
-  // A site of one server is listed only if it is believed.
-  size_t sources_needed() const { return unmasked || site_servers == 1 ? 1 : 2; }
+  size_t sources_needed() const { return unmasked ? 1 : 2; }
   PerScope<ScopeId> scopes(SiteId hosts_site) const {
     return {{kClusterScope, region.empty() ? 0 : id_of(region), site_scope ? hosts_site : 0}};
   }
@@ -137,7 +136,6 @@ struct HostReply {
   uint32_t anchors = 0;  // a digest of those of the server's site
   ChangeCount changes;
   Offer offer = Offer::no_time;  // in the cluster's scope
-  bool accompanied = true;       // false in an unmasked site; agents of 0.2.0 believe it only then
   bool wants_handback = false;   // these two as in Service
   Outage outage;
   uint32_t pace_us = 0;   // if not 0, the server is busy and asks for this long between rounds
@@ -150,7 +148,7 @@ struct HostReply {
   uint32_t aim_ns = 0;           // the mean of what its site's hosts report; 0: none has lately
 
   void fields(auto& visit) {
-    visit(nonce, server, roster_version, anchors, changes, offer, accompanied, wants_handback,
+    visit(nonce, server, roster_version, anchors, changes, offer, retired<bool>(), wants_handback,
           outage, pace_us, replied, queued_ns, era, times, directory, later(utc, aim_ns));
   }
   // Whether its time derives from a frame whose holds have yet to end. A span that is too wide to

@@ -32,16 +32,12 @@ bool is_at(const Member& member, const Address& address) {
 
 }  // namespace
 
-Latest Latest::after(const ClusterView& view) const {
-  const auto whole = decode<quorum::WholeHistory>(view.freshest()->history);
-  const auto tells_none = [](const auto& entry) { return entry.second.history.empty(); };
-  const bool rolled_back = view.silent().empty() && std::ranges::all_of(view.statuses, tells_none);
-  if (rolled_back || (!whole && addresses.empty())) return {};
-  Latest latest = whole ? Latest{.saved = whole->history.saved} : Latest{{}, saved, branch};
+Latest Latest::of(const ClusterView& view) {
+  const auto history = decode<quorum::WholeHistory>(view.freshest()->history).value().history;
+  Latest latest{.saved = history.saved};
   for (const Member& member : view.roster.members)
     latest.addresses.insert({member.address.text(), member.wan_address.text()});
-  if (!whole) return latest;
-  for (const quorum::Branch& past : whole->history.all_branches()) {
+  for (const quorum::Branch& past : history.all_branches()) {
     if (past.from < latest.saved) latest.branch = past.resumed_in;
   }
   return latest;
@@ -85,8 +81,7 @@ void Survey::adopt(Roster roster, std::vector<AddressedRequest>& out) {
 }
 
 bool Survey::Answer::agrees_with(const Answer& source) const {
-  return history && source.history && history->forced_in == source.history->forced_in &&
-         !source.history->prevails(*history);
+  return history.forced_in == source.history.forced_in && !source.history.prevails(history);
 }
 
 const Survey::Answer& Survey::answer_of(ServerId server) const {
@@ -126,25 +121,16 @@ void Survey::note_outsiders() {
     view_.round_trip = std::max(view_.round_trip, round_trip_to(member));
 }
 
-// The members themselves may lack a saved change, after a restore or a `recover`. A server of 0.3.0
-// can't show that it has it, but an upgraded member in its epoch can.
+// The members themselves may lack a saved change, after a restore or a `recover`.
 bool Survey::shows_strays() const {
   const auto is_latest = [&](const Member& member) {
     return view_.answered(member.id()) &&
            (latest_.addresses.contains(member.address.text()) ||
             latest_.addresses.contains(address_of(member.id()).text()));
   };
-  const auto has_change = [&](const Answer& answer) {
-    return answer.history &&
-           !answer.history->lacks({.saved = latest_.saved, .branches = {{latest_.branch}}});
-  };
   const Answer* source = best_informed();
   if (source == nullptr || latest_.saved == 0 || view_.statuses.empty()) return false;
-  const auto shows_it_for_source = [&](const auto& entry) {
-    return !source->history && view_.answered(entry.first) && has_change(entry.second) &&
-           entry.second.status.epoch == source->status.epoch;
-  };
-  return !has_change(*source) && std::ranges::none_of(answers_, shows_it_for_source) &&
+  return source->history.lacks({.saved = latest_.saved, .branches = {{latest_.branch}}}) &&
          std::ranges::none_of(view_.roster.members, is_latest);
 }
 
@@ -156,7 +142,7 @@ bool Survey::is_among_latest(const Answer& answer) const {
 // meet. Either may be between two steerers just now.
 Survey::Split Survey::split() const {
   const auto takes_part = [](const Answer& answer) {
-    return answer.history && answer.status.standing != Standing::removed;
+    return answer.status.standing != Standing::removed;
   };
   struct Half {
     const Answer* best = nullptr;
@@ -167,7 +153,7 @@ Survey::Split Survey::split() const {
   };
   std::map<Epoch, Half> halves;  // by their last forced election
   for (const Answer& answer : std::views::values(answers_) | std::views::filter(takes_part)) {
-    Half& half = halves[answer.history.value().forced_in];
+    Half& half = halves[answer.history.forced_in];
     half.servers.insert(answer.status.id);
     half.has_latest = half.has_latest || is_among_latest(answer);
     if (half.best == nullptr || rank_of(answer.status) > rank_of(half.best->status))
@@ -176,8 +162,7 @@ Survey::Split Survey::split() const {
   if (halves.empty()) return {};
   const Half& forced = halves.rbegin()->second;
   for (const Half& other : std::views::values(halves)) {
-    if (&other == &forced || !forced.best->history.value().lacks(other.best->history.value()))
-      continue;
+    if (&other == &forced || !forced.best->history.lacks(other.best->history)) continue;
     return other.weight() > forced.weight() ? Split{other.best, forced.best}
                                             : Split{forced.best, other.best};
   }
@@ -246,12 +231,15 @@ void Survey::on_reply(const AdminReply& reply, LocalTime now, std::vector<Addres
 
 void Survey::on_status(const ServerStatus& status, size_t contact, LocalTime now,
                        std::vector<AddressedRequest>& out) {
+  const auto whole = decode<quorum::WholeHistory>(status.history);
+  if (!whole) {
+    too_old_ = contacts_[contact].address;
+    return;
+  }
   const Answer* before = best_informed();
   const uint64_t wanted = before != nullptr ? before->status.roster_version : 0;
   contacts_[contact].server = status.id;
-  Answer answer{status, contact, now};
-  if (const auto whole = decode<quorum::WholeHistory>(status.history))
-    answer.history = whole->history;
+  Answer answer{status, contact, now, whole->history};
   // One server may answer at several addresses. Only its history tells it from a namesake.
   const auto [first, last] = answers_.equal_range(status.id);
   auto entry =
@@ -292,33 +280,18 @@ void Survey::on_page(const RosterPage& page, LocalTime now, std::vector<Addresse
 }
 
 // An epoch says nothing between two histories: a stray's is often the higher. So the choice is
-// first the one that the servers will make when they meet. Servers of the last release don't tell
-// their history. One of those loses to a latest member that does and has a steerer, unless it
-// shares its epoch with a latest member. Among the rest, one that has a steerer goes before one
-// that was left behind.
+// first the one that the servers will make when they meet. Among the rest, one that has a steerer
+// goes before one that was left behind.
 const Survey::Answer* Survey::best_informed() const {
   if (const Answer* larger = split().larger) return larger;
   const quorum::ChangeHistory* winner = nullptr;
   for (const auto& [server, answer] : answers_) {
-    if (answer.history && (winner == nullptr || answer.history->prevails(*winner)))
-      winner = &*answer.history;
-  }
-  std::set<Epoch> latest_epochs;
-  bool winner_is_latest = false;
-  if (std::ranges::any_of(answers_, [](const auto& entry) { return !entry.second.history; })) {
-    for (const Answer& answer : std::views::values(answers_)) {
-      if (!is_among_latest(answer)) continue;
-      latest_epochs.insert(answer.status.epoch);
-      if (answer.history && answer.status.steerer != 0 && !winner->prevails(*answer.history))
-        winner_is_latest = true;
-    }
+    if (winner == nullptr || answer.history.prevails(*winner)) winner = &answer.history;
   }
   const auto best = std::ranges::max_element(answers_, {}, [&](const auto& entry) {
-    const ServerStatus& status = entry.second.status;
-    const auto& history = entry.second.history;
-    const bool loses = history ? winner->prevails(*history)
-                               : winner_is_latest && !latest_epochs.contains(status.epoch);
-    return std::tuple{status.roster_version != 0, !loses, rank_of(status)};
+    const Answer& answer = entry.second;
+    return std::tuple{answer.status.roster_version != 0, !winner->prevails(answer.history),
+                      rank_of(answer.status)};
   });
   return best == answers_.end() || best->second.status.roster_version == 0 ? nullptr
                                                                            : &best->second;

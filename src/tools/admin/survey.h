@@ -29,9 +29,7 @@ struct Latest {
   uint64_t saved = 0;               // changes
   Epoch branch = 0;                 // of the last of those
 
-  // After a view with a steerer. One of 0.3.0 tells no history, so only the addresses follow it.
-  // Empty once all members run 0.3.0, since none could then show that it is no stray.
-  Latest after(const ClusterView& view) const;
+  static Latest of(const ClusterView& view);  // one with a steerer
   bool operator==(const Latest&) const = default;
 };
 
@@ -59,6 +57,8 @@ class Survey {
   // That, or the rest is overdue. Never true while no server has given a roster.
   bool finished(LocalTime now) const;
   bool heard_any() const { return !answers_.empty(); }
+  // Where a server answered that tells no history, as before 0.4.0. Such a one counts as silent.
+  const std::optional<Address>& too_old() const { return too_old_; }
   // What one of those that answered waits for.
   std::optional<Wait> any_wait() const;
   const ClusterView& view() const { return view_; }
@@ -80,9 +80,9 @@ class Survey {
     ServerStatus status;
     size_t contact = 0;
     LocalTime heard;
-    std::optional<quorum::ChangeHistory> history;
+    quorum::ChangeHistory history;
 
-    // Whether both tell their histories, and it is neither of another nor behind.
+    // Whether its history is neither another nor behind.
     bool agrees_with(const Answer& source) const;
   };
 
@@ -126,6 +126,7 @@ class Survey {
   std::vector<Contact> contacts_;
   // Also of servers that are no members. A stray may have a member's name.
   std::multimap<ServerId, Answer> answers_;
+  std::optional<Address> too_old_;
   ClusterView view_;
   uint64_t assembling_version_ = 0;
   Assembly assembly_;

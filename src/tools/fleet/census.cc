@@ -120,7 +120,7 @@ class CensusTaker {
   void ask_spreads(size_t server) {
     caller_.ask(server, AskSpreads{}, [this, server](Answer& answer, Time /*received*/) {
       const auto& [sites, full, listening, missing] = std::get<Spreads>(answer);
-      if (listening && *listening < 2 * target_->host_poll + target_->cards_due_in)
+      if (listening && *listening < 2 * target_->host_poll)
         starting_.push_back(&target_->servers[server]);
       if (missing != 0) ask_who_is_missed(server, missing);
       if (full) census_.full.push_back(target_->servers[server].name);

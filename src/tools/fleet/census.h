@@ -38,7 +38,6 @@ struct CensusTarget {
   Duration host_poll{};
   std::vector<ServerId> unmasked;  // the servers that a host believes alone
   Duration round_trip{};           // to the furthest server, if it is known
-  Duration cards_due_in{};         // how much longer than it says a new list is incomplete
 
   static CensusTarget of(const Roster& roster, AdminKeys keys, Duration timeout);
 };

@@ -107,7 +107,7 @@ struct AskVerdicts {
 
   std::vector<uint64_t> hosts;
   bool forget = false;  // drop those that are forgettable. The answer is from before that
-  // From a recent answer of this server, to show that this is no replay. 0.3.0 sends none.
+  // From a recent answer of this server, to show that this is no replay.
   uint64_t ticket = 0;
 
   void fields(auto& visit) { visit(hosts, forget, later(ticket)); }

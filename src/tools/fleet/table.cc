@@ -20,8 +20,6 @@ constexpr size_t kMostScanned = 16'384;
 Duration widest_by_now(const Sighting& last, Duration age) {
   // The card's width includes one poll's growth, and `poll_ms` is rounded up to seconds.
   age -= std::max(last.card.poll_ms * 1ms - 1s, 0ms);
-  // An older agent sends its cards no sooner for being nearly too wide.
-  if (last.card.serial == 0) age -= kCardPeriod + 1s;
   return last.half_width.value_or(0ns) +
          std::chrono::ceil<Duration>(std::max(age, 0ns) * (last.drift_ppm / 1e6));
 }
@@ -143,7 +141,7 @@ HostPage HostTable::answer_to(const AskHosts& ask, Duration now) {
 
 Verdicts HostTable::answer_to(const AskVerdicts& ask, Duration now) {
   Verdicts verdicts{.ticket = salt_ + static_cast<uint64_t>(now.count())};
-  const bool forget = ask.forget && (ask.ticket == 0 || ask.is_valid_at(verdicts.ticket));
+  const bool forget = ask.forget && ask.is_valid_at(verdicts.ticket);
   for (const uint64_t id : ask.hosts) {
     auto& verdict = verdicts.hosts.emplace_back();
     const auto host = hosts_.find(id);
@@ -168,10 +166,8 @@ Spreads HostTable::answer_to(const AskSpreads& /*ask*/, Duration now) const {
 
 std::optional<Bytes> HostTable::respond(ByteView packet, Duration now) {
   const auto opened = open_sealed(packet, Channel::fleet_request, keys_.cluster, keys_.admin);
-  auto request = opened ? decode<FleetRequest>(opened->body) : std::nullopt;
+  const auto request = opened ? decode<FleetRequest>(opened->body) : std::nullopt;
   if (!opened || !request || request->server != self_) return std::nullopt;
-  if (auto* ask = std::get_if<AskVerdicts>(&request->ask); ask && ask->forget && ask->ticket == 0)
-    ask->forget = obeyed_without_ticket_.insert(request->nonce).second;
   FleetReply reply{request->nonce};
   std::visit([&](const auto& ask) { reply.answer = answer_to(ask, now); }, request->ask);
   return seal(Channel::fleet_reply, keys_.cluster, *opened->key, encode(reply));

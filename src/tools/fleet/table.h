@@ -6,7 +6,6 @@
 #include <array>
 #include <string>
 #include <unordered_map>
-#include <unordered_set>
 #include <vector>
 
 #include "common/wire/keys.h"
@@ -82,7 +81,6 @@ class HostTable {
   Duration slowest_poll_{};
   Duration listens_from_{};
   uint64_t salt_ = 0;
-  std::unordered_set<uint64_t> obeyed_without_ticket_;  // nonces, so that none is obeyed twice
 };
 
 }  // namespace sc

@@ -1,5 +1,5 @@
 """Right: "with one server down, an upgrade, a rollback or a restart waits" (docs/kubernetes.md).
-Trigger: the chart of 0.3.0 was upgraded to this one. While the node of clock-east-0 is drained,
+Trigger: the chart of 0.4.0 was upgraded to this one. While the node of clock-east-0 is drained,
 `helm rollback` goes back to the first revision. The control restarts the pods instead. All pods
 have this release's image. See kube.py for what it needs."""
 
@@ -13,16 +13,6 @@ from kube import CHART, Kube, finish, say, sh
 kube.CHART = os.environ["LAST_RELEASE"] + "/source/packaging/helm/spanclock"
 k = Kube({f"node{n}": "east-1" for n in (1, 2, 3)})
 k.install({"east": 3})
-# That chart's Job gives this release's `found` no folder to write.
-FOUND = """cd /var/lib/spanclock
-install -m 600 /etc/spanclock/admin.toml /etc/spanclock/admin.keys .
-spanclock found --config admin.toml --timeout 3; code=$?; rm admin.*; exit $code"""
-k.wait(
-    lambda: any(pod.name == k.first for pod in k.nodes.pods.values())
-    and k.nodes.pod(k.first).execute("sh", "-c", FOUND).returncode == 0,
-    60,
-    "the cluster isn't founded",
-)
 k.healthy()
 k.helm(f"upgrade clock {CHART} -f values.yaml")
 k.wait(lambda: False, 2)

@@ -1,6 +1,6 @@
 """Right: without a key, a replayed packet causes no change (S2), and a refused command has done
 nothing (O2).
-Trigger: `settings set --feature-level 2` is refused (exit 1) while a server is down. It comes back,
+Trigger: `settings set --feature-level 3` is refused (exit 1) while a server is down. It comes back,
 and ONE datagram of the refused command comes again; the level then rises, which ends all rolling
 back (O25, O26). `control` leaves that out."""
 import os
@@ -12,10 +12,10 @@ from time import sleep
 from net import B, Net, sys, until, verdict
 
 with Net([3], hosts=3, direct=True, remote=False, burst=1) as n:
-    shutil.rmtree(n.D / "c")  # a cluster that the last release laid out is at level 1
+    shutil.rmtree(n.D / "c")  # a cluster that the last release laid out is at level 2
     sp.run(
         [
-            os.environ["OLD_RELEASE"] + "/build/bin/spanclock",
+            os.environ["LAST_RELEASE"] + "/build/bin/spanclock",
             "init",
             "--dir",
             n.D / "c",
@@ -29,7 +29,7 @@ with Net([3], hosts=3, direct=True, remote=False, burst=1) as n:
     def level():
         return n.status()["settings"]["feature_level"]
 
-    until(lambda: level() == 1, 1, "not at level 1")
+    until(lambda: level() == 2, 1, "not at level 2")
     n.kill("a3")
     sleep(2)
     tap = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x0800))
@@ -41,7 +41,7 @@ with Net([3], hosts=3, direct=True, remote=False, burst=1) as n:
             "settings",
             "set",
             "--feature-level",
-            "2",
+            "3",
             "--config",
             n.D / "c/admin.toml",
         ],
@@ -58,5 +58,5 @@ with Net([3], hosts=3, direct=True, remote=False, burst=1) as n:
         )
     sleep(2)
     verdict(
-        level() != 1, f"the command exited 1 (refused); 17 s later the feature level is {level()}"
+        level() != 2, f"the command exited 1 (refused); 17 s later the feature level is {level()}"
     )

@@ -1,23 +1,25 @@
 """Right: a dead server can be removed (runbook, "Remove or replace a server"; O8, O15), and a
 refusal names a remedy that works.
-Trigger: a cluster from 0.2.0, all upgraded but still at feature level 1, loses one of its three
-sites for good. `member remove` says to raise the level first, and raising the level says to remove
-the member first. The control raises the level before the loss. $OLD_RELEASE is the root of a built
-0.2.0."""
-import os
-import signal
+Trigger: a cluster that 0.2.0 laid out, still at feature level 1, loses one of its three sites for
+good. `member remove` says to raise the level first, and raising the level says to remove the member
+first. The control raises the level before the loss."""
 import sys
+from pathlib import Path
 
-import net
-from net import Net, sleep, until, verdict
+from net import ROOT, Net, sleep, until, verdict
 
 control = sys.argv[1:] == ["control"]
-NEW, OLD = net.B, os.environ["OLD_RELEASE"] + "/build/bin/"
-net.B = OLD
+SAMPLES = Path(ROOT, "tests/formats/0.2.0/nine")
 with Net([3, 3, 3], hosts=[2, 1, 0], burst=4, remote=False, direct=True) as s:
-
-    def healthy():
-        until(lambda: s.cli("status", "--check", t=2).returncode == 0, 15, "no healthy cluster")
+    for sample, files in {
+        "state": "servers/*/data/state",
+        "server.keys": "servers/*/server.keys",
+        "admin.keys": "admin.keys",
+        "a.keys": "hosts/a/host.keys",
+        "b.keys": "hosts/b/host.keys",
+    }.items():
+        for file in (s.D / "c").glob(files):
+            file.write_bytes((SAMPLES / sample).read_bytes())
 
     def do(*words):
         r = s.cli(*words, t=5)
@@ -25,12 +27,7 @@ with Net([3, 3, 3], hosts=[2, 1, 0], burst=4, remote=False, direct=True) as s:
         return r.returncode
 
     s.up(0.5)
-    net.B = NEW
-    for n in s.core + s.hosts:
-        s.kill(n, how=signal.SIGTERM)
-        s.argv[n][0] = NEW + os.path.basename(s.argv[n][0])
-        s.start(n)
-        healthy()
+    until(lambda: s.status()["settings"]["feature_level"] == 1, 1, "not at level 1")
     if control and do("settings", "set", "--feature-level", 2):
         sys.exit(2)
     s.off("c1", "c2", "c3")

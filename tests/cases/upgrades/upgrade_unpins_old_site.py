@@ -1,19 +1,20 @@
 """Right: neighbouring releases run together, so servers can be upgraded one at a time
 (docs/upgrades.md), and healthy hosts stay under 5 ms in each scope meanwhile (B2, C6).
 
-Trigger: `frame_ms` is 2000, and the first of two sites is upgraded from 0.3.0. There is no fault.
-The control restarts the same servers on 0.3.0.
+Trigger: `frame_ms` is 2000, and the first of two sites is upgraded from 0.4.0. There is no fault.
+The control restarts the same servers on 0.4.0.
 """
 
+import os
 import shutil
 import signal
 import subprocess
 import sys
 import time
 
-from net import ROOT, B, Net, until, verdict
+from net import B, Net, until, verdict
 
-OLD = f"{ROOT}/build-ci/0.3.0/build/bin/"
+OLD = os.environ["LAST_RELEASE"] + "/build/bin/"
 
 with Net([3, 3], hosts=1, remote=False, burst=0) as net:
     shutil.rmtree(net.D / "c")

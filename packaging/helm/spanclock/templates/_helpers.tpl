@@ -7,7 +7,7 @@ app.kubernetes.io/name: spanclock
 app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{- end }}
 
-{{/* For network policies. They also tell a Job's pod from that of a chart up to 0.3.0; see old-founding.yaml. */}}
+{{/* For network policies. */}}
 {{- define "spanclock.jobLabels" -}}
 {{ include "spanclock.labels" . }}
 app.kubernetes.io/component: job

@@ -1,10 +1,15 @@
 {{- $domain := include "spanclock.domain" . }}
+{{- /* Without the annotation, a rollback to the first revision would found again. The chart of 0.4.0 guards that. */}}
+{{- with lookup "v1" "ConfigMap" .Release.Namespace .Release.Name }}
+{{- if and $.Release.IsUpgrade (not (dig "metadata" "annotations" "spanclock/founds-once" "" .)) }}
+{{- fail "this release runs a chart from before 0.4.0; upgrade to the chart of 0.4.0 first" }}
+{{- end }}
+{{- end }}
 apiVersion: v1
 kind: ConfigMap
 metadata:
   name: {{ .Release.Name }}
   labels: {{- include "spanclock.labels" . | nindent 4 }}
-  # Releases up to 0.3.0 lack this. See old-founding.yaml.
   annotations: {spanclock/founds-once: "true"}
 data:
   admin.toml: |

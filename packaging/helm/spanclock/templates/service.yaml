@@ -47,7 +47,7 @@ spec:
   ports:
     - {name: unused, port: 9, protocol: UDP}
 ---
-# DNS denies an empty Service and a missing one alike. A rollback to a chart up to 0.3.0 deletes this with those two.
+# DNS denies an empty Service and a missing one alike. While this one is there, those two are not missing.
 apiVersion: v1
 kind: Service
 metadata:
