@@ -69,6 +69,15 @@ def judge(scopes: Reads) -> str:
             f"the largest half-width on a page was {widest:.2f} ms")
 
 
+def build_reader(release: Path, program: Path) -> Path:
+    """Against that release's header and library."""
+    cache = (release.parent / "CMakeCache.txt").read_text()
+    source = re.findall("^CMAKE_HOME_DIRECTORY:INTERNAL=(.*)", cache, re.MULTILINE)[0]
+    subprocess.run(["c++", "-std=c++20", "-O2", Path(__file__).with_name("reader.cc"), "-o", program,
+                    f"-I{source}/include", f"-L{release.parent}/lib", "-lspanclock"], check=True)
+    return program
+
+
 class Nodes:
     """A release is the folder of its programs."""
 
@@ -123,23 +132,23 @@ class Nodes:
             eventually(lambda: re.search("synced|unmasked", self.log(host)), f"{host} has synced")
 
     @contextlib.contextmanager
-    def reading(self, this: Path, other: Path, reads: Reads, remotely: bool,
-                region: str = "") -> Iterator[None]:
-        """Each host has a reader with the library of each release, and with a region, also one in
-        each of its narrower scopes."""
-        jobs = [("cluster", release, "page", host["page"])
-                for host in self.hosts.values() for release in (this, other)]
-        if remotely:
-            jobs.append(("cluster", this, "remote", self.folder / "hosts/a/agent.toml"))
-        for host in self.hosts.values() if region else ():
-            jobs.append((host["site"], other, "site", host["page"]))
-            jobs.append((region, this, region, host["page"]))
-        expect((other.parent / "lib/libspanclock.so").exists(), "the other library is built")
+    def reading(self, this: Path, old: Path, reads: Reads, region: str) -> Iterator[None]:
+        """A program built against the old release reads with each library, on every host and
+        remotely. One that is built against this release reads beside it."""
+        old_program = build_reader(old, self.folder / "old_reader")
+        stays, relinked, rebuilt = ((old_program, old), (old_program, this),
+                                    (this.parent / "tests/upgrade_reader", this))
+        jobs = [("cluster", reader, "remote", self.folder / "hosts/a/agent.toml")
+                for reader in (stays, relinked)]
+        for host in self.hosts.values():
+            jobs += [("cluster", reader, "page", host["page"]) for reader in (stays, rebuilt)]
+            jobs += [(host["site"], stays, "site", host["page"]),
+                     (region, relinked, region, host["page"])]
         with contextlib.ExitStack() as stack:
             files = [stack.enter_context(tempfile.TemporaryFile()) for _ in jobs]
-            readers = [subprocess.Popen([this.parent / "tests/upgrade_reader", *job], stdout=file,
+            readers = [subprocess.Popen([program, *job], stdout=file,
                                         env={"LD_LIBRARY_PATH": release.parent / "lib"})
-                       for (_, release, *job), file in zip(jobs, files)]
+                       for (_, (program, release), *job), file in zip(jobs, files)]
             try:
                 yield
                 expect(all(reader.poll() is None for reader in readers), "the readers run")
@@ -154,36 +163,51 @@ class Nodes:
                 reads.setdefault(scope, []).extend(rows)
 
 
-def raise_level(nodes: Nodes, release: Path, sites_of_one: list[str]) -> None:
-    """Those sites are unmasked before and after, but listed only after."""
-    def expect_unmasked(listed: list[str]) -> None:
-        status = nodes.ask(release, "status")
-        expect(status["settings"]["unmasked_sites"] == listed, f"the settings list {listed}")
-        expect([site["name"] for site in status["sites"] if site["unmasked"]] == sites_of_one,
-               f"{sites_of_one} are unmasked")
-
-    expect_unmasked([])
-    nodes.ask(release, "settings", "set", "--feature-level", "2")
+def raise_level(nodes: Nodes, release: Path, unmasked: list[str]) -> int:
+    """To the one that the servers offer, which it returns. The same sites stay unmasked."""
+    before = nodes.ask(release, "status")
+    (level,) = {member["feature_level"] for member in before["members"]}
+    expect(before["settings"]["feature_level"] < level, "the servers offer a higher level")
+    nodes.ask(release, "settings", "set", "--feature-level", str(level))
     nodes.await_health(release)
-    expect_unmasked(sites_of_one)
+    after = nodes.ask(release, "status")
+    expect(after["settings"]["feature_level"] == level, f"the level is {level}")
+    expect(after["settings"]["unmasked_sites"] == unmasked, f"the settings list {unmasked}")
+    for status in (before, after):
+        expect([site["name"] for site in status["sites"] if site["unmasked"]] == unmasked,
+               f"{unmasked} are unmasked")
+    return int(level)
+
+
+def expect_refusal(nodes: Nodes, release: Path, words: str, *arguments: str) -> None:
+    done = nodes.admin(release, *arguments)
+    expect(done.returncode in (1, 2) and words in done.stderr,
+           f"{arguments} is refused with '{words}', and not: {done.stderr}")
 
 
 @contextlib.contextmanager
-def laid_out(release: Path, servers: int = 6, sites: int = 2) -> Iterator[Nodes]:
+def nodes_in(folder: Path) -> Iterator[Nodes]:
+    """Those that its cluster.json lists. None outlives this."""
+    nodes = Nodes(folder)
+    try:
+        yield nodes
+    except BaseException:
+        for name in nodes.processes:
+            print(f"--- {name}\n{nodes.log(name)}")
+        raise
+    finally:
+        for process in nodes.processes.values():
+            process.kill()
+            process.wait()
+        shutil.rmtree(nodes.manifest["runtime_dir"], ignore_errors=True)
+
+
+@contextlib.contextmanager
+def laid_out(release: Path, servers: int, sites: int) -> Iterator[Nodes]:
     """The servers and four hosts, dealt over the sites, founded by `release`, and now stopped."""
     with tempfile.TemporaryDirectory() as folder:
         with running(release / "spanclock", "cluster", "up", "--dir", folder,
                      f"--servers={servers}", "--hosts=4", f"--sites={sites}") as up:
             expect(up.stdout is not None and up.stdout.readline().startswith("ready"), "it starts")
-        nodes = Nodes(Path(folder))
-        try:
+        with nodes_in(Path(folder)) as nodes:
             yield nodes
-        except BaseException:
-            for name in nodes.processes:
-                print(f"--- {name}\n{nodes.log(name)}")
-            raise
-        finally:
-            for process in nodes.processes.values():
-                process.kill()
-                process.wait()
-            shutil.rmtree(nodes.manifest["runtime_dir"], ignore_errors=True)

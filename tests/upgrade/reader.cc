@@ -7,8 +7,6 @@
 #include <ctime>
 #include <string_view>
 
-#pragma weak spanclock_open_scope  // the library of 0.1.0 has no scopes
-
 namespace {
 
 struct Row {

@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-"""rolling.py OLD_BUILD BUILD OLD_LEVEL: upgrades and rolls back one node at a time, under load.
-
-OLD_LEVEL is the feature level that the old release offers.
-"""
+"""rolling.py OLD_BUILD BUILD: upgrades and rolls back one node at a time, under load, and then
+raises the feature level."""
 
 import shutil
 import subprocess
@@ -11,12 +9,11 @@ import time
 from pathlib import Path
 
 from live import expect
-from nodes import Nodes, Reads, eventually, expect_kept, judge, laid_out, raise_level
+from nodes import (Nodes, Reads, eventually, expect_kept, expect_refusal, judge, laid_out,
+                   raise_level)
 from utc_reference import stand_in_for_chronyd
 
 OLD, THIS = (Path(build).resolve() / "bin" for build in sys.argv[1:3])
-LEVELS = {OLD: int(sys.argv[3]), THIS: 2}  # that each offers
-RAISES_LEVEL = LEVELS[OLD] < LEVELS[THIS]
 REGION = "north"
 
 
@@ -26,8 +23,7 @@ def give_a_history(nodes: Nodes) -> None:
     nodes.start(OLD, *nodes.servers, *nodes.hosts)
     nodes.await_health(OLD)
     if "s6" in nodes.servers:
-        if LEVELS[OLD] > 1:
-            nodes.ask(OLD, "settings", "set", "--unmasked-site", "c")
+        nodes.ask(OLD, "settings", "set", "--unmasked-site", "c")
         nodes.remove(OLD, "s6")
     nodes.ask(OLD, "settings", "set", "--poll-ms", "10", "--region", f"{REGION},a,b,c",
               "--floor", "a,b,0.001", "--floor", "a,c,0.001", "--utc-references", "s1")
@@ -67,32 +63,23 @@ def roll(nodes: Nodes, release: Path, names: list[str]) -> None:
         members = {member["name"]: member for member in nodes.ask(THIS, "status")["members"]}
         if name in nodes.servers:
             expect("the same incarnation" in nodes.log(name), f"{name} keeps its note and disk")
-            expect(members[name]["feature_level"] == LEVELS[release], f"{name} offers its level")
+            expect(members[name]["version"] == run(release, "--version").split()[1],
+                   f"{name} runs that release")
         for count in ("rejected_packets", "alarms"):
             counts = [member[count] for member in members.values()]
             expect(not any(counts), f"no server has {count}, and not {counts}")
 
 
-def expect_refusal(nodes: Nodes, release: Path, words: str, *arguments: str) -> None:
-    done = nodes.admin(release, *arguments)
-    expect(done.returncode in (1, 2) and words in done.stderr,
-           f"{arguments} is refused with '{words}', and not: {done.stderr}")
-
-
 def change_while_mixed(nodes: Nodes) -> None:
     """Each release steers a change that the other's command asks for."""
-    joiner = ("member", "add", "d1", "--site", "d", "--no-files")
+    higher = str(nodes.ask(OLD, "settings", "show")["feature_level"] + 1)
     for steerer, asker, poll_ms in (("s1", OLD, 12), ("s3", THIS, 10)):
         nodes.ask(asker, "steer", "transfer", steerer)
         nodes.ask(asker, "settings", "set", "--poll-ms", str(poll_ms))
         for release in (OLD, THIS):
             expect(nodes.ask(release, "settings", "show")["host_poll_ns"] == poll_ms * 10**6,
                    "both releases show the change")
-        if not RAISES_LEVEL:
-            continue
-        expect_refusal(nodes, THIS, "upgrade it first", "settings", "set", "--feature-level", "2")
-        expect_refusal(nodes, THIS, "--feature-level", "settings", "set", "--unmasked-site", "a")
-        expect_refusal(nodes, asker, "--feature-level", *joiner)
+        expect_refusal(nodes, THIS, "upgrade it first", "settings", "set", "--feature-level", higher)
 
 
 def roll_back_too_late(nodes: Nodes, name: str) -> None:
@@ -121,7 +108,7 @@ def upgrade(servers: int, sites_of_one: list[str]) -> None:
         old_stamp, old_utc = archive_a_stamp(nodes, logs)
         first = ["s1", "h1", "s2", "h3"]
         others = [name for name in nodes.servers | nodes.hosts if name not in first]
-        with nodes.reading(THIS, OLD, reads, remotely=True, region=REGION):
+        with nodes.reading(THIS, OLD, reads, REGION):
             roll(nodes, THIS, first)
             change_while_mixed(nodes)
             before = nodes.ask(OLD, "status")
@@ -129,17 +116,16 @@ def upgrade(servers: int, sites_of_one: list[str]) -> None:
             roll(nodes, OLD, first + others)
             roll(nodes, THIS, others + first)
             expect_kept(before, nodes.ask(THIS, "status"))
-            if RAISES_LEVEL:
-                raise_level(nodes, THIS, sites_of_one)
-                expect_refusal(nodes, OLD, "upgrade it", "settings", "set", "--poll-ms", "20")
-                roll_back_too_late(nodes, "s2")
+            level = raise_level(nodes, THIS, sites_of_one)
+            expect_refusal(nodes, OLD, "upgrade it", "settings", "set", "--poll-ms", "20")
+            roll_back_too_late(nodes, "s2")
             new_stamp = str(nodes.stamp(THIS))
         expect(nodes.ask(THIS, "status")["era"] == before["era"], "the era goes on")
         expect(run(THIS, "utc", "convert", "--log", nodes.folder / "archive", old_stamp) == old_utc,
                "an archived log gives the same UTC as before")
         eventually(lambda: run(THIS, "utc", "convert", "--log", logs, old_stamp, new_stamp),
                    "the log that both releases wrote covers the stamps of both")
-    print(f"sites of one server {sites_of_one}: {judge(reads)}")
+    print(f"sites of one server {sites_of_one}, to level {level}: {judge(reads)}")
 
 
 if __name__ == "__main__":

@@ -1,0 +1,89 @@
+#!/usr/bin/env python3
+"""stored.py BUILD: runs BUILD's programs on what each release stored, from tests/formats."""
+
+import contextlib
+import json
+import shutil
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+from live import expect
+from nodes import Nodes, eventually, expect_kept, expect_refusal, nodes_in, raise_level
+
+THIS = Path(sys.argv[1]).resolve() / "bin"
+SAMPLES = Path(__file__).resolve().parents[1] / "formats"
+HOSTS = {"h1": "east", "h2": "west"}
+
+
+@contextlib.contextmanager
+def restored(release: Path, ran: bool) -> Iterator[Nodes]:
+    """The release's files from `init`, or the disks of that cluster once it had run."""
+    with tempfile.TemporaryDirectory() as name:
+        folder, memory = Path(name), tempfile.mkdtemp(dir="/dev/shm")
+        shutil.copytree(release / "init", folder, dirs_exist_ok=True)
+        servers = folder / "servers"
+        if ran:
+            config = shutil.copytree(servers / "s3", servers / "s4") / "server.toml"
+            config.write_text(config.read_text().replace('"s3"', '"s4"')
+                              .replace("0.3:2733", "0.4:2734").replace(":27332", ":27342"))
+            for state in release.glob("ran/*.state"):
+                shutil.copy(state, servers / state.stem / "data/state")
+        for file in folder.rglob("*"):
+            file.chmod(0o700)
+        (folder / "cluster.json").write_text(json.dumps({
+            "admin_config": f"{folder}/admin.toml",
+            "runtime_dir": memory,
+            "servers": [{"name": server.name,
+                         "argv": ["spanclock-server", "--config", f"{server}/server.toml",
+                                  "--note-dir", memory]} for server in servers.iterdir()],
+            "hosts": [{"name": host, "page": f"{memory}/{host}",
+                       "argv": ["spanclock-agent", "--config", f"{folder}/hosts/{site}/agent.toml",
+                                "--page", f"{memory}/{host}"]} for host, site in HOSTS.items()],
+        }))
+        with nodes_in(folder) as nodes:
+            nodes.start(THIS, *nodes.servers, *nodes.hosts)
+            yield nodes
+
+
+def found(release: Path) -> None:
+    with restored(release, ran=False) as nodes:
+        nodes.ask(THIS, "found")
+        nodes.await_health(THIS)
+        if nodes.ask(THIS, "settings", "show")["feature_level"] == 1:
+            expect_refusal(nodes, THIS, "--feature-level", "settings", "set",
+                           "--unmasked-site", "east")
+            expect_refusal(nodes, THIS, "--feature-level", "member", "add", "d1", "--site", "d",
+                           "--address", "127.77.0.5:27350", "--no-files")
+        raise_level(nodes, THIS, unmasked=["west"])
+
+
+def go_on(release: Path) -> None:
+    before = json.loads((release / "ran/status.json").read_text())
+    with restored(release, ran=True) as nodes:
+        eventually(lambda: "--no-host-survived" in nodes.admin(THIS, "status").stdout,
+                   "it asks whether a host has survived")
+        nodes.ask(THIS, "recover", "--no-host-survived", "--yes")
+        nodes.await_health(THIS)
+        after = nodes.ask(THIS, "status")
+        expect_kept(before, after)
+        expect(after["era"] > before["era"], "a later era has begun")
+        raise_level(nodes, THIS, unmasked=before["settings"].get("unmasked_sites", []))
+
+
+def convert(used: Path) -> None:
+    then = json.loads((used / "utc.json").read_text())
+    now = json.loads(subprocess.check_output([THIS / "spanclock", "utc", "convert", "--json",
+                                              "--log", used / "utc", str(then["stamp"])]))
+    expect(now | then["utc"] == now, f"the log gives {then['utc']} as it did, and not {now}")
+
+
+if __name__ == "__main__":
+    for samples in sorted(folder.parent for folder in SAMPLES.glob("*/ran")):
+        found(samples)
+        go_on(samples)
+        if samples.name != "0.1.0":  # which had no UTC
+            convert(samples / "used")
+        print(f"What {samples.name} stored has opened")
