@@ -24,14 +24,27 @@ function(spanclock_part name)
   target_link_libraries(spanclock_${name} PUBLIC ${ARGN})
 endfunction()
 
+# The tests of these parts read no clock and start no process, so a busy machine can't fail them.
+set(SPANCLOCK_PURE_TESTS admin agent base cluster quorum recovery scenario server sim steering sync
+    time wire)
+# Any other test may start a cluster in real time, so ctest keeps this many cores free for it.
+set(SPANCLOCK_REALTIME_CORES 4)
+
 # spanclock_test(NAME USES...): the GoogleTest program NAME_test, from this folder's sources.
 function(spanclock_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  if(name IN_LIST SPANCLOCK_PURE_TESTS)
+    set_property(DIRECTORY PROPERTY LABELS pure)
+    add_dependencies(pure_tests ${name}_test)
+    set(schedule COST 1000)  # first, so that they are over when the others start
+  else()
+    set(schedule PROCESSORS ${SPANCLOCK_REALTIME_CORES})
+  endif()
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
-                       PROPERTIES LABELS ${name})
+                       PROPERTIES LABELS ${name} ${schedule})
 endfunction()
 
 # spanclock_embed(TARGET FUNCTION FILE): defines `std::string_view sc::FUNCTION()` as FILE's text.

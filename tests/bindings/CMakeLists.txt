@@ -9,7 +9,8 @@ find_package(Python3 REQUIRED COMPONENTS Interpreter Development.Module)
 foreach(language python go java rust)
   add_test(NAME bindings.${language} COMMAND Python3::Interpreter
            ${CMAKE_CURRENT_SOURCE_DIR}/run.py ${language} --build ${PROJECT_BINARY_DIR})
-  set_tests_properties(bindings.${language} PROPERTIES LABELS bindings TIMEOUT 300)
+  set_tests_properties(bindings.${language} PROPERTIES LABELS bindings TIMEOUT 300
+                       PROCESSORS ${SPANCLOCK_REALTIME_CORES} COST 100)
 endforeach()
 
 # pip compiles the real module. This holds it to the project's warnings and linters.

@@ -13,13 +13,13 @@ import sys
 import time
 import tomllib
 from collections import defaultdict
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from string import Template
 from typing import Iterator
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "support"))
+import schedule  # noqa: E402
 from source_copy import ROOT, copy_tree  # noqa: E402
 
 SEEDS = 300
@@ -128,34 +128,64 @@ def trial(folder: Path, command: str, bugs: list[str]) -> list[str]:
     return [f"[{bug}] is not caught by: {command}" for bug in bugs]
 
 
-def uncaught(folder: Path, bugs: list[Bug]) -> list[str]:
+def bugs_by_command(bugs: list[Bug]) -> dict[str, list[str]]:
     to_catch = defaultdict(list)
     for bug in bugs:
         for command in bug.caught_by:
             to_catch[command].append(bug.name)
-    with ThreadPoolExecutor((len(os.sched_getaffinity(0)) + 3) // 4) as pool:
-        trials = pool.map(lambda item: trial(folder, *item), to_catch.items())
-        return [problem for problems in trials for problem in problems]
+    return to_catch
+
+
+def checks(folder: Path, bugs: list[Bug]) -> list[schedule.Check]:
+    """One for each command, named after its first bug. The simulator's take longest."""
+    tests = {Path(test.command[0]).name.removesuffix("_NOT_BUILT"): test
+             for test in schedule.tests_in(folder / "build")}
+    found = []
+    for command, names in bugs_by_command(bugs).items():
+        first = next(bug for bug in bugs if bug.name == names[0])
+        simulated = command.startswith(("spanclock-lab sim ", "spanclock-lab swarm "))
+        like = schedule.Check("", []) if simulated else tests[command.split()[0]]
+        found.append((not simulated, schedule.Check(
+            f"planted/{first.part}/{first.name}/{first.caught_by.index(command) + 1}",
+            [sys.executable, __file__, "try", *names, f"--folder={folder}", f"--command={command}"],
+            cores=like.cores, realtime=like.realtime, timeout_s=1800)))
+    return [check for _, check in sorted(found, key=lambda pair: pair[0])]
+
+
+def uncaught(folder: Path, bugs: list[Bug]) -> list[str]:
+    return [f"{result.name}: {result.output}"
+            for realtime in (False, True)
+            for result in schedule.run([check for check in checks(folder, bugs)
+                                        if check.realtime == realtime], folder / "checks")
+            if result.verdict != "ok"]
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("step", choices=["check", "build", "catch"],
-                        help="check that the edits apply; also build the copy; also run the tests")
+    parser.add_argument("step", choices=["check", "build", "catch", "list", "try"],
+                        help="check that the edits apply; also build the copy; also run the tests; "
+                        "describe those as JSON; or run one of them, on a copy that is built")
     parser.add_argument("bugs", nargs="*", help="bugs or parts to build for and catch, or else all")
     parser.add_argument("--folder", type=Path, default=ROOT / "build-ci/planted")
+    parser.add_argument("--command", help="the one to try")
     args = parser.parse_args()
+    folder = args.folder.resolve()
+    if args.step == "try":
+        sys.exit("\n".join(trial(folder, args.command, args.bugs)) or None)
 
     bugs = listed_bugs()
     if unknown := set(args.bugs) - {name for bug in bugs for name in (bug.name, bug.part)}:
         parser.error(f"no such bug or part: {' '.join(sorted(unknown))}")
     chosen = [bug for bug in bugs if not args.bugs or {bug.name, bug.part} & set(args.bugs)]
+    if args.step == "list":
+        print(schedule.to_json(checks(folder, chosen)))
+        return 0
     edited, problems = plant(bugs)
     problems += unguarded(bugs)
     if not problems and args.step != "check":
-        build(args.folder, edited, chosen)
+        build(folder, edited, chosen)
     if not problems and args.step == "catch":
-        problems = uncaught(args.folder.resolve(), chosen)
+        problems = uncaught(folder, chosen)
     verdict = "were caught" if args.step == "catch" else "apply"
     print("\n".join(problems) or f"All {len(chosen)} planted bugs {verdict}.")
     return 1 if problems else 0

@@ -288,13 +288,13 @@ const Survey::Answer* Survey::best_informed() const {
   for (const auto& [server, answer] : answers_) {
     if (winner == nullptr || answer.history.prevails(*winner)) winner = &answer.history;
   }
+  if (winner == nullptr) return nullptr;
   const auto best = std::ranges::max_element(answers_, {}, [&](const auto& entry) {
     const Answer& answer = entry.second;
     return std::tuple{answer.status.roster_version != 0, !winner->prevails(answer.history),
                       rank_of(answer.status)};
   });
-  return best == answers_.end() || best->second.status.roster_version == 0 ? nullptr
-                                                                           : &best->second;
+  return best->second.status.roster_version == 0 ? nullptr : &best->second;
 }
 
 // Strays can make a majority among themselves, and only a seed outside their roster shows them up.

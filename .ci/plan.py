@@ -1,0 +1,124 @@
+"""What CI checks. Within a round, checks start in the order given here, so long ones come first."""
+
+import os
+import subprocess
+import sys
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/support"))
+from schedule import CORES, ROOT, Check, from_json, tests_in  # noqa: E402
+
+THREADED_PARTS = ["agent_daemon", "cli", "clock", "judge", "lab_run", "ledger", "monitor", "os",
+                  "reader", "server_daemon", "xdp"]
+FUZZERS = sorted(file.stem for file in ROOT.glob("tests/fuzz/*.cc"))
+REPORTS = ROOT / "build-ci/reports"
+
+
+@dataclass
+class Stage:
+    name: str
+    needs: list[str]  # stages of SETUP
+    checks: Callable[[], list[Check]]  # called once those have run
+
+
+def shell_function(stage: str, jobs: int, *arguments: str) -> list[str]:
+    script = f'source .ci/packages.sh; source .ci/stages.sh; stage_{stage} "$@"'
+    return ["env", f"CMAKE_BUILD_PARALLEL_LEVEL={jobs}",
+            "bash", "-euo", "pipefail", "-c", script, stage, *arguments]
+
+
+def build(name: str, *targets: str) -> Check:
+    """It runs twice the jobs of its share, so that others use the cores while it links."""
+    share = max(1, CORES // 4)
+    return Check(name, shell_function(name, min(2 * share, CORES), *targets), share, timeout_s=3600)
+
+
+def script(name: str, needs: list[str], cores: int = 4, alone: bool = False) -> Stage:
+    check = Check(name, shell_function(name, cores), cores, realtime=True, alone=alone)
+    return Stage(name, ["build", *needs], lambda: [check])
+
+
+def listed_by(*command: str) -> list[Check]:
+    return from_json(subprocess.check_output(command, cwd=ROOT, text=True))
+
+
+def lint() -> list[Check]:
+    files = subprocess.check_output(
+        ["git", "ls-files", "--cached", "--others", "--exclude-standard", "*.c", "*.cc"],
+        cwd=ROOT, text=True).splitlines()
+    return [Check("lint/all-but-clang-tidy", [".ci/lint", "--no-tidy"]),
+            *(Check(f"lint/{file}", [".ci/lint", "--only-tidy", file]) for file in sorted(files))]
+
+
+def models() -> list[Check]:
+    return [Check(f"model/{part}", ["spec/check", part], timeout_s=3600)
+            for part in ("quorum", "sources", "eras", "lemmas")]
+
+
+def fuzz() -> list[Check]:
+    return [Check(f"fuzz/{name}", ["env", "SEED=1", "BUILT=1", "tests/fuzz/run", "10", name])
+            for name in FUZZERS]
+
+
+def tests(stage: str, folder: str, parts: list[str] | None = None) -> list[Check]:
+    return [replace(test, name=f"{stage}/{test.name}") for test in tests_in(ROOT / folder)
+            if parts is None or is_of(test, parts)]
+
+
+def is_of(test: Check, parts: list[str]) -> bool:
+    return any(part in test.properties.get("LABELS", []) or test.name == f"{part}_test_NOT_BUILT"
+               for part in parts)
+
+
+def reports_of(name: str) -> Path:
+    """Sanitizers add a process's number to it."""
+    return REPORTS / name.replace("/", "-")[:200]
+
+
+def sanitized(stage: str, parts: list[str] | None = None) -> list[Check]:
+    checks = tests(stage, f"build-ci/{stage}", parts)
+    for check in checks:
+        options = f"log_path='{reports_of(check.name)}':print_stacktrace=1"
+        check.command[:0] = ["env", *(f"{tool}SAN_OPTIONS={options}" for tool in ("A", "UB", "T"))]
+    return checks
+
+
+def cases() -> list[Check]:
+    root = ["sudo"] if os.geteuid() != 0 else []
+    return [replace(case, command=root + case.command, replay=case.replay and root + case.replay)
+            for case in listed_by("tests/cases/run", "--list")]
+
+
+SETUP = [
+    Check("case_tools", shell_function("case_tools", 1), timeout_s=1800),
+    build("build_asan"),
+    build("build"),
+    build("build_planted"),
+    build("build_tsan", *(f"{part}_test" for part in THREADED_PARTS)),
+    build("build_releases"),
+    build("build_fuzz", *(f"fuzz_{name}" for name in FUZZERS)),
+]
+
+STAGES = [
+    script("install", ["build_releases"]),
+    script("kubernetes", ["case_tools"]),
+    script("upgrade", ["build_releases"]),
+    script("prometheus", ["case_tools"]),
+    script("chrony", ["case_tools"]),
+    script("pages", []),
+    script("xdp", []),
+    script("demo", []),
+    script("example", []),
+    Stage("model", [], models),
+    Stage("cases", ["build", "build_releases", "case_tools"], cases),
+    Stage("planted", ["build_planted"], lambda: listed_by("tests/planted/run.py", "list")),
+    Stage("asan", ["build_asan"], lambda: sanitized("asan")),
+    Stage("tsan", ["build_tsan"], lambda: sanitized("tsan", THREADED_PARTS)),
+    Stage("fuzz", ["build_fuzz"], fuzz),
+    Stage("lint", ["build"], lint),
+]
+
+# A whole run leaves these to `./dev test`.
+TEST = Stage("test", ["build"], lambda: tests("test", "build"))

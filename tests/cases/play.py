@@ -1,0 +1,87 @@
+#!/usr/bin/env python3
+"""Plays one case on the programs in build/, and fails unless it ends as open.toml expects."""
+
+import argparse
+import os
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parent.parent
+RUNNERS = {
+    ".py": ["/usr/bin/python3"],  # which has Debian's psycopg
+    ".sh": ["bash"],
+    ".toml": ["build/bin/spanclock-lab", "sim", "--quiet"],
+}
+OUTCOMES = {0: "right", 1: "wrong", 2: "no scene"}
+SKIP = 77  # the exit status that gives no verdict
+TIMEOUT_S = 400
+# These saturate cores on purpose, so they would starve other cases, and be starved by them.
+# Whether the flood is strong enough to set their scene depends on the machine.
+FLOODS = {"flood_onset", "flood_past_five_ms"}
+OPEN = tomllib.loads((HERE / "open.toml").read_text())
+
+
+def environment() -> dict[str, str]:
+    tools = ROOT / os.environ.get("CASE_TOOLS", "build-ci/tools")
+    places = {
+        "CHRONYD": "usr/sbin/chronyd",
+        "PROMETHEUS": "usr/bin/prometheus",
+        "PROMTOOL": "usr/bin/promtool",
+        "HELM": "kubernetes/bin/helm",
+        "JAVA_HOME": "jdk21/lib/jvm",
+        "LAST_RELEASE": "../0.4.0",
+    }
+    return {
+        **os.environ,
+        **{name: str((tools / place).resolve()) for name, place in places.items()},
+        "PATH": f"{os.environ['PATH']}:{tools}/kubernetes/bin",
+        "PYTHONPATH": str(HERE / "kit"),
+        "PYTHONDONTWRITEBYTECODE": "1",
+    }
+
+
+def expected(case: Path, control: bool) -> set[str]:
+    if not control and case.stem in OPEN["always"]:
+        return {"wrong"}
+    if not control and case.stem in OPEN["sometimes"]:
+        return {"wrong", "right"}
+    return {"right"}
+
+
+def play(case: Path, control: bool) -> tuple[str, str]:
+    """Gives the outcome, and all that the case printed."""
+    done = subprocess.run(
+        ["timeout", str(TIMEOUT_S), *RUNNERS[case.suffix], str(case), *["control"] * control],
+        cwd=ROOT,
+        env=environment(),
+        text=True,
+        errors="replace",
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+    )
+    raised = done.returncode == 1 and "Traceback (most recent call last)" in done.stdout
+    return "error" if raised else OUTCOMES.get(done.returncode, "error"), done.stdout.strip()
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("case", type=Path)
+    parser.add_argument("--control", action="store_true", help="leave the trigger out")
+    parser.add_argument("--alone", action="store_true", help="nothing else is running")
+    options = parser.parse_args()
+    case = options.case.resolve()
+    outcome, output = play(case, options.control)
+    wanted = expected(case, options.control)
+    print(f"{output}\nEnded {outcome}, and must end {' or '.join(sorted(wanted))}")
+    may_set_no_scene = not options.control and case.stem in {*FLOODS, *OPEN["sometimes"]}
+    if outcome == "no scene" and (may_set_no_scene or not options.alone):
+        return SKIP
+    return 0 if outcome in wanted else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

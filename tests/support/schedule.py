@@ -1,0 +1,130 @@
+"""Hands commands to ctest, which shares the cores among them, and reads back how each ended."""
+
+import json
+import os
+import re
+import subprocess
+import time
+from collections.abc import Sequence
+from dataclasses import asdict, dataclass, field, replace
+from pathlib import Path
+from typing import Any
+from xml.etree import ElementTree
+
+ROOT = Path(__file__).resolve().parents[2]
+CORES = len(os.sched_getaffinity(0))
+# ctest reports no CPU time, so a shell prints it after the check's output.
+TIMED = ["bash", "-c", r"TIMEFORMAT=$'\n%U+%S CPU s'; time " + '"$@"', "check"]
+CPU_LINE = re.compile(r"\n([\d.]+)\+([\d.]+) CPU s\n?\Z")
+
+
+@dataclass
+class Check:
+    name: str  # STAGE, or STAGE/...
+    command: list[str]
+    cores: int = 1  # how many to keep free for it
+    realtime: bool = False  # whether a busy machine could change its verdict
+    alone: bool = False
+    timeout_s: int = 900
+    # What to run once the machine is quiet, if `command` skips itself.
+    replay: list[str] = field(default_factory=list)
+    properties: dict[str, Any] = field(default_factory=dict)  # any more of ctest's
+
+    @property
+    def stage(self) -> str:
+        return self.name.partition("/")[0]
+
+
+@dataclass
+class Result:
+    name: str
+    verdict: str  # ok, skipped or FAILED
+    wall_s: float = 0
+    cpu_s: float = 0
+    output: str = ""
+
+
+def to_json(checks: Sequence[Check]) -> str:
+    return json.dumps([asdict(check) for check in checks], indent=1)
+
+
+def from_json(text: str) -> list[Check]:
+    return [Check(**fields) for fields in json.loads(text)]
+
+
+def tests_in(build: Path) -> list[Check]:
+    """The tests that CMake knows in a build folder."""
+    listing = subprocess.check_output(["ctest", "--test-dir", build, "--show-only=json-v1"])
+    checks = []
+    for test in json.loads(listing)["tests"]:
+        given = {item["name"]: item["value"] for item in test.get("properties", [])}
+        checks.append(Check(
+            test["name"], test.get("command", [test["name"]]),
+            cores=given.pop("PROCESSORS", 1), realtime="pure" not in given.get("LABELS", []),
+            alone=given.pop("RUN_SERIAL", False), properties=given))
+    return checks
+
+
+def quoted(value: Any) -> str:
+    text = ";".join(value) if isinstance(value, list) else str(value)
+    return f"[=====[{text}]=====]"
+
+
+def as_cmake(check: Check, cost: int) -> str:
+    properties = {"WORKING_DIRECTORY": ROOT, "TIMEOUT": check.timeout_s, **check.properties,
+                  "LABELS": check.stage, "COST": cost, "PROCESSORS": check.cores,
+                  "RUN_SERIAL": check.alone}
+    pairs = " ".join(f"{key} {quoted(value)}" for key, value in properties.items())
+    return (f"add_test({' '.join(map(quoted, [check.name, *TIMED, *check.command]))})\n"
+            f"set_tests_properties({quoted(check.name)} PROPERTIES {pairs})\n")
+
+
+def read_junit(file: Path) -> dict[str, Result]:
+    results = {}
+    for case in ElementTree.parse(file).iter("testcase") if file.exists() else ():
+        # ctest also calls a test skipped if it couldn't start it.
+        excuse = next((tag.get("message", "") for tag in case.iter("skipped")), "")
+        skipped = case.get("status") == "disabled" or excuse.startswith("SKIP_")
+        verdict = "ok" if case.get("status") == "run" else "skipped" if skipped else "FAILED"
+        output = case.findtext("system-out", "")
+        cpu = CPU_LINE.search(output)
+        name = case.attrib["name"]
+        results[name] = Result(name, verdict, float(case.get("time", 0)),
+                               sum(map(float, cpu.groups())) if cpu else 0,
+                               CPU_LINE.sub("", output).strip())
+    return results
+
+
+def run_ctest(checks: Sequence[Check], folder: Path, cores: int,
+              deadline: int) -> dict[str, Result]:
+    if not checks or time.time() + 5 > deadline:  # ctest takes a past time for tomorrow's
+        return {}
+    folder.mkdir(parents=True, exist_ok=True)
+    junit = folder.resolve() / "results.xml"
+    junit.unlink(missing_ok=True)
+    # With a record of past failures, ctest would start those first, whatever their cost.
+    (folder / "Testing/Temporary/CTestCostData.txt").unlink(missing_ok=True)
+    in_order = sorted(checks, key=lambda check: check.alone)
+    (folder / "CTestTestfile.cmake").write_text("".join(
+        as_cmake(check, cost=len(checks) - place) for place, check in enumerate(in_order)))
+    subprocess.run(["ctest", "--test-dir", folder, "--parallel", str(cores),
+                    "--stop-time", time.strftime("%T", time.localtime(deadline)),
+                    "--output-junit", junit, "--test-output-truncation", "head",
+                    "--test-output-size-passed", "20000", "--test-output-size-failed", "1000000"],
+                   stdin=subprocess.DEVNULL)
+    return read_junit(junit)
+
+
+def run(checks: Sequence[Check], folder: Path, cores: int = CORES,
+        deadline: int = 0) -> list[Result]:
+    """Starts the checks in their order, as cores come free. One with no result by the deadline, a
+    Unix time, has failed."""
+    deadline = deadline or int(time.time()) + 12 * 3600
+    results = run_ctest(checks, folder, cores, deadline)
+    replays = [replace(check, command=check.replay, alone=True) for check in checks if check.replay
+               and check.name in results and results[check.name].verdict == "skipped"]
+    for replay in replays:
+        del results[replay.name]
+    results |= run_ctest(replays, folder / "alone", cores, deadline)
+    return [results.get(check.name, Result(check.name, "FAILED", output="It never ran."))
+            for check in checks]
