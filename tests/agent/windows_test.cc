@@ -164,6 +164,37 @@ TEST(Windows, AJumpBackHidesNoJumpForwardBeforeIt) {
   }
 }
 
+TEST(Windows, AJumpTheOtherWayReplacesNoWindowThatHasJustEnded) {
+  for (const Duration first : {10s, -10s}) {
+    Site site(3, 1);
+    FakeHost& host = site.hosts[0];
+    host.offset += first;
+    while (host.agent.report().doubt.stamps().latest >= ClusterTime{kLargestDuration} ||
+           host.agent.counts().jumps == 0)
+      site.run(10ms);
+    const Span before = host.agent.report().doubt.stamps();
+    host.offset -= first / 10;
+    site.run(3s);
+    ASSERT_GE(host.agent.counts().jumps, 2);
+    EXPECT_EQ(intersect(host.agent.report().doubt.stamps(), before), before) << first.count();
+  }
+}
+
+TEST(Windows, NorOneThatTheLastAgentLeftOpen) {
+  const Doubt open{ClusterTime{100s}, ClusterTime{kLargestDuration}, 10s};
+  const Estimate held{LocalTime{1s}, {ClusterTime{200s}, ClusterTime{200s}}};
+  OwnClock clock;
+  AgentNotes notes;
+  clock.resume(open);
+  clock.begin_round(held, /*counts=*/true);
+  clock.admit_jump(-1s, std::nullopt, notes.report.counts);
+  clock.close_doubt(held);
+  notes.report.doubt = clock.doubt();
+  const Span stamps = decode<AgentNotes>(encode(notes)).value().report.doubt.stamps();
+  EXPECT_LE(stamps.earliest, open.from - 1s);
+  EXPECT_GE(stamps.latest, held.span.latest + open.jump);
+}
+
 TEST(Windows, AStepWithNoFreezeOpensNone) {
   Site site(3, 5);
   for (FakeHost& host : site.hosts) host.wall_steps = kFreeze;

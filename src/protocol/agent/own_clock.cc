@@ -8,7 +8,7 @@ namespace sc {
 namespace {
 
 constexpr uint8_t kRoundsOnProbation = 4;
-// Doubtful windows that are closer than this become one.
+// Doubtful windows that are closer than this become one: a wild rate is caught again and again.
 constexpr Duration kSameDoubt = 2s;
 
 }  // namespace
@@ -44,13 +44,13 @@ void OwnClock::admit_jump(Duration jump, std::optional<ClusterTime> since, Agent
   probation_ = kRoundsOnProbation;
   if (jumped_) return;
   jumped_ = doubt_open_ = true;
-  // A wild rate is caught again and again, and only the latest window is kept.
-  const bool goes_on = counts.jumps > 0 && confirmed_ - doubt_.until <= kSameDoubt &&
-                       (jump > 0ns) == (doubt_.jump > 0ns);
-  if (goes_on && std::chrono::abs(doubt_.jump) > std::chrono::abs(jump)) jump = doubt_.jump;
-  if (!goes_on) least_until_ = {};
-  doubt_ = {goes_on ? std::min(doubt_.from, confirmed_) : confirmed_, ClusterTime{kLargestDuration},
-            jump};
+  if (!doubt_.any() || confirmed_ - doubt_.until > kSameDoubt) {
+    doubt_ = {.from = confirmed_};
+    least_until_ = {};
+  }
+  doubt_.from = std::min(doubt_.from, confirmed_);
+  doubt_.until = ClusterTime{kLargestDuration};
+  doubt_.add_jump(jump);
   ++counts.jumps;
 }
 

@@ -16,6 +16,8 @@ std::optional<LocalTime> own_shift(std::span<Source> sources);
 
 class OwnClock {
  public:
+  // The latest window. It only grows until it has an end and a later sync has passed that, so
+  // whoever looks after each round sees every window whole.
   const Doubt& doubt() const { return doubt_; }
   bool jumped() const { return jumped_; }  // in this round
   // It was lately caught and may not be done, so spans yield to any news.

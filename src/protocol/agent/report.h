@@ -60,19 +60,27 @@ struct HostWidth {
 // This host's clocks jumped at some time in this window, so reads made within it may be wrong.
 struct Doubt {
   ClusterTime from;
-  ClusterTime until;  // kLargestDuration until the host has a span again
-  Duration jump{};    // roughly how far; positive: forward
+  ClusterTime until;    // kLargestDuration until the host has a span again
+  Duration jump{};      // roughly how far; positive: forward
+  Duration opposite{};  // the largest the other way, if they jumped both ways in this window
 
   bool any() const { return until != ClusterTime{}; }
   // What the stamps of those reads touch: they are off by the jump.
   Span stamps() const {
     const ClusterTime never{kLargestDuration};
-    const Duration ahead = std::clamp(jump, 0ns, never - until);
+    const Duration ahead = std::clamp(std::max(jump, opposite), 0ns, never - until);
+    const Duration back = std::min({jump, opposite, 0ns});
     // A counter that ran backward hid the time that passed meanwhile.
-    const Duration behind =
-        jump < 0ns && until != never ? jump - (until - from) : std::min(jump, 0ns);
+    const Duration behind = back < 0ns && until != never ? back - (until - from) : back;
     return {std::max(from + behind, ClusterTime{}), until + ahead};
   }
+  void add_jump(Duration by) {
+    const Duration most = std::max({jump, opposite, by, 0ns});
+    const Duration least = std::min({jump, opposite, by, 0ns});
+    jump = by > 0ns ? most : least;
+    opposite = by > 0ns ? least : most;
+  }
+  // `opposite` comes at the end of the report, where older readers skip it.
   void fields(auto& visit) { visit(from, until, jump); }
 };
 
@@ -133,7 +141,7 @@ struct AgentReport {
 
   void fields(auto& visit) {
     visit(state, other_site, poll, width, region, unknown_site, outage, outage_heard, doubt, counts,
-          sources, version, keys, later(untested));
+          sources, version, keys, later(untested, doubt.opposite));
   }
 };
 
