@@ -34,7 +34,10 @@ void send_cards(const Rig& rig, size_t hosts, size_t wide) {
                     .newest_key = keys.ring.front().generation,
                     .poll_ms = 60'000,  // so that one card lasts the whole run
                     .syncing = true,
-                    .wide = n < wide};
+                    .wide = n < wide,
+                    .run = 1,
+                    .serial = 1,
+                    .half_width = 1ms};
     const Bytes packet = seal_request(request, keys);
     for (size_t server = 0; server < rig.size(); ++server)
       socket.send(rig.member(server).address, packet);

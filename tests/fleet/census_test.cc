@@ -138,6 +138,7 @@ TEST_F(Servers, ADuplicateStaysListedAfterItHasLeftTheServerThatSawIt) {
   Sighting host = sighting("vm", keys);
   for (int n = 0; n < 3; ++n) {
     host.card.run = 1 + n % 2;
+    ++host.card.serial;
     hear(0, host, 1min - n * kCardPeriod);
   }
   hear(1, host);

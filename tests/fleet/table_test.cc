@@ -28,7 +28,8 @@ class Table : public testing::Test {
   void forget(const std::vector<uint64_t>& hosts, Duration now) {
     ask<Verdicts>(AskVerdicts{hosts, true, ask<Verdicts>(AskVerdicts{}, now).ticket}, now);
   }
-  std::vector<std::string_view> troubles(const Sighting& host, Duration age = 0s) {
+  std::vector<std::string_view> troubles(Sighting host, Duration age = 0s) {
+    host.card.serial = sighting(host.card.name, keys).card.serial;  // later than any so far
     table.add(host, 0s);
     return ask<HostPage>(AskHosts{.all = true}, age).hosts.at(0).verdict.troubles.names();
   }
@@ -83,7 +84,6 @@ TEST_F(Table, ARepeatedOrOvertakenCardChangesNothing) {
     table = {1, "1.10.0", keys};
     Sighting host = sighting("h", keys);
     host.undated = undated;
-    host.card.run = 1;
     host.card.serial = 2;
     table.add(host, 0s);
     table.add(host, 1s);
@@ -140,6 +140,7 @@ TEST_F(Table, TellsHostsWithOneIdFromAnAgentThatRestarts) {
     for (const char run : runs) {
       now += 500ms;
       host.card.run = run - '0';
+      ++host.card.serial;
       if (run != ' ') table.add(host, now);
     }
     return ask<HostPage>(AskHosts{.all = true}, now + 1h)
@@ -154,7 +155,6 @@ TEST_F(Table, TellsHostsWithOneIdFromAnAgentThatRestarts) {
   EXPECT_FALSE(duplicate_after("121       2       2")) << "a late card";
   EXPECT_FALSE(duplicate_after("21      2       2"))
       << "a card that was overtaken by the next run's";
-  EXPECT_FALSE(duplicate_after("0   1       0       2")) << "an upgrade and a rollback";
   EXPECT_FALSE(duplicate_after("12" + std::string(60, ' ') + "1       1")) << "a run drawn again";
 }
 

@@ -149,7 +149,9 @@ with World() as w:
     signal.alarm(250)
     M = [f"s{i+1}" for i in range(R.choice([3, 3, 4, 5]))]
     H = ["h1", "h2", "h3"]
+    w.bin = LAST if mixed else BIN  # whose feature level the cluster gets
     w.init(dict.fromkeys(M, "east"))
+    w.bin = BIN
     w.start(*M)
     for h in H:
         w.host(h, "east")

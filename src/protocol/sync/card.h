@@ -36,8 +36,8 @@ struct HostCard {
   bool syncing = false;     // and has a span in each of its scopes
   bool wide = false;        // not under the promised half-width
   bool doubtful = false;    // its clocks have lately jumped
-  uint16_t run = 0;         // drawn at each start of the agent; 0: an older one
-  uint32_t serial = 0;      // rises with each card of a run; 0: an older agent
+  uint16_t run = 0;         // drawn at each start of the agent, and never 0
+  uint32_t serial = 0;      // rises with each card of a run, from 1
   // In its widest scope. Absent if reads are refused.
   std::optional<Duration> half_width;
   ServerId missed = 0;  // one that doesn't answer it, if that leaves it none to spare

@@ -43,7 +43,6 @@ Spread spread_of(SiteId site, std::vector<uint32_t>& widths) {
 
 bool HostTable::Entry::note_run(const Sighting& sighting, Duration now) {
   const HostCard& card = sighting.card;
-  if (card.run == 0) return true;
   const auto last_heard = [](const Run& run) {
     return run.heard ? run.heard->second : -kLargestDuration;
   };
@@ -57,7 +56,7 @@ bool HostTable::Entry::note_run(const Sighting& sighting, Duration now) {
   } else if (over(*run) && !sighting.undated) {
     run->serial = 0;  // a new run may have drawn the same id
   }
-  if (card.serial != 0 && card.serial <= run->serial) return false;
+  if (card.serial <= run->serial) return false;
   run->serial = card.serial;
   if (sighting.undated) return true;
   run->heard = {run->heard ? run->heard->first : now, now};

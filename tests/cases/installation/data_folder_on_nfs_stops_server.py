@@ -7,8 +7,9 @@ import os
 import subprocess
 import sys
 import time
+from pathlib import Path
 
-from world import World, verdict
+from world import BIN, World, verdict
 
 NFS = """
 #include <errno.h>
@@ -34,15 +35,14 @@ with World() as w:
     shim = w.dir / "nfs.so"
     build = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim]
     subprocess.run(build, input=NFS.encode(), check=True)
+    w.bin = Path(os.environ["LAST_RELEASE"], "build/bin")
     w.init(dict.fromkeys(["s1", "s2", "s3"], "east"))
     w.state("s3").parent.chmod(0o700 if sys.argv[1:] == ["control"] else 0o2775)
-    new, *words = w.argv["s3"]
-    old = os.environ["LAST_RELEASE"] + "/build/bin/spanclock-server"
-    w.argv["s3"] = ["env", f"LD_PRELOAD={shim}", old, *words]
+    w.argv["s3"] = ["env", f"LD_PRELOAD={shim}", *w.argv["s3"]]
     w.start("s1", "s2", "s3")
     w.healthy()
     w.kill("s3")
-    w.argv["s3"][2] = new
+    w.argv["s3"][2] = BIN / "spanclock-server"
     w.start("s3")
     time.sleep(3)
     code = w.procs["s3"].poll()
