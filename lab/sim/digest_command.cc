@@ -47,6 +47,12 @@ std::vector<std::string> scenario_files(const std::vector<std::string>& paths) {
   return files;
 }
 
+// A few scenarios last a day.
+Scenario scaled_down(Scenario scenario) {
+  scenario.duration = std::min<Duration>(scenario.duration, 40min);
+  return thinned(std::move(scenario));
+}
+
 Bytes digest_or_error(const Result<Scenario>& scenario) {
   if (!scenario) return encode(std::string("invalid: ") + scenario.error());
   Digest digest;
@@ -59,7 +65,7 @@ int list_digests(const DigestArguments& arguments) {
   const auto seed = [&](uint64_t number) { return arguments.first + number - files.size(); };
   const auto play = [&](uint64_t number) {
     return digest_or_error(number < files.size()
-                               ? load_scenario(files[number]).map(thinned)
+                               ? load_scenario(files[number]).map(scaled_down)
                                : parse_scenario(draw_scenario(seed(number)).text(), "drawn.toml"));
   };
   std::map<uint64_t, std::string> waiting;  // for an earlier line
