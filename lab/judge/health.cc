@@ -17,10 +17,12 @@ std::vector<Health> health_of_hosts(const Situation& situation, const Scenario& 
     ++in_site[node.site];
     running[node.site] += node.running() ? 1 : 0;
   }
-  // The lab's operator declares a site of one server unmasked.
+  // The lab's operator declares a site of one server unmasked, unless the scenario has it only
+  // vote.
   std::vector<Reach::Site> sites = sites_in(scenario, situation.regions);
   for (SiteIndex site = 0; site < sites.size(); ++site) {
-    if (in_site[site] == 1) sites[site].needed = 1;
+    const bool only_votes = scenario.sites[site].servers == 1 && !gives_time(scenario, site);
+    if (in_site[site] == 1 && !only_votes) sites[site].needed = 1;
   }
   const Reach reach(std::move(members), std::move(sites),
                     [&](NodeId a, NodeId b) { return exchanges(situation, a, b); });

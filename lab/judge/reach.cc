@@ -5,17 +5,9 @@
 #include "common/base/vectors.h"
 
 namespace sc::lab {
-namespace {
-
-bool passes(const Situation& situation, NodeId from, NodeId to) {
-  return !situation.blocked(from, to) &&
-         situation.path(situation.nodes[from].site, situation.nodes[to].site).loss < 1;
-}
-
-}  // namespace
 
 bool exchanges(const Situation& situation, NodeId a, NodeId b) {
-  return passes(situation, a, b) && passes(situation, b, a);
+  return situation.passes(a, b) && situation.passes(b, a);
 }
 
 std::vector<Reach::Site> sites_in(const Scenario& scenario, const std::vector<Region>& regions) {

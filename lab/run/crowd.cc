@@ -37,7 +37,7 @@ Result<CrowdSite> site_of(const Testbed& testbed, const std::string& name) {
 
 std::optional<std::string> Crowd::obstacle(const Scenario& scenario) {
   for (const Fault& fault : scenario.faults) {
-    if (may_hit_hosts(fault) || fault.action == Action::isolate ||
+    if (may_hit_hosts(fault) || fault.action == Action::isolate || is_partial(fault.action) ||
         fault.action == Action::rotate_keys) {
       return fmt::format("the {} at {:g} s, which would have to change hosts",
                          name_of(fault.action), to_seconds(fault.at));

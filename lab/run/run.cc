@@ -67,6 +67,22 @@ uint32_t hosts_per_process(const Testbed& testbed, const RunOptions& options) {
   return fitting_hosts_per_process(testbed.hosts(), testbed.placement().cores_beside_demands());
 }
 
+Result<> check_playable(const Fault& fault, const Scenario& scenario) {
+  const std::string it =
+      fmt::format("the {} at {:g} s", name_of(fault.action), to_seconds(fault.at));
+  if (fault.action == Action::freeze || fault.from != Peers::all || fault.only_site)
+    return fail("only `sim` can play {}", it);
+  for (SiteIndex site = 0; site < scenario.sites.size(); ++site) {
+    if (has_relayed_lan(scenario.sites[site]) || !needs_relayed_lan(fault, site, scenario))
+      continue;
+    return fail(
+        "{} needs the relay, which the quick network of site {} bypasses; use `sim`, or give "
+        "that site a lan_delay_ms of {:g} or more",
+        it, scenario.sites[site].name, to_ms(kQuickestRelayedLan));
+  }
+  return {};
+}
+
 class Run : private Audience {
  public:
   Run(const Testbed& testbed, Crew& crew, Equipment&& equipment, const Signals& signals,
@@ -297,18 +313,7 @@ Result<Report> run_scenario(const Scenario& scenario, const RunOptions& options,
                             const Workspace& workspace, Spectator& spectator) {
   const Signals signals{SIGINT, SIGTERM, SIGHUP};
   raise_file_limit();
-  if (std::ranges::count(scenario.faults, Action::lag, &Fault::action) > 0 &&
-      !std::ranges::all_of(scenario.sites, has_relayed_lan)) {
-    return fail(
-        "a lag needs the relay, which sites with a quick network bypass; use `sim`, or give every "
-        "site a lan_delay_ms of {:g} or more",
-        to_ms(kQuickestRelayedLan));
-  }
-  for (const Fault& fault : scenario.faults) {
-    if (fault.action == Action::freeze || fault.from != Peers::all || fault.only_site)
-      return fail("only `sim` can play the {} at {:g} s", name_of(fault.action),
-                  to_seconds(fault.at));
-  }
+  for (const Fault& fault : scenario.faults) TRY(check_playable(fault, scenario));
   if (const auto obstacle = options.crowd ? Crowd::obstacle(scenario) : std::nullopt)
     return fail("--crowd can't play {}", *obstacle);
   const Testbed testbed(scenario, workspace, options);

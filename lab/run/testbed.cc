@@ -58,7 +58,6 @@ Result<> Testbed::lay_out_servers(const Addresses& addresses, const SoftwareCloc
   for (NodeId id = 0; id < first_host_; ++id) {
     if (nodes_[id].role == Node::Role::server) founders.push_back(member(id, addresses));
   }
-  description.roster.declare_sites_of_one();
   for (const Site& site : scenario_.sites) description.sites.push_back(site.name);
 
   LayoutOptions options{.first_counter = scenario_.first_counter, .sync = Sync::none};

@@ -65,6 +65,7 @@ class Director::Play {
         stage_(stage),
         audience_(audience),
         targets_random_(random_for(scenario.seed, "targets")),
+        obstacles_random_(random_for(scenario.seed, "obstacles")),
         flips_random_(random_for(scenario.seed, "flips")),
         calm_(calm_situation(scenario, nodes)),
         state_{calm_, std::vector<Orders>(nodes.size())},
@@ -116,18 +117,35 @@ class Director::Play {
       plan(due + *fault.every, Step::fire, index);
   }
 
+  // Nothing while it must wait for its target.
+  std::optional<Strike> aim(const Fault& fault, RunTime now) {
+    const Situation& situation = state_.situation;
+    Random& random = is_partial(fault.action) ? obstacles_random_ : targets_random_;
+    const auto targets = fault.action == Action::add_server
+                             ? free_spare(fault.site)
+                             : choose_targets(fault, situation, stage_, random, liars_);
+    if (!targets) return std::nullopt;
+    Strike strike{&fault, now, {}, *targets, describe(fault, *targets)};
+    std::optional<std::vector<NodeId>> peers;
+    if (fault.peers) {
+      peers = choose_peers(*fault.peers, *targets, situation, stage_, random, liars_);
+      if (!peers) return std::nullopt;
+      strike.text += fmt::format(", peers {}{}", to_text(*fault.peers, scenario_), listed(*peers));
+    }
+    if (is_partial(fault.action))
+      strike.obstacle = std::make_shared<Obstacle>(fault, *targets, std::move(peers), random());
+    return strike;
+  }
+
   void fire(size_t index, RunTime due, RunTime now) {
     const Fault& fault = scenario_.faults[index];
-    auto targets = fault.action == Action::add_server
-                       ? free_spare(fault.site)
-                       : choose_targets(fault, state_.situation, stage_, targets_random_, liars_);
-    if (!targets) {
+    std::optional<Strike> aimed = aim(fault, now);
+    if (!aimed) {
       if (now + kRetryAfter <= fault.until) plan(now + kRetryAfter, Step::retry, index);
       return;
     }
     const size_t number = strikes_++;
-    const Strike& strike =
-        in_force_[number] = {&fault, now, {}, *targets, describe(fault, *targets)};
+    const Strike& strike = in_force_[number] = std::move(*aimed);
     for (const NodeId id : strike.targets) remember(fault, id);
     audience_.on_strike(number, strike);
     if (fault.action == Action::recover && fault.word == Word::none) give_up_the_dead();
@@ -198,6 +216,7 @@ class Director::Play {
       const Fault& fault = *strike.fault;
       if (fault.action == Action::link) impose_on_link(fault, state.situation);
       if (fault.action == Action::regions) state.situation.regions = fault.regions;
+      if (strike.obstacle) state.situation.obstacles.push_back(strike.obstacle);
       if (fault.action == Action::lag)
         state.situation.lags.push_back({strike.targets, fault.lag, fault.jitter.value_or(0ns)});
       for (const NodeId id : strike.targets)
@@ -271,6 +290,7 @@ class Director::Play {
     const State old = std::exchange(state_, std::move(wanted));
     bool network_changed = old.situation.paths != state_.situation.paths ||
                            old.situation.lags != state_.situation.lags ||
+                           old.situation.obstacles != state_.situation.obstacles ||
                            old.situation.spares_hosts != state_.situation.spares_hosts ||
                            old.situation.spares_servers != state_.situation.spares_servers;
     for (NodeId id = 0; id < nodes_.size(); ++id) {
@@ -329,10 +349,14 @@ class Director::Play {
       text += fmt::format(" {} {} {}", scenario_.sites[fault.between[0]].name,
                           fault.one_way ? "to" : "and", scenario_.sites[fault.between[1]].name);
     }
-    text += details_of(fault);
-    if (targets.size() > 4) return fmt::format("{} ({} nodes)", text, targets.size());
-    for (const NodeId id : targets) text += (id == targets[0] ? " (" : ", ") + nodes_[id].name;
-    return targets.empty() ? text : text + ")";
+    return text + details_of(fault) + listed(targets);
+  }
+
+  std::string listed(const std::vector<NodeId>& ids) const {
+    if (ids.size() > 4) return fmt::format(" ({} nodes)", ids.size());
+    std::string text;
+    for (const NodeId id : ids) text += (id == ids[0] ? " (" : ", ") + nodes_[id].name;
+    return ids.empty() ? text : text + ")";
   }
 
   const Scenario& scenario_;
@@ -340,6 +364,7 @@ class Director::Play {
   Stage& stage_;
   Audience& audience_;
   Random targets_random_;
+  Random obstacles_random_;
   Random flips_random_;
   Liars liars_;
   Situation calm_;

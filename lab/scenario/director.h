@@ -42,7 +42,8 @@ struct Strike {
   RunTime began{};
   std::optional<RunTime> ended;
   std::vector<NodeId> targets;
-  std::string text;  // "kill steerer (s7)"
+  std::string text;                    // "kill steerer (s7)"
+  std::shared_ptr<Obstacle> obstacle;  // of a partial fault
 };
 
 // Hears of each change before a fault begins, and after it ends. The judge is one.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/base/vectors.h"
 #include "platform/config/description.h"
 #include "platform/config/fields.h"
 #include "platform/os/files.h"
@@ -83,10 +84,27 @@ void require_links(const std::vector<Table>& site_tables, const Scenario& scenar
   }
 }
 
+// Unless the file lists them, the sites of one server are unmasked.
+void read_unmasked_sites(const Table& table, Scenario& scenario) {
+  std::vector<std::string> lone;
+  for (const Site& site : scenario.sites) {
+    if (site.servers == 1) lone.push_back(site.name);
+  }
+  scenario.settings.unmasked_sites = table.texts("unmasked_sites").value_or(lone);
+  for (const std::string& site : scenario.settings.unmasked_sites)
+    site_named(table, "unmasked_sites", site, scenario);
+  bool any = !table.has("unmasked_sites");
+  for (SiteIndex site = 0; site < scenario.sites.size(); ++site) any |= gives_time(scenario, site);
+  if (!any)
+    table.reject("unmasked_sites",
+                 "leaves no site that gives time; list one, or give one two servers");
+}
+
 void read_cluster_settings(const Table& table, Scenario& scenario) {
   std::vector<Place> places = std::move(scenario.settings.places);
   scenario.settings = read_settings(table, site_names(scenario));
   scenario.settings.places = std::move(places);
+  read_unmasked_sites(table, scenario);
   scenario.first_counter = table.integer("first_counter", 1, kLargestDuration.count()).value_or(1);
   for (const Site& site : scenario.sites) {
     if (site.servers == 0 && std::ranges::count(scenario.settings.anchor_sites, site.name) != 0)
@@ -216,9 +234,14 @@ Result<Scenario> read_scenario(const Table& top, const std::string& file_name) {
 
 }  // namespace
 
-// A site without servers asks those of other sites, which need not be in its region.
+bool gives_time(const Scenario& scenario, SiteIndex site) {
+  const bool unmasked = has(scenario.settings.unmasked_sites, scenario.sites[site].name);
+  return scenario.sites[site].servers >= (unmasked ? 1U : 2U);
+}
+
+// A site that gives no time asks the servers of other sites, which need not be in its region.
 PerScope<ScopeId> stamped_scopes(const Scenario& scenario, SiteIndex site) {
-  if (!scenario.load.scopes || scenario.sites[site].servers == 0) return {{kClusterScope}};
+  if (!scenario.load.scopes || !gives_time(scenario, site)) return {{kClusterScope}};
   return scenario.settings.scopes_of(id_of(scenario.sites[site].name));
 }
 

@@ -95,12 +95,15 @@ struct Target {
     servers,
     hosts,
     all_servers,
-    frozen  // paused, suspended or frozen by another fault
+    frozen,  // paused, suspended or frozen by another fault
+    nodes    // by name
   };
   Kind kind = Kind::none;
   double count = 0;
   bool percent = false;
   std::optional<SiteIndex> site;
+  std::vector<uint32_t> servers;  // of `nodes`: the numbers in their names, as is the next
+  std::vector<uint32_t> hosts;
 };
 
 enum class Action : uint8_t {
@@ -110,6 +113,10 @@ enum class Action : uint8_t {
   cut,
   link,
   lag,
+  sever,
+  paths,
+  mtu,
+  cap,
   jump,
   drift,
   storm,
@@ -131,6 +138,21 @@ enum class DiskFate : uint8_t { kept, empty, old, torn, corrupt, init };
 enum class Direction : uint8_t { both, in, out };
 enum class Peers : uint8_t { all, servers, hosts };
 enum class WhichClock : uint8_t { wall, counter, witness, all };
+
+// What a `sever`, `paths`, `mtu` or `cap` does to the packets that meet it.
+struct Hindrance {
+  struct Cap {
+    double packets_per_s = 0;  // of one machine, in one direction
+    uint32_t burst = 50;
+  };
+
+  uint32_t paths = 1;  // each flow hashes onto one
+  uint32_t dead = 0;
+  uint32_t longer = 0;          // in even steps,
+  Duration longer_by{};         // up to this
+  std::optional<uint32_t> mtu;  // the largest IPv4 packet that passes
+  std::optional<Cap> cap;
+};
 
 struct Fault {
   RunTime at{};
@@ -161,6 +183,8 @@ struct Fault {
   std::vector<Region> regions;
   Word word = Word::none;              // recover
   std::optional<SiteIndex> only_site;  // recover: the operator reaches no other (`sim`)
+  std::optional<Target> peers;         // sever, paths, mtu; none: all but the target
+  Hindrance hindrance;
 };
 
 struct Expect {
@@ -216,8 +240,11 @@ bool takes_state(const Fault& fault);
 bool is_harmless(const Fault& fault, const Settings& settings);
 // Whether all that it does is to take routes away, so that the situation tells whom it harms.
 inline bool only_cuts(const Fault& fault) {
-  return fault.action == Action::isolate || fault.action == Action::cut;
+  return fault.action == Action::isolate || fault.action == Action::cut ||
+         fault.action == Action::sever;
 }
+// Whether it is played by an Obstacle.
+inline bool is_partial(Action action) { return action >= Action::sever && action <= Action::cap; }
 // What a fault does to the settings as it begins or ends; empty if nothing.
 std::function<void(Settings&)> settings_edit(const Fault& fault, const Scenario& scenario,
                                              bool begins);
@@ -225,6 +252,8 @@ std::function<void(Settings&)> settings_edit(const Fault& fault, const Scenario&
 inline std::span<const Scope> scopes_read(const Scenario& scenario) {
   return std::span(kScopes).first(scenario.load.scopes ? kScopes.size() : 1);
 }
+// Whether a site starts with enough servers to be believed. One that is not unmasked only votes.
+bool gives_time(const Scenario& scenario, SiteIndex site);
 // The scopes in which a site's hosts stamp from the start, and must be answered. 0: none.
 PerScope<ScopeId> stamped_scopes(const Scenario& scenario, SiteIndex site);
 // How many firings of a fault can be in force together.

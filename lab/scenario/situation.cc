@@ -13,6 +13,16 @@ Duration Situation::lag(NodeId from, NodeId to, Random& random) const {
   return sum;
 }
 
+std::optional<Duration> Situation::cross(const Crossing& packet, Duration now) const {
+  Duration sum{};
+  for (const auto& obstacle : obstacles) {
+    const auto delay = obstacle->cross(packet, now);
+    if (!delay) return std::nullopt;
+    sum += *delay;
+  }
+  return sum;
+}
+
 Situation calm_situation(const Scenario& scenario, const std::vector<Node>& nodes) {
   Situation situation{.sites = scenario.sites.size(), .regions = scenario.settings.regions};
   situation.nodes.reserve(nodes.size());

@@ -2,9 +2,11 @@
 
 // What the faults in force do to nodes and the network. A value: a runner may copy it.
 
+#include <algorithm>
+#include <memory>
 #include <vector>
 
-#include "scenario/nodes.h"
+#include "scenario/obstacle.h"
 
 namespace sc::lab {
 
@@ -41,20 +43,29 @@ struct Situation {
   std::vector<NodeSituation> nodes;
   std::vector<Path> paths;  // by pairs of sites; a cut loses everything
   std::vector<Lag> lags;
-  std::vector<Region> regions;  // as the operator last asked for them
+  std::vector<std::shared_ptr<Obstacle>> obstacles;  // copies draw on the same caps
+  std::vector<Region> regions;                       // as the operator last asked for them
   // The bits of each `isolate` that lets pass what goes between two servers, or any other packet.
   uint64_t spares_servers = 0;
   uint64_t spares_hosts = 0;
 
   const Path& path(SiteIndex from, SiteIndex to) const { return paths[from * sites + to]; }
   Path& path(SiteIndex from, SiteIndex to) { return paths[from * sites + to]; }
-  // Whether an `isolate` drops this packet. The nodes of one target still reach each other.
+  // Whether an `isolate` or a `sever` drops this packet. The nodes that one fault isolates still
+  // reach each other.
   bool blocked(NodeId from, NodeId to) const {
     const NodeSituation& a = nodes[from];
     const NodeSituation& b = nodes[to];
     const uint64_t spared = a.host || b.host ? spares_hosts : spares_servers;
-    return (((a.mute & ~b.isolated) | (b.deaf & ~a.isolated)) & ~spared) != 0;
+    return (((a.mute & ~b.isolated) | (b.deaf & ~a.isolated)) & ~spared) != 0 ||
+           std::ranges::any_of(obstacles, [&](const auto& one) { return one->severs(from, to); });
   }
+  // Whether some packets get straight from one node to the other, if only small ones of some flows.
+  bool passes(NodeId from, NodeId to) const {
+    return !blocked(from, to) && path(nodes[from].site, nodes[to].site).loss < 1;
+  }
+  // What the obstacles add to a packet's delay; nothing if one drops it.
+  std::optional<Duration> cross(const Crossing& packet, Duration now) const;
   // Draws what the lags add to one packet.
   Duration lag(NodeId from, NodeId to, Random& random) const;
 };

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <charconv>
+#include <ranges>
+
+#include "common/base/vectors.h"
 
 namespace sc::lab {
 namespace {
@@ -23,11 +26,26 @@ Nodes whole_site(const Situation& situation, SiteIndex site) {
   });
 }
 
-Nodes counted(const Target& target, const Situation& situation, Random& random) {
+// Hosts that a run of fewer has left out are passed over.
+Nodes named(const Target& target, const Situation& situation) {
+  const auto first_host = std::ranges::count(situation.nodes, false, &NodeSituation::host);
+  Nodes found;
+  for (const uint32_t number : target.servers) found.push_back(number - 1);
+  for (const uint32_t number : target.hosts) {
+    if (first_host + number <= std::ssize(situation.nodes))
+      found.push_back(first_host + number - 1);
+  }
+  std::ranges::sort(found);
+  return found;
+}
+
+Nodes counted(const Target& target, const Situation& situation, Random& random,
+              const Nodes& spared = {}) {
   Nodes pool = nodes_where(situation, [&](const NodeSituation& node) {
     return node.running() && (target.kind == Kind::hosts ? node.host : node.member) &&
            target.site.value_or(node.site) == node.site;
   });
+  std::erase_if(pool, [&](NodeId id) { return std::ranges::binary_search(spared, id); });
   const double wanted = target.percent
                             ? std::round(target.count * static_cast<double>(pool.size()) / 100)
                             : target.count;
@@ -74,6 +92,8 @@ std::optional<Nodes> choose(const Target& target, const Situation& situation, St
     case Kind::servers:
     case Kind::hosts:
       return counted(target, situation, random);
+    case Kind::nodes:
+      return named(target, situation);
     case Kind::all_servers:
       return nodes_where(situation, [](const NodeSituation& node) { return node.member; });
     case Kind::frozen:
@@ -110,20 +130,74 @@ std::optional<Target> parse_count(Kind kind, std::string_view text, const Scenar
   return rest.starts_with('@') ? at_site(target, rest.substr(1), scenario) : std::nullopt;
 }
 
+// Of the host or the founding server whose name has that number.
+std::optional<SiteIndex> site_of(const Scenario& scenario, bool host, uint32_t number) {
+  uint64_t last = 0;
+  for (SiteIndex site = 0; site < scenario.sites.size() && number > 0; ++site) {
+    last += host ? scenario.sites[site].hosts : scenario.sites[site].servers;
+    if (number <= last) return site;
+  }
+  return std::nullopt;
+}
+
+// "s1,s4,h2"
+std::optional<Target> parse_nodes(std::string_view text, const Scenario& scenario) {
+  Target target{.kind = Kind::nodes};
+  for (const auto word : std::views::split(text, ',')) {
+    const std::string_view name(word.begin(), word.end());
+    const bool host = name.starts_with('h');
+    if (!host && !name.starts_with('s')) return std::nullopt;
+    uint32_t number = 0;
+    const auto [end, error] = std::from_chars(name.begin() + 1, name.end(), number);
+    std::vector<uint32_t>& numbers = host ? target.hosts : target.servers;
+    if (error != std::errc{} || end != name.end() || !site_of(scenario, host, number))
+      return std::nullopt;
+    if (!has(numbers, number)) numbers.push_back(number);
+  }
+  return text.empty() ? std::nullopt : std::optional(target);
+}
+
+std::string names_of(const Target& target) {
+  std::string text;
+  for (const uint32_t number : target.servers) text += fmt::format(",s{}", number);
+  for (const uint32_t number : target.hosts) text += fmt::format(",h{}", number);
+  return text.substr(1);
+}
+
+std::optional<Nodes> choose_any(const Target& target, const Situation& situation, Stage& stage,
+                                Random& random, Liars& liars) {
+  if (target.kind != Kind::liar && target.kind != Kind::others && target.kind != Kind::rack)
+    return choose(target, situation, stage, random);
+  const auto liar = liar_of(target.site.value_or(0), situation, stage, random, liars);
+  if (!liar) return std::nullopt;
+  return around_liar(target, *liar, situation, random);
+}
+
 }  // namespace
 
 std::optional<Nodes> choose_targets(const Fault& fault, const Situation& situation, Stage& stage,
                                     Random& random, Liars& liars) {
-  const Target& target = fault.target;
-  std::optional<Nodes> chosen;
-  if (target.kind != Kind::liar && target.kind != Kind::others && target.kind != Kind::rack) {
-    chosen = choose(target, situation, stage, random);
-  } else if (const auto liar = liar_of(target.site.value_or(0), situation, stage, random, liars)) {
-    chosen = around_liar(target, *liar, situation, random);
-  }
+  std::optional<Nodes> chosen = choose_any(fault.target, situation, stage, random, liars);
   if (chosen && hits_only_servers(fault.action))
     std::erase_if(*chosen, [&](NodeId id) { return situation.nodes[id].host; });
   return chosen;
+}
+
+std::optional<Nodes> choose_peers(const Target& peers, const Nodes& targets,
+                                  const Situation& situation, Stage& stage, Random& random,
+                                  Liars& liars) {
+  if (peers.kind == Kind::servers || peers.kind == Kind::hosts)
+    return counted(peers, situation, random, peers.percent ? Nodes{} : targets);
+  return choose_any(peers, situation, stage, random, liars);
+}
+
+bool may_hit_site(const Target& target, SiteIndex site, const Scenario& scenario) {
+  if (target.kind != Kind::nodes) return target.site.value_or(site) == site;
+  const auto any_there = [&](bool host, const std::vector<uint32_t>& numbers) {
+    return std::ranges::any_of(numbers,
+                               [&](uint32_t n) { return site_of(scenario, host, n) == site; });
+  };
+  return any_there(false, target.servers) || any_there(true, target.hosts);
 }
 
 std::optional<Target> parse_target(std::string_view text, const Scenario& scenario) {
@@ -139,6 +213,7 @@ std::optional<Target> parse_target(std::string_view text, const Scenario& scenar
   if (head == "others@") return at_site({.kind = Kind::others}, rest, scenario);
   if (head == "rack@") return at_site({.kind = Kind::rack}, rest, scenario);
   if (head == "site:") return at_site({.kind = Kind::site}, rest, scenario);
+  if (head == "nodes:") return parse_nodes(rest, scenario);
   if (head == "servers:") return parse_count(Kind::servers, rest, scenario);
   if (head == "hosts:") return parse_count(Kind::hosts, rest, scenario);
   return std::nullopt;
@@ -167,6 +242,8 @@ std::string to_text(const Target& target, const Scenario& scenario) {
       return "all-servers";
     case Kind::frozen:
       return "frozen";
+    case Kind::nodes:
+      return "nodes:" + names_of(target);
     default:
       return fmt::format("{}:{}{}{}{}", target.kind == Kind::hosts ? "hosts" : "servers",
                          target.count, target.percent ? "%" : "", target.site ? "@" : "", site);

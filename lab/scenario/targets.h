@@ -15,6 +15,14 @@ using Liars = std::map<SiteIndex, NodeId>;
 // The nodes that a fault hits now. Nothing: it must wait for a steerer or an anchor.
 std::optional<std::vector<NodeId>> choose_targets(const Fault& fault, const Situation& situation,
                                                   Stage& stage, Random& random, Liars& liars);
+// The same for its `peers`. Where those are so many of a kind, they are drawn among the other
+// nodes.
+std::optional<std::vector<NodeId>> choose_peers(const Target& peers,
+                                                const std::vector<NodeId>& targets,
+                                                const Situation& situation, Stage& stage,
+                                                Random& random, Liars& liars);
+// Whether it can ever stand for a node of that site.
+bool may_hit_site(const Target& target, SiteIndex site, const Scenario& scenario);
 
 // "steerer", "servers:3@east" and so on, as in a scenario file.
 std::string to_text(const Target& target, const Scenario& scenario);

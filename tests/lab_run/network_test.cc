@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <netinet/in.h>
 
+#include <map>
+
 #include "run/relay.h"
 #include "run/socket_rule.h"
 #include "run/true_clock.h"
@@ -63,6 +65,13 @@ class Network : public testing::Test {
       situation.nodes[id].deaf = direction == Direction::out ? 0 : 1;
       situation.nodes[id].mute = direction == Direction::in ? 0 : 1;
     }
+    impose();
+  }
+
+  void obstruct(NodeId target, const Hindrance& hindrance,
+                std::optional<std::vector<NodeId>> peers = {}) {
+    situation.obstacles = {std::make_shared<Obstacle>(Fault{.hindrance = hindrance},
+                                                      std::vector{target}, std::move(peers), 1)};
     impose();
   }
 
@@ -169,6 +178,50 @@ TEST_F(Network, ACutDropsOneDirectionUntilItHeals) {
   situation.path(kEastSite, kWestSite).loss = 0;
   impose();
   EXPECT_TRUE(passes(kEast1, kWest));
+}
+
+TEST_F(Network, ASeverDropsOnlyWhatGoesBetweenItsNodes) {
+  obstruct(kWest, {.dead = 1}, std::vector{kEast2});
+  EXPECT_TRUE(is_lost(kEast2, kWest));
+  EXPECT_TRUE(is_lost(kWest, kEast2));
+  EXPECT_TRUE(passes(kEast1, kWest));
+  EXPECT_TRUE(passes(kWestHost, kEast2));
+}
+
+TEST_F(Network, EachSourcePortKeepsToOnePath) {
+  obstruct(kWest, {.paths = 2, .dead = 1, .longer = 1, .longer_by = 20ms});
+  situation.path(kEastSite, kWestSite).delay = 0ms;
+  impose();
+  std::vector<UdpSocket> ports;
+  for (uint8_t n = 0; n < 64; ++n)
+    ports.push_back(UdpSocket::open(Address::v4(Addresses::lan_ip(kEast1), 0)).value());
+  const Duration began = true_now();
+  for (size_t n = 0; n < 3 * ports.size(); ++n)
+    ports[n % 64].send(relay->addresses().wan(kWest), Bytes{static_cast<uint8_t>(n % 64)});
+  std::map<uint8_t, int> arrived;
+  ReceiveBuffer buffer(1);
+  while (wait_readable(sockets[kWest].fd(), arrived.empty() ? kPatience : 500ms)) {
+    EXPECT_GE(true_now() - began, 20ms);
+    for (const Received& packet : sockets[kWest].receive(buffer)) ++arrived[packet.bytes[0]];
+  }
+  EXPECT_NEAR(arrived.size(), 32, 22);
+  for (const auto& [port, count] : arrived) EXPECT_EQ(count, 3);
+}
+
+TEST_F(Network, AnMtuCountsTheHeadersToo) {
+  obstruct(kWest, {.mtu = 31});
+  EXPECT_TRUE(passes(kEast1, kWest));
+  obstruct(kWest, {.mtu = 30});
+  EXPECT_TRUE(is_lost(kEast1, kWest));
+}
+
+TEST_F(Network, ACapCountsHostsAndControlTrafficTogether) {
+  obstruct(kWest, {.cap = Hindrance::Cap{.packets_per_s = 0.001, .burst = 10}});
+  auto east = UdpSocket::open(relay->addresses().lan(kEast1).control()).value();
+  const auto west = UdpSocket::open(relay->addresses().lan(kWest).control()).value();
+  EXPECT_EQ(exchange(east, relay->addresses().wan(kWest).control(), west, 4, 4, 0ms).size(), 4);
+  EXPECT_EQ(send(kEastHost1, kWest, 20, 6).size(), 6);
+  EXPECT_EQ(send(kWest, kEast1, 20, 10).size(), 10);
 }
 
 TEST_F(Network, IsolatedServersReachOnlyEachOther) {

@@ -84,6 +84,49 @@ TEST(Director, ServersThatRecoverGivesUpAreNoMembersThoughNobodyIsAskedToRemoveT
   EXPECT_FALSE(run.situation().nodes[1].member);
 }
 
+TEST(Director, ASeverCutsOnlyItsPairsUntilItEnds) {
+  Rehearsal run(R"([[fault]]
+    at_s = 1
+    for_s = 2
+    do = "sever"
+    target = "nodes:s1,h3"
+    peers = "nodes:s3"
+    direction = "out")");
+  EXPECT_THAT(run.play_until(1s), ElementsAre("network"));
+  std::set<std::pair<NodeId, NodeId>> cut;
+  for (NodeId pair = 0; pair < 36; ++pair) {
+    if (!run.situation().passes(pair / 6, pair % 6)) cut.emplace(pair / 6, pair % 6);
+  }
+  EXPECT_THAT(cut, ElementsAre(std::pair(0, 2), std::pair(5, 2)));
+  EXPECT_EQ(run.strikes[0].text, "sever nodes:s1,h3, out (s1, h3), peers nodes:s3 (s3)");
+  EXPECT_THAT(run.play_until(3s), ElementsAre("network"));
+  EXPECT_TRUE(run.situation().passes(0, 2));
+}
+
+TEST(Director, DrawnPeersAreNotTheTarget) {
+  Rehearsal run(R"([[fault]]
+    at_s = 0
+    every_s = 1
+    for_s = 0.5
+    do = "sever"
+    target = "servers:1@a"
+    peers = "servers:1@a")");
+  for (RunTime at = 0s; at < 20s; at += 1s) {
+    run.play_until(at);
+    EXPECT_FALSE(run.situation().passes(0, 1) || run.situation().passes(1, 0));
+  }
+}
+
+TEST(Director, APartialFaultShiftsNoOtherFaultsTargets) {
+  const std::string pauses =
+      R"({at_s = 1, every_s = 1, for_s = 0.5, do = "pause", target = "hosts:1"}])";
+  Rehearsal plain("fault = [" + pauses);
+  Rehearsal capped(R"(fault = [{at_s = 0, do = "cap", target = "servers:1", packets_per_s = 1},)" +
+                   pauses);
+  capped.play_until(0s);
+  EXPECT_EQ(capped.play_until(20s), plain.play_until(20s));
+}
+
 TEST(Director, RecoverGivesUpNobodyWhileAMajorityIsUpUntilTheClusterSaysSo) {
   Rehearsal run(
       R"(fault = [{at_s = 1, do = "kill", target = "site:b"}, {at_s = 2, do = "recover"}])");

@@ -99,6 +99,7 @@ region = [{name = "near", sites = ["east"]}])");
 
 TEST(ScenarioFile, ErrorsNameFileLineAndRemedy) {
   const std::string fault = "[[fault]]\nat_s = 1\n";
+  const std::string paths = fault + "do = 'paths'\ntarget = 'steerer'\npaths = 4\n";
   const std::vector<std::array<std::string, 3>> cases{
       {"jiter_ms = 1", "a.toml:12", "jitter_ms"},
       {"loss_percent = 101", "a.toml:12", "0 to 100"},
@@ -121,11 +122,42 @@ TEST(ScenarioFile, ErrorsNameFileLineAndRemedy) {
       {fault + "do = 'cut'\nbetween = ['east', 'wets']", "a.toml:15", "west"},
       {fault + "do = 'link'\nbetween = ['east', 'west']", "a.toml:14", "add delay_ms"},
       {fault + "do = 'storm'\ntarget = 'hosts:1'", "a.toml:15", "for servers"},
+      {fault + "do = 'sever'\ntarget = 'steerer'", "a.toml:12", "`peers`"},
+      {fault + "do = 'sever'\ntarget = 'steerer'\npeers = 'nodes:s1,s99'", "a.toml:16", "s1,s2,h7"},
+      {fault + "do = 'kill'\ntarget = 'nodes:'", "a.toml:15", "s1,s2,h7"},
+      {fault + "do = 'kill'\ntarget = 'nodes:s1,'", "a.toml:15", "s1,s2,h7"},
+      {fault + "do = 'kill'\ntarget = 'nodes:h0'", "a.toml:15", "s1,s2,h7"},
+      {fault + "do = 'bad-disk'\ntarget = 'nodes:s1,h1'", "a.toml:15", "for servers"},
+      {paths, "a.toml:14", "add dead"},
+      {paths + "dead = 4", "a.toml:17", "sever"},
+      {paths + "dead = 2\nlonger = 3\nlonger_ms = 1", "a.toml:18", "lower one"},
+      {paths + "longer = 1", "a.toml:12", "`longer_ms`"},
+      {paths + "dead = 1\nlonger_ms = 1", "a.toml:18", "needs `longer`"},
+      {fault + "do = 'mtu'\ntarget = 'steerer'\nbytes = 20", "a.toml:16", "68 to"},
+      {fault + "do = 'cap'\ntarget = 'steerer'", "a.toml:12", "`packets_per_s`"},
+      {fault + "do = 'cap'\ntarget = 'steerer'\npackets_per_s = 9\npeers = 'steerer'", "a.toml:17",
+       "`peers`"},
+      {"[settings]\nunmasked_sites = ['wets']", "a.toml:13", "west"},
   };
   for (const auto& [text, place, remedy] : cases)
     EXPECT_THAT(error_of(kTwoSites + text), AllOf(HasSubstr(place), HasSubstr(remedy))) << text;
   EXPECT_THAT(error_of("duration_s = 1\n[[site]]\nname = 'a'"), HasSubstr("no servers"));
   EXPECT_THAT(error_of(""), HasSubstr("duration_s"));
+}
+
+TEST(ScenarioFile, ASiteOfOneIsUnmaskedUnlessTheFileListsSuchSites) {
+  const std::string sites = R"(duration_s = 1
+    site = [{name = "a", servers = 1}, {name = "b", servers = 1}]
+    link = [{between = ["a", "b"], delay_ms = 1}]
+  )";
+  const Scenario usual = parse_scenario(sites, "a.toml").value();
+  EXPECT_TRUE(gives_time(usual, 0) && gives_time(usual, 1));
+  const Scenario listed =
+      parse_scenario(sites + "settings.unmasked_sites = ['b']", "a.toml").value();
+  EXPECT_FALSE(gives_time(listed, 0));
+  EXPECT_TRUE(gives_time(listed, 1));
+  EXPECT_THAT(error_of(sites + "settings.unmasked_sites = []"),
+              HasSubstr("no site that gives time"));
 }
 
 TEST(ScenarioFile, ReadsBomAndCrlf) {
