@@ -23,6 +23,8 @@ class History {
   void on_settled(const Quorum& steerer);
   void on_event(const std::string& server, LocalTime now, const Event& event);
   void on_roster(const Roster& roster);
+  // From then on, an epoch that admits a loss may have lost saved payloads too.
+  void on_disk_replaced() { saves_lost_ = true; }
 
   // Every broken promise. Empty in a sound run.
   std::vector<std::string> faults() const;
@@ -33,6 +35,8 @@ class History {
   Epoch last_epoch() const { return elected_.empty() ? 0 : elected_.rbegin()->first; }
   // Epochs that began by admitting that payloads may be lost.
   size_t lossy_epochs() const;
+  // Whether any did lose one.
+  bool lost_a_payload() const;
   const std::string& log() const { return log_; }
 
   size_t padding = 0;
@@ -58,6 +62,7 @@ class History {
   std::map<Epoch, std::string> elected_;
   std::map<uint64_t, Roster> rosters_;
   std::vector<std::string> faults_;
+  bool saves_lost_ = false;
   size_t alarms_ = 0;
   uint64_t commits_ = 0;
   Epoch last_commit_epoch_ = 0;

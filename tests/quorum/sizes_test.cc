@@ -15,11 +15,12 @@ TEST_P(Sizes, FoundedInOneElectionThenSurvivesRestartsAndReboots) {
   for (Index n = 0; n < world.size(); ++n) world.kill(n);
   for (Index n = 0; n < world.size(); ++n) world.start(n);
   ASSERT_TRUE(world.calm_down());
-  EXPECT_EQ(world.history.lossy_epochs(), 0);
+  EXPECT_EQ(world.history.lossy_epochs(), 1);
+  EXPECT_FALSE(world.history.lost_a_payload());
 
   for (Index n = 0; n < world.size(); ++n) world.reboot(n);
   ASSERT_TRUE(world.calm_down());
-  EXPECT_EQ(world.history.lossy_epochs(), 1);
+  EXPECT_EQ(world.history.lossy_epochs(), 2);
   EXPECT_EQ(world.takeovers(), 2);
 }
 

@@ -15,7 +15,11 @@ bool is_unheard(const Heartbeat& heartbeat, const Context& context) {
 
 }  // namespace
 
-Election::Election(Context& context) : context_(&context), inquiries_(context), catch_up_(context) {
+Election::Election(Context& context)
+    : context_(&context),
+      inquiries_(context),
+      catch_up_(context),
+      started_with_(context.store.head().position) {
   // A server that has just started can't tell yet whether there is a steerer. Nor does its note
   // prove that no copy of it ran elsewhere meanwhile, which only the hosts can tell it.
   turns_from_ = context.now + context.timing().listening();
@@ -41,6 +45,7 @@ void Election::on(const Heartbeat& heartbeat, const Sender& sender) {
   // A server that has rebooted takes over the others' count of the time without frames.
   if (context_->store.head().position == heartbeat.head.position) {
     context_->store.count_frameless(heartbeat.frameless);
+    seek_proof(heartbeat);
   }
   acknowledge(epoch, heartbeat.beat, sender);
 }
@@ -64,6 +69,7 @@ void Election::follow(const Heartbeat& heartbeat, const Sender& sender) {
     last_leader_.majority_due =
         now + (heartbeat.confirmed == 0 ? timing.longest_round_trip() : timing.quorum_check());
   }
+  if (epoch != last_leader_.epoch) last_leader_.first_news = 0;
   last_leader_.sender = sender;
   last_leader_.epoch = epoch;
   last_leader_.beat = heartbeat.beat;
@@ -98,6 +104,15 @@ void Election::support(const Heartbeat& heartbeat) {
   if (campaign_ && campaign_->epoch() <= heartbeat.head.position.epoch) campaign_.reset();
 }
 
+// For a heartbeat whose entry this server holds. Heartbeats that were held up since the process
+// stopped can't prove it: a majority has answered none that is new to the last server to stop.
+void Election::seek_proof(const Heartbeat& heartbeat) {
+  const Head& head = heartbeat.head;
+  if (head.position == started_with_ || head.position.epoch != last_leader_.epoch) return;
+  if (last_leader_.first_news == 0) last_leader_.first_news = heartbeat.beat;
+  context_->proven |= head.untried() || heartbeat.confirmed >= last_leader_.first_news;
+}
+
 // A server that voted in an election that failed can't acknowledge the steerer that stayed. In Raft
 // it would force a new election. Here it gives up its incarnation, and with it the promise, and is
 // admitted again: that is as safe as a reboot, and costs no takeover.
@@ -126,7 +141,7 @@ void Election::acknowledge(Epoch epoch, uint64_t beat, const Sender& sender) {
       Packed(Ack{epoch, beat, sender.via == 0, store.state().incarnation, store.state().promised,
                  store.head().position, store.saved().position, store.state().heard, kFeatureLevel,
                  stall, context_->stalled() ? context_->wall : 0ns,
-                 stall && stall->watch.readers_disagree}));
+                 stall && stall->watch.readers_disagree, !context_->proven}));
 }
 
 void Election::on(const Fetched& fetched, const Sender& /*sender*/) {

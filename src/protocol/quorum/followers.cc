@@ -61,6 +61,7 @@ void Followers::on_ack(const Ack& ack, const Sender& sender) {
   follower.beat = ack.beat;
   follower.heard = now;
   follower.feature_level = ack.feature_level;
+  follower.proven = !ack.unproven;
   if (sender.via != 0)
     context_->transport.use_relay(sender.server, sender.via, now + timing.relay_after());
 }
@@ -333,12 +334,20 @@ Bytes Followers::unheard_seats() const {
   return bits;
 }
 
-uint64_t Followers::reached(uint64_t Follower::* field) const {
+uint64_t Followers::reached(uint64_t Follower::*field) const {
   const Membership& membership = context_->membership();
-  return membership.reached([&](size_t seat) {
+  bool all_proven = true;
+  const auto seated = [&](size_t seat) {
     const Follower follower = find(membership.id(seat));
+    all_proven &= follower.proven;
     return membership.seated_at(seat, follower.incarnation) ? follower.*field : 0;
-  });
+  };
+  const uint64_t by_majority = membership.reached(seated);
+  if (all_proven) return by_majority;
+  const auto proven = [&](size_t seat) {
+    return find(membership.id(seat)).proven ? seated(seat) : 0;
+  };
+  return std::min(by_majority, membership.reached(proven, blocking));
 }
 
 }  // namespace sc::quorum

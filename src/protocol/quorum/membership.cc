@@ -104,12 +104,13 @@ bool Membership::seated_at(size_t seat, Incarnation incarnation) const {
   return holder != 0 && holder == incarnation;
 }
 
-uint64_t Membership::reached(const std::function<uint64_t(size_t)>& value) const {
+uint64_t Membership::reached(const std::function<uint64_t(size_t)>& value,
+                             size_t (*needed)(size_t)) const {
   uint64_t lowest = std::numeric_limits<uint64_t>::max();
   for (const auto& voters : voter_sets_) {
     std::vector<uint64_t> values(voters.size());
     std::ranges::transform(voters, values.begin(), std::cref(value));
-    const auto last_needed = values.end() - static_cast<ptrdiff_t>(majority_of(voters.size()));
+    const auto last_needed = values.end() - static_cast<ptrdiff_t>(needed(voters.size()));
     std::ranges::nth_element(values, last_needed);
     lowest = std::min(lowest, *last_needed);
   }

@@ -53,6 +53,8 @@ struct Configuration {
 };
 
 constexpr size_t majority_of(size_t members) { return members / 2 + 1; }
+// Any so many of the members meet every majority.
+constexpr size_t blocking(size_t members) { return members - majority_of(members) + 1; }
 
 // A configuration with what is derived from it. It never changes.
 class Membership {
@@ -76,8 +78,9 @@ class Membership {
   // All seats, in the order of succession.
   const std::vector<size_t>& succession() const { return succession_; }
 
-  // The highest `value(seat)` that a majority of the old members, and one of the new, have reached.
-  uint64_t reached(const std::function<uint64_t(size_t)>& value) const;
+  // The highest `value(seat)` that `needed(size)` of the old members, and of the new, have reached.
+  uint64_t reached(const std::function<uint64_t(size_t)>& value,
+                   size_t (*needed)(size_t) = majority_of) const;
   // Whether `counts(seat)` holds for `needed(size)` of the old members, and of the new.
   bool enough(const std::function<bool(size_t)>& counts,
               size_t (*needed)(size_t) = majority_of) const;

@@ -83,7 +83,7 @@ class Store {
   // Raises the high-water mark. Values that no honest node can have are ignored.
   void hear(const HighWaterMark& mark);
   // Raises `frameless()` to this.
-  void count_frameless(Duration count);
+  void count_frameless(Duration count) { frameless_ = std::max(frameless_, count); }
   // It reaches the disk with the next save, which is due at once for a new era.
   void set_wall_estimate(const WallEstimate& wall_estimate);
   // A change is saved at once.

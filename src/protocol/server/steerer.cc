@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/base/vectors.h"
-#include "protocol/server/peers.h"
 #include "protocol/steering/stored_frame.h"
 
 namespace sc {
@@ -31,7 +30,6 @@ Steerer::Steerer(ServerId self, Epoch epoch, Frame adopted, uint64_t seed, Local
       next_probe_(now) {}
 
 void Steerer::on_reply(ServerId from, ProbeReply reply, LocalTime now) {
-  if (period_ <= Peers::kLately) reply.report.lagging |= reply.lagging_or_idle;
   Anchors::Post* post = anchors_.post_of(from);
   if (!post || reply.report.anchor != from || reply.report.site != post->site) return;
   const bool current = round_ && round_->nonce == reply.nonce;
