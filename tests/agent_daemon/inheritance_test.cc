@@ -12,27 +12,20 @@ constexpr ClusterId kCluster = 7;
 const SiteId kSite = id_of("a");
 const Estimate kEstimate{LocalTime{1s}, Span{}.padded(1ms)};
 
-TEST(Inheritance, APageOfFormat1GivesItsSpanItsMemoryAndItsServers) {
+TEST(Inheritance, APageOfTheSameClusterGivesItsSpanItsMemoryAndItsServers) {
   const Address server = Address::v4(0x7f000002, 7340);
-  PageContents left{.slot = {Baseline{3}, kEra, kEstimate}, .memory = {5}};
-  left.slots.cluster() = {left.slot};
-  // The version, the cluster, a report, and twelve sources of 52 bytes.
-  Encoder{left.notes}(uint8_t{1}, kCluster, std::array<uint8_t, 202>{}, ServerId{4}, server,
-                      std::array<uint8_t, 26 + 11 * 52>{});
+  AgentNotes notes{.cluster = kCluster};
+  notes.report.sources.front().id = 4;
+  notes.report.sources.front().address = server;
+  const DelayedSlot slot = DelayedSlot::of({Baseline{3}, kEra, kEstimate}, {});
+  const PageContents left{
+      .slot = slot.slot, .notes = encode(notes), .memory = {5}, .slots = {{slot}}};
 
   EXPECT_FALSE(inherit(left, kCluster + 1, kSite));
   const Inheritance got = inherit(left, kCluster, kSite).value_or(Inheritance{});
   EXPECT_THAT(got.servers, testing::ElementsAre(server));
   EXPECT_EQ(got.published.memory.heard.changes, 5);
-  EXPECT_EQ(got.published.times.cluster().id, 0);
-
-  // Other hosts may still read undelayed time, so what this one publishes must cover that too.
-  const auto first =
-      DelayedSlot::of({Baseline{3}, kEra, got.published.times.cluster().estimate}, {});
-  for (LocalTime now = kEstimate.as_of; now < LocalTime{2s}; now += 10ms) {
-    const Span undelayed = kEstimate.at(now, kEra.rates());
-    EXPECT_EQ(intersect(first.at(now).padded(10ns), undelayed), undelayed);
-  }
+  EXPECT_EQ(got.published.times.cluster().estimate, kEstimate);
 }
 
 TEST(Inheritance, OnlyTheClustersTimeComesFromAnotherSitesPage) {

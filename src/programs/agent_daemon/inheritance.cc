@@ -5,28 +5,11 @@
 namespace sc {
 namespace {
 
-// Notes of version 1 end in twelve of these.
-struct FirstSource {
-  ServerId id = 0;
-  Address address;
-  std::array<uint8_t, 26> figures{};
-
-  void fields(auto& visit) { visit(id, address, figures); }
-};
-
-std::vector<Address> servers_in(ByteView notes, uint8_t version) {
+std::vector<Address> servers_in(ByteView notes) {
   std::vector<Address> servers;
-  const auto add = [&](const auto& sources) {
-    for (const auto& source : sources) {
-      if (source.id != 0) servers.push_back(source.address);
-    }
-  };
-  if (version == 1) {
-    std::array<FirstSource, 12> sources;
-    Decoder{notes.last(std::min(notes.size(), encode(sources).size()))}(sources);
-    add(sources);
-  } else if (const auto decoded = decode<AgentNotes>(notes)) {
-    add(decoded->report.sources);
+  const AgentNotes decoded = decode<AgentNotes>(notes).value_or(AgentNotes{});
+  for (const SourceReport& source : decoded.report.sources) {
+    if (source.id != 0) servers.push_back(source.address);
   }
   return servers;
 }
@@ -53,7 +36,7 @@ std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, 
   Inheritance inheritance{{left.slot.era, left.slot.baseline.oscillator},
                           {},
                           left.slot.doubtful,
-                          servers_in(left.notes, version),
+                          servers_in(left.notes),
                           open_doubt_in(left)};
   if (const auto notes = decode<AgentNotes>(left.notes))
     inheritance.untested = notes->report.untested;
@@ -69,9 +52,6 @@ std::optional<Inheritance> inherit(const PageContents& left, ClusterId cluster, 
     if ((!same_scopes && scope != Scope::cluster) || slot.era.id == 0 || slot.era != left.slot.era)
       continue;
     time.estimate = slot.estimate;
-    // Hosts that are not yet upgraded read undelayed time. Until it syncs, this one covers both.
-    if (!left.slots[scope].held)
-      time.estimate->span = delayed(slot.estimate.span, slot.era.rates());
     inheritance.slots[scope] = left.slots[scope];
   }
   return inheritance;
