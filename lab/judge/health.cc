@@ -21,8 +21,7 @@ std::vector<Health> health_of_hosts(const Situation& situation, const Scenario& 
   // vote.
   std::vector<Reach::Site> sites = sites_in(scenario, situation.regions);
   for (SiteIndex site = 0; site < sites.size(); ++site) {
-    const bool only_votes = scenario.sites[site].servers == 1 && !gives_time(scenario, site);
-    if (in_site[site] == 1 && !only_votes) sites[site].needed = 1;
+    if (in_site[site] == 1 && !scenario.sites[site].only_votes) sites[site].needed = 1;
   }
   const Reach reach(std::move(members), std::move(sites),
                     [&](NodeId a, NodeId b) { return exchanges(situation, a, b); });

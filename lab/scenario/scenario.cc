@@ -93,6 +93,8 @@ void read_unmasked_sites(const Table& table, Scenario& scenario) {
   scenario.settings.unmasked_sites = table.texts("unmasked_sites").value_or(lone);
   for (const std::string& site : scenario.settings.unmasked_sites)
     site_named(table, "unmasked_sites", site, scenario);
+  for (Site& site : scenario.sites)
+    site.only_votes = site.servers == 1 && !has(scenario.settings.unmasked_sites, site.name);
   bool any = !table.has("unmasked_sites");
   for (SiteIndex site = 0; site < scenario.sites.size(); ++site) any |= gives_time(scenario, site);
   if (!any)
@@ -233,11 +235,6 @@ Result<Scenario> read_scenario(const Table& top, const std::string& file_name) {
 }
 
 }  // namespace
-
-bool gives_time(const Scenario& scenario, SiteIndex site) {
-  const bool unmasked = has(scenario.settings.unmasked_sites, scenario.sites[site].name);
-  return scenario.sites[site].servers >= (unmasked ? 1U : 2U);
-}
 
 // A site that gives no time asks the servers of other sites, which need not be in its region.
 PerScope<ScopeId> stamped_scopes(const Scenario& scenario, SiteIndex site) {

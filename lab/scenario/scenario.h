@@ -47,6 +47,7 @@ struct Site {
   uint32_t servers = 0;
   uint32_t hosts = 0;
   Path lan{50us, 10us};
+  bool only_votes = false;  // it has one server, and is not unmasked
 };
 
 struct Link {
@@ -252,8 +253,10 @@ std::function<void(Settings&)> settings_edit(const Fault& fault, const Scenario&
 inline std::span<const Scope> scopes_read(const Scenario& scenario) {
   return std::span(kScopes).first(scenario.load.scopes ? kScopes.size() : 1);
 }
-// Whether a site starts with enough servers to be believed. One that is not unmasked only votes.
-bool gives_time(const Scenario& scenario, SiteIndex site);
+// Whether a site starts with enough servers to be believed.
+inline bool gives_time(const Scenario& scenario, SiteIndex site) {
+  return scenario.sites[site].servers > 0 && !scenario.sites[site].only_votes;
+}
 // The scopes in which a site's hosts stamp from the start, and must be answered. 0: none.
 PerScope<ScopeId> stamped_scopes(const Scenario& scenario, SiteIndex site);
 // How many firings of a fault can be in force together.
