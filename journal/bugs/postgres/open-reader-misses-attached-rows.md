@@ -5,7 +5,9 @@ same time after its commit. With psycopg's defaults, 10 of 40 attaches gave a wr
 
 **Cause.** `ATTACH` waits for no reader. A backend hears of changes only when it parses, begins a transaction or takes a new lock, so a cached plan kept the old list of partitions.
 
-**Fix.** At its end `read_at` takes in the catalogs' changes. If a partitioned table has changed since its session last did so, it also sends PostgreSQL's own catch-up signal to each open transaction of the
+**Fix.** [`ATTACH` takes an exclusive lock](../../attach-takes-the-lock.md), and waits only briefly for it.
+
+**The fix of 0.4.0,** which left holes. At its end `read_at` takes in the catalogs' changes. If a partitioned table has changed since its session last did so, it also sends PostgreSQL's own catch-up signal to each open transaction of the
 database. A backend acts on that whenever it reads from its client, and so before any statement that is sent after `read_at` has returned. It need not have loaded the library.
 
 **Failed attempt.** `ATTACH` first took `ACCESS EXCLUSIVE` on the parent. A tester of that fix, a model, showed six plain uses that then deadlocked or stalled: two loaders, a dump, writers that
@@ -15,6 +17,6 @@ read a foreign key's table, a second report, transfers between two servers, and 
 
 **Left.** A function that another session is running all the while reads nothing from its client. It is right if it calls `read_at` itself. [More is left](plan-made-beside-attach-stays-stale.md).
 
-**Tests.** The case `open_reader_misses_attached_rows`, and `test_an_open_transaction_s_cached_plan_learns_of_an_attached_partition` in `ddl_test.py`. Against the failed attempt:
+**Tests.** The case `open_reader_misses_attached_rows`, and `test_a_partition_is_attached_only_between_a_reader_s_transactions` in `ddl_test.py`. Against the failed attempt:
 `two_loaders_deadlock_at_attach`, `dump_deadlocks_with_attach`, `attach_deadlocks_with_readers_of_accounts`, `attach_stalls_writers_behind_second_report`,
 `attaches_on_two_servers_stop_transfers` and `attach_stops_two_phase_subscriber`.

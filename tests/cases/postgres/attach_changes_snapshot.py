@@ -20,7 +20,8 @@ with databases() as (world, server):
     auditor = pg.connect()
     at = one(auditor, "CALL spanclock.read_at()")
     auditor.execute("BEGIN ISOLATION LEVEL " + ("READ COMMITTED" if control else "REPEATABLE READ"))
-    before = [row[0] for row in auditor.execute(SNAPSHOT, [at])]
+    auditor.execute("SELECT 1")  # reading the ledger would keep the ATTACH out
+    before = snapshot(db, at)
     db.execute("SET lock_timeout = '3s'")
     try:
         with db.transaction():

@@ -1,5 +1,5 @@
-"""Right: an ATTACH waits for a ledger's long readers without holding up its writers
-(docs/postgres.md, Changing a ledger).
+"""Right: an ATTACH does not hold up a ledger's writers for as long as its readers last, and works
+once those have ended (docs/postgres.md, Changing a ledger).
 Trigger: while the ATTACH waits for one report, a second begins. In the control that begins before
 the ATTACH."""
 
@@ -12,6 +12,7 @@ from pg import databases, one
 from world import until, verdict
 
 control = sys.argv[1:] == ["control"]
+ATTACH = "ALTER TABLE entries ATTACH PARTITION tomorrow FOR VALUES IN (2)"
 WAITING = "SELECT count(*) FROM pg_locks WHERE NOT granted"
 
 with databases() as (world, server), ThreadPoolExecutor() as pool:
@@ -23,9 +24,7 @@ with databases() as (world, server), ThreadPoolExecutor() as pool:
     first.execute("BEGIN; TABLE entries")
     if control:
         second.execute("BEGIN; TABLE entries")
-    attaching = pool.submit(
-        db.execute, "ALTER TABLE entries ATTACH PARTITION tomorrow FOR VALUES IN (2)"
-    )
+    attaching = pool.submit(db.execute, ATTACH)
     until(lambda: attaching.done() or one(writer, WAITING), 20, "the ATTACH is slow")
     if not control:
         second.execute("BEGIN; TABLE entries")
@@ -38,5 +37,8 @@ with databases() as (world, server), ThreadPoolExecutor() as pool:
     except psycopg.errors.LockNotAvailable:
         stalls = True
     second.commit()
-    attaching.result()
+    try:
+        attaching.result()
+    except psycopg.errors.LockNotAvailable:
+        db.execute(ATTACH)
 verdict(stalls, f"a writer waits for as long as the second report lasts: {stalls}")

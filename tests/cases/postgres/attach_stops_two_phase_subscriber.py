@@ -1,11 +1,12 @@
-"""Right: new partitions work as usual, and an ATTACH ends once the transactions that it waits for
-have been resolved (docs/postgres.md, Changing a ledger).
+"""Right: an ATTACH that is repeated when refused works once the transactions that it waits for have
+been resolved (docs/postgres.md, Changing a ledger).
 Trigger: a subscriber to the rows and stamps has its publisher's schema, and two_phase. It attaches
 tomorrow's partition while the publisher's transfers overlap, so that one is always prepared.
 In the control each transfer ends before the next begins."""
 
 import contextlib
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -20,6 +21,15 @@ SCHEMA = """CREATE EXTENSION spanclock;
     CREATE TABLE entries (amount int) PARTITION BY LIST (amount);
     CREATE TABLE today PARTITION OF entries FOR VALUES IN (1);
     CALL spanclock.make_ledger('entries'); CREATE TABLE tomorrow (LIKE entries INCLUDING ALL)"""
+over = threading.Event()
+
+
+def attach() -> None:
+    while not over.is_set():
+        with contextlib.suppress(psycopg.errors.LockNotAvailable):
+            operator.execute("ALTER TABLE entries ATTACH PARTITION tomorrow FOR VALUES IN (2)")
+            return
+
 
 with databases() as (world, server), ThreadPoolExecutor() as pool:
     source, target = server("a"), server("b", "wal_retrieve_retry_interval = 200ms")
@@ -45,14 +55,13 @@ with databases() as (world, server), ThreadPoolExecutor() as pool:
             old.execute(f"COMMIT PREPARED 't{turn - lag}'")
         if turn == 10:
             until(lambda: one(new, ROWS) >= 10, 20, "no rows")
-            attaching = pool.submit(
-                operator.execute, "ALTER TABLE entries ATTACH PARTITION tomorrow FOR VALUES IN (2)"
-            )
+            attaching = pool.submit(attach)
         time.sleep(0.02)
     until(attaching.done, 15)
     hangs = not attaching.done()
     until(lambda: one(new, "SELECT count(*) FROM spanclock.commits") == 40, 3)
     stamps = one(new, "SELECT count(*) FROM spanclock.commits")
+    over.set()
     operator.cancel()
     with contextlib.suppress(psycopg.errors.QueryCanceled):
         attaching.result()

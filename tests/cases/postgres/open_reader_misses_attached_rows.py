@@ -2,13 +2,15 @@
 statement of any session (docs/postgres.md).
 Trigger: a partition is attached by the manual's recipe while an auditor's READ COMMITTED
 transaction is open, and the auditor repeats a prepared query, as psycopg and JDBC do by themselves
-from the sixth run. The control's query is not prepared."""
+from the sixth run. If the ATTACH is refused, it is repeated once that transaction has ended.
+The control's query is not prepared."""
 
 import sys
 import threading
 import time
 
 import pg
+import psycopg
 import world as toolkit
 
 control = sys.argv[1:] == ["control"]
@@ -29,9 +31,14 @@ def attach(session, amount: int) -> None:
     """Leaves the transaction open."""
     session.execute(f"CREATE TABLE part{amount} (LIKE entries INCLUDING ALL)")
     session.execute(f"INSERT INTO part{amount} VALUES ({amount})")
-    session.execute("BEGIN")
-    session.execute(f"UPDATE part{amount} SET txn = spanclock.txn()")
-    session.execute(f"ALTER TABLE entries ATTACH PARTITION part{amount} FOR VALUES IN ({amount})")
+    steps = f"""BEGIN; UPDATE part{amount} SET txn = spanclock.txn();
+                ALTER TABLE entries ATTACH PARTITION part{amount} FOR VALUES IN ({amount})"""
+    try:
+        session.execute(steps)
+    except psycopg.errors.LockNotAvailable:
+        session.execute("ROLLBACK")
+        auditor.execute("COMMIT; BEGIN")
+        session.execute(steps)
 
 
 with pg.databases() as (world, server):

@@ -1,5 +1,5 @@
-"""Right: new partitions work as usual (docs/postgres.md, Changing a ledger). PostgreSQL lets two
-transactions each make, load and attach a partition of one table.
+"""Right: two transactions can each make, load and attach a partition of one ledger. One that is
+refused works when it is repeated with a LOCK (docs/postgres.md, Changing a ledger).
 Trigger: two such loaders overlap. Each makes its table with LIKE, which holds the ledger until the
 commit. In the control the table is no ledger."""
 
@@ -15,16 +15,21 @@ control = sys.argv[1:] == ["control"]
 loaded = threading.Barrier(2)
 
 
-def load(day: int) -> str:
+def load(day: int, is_repeat: bool = False) -> str:
     db = postgres.connect()
     try:
         with db.transaction():
+            if is_repeat:
+                db.execute(f"LOCK {table}")
             db.execute(f"CREATE TABLE day{day} (LIKE {table} INCLUDING ALL)")
             db.execute(f"INSERT INTO day{day} VALUES ({day})")
-            loaded.wait()
+            if not is_repeat:
+                loaded.wait()
             db.execute(f"ALTER TABLE {table} ATTACH PARTITION day{day} FOR VALUES IN ({day})")
-    except psycopg.errors.DeadlockDetected:
-        return "deadlock"
+    except (psycopg.errors.LockNotAvailable, psycopg.errors.DeadlockDetected) as error:
+        if is_repeat:
+            return type(error).__name__
+        return f"{type(error).__name__}, then {load(day, is_repeat=True)}"
     return "committed"
 
 
